@@ -1,0 +1,200 @@
+// Package class defines what floor control decides about one class and what clients ask of it:
+// requests, answers, broadcast events, and the stage and board that the events build. Floor
+// replicas, cores, relays and clients apply the same events with the same code.
+package class
+
+import "zuhra.academy/classroom/internal/timeline"
+
+// ID is the number that the directory assigns to a class. It is never reused, and 0 is invalid.
+type ID uint32
+
+// UserID is the academy's identifier of a person, of 1 to MaxUserIDSize bytes.
+type UserID string
+
+// EventIndex is an event's position in its class's gapless sequence, from 1.
+type EventIndex uint32
+
+// Slot identifies a publisher: TeacherSlot, or a student slot from 1 to StudentSlotCount.
+type Slot uint8
+
+// Limits of a class.
+const (
+	TeacherSlot      Slot = 0
+	StudentSlotCount      = 6
+	SlotCount             = StudentSlotCount + 1
+
+	// MaxUserIDSize and MaxNameSize let both values fit in a ticket, which is an ICE username.
+	MaxUserIDSize = 48
+	MaxNameSize   = 60
+)
+
+// EventKind discriminates Event.
+type EventKind uint8
+
+// Event kinds. The values are part of the wire and disk formats.
+const (
+	// EventInvite reserves Slot for User.
+	EventInvite EventKind = iota + 1
+	// EventGrant makes User the speaker in Slot. The event's index is the grant that fences frames.
+	EventGrant
+	// EventRelease frees Slot, invited or granted, for Reason.
+	EventRelease
+	// EventBoard applies Board to the whiteboard.
+	EventBoard
+	// EventEnd ends the class. It is the last event.
+	EventEnd
+)
+
+// ReleaseReason says why a slot became free.
+type ReleaseReason uint8
+
+// Release reasons.
+const (
+	ReleaseDemoted ReleaseReason = iota + 1
+	ReleaseLeft
+	ReleaseExpired
+	ReleaseDisconnected
+)
+
+// Event is one broadcast decision of floor control.
+type Event struct {
+	Index EventIndex
+	// Stamp is the event's position on the timeline, or 0 before a core has stamped it.
+	Stamp  timeline.ClassTime
+	Kind   EventKind
+	Slot   Slot
+	User   UserID
+	Name   string
+	Reason ReleaseReason
+	Board  BoardOperation
+}
+
+// BoardOperationKind discriminates BoardOperation.
+type BoardOperationKind uint8
+
+// Board operation kinds.
+const (
+	// BoardDraw appends Points to the stroke StrokeID on Page, and creates it if necessary.
+	BoardDraw BoardOperationKind = iota + 1
+	// BoardErase removes the stroke StrokeID from Page.
+	BoardErase
+	// BoardUndo reverts the newest draw, erase or clear on Page.
+	BoardUndo
+	// BoardClear removes every stroke from Page.
+	BoardClear
+	// BoardShowPage makes Page the current page.
+	BoardShowPage
+)
+
+// Point is a pen sample. X and Y span the page from 0 to 65535.
+type Point struct {
+	X, Y     uint16
+	Pressure uint8
+}
+
+// BoardOperation is one change to the whiteboard.
+type BoardOperation struct {
+	Kind     BoardOperationKind
+	Page     uint16
+	StrokeID uint64
+	// Color is 0xRRGGBB.
+	Color  uint32
+	Width  uint8
+	Points []Point
+}
+
+// RequestKind discriminates Request.
+type RequestKind uint8
+
+// Request kinds.
+const (
+	// RequestRaiseHand and RequestLowerHand set the student's own hand.
+	RequestRaiseHand RequestKind = iota + 1
+	RequestLowerHand
+	// RequestInvite, from the teacher, reserves a slot for User.
+	RequestInvite
+	// RequestAccept, from the invited student, turns the invitation with index Fence into a grant.
+	RequestAccept
+	// RequestLeave, from a student, declines the invitation or leaves the stage.
+	RequestLeave
+	// RequestDemote, from the teacher, frees the slot of User.
+	RequestDemote
+	// RequestRelease, from a core, frees Slot for Reason if the event with index Fence still holds it.
+	RequestRelease
+	// RequestBoard, from the teacher, applies Board.
+	RequestBoard
+	// RequestListHands, from the teacher, reads the hand queue from Offset.
+	RequestListHands
+	// RequestLowerAllHands, from the teacher, empties the hand queue.
+	RequestLowerAllHands
+)
+
+// Request asks floor control for a change. The author's session and Sequence form its idempotency key.
+type Request struct {
+	// Sequence numbers a session's requests from 1.
+	Sequence uint32
+	Kind     RequestKind
+	User     UserID
+	Slot     Slot
+	Fence    EventIndex
+	Reason   ReleaseReason
+	Board    BoardOperation
+	Offset   uint32
+}
+
+// Outcome is the result of a request.
+type Outcome uint8
+
+// Outcomes. Only OutcomePending is followed by another answer.
+const (
+	OutcomeAccepted Outcome = iota + 1
+	OutcomePending
+	OutcomeRefused
+)
+
+// Refusal is the cause of OutcomeRefused.
+type Refusal uint8
+
+// Refusals.
+const (
+	RefusalForbidden Refusal = iota + 1
+	RefusalInvalid
+	RefusalStageFull
+	RefusalAlreadyOnStage
+	RefusalNotOnStage
+	RefusalNoQuorum
+	RefusalClassEnded
+	RefusalRateLimited
+)
+
+// Hand is one entry of the hand queue.
+type Hand struct {
+	User UserID
+	Name string
+}
+
+// Answer is floor control's reply to the request with the same Sequence.
+type Answer struct {
+	Sequence uint32
+	Outcome  Outcome
+	Refusal  Refusal
+	// Index and Stamp are the index and final stamp of the event that the request caused, if any.
+	Index EventIndex
+	Stamp timeline.ClassTime
+	// HandCount is the length of the hand queue, and Hands the page that RequestListHands read.
+	HandCount uint32
+	Hands     []Hand
+}
+
+// SlotState is the occupant of one student slot. The zero value is a free slot.
+type SlotState struct {
+	User UserID
+	Name string
+	// Invitation is the index of the EventInvite, and Grant that of the EventGrant or 0 before it.
+	Invitation, Grant EventIndex
+	// Since is the stamp of the newer of those two events.
+	Since timeline.ClassTime
+}
+
+// Stage is the occupancy of the slots, indexed by Slot. The teacher's element stays zero.
+type Stage [SlotCount]SlotState

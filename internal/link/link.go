@@ -1,0 +1,104 @@
+// Package link is the boundary between protocol logic and I/O. State machines implement Machine and
+// call Network and Mesh; the UDP transport, the browser and the simulator implement the other side.
+package link
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// MaxDatagramSize is the largest datagram that a Network carries: 1,200 bytes of UDP payload less
+// the RTP header (12) and the AES-GCM tag (16).
+const MaxDatagramSize = 1172
+
+// NodeID identifies a server process in the cluster configuration. 0 is invalid.
+type NodeID uint16
+
+// ConnID identifies a connection of one Machine. It is never 0 and is not reused.
+type ConnID uint64
+
+// Role is what a peer is authorized to do.
+type Role uint8
+
+// Roles.
+const (
+	RoleStudent Role = iota + 1
+	RoleTeacher
+	// RoleNode is a server that holds a cluster certificate.
+	RoleNode
+)
+
+// ClassRoute is the directory's record of a class. Tickets carry it, so a relay joins the class's
+// tree without the control plane.
+type ClassRoute struct {
+	ID class.ID
+	// Shard is the floor shard that orders the class's events.
+	Shard uint8
+	// Cores lists the primary core first. The second is 0 in a cluster with one core.
+	Cores [2]NodeID
+	// StartUnixSeconds is the class's creation time. It seeds the class clock when no core has one.
+	StartUnixSeconds uint32
+}
+
+// Identity is the authenticated content of a peer's ticket. Every connection belongs to one class.
+type Identity struct {
+	Class ClassRoute
+	Role  Role
+	// User and Name are set for people, Node for RoleNode.
+	User class.UserID
+	Name string
+	Node NodeID
+	// Session is unique for each join, and larger for a person's later join.
+	Session uint64
+}
+
+// Address names a state machine in the cluster: a node, and a worker or service in its process.
+type Address struct {
+	Node NodeID
+	Port uint8
+}
+
+// Network carries encrypted, unreliable, unordered datagrams for one Machine. Its methods are called
+// only on the machine's goroutine, never block, and never call back into the machine.
+type Network interface {
+	// Dial opens a connection for the class route and is followed by HandleOpen or HandleClose.
+	// target.Port is used only when target.Node is the caller's node, and then selects a worker.
+	Dial(target Address, route ClassRoute) ConnID
+	// Send transmits datagrams in order and does not retain them. A run of equal sizes, optionally
+	// ended by a shorter datagram, costs one segmented send. It ignores a connection that is not open.
+	Send(conn ConnID, datagrams [][]byte)
+	// Close releases conn. No HandleClose follows.
+	Close(conn ConnID)
+}
+
+// Timer is the scheduling half of a state machine.
+type Timer interface {
+	// Advance does the work that is due at now and returns the next deadline. The driver calls it at
+	// that deadline, and after every batch of other calls into the machine.
+	Advance(now timeline.Instant) timeline.Instant
+}
+
+// Machine is protocol logic without I/O. One goroutine makes all calls, with non-decreasing now.
+type Machine interface {
+	Timer
+	// HandleOpen reports an established connection. peer is nil if the machine dialed it.
+	HandleOpen(now timeline.Instant, conn ConnID, peer *Identity)
+	// HandleDatagram delivers an authenticated datagram, which is valid only during the call.
+	HandleDatagram(now timeline.Instant, conn ConnID, datagram []byte)
+	// HandleClose reports that a dial failed or the driver dropped conn. Machines detect a silent peer
+	// themselves.
+	HandleClose(now timeline.Instant, conn ConnID)
+}
+
+// Mesh carries control messages between nodes, authenticated and of any size. A message may be lost,
+// and is reordered or repeated only around a reconnection, so protocols on it retry.
+type Mesh interface {
+	// Send queues message without blocking and takes ownership of it.
+	Send(to Address, message []byte)
+}
+
+// MessageHandler is the receiving side of a Mesh.
+type MessageHandler interface {
+	// HandleMessage delivers a control message and transfers ownership of it.
+	HandleMessage(now timeline.Instant, from Address, message []byte)
+}

@@ -1,0 +1,97 @@
+// Package participant is the client's state machine: it connects to relays and cores, merges their
+// streams, schedules playout, gates video on events, publishes, and moves on and off the stage. It
+// does no I/O, so the Go client, the load generator, the simulator and the browser all run it.
+package participant
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Config is the part of a join reply that the state machine uses, and the viewer's preferences.
+type Config struct {
+	Identity link.Identity
+	// Relays lists the active relay, the standby, then further candidates. A teacher needs none.
+	Relays []link.NodeID
+	Video  VideoPreference
+}
+
+// VideoPreference limits the video that a participant receives.
+type VideoPreference struct {
+	// LayerCount is the number of the teacher's spatial layers that the screen can use, from 0 (no
+	// video) to wire.LayerCount.
+	LayerCount int
+	// Students enables the speakers' video.
+	Students bool
+}
+
+// Output receives what the participant presents, at the instant at which it is due. Arguments are
+// valid only during the call, and implementations must not call back into the Participant.
+type Output interface {
+	// PlayAudio plays frame now, time-scaled to last wire.AudioFrameDuration / rate.
+	PlayAudio(now timeline.Instant, frame *wire.Frame, rate float64)
+	// PlayVideo decodes frame, whose references have all been passed before, and shows it if display
+	// is set.
+	PlayVideo(now timeline.Instant, frame *wire.Frame, display bool)
+	// ApplySnapshot replaces the stage and the board. snapshot is the encoding of a class.State.
+	ApplySnapshot(now timeline.Instant, snapshot []byte)
+	// ApplyEvent applies the event that follows the previous event or snapshot.
+	ApplyEvent(now timeline.Instant, event *class.Event)
+	// HandleAnswer reports the answer to a request.
+	HandleAnswer(now timeline.Instant, answer *class.Answer)
+	// HandlePhase reports a change of Status.Phase.
+	HandlePhase(now timeline.Instant, phase Phase)
+}
+
+// Phase is a participant's position in the handoff cycle.
+type Phase uint8
+
+// Phases.
+const (
+	// PhaseConnecting lasts until playout starts.
+	PhaseConnecting Phase = iota
+	// PhaseAudience plays from a relay at the audience delay.
+	PhaseAudience
+	// PhaseInvited holds an invitation and moves to the stage path. The microphone is closed.
+	PhaseInvited
+	// PhaseOnStage publishes and plays at the stage delay. A teacher stays in it.
+	PhaseOnStage
+	// PhaseReturning has left the stage and stretches back to the audience delay.
+	PhaseReturning
+	// PhaseEnded follows the class's last event.
+	PhaseEnded
+)
+
+// Status describes a participant for display.
+type Status struct {
+	Phase Phase
+	// Delay is the time from capture to playout.
+	Delay time.Duration
+	// RoundTripTime and LossRate describe the connection that carries the teacher's audio, and Node
+	// is its far end.
+	RoundTripTime time.Duration
+	LossRate      float64
+	Node          link.NodeID
+	HandCount     uint32
+}
+
+// AudioInput is one encoded frame of wire.AudioFrameDuration from the microphone.
+type AudioInput struct {
+	// Capture is the local time of the first sample.
+	Capture timeline.Instant
+	Silent  bool
+	Payload []byte
+}
+
+// VideoInput is one encoded frame of one spatial layer from the camera.
+type VideoInput struct {
+	Capture timeline.Instant
+	Layer   int
+	// A frame that is not a keyframe depends on the layer's previous frame that is not discardable.
+	Keyframe, Discardable bool
+	Payload               []byte
+}

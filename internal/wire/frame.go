@@ -1,0 +1,122 @@
+// Package wire defines the datagram format of the stream protocol, which every hop speaks.
+// docs/protocol.md is its specification.
+package wire
+
+import (
+	"math"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Track is a publisher's audio or one spatial layer of its video.
+type Track uint8
+
+// TrackAudio is the audio track. GetVideoTrack returns the others.
+const TrackAudio Track = 0
+
+// GetVideoTrack returns the track of a spatial layer, from 0 (lowest) to LayerCount-1.
+func GetVideoTrack(layer int) Track { return Track(layer + 1) }
+
+// GetLayer returns the spatial layer of a video track.
+func (t Track) GetLayer() int { return int(t) - 1 }
+
+// StreamID identifies a sequence of frames on every path.
+type StreamID struct {
+	// Grant is the index of the event that granted Slot, or 0 for the teacher.
+	Grant class.EventIndex
+	// Incarnation distinguishes the runs of one publisher, such as a reloaded page.
+	Incarnation uint16
+	Slot        class.Slot
+	Track       Track
+}
+
+// Frame is one encoded audio or video frame.
+type Frame struct {
+	Stream   StreamID
+	Sequence uint32
+	// Capture is the time of the first sample. Only the publisher writes it.
+	Capture timeline.ClassTime
+	// EventIndex is, in the teacher's video, the last event stamped at or before Capture.
+	EventIndex class.EventIndex
+	// ReferenceDistance is Sequence minus the sequence number of the video frame that this one
+	// depends on, or 0 in a keyframe.
+	ReferenceDistance uint16
+	// Discardable marks video of the upper temporal layer, on which no frame depends.
+	Discardable bool
+	// Silent marks audio without speech, which playout may trim.
+	Silent  bool
+	Payload []byte
+}
+
+// IsAudio reports whether f belongs to an audio track.
+func (f *Frame) IsAudio() bool { return f.Stream.Track == TrackAudio }
+
+// IsKeyframe reports whether f is video that depends on no other frame.
+func (f *Frame) IsKeyframe() bool { return !f.IsAudio() && f.ReferenceDistance == 0 }
+
+// A frame's first byte is 1, a flag (Silent or Discardable), a reserved 0, the track (2 bits) and the
+// slot (3 bits). The leading 1 distinguishes it from a chunk type, so an audio frame is also a chunk.
+const (
+	frameMarker  = 0x80
+	frameFlag    = 0x40
+	frameReserve = 0x20
+	trackShift   = 3
+	trackMask    = 0x03
+	slotMask     = 0x07
+)
+
+// AppendFrame appends the encoding of f.
+func AppendFrame(dst []byte, f *Frame) []byte {
+	first := frameMarker | byte(f.Stream.Track)<<trackShift | byte(f.Stream.Slot)
+	if f.Silent || f.Discardable {
+		first |= frameFlag
+	}
+	dst = append(dst, first)
+	if f.Stream.Slot != class.TeacherSlot {
+		dst = codec.AppendUint(dst, f.Stream.Grant)
+	}
+	dst = codec.AppendUint(dst, f.Stream.Incarnation)
+	dst = codec.AppendUint(dst, f.Sequence)
+	dst = codec.AppendUint(dst, f.Capture)
+	if !f.IsAudio() {
+		dst = codec.AppendUint(dst, f.EventIndex)
+		dst = codec.AppendUint(dst, f.ReferenceDistance)
+	}
+	return codec.AppendBytes(dst, f.Payload)
+}
+
+// ReadFrame decodes one frame. Its payload aliases the reader's input.
+func ReadFrame(r *codec.Reader) Frame { return readFrameAfter(r.ReadByteValue(), r) }
+
+func readFrameAfter(first byte, r *codec.Reader) Frame {
+	f := Frame{Stream: StreamID{Slot: class.Slot(first & slotMask), Track: Track(first >> trackShift & trackMask)}}
+	if first&(frameMarker|frameReserve) != frameMarker || f.Stream.Slot >= class.SlotCount {
+		r.Fail()
+	}
+	if f.Stream.Slot != class.TeacherSlot {
+		f.Stream.Grant = readEventIndex(r)
+	}
+	f.Stream.Incarnation = uint16(r.ReadUint(math.MaxUint16))
+	f.Sequence = uint32(r.ReadUint(math.MaxUint32))
+	f.Capture = readClassTime(r)
+	if f.IsAudio() {
+		f.Silent = first&frameFlag != 0
+		f.Payload = r.ReadBytes(MaxAudioPayloadSize)
+		return f
+	}
+	f.Discardable = first&frameFlag != 0
+	f.EventIndex = readEventIndex(r)
+	f.ReferenceDistance = uint16(r.ReadUint(math.MaxUint16))
+	f.Payload = r.ReadBytes(MaxVideoPayloadSize)
+	return f
+}
+
+func readEventIndex(r *codec.Reader) class.EventIndex {
+	return class.EventIndex(r.ReadUint(math.MaxUint32))
+}
+
+func readClassTime(r *codec.Reader) timeline.ClassTime {
+	return timeline.ClassTime(r.ReadUint(maxTime))
+}

@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+)
+
+// Limits and constants of the stream protocol.
+const (
+	// Version is the first byte of every datagram.
+	Version = 1
+	// HeaderSize covers the version and the 32-bit packet number.
+	HeaderSize = 5
+	// MaxChunkSize is the room for chunks in one datagram.
+	MaxChunkSize = link.MaxDatagramSize - HeaderSize
+	// MaxBodySize bounds an encoded event, request or answer and a snapshot fragment, so that each
+	// fits in one datagram.
+	MaxBodySize = 1000
+
+	// LayerCount is the number of spatial video layers.
+	LayerCount = 3
+	// AudioFrameDuration is the duration of every audio frame.
+	AudioFrameDuration = 20 * time.Millisecond
+	// MaxAudioPayloadSize is 256 kbit/s, several times the rate of speech.
+	MaxAudioPayloadSize = 640
+
+	// ShardHeaderSize is the fixed overhead of a shard chunk. It is fixed so that the datagrams of a
+	// block have equal sizes.
+	ShardHeaderSize = 7
+	// MaxShardSize fills a datagram.
+	MaxShardSize = MaxChunkSize - ShardHeaderSize
+	// MaxSourceShardCount leaves at least 64 of the 256 shard indexes for parity.
+	MaxSourceShardCount = 192
+	// MaxBlockSize bounds the frames of one erasure-coded block.
+	MaxBlockSize = MaxSourceShardCount * MaxShardSize
+	// MaxVideoPayloadSize lets any frame and its header fit in one block.
+	MaxVideoPayloadSize = MaxBlockSize - 64
+
+	// MaxSnapshotSize bounds the memory that a parent can make a child allocate.
+	MaxSnapshotSize = 64 << 20
+
+	// maxTime, about 71 years in microseconds, keeps differences of decoded times within a time.Duration.
+	maxTime = 1 << 51
+)
