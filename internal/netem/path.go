@@ -1,0 +1,193 @@
+package netem
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+)
+
+// duplicateDelay separates a duplicate from its original.
+const duplicateDelay = time.Millisecond
+
+// Stats counts what a path did. Bytes are IP bytes.
+type Stats struct {
+	// SentPackets and SentBytes count everything offered to the path.
+	SentPackets, SentBytes uint64
+	// DeliveredPackets and DeliveredBytes exclude duplicates.
+	DeliveredPackets, DeliveredBytes uint64
+	// LostPackets were lost on the radio hop: independently, in a burst or in an outage.
+	LostPackets uint64
+	// QueueDrops overflowed the cap's queue or policer, so the sender caused them.
+	QueueDrops uint64
+	// OversizeDrops exceeded the MTU.
+	OversizeDrops uint64
+}
+
+// Delivery is the outcome of one packet: it arrives Count times, at Arrivals[:Count].
+type Delivery struct {
+	Count    int
+	Arrivals [2]time.Duration
+}
+
+// period holds the parameters that apply from start until the next period.
+type period struct {
+	start  time.Duration
+	params Params
+}
+
+// Path is one direction of a link. A packet passes the rate cap, then the lossy radio hop.
+type Path struct {
+	packetSeed, burstSeed, jitterSeed uint64
+	// periods is sorted by start, and the first one starts at the minimum duration.
+	periods []period
+	// drainedAt is the time at which the queue becomes empty or the token bucket full.
+	drainedAt time.Duration
+	// slot and slotPacketCount number the packets that cross the radio hop in one slot.
+	slot            int64
+	slotPacketCount uint64
+	// burst caches the last evaluation of the chain, which was made for periods[burstPeriod].
+	burst       burstState
+	burstPeriod int
+	stats       Stats
+}
+
+// NewPath returns a path whose trace derives from seed.
+func NewPath(params Params, seed uint64) *Path {
+	path := makePath(&params, seed)
+	return &path
+}
+
+func makePath(params *Params, seed uint64) Path {
+	return Path{
+		packetSeed: hash(seed, streamPacket), burstSeed: hash(seed, streamBurst), jitterSeed: hash(seed, streamJitter),
+		periods:   []period{{start: math.MinInt64, params: params.applyDefaults()}},
+		drainedAt: math.MinInt64,
+	}
+}
+
+// SetParams makes params apply from the time from until the next change that is already scheduled.
+// Earlier parameters stay available to Probe and GetParams.
+func (p *Path) SetParams(from time.Duration, params Params) {
+	p.periods = slices.Insert(p.periods, p.findPeriod(from)+1, period{start: from, params: params.applyDefaults()})
+	p.burst = burstState{}
+}
+
+// GetParams returns the parameters in force at the time at, with defaults filled in.
+func (p *Path) GetParams(at time.Duration) Params { return p.periods[p.findPeriod(at)].params }
+
+// GetStats returns the counters.
+func (p *Path) GetStats() Stats { return p.stats }
+
+// GetQueueDelay returns how long a packet sent at now would wait in the cap's queue.
+func (p *Path) GetQueueDelay(now time.Duration) time.Duration {
+	if p.periods[p.findPeriod(now)].params.Policer {
+		return 0
+	}
+	return max(p.drainedAt, now) - now
+}
+
+func (p *Path) findPeriod(at time.Duration) int {
+	if last := len(p.periods) - 1; p.periods[last].start <= at {
+		return last
+	}
+	return sort.Search(len(p.periods), func(index int) bool { return p.periods[index].start > at }) - 1
+}
+
+// Send offers a packet with payloadSize bytes of UDP payload. now must not decrease between calls.
+func (p *Path) Send(now time.Duration, payloadSize int) Delivery {
+	size := payloadSize + HeaderSize
+	p.stats.SentPackets++
+	p.stats.SentBytes += uint64(size)
+	params := &p.periods[p.findPeriod(now)].params
+	if params.MTU > 0 && size > params.MTU {
+		p.stats.OversizeDrops++
+		return Delivery{}
+	}
+	departure, isAdmitted := p.passCap(params, now, size)
+	if !isAdmitted {
+		p.stats.QueueDrops++
+		return Delivery{}
+	}
+	if slot := floorDivide(departure, SlotDuration); slot > p.slot {
+		p.slot, p.slotPacketCount = slot, 0
+	}
+	delivery := p.passRadio(departure, p.slot, p.slotPacketCount)
+	p.slotPacketCount++
+	if delivery.Count == 0 {
+		p.stats.LostPackets++
+		return delivery
+	}
+	p.stats.DeliveredPackets++
+	p.stats.DeliveredBytes += uint64(size)
+	return delivery
+}
+
+// Probe reads the trace: it reports whether and when a packet would arrive that finds the queue
+// empty at the time at and is the first of its slot. The result does not depend on traffic, Probe
+// does not affect Send, and at may be any time.
+func (p *Path) Probe(at time.Duration) (arrival time.Duration, isDelivered bool) {
+	delivery := p.passRadio(at, floorDivide(at, SlotDuration), 0)
+	return delivery.Arrivals[0], delivery.Count > 0
+}
+
+// CountChances counts, up to limit, the probes at from, from+SlotDuration and so on that arrive by
+// deadline.
+func (p *Path) CountChances(from, deadline time.Duration, limit int) int {
+	chanceCount := 0
+	for at := from; at <= deadline && chanceCount < limit; at += SlotDuration {
+		if arrival, isDelivered := p.Probe(at); isDelivered && arrival <= deadline {
+			chanceCount++
+		}
+	}
+	return chanceCount
+}
+
+// passCap returns the time at which a packet of size bytes leaves the cap. A token bucket admits the
+// same packets as a queue of its size, and differs only in not delaying them.
+func (p *Path) passCap(params *Params, now time.Duration, size int) (departure time.Duration, isAdmitted bool) {
+	if params.BitsPerSecond == 0 {
+		return now, true
+	}
+	nanosecondsPerByte := 8e9 / float64(params.BitsPerSecond)
+	drainedAt := max(p.drainedAt, now) + time.Duration(float64(size)*nanosecondsPerByte)
+	if drainedAt-now > max(params.QueueDepth, time.Duration(minQueueSize*nanosecondsPerByte)) {
+		return 0, false
+	}
+	p.drainedAt = drainedAt
+	if params.Policer {
+		return now, true
+	}
+	return drainedAt, true
+}
+
+// passRadio decides the outcome of the packet with index packetIndex in slot. Each index has its own
+// draw, so the packets of one batch are lost independently while index 0 defines the trace.
+func (p *Path) passRadio(at time.Duration, slot int64, packetIndex uint64) Delivery {
+	periodIndex := p.findPeriod(at)
+	params := &p.periods[periodIndex].params
+	bits := hash(p.packetSeed, uint64(slot)<<24+packetIndex)
+	if params.Outage || convertToUnit(uint32(bits)) < params.LossRate {
+		return Delivery{}
+	}
+	if params.BurstLossRate > 0 {
+		if at < p.burst.start || at >= p.burst.end || periodIndex != p.burstPeriod {
+			p.burst, p.burstPeriod = findBurstState(p.burstSeed, params, at), periodIndex
+		}
+		if p.burst.isBad {
+			return Delivery{}
+		}
+	}
+	delay := params.Delay - time.Duration(params.ReorderRate*float64(params.ReorderDelay))
+	if params.Jitter > 0 {
+		delay += computeJitter(p.jitterSeed, params.Jitter, at)
+	}
+	if convertToUnit(uint32(bits>>32)) < params.ReorderRate {
+		delay += params.ReorderDelay
+	}
+	arrival := at + max(delay, 0)
+	if params.DuplicateRate > 0 && convertToUnit(uint32(hash(bits, 0))) < params.DuplicateRate {
+		return Delivery{Count: 2, Arrivals: [2]time.Duration{arrival, arrival + duplicateDelay}}
+	}
+	return Delivery{Count: 1, Arrivals: [2]time.Duration{arrival}}
+}
