@@ -1,0 +1,82 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/parser"
+)
+
+// maxFileSize is far above any real scenario, and bounds the parser's work.
+const maxFileSize = 256 << 10
+
+// Load reads and validates the scenario file at path. Its name defaults to the file's base name.
+func Load(path string) (*Scenario, error) {
+	source, err := os.ReadFile(filepath.Clean(path))
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	s, err := Parse(source)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if s.Name == "" {
+		s.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	}
+	return s, nil
+}
+
+// Parse decodes and validates a scenario. Omitted values are those of the reference workload.
+func Parse(source []byte) (*Scenario, error) {
+	if len(source) > maxFileSize {
+		return nil, fmt.Errorf("the file has %d bytes, and the limit is %d", len(source), maxFileSize)
+	}
+	s := getDefaultScenario()
+	if err := yaml.UnmarshalWithOptions(source, &s, yaml.Strict()); err != nil {
+		return nil, err
+	}
+	if s.Links == nil {
+		s.Links = map[string]float64{"clean": 6, "fair": 1, "poor": 1, "bad": 1}
+	}
+	for index := range s.Classes {
+		c := &s.Classes[index]
+		if c.Name == "" {
+			c.Name = fmt.Sprintf("class-%d", index+1)
+		}
+		if c.Region == "" && len(s.Cluster.Regions) > 0 {
+			c.Region = s.Cluster.Regions[index%len(s.Cluster.Regions)]
+		}
+	}
+	v := validator{}
+	v.validateScenario(&s)
+	errs := make([]error, len(v.violations))
+	for index, violation := range v.violations {
+		errs[index] = fmt.Errorf("%s%s: %s", formatLinePrefix(source, violation.path), violation.path, violation.message)
+	}
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	return &s, nil
+}
+
+// formatLinePrefix names the line of path in source or, for a default value, that of its nearest ancestor.
+func formatLinePrefix(source []byte, path string) string {
+	file, err := parser.ParseBytes(source, 0)
+	if err != nil {
+		return ""
+	}
+	for ; path != ""; path = path[:max(0, strings.LastIndexAny(path, ".["))] {
+		query, err := yaml.PathString("$." + path)
+		if err != nil {
+			continue
+		}
+		if node, err := query.FilterFile(file); err == nil && node != nil && node.GetToken() != nil {
+			return fmt.Sprintf("line %d: ", node.GetToken().Position.Line)
+		}
+	}
+	return ""
+}

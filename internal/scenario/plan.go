@@ -1,0 +1,235 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Plan is the expansion of a scenario and its seed. It is immutable, and every process that expands
+// the same scenario gets the same plan.
+type Plan struct {
+	Scenario *Scenario
+	// RoundTrips is the round-trip time between two regions, by their indexes in Cluster.Regions.
+	RoundTrips [][]time.Duration
+	Classes    []ClassPlan
+	// Clients holds each class's teacher, followed by its students.
+	Clients []Client
+}
+
+// ClassPlan is the expansion of one class.
+type ClassPlan struct {
+	*Class
+	// Seed seeds the class's media, strokes and turns of speech.
+	Seed uint64
+	// Teacher is the teacher's index in Plan.Clients.
+	Teacher int
+	// Invitations is ordered by time.
+	Invitations []Invitation
+}
+
+// Client is one person and their device.
+type Client struct {
+	// Index, ClassIndex and RegionIndex refer to Plan.Clients, Plan.Classes and Cluster.Regions.
+	Index, ClassIndex, RegionIndex int
+	Role                           link.Role
+	User                           class.UserID
+	// Seed seeds the client's media and behaviour.
+	Seed      uint64
+	LinkClass string
+	// LinkSeed seeds the parameters and the loss trace of the client's link.
+	LinkSeed uint64
+	// LayerCount is the number of spatial layers that the screen can use.
+	LayerCount    int
+	ClockOffset   time.Duration
+	ClockDriftPPM float64
+	// LeaveAt is Scenario.Duration for a client that stays to the end.
+	JoinAt, LeaveAt time.Duration
+	// Hands is ordered by time.
+	Hands []HandChange
+}
+
+// HandChange raises or lowers a student's hand.
+type HandChange struct {
+	At     time.Duration
+	Raised bool
+}
+
+// Random streams. Each part of a plan has its own, so that a change to one part leaves the others.
+const (
+	streamRegions = iota
+	streamFaults
+	streamFirstClass
+)
+
+// GetViewerCount returns the number of students in all classes.
+func (s *Scenario) GetViewerCount() int {
+	count := 0
+	for index := range s.Classes {
+		count += s.Classes[index].ViewerCount
+	}
+	return count
+}
+
+// WithViewerCount returns a copy of s whose classes keep their proportions and hold about total viewers.
+func (s *Scenario) WithViewerCount(total int) *Scenario {
+	scaled := *s
+	scaled.Classes = slices.Clone(s.Classes)
+	factor := float64(total) / float64(s.GetViewerCount())
+	for index := range scaled.Classes {
+		c := &scaled.Classes[index]
+		c.ViewerCount = max(1, int(math.Round(float64(c.ViewerCount)*factor)))
+	}
+	return &scaled
+}
+
+// Expand draws the plan of a validated scenario from its seed.
+func Expand(s *Scenario) *Plan {
+	plan := &Plan{Scenario: s, RoundTrips: drawRoundTrips(s), Clients: make([]Client, 0, s.GetViewerCount()+len(s.Classes))}
+	for index := range s.Classes {
+		plan.addClass(&s.Classes[index], rand.New(rand.NewPCG(s.Seed, streamFirstClass+uint64(index))))
+	}
+	return plan
+}
+
+// NewFaultRandom returns the generator for Target.SelectNodes.
+func (p *Plan) NewFaultRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(p.Scenario.Seed, streamFaults))
+}
+
+func drawRoundTrips(s *Scenario) [][]time.Duration {
+	random := rand.New(rand.NewPCG(s.Seed, streamRegions))
+	regions := s.Cluster.Regions
+	roundTrips := make([][]time.Duration, len(regions))
+	for from := range regions {
+		roundTrips[from] = make([]time.Duration, len(regions))
+		for to := range from {
+			roundTrips[from][to] = s.Cluster.RoundTrip.Draw(random)
+			roundTrips[to][from] = roundTrips[from][to]
+		}
+	}
+	for _, pair := range s.Cluster.RoundTrips {
+		from, to := slices.Index(regions, pair.Between[0]), slices.Index(regions, pair.Between[1])
+		roundTrips[from][to], roundTrips[to][from] = pair.Time, pair.Time
+	}
+	return roundTrips
+}
+
+func (p *Plan) addClass(c *Class, random *rand.Rand) {
+	s := p.Scenario
+	classPlan := ClassPlan{Class: c, Seed: random.Uint64(), Teacher: len(p.Clients)}
+	classPlan.Invitations = drawInvitations(&c.Stage, s.Duration, random)
+
+	teacher := p.addClient(link.RoleTeacher, random)
+	teacher.RegionIndex = slices.Index(s.Cluster.Regions, c.Region)
+	for range c.ViewerCount {
+		p.addClient(link.RoleStudent, random)
+	}
+	students := p.Clients[classPlan.Teacher+1:]
+	assignLinkClasses(students, s.Links, random)
+	assignJoins(students, c.Joins, random)
+	for index := range students {
+		students[index].RegionIndex = index % len(s.Cluster.Regions)
+	}
+	for _, index := range drawSample(len(students), c.SmallScreenShare, random) {
+		students[index].LayerCount = wire.LayerCount - 1
+	}
+	for _, wave := range c.Leaves {
+		for _, index := range drawSample(len(students), wave.Share, random) {
+			if at := drawWaveTime(wave.At, wave.Over, random); at > students[index].JoinAt {
+				students[index].LeaveAt = min(students[index].LeaveAt, at)
+			}
+		}
+	}
+	assignVolunteers(students, classPlan.Invitations, len(p.Classes), random)
+	assignStorms(students, c.Storms, random)
+	for index := range students {
+		slices.SortStableFunc(students[index].Hands, func(a, b HandChange) int { return cmp.Compare(a.At, b.At) })
+	}
+	p.Classes = append(p.Classes, classPlan)
+}
+
+func (p *Plan) addClient(role link.Role, random *rand.Rand) *Client {
+	clocks, prefix := p.Scenario.Clocks, "student"
+	if role == link.RoleTeacher {
+		prefix = "teacher"
+	}
+	p.Clients = append(p.Clients, Client{
+		Index: len(p.Clients), ClassIndex: len(p.Classes), Role: role,
+		User: class.UserID(fmt.Sprintf("%s-%d", prefix, len(p.Clients))),
+		Seed: random.Uint64(), LinkClass: LinkClasses[0], LinkSeed: random.Uint64(), LayerCount: wire.LayerCount,
+		ClockOffset:   DurationRange{-clocks.MaxOffset, clocks.MaxOffset}.Draw(random),
+		ClockDriftPPM: (2*random.Float64() - 1) * clocks.MaxDriftPPM,
+		LeaveAt:       p.Scenario.Duration,
+	})
+	return &p.Clients[len(p.Clients)-1]
+}
+
+func assignLinkClasses(students []Client, links map[string]float64, random *rand.Rand) {
+	shares := make([]float64, len(LinkClasses))
+	for index, name := range LinkClasses {
+		shares[index] = links[name]
+	}
+	for index, group := range drawGroups(len(students), shares, random) {
+		students[index].LinkClass = LinkClasses[group]
+	}
+}
+
+func assignJoins(students []Client, waves []Wave, random *rand.Rand) {
+	shares := make([]float64, len(waves))
+	for index, wave := range waves {
+		shares[index] = wave.Share
+	}
+	for index, group := range drawGroups(len(students), shares, random) {
+		students[index].JoinAt = drawWaveTime(waves[group].At, waves[group].Over, random)
+	}
+}
+
+func assignStorms(students []Client, storms []Storm, random *rand.Rand) {
+	for _, storm := range storms {
+		for _, index := range drawSample(len(students), storm.Share, random) {
+			student, at := &students[index], drawWaveTime(storm.At, storm.Over, random)
+			if at < student.JoinAt {
+				continue
+			}
+			student.Hands = append(student.Hands, HandChange{At: at, Raised: true})
+			if storm.Hold > 0 {
+				student.Hands = append(student.Hands, HandChange{At: at + storm.Hold})
+			}
+		}
+	}
+}
+
+// drawGroups assigns count elements to groups in random order. The groups' sizes follow the relative
+// shares to within one element, so that a small class still has every link class.
+func drawGroups(count int, shares []float64, random *rand.Rand) []int {
+	total := 0.0
+	for _, share := range shares {
+		total += share
+	}
+	groups, cumulative := make([]int, 0, count), 0.0
+	for group, share := range shares {
+		cumulative += share
+		for len(groups) < int(math.Round(cumulative/total*float64(count))) {
+			groups = append(groups, group)
+		}
+	}
+	random.Shuffle(count, func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+	return groups
+}
+
+// drawSample returns the given share of the indexes below count.
+func drawSample(count int, share float64, random *rand.Rand) []int {
+	return random.Perm(count)[:int(math.Round(share*float64(count)))]
+}
+
+func drawWaveTime(at, over time.Duration, random *rand.Rand) time.Duration {
+	return DurationRange{at, at + over}.Draw(random)
+}

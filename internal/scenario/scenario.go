@@ -1,0 +1,198 @@
+// Package scenario defines the seeded YAML files that describe a test lesson, and expands a file and
+// a seed into a plan. Real processes and the simulator run the same plan.
+package scenario
+
+import (
+	"time"
+)
+
+// Scenario is the content of a scenario file. Every time in it counts from the teachers' join.
+type Scenario struct {
+	Name     string        `yaml:"name"`
+	Seed     uint64        `yaml:"seed"`
+	Duration time.Duration `yaml:"duration"`
+	Cluster  Cluster       `yaml:"cluster"`
+	// Links gives the relative share of viewers in each link class.
+	Links   map[string]float64 `yaml:"links"`
+	Clocks  Clocks             `yaml:"clocks"`
+	Classes []Class            `yaml:"classes"`
+	Faults  []Fault            `yaml:"faults"`
+	Checks  Checks             `yaml:"checks"`
+}
+
+// Cluster describes the server processes.
+type Cluster struct {
+	Regions []string `yaml:"regions"`
+	// RoundTrip is drawn once for each pair of regions that RoundTrips does not list.
+	RoundTrip  DurationRange     `yaml:"round_trip"`
+	RoundTrips []RegionRoundTrip `yaml:"round_trips"`
+	// FloorCount and CoreCount are totals, which are spread over the regions.
+	FloorCount        int `yaml:"floors"`
+	CoreCount         int `yaml:"cores"`
+	HubsPerRegion     int `yaml:"hubs_per_region"`
+	EdgesPerRegion    int `yaml:"edges_per_region"`
+	GatewaysPerRegion int `yaml:"gateways_per_region"`
+	WorkersPerEdge    int `yaml:"workers_per_edge"`
+	// CPUCount confines all server processes together to that many CPUs, and the load generator to
+	// the others. With 0 they share every CPU.
+	CPUCount int `yaml:"cpus"`
+}
+
+// RegionRoundTrip sets the round-trip time between two regions.
+type RegionRoundTrip struct {
+	Between []string      `yaml:"between"`
+	Time    time.Duration `yaml:"time"`
+}
+
+// Clocks bounds the error of each client's clock, in either direction.
+type Clocks struct {
+	MaxOffset   time.Duration `yaml:"max_offset"`
+	MaxDriftPPM float64       `yaml:"max_drift_ppm"`
+}
+
+// Class describes one class and the behaviour of its people.
+type Class struct {
+	Name        string `yaml:"name"`
+	ViewerCount int    `yaml:"viewers"`
+	// Region is the teacher's region. By default classes take the regions in turn.
+	Region string `yaml:"region"`
+	// SmallScreenShare is the share of viewers that ask for the middle layer at most.
+	SmallScreenShare float64 `yaml:"small_screen_share"`
+	Media            Media   `yaml:"media"`
+	Talk             Talk    `yaml:"talk"`
+	Strokes          Strokes `yaml:"strokes"`
+	Stage            Stage   `yaml:"stage"`
+	Storms           []Storm `yaml:"storms"`
+	// Joins spreads the viewers' joins over waves. The shares are relative.
+	Joins  []Wave `yaml:"joins"`
+	Leaves []Wave `yaml:"leaves"`
+}
+
+// Media sets the rates of the synthetic frames.
+type Media struct {
+	AudioKbps int `yaml:"audio_kbps"`
+	// TeacherKbps and TeacherFrameRates have one element per spatial layer, lowest first.
+	TeacherKbps       []int         `yaml:"teacher_kbps"`
+	TeacherFrameRates []int         `yaml:"teacher_frame_rates"`
+	StudentKbps       int           `yaml:"student_kbps"`
+	KeyframeInterval  time.Duration `yaml:"keyframe_interval"`
+}
+
+// Talk is the pattern of speech.
+type Talk struct {
+	Sentence DurationRange `yaml:"sentence"`
+	// Pause is the silence between two sentences. 0 makes a monologue.
+	Pause DurationRange `yaml:"pause"`
+	// MaxVoices bounds the people who speak at once, the teacher included.
+	MaxVoices int `yaml:"max_voices"`
+	// Turn is the time after which other stage slots get to speak.
+	Turn time.Duration `yaml:"turn"`
+}
+
+// Strokes is the teacher's drawing.
+type Strokes struct {
+	PerSecond  float64       `yaml:"per_second"`
+	PointCount int           `yaml:"points"`
+	Bursts     []StrokeBurst `yaml:"bursts"`
+}
+
+// StrokeBurst is Count additional strokes at once.
+type StrokeBurst struct {
+	At    time.Duration `yaml:"at"`
+	Count int           `yaml:"count"`
+}
+
+// Stage is the pattern of promotions and demotions.
+type Stage struct {
+	// Start is the time of the first invitation, and Interval the mean time between two. An Interval
+	// of 0 leaves only the Bursts.
+	Start    time.Duration `yaml:"start"`
+	Interval time.Duration `yaml:"interval"`
+	// Stay is the time from a grant to its end.
+	Stay DurationRange `yaml:"stay"`
+	// AcceptDelay is the time that a student takes to consent to an invitation.
+	AcceptDelay DurationRange `yaml:"accept_delay"`
+	// LeaveShare is the share of students who leave the stage without waiting for the teacher.
+	LeaveShare float64 `yaml:"leave_share"`
+	// ToggleShare is the share of promotions that the teacher revokes after ToggleStay and repeats at once.
+	ToggleShare float64       `yaml:"toggle_share"`
+	ToggleStay  DurationRange `yaml:"toggle_stay"`
+	Bursts      []StageBurst  `yaml:"bursts"`
+}
+
+// StageBurst is Count invitations at once. Floor control must refuse those beyond the free slots.
+type StageBurst struct {
+	At    time.Duration `yaml:"at"`
+	Count int           `yaml:"count"`
+}
+
+// Storm makes Share of a class raise their hands between At and At+Over, and lower them Hold later.
+type Storm struct {
+	At    time.Duration `yaml:"at"`
+	Over  time.Duration `yaml:"over"`
+	Share float64       `yaml:"share"`
+	Hold  time.Duration `yaml:"hold"`
+}
+
+// Wave makes Share of a class join, or leave, between At and At+Over.
+type Wave struct {
+	At    time.Duration `yaml:"at"`
+	Over  time.Duration `yaml:"over"`
+	Share float64       `yaml:"share"`
+}
+
+// Checks selects the results that decide whether a run passes. All others are only reported.
+type Checks struct {
+	// Enforce maps a target, such as "T1", to the link classes in which it must hold, or to [all].
+	Enforce map[string][]string `yaml:"enforce"`
+	// Limits replaces the limits of the named checks.
+	Limits map[string]float64 `yaml:"limits"`
+	// MinPromotions and MinDemotions fail a run that exercised too few stage changes.
+	MinPromotions int `yaml:"min_promotions"`
+	MinDemotions  int `yaml:"min_demotions"`
+}
+
+// AllLinks, in Checks.Enforce, stands for every link class.
+const AllLinks = "all"
+
+// getDefaultScenario returns the reference workload without classes. Parse fills in the maps and
+// slices, because decoding would merge a file's values into them.
+func getDefaultScenario() Scenario {
+	return Scenario{
+		Seed:     1,
+		Duration: 40 * time.Second,
+		Cluster: Cluster{
+			Regions:    []string{"west", "east"},
+			RoundTrip:  DurationRange{20 * time.Millisecond, 70 * time.Millisecond},
+			FloorCount: 3, CoreCount: 2, HubsPerRegion: 2, EdgesPerRegion: 2, GatewaysPerRegion: 1, WorkersPerEdge: 1,
+		},
+		Clocks: Clocks{MaxOffset: 10 * time.Second, MaxDriftPPM: 100},
+	}
+}
+
+// UnmarshalYAML decodes a class over the values of the reference workload.
+func (c *Class) UnmarshalYAML(decode func(any) error) error {
+	type plainClass Class
+	*c = Class{
+		SmallScreenShare: 0.5,
+		Media: Media{
+			AudioKbps: 32, TeacherKbps: []int{150, 450, 1200}, TeacherFrameRates: []int{15, 30, 30},
+			StudentKbps: 100, KeyframeInterval: 2 * time.Second,
+		},
+		Talk: Talk{
+			Sentence:  DurationRange{time.Second, 5 * time.Second},
+			Pause:     DurationRange{200 * time.Millisecond, time.Second},
+			MaxVoices: 3, Turn: 3 * time.Second,
+		},
+		Strokes: Strokes{PerSecond: 10, PointCount: 12},
+		Stage: Stage{
+			Start: 8 * time.Second, Interval: 4 * time.Second,
+			Stay:        DurationRange{6 * time.Second, 10 * time.Second},
+			AcceptDelay: DurationRange{200 * time.Millisecond, 800 * time.Millisecond},
+			LeaveShare:  0.25,
+			ToggleStay:  DurationRange{100 * time.Millisecond, 500 * time.Millisecond},
+		},
+		Joins: []Wave{{At: time.Second, Over: 5 * time.Second, Share: 1}},
+	}
+	return decode((*plainClass)(c))
+}

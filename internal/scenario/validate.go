@@ -1,0 +1,220 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Limits of a scenario, above the largest evening that the system is meant for.
+const (
+	maxDuration    = 6 * time.Hour
+	maxViewerCount = 1_000_000
+	maxNodeCount   = 1000
+	maxPointCount  = 100
+	targetCount    = 18
+)
+
+// LinkClasses lists the names of the link classes, best first.
+var LinkClasses = []string{"clean", "fair", "poor", "bad"}
+
+type violation struct{ path, message string }
+
+// validator collects every violation, so that one run reports them all.
+type validator struct {
+	scenario   *Scenario
+	violations []violation
+}
+
+func (v *validator) reject(path, format string, args ...any) {
+	v.violations = append(v.violations, violation{path, fmt.Sprintf(format, args...)})
+}
+
+func requireRange[T cmp.Ordered](v *validator, path string, value, minimum, maximum T) {
+	if isInRange := value >= minimum && value <= maximum; !isInRange { // also rejects NaN
+		v.reject(path, "%v is outside the range %v to %v", value, minimum, maximum)
+	}
+}
+
+func requireOneOf[T comparable](v *validator, path string, value T, allowed ...T) {
+	if !slices.Contains(allowed, value) {
+		v.reject(path, "%q is not one of %v", fmt.Sprint(value), allowed)
+	}
+}
+
+func (v *validator) requireTime(path string, value time.Duration) {
+	requireRange(v, path, value, 0, v.scenario.Duration)
+}
+
+func (v *validator) validateScenario(s *Scenario) {
+	v.scenario = s
+	requireRange(v, "duration", s.Duration, time.Second, maxDuration)
+	v.validateCluster(&s.Cluster)
+	totalShare := 0.0
+	for _, name := range slices.Sorted(maps.Keys(s.Links)) {
+		requireOneOf(v, "links."+name, name, LinkClasses...)
+		requireRange(v, "links."+name, s.Links[name], 0, maxViewerCount)
+		totalShare += s.Links[name]
+	}
+	if totalShare == 0 {
+		v.reject("links", "the shares add up to 0")
+	}
+	requireRange(v, "clocks.max_offset", s.Clocks.MaxOffset, 0, time.Hour)
+	requireRange(v, "clocks.max_drift_ppm", s.Clocks.MaxDriftPPM, 0, 10_000)
+	if len(s.Classes) == 0 {
+		v.reject("classes", "at least one class is required")
+	}
+	for index := range s.Classes {
+		path, c := fmt.Sprintf("classes[%d]", index), &s.Classes[index]
+		if slices.ContainsFunc(s.Classes[:index], func(other Class) bool { return other.Name == c.Name }) {
+			v.reject(path+".name", "%q names two classes", c.Name)
+		}
+		v.validateClass(path, c)
+	}
+	if count := s.GetViewerCount(); count > maxViewerCount {
+		v.reject("classes", "%d viewers exceed the limit of %d", count, maxViewerCount)
+	}
+	for index, fault := range s.Faults {
+		v.validateFault(fmt.Sprintf("faults[%d]", index), fault)
+	}
+	v.validateChecks(&s.Checks)
+}
+
+func (v *validator) validateCluster(c *Cluster) {
+	if len(c.Regions) == 0 {
+		v.reject("cluster.regions", "at least one region is required")
+	}
+	for index, region := range c.Regions {
+		if region == "" || slices.Contains(c.Regions[:index], region) {
+			v.reject(fmt.Sprintf("cluster.regions[%d]", index), "%q is empty or repeated", region)
+		}
+	}
+	for index, pair := range c.RoundTrips {
+		path := fmt.Sprintf("cluster.round_trips[%d]", index)
+		if len(pair.Between) != 2 || pair.Between[0] == pair.Between[1] {
+			v.reject(path+".between", "%q is not two different regions", pair.Between)
+		}
+		for _, region := range pair.Between {
+			requireOneOf(v, path+".between", region, c.Regions...)
+		}
+		requireRange(v, path+".time", pair.Time, 0, 10*time.Second)
+	}
+	requireRange(v, "cluster.floors", c.FloorCount, 1, maxNodeCount)
+	requireRange(v, "cluster.cores", c.CoreCount, 1, maxNodeCount)
+	requireRange(v, "cluster.hubs_per_region", c.HubsPerRegion, 0, maxNodeCount)
+	requireRange(v, "cluster.edges_per_region", c.EdgesPerRegion, 1, maxNodeCount)
+	requireRange(v, "cluster.gateways_per_region", c.GatewaysPerRegion, 1, maxNodeCount)
+	requireRange(v, "cluster.workers_per_edge", c.WorkersPerEdge, 1, 64)
+	requireRange(v, "cluster.cpus", c.CPUCount, 0, 1024)
+}
+
+func (v *validator) validateClass(path string, c *Class) {
+	requireRange(v, path+".viewers", c.ViewerCount, 1, maxViewerCount)
+	requireOneOf(v, path+".region", c.Region, v.scenario.Cluster.Regions...)
+	requireRange(v, path+".small_screen_share", c.SmallScreenShare, 0, 1)
+	v.validateMedia(path+".media", &c.Media)
+	requireRange(v, path+".talk.sentence", c.Talk.Sentence.Min, wire.AudioFrameDuration, maxDuration)
+	requireRange(v, path+".talk.max_voices", c.Talk.MaxVoices, 2, class.SlotCount)
+	requireRange(v, path+".talk.turn", c.Talk.Turn, 100*time.Millisecond, maxDuration)
+	requireRange(v, path+".strokes.per_second", c.Strokes.PerSecond, 0, 100)
+	requireRange(v, path+".strokes.points", c.Strokes.PointCount, 1, maxPointCount)
+	for index, burst := range c.Strokes.Bursts {
+		v.requireTime(fmt.Sprintf("%s.strokes.bursts[%d].at", path, index), burst.At)
+		requireRange(v, fmt.Sprintf("%s.strokes.bursts[%d].count", path, index), burst.Count, 1, 1000)
+	}
+	v.validateStage(path+".stage", &c.Stage)
+	for index, storm := range c.Storms {
+		stormPath := fmt.Sprintf("%s.storms[%d]", path, index)
+		v.validateWave(stormPath, Wave{storm.At, storm.Over, storm.Share}, 1)
+		requireRange(v, stormPath+".hold", storm.Hold, 0, maxDuration)
+	}
+	if len(c.Joins) == 0 {
+		v.reject(path+".joins", "at least one wave is required")
+	}
+	for index, wave := range c.Joins {
+		v.validateWave(fmt.Sprintf("%s.joins[%d]", path, index), wave, maxViewerCount)
+	}
+	for index, wave := range c.Leaves {
+		v.validateWave(fmt.Sprintf("%s.leaves[%d]", path, index), wave, 1)
+	}
+}
+
+func (v *validator) validateMedia(path string, m *Media) {
+	requireRange(v, path+".audio_kbps", m.AudioKbps, 16, 128)
+	requireRange(v, path+".student_kbps", m.StudentKbps, 20, 1000)
+	requireRange(v, path+".keyframe_interval", m.KeyframeInterval, time.Second, 10*time.Second)
+	if len(m.TeacherKbps) != wire.LayerCount || len(m.TeacherFrameRates) != wire.LayerCount {
+		v.reject(path, "teacher_kbps %v and teacher_frame_rates %v need %d elements each",
+			m.TeacherKbps, m.TeacherFrameRates, wire.LayerCount)
+		return
+	}
+	for layer := range wire.LayerCount {
+		requireRange(v, fmt.Sprintf("%s.teacher_kbps[%d]", path, layer), m.TeacherKbps[layer], 20, 2500)
+		requireRange(v, fmt.Sprintf("%s.teacher_frame_rates[%d]", path, layer), m.TeacherFrameRates[layer], 15, 60)
+	}
+}
+
+func (v *validator) validateStage(path string, s *Stage) {
+	requireRange(v, path+".start", s.Start, 0, maxDuration)
+	if s.Interval != 0 {
+		requireRange(v, path+".interval", s.Interval, 100*time.Millisecond, maxDuration)
+	}
+	requireRange(v, path+".leave_share", s.LeaveShare, 0, 1)
+	requireRange(v, path+".toggle_share", s.ToggleShare, 0, 1)
+	for index, burst := range s.Bursts {
+		v.requireTime(fmt.Sprintf("%s.bursts[%d].at", path, index), burst.At)
+		requireRange(v, fmt.Sprintf("%s.bursts[%d].count", path, index), burst.Count, 1, 2*class.StudentSlotCount)
+	}
+}
+
+func (v *validator) validateWave(path string, wave Wave, maxShare float64) {
+	v.requireTime(path+".at", wave.At)
+	requireRange(v, path+".over", wave.Over, 0, max(0, v.scenario.Duration-wave.At))
+	if isInRange := wave.Share > 0 && wave.Share <= maxShare; !isInRange {
+		v.reject(path+".share", "%v must be above 0 and at most %v", wave.Share, maxShare)
+	}
+}
+
+func (v *validator) validateFault(path string, fault Fault) {
+	v.requireTime(path+".at", fault.At)
+	requireOneOf(v, path+".action", fault.Action, ActionKill, ActionPause, ActionRestart)
+	if fault.Action != ActionKill {
+		requireRange(v, path+".duration", fault.Duration, time.Millisecond, maxDuration)
+	} else if fault.Duration != 0 {
+		v.reject(path+".duration", "%v has no meaning for a kill, which is permanent", fault.Duration)
+	}
+	target := fault.Target
+	if target.Role != "" {
+		requireOneOf(v, path+".target.role", target.Role, RoleFloor, RoleCore, RoleHub, RoleEdge, RoleGateway)
+	}
+	if target.Region != "" {
+		requireOneOf(v, path+".target.region", target.Region, v.scenario.Cluster.Regions...)
+	}
+	if target.Select != "" {
+		requireOneOf(v, path+".target.select", target.Select, SelectRandom, SelectBusiest, SelectLeader, SelectAll)
+	}
+	if target.Select == SelectLeader && target.Role != RoleFloor {
+		v.reject(path+".target.select", "%q requires the role %q, not %q", target.Select, RoleFloor, target.Role)
+	}
+}
+
+func (v *validator) validateChecks(c *Checks) {
+	targets := make([]string, targetCount)
+	for index := range targets {
+		targets[index] = fmt.Sprintf("T%d", index+1)
+	}
+	for _, target := range slices.Sorted(maps.Keys(c.Enforce)) {
+		path := "checks.enforce." + target
+		requireOneOf(v, path, target, targets...)
+		for _, name := range c.Enforce[target] {
+			requireOneOf(v, path, name, append([]string{AllLinks}, LinkClasses...)...)
+		}
+	}
+	requireRange(v, "checks.min_promotions", c.MinPromotions, 0, maxViewerCount)
+	requireRange(v, "checks.min_demotions", c.MinDemotions, 0, maxViewerCount)
+}

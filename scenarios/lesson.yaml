@@ -1,0 +1,54 @@
+# One lesson on the reference workload: three uneven classes, 2,000 viewers, two regions.
+seed: 1
+duration: 40s
+
+cluster:
+  regions: [west, east]
+  floors: 3
+  cores: 2
+  hubs_per_region: 2
+  edges_per_region: 2
+  workers_per_edge: 2
+
+links: {clean: 6, fair: 1, poor: 1, bad: 1}
+
+classes:
+  - name: physics
+    viewers: 1400
+    joins:
+      - {at: 1s, over: 5s, share: 0.95}
+      - {at: 15s, over: 15s, share: 0.05}
+    stage: {start: 7s, interval: 1500ms, stay: 4s..7s}
+    storms:
+      - {at: 20s, over: 2s, share: 0.4, hold: 2s}
+  - name: algebra
+    viewers: 450
+    stage: {start: 7s, interval: 1800ms, stay: 3s..6s, toggle_share: 0.3}
+    strokes:
+      bursts:
+        - {at: 18s, count: 30}
+    leaves:
+      - {at: 25s, over: 10s, share: 0.05}
+  - name: biology
+    viewers: 150
+    # A monologue, during which seven students are invited at once to the six slots.
+    talk: {pause: 0s}
+    stage:
+      start: 19s
+      interval: 2s
+      stay: 6s..8s
+      bursts:
+        - {at: 9s, count: 7}
+
+checks:
+  enforce:
+    T1: [clean]
+    T2: [clean]
+    T4: [clean]
+    T5: [clean]
+    T6: [clean]
+    T7: [clean]
+    T9: [all]
+    T10: [all]
+  min_promotions: 30
+  min_demotions: 30
