@@ -1,0 +1,95 @@
+// Package web serves the browser client from assets that `make web-build` compiles into dist.
+package web
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"embed"
+	"encoding/hex"
+	"io/fs"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+// dist always holds a .gitignore, so the package compiles before the assets are built.
+//
+//go:embed all:dist
+var embedded embed.FS
+
+// contentSecurityPolicy keeps the page to its own origin. It does not restrict WebRTC.
+const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src 'self' data:; base-uri 'none'"
+
+// contentTypes lists the extensions that are served. It is explicit because the host's MIME table
+// varies, and browsers refuse scripts and WebAssembly of another type.
+var contentTypes = map[string]string{
+	".html": "text/html; charset=utf-8",
+	".css":  "text/css; charset=utf-8",
+	".js":   "text/javascript; charset=utf-8",
+	".wasm": "application/wasm",
+}
+
+// encodings lists the precompressed variants, smallest first. Browsers accept br only over HTTPS and
+// on localhost.
+var encodings = []struct{ name, suffix string }{{"br", ".br"}, {"gzip", ".gz"}}
+
+// asset is one file of dist.
+type asset struct {
+	content []byte
+	etag    string
+}
+
+// handler maps a URL path to its asset.
+type handler map[string]asset
+
+// NewHandler returns a handler of the page at "/" and of its assets. It answers 503 if the binary was
+// built without them.
+func NewHandler() http.Handler { return loadAssets(embedded) }
+
+func loadAssets(files fs.FS) handler {
+	assets := handler{}
+	// An embedded file system cannot fail to read what it lists.
+	entries, _ := fs.ReadDir(files, "dist")
+	for _, entry := range entries {
+		content, _ := fs.ReadFile(files, "dist/"+entry.Name())
+		digest := sha256.Sum256(content)
+		assets["/"+entry.Name()] = asset{content: content, etag: `"` + hex.EncodeToString(digest[:12]) + `"`}
+	}
+	return assets
+}
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	name := r.URL.Path
+	if name == "/" {
+		name = "/index.html"
+	}
+	selected, exists := h[name]
+	if !exists && name == "/index.html" {
+		http.Error(w, "this binary was built without the browser client: build it with `make build`", http.StatusServiceUnavailable)
+		return
+	}
+	contentType, isServed := contentTypes[path.Ext(name)]
+	if !exists || !isServed {
+		http.NotFound(w, r)
+		return
+	}
+	header := w.Header()
+	accepted := strings.Split(strings.ReplaceAll(r.Header.Get("Accept-Encoding"), " ", ""), ",")
+	for _, encoding := range encodings {
+		if variant, ok := h[name+encoding.suffix]; ok && slices.Contains(accepted, encoding.name) {
+			selected = variant
+			header.Set("Content-Encoding", encoding.name)
+			break
+		}
+	}
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Vary", "Accept-Encoding")
+	// The names are not versioned, so a browser revalidates on each load and usually gets a 304.
+	header.Set("Cache-Control", "no-cache")
+	header.Set("ETag", selected.etag)
+	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(selected.content))
+}
