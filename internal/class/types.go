@@ -26,6 +26,13 @@ const (
 	// MaxUserIDSize and MaxNameSize let both values fit in a ticket, which is an ICE username.
 	MaxUserIDSize = 48
 	MaxNameSize   = 60
+
+	// MaxEncodedSize bounds an encoded event, request or answer.
+	MaxEncodedSize = 1000
+	// MaxStamp, about 71 years, keeps differences of stamps within a time.Duration.
+	MaxStamp timeline.ClassTime = 1 << 51
+	// MaxRequestWindow bounds the distance between the sequences of a session's unanswered requests.
+	MaxRequestWindow = 1024
 )
 
 // EventKind discriminates Event.
@@ -127,19 +134,29 @@ const (
 	RequestListHands
 	// RequestLowerAllHands, from the teacher, empties the hand queue.
 	RequestLowerAllHands
+	// RequestEnd, from a gateway, ends the class.
+	RequestEnd
 )
 
 // Request asks floor control for a change. The author's session and Sequence form its idempotency key.
 type Request struct {
 	// Sequence numbers a session's requests from 1.
 	Sequence uint32
-	Kind     RequestKind
-	User     UserID
-	Slot     Slot
-	Fence    EventIndex
-	Reason   ReleaseReason
-	Board    BoardOperation
-	Offset   uint32
+	// Attempt counts the earlier transmissions of this request. Outbox sets it, After and Oldest.
+	Attempt uint32
+	// After is the sequence of the unanswered ordered request that must take effect first, or 0.
+	After uint32
+	// Oldest is the lowest sequence of an unanswered ordered request, or 0 if it is not known. Floor
+	// control discards the answers below it and ignores late copies of their requests.
+	Oldest uint32
+
+	Kind   RequestKind
+	User   UserID
+	Slot   Slot
+	Fence  EventIndex
+	Reason ReleaseReason
+	Board  BoardOperation
+	Offset uint32
 }
 
 // Outcome is the result of a request.
@@ -165,6 +182,8 @@ const (
 	RefusalNoQuorum
 	RefusalClassEnded
 	RefusalRateLimited
+	// RefusalBoardFull refuses a draw that would exceed MaxBoardSize.
+	RefusalBoardFull
 )
 
 // Hand is one entry of the hand queue.
@@ -178,6 +197,9 @@ type Answer struct {
 	Sequence uint32
 	Outcome  Outcome
 	Refusal  Refusal
+	// Attempt is set with RefusalNoQuorum and RefusalRateLimited, which a relay or core decides without
+	// the log: it received every transmission up to Attempt and forwarded none.
+	Attempt uint32
 	// Index and Stamp are the index and final stamp of the event that the request caused, if any.
 	Index EventIndex
 	Stamp timeline.ClassTime

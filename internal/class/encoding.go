@@ -1,0 +1,224 @@
+package class
+
+import (
+	"encoding/binary"
+	"math"
+
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// maxAnswerHeaderSize bounds the fields of an encoded answer that precede its hands.
+const maxAnswerHeaderSize = 40
+
+// MaxHandPageSize bounds the sum of GetEncodedSize over the hands of one answer.
+const MaxHandPageSize = MaxEncodedSize - maxAnswerHeaderSize
+
+// GetEncodedSize returns the number of bytes that h adds to an encoded answer.
+func (h *Hand) GetEncodedSize() int { return 2 + len(h.User) + len(h.Name) }
+
+// AppendEvent appends the encoding of event, with only the fields that its kind uses.
+func AppendEvent(dst []byte, event *Event) []byte {
+	dst = codec.AppendUint(dst, event.Index)
+	dst = codec.AppendUint(dst, event.Stamp)
+	dst = append(dst, byte(event.Kind))
+	switch event.Kind {
+	case EventInvite, EventGrant, EventRelease:
+		dst = append(dst, byte(event.Slot))
+		dst = codec.AppendBytes(dst, event.User)
+		dst = codec.AppendBytes(dst, event.Name)
+		if event.Kind == EventRelease {
+			dst = append(dst, byte(event.Reason))
+		}
+	case EventBoard:
+		dst = appendOperation(dst, &event.Board)
+	case EventEnd:
+	}
+	return dst
+}
+
+// DecodeEvent decodes exactly one valid event. The result does not alias data.
+func DecodeEvent(data []byte) (Event, error) {
+	reader := codec.NewReader(data)
+	event := Event{Index: readIndex(&reader), Stamp: readStamp(&reader), Kind: EventKind(reader.ReadByteValue())}
+	isValid := false
+	switch event.Kind {
+	case EventInvite, EventGrant, EventRelease:
+		event.Slot = Slot(reader.ReadByteValue())
+		event.User, event.Name = readPerson(&reader)
+		isValid = event.Slot.isStudent() && event.User != ""
+		if event.Kind == EventRelease {
+			event.Reason = ReleaseReason(reader.ReadByteValue())
+			isValid = isValid && event.Reason.isKnown()
+		}
+	case EventBoard:
+		event.Board = readOperation(&reader)
+		isValid = event.Board.validate() == nil
+	case EventEnd:
+		isValid = true
+	}
+	if !isValid || event.Index == 0 || !isExhausted(&reader) {
+		return Event{}, codec.ErrMalformed
+	}
+	return event, nil
+}
+
+// AppendRequest appends the encoding of request, with only the fields that its kind uses.
+func AppendRequest(dst []byte, request *Request) []byte {
+	dst = codec.AppendUint(dst, request.Sequence)
+	dst = codec.AppendUint(dst, request.Attempt)
+	dst = codec.AppendUint(dst, request.After)
+	dst = codec.AppendUint(dst, request.Oldest)
+	dst = append(dst, byte(request.Kind))
+	switch request.Kind {
+	case RequestInvite, RequestDemote:
+		dst = codec.AppendBytes(dst, request.User)
+	case RequestAccept:
+		dst = codec.AppendUint(dst, request.Fence)
+	case RequestRelease:
+		dst = codec.AppendUint(dst, request.Fence)
+		dst = append(dst, byte(request.Slot), byte(request.Reason))
+	case RequestBoard:
+		dst = appendOperation(dst, &request.Board)
+	case RequestListHands:
+		dst = codec.AppendUint(dst, request.Offset)
+	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestLowerAllHands, RequestEnd:
+	}
+	return dst
+}
+
+// DecodeRequest decodes exactly one request that passes Validate. The result does not alias data.
+func DecodeRequest(data []byte) (Request, error) {
+	reader := codec.NewReader(data)
+	request := Request{
+		Sequence: readUint32(&reader), Attempt: readUint32(&reader),
+		After: readUint32(&reader), Oldest: readUint32(&reader),
+		Kind: RequestKind(reader.ReadByteValue()),
+	}
+	switch request.Kind {
+	case RequestInvite, RequestDemote:
+		request.User = UserID(reader.ReadBytes(MaxUserIDSize))
+	case RequestAccept:
+		request.Fence = readIndex(&reader)
+	case RequestRelease:
+		request.Fence = readIndex(&reader)
+		request.Slot = Slot(reader.ReadByteValue())
+		request.Reason = ReleaseReason(reader.ReadByteValue())
+	case RequestBoard:
+		request.Board = readOperation(&reader)
+	case RequestListHands:
+		request.Offset = readUint32(&reader)
+	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestLowerAllHands, RequestEnd:
+	}
+	if !isExhausted(&reader) {
+		return Request{}, codec.ErrMalformed
+	}
+	if err := request.Validate(); err != nil {
+		return Request{}, err
+	}
+	return request, nil
+}
+
+// AppendAnswer appends the encoding of answer.
+func AppendAnswer(dst []byte, answer *Answer) []byte {
+	dst = codec.AppendUint(dst, answer.Sequence)
+	dst = append(dst, byte(answer.Outcome), byte(answer.Refusal))
+	dst = codec.AppendUint(dst, answer.Attempt)
+	dst = codec.AppendUint(dst, answer.Index)
+	dst = codec.AppendUint(dst, answer.Stamp)
+	dst = codec.AppendUint(dst, answer.HandCount)
+	dst = codec.AppendUint(dst, len(answer.Hands))
+	for _, hand := range answer.Hands {
+		dst = codec.AppendBytes(dst, hand.User)
+		dst = codec.AppendBytes(dst, hand.Name)
+	}
+	return dst
+}
+
+// DecodeAnswer decodes exactly one valid answer. The result does not alias data.
+func DecodeAnswer(data []byte) (Answer, error) {
+	reader := codec.NewReader(data)
+	answer := Answer{
+		Sequence: readUint32(&reader), Outcome: Outcome(reader.ReadByteValue()), Refusal: Refusal(reader.ReadByteValue()),
+		Attempt: readUint32(&reader), Index: readIndex(&reader), Stamp: readStamp(&reader), HandCount: readUint32(&reader),
+	}
+	for range readCount(&reader, 2) {
+		user, name := readPerson(&reader)
+		answer.Hands = append(answer.Hands, Hand{User: user, Name: name})
+	}
+	isValid := answer.Outcome >= OutcomeAccepted && answer.Outcome <= OutcomeRefused &&
+		answer.Refusal <= RefusalBoardFull && (answer.Outcome == OutcomeRefused) == (answer.Refusal != 0)
+	if !isValid || !isExhausted(&reader) {
+		return Answer{}, codec.ErrMalformed
+	}
+	return answer, nil
+}
+
+func appendOperation(dst []byte, operation *BoardOperation) []byte {
+	dst = append(dst, byte(operation.Kind))
+	dst = codec.AppendUint(dst, operation.Page)
+	if operation.Kind == BoardErase {
+		dst = codec.AppendUint(dst, operation.StrokeID)
+	}
+	if operation.Kind == BoardDraw {
+		dst = appendStroke(dst, &Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width, Points: operation.Points})
+	}
+	return dst
+}
+
+func readOperation(reader *codec.Reader) BoardOperation {
+	operation := BoardOperation{Kind: BoardOperationKind(reader.ReadByteValue()), Page: uint16(reader.ReadUint(math.MaxUint16))}
+	if operation.Kind == BoardErase {
+		operation.StrokeID = reader.ReadUint(math.MaxUint64)
+	}
+	if operation.Kind == BoardDraw {
+		stroke := readStroke(reader)
+		operation.StrokeID, operation.Color, operation.Width, operation.Points = stroke.ID, stroke.Color, stroke.Width, stroke.Points
+	}
+	return operation
+}
+
+func appendStroke(dst []byte, stroke *Stroke) []byte {
+	dst = codec.AppendUint(dst, stroke.ID)
+	dst = codec.AppendUint(dst, stroke.Color)
+	dst = append(dst, stroke.Width)
+	dst = codec.AppendUint(dst, len(stroke.Points))
+	for _, point := range stroke.Points {
+		dst = binary.BigEndian.AppendUint16(dst, point.X)
+		dst = binary.BigEndian.AppendUint16(dst, point.Y)
+		dst = append(dst, point.Pressure)
+	}
+	return dst
+}
+
+func readStroke(reader *codec.Reader) Stroke {
+	stroke := Stroke{ID: reader.ReadUint(math.MaxUint64), Color: uint32(reader.ReadUint(maxColor)), Width: reader.ReadByteValue()}
+	data := reader.ReadFixed(pointSize * readCount(reader, pointSize))
+	stroke.Points = make([]Point, len(data)/pointSize)
+	for i := range stroke.Points {
+		point := data[i*pointSize:]
+		stroke.Points[i] = Point{X: binary.BigEndian.Uint16(point), Y: binary.BigEndian.Uint16(point[2:]), Pressure: point[4]}
+	}
+	return stroke
+}
+
+func readPerson(reader *codec.Reader) (UserID, string) {
+	return UserID(reader.ReadBytes(MaxUserIDSize)), string(reader.ReadBytes(MaxNameSize))
+}
+
+// readCount reads the length of a list whose elements take at least elementSize bytes each, so that
+// a decoder never allocates more than its input justifies.
+func readCount(reader *codec.Reader, elementSize int) int {
+	return int(reader.ReadUint(uint64(reader.Len() / elementSize)))
+}
+
+func readUint32(reader *codec.Reader) uint32 { return uint32(reader.ReadUint(math.MaxUint32)) }
+
+func readIndex(reader *codec.Reader) EventIndex { return EventIndex(readUint32(reader)) }
+
+func readStamp(reader *codec.Reader) timeline.ClassTime {
+	return timeline.ClassTime(reader.ReadUint(uint64(MaxStamp)))
+}
+
+// isExhausted reports whether every read succeeded and no byte is left.
+func isExhausted(reader *codec.Reader) bool { return reader.Err() == nil && reader.Len() == 0 }

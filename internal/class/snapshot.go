@@ -1,0 +1,139 @@
+package class
+
+import (
+	"math"
+
+	"zuhra.academy/classroom/internal/codec"
+)
+
+// stateVersion is the first byte of an encoded State.
+const stateVersion = 1
+
+// minEncodedStrokeSize covers a stroke's five fixed fields and one point.
+const minEncodedStrokeSize = 5 + pointSize
+
+// AppendState appends the encoding of state. It includes the undo histories, so a decoded state
+// reacts to later events exactly as the original does. Equal states have equal encodings.
+func AppendState(dst []byte, state *State) []byte {
+	dst = append(dst, stateVersion)
+	dst = codec.AppendUint(dst, state.Index)
+	dst = codec.AppendUint(dst, state.Stamp)
+	dst = appendBool(dst, state.Ended)
+	for _, slot := range state.Stage[1:] {
+		dst = codec.AppendBytes(dst, slot.User)
+		dst = codec.AppendBytes(dst, slot.Name)
+		dst = codec.AppendUint(dst, slot.Invitation)
+		dst = codec.AppendUint(dst, slot.Grant)
+		dst = codec.AppendUint(dst, slot.Since)
+	}
+	dst = codec.AppendUint(dst, state.Board.CurrentPage)
+	dst = codec.AppendUint(dst, len(state.Board.pages))
+	for i := range state.Board.pages {
+		dst = appendPage(dst, &state.Board.pages[i])
+	}
+	return dst
+}
+
+// DecodeStateHeader decodes every field of an encoded State but Board, in constant time.
+func DecodeStateHeader(data []byte) (State, error) {
+	reader := codec.NewReader(data)
+	state := readStateHeader(&reader)
+	if err := reader.Err(); err != nil {
+		return State{}, err
+	}
+	return state, nil
+}
+
+// DecodeState decodes exactly one State. The result does not alias data.
+func DecodeState(data []byte) (State, error) {
+	reader := codec.NewReader(data)
+	state := readStateHeader(&reader)
+	state.Board.CurrentPage = uint16(reader.ReadUint(MaxPageCount - 1))
+	for range reader.ReadUint(MaxPageCount) {
+		state.Board.readPage(&reader)
+	}
+	if state.Board.size > MaxBoardSize || !isExhausted(&reader) {
+		return State{}, codec.ErrMalformed
+	}
+	return state, nil
+}
+
+func readStateHeader(reader *codec.Reader) State {
+	if reader.ReadByteValue() != stateVersion {
+		reader.Fail()
+	}
+	state := State{Index: readIndex(reader), Stamp: readStamp(reader), Ended: readBool(reader)}
+	for i := 1; i < SlotCount; i++ {
+		slot := &state.Stage[i]
+		slot.User, slot.Name = readPerson(reader)
+		slot.Invitation, slot.Grant, slot.Since = readIndex(reader), readIndex(reader), readStamp(reader)
+	}
+	return state
+}
+
+// appendPage appends the current layer, then the history from newest to oldest. A clear is followed
+// by the layer that it replaced, which is also the layer of the older records up to the next clear.
+func appendPage(dst []byte, source *page) []byte {
+	dst = appendLayer(dst, source.current)
+	dst = codec.AppendUint(dst, len(source.history))
+	for i := len(source.history) - 1; i >= 0; i-- {
+		record := source.history[i]
+		dst = append(dst, byte(record.kind))
+		if record.kind == BoardClear {
+			dst = appendLayer(dst, record.layer)
+		} else {
+			dst = codec.AppendUint(dst, record.strokeID)
+		}
+	}
+	return dst
+}
+
+func (b *Board) readPage(reader *codec.Reader) {
+	recordLayer := b.readLayer(reader)
+	result := page{current: recordLayer, history: make([]undoRecord, reader.ReadUint(MaxUndoDepth))}
+	for i := len(result.history) - 1; i >= 0; i-- {
+		record := undoRecord{kind: BoardOperationKind(reader.ReadByteValue())}
+		switch record.kind {
+		case BoardClear:
+			recordLayer = b.readLayer(reader)
+		case BoardDraw, BoardErase:
+			record.strokeID = reader.ReadUint(math.MaxUint64)
+		default:
+			reader.Fail()
+		}
+		record.layer = recordLayer
+		result.history[i] = record
+	}
+	b.pages = append(b.pages, result)
+}
+
+func appendLayer(dst []byte, source *layer) []byte {
+	dst = codec.AppendUint(dst, source.strokes.Len())
+	for stroke := range source.getStrokes() {
+		dst = appendBool(appendStroke(dst, stroke), stroke.erased)
+	}
+	return dst
+}
+
+func (b *Board) readLayer(reader *codec.Reader) *layer {
+	result := &layer{}
+	for range readCount(reader, minEncodedStrokeSize) {
+		stroke := readStroke(reader)
+		if len(stroke.Points) == 0 || result.findStroke(stroke.ID) != nil || b.size > MaxBoardSize {
+			reader.Fail()
+			break
+		}
+		b.size += result.addStroke(&stroke)
+		result.setErased(stroke.ID, readBool(reader))
+	}
+	return result
+}
+
+func appendBool(dst []byte, value bool) []byte {
+	if value {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
+
+func readBool(reader *codec.Reader) bool { return reader.ReadUint(1) == 1 }

@@ -1,0 +1,72 @@
+package class
+
+import "zuhra.academy/classroom/internal/timeline"
+
+// State is the result of a prefix of a class's events. The zero value is a new class. A copy of a
+// State shares its Board's memory, so only one of the two may be used afterwards.
+type State struct {
+	// Index is the index of the last applied event, and Stamp the highest stamp so far.
+	Index EventIndex
+	Stamp timeline.ClassTime
+	Ended bool
+	Stage Stage
+	Board Board
+}
+
+// Apply applies event, which the caller has checked to follow s.Index. It does not retain event.
+func (s *State) Apply(event *Event) {
+	s.Index = event.Index
+	s.Stamp = max(s.Stamp, event.Stamp)
+	s.Stage.Apply(event)
+	if event.Kind == EventBoard {
+		s.Board.Apply(&event.Board)
+	}
+	if event.Kind == EventEnd {
+		s.Ended = true
+	}
+}
+
+// Apply applies event if it changes the stage. EventEnd frees every slot.
+func (s *Stage) Apply(event *Event) {
+	if event.Kind == EventEnd {
+		*s = Stage{}
+	}
+	if !event.Slot.isStudent() {
+		return
+	}
+	slot := &s[event.Slot]
+	switch event.Kind {
+	case EventInvite:
+		*slot = SlotState{User: event.User, Name: event.Name, Invitation: event.Index, Since: event.Stamp}
+	case EventGrant:
+		slot.User, slot.Name, slot.Grant, slot.Since = event.User, event.Name, event.Index, event.Stamp
+	case EventRelease:
+		*slot = SlotState{}
+	case EventBoard, EventEnd:
+	}
+}
+
+// FindUser returns the slot that user is invited to or speaks in.
+func (s *Stage) FindUser(user UserID) (Slot, bool) {
+	if user == "" {
+		return 0, false
+	}
+	return s.findOccupant(user)
+}
+
+// FindFreeSlot returns the lowest free student slot.
+func (s *Stage) FindFreeSlot() (Slot, bool) { return s.findOccupant("") }
+
+func (s *Stage) findOccupant(user UserID) (Slot, bool) {
+	for slot := Slot(1); slot <= StudentSlotCount; slot++ {
+		if s[slot].User == user {
+			return slot, true
+		}
+	}
+	return 0, false
+}
+
+// GetFence returns the index of the event that holds the slot: its grant, else its invitation, else 0.
+func (s *SlotState) GetFence() EventIndex { return max(s.Invitation, s.Grant) }
+
+func (s Slot) isStudent() bool { return s >= 1 && s <= StudentSlotCount }

@@ -1,0 +1,74 @@
+package class
+
+import "errors"
+
+// Errors of Request.Validate.
+var (
+	ErrRequestKind = errors.New("request kind is unknown")
+	ErrOrdering    = errors.New("request fields After and Oldest must precede Sequence by less than 1024")
+	ErrUser        = errors.New("request field User must have 1 to 48 bytes")
+	ErrFence       = errors.New("request field Fence must be an event index, from 1")
+	ErrRelease     = errors.New("release request needs a Slot from 1 to 6 and a known Reason")
+	ErrBoardKind   = errors.New("board operation kind is unknown")
+	ErrPage        = errors.New("board operation field Page must be below 256")
+	ErrColor       = errors.New("board operation field Color must be at most 0xFFFFFF")
+	ErrPointCount  = errors.New("board draw operation must have 1 to 180 Points")
+)
+
+// Validate checks the fields that r.Kind uses. The encoding omits all others.
+func (r *Request) Validate() error {
+	if r.After != 0 && r.After >= r.Sequence {
+		return ErrOrdering
+	}
+	if r.Oldest > r.Sequence || (r.Oldest != 0 && r.Sequence-r.Oldest >= MaxRequestWindow) {
+		return ErrOrdering
+	}
+	switch r.Kind {
+	case RequestInvite, RequestDemote:
+		if r.User == "" || len(r.User) > MaxUserIDSize {
+			return ErrUser
+		}
+	case RequestAccept, RequestRelease:
+		if r.Fence == 0 {
+			return ErrFence
+		}
+		if r.Kind == RequestRelease && (!r.Slot.isStudent() || !r.Reason.isKnown()) {
+			return ErrRelease
+		}
+	case RequestBoard:
+		return r.Board.validate()
+	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestListHands, RequestLowerAllHands, RequestEnd:
+	default:
+		return ErrRequestKind
+	}
+	return nil
+}
+
+func (o *BoardOperation) validate() error {
+	switch {
+	case o.Kind < BoardDraw || o.Kind > BoardShowPage:
+		return ErrBoardKind
+	case o.Page >= MaxPageCount:
+		return ErrPage
+	case o.Kind == BoardDraw && o.Color > maxColor:
+		return ErrColor
+	case o.Kind == BoardDraw && (len(o.Points) == 0 || len(o.Points) > MaxOperationPointCount):
+		return ErrPointCount
+	}
+	return nil
+}
+
+func (r ReleaseReason) isKnown() bool { return r >= ReleaseDemoted && r <= ReleaseDisconnected }
+
+// IsOrdered reports whether a session's requests of this kind take effect in sequence order. The
+// other kinds are idempotent in any order: a hand by its counter, a release by its fence.
+func (k RequestKind) IsOrdered() bool {
+	return k != RequestRaiseHand && k != RequestLowerHand && k != RequestRelease && k != RequestEnd
+}
+
+// IsPromotion reports whether a request of this kind is refused while floor control has no quorum.
+func (k RequestKind) IsPromotion() bool { return k == RequestInvite || k == RequestAccept }
+
+// IsLocal reports whether the refusal depends on the condition of the relay or core that decided it,
+// so that another transmission of the request could have another outcome.
+func (r Refusal) IsLocal() bool { return r == RefusalNoQuorum || r == RefusalRateLimited }
