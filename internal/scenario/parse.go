@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
 )
 
@@ -37,7 +39,7 @@ func Parse(source []byte) (*Scenario, error) {
 	}
 	s := getDefaultScenario()
 	if err := yaml.UnmarshalWithOptions(source, &s, yaml.Strict()); err != nil {
-		return nil, err
+		return nil, addPosition(source, err)
 	}
 	if s.Links == nil {
 		s.Links = map[string]float64{"clean": 6, "fair": 1, "poor": 1, "bad": 1}
@@ -61,6 +63,19 @@ func Parse(source []byte) (*Scenario, error) {
 		return nil, err
 	}
 	return &s, nil
+}
+
+// addPosition locates the errors of time.ParseDuration, which the decoder returns without a position.
+func addPosition(source []byte, err error) error {
+	if _, hasPosition := errors.AsType[yaml.Error](err); hasPosition {
+		return err
+	}
+	for _, token := range lexer.Tokenize(string(source)) {
+		if strings.HasSuffix(err.Error(), strconv.Quote(token.Value)) {
+			return &yaml.SyntaxError{Message: err.Error(), Token: token}
+		}
+	}
+	return err
 }
 
 // formatLinePrefix names the line of path in source or, for a default value, that of its nearest ancestor.

@@ -10,6 +10,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/netem"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -43,7 +44,7 @@ type Client struct {
 	User                           class.UserID
 	// Seed seeds the client's media and behaviour.
 	Seed      uint64
-	LinkClass string
+	LinkClass netem.Class
 	// LinkSeed seeds the parameters and the loss trace of the client's link.
 	LinkSeed uint64
 	// LayerCount is the number of spatial layers that the screen can use.
@@ -54,6 +55,11 @@ type Client struct {
 	JoinAt, LeaveAt time.Duration
 	// Hands is ordered by time.
 	Hands []HandChange
+}
+
+// NewLink returns a model of the client's access link. All copies have the same loss trace.
+func (c *Client) NewLink() *netem.Link {
+	return netem.NewLink(netem.DrawProfile(c.LinkClass, c.LinkSeed), c.LinkSeed)
 }
 
 // HandChange raises or lowers a student's hand.
@@ -164,7 +170,7 @@ func (p *Plan) addClient(role link.Role, random *rand.Rand) *Client {
 	p.Clients = append(p.Clients, Client{
 		Index: len(p.Clients), ClassIndex: len(p.Classes), Role: role,
 		User: class.UserID(fmt.Sprintf("%s-%d", prefix, len(p.Clients))),
-		Seed: random.Uint64(), LinkClass: LinkClasses[0], LinkSeed: random.Uint64(), LayerCount: wire.LayerCount,
+		Seed: random.Uint64(), LinkClass: netem.Clean, LinkSeed: random.Uint64(), LayerCount: wire.LayerCount,
 		ClockOffset:   DurationRange{-clocks.MaxOffset, clocks.MaxOffset}.Draw(random),
 		ClockDriftPPM: (2*random.Float64() - 1) * clocks.MaxDriftPPM,
 		LeaveAt:       p.Scenario.Duration,
@@ -173,12 +179,12 @@ func (p *Plan) addClient(role link.Role, random *rand.Rand) *Client {
 }
 
 func assignLinkClasses(students []Client, links map[string]float64, random *rand.Rand) {
-	shares := make([]float64, len(LinkClasses))
-	for index, name := range LinkClasses {
-		shares[index] = links[name]
+	shares := make([]float64, netem.ClassCount)
+	for index := range shares {
+		shares[index] = links[netem.Class(index).String()]
 	}
 	for index, group := range drawGroups(len(students), shares, random) {
-		students[index].LinkClass = LinkClasses[group]
+		students[index].LinkClass = netem.Class(group)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"zuhra.academy/classroom/internal/netem"
 )
 
 const (
@@ -55,9 +57,9 @@ func drawInvitations(stage *Stage, duration time.Duration, random *rand.Rand) []
 func assignVolunteers(students []Client, invitations []Invitation, firstTurn int, random *rand.Rand) {
 	// The least recent volunteer is first.
 	order := random.Perm(len(students))
-	lossyClasses := LinkClasses[1:]
+	lossyClasses := []netem.Class{netem.Fair, netem.Poor, netem.Bad}
 	for index, invitation := range invitations {
-		at, linkClass := max(0, invitation.At-handLeadTime), LinkClasses[0]
+		at, linkClass := max(0, invitation.At-handLeadTime), netem.Clean
 		if index%2 == 1 {
 			linkClass = lossyClasses[(firstTurn+index/2)%len(lossyClasses)]
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/netem"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -19,9 +20,6 @@ const (
 	maxPointCount  = 100
 	targetCount    = 18
 )
-
-// LinkClasses lists the names of the link classes, best first.
-var LinkClasses = []string{"clean", "fair", "poor", "bad"}
 
 type violation struct{ path, message string }
 
@@ -51,13 +49,19 @@ func (v *validator) requireTime(path string, value time.Duration) {
 	requireRange(v, path, value, 0, v.scenario.Duration)
 }
 
+func (v *validator) requireLinkClass(path, name string) {
+	if _, err := netem.ParseClass(name); err != nil {
+		v.reject(path, "%v", err)
+	}
+}
+
 func (v *validator) validateScenario(s *Scenario) {
 	v.scenario = s
 	requireRange(v, "duration", s.Duration, time.Second, maxDuration)
 	v.validateCluster(&s.Cluster)
 	totalShare := 0.0
 	for _, name := range slices.Sorted(maps.Keys(s.Links)) {
-		requireOneOf(v, "links."+name, name, LinkClasses...)
+		v.requireLinkClass("links."+name, name)
 		requireRange(v, "links."+name, s.Links[name], 0, maxViewerCount)
 		totalShare += s.Links[name]
 	}
@@ -212,7 +216,9 @@ func (v *validator) validateChecks(c *Checks) {
 		path := "checks.enforce." + target
 		requireOneOf(v, path, target, targets...)
 		for _, name := range c.Enforce[target] {
-			requireOneOf(v, path, name, append([]string{AllLinks}, LinkClasses...)...)
+			if name != AllLinks {
+				v.requireLinkClass(path, name)
+			}
 		}
 	}
 	requireRange(v, "checks.min_promotions", c.MinPromotions, 0, maxViewerCount)
