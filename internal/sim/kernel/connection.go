@@ -1,0 +1,194 @@
+package kernel
+
+import (
+	"fmt"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/netem"
+)
+
+const (
+	// srtpOverhead is the RTP header and the AES-GCM tag.
+	srtpOverhead = 28
+	// IdleTimeout closes a connection on which nothing has arrived.
+	IdleTimeout = 30 * time.Second
+)
+
+type endpointState uint8
+
+const (
+	stateHandshaking endpointState = iota
+	stateOpen
+	stateClosed
+)
+
+// endpoint is one end of a connection.
+type endpoint struct {
+	host  *Host
+	id    link.ConnID
+	state endpointState
+	// peer is nil while a dialer has found no acceptor.
+	peer  *endpoint
+	route *route
+	// identity is the dialer's ticket. It is nil on the dialer's own endpoint.
+	identity    *link.Identity
+	lastArrival time.Duration
+	handshake   handshake
+}
+
+// hostNetwork is the link.Network view of a Host.
+type hostNetwork Host
+
+// Dial starts a handshake, or connects at once to a worker of the same process.
+func (n *hostNetwork) Dial(target link.Address, classRoute link.ClassRoute) link.ConnID {
+	host := (*Host)(n)
+	dialer := &endpoint{host: host}
+	dialer.assignID()
+	identity := host.process.identity
+	if host.process.node != 0 {
+		identity.Class = classRoute
+	}
+	dialer.handshake = handshake{target: host.kernel.nodes[target.Node], ticket: identity, start: host.kernel.now}
+	switch dialer.handshake.target {
+	case nil:
+		dialer.scheduleEvent(host.kernel.now, eventClose)
+	case host.process:
+		dialer.connectInProcess(host.process.findHost(target.Port))
+	default:
+		dialer.sendDialerFlight(0)
+	}
+	return dialer.id
+}
+
+// Send panics on a datagram that the real transport could not carry.
+func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
+	sender := (*Host)(n).findEndpoint(conn)
+	for _, datagram := range datagrams {
+		if len(datagram) > link.MaxDatagramSize {
+			panic(fmt.Sprintf("kernel: %T sent a datagram of %d bytes, above link.MaxDatagramSize (%d)", n.timer, len(datagram), link.MaxDatagramSize))
+		}
+		if sender == nil || sender.state != stateOpen {
+			continue
+		}
+		delivery := sender.transmitPacket(len(datagram) + srtpOverhead)
+		for _, arrival := range delivery.Arrivals[:delivery.Count] {
+			e := sender.peer.scheduleEvent(arrival, eventDatagram)
+			e.data = append(e.data, datagram...)
+		}
+	}
+}
+
+// Close tells the peer only within a process. Across the network the peer's idle timeout follows.
+func (n *hostNetwork) Close(conn link.ConnID) {
+	closed := (*Host)(n).findEndpoint(conn)
+	if closed == nil {
+		return
+	}
+	closed.releaseID()
+	if closed.peer != nil && closed.peer.host.process == n.process {
+		closed.peer.scheduleEvent(n.kernel.now+inProcessDelay, eventClose)
+	}
+}
+
+func (h *Host) findEndpoint(conn link.ConnID) *endpoint {
+	if conn == 0 || conn > link.ConnID(len(h.endpoints)) {
+		return nil
+	}
+	return h.endpoints[conn-1]
+}
+
+func (e *endpoint) assignID() {
+	e.host.endpoints = append(e.host.endpoints, e)
+	e.id = link.ConnID(len(e.host.endpoints))
+}
+
+func (e *endpoint) releaseID() {
+	e.state = stateClosed
+	if e.id != 0 {
+		e.host.endpoints[e.id-1] = nil
+	}
+}
+
+func (e *endpoint) scheduleEvent(at time.Duration, kind eventKind) *event {
+	scheduled := e.host.kernel.addEvent(at, kind)
+	scheduled.host, scheduled.endpoint = e.host, e
+	return scheduled
+}
+
+// attachAcceptor creates the other end of a dialer's connection on host.
+func (e *endpoint) attachAcceptor(host *Host) {
+	k, ticket := e.host.kernel, e.handshake.ticket
+	e.route = k.getRoute(e.host.process, host.process)
+	e.peer = &endpoint{host: host, peer: e, route: k.getRoute(host.process, e.host.process), identity: &ticket}
+}
+
+func (e *endpoint) connectInProcess(host *Host) {
+	at := e.host.kernel.now + inProcessDelay
+	if host == nil || host.machine == nil {
+		e.scheduleEvent(at, eventClose)
+		return
+	}
+	e.attachAcceptor(host)
+	e.peer.scheduleEvent(at, eventOpen)
+	e.scheduleEvent(at, eventOpen)
+}
+
+// transmitPacket returns the arrivals at the peer of a packet with payloadSize bytes of UDP payload.
+func (e *endpoint) transmitPacket(payloadSize int) netem.Delivery {
+	k := e.host.kernel
+	if e.route.isBlocked {
+		k.stats.PartitionDrops++
+		return netem.Delivery{}
+	}
+	if e.route.path != nil {
+		return e.route.path.Send(k.now, payloadSize)
+	}
+	delivery := netem.Delivery{Count: 1, Arrivals: [2]time.Duration{k.now}}
+	if accessLink := e.host.process.accessLink; accessLink != nil {
+		delivery = accessLink.Up.Send(k.now, payloadSize)
+	} else if accessLink := e.peer.host.process.accessLink; accessLink != nil {
+		delivery = accessLink.Down.Send(k.now, payloadSize)
+	}
+	delivery.Arrivals[0] += e.route.delay
+	delivery.Arrivals[1] += e.route.delay
+	return delivery
+}
+
+func (e *endpoint) openConnection() {
+	if e.state != stateHandshaking {
+		return
+	}
+	if e.id == 0 {
+		e.assignID()
+	}
+	e.state, e.lastArrival = stateOpen, e.host.kernel.now
+	if e.peer.host.process != e.host.process {
+		e.scheduleEvent(e.lastArrival+IdleTimeout, eventIdleCheck)
+	}
+	e.host.machine.HandleOpen(e.host.beginCall(eventOpen, nil), e.id, e.identity)
+}
+
+// failConnection ends a dial or an open connection, and tells the machine.
+func (e *endpoint) failConnection() {
+	if e.state != stateClosed {
+		e.releaseID()
+		e.host.machine.HandleClose(e.host.beginCall(eventClose, nil), e.id)
+	}
+}
+
+func (e *endpoint) receiveDatagram(datagram []byte) {
+	if e.state == stateOpen {
+		e.lastArrival = e.host.kernel.now
+		e.host.kernel.stats.DatagramCount++
+		e.host.machine.HandleDatagram(e.host.beginCall(eventDatagram, datagram), e.id, datagram)
+	}
+}
+
+func (e *endpoint) checkIdleTimeout() {
+	if expiry := e.lastArrival + IdleTimeout; e.state == stateOpen && expiry > e.host.kernel.now {
+		e.scheduleEvent(expiry, eventIdleCheck)
+	} else {
+		e.failConnection()
+	}
+}
