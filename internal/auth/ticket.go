@@ -1,0 +1,164 @@
+package auth
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+const (
+	// MaxTicketLength is the longest ICE username fragment that browsers accept.
+	MaxTicketLength = 255
+	// TicketKeySize is the size of the cluster's ticket key.
+	TicketKeySize = 32
+	// TicketLifetime outlasts a lesson, so a client reconnects after its token has expired.
+	TicketLifetime = 12 * time.Hour
+
+	fingerprintPrefixSize = 16
+	// icePasswordSize encodes to 24 characters; ICE requires at least 22.
+	icePasswordSize = 18
+)
+
+// Errors of TicketSealer.Open.
+var (
+	ErrTicketInvalid = errors.New("ticket is malformed or was not sealed with the cluster's ticket key")
+	ErrTicketExpired = errors.New("ticket has expired")
+)
+
+// ticketEncoding uses only characters that are valid in an ICE username fragment.
+var ticketEncoding = base64.RawStdEncoding.Strict()
+
+// FingerprintPrefix is the part of a Fingerprint that a ticket holds.
+type FingerprintPrefix [fingerprintPrefixSize]byte
+
+// Ticket admits the holder of one certificate to every media node of one class.
+type Ticket struct {
+	Identity link.Identity
+	// Expiry has a resolution of one second.
+	Expiry time.Time
+	// Certificate identifies the DTLS certificate that the holder must present.
+	Certificate FingerprintPrefix
+}
+
+// MatchesCertificate reports whether the ticket was issued for the DER-encoded certificate.
+func (t *Ticket) MatchesCertificate(der []byte) bool {
+	return GetFingerprint(der).GetPrefix() == t.Certificate
+}
+
+// ticketHeader is the fixed-size start of a ticket's plaintext; the user ID and the name follow it.
+// With the key ID, nonce and tag, the largest ticket has 182 of the 191 bytes that fit.
+type ticketHeader struct {
+	Class             link.ClassRoute
+	Role              link.Role
+	Node              link.NodeID
+	Session           uint64
+	ExpiryUnixSeconds uint32
+	Certificate       FingerprintPrefix
+	UserSize          uint8
+}
+
+// TicketSealer seals and opens tickets with one key. It is safe for concurrent use.
+type TicketSealer struct {
+	// keyID starts every ticket, so that a node with several keys can select one without trial decryption.
+	keyID       byte
+	aead        cipher.AEAD
+	passwordKey []byte
+}
+
+// NewTicketSealer returns a sealer for key, which has TicketKeySize bytes.
+func NewTicketSealer(key []byte) (*TicketSealer, error) {
+	if len(key) != TicketKeySize {
+		return nil, fmt.Errorf("ticket key has %d bytes, expected %d", len(key), TicketKeySize)
+	}
+	derived, err := hkdf.Key(sha256.New, key, nil, "classroom ticket", 32+32+1)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(derived[:32])
+	if err != nil {
+		return nil, err
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
+		return nil, err
+	}
+	return &TicketSealer{aead: aead, passwordKey: derived[32:64], keyID: derived[64]}, nil
+}
+
+// Seal encrypts ticket into at most MaxTicketLength characters. It truncates an over-long name.
+func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
+	identity := ticket.Identity
+	if len(identity.User) > class.MaxUserIDSize {
+		return "", fmt.Errorf("user ID has %d bytes, expected at most %d", len(identity.User), class.MaxUserIDSize)
+	}
+	plaintext, err := binary.Append(nil, binary.BigEndian, ticketHeader{
+		Class:             identity.Class,
+		Role:              identity.Role,
+		Node:              identity.Node,
+		Session:           identity.Session,
+		ExpiryUnixSeconds: uint32(ticket.Expiry.Unix()),
+		Certificate:       ticket.Certificate,
+		UserSize:          uint8(len(identity.User)),
+	})
+	if err != nil {
+		return "", err
+	}
+	plaintext = append(append(plaintext, identity.User...), TruncateName(identity.Name)...)
+	return ticketEncoding.EncodeToString(s.aead.Seal([]byte{s.keyID}, nil, plaintext, nil)), nil
+}
+
+// Open decrypts sealed. It returns ErrTicketInvalid or ErrTicketExpired on failure.
+func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
+	if len(sealed) > MaxTicketLength {
+		return Ticket{}, ErrTicketInvalid
+	}
+	ciphertext, err := ticketEncoding.DecodeString(sealed)
+	// The decoder skips line breaks; the length check leaves each ticket exactly one spelling.
+	if err != nil || len(ciphertext) == 0 || ticketEncoding.EncodedLen(len(ciphertext)) != len(sealed) || ciphertext[0] != s.keyID {
+		return Ticket{}, ErrTicketInvalid
+	}
+	plaintext, err := s.aead.Open(nil, nil, ciphertext[1:], nil)
+	if err != nil {
+		return Ticket{}, ErrTicketInvalid
+	}
+	var header ticketHeader
+	headerSize, err := binary.Decode(plaintext, binary.BigEndian, &header)
+	if err != nil || int(header.UserSize) > len(plaintext)-headerSize {
+		return Ticket{}, ErrTicketInvalid
+	}
+	expiry := time.Unix(int64(header.ExpiryUnixSeconds), 0)
+	if !now.Before(expiry) {
+		return Ticket{}, ErrTicketExpired
+	}
+	text := string(plaintext[headerSize:])
+	return Ticket{
+		Identity: link.Identity{
+			Class:   header.Class,
+			Role:    header.Role,
+			User:    class.UserID(text[:header.UserSize]),
+			Name:    text[header.UserSize:],
+			Node:    header.Node,
+			Session: header.Session,
+		},
+		Expiry:      expiry,
+		Certificate: header.Certificate,
+	}, nil
+}
+
+// GetICEPassword derives the ICE password of a sealed ticket. The ticket travels in clear text, so
+// the password is what proves that a client received the ticket from a gateway.
+func (s *TicketSealer) GetICEPassword(sealed string) string {
+	mac := hmac.New(sha256.New, s.passwordKey)
+	mac.Write([]byte(sealed))
+	return ticketEncoding.EncodeToString(mac.Sum(nil)[:icePasswordSize])
+}

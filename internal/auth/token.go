@@ -1,0 +1,129 @@
+// Package auth holds the three credentials of the system: the tokens that people present to a
+// gateway, the tickets that admit a connection to a media node, and the certificates of nodes.
+package auth
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// Role is the value of a token's "role" claim.
+type Role string
+
+// Roles of a token.
+const (
+	RoleStudent Role = "student"
+	RoleTeacher Role = "teacher"
+	// RoleAdmin creates, lists and ends classes, and cannot join one.
+	RoleAdmin Role = "admin"
+)
+
+// GetLinkRole returns the role of a connection made with r, or 0 if r cannot join a class.
+func (r Role) GetLinkRole() link.Role {
+	switch r {
+	case RoleStudent:
+		return link.RoleStudent
+	case RoleTeacher:
+		return link.RoleTeacher
+	default:
+		return 0
+	}
+}
+
+// clockSkewTolerance is how far the issuer's wall clock may differ from a gateway's.
+const clockSkewTolerance = 30 * time.Second
+
+// Claims is the content of a token.
+type Claims struct {
+	// Class is the class's name. It is empty for RoleAdmin.
+	Class string
+	Role  Role
+	User  class.UserID
+	// Name is the display name. VerifyToken defaults it to User and truncates it to class.MaxNameSize.
+	Name   string
+	Expiry time.Time
+}
+
+type jwtClaims struct {
+	jwt.RegisteredClaims
+	Class string `json:"class,omitempty"`
+	Role  Role   `json:"role"`
+	Name  string `json:"name,omitempty"`
+}
+
+func (c *Claims) validate() error {
+	if c.Role != RoleAdmin && c.Role.GetLinkRole() == 0 {
+		return fmt.Errorf(`claim "role" is %q, expected student, teacher or admin`, c.Role)
+	}
+	if c.Role != RoleAdmin && c.Class == "" {
+		return fmt.Errorf(`claim "class" is required for role %s`, c.Role)
+	}
+	// Truncating a user ID could merge two people, so an over-long one is refused.
+	if len(c.User) == 0 || len(c.User) > class.MaxUserIDSize {
+		return fmt.Errorf(`claim "sub" (user ID) has %d bytes, expected 1 to %d`, len(c.User), class.MaxUserIDSize)
+	}
+	return nil
+}
+
+// SignToken returns claims as a JWT signed with EdDSA.
+func SignToken(key ed25519.PrivateKey, claims Claims) (string, error) {
+	if err := claims.validate(); err != nil {
+		return "", err
+	}
+	if claims.Expiry.IsZero() {
+		return "", errors.New(`claim "exp" is required`)
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwtClaims{
+		RegisteredClaims: jwt.RegisteredClaims{Subject: string(claims.User), ExpiresAt: jwt.NewNumericDate(claims.Expiry)},
+		Class:            claims.Class,
+		Role:             claims.Role,
+		Name:             claims.Name,
+	}).SignedString(key)
+}
+
+// VerifyToken checks the algorithm, signature, expiry and claims of token.
+func VerifyToken(key ed25519.PublicKey, token string, now time.Time) (Claims, error) {
+	var parsed jwtClaims
+	_, err := jwt.ParseWithClaims(token, &parsed, func(*jwt.Token) (any, error) { return key, nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
+		jwt.WithExpirationRequired(),
+		jwt.WithLeeway(clockSkewTolerance),
+		jwt.WithTimeFunc(func() time.Time { return now }))
+	if err != nil {
+		return Claims{}, err
+	}
+	claims := Claims{
+		Class:  parsed.Class,
+		Role:   parsed.Role,
+		User:   class.UserID(parsed.Subject),
+		Name:   TruncateName(parsed.Name),
+		Expiry: parsed.ExpiresAt.Time,
+	}
+	if claims.Name == "" {
+		claims.Name = parsed.Subject
+	}
+	if err := claims.validate(); err != nil {
+		return Claims{}, err
+	}
+	return claims, nil
+}
+
+// TruncateName shortens name to at most class.MaxNameSize bytes, at a rune boundary.
+func TruncateName(name string) string {
+	if len(name) <= class.MaxNameSize {
+		return name
+	}
+	end := class.MaxNameSize
+	for end > 0 && !utf8.RuneStart(name[end]) {
+		end--
+	}
+	return name[:end]
+}

@@ -1,0 +1,137 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
+
+	"zuhra.academy/classroom/internal/auth"
+)
+
+// Load reads and validates the cluster file at path.
+func Load(path string) (*Cluster, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	cluster, err := parseCluster(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, directory := range []*string{&cluster.SecretsDirectory, &cluster.DataDirectory} {
+		if !filepath.IsAbs(*directory) {
+			if *directory, err = filepath.Abs(filepath.Join(filepath.Dir(path), *directory)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return cluster, nil
+}
+
+// Save validates c and writes it to path.
+func (c *Cluster) Save(path string) error {
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	data, err := yaml.MarshalWithOptions(c, yaml.IndentSequence(true))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+func parseCluster(data []byte) (*Cluster, error) {
+	file, err := parser.ParseBytes([]byte(strings.TrimPrefix(string(data), "\ufeff")), 0)
+	if err != nil {
+		return nil, describeYAMLError(nil, err)
+	}
+	if len(file.Docs) != 1 || file.Docs[0].Body == nil {
+		return nil, errors.New("expected exactly one YAML document with the fields floor and nodes")
+	}
+	root := file.Docs[0].Body
+	if err := validateTextFields(root); err != nil {
+		return nil, err
+	}
+	var cluster Cluster
+	if err := yaml.NodeToValue(root, &cluster, yaml.Strict()); err != nil {
+		return nil, describeYAMLError(root, err)
+	}
+	var invalid *fieldError
+	if errors.As(cluster.Validate(), &invalid) {
+		return nil, fmt.Errorf("line %d: %w", findLine(root, invalid.path), invalid)
+	}
+	return &cluster, nil
+}
+
+// validateTextFields parses addresses and fingerprints before the decoder does, because the decoder
+// reports errors of encoding.TextUnmarshaler without a position.
+func validateTextFields(root ast.Node) error {
+	for _, node := range ast.Filter(ast.MappingValueType, root) {
+		field := node.(*ast.MappingValueNode)
+		if _, isScalar := field.Value.(ast.ScalarNode); !isScalar || field.Value.Type() == ast.AliasType {
+			continue
+		}
+		key, value := field.Key.GetToken().Value, field.Value.GetToken().Value
+		var err error
+		if key == "fingerprint" {
+			err = new(auth.Fingerprint).UnmarshalText([]byte(value))
+		} else if _, parseErr := netip.ParseAddrPort(value); parseErr != nil && strings.HasSuffix(key, "_address") {
+			err = errors.New("expected an IP address and a port, such as 10.0.0.1:7000")
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", field.Key.GetToken().Position.Line, newFieldError(getPath(field.Value), value, "%s", err))
+		}
+	}
+	return nil
+}
+
+// describeYAMLError adds the line, the field and the value to an error of the YAML library.
+func describeYAMLError(root ast.Node, err error) error {
+	var positioned yaml.Error
+	if !errors.As(err, &positioned) || positioned.GetToken() == nil {
+		return err
+	}
+	token := positioned.GetToken()
+	if node := findNode(root, func(n ast.Node) bool { return n.GetToken() == token }); node != nil {
+		return fmt.Errorf("line %d: %s: at %q: %s", token.Position.Line, getPath(node), token.Value, positioned.GetMessage())
+	}
+	return fmt.Errorf("line %d: %s", token.Position.Line, positioned.GetMessage())
+}
+
+// findLine returns the line of the field at path, or of its nearest ancestor that is in the file.
+func findLine(root ast.Node, path string) int {
+	for ; path != ""; path = path[:max(0, strings.LastIndexAny(path, ".["))] {
+		if node := findNode(root, func(n ast.Node) bool { return getPath(n) == path }); node != nil {
+			return node.GetToken().Position.Line
+		}
+	}
+	return 1
+}
+
+func getPath(node ast.Node) string { return strings.TrimPrefix(node.GetPath(), "$.") }
+
+// nodeFinder is an ast.Visitor that stores the first matching node.
+type nodeFinder struct {
+	matches func(ast.Node) bool
+	found   ast.Node
+}
+
+func (f *nodeFinder) Visit(node ast.Node) ast.Visitor {
+	if f.found == nil && node != nil && f.matches(node) {
+		f.found = node
+	}
+	return f
+}
+
+func findNode(root ast.Node, matches func(ast.Node) bool) ast.Node {
+	finder := nodeFinder{matches: matches}
+	ast.Walk(&finder, root)
+	return finder.found
+}

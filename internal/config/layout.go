@@ -1,0 +1,97 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"zuhra.academy/classroom/internal/link"
+)
+
+// maxReplicaCount is the size of a Raft group in a cluster that has enough floor nodes.
+const maxReplicaCount = 5
+
+// Machine is a host in the input of LayOutNodes.
+type Machine struct {
+	Name, Region string
+	Address      netip.Addr
+}
+
+// LayOutNodes returns the nodes of a cluster on machines: a relay on each machine, a gateway and a core
+// in each region (at least two cores), and three floor nodes, or five given five machines. Nodes of one
+// role are spread over regions, then machines. Each machine's ports count up from firstPort.
+func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []Node {
+	machines = interleaveRegions(machines, func(m Machine) string { return m.Region })
+	regions := make(map[string]bool)
+	for _, machine := range machines {
+		regions[machine.Region] = true
+	}
+	floorCount := 3
+	if len(machines) >= maxReplicaCount {
+		floorCount = maxReplicaCount
+	}
+	portCounts := make(map[netip.Addr]uint16)
+	var nodes []Node
+	addNodes := func(role Role, count int) {
+		for index := range count {
+			machine := machines[index%len(machines)]
+			node := Node{
+				ID: link.NodeID(len(nodes) + 1), Name: fmt.Sprintf("%s-%d", role, index+1),
+				Role: role, Region: machine.Region, Machine: machine.Name,
+			}
+			if role == RoleRelay {
+				node.WorkerCount = relayWorkerCount
+			}
+			node.AssignAddresses(func() netip.AddrPort {
+				portCounts[machine.Address]++
+				return netip.AddrPortFrom(machine.Address, firstPort+portCounts[machine.Address]-1)
+			})
+			nodes = append(nodes, node)
+		}
+	}
+	addNodes(RoleGateway, len(regions))
+	addNodes(RoleFloor, floorCount)
+	addNodes(RoleCore, max(2, len(regions)))
+	addNodes(RoleRelay, len(machines))
+	return nodes
+}
+
+// AssignAddresses sets the addresses that the node's role needs, and a debug address on loopback.
+func (n *Node) AssignAddresses(allocateAddress func() netip.AddrPort) {
+	switch n.Role {
+	case RoleGateway:
+		n.HTTPAddress = allocateAddress()
+	case RoleCore, RoleRelay:
+		n.MediaAddress = allocateAddress()
+	}
+	n.ControlAddress = allocateAddress()
+	n.DebugAddress = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), allocateAddress().Port())
+}
+
+// LayOutFloor returns shardCount shards and the directory group, each on up to five of the floor
+// nodes in as many regions as possible. Consecutive groups start at different nodes.
+func LayOutFloor(nodes []Node, shardCount int) Floor {
+	floorNodes := interleaveRegions((&Cluster{Nodes: nodes}).GetNodes(RoleFloor), func(n *Node) string { return n.Region })
+	getGroup := func(start int) (replicas []link.NodeID) {
+		for offset := range min(maxReplicaCount, len(floorNodes)) {
+			replicas = append(replicas, floorNodes[(start+offset)%len(floorNodes)].ID)
+		}
+		return replicas
+	}
+	floor := Floor{Directory: getGroup(shardCount)}
+	for shard := range shardCount {
+		floor.Shards = append(floor.Shards, getGroup(shard))
+	}
+	return floor
+}
+
+// interleaveRegions returns the first element of each region, then the second of each, and so on.
+func interleaveRegions[T comparable](elements []T, getRegion func(T) string) []T {
+	ranks, counts := make(map[T]int), make(map[string]int)
+	for _, element := range elements {
+		ranks[element] = counts[getRegion(element)]
+		counts[getRegion(element)]++
+	}
+	return slices.SortedStableFunc(slices.Values(elements), func(a, b T) int { return cmp.Compare(ranks[a], ranks[b]) })
+}

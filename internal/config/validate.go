@@ -1,0 +1,156 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// Worker and shard indexes are mesh ports, which have eight bits.
+const (
+	maxWorkerCount = 128
+	maxShardCount  = 128
+)
+
+// namePattern keeps names usable as file names and metric labels, and distinct from node IDs.
+var namePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9._-]{0,62}$`)
+
+var roles = []Role{RoleGateway, RoleFloor, RoleCore, RoleRelay}
+
+// fieldError names an invalid field by its YAML path.
+type fieldError struct{ path, value, problem string }
+
+func newFieldError(path string, value any, format string, arguments ...any) error {
+	return &fieldError{path: path, value: fmt.Sprint(value), problem: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *fieldError) Error() string {
+	if e.value == "" {
+		return fmt.Sprintf("%s: %s", e.path, e.problem)
+	}
+	return fmt.Sprintf("%s is %q: %s", e.path, e.value, e.problem)
+}
+
+// Validate returns an error that names the first invalid field and its value.
+func (c *Cluster) Validate() error {
+	if c.SecretsDirectory == "" {
+		return newFieldError("secrets_directory", "", "the field is required")
+	}
+	if c.DataDirectory == "" {
+		return newFieldError("data_directory", "", "the field is required")
+	}
+	// firstUses maps each value that must be unique to the path of the field that has it.
+	firstUses := make(map[string]string)
+	for index := range c.Nodes {
+		if err := c.Nodes[index].validate(fmt.Sprintf("nodes[%d].", index), firstUses); err != nil {
+			return err
+		}
+	}
+	for _, role := range roles {
+		if len(c.GetNodes(role)) == 0 {
+			return newFieldError("nodes", "", "expected at least one node with role %s", role)
+		}
+	}
+	if count := len(c.Floor.Shards); count == 0 || count > maxShardCount {
+		return newFieldError("floor.shards", "", "has %d shards, expected 1 to %d", count, maxShardCount)
+	}
+	for index, replicas := range c.Floor.Shards {
+		if err := c.validateGroup(fmt.Sprintf("floor.shards[%d]", index), replicas); err != nil {
+			return err
+		}
+	}
+	return c.validateGroup("floor.directory", c.Floor.Directory)
+}
+
+func (c *Cluster) validateGroup(path string, replicas []link.NodeID) error {
+	if len(replicas) == 0 {
+		return newFieldError(path, "", "expected the IDs of one or more floor nodes")
+	}
+	for index, id := range replicas {
+		elementPath := fmt.Sprintf("%s[%d]", path, index)
+		if node := c.GetNode(id); node == nil || node.Role != RoleFloor {
+			return newFieldError(elementPath, id, "expected the ID of a node with role floor")
+		}
+		if slices.Index(replicas, id) != index {
+			return newFieldError(elementPath, id, "the group already lists this node")
+		}
+	}
+	return nil
+}
+
+func (n *Node) validate(prefix string, firstUses map[string]string) error {
+	requireUnique := func(namespace, field string, value any) error {
+		key := fmt.Sprint(namespace, " ", value)
+		if firstUse, exists := firstUses[key]; exists {
+			return newFieldError(prefix+field, value, "duplicates %s", firstUse)
+		}
+		firstUses[key] = prefix + field
+		return nil
+	}
+	if n.ID == 0 {
+		return newFieldError(prefix+"id", n.ID, "expected 1 to 65535")
+	}
+	for _, field := range [][2]string{{"name", n.Name}, {"region", n.Region}, {"machine", n.Machine}} {
+		if !namePattern.MatchString(field[1]) {
+			return newFieldError(prefix+field[0], field[1], "expected a letter followed by at most 62 letters, digits, '.', '_' or '-'")
+		}
+	}
+	if !slices.Contains(roles, n.Role) {
+		return newFieldError(prefix+"role", n.Role, "expected one of %v", roles)
+	}
+	if n.Fingerprint == (auth.Fingerprint{}) {
+		return newFieldError(prefix+"fingerprint", "", "the field is required")
+	}
+	if n.WorkerCount != 0 && n.Role != RoleRelay {
+		return newFieldError(prefix+"worker_count", n.WorkerCount, "the field does not apply to role %s", n.Role)
+	}
+	if n.WorkerCount < 0 || n.WorkerCount > maxWorkerCount {
+		return newFieldError(prefix+"worker_count", n.WorkerCount, "expected 1 to %d", maxWorkerCount)
+	}
+	if err := cmp.Or(requireUnique("id", "id", n.ID), requireUnique("name", "name", n.Name)); err != nil {
+		return err
+	}
+
+	hasMedia, hasHTTP := n.Role == RoleCore || n.Role == RoleRelay, n.Role == RoleGateway
+	for _, field := range []struct {
+		name              string
+		address           netip.AddrPort
+		applies, required bool
+		// namespace is set for addresses that others dial, which must be specific and unique.
+		namespace string
+	}{
+		{"control_address", n.ControlAddress, true, true, "tcp"},
+		{"control_listen_address", n.ControlListenAddress, true, false, ""},
+		{"media_address", n.MediaAddress, hasMedia, hasMedia, "udp"},
+		{"media_listen_address", n.MediaListenAddress, hasMedia, false, ""},
+		{"public_media_address", n.PublicMediaAddress, hasMedia, false, "public udp"},
+		{"http_address", n.HTTPAddress, hasHTTP, hasHTTP, "tcp"},
+		{"http_listen_address", n.HTTPListenAddress, hasHTTP, false, ""},
+		{"debug_address", n.DebugAddress, true, false, ""},
+	} {
+		path := prefix + field.name
+		switch {
+		case !field.address.IsValid():
+			if field.required {
+				return newFieldError(path, "", "the field is required for role %s", n.Role)
+			}
+		case !field.applies:
+			return newFieldError(path, field.address, "the field does not apply to role %s", n.Role)
+		case field.address.Port() == 0:
+			return newFieldError(path, field.address, "expected a port from 1 to 65535")
+		case field.namespace == "":
+		case field.address.Addr().IsUnspecified():
+			return newFieldError(path, field.address, "others dial this address, so it cannot be a wildcard; put the wildcard in the listen address")
+		default:
+			if err := requireUnique(field.namespace, field.name, field.address); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

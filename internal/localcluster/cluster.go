@@ -1,0 +1,239 @@
+// Package localcluster runs a cluster of real server processes on loopback, for `classroom dev`,
+// benchmarks and tests. It requires Linux.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
+)
+
+const tokenLifetime = 7 * 24 * time.Hour
+
+// NodeSpec describes one process. Its node ID is its index in Options.Nodes plus one.
+type NodeSpec struct {
+	Role   config.Role
+	Region string
+	// Name defaults to "ROLE-N", and Machine to Name.
+	Name, Machine string
+	// WorkerCount applies to relays and defaults to 1.
+	WorkerCount int
+	// CPUs is the process's CPU affinity. By default it inherits the caller's.
+	CPUs []int
+	// HTTPPort applies to gateways and defaults to a free port.
+	HTTPPort uint16
+}
+
+// Options describes a cluster.
+type Options struct {
+	// Directory receives the configuration, secrets, floor data and logs. It must not hold a cluster.
+	Directory string
+	// Binary is the path of the classroom executable. See BuildBinary.
+	Binary string
+	// Nodes defaults to GetDefaultNodes(), and ShardCount to 2.
+	Nodes      []NodeSpec
+	ShardCount int
+	// LogLevel is debug, info (the default), warn or error.
+	LogLevel string
+	// RewriteConfig, if set, edits the copy of the cluster file that node self reads. To route the link
+	// from self to a peer through a proxy, set the peer's MediaAddress or ControlAddress in the copy.
+	// The addresses that self binds and those that clients use are already pinned in the copy.
+	RewriteConfig func(self link.NodeID, nodeConfig *config.Cluster) error
+}
+
+// GetDefaultNodes returns two regions, each with a gateway, a core and three relays (two hubs and an
+// edge for any class), and three floor replicas.
+func GetDefaultNodes() []NodeSpec {
+	var nodes []NodeSpec
+	for _, role := range []struct {
+		role  config.Role
+		count int
+	}{{config.RoleGateway, 2}, {config.RoleFloor, 3}, {config.RoleCore, 2}, {config.RoleRelay, 6}} {
+		for index := range role.count {
+			nodes = append(nodes, NodeSpec{Role: role.role, Region: []string{"north", "south"}[index%2]})
+		}
+	}
+	return nodes
+}
+
+// Cluster is a configured cluster and its processes. Its methods are safe for concurrent use, except
+// that calls that start and stop the same node must not overlap.
+type Cluster struct {
+	// Config holds the addresses that the nodes bind. ConfigPath is its file.
+	Config     *config.Cluster
+	ConfigPath string
+
+	options    Options
+	ports      *portAllocator
+	signingKey ed25519.PrivateKey
+	adminToken string
+
+	mutex     sync.Mutex
+	processes map[link.NodeID]*process
+}
+
+// BuildBinary compiles cmd/classroom into outputDirectory and returns the executable's path. The
+// working directory must be inside the module.
+func BuildBinary(ctx context.Context, outputDirectory string, buildFlags ...string) (string, error) {
+	path, err := filepath.Abs(filepath.Join(outputDirectory, "classroom"))
+	if err != nil {
+		return "", err
+	}
+	arguments := append(append([]string{"build", "-o", path}, buildFlags...), "zuhra.academy/classroom/cmd/classroom")
+	if output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build cmd/classroom: %w\n%s", err, output)
+	}
+	return path, nil
+}
+
+// Create reserves ports and writes the configuration and secrets. It starts no process. The caller
+// must call Stop.
+func Create(options Options) (*Cluster, error) {
+	if options.Nodes == nil {
+		options.Nodes = GetDefaultNodes()
+	}
+	c := &Cluster{
+		ConfigPath: filepath.Join(options.Directory, config.FileName),
+		options:    options,
+		ports:      &portAllocator{},
+		processes:  make(map[link.NodeID]*process),
+	}
+	if err := c.writeFiles(); err != nil {
+		c.ports.release()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) writeFiles() (err error) {
+	roleCounts := make(map[config.Role]int)
+	var nodes []config.Node
+	for index, spec := range c.options.Nodes {
+		roleCounts[spec.Role]++
+		name := cmp.Or(spec.Name, fmt.Sprintf("%s-%d", spec.Role, roleCounts[spec.Role]))
+		node := config.Node{
+			ID: link.NodeID(index + 1), Name: name, Role: spec.Role,
+			Region: spec.Region, Machine: cmp.Or(spec.Machine, name), WorkerCount: spec.WorkerCount,
+		}
+		node.AssignAddresses(c.ports.allocateAddress)
+		if spec.HTTPPort != 0 {
+			node.HTTPAddress = getLoopbackAddress(int(spec.HTTPPort))
+		}
+		nodes = append(nodes, node)
+	}
+	if c.ports.err != nil {
+		return c.ports.err
+	}
+	c.Config, err = config.Initialize(c.options.Directory, nodes, config.LayOutFloor(nodes, cmp.Or(c.options.ShardCount, 2)))
+	if err != nil {
+		return err
+	}
+	if c.signingKey, err = c.Config.LoadTokenSigningKey(); err != nil {
+		return err
+	}
+	if c.adminToken, err = c.IssueToken("", auth.RoleAdmin, "admin", ""); err != nil {
+		return err
+	}
+	return os.MkdirAll(filepath.Join(c.options.Directory, "logs"), 0o755)
+}
+
+// writeNodeConfig returns the path of the cluster file that node reads.
+func (c *Cluster) writeNodeConfig(node *config.Node) (string, error) {
+	if c.options.RewriteConfig == nil {
+		return c.ConfigPath, nil
+	}
+	path := filepath.Join(c.options.Directory, "cluster."+node.Name+".yaml")
+	if _, err := os.Stat(path); err == nil {
+		return path, nil
+	}
+	nodeConfig := c.Config.Clone()
+	for index := range nodeConfig.Nodes {
+		n := &nodeConfig.Nodes[index]
+		n.ControlListenAddress, n.MediaListenAddress, n.PublicMediaAddress = n.ControlAddress, n.MediaAddress, n.MediaAddress
+	}
+	if err := c.options.RewriteConfig(node.ID, nodeConfig); err != nil {
+		return "", err
+	}
+	return path, nodeConfig.Save(path)
+}
+
+// Start starts every node, and returns once all are ready and every gateway has heard from the
+// directory and from every relay. It calls Options.RewriteConfig once per node, in order.
+func (c *Cluster) Start(ctx context.Context) error {
+	for _, node := range c.Config.Nodes {
+		if err := c.StartNode(node.ID); err != nil {
+			return err
+		}
+	}
+	for _, node := range c.Config.Nodes {
+		if err := c.WaitUntilReady(ctx, node.ID); err != nil {
+			return err
+		}
+	}
+	for _, gateway := range c.Config.GetNodes(config.RoleGateway) {
+		api := join.Client{GatewayURL: gateway.GetURL()}
+		err := c.pollNode(ctx, gateway.ID, func(ctx context.Context) error {
+			health, err := api.GetHealth(ctx)
+			if err == nil && (!health.DirectoryReachable || health.LiveRelayCount < health.RelayCount) {
+				return fmt.Errorf("health is %+v", health)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Stop terminates every process and releases the ports. It returns an error for each node that failed
+// at any time without having been killed, or that did not shut down cleanly.
+func (c *Cluster) Stop() error {
+	failures := make([]error, len(c.Config.Nodes))
+	var group sync.WaitGroup
+	for index, node := range c.Config.Nodes {
+		group.Go(func() { failures[index] = c.StopNode(node.ID) })
+	}
+	group.Wait()
+	c.ports.release()
+	return errors.Join(failures...)
+}
+
+// GetGatewayURL returns the URL of the first gateway in region, or of the first gateway if region has none.
+func (c *Cluster) GetGatewayURL(region string) string {
+	gateways := c.Config.GetNodes(config.RoleGateway)
+	for _, gateway := range gateways {
+		if gateway.Region == region {
+			return gateway.GetURL()
+		}
+	}
+	return gateways[0].GetURL()
+}
+
+// GetAdminClient returns a client of the first gateway that can create, list and end classes.
+func (c *Cluster) GetAdminClient() *join.Client {
+	return &join.Client{GatewayURL: c.GetGatewayURL(""), AdminToken: c.adminToken}
+}
+
+// IssueToken signs a token that is valid for a week.
+func (c *Cluster) IssueToken(className string, role auth.Role, user class.UserID, name string) (string, error) {
+	return auth.SignToken(c.signingKey, auth.Claims{Class: className, Role: role, User: user, Name: name, Expiry: time.Now().Add(tokenLifetime)})
+}
+
+// GetLogPath returns the file to which the node's output is appended.
+func (c *Cluster) GetLogPath(id link.NodeID) string {
+	return filepath.Join(c.options.Directory, "logs", c.Config.GetNode(id).Name+".log")
+}

@@ -1,0 +1,72 @@
+package localcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+)
+
+// Ports come from below Linux's ephemeral range, so no outgoing connection takes the port of a node
+// that has not started yet or is restarting.
+const (
+	firstPort      = 12000
+	portBlockSize  = 64
+	portBlockCount = 320
+)
+
+// portAllocator hands out free loopback ports from blocks. A listener on a block's first port
+// reserves the block against the allocators of other clusters on the machine.
+type portAllocator struct {
+	reservations []net.Listener
+	next, end    int
+	// err is set once no port is left.
+	err error
+}
+
+func getLoopbackAddress(port int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port))
+}
+
+func (a *portAllocator) allocateAddress() netip.AddrPort {
+	for a.err == nil {
+		if a.next == a.end {
+			a.reserveBlock()
+			continue
+		}
+		address := getLoopbackAddress(a.next)
+		a.next++
+		if isAddressFree(address) {
+			return address
+		}
+	}
+	return netip.AddrPort{}
+}
+
+func (a *portAllocator) reserveBlock() {
+	for _, block := range rand.Perm(portBlockCount) {
+		start := firstPort + block*portBlockSize
+		if listener, err := net.Listen("tcp", getLoopbackAddress(start).String()); err == nil {
+			a.reservations = append(a.reservations, listener)
+			a.next, a.end = start+1, start+portBlockSize
+			return
+		}
+	}
+	a.err = fmt.Errorf("no free block of loopback ports from %d to %d", firstPort, firstPort+portBlockCount*portBlockSize-1)
+}
+
+func isAddressFree(address netip.AddrPort) bool {
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return false
+	}
+	defer listener.Close()
+	socket, err := net.ListenPacket("udp", address.String())
+	return err == nil && socket.Close() == nil
+}
+
+func (a *portAllocator) release() {
+	for _, listener := range a.reservations {
+		listener.Close()
+	}
+}

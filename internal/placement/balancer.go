@@ -1,0 +1,148 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// ReportInterval is how often a relay reports its load.
+	ReportInterval = 250 * time.Millisecond
+	// reportTimeout is the silence after which a relay gets no new viewers.
+	reportTimeout = 6 * ReportInterval
+	// assignmentReportCount is the number of reports for which an assignment counts as load, because
+	// the viewer may not have connected yet.
+	assignmentReportCount = 2
+
+	// packedViewersPerWorker is the load up to which a class stays on one relay however idle the others
+	// are, and maxImbalance bounds a relay's load relative to its region's mean above that.
+	packedViewersPerWorker = 100
+	maxImbalance           = 1.05
+
+	// standbyPoolSize bounds the relays that carry a class only for standbys. The viewers of a failed
+	// relay move to this many relays.
+	standbyPoolSize = 16
+	// maxRelayCount is the length of a viewer's list: active, standby and further candidates.
+	maxRelayCount = 5
+)
+
+type relayLoad struct {
+	reportedAt  timeline.Instant
+	viewerCount int
+	// assignments counts new viewers per report interval, the current interval first.
+	assignments [assignmentReportCount]int
+}
+
+// Balancer assigns viewers to relays by their reported load. It is not safe for concurrent use.
+type Balancer struct {
+	topology *Topology
+	regions  []string
+	loads    map[link.NodeID]*relayLoad
+}
+
+// NewBalancer returns a Balancer that has no reports. topology has at least one relay.
+func NewBalancer(topology *Topology) *Balancer {
+	b := &Balancer{topology: topology, loads: make(map[link.NodeID]*relayLoad)}
+	for _, relay := range topology.Relays {
+		b.loads[relay.ID] = &relayLoad{}
+		b.regions = append(b.regions, relay.Region)
+	}
+	slices.Sort(b.regions)
+	b.regions = slices.Compact(b.regions)
+	return b
+}
+
+// HandleReport records the number of viewers that relay serves. It ignores other nodes.
+func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, viewerCount int) {
+	load := b.loads[relay]
+	if load == nil {
+		return
+	}
+	load.reportedAt, load.viewerCount = now, viewerCount
+	copy(load.assignments[1:], load.assignments[:])
+	load.assignments[0] = 0
+}
+
+// GetLiveRelayCount returns the number of relays with a recent report.
+func (b *Balancer) GetLiveRelayCount(now timeline.Instant) int {
+	return len(filterNodes(b.topology.Relays, func(n Node) bool { return b.isLive(now, n) }))
+}
+
+func (b *Balancer) isLive(now timeline.Instant, relay Node) bool {
+	reportedAt := b.loads[relay.ID].reportedAt
+	return reportedAt != 0 && now.Sub(reportedAt) < reportTimeout
+}
+
+// AssignRelays returns the relays of a new viewer: active, standby, then further candidates. The
+// active relay is in region unless that has no live relay. If no relay at all has reported, all count
+// as live, because the fault is then more likely the caller's.
+func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string, session uint64) []link.NodeID {
+	ranked := preferNodes(b.rankRelays(id), func(n Node) bool { return b.isLive(now, n) })
+	local := preferNodes(ranked, func(n Node) bool { return n.Region == region })
+	active := b.chooseActiveRelay(local)
+	b.loads[active.ID].assignments[0]++
+
+	relays := []link.NodeID{active.ID}
+	// appendRelays adds up to count new relays from the start of pool, beginning at an index that
+	// differs between viewers.
+	appendRelays := func(pool []Node, count int) {
+		pool = pool[:min(len(pool), standbyPoolSize)]
+		start := int(hashPair(session, uint64(len(relays))) % uint64(max(1, len(pool))))
+		limit := min(len(relays)+count, maxRelayCount)
+		for offset := range pool {
+			if relay := pool[(start+offset)%len(pool)].ID; len(relays) < limit && !slices.Contains(relays, relay) {
+				relays = append(relays, relay)
+			}
+		}
+	}
+	appendRelays(getIndependentNodes(ranked, active), 1)
+	appendRelays(local, 2)
+	appendRelays(ranked, maxRelayCount)
+	return relays
+}
+
+// rankRelays orders each region's relays as a class's viewers fill them, and interleaves the regions.
+// Hubs come last, because an overloaded hub delays its whole region.
+func (b *Balancer) rankRelays(id class.ID) []Node {
+	regions := make([][]Node, len(b.regions))
+	for index, region := range b.regions {
+		hubs, edges := b.topology.splitRegion(id, region)
+		regions[index] = slices.Concat(edges, hubs)
+	}
+	ranked := make([]Node, 0, len(b.topology.Relays))
+	for rank := 0; len(ranked) < cap(ranked); rank++ {
+		for _, relays := range regions {
+			if rank < len(relays) {
+				ranked = append(ranked, relays[rank])
+			}
+		}
+	}
+	return ranked
+}
+
+// chooseActiveRelay returns the first relay whose load per worker is within the bound. One exists,
+// because not every relay can be above the mean.
+func (b *Balancer) chooseActiveRelay(ranked []Node) Node {
+	var viewerCount, workerCount int
+	for _, relay := range ranked {
+		viewerCount += b.estimateViewerCount(relay)
+		workerCount += max(1, relay.WorkerCount)
+	}
+	bound := max(packedViewersPerWorker, maxImbalance*float64(viewerCount)/float64(workerCount))
+	return ranked[slices.IndexFunc(ranked, func(relay Node) bool {
+		return float64(b.estimateViewerCount(relay)) < bound*float64(max(1, relay.WorkerCount))
+	})]
+}
+
+func (b *Balancer) estimateViewerCount(relay Node) int {
+	load := b.loads[relay.ID]
+	count := load.viewerCount
+	for _, assigned := range load.assignments {
+		count += assigned
+	}
+	return count
+}

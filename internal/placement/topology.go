@@ -1,0 +1,126 @@
+// Package placement decides where things run: the shard and cores of a class, the parents of a relay
+// and the relays of a viewer. It is deterministic and does no I/O, so nodes agree on a class's tree
+// without exchanging a message.
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// hubCount is the number of relays in each region that subscribe to a class's cores.
+const hubCount = 2
+
+// Node is a core or a relay.
+type Node struct {
+	ID              link.NodeID
+	Region, Machine string
+	// WorkerCount is a relay's capacity relative to the others. 0 counts as 1.
+	WorkerCount int
+}
+
+// Topology is the static layout of a cluster. It has at least one core and one shard.
+type Topology struct {
+	Cores, Relays []Node
+	ShardCount    int
+}
+
+// PlaceClass returns the shard and the cores of a new class, given the running classes. The primary
+// core is in teacherRegion if that region has one. The second core is in another region, else on
+// another machine, else any other; it is 0 in a cluster with one core.
+func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (shard uint8, cores [2]link.NodeID) {
+	shardLoads := make([]int, t.ShardCount)
+	coreLoads := make(map[link.NodeID]int)
+	for _, route := range running {
+		if int(route.Shard) < t.ShardCount {
+			shardLoads[route.Shard]++
+		}
+		// The primary core also receives the teacher's video and serves the stage.
+		coreLoads[route.Cores[0]] += 2
+		coreLoads[route.Cores[1]]++
+	}
+	shard = uint8(slices.Index(shardLoads, slices.Min(shardLoads)))
+
+	compareLoads := func(a, b Node) int {
+		return cmp.Or(cmp.Compare(coreLoads[a.ID], coreLoads[b.ID]), cmp.Compare(a.ID, b.ID))
+	}
+	primary := slices.MinFunc(preferNodes(t.Cores, func(n Node) bool { return n.Region == teacherRegion }), compareLoads)
+	cores[0] = primary.ID
+	if others := getIndependentNodes(t.Cores, primary); len(others) > 0 {
+		cores[1] = slices.MinFunc(others, compareLoads).ID
+	}
+	return shard, cores
+}
+
+// GetParents returns the parents of relay for a class: the source of video first, the second source
+// of audio and events next, then fallbacks. A hub lists the cores. An edge lists its region's hubs,
+// then the cores. Every parent is nearer to the cores than its child, so no choice forms a loop.
+func (t *Topology) GetParents(relay link.NodeID, route link.ClassRoute) []link.NodeID {
+	cores := slices.DeleteFunc(route.Cores[:], func(core link.NodeID) bool { return core == 0 })
+	index := slices.IndexFunc(t.Relays, func(n Node) bool { return n.ID == relay })
+	if index < 0 {
+		return cores
+	}
+	hubs, edges := t.splitRegion(route.ID, t.Relays[index].Region)
+	rank := slices.IndexFunc(edges, func(n Node) bool { return n.ID == relay })
+	if rank < 0 {
+		return cores
+	}
+	// Viewers fill the edges in rank order, so alternating by rank balances the hubs' video.
+	return append([]link.NodeID{hubs[rank%hubCount].ID, hubs[(rank+1)%hubCount].ID}, cores...)
+}
+
+// splitRegion ranks a region's relays for a class by rendezvous hashing. The hubs are the first relay
+// and the next one on another machine. A region with at most hubCount relays has no edges.
+func (t *Topology) splitRegion(id class.ID, region string) (hubs, edges []Node) {
+	ranked := filterNodes(t.Relays, func(n Node) bool { return n.Region == region })
+	slices.SortFunc(ranked, func(a, b Node) int {
+		return cmp.Compare(hashPair(uint64(id), uint64(a.ID)), hashPair(uint64(id), uint64(b.ID)))
+	})
+	if len(ranked) <= hubCount {
+		return ranked, nil
+	}
+	second := max(1, slices.IndexFunc(ranked, func(n Node) bool { return n.Machine != ranked[0].Machine }))
+	hubs = []Node{ranked[0], ranked[second]}
+	return hubs, slices.Delete(ranked, second, second+1)[1:]
+}
+
+// getIndependentNodes returns the nodes that are least likely to fail together with reference, in
+// their original order.
+func getIndependentNodes(nodes []Node, reference Node) []Node {
+	nodes = filterNodes(nodes, func(n Node) bool { return n.ID != reference.ID })
+	nodes = preferNodes(nodes, func(n Node) bool { return n.Region != reference.Region })
+	return preferNodes(nodes, func(n Node) bool { return n.Machine != reference.Machine })
+}
+
+// preferNodes returns the nodes that match, or all nodes if none does.
+func preferNodes(nodes []Node, matches func(Node) bool) []Node {
+	if preferred := filterNodes(nodes, matches); len(preferred) > 0 {
+		return preferred
+	}
+	return nodes
+}
+
+func filterNodes(nodes []Node, matches func(Node) bool) []Node {
+	var result []Node
+	for _, node := range nodes {
+		if matches(node) {
+			result = append(result, node)
+		}
+	}
+	return result
+}
+
+// hashPair is the same in every process and version. For a fixed first it is a bijection of second,
+// so rankings have no ties.
+func hashPair(first, second uint64) uint64 { return mixBits(mixBits(first) + second) }
+
+// mixBits is the SplitMix64 finalizer.
+func mixBits(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
