@@ -20,19 +20,19 @@ classes:
       - {at: 15s, over: 15s, share: 0.05}
     stage: {start: 7s, interval: 1500ms, stay: 4s..7s}
     storms:
-      - {at: 20s, over: 2s, share: 0.4, hold: 2s}
+      - {at: 20s, over: 2s, share: 0.4, hold: 6s}
   - name: algebra
     viewers: 450
     stage: {start: 7s, interval: 1800ms, stay: 3s..6s, toggle_share: 0.3}
-    strokes:
-      bursts:
-        - {at: 18s, count: 30}
+    stroke_bursts:
+      - {at: 18s, count: 30}
     leaves:
       - {at: 25s, over: 10s, share: 0.05}
   - name: biology
     viewers: 150
     # A monologue, during which seven students are invited at once to the six slots.
-    talk: {pause: 0s}
+    media:
+      audio: {min_pause: 0s, max_pause: 0s}
     stage:
       start: 19s
       interval: 2s

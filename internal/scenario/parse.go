@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 )
 
 // maxFileSize is far above any real scenario, and bounds the parser's work.
@@ -37,9 +39,14 @@ func Parse(source []byte) (*Scenario, error) {
 	if len(source) > maxFileSize {
 		return nil, fmt.Errorf("the file has %d bytes, and the limit is %d", len(source), maxFileSize)
 	}
+	tokens := lexer.Tokenize(string(source))
+	// The format has no use for tags, and the decoder panics on a tagged scalar in place of a list.
+	if index := slices.IndexFunc(tokens, func(t *token.Token) bool { return t.Type == token.TagType }); index >= 0 {
+		return nil, &yaml.SyntaxError{Message: "YAML tags are not supported", Token: tokens[index]}
+	}
 	s := getDefaultScenario()
 	if err := yaml.UnmarshalWithOptions(source, &s, yaml.Strict()); err != nil {
-		return nil, addPosition(source, err)
+		return nil, addPosition(tokens, err)
 	}
 	if s.Links == nil {
 		s.Links = map[string]float64{"clean": 6, "fair": 1, "poor": 1, "bad": 1}
@@ -66,13 +73,13 @@ func Parse(source []byte) (*Scenario, error) {
 }
 
 // addPosition locates the errors of time.ParseDuration, which the decoder returns without a position.
-func addPosition(source []byte, err error) error {
+func addPosition(tokens token.Tokens, err error) error {
 	if _, hasPosition := errors.AsType[yaml.Error](err); hasPosition {
 		return err
 	}
-	for _, token := range lexer.Tokenize(string(source)) {
-		if strings.HasSuffix(err.Error(), strconv.Quote(token.Value)) {
-			return &yaml.SyntaxError{Message: err.Error(), Token: token}
+	for _, candidate := range tokens {
+		if strings.HasSuffix(err.Error(), strconv.Quote(candidate.Value)) {
+			return &yaml.SyntaxError{Message: err.Error(), Token: candidate}
 		}
 	}
 	return err

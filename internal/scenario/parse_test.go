@@ -17,7 +17,7 @@ func parseOrFail(t *testing.T, source string) *Scenario {
 }
 
 func TestOmittedValuesAreTheReferenceWorkload(t *testing.T) {
-	s := parseOrFail(t, "links: {clean: 1}\nclasses:\n  - viewers: 5\n    stage: {stay: 1s .. 2s}\n  - viewers: 1\n")
+	s := parseOrFail(t, "links: {clean: 1}\nclasses:\n  - viewers: 5\n    stage: {stay: 1s .. 2s}\n    media: {audio: {max_pause: 2s}}\n  - viewers: 1\n")
 	first, second := s.Classes[0], s.Classes[1]
 	if len(s.Links) != 1 {
 		t.Errorf("links = %v, expected only the file's entry", s.Links)
@@ -25,7 +25,7 @@ func TestOmittedValuesAreTheReferenceWorkload(t *testing.T) {
 	if expected := (DurationRange{time.Second, 2 * time.Second}); first.Stage.Stay != expected {
 		t.Errorf("stay = %v, expected %v", first.Stage.Stay, expected)
 	}
-	if first.Stage.Interval != second.Stage.Interval || first.Stage.Interval == 0 || first.Media.TeacherKbps[2] != 1200 {
+	if first.Stage.Interval != second.Stage.Interval || first.Stage.Interval == 0 || first.Media.Audio.Bitrate != 32_000 {
 		t.Errorf("a partial section lost its defaults: %+v", first)
 	}
 	if first.Region != "west" || second.Region != "east" || second.Name != "class-2" {

@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -103,6 +105,15 @@ func Expand(s *Scenario) *Plan {
 		plan.addClass(&s.Classes[index], rand.New(rand.NewPCG(s.Seed, streamFirstClass+uint64(index))))
 	}
 	return plan
+}
+
+// FindClient returns the client with the given user ID, or nil.
+func (p *Plan) FindClient(user class.UserID) *Client {
+	_, suffix, _ := strings.Cut(string(user), "-")
+	if index, err := strconv.Atoi(suffix); err == nil && index >= 0 && index < len(p.Clients) && p.Clients[index].User == user {
+		return &p.Clients[index]
+	}
+	return nil
 }
 
 // NewFaultRandom returns the generator for Target.SelectNodes.

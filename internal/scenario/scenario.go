@@ -4,6 +4,8 @@ package scenario
 
 import (
 	"time"
+
+	"zuhra.academy/classroom/internal/synth"
 )
 
 // Scenario is the content of a scenario file. Every time in it counts from the teachers' join.
@@ -57,43 +59,23 @@ type Class struct {
 	// Region is the teacher's region. By default classes take the regions in turn.
 	Region string `yaml:"region"`
 	// SmallScreenShare is the share of viewers that ask for the middle layer at most.
-	SmallScreenShare float64 `yaml:"small_screen_share"`
-	Media            Media   `yaml:"media"`
-	Talk             Talk    `yaml:"talk"`
-	Strokes          Strokes `yaml:"strokes"`
-	Stage            Stage   `yaml:"stage"`
-	Storms           []Storm `yaml:"storms"`
+	SmallScreenShare float64       `yaml:"small_screen_share"`
+	Media            synth.Media   `yaml:"media"`
+	Talk             Talk          `yaml:"talk"`
+	StrokeBursts     []StrokeBurst `yaml:"stroke_bursts"`
+	Stage            Stage         `yaml:"stage"`
+	Storms           []Storm       `yaml:"storms"`
 	// Joins spreads the viewers' joins over waves. The shares are relative.
 	Joins  []Wave `yaml:"joins"`
 	Leaves []Wave `yaml:"leaves"`
 }
 
-// Media sets the rates of the synthetic frames.
-type Media struct {
-	AudioKbps int `yaml:"audio_kbps"`
-	// TeacherKbps and TeacherFrameRates have one element per spatial layer, lowest first.
-	TeacherKbps       []int         `yaml:"teacher_kbps"`
-	TeacherFrameRates []int         `yaml:"teacher_frame_rates"`
-	StudentKbps       int           `yaml:"student_kbps"`
-	KeyframeInterval  time.Duration `yaml:"keyframe_interval"`
-}
-
-// Talk is the pattern of speech.
+// Talk decides which of the students on stage speak.
 type Talk struct {
-	Sentence DurationRange `yaml:"sentence"`
-	// Pause is the silence between two sentences. 0 makes a monologue.
-	Pause DurationRange `yaml:"pause"`
 	// MaxVoices bounds the people who speak at once, the teacher included.
 	MaxVoices int `yaml:"max_voices"`
-	// Turn is the time after which other stage slots get to speak.
+	// Turn is the time after which other students get to speak.
 	Turn time.Duration `yaml:"turn"`
-}
-
-// Strokes is the teacher's drawing.
-type Strokes struct {
-	PerSecond  float64       `yaml:"per_second"`
-	PointCount int           `yaml:"points"`
-	Bursts     []StrokeBurst `yaml:"bursts"`
 }
 
 // StrokeBurst is Count additional strokes at once.
@@ -147,6 +129,8 @@ type Checks struct {
 	Enforce map[string][]string `yaml:"enforce"`
 	// Limits replaces the limits of the named checks.
 	Limits map[string]float64 `yaml:"limits"`
+	// Optional names the checks that may have no samples.
+	Optional []string `yaml:"optional"`
 	// MinPromotions and MinDemotions fail a run that exercised too few stage changes.
 	MinPromotions int `yaml:"min_promotions"`
 	MinDemotions  int `yaml:"min_demotions"`
@@ -155,8 +139,8 @@ type Checks struct {
 // AllLinks, in Checks.Enforce, stands for every link class.
 const AllLinks = "all"
 
-// getDefaultScenario returns the reference workload without classes. Parse fills in the maps and
-// slices, because decoding would merge a file's values into them.
+// getDefaultScenario returns the reference workload without classes. Parse fills in Links,
+// because it must not be merged with a file's entries.
 func getDefaultScenario() Scenario {
 	return Scenario{
 		Seed:     1,
@@ -175,16 +159,8 @@ func (c *Class) UnmarshalYAML(decode func(any) error) error {
 	type plainClass Class
 	*c = Class{
 		SmallScreenShare: 0.5,
-		Media: Media{
-			AudioKbps: 32, TeacherKbps: []int{150, 450, 1200}, TeacherFrameRates: []int{15, 30, 30},
-			StudentKbps: 100, KeyframeInterval: 2 * time.Second,
-		},
-		Talk: Talk{
-			Sentence:  DurationRange{time.Second, 5 * time.Second},
-			Pause:     DurationRange{200 * time.Millisecond, time.Second},
-			MaxVoices: 3, Turn: 3 * time.Second,
-		},
-		Strokes: Strokes{PerSecond: 10, PointCount: 12},
+		Media:            synth.GetReferenceMedia(),
+		Talk:             Talk{MaxVoices: 3, Turn: 3 * time.Second},
 		Stage: Stage{
 			Start: 8 * time.Second, Interval: 4 * time.Second,
 			Stay:        DurationRange{6 * time.Second, 10 * time.Second},

@@ -9,7 +9,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/netem"
-	"zuhra.academy/classroom/internal/wire"
 )
 
 // Limits of a scenario, above the largest evening that the system is meant for.
@@ -17,7 +16,6 @@ const (
 	maxDuration    = 6 * time.Hour
 	maxViewerCount = 1_000_000
 	maxNodeCount   = 1000
-	maxPointCount  = 100
 	targetCount    = 18
 )
 
@@ -121,15 +119,14 @@ func (v *validator) validateClass(path string, c *Class) {
 	requireRange(v, path+".viewers", c.ViewerCount, 1, maxViewerCount)
 	requireOneOf(v, path+".region", c.Region, v.scenario.Cluster.Regions...)
 	requireRange(v, path+".small_screen_share", c.SmallScreenShare, 0, 1)
-	v.validateMedia(path+".media", &c.Media)
-	requireRange(v, path+".talk.sentence", c.Talk.Sentence.Min, wire.AudioFrameDuration, maxDuration)
+	if err := c.Media.Validate(); err != nil {
+		v.reject(path+".media", "%v", err)
+	}
 	requireRange(v, path+".talk.max_voices", c.Talk.MaxVoices, 2, class.SlotCount)
 	requireRange(v, path+".talk.turn", c.Talk.Turn, 100*time.Millisecond, maxDuration)
-	requireRange(v, path+".strokes.per_second", c.Strokes.PerSecond, 0, 100)
-	requireRange(v, path+".strokes.points", c.Strokes.PointCount, 1, maxPointCount)
-	for index, burst := range c.Strokes.Bursts {
-		v.requireTime(fmt.Sprintf("%s.strokes.bursts[%d].at", path, index), burst.At)
-		requireRange(v, fmt.Sprintf("%s.strokes.bursts[%d].count", path, index), burst.Count, 1, 1000)
+	for index, burst := range c.StrokeBursts {
+		v.requireTime(fmt.Sprintf("%s.stroke_bursts[%d].at", path, index), burst.At)
+		requireRange(v, fmt.Sprintf("%s.stroke_bursts[%d].count", path, index), burst.Count, 1, 1000)
 	}
 	v.validateStage(path+".stage", &c.Stage)
 	for index, storm := range c.Storms {
@@ -145,21 +142,6 @@ func (v *validator) validateClass(path string, c *Class) {
 	}
 	for index, wave := range c.Leaves {
 		v.validateWave(fmt.Sprintf("%s.leaves[%d]", path, index), wave, 1)
-	}
-}
-
-func (v *validator) validateMedia(path string, m *Media) {
-	requireRange(v, path+".audio_kbps", m.AudioKbps, 16, 128)
-	requireRange(v, path+".student_kbps", m.StudentKbps, 20, 1000)
-	requireRange(v, path+".keyframe_interval", m.KeyframeInterval, time.Second, 10*time.Second)
-	if len(m.TeacherKbps) != wire.LayerCount || len(m.TeacherFrameRates) != wire.LayerCount {
-		v.reject(path, "teacher_kbps %v and teacher_frame_rates %v need %d elements each",
-			m.TeacherKbps, m.TeacherFrameRates, wire.LayerCount)
-		return
-	}
-	for layer := range wire.LayerCount {
-		requireRange(v, fmt.Sprintf("%s.teacher_kbps[%d]", path, layer), m.TeacherKbps[layer], 20, 2500)
-		requireRange(v, fmt.Sprintf("%s.teacher_frame_rates[%d]", path, layer), m.TeacherFrameRates[layer], 15, 60)
 	}
 }
 
