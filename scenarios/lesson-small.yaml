@@ -6,8 +6,7 @@ cluster:
   regions: [west, east]
   floors: 3
   cores: 2
-  hubs_per_region: 1
-  edges_per_region: 1
+  relays_per_region: 3
 
 links: {clean: 6, fair: 1, poor: 1, bad: 1}
 

@@ -6,9 +6,8 @@ cluster:
   regions: [west, east]
   floors: 3
   cores: 2
-  hubs_per_region: 2
-  edges_per_region: 2
-  workers_per_edge: 2
+  relays_per_region: 4
+  workers_per_relay: 2
 
 links: {clean: 6, fair: 1, poor: 1, bad: 1}
 

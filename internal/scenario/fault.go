@@ -21,15 +21,14 @@ const (
 	ActionRestart Action = "restart"
 )
 
-// NodeRole is a node's job. It distinguishes the two tiers of relays.
+// NodeRole is a node's job.
 type NodeRole string
 
 // Node roles.
 const (
 	RoleFloor   NodeRole = "floor"
 	RoleCore    NodeRole = "core"
-	RoleHub     NodeRole = "hub"
-	RoleEdge    NodeRole = "edge"
+	RoleRelay   NodeRole = "relay"
 	RoleGateway NodeRole = "gateway"
 )
 

@@ -22,7 +22,9 @@ type Plan struct {
 	Scenario *Scenario
 	// RoundTrips is the round-trip time between two regions, by their indexes in Cluster.Regions.
 	RoundTrips [][]time.Duration
-	Classes    []ClassPlan
+	// Nodes is ordered by ID, from 1. Load and IsLeader are zero.
+	Nodes   []NodeState
+	Classes []ClassPlan
 	// Clients holds each class's teacher, followed by its students.
 	Clients []Client
 }
@@ -100,7 +102,7 @@ func (s *Scenario) WithViewerCount(total int) *Scenario {
 
 // Expand draws the plan of a validated scenario from its seed.
 func Expand(s *Scenario) *Plan {
-	plan := &Plan{Scenario: s, RoundTrips: drawRoundTrips(s), Clients: make([]Client, 0, s.GetViewerCount()+len(s.Classes))}
+	plan := &Plan{Scenario: s, RoundTrips: drawRoundTrips(s), Nodes: layOutNodes(&s.Cluster)}
 	for index := range s.Classes {
 		plan.addClass(&s.Classes[index], rand.New(rand.NewPCG(s.Seed, streamFirstClass+uint64(index))))
 	}
@@ -119,6 +121,21 @@ func (p *Plan) FindClient(user class.UserID) *Client {
 // NewFaultRandom returns the generator for Target.SelectNodes.
 func (p *Plan) NewFaultRandom() *rand.Rand {
 	return rand.New(rand.NewPCG(p.Scenario.Seed, streamFaults))
+}
+
+// layOutNodes spreads the nodes of each role over the regions in turn.
+func layOutNodes(c *Cluster) []NodeState {
+	var nodes []NodeState
+	addNodes := func(role NodeRole, count int) {
+		for index := range count {
+			nodes = append(nodes, NodeState{ID: link.NodeID(len(nodes) + 1), Role: role, Region: c.Regions[index%len(c.Regions)]})
+		}
+	}
+	addNodes(RoleGateway, c.GatewaysPerRegion*len(c.Regions))
+	addNodes(RoleFloor, c.FloorCount)
+	addNodes(RoleCore, c.CoreCount)
+	addNodes(RoleRelay, c.RelaysPerRegion*len(c.Regions))
+	return nodes
 }
 
 func drawRoundTrips(s *Scenario) [][]time.Duration {

@@ -59,15 +59,15 @@ func TestSelectNodes(t *testing.T) {
 	running := []NodeState{
 		{ID: 1, Role: RoleFloor, Region: "west"},
 		{ID: 2, Role: RoleFloor, Region: "east", IsLeader: true},
-		{ID: 3, Role: RoleEdge, Region: "west", Load: 5},
-		{ID: 4, Role: RoleEdge, Region: "east", Load: 9},
+		{ID: 3, Role: RoleRelay, Region: "west", Load: 5},
+		{ID: 4, Role: RoleRelay, Region: "east", Load: 9},
 	}
 	for target, expected := range map[Target][]link.NodeID{
-		{Role: RoleEdge, Select: SelectBusiest}: {4},
-		{Role: RoleEdge, Region: "west"}:        {3},
-		{Role: RoleFloor, Select: SelectLeader}: {2},
-		{Region: "west", Select: SelectAll}:     {1, 3},
-		{Role: RoleHub}:                         nil,
+		{Role: RoleRelay, Select: SelectBusiest}: {4},
+		{Role: RoleRelay, Region: "west"}:        {3},
+		{Role: RoleFloor, Select: SelectLeader}:  {2},
+		{Region: "west", Select: SelectAll}:      {1, 3},
+		{Role: RoleCore}:                         nil,
 	} {
 		var actual []link.NodeID
 		for _, node := range target.SelectNodes(running, rand.New(rand.NewPCG(1, 1))) {

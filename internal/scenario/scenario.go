@@ -29,12 +29,12 @@ type Cluster struct {
 	RoundTrip  DurationRange     `yaml:"round_trip"`
 	RoundTrips []RegionRoundTrip `yaml:"round_trips"`
 	// FloorCount and CoreCount are totals, which are spread over the regions.
-	FloorCount        int `yaml:"floors"`
-	CoreCount         int `yaml:"cores"`
-	HubsPerRegion     int `yaml:"hubs_per_region"`
-	EdgesPerRegion    int `yaml:"edges_per_region"`
+	FloorCount int `yaml:"floors"`
+	CoreCount  int `yaml:"cores"`
+	// RelaysPerRegion includes the hubs: placement makes two of a region's relays the hubs of each class.
+	RelaysPerRegion   int `yaml:"relays_per_region"`
 	GatewaysPerRegion int `yaml:"gateways_per_region"`
-	WorkersPerEdge    int `yaml:"workers_per_edge"`
+	WorkersPerRelay   int `yaml:"workers_per_relay"`
 	// CPUCount confines all server processes together to that many CPUs, and the load generator to
 	// the others. With 0 they share every CPU.
 	CPUCount int `yaml:"cpus"`
@@ -148,7 +148,7 @@ func getDefaultScenario() Scenario {
 		Cluster: Cluster{
 			Regions:    []string{"west", "east"},
 			RoundTrip:  DurationRange{20 * time.Millisecond, 70 * time.Millisecond},
-			FloorCount: 3, CoreCount: 2, HubsPerRegion: 2, EdgesPerRegion: 2, GatewaysPerRegion: 1, WorkersPerEdge: 1,
+			FloorCount: 3, CoreCount: 2, RelaysPerRegion: 4, GatewaysPerRegion: 1, WorkersPerRelay: 1,
 		},
 		Clocks: Clocks{MaxOffset: 10 * time.Second, MaxDriftPPM: 100},
 	}

@@ -108,10 +108,9 @@ func (v *validator) validateCluster(c *Cluster) {
 	}
 	requireRange(v, "cluster.floors", c.FloorCount, 1, maxNodeCount)
 	requireRange(v, "cluster.cores", c.CoreCount, 1, maxNodeCount)
-	requireRange(v, "cluster.hubs_per_region", c.HubsPerRegion, 0, maxNodeCount)
-	requireRange(v, "cluster.edges_per_region", c.EdgesPerRegion, 1, maxNodeCount)
+	requireRange(v, "cluster.relays_per_region", c.RelaysPerRegion, 1, maxNodeCount)
 	requireRange(v, "cluster.gateways_per_region", c.GatewaysPerRegion, 1, maxNodeCount)
-	requireRange(v, "cluster.workers_per_edge", c.WorkersPerEdge, 1, 64)
+	requireRange(v, "cluster.workers_per_relay", c.WorkersPerRelay, 1, 64)
 	requireRange(v, "cluster.cpus", c.CPUCount, 0, 1024)
 }
 
@@ -176,7 +175,7 @@ func (v *validator) validateFault(path string, fault Fault) {
 	}
 	target := fault.Target
 	if target.Role != "" {
-		requireOneOf(v, path+".target.role", target.Role, RoleFloor, RoleCore, RoleHub, RoleEdge, RoleGateway)
+		requireOneOf(v, path+".target.role", target.Role, RoleFloor, RoleCore, RoleRelay, RoleGateway)
 	}
 	if target.Region != "" {
 		requireOneOf(v, path+".target.region", target.Region, v.scenario.Cluster.Regions...)
