@@ -84,8 +84,8 @@ func (m *hostMesh) Send(to link.Address, message []byte) {
 		k.stats.PartitionDrops++
 		return
 	}
-	for attempt := range time.Duration(maxMeshTransmissionCount) {
-		if arrival, isDelivered := meshRoute.path.Probe(k.now + attempt*meshRetransmissionTimeout); isDelivered {
+	for attempt := range maxMeshTransmissionCount {
+		if arrival, isDelivered := meshRoute.path.Probe(k.now + time.Duration(attempt)*meshRetransmissionTimeout); isDelivered {
 			meshRoute.lastMessageArrival = max(meshRoute.lastMessageArrival, arrival)
 			e := k.addEvent(meshRoute.lastMessageArrival, eventMessage)
 			e.host, e.from, e.message = host, link.Address{Node: m.process.node, Port: m.port}, message
