@@ -1,0 +1,177 @@
+package floor
+
+import (
+	"container/list"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// MaxMemberCount bounds the students of one class who have made a request.
+const MaxMemberCount = 200_000
+
+// classState is the state machine of one class.
+type classState struct {
+	id    class.ID
+	cores [2]link.NodeID
+
+	// final is the result of the events with final stamps, and head that of unstamped as well.
+	// Decisions use head. Snapshots for watchers use final.
+	final, head class.State
+	// recent holds the newest events of final, for watchers that are slightly behind.
+	recent    []Event
+	unstamped []unstampedEvent
+
+	members map[class.UserID]*member
+	// hands holds the *member of each raised hand, in the order of their log entries.
+	hands list.List
+}
+
+// member is what a class remembers about a person who has made a request.
+type member struct {
+	User class.UserID `cbor:"1,keyasint"`
+	Name string       `cbor:"2,keyasint,omitempty"`
+	// HandSession and HandSequence are the highest counter among the person's hand requests.
+	HandSession  uint64 `cbor:"3,keyasint,omitempty"`
+	HandSequence uint32 `cbor:"4,keyasint,omitempty"`
+	// Sessions is in ascending order of ID.
+	Sessions []*session `cbor:"5,keyasint,omitempty"`
+
+	// hand is the member's element of classState.hands, or nil.
+	hand *list.Element
+}
+
+// routedCommand is a command and the client that awaits its result.
+type routedCommand struct {
+	Command Command      `cbor:"1,keyasint"`
+	Origin  link.Address `cbor:"2,keyasint"`
+}
+
+func (r *routedCommand) sendAnswer(output Output, answer class.Answer) {
+	answer.Sequence = r.Command.Request.Sequence
+	output.SendResult(r.Origin, Result{Key: r.Command.GetKey(), Answer: &Answer{answer}})
+}
+
+func newRefusal(refusal class.Refusal) class.Answer {
+	return class.Answer{Outcome: class.OutcomeRefused, Refusal: refusal}
+}
+
+func newClassState(id class.ID, cores [2]link.NodeID) *classState {
+	return &classState{id: id, cores: cores, members: make(map[class.UserID]*member)}
+}
+
+// applyCommand applies a command that has passed Check.
+func (c *classState) applyCommand(call *routedCommand, output Output) {
+	command := &call.Command
+	if command.Role == link.RoleNode {
+		c.applyNodeRequest(&command.Request.Request, output)
+		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted})
+		return
+	}
+	author := c.members[command.User]
+	if author == nil {
+		if command.Role == link.RoleStudent && len(c.members) >= MaxMemberCount {
+			call.sendAnswer(output, newRefusal(class.RefusalForbidden))
+			return
+		}
+		author = &member{User: command.User}
+		c.members[author.User] = author
+	}
+	author.Name = command.Name
+	if command.Request.Kind.IsOrdered() {
+		c.applyOrderedCommand(author, call, output)
+	} else {
+		call.sendAnswer(output, c.applyHandRequest(author, command))
+	}
+}
+
+// applyNodeRequest ensures the request's postcondition, so a repetition has nothing left to do.
+func (c *classState) applyNodeRequest(request *class.Request, output Output) {
+	switch {
+	case c.head.Ended:
+	case request.Kind == class.RequestEnd:
+		c.lowerAllHands()
+		c.appendEvent(class.Event{Kind: class.EventEnd}, nil, output)
+	case c.head.Stage[request.Slot].GetFence() == request.Fence:
+		c.appendEvent(c.newRelease(request.Slot, request.Reason), nil, output)
+	}
+}
+
+// executeRequest decides an ordered request, once. An answer with an Index lacks its stamp as yet.
+func (c *classState) executeRequest(call *routedCommand, output Output) class.Answer {
+	if c.head.Ended {
+		return newRefusal(class.RefusalClassEnded)
+	}
+	event, refusal := c.decideEvent(&call.Command)
+	if refusal != 0 {
+		return newRefusal(refusal)
+	}
+	if call.Command.Request.Kind == class.RequestLowerAllHands {
+		c.lowerAllHands()
+	}
+	answer := class.Answer{Outcome: class.OutcomeAccepted}
+	if event.Kind != 0 {
+		answer.Index = c.appendEvent(event, &waiter{Key: call.Command.GetKey(), Origin: call.Origin}, output)
+	}
+	if invited := c.members[event.User]; invited != nil && event.Kind == class.EventInvite {
+		c.lowerHand(invited)
+	}
+	return answer
+}
+
+// decideEvent returns the event that a command causes, which is zero if it causes none.
+func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) {
+	request := &command.Request
+	switch request.Kind {
+	case class.RequestInvite:
+		return c.decideInvitation(command.User, request.User)
+	case class.RequestAccept:
+		slot, isFound := c.head.Stage.FindUser(command.User)
+		if !isFound || c.head.Stage[slot].Invitation != request.Fence {
+			return class.Event{}, class.RefusalNotOnStage
+		}
+		if c.head.Stage[slot].Grant != 0 {
+			return class.Event{}, class.RefusalAlreadyOnStage
+		}
+		return class.Event{Kind: class.EventGrant, Slot: slot, User: command.User, Name: command.Name}, 0
+	case class.RequestLeave:
+		return c.decideRelease(command.User, class.ReleaseLeft)
+	case class.RequestDemote:
+		return c.decideRelease(request.User, class.ReleaseDemoted)
+	case class.RequestBoard:
+		if !c.head.Board.HasCapacity(&request.Board) {
+			return class.Event{}, class.RefusalBoardFull
+		}
+		return class.Event{Kind: class.EventBoard, Board: request.Board}, 0
+	default:
+		return class.Event{}, 0
+	}
+}
+
+func (c *classState) decideInvitation(teacher, student class.UserID) (class.Event, class.Refusal) {
+	if _, isFound := c.head.Stage.FindUser(student); isFound || student == teacher {
+		return class.Event{}, class.RefusalAlreadyOnStage
+	}
+	slot, isFound := c.head.Stage.FindFreeSlot()
+	if !isFound {
+		return class.Event{}, class.RefusalStageFull
+	}
+	event := class.Event{Kind: class.EventInvite, Slot: slot, User: student}
+	if invited := c.members[student]; invited != nil {
+		event.Name = invited.Name
+	}
+	return event, 0
+}
+
+func (c *classState) decideRelease(student class.UserID, reason class.ReleaseReason) (class.Event, class.Refusal) {
+	slot, isFound := c.head.Stage.FindUser(student)
+	if !isFound {
+		return class.Event{}, class.RefusalNotOnStage
+	}
+	return c.newRelease(slot, reason), 0
+}
+
+func (c *classState) newRelease(slot class.Slot, reason class.ReleaseReason) class.Event {
+	holder := &c.head.Stage[slot]
+	return class.Event{Kind: class.EventRelease, Slot: slot, User: holder.User, Name: holder.Name, Reason: reason}
+}

@@ -1,0 +1,146 @@
+package floor
+
+import (
+	"fmt"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// MaxClassNameSize bounds a class name, in bytes.
+const MaxClassNameSize = 128
+
+// ClassRecord is the directory's entry for a class.
+type ClassRecord struct {
+	Name  string          `cbor:"1,keyasint"`
+	Route link.ClassRoute `cbor:"2,keyasint"`
+	Ended bool            `cbor:"3,keyasint,omitempty"`
+}
+
+// DirectoryOperation discriminates DirectoryCommand.
+type DirectoryOperation uint8
+
+// Directory operations.
+const (
+	// DirectoryCreate assigns an ID to Route and binds Name to it, unless a live class has that name.
+	DirectoryCreate DirectoryOperation = iota + 1
+	// DirectoryLookup reads the newest class with Name.
+	DirectoryLookup
+	// DirectoryList reads the newest class of every name, in order of creation.
+	DirectoryList
+	// DirectoryEnd marks the class Route.ID as ended.
+	DirectoryEnd
+)
+
+// DirectoryCommand is one log entry of the directory. Reads are entries too, which makes them
+// linearizable.
+type DirectoryCommand struct {
+	// Token is the idempotency key. The client makes it unique across clients and restarts.
+	Token     uint64             `cbor:"1,keyasint"`
+	Operation DirectoryOperation `cbor:"2,keyasint"`
+	Name      string             `cbor:"3,keyasint,omitempty"`
+	Route     link.ClassRoute    `cbor:"4,keyasint"`
+}
+
+// DirectoryResult answers the DirectoryCommand with the same Token.
+type DirectoryResult struct {
+	Token uint64 `cbor:"1,keyasint"`
+	// Records is empty if the class was not found.
+	Records []ClassRecord `cbor:"2,keyasint,omitempty"`
+	// IsConflict reports that another command created the live class in Records.
+	IsConflict bool `cbor:"3,keyasint,omitempty"`
+}
+
+type directoryEntry struct {
+	Record      ClassRecord `cbor:"1,keyasint"`
+	CreateToken uint64      `cbor:"2,keyasint"`
+}
+
+type directorySnapshot struct {
+	Entries []directoryEntry `cbor:"1,keyasint,omitempty"`
+}
+
+// Directory maps class names to routes.
+type Directory struct {
+	// entries[i] describes the class with ID i+1.
+	entries []directoryEntry
+	// indexByName points to the newest entry of each name.
+	indexByName  map[string]int
+	indexByToken map[uint64]int
+}
+
+// NewDirectory returns an empty directory.
+func NewDirectory() *Directory {
+	return &Directory{indexByName: make(map[string]int), indexByToken: make(map[uint64]int)}
+}
+
+// Apply implements StateMachine for an encoded DirectoryCommand.
+func (d *Directory) Apply(origin link.Address, proposal []byte, output Output) error {
+	var command DirectoryCommand
+	if err := DecodeBody(proposal, &command); err != nil {
+		return err
+	}
+	result := DirectoryResult{Token: command.Token}
+	switch command.Operation {
+	case DirectoryCreate:
+		created := d.createClass(&command)
+		result.Records, result.IsConflict = []ClassRecord{created.Record}, created.CreateToken != command.Token
+	case DirectoryLookup:
+		if index, isFound := d.indexByName[command.Name]; isFound {
+			result.Records = []ClassRecord{d.entries[index].Record}
+		}
+	case DirectoryList:
+		for index, entry := range d.entries {
+			if d.indexByName[entry.Record.Name] == index {
+				result.Records = append(result.Records, entry.Record)
+			}
+		}
+	case DirectoryEnd:
+		if id := int(command.Route.ID); id >= 1 && id <= len(d.entries) {
+			d.entries[id-1].Record.Ended = true
+			result.Records = []ClassRecord{d.entries[id-1].Record}
+		}
+	default:
+		return fmt.Errorf("directory operation %d is unknown", command.Operation)
+	}
+	output.SendDirectoryResult(origin, result)
+	return nil
+}
+
+// createClass returns the entry that the command created, now or earlier, or the one in its way.
+func (d *Directory) createClass(command *DirectoryCommand) directoryEntry {
+	if index, isFound := d.indexByToken[command.Token]; isFound {
+		return d.entries[index]
+	}
+	if index, isFound := d.indexByName[command.Name]; isFound && !d.entries[index].Record.Ended {
+		return d.entries[index]
+	}
+	entry := directoryEntry{Record: ClassRecord{Name: command.Name, Route: command.Route}, CreateToken: command.Token}
+	entry.Record.Route.ID = class.ID(len(d.entries) + 1)
+	d.addEntry(entry)
+	return entry
+}
+
+func (d *Directory) addEntry(entry directoryEntry) {
+	d.indexByName[entry.Record.Name] = len(d.entries)
+	d.indexByToken[entry.CreateToken] = len(d.entries)
+	d.entries = append(d.entries, entry)
+}
+
+// EncodeSnapshot implements StateMachine.
+func (d *Directory) EncodeSnapshot() []byte {
+	return encodeValue(&directorySnapshot{Entries: d.entries})
+}
+
+// RestoreSnapshot implements StateMachine.
+func (d *Directory) RestoreSnapshot(data []byte) error {
+	var snapshot directorySnapshot
+	if err := DecodeBody(data, &snapshot); err != nil {
+		return fmt.Errorf("decode directory snapshot: %w", err)
+	}
+	*d = *NewDirectory()
+	for _, entry := range snapshot.Entries {
+		d.addEntry(entry)
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package floor
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// A message starts with messageMarker, its MessageKind and its Group. The marker doubles as the
+// protocol version.
+const (
+	messageMarker     = 0xF1
+	messageHeaderSize = 3
+)
+
+// ErrMessageHeader reports a message of another protocol or version.
+var ErrMessageHeader = errors.New("message does not start with the header of floor protocol version 1")
+
+// decodeMode accepts names that are not UTF-8, and lists as long as a snapshot's.
+var decodeMode = func() cbor.DecMode {
+	mode, err := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
+	if err != nil {
+		panic(fmt.Sprintf("floor: invalid CBOR decoding options: %v", err))
+	}
+	return mode
+}()
+
+// Message is a parsed message header and the body that follows it.
+type Message struct {
+	Kind  MessageKind
+	Group Group
+	Body  []byte
+}
+
+// ParseMessage splits data, which Body aliases.
+func ParseMessage(data []byte) (Message, error) {
+	if len(data) < messageHeaderSize || data[0] != messageMarker {
+		return Message{}, ErrMessageHeader
+	}
+	return Message{Kind: MessageKind(data[1]), Group: Group(data[2]), Body: data[messageHeaderSize:]}, nil
+}
+
+// NewMessageHeader returns the bytes that precede a body.
+func NewMessageHeader(kind MessageKind, group Group) []byte {
+	return []byte{messageMarker, byte(kind), byte(group)}
+}
+
+// EncodeMessage returns a message whose body is one of this package's types.
+func EncodeMessage(kind MessageKind, group Group, body any) []byte {
+	return append(NewMessageHeader(kind, group), encodeValue(body)...)
+}
+
+// DecodeBody decodes the body of a message into the value that target points to.
+func DecodeBody(body []byte, target any) error { return decodeMode.Unmarshal(body, target) }
+
+// encodeValue cannot fail for this package's types. None of them holds a map, so equal values have
+// equal encodings.
+func encodeValue(value any) []byte {
+	data, err := cbor.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("floor: cannot encode a value of type %T: %v", value, err))
+	}
+	return data
+}
+
+// Request embeds a class.Request in CBOR as a byte string in its own strict encoding.
+type Request struct{ class.Request }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (r Request) MarshalBinary() ([]byte, error) { return class.AppendRequest(nil, &r.Request), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *Request) UnmarshalBinary(data []byte) (err error) {
+	r.Request, err = class.DecodeRequest(data)
+	return err
+}
+
+// Answer embeds a class.Answer in CBOR.
+type Answer struct{ class.Answer }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (a Answer) MarshalBinary() ([]byte, error) { return class.AppendAnswer(nil, &a.Answer), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (a *Answer) UnmarshalBinary(data []byte) (err error) {
+	a.Answer, err = class.DecodeAnswer(data)
+	return err
+}
+
+// Event embeds a class.Event in CBOR.
+type Event struct{ class.Event }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (e Event) MarshalBinary() ([]byte, error) { return class.AppendEvent(nil, &e.Event), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (e *Event) UnmarshalBinary(data []byte) (err error) {
+	e.Event, err = class.DecodeEvent(data)
+	return err
+}

@@ -1,0 +1,154 @@
+// Package floor is the replicated logic of floor control: the state machines of a shard of classes
+// and of the class directory, and the messages that reach them. It has no clock and no I/O, so every
+// replica derives the same state and the same results from the same log.
+package floor
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Group identifies a Raft group: a shard's index, or DirectoryGroup.
+type Group uint8
+
+// DirectoryGroup is the group that holds the directory.
+const DirectoryGroup Group = 255
+
+// MessageKind selects the type of a message's body.
+type MessageKind uint8
+
+// Message kinds. The values, and the CBOR keys of the bodies, are part of the wire and disk formats.
+const (
+	// MessageRaft carries a Raft message between replicas, as a protocol buffer.
+	MessageRaft MessageKind = iota + 1
+	// MessageProposal carries a Batch to a shard, or a DirectoryCommand to the directory.
+	MessageProposal
+	// MessageProbe carries a Probe.
+	MessageProbe
+	// MessageReply carries a Reply.
+	MessageReply
+)
+
+// Key identifies a request in a shard.
+type Key struct {
+	Class    class.ID     `cbor:"1,keyasint"`
+	User     class.UserID `cbor:"2,keyasint,omitempty"`
+	Session  uint64       `cbor:"3,keyasint,omitempty"`
+	Sequence uint32       `cbor:"4,keyasint,omitempty"`
+}
+
+// Command is a request and its authenticated author.
+type Command struct {
+	Class   class.ID       `cbor:"1,keyasint"`
+	Cores   [2]link.NodeID `cbor:"2,keyasint"`
+	Role    link.Role      `cbor:"3,keyasint"`
+	User    class.UserID   `cbor:"4,keyasint,omitempty"`
+	Name    string         `cbor:"5,keyasint,omitempty"`
+	Session uint64         `cbor:"6,keyasint,omitempty"`
+	Request Request        `cbor:"7,keyasint"`
+}
+
+// NewCommand returns the command for a request of author.
+func NewCommand(author *link.Identity, request *class.Request) Command {
+	command := Command{Class: author.Class.ID, Cores: author.Class.Cores, Role: author.Role, Request: Request{*request}}
+	if author.Role == link.RoleNode {
+		// A node has no session. Its requests are idempotent by their fence.
+		command.Session = uint64(request.Fence)
+	} else {
+		command.User, command.Name, command.Session = author.User, author.Name, author.Session
+	}
+	return command
+}
+
+// GetKey returns the command's idempotency key.
+func (c *Command) GetKey() Key {
+	return Key{Class: c.Class, User: c.User, Session: c.Session, Sequence: c.Request.Sequence}
+}
+
+// Check returns the refusal that the command earns whatever the state of its class, or 0.
+func (c *Command) Check() class.Refusal {
+	request := &c.Request.Request
+	isPerson := c.Role != link.RoleNode
+	if c.Class == 0 || request.Validate() != nil || len(c.User) > class.MaxUserIDSize || len(c.Name) > class.MaxNameSize ||
+		(isPerson && (c.User == "" || request.Sequence == 0)) {
+		return class.RefusalInvalid
+	}
+	if c.Role != getRequiredRole(request.Kind) {
+		return class.RefusalForbidden
+	}
+	return 0
+}
+
+func getRequiredRole(kind class.RequestKind) link.Role {
+	switch kind {
+	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave:
+		return link.RoleStudent
+	case class.RequestRelease, class.RequestEnd:
+		return link.RoleNode
+	default:
+		return link.RoleTeacher
+	}
+}
+
+// StampReport is the stamp that a core uses for one event.
+type StampReport struct {
+	Class class.ID           `cbor:"1,keyasint"`
+	Index class.EventIndex   `cbor:"2,keyasint"`
+	Stamp timeline.ClassTime `cbor:"3,keyasint"`
+	// IsConfirmed is set once the teacher's client has confirmed the event to this core.
+	IsConfirmed bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Batch is what one relay worker or core proposes at a time. It becomes one log entry.
+type Batch struct {
+	Commands []Command     `cbor:"1,keyasint,omitempty"`
+	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
+}
+
+// Result ends the retries of a command.
+type Result struct {
+	Key Key `cbor:"1,keyasint"`
+	// Answer is nil for a late copy of a request whose answer has been discarded.
+	Answer *Answer `cbor:"2,keyasint,omitempty"`
+}
+
+// Watch subscribes the sender of a Probe to a class's events for a limited time.
+type Watch struct {
+	Class class.ID `cbor:"1,keyasint"`
+	// Next is the first event that the watcher lacks, or 0 if it needs a snapshot.
+	Next class.EventIndex `cbor:"2,keyasint,omitempty"`
+	// Generation changes when the leader must send again from Next, after a lost Update.
+	Generation uint32 `cbor:"3,keyasint,omitempty"`
+}
+
+// Probe asks a group's leader for a Reply, and renews the sender's watches. Other replicas ignore it.
+type Probe struct {
+	Watches []Watch `cbor:"1,keyasint,omitempty"`
+}
+
+// Update continues a Watch.
+type Update struct {
+	Class      class.ID `cbor:"1,keyasint"`
+	Generation uint32   `cbor:"2,keyasint,omitempty"`
+	// Snapshot, if present, is the encoded class.State at First-1.
+	Snapshot []byte `cbor:"3,keyasint,omitempty"`
+	// First is the index of Events[0], or of the next event if there are no Events.
+	First  class.EventIndex `cbor:"4,keyasint"`
+	Events []Event          `cbor:"5,keyasint,omitempty"`
+	// FinalIndex is the last event with a final stamp.
+	FinalIndex class.EventIndex `cbor:"6,keyasint,omitempty"`
+	HandCount  uint32           `cbor:"7,keyasint,omitempty"`
+}
+
+// Reply is every message from a replica to a client.
+type Reply struct {
+	Term uint64 `cbor:"1,keyasint"`
+	// IsLeader is unset in the reply to a proposal that a follower discarded.
+	IsLeader bool `cbor:"2,keyasint,omitempty"`
+	// HasQuorum reports that the leader has recently heard from a majority.
+	HasQuorum bool              `cbor:"3,keyasint,omitempty"`
+	Updates   []Update          `cbor:"4,keyasint,omitempty"`
+	Results   []Result          `cbor:"5,keyasint,omitempty"`
+	Directory []DirectoryResult `cbor:"6,keyasint,omitempty"`
+}

@@ -1,0 +1,137 @@
+package floor
+
+import (
+	"cmp"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// Bounds of the state that makes ordered requests idempotent.
+const (
+	// maxSessionCount is the number of a person's newest sessions that can make ordered requests.
+	maxSessionCount = 8
+	// maxStudentWindow and class.MaxRequestWindow bound the answers, and the held commands, of one
+	// session of a student and of a teacher.
+	maxStudentWindow = 16
+)
+
+// session orders and deduplicates the ordered requests of one join.
+type session struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// Oldest is the lowest sequence that can still take effect or be answered.
+	Oldest uint32 `cbor:"2,keyasint,omitempty"`
+	// Last is the highest executed sequence.
+	Last uint32 `cbor:"3,keyasint,omitempty"`
+	// Answers holds the decision on every executed request from Oldest, in sequence order.
+	Answers []Answer `cbor:"4,keyasint,omitempty"`
+	// Held holds commands that overtook their predecessors, in sequence order. Holding them here
+	// makes a reordering cost no retry.
+	Held []routedCommand `cbor:"5,keyasint,omitempty"`
+}
+
+// getSession returns the session with id, and creates it if necessary. It returns nil for a session
+// that is older than all retained ones, because its requests may already have taken effect.
+func (m *member) getSession(id uint64) *session {
+	index, isFound := slices.BinarySearchFunc(m.Sessions, id, func(s *session, id uint64) int { return cmp.Compare(s.ID, id) })
+	if isFound {
+		return m.Sessions[index]
+	}
+	if index == 0 && len(m.Sessions) == maxSessionCount {
+		return nil
+	}
+	created := &session{ID: id}
+	m.Sessions = slices.Insert(m.Sessions, index, created)
+	if len(m.Sessions) > maxSessionCount {
+		m.Sessions = slices.Delete(m.Sessions, 0, 1)
+	}
+	return created
+}
+
+func (s *session) findAnswer(sequence uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.Answers, sequence, func(a Answer, sequence uint32) int { return cmp.Compare(a.Sequence, sequence) })
+}
+
+func (s *session) findHeld(sequence uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.Held, sequence, func(held routedCommand, sequence uint32) int {
+		return cmp.Compare(held.Command.Request.Sequence, sequence)
+	})
+}
+
+// discardBelow forgets the requests below oldest, all of which the client has seen answered.
+func (s *session) discardBelow(oldest uint32) {
+	s.Oldest = max(s.Oldest, oldest)
+	answerCount, _ := s.findAnswer(s.Oldest)
+	s.Answers = s.Answers[answerCount:]
+	heldCount, _ := s.findHeld(s.Oldest)
+	s.Held = s.Held[heldCount:]
+}
+
+// holdCommand keeps the lowest window sequences. The client repeats a command that does not fit.
+func (s *session) holdCommand(call *routedCommand, window int) {
+	index, isFound := s.findHeld(call.Command.Request.Sequence)
+	if !isFound {
+		s.Held = slices.Insert(s.Held, index, *call)
+		s.Held = s.Held[:min(len(s.Held), window)]
+		return
+	}
+	// A later attempt names an earlier predecessor if the original one was refused outside the log.
+	held := &s.Held[index]
+	held.Command.Request.After = min(held.Command.Request.After, call.Command.Request.After)
+	held.Origin = call.Origin
+}
+
+func (s *session) isPredecessorSettled(request *Request) bool {
+	return request.After <= s.Last || request.After < s.Oldest
+}
+
+func (s *session) recordAnswer(answer class.Answer, window int) {
+	s.Last = max(s.Last, answer.Sequence)
+	index, _ := s.findAnswer(answer.Sequence)
+	s.Answers = slices.Insert(s.Answers, index, Answer{answer})
+	if len(s.Answers) > window {
+		s.discardBelow(s.Answers[0].Sequence + 1)
+	}
+}
+
+// applyOrderedCommand executes a command at most once, after its predecessor.
+func (c *classState) applyOrderedCommand(author *member, call *routedCommand, output Output) {
+	request := &call.Command.Request
+	current := author.getSession(call.Command.Session)
+	if current == nil || request.Sequence < current.Oldest {
+		output.SendResult(call.Origin, Result{Key: call.Command.GetKey()})
+		return
+	}
+	window := class.MaxRequestWindow
+	if call.Command.Role == link.RoleStudent {
+		window = maxStudentWindow
+	}
+	current.discardBelow(request.Oldest)
+	if index, isFound := current.findAnswer(request.Sequence); isFound {
+		c.deliverAnswer(call, current.Answers[index].Answer, output)
+	} else {
+		current.holdCommand(call, window)
+	}
+	for len(current.Held) > 0 && current.isPredecessorSettled(&current.Held[0].Command.Request) && len(c.unstamped) < maxUnstampedCount {
+		next := current.Held[0]
+		current.Held = current.Held[1:]
+		answer := c.executeRequest(&next, output)
+		answer.Sequence = next.Command.Request.Sequence
+		current.recordAnswer(answer, window)
+		c.deliverAnswer(&next, answer, output)
+	}
+}
+
+// deliverAnswer sends a recorded answer now or, if its event has no final stamp, when it gets one.
+func (c *classState) deliverAnswer(call *routedCommand, answer class.Answer, output Output) {
+	if answer.Index > c.final.Index {
+		c.unstamped[answer.Index-c.final.Index-1].Waiter.Origin = call.Origin
+		return
+	}
+	answer.HandCount = c.getHandCount()
+	if request := &call.Command.Request; request.Kind == class.RequestListHands && answer.Outcome == class.OutcomeAccepted {
+		answer.Hands = c.readHandPage(request.Offset)
+	}
+	call.sendAnswer(output, answer)
+}

@@ -1,0 +1,113 @@
+package floorclient
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// probeInterval is the period of probes to a responsive leader, and so of hand counts.
+	probeInterval = 100 * time.Millisecond
+	// searchInterval is the period of probes to all replicas while no leader responds.
+	searchInterval = 50 * time.Millisecond
+	// leaderTimeout is the silence after which a client searches for another leader.
+	leaderTimeout = 250 * time.Millisecond
+	// quorumLifetime is how long a leader's report of a quorum lets promotions through. With the
+	// leader's own window, it keeps the refusal of promotions within 1 s of a loss of quorum.
+	quorumLifetime = 400 * time.Millisecond
+)
+
+// leaderTracker finds and follows the leader of one group. It sends nothing while its owner is idle.
+type leaderTracker struct {
+	group    floor.Group
+	replicas []link.NodeID
+	mesh     link.Mesh
+
+	// leader is 0 while no leader is known.
+	leader link.NodeID
+	term   uint64
+	// searchAt is the instant from which the leader counts as silent.
+	searchAt    timeline.Instant
+	quorumUntil timeline.Instant
+	nextProbe   timeline.Instant
+	isActive    bool
+}
+
+// handleReply reports whether the reply reveals a new leader, which lacks all unanswered proposals.
+func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, reply *floor.Reply) (isNewLeader bool) {
+	if !reply.IsLeader {
+		if from == t.leader && reply.Term >= t.term {
+			t.leader, t.quorumUntil, t.nextProbe = 0, 0, now
+		}
+		return false
+	}
+	if reply.Term < t.term && t.leader != 0 && now < t.searchAt {
+		return false
+	}
+	isNewLeader = from != t.leader || reply.Term != t.term
+	t.leader, t.term, t.searchAt, t.quorumUntil = from, reply.Term, now.Add(leaderTimeout), 0
+	if reply.HasQuorum {
+		t.quorumUntil = now.Add(quorumLifetime)
+	}
+	return isNewLeader
+}
+
+func (t *leaderTracker) isReplica(node link.NodeID) bool { return slices.Contains(t.replicas, node) }
+
+func (t *leaderTracker) hasQuorum(now timeline.Instant) bool { return now < t.quorumUntil }
+
+// requestProbe makes a probe due, for an owner that needs a reply before the next periodic one.
+func (t *leaderTracker) requestProbe(now timeline.Instant) {
+	t.setActive(now, true)
+	t.nextProbe = now
+}
+
+// setActive starts or stops the probes. Silence during an idle period is not held against the leader.
+func (t *leaderTracker) setActive(now timeline.Instant, isActive bool) {
+	if isActive && !t.isActive && t.leader != 0 {
+		t.searchAt, t.nextProbe = now.Add(leaderTimeout), now.Add(probeInterval)
+	}
+	t.isActive = isActive
+}
+
+// sendProbe sends the probe that is due, if any, and returns the next deadline.
+func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floor.Watch) timeline.Instant {
+	if !t.isActive {
+		return timeline.Never
+	}
+	if now < t.nextProbe {
+		return t.nextProbe
+	}
+	targets, interval := []link.NodeID{t.leader}, probeInterval
+	if t.leader == 0 || now >= t.searchAt {
+		targets, interval = t.replicas, searchInterval
+	}
+	message := floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{Watches: getWatches()})
+	for _, target := range targets {
+		t.mesh.Send(link.Address{Node: target}, slices.Clone(message))
+	}
+	t.nextProbe = now.Add(interval)
+	return t.nextProbe
+}
+
+// sendProposal requires a known leader.
+func (t *leaderTracker) sendProposal(body any) {
+	t.mesh.Send(link.Address{Node: t.leader}, floor.EncodeMessage(floor.MessageProposal, t.group, body))
+}
+
+// IsFloorMessage reports whether a mesh message belongs to the floor protocol.
+func IsFloorMessage(message []byte) bool {
+	_, err := floor.ParseMessage(message)
+	return err == nil
+}
+
+func decodeReply(data []byte) (floor.Group, *floor.Reply, bool) {
+	message, err := floor.ParseMessage(data)
+	reply := &floor.Reply{}
+	isValid := err == nil && message.Kind == floor.MessageReply && floor.DecodeBody(message.Body, reply) == nil
+	return message.Group, reply, isValid
+}
