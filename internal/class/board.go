@@ -85,6 +85,18 @@ func (b *Board) GetStrokes(pageIndex uint16) iter.Seq[*Stroke] {
 	}
 }
 
+// FindVisibleStroke returns the stroke of a page with the ID, or nil if it is unknown or erased.
+// Callers must not modify it.
+func (b *Board) FindVisibleStroke(pageIndex uint16, id uint64) *Stroke {
+	if int(pageIndex) >= len(b.pages) {
+		return nil
+	}
+	if stroke := b.pages[pageIndex].current.findStroke(id); stroke != nil && !stroke.erased {
+		return stroke
+	}
+	return nil
+}
+
 // HasCapacity reports whether the visible strokes stay within MaxBoardSize after operation.
 func (b *Board) HasCapacity(operation *BoardOperation) bool {
 	if operation.Kind != BoardDraw || b.size+getDrawSize(operation) <= MaxBoardSize {
