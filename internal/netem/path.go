@@ -62,7 +62,7 @@ func makePath(params *Params, seed uint64) Path {
 	return Path{
 		packetSeed: hash(seed, streamPacket), burstSeed: hash(seed, streamBurst), jitterSeed: hash(seed, streamJitter),
 		periods:   []period{{start: math.MinInt64, params: params.applyDefaults()}},
-		drainedAt: math.MinInt64,
+		drainedAt: math.MinInt64, slot: math.MinInt64,
 	}
 }
 

@@ -46,9 +46,14 @@ type Kernel struct {
 }
 
 // New returns an empty simulation at time 0.
-func New(seed uint64) *Kernel {
+func New(seed uint64) *Kernel { return NewAt(seed, 0) }
+
+// NewAt returns an empty simulation at the reference time start. A negative start lets a cluster boot
+// before time 0.
+func NewAt(seed uint64, start time.Duration) *Kernel {
 	return &Kernel{
 		seed:         seed,
+		now:          start,
 		nodes:        map[link.NodeID]*Process{},
 		regionParams: map[[2]int]netem.Params{},
 		routes:       map[[2]*Process]*route{},

@@ -60,6 +60,9 @@ func (p *Process) GetClock() Clock { return p.clock }
 // IsRunning reports whether the process has a host, paused or not.
 func (p *Process) IsRunning() bool { return len(p.hosts) > 0 }
 
+// IsPaused reports whether the process is between Pause and Resume.
+func (p *Process) IsPaused() bool { return p.isPaused }
+
 // AddHost adds the host of one machine at a port. After Kill, adding hosts restarts the process.
 func (p *Process) AddHost(port uint8) *Host {
 	if p.findHost(port) != nil {

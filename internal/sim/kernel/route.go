@@ -58,7 +58,7 @@ func (k *Kernel) getRoute(from, to *Process) *route {
 	} else if !isSet {
 		params = netem.Params{Delay: LocalDelay}
 	}
-	created := &route{delay: params.Delay}
+	created := &route{delay: params.Delay, lastMessageArrival: k.now}
 	if from.node != 0 && to.node != 0 {
 		created.path = netem.NewPath(params, mixBits(k.seed, uint64(from.node)<<16|uint64(to.node)))
 	}
