@@ -1,0 +1,131 @@
+package check
+
+import (
+	"hash/fnv"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// eventState is the prefix of the class's events that a client has applied.
+type eventState struct {
+	index class.EventIndex
+	stage class.Stage
+	ended bool
+	// displayed is the latest capture time of a teacher's frame that the client has displayed.
+	displayed timeline.ClassTime
+}
+
+// reportDisplayed records what the client displayed before it applied the event after e.index.
+func (e *eventState) reportDisplayed(data *classData) {
+	record := data.getEvent(e.index + 1)
+	record.Displayed = max(record.Displayed, e.displayed)
+}
+
+// ApplyEvent implements participant.Output.
+func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
+	now, present := r.convertTime(local)
+	if !present {
+		return
+	}
+	e := &r.events
+	isNew := isValidIndex(event.Index) && event.Index > e.index
+	r.addVerdict(metricDoubledEvents, now, failIf(event.Index <= e.index))
+	if !isNew {
+		r.addVerdict(metricEventOrder, now, verdictFailed)
+		return
+	}
+	agrees := false
+	r.config.Class.updateData(func(data *classData) {
+		e.reportDisplayed(data)
+		agrees = data.addEvent(event)
+		if event.Kind == class.EventInvite && event.User == r.config.User {
+			data.SpeakerLinks[event.User] = r.config.Link.Class
+		}
+	})
+	skippedCount := uint64(event.Index - e.index - 1)
+	r.addVerdict(metricEventOrder, now, failIf(!agrees || skippedCount > 0))
+	r.updateMeasures(metricLostEvents, now, "", func(m *Measure) { m.Total, m.Failed = m.Total+skippedCount+1, m.Failed+skippedCount })
+	e.index = event.Index
+	if event.Kind != class.EventBoard {
+		e.stage.Apply(event)
+		e.ended = e.ended || event.Kind == class.EventEnd
+		r.observeOwnSlot(now)
+	}
+}
+
+// ApplySnapshot implements participant.Output.
+func (r *Recorder) ApplySnapshot(local timeline.Instant, snapshot []byte) {
+	now, present := r.convertTime(local)
+	if !present {
+		return
+	}
+	e := &r.events
+	state, err := class.DecodeStateHeader(snapshot)
+	isValid := err == nil && state.Index >= e.index && state.Index <= maxEventIndex
+	r.addVerdict(metricEventOrder, now, failIf(!isValid))
+	if !isValid {
+		return
+	}
+	r.config.Class.addSnapshot(state.Index, snapshot)
+	r.config.Class.updateData(func(data *classData) {
+		e.reportDisplayed(data)
+		if _, found := state.Stage.FindUser(r.config.User); found {
+			data.SpeakerLinks[r.config.User] = r.config.Link.Class
+		}
+	})
+	e.index, e.stage, e.ended = state.Index, state.Stage, state.Ended
+	r.observeOwnSlot(now)
+}
+
+// addSnapshot decodes each distinct encoding once, outside the lock, because a wave of joiners receives
+// the same one.
+func (c *ClassRecord) addSnapshot(index class.EventIndex, snapshot []byte) {
+	key, seen := snapshotRecord{Index: index, Digest: computeDigest(snapshot)}, false
+	c.updateData(func(*classData) {
+		if c.seenSnapshots == nil {
+			c.seenSnapshots = map[snapshotRecord]bool{}
+		}
+		seen, c.seenSnapshots[key] = c.seenSnapshots[key], true
+	})
+	if seen {
+		return
+	}
+	record := snapshotRecord{Index: index}
+	if state, err := class.DecodeState(snapshot); err == nil {
+		record.Digest = computeStateDigest(state)
+	}
+	c.updateData(func(data *classData) { data.Snapshots = append(data.Snapshots, record) })
+}
+
+// computeStateDigest ignores the stamps, which may be provisional.
+func computeStateDigest(state class.State) uint64 {
+	state.Stamp = 0
+	for slot := range state.Stage {
+		state.Stage[slot].Since = 0
+	}
+	return computeDigest(class.AppendState(nil, &state))
+}
+
+func computeDigest(data []byte) uint64 {
+	digest := fnv.New64a()
+	_, _ = digest.Write(data) // A hash never returns an error.
+	return digest.Sum64()
+}
+
+// judgeLostEvents counts the events acknowledged deliveryTimeout before Leave that the client lacks.
+func (r *Recorder) judgeLostEvents() {
+	due := r.end.Add(-deliveryTimeout)
+	if due.Sub(r.config.Start) < r.config.Link.getJoinAllowance() {
+		return
+	}
+	record := r.config.Class
+	record.mutex.RLock()
+	defer record.mutex.RUnlock()
+	v := excuseIf(lacksChances(r.config.Link.Downlink, due, r.end))
+	for index := int(r.events.index) + 1; index < len(record.data.Events); index++ {
+		if acknowledgements := record.data.Events[index].Acknowledgements; len(acknowledgements) > 0 && acknowledgements[0].Time <= due {
+			r.addVerdict(metricLostEvents, acknowledgements[0].Time, v)
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// answerRetention is how long an answered request is kept to detect a second answer.
+const answerRetention = 10 * time.Second
+
+type pendingRequest struct {
+	sequence uint32
+	kind     class.RequestKind
+	time     timeline.Instant
+	// expected holds the fields of the event that the request causes, or is nil if it causes none.
+	expected *class.Event
+	// answered is the time of the final answer, or timeline.Never.
+	answered timeline.Instant
+	// isFirstTap marks a raised hand that is unanswered and that no earlier unanswered one precedes.
+	isFirstTap bool
+}
+
+// handRecord is what a student's hand must be.
+type handRecord struct {
+	Raised bool
+	// Known is false while a request that changes the hand is unanswered, and after an invitation.
+	Known bool
+	// Requested is the time of the last such request, and Changed that of the last change to this record.
+	Requested, Changed timeline.Instant
+}
+
+// RecordRequest notes a request that Submit accepted and numbered sequence.
+func (r *Recorder) RecordRequest(now timeline.Instant, sequence uint32, request *class.Request) {
+	pending := pendingRequest{sequence: sequence, kind: request.Kind, time: now, expected: r.predictEvent(request), answered: timeline.Never}
+	pending.isFirstTap = request.Kind == class.RequestRaiseHand &&
+		!slices.ContainsFunc(r.requests, func(p pendingRequest) bool { return p.isFirstTap })
+	r.requests = append(r.requests, pending)
+	r.config.Class.updateData(func(data *classData) {
+		if pending.expected != nil && isCountedKind(pending.expected.Kind) {
+			data.RequestCounts[computeRequestDigest(pending.expected)]++
+		}
+		switch {
+		case isHandRequest(request.Kind):
+			data.Hands[r.config.User] = handRecord{Raised: request.Kind == class.RequestRaiseHand, Requested: now, Changed: now}
+		case request.Kind == class.RequestInvite:
+			data.Hands[request.User] = handRecord{Requested: now, Changed: now}
+		case request.Kind == class.RequestLowerAllHands:
+			data.HandsLowered = timeline.Never
+		}
+	})
+}
+
+func isHandRequest(kind class.RequestKind) bool {
+	return kind == class.RequestRaiseHand || kind == class.RequestLowerHand
+}
+
+// isCountedKind reports whether only a recorded request can cause an event of kind.
+func isCountedKind(kind class.EventKind) bool {
+	return kind == class.EventBoard || kind == class.EventInvite
+}
+
+func (r *Recorder) predictEvent(request *class.Request) *class.Event {
+	switch request.Kind {
+	case class.RequestBoard:
+		// The encoding drops the fields that the operation's kind does not use, as it does on the wire.
+		event, err := class.DecodeEvent(class.AppendEvent(nil, &class.Event{Index: 1, Kind: class.EventBoard, Board: request.Board}))
+		if err != nil {
+			return nil
+		}
+		return &event
+	case class.RequestInvite:
+		return &class.Event{Kind: class.EventInvite, User: request.User}
+	case class.RequestAccept:
+		return &class.Event{Kind: class.EventGrant, User: r.config.User}
+	case class.RequestDemote:
+		return &class.Event{Kind: class.EventRelease, User: request.User}
+	case class.RequestLeave:
+		return &class.Event{Kind: class.EventRelease, User: r.config.User}
+	default:
+		return nil
+	}
+}
+
+// computeRequestDigest covers the fields of event that its request determines.
+func computeRequestDigest(event *class.Event) uint64 {
+	return computeDigest(class.AppendEvent(nil, &class.Event{Kind: event.Kind, User: event.User, Board: event.Board}))
+}
+
+// HandleAnswer implements participant.Output.
+func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
+	now, present := r.convertTime(local)
+	if !present || answer.Outcome == class.OutcomePending {
+		return
+	}
+	accepted := answer.Outcome == class.OutcomeAccepted
+	acknowledged := acknowledgement{Time: now, Stamp: answer.Stamp}
+	if index := slices.IndexFunc(r.requests, func(p pendingRequest) bool { return p.sequence == answer.Sequence }); index >= 0 {
+		request := &r.requests[index]
+		acknowledged.Expected = request.expected
+		switch {
+		case isHandRequest(request.kind):
+			r.judgeHandAnswer(now, index, accepted)
+		case request.kind == class.RequestLowerAllHands:
+			r.config.Class.updateData(func(data *classData) { data.HandsLowered = now })
+		case request.expected != nil && request.answered == timeline.Never:
+			r.addDuration(metricEventAnswer, request.time, now.Sub(request.time), verdictPassed)
+		}
+		request.answered = now
+	}
+	if accepted && answer.Index != 0 {
+		r.config.Class.updateData(func(data *classData) {
+			// Index 0 holds no event, so the audit reports an invalid index as a mismatch.
+			index := class.EventIndex(0)
+			if isValidIndex(answer.Index) {
+				index = answer.Index
+			}
+			record := data.getEvent(index)
+			record.Acknowledgements = append(record.Acknowledgements, acknowledged)
+		})
+	}
+}
+
+// judgeHandAnswer handles the final answer to r.requests[index]. It also answers the earlier taps, which
+// that request supersedes.
+func (r *Recorder) judgeHandAnswer(now timeline.Instant, index int, accepted bool) {
+	request := &r.requests[index]
+	isSecondAnswer := request.answered != timeline.Never
+	r.addVerdict(metricHandErrors, request.time, failIf(!accepted || isSecondAnswer))
+	for earlier := range r.requests[:index+1] {
+		if tap := &r.requests[earlier]; tap.isFirstTap {
+			r.judgeTap(tap, now.Sub(tap.time))
+		}
+	}
+	r.config.Class.updateData(func(data *classData) {
+		if hand := data.Hands[r.config.User]; accepted && hand.Requested == request.time && !r.handoff.holdsSlot {
+			hand.Known, hand.Changed = true, now
+			data.Hands[r.config.User] = hand
+		}
+	})
+}
+
+func (r *Recorder) judgeTap(tap *pendingRequest, d time.Duration) {
+	tap.isFirstTap = false
+	v := verdictPassed
+	if d > answerDeadline {
+		v = excuseIf(r.config.Link.lacksChancesEitherWay(tap.time, answerDeadline))
+	}
+	r.addDuration(metricHandAnswer, tap.time, d, v)
+}
+
+func (r *Recorder) judgeUnansweredRequests(now timeline.Instant) {
+	for index := range r.requests {
+		request := &r.requests[index]
+		age := now.Sub(request.time)
+		if request.isFirstTap && age > deliveryTimeout {
+			r.addVerdict(metricHandErrors, request.time, excuseIf(r.config.Link.lacksChancesEitherWay(request.time, age)))
+		}
+		if request.isFirstTap && age > answerDeadline {
+			r.judgeTap(request, neverDuration)
+		}
+		if request.expected != nil && request.answered == timeline.Never && age > deliveryTimeout {
+			r.addDuration(metricEventAnswer, request.time, neverDuration, verdictFailed)
+		}
+	}
+	r.requests = nil
+}
+
+func (r *Recorder) dropAnsweredRequests(now timeline.Instant) {
+	r.requests = slices.DeleteFunc(r.requests, func(p pendingRequest) bool { return p.answered < now.Add(-answerRetention) })
+}
+
+// RecordHandQueue compares the hand queue with the hands that were acknowledged. hands holds all pages
+// of one listing, whose first request the teacher submitted at started. Hands that change during a
+// listing shift its pages, so list a queue that is at rest. It requires that the students' recorders
+// share the teacher's ClassRecord.
+func (r *Recorder) RecordHandQueue(started timeline.Instant, hands []class.Hand) {
+	record := r.config.Class
+	record.mutex.RLock()
+	defer record.mutex.RUnlock()
+	measure := &r.config.Summary.getGroup(Scope{Class: record.data.Name}).Measures[metricHandQueue]
+	listedCounts := map[class.UserID]int{}
+	for _, hand := range hands {
+		listedCounts[hand.User]++
+	}
+	for user, count := range listedCounts {
+		_, requested := record.data.Hands[user]
+		measure.addVerdict(failIf(count > 1 || !requested))
+	}
+	for user, hand := range record.data.Hands {
+		mayBeLowered := hand.Raised && hand.Requested <= record.data.HandsLowered
+		if hand.Known && hand.Changed <= started && !mayBeLowered {
+			measure.addVerdict(failIf(hand.Raised != (listedCounts[user] > 0)))
+		}
+	}
+}

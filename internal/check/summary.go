@@ -1,0 +1,204 @@
+// Package check judges a lesson by what its clients put out and are told.
+//
+// Each client has a Recorder, and the recorders of a class share a ClassRecord of what was published,
+// requested and acknowledged. Recorders reduce their observations into a Summary, summaries merge, and
+// Evaluate compares the result with the limits. docs/checks.md defines every check.
+//
+// Every timeline.Instant is true time, on the harness's clock, except in the methods of
+// participant.Output. The package does no I/O.
+package check
+
+import (
+	"math"
+	"time"
+)
+
+// MaxMilliseconds is the range of a Histogram. A quantile beyond it is reported as MaxMilliseconds + 1.
+const MaxMilliseconds = 30_000
+
+// neverDuration is the duration until something that did not happen.
+const neverDuration = (MaxMilliseconds + 1) * time.Millisecond
+
+// Histogram counts durations, rounded up to milliseconds. The limits are whole milliseconds, so
+// comparing a quantile with one is exact, and so is merging.
+type Histogram struct {
+	// Counts is indexed by milliseconds.
+	Counts        []uint64 `json:"counts,omitempty"`
+	OverflowCount uint64   `json:"overflow,omitempty"`
+}
+
+func roundUpMilliseconds(d time.Duration) int {
+	return int((max(d, 0) + time.Millisecond - 1) / time.Millisecond)
+}
+
+func (h *Histogram) addDuration(d time.Duration) {
+	index := roundUpMilliseconds(d)
+	if index > MaxMilliseconds {
+		h.OverflowCount++
+		return
+	}
+	h.growCounts(index + 1)
+	h.Counts[index]++
+}
+
+func (h *Histogram) growCounts(size int) {
+	if size > len(h.Counts) {
+		h.Counts = append(h.Counts, make([]uint64, size-len(h.Counts))...)
+	}
+}
+
+func (h *Histogram) mergeHistogram(other *Histogram) {
+	h.growCounts(len(other.Counts))
+	for index, count := range other.Counts {
+		h.Counts[index] += count
+	}
+	h.OverflowCount += other.OverflowCount
+}
+
+// getQuantile returns the smallest number of milliseconds that at least the share quantile of the
+// samples do not exceed.
+func (h *Histogram) getQuantile(quantile float64) float64 {
+	total := h.OverflowCount
+	for _, count := range h.Counts {
+		total += count
+	}
+	rank, seen := uint64(math.Ceil(quantile*float64(total))), uint64(0)
+	for index, count := range h.Counts {
+		if seen += count; seen >= rank {
+			return float64(index)
+		}
+	}
+	return MaxMilliseconds + 1
+}
+
+// Measure holds the samples of one metric in one scope.
+type Measure struct {
+	// Total includes Failed and Excused, which are disjoint: only a sample that would fail is excused.
+	Total   uint64 `json:"total,omitempty"`
+	Failed  uint64 `json:"failed,omitempty"`
+	Excused uint64 `json:"excused,omitempty"`
+	// A metric of durations holds its judged samples in Durations, and does not use Failed.
+	Durations        Histogram `json:"durations,omitzero"`
+	ExcusedDurations Histogram `json:"excused_durations,omitzero"`
+}
+
+// verdict is the judgment of one sample.
+type verdict uint8
+
+const (
+	verdictPassed verdict = iota
+	verdictFailed
+	verdictExcused
+)
+
+func failIf(failed bool) verdict {
+	if failed {
+		return verdictFailed
+	}
+	return verdictPassed
+}
+
+// excuseIf returns the verdict of a sample that missed its deadline.
+func excuseIf(excused bool) verdict {
+	if excused {
+		return verdictExcused
+	}
+	return verdictFailed
+}
+
+func (m *Measure) addVerdict(v verdict) {
+	m.Total++
+	switch v {
+	case verdictFailed:
+		m.Failed++
+	case verdictExcused:
+		m.Excused++
+	case verdictPassed:
+	}
+}
+
+func (m *Measure) addDuration(d time.Duration, v verdict) {
+	m.Total++
+	if v == verdictExcused {
+		m.Excused++
+		m.ExcusedDurations.addDuration(d)
+	} else {
+		m.Durations.addDuration(d)
+	}
+}
+
+func (m *Measure) mergeMeasure(other *Measure) {
+	m.Total += other.Total
+	m.Failed += other.Failed
+	m.Excused += other.Excused
+	m.Durations.mergeHistogram(&other.Durations)
+	m.ExcusedDurations.mergeHistogram(&other.ExcusedDurations)
+}
+
+// Scope selects samples. An empty Class in a Check stands for all classes; any other empty field means
+// that the distinction does not apply.
+type Scope struct {
+	Class string `json:"class,omitempty"`
+	// Link is the link class of the client that observed the sample.
+	Link string `json:"link,omitempty"`
+	// SpeakerLink is the link class of the student who published it.
+	SpeakerLink string `json:"speaker_link,omitempty"`
+	// Window is the name given to Recorder.AddWindow.
+	Window string `json:"window,omitempty"`
+}
+
+// Group holds the measures of one scope. Their order is that of one build of this package.
+type Group struct {
+	Scope    Scope                `json:"scope"`
+	Measures [metricCount]Measure `json:"measures"`
+
+	// speakerGroups caches the groups that differ only in SpeakerLink.
+	speakerGroups []*Group
+}
+
+// Summary is the reduced record of any number of clients. Its size does not depend on that number.
+// The zero value is empty, and encoding/json serializes it. One goroutine at a time may use a Summary
+// and the recorders that write to it.
+type Summary struct {
+	Groups []*Group `json:"groups"`
+}
+
+func (s *Summary) getGroup(scope Scope) *Group {
+	for _, group := range s.Groups {
+		if group.Scope == scope {
+			return group
+		}
+	}
+	s.Groups = append(s.Groups, &Group{Scope: scope})
+	return s.Groups[len(s.Groups)-1]
+}
+
+// getSpeakerGroup returns the group with the scope of parent and speakerLink.
+func (s *Summary) getSpeakerGroup(parent *Group, speakerLink string) *Group {
+	if speakerLink == "" {
+		return parent
+	}
+	for _, group := range parent.speakerGroups {
+		if group.Scope.SpeakerLink == speakerLink {
+			return group
+		}
+	}
+	scope := parent.Scope
+	scope.SpeakerLink = speakerLink
+	group := s.getGroup(scope)
+	parent.speakerGroups = append(parent.speakerGroups, group)
+	return group
+}
+
+// Merge adds the samples of other.
+func (s *Summary) Merge(other *Summary) {
+	for _, group := range other.Groups {
+		s.getGroup(group.Scope).mergeGroup(group)
+	}
+}
+
+func (g *Group) mergeGroup(other *Group) {
+	for id := range g.Measures {
+		g.Measures[id].mergeMeasure(&other.Measures[id])
+	}
+}
