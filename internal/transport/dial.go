@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/pion/stun/v4"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/udp"
+)
+
+// DialTarget is where a node listens, and the credentials for it.
+type DialTarget struct {
+	Address netip.AddrPort
+	// Ticket is the server's ICE username fragment, and Password its ICE password.
+	Ticket, Password string
+	// Fingerprint is the SHA-256 digest of the server's certificate. If it is zero,
+	// DialConfig.VerifyNode checks the certificate.
+	Fingerprint [sha256.Size]byte
+}
+
+// Resolver maps the arguments of link.Network's Dial to a DialTarget. It runs on the loop's goroutine
+// and must not block. An error fails the dial.
+type Resolver func(target link.Address, route link.ClassRoute) (DialTarget, error)
+
+// NodeVerifier returns nil if chain (DER, leaf first) leads to the cluster's CA and names node. It
+// runs on many goroutines at once.
+type NodeVerifier func(chain [][]byte, node link.NodeID) error
+
+// DialConfig says how an endpoint dials.
+type DialConfig struct {
+	// Certificate is the ECDSA certificate that the endpoint's tickets are bound to.
+	Certificate tls.Certificate
+	Resolve     Resolver
+	VerifyNode  NodeVerifier
+	// LocalAddress, if valid, is the source address. Each address of 127.0.0.0/8 has its own ports.
+	LocalAddress netip.Addr
+	// Tag becomes the udp.SocketConfig.Tag of the endpoint's sockets.
+	Tag any
+}
+
+// ICE attribute values of a dialer, which has one candidate pair and always controls. The priority is
+// that of a peer-reflexive candidate; a lite agent never contests the tie-breaker.
+var (
+	checkPriority    = stun.RawAttribute{Type: stun.AttrPriority, Value: []byte{110, 255, 255, 255}}
+	checkControlling = stun.RawAttribute{Type: stun.AttrICEControlling, Value: []byte{7: 1}}
+	checkNomination  = stun.RawAttribute{Type: stun.AttrUseCandidate}
+)
+
+// clientFragmentSize gives 60 random bits, which keep the sessions of one ticket apart.
+const clientFragmentSize = 12
+
+// Dial implements link.Network.
+func (e *Endpoint) Dial(target link.Address, route link.ClassRoute) link.ConnID {
+	l := e.loop
+	c := &connection{loop: l, kind: kindDialed}
+	l.addConnection(e, c)
+	var err error
+	if l.server != nil && target.Node == l.server.config.Node {
+		err = l.dialInProcess(c, int(target.Port), route)
+	} else {
+		err = l.dialRemote(c, target, route)
+	}
+	if err != nil {
+		// Dial must not call back into the machine.
+		l.enqueueControl(func(timeline.Instant) { l.closeConnection(c, notifyMachine) })
+	}
+	return c.id
+}
+
+func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassRoute) error {
+	config := &c.endpoint.config
+	if config.Resolve == nil {
+		return errors.New("DialConfig.Resolve is nil")
+	}
+	target, err := config.Resolve(address, route)
+	if err != nil {
+		return fmt.Errorf("resolve node %d: %w", address.Node, err)
+	}
+	c.remote = target.Address
+	c.username = target.Ticket + ":" + rand.Text()[:clientFragmentSize]
+	c.password = stun.NewShortTermIntegrity(target.Password)
+	if err := l.openDialedSocket(c); err != nil {
+		return err
+	}
+	l.beginSetup(c, &setup{certificate: config.Certificate, verifyPeer: func(chain [][]byte) error {
+		if target.Fingerprint != [sha256.Size]byte{} {
+			return verifyFingerprint(chain, target.Fingerprint[:])
+		}
+		return verifyNode(config.VerifyNode, chain, address.Node)
+	}})
+	l.sendCheck(c)
+	return nil
+}
+
+// openDialedSocket gives c a new socket, and closes its previous one only if that succeeds.
+func (l *Loop) openDialedSocket(c *connection) error {
+	config := &c.endpoint.config
+	socket, _, err := l.poller.Open(udp.SocketConfig{
+		Local: netip.AddrPortFrom(config.LocalAddress, 0), Remote: c.remote, BufferSize: dialBufferSize, Tag: config.Tag,
+	})
+	if err != nil {
+		l.counters.localDialErrors.Add(1)
+		return fmt.Errorf("transport: dial %v: %w", c.remote, err)
+	}
+	l.closeDialedSocket(c)
+	c.socket, l.bySocket[socket] = socket, c
+	return nil
+}
+
+func (l *Loop) closeDialedSocket(c *connection) {
+	if c.socket != 0 {
+		l.flushBatch()
+		l.poller.CloseSocket(c.socket)
+		delete(l.bySocket, c.socket)
+	}
+}
+
+// Rebind moves every dialed connection to a new socket, as after a change of network, and announces
+// the new address. The machine sees no event. A connection whose socket cannot be opened is unchanged.
+func (e *Endpoint) Rebind() error {
+	l := e.loop
+	var result error
+	for c := e.firstConnection; c != nil; c = c.next {
+		if c.kind != kindDialed || c.socket == 0 {
+			continue
+		}
+		if err := l.openDialedSocket(c); err != nil {
+			result = errors.Join(result, err)
+			continue
+		}
+		l.sendCheck(c)
+		if c.state == stateOpen {
+			var emptyDatagrams [notificationCopyCount][]byte
+			l.sendRun(c, emptyDatagrams[:])
+		}
+	}
+	return result
+}
+
+// sendCheck sends a binding request and schedules the next.
+func (l *Loop) sendCheck(c *connection) {
+	interval := consentInterval
+	if c.state != stateOpen {
+		interval = firstCheckInterval
+		if c.setup.isCheckAnswered {
+			interval = handshakeCheckInterval
+		}
+	}
+	c.nextCheck = l.now.Add(interval)
+	request := &l.stunReply
+	err := request.Build(stun.TransactionID, stun.BindingRequest, stun.NewUsername(c.username),
+		checkPriority, checkControlling, checkNomination, c.password, stun.Fingerprint)
+	if err != nil {
+		l.countDrop(DropBadTicket) // The username exceeds the limit of STUN.
+		return
+	}
+	l.sendCopies(c, request.Raw, 1)
+}
+
+// receiveCheckResponse handles the STUN message in l.stunInbound on a dialed connection.
+func (l *Loop) receiveCheckResponse(c *connection) {
+	if l.stunInbound.Type != stun.BindingSuccess || c.password.Check(&l.stunInbound) != nil {
+		l.countDrop(DropUnauthenticated)
+		return
+	}
+	c.lastReceived = l.now
+	if c.state == stateChecking {
+		c.setup.isCheckAnswered = true
+		c.nextCheck = l.now.Add(handshakeCheckInterval)
+		l.startHandshake(c)
+	}
+}

@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"context"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Endpoint hosts one machine on a Loop and is that machine's link.Network. Attach, Detach,
+// DetachSilently, Post and Call may be called by any goroutine, and take effect in the order of the
+// calls. The other methods may be called only on the loop's goroutine.
+type Endpoint struct {
+	loop   *Loop
+	config DialConfig
+	timer  link.Timer
+	// machine is timer, if that also handles connections.
+	machine link.Machine
+	// firstConnection heads the list of the endpoint's connections.
+	firstConnection *connection
+
+	deadline    timeline.Instant
+	timerIndex  int
+	isScheduled bool
+	isDetached  bool
+}
+
+var _ link.Network = (*Endpoint)(nil)
+
+// NewEndpoint returns an endpoint without a machine. config may be zero if the machine never dials.
+func (l *Loop) NewEndpoint(config DialConfig) *Endpoint {
+	return &Endpoint{loop: l, config: config, deadline: timeline.Never, timerIndex: noTimerIndex}
+}
+
+// GetLoop returns the loop that runs e.
+func (e *Endpoint) GetLoop() *Loop { return e.loop }
+
+// Attach starts machine with a call of Advance. Only a link.Machine can have connections.
+func (e *Endpoint) Attach(machine link.Timer) {
+	e.loop.enqueue(&item{kind: itemControl, endpoint: e, task: func(timeline.Instant) {
+		e.timer = machine
+		e.machine, _ = machine.(link.Machine)
+	}}, nil)
+}
+
+// Detach stops the machine for good and closes its connections, telling their peers.
+func (e *Endpoint) Detach() { e.enqueueDetach(notifyPeer) }
+
+// DetachSilently is Detach without a packet to the peers, as when a device loses power.
+func (e *Endpoint) DetachSilently() { e.enqueueDetach(notifyNobody) }
+
+func (e *Endpoint) enqueueDetach(notify notification) {
+	e.loop.enqueueControl(func(timeline.Instant) {
+		e.timer, e.machine, e.isDetached = nil, nil, true
+		e.loop.timers.setDeadline(e, timeline.Never)
+		for e.firstConnection != nil {
+			e.loop.closeConnection(e.firstConnection, notify)
+		}
+	})
+}
+
+// Post queues task to run on the loop's goroutine, followed by the machine's Advance. It returns
+// false, without blocking, if the queue is full or the loop has stopped. After Detach, task is skipped.
+func (e *Endpoint) Post(task func(now timeline.Instant)) bool {
+	return e.loop.enqueue(&item{kind: itemPost, endpoint: e, task: task}, nil)
+}
+
+// Call is Post that is never dropped and waits until task has run. If it returns ctx's error, task
+// may still run later. It must not be called on the loop's goroutine.
+func (e *Endpoint) Call(ctx context.Context, task func(now timeline.Instant)) error {
+	result := make(chan error, 1)
+	e.loop.enqueueControl(func(now timeline.Instant) {
+		if e.isDetached {
+			result <- ErrStopped
+			return
+		}
+		e.Schedule()
+		task(now)
+		result <- nil
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-e.loop.stopped:
+		if len(result) > 0 {
+			return <-result
+		}
+		return ErrStopped
+	}
+}
+
+// Schedule makes the loop call the machine's Advance before it next waits. Code on the loop's
+// goroutine uses it after calling into the machine directly.
+func (e *Endpoint) Schedule() {
+	if !e.isScheduled {
+		e.isScheduled = true
+		e.loop.scheduled = append(e.loop.scheduled, e)
+	}
+}
+
+// Close implements link.Network.
+func (e *Endpoint) Close(conn link.ConnID) {
+	if c := e.findConnection(conn); c != nil {
+		e.loop.closeConnection(c, notifyPeer)
+	}
+}
+
+func (e *Endpoint) findConnection(id link.ConnID) *connection {
+	if c := e.loop.connections.find(id); c != nil && c.endpoint == e {
+		return c
+	}
+	return nil
+}

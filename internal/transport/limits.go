@@ -1,0 +1,80 @@
+package transport
+
+import "time"
+
+// MaxPacketSize is the largest UDP payload sent. With IPv6 and UDP headers it fits an MTU of 1,280.
+const MaxPacketSize = 1200
+
+// ServerSSRC is the SSRC of everything a server sends, so a browser can name it in its SDP answer.
+// One value serves all connections because each has its own keys.
+const ServerSSRC = 0x5A485241
+
+// Connection set-up. journal/transport.md has the measurements behind the intervals and counts.
+const (
+	// defaultSetupTimeout bounds the time from Dial, or from the first STUN request, to HandleOpen.
+	defaultSetupTimeout = 10 * time.Second
+	// setupTickInterval is the resolution of the set-up timers.
+	setupTickInterval = 25 * time.Millisecond
+	// A dialer repeats its STUN request at firstCheckInterval until it is answered, as Chromium does,
+	// then at handshakeCheckInterval, and at consentInterval once the connection is open.
+	firstCheckInterval     = 50 * time.Millisecond
+	handshakeCheckInterval = 200 * time.Millisecond
+	consentInterval        = 2500 * time.Millisecond
+	// flightInterval is the DTLS retransmission timeout. It does not back off: loss is not congestion.
+	flightInterval = 100 * time.Millisecond
+	// Each DTLS datagram is sent this many times.
+	serverFlightCopyCount = 3
+	dialerFlightCopyCount = 2
+	// finalFlightRepeatCount is how often a server repeats its last flight unasked, unless SRTP arrives.
+	finalFlightRepeatCount = 10
+	// amplificationFactor bounds the bytes sent to a ticket holder's address, per byte received from
+	// it, until the handshake has proved that the address receives. QUIC uses the same factor.
+	amplificationFactor = 3
+	// dtlsFragmentSize leaves room for the record and handshake headers within MaxPacketSize.
+	dtlsFragmentSize = 1150
+	// A loop runs at most this many handshakes. Others wait, and their peers retransmit.
+	maxAcceptedHandshakeCount = 512
+	maxDialedHandshakeCount   = 256
+	// handshakeQueueSize bounds the datagrams that wait for one handshake.
+	handshakeQueueSize = 8
+	// maxSessionsPerHolder bounds one person's or node's sessions in one class on a server. A session
+	// counts until sessionReleaseDelay after it ends, which also bounds the rate of handshakes.
+	maxSessionsPerHolder = 32
+	sessionReleaseDelay  = 5 * time.Second
+)
+
+// Open connections.
+const (
+	// defaultIdleTimeout is the consent timeout of RFC 7675.
+	defaultIdleTimeout = 30 * time.Second
+	// Each sweepInterval, one of sweepPartCount parts of the connections is checked for expiry.
+	sweepInterval  = 100 * time.Millisecond
+	sweepPartCount = 5
+	// replayWindowSize is the reordering, in packets, that a receiver accepts.
+	replayWindowSize = 1024
+	// maxAddressCount bounds the remote addresses remembered for one session: a browser checks from
+	// each of its interfaces.
+	maxAddressCount = 8
+	// stunMigrationSilence is how long SRTP must have been absent before STUN moves a connection.
+	stunMigrationSilence = 500 * time.Millisecond
+	// notificationCopyCount is how often a close alert or the packet that announces a new address is sent.
+	notificationCopyCount = 3
+	// maxInboundPacketSize leaves room for a browser's RTP header extensions and larger DTLS datagrams.
+	maxInboundPacketSize = 2048
+)
+
+// Buffers of a loop.
+const (
+	// arenaSize holds the encrypted packets of one batch. It fits the L2 cache, from which the kernel
+	// copies them.
+	arenaSize = 128 << 10
+	// maxBatchSize is the number of messages in one batch.
+	maxBatchSize = 64
+	// maxQueuedPostCount, maxQueuedPacketCount and maxQueuedBytes bound a loop's inbox.
+	maxQueuedPostCount   = 16384
+	maxQueuedPacketCount = 16384
+	maxQueuedBytes       = 8 << 20
+	// Kernel buffer sizes. A worker's socket absorbs the feedback of thousands of viewers.
+	listenBufferSize = 16 << 20
+	dialBufferSize   = 2 << 20
+)

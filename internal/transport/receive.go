@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/udp"
+)
+
+type packetType uint8
+
+const (
+	packetMalformed packetType = iota
+	packetSTUN
+	packetDTLS
+	packetSRTP
+	packetRTCP
+)
+
+// classifyPacket demultiplexes by the first two bytes (RFC 7983 and RFC 5761).
+func classifyPacket(payload []byte) packetType {
+	switch {
+	case len(payload) < rtpHeaderSize || len(payload) > maxInboundPacketSize:
+		return packetMalformed
+	case payload[0]&0xc0 == rtpVersion2:
+		if payload[1] >= 192 && payload[1] <= 223 {
+			return packetRTCP
+		}
+		return packetSRTP
+	case payload[0] <= 3:
+		return packetSTUN
+	case payload[0] >= 20 && payload[0] <= 63:
+		return packetDTLS
+	default:
+		return packetMalformed
+	}
+}
+
+// receivePacket is the entry point of every packet from the network.
+func (l *Loop) receivePacket(packet *udp.Packet) {
+	l.readClock()
+	switch kind := classifyPacket(packet.Payload); {
+	case kind == packetMalformed:
+		l.countDrop(DropMalformed)
+	case kind == packetRTCP:
+		// The stream protocol has its own feedback, so a browser's reports are not needed.
+	case packet.Socket == l.listener:
+		l.receiveOnListener(kind, packet)
+	default:
+		if c := l.bySocket[packet.Socket]; c != nil {
+			l.receiveOnConnection(c, kind, packet)
+		}
+	}
+}
+
+func (l *Loop) receiveOnConnection(c *connection, kind packetType, packet *udp.Packet) {
+	switch {
+	case kind == packetSRTP:
+		if reason, isAccepted := l.receiveSRTP(c, packet); !isAccepted {
+			l.countDrop(reason)
+		}
+	case kind == packetDTLS:
+		l.receiveDTLS(c, packet)
+	case !l.decodeSTUN(packet.Payload):
+		l.countDrop(DropMalformed)
+	case c.kind == kindDialed:
+		l.receiveCheckResponse(c)
+	default:
+		l.answerCheck(c, packet)
+	}
+}
+
+// receiveSRTP delivers packet's payload, or returns why it is not a new packet of c.
+func (l *Loop) receiveSRTP(c *connection, packet *udp.Packet) (reason DropReason, isAccepted bool) {
+	if c.state != stateOpen {
+		return DropNotOpen, false
+	}
+	hadSSRC := c.receiver.hasSSRC
+	payload, verdict := c.receiver.openPacket(l.plaintext[:], packet.Payload, &l.nonce)
+	switch verdict {
+	case srtpMalformed:
+		return DropMalformed, false
+	case srtpReplayed:
+		return DropReplayed, false
+	case srtpUnauthenticated:
+		return DropUnauthenticated, false
+	case srtpProbe:
+		return 0, true
+	case srtpNewest:
+		// Only the newest packet moves a connection, or reordering would move it back.
+		if c.kind == kindAccepted {
+			c.sender.payloadType = packet.Payload[1] & 0x7f
+			l.migrateConnection(c, packet)
+		}
+	case srtpReordered:
+	}
+	c.lastReceived, c.lastSRTP = l.now, l.now
+	if !hadSSRC && c.kind == kindAccepted {
+		c.finalFlight, c.setup = nil, nil
+		l.server.sessions.addSSRC(c, c.receiver.ssrc)
+	}
+	if len(payload) > link.MaxDatagramSize {
+		return DropMalformed, false
+	}
+	if len(payload) > 0 {
+		l.deliverDatagram(c, payload[:len(payload):len(payload)])
+	}
+	return 0, true
+}
+
+// decodeSTUN parses payload into l.stunInbound.
+func (l *Loop) decodeSTUN(payload []byte) bool {
+	l.stunInbound.Raw = append(l.stunInbound.Raw[:0], payload...)
+	return l.stunInbound.Decode() == nil
+}

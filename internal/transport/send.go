@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"net/netip"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/udp"
+)
+
+// Send implements link.Network. It encrypts datagrams straight into the loop's arena, and each run
+// of equal sizes becomes one segmented message.
+func (e *Endpoint) Send(conn link.ConnID, datagrams [][]byte) {
+	l, c := e.loop, e.findConnection(conn)
+	if c == nil || c.state != stateOpen {
+		l.counters.drops[DropNotOpen].Add(uint64(len(datagrams)))
+		return
+	}
+	for len(datagrams) > 0 {
+		count := 1
+		switch {
+		case len(datagrams[0]) == 0 || len(datagrams[0]) > link.MaxDatagramSize:
+			l.countDrop(DropBadSize)
+		case c.kind == kindInProcess:
+			c.peer.loop.enqueue(&item{kind: itemDatagram, connection: c.peer}, datagrams[0])
+		default:
+			count = measureRun(datagrams)
+			l.sendRun(c, datagrams[:count])
+		}
+		datagrams = datagrams[count:]
+	}
+}
+
+// measureRun returns how many of the leading datagrams one segmented message can carry.
+func measureRun(datagrams [][]byte) int {
+	size := len(datagrams[0])
+	limit := min(len(datagrams), udp.MaxSegmentCount, udp.MaxMessageSize/(size+srtpOverhead))
+	count := 1
+	for count < limit && len(datagrams[count]) == size {
+		count++
+	}
+	if count < limit && len(datagrams[count]) > 0 && len(datagrams[count]) < size {
+		count++
+	}
+	return count
+}
+
+func (l *Loop) sendRun(c *connection, datagrams [][]byte) {
+	segmentSize := len(datagrams[0]) + srtpOverhead
+	start := l.reserveMessage(segmentSize * len(datagrams))
+	for _, datagram := range datagrams {
+		l.arena = c.sender.appendPacket(l.arena, datagram, l.now, &l.nonce)
+	}
+	l.batch = append(l.batch, udp.Message{
+		Socket: c.socket, Remote: c.remote, Local: c.local, Payload: l.arena[start:], SegmentSize: segmentSize,
+	})
+}
+
+// sendPacket queues a copy of a STUN or DTLS packet.
+func (l *Loop) sendPacket(socket udp.SocketID, remote netip.AddrPort, local netip.Addr, packet []byte) {
+	start := l.reserveMessage(len(packet))
+	l.arena = append(l.arena, packet...)
+	l.batch = append(l.batch, udp.Message{Socket: socket, Remote: remote, Local: local, Payload: l.arena[start:]})
+}
+
+func (l *Loop) sendCopies(c *connection, packet []byte, copyCount int) {
+	for range copyCount {
+		l.sendPacket(c.socket, c.remote, c.local, packet)
+	}
+}
+
+// reserveMessage makes room for one message of size bytes and returns its offset in the arena.
+func (l *Loop) reserveMessage(size int) int {
+	if len(l.batch) == maxBatchSize || len(l.arena)+size > arenaSize {
+		l.flushBatch()
+	}
+	return len(l.arena)
+}
+
+func (l *Loop) flushBatch() {
+	if len(l.batch) > 0 {
+		l.poller.Send(l.batch)
+		l.batch, l.arena = l.batch[:0], l.arena[:0]
+	}
+}

@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/pion/dtls/v3/pkg/protocol"
+	"github.com/pion/dtls/v3/pkg/protocol/handshake"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/udp"
+)
+
+// setup is the loop's state for a connection that is being established.
+type setup struct {
+	deadline    timeline.Instant
+	certificate tls.Certificate
+	verifyPeer  func(chain [][]byte) error
+	// pipe leads to the handshake's goroutines in stateHandshaking.
+	pipe *handshakePipe
+	// isCheckAnswered is set when a dialer may start DTLS.
+	isCheckAnswered bool
+
+	// The remaining fields are a server's.
+	identity *link.Identity
+	// sendBudget is the number of bytes that may be sent before the peer has proved its address.
+	sendBudget int
+	// nextRepeat and repeatCount schedule the repeats of the final flight.
+	nextRepeat  timeline.Instant
+	repeatCount int
+}
+
+func (l *Loop) beginSetup(c *connection, s *setup) {
+	s.deadline = l.now.Add(l.setupTimeout)
+	c.setup = s
+	l.maintenance.pending = append(l.maintenance.pending, c)
+}
+
+func (l *Loop) advanceSetup(c *connection) {
+	s := c.setup
+	switch {
+	case c.state == stateOpen:
+		// A browser's retransmission timer backs off, so the server does not wait to be asked.
+		if l.now >= s.nextRepeat {
+			l.sendCopies(c, c.finalFlight, serverFlightCopyCount)
+			s.nextRepeat = l.now.Add(flightInterval)
+			s.repeatCount++
+		}
+		if s.repeatCount > finalFlightRepeatCount {
+			c.setup = nil
+		}
+	case l.now >= s.deadline:
+		l.closeConnection(c, notifyMachine)
+	case c.kind == kindDialed:
+		if c.state == stateChecking && s.isCheckAnswered {
+			l.startHandshake(c)
+		}
+		if l.now >= c.nextCheck {
+			l.sendCheck(c)
+		}
+	}
+}
+
+func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
+	datagram := packet.Payload
+	if c.state == stateOpen {
+		l.receiveLateDTLS(c, datagram)
+		return
+	}
+	if c.state == stateChecking && (c.kind == kindDialed || !startsWithMessage(datagram, handshake.TypeClientHello)) {
+		l.countDrop(DropNotOpen)
+		return
+	}
+	if c.kind == kindAccepted {
+		if !slices.Contains(c.addresses, packet.Remote) {
+			l.countDrop(DropUnknownPeer)
+			return
+		}
+		c.remote, c.local = packet.Remote, packet.Local
+		c.setup.sendBudget += amplificationFactor * len(datagram)
+	}
+	if c.state == stateChecking {
+		l.startHandshake(c)
+	}
+	if c.state != stateHandshaking || !c.setup.pipe.offerDatagram(bytes.Clone(datagram)) {
+		l.countDrop(DropHandshakeLimit)
+	}
+}
+
+// receiveLateDTLS handles the two things that DTLS can still say on an open connection: an alert, and
+// a repeated flight of a client that has lost the server's final one.
+func (l *Loop) receiveLateDTLS(c *connection, datagram []byte) {
+	switch {
+	case protocol.ContentType(datagram[0]) != protocol.ContentTypeAlert:
+		if len(c.finalFlight) > 0 {
+			l.sendCopies(c, c.finalFlight, min(serverFlightCopyCount, len(datagram)/len(c.finalFlight)))
+		}
+	case c.alertKeys.isClosingAlert(datagram):
+		l.closeConnection(c, notifyMachine)
+	default:
+		l.countDrop(DropUnauthenticated)
+	}
+}
+
+// sendFlight sends a datagram that c's handshake wrote.
+func (l *Loop) sendFlight(c *connection, datagram []byte) {
+	if c.state != stateHandshaking {
+		return
+	}
+	copyCount := dialerFlightCopyCount
+	if c.kind == kindAccepted {
+		copyCount = min(serverFlightCopyCount, c.setup.sendBudget/len(datagram))
+		c.setup.sendBudget -= copyCount * len(datagram)
+		if copyCount == 0 {
+			l.countDrop(DropAmplificationLimit)
+		}
+	}
+	l.sendCopies(c, datagram, copyCount)
+}
+
+func (l *Loop) getHandshakeCount(c *connection) (count *int, limit int) {
+	if c.kind == kindAccepted {
+		return &l.acceptedHandshakeCount, maxAcceptedHandshakeCount
+	}
+	return &l.dialedHandshakeCount, maxDialedHandshakeCount
+}
+
+// startHandshake moves c from stateChecking to stateHandshaking, unless too many handshakes run.
+func (l *Loop) startHandshake(c *connection) {
+	count, limit := l.getHandshakeCount(c)
+	if *count >= limit {
+		return
+	}
+	*count++
+	pipe := newHandshakePipe(c.kind == kindAccepted, l.cryptoSlots, func(datagram []byte) {
+		l.enqueue(&item{kind: itemFlight, connection: c}, datagram)
+	})
+	s := c.setup
+	c.state, s.pipe = stateHandshaking, pipe
+	l.handshakes.Go(func() {
+		keys, err := runHandshake(pipe, s.certificate, s.verifyPeer)
+		l.enqueue(&item{kind: itemControl, connection: c, task: func(timeline.Instant) {
+			if err != nil {
+				l.closeConnection(c, notifyMachine)
+			} else {
+				l.completeHandshake(c, keys)
+			}
+		}}, nil)
+	})
+}
+
+func (l *Loop) stopHandshake(c *connection) {
+	if c.setup != nil && c.setup.pipe != nil {
+		_ = c.setup.pipe.Close()
+		c.setup.pipe = nil
+		count, _ := l.getHandshakeCount(c)
+		*count--
+	}
+}
+
+func (l *Loop) completeHandshake(c *connection, keys *sessionKeys) {
+	l.stopHandshake(c)
+	l.counters.completedHandshakes.Add(1)
+	c.sender = srtpSender{srtpCipher: keys.send, origin: l.now, ssrc: ServerSSRC, payloadType: defaultPayloadType}
+	c.receiver = srtpReceiver{srtpCipher: keys.receive}
+	c.alertKeys, c.finalFlight = keys.alert, keys.finalFlight
+	c.state, c.lastSRTP = stateOpen, l.now
+	identity := c.setup.identity
+	if c.kind == kindAccepted {
+		l.advanceSetup(c)
+	} else {
+		c.setup, c.nextCheck = nil, l.now.Add(consentInterval)
+		c.sender.ssrc = rand.Uint32()
+	}
+	l.openConnection(c, identity)
+}
