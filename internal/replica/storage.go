@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// formatVersion covers the keys below, the layout of entries and the snapshots of package floor.
+const formatVersion = 1
+
+// The first byte of a key. All keys but the header continue with the group, and entries then with
+// their big-endian index. The header is the version and the node ID, 16 bits each. The other values
+// are Raft's protocol buffers.
+const (
+	keyHeader byte = iota
+	keySnapshot
+	keyHardState
+	keyEntry
+)
+
+// Mutation sets Key to Value or, if End is set, deletes the keys from Key up to but excluding End.
+type Mutation struct {
+	Key, Value, End []byte
+}
+
+// Disk is an ordered key-value store with asynchronous writes, of which one is in progress at a time.
+type Disk interface {
+	// Load passes every durable pair to visit, in key order. The slices are valid only during the call.
+	Load(visit func(key, value []byte) error) error
+	// StartWrite starts to apply mutations atomically and in order, and takes ownership of them.
+	StartWrite(now timeline.Instant, mutations []Mutation)
+	// PollWrite reports whether the last write is durable. If it is not, deadline is the instant at
+	// which to ask again, or Never if the disk wakes the driver itself.
+	PollWrite(now timeline.Instant) (isDurable bool, deadline timeline.Instant)
+}
+
+// storedLog is one group's durable state. entries follow snapshot without a gap.
+type storedLog struct {
+	snapshot  *raftpb.Snapshot
+	hardState *raftpb.HardState
+	entries   []*raftpb.Entry
+}
+
+// storage implements the disk format and the group commit: whatever all groups write while one sync is
+// in progress shares the next.
+type storage struct {
+	disk      Disk
+	isWriting bool
+	mutations []Mutation
+	// The callbacks of the write in progress precede those of the next, which holds mutations.
+	currentCallbacks, nextCallbacks []func(timeline.Instant)
+}
+
+func openStorage(disk Disk, self link.NodeID) (*storage, map[floor.Group]*storedLog, error) {
+	logs := make(map[floor.Group]*storedLog)
+	hasHeader := false
+	err := disk.Load(func(key, value []byte) error {
+		if !hasHeader {
+			hasHeader = true
+			return checkHeader(key, value, self)
+		}
+		if err := loadPair(logs, key, value); err != nil {
+			return fmt.Errorf("key %x: %w", key, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("load floor data: %w", err)
+	}
+	store := &storage{disk: disk}
+	if !hasHeader {
+		header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, formatVersion), uint16(self))
+		store.mutations = []Mutation{{Key: []byte{keyHeader}, Value: header}}
+	}
+	return store, logs, nil
+}
+
+func checkHeader(key, value []byte, self link.NodeID) error {
+	if len(key) != 1 || key[0] != keyHeader || len(value) < 4 {
+		return errors.New("the store has no floor header")
+	}
+	if version := binary.BigEndian.Uint16(value); version != formatVersion {
+		return fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
+	}
+	if owner := link.NodeID(binary.BigEndian.Uint16(value[2:])); owner != self {
+		return fmt.Errorf("the data belongs to node %d, not to node %d", owner, self)
+	}
+	return nil
+}
+
+// loadPair relies on key order: a group's snapshot precedes its hard state and its entries.
+func loadPair(logs map[floor.Group]*storedLog, key, value []byte) error {
+	if len(key) < 2 {
+		return errors.New("key has no group")
+	}
+	id := floor.Group(key[1])
+	if key[0] == keySnapshot {
+		logs[id] = &storedLog{snapshot: &raftpb.Snapshot{}, hardState: &raftpb.HardState{}}
+		return proto.Unmarshal(value, logs[id].snapshot)
+	}
+	log := logs[id]
+	switch {
+	case log == nil:
+		return errors.New("group has no snapshot")
+	case key[0] == keyHardState:
+		return proto.Unmarshal(value, log.hardState)
+	case key[0] != keyEntry:
+		return errors.New("key type is unknown")
+	}
+	entry := &raftpb.Entry{}
+	if err := proto.Unmarshal(value, entry); err != nil {
+		return err
+	}
+	log.entries = append(log.entries, entry)
+	if expected := log.snapshot.GetMetadata().GetIndex() + uint64(len(log.entries)); entry.GetIndex() != expected {
+		return fmt.Errorf("log has index %d where %d is expected", entry.GetIndex(), expected)
+	}
+	return nil
+}
+
+func newEntryKey(id floor.Group, index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyEntry, byte(id)}, index)
+}
+
+func (s *storage) putMessage(key []byte, message proto.Message) {
+	value, err := proto.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("replica: cannot encode the value of key %x: %v", key, err))
+	}
+	s.mutations = append(s.mutations, Mutation{Key: key, Value: value})
+}
+
+func (s *storage) putSnapshot(id floor.Group, snapshot *raftpb.Snapshot) {
+	s.putMessage([]byte{keySnapshot, byte(id)}, snapshot)
+}
+
+func (s *storage) putHardState(id floor.Group, state *raftpb.HardState) {
+	s.putMessage([]byte{keyHardState, byte(id)}, state)
+}
+
+func (s *storage) putEntries(id floor.Group, entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		s.putMessage(newEntryKey(id, entry.GetIndex()), entry)
+	}
+}
+
+// deleteEntries deletes the indexes from first to last inclusive, if there are any.
+func (s *storage) deleteEntries(id floor.Group, first, last uint64) {
+	if first <= last {
+		s.mutations = append(s.mutations, Mutation{Key: newEntryKey(id, first), End: newEntryKey(id, last+1)})
+	}
+}
+
+// runWhenDurable schedules callback for when every mutation so far is durable.
+func (s *storage) runWhenDurable(callback func(timeline.Instant)) {
+	if len(s.mutations) > 0 {
+		s.nextCallbacks = append(s.nextCallbacks, callback)
+	} else {
+		s.currentCallbacks = append(s.currentCallbacks, callback)
+	}
+}
+
+// runCompletions runs the callbacks whose writes are durable, and reports whether there were any.
+func (s *storage) runCompletions(now timeline.Instant) bool {
+	if s.isWriting {
+		if isDurable, _ := s.disk.PollWrite(now); !isDurable {
+			return false
+		}
+		s.isWriting = false
+	}
+	callbacks := s.currentCallbacks
+	s.currentCallbacks = nil
+	for _, callback := range callbacks {
+		callback(now)
+	}
+	return len(callbacks) > 0
+}
+
+// flushWrites starts the next write if the disk is idle, and returns the instant of the next poll.
+// runCompletions must have left no callback that is due.
+func (s *storage) flushWrites(now timeline.Instant) timeline.Instant {
+	if !s.isWriting {
+		if len(s.mutations) == 0 {
+			return timeline.Never
+		}
+		s.disk.StartWrite(now, s.mutations)
+		s.isWriting, s.mutations, s.currentCallbacks, s.nextCallbacks = true, nil, s.nextCallbacks, nil
+	}
+	isDurable, deadline := s.disk.PollWrite(now)
+	if isDurable {
+		return now
+	}
+	return deadline
+}
