@@ -25,7 +25,7 @@ classes:
 
 checks:
   enforce:
-    T9: [all]
-    T10: [all]
+    - {target: T9}
+    - {target: T10}
   min_promotions: 3
   min_demotions: 3

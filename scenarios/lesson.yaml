@@ -41,13 +41,13 @@ classes:
 
 checks:
   enforce:
-    T1: [clean]
-    T2: [clean]
-    T4: [clean]
-    T5: [clean]
-    T6: [clean]
-    T7: [clean]
-    T9: [all]
-    T10: [all]
+    - {target: T1, links: [clean]}
+    - {target: T2, links: [clean]}
+    - {target: T4, links: [clean]}
+    - {target: T5, links: [clean]}
+    - {target: T6, links: [clean]}
+    - {target: T7, links: [clean]}
+    - {target: T9}
+    - {target: T10}
   min_promotions: 30
   min_demotions: 30

@@ -89,7 +89,11 @@ func (s *Scenario) GetViewerCount() int {
 }
 
 // WithViewerCount returns a copy of s whose classes keep their proportions and hold about total viewers.
+// A total of 0 keeps the sizes.
 func (s *Scenario) WithViewerCount(total int) *Scenario {
+	if total == 0 {
+		return s
+	}
 	scaled := *s
 	scaled.Classes = slices.Clone(s.Classes)
 	factor := float64(total) / float64(s.GetViewerCount())

@@ -5,6 +5,7 @@ package scenario
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/synth"
 )
 
@@ -125,19 +126,11 @@ type Wave struct {
 
 // Checks selects the results that decide whether a run passes. All others are only reported.
 type Checks struct {
-	// Enforce maps a target, such as "T1", to the link classes in which it must hold, or to [all].
-	Enforce map[string][]string `yaml:"enforce"`
-	// Limits replaces the limits of the named checks.
-	Limits map[string]float64 `yaml:"limits"`
-	// Optional names the checks that may have no samples.
-	Optional []string `yaml:"optional"`
+	check.Policy `yaml:",inline"`
 	// MinPromotions and MinDemotions fail a run that exercised too few stage changes.
 	MinPromotions int `yaml:"min_promotions"`
 	MinDemotions  int `yaml:"min_demotions"`
 }
-
-// AllLinks, in Checks.Enforce, stands for every link class.
-const AllLinks = "all"
 
 // getDefaultScenario returns the reference workload without classes. Parse fills in Links,
 // because it must not be merged with a file's entries.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/netem"
 )
@@ -14,9 +15,8 @@ import (
 // Limits of a scenario, above the largest evening that the system is meant for.
 const (
 	maxDuration    = 6 * time.Hour
-	maxViewerCount = 1_000_000
+	MaxViewerCount = 1_000_000
 	maxNodeCount   = 1000
-	targetCount    = 18
 )
 
 type violation struct{ path, message string }
@@ -60,7 +60,7 @@ func (v *validator) validateScenario(s *Scenario) {
 	totalShare := 0.0
 	for _, name := range slices.Sorted(maps.Keys(s.Links)) {
 		v.requireLinkClass("links."+name, name)
-		requireRange(v, "links."+name, s.Links[name], 0, maxViewerCount)
+		requireRange(v, "links."+name, s.Links[name], 0, MaxViewerCount)
 		totalShare += s.Links[name]
 	}
 	if totalShare == 0 {
@@ -78,8 +78,8 @@ func (v *validator) validateScenario(s *Scenario) {
 		}
 		v.validateClass(path, c)
 	}
-	if count := s.GetViewerCount(); count > maxViewerCount {
-		v.reject("classes", "%d viewers exceed the limit of %d", count, maxViewerCount)
+	if count := s.GetViewerCount(); count > MaxViewerCount {
+		v.reject("classes", "%d viewers exceed the limit of %d", count, MaxViewerCount)
 	}
 	for index, fault := range s.Faults {
 		v.validateFault(fmt.Sprintf("faults[%d]", index), fault)
@@ -115,7 +115,7 @@ func (v *validator) validateCluster(c *Cluster) {
 }
 
 func (v *validator) validateClass(path string, c *Class) {
-	requireRange(v, path+".viewers", c.ViewerCount, 1, maxViewerCount)
+	requireRange(v, path+".viewers", c.ViewerCount, 1, MaxViewerCount)
 	requireOneOf(v, path+".region", c.Region, v.scenario.Cluster.Regions...)
 	requireRange(v, path+".small_screen_share", c.SmallScreenShare, 0, 1)
 	if err := c.Media.Validate(); err != nil {
@@ -137,7 +137,7 @@ func (v *validator) validateClass(path string, c *Class) {
 		v.reject(path+".joins", "at least one wave is required")
 	}
 	for index, wave := range c.Joins {
-		v.validateWave(fmt.Sprintf("%s.joins[%d]", path, index), wave, maxViewerCount)
+		v.validateWave(fmt.Sprintf("%s.joins[%d]", path, index), wave, MaxViewerCount)
 	}
 	for index, wave := range c.Leaves {
 		v.validateWave(fmt.Sprintf("%s.leaves[%d]", path, index), wave, 1)
@@ -189,19 +189,20 @@ func (v *validator) validateFault(path string, fault Fault) {
 }
 
 func (v *validator) validateChecks(c *Checks) {
-	targets := make([]string, targetCount)
-	for index := range targets {
-		targets[index] = fmt.Sprintf("T%d", index+1)
-	}
-	for _, target := range slices.Sorted(maps.Keys(c.Enforce)) {
-		path := "checks.enforce." + target
-		requireOneOf(v, path, target, targets...)
-		for _, name := range c.Enforce[target] {
-			if name != AllLinks {
-				v.requireLinkClass(path, name)
-			}
+	requireValid := func(path string, policy check.Policy) {
+		if err := policy.Validate(); err != nil {
+			v.reject(path, "%v", err)
 		}
 	}
-	requireRange(v, "checks.min_promotions", c.MinPromotions, 0, maxViewerCount)
-	requireRange(v, "checks.min_demotions", c.MinDemotions, 0, maxViewerCount)
+	for index, rule := range c.Enforce {
+		path := fmt.Sprintf("checks.enforce[%d]", index)
+		requireValid(path+".target", check.Policy{Enforce: []check.Rule{rule}})
+		for _, name := range rule.Links {
+			v.requireLinkClass(path+".links", name)
+		}
+	}
+	requireValid("checks.limits", check.Policy{Limits: c.Limits})
+	requireValid("checks.optional", check.Policy{Optional: c.Optional})
+	requireRange(v, "checks.min_promotions", c.MinPromotions, 0, MaxViewerCount)
+	requireRange(v, "checks.min_demotions", c.MinDemotions, 0, MaxViewerCount)
 }
