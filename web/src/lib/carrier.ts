@@ -1,0 +1,85 @@
+/**
+ * The main thread's half of the carrier: peer connections whose audio stream holds datagrams. The
+ * datagrams themselves go straight to the worker (worker/channel.ts) and never touch this thread.
+ */
+
+import type { TransformOptions } from "../shared/messages";
+import { buildAnswer, type Credentials, type Endpoint } from "./sdp";
+
+/** Receives the state changes of connections. */
+export interface CarrierListener {
+  handleOpen(connectionId: number): void;
+  handleClose(connectionId: number, reason: string): void;
+}
+
+/** Owns the peer connections of one session, and the certificate and audio clock that they share. */
+export class Carrier {
+  readonly #connections = new Map<number, RTCPeerConnection>();
+  readonly #worker: Worker;
+  readonly #certificate: RTCCertificate;
+  readonly #listener: CarrierListener;
+  /** A silent track. Its encoded frames are the containers of upstream datagrams. */
+  readonly #track: MediaStreamTrack;
+
+  constructor(worker: Worker, certificate: RTCCertificate, audioContext: AudioContext, listener: CarrierListener) {
+    this.#worker = worker;
+    this.#certificate = certificate;
+    this.#listener = listener;
+    const destination = new MediaStreamAudioDestinationNode(audioContext, { channelCount: 1 });
+    // A destination with no running source produces no frames.
+    const source = new ConstantSourceNode(audioContext, { offset: 0 });
+    source.connect(destination);
+    source.start();
+    this.#track = destination.stream.getAudioTracks()[0] as MediaStreamTrack;
+  }
+
+  /** Connects to `endpoint`. The listener's `handleOpen` or `handleClose` follows. */
+  dial(connectionId: number, endpoint: Endpoint, credentials: Credentials): void {
+    this.#connect(connectionId, endpoint, credentials).catch((error) => this.#fail(connectionId, String(error)));
+  }
+
+  /** Releases a connection without notifying the listener. */
+  close(connectionId: number): void {
+    this.#connections.get(connectionId)?.close();
+    this.#connections.delete(connectionId);
+  }
+
+  closeAll(): void {
+    for (const connectionId of this.#connections.keys()) this.close(connectionId);
+    this.#track.stop();
+  }
+
+  async #connect(connectionId: number, endpoint: Endpoint, credentials: Credentials): Promise<void> {
+    const connection = new RTCPeerConnection({ certificates: [this.#certificate], bundlePolicy: "max-bundle" });
+    this.#connections.set(connectionId, connection);
+    connection.onconnectionstatechange = () => {
+      // "disconnected" is ignored: a working connection flickers to it under heavy loss.
+      if (connection.connectionState === "connected") {
+        this.#listener.handleOpen(connectionId);
+      } else if (connection.connectionState === "failed") {
+        this.#fail(connectionId, "ICE or DTLS failed");
+      }
+    };
+
+    // Chromium delivers nothing unless the transforms are set in the same task as addTransceiver.
+    const { sender, receiver } = connection.addTransceiver(this.#track, { direction: "sendrecv" });
+    sender.transform = this.#createTransform({ connectionId, direction: "send" });
+    receiver.transform = this.#createTransform({ connectionId, direction: "receive" });
+    // A bundled video section raises Chromium's UDP receive buffer, which a keyframe would overflow.
+    connection.addTransceiver("video", { direction: "inactive" });
+
+    const offer = await connection.createOffer();
+    await connection.setLocalDescription(offer);
+    await connection.setRemoteDescription({ type: "answer", sdp: buildAnswer(offer.sdp ?? "", endpoint, credentials) });
+  }
+
+  #createTransform(options: TransformOptions): RTCRtpScriptTransform {
+    return new RTCRtpScriptTransform(this.#worker, options);
+  }
+
+  #fail(connectionId: number, reason: string): void {
+    if (!this.#connections.has(connectionId)) return;
+    this.close(connectionId);
+    this.#listener.handleClose(connectionId, reason);
+  }
+}

@@ -1,0 +1,80 @@
+/** Builds a node's SDP answer locally, so that connecting needs no signalling. */
+
+/** A node's media endpoint. */
+export interface Endpoint {
+  /** An IP literal and a UDP port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000". */
+  address: string;
+  /** The SHA-256 digest of the node's DTLS certificate, as colon-separated hexadecimal bytes. */
+  fingerprint: string;
+}
+
+/** The ICE credentials of a node, which are the same for every node of the cluster. */
+export interface Credentials {
+  ticket: string;
+  password: string;
+}
+
+/** The SSRC with which every node sends: transport.ServerSSRC. */
+const NODE_SSRC = 0x5a485241;
+
+/** The duration of a carrier frame in milliseconds, the shortest that browsers support. Each frame can carry one datagram. */
+const PACKET_TIME_MS = 10;
+
+/** Returns the first capture group of `pattern` in `sdp`. */
+function findValue(sdp: string, pattern: RegExp): string {
+  const value = pattern.exec(sdp)?.[1];
+  if (value === undefined) throw new Error(`the browser's SDP offer has no match for ${pattern}`);
+  return value;
+}
+
+/** Returns the SHA-256 fingerprint of the certificate in `offer`. */
+export function findFingerprint(offer: string): string {
+  return findValue(offer, /^a=fingerprint:sha-256 (\S+)/im);
+}
+
+/**
+ * Returns the answer to `offer`, which has an audio section followed by an inactive video section.
+ * It negotiates no header extension, so that the RTP header has 12 bytes in both directions.
+ */
+export function buildAnswer(offer: string, endpoint: Endpoint, credentials: Credentials): string {
+  const audioMid = findValue(offer, /^m=audio .*?^a=mid:(\S+)/ms);
+  const videoMid = findValue(offer, /^m=video .*?^a=mid:(\S+)/ms);
+  const opusType = findValue(offer, /^a=rtpmap:(\d+) opus\/48000/im);
+  const vp8Type = findValue(offer, /^a=rtpmap:(\d+) VP8\/90000/im);
+  const portIndex = endpoint.address.lastIndexOf(":");
+  const ip = endpoint.address.slice(0, portIndex).replace(/[[\]]/g, "");
+  const port = endpoint.address.slice(portIndex + 1);
+  const transportLines = [
+    "c=IN IP4 0.0.0.0",
+    `a=ice-ufrag:${credentials.ticket}`,
+    `a=ice-pwd:${credentials.password}`,
+    `a=fingerprint:sha-256 ${endpoint.fingerprint}`,
+    "a=setup:passive",
+    "a=rtcp-mux",
+  ];
+  return [
+    "v=0",
+    "o=- 0 0 IN IP4 0.0.0.0",
+    "s=-",
+    "t=0 0",
+    "a=ice-lite",
+    `a=group:BUNDLE ${audioMid} ${videoMid}`,
+    `m=audio 9 UDP/TLS/RTP/SAVPF ${opusType}`,
+    ...transportLines,
+    `a=mid:${audioMid}`,
+    `a=candidate:1 1 udp 2130706431 ${ip} ${port} typ host`,
+    "a=end-of-candidates",
+    "a=sendrecv",
+    `a=rtpmap:${opusType} opus/48000/2`,
+    // The encoder's output is discarded, so it runs at its lowest rate and bandwidth.
+    `a=fmtp:${opusType} minptime=${PACKET_TIME_MS};ptime=${PACKET_TIME_MS};maxaveragebitrate=6000;maxplaybackrate=8000`,
+    `a=ptime:${PACKET_TIME_MS}`,
+    `a=ssrc:${NODE_SSRC} cname:classroom`,
+    `m=video 9 UDP/TLS/RTP/SAVPF ${vp8Type}`,
+    ...transportLines,
+    `a=mid:${videoMid}`,
+    "a=inactive",
+    `a=rtpmap:${vp8Type} VP8/90000`,
+    "",
+  ].join("\r\n");
+}

@@ -1,0 +1,195 @@
+/** A typed binding of cmd/classroom-wasm. Times are microseconds of the worker's monotonic clock. */
+
+import type { ParticipantConfig } from "../shared/messages";
+import type { AudioInput, FloorRequest, SessionEvent, VideoInput, VideoPreference } from "../shared/types";
+import { createWasiImports } from "./wasi";
+
+/** What the module calls. Implementations must not call back into the Participant. */
+export interface Host {
+  dial(connectionId: number, node: number): void;
+  /** Takes ownership of `datagram`. */
+  send(connectionId: number, datagram: ArrayBuffer): void;
+  close(connectionId: number): void;
+  emit(event: SessionEvent): void;
+}
+
+/** A pointer and a length in the module's memory. */
+type Span = [pointer: number, size: number];
+
+/** The exports. cmd/classroom-wasm/main.go documents each. */
+interface Exports {
+  memory: WebAssembly.Memory;
+  _initialize(): void;
+  reserveInput(size: number): number;
+  setClass(id: number, shard: number, primaryCore: number, secondaryCore: number, startUnixSeconds: number): void;
+  setPerson(isTeacher: boolean, session: bigint, ...userAndName: [...Span, ...Span]): void;
+  addRelay(node: number): void;
+  start(layerCount: number, students: boolean, verifySyntheticFrames: boolean): void;
+  advance(now: number): number;
+  handleOpen(now: number, connectionId: number): void;
+  handleDatagram(now: number, connectionId: number, size: number): void;
+  handleClose(now: number, connectionId: number): void;
+  setBoardOperation(page: number, strokeId: bigint, color: number, width: number, ...kind: Span): void;
+  addPoint(x: number, y: number, pressure: number): void;
+  submit(now: number, offset: number, ...kindAndUser: [...Span, ...Span]): number;
+  accept(now: number): void;
+  publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
+  publishVideo(
+    now: number,
+    capture: number,
+    layer: number,
+    isKeyframe: boolean,
+    isDiscardable: boolean,
+    size: number,
+  ): number;
+  setVideoPreference(now: number, layerCount: number, students: boolean): void;
+  emitStatus(now: number): void;
+  close(now: number): void;
+}
+
+const encoder = new TextEncoder();
+const decoder = new TextDecoder();
+
+/** Converts `performance.now()` to the participant's clock, whose readings must be positive. */
+function convertToInstant(milliseconds: number): number {
+  return 1e6 + milliseconds * 1000;
+}
+
+function getNow(): number {
+  return convertToInstant(performance.now());
+}
+
+/** Reports a request that the participant refused to queue. */
+export class InvalidRequestError extends Error {}
+
+/** Throws unless `value` is an integer from 0 to `maximum`. WebAssembly would silently wrap it. */
+function checkRange(name: string, value: number, maximum: number): number {
+  if (Number.isInteger(value) && value >= 0 && value <= maximum) return value;
+  throw new InvalidRequestError(`${name} is ${value}, expected an integer from 0 to ${maximum}`);
+}
+
+function parseStrokeId(text: string): bigint {
+  if (/^\d{1,20}$/.test(text) && BigInt(text) < 2n ** 64n) return BigInt(text);
+  throw new InvalidRequestError(`stroke ID is "${text}", expected an unsigned 64-bit integer in decimal`);
+}
+
+/** The client's state machine. Call `advance` after any other method, and when its delay has passed. */
+export class Participant {
+  readonly #exports: Exports;
+  #lastError = "";
+
+  constructor(module: WebAssembly.Module, config: ParticipantConfig, host: Host) {
+    // Growing the memory detaches its buffer, so no view of it is kept.
+    const getBuffer = () => this.#exports.memory.buffer;
+    const copyBytes = (pointer: number, size: number) => getBuffer().slice(pointer, pointer + size);
+    const readText = (pointer: number, size: number) => decoder.decode(new Uint8Array(getBuffer(), pointer, size));
+    const instance = new WebAssembly.Instance(module, {
+      wasi_snapshot_preview1: createWasiImports(getBuffer),
+      classroom: {
+        dial: (connectionId: number, node: number) => host.dial(connectionId, node),
+        send: (connectionId: number, ...datagram: Span) => host.send(connectionId, copyBytes(...datagram)),
+        close: (connectionId: number) => host.close(connectionId),
+        emit: (...json: Span) => host.emit(JSON.parse(readText(...json))),
+        emitFrame: (jsonPointer: number, jsonSize: number, ...payload: Span) => {
+          const frame = JSON.parse(readText(jsonPointer, jsonSize));
+          frame.payload = new Uint8Array(copyBytes(...payload));
+          host.emit(frame);
+        },
+        setError: (...message: Span) => {
+          this.#lastError = readText(...message);
+        },
+      },
+    });
+    const wasm = instance.exports as unknown as Exports;
+    this.#exports = wasm;
+    wasm._initialize();
+    wasm.setClass(config.classId, config.shard, config.cores[0] ?? 0, config.cores[1] ?? 0, config.startUnixSeconds);
+    wasm.setPerson(config.isTeacher, BigInt(config.session), ...this.#writeTextPair(config.user, config.name));
+    for (const node of config.relays) wasm.addRelay(node);
+    wasm.start(config.video.layerCount, config.video.students, config.verifySyntheticFrames);
+  }
+
+  /** Does the work that is due, and returns the delay in milliseconds until the next deadline. */
+  advance(): number {
+    return (this.#exports.advance(getNow()) - getNow()) / 1000;
+  }
+
+  handleOpen(connectionId: number): void {
+    this.#exports.handleOpen(getNow(), connectionId);
+  }
+
+  handleDatagram(connectionId: number, datagram: Uint8Array): void {
+    this.#exports.handleDatagram(getNow(), connectionId, this.#writeBytes(datagram)[1]);
+  }
+
+  handleClose(connectionId: number): void {
+    this.#exports.handleClose(getNow(), connectionId);
+  }
+
+  /** Queues `request` and returns its sequence number, or throws an InvalidRequestError. */
+  submit(request: FloorRequest): number {
+    if (request.kind === "board") {
+      const { operation } = request;
+      const stroke = operation.kind === "draw" ? operation.stroke : undefined;
+      this.#exports.setBoardOperation(
+        checkRange("page", operation.page, 0xffff),
+        parseStrokeId(operation.kind === "erase" ? operation.strokeId : (stroke?.id ?? "0")),
+        checkRange("color", stroke?.color ?? 0, 0xffffff),
+        checkRange("width", stroke?.width ?? 0, 0xff),
+        ...this.#writeBytes(encoder.encode(operation.kind)),
+      );
+      for (const [x, y, pressure] of stroke?.points ?? []) {
+        this.#exports.addPoint(
+          checkRange("x", x, 0xffff),
+          checkRange("y", y, 0xffff),
+          checkRange("pressure", pressure, 0xff),
+        );
+      }
+    }
+    const offset = checkRange("offset", "offset" in request ? request.offset : 0, 0xffffffff);
+    const user = "user" in request ? request.user : "";
+    const sequence = this.#exports.submit(getNow(), offset, ...this.#writeTextPair(request.kind, user));
+    if (sequence === 0) throw new InvalidRequestError(this.#lastError);
+    return sequence;
+  }
+
+  accept(): void {
+    this.#exports.accept(getNow());
+  }
+
+  publishAudio({ captureMs, isSilent, payload }: AudioInput): void {
+    const capture = convertToInstant(captureMs - performance.timeOrigin);
+    this.#exports.publishAudio(getNow(), capture, isSilent, this.#writeBytes(payload)[1]);
+  }
+
+  publishVideo({ captureMs, layer, isKeyframe, isDiscardable, payload }: VideoInput): void {
+    const capture = convertToInstant(captureMs - performance.timeOrigin);
+    this.#exports.publishVideo(getNow(), capture, layer, isKeyframe, isDiscardable, this.#writeBytes(payload)[1]);
+  }
+
+  setVideoPreference({ layerCount, students }: VideoPreference): void {
+    this.#exports.setVideoPreference(getNow(), layerCount, students);
+  }
+
+  /** Emits a "status" event. */
+  emitStatus(): void {
+    this.#exports.emitStatus(getNow());
+  }
+
+  close(): void {
+    this.#exports.close(getNow());
+  }
+
+  /** Copies `bytes` into the module's input buffer, where they stay until the next write. */
+  #writeBytes(bytes: Uint8Array): Span {
+    const pointer = this.#exports.reserveInput(bytes.length);
+    new Uint8Array(this.#exports.memory.buffer).set(bytes, pointer);
+    return [pointer, bytes.length];
+  }
+
+  #writeTextPair(first: string, second: string): [...Span, ...Span] {
+    const firstBytes = encoder.encode(first);
+    const [pointer, size] = this.#writeBytes(new Uint8Array([...firstBytes, ...encoder.encode(second)]));
+    return [pointer, firstBytes.length, pointer + firstBytes.length, size - firstBytes.length];
+  }
+}

@@ -1,0 +1,42 @@
+/** Finds and launches the browser under test. */
+
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { type Browser, chromium, firefox } from "playwright-core";
+
+const isFirefox = process.env.CLASSROOM_BROWSER === "firefox";
+const commandNames = isFirefox ? ["firefox-esr", "firefox"] : ["chromium", "chromium-browser", "google-chrome"];
+const directories = (process.env.PATH ?? "").split(delimiter);
+const executablePath =
+  process.env.CLASSROOM_BROWSER_PATH ||
+  commandNames.flatMap((name) => directories.map((directory) => join(directory, name))).find(existsSync);
+
+const missingMessage = `none of ${commandNames.join(", ")} is on PATH: install one or set CLASSROOM_BROWSER_PATH`;
+
+/** The `skip` option of a browser test. With CI=true a missing browser is a failure instead. */
+export const skipReason = executablePath === undefined && process.env.CI !== "true" && missingMessage;
+
+/** Launches a headless browser that resolves no host name and sends no mDNS. Autoplay needs a gesture, as for users. */
+export async function launchBrowser(): Promise<Browser> {
+  if (executablePath === undefined) throw new Error(missingMessage);
+  if (isFirefox) {
+    return firefox.launch({
+      channel: "moz-firefox",
+      executablePath,
+      firefoxUserPrefs: {
+        "media.peerconnection.ice.loopback": true,
+        "media.peerconnection.ice.obfuscate_host_addresses": false,
+        "network.dns.disabled": true,
+      },
+    });
+  }
+  return chromium.launch({
+    executablePath,
+    args: [
+      "--disable-gpu",
+      "--disable-quic",
+      "--disable-features=WebRtcHideLocalIpsWithMdns,MediaRouter,OptimizationHints,Translate",
+      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
+    ],
+  });
+}

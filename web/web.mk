@@ -1,0 +1,22 @@
+# Targets of the browser client. The Makefile in the repository's root includes this file.
+
+BINARY ?= bin/classroom
+GOLANGCI_LINT ?= golangci-lint
+
+.PHONY: web-build web-lint web-test
+
+web/node_modules/.package-lock.json: web/package.json web/package-lock.json
+	cd web && npm ci --ignore-scripts --no-audit --no-fund
+
+# Compiles the assets into web/dist, which the next `go build` embeds.
+web-build: web/node_modules/.package-lock.json
+	node web/build.mjs
+
+web-lint: web/node_modules/.package-lock.json
+	cd web && npm run --silent lint
+	GOOS=wasip1 GOARCH=wasm go vet ./cmd/classroom-wasm
+	GOOS=wasip1 GOARCH=wasm $(GOLANGCI_LINT) run ./cmd/classroom-wasm
+
+# Needs $(BINARY), built after web-build.
+web-test: web/node_modules/.package-lock.json
+	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" npm test --silent
