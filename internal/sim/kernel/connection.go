@@ -8,12 +8,8 @@ import (
 	"zuhra.academy/classroom/internal/netem"
 )
 
-const (
-	// srtpOverhead is the RTP header and the AES-GCM tag.
-	srtpOverhead = 28
-	// IdleTimeout closes a connection on which nothing has arrived.
-	IdleTimeout = 30 * time.Second
-)
+// srtpOverhead is the RTP header and the AES-GCM tag.
+const srtpOverhead = 28
 
 type endpointState uint8
 
@@ -49,14 +45,14 @@ func (n *hostNetwork) Dial(target link.Address, classRoute link.ClassRoute) link
 	if host.process.node != 0 {
 		identity.Class = classRoute
 	}
-	dialer.handshake = handshake{target: host.kernel.nodes[target.Node], ticket: identity, start: host.kernel.now}
+	dialer.handshake = handshake{target: host.kernel.nodes[target.Node], ticket: identity, end: host.kernel.now + DialTimeout}
 	switch dialer.handshake.target {
 	case nil:
 		dialer.scheduleEvent(host.kernel.now, eventClose)
 	case host.process:
 		dialer.connectInProcess(host.process.findHost(target.Port))
 	default:
-		dialer.sendDialerFlight(0)
+		dialer.beginFlight(flightCheck)
 	}
 	return dialer.id
 }
@@ -79,16 +75,18 @@ func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 	}
 }
 
-// Close tells the peer only within a process. Across the network the peer's idle timeout follows.
+// Close notifies the peer. If the alert is lost, the peer's idle timeout follows.
 func (n *hostNetwork) Close(conn link.ConnID) {
 	closed := (*Host)(n).findEndpoint(conn)
 	if closed == nil {
 		return
 	}
-	closed.releaseID()
 	if closed.peer != nil && closed.peer.host.process == n.process {
 		closed.peer.scheduleEvent(n.kernel.now+inProcessDelay, eventClose)
+	} else if closed.state == stateOpen {
+		closed.sendFlight(flightCloseAlert)
 	}
+	closed.releaseID()
 }
 
 func (h *Host) findEndpoint(conn link.ConnID) *endpoint {
@@ -164,31 +162,23 @@ func (e *endpoint) openConnection() {
 	}
 	e.state, e.lastArrival = stateOpen, e.host.kernel.now
 	if e.peer.host.process != e.host.process {
-		e.scheduleEvent(e.lastArrival+IdleTimeout, eventIdleCheck)
+		e.scheduleEvent(e.lastArrival+consentInterval, eventMaintenance)
 	}
 	e.host.machine.HandleOpen(e.host.beginCall(eventOpen, nil), e.id, e.identity)
 }
 
 // failConnection ends a dial or an open connection, and tells the machine.
 func (e *endpoint) failConnection() {
-	if e.state != stateClosed {
-		e.releaseID()
+	isKnownToMachine := e.state != stateClosed && e.id != 0
+	if e.releaseID(); isKnownToMachine {
 		e.host.machine.HandleClose(e.host.beginCall(eventClose, nil), e.id)
 	}
 }
 
 func (e *endpoint) receiveDatagram(datagram []byte) {
 	if e.state == stateOpen {
-		e.lastArrival = e.host.kernel.now
+		e.lastArrival, e.handshake.end = e.host.kernel.now, e.host.kernel.now
 		e.host.kernel.stats.DatagramCount++
 		e.host.machine.HandleDatagram(e.host.beginCall(eventDatagram, datagram), e.id, datagram)
-	}
-}
-
-func (e *endpoint) checkIdleTimeout() {
-	if expiry := e.lastArrival + IdleTimeout; e.state == stateOpen && expiry > e.host.kernel.now {
-		e.scheduleEvent(expiry, eventIdleCheck)
-	} else {
-		e.failConnection()
 	}
 }

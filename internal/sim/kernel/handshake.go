@@ -6,54 +6,68 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
+// The constants and the table in this file mirror internal/transport.
 const (
 	// DialTimeout ends a handshake that has not completed.
 	DialTimeout = 10 * time.Second
+	// IdleTimeout closes a connection on which neither a datagram nor a consent check has arrived.
+	IdleTimeout = 30 * time.Second
 
-	retransmissionInterval = 100 * time.Millisecond
+	consentInterval = 2500 * time.Millisecond
+	// finalFlightDuration is how long the acceptor repeats its last flight unless a datagram arrives.
+	finalFlightDuration = time.Second
 )
 
-// flight is one step of the handshake: datagrams with these UDP payload sizes, each sent copyCount times.
-type flight struct {
-	sizes     []int
-	copyCount int
+// flight is a STUN or DTLS packet. Its content is not simulated.
+type flight uint8
+
+// Flights, in the order of a connection's life.
+const (
+	flightCheck flight = iota
+	flightCheckResponse
+	flightClientHello
+	flightServerHello
+	flightClientFinished
+	flightServerFinished
+	flightCloseAlert
+)
+
+// flightShapes gives each flight's UDP payload size, its copies per transmission, and the interval at
+// which its sender repeats it.
+var flightShapes = [...]struct {
+	size, copyCount int
+	interval        time.Duration
+}{
+	flightCheck:          {280, 1, 50 * time.Millisecond},
+	flightCheckResponse:  {64, 1, 0},
+	flightClientHello:    {170, 2, 100 * time.Millisecond},
+	flightServerHello:    {700, 2, 100 * time.Millisecond}, // The amplification limit allows two of three copies.
+	flightClientFinished: {560, 2, 100 * time.Millisecond},
+	flightServerFinished: {75, 3, 100 * time.Millisecond},
+	flightCloseAlert:     {39, 3, 0},
 }
 
-// flights models STUN and the DTLS handshake. The dialer sends the even indexes until the next flight
-// is complete. The acceptor answers each arrival that completes or repeats a flight.
-var flights = [...]flight{
-	{sizes: []int{280}, copyCount: 1}, // STUN binding request
-	{sizes: []int{64}, copyCount: 1},  // STUN binding response
-	{sizes: []int{170}, copyCount: 1}, // ClientHello
-	{sizes: []int{700}, copyCount: 3}, // ServerHello to ServerHelloDone
-	{sizes: []int{560}, copyCount: 1}, // Certificate to Finished
-	{sizes: []int{75}, copyCount: 3},  // Finished
-}
-
-// handshake is an endpoint's progress through flights.
+// handshake is an endpoint's progress through the flights.
 type handshake struct {
-	// target, ticket and start are set on the dialer.
+	// target and ticket are set on the dialer.
 	target *Process
 	ticket link.Identity
-	start  time.Duration
-	// sentFlight is the dialer's current flight.
-	sentFlight uint8
-	// receivedParts holds, for each flight, one bit for each datagram that has arrived.
-	receivedParts [len(flights)]uint8
+	// current is the flight that the endpoint repeats, before the time end.
+	current flight
+	end     time.Duration
 }
 
-func (e *endpoint) sendDialerFlight(index uint8) {
-	// The first flight is stateless, so it finds a node that starts or restarts during the dial.
-	if index == 0 && (e.peer == nil || e.peer.host.isStopped) {
+// beginFlight sends f and repeats it until the handshake moves on.
+func (e *endpoint) beginFlight(f flight) {
+	// The first flight needs no state at the acceptor, so it finds a node that starts during the dial.
+	if f == flightCheck && (e.peer == nil || e.peer.host.isStopped) {
 		if host := e.selectAcceptorHost(); host != nil {
 			e.attachAcceptor(host)
 		}
 	}
-	e.handshake.sentFlight = index
-	if e.peer != nil {
-		e.sendFlight(index)
-	}
-	e.scheduleEvent(e.host.kernel.now+retransmissionInterval, eventRetransmit).flight = index
+	e.handshake.current = f
+	e.sendFlight(f)
+	e.scheduleEvent(e.host.kernel.now+flightShapes[f].interval, eventRetransmit).flight = f
 }
 
 // selectAcceptorHost picks a worker by the dialer's socket, as SO_REUSEPORT does.
@@ -67,47 +81,73 @@ func (e *endpoint) selectAcceptorHost() *Host {
 	if len(workers) == 0 {
 		return nil
 	}
-	socket := uint64(e.host.process.index)<<32 | uint64(e.host.port)<<16 | uint64(e.handshake.target.node)
+	socket := uint64(e.host.process.index)<<32 | uint64(e.id)<<8 | uint64(e.host.port)
 	return workers[mixBits(e.host.kernel.seed, socket)%uint64(len(workers))]
 }
 
-func (e *endpoint) sendFlight(index uint8) {
-	for range flights[index].copyCount {
-		for part, size := range flights[index].sizes {
-			delivery := e.transmitPacket(size)
-			for _, arrival := range delivery.Arrivals[:delivery.Count] {
-				scheduled := e.peer.scheduleEvent(arrival, eventHandshake)
-				scheduled.flight, scheduled.part = index, uint8(part)
-			}
-		}
-	}
-}
-
-func (e *endpoint) retransmitFlight(index uint8) {
-	switch {
-	case e.state != stateHandshaking || index != e.handshake.sentFlight:
-	case e.host.kernel.now-e.handshake.start >= DialTimeout:
-		e.failConnection()
-	default:
-		e.sendDialerFlight(index)
-	}
-}
-
-func (e *endpoint) receiveFlightPart(index, part uint8) {
-	e.handshake.receivedParts[index] |= 1 << part
-	if e.state == stateClosed || e.handshake.receivedParts[index] != 1<<len(flights[index].sizes)-1 {
+func (e *endpoint) sendFlight(f flight) {
+	if e.peer == nil {
 		return
 	}
-	switch isAcceptor := index%2 == 0; {
-	case isAcceptor:
-		e.sendFlight(index + 1)
-		if int(index) == len(flights)-2 {
-			e.openConnection()
+	for range flightShapes[f].copyCount {
+		delivery := e.transmitPacket(flightShapes[f].size)
+		for _, arrival := range delivery.Arrivals[:delivery.Count] {
+			e.peer.scheduleEvent(arrival, eventFlight).flight = f
 		}
-	case index != e.handshake.sentFlight+1:
-	case int(index) == len(flights)-1:
+	}
+}
+
+func (e *endpoint) retransmitFlight(f flight) {
+	switch {
+	case e.state == stateClosed || f != e.handshake.current:
+	case e.host.kernel.now < e.handshake.end:
+		e.beginFlight(f)
+	case e.state == stateHandshaking:
+		e.failConnection()
+	}
+}
+
+func (e *endpoint) receiveFlight(f flight) {
+	now, h := e.host.kernel.now, &e.handshake
+	if e.state == stateClosed {
+		return
+	}
+	e.lastArrival = now
+	switch {
+	case f == flightCloseAlert && e.state == stateOpen:
+		e.failConnection()
+	case f == flightCheck:
+		e.sendFlight(flightCheckResponse)
+	case f == flightClientHello && h.current == flightCheck:
+		h.end = now + DialTimeout
+		e.beginFlight(flightServerHello)
+	case f == flightClientFinished && e.state == stateOpen:
+		e.sendFlight(flightServerFinished)
+	case f == flightClientFinished:
+		h.end = now + finalFlightDuration
+		e.beginFlight(flightServerFinished)
+		e.openConnection()
+	case e.identity != nil || f != h.current+1:
+		// The remaining cases are the dialer's, on the answer to its current flight.
+	case f == flightServerFinished:
+		h.end = now
 		e.openConnection()
 	default:
-		e.sendDialerFlight(index + 1)
+		e.beginFlight(f + 1)
+	}
+}
+
+// maintainConnection expires an open connection, and sends the dialer's consent checks.
+func (e *endpoint) maintainConnection() {
+	switch now := e.host.kernel.now; {
+	case e.state != stateOpen:
+	case now-e.lastArrival > IdleTimeout:
+		e.sendFlight(flightCloseAlert)
+		e.failConnection()
+	default:
+		if e.identity == nil {
+			e.sendFlight(flightCheck)
+		}
+		e.scheduleEvent(now+consentInterval, eventMaintenance)
 	}
 }

@@ -120,12 +120,12 @@ func (h *Host) handleEvent(e *event) {
 	case eventMessage:
 		h.kernel.stats.MessageCount++
 		h.messageHandler.HandleMessage(h.beginCall(eventMessage, e.message), e.from, e.message)
-	case eventHandshake:
-		e.endpoint.receiveFlightPart(e.flight, e.part)
+	case eventFlight:
+		e.endpoint.receiveFlight(e.flight)
 	case eventRetransmit:
 		e.endpoint.retransmitFlight(e.flight)
-	case eventIdleCheck:
-		e.endpoint.checkIdleTimeout()
+	case eventMaintenance:
+		e.endpoint.maintainConnection()
 	case eventOpen:
 		e.endpoint.openConnection()
 	case eventClose:

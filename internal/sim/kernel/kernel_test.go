@@ -166,8 +166,22 @@ func TestRestartedNodeForgetsItsConnections(t *testing.T) {
 	if len(restarted.peers) != 1 || !newClient.isOpen {
 		t.Errorf("the restarted node accepted %d connections, expected only the pending dial", len(restarted.peers))
 	}
-	if len(oldClient.closeTimes) != 1 || (oldClient.closeTimes[0]-time.Second-kernel.IdleTimeout).Abs() > sendInterval {
+	if len(oldClient.closeTimes) != 1 || (oldClient.closeTimes[0]-time.Second-kernel.IdleTimeout).Abs() > 3*time.Second {
 		t.Errorf("close times = %v, expected the idle timeout after the kill at 1s", oldClient.closeTimes)
+	}
+}
+
+func TestIdleConnectionStaysOpenUntilClose(t *testing.T) {
+	k := kernel.New(1)
+	server := startNode(k, 1, 0, 0)
+	client := startClient(k, nil)
+	k.RunUntil(time.Second)
+	client.isOpen = false
+	k.RunUntil(3 * kernel.IdleTimeout)
+	client.host.Call(func(timeline.Instant) { client.host.GetNetwork().Close(client.conn) })
+	k.RunFor(2 * kernel.IdleTimeout)
+	if expected := 3*kernel.IdleTimeout + kernel.LocalDelay; !slices.Equal(server.closeTimes, []time.Duration{expected}) || len(client.closeTimes) != 0 {
+		t.Errorf("close times = %v at the peer and %v at the closer, expected only %v at the peer", server.closeTimes, client.closeTimes, expected)
 	}
 }
 

@@ -17,24 +17,23 @@ const (
 	eventTimer
 	eventDatagram
 	eventMessage
-	eventHandshake
+	eventFlight
 	eventRetransmit
-	eventIdleCheck
+	eventMaintenance
 	eventOpen
 	eventClose
 )
 
 // event is pooled, and keeps the capacity of data between uses.
 type event struct {
-	kind eventKind
-	// flight is the index of the handshake flight, and part that of the datagram in it.
-	flight, part uint8
-	from         link.Address
-	host         *Host
-	endpoint     *endpoint
-	data         []byte
-	message      []byte
-	action       func()
+	kind     eventKind
+	flight   flight
+	from     link.Address
+	host     *Host
+	endpoint *endpoint
+	data     []byte
+	message  []byte
+	action   func()
 }
 
 type queueEntry struct {
