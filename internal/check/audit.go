@@ -27,21 +27,25 @@ type audit struct {
 	measures *[metricCount]Measure
 }
 
+func (a *audit) judgeEvent(id metricID, index class.EventIndex, violated bool) {
+	a.measures[id].addVerdict(failIf(violated), Sample{Event: index})
+}
+
 // auditRequests matches events with requests in both directions.
 func (a *audit) auditRequests() {
-	measure, eventCounts := &a.measures[metricEventContent], map[uint64]int{}
-	for index := range a.Events {
+	eventCounts := map[uint64]int{}
+	for index := range class.EventIndex(len(a.Events)) {
 		record := &a.Events[index]
 		if record.Forked {
-			a.measures[metricEventOrder].addVerdict(verdictFailed)
+			a.judgeEvent(metricEventOrder, index, true)
 		}
 		for _, acknowledged := range record.Acknowledgements {
-			measure.addVerdict(failIf(index == 0 || !matchesRequest(record.Event, acknowledged.Expected)))
+			a.judgeEvent(metricEventContent, index, index == 0 || !matchesRequest(record.Event, acknowledged.Expected))
 		}
 		if record.Event != nil && isCountedKind(record.Event.Kind) {
 			digest := computeRequestDigest(record.Event)
 			eventCounts[digest]++
-			measure.addVerdict(failIf(eventCounts[digest] > a.RequestCounts[digest]))
+			a.judgeEvent(metricEventContent, index, eventCounts[digest] > a.RequestCounts[digest])
 		}
 	}
 }
@@ -51,12 +55,12 @@ func matchesRequest(event, expected *class.Event) bool {
 	if event == nil || expected == nil {
 		return true
 	}
-	return event.Kind == expected.Kind && (event.User == expected.User || event.User == "") && areOperationsEqual(&event.Board, &expected.Board)
+	return event.Kind == expected.Kind && event.User == expected.User && areOperationsEqual(&event.Board, &expected.Board)
 }
 
 func (a *audit) auditStamps() {
 	var previous, displayed timeline.ClassTime
-	for index := range a.Events {
+	for index := range class.EventIndex(len(a.Events)) {
 		record := &a.Events[index]
 		// A client that lacked an earlier event lacked this one too.
 		displayed = max(displayed, record.Displayed)
@@ -64,9 +68,9 @@ func (a *audit) auditStamps() {
 			continue
 		}
 		final := record.getStamp()
-		a.measures[metricStamps].addVerdict(failIf(final == 0 || final < previous || record.Event != nil && record.Event.Stamp > final ||
-			slices.ContainsFunc(record.Acknowledgements, func(other acknowledgement) bool { return other.Stamp != final })))
-		a.measures[metricLateEvents].addVerdict(failIf(displayed != 0 && displayed >= final))
+		a.judgeEvent(metricStamps, index, final == 0 || final < previous || record.Event != nil && record.Event.Stamp > final ||
+			slices.ContainsFunc(record.Acknowledgements, func(other acknowledgement) bool { return other.Stamp != final }))
+		a.judgeEvent(metricLateEvents, index, displayed != 0 && displayed >= final)
 		previous = max(previous, final)
 	}
 }
@@ -93,24 +97,24 @@ func (a *audit) auditReplay() {
 	var state class.State
 	for {
 		for ; len(snapshots) > 0 && snapshots[0].Index == state.Index; snapshots = snapshots[1:] {
-			a.measures[metricSnapshots].addVerdict(failIf(snapshots[0].Digest != computeStateDigest(state)))
+			a.judgeEvent(metricSnapshots, state.Index, snapshots[0].Digest != computeStateDigest(state))
 		}
 		event := a.findReplayEvent(state.Index + 1)
 		if event == nil {
 			break
 		}
 		if event.Kind != class.EventBoard || state.Ended {
-			a.measures[metricStageOccupancy].addVerdict(failIf(state.Ended || !isValidStageChange(&state.Stage, event)))
+			a.judgeEvent(metricStageOccupancy, event.Index, state.Ended || !isValidStageChange(&state.Stage, event))
 		}
 		state.Apply(event)
 	}
 	// What follows an event that nobody saw cannot be verified, so it fails.
-	for range snapshots {
-		a.measures[metricSnapshots].addVerdict(verdictFailed)
+	for _, snapshot := range snapshots {
+		a.judgeEvent(metricSnapshots, snapshot.Index, true)
 	}
 	for _, index := range a.StageEvents {
 		if index > state.Index {
-			a.measures[metricStageOccupancy].addVerdict(verdictFailed)
+			a.judgeEvent(metricStageOccupancy, index, true)
 		}
 	}
 }
@@ -132,7 +136,7 @@ func isValidStageChange(stage *class.Stage, event *class.Event) bool {
 	case class.EventGrant:
 		return slot.User != "" && slot.User == event.User && slot.Grant == 0
 	case class.EventRelease:
-		return slot.User != "" && (event.User == "" || event.User == slot.User)
+		return slot.User != "" && event.User == slot.User
 	default:
 		return false
 	}
@@ -145,16 +149,17 @@ func (a *audit) auditSpeakers() {
 		publications[getOriginKey(p.Origin)] = p
 	}
 	for key, played := range a.Played {
-		p, isAllowed := publications[key], false
+		p, isAllowed, sample := publications[key], false, Sample{}
 		switch {
 		case p == nil:
 		case p.Teacher:
 			isAllowed = !played.AsStudent
 		default:
+			sample = Sample{User: p.User, Event: p.Grant}
 			start, end, found := a.findGrantInterval(p.User, p.Grant)
 			isAllowed = found && !played.AsTeacher && played.First >= start && played.Last < end
 		}
-		a.measures[metricNonSpeakers].addVerdict(failIf(!isAllowed))
+		a.measures[metricNonSpeakers].addVerdict(failIf(!isAllowed), sample)
 	}
 }
 
@@ -169,6 +174,9 @@ func (a *audit) auditHeard() {
 	for _, index := range a.StageEvents {
 		record := &a.Events[index]
 		start, end, isGrant := a.findGrantInterval(record.Event.User, index)
+		if !isGrant {
+			continue
+		}
 		d, v := neverDuration, verdictPassed
 		if heard, found := heardTimes[index]; found {
 			d = heard.Sub(start)
@@ -178,9 +186,7 @@ func (a *audit) auditHeard() {
 		if d > heardDeadline {
 			v = excuseIf(record.Excused)
 		}
-		if isGrant {
-			scope := Scope{Class: a.Name, Link: a.SpeakerLinks[record.Event.User]}
-			a.summary.getGroup(scope).Measures[metricHeard].addDuration(d, v)
-		}
+		scope := Scope{Class: a.Name, Link: a.SpeakerLinks[record.Event.User]}
+		a.summary.getGroup(scope).Measures[metricHeard].addDuration(v, Sample{User: record.Event.User, Event: index, Duration: d})
 	}
 }

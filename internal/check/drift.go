@@ -111,6 +111,6 @@ func (r *Recorder) observeCreep(delay time.Duration) {
 
 func (r *Recorder) judgeCreep() {
 	if c := &r.creep; c.blockCount > 2 {
-		r.windows[0].group.Measures[metricCreep].addDuration(c.latest-c.baseline, verdictPassed)
+		r.windows[0].group.Measures[metricCreep].addDuration(verdictPassed, r.makeSample(r.end, max(c.latest-c.baseline, 0)))
 	}
 }

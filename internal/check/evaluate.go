@@ -52,7 +52,9 @@ type Check struct {
 	// ExcusedShare is the fraction of the samples, from 0 to 1, that Value leaves out.
 	ExcusedShare        float64 `json:"excused_share"`
 	ValueWithoutExcuses float64 `json:"value_without_excuses"`
-	Note                string  `json:"note,omitempty"`
+	Worst               Sample  `json:"worst,omitzero"`
+	// Note explains a check without a value, or names the worst sample of a failed one.
+	Note string `json:"note,omitempty"`
 }
 
 // HavePassed reports whether every enforced check passed.
@@ -198,9 +200,31 @@ func (p *Policy) makeCheck(m *metric, scope Scope, measure *Measure) Check {
 		check.Passed = check.Value >= check.Limit
 	}
 	if m.reduction == reduceQuantile && check.Value > MaxMilliseconds {
-		check.Passed, check.Note = false, "never, or later than 30 s"
+		check.Passed = false
+	}
+	if check.Worst = measure.Worst; !check.Passed {
+		check.Note = describeSample(check.Worst)
 	}
 	return check
+}
+
+func describeSample(sample Sample) string {
+	var parts []string
+	if sample.User != "" {
+		parts = append(parts, string(sample.User))
+	}
+	if sample.Event != 0 {
+		parts = append(parts, fmt.Sprintf("event %d", sample.Event))
+	}
+	if sample.Time != 0 {
+		parts = append(parts, fmt.Sprintf("at %.3fs", sample.Time.Sub(0).Seconds()))
+	}
+	if sample.Duration >= neverDuration {
+		parts = append(parts, "never")
+	} else if sample.Duration > 0 {
+		parts = append(parts, fmt.Sprintf("%d ms", roundUpMilliseconds(sample.Duration)))
+	}
+	return strings.Join(parts, ", ")
 }
 
 var reductionUnits = map[reduction]string{reducePassedPercent: "%", reduceFailedPercent: "%", reduceQuantile: "ms", reduceRatio: "x"}

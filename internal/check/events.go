@@ -41,11 +41,16 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 		agrees = data.addEvent(event)
 		if event.Kind == class.EventInvite && event.User == r.config.User {
 			data.SpeakerLinks[event.User] = r.config.Link.Class
+			// The invitation may have been ordered after a hand that was raised later.
+			data.Hands[event.User] = handRecord{Requested: now, Changed: now}
 		}
 	})
 	skippedCount := uint64(event.Index - e.index - 1)
 	r.addVerdict(metricEventOrder, now, failIf(!agrees || skippedCount > 0))
-	r.updateMeasures(metricLostEvents, now, "", func(m *Measure) { m.Total, m.Failed = m.Total+skippedCount+1, m.Failed+skippedCount })
+	r.addVerdict(metricLostEvents, now, verdictPassed)
+	for range skippedCount {
+		r.addVerdict(metricLostEvents, now, verdictFailed)
+	}
 	e.index = event.Index
 	if event.Kind != class.EventBoard {
 		e.stage.Apply(event)

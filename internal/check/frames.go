@@ -158,7 +158,7 @@ func (j *frameJudge) judgeAudioFrame(p *publication, t *track, frame publishedFr
 		for index := range j.windows {
 			if w := &j.windows[index]; w.containsTime(at) {
 				w.frameCounts[live]++
-				w.group.Measures[metricTeacherAudio].addVerdict(live)
+				w.group.Measures[metricTeacherAudio].addVerdict(live, j.makeSample(at, 0))
 			}
 		}
 	} else if carried.speakerAudio {
@@ -193,7 +193,9 @@ func (j *frameJudge) judgeStageFrame(p *publication, frame publishedFrame, m mar
 		id = metricStageAudioLowCapacity
 	}
 	j.addSpeakerVerdict(id, frame.Capture, p.SpeakerLink, v)
-	j.updateMeasures(metricStageDelay, frame.Capture, p.SpeakerLink, func(measure *Measure) { measure.addDuration(m.getDelay(), v) })
+	j.updateMeasures(metricStageDelay, frame.Capture, p.SpeakerLink, func(measure *Measure) {
+		measure.addDuration(v, j.makeSample(frame.Capture, m.getDelay()))
+	})
 }
 
 // videoState follows one video track from one frame displayed on time to the next.
@@ -278,6 +280,7 @@ func (r *Recorder) endFreeze(t *track, duration time.Duration) {
 		frozen := Measure{Excused: uint64(duration.Microseconds())}
 		if judged := duration - s.excusedDuration; judged > maxFreeze {
 			frozen = Measure{Failed: uint64(judged.Microseconds()), Excused: uint64(s.excusedDuration.Microseconds())}
+			frozen.Worst = r.makeSample(s.shownCapture, judged)
 		}
 		id, _ := s.getMetrics()
 		// A freeze counts in every window that it overlaps, so that none can miss a silent second.

@@ -30,7 +30,7 @@ type handoffState struct {
 
 	// active is set during a handoff, which lasts from start until it has settled and minEnd has passed.
 	active, up, settled bool
-	start, minEnd       timeline.Instant
+	start, minEnd, end  timeline.Instant
 	settleRun, rateRun  frameRun
 
 	// The capture times of the frames that belong to a handoff, and of those due at the stage deadline.
@@ -112,7 +112,7 @@ func (r *Recorder) endHandoff(now timeline.Instant) {
 	if !h.active {
 		return
 	}
-	h.active = false
+	h.active, h.end = false, now
 	h.handoffIntervals[len(h.handoffIntervals)-1].end = h.getNextCapture(now)
 	if !h.settled && now.Sub(h.start) > settleDeadline+settledFrameCount*wire.AudioFrameDuration {
 		r.judgeSettling(neverDuration)
@@ -133,9 +133,13 @@ func (r *Recorder) judgeSettling(d time.Duration) {
 // observeHandoffFrame judges the step from t.last to current, both frames of the teacher's audio.
 func (r *Recorder) observeHandoffFrame(t *track, current *playedFrame, concealedCount uint32) {
 	h := &r.handoff
-	if h.active && t.hasPlayed {
-		hole := current.time.Sub(t.last.getEndTime())
-		r.addVerdict(metricGaps, current.time, r.judgeGap(&t.last, current, hole))
+	hole := current.time.Sub(t.last.getEndTime())
+	// A gap that starts in a handoff counts even if the handoff ends first.
+	if t.hasPlayed && (h.active || t.last.getEndTime() < h.end) {
+		v := r.judgeGap(&t.last, current, hole)
+		r.updateMeasures(metricGaps, current.time, "", func(m *Measure) { m.addVerdict(v, r.makeSample(current.time, hole)) })
+	}
+	if t.hasPlayed && h.active {
 		if concealedCount > 0 || hole > maxGap {
 			h.rateRun = frameRun{}
 		}

@@ -119,20 +119,28 @@ func (r *Recorder) updateMeasures(id metricID, at timeline.Instant, speakerLink 
 	}
 }
 
+func (r *Recorder) makeSample(at timeline.Instant, d time.Duration) Sample {
+	return Sample{User: r.config.User, Time: at, Duration: d}
+}
+
 func (r *Recorder) addVerdict(id metricID, at timeline.Instant, v verdict) {
+	if v == verdictPassed && len(r.windows) == 1 {
+		r.windows[0].group.Measures[id].Total++ // The common case, several times for each frame.
+		return
+	}
 	for index := range r.windows {
 		if w := &r.windows[index]; w.containsTime(at) {
-			w.group.Measures[id].addVerdict(v)
+			w.group.Measures[id].addVerdict(v, r.makeSample(at, 0))
 		}
 	}
 }
 
 func (r *Recorder) addSpeakerVerdict(id metricID, at timeline.Instant, speakerLink string, v verdict) {
-	r.updateMeasures(id, at, speakerLink, func(m *Measure) { m.addVerdict(v) })
+	r.updateMeasures(id, at, speakerLink, func(m *Measure) { m.addVerdict(v, r.makeSample(at, 0)) })
 }
 
 func (r *Recorder) addDuration(id metricID, at timeline.Instant, d time.Duration, v verdict) {
-	r.updateMeasures(id, at, "", func(m *Measure) { m.addDuration(d, v) })
+	r.updateMeasures(id, at, "", func(m *Measure) { m.addDuration(v, r.makeSample(at, d)) })
 }
 
 // convertTime returns the true time of local, and whether the client is still present.
@@ -255,7 +263,7 @@ func (r *Recorder) Finish() {
 		return
 	}
 	for index := range r.windows {
-		r.windows[index].judgeViewer()
+		r.windows[index].judgeViewer(r.config.User)
 	}
 	r.judgeCreep()
 	r.judgeJoin()
@@ -266,7 +274,7 @@ func (r *Recorder) Finish() {
 }
 
 // judgeViewer requires 99% of the teacher's frames from one client.
-func (w *window) judgeViewer() {
+func (w *window) judgeViewer(user class.UserID) {
 	const maxFailedPerPassed = 1.0 / 99
 	passed, failed, excused := w.frameCounts[verdictPassed], w.frameCounts[verdictFailed], w.frameCounts[verdictExcused]
 	if passed+failed+excused == 0 {
@@ -276,7 +284,7 @@ func (w *window) judgeViewer() {
 	if allowed := maxFailedPerPassed * float64(passed); float64(failed+excused) > allowed {
 		v = excuseIf(float64(failed) <= allowed)
 	}
-	w.group.Measures[metricViewers].addVerdict(v)
+	w.group.Measures[metricViewers].addVerdict(v, Sample{User: user, Duration: time.Duration(failed) * wire.AudioFrameDuration})
 }
 
 // judgeJoin measures from the ticket, or from the teacher's first frame if the client had to wait for it.

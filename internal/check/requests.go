@@ -174,8 +174,8 @@ func (r *Recorder) dropAnsweredRequests(now timeline.Instant) {
 
 // RecordHandQueue compares the hand queue with the hands that were acknowledged. hands holds all pages
 // of one listing, whose first request the teacher submitted at started. Hands that change during a
-// listing shift its pages, so list a queue that is at rest. It requires that the students' recorders
-// share the teacher's ClassRecord.
+// listing shift its pages, so list a queue that is at rest. If students record into other
+// ClassRecords, call it after Merge; it then judges only the hands that never changed again.
 func (r *Recorder) RecordHandQueue(started timeline.Instant, hands []class.Hand) {
 	record := r.config.Class
 	record.mutex.RLock()
@@ -187,12 +187,12 @@ func (r *Recorder) RecordHandQueue(started timeline.Instant, hands []class.Hand)
 	}
 	for user, count := range listedCounts {
 		_, requested := record.data.Hands[user]
-		measure.addVerdict(failIf(count > 1 || !requested))
+		measure.addVerdict(failIf(count > 1 || !requested), Sample{User: user})
 	}
 	for user, hand := range record.data.Hands {
 		mayBeLowered := hand.Raised && hand.Requested <= record.data.HandsLowered
 		if hand.Known && hand.Changed <= started && !mayBeLowered {
-			measure.addVerdict(failIf(hand.Raised != (listedCounts[user] > 0)))
+			measure.addVerdict(failIf(hand.Raised != (listedCounts[user] > 0)), Sample{User: user})
 		}
 	}
 }

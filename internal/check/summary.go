@@ -9,8 +9,12 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // MaxMilliseconds is the range of a Histogram. A quantile beyond it is reported as MaxMilliseconds + 1.
@@ -80,6 +84,29 @@ type Measure struct {
 	// A metric of durations holds its judged samples in Durations, and does not use Failed.
 	Durations        Histogram `json:"durations,omitzero"`
 	ExcusedDurations Histogram `json:"excused_durations,omitzero"`
+	Worst            Sample    `json:"worst,omitzero"`
+}
+
+// Sample identifies the worst judged sample of a measure: the longest duration, else the first failure.
+type Sample struct {
+	User class.UserID `json:"user,omitempty"`
+	// Time is a frame's capture or play time, or the start of a request, handoff or freeze.
+	Time     timeline.Instant `json:"time_us,omitempty"`
+	Duration time.Duration    `json:"duration_ns,omitempty"`
+	// Event is set instead of Time by the checks of a class as a whole.
+	Event class.EventIndex `json:"event,omitempty"`
+}
+
+// keepWorst uses a total order, so that the result does not depend on the order of merging.
+func (m *Measure) keepWorst(s Sample) {
+	w := &m.Worst
+	if s.Duration < w.Duration || s == (Sample{}) {
+		return
+	}
+	if s.Duration > w.Duration || *w == (Sample{}) ||
+		s.Time <= w.Time && cmp.Or(cmp.Compare(s.Time, w.Time), cmp.Compare(s.Event, w.Event), cmp.Compare(s.User, w.User)) < 0 {
+		*w = s
+	}
 }
 
 // verdict is the judgment of one sample.
@@ -106,24 +133,26 @@ func excuseIf(excused bool) verdict {
 	return verdictFailed
 }
 
-func (m *Measure) addVerdict(v verdict) {
+func (m *Measure) addVerdict(v verdict, sample Sample) {
 	m.Total++
 	switch v {
 	case verdictFailed:
 		m.Failed++
+		m.keepWorst(sample)
 	case verdictExcused:
 		m.Excused++
 	case verdictPassed:
 	}
 }
 
-func (m *Measure) addDuration(d time.Duration, v verdict) {
+func (m *Measure) addDuration(v verdict, sample Sample) {
 	m.Total++
 	if v == verdictExcused {
 		m.Excused++
-		m.ExcusedDurations.addDuration(d)
+		m.ExcusedDurations.addDuration(sample.Duration)
 	} else {
-		m.Durations.addDuration(d)
+		m.Durations.addDuration(sample.Duration)
+		m.keepWorst(sample)
 	}
 }
 
@@ -131,6 +160,7 @@ func (m *Measure) mergeMeasure(other *Measure) {
 	m.Total += other.Total
 	m.Failed += other.Failed
 	m.Excused += other.Excused
+	m.keepWorst(other.Worst)
 	m.Durations.mergeHistogram(&other.Durations)
 	m.ExcusedDurations.mergeHistogram(&other.ExcusedDurations)
 }
