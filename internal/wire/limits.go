@@ -8,7 +8,7 @@ import (
 
 // Limits and constants of the stream protocol.
 const (
-	// Version is the first byte of every datagram.
+	// Version is the upper four bits of every datagram.
 	Version = 1
 	// HeaderSize covers the version and the 32-bit packet number.
 	HeaderSize = 5

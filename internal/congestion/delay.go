@@ -1,0 +1,73 @@
+package congestion
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// initialRoundTripTime applies until the first acknowledgement.
+	initialRoundTripTime = 120 * time.Millisecond
+	// minimumWindow is how long a minimum delay stays valid, at least. It outlasts any queue that the
+	// sender builds, and 100 ppm of clock drift adds only 1 ms in two windows.
+	minimumWindow = 5 * time.Second
+)
+
+// minimumFilter tracks the minimum of the last one to two minimumWindow.
+type minimumFilter struct {
+	current, previous time.Duration
+	rotateAt          timeline.Instant
+}
+
+func (f *minimumFilter) addSample(now timeline.Instant, sample time.Duration) {
+	switch {
+	case f.rotateAt == 0:
+		*f = minimumFilter{sample, sample, now.Add(minimumWindow)}
+	case now >= f.rotateAt:
+		*f = minimumFilter{sample, f.current, now.Add(minimumWindow)}
+	default:
+		f.current = min(f.current, sample)
+	}
+}
+
+func (f *minimumFilter) getMinimum() time.Duration { return min(f.current, f.previous) }
+
+// DelayMeter measures the round trip and the offset of the peer's clock. One-way delays are
+// differences between the two clocks, so they include that offset.
+type DelayMeter struct {
+	smoothed, variation time.Duration
+	forward, backward   minimumFilter
+}
+
+// AddRoundTrip records one exchange: a packet's delay to the peer and its acknowledgement's delay back.
+func (m *DelayMeter) AddRoundTrip(now timeline.Instant, forward, backward time.Duration) {
+	sample := max(forward+backward, 0)
+	if !m.HasSample() {
+		m.smoothed, m.variation = sample, sample/4
+	}
+	m.variation += ((sample - m.smoothed).Abs() - m.variation) / 8
+	m.smoothed += (sample - m.smoothed) / 8
+	m.forward.addSample(now, forward)
+	m.backward.addSample(now, backward)
+}
+
+// HasSample reports whether any round trip has been measured.
+func (m *DelayMeter) HasSample() bool { return m.backward.rotateAt != 0 }
+
+// GetRoundTripTime returns the smoothed round trip, queueing included.
+func (m *DelayMeter) GetRoundTripTime() time.Duration {
+	if !m.HasSample() {
+		return initialRoundTripTime
+	}
+	return m.smoothed
+}
+
+// GetVariation returns the mean deviation of the round trip.
+func (m *DelayMeter) GetVariation() time.Duration { return m.variation }
+
+// GetPeerOffset returns the peer's clock minus the local clock. It takes each direction's minimum
+// separately, so that it needs no single exchange without queueing in both.
+func (m *DelayMeter) GetPeerOffset() time.Duration {
+	return (m.forward.getMinimum() - m.backward.getMinimum()) / 2
+}

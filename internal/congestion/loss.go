@@ -1,0 +1,52 @@
+package congestion
+
+const (
+	// The slow average is steady enough to tell 1% from 5% loss in bursts. The fast one follows a
+	// link that degrades, and counts only by what exceeds its own noise, fastLossMargin.
+	slowLossWindow = 1024
+	fastLossWindow = 128
+	fastLossMargin = 0.06
+	// priorSampleCount keeps one early loss from classifying a link as lossy.
+	priorSampleCount = 40
+	// A link is lossy above lossyEnterRate and until it falls below lossyExitRate.
+	lossyEnterRate = 0.03
+	lossyExitRate  = 0.015
+	// maxLossRate bounds the redundancy that loss can ask for.
+	maxLossRate = 0.6
+)
+
+// LossMeter averages the outcomes of packets. The zero value reports no loss.
+type LossMeter struct {
+	slow, fast  float32
+	sampleCount uint16
+	isLossy     bool
+}
+
+// AddSample records the outcome of one packet.
+func (m *LossMeter) AddSample(isLost bool) {
+	sample := float32(0)
+	if isLost {
+		sample = 1
+	}
+	m.sampleCount = min(m.sampleCount+1, slowLossWindow-priorSampleCount)
+	m.slow += (sample - m.slow) / float32(m.sampleCount+priorSampleCount)
+	m.fast += (sample - m.fast) * (1.0 / fastLossWindow)
+	rate := m.GetRate()
+	m.isLossy = rate > lossyEnterRate || m.isLossy && rate > lossyExitRate
+}
+
+// Assume starts the average at a rate measured on another connection over the same link, unless the
+// meter has enough samples of its own.
+func (m *LossMeter) Assume(rate float64) {
+	if m.sampleCount < fastLossWindow && rate > lossyEnterRate {
+		*m = LossMeter{slow: float32(rate), fast: float32(rate), sampleCount: 2 * fastLossWindow, isLossy: true}
+	}
+}
+
+// GetRate returns the share of packets lost.
+func (m *LossMeter) GetRate() float64 {
+	return float64(min(max(m.slow, m.fast-fastLossMargin), maxLossRate))
+}
+
+// IsLossy reports whether repair on request is too slow or too uncertain for this link.
+func (m *LossMeter) IsLossy() bool { return m.isLossy }

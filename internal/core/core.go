@@ -1,0 +1,139 @@
+// Package core is the selective forwarding unit of the stage. It admits the frames of the teacher and
+// of the six slots' holders, stamps floor control's events on the class timeline, and is the root of
+// the relay tree. Each class has two cores, which subscribe to each other.
+package core
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/floorclient"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Config describes a core.
+type Config struct {
+	Self  link.NodeID
+	Floor floorclient.Config
+	// GetUnixTime converts a local instant to wall-clock time. It only seeds a class clock that no
+	// core is running.
+	GetUnixTime func(timeline.Instant) time.Time
+}
+
+// Stats describes a core.
+type Stats struct {
+	stream.Stats
+	ConnectionCount, ClassCount int
+	StampedEvents               uint64
+	// RefusedFrames came from a client that did not hold their slot at their capture time.
+	RefusedFrames uint64
+}
+
+// Core hosts any number of classes. It implements link.Machine and link.MessageHandler.
+type Core struct {
+	config  Config
+	host    *stream.Host
+	server  *fanout.Server
+	floor   *floorclient.Client
+	classes []*hostedClass
+
+	stampedEvents, refusedFrames uint64
+}
+
+// New returns a core without classes. It hosts a class from the first connection for it.
+func New(config Config, network link.Network, mesh link.Mesh) *Core {
+	c := &Core{config: config, host: stream.NewHost(network)}
+	c.server = fanout.NewServer(c.host)
+	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
+	return c
+}
+
+// GetStats returns the core's counters.
+func (c *Core) GetStats() Stats {
+	return Stats{c.host.Stats, c.server.GetSubscriberCount(), len(c.classes), c.stampedEvents, c.refusedFrames}
+}
+
+func (c *Core) findClass(id class.ID) *hostedClass {
+	for _, hosted := range c.classes {
+		if hosted.route.ID == id {
+			return hosted
+		}
+	}
+	return nil
+}
+
+// HandleOpen implements link.Machine.
+func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Identity) {
+	if peer == nil {
+		_ = slices.ContainsFunc(c.classes, func(h *hostedClass) bool { return h.upstream.HandleOpen(now, conn) })
+		return
+	}
+	if !slices.Contains(peer.Class.Cores[:], c.config.Self) {
+		c.host.Network.Close(conn)
+		return
+	}
+	hosted := c.findClass(peer.Class.ID)
+	if hosted == nil {
+		hosted = newHostedClass(now, c, peer.Class)
+		c.classes = append(c.classes, hosted)
+	}
+	hosted.addSubscriber(now, c.server.AddSubscriber(now, conn, peer, hosted.channel))
+}
+
+// HandleDatagram implements link.Machine.
+func (c *Core) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	if !c.server.HandleDatagram(now, conn, datagram) {
+		_ = slices.ContainsFunc(c.classes, func(h *hostedClass) bool { return h.upstream.HandleDatagram(now, conn, datagram) })
+	}
+}
+
+// HandleClose implements link.Machine.
+func (c *Core) HandleClose(now timeline.Instant, conn link.ConnID) {
+	if !c.server.HandleClose(now, conn) {
+		_ = slices.ContainsFunc(c.classes, func(h *hostedClass) bool { return h.upstream.HandleClose(now, conn) })
+	}
+}
+
+// HandleMessage implements link.MessageHandler.
+func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
+	c.floor.HandleMessage(now, from, message)
+}
+
+// Advance implements link.Machine.
+func (c *Core) Advance(now timeline.Instant) timeline.Instant {
+	deadline := timeline.Never
+	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h.closeIfIdle(now) })
+	for _, hosted := range c.classes {
+		deadline = min(deadline, hosted.advance(now))
+	}
+	return min(deadline, c.floor.Advance(now), c.server.Advance(now))
+}
+
+// floorSink routes floor control's messages to their classes.
+type floorSink struct{ core *Core }
+
+func (s floorSink) HandleAnswer(now timeline.Instant, origin link.ConnID, answer *class.Answer) {
+	s.core.server.SendAnswer(now, origin, answer)
+}
+
+func (s floorSink) HandleEvent(now timeline.Instant, id class.ID, event *class.Event) {
+	if hosted := s.core.findClass(id); hosted != nil {
+		hosted.handleCommittedEvent(now, *event)
+	}
+}
+
+func (s floorSink) HandleSnapshot(now timeline.Instant, id class.ID, state []byte) {
+	if hosted := s.core.findClass(id); hosted != nil && hosted.upstream.Merger.AddSnapshot(now, state) != nil {
+		s.core.host.Stats.MalformedDatagrams++
+	}
+}
+
+func (s floorSink) HandleHandCount(_ timeline.Instant, id class.ID, count uint32) {
+	if hosted := s.core.findClass(id); hosted != nil {
+		hosted.handCount = count
+	}
+}

@@ -1,0 +1,162 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// InvitationTimeout frees the slot of a student who does not answer.
+	InvitationTimeout = 30 * time.Second
+	// SpeakerGracePeriod keeps the slot of a speaker who has lost the connection.
+	SpeakerGracePeriod = 15 * time.Second
+	// returnPeriod lets a student who has left the stage stretch back to the audience delay.
+	returnPeriod = 8 * time.Second
+	// releaseRetryInterval repeats a release that floor control has not carried out.
+	releaseRetryInterval = 2 * time.Second
+	// maxCaptureLead allows for the error of a publisher's class clock, and maxFrameAge for a cached keyframe.
+	maxCaptureLead = 100 * time.Millisecond
+	maxFrameAge    = 5 * time.Second
+)
+
+// person is the connection of a teacher or a student.
+type person struct {
+	*fanout.Subscriber
+	// accessUntil is when a student stops receiving from this core.
+	accessUntil timeline.Instant
+	uplink      uplinkMeter
+}
+
+// grant is the interval of capture times in which user may publish in slot. It outlives its release,
+// because frames from before the release are still arriving.
+type grant struct {
+	index       class.EventIndex
+	slot        class.Slot
+	user        class.UserID
+	from, until timeline.ClassTime
+	isReleased  bool
+}
+
+type slotTimers struct {
+	// heardAt is when the slot's holder was last heard from, through either core.
+	heardAt, releasedAt timeline.Instant
+}
+
+// updateGrants makes grants agree with the stage, which changed at stamp.
+func (h *hostedClass) updateGrants(now timeline.Instant, stamp timeline.ClassTime) {
+	for index := range h.grants {
+		if g := &h.grants[index]; !g.isReleased && h.stage[g.slot].Grant != g.index {
+			g.until, g.isReleased = stamp, true
+		}
+	}
+	h.grants = slices.DeleteFunc(h.grants, func(g grant) bool { return g.isReleased && stamp.Sub(g.until) > maxFrameAge })
+	for slot, holder := range &h.stage {
+		if holder.Grant != 0 && h.findGrant(holder.Grant) == nil {
+			h.grants = append(h.grants, grant{index: holder.Grant, slot: class.Slot(slot), user: holder.User, from: holder.Since, until: math.MaxInt64})
+			h.slots[slot].heardAt = now
+		}
+	}
+	h.updateAccess(now)
+}
+
+func (h *hostedClass) findGrant(index class.EventIndex) *grant {
+	if found := slices.IndexFunc(h.grants, func(g grant) bool { return g.index == index }); found >= 0 {
+		return &h.grants[found]
+	}
+	return nil
+}
+
+// updateAccess serves the teacher and the students who hold a slot or are returning from one. Of two
+// sessions of one person, or two teachers, only the newer is served.
+func (h *hostedClass) updateAccess(now timeline.Instant) {
+	for _, p := range h.people {
+		isTeacher := p.Identity.Role == link.RoleTeacher
+		if slot, isOnStage := h.stage.FindUser(p.Identity.User); isOnStage && !isTeacher {
+			p.accessUntil = now.Add(returnPeriod)
+			if h.stage[slot].Grant != 0 {
+				p.Feed.IsPublisher, p.Feed.OwnGrant = true, h.stage[slot].Grant
+			}
+			h.slots[slot].heardAt = max(h.slots[slot].heardAt, now.Add(-p.Session.GetSilence(now)))
+		}
+		isReplaced := slices.ContainsFunc(h.people, func(other *person) bool {
+			isSamePublisher := other.Identity.Role == p.Identity.Role && (isTeacher || other.Identity.User == p.Identity.User)
+			return isSamePublisher && other.Identity.Session > p.Identity.Session
+		})
+		p.SetSuspended(now, isReplaced || !isTeacher && now >= p.accessUntil)
+	}
+}
+
+// releaseAbandonedSlots asks floor control to free expired invitations and the slots of lost speakers.
+func (h *hostedClass) releaseAbandonedSlots(now timeline.Instant, classNow timeline.ClassTime) {
+	if h.findTeacher() == nil && !h.isPrimary {
+		return
+	}
+	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
+		holder, timers := &h.stage[slot], &h.slots[slot]
+		request := class.Request{Kind: class.RequestRelease, Sequence: uint32(holder.GetFence()), Slot: slot, Fence: holder.GetFence()}
+		switch {
+		case holder.User == "" || timers.releasedAt != 0 && now.Sub(timers.releasedAt) < releaseRetryInterval:
+			continue
+		case holder.Grant == 0 && classNow.Sub(holder.Since) > InvitationTimeout:
+			request.Reason = class.ReleaseExpired
+		case holder.Grant != 0 && now.Sub(timers.heardAt) > SpeakerGracePeriod:
+			request.Reason = class.ReleaseDisconnected
+		default:
+			continue
+		}
+		timers.releasedAt = now
+		h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
+	}
+}
+
+// HandlePublishedFrame implements fanout.Ingest.
+func (h *hostedClass) HandlePublishedFrame(now timeline.Instant, subscriber *fanout.Subscriber, frame *wire.Frame) {
+	age := h.upstream.Clock.GetClassTime(now).Sub(frame.Capture)
+	if !h.upstream.Clock.IsSet() || age < -maxCaptureLead || age > maxFrameAge || !h.isPublisher(&subscriber.Identity, frame) {
+		h.core.refusedFrames++
+		return
+	}
+	if frame.IsAudio() && age < stream.MaxAudioAge {
+		index := slices.IndexFunc(h.people, func(p *person) bool { return p.Subscriber == subscriber })
+		h.people[index].uplink.addFrame(now, frame.Sequence, age)
+	}
+	h.isIngesting = true
+	h.upstream.Merger.AddFrame(now, frame)
+	h.isIngesting = false
+}
+
+func (h *hostedClass) isPublisher(identity *link.Identity, frame *wire.Frame) bool {
+	if frame.Stream.Slot == class.TeacherSlot {
+		return identity.Role == link.RoleTeacher
+	}
+	g := h.findGrant(frame.Stream.Grant)
+	return g != nil && g.user == identity.User && g.slot == frame.Stream.Slot && frame.Stream.Track <= wire.GetVideoTrack(0) &&
+		frame.Capture >= g.from && frame.Capture < g.until
+}
+
+// HandleFrame implements stream.Sink.
+func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
+	if frame.Stream.Slot != class.TeacherSlot {
+		// The peer may not have had the release yet, and this core may not have the grant yet.
+		if g := h.findGrant(frame.Stream.Grant); g != nil && g.isReleased && frame.Capture >= g.until {
+			return
+		}
+		h.slots[frame.Stream.Slot].heardAt = now
+	} else if !frame.IsAudio() {
+		// The teacher's own mark counts only for events that this core lacks.
+		if h.isIngesting && frame.EventIndex < h.upstream.Merger.GetNextEvent() {
+			frame.EventIndex = 0
+		}
+		frame.EventIndex = max(frame.EventIndex, h.channel.GetEventIndexAt(frame.Capture))
+		h.nextStamp = max(h.nextStamp, frame.Capture+1)
+	}
+	h.channel.AddFrame(now, frame, h.isIngesting)
+}

@@ -1,0 +1,181 @@
+// Package fanout is the sending side of a class: the recent frames and events, each subscriber's
+// position in them and choice of video, and the schedule on which subscribers are served. Relays,
+// cores and publishing clients share it.
+package fanout
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// videoRetention keeps the newest keyframe of an encoder with an interval of up to 4 s.
+	videoRetention = 4500 * time.Millisecond
+	// blockRetention is how long a frame's blocks stay shared. Every subscriber's tick is shorter.
+	blockRetention = 200 * time.Millisecond
+	// maxFrameCount bounds each log. Seven publishers need a quarter of it.
+	maxFrameCount = 4096
+	// rateTimeConstant spans two keyframe intervals, so that a keyframe moves a rate by about 4%.
+	rateTimeConstant = 4 * time.Second
+	// minRateSpan keeps the rate of a new track finite.
+	minRateSpan = 300 * time.Millisecond
+	// liveTimeout is the time without a frame after which a track is not offered to viewers. It
+	// outlasts a burst of loss on a student's uplink.
+	liveTimeout = 1500 * time.Millisecond
+)
+
+// entry is a frame, encoded once for all subscribers.
+type entry struct {
+	encoded   []byte
+	capture   timeline.ClassTime
+	arrivedAt timeline.Instant
+	grant     class.EventIndex
+	// track is the frame's bit, or 0 for audio.
+	track                              wire.VideoSet
+	slot                               class.Slot
+	isKeyframe, isDiscardable, isLocal bool
+	// blocks holds the blocks that start with this frame.
+	blocks []sharedBlock
+}
+
+// sharedBlock is a block and its frames: bit i of members stands for the i-th entry from its first.
+type sharedBlock struct {
+	members uint64
+	block   *stream.Block
+}
+
+// trackState is what the buffer knows about one video track.
+type trackState struct {
+	// keyframe is the index of the newest keyframe, valid if keyframeCapture is not 0.
+	keyframe                       uint32
+	keyframeCapture, newestCapture timeline.ClassTime
+	arrivedAt                      timeline.Instant
+	// size and span are sums of bytes and of capture time that decay with rateTimeConstant.
+	size float64
+	span time.Duration
+}
+
+// Buffer holds the recent stream of one class. Video is in dependency order.
+type Buffer struct {
+	clock        *timeline.Clock
+	audio, video ring.Queue[entry]
+	// Entries of video before blockCursor have no shared blocks.
+	blockCursor uint32
+	tracks      [class.SlotCount][wire.LayerCount]trackState
+	rates       congestion.TrackRates
+	events      eventLog
+	heartbeat   []byte
+	// heartbeatCount and version count heartbeats, and changes of any kind.
+	heartbeatCount, version uint32
+	frameScratch            [][]byte
+}
+
+// NewBuffer returns an empty buffer of the class whose clock this is.
+func NewBuffer(clock *timeline.Clock) *Buffer { return &Buffer{clock: clock} }
+
+// AddFrame copies frame. isLocal marks a frame that came straight from its publisher.
+func (b *Buffer) AddFrame(now timeline.Instant, frame *wire.Frame, isLocal bool) {
+	b.Trim(now)
+	b.version++
+	added := entry{
+		encoded: wire.AppendFrame(make([]byte, 0, len(frame.Payload)+32), frame), capture: frame.Capture, arrivedAt: now,
+		grant: frame.Stream.Grant, slot: frame.Stream.Slot,
+		isKeyframe: frame.IsKeyframe(), isDiscardable: frame.Discardable, isLocal: isLocal,
+	}
+	if frame.IsAudio() {
+		b.audio.Push(added)
+		return
+	}
+	slot, layer := frame.Stream.Slot, frame.Stream.Track.GetLayer()
+	added.track = wire.GetVideoBit(slot, layer)
+	track := &b.tracks[slot][layer]
+	if added.isKeyframe && frame.Capture > track.keyframeCapture {
+		track.keyframe, track.keyframeCapture = b.video.End(), frame.Capture
+	}
+	b.rates[slot][layer] = track.addFrame(now, frame.Capture, len(added.encoded))
+	b.video.Push(added)
+}
+
+func (t *trackState) addFrame(now timeline.Instant, capture timeline.ClassTime, size int) congestion.Rate {
+	if elapsed := capture.Sub(t.newestCapture); elapsed > liveTimeout {
+		t.size, t.span = 0, 0
+	} else if elapsed > 0 {
+		decay := 1 - float64(elapsed)/float64(rateTimeConstant)
+		t.size, t.span = t.size*decay, time.Duration(float64(t.span)*decay)+elapsed
+	}
+	t.size += float64(size)
+	t.newestCapture, t.arrivedAt = max(t.newestCapture, capture), now
+	return congestion.Rate(t.size / max(t.span, minRateSpan).Seconds())
+}
+
+// SetHeartbeat replaces the heartbeat that subscribers get next.
+func (b *Buffer) SetHeartbeat(heartbeat *wire.Heartbeat) {
+	b.heartbeat = wire.AppendHeartbeat(b.heartbeat[:0], heartbeat)
+	b.heartbeatCount++
+}
+
+// Trim releases what no subscriber can still use.
+func (b *Buffer) Trim(now timeline.Instant) {
+	trimEntries(&b.audio, now.Add(-stream.MaxAudioAge))
+	trimEntries(&b.video, now.Add(-videoRetention))
+	for b.blockCursor = b.video.ClampIndex(b.blockCursor); b.blockCursor != b.video.End(); b.blockCursor++ {
+		oldest := b.video.At(b.blockCursor)
+		if now.Sub(oldest.arrivedAt) < blockRetention {
+			break
+		}
+		oldest.blocks = nil
+	}
+	for slot := range b.tracks {
+		for layer := range b.tracks[slot] {
+			if now.Sub(b.tracks[slot][layer].arrivedAt) > liveTimeout {
+				b.rates[slot][layer] = 0
+			}
+		}
+	}
+}
+
+func trimEntries(entries *ring.Queue[entry], arrivedBefore timeline.Instant) {
+	for entries.Len() >= maxFrameCount || entries.Len() > 0 && entries.Front().arrivedAt < arrivedBefore {
+		entries.Pop()
+	}
+}
+
+// getBlock returns the block of the video entries first+i for each bit i of members. Subscribers
+// that select the same frames share it, and so share its parity.
+func (b *Buffer) getBlock(first uint32, members uint64) *stream.Block {
+	head := b.video.At(first)
+	for _, shared := range head.blocks {
+		if shared.members == members {
+			return shared.block
+		}
+	}
+	frames := b.frameScratch[:0]
+	var references wire.VideoSet
+	for index, rest := first, members; rest != 0; index, rest = index+1, rest>>1 {
+		if member := b.video.At(index); rest&1 != 0 {
+			frames = append(frames, member.encoded)
+			if !member.isDiscardable {
+				references |= member.track
+			}
+		}
+	}
+	block := stream.NewBlock(frames, references)
+	clear(frames)
+	b.frameScratch = frames
+	head.blocks = append(head.blocks, sharedBlock{members, block})
+	return block
+}
+
+// getLocalTime returns the local instant of classTime, or now while the class clock is unknown.
+func (b *Buffer) getLocalTime(now timeline.Instant, classTime timeline.ClassTime) timeline.Instant {
+	if !b.clock.IsSet() {
+		return now
+	}
+	return now.Add(classTime.Sub(b.clock.GetClassTime(now)))
+}

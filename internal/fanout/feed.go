@@ -1,0 +1,116 @@
+package fanout
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Mode says who receives a feed, and so how its video is chosen.
+type Mode uint8
+
+// Modes.
+const (
+	// ModeViewer sends one layer per slot, the best that the path carries.
+	ModeViewer Mode = iota
+	// ModeNode sends every requested layer.
+	ModeNode
+	// ModePublisher sends a client's own layers to a core, as many as the path carries.
+	ModePublisher
+)
+
+// Feed moves one subscriber's share of a Buffer into its session.
+type Feed struct {
+	// IsPublisher excludes the subscriber's own frames, those of OwnGrant. The teacher's grant is 0.
+	IsPublisher bool
+	OwnGrant    class.EventIndex
+	// IsLocalOnly excludes frames from other nodes, so that two cores do not echo each other.
+	IsLocalOnly bool
+
+	mode    Mode
+	buffer  *Buffer
+	session *stream.Session
+	// isActive and allowed are from the subscription.
+	isActive bool
+	allowed  wire.VideoSet
+
+	audioCursor uint32
+	audioFrom   timeline.ClassTime
+	nextEvent   class.EventIndex
+	// fragments is the rest of a snapshot that precedes nextEvent.
+	fragments [][]byte
+
+	videoCursor uint32
+	// choice is the target. sending holds the tracks whose dependency chain the subscriber has; it
+	// reaches the target at keyframes.
+	choice  congestion.Choice
+	sending wire.VideoSet
+	// The subscriber has the tracks in resumed through capture time resumeAfter.
+	resumed     wire.VideoSet
+	resumeAfter timeline.ClassTime
+	probeAt     timeline.Instant
+}
+
+// NewFeed returns an inactive feed from buffer to session.
+func NewFeed(mode Mode, buffer *Buffer, session *stream.Session) Feed {
+	return Feed{mode: mode, buffer: buffer, session: session}
+}
+
+// IsActive reports whether the subscription is active.
+func (f *Feed) IsActive() bool { return f.isActive }
+
+// GetAllowedVideo returns the tracks that the subscriber accepts.
+func (f *Feed) GetAllowedVideo() wire.VideoSet { return f.allowed }
+
+// Subscribe applies a subscription. What is already queued in the session is still delivered.
+func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) {
+	from, allowed := &subscription.From, subscription.Video
+	if !subscription.Active {
+		allowed = 0
+	} else if !f.isActive {
+		f.audioCursor, f.audioFrom = f.buffer.audio.Start(), from.Audio
+		if from.Audio == 0 && f.buffer.clock.IsSet() {
+			f.audioFrom = f.buffer.clock.GetClassTime(now).Add(-subscription.Delay)
+		}
+		if from.NextEvent > f.nextEvent {
+			f.nextEvent, f.fragments = from.NextEvent, nil
+		}
+	}
+	if f.allowed == 0 && allowed != 0 {
+		f.resumeVideo(from.Decoding&allowed, from.Video)
+	}
+	f.isActive, f.allowed = subscription.Active, allowed
+}
+
+// Update queues what has entered the buffer since the last call.
+func (f *Feed) Update(now timeline.Instant) {
+	if !f.isActive {
+		return
+	}
+	f.queueAudio(now)
+	f.queueEvents(now)
+	if f.allowed != 0 {
+		f.queueVideo(now)
+	}
+}
+
+func (f *Feed) excludes(frame *entry) bool {
+	return f.IsLocalOnly && !frame.isLocal || f.IsPublisher && frame.grant == f.OwnGrant
+}
+
+func (f *Feed) queueAudio(now timeline.Instant) {
+	audio := &f.buffer.audio
+	for f.audioCursor = audio.ClampIndex(f.audioCursor); f.audioCursor != audio.End(); f.audioCursor++ {
+		frame := audio.At(f.audioCursor)
+		if frame.capture < f.audioFrom || f.excludes(frame) {
+			continue
+		}
+		lane := stream.LaneStageAudio
+		if frame.slot == class.TeacherSlot {
+			lane = stream.LaneTeacherAudio
+		}
+		f.session.QueueChunk(lane, frame.encoded, f.buffer.getLocalTime(now, frame.capture))
+	}
+}

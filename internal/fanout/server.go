@@ -1,0 +1,181 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// CleanTick is the period at which an audience viewer on a clean link is served. A send costs about
+	// the same whatever its size, so this sets the relay's cost per viewer.
+	CleanTick = 50 * time.Millisecond
+	// idleTick is the longest time between two visits to a subscriber.
+	idleTick = time.Second
+	// maxServedCount bounds the work between two receives to a few milliseconds.
+	maxServedCount = 128
+)
+
+// Owner is the relay's or core's state of one class.
+type Owner interface {
+	// HandleRequest receives a request, possibly more than once.
+	HandleRequest(now timeline.Instant, subscriber *Subscriber, request class.Request)
+	// HandleSubscription reports that the subscriber's subscription changed. previous is its former value.
+	HandleSubscription(now timeline.Instant, subscriber *Subscriber, previous *wire.Subscription)
+	// HandleLeave reports that the subscriber's connection is closed.
+	HandleLeave(now timeline.Instant, subscriber *Subscriber)
+}
+
+// Ingest is an Owner that also receives publishers' frames.
+type Ingest interface {
+	// HandlePublishedFrame receives a frame whose authorization is not yet checked.
+	HandlePublishedFrame(now timeline.Instant, subscriber *Subscriber, frame *wire.Frame)
+}
+
+// Channel is one class on a Server.
+type Channel struct {
+	*Buffer
+	owner  Owner
+	ingest Ingest
+	// immediate holds the subscribers that are never held for a tick: nodes and the stage.
+	immediate     []*Subscriber
+	servedVersion uint32
+}
+
+// NewChannel returns the channel of owner's class. ingest is nil on a relay. A channel with an ingest
+// serves its people on the stage path.
+func NewChannel(clock *timeline.Clock, owner Owner, ingest Ingest) *Channel {
+	return &Channel{Buffer: NewBuffer(clock), owner: owner, ingest: ingest}
+}
+
+// Server serves the children of one relay worker or core.
+type Server struct {
+	host        *stream.Host
+	subscribers map[link.ConnID]*Subscriber
+	wheel       wheel
+	// addedCount staggers subscribers across the tick.
+	addedCount int
+}
+
+// NewServer returns a server without subscribers.
+func NewServer(host *stream.Host) *Server {
+	return &Server{host: host, subscribers: map[link.ConnID]*Subscriber{}}
+}
+
+// AddSubscriber adds the accepted connection conn to channel, with an inactive subscription.
+func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity *link.Identity, channel *Channel) *Subscriber {
+	isNode := identity.Role == link.RoleNode
+	policy := stream.Policy{Delay: stream.MaxAudioAge, IsProvisioned: isNode, IsUrgent: !isNode && channel.ingest != nil}
+	subscriber := &Subscriber{Identity: *identity, Session: stream.NewSession(now, s.host, conn, policy), channel: channel}
+	mode := ModeViewer
+	if isNode {
+		mode = ModeNode
+	}
+	subscriber.Feed = NewFeed(mode, channel.Buffer, &subscriber.Session)
+	if subscriber.isImmediate() {
+		channel.immediate = append(channel.immediate, subscriber)
+	}
+	s.addedCount++
+	subscriber.phase = time.Duration(s.addedCount) * time.Millisecond % CleanTick
+	s.subscribers[conn] = subscriber
+	s.wheel.schedule(now, now.Add(idleTick), subscriber)
+	return subscriber
+}
+
+// GetSubscriberCount returns the number of connections, standbys included.
+func (s *Server) GetSubscriberCount() int { return len(s.subscribers) }
+
+// HandleDatagram reports whether conn belongs to a subscriber, and if so processes datagram.
+func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) bool {
+	subscriber := s.subscribers[conn]
+	if subscriber == nil {
+		return false
+	}
+	version := subscriber.Subscription.Version
+	subscriber.Session.Receive(now, datagram, subscriber)
+	switch {
+	case subscriber.Subscription.Version != version:
+		s.Wake(now, subscriber)
+	case subscriber.isImmediate() || !subscriber.Feed.IsActive():
+		s.wheel.schedule(now, min(subscriber.Session.GetDeadline(), now.Add(idleTick)), subscriber)
+	}
+	return true
+}
+
+// HandleClose reports whether conn belongs to a subscriber, and if so removes it.
+func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
+	subscriber := s.subscribers[conn]
+	if subscriber == nil {
+		return false
+	}
+	delete(s.subscribers, conn)
+	// No slot is negative, so the wheel skips the subscriber and never schedules it again.
+	subscriber.dueSlot = -1
+	channel := subscriber.channel
+	if subscriber.isImmediate() {
+		channel.immediate = slices.DeleteFunc(channel.immediate, func(other *Subscriber) bool { return other == subscriber })
+	}
+	channel.owner.HandleLeave(now, subscriber)
+	return true
+}
+
+// Disconnect closes and removes subscriber.
+func (s *Server) Disconnect(now timeline.Instant, subscriber *Subscriber) {
+	s.host.Network.Close(subscriber.Session.GetConn())
+	s.HandleClose(now, subscriber.Session.GetConn())
+}
+
+// CloseChannel disconnects the nodes that still subscribe to a channel without viewers.
+func (s *Server) CloseChannel(now timeline.Instant, channel *Channel) {
+	for len(channel.immediate) > 0 {
+		s.Disconnect(now, channel.immediate[0])
+	}
+}
+
+// Wake serves subscriber without waiting for its tick.
+func (s *Server) Wake(now timeline.Instant, subscriber *Subscriber) {
+	s.wheel.schedule(now, now, subscriber)
+}
+
+// SendAnswer sends answer on conn, if it is still open.
+func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *class.Answer) {
+	if subscriber := s.subscribers[conn]; subscriber != nil {
+		chunk := wire.AppendBody(nil, wire.ChunkAnswer, class.AppendAnswer(nil, answer))
+		subscriber.Session.QueueChunk(stream.LaneMessages, chunk, stream.OriginControl)
+		s.Wake(now, subscriber)
+	}
+}
+
+// ServeChannel sends what channel has gained to the subscribers that are not held for a tick.
+func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
+	if channel.servedVersion == channel.version {
+		return
+	}
+	channel.servedVersion = channel.version
+	for _, subscriber := range channel.immediate {
+		if subscriber.Feed.IsActive() {
+			s.serveSubscriber(now, subscriber)
+		}
+	}
+}
+
+// Advance serves the subscribers that are due, and returns the next deadline.
+func (s *Server) Advance(now timeline.Instant) timeline.Instant {
+	return s.wheel.serveDue(now, maxServedCount, func(subscriber *Subscriber) {
+		if subscriber.hasTimedOut(now) {
+			s.Disconnect(now, subscriber)
+		} else {
+			s.serveSubscriber(now, subscriber)
+		}
+	})
+}
+
+func (s *Server) serveSubscriber(now timeline.Instant, subscriber *Subscriber) {
+	subscriber.flush(now)
+	s.wheel.schedule(now, subscriber.getDeadline(now), subscriber)
+}

@@ -1,0 +1,117 @@
+package fanout
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// minDelay keeps a subscriber from asking for deadlines that no path meets.
+const minDelay = 100 * time.Millisecond
+
+// Subscriber is one child connection: a viewer, a speaker or a node. It has no goroutine or timer.
+type Subscriber struct {
+	Feed    Feed
+	Session stream.Session
+	// Subscription is the newest that the child has sent.
+	Subscription wire.Subscription
+	Identity     link.Identity
+
+	channel *Channel
+	// isSuspended overrides Subscription.Active.
+	isSuspended    bool
+	heartbeatCount uint32
+	phase          time.Duration
+	dueSlot        int64
+}
+
+// SetSuspended stops or resumes the subscriber's media, whatever it subscribes to.
+func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
+	if s.isSuspended != isSuspended {
+		s.isSuspended = isSuspended
+		s.applySubscription(now)
+	}
+}
+
+func (s *Subscriber) applySubscription(now timeline.Instant) {
+	subscription := s.Subscription
+	subscription.Active = subscription.Active && !s.isSuspended
+	if subscription.Active {
+		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
+		s.Session.AssumeLoss(float64(subscription.LossPercent) / 100)
+	}
+	s.Feed.Subscribe(now, &subscription)
+}
+
+// AcceptsChunk implements stream.Handler.
+func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
+	isPerson := s.Identity.Role != link.RoleNode
+	switch kind {
+	case wire.ChunkSubscription:
+		return true
+	case wire.ChunkRequest:
+		return isPerson
+	case wire.ChunkFrame, wire.ChunkShard:
+		return isPerson && s.channel.ingest != nil && !s.isSuspended
+	default:
+		return false
+	}
+}
+
+// HandleChunk implements stream.Handler.
+func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
+	switch chunk.Kind {
+	case wire.ChunkSubscription:
+		if previous := s.Subscription; chunk.Subscription.Version > previous.Version {
+			s.Subscription = chunk.Subscription
+			s.applySubscription(now)
+			s.channel.owner.HandleSubscription(now, s, &previous)
+		}
+	case wire.ChunkRequest:
+		if request, err := class.DecodeRequest(chunk.Body); err == nil {
+			s.channel.owner.HandleRequest(now, s, request)
+		} else {
+			s.Session.CountMalformed()
+		}
+	case wire.ChunkFrame:
+		s.channel.ingest.HandlePublishedFrame(now, s, &chunk.Frame)
+	default:
+	}
+}
+
+func (s *Subscriber) isImmediate() bool {
+	return s.Session.Policy.IsProvisioned || s.Session.Policy.IsUrgent
+}
+
+// hasTimedOut ends media to a silent peer. An idle standby costs nothing, and the transport expires it.
+func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
+	return s.Session.GetSilence(now) > stream.SilenceTimeout && (s.Feed.IsActive() || s.Session.GetDeadline() != timeline.Never)
+}
+
+func (s *Subscriber) flush(now timeline.Instant) {
+	s.Feed.Update(now)
+	annotations := stream.Annotations{Clock: s.channel.clock}
+	if s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount {
+		annotations.Heartbeat, s.heartbeatCount = s.channel.heartbeat, s.channel.heartbeatCount
+	}
+	s.Session.Flush(now, annotations)
+}
+
+func (s *Subscriber) getDeadline(now timeline.Instant) timeline.Instant {
+	switch {
+	case !s.Feed.IsActive():
+		return min(s.Session.GetDeadline(), now.Add(idleTick))
+	case s.isImmediate():
+		return min(s.Session.GetDeadline(), now.Add(2*wire.HeartbeatInterval))
+	}
+	// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
+	tick := CleanTick
+	if s.Session.IsLossy() {
+		tick = stream.RepairInterval
+	}
+	return now.Add(tick - (time.Duration(now)*time.Microsecond+s.phase)%tick)
+}

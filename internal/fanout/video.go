@@ -1,0 +1,175 @@
+package fanout
+
+import (
+	"math/bits"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// maxGroupedSize bounds a block of several frames, whose decoding cost grows with its square.
+	maxGroupedSize = 32 * wire.MaxShardSize
+	// A subscriber without video has no batches that could reveal capacity, so it gets probeDuration
+	// of padding every probeInterval.
+	probeInterval = time.Second
+	probeDuration = 60 * time.Millisecond
+)
+
+var teacherVideo = wire.GetSlotVideo(class.TeacherSlot)
+
+// getSiblings returns every layer of the slot of the single track in set.
+func getSiblings(set wire.VideoSet) wire.VideoSet {
+	return wire.GetSlotVideo(class.Slot(bits.TrailingZeros32(uint32(set)) / wire.LayerCount))
+}
+
+// resumeVideo continues tracks that the subscriber got from another parent, without a keyframe.
+func (f *Feed) resumeVideo(tracks wire.VideoSet, after timeline.ClassTime) {
+	if teacher := tracks & teacherVideo; f.mode == ModeViewer && teacher != 0 {
+		tracks = tracks&^teacherVideo | 1<<(bits.Len32(uint32(teacher))-1)
+	}
+	f.choice, f.sending, f.resumed, f.resumeAfter = congestion.Choice{Tracks: tracks}, tracks, tracks, after
+	video := &f.buffer.video
+	for f.videoCursor = video.Start(); f.videoCursor != video.End(); f.videoCursor++ {
+		if frame := video.At(f.videoCursor); frame.track&tracks != 0 && frame.capture > after {
+			break
+		}
+	}
+	// The link carried these tracks a moment ago.
+	var rate congestion.Rate
+	for rest := uint32(tracks); rest != 0; rest &= rest - 1 {
+		bit := bits.TrailingZeros32(rest)
+		rate += f.buffer.rates[bit/wire.LayerCount][bit%wire.LayerCount]
+	}
+	const audioAllowance = 100 * congestion.Kbps
+	f.session.Path.AssumeCapacity(rate*congestion.GetVideoCost(f.session.Path.Loss.GetRate()) + audioAllowance)
+}
+
+func (f *Feed) queueVideo(now timeline.Instant) {
+	video := &f.buffer.video
+	f.videoCursor = video.ClampIndex(f.videoCursor)
+	// A track that lost a reference frame waits for its next keyframe.
+	f.sending &^= f.session.TakeLostVideo()
+	blocks := blockBuilder{feed: f, now: now}
+	if choice := f.chooseVideo(now); choice != f.choice {
+		f.queueCachedFrames(&blocks, f.changeChoice(now, choice))
+	}
+	for ; f.videoCursor != video.End(); f.videoCursor++ {
+		frame := video.At(f.videoCursor)
+		if frame.track&f.resumed != 0 && frame.capture <= f.resumeAfter || f.excludes(frame) {
+			continue
+		}
+		if frame.isKeyframe && f.choice.Tracks&frame.track != 0 {
+			f.sending = f.sending&^(getSiblings(frame.track)&^f.choice.Tracks) | frame.track
+		}
+		if f.sending&frame.track != 0 && (!frame.isDiscardable || !f.choice.IsBaseOnly) {
+			blocks.addFrame(f.videoCursor)
+		}
+	}
+	blocks.finishBlock()
+}
+
+func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
+	if f.mode == ModeNode {
+		return congestion.Choice{Tracks: f.allowed}
+	}
+	choose := congestion.ChooseViewerVideo
+	if f.mode == ModePublisher {
+		choose = congestion.ChoosePublisherVideo
+	}
+	choice := choose(f.session.GetVideoBudget(), &f.buffer.rates, f.allowed, f.choice)
+	if (choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != f.buffer.getLiveVideo()) && now >= f.probeAt && f.allowed&f.buffer.getLiveVideo() != 0 {
+		f.session.QueuePing(int(float64(f.session.Path.GetCapacity()) * probeDuration.Seconds()))
+		f.probeAt = now.Add(probeInterval)
+	}
+	return choice
+}
+
+func (b *Buffer) getLiveVideo() (live wire.VideoSet) {
+	for slot := range class.Slot(class.SlotCount) {
+		for layer, rate := range b.rates[slot] {
+			if rate > 0 {
+				live |= wire.GetVideoBit(slot, layer)
+			}
+		}
+	}
+	return live
+}
+
+// changeChoice sets the target, and returns the tracks to start from their cached keyframes. A viewer
+// keeps its teacher layer until the new one has a keyframe, unless the old one is falling behind.
+func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (started wire.VideoSet) {
+	started = choice.Tracks &^ f.choice.Tracks &^ f.sending
+	f.choice = choice
+	kept := choice.Tracks
+	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current != 0 && target != 0 {
+		if target < current && f.session.HasUnsentBlock(now.Add(f.session.Policy.Delay*3/4)) {
+			f.session.CancelUnsentBlocks()
+		} else {
+			kept, started = kept|current, started&^teacherVideo
+		}
+	}
+	f.sending &= kept &^ f.session.TakeLostVideo()
+	return started
+}
+
+// queueCachedFrames sends tracks from their newest keyframes up to the cursor. A viewer does not get
+// the discardable frames that it would no longer show.
+func (f *Feed) queueCachedFrames(blocks *blockBuilder, tracks wire.VideoSet) {
+	video := &f.buffer.video
+	for rest := uint32(tracks); rest != 0; rest &= rest - 1 {
+		bit := bits.TrailingZeros32(rest)
+		track := &f.buffer.tracks[bit/wire.LayerCount][bit%wire.LayerCount]
+		if track.keyframeCapture == 0 || !video.Contains(track.keyframe) || int32(track.keyframe-f.videoCursor) >= 0 {
+			continue
+		}
+		f.sending |= 1 << bit
+		f.resumed &^= 1 << bit
+		for index := track.keyframe; index != f.videoCursor; index++ {
+			frame := video.At(index)
+			if frame.track != 1<<bit || f.excludes(frame) {
+				continue
+			}
+			isLate := blocks.now.Sub(f.buffer.getLocalTime(blocks.now, frame.capture)) > f.session.Policy.Delay/2
+			if !frame.isDiscardable || f.mode == ModeNode || !isLate && !f.choice.IsBaseOnly {
+				blocks.addFrame(index)
+			}
+		}
+		blocks.finishBlock()
+	}
+}
+
+// blockBuilder groups the frames that one update selects into blocks.
+type blockBuilder struct {
+	feed    *Feed
+	now     timeline.Instant
+	first   uint32
+	members uint64
+	size    int
+}
+
+func (b *blockBuilder) addFrame(index uint32) {
+	size := len(b.feed.buffer.video.At(index).encoded)
+	if index-b.first >= 64 || b.size+size > maxGroupedSize {
+		b.finishBlock()
+	}
+	if b.members == 0 {
+		b.first = index
+	}
+	b.members |= 1 << (index - b.first)
+	b.size += size
+}
+
+func (b *blockBuilder) finishBlock() {
+	if b.members == 0 {
+		return
+	}
+	buffer, session := b.feed.buffer, b.feed.session
+	// Cached frames are past their own deadline, but the frames that depend on them are not.
+	origin := max(buffer.getLocalTime(b.now, buffer.video.At(b.first).capture), b.now.Add(-session.Policy.Delay/2))
+	session.QueueBlock(buffer.getBlock(b.first, b.members), origin.Add(session.Policy.Delay))
+	b.members, b.size = 0, 0
+}

@@ -1,0 +1,104 @@
+package participant
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/playout"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// catchUpTimeout bounds the wait for the stage delay, on a link that cannot reach it.
+	catchUpTimeout = 5 * time.Second
+	// returnTimeout bounds the time on the core after a release. The core stops serving soon after it.
+	returnTimeout = 4500 * time.Millisecond
+	// returnMargin is how close to the audience's delay playout must be before a relay takes over.
+	returnMargin = 60 * time.Millisecond
+	// acceptRetryInterval repeats an acceptance that floor control refused for want of a quorum.
+	acceptRetryInterval = 500 * time.Millisecond
+)
+
+// handoff tracks a student's slot. It acts on events as they arrive, ahead of playout, so that the
+// connections to the cores open while the invitation is still in the buffer.
+type handoff struct {
+	stage class.Stage
+	// slot is the student's slot and holder its state, or both are zero. They changed at changedAt.
+	slot      class.Slot
+	holder    class.SlotState
+	changedAt timeline.Instant
+	// isReturning is set from a release until playout can depend on a relay again.
+	isReturning bool
+
+	// consentedInvitation is the invitation that the person accepted. acceptSequence is the
+	// unanswered RequestAccept for it, or 0.
+	consentedInvitation class.EventIndex
+	acceptSequence      uint32
+	acceptAt            timeline.Instant
+}
+
+func (h *handoff) hasSlot() bool { return h.slot != class.TeacherSlot }
+
+// findSlot updates the student's slot after a change of the stage.
+func (h *handoff) findSlot(now timeline.Instant, identity *link.Identity) {
+	slot, hasSlot := h.stage.FindUser(identity.User)
+	if !hasSlot || identity.Role != link.RoleStudent {
+		slot = class.TeacherSlot
+	}
+	if holder := h.stage[slot]; holder != h.holder {
+		h.isReturning = slot == class.TeacherSlot
+		h.slot, h.holder, h.changedAt, h.acceptSequence = slot, holder, now, 0
+	}
+}
+
+func (h *handoff) handleAnswer(now timeline.Instant, answer *class.Answer) {
+	if answer.Sequence == h.acceptSequence && answer.Outcome == class.OutcomeRefused {
+		h.acceptSequence, h.acceptAt = 0, now.Add(acceptRetryInterval)
+	}
+}
+
+// Accept gives the person's consent to the current invitation. The participant asks for the grant
+// once it plays at the stage's delay.
+func (p *Participant) Accept(timeline.Instant) {
+	p.handoff.consentedInvitation = p.handoff.holder.Invitation
+}
+
+func (p *Participant) needsCores() bool {
+	return p.isTeacher() || p.handoff.hasSlot() || p.handoff.isReturning
+}
+
+func (p *Participant) updatePhase(now timeline.Instant, goal playout.Goal) {
+	h := &p.handoff
+	if h.isReturning && (!p.routes.isOnCore() || p.getDelay(now) > goal.Target-returnMargin || now.Sub(h.changedAt) > returnTimeout) {
+		h.isReturning = false
+	}
+	phase := PhaseAudience
+	switch {
+	case p.player.HasEnded():
+		phase = PhaseEnded
+	case p.player.GetPosition() == 0:
+		phase = PhaseConnecting
+	case p.isTeacher() || h.holder.Grant != 0:
+		phase = PhaseOnStage
+	case h.hasSlot():
+		phase = PhaseInvited
+		p.requestGrantIfReady(now)
+	case h.isReturning || p.routes.isOnCore():
+		phase = PhaseReturning
+	}
+	if phase != p.phase {
+		p.phase = phase
+		p.output.HandlePhase(now, phase)
+	}
+}
+
+func (p *Participant) requestGrantIfReady(now timeline.Instant) {
+	h := &p.handoff
+	isReady := p.routes.isOnCore() && (p.getDelay(now) <= playout.StageLimit+playout.StartError || now.Sub(h.changedAt) > catchUpTimeout)
+	if !isReady || h.consentedInvitation != h.holder.Invitation || h.acceptSequence != 0 || now < h.acceptAt {
+		return
+	}
+	// A full outbox leaves acceptSequence 0, so the next Advance tries again.
+	h.acceptSequence, _ = p.outbox.Add(now, class.Request{Kind: class.RequestAccept, Fence: h.holder.Invitation})
+}

@@ -1,0 +1,188 @@
+package participant
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/playout"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Participant is one person's client in one class. It implements link.Machine, and its driver calls
+// Advance after any other method.
+type Participant struct {
+	config   Config
+	output   Output
+	upstream *stream.Upstream
+	player   *playout.Player
+	routes   routes
+	handoff  handoff
+	outbox   class.Outbox
+	// publisher is nil until the first frame.
+	publisher *publisher
+
+	phase                   Phase
+	isClosed                bool
+	audiencePath, stagePath playout.Path
+	handCount               uint32
+}
+
+// New returns a participant that connects at its first Advance.
+func New(config Config, network link.Network, output Output) *Participant {
+	p := &Participant{config: config, output: output, player: playout.NewPlayer(output, config.Identity.User)}
+	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, upstreamOwner{p})
+	p.routes = newRoutes(p.upstream, &config)
+	return p
+}
+
+// HandleOpen implements link.Machine.
+func (p *Participant) HandleOpen(now timeline.Instant, conn link.ConnID, _ *link.Identity) {
+	p.upstream.HandleOpen(now, conn)
+}
+
+// HandleDatagram implements link.Machine.
+func (p *Participant) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	p.upstream.HandleDatagram(now, conn, datagram)
+}
+
+// HandleClose implements link.Machine.
+func (p *Participant) HandleClose(now timeline.Instant, conn link.ConnID) {
+	p.upstream.HandleClose(now, conn)
+}
+
+// Advance implements link.Machine.
+func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
+	if p.isClosed {
+		return timeline.Never
+	}
+	deadline := now.Add(wire.HeartbeatInterval)
+	goal := p.getGoal()
+	if p.upstream.Clock.IsSet() {
+		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)
+	}
+	p.updatePhase(now, goal)
+	if p.phase == PhaseEnded {
+		p.Close(now)
+		return timeline.Never
+	}
+	video := wire.GetVideoSet(p.config.Video.LayerCount, p.config.Video.Students)
+	if p.isTeacher() {
+		video &^= wire.GetSlotVideo(class.TeacherSlot)
+	}
+	if p.routes.update(now, p.needsCores(), video, max(goal.Target, min(p.getDelay(now), goal.Limit))) {
+		p.outbox.RepeatAll(now)
+	}
+	p.sendRequests(now)
+	if p.publisher != nil {
+		p.publisher.feedCores(now, &p.routes)
+	}
+	return min(deadline, p.upstream.Advance(now))
+}
+
+// Submit sends request to floor control, repeats it until Output.HandleAnswer reports its outcome, and
+// returns the sequence number that the answer will have.
+func (p *Participant) Submit(now timeline.Instant, request class.Request) (sequence uint32, err error) {
+	return p.outbox.Add(now, request)
+}
+
+func (p *Participant) sendRequests(now timeline.Instant) {
+	source := p.routes.current
+	if source == nil || source.Session == nil || now < p.outbox.GetDeadline() {
+		return
+	}
+	for _, request := range p.outbox.TakeDue(now) {
+		chunk := wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &request))
+		source.Session.QueueChunk(stream.LaneMessages, chunk, stream.OriginControl)
+		source.RequestFlush()
+	}
+}
+
+// SetVideoPreference changes the video that the participant asks for.
+func (p *Participant) SetVideoPreference(_ timeline.Instant, preference VideoPreference) {
+	p.config.Video = preference
+}
+
+// GetStatus describes the participant.
+func (p *Participant) GetStatus(now timeline.Instant) Status {
+	status := Status{Phase: p.phase, Delay: p.getDelay(now), LossRate: p.upstream.GetLossRate(), HandCount: p.handCount}
+	if source := p.routes.current; source != nil && source.Session != nil {
+		status.RoundTripTime, status.Node = source.Session.Path.GetRoundTripTime(), source.GetTarget().Node
+	}
+	return status
+}
+
+// Close closes every connection. The participant does nothing afterwards.
+func (p *Participant) Close(timeline.Instant) {
+	p.isClosed = true
+	p.upstream.Close()
+}
+
+func (p *Participant) getDelay(now timeline.Instant) time.Duration {
+	if p.player.GetPosition() == 0 {
+		return 0
+	}
+	return p.upstream.Clock.GetClassTime(now).Sub(p.player.GetPosition())
+}
+
+// getGoal returns the stage's delay only while a core delivers, because a relay's frames come too late for it.
+func (p *Participant) getGoal() playout.Goal {
+	var link playout.Link
+	if source := p.routes.current; source != nil && source.Session != nil {
+		link = playout.Link{RoundTripTime: source.Session.Path.GetRoundTripTime(), IsLossy: source.Session.GetReceiveLoss().IsLossy()}
+	}
+	if p.isTeacher() || p.handoff.hasSlot() && p.routes.isOnCore() {
+		return p.stagePath.GetStageGoal(link)
+	}
+	return p.audiencePath.GetAudienceGoal(link)
+}
+
+func (p *Participant) isTeacher() bool { return p.config.Identity.Role == link.RoleTeacher }
+
+// upstreamOwner keeps the methods of stream.UpstreamOwner out of the participant's API.
+type upstreamOwner struct{ *Participant }
+
+func (o upstreamOwner) HandleFrame(now timeline.Instant, frame *wire.Frame) {
+	if !o.isTeacher() || frame.Stream.Slot != class.TeacherSlot {
+		o.player.HandleFrame(now, frame)
+	}
+}
+
+func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
+	o.player.HandleEvent(now, event)
+	if event.Kind != class.EventBoard {
+		o.handoff.stage.Apply(event)
+		o.handoff.findSlot(now, &o.config.Identity)
+	}
+}
+
+func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
+	o.player.HandleSnapshot(now, header, snapshot)
+	o.handoff.stage = header.Stage
+	o.handoff.findSlot(now, &o.config.Identity)
+}
+
+func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, source *stream.Source, heartbeat *wire.Heartbeat) {
+	o.handCount = heartbeat.HandCount
+	if !o.upstream.Clock.IsSet() {
+		return
+	}
+	path := &o.audiencePath
+	if o.routes.isCore(source) {
+		path = &o.stagePath
+	}
+	path.AddHeartbeat(now, o.upstream.Clock.GetClassTime(now), heartbeat)
+}
+
+func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) {
+	if o.outbox.HandleAnswer(answer) {
+		o.handoff.handleAnswer(now, answer)
+		o.output.HandleAnswer(now, answer)
+	}
+}
+
+func (o upstreamOwner) GetOldestNeeded(timeline.Instant) timeline.ClassTime {
+	return o.player.GetPosition()
+}

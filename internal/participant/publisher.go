@@ -1,0 +1,118 @@
+package participant
+
+import (
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// publishedTrack numbers the frames of one track.
+type publishedTrack struct {
+	stream      wire.StreamID
+	next        uint32
+	lastCapture timeline.ClassTime
+	// reference is the last video frame that was not discardable, valid if hasReference is set.
+	reference    uint32
+	hasReference bool
+}
+
+// coreFeed sends the publisher's frames on one session to a core.
+type coreFeed struct {
+	session *stream.Session
+	feed    fanout.Feed
+}
+
+// publisher sends a participant's audio to both cores, and its video to the one it takes media from.
+type publisher struct {
+	buffer   *fanout.Buffer
+	tracks   [1 + wire.LayerCount]publishedTrack
+	feeds    map[*stream.Source]*coreFeed
+	hasFrame bool
+}
+
+// PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
+// stage or the payload is too large.
+func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire.StreamID, uint32, bool) {
+	frame := wire.Frame{Silent: input.Silent, Payload: input.Payload}
+	isSent := len(input.Payload) <= wire.MaxAudioPayloadSize && p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true)
+	return frame.Stream, frame.Sequence, isSent
+}
+
+// PublishVideo is PublishAudio for video. It also returns false until the layer's first keyframe.
+// Students publish only layer 0.
+func (p *Participant) PublishVideo(now timeline.Instant, input VideoInput) (wire.StreamID, uint32, bool) {
+	frame := wire.Frame{Discardable: input.Discardable && !input.Keyframe, Payload: input.Payload}
+	isValid := len(input.Payload) <= wire.MaxVideoPayloadSize && (input.Layer == 0 || p.isTeacher() && input.Layer > 0 && input.Layer < wire.LayerCount)
+	isSent := isValid && p.publishFrame(now, &frame, wire.GetVideoTrack(input.Layer), input.Capture, input.Keyframe)
+	return frame.Stream, frame.Sequence, isSent
+}
+
+// publishFrame completes frame and buffers it. isIndependent is set for audio and keyframes.
+func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trackID wire.Track, capture timeline.Instant, isIndependent bool) bool {
+	holder := &p.handoff.holder
+	if p.isClosed || p.phase != PhaseOnStage || !p.isTeacher() && holder.Grant == 0 {
+		return false
+	}
+	if p.publisher == nil {
+		p.publisher = &publisher{buffer: fanout.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{}}
+	}
+	session := p.config.Identity.Session
+	frame.Stream = wire.StreamID{
+		Slot: p.handoff.slot, Grant: holder.Grant, Track: trackID,
+		Incarnation: uint16(session ^ session>>16 ^ session>>32 ^ session>>48),
+	}
+	track := &p.publisher.tracks[trackID]
+	if track.stream != frame.Stream {
+		*track = publishedTrack{stream: frame.Stream}
+	}
+	if !isIndependent && !track.hasReference {
+		return false
+	}
+	// The grant arrived before this capture, so a class time before its stamp is an error of the clock.
+	frame.Capture = max(p.upstream.Clock.GetClassTime(now).Add(capture.Sub(now)), holder.Since, track.lastCapture+1)
+	frame.Sequence = track.next
+	track.next++
+	track.lastCapture = frame.Capture
+	if !frame.IsAudio() {
+		if !isIndependent {
+			frame.ReferenceDistance = uint16(frame.Sequence - track.reference)
+		}
+		if !frame.Discardable {
+			track.reference, track.hasReference = frame.Sequence, true
+		}
+		if p.isTeacher() {
+			frame.EventIndex = max(p.upstream.Merger.GetNextEvent(), 1) - 1
+		}
+	}
+	p.publisher.buffer.AddFrame(now, frame, true)
+	p.publisher.hasFrame = true
+	return true
+}
+
+func (b *publisher) feedCores(now timeline.Instant, r *routes) {
+	if len(r.cores) == 0 {
+		clear(b.feeds)
+	}
+	if !b.hasFrame {
+		return
+	}
+	b.hasFrame = false
+	for index, source := range r.cores {
+		if source.Session == nil {
+			continue
+		}
+		if b.feeds[source] == nil || b.feeds[source].session != source.Session {
+			source.Session.AssumeLoss(r.upstream.GetLossRate())
+			b.feeds[source] = &coreFeed{source.Session, fanout.NewFeed(fanout.ModePublisher, b.buffer, source.Session)}
+		}
+		subscription := wire.Subscription{Active: true, Delay: stream.MaxAudioAge}
+		if index == 0 {
+			subscription.Video = wire.AllVideo
+		}
+		feed := &b.feeds[source].feed
+		feed.Subscribe(now, &subscription)
+		feed.Update(now)
+		source.RequestFlush()
+	}
+}

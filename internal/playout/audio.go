@@ -1,0 +1,113 @@
+package playout
+
+import (
+	"bytes"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// maxAudioLateness is how far behind the position a frame may arrive and still play.
+	maxAudioLateness = wire.AudioFrameDuration / 2
+	// idleVoiceTimeout is the time without a frame after which a speaker does not prevent trimming.
+	idleVoiceTimeout = time.Second
+)
+
+// voice is the audio of one slot.
+type voice struct {
+	frames ring.Queue[wire.Frame]
+	// The last frame that was played or trimmed.
+	lastStream   wire.StreamID
+	lastSequence uint32
+	lastCapture  timeline.ClassTime
+}
+
+func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime) {
+	if frame.Capture > v.lastCapture && position.Sub(frame.Capture) <= maxAudioLateness && v.frames.Len() < maxQueueLength {
+		stored := *frame
+		stored.Payload = bytes.Clone(frame.Payload)
+		insertFrame(&v.frames, &stored)
+	}
+}
+
+func (v *voice) popFrame() {
+	frame := v.frames.Front()
+	v.lastStream, v.lastSequence, v.lastCapture = frame.Stream, frame.Sequence, frame.Capture
+	v.frames.Pop()
+}
+
+// findMissingFrame returns the capture time of the first frame before limit that has not arrived.
+func (v *voice) findMissingFrame(limit timeline.ClassTime) (expected timeline.ClassTime, isMissing bool) {
+	if v.lastCapture == 0 {
+		return 0, false
+	}
+	expected, sequence := v.lastCapture.Add(wire.AudioFrameDuration), v.lastSequence+1
+	for index := v.frames.Start(); expected <= limit && index != v.frames.End(); index++ {
+		frame := v.frames.At(index)
+		if frame.Stream == v.lastStream && frame.Sequence != sequence {
+			break
+		}
+		expected, sequence = frame.Capture.Add(wire.AudioFrameDuration), frame.Sequence+1
+	}
+	return expected, expected <= limit
+}
+
+// isNextSilent reports whether the frame that follows the last one has arrived and holds no speech.
+func (v *voice) isNextSilent() bool {
+	if v.frames.Len() == 0 {
+		return false
+	}
+	next := v.frames.Front()
+	return next.Silent && next.Stream == v.lastStream && next.Sequence == v.lastSequence+1
+}
+
+func (p *Player) playNextAudio(now timeline.Instant, slot class.Slot) {
+	voice := &p.voices[slot]
+	if frame := voice.frames.Front(); p.isAudible(frame) && p.position.Sub(frame.Capture) <= maxStep+maxAudioLateness+wire.AudioFrameDuration {
+		p.output.PlayAudio(now, frame, p.pace.rate)
+		p.pace.mayTrim = frame.Silent && (p.pace.mayTrim || slot == class.TeacherSlot)
+	}
+	voice.popFrame()
+}
+
+// trimSilence skips one frame of every voice if all of them are silent. At most every second frame is
+// trimmed, so a pause stays a pause.
+func (p *Player) trimSilence() bool {
+	p.pace.mayTrim = false
+	end := p.position.Add(wire.AudioFrameDuration)
+	if p.events.Len() > 0 && p.hasStageChangeBefore(end) {
+		return false
+	}
+	var trimmed [class.SlotCount]bool
+	for slot := range class.Slot(class.SlotCount) {
+		holder, voice := &p.stage[slot], &p.voices[slot]
+		isIdle := voice.frames.Len() == 0 && p.position.Sub(max(voice.lastCapture, holder.Since)) > idleVoiceTimeout
+		if slot != class.TeacherSlot && (holder.Grant == 0 || holder.User == p.self || isIdle) {
+			continue
+		}
+		if !voice.isNextSilent() {
+			return false
+		}
+		trimmed[slot] = true
+	}
+	for slot, isTrimmed := range trimmed {
+		if isTrimmed {
+			p.voices[slot].popFrame()
+		}
+	}
+	p.position = end
+	return true
+}
+
+func (p *Player) hasStageChangeBefore(end timeline.ClassTime) bool {
+	for index := p.events.Start(); index != p.events.End() && p.events.At(index).stamp <= end; index++ {
+		if event := p.events.At(index).event; event == nil || event.Kind != class.EventBoard {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,194 @@
+// Package playout schedules a merged stream for presentation. One position on the class timeline
+// drives every voice, picture and event, so they cannot drift apart. The position only moves forward;
+// the delay changes by trimming silence and by playing slightly faster or slower.
+package playout
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Output receives what is due. participant.Output documents the methods.
+type Output interface {
+	PlayAudio(now timeline.Instant, frame *wire.Frame, rate float64)
+	PlayVideo(now timeline.Instant, frame *wire.Frame, display bool)
+	ApplySnapshot(now timeline.Instant, snapshot []byte)
+	ApplyEvent(now timeline.Instant, event *class.Event)
+}
+
+const (
+	// maxQueueLength bounds each frame queue: five seconds of audio.
+	maxQueueLength = 256
+	// maxStep bounds one advance of the position. A longer pause of the process becomes delay, which is
+	// caught up, instead of a burst of frames.
+	maxStep = 3 * wire.AudioFrameDuration
+)
+
+// queuedEvent is an event, or a snapshot with its header.
+type queuedEvent struct {
+	stamp    timeline.ClassTime
+	event    *class.Event
+	header   *class.State
+	snapshot []byte
+}
+
+// Player buffers frames and events and presents them on time. It implements stream.Sink.
+type Player struct {
+	output Output
+	self   class.UserID
+
+	// position is 0 until playout starts. It was last advanced at updatedAt.
+	position  timeline.ClassTime
+	updatedAt timeline.Instant
+	pace      pace
+
+	voices   [class.SlotCount]voice
+	pictures [class.SlotCount]picture
+	events   ring.Queue[queuedEvent]
+	// stage and appliedEvent are as of position.
+	stage        class.Stage
+	appliedEvent class.EventIndex
+	hasEnded     bool
+}
+
+// NewPlayer returns a player that never plays the frames of the user self.
+func NewPlayer(output Output, self class.UserID) *Player {
+	return &Player{output: output, self: self, pace: pace{rate: 1}}
+}
+
+// GetPosition returns the class time being played, or 0 before playout has started.
+func (p *Player) GetPosition() timeline.ClassTime { return p.position }
+
+// HasEnded reports whether the class's last event has been applied.
+func (p *Player) HasEnded() bool { return p.hasEnded }
+
+// HandleFrame queues frame.
+func (p *Player) HandleFrame(_ timeline.Instant, frame *wire.Frame) {
+	if frame.IsAudio() {
+		p.voices[frame.Stream.Slot].addFrame(frame, p.position)
+	} else {
+		p.pictures[frame.Stream.Slot].addFrame(frame)
+	}
+}
+
+// HandleEvent queues event.
+func (p *Player) HandleEvent(_ timeline.Instant, event *class.Event) {
+	p.events.Push(queuedEvent{stamp: event.Stamp, event: event})
+}
+
+// HandleSnapshot queues a snapshot.
+func (p *Player) HandleSnapshot(_ timeline.Instant, header *class.State, snapshot []byte) {
+	p.events.Push(queuedEvent{stamp: header.Stamp, header: header, snapshot: snapshot})
+}
+
+// Advance moves the position toward classNow - goal.Target, presents what is due, and returns the
+// next deadline.
+func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal Goal) timeline.Instant {
+	if p.position == 0 {
+		p.position, p.updatedAt = max(classNow.Add(-goal.Target), 1), now
+	}
+	p.movePosition(now, classNow, goal)
+	p.presentDue(now, classNow)
+	if p.pace.mayTrim && classNow.Sub(p.position)-goal.Target > trimThreshold && p.trimSilence() {
+		p.presentDue(now, classNow)
+	}
+	p.pace.adjustRate(classNow.Sub(p.position) - goal.Target)
+
+	wait := wire.AudioFrameDuration
+	if next, kind, _ := p.findNext(); kind != dueNothing && !p.pace.isStalled {
+		wait = min(wait, time.Duration(float64(next.Sub(p.position))/p.pace.rate)+time.Microsecond)
+	}
+	return now.Add(wait)
+}
+
+func (p *Player) movePosition(now timeline.Instant, classNow timeline.ClassTime, goal Goal) {
+	elapsed := now.Sub(p.updatedAt)
+	// A limit below the present delay is reached by catching up, never by skipping.
+	limit := min(max(goal.Limit, classNow.Sub(p.position)-elapsed), MaxDelay)
+	next := p.position.Add(time.Duration(float64(min(elapsed, maxStep)) * p.pace.rate))
+	// Waiting for a missing frame of the teacher costs a pause, whereas going on costs words.
+	expected, isMissing := p.voices[class.TeacherSlot].findMissingFrame(next)
+	p.pace.isStalled = isMissing && classNow.Sub(expected) < limit
+	if p.pace.isStalled {
+		next = expected
+	}
+	p.position, p.updatedAt = max(p.position, next, classNow.Add(-limit)), now
+}
+
+type dueKind uint8
+
+const (
+	dueNothing dueKind = iota
+	dueEvent
+	dueAudio
+	dueVideo
+)
+
+// findNext returns the earliest queued item that waits only for the position. An event precedes frames
+// with the same time.
+func (p *Player) findNext() (next timeline.ClassTime, kind dueKind, slot class.Slot) {
+	if p.events.Len() > 0 {
+		next, kind = p.events.Front().stamp, dueEvent
+	}
+	for index := range class.Slot(class.SlotCount) {
+		if frames := &p.voices[index].frames; frames.Len() > 0 && (kind == dueNothing || frames.Front().Capture < next) {
+			next, kind, slot = frames.Front().Capture, dueAudio, index
+		}
+		if frames := &p.pictures[index].frames; frames.Len() > 0 {
+			if due := p.getVideoDueTime(frames.Front()); kind == dueNothing || due < next {
+				next, kind, slot = due, dueVideo, index
+			}
+		}
+	}
+	return next, kind, slot
+}
+
+func (p *Player) presentDue(now timeline.Instant, classNow timeline.ClassTime) {
+	for {
+		next, kind, slot := p.findNext()
+		if kind == dueNothing || next > p.position {
+			return
+		}
+		switch kind {
+		case dueEvent:
+			p.applyNextEvent(now)
+		case dueAudio:
+			p.playNextAudio(now, slot)
+		default:
+			p.playNextVideo(now, classNow, slot)
+		}
+	}
+}
+
+func (p *Player) applyNextEvent(now timeline.Instant) {
+	queued := *p.events.Front()
+	p.events.Pop()
+	if queued.event == nil {
+		p.stage, p.appliedEvent, p.hasEnded = queued.header.Stage, queued.header.Index, queued.header.Ended
+		p.output.ApplySnapshot(now, queued.snapshot)
+		return
+	}
+	p.stage.Apply(queued.event)
+	p.appliedEvent, p.hasEnded = queued.event.Index, queued.event.Kind == class.EventEnd
+	p.output.ApplyEvent(now, queued.event)
+}
+
+// isAudible reports whether frame is the teacher's, or another student's whose grant holds its slot.
+func (p *Player) isAudible(frame *wire.Frame) bool {
+	holder := &p.stage[frame.Stream.Slot]
+	return frame.Stream.Slot == class.TeacherSlot ||
+		holder.Grant != 0 && holder.Grant == frame.Stream.Grant && frame.Capture >= holder.Since && holder.User != p.self
+}
+
+// insertFrame keeps frames sorted by capture time, and equal times in arrival order.
+func insertFrame(frames *ring.Queue[wire.Frame], frame *wire.Frame) {
+	index := frames.End()
+	frames.Push(*frame)
+	for ; index != frames.Start() && frames.At(index-1).Capture > frame.Capture; index-- {
+		*frames.At(index), *frames.At(index - 1) = *frames.At(index - 1), *frames.At(index)
+	}
+}

@@ -1,0 +1,110 @@
+// Package relay is a hub or an edge in any number of classes' trees. A relay process runs one Worker
+// per core. Workers share nothing: a class's home worker subscribes to the parents, and the other
+// workers subscribe to it as any child does.
+package relay
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/floorclient"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Config describes a worker and its place in the cluster.
+type Config struct {
+	// Self.Port is the worker's index, below WorkerCount.
+	Self        link.Address
+	WorkerCount int
+	Floor       floorclient.Config
+	// GetParents returns the relay's parents for a class: two to use, then fallbacks.
+	GetParents func(link.ClassRoute) []link.NodeID
+}
+
+// Stats describes a worker.
+type Stats struct {
+	stream.Stats
+	// ViewerCount counts people with an active subscription, ConnectionCount also standbys and nodes.
+	ViewerCount, ConnectionCount, ClassCount int
+}
+
+// Worker serves its share of a relay's children. It implements link.Machine and link.MessageHandler.
+type Worker struct {
+	config      Config
+	host        *stream.Host
+	server      *fanout.Server
+	floor       *floorclient.Client
+	classes     []*relayedClass
+	viewerCount int
+}
+
+// NewWorker returns a worker without classes. It joins a class's tree when the first child connects.
+func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
+	w := &Worker{config: config, host: stream.NewHost(network)}
+	w.server = fanout.NewServer(w.host)
+	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
+	return w
+}
+
+// GetStats returns the worker's counters.
+func (w *Worker) GetStats() Stats {
+	return Stats{w.host.Stats, w.viewerCount, w.server.GetSubscriberCount(), len(w.classes)}
+}
+
+// HandleOpen implements link.Machine.
+func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Identity) {
+	if peer == nil {
+		_ = slices.ContainsFunc(w.classes, func(c *relayedClass) bool { return c.upstream.HandleOpen(now, conn) })
+		return
+	}
+	index := slices.IndexFunc(w.classes, func(c *relayedClass) bool { return c.id == peer.Class.ID })
+	if index < 0 {
+		index = len(w.classes)
+		w.classes = append(w.classes, newRelayedClass(w, peer.Class))
+	}
+	w.classes[index].subscriberCount++
+	w.server.AddSubscriber(now, conn, peer, w.classes[index].channel)
+}
+
+// HandleDatagram implements link.Machine.
+func (w *Worker) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	if !w.server.HandleDatagram(now, conn, datagram) {
+		_ = slices.ContainsFunc(w.classes, func(c *relayedClass) bool { return c.upstream.HandleDatagram(now, conn, datagram) })
+	}
+}
+
+// HandleClose implements link.Machine.
+func (w *Worker) HandleClose(now timeline.Instant, conn link.ConnID) {
+	if !w.server.HandleClose(now, conn) {
+		_ = slices.ContainsFunc(w.classes, func(c *relayedClass) bool { return c.upstream.HandleClose(now, conn) })
+	}
+}
+
+// HandleMessage implements link.MessageHandler.
+func (w *Worker) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
+	w.floor.HandleMessage(now, from, message)
+}
+
+// Advance implements link.Machine.
+func (w *Worker) Advance(now timeline.Instant) timeline.Instant {
+	deadline := w.floor.Advance(now)
+	w.classes = slices.DeleteFunc(w.classes, func(c *relayedClass) bool { return c.closeIfIdle(now) })
+	for _, c := range w.classes {
+		deadline = min(deadline, c.advance(now))
+	}
+	return min(deadline, w.server.Advance(now))
+}
+
+// answerSink returns floor control's answers to viewers. A relay watches no class, so it gets nothing else.
+type answerSink struct{ server *fanout.Server }
+
+func (s answerSink) HandleAnswer(now timeline.Instant, origin link.ConnID, answer *class.Answer) {
+	s.server.SendAnswer(now, origin, answer)
+}
+
+func (answerSink) HandleEvent(timeline.Instant, class.ID, *class.Event) {}
+func (answerSink) HandleSnapshot(timeline.Instant, class.ID, []byte)    {}
+func (answerSink) HandleHandCount(timeline.Instant, class.ID, uint32)   {}

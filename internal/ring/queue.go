@@ -1,0 +1,57 @@
+// Package ring provides a FIFO queue whose elements keep an absolute index.
+package ring
+
+// Queue is a growable ring buffer. Elements are numbered from 0 in push order, and the numbers wrap
+// at 2^32. Its owner bounds its length. The zero value is an empty queue.
+type Queue[T any] struct {
+	elements   []T
+	start, end uint32
+}
+
+// Start returns the index of the oldest element.
+func (q *Queue[T]) Start() uint32 { return q.start }
+
+// End returns the index that the next Push assigns.
+func (q *Queue[T]) End() uint32 { return q.end }
+
+// Len returns the number of elements.
+func (q *Queue[T]) Len() int { return int(q.end - q.start) }
+
+// Contains reports whether the element with this index is in the queue.
+func (q *Queue[T]) Contains(index uint32) bool { return index-q.start < q.end-q.start }
+
+// ClampIndex returns index, or Start if that element has been popped. index must not exceed End.
+func (q *Queue[T]) ClampIndex(index uint32) uint32 {
+	if index-q.start > q.end-q.start {
+		return q.start
+	}
+	return index
+}
+
+// At returns the element with this index, which must be in the queue. Push invalidates the pointer.
+func (q *Queue[T]) At(index uint32) *T { return &q.elements[index&uint32(len(q.elements)-1)] }
+
+// Front returns the oldest element of a non-empty queue.
+func (q *Queue[T]) Front() *T { return q.At(q.start) }
+
+// Push appends value and returns the stored element.
+func (q *Queue[T]) Push(value T) *T {
+	if q.Len() == len(q.elements) {
+		grown := make([]T, max(4, 2*len(q.elements)))
+		for index := q.start; index != q.end; index++ {
+			grown[index&uint32(len(grown)-1)] = *q.At(index)
+		}
+		q.elements = grown
+	}
+	element := q.At(q.end)
+	*element = value
+	q.end++
+	return element
+}
+
+// Pop removes the oldest element of a non-empty queue.
+func (q *Queue[T]) Pop() {
+	var zero T
+	*q.Front() = zero
+	q.start++
+}

@@ -1,0 +1,96 @@
+package stream
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// ackHoldTime lets the rest of a batch, or a reordered packet, arrive before a prompt acknowledgement.
+	ackHoldTime = 4 * time.Millisecond
+	// ackCoverage is how far back, at least, a bitmap reaches: further than a burst of lost acknowledgements.
+	ackCoverage = 500 * time.Millisecond
+	// maxUnackedCount keeps the packets between two acknowledgements well inside one bitmap.
+	maxUnackedCount = 96
+	// lossLag is the distance below the largest packet at which a missing packet counts as lost
+	// rather than reordered.
+	lossLag = 8
+)
+
+type arrival struct {
+	packetNumber uint32
+	// time holds the low 32 bits of the instant, enough for ages of an hour.
+	time uint32
+}
+
+// acknowledger tracks received packets and decides when to report them.
+type acknowledger struct {
+	received window
+	loss     congestion.LossMeter
+	// dueAt is 0 while no acknowledgement is owed.
+	dueAt, sentAt timeline.Instant
+
+	// The bitmap reaches down to oldest, which was the largest packet one to two ackCoverage ago.
+	oldest, nextOldest uint32
+	rotateAt           timeline.Instant
+
+	// arrivals is a ring of the newest of the unackedCount packets since the last acknowledgement.
+	unackedCount int
+	arrivals     [wire.MaxArrivalCount]arrival
+}
+
+// recordPacket returns false for a duplicate.
+func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (isNew, hasGap bool) {
+	lead := int(packetNumber) + 1
+	if a.received.isStarted {
+		lead = a.received.getLead(packetNumber)
+	}
+	if !a.received.add(packetNumber) {
+		return false, false
+	}
+	for distance := min(lead, windowSize-lossLag) - 1; distance >= 0; distance-- {
+		if settled := packetNumber - uint32(distance+lossLag); int32(settled) >= 0 {
+			a.loss.AddSample(!a.received.contains(settled))
+		}
+	}
+	a.arrivals[a.unackedCount%len(a.arrivals)] = arrival{packetNumber, uint32(now)}
+	a.unackedCount++
+	return true, lead > 1
+}
+
+// schedule makes an acknowledgement due.
+func (a *acknowledger) schedule(now timeline.Instant, isPrompt bool) {
+	dueAt := now.Add(wire.LazyAckDelay - wire.PromptAckDelay)
+	if isPrompt || a.unackedCount >= maxUnackedCount {
+		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(wire.PromptAckDelay))
+	}
+	if a.dueAt == 0 || dueAt < a.dueAt {
+		a.dueAt = dueAt
+	}
+}
+
+// takeAck builds the acknowledgement in host's storage and marks it as sent.
+func (a *acknowledger) takeAck(now timeline.Instant, host *Host) *wire.Ack {
+	largest := a.received.largest
+	if now >= a.rotateAt {
+		a.oldest, a.nextOldest, a.rotateAt = a.nextOldest, largest, now.Add(ackCoverage)
+	}
+	ack := &host.ack
+	ack.Largest, ack.SentAt = largest, now
+	ack.Bitmap = host.ackBitmap[:min((largest-a.oldest)/8+1, wire.MaxAckBitmapSize)]
+	for index := range ack.Bitmap {
+		ack.Bitmap[index] = byte(a.received.bits[index/8] >> (index % 8 * 8))
+	}
+	ack.Arrivals = ack.Arrivals[:0]
+	for _, arrival := range a.arrivals[:min(a.unackedCount, len(a.arrivals))] {
+		if distance := largest - arrival.packetNumber; distance < windowSize {
+			age := time.Duration(uint32(now)-arrival.time) * time.Microsecond
+			ack.Arrivals = append(ack.Arrivals, wire.Arrival{Distance: uint8(distance), Age: age})
+		}
+	}
+	a.dueAt, a.sentAt, a.unackedCount = 0, now, 0
+	return ack
+}

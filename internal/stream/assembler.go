@@ -1,0 +1,76 @@
+package stream
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/erasure"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// maxPartialBlockCount bounds a session's incomplete blocks. It exceeds one second of a teacher's
+// three layers.
+const maxPartialBlockCount = 96
+
+type partialBlock struct {
+	number  uint32
+	decoder erasure.Decoder
+}
+
+// blockAssembler restores blocks from their shards.
+type blockAssembler struct {
+	completed window
+	partial   []partialBlock
+}
+
+// addShard returns the block that shard completes, or nil. The block's memory is never reused.
+func (a *blockAssembler) addShard(shard *wire.Shard) []byte {
+	number := a.completed.largest + uint32(int16(shard.Block-uint16(a.completed.largest)))
+	if !a.completed.isNew(number) {
+		return nil
+	}
+	index := slices.IndexFunc(a.partial, func(block partialBlock) bool { return block.number == number })
+	if index < 0 {
+		for len(a.partial) >= maxPartialBlockCount || len(a.partial) > 0 && !a.completed.isNew(a.partial[0].number) {
+			a.partial = slices.Delete(a.partial, 0, 1)
+		}
+		index = len(a.partial)
+		a.partial = append(a.partial, partialBlock{number, erasure.NewDecoder(int(shard.SourceCount), len(shard.Data))})
+	}
+	decoder := &a.partial[index].decoder
+	if !decoder.HasShape(int(shard.SourceCount), len(shard.Data)) {
+		return nil
+	}
+	block := decoder.AddShard(int(shard.Index), shard.Data)
+	if block != nil {
+		a.completed.add(number)
+		a.partial = slices.Delete(a.partial, index, index+1)
+	}
+	return block
+}
+
+// snapshotAssembler restores the newest snapshot from its fragments.
+type snapshotAssembler struct {
+	number       uint32
+	data         []byte
+	received     []bool
+	missingCount int
+}
+
+// addFragment returns the snapshot that fragment completes, or nil.
+func (a *snapshotAssembler) addFragment(fragment *wire.SnapshotFragment) []byte {
+	if fragment.Snapshot > a.number {
+		count := (fragment.TotalSize + wire.MaxBodySize - 1) / wire.MaxBodySize
+		*a = snapshotAssembler{fragment.Snapshot, make([]byte, fragment.TotalSize), make([]bool, count), count}
+	}
+	if fragment.Snapshot != a.number || fragment.TotalSize != len(a.data) || a.received[fragment.Index] {
+		return nil
+	}
+	a.received[fragment.Index] = true
+	copy(a.data[fragment.Index*wire.MaxBodySize:], fragment.Data)
+	if a.missingCount--; a.missingCount > 0 {
+		return nil
+	}
+	snapshot := a.data
+	a.data, a.received = nil, nil
+	return snapshot
+}

@@ -1,0 +1,159 @@
+package stream
+
+import (
+	"math/bits"
+	"time"
+
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// reorderWindow is how much later a packet must have been sent for its arrival to make an earlier
+	// packet's loss final. Repair does not wait for it.
+	reorderWindow = 60 * time.Millisecond
+	// lostAckAllowance lets several prompt acknowledgements be lost before a packet times out.
+	lostAckAllowance = 60 * time.Millisecond
+	// maxSentCount bounds the packets without a final outcome.
+	maxSentCount = 1024
+)
+
+type packetState uint8
+
+const (
+	packetInFlight packetState = iota
+	// packetMissing has been reported missing or has timed out. A late acknowledgement still counts.
+	packetMissing
+	packetDelivered
+)
+
+// sentPacket records what one datagram carried.
+type sentPacket struct {
+	congestion.SendRecord
+	// Bit i of itemMasks[lane] stands for the item itemBases[lane]+i.
+	itemMasks [laneCount]uint64
+	itemBases [laneCount]uint32
+	block     uint32
+	hasShard  bool
+	state     packetState
+}
+
+// canAddItem reports whether the lane's mask can span its items and index.
+func (p *sentPacket) canAddItem(lane Lane, index uint32) bool {
+	offset := int(int32(index - p.itemBases[lane]))
+	return p.itemMasks[lane] == 0 || offset < 64 && -offset <= bits.LeadingZeros64(p.itemMasks[lane])
+}
+
+func (p *sentPacket) addItem(lane Lane, index uint32) {
+	if offset := int32(index - p.itemBases[lane]); p.itemMasks[lane] == 0 || offset < 0 {
+		p.itemMasks[lane] <<= uint32(-offset)
+		p.itemBases[lane] = index
+	}
+	p.itemMasks[lane] |= 1 << (index - p.itemBases[lane])
+}
+
+// handleAck returns false if ack reports a packet that was never sent.
+func (s *Session) handleAck(now timeline.Instant, ack *wire.Ack) bool {
+	if int32(ack.Largest-s.sent.End()) >= 0 {
+		return false
+	}
+	if !s.sent.Contains(ack.Largest) {
+		return true
+	}
+	arrivals := &s.host.arrivals
+	// The exchange with the least queueing gives the round trip, so a batch's own tail does not inflate it.
+	forward := time.Duration(timeline.Never)
+	for _, arrival := range ack.Arrivals {
+		if number := ack.Largest - uint32(arrival.Distance); s.sent.Contains(number) {
+			arrivals[arrival.Distance] = ack.SentAt.Add(-arrival.Age)
+			forward = min(forward, arrivals[arrival.Distance].Sub(s.sent.At(number).SentAt))
+		}
+	}
+	if forward != time.Duration(timeline.Never) {
+		s.Path.AddRoundTrip(now, forward, now.Sub(ack.SentAt))
+	}
+	for number := s.sent.Start(); number != ack.Largest+1; number++ {
+		packet, distance := s.sent.At(number), ack.Largest-number
+		if _, hasArrived := ack.GetStatus(distance); !hasArrived {
+			s.markMissing(now, packet)
+		} else if packet.state != packetDelivered {
+			s.Path.RecordDelivery(now, &packet.SendRecord, arrivals[distance])
+			s.setPacketState(packet, packetDelivered)
+		}
+	}
+	for _, arrival := range ack.Arrivals {
+		arrivals[arrival.Distance] = 0
+	}
+	s.retirePackets(now, ack)
+	return true
+}
+
+// retirePackets removes the oldest packets whose outcome ack makes final.
+func (s *Session) retirePackets(now timeline.Instant, ack *wire.Ack) {
+	finalBefore := s.sent.At(ack.Largest).SentAt.Add(-reorderWindow)
+	for s.sent.Contains(ack.Largest) {
+		packet := s.sent.Front()
+		isLost := packet.state != packetDelivered
+		if isLost && packet.SentAt > finalBefore {
+			return
+		}
+		if isCovered, _ := ack.GetStatus(ack.Largest - s.sent.Start()); isCovered || !isLost {
+			s.Path.RecordOutcome(now, &packet.SendRecord, isLost)
+		}
+		s.sent.Pop()
+	}
+}
+
+// detectTimeouts marks packets as missing whose acknowledgement is overdue. Gaps reveal most losses
+// sooner; this covers the last packets before a pause, and an outage.
+func (s *Session) detectTimeouts(now timeline.Instant) {
+	for s.sent.Len() > maxSentCount-maxBatchSize {
+		s.markMissing(now, s.sent.Front())
+		s.sent.Pop()
+	}
+	timeout := s.Path.GetRoundTripTime() + 2*s.Path.GetVariation() + lostAckAllowance
+	sentBefore := now.Add(-timeout - wire.LazyAckDelay)
+	if promptBefore := now.Add(-timeout - wire.PromptAckDelay); now < s.promptUntil && s.promptSince < promptBefore {
+		sentBefore = promptBefore
+	}
+	for s.timeoutCursor = s.sent.ClampIndex(s.timeoutCursor); s.timeoutCursor != s.sent.End(); s.timeoutCursor++ {
+		packet := s.sent.At(s.timeoutCursor)
+		if packet.GetDrainTime() > sentBefore {
+			return
+		}
+		s.markMissing(now, packet)
+	}
+}
+
+func (s *Session) markMissing(now timeline.Instant, packet *sentPacket) {
+	if packet.state != packetInFlight {
+		return
+	}
+	s.setPacketState(packet, packetMissing)
+	if packet.hasShard || packet.itemMasks != [laneCount]uint64{} {
+		s.requestPromptAcks(now)
+	}
+}
+
+// requestPromptAcks makes packets ask for prompt acknowledgements until a repair sent now has been
+// acknowledged or has timed out.
+func (s *Session) requestPromptAcks(now timeline.Instant) {
+	if now >= s.promptUntil {
+		s.promptSince = now
+	}
+	s.promptUntil = now.Add(s.Path.GetRoundTripTime() + 2*lostAckAllowance)
+}
+
+func (s *Session) setPacketState(packet *sentPacket, state packetState) {
+	wasInFlight, isDelivered := packet.state == packetInFlight, state == packetDelivered
+	packet.state = state
+	for index, mask := range packet.itemMasks {
+		if mask != 0 {
+			s.lanes[index].recordOutcome(packet.itemBases[index], mask, wasInFlight, isDelivered)
+		}
+	}
+	if packet.hasShard && s.blocks.Contains(packet.block) {
+		s.blocks.At(packet.block).recordOutcome(wasInFlight, isDelivered)
+	}
+}

@@ -1,0 +1,57 @@
+// Package stream is one hop of the stream protocol: acknowledgements, repair against deadlines,
+// erasure-coded video blocks, and the merging of frames and events from several parents. It is the
+// same on every hop, between nodes and to clients.
+package stream
+
+import (
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// maxBatchSize bounds the datagrams of one flush. 48 full datagrams fit in one segmented send, and
+// in a browser's smallest receive buffer.
+const maxBatchSize = 48
+
+// Stats counts the traffic of a Host's sessions, and drops by reason.
+type Stats struct {
+	SentDatagrams, SentBytes uint64
+	ReceivedDatagrams        uint64
+	// MalformedDatagrams counts datagrams that did not parse or held a chunk that the peer may not send.
+	MalformedDatagrams uint64
+	// RepairedChunks and RepairShards count repeated audio or messages, and parity.
+	RepairedChunks, RepairShards uint64
+	// ExpiredAudioFrames and ExpiredBlocks were not acknowledged before they became useless.
+	ExpiredAudioFrames, ExpiredBlocks uint64
+	// OverflowedChunks were refused by a full queue.
+	OverflowedChunks uint64
+}
+
+// Host holds what the sessions of one state machine share, so that a session stays small and the
+// send and receive paths do not allocate.
+type Host struct {
+	Network link.Network
+	Stats   Stats
+
+	batch      [][]byte
+	buffers    [][]byte
+	ackBitmap  [wire.MaxAckBitmapSize]byte
+	ack        wire.Ack
+	chunk      wire.Chunk
+	blockChunk wire.Chunk
+	// arrivals maps a distance below Ack.Largest to an arrival time, and is zero between calls.
+	arrivals [wire.MaxAckBitmapSize * 8]timeline.Instant
+	scratch  []byte
+}
+
+// NewHost returns a Host that sends on network.
+func NewHost(network link.Network) *Host { return &Host{Network: network} }
+
+// addDatagram appends an empty datagram to the batch and returns it.
+func (h *Host) addDatagram() *[]byte {
+	if len(h.batch) == len(h.buffers) {
+		h.buffers = append(h.buffers, make([]byte, 0, link.MaxDatagramSize))
+	}
+	h.batch = append(h.batch, h.buffers[len(h.batch)])
+	return &h.batch[len(h.batch)-1]
+}

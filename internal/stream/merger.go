@@ -1,0 +1,198 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// maxWaitingFrameCount bounds the video frames of one stream that wait for a reference: one
+	// keyframe interval.
+	maxWaitingFrameCount = 64
+	// maxEventLead bounds how far ahead of the next event a held event may be. It exceeds what a parent
+	// can have in flight.
+	maxEventLead = 4 * maxLaneLength
+	// A track counts as being decoded if it reaches within decodingSlack of the playout position and
+	// of its slot's newest track.
+	decodingSlack = 150 * time.Millisecond
+)
+
+// Sink receives the merged stream of a class.
+type Sink interface {
+	// HandleFrame receives each frame once: audio on arrival, video after the frame it depends on. An
+	// audio payload is valid only during the call.
+	HandleFrame(now timeline.Instant, frame *wire.Frame)
+	// HandleEvent receives events in order without gaps, after a snapshot.
+	HandleEvent(now timeline.Instant, event *class.Event)
+	// HandleSnapshot receives a snapshot that is ahead of every event so far. header lacks the board.
+	HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte)
+}
+
+type streamState struct {
+	id            wire.StreamID
+	accepted      window
+	newestCapture timeline.ClassTime
+	// waiting is sorted by sequence number.
+	waiting []wire.Frame
+}
+
+// Merger turns the frames and events from any number of parents into one stream.
+type Merger struct {
+	sink Sink
+	// Each track keeps two streams, because repairs of one grant overlap the start of the next.
+	streams [class.SlotCount][1 + wire.LayerCount][2]*streamState
+	// nextEvent is 0 until the first snapshot.
+	nextEvent  class.EventIndex
+	heldEvents map[class.EventIndex]*class.Event
+}
+
+// NewMerger returns a Merger that delivers to sink.
+func NewMerger(sink Sink) Merger {
+	return Merger{sink: sink, heldEvents: map[class.EventIndex]*class.Event{}}
+}
+
+// GetNextEvent returns the index of the first event not yet delivered, or 0 before the first snapshot.
+func (m *Merger) GetNextEvent() class.EventIndex { return m.nextEvent }
+
+// AddFrame merges frame. It retains the payload of a video frame that arrives before its reference.
+func (m *Merger) AddFrame(now timeline.Instant, frame *wire.Frame) {
+	stream := m.getStream(frame.Stream)
+	if !stream.accepted.isNew(frame.Sequence) {
+		return
+	}
+	if !stream.isDecodable(frame) {
+		index, isDuplicate := slices.BinarySearchFunc(stream.waiting, frame.Sequence, func(f wire.Frame, sequence uint32) int {
+			return int(int32(f.Sequence - sequence))
+		})
+		if !isDuplicate {
+			stream.waiting = slices.Insert(stream.waiting, index, *frame)
+			stream.waiting = slices.Delete(stream.waiting, 0, max(len(stream.waiting)-maxWaitingFrameCount, 0))
+		}
+		return
+	}
+	m.deliverFrame(now, stream, frame)
+	// A frame follows its reference in the list, so one pass releases whole chains.
+	keptCount := 0
+	for index := range stream.waiting {
+		if waiting := &stream.waiting[index]; stream.isDecodable(waiting) {
+			m.deliverFrame(now, stream, waiting)
+		} else if stream.newestCapture.Sub(waiting.Capture) < 2*MaxAudioAge {
+			stream.waiting[keptCount] = *waiting
+			keptCount++
+		}
+	}
+	stream.waiting = slices.Delete(stream.waiting, keptCount, len(stream.waiting))
+}
+
+func (s *streamState) isDecodable(frame *wire.Frame) bool {
+	return frame.ReferenceDistance == 0 || s.accepted.contains(frame.Sequence-uint32(frame.ReferenceDistance))
+}
+
+func (m *Merger) deliverFrame(now timeline.Instant, stream *streamState, frame *wire.Frame) {
+	if stream.accepted.add(frame.Sequence) {
+		stream.newestCapture = max(stream.newestCapture, frame.Capture)
+		m.sink.HandleFrame(now, frame)
+	}
+}
+
+// getStream returns the state of id, which replaces the older stream of its track if it is new.
+func (m *Merger) getStream(id wire.StreamID) *streamState {
+	pair := &m.streams[id.Slot][id.Track]
+	for _, stream := range pair {
+		if stream != nil && stream.id == id {
+			return stream
+		}
+	}
+	if pair[0] != nil && (pair[1] == nil || pair[1].newestCapture < pair[0].newestCapture) {
+		pair[1] = pair[0]
+	}
+	pair[0] = &streamState{id: id}
+	return pair[0]
+}
+
+// AddEvent merges a stamped event and retains it.
+func (m *Merger) AddEvent(now timeline.Instant, event *class.Event) {
+	isInRange := event.Index >= m.nextEvent && event.Index-m.nextEvent < maxEventLead
+	if isInRange || m.nextEvent == 0 && len(m.heldEvents) < maxEventLead {
+		m.heldEvents[event.Index] = event
+		m.releaseEvents(now)
+	}
+}
+
+// AddSnapshot merges an encoded class.State and retains it. A snapshot only moves the stream forward.
+func (m *Merger) AddSnapshot(now timeline.Instant, snapshot []byte) error {
+	header, err := class.DecodeStateHeader(snapshot)
+	if err != nil || header.Index < m.nextEvent {
+		return err
+	}
+	m.nextEvent = header.Index + 1
+	for index := range m.heldEvents {
+		if index < m.nextEvent {
+			delete(m.heldEvents, index)
+		}
+	}
+	m.sink.HandleSnapshot(now, &header, snapshot)
+	m.releaseEvents(now)
+	return nil
+}
+
+func (m *Merger) releaseEvents(now timeline.Instant) {
+	for m.nextEvent != 0 && m.heldEvents[m.nextEvent] != nil {
+		event := m.heldEvents[m.nextEvent]
+		delete(m.heldEvents, m.nextEvent)
+		m.nextEvent++
+		m.sink.HandleEvent(now, event)
+	}
+}
+
+// GetPosition returns where a new parent must start so that nothing from oldestNeeded on is missing.
+func (m *Merger) GetPosition(oldestNeeded timeline.ClassTime) wire.Position {
+	position := wire.Position{NextEvent: m.nextEvent, Audio: oldestNeeded}
+	for slot := range class.Slot(class.SlotCount) {
+		if audio := m.getNewestStream(slot, wire.TrackAudio); audio != nil && audio.newestCapture >= oldestNeeded {
+			if end := audio.getContiguousEnd(oldestNeeded); slot == class.TeacherSlot || end < position.Audio {
+				position.Audio = end
+			}
+		}
+		var newest [wire.LayerCount]timeline.ClassTime
+		for layer := range newest {
+			if video := m.getNewestStream(slot, wire.GetVideoTrack(layer)); video != nil {
+				newest[layer] = video.newestCapture
+			}
+		}
+		threshold := max(oldestNeeded, slices.Max(newest[:])).Add(-decodingSlack)
+		for layer, capture := range newest {
+			if capture > 0 && capture >= threshold {
+				if position.Decoding == 0 || capture < position.Video {
+					position.Video = capture
+				}
+				position.Decoding |= wire.GetVideoBit(slot, layer)
+			}
+		}
+	}
+	return position
+}
+
+func (m *Merger) getNewestStream(slot class.Slot, track wire.Track) *streamState {
+	pair := &m.streams[slot][track]
+	if pair[1] != nil && pair[1].newestCapture > pair[0].newestCapture {
+		return pair[1]
+	}
+	return pair[0]
+}
+
+// getContiguousEnd returns a capture time just before the first audio frame missing from oldestNeeded on.
+func (s *streamState) getContiguousEnd(oldestNeeded timeline.ClassTime) timeline.ClassTime {
+	distance := min(int(s.newestCapture.Sub(oldestNeeded)/wire.AudioFrameDuration)+1, windowSize-1)
+	for distance > 0 && s.accepted.contains(s.accepted.largest-uint32(distance)) {
+		distance--
+	}
+	if distance == 0 {
+		return s.newestCapture + 1
+	}
+	return max(s.newestCapture.Add(-time.Duration(distance+1)*wire.AudioFrameDuration), oldestNeeded)
+}

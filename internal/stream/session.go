@@ -1,0 +1,148 @@
+package stream
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Policy describes the receiver of a session's media.
+type Policy struct {
+	// Delay is the receiver's playout delay. Repairs aim to arrive within it.
+	Delay time.Duration
+	// IsUrgent marks the stage path, which has no time for feedback and sends redundancy up front.
+	IsUrgent bool
+	// IsProvisioned marks a link between nodes, which is not paced.
+	IsProvisioned bool
+}
+
+// Handler consumes the chunks of a session.
+type Handler interface {
+	// AcceptsChunk reports whether the peer may send this kind of chunk. The session asks before it
+	// allocates anything for a shard or a snapshot.
+	AcceptsChunk(kind wire.ChunkKind) bool
+	// HandleChunk receives every accepted chunk except pings and acknowledgements, possibly more than
+	// once. A completed block arrives as one ChunkFrame for each frame, whose payload may be retained,
+	// and a completed snapshot as one ChunkSnapshot with the whole in Body.
+	HandleChunk(now timeline.Instant, chunk *wire.Chunk)
+}
+
+// Session is one end of a connection. Its owner queues data, then calls Flush no later than GetDeadline.
+type Session struct {
+	Policy Policy
+	Path   congestion.Estimator
+
+	host       *Host
+	conn       link.ConnID
+	receivedAt timeline.Instant
+	flushedAt  timeline.Instant
+
+	// sent holds packets whose outcome is not final. Those before timeoutCursor are not in flight.
+	sent          ring.Queue[sentPacket]
+	timeoutCursor uint32
+	// Packets ask for prompt acknowledgements from promptSince to promptUntil.
+	promptSince, promptUntil timeline.Instant
+
+	lanes     [laneCount]lane
+	blocks    ring.Queue[sentBlock]
+	lostVideo wire.VideoSet
+	// essentialRate is the average of everything sent but video and padding.
+	essentialRate  congestion.Rate
+	essentialSize  int
+	essentialSince timeline.Instant
+	pingSize       int
+
+	acknowledger acknowledger
+	assembler    blockAssembler
+	snapshot     snapshotAssembler
+}
+
+// NewSession returns the session of the open connection conn.
+func NewSession(now timeline.Instant, host *Host, conn link.ConnID, policy Policy) Session {
+	return Session{Policy: policy, Path: congestion.NewEstimator(), host: host, conn: conn, receivedAt: now, essentialSince: now}
+}
+
+// GetConn returns the session's connection.
+func (s *Session) GetConn() link.ConnID { return s.conn }
+
+// GetSilence returns the time since the last valid datagram from the peer.
+func (s *Session) GetSilence(now timeline.Instant) time.Duration { return now.Sub(s.receivedAt) }
+
+// GetReceiveLoss returns the loss of the peer's packets.
+func (s *Session) GetReceiveLoss() *congestion.LossMeter { return &s.acknowledger.loss }
+
+// AssumeLoss starts both directions at the loss measured on another connection over the same link.
+func (s *Session) AssumeLoss(rate float64) {
+	s.Path.Loss.Assume(rate)
+	s.acknowledger.loss.Assume(rate)
+}
+
+// IsLossy reports whether either direction is lossy. Both matter, because repair needs feedback.
+func (s *Session) IsLossy() bool { return s.Path.Loss.IsLossy() || s.acknowledger.loss.IsLossy() }
+
+// CountMalformed counts a chunk whose body the handler could not decode.
+func (s *Session) CountMalformed() { s.host.Stats.MalformedDatagrams++ }
+
+// Receive processes one datagram. It drops a malformed datagram from the first bad chunk on.
+func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler) {
+	s.host.Stats.ReceivedDatagrams++
+	header, reader, err := wire.ReadHeader(datagram)
+	if err != nil {
+		s.host.Stats.MalformedDatagrams++
+		return
+	}
+	isNew, hasGap := s.acknowledger.recordPacket(now, header.PacketNumber)
+	if !isNew {
+		return
+	}
+	s.receivedAt = now
+	chunk := &s.host.chunk
+	for reader.Len() > 0 {
+		wire.ReadChunk(&reader, chunk)
+		if reader.Err() != nil || !s.handleChunk(now, chunk, handler) {
+			s.host.Stats.MalformedDatagrams++
+			return
+		}
+		if chunk.Kind.ElicitsAck() {
+			s.acknowledger.schedule(now, header.AckPromptly || hasGap)
+		}
+	}
+}
+
+func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler Handler) (isValid bool) {
+	switch {
+	case chunk.Kind == wire.ChunkPing:
+	case chunk.Kind == wire.ChunkAck:
+		return s.handleAck(now, &chunk.Ack)
+	case !handler.AcceptsChunk(chunk.Kind):
+		return false
+	case chunk.Kind == wire.ChunkShard:
+		return s.handleBlock(now, s.assembler.addShard(&chunk.Shard), handler)
+	case chunk.Kind == wire.ChunkSnapshot:
+		if chunk.Body = s.snapshot.addFragment(&chunk.Fragment); chunk.Body != nil {
+			handler.HandleChunk(now, chunk)
+		}
+	default:
+		handler.HandleChunk(now, chunk)
+	}
+	return true
+}
+
+func (s *Session) handleBlock(now timeline.Instant, block []byte, handler Handler) (isValid bool) {
+	chunk := &s.host.blockChunk
+	reader := codec.NewReader(block)
+	// A frame never starts with a zero byte, so one starts the padding.
+	for reader.Len() > 0 && block[len(block)-reader.Len()] != 0 {
+		chunk.Kind, chunk.Frame = wire.ChunkFrame, wire.ReadFrame(&reader)
+		if reader.Err() != nil || chunk.Frame.IsAudio() {
+			return false
+		}
+		handler.HandleChunk(now, chunk)
+	}
+	return true
+}

@@ -1,0 +1,164 @@
+package stream
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// Pings measure the round trip and the clock, and keep an idle standby alive. They are frequent
+	// while an active connection is new or any connection is overdue.
+	pingInterval     = time.Second
+	fastPingInterval = 100 * time.Millisecond
+	fastPingCount    = 8
+	overdueSilence   = pingInterval + 400*time.Millisecond
+	redialDelay      = 200 * time.Millisecond
+	// SilenceTimeout is the time without a datagram after which either end gives up a connection.
+	// Failover does not wait for it.
+	SilenceTimeout = 6 * time.Second
+)
+
+// Demand is what the owner of a Source wants from it. See wire.Subscription.
+type Demand struct {
+	Active bool
+	Video  wire.VideoSet
+	Delay  time.Duration
+}
+
+// Source is the connection to one parent. It dials, subscribes and redials by itself.
+type Source struct {
+	// Session is nil while the connection is not open.
+	Session *Session
+
+	upstream   *Upstream
+	policy     Policy
+	candidates []link.Address
+	target     link.Address
+	conn       link.ConnID
+	dialAt     timeline.Instant
+
+	demand       Demand
+	subscription wire.Subscription
+	needsFlush   bool
+	pingedAt     timeline.Instant
+	pingCount    int
+
+	heartbeat   wire.Heartbeat
+	heartbeatAt timeline.Instant
+	activeSince timeline.Instant
+}
+
+// GetTarget returns the parent that the source is connected to or dials next.
+func (s *Source) GetTarget() link.Address { return s.target }
+
+// GetDemand returns the last value passed to SetDemand.
+func (s *Source) GetDemand() Demand { return s.demand }
+
+// SetDemand changes the subscription at the next Advance.
+func (s *Source) SetDemand(demand Demand) { s.demand = demand }
+
+// RequestFlush makes the next Advance send what the owner has queued on Session.
+func (s *Source) RequestFlush() { s.needsFlush = true }
+
+// GetHeartbeatAge returns the time since this parent last proved its path to a core. It counts from
+// the activation of a subscription that has had no heartbeat yet.
+func (s *Source) GetHeartbeatAge(now timeline.Instant) time.Duration {
+	if s.Session == nil {
+		return SilenceTimeout
+	}
+	return now.Sub(max(s.heartbeatAt, s.activeSince))
+}
+
+// IsDelivering reports whether the parent has answered the active subscription and has sent a fresh
+// heartbeat within maxAge.
+func (s *Source) IsDelivering(now timeline.Instant, maxAge time.Duration) bool {
+	return s.subscription.Active && s.heartbeatAt > s.activeSince && s.GetHeartbeatAge(now) <= maxAge
+}
+
+// AcceptsChunk implements Handler.
+func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
+	return kind != wire.ChunkSubscription && kind != wire.ChunkRequest
+}
+
+// HandleChunk implements Handler.
+func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
+	if chunk.Kind == wire.ChunkHeartbeat && chunk.Heartbeat.Time > s.heartbeat.Time {
+		s.heartbeat, s.heartbeatAt = chunk.Heartbeat, now
+	}
+	s.upstream.handleChunk(now, s, chunk)
+}
+
+func (s *Source) advance(now timeline.Instant) timeline.Instant {
+	host := s.upstream.host
+	if s.Session != nil && s.Session.GetSilence(now) > SilenceTimeout {
+		host.Network.Close(s.conn)
+		s.handleClose(now)
+	}
+	if s.conn == 0 {
+		if now < s.dialAt {
+			return s.dialAt
+		}
+		s.conn = host.Network.Dial(s.target, s.upstream.route)
+	}
+	if s.Session == nil {
+		return timeline.Never
+	}
+	s.updateSubscription(now)
+	if now >= s.getPingDeadline(now) {
+		s.Session.QueuePing(0)
+		s.pingedAt, s.needsFlush = now, true
+		if s.demand.Active {
+			s.pingCount++
+		}
+	}
+	if s.needsFlush || now >= s.Session.GetDeadline() {
+		s.needsFlush = false
+		s.Session.Flush(now, Annotations{})
+	}
+	return min(s.getPingDeadline(now), s.Session.GetDeadline())
+}
+
+func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
+	isNew := s.demand.Active && (s.pingCount < fastPingCount || !s.upstream.Clock.IsSet())
+	if isNew || s.Session.GetSilence(now) > overdueSilence {
+		return s.pingedAt.Add(fastPingInterval)
+	}
+	return s.pingedAt.Add(pingInterval)
+}
+
+func (s *Source) updateSubscription(now timeline.Instant) {
+	sent := &s.subscription
+	if (Demand{sent.Active, sent.Video, sent.Delay}) == s.demand {
+		return
+	}
+	lossRate := s.upstream.GetLossRate()
+	s.Session.AssumeLoss(lossRate)
+	next := wire.Subscription{
+		Version: sent.Version + 1, Active: s.demand.Active, Video: s.demand.Video, Delay: s.demand.Delay,
+		LossPercent: uint8(100 * lossRate), From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
+	}
+	if !s.Session.QueueChunk(LaneMessages, wire.AppendSubscription(nil, &next), OriginControl) {
+		return
+	}
+	if next.Active && !sent.Active {
+		s.activeSince = now
+	}
+	*sent, s.needsFlush = next, true
+}
+
+func (s *Source) handleOpen(now timeline.Instant) {
+	session := NewSession(now, s.upstream.host, s.conn, s.policy)
+	s.Session, s.activeSince = &session, now
+}
+
+// handleClose schedules a dial to the next candidate that no other source uses.
+func (s *Source) handleClose(now timeline.Instant) {
+	*s = Source{
+		upstream: s.upstream, policy: s.policy, candidates: s.candidates, target: s.target, demand: s.demand,
+		dialAt: now.Add(redialDelay),
+	}
+	s.target = s.upstream.chooseTarget(s)
+}

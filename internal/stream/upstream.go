@@ -1,0 +1,167 @@
+package stream
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// UpstreamOwner is the relay, core or participant that an Upstream feeds.
+type UpstreamOwner interface {
+	Sink
+	// HandleHeartbeat receives each heartbeat that is newer than all before it.
+	HandleHeartbeat(now timeline.Instant, source *Source, heartbeat *wire.Heartbeat)
+	// HandleAnswer receives an answer to a request, possibly more than once.
+	HandleAnswer(now timeline.Instant, answer *class.Answer)
+	// GetOldestNeeded returns the capture time before which media is useless, or 0 if it is unknown.
+	GetOldestNeeded(now timeline.Instant) timeline.ClassTime
+}
+
+// Upstream is the receiving side of one class: its parents, their merged stream and the class clock.
+// Handoff and failover are the same operation on it: activate a source, then deactivate another.
+type Upstream struct {
+	Merger Merger
+	Clock  timeline.Clock
+	// OwnsClock keeps a clock that is set from following the parents. The primary core sets it.
+	OwnsClock bool
+
+	host          *Host
+	route         link.ClassRoute
+	owner         UpstreamOwner
+	sources       []*Source
+	heartbeatTime timeline.ClassTime
+	lossRate      float64
+}
+
+// NewUpstream returns an Upstream without sources.
+func NewUpstream(host *Host, route link.ClassRoute, owner UpstreamOwner) *Upstream {
+	return &Upstream{Merger: NewMerger(owner), host: host, route: route, owner: owner}
+}
+
+// AddSource adds an inactive source that connects to the first of candidates that no other source
+// uses, and to the next ones when it fails. policy applies to what the owner sends to the parent.
+func (u *Upstream) AddSource(candidates []link.Address, policy Policy) *Source {
+	source := &Source{upstream: u, policy: policy, candidates: candidates}
+	source.target = u.chooseTarget(source)
+	u.sources = append(u.sources, source)
+	return source
+}
+
+// RemoveSource closes source.
+func (u *Upstream) RemoveSource(source *Source) {
+	if source.conn != 0 {
+		u.host.Network.Close(source.conn)
+	}
+	source.Session = nil
+	u.sources = slices.DeleteFunc(u.sources, func(s *Source) bool { return s == source })
+}
+
+// Close closes every source.
+func (u *Upstream) Close() {
+	for len(u.sources) > 0 {
+		u.RemoveSource(u.sources[0])
+	}
+}
+
+func (u *Upstream) chooseTarget(source *Source) link.Address {
+	first := slices.Index(source.candidates, source.target) + 1
+	for offset := range source.candidates {
+		candidate := source.candidates[(first+offset)%len(source.candidates)]
+		if !slices.ContainsFunc(u.sources, func(s *Source) bool { return s != source && s.target == candidate }) {
+			return candidate
+		}
+	}
+	return source.candidates[first%len(source.candidates)]
+}
+
+func (u *Upstream) findSource(conn link.ConnID) *Source {
+	for _, source := range u.sources {
+		if source.conn == conn {
+			return source
+		}
+	}
+	return nil
+}
+
+// HandleOpen reports whether conn is a source's connection, and if so opens its session.
+func (u *Upstream) HandleOpen(now timeline.Instant, conn link.ConnID) bool {
+	source := u.findSource(conn)
+	if source != nil {
+		source.handleOpen(now)
+	}
+	return source != nil
+}
+
+// HandleClose reports whether conn is a source's connection, and if so schedules a new dial.
+func (u *Upstream) HandleClose(now timeline.Instant, conn link.ConnID) bool {
+	source := u.findSource(conn)
+	if source != nil {
+		source.handleClose(now)
+	}
+	return source != nil
+}
+
+// HandleDatagram reports whether conn is a source's connection, and if so processes datagram.
+func (u *Upstream) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) bool {
+	source := u.findSource(conn)
+	if source != nil && source.Session != nil {
+		source.Session.Receive(now, datagram, source)
+	}
+	return source != nil
+}
+
+// Advance dials, subscribes, pings and acknowledges, and returns the next deadline.
+func (u *Upstream) Advance(now timeline.Instant) timeline.Instant {
+	deadline := timeline.Never
+	for _, source := range u.sources {
+		deadline = min(deadline, source.advance(now))
+	}
+	return deadline
+}
+
+// GetOldestPlayable returns the capture time before which no viewer plays a frame, or 0 if it is unknown.
+func (u *Upstream) GetOldestPlayable(now timeline.Instant) timeline.ClassTime {
+	if !u.Clock.IsSet() {
+		return 0
+	}
+	return u.Clock.GetClassTime(now).Add(-MaxAudioAge)
+}
+
+// GetLossRate returns the loss of the connection that delivered the newest heartbeat.
+func (u *Upstream) GetLossRate() float64 { return u.lossRate }
+
+func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire.Chunk) {
+	var err error
+	switch chunk.Kind {
+	case wire.ChunkFrame:
+		u.Merger.AddFrame(now, &chunk.Frame)
+	case wire.ChunkEvent:
+		var event class.Event
+		if event, err = class.DecodeEvent(chunk.Body); err == nil {
+			u.Merger.AddEvent(now, &event)
+		}
+	case wire.ChunkSnapshot:
+		err = u.Merger.AddSnapshot(now, chunk.Body)
+	case wire.ChunkAnswer:
+		var answer class.Answer
+		if answer, err = class.DecodeAnswer(chunk.Body); err == nil {
+			u.owner.HandleAnswer(now, &answer)
+		}
+	case wire.ChunkHeartbeat:
+		if source.demand.Active && chunk.Heartbeat.Time > u.heartbeatTime {
+			u.heartbeatTime, u.lossRate = chunk.Heartbeat.Time, source.Session.GetReceiveLoss().GetRate()
+			u.owner.HandleHeartbeat(now, source, &chunk.Heartbeat)
+		}
+	case wire.ChunkClock:
+		if path := &source.Session.Path; path.HasSample() && (!u.Clock.IsSet() || source.demand.Active && !u.OwnsClock) {
+			u.Clock.Adjust(now, path.GetPeerOffset()+chunk.ClockOffset)
+		}
+	default:
+	}
+	if err != nil {
+		source.Session.CountMalformed()
+	}
+}

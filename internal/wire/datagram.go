@@ -1,0 +1,196 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// ErrVersion reports a datagram of another protocol version.
+var ErrVersion = errors.New("datagram has an unsupported protocol version")
+
+// Header starts every datagram. Chunks follow it.
+type Header struct {
+	// PacketNumber counts a connection's datagrams in one direction from 0. Repairs get new numbers.
+	PacketNumber uint32
+	// AckPromptly asks for an acknowledgement within PromptAckDelay instead of LazyAckDelay.
+	AckPromptly bool
+}
+
+const (
+	versionShift    = 4
+	ackPromptlyFlag = 0x01
+)
+
+// AppendHeader appends the encoding of header.
+func AppendHeader(dst []byte, header Header) []byte {
+	first := byte(Version << versionShift)
+	if header.AckPromptly {
+		first |= ackPromptlyFlag
+	}
+	return binary.BigEndian.AppendUint32(append(dst, first), header.PacketNumber)
+}
+
+// ReadHeader decodes the header of datagram and returns a reader of its chunks.
+func ReadHeader(datagram []byte) (Header, codec.Reader, error) {
+	if len(datagram) < HeaderSize {
+		return Header{}, codec.Reader{}, codec.ErrMalformed
+	}
+	if datagram[0]>>versionShift != Version {
+		return Header{}, codec.Reader{}, ErrVersion
+	}
+	header := Header{PacketNumber: binary.BigEndian.Uint32(datagram[1:]), AckPromptly: datagram[0]&ackPromptlyFlag != 0}
+	return header, codec.NewReader(datagram[HeaderSize:]), nil
+}
+
+// ChunkKind is the first byte of a chunk.
+type ChunkKind uint8
+
+// Chunk kinds.
+const (
+	// ChunkPing asks for an acknowledgement. The rest of the datagram is padding.
+	ChunkPing ChunkKind = iota
+	ChunkAck
+	ChunkClock
+	ChunkHeartbeat
+	ChunkSubscription
+	ChunkShard
+	ChunkEvent
+	ChunkRequest
+	ChunkAnswer
+	ChunkSnapshot
+	// ChunkFrame stands for every first byte of a frame. Only audio frames travel as chunks.
+	ChunkFrame ChunkKind = frameMarker
+)
+
+// ElicitsAck reports whether a datagram with a chunk of this kind must be acknowledged.
+func (k ChunkKind) ElicitsAck() bool { return k != ChunkAck && k != ChunkClock && k != ChunkHeartbeat }
+
+// Chunk is a decoded chunk. Only the field that Kind selects is valid, and it aliases the datagram.
+type Chunk struct {
+	Kind         ChunkKind
+	Frame        Frame
+	Ack          Ack
+	Heartbeat    Heartbeat
+	Subscription Subscription
+	Shard        Shard
+	Fragment     SnapshotFragment
+	// ClockOffset is the sender's class time minus its local time.
+	ClockOffset time.Duration
+	// Body is the encoding of an event, a request or an answer.
+	Body []byte
+}
+
+// ReadChunk decodes the next chunk into chunk. The caller checks r.Err.
+func ReadChunk(r *codec.Reader, chunk *Chunk) {
+	first := r.ReadByteValue()
+	chunk.Kind = ChunkKind(first)
+	switch chunk.Kind {
+	case ChunkPing:
+		r.ReadFixed(r.Len())
+	case ChunkAck:
+		readAck(r, &chunk.Ack)
+	case ChunkClock:
+		chunk.ClockOffset = time.Duration(int64(r.ReadUint(2*maxTime))-maxTime) * time.Microsecond
+	case ChunkHeartbeat:
+		chunk.Heartbeat = readHeartbeat(r)
+	case ChunkSubscription:
+		chunk.Subscription = readSubscription(r)
+	case ChunkShard:
+		chunk.Shard = readShard(r)
+	case ChunkEvent, ChunkRequest, ChunkAnswer:
+		chunk.Body = r.ReadBytes(MaxBodySize)
+	case ChunkSnapshot:
+		chunk.Fragment = readSnapshotFragment(r)
+	default:
+		chunk.Kind, chunk.Frame = ChunkFrame, readFrameAfter(first, r)
+		if !chunk.Frame.IsAudio() {
+			r.Fail()
+		}
+	}
+}
+
+// AppendBody appends a ChunkEvent, ChunkRequest or ChunkAnswer.
+func AppendBody(dst []byte, kind ChunkKind, body []byte) []byte {
+	return codec.AppendBytes(append(dst, byte(kind)), body)
+}
+
+// AppendClock appends a ChunkClock. The offset is biased by maxTime to make it unsigned.
+func AppendClock(dst []byte, offset time.Duration) []byte {
+	return codec.AppendUint(append(dst, byte(ChunkClock)), offset.Microseconds()+maxTime)
+}
+
+// Shard is one shard of an erasure-coded block, which holds whole video frames and zero padding.
+type Shard struct {
+	// Block numbers a connection's blocks, modulo 2^16.
+	Block       uint16
+	Index       uint8
+	SourceCount uint8
+	Data        []byte
+}
+
+// AppendShard appends a ChunkShard of ShardHeaderSize + len(shard.Data) bytes.
+func AppendShard(dst []byte, shard Shard) []byte {
+	dst = binary.BigEndian.AppendUint16(append(dst, byte(ChunkShard)), shard.Block)
+	dst = binary.BigEndian.AppendUint16(append(dst, shard.Index, shard.SourceCount), uint16(len(shard.Data)))
+	return append(dst, shard.Data...)
+}
+
+func readShard(r *codec.Reader) Shard {
+	header := r.ReadFixed(ShardHeaderSize - 1)
+	if header == nil {
+		return Shard{}
+	}
+	shard := Shard{Block: binary.BigEndian.Uint16(header), Index: header[2], SourceCount: header[3]}
+	shard.Data = r.ReadFixed(int(binary.BigEndian.Uint16(header[4:])))
+	if shard.SourceCount == 0 || shard.SourceCount > MaxSourceShardCount || len(shard.Data) == 0 {
+		r.Fail()
+	}
+	return shard
+}
+
+// SnapshotFragment is the Index-th piece of MaxBodySize bytes of an encoded class.State.
+type SnapshotFragment struct {
+	// Snapshot is the index of the event that follows the snapshot. A newer one replaces an incomplete one.
+	Snapshot  uint32
+	TotalSize int
+	Index     int
+	Data      []byte
+}
+
+// AppendSnapshotFragment appends a ChunkSnapshot.
+func AppendSnapshotFragment(dst []byte, fragment SnapshotFragment) []byte {
+	dst = codec.AppendUint(append(dst, byte(ChunkSnapshot)), fragment.Snapshot)
+	dst = codec.AppendUint(dst, fragment.TotalSize)
+	dst = codec.AppendUint(dst, fragment.Index)
+	return append(dst, fragment.Data...)
+}
+
+func readSnapshotFragment(r *codec.Reader) SnapshotFragment {
+	fragment := SnapshotFragment{
+		Snapshot:  uint32(r.ReadUint(math.MaxUint32)),
+		TotalSize: int(r.ReadUint(MaxSnapshotSize)),
+		Index:     int(r.ReadUint(MaxSnapshotSize / MaxBodySize)),
+	}
+	remainingSize := fragment.TotalSize - fragment.Index*MaxBodySize
+	if remainingSize <= 0 {
+		r.Fail()
+		return fragment
+	}
+	fragment.Data = r.ReadFixed(min(remainingSize, MaxBodySize))
+	return fragment
+}
+
+func appendMilliseconds(dst []byte, duration time.Duration) []byte {
+	return codec.AppendUint(dst, min(max(duration.Milliseconds(), 0), math.MaxUint16))
+}
+
+func readMilliseconds(r *codec.Reader) time.Duration {
+	return time.Duration(r.ReadUint(math.MaxUint16)) * time.Millisecond
+}
+
+func readInstant(r *codec.Reader) timeline.Instant { return timeline.Instant(r.ReadUint(maxTime)) }
