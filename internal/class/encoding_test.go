@@ -1,0 +1,135 @@
+package class
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+var (
+	longestUser = UserID(strings.Repeat("u", MaxUserIDSize))
+	longestName = strings.Repeat("n", MaxNameSize)
+	largestDraw = newDraw(MaxPageCount-1, math.MaxUint64, MaxOperationPointCount)
+
+	sampleEvents = []Event{
+		{Index: 1, Kind: EventInvite, Slot: 1, User: longestUser, Name: longestName},
+		{Index: 2, Stamp: 3, Kind: EventGrant, Slot: 6, User: "user"},
+		{Index: 3, Kind: EventRelease, Slot: 6, User: "user", Reason: ReleaseExpired},
+		{Index: 4, Kind: EventBoard, Board: BoardOperation{Kind: BoardErase, Page: 3, StrokeID: 8}},
+		{Index: math.MaxUint32, Stamp: MaxStamp, Kind: EventBoard, Board: largestDraw},
+		{Index: 5, Kind: EventBoard, Board: BoardOperation{Kind: BoardClear, Page: MaxPageCount - 1}},
+		{Index: 6, Kind: EventEnd},
+	}
+	sampleRequests = []Request{
+		{Sequence: 1, Kind: RequestRaiseHand},
+		{Sequence: 5, Attempt: 2, After: 4, Oldest: 3, Kind: RequestInvite, User: longestUser},
+		{Sequence: 2, Kind: RequestAccept, Fence: 9},
+		{Kind: RequestRelease, Slot: 2, Fence: 9, Reason: ReleaseDisconnected},
+		{Sequence: 3, Kind: RequestListHands, Offset: 11_999},
+		{Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestBoard, Board: largestDraw},
+	}
+	sampleAnswers = []Answer{
+		{Sequence: 1, Outcome: OutcomePending},
+		{Sequence: 2, Outcome: OutcomeRefused, Refusal: RefusalNoQuorum, Attempt: 1},
+		newLargestAnswer(),
+	}
+)
+
+func newLargestAnswer() Answer {
+	answer := Answer{Sequence: math.MaxUint32, Outcome: OutcomeAccepted, Attempt: math.MaxUint32, Index: math.MaxUint32, Stamp: MaxStamp, HandCount: math.MaxUint32}
+	hand := Hand{User: "u"}
+	for range MaxHandPageSize / hand.GetEncodedSize() {
+		answer.Hands = append(answer.Hands, hand)
+	}
+	return answer
+}
+
+func checkCodec[T any](t *testing.T, samples []T, encode func([]byte, *T) []byte, decode func([]byte) (T, error)) {
+	for i := range samples {
+		encoded := encode(nil, &samples[i])
+		if decoded, err := decode(encoded); err != nil || !reflect.DeepEqual(decoded, samples[i]) || len(encoded) > MaxEncodedSize {
+			t.Errorf("%T %d: %d bytes decode to %+v, %v", decoded, i, len(encoded), decoded, err)
+		}
+		for size := range len(encoded) {
+			if _, err := decode(encoded[:size]); err == nil {
+				t.Errorf("%T %d: a prefix of %d bytes decodes", samples[i], i, size)
+			}
+		}
+		if _, err := decode(append(encoded, 0)); err == nil {
+			t.Errorf("%T %d: a trailing byte is accepted", samples[i], i)
+		}
+	}
+}
+
+func TestEncodingsAreExactAndFit(t *testing.T) {
+	checkCodec(t, sampleEvents, AppendEvent, DecodeEvent)
+	checkCodec(t, sampleRequests, AppendRequest, DecodeRequest)
+	checkCodec(t, sampleAnswers, AppendAnswer, DecodeAnswer)
+}
+
+func TestValidateNamesTheCause(t *testing.T) {
+	for _, test := range []struct {
+		request  Request
+		expected error
+	}{
+		{Request{}, ErrRequestKind},
+		{Request{Sequence: 2, After: 2, Kind: RequestLeave}, ErrOrdering},
+		{Request{Sequence: MaxRequestWindow + 1, Oldest: 1, Kind: RequestLeave}, ErrOrdering},
+		{Request{Kind: RequestInvite}, ErrUser},
+		{Request{Kind: RequestDemote, User: longestUser + "u"}, ErrUser},
+		{Request{Kind: RequestAccept}, ErrFence},
+		{Request{Kind: RequestRelease, Fence: 1, Slot: SlotCount, Reason: ReleaseLeft}, ErrRelease},
+		{Request{Kind: RequestBoard}, ErrBoardKind},
+		{Request{Kind: RequestBoard, Board: newDraw(MaxPageCount, 1, 1)}, ErrPage},
+		{Request{Kind: RequestBoard, Board: BoardOperation{Kind: BoardDraw, Color: 1 << 24}}, ErrColor},
+		{Request{Kind: RequestBoard, Board: newDraw(0, 1, MaxOperationPointCount+1)}, ErrPointCount},
+	} {
+		if err := test.request.Validate(); !errors.Is(err, test.expected) {
+			t.Errorf("request of kind %d: error is %v, expected %v", test.request.Kind, err, test.expected)
+		}
+	}
+}
+
+// checkReencoding requires that whatever decodes also survives a round trip.
+func checkReencoding[T any](t *testing.T, data []byte, encode func([]byte, *T) []byte, decode func([]byte) (T, error)) (T, bool) {
+	value, err := decode(data)
+	if err != nil {
+		return value, false
+	}
+	encoded := encode(nil, &value)
+	if again, err := decode(encoded); err != nil || !reflect.DeepEqual(encode(nil, &again), encoded) {
+		t.Fatalf("%T from %x does not survive a round trip: %v", value, data, err)
+	}
+	return value, true
+}
+
+func FuzzDecode(f *testing.F) {
+	var state State
+	for i := range sampleEvents {
+		state.Apply(&sampleEvents[i])
+		f.Add(AppendEvent(nil, &sampleEvents[i]))
+		f.Add(AppendState(nil, &state))
+	}
+	for i := range sampleRequests {
+		f.Add(AppendRequest(nil, &sampleRequests[i]))
+	}
+	f.Add(AppendAnswer(nil, &sampleAnswers[1]))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkReencoding(t, data, AppendRequest, DecodeRequest)
+		checkReencoding(t, data, AppendAnswer, DecodeAnswer)
+		state, _ := checkReencoding(t, data, AppendState, DecodeState)
+		if event, isValid := checkReencoding(t, data, AppendEvent, DecodeEvent); isValid {
+			state.Apply(&event)
+		}
+		for page := range uint16(state.Board.GetPageCount()) {
+			for _, operation := range []BoardOperation{{Kind: BoardUndo, Page: page}, newDraw(page, 8, 1), {Kind: BoardUndo, Page: page}} {
+				state.Board.Apply(&operation)
+			}
+		}
+		if _, err := DecodeState(AppendState(nil, &state)); err != nil {
+			t.Fatalf("state from %x is invalid after further events: %v", data, err)
+		}
+	})
+}
