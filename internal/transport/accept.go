@@ -108,9 +108,10 @@ func (l *Loop) admitSession(username []byte) *connection {
 		username: string(username), password: password, holder: getHolder(&admission.Identity),
 	}
 	owner := l.server.sessions.addSession(l.now, c)
-	if owner == nil {
+	switch owner {
+	case nil:
 		l.countDrop(DropSessionLimit)
-	} else if owner == c {
+	case c:
 		l.addConnection(l.acceptor, c)
 		l.beginSetup(c, &setup{
 			identity: &admission.Identity, certificate: l.server.config.Certificate, verifyPeer: l.server.newClientVerifier(&admission),

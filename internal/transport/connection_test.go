@@ -113,9 +113,11 @@ func TestConsentChecksOutliveTheTicket(t *testing.T) {
 func TestDialFailsWithHandleClose(t *testing.T) {
 	client := startClient(t)
 	for name, config := range map[string]DialConfig{
-		"no resolver":    {},
-		"resolver error": {Resolve: func(link.Address, link.ClassRoute) (DialTarget, error) { return DialTarget{}, errors.New("unknown node") }},
-		"no address":     {Resolve: func(link.Address, link.ClassRoute) (DialTarget, error) { return DialTarget{}, nil }},
+		"no resolver": {},
+		"resolver error": {Resolve: func(link.Address, link.ClassRoute) (DialTarget, error) {
+			return DialTarget{}, errors.New("unknown node")
+		}},
+		"no address": {Resolve: func(link.Address, link.ClassRoute) (DialTarget, error) { return DialTarget{}, nil }},
 	} {
 		e := client.NewEndpoint(config)
 		e.Attach(&recorder{e, client.events})

@@ -23,7 +23,7 @@ import (
 const (
 	serverNode link.NodeID = 7
 	// testTimeout only ends a test that hangs.
-	testTimeout = 30 * time.Second
+	testTimeout = 20 * time.Second
 )
 
 var (

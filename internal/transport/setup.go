@@ -167,7 +167,7 @@ func (l *Loop) completeHandshake(c *connection, keys *sessionKeys) {
 	c.sender = srtpSender{srtpCipher: keys.send, origin: l.now, ssrc: ServerSSRC, payloadType: defaultPayloadType}
 	c.receiver = srtpReceiver{srtpCipher: keys.receive}
 	c.alertKeys, c.finalFlight = keys.alert, keys.finalFlight
-	c.state, c.lastSRTP = stateOpen, l.now
+	c.state = stateOpen
 	identity := c.setup.identity
 	if c.kind == kindAccepted {
 		l.advanceSetup(c)

@@ -163,10 +163,6 @@ func (p *epollPoller) waitForEvents(timeout time.Duration) (int, error) {
 func (p *epollPoller) receiveBatch(id SocketID, s *socket, receive func(*Packet)) {
 	// An error is EAGAIN or an ICMP report. The latter is unauthenticated, so it is only cleared.
 	count, _ := p.inbound.transfer(unix.SYS_RECVMMSG, s.fd, 0, receiveBatchSize)
-	if count == receiveBatchSize {
-		// SO_RXQ_OVFL reports a drop only with a later packet, and a burst may have been the last.
-		p.countDrops(s, s.readDropCount())
-	}
 	packetCount, byteCount := 0, 0
 	for index := range count {
 		buffer := p.getBuffer(index)
@@ -190,6 +186,12 @@ func (p *epollPoller) receiveBatch(id SocketID, s *socket, receive func(*Packet)
 	}
 	p.receivedPackets.Add(uint64(packetCount))
 	p.receivedBytes.Add(uint64(byteCount))
+	// SO_RXQ_OVFL reports a drop only with a later packet, and a burst may have been the last. So a
+	// read that may have emptied a full buffer asks. packetOverhead is the kernel's charge per packet.
+	const packetOverhead = 1024
+	if !s.isClosed && (count == receiveBatchSize || 4*(byteCount+count*packetOverhead) >= s.bufferSize) {
+		p.countDrops(s, s.readDropCount())
+	}
 }
 
 // Send implements Poller. Consecutive messages of one socket share a system call.

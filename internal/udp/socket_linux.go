@@ -17,6 +17,8 @@ type socket struct {
 	isConnected bool
 	canSegment  bool
 	isClosed    bool
+	// bufferSize is the effective size of the receive buffer.
+	bufferSize int
 	// dropCount is the last reading of the kernel's drop counter.
 	dropCount uint32
 }
@@ -54,6 +56,7 @@ func (s *socket) setOptionalOptions(config SocketConfig, options Options) {
 			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, size)
 		}
 	}
+	s.bufferSize, _ = unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
 	// Datagrams fit any path, so ICMP reports of a smaller MTU, which anyone can forge, are ignored.
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)

@@ -1,0 +1,111 @@
+//go:build !portableudp
+
+package udp
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestRefusedSegmentationFallsBack(t *testing.T) {
+	poller := newTestPoller(t, Options{})
+	checkSegmentedExchange(t, poller, loopbackAny, func(client SocketID) {
+		// The kernel refuses UDP_SEGMENT on a socket without checksums.
+		if err := unix.SetsockoptInt(poller.(*epollPoller).sockets[client].fd, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestPollWorksWithoutEpollPwait2(t *testing.T) {
+	poller := newTestPoller(t, Options{})
+	poller.(*epollPoller).lacksPwait2 = true
+	if err := poller.Poll(Now().Add(time.Millisecond), nil); err != nil {
+		t.Fatal(err)
+	}
+	checkSegmentedExchange(t, poller, loopbackAny, func(SocketID) {})
+}
+
+func TestWildcardSocketRepliesFromTheAddressedIP(t *testing.T) {
+	for _, addresses := range [][2]string{{"0.0.0.0:0", "127.0.0.5"}, {"[::]:0", "127.0.0.5"}, {"[::]:0", "::1"}} {
+		t.Run(addresses[0]+" "+addresses[1], func(t *testing.T) {
+			poller, addressed := newTestPoller(t, Options{}), netip.MustParseAddr(addresses[1])
+			server, bound := openTestSocket(t, poller, SocketConfig{Local: netip.MustParseAddrPort(addresses[0])})
+			config := SocketConfig{Remote: netip.AddrPortFrom(addressed, bound.Port())}
+			if addressed.Is6() {
+				config.Local = netip.AddrPortFrom(addressed, 0)
+			}
+			client, _ := openTestSocket(t, poller, config)
+			poller.Send([]Message{{Socket: client, Payload: []byte("request")}})
+			request := receivePackets(t, poller, 1)[0]
+			if request.Local != addressed {
+				t.Fatalf("Local is %v, expected %v", request.Local, addressed)
+			}
+			// A connected socket receives only from the address that it is connected to.
+			poller.Send([]Message{{Socket: server, Remote: request.Remote, Local: request.Local, Payload: []byte("aabb"), SegmentSize: 2}})
+			receivePackets(t, poller, 2)
+		})
+	}
+}
+
+func TestReceiveDropsAreCounted(t *testing.T) {
+	const sentCount = 200
+	poller := newTestPoller(t, Options{})
+	server, address := openTestSocket(t, poller, SocketConfig{Local: loopbackAny, BufferSize: 8 << 10})
+	client, _ := openTestSocket(t, poller, SocketConfig{Remote: address})
+	message := []Message{{Socket: client, Payload: make([]byte, 1200)}}
+	for range sentCount {
+		poller.Send(message)
+	}
+	// No later packet is needed to learn of the drops.
+	for deadline := Now().Add(testTimeout); ; {
+		stats := poller.GetStats()
+		if stats.ReceiveDrops > 0 && stats.ReceivedPackets+stats.ReceiveDrops == sentCount {
+			break
+		}
+		if err := poller.Poll(deadline, func(*Packet) {}); err != nil || Now() >= deadline {
+			t.Fatalf("stats are %+v, expected %d packets received or dropped: %v", stats, sentCount, err)
+		}
+	}
+	before := poller.GetStats()
+	poller.CloseSocket(server)
+	if after := poller.GetStats(); after != before {
+		t.Errorf("stats after CloseSocket are %+v, expected %+v", after, before)
+	}
+}
+
+func TestICMPErrorDoesNotCostALaterDatagram(t *testing.T) {
+	poller := newTestPoller(t, Options{})
+	// A socket connected elsewhere holds the port, and makes it unreachable for the client.
+	_, sink := openTestSocket(t, poller, SocketConfig{Local: loopbackAny})
+	_, address := openTestSocket(t, poller, SocketConfig{Remote: sink})
+	client, _ := openTestSocket(t, poller, SocketConfig{Remote: address})
+	m := Message{Socket: client, Payload: []byte("refused")}
+	for range 5 {
+		poller.Send([]Message{m})
+	}
+	if stats := poller.GetStats(); stats.SentPackets != 5 || stats.SendErrors != 0 {
+		t.Errorf("stats are %+v, expected 5 packets sent", stats)
+	}
+}
+
+func TestSharedPortSpreadsFlows(t *testing.T) {
+	const clientCount = 40
+	poller := newTestPoller(t, Options{})
+	first, address := openTestSocket(t, poller, SocketConfig{Local: loopbackAny, Sharing: PortShare})
+	second, _ := openTestSocket(t, poller, SocketConfig{Local: address, Sharing: PortJoin})
+	for range clientCount {
+		client, _ := openTestSocket(t, poller, SocketConfig{Remote: address})
+		poller.Send([]Message{{Socket: client, Payload: []byte("flow")}})
+	}
+	counts := map[SocketID]int{}
+	for _, packet := range receivePackets(t, poller, clientCount) {
+		counts[packet.Socket]++
+	}
+	if counts[first] == 0 || counts[second] == 0 {
+		t.Errorf("packets per socket are %v, expected some on each", counts)
+	}
+}
