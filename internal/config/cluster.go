@@ -58,17 +58,17 @@ type Node struct {
 
 	// ControlAddress is the TCP address of the mesh.
 	ControlAddress       netip.AddrPort `yaml:"control_address"`
-	ControlListenAddress netip.AddrPort `yaml:"control_listen_address,omitzero"`
+	ControlListenAddress netip.AddrPort `yaml:"control_listen_address"`
 	// MediaAddress is the UDP address at which nodes reach a core or relay. Clients use
 	// PublicMediaAddress if it is set.
-	MediaAddress       netip.AddrPort `yaml:"media_address,omitzero"`
-	MediaListenAddress netip.AddrPort `yaml:"media_listen_address,omitzero"`
-	PublicMediaAddress netip.AddrPort `yaml:"public_media_address,omitzero"`
+	MediaAddress       netip.AddrPort `yaml:"media_address"`
+	MediaListenAddress netip.AddrPort `yaml:"media_listen_address"`
+	PublicMediaAddress netip.AddrPort `yaml:"public_media_address"`
 	// HTTPAddress is the TCP address of a gateway's API and web client.
-	HTTPAddress       netip.AddrPort `yaml:"http_address,omitzero"`
-	HTTPListenAddress netip.AddrPort `yaml:"http_listen_address,omitzero"`
+	HTTPAddress       netip.AddrPort `yaml:"http_address"`
+	HTTPListenAddress netip.AddrPort `yaml:"http_listen_address"`
 	// DebugAddress, if set, serves readiness, metrics and profiles without authentication.
-	DebugAddress netip.AddrPort `yaml:"debug_address,omitzero"`
+	DebugAddress netip.AddrPort `yaml:"debug_address"`
 
 	// WorkerCount is a relay's number of event loops, one per CPU core. 0 counts as 1.
 	WorkerCount int `yaml:"worker_count,omitzero"`

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/goccy/go-yaml"
@@ -14,6 +15,10 @@ import (
 
 	"zuhra.academy/classroom/internal/auth"
 )
+
+// unsetAddressPattern replaces the encoder's omitzero, which ignores unexported fields and so would omit
+// every netip.AddrPort.
+var unsetAddressPattern = regexp.MustCompile(`(?m)^ +\w+_address: ""\n`)
 
 // Load reads and validates the cluster file at path.
 func Load(path string) (*Cluster, error) {
@@ -44,7 +49,7 @@ func (c *Cluster) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o644)
+	return os.WriteFile(path, unsetAddressPattern.ReplaceAll(data, nil), 0o644)
 }
 
 func parseCluster(data []byte) (*Cluster, error) {

@@ -28,6 +28,8 @@ const (
 	standbyPoolSize = 16
 	// maxRelayCount is the length of a viewer's list: active, standby and further candidates.
 	maxRelayCount = 5
+	// maxRankingCount bounds the cache of rankings, which is not told when a class ends.
+	maxRankingCount = 1024
 )
 
 type relayLoad struct {
@@ -42,11 +44,13 @@ type Balancer struct {
 	topology *Topology
 	regions  []string
 	loads    map[link.NodeID]*relayLoad
+	// rankings caches rankRelays, which depends only on the topology.
+	rankings map[class.ID][]*Node
 }
 
 // NewBalancer returns a Balancer that has no reports. topology has at least one relay.
 func NewBalancer(topology *Topology) *Balancer {
-	b := &Balancer{topology: topology, loads: make(map[link.NodeID]*relayLoad)}
+	b := &Balancer{topology: topology, loads: make(map[link.NodeID]*relayLoad), rankings: make(map[class.ID][]*Node)}
 	for _, relay := range topology.Relays {
 		b.loads[relay.ID] = &relayLoad{}
 		b.regions = append(b.regions, relay.Region)
@@ -69,10 +73,10 @@ func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, viewerC
 
 // GetLiveRelayCount returns the number of relays with a recent report.
 func (b *Balancer) GetLiveRelayCount(now timeline.Instant) int {
-	return len(filterNodes(b.topology.Relays, func(n Node) bool { return b.isLive(now, n) }))
+	return len(filterNodes(getPointers(b.topology.Relays), func(n *Node) bool { return b.isLive(now, n) }))
 }
 
-func (b *Balancer) isLive(now timeline.Instant, relay Node) bool {
+func (b *Balancer) isLive(now timeline.Instant, relay *Node) bool {
 	reportedAt := b.loads[relay.ID].reportedAt
 	return reportedAt != 0 && now.Sub(reportedAt) < reportTimeout
 }
@@ -81,15 +85,15 @@ func (b *Balancer) isLive(now timeline.Instant, relay Node) bool {
 // active relay is in region unless that has no live relay. If no relay at all has reported, all count
 // as live, because the fault is then more likely the caller's.
 func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string, session uint64) []link.NodeID {
-	ranked := preferNodes(b.rankRelays(id), func(n Node) bool { return b.isLive(now, n) })
-	local := preferNodes(ranked, func(n Node) bool { return n.Region == region })
+	ranked := preferNodes(b.rankRelays(id), func(n *Node) bool { return b.isLive(now, n) })
+	local := preferNodes(ranked, func(n *Node) bool { return n.Region == region })
 	active := b.chooseActiveRelay(local)
 	b.loads[active.ID].assignments[0]++
 
 	relays := []link.NodeID{active.ID}
 	// appendRelays adds up to count new relays from the start of pool, beginning at an index that
 	// differs between viewers.
-	appendRelays := func(pool []Node, count int) {
+	appendRelays := func(pool []*Node, count int) {
 		pool = pool[:min(len(pool), standbyPoolSize)]
 		start := int(hashPair(session, uint64(len(relays))) % uint64(max(1, len(pool))))
 		limit := min(len(relays)+count, maxRelayCount)
@@ -107,13 +111,16 @@ func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string
 
 // rankRelays orders each region's relays as a class's viewers fill them, and interleaves the regions.
 // Hubs come last, because an overloaded hub delays its whole region.
-func (b *Balancer) rankRelays(id class.ID) []Node {
-	regions := make([][]Node, len(b.regions))
+func (b *Balancer) rankRelays(id class.ID) []*Node {
+	if ranked, isCached := b.rankings[id]; isCached {
+		return ranked
+	}
+	regions := make([][]*Node, len(b.regions))
 	for index, region := range b.regions {
 		hubs, edges := b.topology.splitRegion(id, region)
 		regions[index] = slices.Concat(edges, hubs)
 	}
-	ranked := make([]Node, 0, len(b.topology.Relays))
+	ranked := make([]*Node, 0, len(b.topology.Relays))
 	for rank := 0; len(ranked) < cap(ranked); rank++ {
 		for _, relays := range regions {
 			if rank < len(relays) {
@@ -121,24 +128,28 @@ func (b *Balancer) rankRelays(id class.ID) []Node {
 			}
 		}
 	}
+	if len(b.rankings) == maxRankingCount {
+		clear(b.rankings)
+	}
+	b.rankings[id] = ranked
 	return ranked
 }
 
 // chooseActiveRelay returns the first relay whose load per worker is within the bound. One exists,
 // because not every relay can be above the mean.
-func (b *Balancer) chooseActiveRelay(ranked []Node) Node {
+func (b *Balancer) chooseActiveRelay(ranked []*Node) *Node {
 	var viewerCount, workerCount int
 	for _, relay := range ranked {
 		viewerCount += b.estimateViewerCount(relay)
 		workerCount += max(1, relay.WorkerCount)
 	}
 	bound := max(packedViewersPerWorker, maxImbalance*float64(viewerCount)/float64(workerCount))
-	return ranked[slices.IndexFunc(ranked, func(relay Node) bool {
+	return ranked[slices.IndexFunc(ranked, func(relay *Node) bool {
 		return float64(b.estimateViewerCount(relay)) < bound*float64(max(1, relay.WorkerCount))
 	})]
 }
 
-func (b *Balancer) estimateViewerCount(relay Node) int {
+func (b *Balancer) estimateViewerCount(relay *Node) int {
 	load := b.loads[relay.ID]
 	count := load.viewerCount
 	for _, assigned := range load.assignments {

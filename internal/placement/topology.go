@@ -33,24 +33,28 @@ type Topology struct {
 // another machine, else any other; it is 0 in a cluster with one core.
 func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (shard uint8, cores [2]link.NodeID) {
 	shardLoads := make([]int, t.ShardCount)
-	coreLoads := make(map[link.NodeID]int)
+	// coreLoads counts each core's classes as primary and as second core.
+	coreLoads := [2]map[link.NodeID]int{{}, {}}
 	for _, route := range running {
 		if int(route.Shard) < t.ShardCount {
 			shardLoads[route.Shard]++
 		}
-		// The primary core also receives the teacher's video and serves the stage.
-		coreLoads[route.Cores[0]] += 2
-		coreLoads[route.Cores[1]]++
+		coreLoads[0][route.Cores[0]]++
+		coreLoads[1][route.Cores[1]]++
 	}
 	shard = uint8(slices.Index(shardLoads, slices.Min(shardLoads)))
 
-	compareLoads := func(a, b Node) int {
-		return cmp.Or(cmp.Compare(coreLoads[a.ID], coreLoads[b.ID]), cmp.Compare(a.ID, b.ID))
+	chooseCore := func(candidates []*Node, position int) *Node {
+		same, other := coreLoads[position], coreLoads[1-position]
+		return slices.MinFunc(candidates, func(a, b *Node) int {
+			return cmp.Or(cmp.Compare(same[a.ID], same[b.ID]), cmp.Compare(other[a.ID], other[b.ID]), cmp.Compare(a.ID, b.ID))
+		})
 	}
-	primary := slices.MinFunc(preferNodes(t.Cores, func(n Node) bool { return n.Region == teacherRegion }), compareLoads)
+	all := getPointers(t.Cores)
+	primary := chooseCore(preferNodes(all, func(n *Node) bool { return n.Region == teacherRegion }), 0)
 	cores[0] = primary.ID
-	if others := getIndependentNodes(t.Cores, primary); len(others) > 0 {
-		cores[1] = slices.MinFunc(others, compareLoads).ID
+	if others := getIndependentNodes(all, primary); len(others) > 0 {
+		cores[1] = chooseCore(others, 1).ID
 	}
 	return shard, cores
 }
@@ -65,7 +69,7 @@ func (t *Topology) GetParents(relay link.NodeID, route link.ClassRoute) []link.N
 		return cores
 	}
 	hubs, edges := t.splitRegion(route.ID, t.Relays[index].Region)
-	rank := slices.IndexFunc(edges, func(n Node) bool { return n.ID == relay })
+	rank := slices.IndexFunc(edges, func(n *Node) bool { return n.ID == relay })
 	if rank < 0 {
 		return cores
 	}
@@ -75,43 +79,51 @@ func (t *Topology) GetParents(relay link.NodeID, route link.ClassRoute) []link.N
 
 // splitRegion ranks a region's relays for a class by rendezvous hashing. The hubs are the first relay
 // and the next one on another machine. A region with at most hubCount relays has no edges.
-func (t *Topology) splitRegion(id class.ID, region string) (hubs, edges []Node) {
-	ranked := filterNodes(t.Relays, func(n Node) bool { return n.Region == region })
-	slices.SortFunc(ranked, func(a, b Node) int {
+func (t *Topology) splitRegion(id class.ID, region string) (hubs, edges []*Node) {
+	ranked := filterNodes(getPointers(t.Relays), func(n *Node) bool { return n.Region == region })
+	slices.SortFunc(ranked, func(a, b *Node) int {
 		return cmp.Compare(hashPair(uint64(id), uint64(a.ID)), hashPair(uint64(id), uint64(b.ID)))
 	})
 	if len(ranked) <= hubCount {
 		return ranked, nil
 	}
-	second := max(1, slices.IndexFunc(ranked, func(n Node) bool { return n.Machine != ranked[0].Machine }))
-	hubs = []Node{ranked[0], ranked[second]}
+	second := max(1, slices.IndexFunc(ranked, func(n *Node) bool { return n.Machine != ranked[0].Machine }))
+	hubs = []*Node{ranked[0], ranked[second]}
 	return hubs, slices.Delete(ranked, second, second+1)[1:]
 }
 
 // getIndependentNodes returns the nodes that are least likely to fail together with reference, in
 // their original order.
-func getIndependentNodes(nodes []Node, reference Node) []Node {
-	nodes = filterNodes(nodes, func(n Node) bool { return n.ID != reference.ID })
-	nodes = preferNodes(nodes, func(n Node) bool { return n.Region != reference.Region })
-	return preferNodes(nodes, func(n Node) bool { return n.Machine != reference.Machine })
+func getIndependentNodes(nodes []*Node, reference *Node) []*Node {
+	nodes = filterNodes(nodes, func(n *Node) bool { return n.ID != reference.ID })
+	nodes = preferNodes(nodes, func(n *Node) bool { return n.Region != reference.Region })
+	return preferNodes(nodes, func(n *Node) bool { return n.Machine != reference.Machine })
 }
 
 // preferNodes returns the nodes that match, or all nodes if none does.
-func preferNodes(nodes []Node, matches func(Node) bool) []Node {
+func preferNodes(nodes []*Node, matches func(*Node) bool) []*Node {
 	if preferred := filterNodes(nodes, matches); len(preferred) > 0 {
 		return preferred
 	}
 	return nodes
 }
 
-func filterNodes(nodes []Node, matches func(Node) bool) []Node {
-	var result []Node
+func filterNodes(nodes []*Node, matches func(*Node) bool) []*Node {
+	result := make([]*Node, 0, len(nodes))
 	for _, node := range nodes {
 		if matches(node) {
 			result = append(result, node)
 		}
 	}
 	return result
+}
+
+func getPointers(nodes []Node) []*Node {
+	pointers := make([]*Node, len(nodes))
+	for index := range nodes {
+		pointers[index] = &nodes[index]
+	}
+	return pointers
 }
 
 // hashPair is the same in every process and version. For a fixed first it is a bijection of second,

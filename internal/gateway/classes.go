@@ -1,0 +1,189 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
+)
+
+const (
+	// refreshInterval bounds how long a gateway admits people to a class that another gateway ended.
+	refreshInterval = time.Second
+	// minRefreshGap bounds the rate at which joins for unknown classes reach floor control.
+	minRefreshGap = 20 * time.Millisecond
+	// directoryTimeout bounds the wait of an HTTP request for floor control.
+	directoryTimeout = 5 * time.Second
+)
+
+// classNamePattern keeps a class's name usable as one segment of a URL path.
+var classNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM ._:-]*$`)
+
+const maxClassNameSize = 128
+
+// Directory is the replicated list of running classes. An error means that floor control did not
+// answer, so a change may or may not have been made.
+type Directory interface {
+	// CreateClass assigns an ID to route, or returns the running class that has the name.
+	CreateClass(ctx context.Context, name string, route link.ClassRoute) (join.Class, error)
+	ListClasses(ctx context.Context) ([]join.Class, error)
+	EndClass(ctx context.Context, name string) (found bool, err error)
+}
+
+// directorySnapshot is the result of the latest refresh. It is never modified.
+type directorySnapshot struct {
+	// classes is the latest list that was read, or nil before the first.
+	classes map[string]join.Class
+	// err is set if the latest refresh failed.
+	err error
+}
+
+// classCache is a copy of the directory that outlives a failure of floor control.
+type classCache struct {
+	directory Directory
+	wake      chan struct{}
+
+	mutex    sync.Mutex
+	snapshot directorySnapshot
+	// nextRefresh is closed at the end of the next refresh to start.
+	nextRefresh chan struct{}
+}
+
+func newClassCache(directory Directory) *classCache {
+	return &classCache{directory: directory, wake: make(chan struct{}, 1), nextRefresh: make(chan struct{})}
+}
+
+func (c *classCache) run(ctx context.Context) {
+	for {
+		earliestRefresh := time.After(minRefreshGap)
+		c.readDirectory(ctx)
+		select {
+		case <-time.After(refreshInterval):
+		case <-c.wake:
+			<-earliestRefresh
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *classCache) readDirectory(ctx context.Context) {
+	c.mutex.Lock()
+	defer close(c.nextRefresh)
+	c.nextRefresh = make(chan struct{})
+	c.mutex.Unlock()
+
+	list, err := c.directory.ListClasses(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.snapshot.err = err; err == nil {
+		c.snapshot.classes = make(map[string]join.Class, len(list))
+		for _, entry := range list {
+			c.snapshot.classes[entry.Name] = entry
+		}
+	}
+}
+
+func (c *classCache) getSnapshot() directorySnapshot {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.snapshot
+}
+
+// refreshClasses returns a list that was read after the call began. Concurrent callers share one read.
+func (c *classCache) refreshClasses(ctx context.Context) (map[string]join.Class, error) {
+	c.mutex.Lock()
+	done := c.nextRefresh
+	c.mutex.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+		return nil, newUnavailableError(ctx.Err())
+	}
+	snapshot := c.getSnapshot()
+	if snapshot.err != nil {
+		return nil, newUnavailableError(snapshot.err)
+	}
+	return snapshot.classes, nil
+}
+
+func (c *classCache) findClass(ctx context.Context, name string) (join.Class, error) {
+	if entry, exists := c.getSnapshot().classes[name]; exists {
+		return entry, nil
+	}
+	classes, err := c.refreshClasses(ctx)
+	entry, exists := classes[name]
+	if err == nil && !exists {
+		err = newClassNotFoundError(name)
+	}
+	return entry, err
+}
+
+func (g *Gateway) createClass(ctx context.Context, request join.CreateClassRequest) (join.Class, error) {
+	if len(request.Name) > maxClassNameSize || !classNamePattern.MatchString(request.Name) {
+		return join.Class{}, newError(http.StatusBadRequest, join.CodeInvalidRequest,
+			`field "name" is %q, expected at most %d bytes of letters, digits, spaces and "._:-" that start with a letter or digit`,
+			request.Name, maxClassNameSize)
+	}
+	if err := g.validateRegion(request.Region); err != nil {
+		return join.Class{}, err
+	}
+	select {
+	case g.creation <- struct{}{}:
+		defer func() { <-g.creation }()
+	case <-ctx.Done():
+		return join.Class{}, newUnavailableError(ctx.Err())
+	}
+	var running []link.ClassRoute
+	for _, entry := range g.classes.getSnapshot().classes {
+		running = append(running, entry.GetRoute())
+	}
+	route := link.ClassRoute{StartUnixSeconds: uint32(time.Now().Unix())}
+	route.Shard, route.Cores = g.topology.PlaceClass(request.Region, running)
+	created, err := g.config.Directory.CreateClass(ctx, request.Name, route)
+	if err != nil {
+		return join.Class{}, newUnavailableError(err)
+	}
+	// The class exists even if this refresh fails, and the periodic one then finds it.
+	_, _ = g.classes.refreshClasses(ctx)
+	return created, nil
+}
+
+func (g *Gateway) listClasses(ctx context.Context) (join.ClassList, error) {
+	classes, err := g.classes.refreshClasses(ctx)
+	list := slices.AppendSeq([]join.Class{}, maps.Values(classes))
+	slices.SortFunc(list, func(a, b join.Class) int { return strings.Compare(a.Name, b.Name) })
+	return join.ClassList{Classes: list}, err
+}
+
+func (g *Gateway) endClass(ctx context.Context, name string) error {
+	found, err := g.config.Directory.EndClass(ctx, name)
+	if err != nil {
+		return newUnavailableError(err)
+	}
+	if !found {
+		return newClassNotFoundError(name)
+	}
+	// The class has ended even if this refresh fails.
+	_, _ = g.classes.refreshClasses(ctx)
+	return nil
+}
+
+func newUnavailableError(cause error) error {
+	return newError(http.StatusServiceUnavailable, join.CodeUnavailable, "floor control did not answer; repeat the request: %s", cause)
+}
+
+func newClassNotFoundError(name string) error {
+	return newError(http.StatusNotFound, join.CodeNotFound, "no running class has the name %q", name)
+}

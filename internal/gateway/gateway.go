@@ -1,0 +1,185 @@
+// Package gateway serves the HTTP API and the web client. It checks tokens, chooses relays and seals
+// tickets. It keeps nothing per viewer, and admits viewers to known classes without floor control.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// sessionResolution leaves the low 16 bits of a session number for the gateway's node ID.
+const sessionResolution = 16 * time.Microsecond
+
+// Config describes a gateway.
+type Config struct {
+	Cluster   *config.Cluster
+	Self      *config.Node
+	TokenKey  ed25519.PublicKey
+	Tickets   *auth.TicketSealer
+	Directory Directory
+	// Web serves every path outside the API.
+	Web http.Handler
+}
+
+// Stats counts requests.
+type Stats struct {
+	Joins, RefusedRequests uint64
+	LiveRelayCount         int
+}
+
+// Gateway is an http.Handler. It is safe for concurrent use.
+type Gateway struct {
+	config    Config
+	topology  *placement.Topology
+	endpoints map[link.NodeID]join.Endpoint
+	regions   []string
+	classes   *classCache
+	mux       *http.ServeMux
+	startedAt time.Time
+	// creation admits one CreateClass at a time, so that each placement accounts for the previous one.
+	creation chan struct{}
+
+	mutex           sync.Mutex
+	balancer        *placement.Balancer
+	lastSessionTick int64
+
+	joins, refusedRequests atomic.Uint64
+}
+
+// New returns a gateway. It knows no class until Run is called.
+func New(gatewayConfig Config) *Gateway {
+	g := &Gateway{
+		config:    gatewayConfig,
+		topology:  gatewayConfig.Cluster.GetTopology(),
+		endpoints: make(map[link.NodeID]join.Endpoint),
+		classes:   newClassCache(gatewayConfig.Directory),
+		startedAt: time.Now(),
+		creation:  make(chan struct{}, 1),
+	}
+	g.balancer = placement.NewBalancer(g.topology)
+	for _, node := range gatewayConfig.Cluster.Nodes {
+		if node.MediaAddress.IsValid() {
+			g.endpoints[node.ID] = join.Endpoint{Node: node.ID, Region: node.Region, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint}
+		}
+		if !slices.Contains(g.regions, node.Region) {
+			g.regions = append(g.regions, node.Region)
+		}
+	}
+	g.mux = g.newMux()
+	return g
+}
+
+// Run keeps the gateway's copy of the class directory current until ctx is canceled.
+func (g *Gateway) Run(ctx context.Context) { g.classes.run(ctx) }
+
+// IsReady reports whether the gateway has a copy of the class directory.
+func (g *Gateway) IsReady() bool { return g.classes.getSnapshot().classes != nil }
+
+// HandleLoadReport records the number of viewers that relay serves.
+func (g *Gateway) HandleLoadReport(relay link.NodeID, viewerCount int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.balancer.HandleReport(g.readClock(), relay, viewerCount)
+}
+
+// GetStats returns the counters since New.
+func (g *Gateway) GetStats() Stats {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return Stats{Joins: g.joins.Load(), RefusedRequests: g.refusedRequests.Load(), LiveRelayCount: g.balancer.GetLiveRelayCount(g.readClock())}
+}
+
+func (g *Gateway) readClock() timeline.Instant {
+	return timeline.Instant(1).Add(time.Since(g.startedAt))
+}
+
+func (g *Gateway) joinClass(ctx context.Context, request join.Request) (*join.Reply, error) {
+	claims, err := g.verifyToken(request.Token)
+	if err != nil {
+		return nil, err
+	}
+	if claims.Role.GetLinkRole() == 0 {
+		return nil, newError(http.StatusForbidden, join.CodeForbidden, "a token with role %s cannot join a class", claims.Role)
+	}
+	if request.Fingerprint == (auth.Fingerprint{}) {
+		return nil, newError(http.StatusBadRequest, join.CodeInvalidRequest, `field "fingerprint" is required`)
+	}
+	if err := g.validateRegion(request.Region); err != nil {
+		return nil, err
+	}
+	joined, err := g.classes.findClass(ctx, claims.Class)
+	if err != nil {
+		return nil, err
+	}
+
+	session, relays := g.assignSession(joined, claims.Role, cmp.Or(request.Region, g.config.Self.Region))
+	reply := &join.Reply{
+		Class:    joined,
+		Identity: join.Identity{Role: claims.Role, User: claims.User, Name: claims.Name, Session: session},
+		Relays:   g.getEndpoints(relays),
+		Cores:    g.getEndpoints(joined.Cores[:]),
+	}
+	reply.Ticket, err = g.config.Tickets.Seal(auth.Ticket{
+		Identity:    reply.GetIdentity(),
+		Expiry:      time.Now().Add(auth.TicketLifetime),
+		Certificate: request.Fingerprint.GetPrefix(),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("seal ticket: %w", err)
+	}
+	reply.ICEPassword = g.config.Tickets.GetICEPassword(reply.Ticket)
+	g.joins.Add(1)
+	return reply, nil
+}
+
+// assignSession returns a new session number and, for a student, the relays. Session numbers of
+// different gateways are ordered as far as their wall clocks agree.
+func (g *Gateway) assignSession(joined join.Class, role auth.Role, region string) (session uint64, relays []link.NodeID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.lastSessionTick = max(g.lastSessionTick+1, time.Now().UnixNano()/int64(sessionResolution))
+	session = uint64(g.lastSessionTick)<<16 | uint64(g.config.Self.ID)
+	if role == auth.RoleStudent {
+		relays = g.balancer.AssignRelays(g.readClock(), joined.ID, region, session)
+	}
+	return session, relays
+}
+
+func (g *Gateway) getEndpoints(nodes []link.NodeID) []join.Endpoint {
+	endpoints := make([]join.Endpoint, 0, len(nodes))
+	for _, node := range nodes {
+		if endpoint, exists := g.endpoints[node]; exists {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	return endpoints
+}
+
+func (g *Gateway) verifyToken(token string) (auth.Claims, error) {
+	claims, err := auth.VerifyToken(g.config.TokenKey, token, time.Now())
+	if err != nil {
+		return claims, newError(http.StatusUnauthorized, join.CodeInvalidToken, "invalid token: %s", err)
+	}
+	return claims, nil
+}
+
+func (g *Gateway) validateRegion(region string) error {
+	if region != "" && !slices.Contains(g.regions, region) {
+		return newError(http.StatusBadRequest, join.CodeInvalidRequest, `field "region" is %q, expected one of %v`, region, g.regions)
+	}
+	return nil
+}

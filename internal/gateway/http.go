@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/join"
+)
+
+// maxBodySize is many times the size of a join request with a long token.
+const maxBodySize = 16 << 10
+
+// apiHandler returns the value to send as JSON, or an error, usually a *join.Error.
+type apiHandler func(ctx context.Context, request *http.Request) (any, error)
+
+// ServeHTTP implements http.Handler.
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	g.mux.ServeHTTP(w, request)
+}
+
+func (g *Gateway) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("/", g.config.Web)
+	for pattern, handler := range map[string]apiHandler{
+		"POST " + join.JoinPath:    decodeBody(g.joinClass),
+		"POST " + join.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
+		"GET " + join.ClassesPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) {
+			return g.listClasses(ctx)
+		}),
+		"DELETE " + join.ClassesPath + "/{name}": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
+			return struct{}{}, g.endClass(ctx, request.PathValue("name"))
+		}),
+		"GET " + join.HealthPath: func(context.Context, *http.Request) (any, error) { return g.getHealth(), nil },
+		"/v1/": func(_ context.Context, request *http.Request) (any, error) {
+			return nil, newError(http.StatusNotFound, join.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
+		},
+	} {
+		mux.Handle(pattern, g.encodeReply(handler))
+	}
+	return mux
+}
+
+func (g *Gateway) getHealth() join.Health {
+	snapshot := g.classes.getSnapshot()
+	return join.Health{
+		Node:               g.config.Self.Name,
+		Region:             g.config.Self.Region,
+		DirectoryReachable: snapshot.classes != nil && snapshot.err == nil,
+		RelayCount:         len(g.topology.Relays),
+		LiveRelayCount:     g.GetStats().LiveRelayCount,
+	}
+}
+
+func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		request.Body = http.MaxBytesReader(w, request.Body, maxBodySize)
+		ctx, cancel := context.WithTimeout(request.Context(), directoryTimeout)
+		defer cancel()
+		reply, err := handler(ctx, request)
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		if err != nil {
+			g.refusedRequests.Add(1)
+			refusal := &join.Error{Status: http.StatusInternalServerError, Code: join.CodeInternal, Message: err.Error()}
+			errors.As(err, &refusal)
+			w.WriteHeader(refusal.Status)
+			reply = refusal
+		}
+		// Writing fails only if the client has gone.
+		_ = json.NewEncoder(w).Encode(reply)
+	}
+}
+
+func decodeBody[Body, Reply any](handle func(context.Context, Body) (Reply, error)) apiHandler {
+	return func(ctx context.Context, request *http.Request) (any, error) {
+		data, err := io.ReadAll(request.Body)
+		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+			return nil, newError(http.StatusRequestEntityTooLarge, join.CodeTooLarge, "request body exceeds %d bytes", maxBodySize)
+		}
+		var body Body
+		decoder := json.NewDecoder(bytes.NewReader(data))
+		decoder.DisallowUnknownFields()
+		if err == nil {
+			err = decoder.Decode(&body)
+		}
+		if err == nil && len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
+			err = errors.New("data follows the JSON object")
+		}
+		if err != nil {
+			return nil, newError(http.StatusBadRequest, join.CodeInvalidRequest, "invalid JSON request body: %s", err)
+		}
+		return handle(ctx, body)
+	}
+}
+
+func (g *Gateway) requireAdmin(handler apiHandler) apiHandler {
+	return func(ctx context.Context, request *http.Request) (any, error) {
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			return nil, newError(http.StatusUnauthorized, join.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
+		}
+		claims, err := g.verifyToken(token)
+		if err != nil {
+			return nil, err
+		}
+		if claims.Role != auth.RoleAdmin {
+			return nil, newError(http.StatusForbidden, join.CodeForbidden, "token has role %s, expected %s", claims.Role, auth.RoleAdmin)
+		}
+		return handler(ctx, request)
+	}
+}
+
+func newError(status int, code, format string, arguments ...any) error {
+	return &join.Error{Status: status, Code: code, Message: fmt.Sprintf(format, arguments...)}
+}

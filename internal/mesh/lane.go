@@ -1,0 +1,181 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/link"
+)
+
+type message struct {
+	sourcePort, destinationPort uint8
+	payload                     []byte
+	queuedAt                    time.Time
+}
+
+// lane is a bounded queue of messages to one node and the goroutine that keeps a connection for it.
+type lane struct {
+	mesh     *Mesh
+	node     link.NodeID
+	capacity int
+	wake     chan struct{}
+
+	mutex      sync.Mutex
+	queue      []message
+	queuedSize int
+}
+
+func (l *lane) enqueue(m message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	size := len(m.payload) + messageOverhead
+	if l.queuedSize+size > l.capacity {
+		l.mesh.queueFullDrops.Add(1)
+		return
+	}
+	l.queue, l.queuedSize = append(l.queue, m), l.queuedSize+size
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// takeQueue returns the queued messages and continues with the storage of spare.
+func (l *lane) takeQueue(spare []message) []message {
+	clear(spare)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	taken := l.queue
+	l.queue, l.queuedSize = spare[:0], 0
+	return taken
+}
+
+func (l *lane) dropExpiredMessages() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := 0
+	for ; count < len(l.queue) && time.Since(l.queue[count].queuedAt) > queueTimeout; count++ {
+		l.queuedSize -= len(l.queue[count].payload) + messageOverhead
+	}
+	l.queue = slices.Delete(l.queue, 0, count)
+	l.mesh.expiredDrops.Add(uint64(count))
+}
+
+func (l *lane) run(ctx context.Context) {
+	for {
+		connection := l.dialPeer(ctx)
+		if connection == nil {
+			return
+		}
+		// TLS 1.3 reports a refused client certificate only after the handshake, so a connection can
+		// fail at once. The timer paces that case.
+		earliestRedial := time.After(dialInterval)
+		err := l.useConnection(ctx, connection)
+		if ctx.Err() != nil {
+			return
+		}
+		l.mesh.disconnections.Add(1)
+		l.mesh.config.Logger.Info("control connection lost", "peer", l.node, "error", err)
+		<-earliestRedial
+	}
+}
+
+// dialPeer returns the first of overlapping dials to succeed, or nil once ctx is canceled.
+func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialer := tls.Dialer{Config: l.mesh.newTLSConfig(auth.GetServerName(l.node))}
+	address := l.mesh.config.Peers[l.node].String()
+	started := time.Now()
+	var warnOnce sync.Once
+	connections := make(chan *tls.Conn)
+	ticker := time.NewTicker(dialInterval)
+	defer ticker.Stop()
+	for {
+		l.mesh.group.Go(func() {
+			dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+			defer cancelDial()
+			connection, err := dialer.DialContext(dialContext, "tcp", address)
+			if err != nil {
+				if ctx.Err() == nil && time.Since(started) > dialTimeout {
+					warnOnce.Do(func() {
+						l.mesh.config.Logger.Warn("peer is unreachable", "peer", l.node, "address", address, "error", err)
+					})
+				}
+				return
+			}
+			select {
+			case connections <- connection.(*tls.Conn):
+			case <-ctx.Done():
+				connection.Close()
+			}
+		})
+		select {
+		case connection := <-connections:
+			return connection
+		case <-ticker.C:
+			l.dropExpiredMessages()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// useConnection sends until the connection fails or ctx is canceled, closes it, and returns the cause.
+func (l *lane) useConnection(ctx context.Context, connection *tls.Conn) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	// Closing the TCP connection interrupts a blocked write; closing the TLS one would write an alert.
+	context.AfterFunc(ctx, func() { connection.NetConn().Close() })
+	l.mesh.group.Go(func() { cancel(readProgressReports(connection)) })
+	cancel(l.writeMessages(ctx, connection))
+	return context.Cause(ctx)
+}
+
+func readProgressReports(connection *tls.Conn) error {
+	var reports [64]byte
+	for {
+		if err := connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+			return err
+		}
+		if _, err := connection.Read(reports[:]); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *lane) writeMessages(ctx context.Context, connection *tls.Conn) error {
+	writer := bufio.NewWriterSize(connection, bufferSize)
+	keepalive := time.NewTimer(keepaliveInterval)
+	defer keepalive.Stop()
+	var batch []message
+	for {
+		batch = l.takeQueue(batch)
+		l.mesh.sentMessages.Add(uint64(len(batch)))
+		if len(batch) == 0 {
+			select {
+			case <-l.wake:
+				continue
+			case <-keepalive.C:
+				batch = append(batch, message{})
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		for _, m := range batch {
+			header := binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(m.payload)))
+			// A bufio.Writer keeps its first error for Flush.
+			_, _ = writer.Write(append(header, m.sourcePort, m.destinationPort))
+			_, _ = writer.Write(m.payload)
+		}
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+		keepalive.Reset(keepaliveInterval)
+	}
+}

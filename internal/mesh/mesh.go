@@ -1,0 +1,187 @@
+// Package mesh implements link.Mesh over TCP with mutual TLS.
+//
+// A node sends only on connections that it dialed. Each message is a header (payload size as 32 bits
+// big-endian, source port, destination port) and a payload; an empty payload is a keepalive. The
+// receiver writes back a byte whenever it has made progress, and a sender that misses those bytes
+// redials instead of waiting for TCP's exponential backoff.
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+)
+
+// Size limits.
+const (
+	// MaxMessageSize bounds one message, and so the memory that a peer can make a node allocate for it.
+	MaxMessageSize = 256 << 20
+	// MaxOrderedSize is the largest message that keeps its order. Larger ones, which are snapshots,
+	// use a connection of their own, so that they delay no heartbeat.
+	MaxOrderedSize = 2 << 20
+
+	orderedQueueSize = 32 << 20
+	bulkQueueSize    = 2 * MaxMessageSize
+	// messageOverhead is charged per queued message, so that the byte limit also bounds their number.
+	messageOverhead = 64
+	headerSize      = 6
+	bufferSize      = 16 << 10
+)
+
+const (
+	keepaliveInterval = 100 * time.Millisecond
+	// silenceTimeout is the time without progress reports after which a sender redials.
+	silenceTimeout = 600 * time.Millisecond
+	// A new dial starts every dialInterval even while earlier ones are pending. Recovery after a
+	// partition then takes one interval, and a slow handshake still has dialTimeout to complete.
+	dialInterval = 150 * time.Millisecond
+	dialTimeout  = 2 * time.Second
+	// queueTimeout is how long a message waits for a connection. By then its sender has repeated it.
+	queueTimeout = time.Second
+	// receiveTimeout frees the connection of a sender that has gone.
+	receiveTimeout = 5 * time.Second
+)
+
+// Config describes a node's end of the mesh.
+type Config struct {
+	ListenAddress netip.AddrPort
+	// Peers maps each node that may be a source or destination to the address at which it is dialed.
+	Peers       map[link.NodeID]netip.AddrPort
+	Authority   *x509.CertPool
+	Certificate tls.Certificate
+	Logger      *slog.Logger
+}
+
+// Handler receives a message for a port of this node and takes ownership of it. It is called on one
+// goroutine per connection and must not block. It returns false if it dropped the message.
+type Handler func(from link.Address, port uint8, message []byte) bool
+
+// Stats counts messages, and drops by reason.
+type Stats struct {
+	SentMessages, ReceivedMessages uint64
+	// InvalidDrops counts messages that were empty, too large or for an unknown node.
+	InvalidDrops, QueueFullDrops, ExpiredDrops, HandlerDrops uint64
+	// Disconnections counts dialed connections that failed, and RejectedConnections accepted ones that
+	// did not authenticate.
+	Disconnections, RejectedConnections uint64
+}
+
+type laneKey struct {
+	node link.NodeID
+	bulk bool
+}
+
+// Mesh is one node's connections to the others. It is safe for concurrent use.
+type Mesh struct {
+	config   Config
+	listener net.Listener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	group    sync.WaitGroup
+
+	// mutex guards lanes, and orders the start of a lane's goroutine before Close waits for group.
+	mutex sync.Mutex
+	lanes map[laneKey]*lane
+
+	sentMessages, receivedMessages                           atomic.Uint64
+	invalidDrops, queueFullDrops, expiredDrops, handlerDrops atomic.Uint64
+	disconnections, rejectedConnections                      atomic.Uint64
+}
+
+// Listen binds the node's address. The mesh can send at once, and receives after Start.
+func Listen(config Config) (*Mesh, error) {
+	listener, err := net.Listen("tcp", config.ListenAddress.String())
+	if err != nil {
+		return nil, fmt.Errorf("bind control address: %w", err)
+	}
+	m := &Mesh{config: config, listener: listener, lanes: make(map[laneKey]*lane)}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m, nil
+}
+
+// Start passes received messages to handler until Close.
+func (m *Mesh) Start(handler Handler) { m.group.Go(func() { m.acceptConnections(handler) }) }
+
+// Close drops queued messages, and returns once every goroutine of the mesh has ended.
+func (m *Mesh) Close() {
+	m.mutex.Lock()
+	m.cancel()
+	m.mutex.Unlock()
+	m.listener.Close()
+	m.group.Wait()
+}
+
+// GetAddress returns the bound address.
+func (m *Mesh) GetAddress() netip.AddrPort { return m.listener.Addr().(*net.TCPAddr).AddrPort() }
+
+// Connect dials node ahead of the first message, which then needs no handshake. The peer dials back.
+func (m *Mesh) Connect(node link.NodeID) { m.getLane(laneKey{node: node}) }
+
+// GetPort returns the link.Mesh of the state machine at a port of this node.
+func (m *Mesh) GetPort(port uint8) link.Mesh { return sourcePort{m, port} }
+
+type sourcePort struct {
+	mesh *Mesh
+	port uint8
+}
+
+func (s sourcePort) Send(to link.Address, payload []byte) {
+	if len(payload) > 0 && len(payload) <= MaxMessageSize {
+		if l := s.mesh.getLane(laneKey{node: to.Node, bulk: len(payload) > MaxOrderedSize}); l != nil {
+			l.enqueue(message{sourcePort: s.port, destinationPort: to.Port, payload: payload, queuedAt: time.Now()})
+			return
+		}
+	}
+	s.mesh.invalidDrops.Add(1)
+}
+
+// getLane returns the lane for key and starts it on first use. It returns nil for an unknown node.
+func (m *Mesh) getLane(key laneKey) *lane {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if l := m.lanes[key]; l != nil {
+		return l
+	}
+	if _, isKnown := m.config.Peers[key.node]; !isKnown || m.ctx.Err() != nil {
+		return nil
+	}
+	l := &lane{mesh: m, node: key.node, capacity: orderedQueueSize, wake: make(chan struct{}, 1)}
+	if key.bulk {
+		l.capacity = bulkQueueSize
+	}
+	m.lanes[key] = l
+	m.group.Go(func() { l.run(m.ctx) })
+	return l
+}
+
+// GetStats returns the counters since Listen.
+func (m *Mesh) GetStats() Stats {
+	return Stats{
+		SentMessages: m.sentMessages.Load(), ReceivedMessages: m.receivedMessages.Load(),
+		InvalidDrops: m.invalidDrops.Load(), QueueFullDrops: m.queueFullDrops.Load(),
+		ExpiredDrops: m.expiredDrops.Load(), HandlerDrops: m.handlerDrops.Load(),
+		Disconnections: m.disconnections.Load(), RejectedConnections: m.rejectedConnections.Load(),
+	}
+}
+
+// newTLSConfig returns the settings of both sides, each of which trusts only the cluster's authority.
+func (m *Mesh) newTLSConfig(serverName string) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{m.config.Certificate},
+		RootCAs:                m.config.Authority,
+		ClientCAs:              m.config.Authority,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		ServerName:             serverName,
+		SessionTicketsDisabled: true,
+	}
+}

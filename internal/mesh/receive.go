@@ -1,0 +1,106 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func (m *Mesh) acceptConnections(handler Handler) {
+	config := m.newTLSConfig("")
+	for {
+		connection, err := m.listener.Accept()
+		if m.ctx.Err() != nil && err != nil {
+			return
+		}
+		if err != nil {
+			m.config.Logger.Warn("accepting a control connection failed", "error", err)
+			time.Sleep(dialInterval)
+			continue
+		}
+		m.group.Go(func() {
+			defer connection.Close()
+			defer context.AfterFunc(m.ctx, func() { connection.Close() })()
+			err := m.serveConnection(tls.Server(connection, config), handler)
+			m.config.Logger.Debug("accepted control connection ended", "address", connection.RemoteAddr(), "error", err)
+		})
+	}
+}
+
+func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
+	peer, err := m.authenticatePeer(connection)
+	if err != nil {
+		m.rejectedConnections.Add(1)
+		return err
+	}
+	// Most messages are answered, and the answer should not wait for a handshake.
+	m.Connect(peer)
+	reader := bufio.NewReaderSize(&progressReader{connection: connection}, bufferSize)
+	for {
+		received, err := readMessage(reader)
+		if err != nil {
+			return err
+		}
+		if len(received.payload) == 0 {
+			continue
+		}
+		m.receivedMessages.Add(1)
+		if !handler(link.Address{Node: peer, Port: received.sourcePort}, received.destinationPort, received.payload) {
+			m.handlerDrops.Add(1)
+		}
+	}
+}
+
+func (m *Mesh) authenticatePeer(connection *tls.Conn) (link.NodeID, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
+	defer cancel()
+	if err := connection.HandshakeContext(ctx); err != nil {
+		return 0, err
+	}
+	peer, err := auth.GetNodeID(connection.ConnectionState().PeerCertificates[0])
+	if _, isKnown := m.config.Peers[peer]; err == nil && !isKnown {
+		err = fmt.Errorf("node %d is not in the cluster file", peer)
+	}
+	return peer, err
+}
+
+func readMessage(reader io.Reader) (message, error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return message{}, err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > MaxMessageSize {
+		return message{}, fmt.Errorf("message has %d bytes, expected at most %d", size, MaxMessageSize)
+	}
+	received := message{sourcePort: header[4], destinationPort: header[5], payload: make([]byte, size)}
+	_, err := io.ReadFull(reader, received.payload)
+	return received, err
+}
+
+// progressReader reports progress to the sender as bytes arrive, also in the middle of a large message.
+type progressReader struct {
+	connection net.Conn
+	reportedAt time.Time
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	if now := time.Now(); now.Sub(r.reportedAt) >= keepaliveInterval/2 {
+		r.reportedAt = now
+		if err := r.connection.SetDeadline(now.Add(receiveTimeout)); err != nil {
+			return 0, err
+		}
+		if _, err := r.connection.Write([]byte{0}); err != nil {
+			return 0, err
+		}
+	}
+	return r.connection.Read(buffer)
+}

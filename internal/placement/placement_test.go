@@ -1,0 +1,153 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// newTopology returns regions "r0", "r1"... with one core each (IDs from 1) and relays (IDs from 100),
+// two to a machine.
+func newTopology(regionCount, relaysPerRegion int) (*Topology, map[link.NodeID]Node) {
+	topology, nodes := &Topology{ShardCount: 3}, make(map[link.NodeID]Node)
+	for index := range regionCount {
+		region := fmt.Sprint("r", index)
+		topology.Cores = append(topology.Cores, Node{ID: link.NodeID(index + 1), Region: region, Machine: region})
+		for relay := range relaysPerRegion {
+			topology.Relays = append(topology.Relays, Node{ID: link.NodeID(100 + len(topology.Relays)), Region: region, Machine: fmt.Sprint(region, "-", relay/2)})
+		}
+	}
+	for _, node := range slices.Concat(topology.Cores, topology.Relays) {
+		nodes[node.ID] = node
+	}
+	return topology, nodes
+}
+
+func TestPlaceClassBalancesShardsAndCores(t *testing.T) {
+	topology, nodes := newTopology(6, 1)
+	var running []link.ClassRoute
+	shardLoads, coreLoads := make(map[uint8]int), make(map[link.NodeID]int)
+	for range 36 {
+		shard, cores := topology.PlaceClass("", running)
+		if cores[1] == 0 || nodes[cores[0]].Region == nodes[cores[1]].Region {
+			t.Fatalf("cores %v are not in two regions", cores)
+		}
+		running = append(running, link.ClassRoute{Shard: shard, Cores: cores})
+		shardLoads[shard]++
+		coreLoads[cores[0]]++
+	}
+	if maxShard, maxCore := slices.Max(slices.Collect(maps.Values(shardLoads))), slices.Max(slices.Collect(maps.Values(coreLoads))); maxShard != 12 || maxCore > 7 {
+		t.Errorf("classes per shard = %v, per primary core = %v, expected 12 and at most 7", shardLoads, coreLoads)
+	}
+	if _, cores := topology.PlaceClass("r4", running); cores[0] != 5 {
+		t.Errorf("cores = %v, expected the primary in the teacher's region", cores)
+	}
+	single, _ := newTopology(1, 1)
+	if _, cores := single.PlaceClass("r9", nil); cores != [2]link.NodeID{1, 0} {
+		t.Errorf("cores = %v, expected the only core", cores)
+	}
+}
+
+func TestGetParentsBuildsTwoLevelTree(t *testing.T) {
+	for _, relaysPerRegion := range []int{1, 2, 3, 10} {
+		topology, nodes := newTopology(2, relaysPerRegion)
+		for id := range class.ID(20) {
+			route := link.ClassRoute{ID: id + 1, Cores: [2]link.NodeID{2, 1}}
+			isHub := func(relay link.NodeID) bool { return slices.Equal(topology.GetParents(relay, route), route.Cores[:]) }
+			hubTotal, videoChildCounts := 0, make(map[link.NodeID]int)
+			for _, relay := range topology.Relays {
+				if isHub(relay.ID) {
+					hubTotal++
+					continue
+				}
+				parents := topology.GetParents(relay.ID, route)
+				first, second := nodes[parents[0]], nodes[parents[1]]
+				if !isHub(first.ID) || !isHub(second.ID) || first.Region != relay.Region || second.Region != relay.Region ||
+					first.Machine == second.Machine || !slices.Equal(parents[2:], route.Cores[:]) {
+					t.Fatalf("edge %d has parents %v, expected its region's hubs on two machines, then the cores", relay.ID, parents)
+				}
+				if videoChildCounts[first.ID]++; videoChildCounts[first.ID] > (relaysPerRegion-1)/2 {
+					t.Fatalf("hub %d sends video to more than half of the edges", first.ID)
+				}
+			}
+			if expected := 2 * min(2, relaysPerRegion); hubTotal != expected {
+				t.Fatalf("class %d has %d hubs, expected %d", route.ID, hubTotal, expected)
+			}
+		}
+	}
+}
+
+func TestSmallClassUsesOneRelayAndSpreadsStandbys(t *testing.T) {
+	topology, nodes := newTopology(6, 50)
+	balancer := NewBalancer(topology)
+	actives, standbys := make(map[link.NodeID]int), make(map[link.NodeID]int)
+	for session := range uint64(packedViewersPerWorker) {
+		relays := balancer.AssignRelays(1, 7, "r2", session)
+		if nodes[relays[0]].Region != "r2" || nodes[relays[1]].Region == "r2" || len(slices.Compact(slices.Sorted(slices.Values(relays)))) != maxRelayCount {
+			t.Fatalf("relays = %v, expected %d distinct ones, the first in r2 and the second elsewhere", relays, maxRelayCount)
+		}
+		actives[relays[0]]++
+		standbys[relays[1]]++
+	}
+	if len(actives) != 1 || len(standbys) != standbyPoolSize {
+		t.Errorf("actives = %v, standbys = %v, expected 1 and %d relays", actives, standbys, standbyPoolSize)
+	}
+}
+
+func TestLoadIsBoundedPerWorkerWithDelayedReports(t *testing.T) {
+	topology, _ := newTopology(1, 10)
+	topology.Relays[0].WorkerCount = 3
+	balancer := NewBalancer(topology)
+	now, viewerCounts, reported := timeline.Instant(1), make(map[link.NodeID]int), make(map[link.NodeID]int)
+	const viewerTotal = 24000
+	for session := range uint64(viewerTotal) {
+		if session%1000 == 0 {
+			now = now.Add(ReportInterval)
+			for _, relay := range topology.Relays {
+				balancer.HandleReport(now, relay.ID, reported[relay.ID])
+			}
+			reported = maps.Clone(viewerCounts)
+		}
+		viewerCounts[balancer.AssignRelays(now, class.ID(1+session%5/4), "r0", session)[0]]++
+	}
+	for _, relay := range topology.Relays {
+		if perWorker, limit := viewerCounts[relay.ID]/max(1, relay.WorkerCount), viewerTotal/12*11/10; perWorker > limit {
+			t.Errorf("relay %d has %d viewers per worker, expected at most %d", relay.ID, perWorker, limit)
+		}
+	}
+}
+
+func TestSilentRelaysGetNoViewers(t *testing.T) {
+	topology, nodes := newTopology(2, 4)
+	balancer := NewBalancer(topology)
+	later := timeline.Instant(1).Add(reportTimeout)
+	for _, relay := range topology.Relays {
+		balancer.HandleReport(1, relay.ID, 0)
+		if relay.Region == "r1" {
+			balancer.HandleReport(later, relay.ID, 0)
+		}
+	}
+	relays := balancer.AssignRelays(later, 1, "r0", 1)
+	if len(relays) != 4 || slices.ContainsFunc(relays, func(id link.NodeID) bool { return nodes[id].Region == "r0" }) {
+		t.Errorf("relays = %v, expected the four of r1", relays)
+	}
+	if nodes[relays[0]].Machine == nodes[relays[1]].Machine {
+		t.Errorf("relays = %v, expected the standby on another machine", relays)
+	}
+	if relays := balancer.AssignRelays(later.Add(reportTimeout), 1, "r0", 2); nodes[relays[0]].Region != "r0" {
+		t.Errorf("relays = %v, expected one of r0 first when no relay reports", relays)
+	}
+}
+
+func BenchmarkAssignRelays(b *testing.B) {
+	topology, _ := newTopology(6, 50)
+	balancer := NewBalancer(topology)
+	for session := uint64(0); b.Loop(); session++ {
+		balancer.AssignRelays(1, class.ID(session%40), "r2", session)
+	}
+}
