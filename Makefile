@@ -1,0 +1,40 @@
+BINARY := bin/classroom
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+# These packages run whole classes. Under the race detector they would miss real-time deadlines or take
+# minutes, so they run without it, and one at a time.
+SYSTEM_PACKAGES := ./cmd/... ./internal/load/... ./internal/sim
+UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
+
+.PHONY: build run test test-unit test-system test-browser lint clean
+.NOTPARALLEL:
+
+build: web-build
+	go build -o bin/ ./cmd/classroom ./cmd/classroom-bench
+
+# Pass flags as in `make run ARGS="--port 9000"`.
+run: build
+	exec $(BINARY) dev $(ARGS)
+
+test: test-unit test-system test-browser
+
+test-unit:
+	go test -race $(UNIT_PACKAGES)
+
+test-system:
+	go test -p 1 $(SYSTEM_PACKAGES)
+
+test-browser: build web-test
+
+lint: $(GOLANGCI_LINT) web-lint
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...
+
+$(CURDIR)/.tools/golangci-lint-%/golangci-lint:
+	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+
+clean:
+	rm -rf bin .tools
+
+include web/web.mk

@@ -1,0 +1,218 @@
+// Package client joins a live class as a student or as its teacher. It delivers encoded frames and
+// events at the instants at which they are due; decoding and rendering are the caller's job.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/transport"
+	"zuhra.academy/classroom/internal/udp"
+)
+
+// callbackQueueLength holds several seconds of a full stage's frames.
+const callbackQueueLength = 8192
+
+// Errors that end a session.
+var (
+	ErrClosed        = errors.New("client is closed")
+	ErrSlowCallbacks = fmt.Errorf("client closed because %d callbacks were waiting to run", callbackQueueLength)
+)
+
+// ErrClassEnded is returned by calls that are waiting at PhaseEnded or are made after it.
+var ErrClassEnded = errors.New("the class has ended")
+
+// Options configures a session. Every field is optional.
+//
+// Callbacks run one at a time, in order, on one goroutine. They own their arguments and may call any
+// method of the Client, but a callback that blocks delays the frames after it.
+type Options struct {
+	// Region selects the relays. It defaults to the gateway's region.
+	Region string
+	// Video defaults to all layers of the teacher's video, and the speakers' video.
+	Video      *VideoPreference
+	HTTPClient *http.Client
+
+	// OnAudio plays frame now, time-scaled to last AudioFrameDuration / rate.
+	OnAudio func(frame *Frame, rate float64)
+	// OnVideo decodes frame with the decoder of frame.Stream, and shows it if display is set.
+	OnVideo func(frame *Frame, display bool)
+	// OnSnapshot replaces the stage and the board. Pass each later event to state.Apply.
+	OnSnapshot func(state *State)
+	OnEvent    func(event *Event)
+	OnPhase    func(phase Phase)
+}
+
+// Client is one person's session in one class. It is safe for concurrent use.
+type Client struct {
+	identity  Identity
+	options   Options
+	endpoint  *transport.Endpoint
+	callbacks chan func()
+	// session is canceled, with the reason as its cause, when the client closes.
+	session      context.Context
+	endSession   context.CancelCauseFunc
+	loopDone     chan struct{}
+	callbackDone chan struct{}
+
+	// participant and answers belong to the event loop. answers has an entry per unanswered request,
+	// and is nil once the class has ended.
+	participant *participant.Participant
+	answers     map[uint32]chan<- class.Answer
+
+	mutex sync.Mutex
+	phase Phase
+	// phaseChanged is closed and replaced at each change of phase.
+	phaseChanged chan struct{}
+}
+
+// Join presents token to the gateway and starts connecting to the class. ctx bounds only that HTTP
+// request. If the gateway refuses, the error is a *GatewayError. The caller must call Close.
+func Join(ctx context.Context, gatewayURL, token string, options Options) (*Client, error) {
+	certificate, err := auth.NewClientCertificate(time.Now())
+	if err != nil {
+		return nil, err
+	}
+	api := join.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient}
+	reply, err := api.Join(ctx, join.Request{Token: token, Fingerprint: auth.GetFingerprint(certificate.Leaf.Raw), Region: options.Region})
+	if err != nil {
+		return nil, fmt.Errorf("join class: %w", err)
+	}
+	poller, err := udp.NewPoller(udp.Options{})
+	if err != nil {
+		return nil, err
+	}
+	loop := transport.NewLoop(poller)
+	c := &Client{
+		identity:     reply.Identity,
+		options:      options,
+		endpoint:     loop.NewEndpoint(reply.GetDialConfig(certificate)),
+		callbacks:    make(chan func(), callbackQueueLength),
+		loopDone:     make(chan struct{}),
+		callbackDone: make(chan struct{}),
+		answers:      make(map[uint32]chan<- class.Answer),
+		phaseChanged: make(chan struct{}),
+	}
+	c.session, c.endSession = context.WithCancelCause(context.Background())
+	video := cmp.Or(options.Video, &VideoPreference{LayerCount: LayerCount, Students: true})
+	c.participant = participant.New(reply.GetParticipantConfig(*video), c.endpoint, output{c})
+	c.endpoint.Attach(c.participant)
+	go func() {
+		defer close(c.loopDone)
+		c.endSession(loop.Run(c.session))
+	}()
+	go c.runCallbacks()
+	return c, nil
+}
+
+func (c *Client) runCallbacks() {
+	defer close(c.callbackDone)
+	for c.session.Err() == nil {
+		select {
+		case callback := <-c.callbacks:
+			callback()
+		case <-c.session.Done():
+		}
+	}
+}
+
+// Close leaves the class and releases the client's sockets. It does not wait for a running callback.
+func (c *Client) Close() {
+	// The call fails only if the session has already ended.
+	_ = c.callParticipant(context.Background(), c.participant.Close)
+	c.endSession(ErrClosed)
+	<-c.loopDone
+}
+
+// Done returns a channel that is closed once the session has ended and its last callback has returned.
+func (c *Client) Done() <-chan struct{} { return c.callbackDone }
+
+// Err returns the reason why the session ended, or nil while it lasts.
+func (c *Client) Err() error { return context.Cause(c.session) }
+
+// GetIdentity returns the person that the token named.
+func (c *Client) GetIdentity() Identity { return c.identity }
+
+// GetStatus returns the phase, the delay and the quality of the connection.
+func (c *Client) GetStatus() (Status, error) {
+	return callForValue(c, c.participant.GetStatus)
+}
+
+// SetVideoPreference limits the video that the client receives.
+func (c *Client) SetVideoPreference(preference VideoPreference) error {
+	return c.callParticipant(context.Background(), func(now Instant) { c.participant.SetVideoPreference(now, preference) })
+}
+
+// PublishAudio sends one frame and reports whether it was sent, which requires PhaseOnStage.
+func (c *Client) PublishAudio(input AudioInput) (sent bool, err error) {
+	return callForValue(c, func(now Instant) bool {
+		_, _, sent := c.participant.PublishAudio(now, input)
+		return sent
+	})
+}
+
+// PublishVideo sends one frame and reports whether it was sent, which requires PhaseOnStage.
+func (c *Client) PublishVideo(input VideoInput) (sent bool, err error) {
+	return callForValue(c, func(now Instant) bool {
+		_, _, sent := c.participant.PublishVideo(now, input)
+		return sent
+	})
+}
+
+// WaitForPhase returns once the client is in phase. It can miss a phase that lasts only an instant;
+// Options.OnPhase reports every change.
+func (c *Client) WaitForPhase(ctx context.Context, phase Phase) error {
+	reached, err := c.waitUntilPhase(ctx, func(current Phase) bool { return current == phase || current == PhaseEnded })
+	if err == nil && reached != phase {
+		err = ErrClassEnded
+	}
+	return err
+}
+
+func (c *Client) waitUntilPhase(ctx context.Context, matches func(Phase) bool) (Phase, error) {
+	for {
+		c.mutex.Lock()
+		phase, changed := c.phase, c.phaseChanged
+		c.mutex.Unlock()
+		if matches(phase) {
+			return phase, nil
+		}
+		if _, err := receiveValue(ctx, c, changed); err != nil {
+			return phase, err
+		}
+	}
+}
+
+// callParticipant runs call on the event loop and waits for it.
+func (c *Client) callParticipant(ctx context.Context, call func(now Instant)) error {
+	if err := c.endpoint.Call(ctx, call); err != nil {
+		return cmp.Or(c.Err(), err)
+	}
+	return nil
+}
+
+func callForValue[T any](c *Client, call func(now Instant) T) (value T, err error) {
+	err = c.callParticipant(context.Background(), func(now Instant) { value = call(now) })
+	return value, err
+}
+
+// receiveValue waits for values until ctx is canceled or the session ends.
+func receiveValue[T any](ctx context.Context, c *Client, values <-chan T) (value T, err error) {
+	select {
+	case value = <-values:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-c.session.Done():
+		return value, c.Err()
+	}
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// ErrNotInvited reports that AcceptInvitation found no invitation, or that it ended before the grant.
+var ErrNotInvited = errors.New("the client holds no invitation to the stage")
+
+// RefusedError reports that floor control refused a request, which then had no effect.
+type RefusedError struct {
+	Refusal Refusal
+}
+
+var refusalDescriptions = map[Refusal]string{
+	RefusalForbidden:      "the token's role does not permit it",
+	RefusalInvalid:        "it is invalid",
+	RefusalStageFull:      "all student slots are taken",
+	RefusalAlreadyOnStage: "the user already holds a slot",
+	RefusalNotOnStage:     "the user holds no slot",
+	RefusalNoQuorum:       "floor control has no quorum",
+	RefusalClassEnded:     "the class has ended",
+	RefusalRateLimited:    "the client exceeded its request rate",
+}
+
+func (e *RefusedError) Error() string {
+	if description, isKnown := refusalDescriptions[e.Refusal]; isKnown {
+		return "request refused: " + description
+	}
+	return fmt.Sprintf("request refused with code %d", e.Refusal)
+}
+
+// submitRequest returns the final answer. If ctx is canceled first, the request may still take effect.
+func (c *Client) submitRequest(ctx context.Context, request class.Request) (class.Answer, error) {
+	answers, submitted := make(chan class.Answer, 1), make(chan error, 1)
+	err := c.callParticipant(ctx, func(now Instant) {
+		if c.answers == nil {
+			submitted <- ErrClassEnded
+			return
+		}
+		sequence, err := c.participant.Submit(now, request)
+		if err == nil {
+			c.answers[sequence] = answers
+		}
+		submitted <- err
+	})
+	if err == nil {
+		err = <-submitted
+	}
+	if err != nil {
+		return class.Answer{}, err
+	}
+	answer, err := receiveValue(ctx, c, answers)
+	if answer.Outcome == class.OutcomeRefused {
+		err = &RefusedError{Refusal: answer.Refusal}
+	} else if err == nil && answer.Outcome != class.OutcomeAccepted {
+		// The channel was closed without an answer.
+		err = ErrClassEnded
+	}
+	return answer, err
+}
+
+func (c *Client) submitCommand(ctx context.Context, kind class.RequestKind, user UserID) error {
+	_, err := c.submitRequest(ctx, class.Request{Kind: kind, User: user})
+	return err
+}
+
+// RaiseHand adds the student to the hand queue.
+//
+// Like every request method, it returns nil once the change is durable and a *RefusedError if there
+// was no change. After any other error, such as that of ctx, the change may still happen.
+func (c *Client) RaiseHand(ctx context.Context) error {
+	return c.submitCommand(ctx, class.RequestRaiseHand, "")
+}
+
+// LowerHand removes the student from the hand queue.
+func (c *Client) LowerHand(ctx context.Context) error {
+	return c.submitCommand(ctx, class.RequestLowerHand, "")
+}
+
+// AcceptInvitation consents to the invitation of PhaseInvited, and returns once the student is on stage.
+func (c *Client) AcceptInvitation(ctx context.Context) error {
+	if err := c.callParticipant(ctx, c.participant.Accept); err != nil {
+		return err
+	}
+	phase, err := c.waitUntilPhase(ctx, func(phase Phase) bool { return phase != PhaseInvited })
+	if err == nil && phase != PhaseOnStage {
+		err = ErrNotInvited
+	}
+	return err
+}
+
+// LeaveStage declines the student's invitation or gives up the slot.
+func (c *Client) LeaveStage(ctx context.Context) error {
+	return c.submitCommand(ctx, class.RequestLeave, "")
+}
+
+// InviteStudent reserves a slot for user. Only the teacher may call it.
+func (c *Client) InviteStudent(ctx context.Context, user UserID) error {
+	return c.submitCommand(ctx, class.RequestInvite, user)
+}
+
+// DemoteStudent frees the slot of user. Only the teacher may call it.
+func (c *Client) DemoteStudent(ctx context.Context, user UserID) error {
+	return c.submitCommand(ctx, class.RequestDemote, user)
+}
+
+// LowerAllHands empties the hand queue. Only the teacher may call it.
+func (c *Client) LowerAllHands(ctx context.Context) error {
+	return c.submitCommand(ctx, class.RequestLowerAllHands, "")
+}
+
+// ListHands returns one page of the hand queue from offset, and the queue's length. Only the teacher
+// may call it.
+func (c *Client) ListHands(ctx context.Context, offset int) (hands []Hand, handCount int, err error) {
+	answer, err := c.submitRequest(ctx, class.Request{Kind: class.RequestListHands, Offset: uint32(offset)})
+	return answer.Hands, int(answer.HandCount), err
+}
+
+// UpdateBoard applies operation and returns the index of its event. Only the teacher may call it.
+func (c *Client) UpdateBoard(ctx context.Context, operation BoardOperation) (EventIndex, error) {
+	// The request outlives this call if ctx is canceled.
+	operation.Points = slices.Clone(operation.Points)
+	answer, err := c.submitRequest(ctx, class.Request{Kind: class.RequestBoard, Board: operation})
+	return answer.Index, err
+}

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Types of the state machine and the protocol, which their own packages document.
+type (
+	Instant   = timeline.Instant
+	ClassTime = timeline.ClassTime
+
+	Frame           = wire.Frame
+	StreamID        = wire.StreamID
+	AudioInput      = participant.AudioInput
+	VideoInput      = participant.VideoInput
+	VideoPreference = participant.VideoPreference
+	Phase           = participant.Phase
+	Status          = participant.Status
+
+	UserID             = class.UserID
+	Slot               = class.Slot
+	State              = class.State
+	Event              = class.Event
+	EventIndex         = class.EventIndex
+	EventKind          = class.EventKind
+	ReleaseReason      = class.ReleaseReason
+	BoardOperation     = class.BoardOperation
+	BoardOperationKind = class.BoardOperationKind
+	Stroke             = class.Stroke
+	Point              = class.Point
+	Hand               = class.Hand
+	Refusal            = class.Refusal
+
+	// Identity is the person that a token names.
+	Identity = join.Identity
+	// GatewayError is a gateway's refusal of a join, such as for an expired token.
+	GatewayError = join.Error
+)
+
+// Constants of the media formats.
+const (
+	AudioFrameDuration = wire.AudioFrameDuration
+	LayerCount         = wire.LayerCount
+	TeacherSlot        = class.TeacherSlot
+)
+
+// Values of Phase.
+const (
+	PhaseConnecting = participant.PhaseConnecting
+	PhaseAudience   = participant.PhaseAudience
+	PhaseInvited    = participant.PhaseInvited
+	PhaseOnStage    = participant.PhaseOnStage
+	PhaseReturning  = participant.PhaseReturning
+	PhaseEnded      = participant.PhaseEnded
+)
+
+// Values of EventKind.
+const (
+	EventInvite  = class.EventInvite
+	EventGrant   = class.EventGrant
+	EventRelease = class.EventRelease
+	EventBoard   = class.EventBoard
+	EventEnd     = class.EventEnd
+)
+
+// Values of ReleaseReason.
+const (
+	ReleaseDemoted      = class.ReleaseDemoted
+	ReleaseLeft         = class.ReleaseLeft
+	ReleaseExpired      = class.ReleaseExpired
+	ReleaseDisconnected = class.ReleaseDisconnected
+)
+
+// Values of BoardOperationKind.
+const (
+	BoardDraw     = class.BoardDraw
+	BoardErase    = class.BoardErase
+	BoardUndo     = class.BoardUndo
+	BoardClear    = class.BoardClear
+	BoardShowPage = class.BoardShowPage
+)
+
+// Values of Refusal.
+const (
+	RefusalForbidden      = class.RefusalForbidden
+	RefusalInvalid        = class.RefusalInvalid
+	RefusalStageFull      = class.RefusalStageFull
+	RefusalAlreadyOnStage = class.RefusalAlreadyOnStage
+	RefusalNotOnStage     = class.RefusalNotOnStage
+	RefusalNoQuorum       = class.RefusalNoQuorum
+	RefusalClassEnded     = class.RefusalClassEnded
+	RefusalRateLimited    = class.RefusalRateLimited
+)
+
+// ReadClock returns the current time on the clock of AudioInput.Capture and VideoInput.Capture.
+func ReadClock() Instant { return udp.Now() }

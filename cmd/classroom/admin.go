@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/join"
+)
+
+const (
+	// gatewayTimeout exceeds the time for which a gateway waits for floor control.
+	gatewayTimeout     = 10 * time.Second
+	adminTokenLifetime = time.Hour
+)
+
+type tokenCommand struct {
+	configFlag
+	Role     auth.Role     `enum:"student,teacher,admin" default:"student" help:"One of ${enum}."`
+	Class    string        `help:"Name of the class. Required except for role admin."`
+	User     class.UserID  `required:"" help:"The person's unique ID."`
+	Name     string        `help:"Display name. Defaults to the user ID."`
+	Lifetime time.Duration `default:"12h" help:"Time until the token expires."`
+}
+
+func (c *tokenCommand) Run() error {
+	if c.Lifetime <= 0 {
+		return fmt.Errorf("--lifetime is %s, expected a positive duration", c.Lifetime)
+	}
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	token, err := signToken(cluster, auth.Claims{Class: c.Class, Role: c.Role, User: c.User, Name: c.Name, Expiry: time.Now().Add(c.Lifetime)})
+	if err != nil {
+		return err
+	}
+	fmt.Println(token)
+	return nil
+}
+
+func signToken(cluster *config.Cluster, claims auth.Claims) (string, error) {
+	key, err := cluster.LoadTokenSigningKey()
+	if err != nil {
+		return "", fmt.Errorf("load the token signing key: %w", err)
+	}
+	return auth.SignToken(key, claims)
+}
+
+type classCommand struct {
+	configFlag
+	Create createClassCommand `cmd:"" help:"Create a class, unless it is already running."`
+	List   listClassesCommand `cmd:"" help:"List the running classes."`
+	End    endClassCommand    `cmd:"" help:"End a class."`
+}
+
+// callGateway runs call with an admin token against each gateway in turn, until one gives an answer.
+func (c *classCommand) callGateway(call func(*join.Client) error) error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	token, err := signToken(cluster, auth.Claims{Role: auth.RoleAdmin, User: "cli", Expiry: time.Now().Add(adminTokenLifetime)})
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, gateway := range cluster.GetNodes(config.RoleGateway) {
+		err := call(&join.Client{GatewayURL: gateway.GetURL(), AdminToken: token, HTTPClient: &http.Client{Timeout: gatewayTimeout}})
+		if refusal, isRefusal := errors.AsType[*join.Error](err); err == nil || isRefusal && refusal.Code != join.CodeUnavailable {
+			return err
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", gateway.Name, err))
+	}
+	return errors.Join(failures...)
+}
+
+type createClassCommand struct {
+	Name   string `arg:"" help:"Name that tokens use for the class."`
+	Region string `help:"The teacher's region, which gets the primary core."`
+}
+
+func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {
+	return parent.callGateway(func(api *join.Client) error {
+		created, err := api.CreateClass(ctx, join.CreateClassRequest{Name: c.Name, Region: c.Region})
+		if err != nil {
+			return err
+		}
+		return printClasses(created)
+	})
+}
+
+type listClassesCommand struct{}
+
+func (listClassesCommand) Run(ctx context.Context, parent *classCommand) error {
+	return parent.callGateway(func(api *join.Client) error {
+		classes, err := api.ListClasses(ctx)
+		if err != nil {
+			return err
+		}
+		return printClasses(classes...)
+	})
+}
+
+type endClassCommand struct {
+	Name string `arg:"" help:"Name of the class."`
+}
+
+func (c *endClassCommand) Run(ctx context.Context, parent *classCommand) error {
+	return parent.callGateway(func(api *join.Client) error { return api.EndClass(ctx, c.Name) })
+}
+
+func printClasses(classes ...join.Class) error {
+	rows := []string{"NAME\tID\tSHARD\tCORES\tCREATED"}
+	for _, c := range classes {
+		created := time.Unix(int64(c.StartUnixSeconds), 0).Format(time.RFC3339)
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d,%d\t%s", c.Name, c.ID, c.Shard, c.Cores[0], c.Cores[1], created))
+	}
+	return printTable(rows)
+}

@@ -1,0 +1,63 @@
+// Command classroom runs one node of a live classroom cluster, a whole cluster for development, and the
+// operator's commands. docs/operations.md describes them.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/node"
+)
+
+type commandLine struct {
+	LogLevel slog.Level `default:"info" help:"Lowest level to log: debug, info, warn or error."`
+
+	Dev   devCommand   `cmd:"" help:"Run a cluster on loopback with a demo class."`
+	Init  initCommand  `cmd:"" help:"Create the cluster file, certificates and keys for a list of machines."`
+	Token tokenCommand `cmd:"" help:"Print a signed token."`
+	Class classCommand `cmd:"" help:"Create, list and end classes."`
+
+	Gateway nodeCommand `cmd:"" group:"Nodes:" help:"Serve the web client and the HTTP API."`
+	Floor   nodeCommand `cmd:"" group:"Nodes:" help:"Run a replica of floor control."`
+	Core    nodeCommand `cmd:"" group:"Nodes:" help:"Forward the teacher and the stage."`
+	Relay   nodeCommand `cmd:"" group:"Nodes:" help:"Fan classes out to viewers."`
+}
+
+// configFlag is the flag of every command that reads the cluster file.
+type configFlag struct {
+	Config string `short:"c" default:"cluster.yaml" env:"CLASSROOM_CONFIG" help:"Path of the cluster file."`
+}
+
+type nodeCommand struct {
+	configFlag
+	Node string `arg:"" help:"Name or ID of the node in the cluster file."`
+}
+
+func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context, logger *slog.Logger) error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	self, err := cluster.FindNode(config.Role(parsed.Selected().Name), c.Node)
+	if err != nil {
+		return err
+	}
+	return node.Run(ctx, cluster, self, logger)
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+	var arguments commandLine
+	parsed := kong.Parse(&arguments, kong.Name("classroom"), kong.Description("A live classroom platform."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: arguments.LogLevel}))
+	parsed.FatalIfErrorf(parsed.Run(logger, arguments.LogLevel))
+}

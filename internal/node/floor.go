@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/replica"
+)
+
+// floorStats also counts the Raft groups of one floor node.
+type floorStats struct {
+	replica.ServerStats
+	GroupCount, LedGroupCount, LeaderlessGroupCount int
+}
+
+func (p *process) startFloor(ctx context.Context) (role, error) {
+	dataDirectory := p.cluster.GetDataDirectory(p.self)
+	server, err := replica.Open(replica.Config{
+		Self:      p.self.ID,
+		Shards:    p.cluster.Floor.Shards,
+		Directory: p.cluster.Floor.Directory,
+		Logger:    p.logger,
+	}, dataDirectory, p.mesh.GetPort(0))
+	if err != nil {
+		return role{}, fmt.Errorf("open data directory %s: %w", dataDirectory, err)
+	}
+	p.startTask(ctx, server.Run)
+	p.mesh.Start(func(from link.Address, _ uint8, message []byte) bool {
+		server.Deliver(from, message)
+		return true
+	})
+	return role{
+		isReady: func() bool {
+			groups := server.GetStatus()
+			return !slices.ContainsFunc(groups, func(group replica.GroupStatus) bool { return group.Leader == 0 })
+		},
+		getStats: func(context.Context) (map[string]any, error) {
+			stats := floorStats{ServerStats: server.GetStats()}
+			for _, group := range server.GetStatus() {
+				stats.GroupCount++
+				if group.IsLeader {
+					stats.LedGroupCount++
+				} else if group.Leader == 0 {
+					stats.LeaderlessGroupCount++
+				}
+			}
+			return map[string]any{"floor": stats}, nil
+		},
+		getStatus: func(context.Context) (any, error) { return server.GetStatus(), nil },
+	}, nil
+}

@@ -1,0 +1,147 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floorclient"
+	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/web"
+)
+
+// Mesh ports of a gateway. A load report is the relay's viewer count as a varint.
+const (
+	directoryPort  = 0
+	loadReportPort = 1
+)
+
+const directoryQueueLength = 256
+
+func (p *process) startGateway(ctx context.Context) (role, error) {
+	directory := &directoryDriver{
+		client: floorclient.NewDirectory(p.getFloorConfig(), p.mesh.GetPort(directoryPort), rand.Uint64()),
+		calls:  make(chan func(timeline.Instant), directoryQueueLength),
+	}
+	server := gateway.New(gateway.Config{
+		Cluster:   p.cluster,
+		Self:      p.self,
+		TokenKey:  p.secrets.TokenKey,
+		Tickets:   p.secrets.Tickets,
+		Directory: directory,
+		Web:       web.NewHandler(),
+	})
+	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
+		if port == directoryPort {
+			return directory.deliverMessage(from, message)
+		}
+		reader := codec.NewReader(message)
+		viewerCount := int(reader.ReadUint(math.MaxInt32))
+		if port != loadReportPort || reader.Err() != nil {
+			return false
+		}
+		server.HandleLoadReport(from.Node, viewerCount)
+		return true
+	})
+	p.startTask(ctx, directory.run)
+	p.startTask(ctx, func(ctx context.Context) error {
+		server.Run(ctx)
+		return nil
+	})
+	return role{
+		isReady: server.IsReady,
+		getStats: func(context.Context) (map[string]any, error) {
+			return map[string]any{"gateway": server.GetStats()}, nil
+		},
+		getStatus: func(context.Context) (any, error) { return flattenStats(server.GetStats()), nil },
+	}, p.startHTTPServer(ctx, "HTTP", p.self.GetHTTPListenAddress(), server)
+}
+
+// directoryDriver runs the directory client on one goroutine and implements gateway.Directory on it.
+type directoryDriver struct {
+	client *floorclient.Directory
+	calls  chan func(now timeline.Instant)
+}
+
+func (d *directoryDriver) run(ctx context.Context) error {
+	for {
+		var timeout <-chan time.Time
+		if deadline := d.client.Advance(udp.Now()); deadline != timeline.Never {
+			timeout = time.After(deadline.Sub(udp.Now()))
+		}
+		select {
+		case call := <-d.calls:
+			call(udp.Now())
+		case <-timeout:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (d *directoryDriver) deliverMessage(from link.Address, message []byte) bool {
+	select {
+	case d.calls <- func(now timeline.Instant) { d.client.HandleMessage(now, from, message) }:
+		return true
+	default:
+		return false
+	}
+}
+
+// callDirectory starts an operation on the driver's goroutine and waits for its callback.
+func callDirectory[T any](ctx context.Context, d *directoryDriver, start func(timeline.Instant, func(T, error))) (value T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	select {
+	case d.calls <- func(now timeline.Instant) { start(now, func(value T, err error) { results <- result{value, err} }) }:
+	case <-ctx.Done():
+	}
+	select {
+	case received := <-results:
+		return received.value, received.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+func (d *directoryDriver) CreateClass(ctx context.Context, name string, route link.ClassRoute) (join.Class, error) {
+	record, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+		d.client.CreateClass(now, name, route, done)
+	})
+	if errors.Is(err, floorclient.ErrClassExists) {
+		err = nil
+	}
+	return join.NewClass(record.Name, record.Route), err
+}
+
+func (d *directoryDriver) ListClasses(ctx context.Context) ([]join.Class, error) {
+	records, err := callDirectory(ctx, d, d.client.ListClasses)
+	var classes []join.Class
+	for _, record := range records {
+		if !record.Ended {
+			classes = append(classes, join.NewClass(record.Name, record.Route))
+		}
+	}
+	return classes, err
+}
+
+func (d *directoryDriver) EndClass(ctx context.Context, name string) (found bool, err error) {
+	_, err = callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+		d.client.EndClass(now, name, done)
+	})
+	if errors.Is(err, floorclient.ErrClassNotFound) || errors.Is(err, floorclient.ErrClassName) {
+		return false, nil
+	}
+	return err == nil, err
+}

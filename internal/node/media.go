@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/relay"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport"
+	"zuhra.academy/classroom/internal/udp"
+)
+
+// mediaMachine is a core or a relay worker.
+type mediaMachine[Stats any] interface {
+	link.Machine
+	link.MessageHandler
+	GetStats() Stats
+}
+
+// mediaServer runs one machine per worker of a transport.Server. A worker's index is its mesh port.
+type mediaServer[Stats any] struct {
+	server   *transport.Server
+	machines []mediaMachine[Stats]
+}
+
+func (p *process) startCore(ctx context.Context) (role, error) {
+	media, err := startMediaServer(ctx, p, func(_ link.Address, network link.Network, mesh link.Mesh) mediaMachine[core.Stats] {
+		return core.New(core.Config{Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime}, network, mesh)
+	})
+	if err != nil {
+		return role{}, err
+	}
+	return media.getRole(p.self.Role), nil
+}
+
+func (p *process) startRelay(ctx context.Context) (role, error) {
+	topology := p.cluster.GetTopology()
+	media, err := startMediaServer(ctx, p, func(self link.Address, network link.Network, mesh link.Mesh) mediaMachine[relay.Stats] {
+		return relay.NewWorker(relay.Config{
+			Self:        self,
+			WorkerCount: p.self.GetWorkerCount(),
+			Floor:       p.getFloorConfig(),
+			GetParents:  func(route link.ClassRoute) []link.NodeID { return topology.GetParents(p.self.ID, route) },
+		}, network, mesh)
+	})
+	if err != nil {
+		return role{}, err
+	}
+	p.startTask(ctx, func(ctx context.Context) error { return p.reportLoad(ctx, media) })
+	return media.getRole(p.self.Role), nil
+}
+
+// reportLoad sends the viewer count to every gateway. The count comes from the workers' event loops, so
+// a relay with a stuck worker stops reporting and gets no new viewers.
+func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats]) error {
+	gateways, port := p.cluster.GetNodes(config.RoleGateway), p.mesh.GetPort(0)
+	ticker := time.NewTicker(placement.ReportInterval)
+	defer ticker.Stop()
+	for {
+		if workers, err := media.getMachineStats(ctx); err == nil {
+			viewerCount := 0
+			for _, stats := range workers {
+				viewerCount += stats.ViewerCount
+			}
+			for _, gateway := range gateways {
+				port.Send(link.Address{Node: gateway.ID, Port: loadReportPort}, codec.AppendUint(nil, viewerCount))
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func startMediaServer[Stats any](
+	ctx context.Context, p *process, newMachine func(link.Address, link.Network, link.Mesh) mediaMachine[Stats],
+) (*mediaServer[Stats], error) {
+	server, err := transport.Listen(transport.ServerConfig{
+		Node:        p.self.ID,
+		Address:     p.self.GetMediaListenAddress(),
+		WorkerCount: p.self.GetWorkerCount(),
+		Certificate: p.secrets.Certificate,
+		OpenTicket:  p.openTicket,
+		VerifyNode:  p.verifyNode,
+		Resolve:     p.resolveNode,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("bind media address: %w", err)
+	}
+	media := &mediaServer[Stats]{server: server}
+	for index := range p.self.GetWorkerCount() {
+		self, endpoint := link.Address{Node: p.self.ID, Port: uint8(index)}, server.GetEndpoint(index)
+		machine := newMachine(self, endpoint, p.mesh.GetPort(self.Port))
+		media.machines = append(media.machines, machine)
+		endpoint.Attach(machine)
+	}
+	p.startTask(ctx, server.Run)
+	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
+		return int(port) < len(media.machines) &&
+			server.GetEndpoint(int(port)).Post(func(now timeline.Instant) { media.machines[port].HandleMessage(now, from, message) })
+	})
+	return media, nil
+}
+
+func (m *mediaServer[Stats]) getMachineStats(ctx context.Context) ([]Stats, error) {
+	stats := make([]Stats, len(m.machines))
+	for index, machine := range m.machines {
+		if err := m.server.GetEndpoint(index).Call(ctx, func(timeline.Instant) { stats[index] = machine.GetStats() }); err != nil {
+			return nil, fmt.Errorf("read the counters of worker %d: %w", index, err)
+		}
+	}
+	return stats, nil
+}
+
+func (m *mediaServer[Stats]) getRole(name config.Role) role {
+	return role{
+		// Media never waits for the control plane.
+		isReady: func() bool { return true },
+		getStats: func(ctx context.Context) (map[string]any, error) {
+			stats, err := m.getMachineStats(ctx)
+			network := m.server.GetStats()
+			return map[string]any{string(name): stats, "transport": network, "transport_arrays": getTransportMetrics(&network)}, err
+		},
+		getStatus: func(ctx context.Context) (any, error) {
+			stats, err := m.getMachineStats(ctx)
+			return flattenStats(stats), err
+		},
+	}
+}
+
+func (p *process) openTicket(sealed string) (transport.Admission, error) {
+	ticket, err := p.secrets.Tickets.Open(sealed, time.Now())
+	if err != nil {
+		return transport.Admission{}, err
+	}
+	return transport.Admission{
+		Identity:    ticket.Identity,
+		Fingerprint: ticket.Certificate,
+		Password:    p.secrets.Tickets.GetICEPassword(sealed),
+	}, nil
+}
+
+func (p *process) verifyNode(chain [][]byte, expected link.NodeID) error {
+	if len(chain) == 0 {
+		return errors.New("peer sent no certificate")
+	}
+	node, err := auth.VerifyNodeCertificate(p.secrets.Authority, chain[0], time.Now())
+	if err == nil && node != expected {
+		err = fmt.Errorf("certificate names node %d, expected %d", node, expected)
+	}
+	return err
+}
+
+// resolveNode seals this node's own ticket for a connection to target.
+func (p *process) resolveNode(target link.Address, route link.ClassRoute) (transport.DialTarget, error) {
+	peer := p.cluster.GetNode(target.Node)
+	if peer == nil || !peer.MediaAddress.IsValid() {
+		return transport.DialTarget{}, fmt.Errorf("the cluster file has no core or relay with ID %d", target.Node)
+	}
+	now := time.Now()
+	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
+		Identity:    link.Identity{Class: route, Role: link.RoleNode, Node: p.self.ID, Session: uint64(now.UnixNano())},
+		Expiry:      now.Add(auth.TicketLifetime),
+		Certificate: p.self.Fingerprint.GetPrefix(),
+	})
+	return transport.DialTarget{Address: peer.MediaAddress, Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket)}, err
+}

@@ -1,0 +1,155 @@
+// Package node runs one role as a process: it connects the role's state machines to the transport,
+// the mesh and the disk, and serves readiness, metrics and profiles.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floorclient"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/mesh"
+)
+
+const (
+	// httpReadTimeout allows for TCP's retransmission delays on a phone with 40% loss.
+	httpReadTimeout     = time.Minute
+	httpIdleTimeout     = 2 * time.Minute
+	httpShutdownTimeout = time.Second
+	maxHeaderSize       = 32 << 10
+)
+
+// process holds what every role has.
+type process struct {
+	cluster *config.Cluster
+	self    *config.Node
+	secrets *config.Secrets
+	logger  *slog.Logger
+	mesh    *mesh.Mesh
+	// tasks end when the context passed to the role's start function is canceled. The first failure
+	// cancels that context.
+	tasks *errgroup.Group
+}
+
+// role is a started role as the debug server sees it. Its functions are safe for concurrent use.
+type role struct {
+	isReady func() bool
+	// getStats returns structs of counters by metric prefix. See statsCollector.
+	getStats func(ctx context.Context) (map[string]any, error)
+	// getStatus returns the role's part of the reply to GET /status.
+	getStatus func(ctx context.Context) (any, error)
+}
+
+// Run runs the node self until ctx is canceled, and then returns nil, or until it fails.
+func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger) error {
+	p := &process{cluster: cluster, self: self, logger: logger.With("node", self.Name)}
+	var err error
+	if p.secrets, err = cluster.LoadSecrets(self); err != nil {
+		return fmt.Errorf("load secrets: %w", err)
+	}
+	peers := make(map[link.NodeID]netip.AddrPort)
+	for _, node := range cluster.Nodes {
+		peers[node.ID] = node.ControlAddress
+	}
+	p.mesh, err = mesh.Listen(mesh.Config{
+		ListenAddress: self.GetControlListenAddress(),
+		Peers:         peers,
+		Authority:     p.secrets.Authority,
+		Certificate:   p.secrets.Certificate,
+		Logger:        p.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer p.mesh.Close()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.tasks, ctx = errgroup.WithContext(ctx)
+	if err := p.startRole(ctx); err != nil {
+		cancel()
+		return errors.Join(err, p.tasks.Wait())
+	}
+	p.logger.Info("node started", "id", self.ID, "role", self.Role, "region", self.Region)
+	if err := p.tasks.Wait(); err != nil {
+		return err
+	}
+	p.logger.Info("node stopped")
+	return nil
+}
+
+func (p *process) startRole(ctx context.Context) error {
+	started, err := map[config.Role]func(context.Context) (role, error){
+		config.RoleGateway: p.startGateway,
+		config.RoleFloor:   p.startFloor,
+		config.RoleCore:    p.startCore,
+		config.RoleRelay:   p.startRelay,
+	}[p.self.Role](ctx)
+	if err != nil {
+		return err
+	}
+	// Every role talks to floor control, and its first request should not wait for a handshake.
+	for _, floor := range p.cluster.GetNodes(config.RoleFloor) {
+		if floor.ID != p.self.ID {
+			p.mesh.Connect(floor.ID)
+		}
+	}
+	if !p.self.DebugAddress.IsValid() {
+		return nil
+	}
+	return p.startHTTPServer(ctx, "debug", p.self.DebugAddress, p.newDebugHandler(started))
+}
+
+// startTask runs a function that returns when ctx is canceled, with nil or with ctx's error.
+func (p *process) startTask(ctx context.Context, run func(context.Context) error) {
+	p.tasks.Go(func() error {
+		if err := run(ctx); !errors.Is(err, context.Canceled) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (p *process) startHTTPServer(ctx context.Context, purpose string, address netip.AddrPort, handler http.Handler) error {
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return fmt.Errorf("bind %s address: %w", purpose, err)
+	}
+	server := &http.Server{
+		Handler:        handler,
+		ReadTimeout:    httpReadTimeout,
+		IdleTimeout:    httpIdleTimeout,
+		MaxHeaderBytes: maxHeaderSize,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ErrorLog:       slog.NewLogLogger(p.logger.Handler(), slog.LevelWarn),
+	}
+	p.tasks.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	p.tasks.Go(func() error {
+		<-ctx.Done()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), httpShutdownTimeout)
+		defer cancel()
+		if server.Shutdown(ctx) != nil {
+			return server.Close()
+		}
+		return nil
+	})
+	return nil
+}
+
+func (p *process) getFloorConfig() floorclient.Config {
+	return floorclient.Config{Shards: p.cluster.Floor.Shards, Directory: p.cluster.Floor.Directory}
+}
