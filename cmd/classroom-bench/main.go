@@ -1,0 +1,60 @@
+// Command classroom-bench runs scenarios on real processes or in the simulator, and checks what the
+// clients played against the targets. See docs/benchmarks.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"zuhra.academy/classroom/internal/scenario"
+)
+
+// errNotPassed follows a table that has already named the causes.
+var errNotPassed = errors.New("the scenario did not pass")
+
+type commandLine struct {
+	Run      runCommand      `cmd:"" help:"Run a scenario on real processes."`
+	Sim      simCommand      `cmd:"" help:"Run a scenario in virtual time."`
+	Capacity capacityCommand `cmd:"" help:"Find the largest audience per server core at which a scenario passes."`
+	Generate generateCommand `cmd:"" help:"Run one share of a scenario's clients. The run command starts it." hidden:""`
+}
+
+// scenarioFlags selects the workload.
+type scenarioFlags struct {
+	Scenario string  `arg:"" help:"Scenario file." type:"existingfile"`
+	Seed     *uint64 `help:"Replace the file's seed."`
+	Viewers  int     `help:"Scale the classes to this many viewers in total." placeholder:"COUNT"`
+}
+
+// loadScenario applies Seed. The caller applies Viewers.
+func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
+	s, err := scenario.Load(f.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	if f.Seed != nil {
+		s.Seed = *f.Seed
+	}
+	if f.Viewers < 0 || f.Viewers > scenario.MaxViewerCount {
+		return nil, fmt.Errorf("--viewers is %d, expected 1 to %d", f.Viewers, scenario.MaxViewerCount)
+	}
+	return s, nil
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	parsed := kong.Parse(new(commandLine), kong.Name("classroom-bench"), kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Description("Plays teachers and students over impaired links, injects faults, and checks what each client played."))
+	err := parsed.Run()
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	stop()
+	parsed.FatalIfErrorf(err)
+}

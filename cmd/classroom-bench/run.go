@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"zuhra.academy/classroom/internal/load"
+	"zuhra.academy/classroom/internal/scenario"
+)
+
+// processFlags configures the processes of a run.
+type processFlags struct {
+	Binary     string `help:"The classroom executable. By default it is beside this one." placeholder:"FILE"`
+	Generators int    `help:"Use at least this many generator processes." placeholder:"COUNT"`
+	NoGRO      bool   `help:"Receive without UDP_GRO, which raises the servers' cost on loopback." name:"no-gro"`
+}
+
+func (f *processFlags) getOptions(workload *scenarioFlags, startsCluster bool) (options load.Options, err error) {
+	options = load.Options{
+		ScenarioPath: workload.Scenario, ViewerCount: workload.Viewers,
+		GeneratorCount: f.Generators, DisableGRO: f.NoGRO, Progress: os.Stderr,
+	}
+	if options.Scenario, err = workload.loadScenario(); err != nil {
+		return options, err
+	}
+	if options.GeneratorBinary, err = os.Executable(); err != nil || !startsCluster {
+		return options, err
+	}
+	if options.ServerBinary, err = exec.LookPath(cmp.Or(f.Binary, filepath.Join(filepath.Dir(options.GeneratorBinary), "classroom"))); err != nil {
+		return options, fmt.Errorf("find the classroom executable (run `make build`, or pass --binary): %w", err)
+	}
+	return options, nil
+}
+
+// reportFlags selects the output.
+type reportFlags struct {
+	Report  string `help:"Write the report to this JSON file." placeholder:"FILE"`
+	Details bool   `help:"List every result, also by class, with its worst sample."`
+}
+
+// Validate is called by kong, so that a mistyped directory is found before the run instead of after it.
+func (f *reportFlags) Validate() error {
+	if _, err := os.Stat(filepath.Dir(f.Report)); err != nil {
+		return fmt.Errorf("--report %s: %w", f.Report, err)
+	}
+	return nil
+}
+
+// finishCommand saves report, and returns errNotPassed unless hasPassed is set.
+func (f *reportFlags) finishCommand(report any, hasPassed bool) (err error) {
+	if f.Report != "" {
+		err = load.WriteJSON(f.Report, report)
+	}
+	if !hasPassed {
+		return errors.Join(err, errNotPassed)
+	}
+	return err
+}
+
+type runCommand struct {
+	scenarioFlags
+	processFlags
+	reportFlags
+	Cluster         string `help:"Use the running cluster that this cluster file describes." placeholder:"FILE" type:"existingfile"`
+	OutputDirectory string `help:"Keep the nodes' files, logs and final metrics here." placeholder:"DIRECTORY"`
+	Profile         bool   `help:"Write a CPU profile of each process to the output directory."`
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	if c.Profile && c.OutputDirectory == "" {
+		return errors.New("--profile requires --output-directory")
+	}
+	options, err := c.getOptions(&c.scenarioFlags, c.Cluster == "")
+	if err != nil {
+		return err
+	}
+	options.ClusterPath, options.OutputDirectory, options.Profile = c.Cluster, c.OutputDirectory, c.Profile
+	report, err := load.Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(report.PrintTable(os.Stdout, c.Details), c.finishCommand(report, report.Passed))
+}
+
+type capacityCommand struct {
+	scenarioFlags
+	processFlags
+	reportFlags
+	TimeLimit time.Duration `default:"8m" help:"Start no trial that would end later than this."`
+}
+
+func (c *capacityCommand) Run(ctx context.Context) error {
+	options, err := c.getOptions(&c.scenarioFlags, true)
+	if err != nil {
+		return err
+	}
+	if options.Scenario.Cluster.CPUCount == 0 {
+		return fmt.Errorf("%s: cluster.cpus must be set, because the result is divided by it", c.Scenario)
+	}
+	options.Progress = io.Discard
+	capacity, err := load.FindCapacity(ctx, cmp.Or(c.Viewers, options.Scenario.GetViewerCount()), c.TimeLimit, os.Stdout,
+		func(ctx context.Context, viewerCount int) (*load.Report, error) {
+			fmt.Printf("trying %d viewers for %v\n", viewerCount, options.Scenario.Duration)
+			options.ViewerCount = viewerCount
+			return load.Run(ctx, options)
+		})
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(capacity.Best, capacity.Limit).PrintTable(os.Stdout, c.Details); err != nil {
+		return err
+	}
+	fmt.Println(capacity.FormatResult())
+	return c.finishCommand(capacity, capacity.Best != nil)
+}
+
+type generateCommand struct {
+	scenarioFlags
+	load.GeneratorOptions
+}
+
+func (c *generateCommand) Run(ctx context.Context) error {
+	s, err := c.loadScenario()
+	if err != nil {
+		return err
+	}
+	return load.RunGenerator(ctx, scenario.Expand(s.WithViewerCount(c.Viewers)), c.GeneratorOptions, os.Stdin, os.Stdout)
+}

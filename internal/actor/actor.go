@@ -1,0 +1,257 @@
+// Package actor plays the people of a scenario. Each actor drives a participant.Participant as a user
+// would, and passes everything that it presents to a check.Recorder. The package does no I/O, so the
+// load generator and the simulator run the same actors.
+//
+// Actors coordinate only through the product and the immutable plan, so they can be split over
+// goroutines, processes and machines.
+package actor
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"zuhra.academy/classroom/internal/check"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/scenario"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// flushInterval bounds the memory of a recorder.
+const flushInterval = 2 * time.Second
+
+// behavior is what distinguishes a teacher from a student. Its instants are true time.
+type behavior interface {
+	// performActions does what is due and returns a deadline after now. Only it may call the participant.
+	performActions(now timeline.Instant) timeline.Instant
+	handlePhase(now timeline.Instant, phase participant.Phase)
+	// handleStageEvent is called before the event is applied to Actor.stage.
+	handleStageEvent(now timeline.Instant, event *class.Event)
+	handleAnswer(now timeline.Instant, answer *class.Answer)
+}
+
+// Actor is one client of a plan. After Start it is a link.Machine on the driver's clock.
+type Actor struct {
+	group     *Group
+	client    *scenario.Client
+	classPlan *scenario.ClassPlan
+	link      *netem.Link
+	recorder  *check.Recorder
+	clock     skewedClock
+	random    *rand.Rand
+	behavior  behavior
+
+	// participant is nil before Start and after the actor has left.
+	participant *participant.Participant
+	phase       participant.Phase
+	stage       class.Stage
+	// publisher is nil unless phase is PhaseOnStage.
+	publisher *publisher
+	epoch     uint32
+
+	// actionAt is the true time of the next call to performActions. Output resets it.
+	actionAt      timeline.Instant
+	flushAt       timeline.Instant
+	recordedBytes uint64
+	hasLeft       bool
+	// deferredListings waits for the records of the students in other populations.
+	deferredListings []handListing
+}
+
+type handListing struct {
+	started timeline.Instant
+	hands   []class.Hand
+}
+
+// GetClient returns the actor's entry in the plan.
+func (a *Actor) GetClient() *scenario.Client { return a.client }
+
+// GetLink returns the access link through which the driver must pass all of the actor's packets, on
+// the group's goroutine. Its times count from the start of the scenario.
+func (a *Actor) GetLink() *netem.Link { return a.link }
+
+// GetStatus returns the participant's status, if the actor has joined and not left.
+func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPresent bool) {
+	if a.participant == nil {
+		return participant.Status{}, false
+	}
+	return a.participant.GetStatus(a.toLocal(now)), true
+}
+
+// Start hands the actor its join reply and its network. The driver calls Advance next.
+func (a *Actor) Start(now timeline.Instant, identity link.Identity, relays []link.NodeID, network link.Network) {
+	config := participant.Config{Identity: identity, Relays: relays, Video: getVideoPreference(a.client)}
+	a.participant = participant.New(config, network, &output{Recorder: a.recorder, actor: a})
+	a.recorder.RecordTicket(a.group.toTrue(now))
+	// The random phase spreads the flushes of a join wave.
+	a.flushAt = a.group.toTrue(now).Add(scenario.DurationRange{Max: flushInterval}.Draw(a.random))
+}
+
+func getVideoPreference(client *scenario.Client) participant.VideoPreference {
+	return participant.VideoPreference{LayerCount: client.LayerCount, Students: true}
+}
+
+// HandleOpen implements link.Machine.
+func (a *Actor) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Identity) {
+	if a.participant != nil {
+		a.participant.HandleOpen(a.toLocal(now), conn, peer)
+	}
+}
+
+// HandleDatagram implements link.Machine.
+func (a *Actor) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	if a.participant != nil {
+		a.participant.HandleDatagram(a.toLocal(now), conn, datagram)
+	}
+}
+
+// HandleClose implements link.Machine.
+func (a *Actor) HandleClose(now timeline.Instant, conn link.ConnID) {
+	if a.participant != nil {
+		a.participant.HandleClose(a.toLocal(now), conn)
+	}
+}
+
+func (a *Actor) toLocal(driverTime timeline.Instant) timeline.Instant {
+	return a.clock.toLocal(a.group.toTrue(driverTime))
+}
+
+// Advance implements link.Machine.
+func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
+	if a.participant == nil {
+		return timeline.Never
+	}
+	now := a.group.toTrue(driverTime)
+	if now >= toTrueTime(a.client.LeaveAt) {
+		a.leave()
+		a.participant.Close(a.clock.toLocal(now))
+		a.participant = nil
+		return timeline.Never
+	}
+	for {
+		if now >= a.actionAt {
+			a.actionAt = timeline.Never
+			deadline := a.performActions(now)
+			a.actionAt = min(a.actionAt, deadline)
+		}
+		deadline := a.participant.Advance(a.clock.toLocal(now))
+		if now < a.actionAt {
+			return a.group.toDriver(min(a.actionAt, a.clock.toTrue(deadline)))
+		}
+	}
+}
+
+func (a *Actor) performActions(now timeline.Instant) timeline.Instant {
+	if now >= a.flushAt {
+		a.recordNetworkBytes()
+		if a.group.population.holdsWholeClass(a.client.ClassIndex) {
+			a.recorder.Flush(now)
+		}
+		a.flushAt = now.Add(flushInterval)
+	}
+	deadline := min(a.behavior.performActions(now), a.flushAt, toTrueTime(a.client.LeaveAt))
+	if a.publisher != nil {
+		deadline = min(deadline, a.publisher.publishDueFrames(now))
+	}
+	return deadline
+}
+
+// submitRequest returns the request's sequence number, or 0 if the participant rejected it.
+func (a *Actor) submitRequest(now timeline.Instant, request class.Request) uint32 {
+	sequence, err := a.participant.Submit(a.clock.toLocal(now), request)
+	if err != nil {
+		a.group.counters.RejectedRequestCount++
+		return 0
+	}
+	a.recorder.RecordRequest(now, sequence, &request)
+	return sequence
+}
+
+func (a *Actor) recordHandQueue(started timeline.Instant, hands []class.Hand) {
+	if a.group.population.holdsWholeClass(a.client.ClassIndex) {
+		a.recorder.RecordHandQueue(started, hands)
+	} else {
+		a.deferredListings = append(a.deferredListings, handListing{started, hands})
+	}
+}
+
+func (a *Actor) recordNetworkBytes() {
+	sentBytes := a.link.Down.GetStats().SentBytes
+	a.recorder.RecordNetworkBytes(int(sentBytes - a.recordedBytes))
+	a.recordedBytes = sentBytes
+}
+
+// leave ends the record at the planned time, which a late driver does not extend.
+func (a *Actor) leave() {
+	if a.hasLeft {
+		return
+	}
+	a.hasLeft = true
+	a.recordNetworkBytes()
+	a.recorder.Leave(toTrueTime(a.client.LeaveAt))
+	a.group.counters.EgressBytes += a.recordedBytes
+	a.group.counters.ViewerSeconds += getViewerSeconds(a.client)
+}
+
+func getViewerSeconds(client *scenario.Client) float64 {
+	if client.Role == link.RoleTeacher {
+		return 0
+	}
+	return (client.LeaveAt - client.JoinAt).Seconds()
+}
+
+// output passes everything to the recorder, and what a person reacts to also to the behavior.
+type output struct {
+	*check.Recorder
+	actor *Actor
+}
+
+func (o *output) ApplySnapshot(local timeline.Instant, snapshot []byte) {
+	o.Recorder.ApplySnapshot(local, snapshot)
+	// The recorder reports a snapshot that does not decode.
+	if state, err := class.DecodeStateHeader(snapshot); err == nil {
+		o.actor.stage = state.Stage
+	}
+}
+
+func (o *output) ApplyEvent(local timeline.Instant, event *class.Event) {
+	o.Recorder.ApplyEvent(local, event)
+	if a := o.actor; event.Kind != class.EventBoard {
+		a.behavior.handleStageEvent(a.clock.toTrue(local), event)
+		a.stage.Apply(event)
+		a.actionAt = 0
+	}
+}
+
+func (o *output) HandleAnswer(local timeline.Instant, answer *class.Answer) {
+	o.Recorder.HandleAnswer(local, answer)
+	o.actor.behavior.handleAnswer(o.actor.clock.toTrue(local), answer)
+	o.actor.actionAt = 0
+}
+
+func (o *output) HandlePhase(local timeline.Instant, phase participant.Phase) {
+	o.Recorder.HandlePhase(local, phase)
+	a := o.actor
+	now := a.clock.toTrue(local)
+	a.phase, a.publisher, a.actionAt = phase, nil, 0
+	if phase == participant.PhaseOnStage {
+		a.epoch++
+		a.publisher = newPublisher(a, now)
+	}
+	a.behavior.handlePhase(now, phase)
+}
+
+// pathTrace adapts one direction of a link model to the checker's true time.
+type pathTrace struct{ path *netem.Path }
+
+func (t pathTrace) ProbeDelivery(sent timeline.Instant) (timeline.Instant, bool) {
+	arrival, isDelivered := t.path.Probe(sent.Sub(trueOrigin))
+	return toTrueTime(arrival), isDelivered
+}
+
+func (t pathTrace) GetCapacity(at timeline.Instant) (bitsPerSecond, lossRate float64) {
+	params := t.path.GetParams(at.Sub(trueOrigin))
+	return float64(params.BitsPerSecond), params.GetMeanLossRate()
+}

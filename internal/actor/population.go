@@ -1,0 +1,134 @@
+package actor
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/check"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/scenario"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// faultWindow is the time after a fault in which its effects are reported apart.
+const faultWindow = 10 * time.Second
+
+// Population is the set of a plan's clients that one process runs.
+type Population struct {
+	plan    *scenario.Plan
+	records []*check.ClassRecord
+	groups  []*Group
+	// actorCounts is indexed like records.
+	actorCounts []int
+}
+
+// NewPopulation returns a population without actors.
+func NewPopulation(plan *scenario.Plan) *Population {
+	p := &Population{plan: plan, actorCounts: make([]int, len(plan.Classes))}
+	for index := range plan.Classes {
+		p.records = append(p.records, check.NewClassRecord(plan.Classes[index].Name, plan.Classes[index].Media))
+	}
+	return p
+}
+
+// holdsWholeClass reports whether the class's record is complete while the run lasts.
+func (p *Population) holdsWholeClass(classIndex int) bool {
+	return p.actorCounts[classIndex] == p.plan.Classes[classIndex].ViewerCount+1
+}
+
+// Group is the set of actors that one goroutine runs.
+type Group struct {
+	population *Population
+	// trueOffset is true time minus the driver's time.
+	trueOffset timeline.Instant
+	summary    *check.Summary
+	counters   Counters
+	actors     []*Actor
+}
+
+// NewGroup adds a group whose driver's clock reads start when the scenario starts.
+func (p *Population) NewGroup(start timeline.Instant) *Group {
+	g := &Group{population: p, trueOffset: trueOrigin - start, summary: new(check.Summary)}
+	p.groups = append(p.groups, g)
+	return g
+}
+
+func (g *Group) toTrue(driverTime timeline.Instant) timeline.Instant {
+	return driverTime + g.trueOffset
+}
+
+func (g *Group) toDriver(trueTime timeline.Instant) timeline.Instant { return trueTime - g.trueOffset }
+
+// NewActor adds the actor of client, an element of the plan's Clients, before any group runs. The
+// driver joins it at client.JoinAt and then calls Start. One that is never started counts as refused.
+func (g *Group) NewActor(client *scenario.Client) *Actor {
+	a := &Actor{
+		group: g, client: client, classPlan: &g.population.plan.Classes[client.ClassIndex], link: client.NewLink(),
+		clock:  newSkewedClock(client.ClockOffset, client.ClockDriftPPM),
+		random: rand.New(rand.NewPCG(client.Seed, 0)),
+	}
+	a.recorder = check.NewRecorder(check.RecorderConfig{
+		Class: g.population.records[client.ClassIndex], Summary: g.summary,
+		User: client.User, Author: getAuthor(client.Index), Teacher: client.Role == link.RoleTeacher,
+		Link:  check.Link{Class: client.LinkClass.String(), Uplink: pathTrace{&a.link.Up}, Downlink: pathTrace{&a.link.Down}},
+		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt), GetTrueTime: a.clock.toTrue,
+	})
+	if client.Role == link.RoleTeacher {
+		a.behavior = newTeacher(a)
+	} else {
+		a.behavior = newStudent(a)
+	}
+	g.actors = append(g.actors, a)
+	g.population.actorCounts[client.ClassIndex]++
+	return a
+}
+
+// RecordFault divides the present actors into those that one of nodes serves and the bystanders, and
+// reports each cohort apart for the next faultWindow.
+func (g *Group) RecordFault(now timeline.Instant, name string, nodes []link.NodeID) {
+	start := g.toTrue(now)
+	for _, a := range g.actors {
+		status, isPresent := a.GetStatus(now)
+		if !isPresent {
+			continue
+		}
+		cohort := "bystanders"
+		if slices.Contains(nodes, status.Node) {
+			cohort = "affected"
+		}
+		a.recorder.AddWindow(name+": "+cohort, start, start.Add(faultWindow))
+	}
+}
+
+// Leave ends the presence of every actor, and returns the class records that the plan's other
+// populations need for Finish. The drivers must have run to the scenario's Duration and stopped.
+func (p *Population) Leave() []*check.ClassRecord {
+	for _, g := range p.groups {
+		for _, a := range g.actors {
+			a.leave()
+		}
+	}
+	return p.records
+}
+
+// Finish judges what remains, given what Leave returned in each of the plan's other populations.
+func (p *Population) Finish(otherRecords ...[]*check.ClassRecord) *Result {
+	for index, record := range p.Leave() {
+		for _, records := range otherRecords {
+			record.Merge(records[index])
+		}
+	}
+	result := &Result{Summary: new(check.Summary), Records: p.records}
+	for _, g := range p.groups {
+		for _, a := range g.actors {
+			for _, listing := range a.deferredListings {
+				a.recorder.RecordHandQueue(listing.started, listing.hands)
+			}
+			a.recorder.Finish()
+		}
+		result.Summary.Merge(g.summary)
+		result.Counters.add(&g.counters)
+	}
+	return result
+}

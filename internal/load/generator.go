@@ -1,0 +1,274 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/actor"
+	"zuhra.academy/classroom/internal/check"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/netem/impair"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/scenario"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport"
+	"zuhra.academy/classroom/internal/udp"
+)
+
+const (
+	progressInterval = time.Second
+	// healthMargin ends the measurement of the generator's lag before all clients close at once, and
+	// shutdownDelay lets them close.
+	healthMargin  = 50 * time.Millisecond
+	shutdownDelay = 250 * time.Millisecond
+	// generatorGCPercent trades memory for fewer collections, each of which delays the loops.
+	generatorGCPercent = 400
+)
+
+// GeneratorOptions is a generator's share of a run. The tags describe its command line.
+type GeneratorOptions struct {
+	Cluster      string `help:"Cluster file, with the token signing key beside it." required:"" type:"existingfile"`
+	RunID        string `help:"Suffix of the class names." required:""`
+	ShareIndex   int    `help:"This process runs the clients whose index modulo share-count is share-index."`
+	ShareCount   int    `help:"Number of generator processes." default:"1"`
+	LoopCount    int    `help:"Number of event loops." default:"1"`
+	RegionDelays bool   `help:"Add the scenario's delay between regions to the clients' links."`
+	DisableGRO   bool   `help:"Receive without UDP_GRO." name:"no-gro"`
+	CPUProfile   string `help:"Write a CPU profile of the second half of the run to this file."`
+}
+
+// clientLoop is one goroutine's clients.
+type clientLoop struct {
+	*transport.Loop
+	poller *impair.Poller
+	group  *actor.Group
+}
+
+type generator struct {
+	plan     *scenario.Plan
+	options  GeneratorOptions
+	gateways *gatewayClient
+	// backboneDelays gives, for each region of the plan, the one-way delay to every media node.
+	backboneDelays []map[netip.AddrPort]time.Duration
+	loops          []*clientLoop
+	start          time.Time
+}
+
+// RunGenerator runs one share of the plan's clients under a coordinator, which writes to input and
+// reads output. It stops early if input ends.
+func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOptions, input io.Reader, output io.Writer) error {
+	if options.ShareIndex < 0 || options.ShareIndex >= options.ShareCount || options.LoopCount < 1 {
+		return fmt.Errorf("share %d of %d with %d loops is invalid", options.ShareIndex, options.ShareCount, options.LoopCount)
+	}
+	debug.SetGCPercent(generatorGCPercent)
+	// With spare processors, the collector's workers and the handshakes compete with the loops in the
+	// kernel's scheduler, whose time slices are shorter than Go's.
+	runtime.GOMAXPROCS(2*options.LoopCount + 2)
+
+	cluster, err := config.Load(options.Cluster)
+	if err != nil {
+		return err
+	}
+	g := &generator{plan: plan, options: options, backboneDelays: getBackboneDelays(plan, cluster)}
+	if g.gateways, err = newGatewayClient(plan, cluster, options.RunID); err != nil {
+		return err
+	}
+	decoder, encoder := json.NewDecoder(input), json.NewEncoder(output)
+	if err := encoder.Encode(generatorMessage{Ready: true}); err != nil {
+		return err
+	}
+	var message coordinatorMessage
+	if err := decoder.Decode(&message); err != nil {
+		return fmt.Errorf("read the start time: %w", err)
+	}
+	g.start = time.Now().Add(time.Until(message.Start)) // from here on, only the monotonic clock counts
+	outcome, err := g.runClients(ctx, decoder, encoder)
+	if err != nil {
+		return err
+	}
+	return encoder.Encode(generatorMessage{Outcome: outcome})
+}
+
+func getBackboneDelays(plan *scenario.Plan, cluster *config.Cluster) []map[netip.AddrPort]time.Duration {
+	delays := make([]map[netip.AddrPort]time.Duration, len(plan.RoundTrips))
+	for from := range delays {
+		delays[from] = make(map[netip.AddrPort]time.Duration)
+		for _, node := range cluster.Nodes {
+			if to := slices.Index(plan.Scenario.Cluster.Regions, node.Region); to >= 0 {
+				delays[from][node.GetPublicMediaAddress()] = plan.RoundTrips[from][to] / 2
+			}
+		}
+	}
+	return delays
+}
+
+func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encoder *json.Encoder) (*generatorOutcome, error) {
+	population := actor.NewPopulation(g.plan)
+	origin := udp.Now().Add(time.Until(g.start))
+	for range g.options.LoopCount {
+		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO})
+		if err != nil {
+			return nil, err
+		}
+		poller := impair.NewPoller(inner, origin)
+		g.loops = append(g.loops, &clientLoop{Loop: transport.NewLoop(poller), poller: poller, group: population.NewGroup(origin)})
+	}
+	var actors []*actor.Actor
+	for index := g.options.ShareIndex; index < len(g.plan.Clients); index += g.options.ShareCount {
+		client := &g.plan.Clients[index]
+		actors = append(actors, g.getLoop(client).group.NewActor(client))
+	}
+	slices.SortStableFunc(actors, func(a, b *actor.Actor) int { return cmp.Compare(a.GetClient().JoinAt, b.GetClient().JoinAt) })
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	otherRecords := make(chan []json.RawMessage, 1)
+	go func() {
+		defer close(otherRecords)
+		if encodings, err := g.forwardFaults(decoder); err != nil {
+			cancel(err)
+		} else {
+			otherRecords <- encodings
+		}
+	}()
+	runContext, stop := context.WithDeadline(ctx, g.start.Add(g.plan.Scenario.Duration+shutdownDelay))
+	defer stop()
+	group, runContext := errgroup.WithContext(runContext)
+	for _, loop := range g.loops {
+		group.Go(func() error { return loop.Run(runContext) })
+	}
+	group.Go(func() error {
+		for _, a := range actors {
+			if sleepUntil(runContext, g.start.Add(a.GetClient().JoinAt)) {
+				group.Go(func() error { g.startActor(runContext, a); return nil })
+			}
+		}
+		return nil
+	})
+	group.Go(func() error { return g.writeProfile(runContext) })
+	outcome := new(generatorOutcome)
+	group.Go(func() error { return g.monitorLoops(runContext, encoder, outcome) })
+	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	var err error
+	outcome.Joins = g.gateways.getStats()
+	outcome.Result, err = finishPopulation(population, encoder, otherRecords)
+	return outcome, errors.Join(err, context.Cause(ctx))
+}
+
+// finishPopulation exchanges class records with the other generators, then judges the viewers.
+func finishPopulation(population *actor.Population, encoder *json.Encoder, otherRecords <-chan []json.RawMessage) (*actor.Result, error) {
+	encoding, err := json.Marshal(population.Leave())
+	if err != nil {
+		return nil, err
+	}
+	if err := encoder.Encode(generatorMessage{Records: encoding}); err != nil {
+		return nil, err
+	}
+	encodings := <-otherRecords
+	records := make([][]*check.ClassRecord, len(encodings))
+	for index, encoding := range encodings {
+		if err := json.Unmarshal(encoding, &records[index]); err != nil {
+			return nil, fmt.Errorf("decode the class records of another generator: %w", err)
+		}
+	}
+	return population.Finish(records...), nil
+}
+
+func (g *generator) getLoop(client *scenario.Client) *clientLoop {
+	return g.loops[client.Index/g.options.ShareCount%len(g.loops)]
+}
+
+// startActor joins through a gateway and attaches a to its loop.
+func (g *generator) startActor(ctx context.Context, a *actor.Actor) {
+	client := a.GetClient()
+	reply, certificate := g.gateways.joinClass(ctx, client)
+	if reply == nil {
+		return
+	}
+	access := impair.NewAccess(a.GetLink())
+	if g.options.RegionDelays {
+		delays := g.backboneDelays[client.RegionIndex]
+		access.GetBackboneDelay = func(remote netip.AddrPort) time.Duration { return delays[remote] }
+	}
+	dialConfig := reply.GetDialConfig(certificate)
+	dialConfig.Tag = access
+	if address := reply.Cores[0].Address.Addr(); address.Is4() && address.IsLoopback() {
+		// An address for each client lifts the limit of about 28,000 ephemeral ports.
+		dialConfig.LocalAddress = netip.AddrFrom4([4]byte{127, byte(1 + client.Index>>16), byte(client.Index >> 8), byte(client.Index)})
+	}
+	loop, participantConfig := g.getLoop(client), reply.GetParticipantConfig(participant.VideoPreference{})
+	endpoint := loop.NewEndpoint(dialConfig)
+	loop.Post(func(now timeline.Instant) {
+		a.Start(now, participantConfig.Identity, participantConfig.Relays, endpoint)
+		endpoint.Attach(a)
+	})
+}
+
+// forwardFaults passes faults to the loops until the other generators' records arrive.
+func (g *generator) forwardFaults(decoder *json.Decoder) ([]json.RawMessage, error) {
+	for {
+		var message coordinatorMessage
+		if err := decoder.Decode(&message); err != nil {
+			return nil, fmt.Errorf("read from the coordinator: %w", err)
+		}
+		if message.OtherRecords != nil {
+			return message.OtherRecords, nil
+		}
+		if fault := message.Fault; fault != nil {
+			for _, loop := range g.loops {
+				loop.Post(func(now timeline.Instant) { loop.group.RecordFault(now, fault.Name, fault.Nodes) })
+			}
+		}
+	}
+}
+
+// monitorLoops reports progress, and fills in the outcome's health and usage at the end of the run.
+func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, outcome *generatorOutcome) (err error) {
+	end := g.start.Add(g.plan.Scenario.Duration - healthMargin)
+	for next := g.start; next.Before(end) && sleepUntil(ctx, next); next = next.Add(progressInterval) {
+		progress := generatorProgress{JoinedCount: g.gateways.getStats().JoinedCount}
+		for _, loop := range g.loops {
+			progress.ReceivedBytes += loop.poller.GetStats().ReceivedBytes
+		}
+		if err := encoder.Encode(generatorMessage{Progress: &progress}); err != nil {
+			return err
+		}
+	}
+	sleepUntil(ctx, end)
+	for _, loop := range g.loops {
+		outcome.Health.add(loop.getHealth())
+	}
+	outcome.Usage, err = readUsage(os.Getpid())
+	outcome.Usage.Name = fmt.Sprintf("generator-%d", g.options.ShareIndex+1)
+	return err
+}
+
+func (g *generator) writeProfile(ctx context.Context) error {
+	if g.options.CPUProfile == "" || !sleepUntil(ctx, g.start.Add(g.plan.Scenario.Duration/2)) {
+		return nil
+	}
+	file, err := os.Create(g.options.CPUProfile)
+	if err != nil {
+		return err
+	}
+	if err = pprof.StartCPUProfile(file); err == nil {
+		sleepUntil(ctx, g.start.Add(g.plan.Scenario.Duration))
+		pprof.StopCPUProfile()
+	}
+	return errors.Join(err, file.Close())
+}

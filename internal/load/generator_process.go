@@ -1,0 +1,102 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	// socketsPerClient covers the active and the standby connection, with slack for the stage's
+	// connections and for one that is being replaced.
+	socketsPerClient    = 2.5
+	reservedDescriptors = 500
+	// clientsPerLoop is the number of clients below which another loop is not worth its wake-ups.
+	clientsPerLoop = 100
+)
+
+// generatorProcess is the coordinator's handle of a generator.
+type generatorProcess struct {
+	command  *exec.Cmd
+	encoder  *json.Encoder
+	decoder  *json.Decoder
+	progress atomic.Pointer[generatorProgress]
+}
+
+// planGenerators returns the fewest processes that can open the clients' sockets, but at least
+// minProcessCount, and the loops of each. One CPU is left for the proxies, the handshakes and the collector.
+func planGenerators(clientCount, cpuCount int, descriptorLimit uint64, minProcessCount int) (processCount, loopCount int) {
+	clientsPerProcess := max(1, int((float64(min(descriptorLimit, 1<<20))-reservedDescriptors)/socketsPerClient))
+	processCount = max(minProcessCount, (clientCount+clientsPerProcess-1)/clientsPerProcess)
+	return processCount, max(1, min(cpuCount-1, clientCount/clientsPerLoop)/processCount)
+}
+
+// startGenerator starts a generator that is killed when ctx ends. The caller must call stop.
+func startGenerator(ctx context.Context, options *Options, share GeneratorOptions) (*generatorProcess, error) {
+	command := exec.CommandContext(ctx, options.GeneratorBinary, "generate",
+		"--seed", strconv.FormatUint(options.Scenario.Seed, 10), "--viewers", strconv.Itoa(options.ViewerCount),
+		"--cluster", share.Cluster, "--run-id", share.RunID, "--cpu-profile", share.CPUProfile,
+		"--share-index", strconv.Itoa(share.ShareIndex), "--share-count", strconv.Itoa(share.ShareCount),
+		"--loop-count", strconv.Itoa(share.LoopCount),
+		"--region-delays="+strconv.FormatBool(share.RegionDelays), "--no-gro="+strconv.FormatBool(share.DisableGRO),
+		"--", options.ScenarioPath)
+	// Only the coordinator handles the terminal's Ctrl-C.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Stderr = os.Stderr
+	input, err := command.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("start generator %d: %w", share.ShareIndex+1, err)
+	}
+	p := &generatorProcess{command: command, encoder: json.NewEncoder(input), decoder: json.NewDecoder(output)}
+	p.progress.Store(new(generatorProgress))
+	return p, nil
+}
+
+func (p *generatorProcess) readMessage() (message generatorMessage, err error) {
+	if err := p.decoder.Decode(&message); err != nil {
+		return message, fmt.Errorf("generator process %d: %w", p.command.Process.Pid, errors.Join(err, p.command.Wait()))
+	}
+	return message, nil
+}
+
+// readRecords stores progress until the generator sends its class records.
+func (p *generatorProcess) readRecords() (json.RawMessage, error) {
+	for {
+		message, err := p.readMessage()
+		if err != nil || message.Progress == nil {
+			return message.Records, err
+		}
+		p.progress.Store(message.Progress)
+	}
+}
+
+// readOutcome lets the generator finish with the other generators' records.
+func (p *generatorProcess) readOutcome(otherRecords []json.RawMessage) (*generatorOutcome, error) {
+	if err := p.encoder.Encode(coordinatorMessage{OtherRecords: otherRecords}); err != nil {
+		return nil, fmt.Errorf("write to a generator: %w", err)
+	}
+	message, err := p.readMessage()
+	if err != nil {
+		return nil, err
+	}
+	return message.Outcome, p.command.Wait()
+}
+
+// stop ends the process if it still runs. Both calls fail for one that has already been waited for.
+func (p *generatorProcess) stop() {
+	_ = p.command.Process.Kill()
+	_ = p.command.Wait()
+}

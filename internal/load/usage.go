@@ -1,0 +1,40 @@
+package load
+
+import (
+	"fmt"
+
+	"github.com/prometheus/procfs"
+)
+
+// Usage is what a process consumed.
+type Usage struct {
+	Name string `json:"name"`
+	// CPUSeconds includes kernel time.
+	CPUSeconds      float64 `json:"cpu_seconds"`
+	PeakMemoryBytes uint64  `json:"peak_memory_bytes"`
+}
+
+// readUsage returns the consumption of a process since it started.
+func readUsage(pid int) (Usage, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}, fmt.Errorf("read usage of process %d: %w", pid, err)
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return Usage{}, fmt.Errorf("read CPU time of process %d: %w", pid, err)
+	}
+	status, err := process.NewStatus()
+	if err != nil {
+		return Usage{}, fmt.Errorf("read memory of process %d: %w", pid, err)
+	}
+	return Usage{CPUSeconds: stat.CPUTime(), PeakMemoryBytes: status.VmHWM}, nil
+}
+
+func sumCPUSeconds(usages []Usage) float64 {
+	total := 0.0
+	for _, usage := range usages {
+		total += usage.CPUSeconds
+	}
+	return total
+}
