@@ -7,7 +7,7 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 SYSTEM_PACKAGES := ./cmd/... ./internal/load/... ./internal/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
 
-.PHONY: build run test test-unit test-system test-browser lint clean
+.PHONY: build run test test-unit test-system test-browser bench-clean lint clean
 .NOTPARALLEL:
 
 build: web-build
@@ -26,6 +26,10 @@ test-system:
 	go test -p 1 $(SYSTEM_PACKAGES)
 
 test-browser: build web-test
+
+# Prints the largest audience per server core last. Pass flags as in `make bench-clean ARGS=--no-gro`.
+bench-clean: build
+	bin/classroom-bench capacity scenarios/bench-clean.yaml $(ARGS)
 
 lint: $(GOLANGCI_LINT) web-lint
 	go vet ./...

@@ -40,7 +40,7 @@ func TestErrorsNameLineAndValue(t *testing.T) {
 		expected []string
 	}{
 		"empty file":      {"", []string{"at least one class"}},
-		"unknown key":     {oneClass + "    veiwers: 3\n", []string{"[3:", "veiwers"}},
+		"unknown key":     {oneClass + "    pupils: 3\n", []string{"[3:", "pupils"}},
 		"duplicate key":   {"seed: 1\nseed: 2\n" + oneClass, []string{"[2:", "seed"}},
 		"wrong type":      {"classes:\n  - viewers: many\n", []string{"[2:", "many"}},
 		"missing unit":    {"duration: 40\n" + oneClass, []string{"[1:", "40"}},
