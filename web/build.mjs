@@ -35,6 +35,7 @@ const { outputFiles } = await build({
     { in: "src/page/page.css", out: "page" },
     { in: "src/page/index.html", out: "index" },
   ],
+  absWorkingDir: import.meta.dirname,
   loader: { ".html": "copy" },
   outdir: "dist",
   bundle: true,

@@ -24,6 +24,8 @@ export async function launchBrowser(): Promise<Browser> {
       channel: "moz-firefox",
       executablePath,
       firefoxUserPrefs: {
+        // Firefox gathers a loopback candidate only with both of these, and pairs no other with 127.0.0.1.
+        "media.navigator.permission.disabled": true,
         "media.peerconnection.ice.loopback": true,
         "media.peerconnection.ice.obfuscate_host_addresses": false,
         "network.dns.disabled": true,

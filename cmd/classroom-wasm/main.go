@@ -1,0 +1,179 @@
+//go:build wasip1
+
+// Command classroom-wasm is participant.Participant as a WebAssembly reactor module, which the
+// browser client runs in a worker. web/src/worker/participant.ts is the other side of its interface.
+//
+// Times are microseconds of the host's monotonic clock, as float64 so that the host needs no BigInt.
+// The host writes string and byte arguments into the buffer that reserveInput returns. Build it with
+//
+//	GOOS=wasip1 GOARCH=wasm go build -buildmode=c-shared
+package main
+
+import (
+	"slices"
+	"strings"
+	"unsafe"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// An instance of the module runs one participant.
+var (
+	config  participant.Config
+	machine *participant.Participant
+	// input holds the arguments of the current call.
+	input []byte
+	// boardOperation is the argument of the next submit.
+	boardOperation class.BoardOperation
+)
+
+// The unused linter does not treat go:wasmexport as a use.
+var _ = []any{
+	reserveInput, setClass, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
+	setBoardOperation, addPoint, submit, accept, publishAudio, publishVideo, setVideoPreference, emitStatus, closeParticipant,
+}
+
+// main is not called in a reactor module.
+func main() {}
+
+// reserveInput returns a buffer of size bytes, which is valid until the next call of it.
+//
+//go:wasmexport reserveInput
+func reserveInput(size uint32) *byte {
+	input = slices.Grow(input[:0], int(size))
+	return unsafe.SliceData(input)
+}
+
+// setClass sets the class's route, before start.
+//
+//go:wasmexport setClass
+func setClass(id, shard, primaryCore, secondaryCore, startUnixSeconds uint32) {
+	config.Identity.Class = link.ClassRoute{
+		ID:               class.ID(id),
+		Shard:            uint8(shard),
+		Cores:            [2]link.NodeID{link.NodeID(primaryCore), link.NodeID(secondaryCore)},
+		StartUnixSeconds: startUnixSeconds,
+	}
+}
+
+// setPerson sets the rest of the identity, before start.
+//
+//go:wasmexport setPerson
+func setPerson(isTeacher bool, session uint64, user, name string) {
+	identity := &config.Identity
+	identity.Role = link.RoleStudent
+	if isTeacher {
+		identity.Role = link.RoleTeacher
+	}
+	identity.Session, identity.User, identity.Name = session, class.UserID(strings.Clone(user)), strings.Clone(name)
+}
+
+// addRelay appends to the list of relays, before start.
+//
+//go:wasmexport addRelay
+func addRelay(node uint32) { config.Relays = append(config.Relays, link.NodeID(node)) }
+
+// start creates the participant, which dials in its first advance.
+//
+//go:wasmexport start
+func start(layerCount int32, students, verifySyntheticFrames bool) {
+	config.Video = participant.VideoPreference{LayerCount: int(layerCount), Students: students}
+	machine = participant.New(config, &network{}, &output{verifySyntheticFrames: verifySyntheticFrames})
+}
+
+//go:wasmexport advance
+func advance(now float64) float64 { return float64(machine.Advance(timeline.Instant(now))) }
+
+//go:wasmexport handleOpen
+func handleOpen(now float64, conn uint32) {
+	machine.HandleOpen(timeline.Instant(now), link.ConnID(conn), nil)
+}
+
+//go:wasmexport handleDatagram
+func handleDatagram(now float64, conn, size uint32) {
+	machine.HandleDatagram(timeline.Instant(now), link.ConnID(conn), input[:size])
+}
+
+//go:wasmexport handleClose
+func handleClose(now float64, conn uint32) {
+	machine.HandleClose(timeline.Instant(now), link.ConnID(conn))
+}
+
+// setBoardOperation begins the board operation of the next submit.
+//
+//go:wasmexport setBoardOperation
+func setBoardOperation(page uint32, strokeID uint64, color, width uint32, kind string) {
+	boardOperation = class.BoardOperation{
+		Kind:     findValue[class.BoardOperationKind](boardOperationNames, kind),
+		Page:     uint16(page),
+		StrokeID: strokeID,
+		Color:    color,
+		Width:    uint8(width),
+	}
+}
+
+// addPoint appends a point to the board operation.
+//
+//go:wasmexport addPoint
+func addPoint(x, y, pressure uint32) {
+	boardOperation.Points = append(boardOperation.Points, class.Point{X: uint16(x), Y: uint16(y), Pressure: uint8(pressure)})
+}
+
+// submit queues a request and returns its sequence number, or calls setError and returns 0.
+//
+//go:wasmexport submit
+func submit(now float64, offset uint32, kind, user string) uint32 {
+	request := class.Request{
+		Kind:   findValue[class.RequestKind](requestNames, kind),
+		User:   class.UserID(strings.Clone(user)),
+		Offset: offset,
+	}
+	if request.Kind == class.RequestBoard {
+		request.Board = boardOperation
+	}
+	sequence, err := machine.Submit(timeline.Instant(now), request)
+	if err != nil {
+		setError(err.Error())
+		return 0
+	}
+	return sequence
+}
+
+//go:wasmexport accept
+func accept(now float64) { machine.Accept(timeline.Instant(now)) }
+
+// publishAudio publishes the first size bytes of the input, and reports whether they were sent.
+//
+//go:wasmexport publishAudio
+func publishAudio(now, capture float64, silent bool, size uint32) bool {
+	_, _, sent := machine.PublishAudio(timeline.Instant(now), participant.AudioInput{
+		Capture: timeline.Instant(capture), Silent: silent, Payload: input[:size],
+	})
+	return sent
+}
+
+// publishVideo publishes the first size bytes of the input, and reports whether they were sent.
+//
+//go:wasmexport publishVideo
+func publishVideo(now, capture float64, layer int32, keyframe, discardable bool, size uint32) bool {
+	_, _, sent := machine.PublishVideo(timeline.Instant(now), participant.VideoInput{
+		Capture: timeline.Instant(capture), Layer: int(layer), Keyframe: keyframe, Discardable: discardable, Payload: input[:size],
+	})
+	return sent
+}
+
+//go:wasmexport setVideoPreference
+func setVideoPreference(now float64, layerCount int32, students bool) {
+	machine.SetVideoPreference(timeline.Instant(now), participant.VideoPreference{LayerCount: int(layerCount), Students: students})
+}
+
+// emitStatus emits a "status" event.
+//
+//go:wasmexport emitStatus
+func emitStatus(now float64) { writeStatus(machine.GetStatus(timeline.Instant(now))) }
+
+//go:wasmexport close
+func closeParticipant(now float64) { machine.Close(timeline.Instant(now)) }

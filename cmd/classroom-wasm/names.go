@@ -1,0 +1,72 @@
+//go:build wasip1
+
+package main
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/participant"
+)
+
+// The host's names of enumerated values, so that their numbers are defined only in Go.
+var (
+	phaseNames = []string{
+		participant.PhaseConnecting: "connecting",
+		participant.PhaseAudience:   "audience",
+		participant.PhaseInvited:    "invited",
+		participant.PhaseOnStage:    "onStage",
+		participant.PhaseReturning:  "returning",
+		participant.PhaseEnded:      "ended",
+	}
+	eventNames = []string{
+		class.EventInvite:  "invite",
+		class.EventGrant:   "grant",
+		class.EventRelease: "release",
+		class.EventBoard:   "board",
+		class.EventEnd:     "end",
+	}
+	requestNames = []string{
+		class.RequestRaiseHand:     "raiseHand",
+		class.RequestLowerHand:     "lowerHand",
+		class.RequestInvite:        "invite",
+		class.RequestLeave:         "leave",
+		class.RequestDemote:        "demote",
+		class.RequestBoard:         "board",
+		class.RequestListHands:     "listHands",
+		class.RequestLowerAllHands: "lowerAllHands",
+	}
+	boardOperationNames = []string{
+		class.BoardDraw:     "draw",
+		class.BoardErase:    "erase",
+		class.BoardUndo:     "undo",
+		class.BoardClear:    "clear",
+		class.BoardShowPage: "showPage",
+	}
+	outcomeNames = []string{
+		class.OutcomeAccepted: "accepted",
+		class.OutcomePending:  "pending",
+		class.OutcomeRefused:  "refused",
+	}
+	refusalNames = []string{
+		class.RefusalForbidden:      "forbidden",
+		class.RefusalInvalid:        "invalid",
+		class.RefusalStageFull:      "stageFull",
+		class.RefusalAlreadyOnStage: "alreadyOnStage",
+		class.RefusalNotOnStage:     "notOnStage",
+		class.RefusalNoQuorum:       "noQuorum",
+		class.RefusalClassEnded:     "classEnded",
+		class.RefusalRateLimited:    "rateLimited",
+	}
+)
+
+// getName returns the name of value, or "unknown" if it has none.
+func getName[T ~uint8](names []string, value T) string {
+	if int(value) >= len(names) {
+		return "unknown"
+	}
+	return names[value]
+}
+
+// findValue returns the value with the name, or 0, which fails validation.
+func findValue[T ~uint8](names []string, name string) T { return T(max(slices.Index(names, name), 0)) }
