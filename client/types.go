@@ -10,6 +10,8 @@ import (
 )
 
 // Types of the state machine and the protocol, which their own packages document.
+//
+//nolint:revive // One comment covers the aliases.
 type (
 	Instant   = timeline.Instant
 	ClassTime = timeline.ClassTime

@@ -102,15 +102,30 @@ func initializeCluster(t *testing.T, directory string, regions ...string) *Clust
 }
 
 func TestLayoutGivesNoRegionAMajority(t *testing.T) {
-	cluster := initializeCluster(t, t.TempDir(), "a", "a", "a", "b", "b", "b", "c")
-	for _, group := range append(cluster.Floor.Shards, cluster.Floor.Directory) {
-		counts := make(map[string]int)
-		for _, id := range group {
-			counts[cluster.GetNode(id).Region]++
+	for regions, expected := range map[string]map[string]int{
+		"a a a b b b c": {"a": 2, "b": 2, "c": 1},
+		"a a a b c":     {"a": 1, "b": 1, "c": 1},
+	} {
+		cluster := initializeCluster(t, t.TempDir(), strings.Fields(regions)...)
+		for _, group := range append(cluster.Floor.Shards, cluster.Floor.Directory) {
+			counts := make(map[string]int)
+			for _, id := range group {
+				counts[cluster.GetNode(id).Region]++
+			}
+			if !reflect.DeepEqual(counts, expected) {
+				t.Errorf("regions %s: group %v has replicas per region %v, expected %v", regions, group, counts, expected)
+			}
 		}
-		if expected := map[string]int{"a": 2, "b": 2, "c": 1}; !reflect.DeepEqual(counts, expected) {
-			t.Errorf("group %v has replicas per region %v, expected %v", group, counts, expected)
+	}
+}
+
+func TestLoopbackMachinesGetDistinctDebugAddresses(t *testing.T) {
+	seen := make(map[netip.AddrPort]bool)
+	for _, node := range layOutMachines("a", "b") {
+		if seen[node.DebugAddress] {
+			t.Errorf("%s reuses the debug address %s", node.Name, node.DebugAddress)
 		}
+		seen[node.DebugAddress] = true
 	}
 }
 

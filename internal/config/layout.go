@@ -28,7 +28,8 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 		regions[machine.Region] = true
 	}
 	floorCount := 3
-	if len(machines) >= maxReplicaCount {
+	// Five replicas must not give a region the majority that three would avoid.
+	if len(machines) >= maxReplicaCount && (len(regions) < 3 || machines[3].Region != machines[4].Region) {
 		floorCount = maxReplicaCount
 	}
 	portCounts := make(map[netip.Addr]uint16)
@@ -44,8 +45,13 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 				node.WorkerCount = relayWorkerCount
 			}
 			node.AssignAddresses(func() netip.AddrPort {
-				portCounts[machine.Address]++
-				return netip.AddrPortFrom(machine.Address, firstPort+portCounts[machine.Address]-1)
+				host := machine.Address
+				if host.IsLoopback() {
+					// All loopback addresses are one host, and share its debug addresses.
+					host = netip.IPv6Loopback()
+				}
+				portCounts[host]++
+				return netip.AddrPortFrom(machine.Address, firstPort+portCounts[host]-1)
 			})
 			nodes = append(nodes, node)
 		}

@@ -91,7 +91,8 @@ type Machine interface {
 }
 
 // Mesh carries control messages between nodes, authenticated and of any size. A message may be lost,
-// and is reordered or repeated only around a reconnection, so protocols on it retry.
+// and is reordered or repeated only around a reconnection, so protocols on it retry. Later messages may
+// also overtake one of several megabytes.
 type Mesh interface {
 	// Send queues message without blocking and takes ownership of it.
 	Send(to Address, message []byte)
