@@ -2,6 +2,7 @@ package class
 
 import (
 	"math"
+	"slices"
 
 	"zuhra.academy/classroom/internal/codec"
 )
@@ -15,7 +16,8 @@ const minEncodedStrokeSize = 5 + pointSize
 // AppendState appends the encoding of state. It includes the undo histories, so a decoded state
 // reacts to later events exactly as the original does. Equal states have equal encodings.
 func AppendState(dst []byte, state *State) []byte {
-	dst = append(dst, stateVersion)
+	// The board's size bounds the encoding of its strokes.
+	dst = append(slices.Grow(dst, state.Board.size), stateVersion)
 	dst = codec.AppendUint(dst, state.Index)
 	dst = codec.AppendUint(dst, state.Stamp)
 	dst = appendBool(dst, state.Ended)
