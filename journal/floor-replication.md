@@ -1,0 +1,65 @@
+# Raft without I/O, with replayable elections
+
+## Elections
+
+The Raft library draws election timeouts from `crypto/rand`, with no hook, so a seed could not replay a run.
+
+| Option | Verdict |
+|---|---|
+| Fork the library, or set its private field | Breaks on upgrades |
+| Replace `crypto/rand.Reader` in simulations | Global, so no parallel runs; and production would run other code |
+| `TickQuiesced` on followers | Deprecated |
+| **Tick only leaders; call `ForgetLeader` and `Campaign` from our own timers** | Public API only. Chosen |
+
+`ForgetLeader` is needed because a follower that is never ticked would reject candidates forever under CheckQuorum. A test
+compares the trace hashes of two runs with one seed.
+
+Simulated, five replicas, 20 ms round trips, 20 seeds: a stroke that is submitted as the leader dies is answered after 512 ms at the
+median and 612 ms at most. That meets the 3 s requirement and misses the 500 ms goal. The 320 ms minimum timeout is the largest part.
+A shorter one has not been tried: it should first be tested for false elections on loaded machines.
+
+A fixed timeout cannot elect a leader when an fsync takes longer than it, so the timeout doubles after each undecided election.
+A test elects a leader at 700 ms per fsync.
+
+## Storage
+
+The disk interface is a key-value store with one asynchronous write in progress, and the format sits above it. So the simulated disk
+runs the real format and the real start-up checks, which an interface at the level of Raft's log would have bypassed. The single
+write is also the group commit. A change of the commit index alone is not written, which saves one fsync per round.
+
+Measured, three replicas on Pebble in one process, four shared cores, three runs each:
+
+| | |
+|---|---|
+| Stroke to answer, two rounds | 1.15, 1.30, 1.34 ms |
+| 12,000 hands, batches of 250 | 32, 33, 34 ms |
+| 12,000 hands, one entry each | 65, 75, 77 ms |
+
+The expectation was that batching at relays would decide whether a storm is survivable. It gains only a factor of 2.2, because the
+group commit already shares the fsync, and the worst case is 26 times the required 6,000 hands a second. These figures leave out the
+network and TLS, where batches should matter more. So relays hold hands for at most 5 ms, and messages stay CBOR with no
+purpose-built codec.
+
+## Board snapshots
+
+Encoding 50,000 strokes (8 MB) took 24 ms and allocated 42 MB, mostly in growing the buffer. Reserving the board's size first gives
+7 to 9 ms and 14 MB (measured, three runs each, not alternated). Snapshots are still encoded on the node's goroutine. Extrapolated,
+a shard with some tens of such boards would pause for longer than the election timeout, so this has to move off the loop.
+
+## What the tests catch
+
+1,500 seeded schedules (kills, restarts of all replicas, pauses, one-way partitions, slow disks, and 5% each of lost, repeated and
+delayed messages) passed. Eight bugs were then planted, one at a time, to test the tests:
+
+| Planted bug | Caught by the 12 default schedules | Caught by a targeted test |
+|---|---|---|
+| Acknowledge before fsync | yes | yes |
+| Ignore `After` | yes | yes |
+| No deduplication | yes | yes |
+| Refuse a promotion that was sent | yes | yes |
+| Finalize a stamp on one report | yes | yes |
+| Release without the fence | no: the schedules have no releases by cores | yes |
+| Vote not written | no | only after one was added |
+| Overwritten log suffix not deleted | no | only after one was added |
+
+The last two need a restart within a few milliseconds of one message, which random timing does not find. Scripted peers cover them.
