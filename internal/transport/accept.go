@@ -136,7 +136,7 @@ func (l *Loop) answerCheck(c *connection, packet *udp.Packet) {
 		l.countDrop(DropAmplificationLimit)
 		return
 	}
-	l.sendPacket(l.listener, packet.Remote, packet.Local, reply.Raw)
+	l.sendPacket(udp.Message{Socket: l.listener, Remote: packet.Remote, Local: packet.Local}, reply.Raw, 1)
 	if !c.recordTransaction(request.TransactionID) {
 		return
 	}

@@ -26,7 +26,7 @@ const (
 	serverFlightCopyCount = 3
 	dialerFlightCopyCount = 2
 	// finalFlightRepeatCount is how often a server repeats its last flight unasked, unless SRTP arrives.
-	finalFlightRepeatCount = 10
+	finalFlightRepeatCount = 5
 	// amplificationFactor bounds the bytes sent to a ticket holder's address, per byte received from
 	// it, until the handshake has proved that the address receives. QUIC uses the same factor.
 	amplificationFactor = 3

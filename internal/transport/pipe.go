@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v3/pkg/protocol"
@@ -22,6 +23,9 @@ type handshakePipe struct {
 	send        func(datagram []byte)
 	cryptoSlots chan struct{}
 	closed      chan struct{}
+
+	// isAwaitingSlot is set while a received datagram waits to be processed.
+	isAwaitingSlot atomic.Bool
 
 	mutex             sync.Mutex
 	hasSlot, isClosed bool
@@ -47,6 +51,8 @@ func (p *handshakePipe) offerDatagram(datagram []byte) bool {
 
 // acquireSlot waits for a slot, and returns false if the pipe closes first.
 func (p *handshakePipe) acquireSlot() bool {
+	p.isAwaitingSlot.Store(true)
+	defer p.isAwaitingSlot.Store(false)
 	select {
 	case p.cryptoSlots <- struct{}{}:
 	case <-p.closed:
@@ -99,6 +105,9 @@ func (p *handshakePipe) WriteTo(datagram []byte, _ net.Addr) (int, error) {
 	case p.isClosed || len(datagram) == 0:
 	case p.isServer && protocol.ContentType(datagram[0]) == protocol.ContentTypeChangeCipherSpec:
 		p.finalFlight = bytes.Clone(datagram)
+	case p.isAwaitingSlot.Load():
+		// A retransmission on timeout, while the answer may be what waits. Under overload these would
+		// take the CPU that the queue needs.
 	default:
 		p.send(datagram)
 	}

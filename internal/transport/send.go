@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"net/netip"
-
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/udp"
 )
@@ -55,17 +53,22 @@ func (l *Loop) sendRun(c *connection, datagrams [][]byte) {
 	})
 }
 
-// sendPacket queues a copy of a STUN or DTLS packet.
-func (l *Loop) sendPacket(socket udp.SocketID, remote netip.AddrPort, local netip.Addr, packet []byte) {
-	start := l.reserveMessage(len(packet))
-	l.arena = append(l.arena, packet...)
-	l.batch = append(l.batch, udp.Message{Socket: socket, Remote: remote, Local: local, Payload: l.arena[start:]})
+// sendCopies queues copyCount copies of a STUN or DTLS packet as one segmented message.
+func (l *Loop) sendCopies(c *connection, packet []byte, copyCount int) {
+	l.sendPacket(udp.Message{Socket: c.socket, Remote: c.remote, Local: c.local}, packet, copyCount)
 }
 
-func (l *Loop) sendCopies(c *connection, packet []byte, copyCount int) {
-	for range copyCount {
-		l.sendPacket(c.socket, c.remote, c.local, packet)
+// sendPacket is sendCopies to the socket and addresses of destination.
+func (l *Loop) sendPacket(destination udp.Message, packet []byte, copyCount int) {
+	if len(packet)*copyCount == 0 {
+		return
 	}
+	start := l.reserveMessage(len(packet) * copyCount)
+	for range copyCount {
+		l.arena = append(l.arena, packet...)
+	}
+	destination.Payload, destination.SegmentSize = l.arena[start:], len(packet)
+	l.batch = append(l.batch, destination)
 }
 
 // reserveMessage makes room for one message of size bytes and returns its offset in the arena.

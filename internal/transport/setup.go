@@ -54,13 +54,10 @@ func (l *Loop) advanceSetup(c *connection) {
 		}
 	case l.now >= s.deadline:
 		l.closeConnection(c, notifyMachine)
-	case c.kind == kindDialed:
-		if c.state == stateChecking && s.isCheckAnswered {
-			l.startHandshake(c)
-		}
-		if l.now >= c.nextCheck {
-			l.sendCheck(c)
-		}
+	case c.state == stateChecking && s.isCheckAnswered:
+		l.startHandshake(c)
+	case c.kind == kindDialed && l.now >= c.nextCheck:
+		l.sendCheck(c)
 	}
 }
 

@@ -114,7 +114,7 @@ type Poller interface {
 // Options tunes the system's Poller.
 type Options struct {
 	// DisableGRO makes the kernel split segmented sends before they are queued, as a remote host's
-	// socket would see them. On loopback that roughly doubles the sender's cost (journal/transport.md),
+	// socket would see them. On loopback that adds over half to the cost of 8 segments (journal/transport.md),
 	// so set it only to measure against receivers without UDP_GRO.
 	DisableGRO bool
 	// DisableGSO sends each segment separately, as on a kernel without UDP_SEGMENT. Set it for a
