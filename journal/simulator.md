@@ -1,0 +1,25 @@
+# Simulator
+
+## Problem
+
+Repair, congestion control and handoff fail on rare combinations of link and timing. They need hundreds of runs, and each failure must replay exactly.
+
+## Choices
+
+- **An event queue of its own, not `testing/synctest`.** The latter gives virtual time but no replay. The state machines do no I/O, so one goroutine can call them all.
+- **The boundary is `link.Network`, above the transport.** DTLS draws from `crypto/rand` and runs goroutines, so it cannot replay. The kernel models the handshake's packets instead, with constants copied from the transport, which must be kept in step by hand.
+- **The trace hash covers payload bytes.** It costs about 3% of a run (measured), and catches a dependence on map order even where timing is unaffected.
+
+The first kernel expired any connection without datagrams after 30 s, and told no peer of a close. The real transport keeps idle connections alive with consent checks and sends a close alert, so that model would have closed idle standbys that production keeps. It now models both.
+
+## Speed
+
+Measured on `scenarios/lesson.yaml` with 200 viewers: CPU seconds of three concurrent runs of each variant, on a machine with a load average above 30.
+
+| Variant | CPU seconds | `Advance` calls | Verdict |
+|---|---|---|---|
+| As committed | 22.5, 21.6, 19.5 | 3.98 million | |
+| Arrivals on access links rounded to 1 ms, so that more share one `Advance` | 20.9, 21.4, 18.8 | 3.66 million | 4% does not pay for the lost variety of orderings |
+| `GOGC=800` | 21.2, 21.5, 19.1 | 3.98 million | 3%; left to the environment |
+
+The expectation was that the binary heap would dominate and need a calendar queue. It takes 3%. The profile is flat: the kernel and the link model take about a sixth, the participants with their checks about 40%, and the relays about 27%. The kernel alone takes 0.5 µs per event with 100 clients and 0.6 to 1.9 µs with 2,000, which suggests cache misses on each client's state. Many small scenarios in parallel are therefore the fastest way to cover seeds.
