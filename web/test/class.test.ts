@@ -55,13 +55,17 @@ test("a student attends the synthetic teacher's class", { skip: skipReason }, as
     t.diagnostic(`${sequences.length} of ${sentCount} audio frames played; delay ${await page.textContent("#delay")}`);
   });
 
-  await t.test("raising and lowering the hand are answered", async () => {
+  await t.test("a raised hand is answered and invited, and the student enters and leaves the stage", async () => {
     await page.click("#hand");
-    await waitUntilText(page, "#hand-state", "Your hand is up");
-    await waitUntilCount(page, "#hand-count", 1);
-    await page.click("#hand");
-    await waitUntilText(page, "#hand-state", "Your hand is down");
-    await waitUntilText(page, "#hand-count", "0");
+    const answer = await waitUntil("the hand is answered", async () => (await getEvents(page, "answer"))[0]);
+    assert.equal(answer.outcome, "accepted");
+    await page.click("#accept");
+    await waitUntilText(page, "#phase", "On stage");
+    await page.click("#leave");
+    await waitUntilText(page, "#phase", "In the audience");
+    assert.equal(await page.textContent("#hand"), "Raise hand");
+    await checkPlayoutOrder(page);
+    assert.equal(await page.textContent("#corrupt-count"), "0");
     assert.deepEqual(errors, []);
   });
 
@@ -125,6 +129,15 @@ test("a teacher uses the library", { skip: skipReason }, async (t) => {
       );
     },
   );
+
+  await t.test("raising and lowering a hand change the hand count", async () => {
+    await viewer.click("#hand");
+    await waitUntilText(viewer, "#hand-state", "Hand is up");
+    await waitUntilText(viewer, "#hand-count", "1");
+    await viewer.click("#hand");
+    await waitUntilText(viewer, "#hand-state", "Hand is down");
+    await waitUntilText(viewer, "#hand-count", "0");
+  });
 
   await t.test("a stroke is drawn and undone", async () => {
     const stroke: Stroke = {

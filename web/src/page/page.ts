@@ -37,6 +37,7 @@ const handButton = getElement<HTMLButtonElement>("hand");
 const frameCounts = { audio: 0, video: 0, corrupt: 0 };
 let phase: Phase = "connecting";
 let isHandRaised = false;
+let isTeacher = false;
 
 function showStage(slots: StageSlot[]): void {
   const items = slots.map((slot) => {
@@ -55,14 +56,29 @@ function showStage(slots: StageSlot[]): void {
 function showHand(isRaised: boolean): void {
   isHandRaised = isRaised;
   setText("hand", isRaised ? "Lower hand" : "Raise hand");
-  setText("hand-state", isRaised ? "Your hand is up" : "Your hand is down");
+  setText("hand-state", isRaised ? "Hand is up" : "Hand is down");
+}
+
+function holdsSlot(): boolean {
+  return !isTeacher && (phase === "invited" || phase === "onStage");
+}
+
+function showPhase(newPhase: Phase): void {
+  // An invitation takes the student out of the hand queue.
+  if (holdsSlot()) showHand(false);
+  phase = newPhase;
+  showError("");
+  setText("phase", PHASE_LABELS[phase]);
+  setText("leave", phase === "invited" ? "Decline" : "Leave the stage");
+  getElement("hand-card").hidden = isTeacher || holdsSlot() || phase === "ended";
+  getElement("invitation").hidden = !holdsSlot();
+  getElement("accept").hidden = phase !== "invited";
 }
 
 function handleEvent(event: SessionEvent): void {
   switch (event.type) {
     case "audio":
     case "video":
-      // With the camera off, empty video frames carry only the event index.
       if (event.integrity !== "unchecked") frameCounts[event.integrity === "verified" ? event.type : "corrupt"]++;
       break;
     case "snapshot":
@@ -80,11 +96,7 @@ function handleEvent(event: SessionEvent): void {
       board.appendPoints(event.stroke);
       break;
     case "phase":
-      phase = event.phase;
-      setText("phase", PHASE_LABELS[phase]);
-      showError("");
-      // An invitation takes the student out of the hand queue.
-      if (phase === "invited") showHand(false);
+      showPhase(event.phase);
       break;
     case "status":
       if (event.phase === "connecting") break;
@@ -118,6 +130,15 @@ async function toggleHand(session: Session): Promise<void> {
   handButton.ariaBusy = "false";
 }
 
+async function leaveStage(session: Session): Promise<void> {
+  try {
+    const answer = await session.submitRequest({ kind: "leave" });
+    if (answer.outcome === "refused" && answer.refusal !== "notOnStage") showError(`Cannot leave: ${answer.refusal}`);
+  } catch (error) {
+    showError(`Cannot leave: ${getErrorMessage(error)}`);
+  }
+}
+
 async function startSession(token: string): Promise<void> {
   joinButton.disabled = true;
   showError("");
@@ -127,7 +148,10 @@ async function startSession(token: string): Promise<void> {
     setText("name", session.name);
     getElement("lobby").hidden = true;
     getElement("class").hidden = false;
-    getElement("hand-card").hidden = session.isTeacher;
+    isTeacher = session.isTeacher;
+    showPhase("connecting");
+    getElement("accept").onclick = () => session.acceptInvitation();
+    getElement("leave").onclick = () => void leaveStage(session);
     handButton.onclick = () => void toggleHand(session);
     addEventListener("pagehide", () => session.close());
   } catch (error) {

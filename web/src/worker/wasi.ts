@@ -31,6 +31,11 @@ export function createWasiImports(getBuffer: () => ArrayBuffer): WebAssembly.Mod
       getView().setBigUint64(resultPointer, BigInt(Math.round(milliseconds * 1e6)), true);
       return SUCCESS;
     },
+    // The runtime polls only to sleep, and aborts on an error. It reads the clock again after an early return.
+    poll_oneoff(_subscriptions: number, _events: number, _count: number, resultPointer: number) {
+      getView().setUint32(resultPointer, 0, true);
+      return SUCCESS;
+    },
     random_get(pointer: number, size: number) {
       crypto.getRandomValues(new Uint8Array(getBuffer(), pointer, size));
       return SUCCESS;

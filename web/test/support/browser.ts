@@ -25,7 +25,7 @@ export async function launchBrowser(): Promise<Browser> {
       executablePath,
       firefoxUserPrefs: {
         // Firefox gathers a loopback candidate only with both of these, and pairs no other with 127.0.0.1.
-        "media.navigator.permission.disabled": true,
+        "permissions.default.microphone": 1,
         "media.peerconnection.ice.loopback": true,
         "media.peerconnection.ice.obfuscate_host_addresses": false,
         "network.dns.disabled": true,
