@@ -15,7 +15,7 @@ const (
 
 	consentInterval = 2500 * time.Millisecond
 	// finalFlightDuration is how long the acceptor repeats its last flight unless a datagram arrives.
-	finalFlightDuration = time.Second
+	finalFlightDuration = 550 * time.Millisecond
 )
 
 // flight is a STUN or DTLS packet. Its content is not simulated.
