@@ -7,10 +7,12 @@ Repair, congestion control and handoff fail on rare combinations of link and tim
 ## Choices
 
 - **An event queue of its own, not `testing/synctest`.** The latter gives virtual time but no replay. The state machines do no I/O, so one goroutine can call them all.
-- **The boundary is `link.Network`, above the transport.** DTLS draws from `crypto/rand` and runs goroutines, so it cannot replay. The kernel models the handshake's packets instead, with constants copied from the transport, which must be kept in step by hand.
+- **The boundary is `link.Network`, above the transport.** DTLS draws from `crypto/rand` and runs goroutines, so it cannot replay. The kernel models the handshake's packets instead, with constants copied from the transport, which must be kept in step manually.
 - **The trace hash covers payload bytes.** It costs about 3% of a run (measured), and catches a dependence on map order even where timing is unaffected.
 
 The first kernel expired any connection without datagrams after 30 s, and told no peer of a close. The real transport keeps idle connections alive with consent checks and sends a close alert, so that model would have closed idle standbys that production keeps. It now models both.
+
+Without loss the modelled handshake equals the real one: three round trips. At 40% loss and a 100 ms round trip it is faster: p50 0.40 s and p99 0.85 s over 200 dials (simulated), against 0.53 s and 1.2 s (measured, [transport](transport.md)). The cause has not been found. The packet sizes are estimates, and each flight is modelled as one datagram.
 
 ## Speed
 
