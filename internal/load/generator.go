@@ -9,8 +9,6 @@ import (
 	"io"
 	"net/netip"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -34,8 +32,9 @@ const (
 	// shutdownDelay lets them close.
 	healthMargin  = 50 * time.Millisecond
 	shutdownDelay = 250 * time.Millisecond
-	// generatorGCPercent trades memory for fewer collections, each of which delays the loops.
-	generatorGCPercent = 400
+	// timerResolution is that of a browser's timers and of the link model, 1 ms. It lets one wake-up of a
+	// loop serve many clients (journal/load-generator.md).
+	timerResolution timeline.Instant = 1000
 )
 
 // GeneratorOptions is a generator's share of a run. The tags describe its command line.
@@ -57,6 +56,17 @@ type clientLoop struct {
 	group  *actor.Group
 }
 
+// coarseActor rounds an actor's deadlines up to timerResolution.
+type coarseActor struct{ *actor.Actor }
+
+func (a coarseActor) Advance(now timeline.Instant) timeline.Instant {
+	deadline := a.Actor.Advance(now)
+	if deadline == timeline.Never {
+		return deadline
+	}
+	return (deadline + timerResolution - 1) / timerResolution * timerResolution
+}
+
 type generator struct {
 	plan     *scenario.Plan
 	options  GeneratorOptions
@@ -73,11 +83,6 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 	if options.ShareIndex < 0 || options.ShareIndex >= options.ShareCount || options.LoopCount < 1 {
 		return fmt.Errorf("share %d of %d with %d loops is invalid", options.ShareIndex, options.ShareCount, options.LoopCount)
 	}
-	debug.SetGCPercent(generatorGCPercent)
-	// With spare processors, the collector's workers and the handshakes compete with the loops in the
-	// kernel's scheduler, whose time slices are shorter than Go's.
-	runtime.GOMAXPROCS(2*options.LoopCount + 2)
-
 	cluster, err := config.Load(options.Cluster)
 	if err != nil {
 		return err
@@ -215,7 +220,7 @@ func (g *generator) startActor(ctx context.Context, a *actor.Actor) {
 	endpoint := loop.NewEndpoint(dialConfig)
 	loop.Post(func(now timeline.Instant) {
 		a.Start(now, participantConfig.Identity, participantConfig.Relays, endpoint)
-		endpoint.Attach(a)
+		endpoint.Attach(coarseActor{a})
 	})
 }
 

@@ -87,7 +87,7 @@ func (r *Report) FormatVerdict() string {
 	}
 	var causes []string
 	for _, c := range r.Checks {
-		if cause := c.Target + " " + c.Metric; !c.Passed && !slices.Contains(causes, cause) {
+		if cause := c.Target + " " + c.Metric; !c.Passed && (!r.Void || c.Target == generatorTarget) && !slices.Contains(causes, cause) {
 			causes = append(causes, cause)
 		}
 	}
