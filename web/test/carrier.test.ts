@@ -14,7 +14,7 @@ import { buildSync } from "esbuild";
 import type { Endpoint } from "../src/lib/sdp";
 import { MAX_QUEUE_LENGTH } from "../src/worker/sender";
 import type { Fixture } from "./echo/page";
-import { launchBrowser, skipReason } from "./support/browser";
+import { browserTestOptions, launchBrowser } from "./support/browser";
 import { startServer, waitUntil } from "./support/process";
 
 declare const fixture: Fixture;
@@ -29,7 +29,7 @@ function createDatagram(size: number, copyCount = 1): number[] {
   return Array.from({ length: size }, (_, index) => (index === 0 ? copyCount - 1 : (index * 31 + size) % 256));
 }
 
-test("the carrier", { skip: skipReason }, async (t) => {
+test("the carrier", browserTestOptions, async (t) => {
   const directory = mkdtempSync(join(tmpdir(), "classroom-carrier-"));
   t.after(() => rmSync(directory, { recursive: true }));
   execFileSync("go", ["build", "-o", join(directory, "echo"), "./test/echo"]);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import type { FloorRequest, Session, Stroke } from "../src/lib";
-import { launchBrowser, skipReason } from "./support/browser";
+import { browserTestOptions, launchBrowser } from "./support/browser";
 import { countBoardPixels, getEvents, openPage, startCluster, waitUntilCount, waitUntilText } from "./support/cluster";
 import { waitUntil } from "./support/process";
 
@@ -33,7 +33,7 @@ async function checkPlayoutOrder(page: Page): Promise<void> {
   }
 }
 
-test("a student attends the synthetic teacher's class", { skip: skipReason }, async (t) => {
+test("a student attends the synthetic teacher's class", browserTestOptions, async (t) => {
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const cluster = await startCluster(t);
@@ -79,7 +79,7 @@ test("a student attends the synthetic teacher's class", { skip: skipReason }, as
   });
 });
 
-test("a teacher uses the library", { skip: skipReason }, async (t) => {
+test("a teacher uses the library", browserTestOptions, async (t) => {
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const cluster = await startCluster(t, "--no-teacher");

@@ -5,7 +5,7 @@ export interface CarrierFrame {
   data: ArrayBuffer;
 }
 
-/** The largest burst that leaves without delay. The browser supplies 100 frames a second. */
+/** The largest burst that needs no wait for a frame. The browser supplies 100 frames a second. */
 export const MAX_SPARE_FRAME_COUNT = 64;
 
 /** Bounds the queueing delay to 160 ms. The protocol repeats whatever matters after that. */

@@ -13,8 +13,11 @@ const executablePath =
 
 const missingMessage = `none of ${commandNames.join(", ")} is on PATH: install one or set CLASSROOM_BROWSER_PATH`;
 
-/** The `skip` option of a browser test. With CI=true a missing browser is a failure instead. */
-export const skipReason = executablePath === undefined && process.env.CI !== "true" && missingMessage;
+/** The options of a browser test. A missing browser skips it, except that with CI=true it fails. */
+export const browserTestOptions = {
+  skip: executablePath === undefined && process.env.CI !== "true" && missingMessage,
+  timeout: 300_000,
+};
 
 /** Launches a headless browser that resolves no host name and sends no mDNS. Autoplay needs a gesture, as for users. */
 export async function launchBrowser(): Promise<Browser> {
@@ -35,6 +38,8 @@ export async function launchBrowser(): Promise<Browser> {
   return chromium.launch({
     executablePath,
     args: [
+      // Without it, Chromium gathers no candidate on a machine whose only interface is loopback.
+      "--allow-loopback-in-peer-connection",
       "--disable-gpu",
       "--disable-quic",
       "--disable-features=WebRtcHideLocalIpsWithMdns,MediaRouter,OptimizationHints,Translate",
