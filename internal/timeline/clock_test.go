@@ -1,0 +1,53 @@
+package timeline
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestClockSlewsMonotonicallyAndConverges(t *testing.T) {
+	const base, step = -3 * time.Hour, 20 * time.Millisecond
+	random := rand.New(rand.NewPCG(1, 1))
+	now := Instant(0).Add(5 * time.Hour)
+	var clock Clock
+	if clock.IsSet() {
+		t.Fatal("the zero Clock is set")
+	}
+	if clock.Adjust(now, base); !clock.IsSet() || clock.GetOffset(now) != base {
+		t.Fatalf("first offset = %v, expected %v", clock.GetOffset(now), base)
+	}
+	for range 10_000 {
+		before := clock.GetClassTime(now)
+		clock.Adjust(now, base+time.Duration(random.IntN(200)-100)*time.Millisecond)
+		now = now.Add(step)
+		if elapsed := clock.GetClassTime(now).Sub(before); (elapsed - step).Abs() > step/20 {
+			t.Fatalf("class time advanced by %v in %v", elapsed, step)
+		}
+	}
+	clock.Adjust(now, base)
+	if offset := clock.GetOffset(now.Add(time.Minute)); offset != base {
+		t.Errorf("offset after a minute = %v, expected %v", offset, base)
+	}
+}
+
+func TestClockStepsToARestartedClassClock(t *testing.T) {
+	var clock Clock
+	clock.Adjust(1, 0)
+	if clock.Adjust(2, time.Minute); clock.GetOffset(2) != time.Minute {
+		t.Errorf("offset = %v, expected 1m", clock.GetOffset(2))
+	}
+}
+
+func TestBucketAdmitsItsBurstAndThenItsRate(t *testing.T) {
+	var bucket Bucket
+	takenCount := 0
+	for now := Instant(1e6); now <= 2e6; now += 100 {
+		if bucket.Take(now, 100*time.Millisecond, 500*time.Millisecond) {
+			takenCount++
+		}
+	}
+	if takenCount != 5+10 {
+		t.Errorf("takenCount = %d, expected a burst of 5 and 10 in the second", takenCount)
+	}
+}

@@ -1,0 +1,169 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
+)
+
+var (
+	largestStream = StreamID{Grant: math.MaxUint32, Incarnation: math.MaxUint16, Slot: class.StudentSlotCount}
+	largestVideo  = Frame{
+		Stream:   StreamID{largestStream.Grant, largestStream.Incarnation, largestStream.Slot, GetVideoTrack(LayerCount - 1)},
+		Sequence: math.MaxUint32, Capture: maxTime, EventIndex: math.MaxUint32, ReferenceDistance: math.MaxUint16,
+		Discardable: true, Payload: make([]byte, MaxVideoPayloadSize),
+	}
+	// sampleChunks holds each kind of chunk with its largest fields.
+	sampleChunks = []Chunk{
+		{Kind: ChunkFrame, Frame: Frame{Stream: largestStream, Sequence: math.MaxUint32, Capture: maxTime, Silent: true, Payload: make([]byte, MaxAudioPayloadSize)}},
+		{Kind: ChunkFrame, Frame: Frame{Sequence: 1, Capture: 2, Payload: []byte{3}}},
+		{Kind: ChunkAck, Ack: Ack{Largest: math.MaxUint32, SentAt: maxTime, Bitmap: make([]byte, MaxAckBitmapSize), Arrivals: []Arrival{{0, 0}, {255, time.Hour}}}},
+		{Kind: ChunkClock, ClockOffset: -maxTime * time.Microsecond},
+		{Kind: ChunkClock, ClockOffset: maxTime * time.Microsecond},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, UplinkDelay: 4 * time.Millisecond}},
+		{Kind: ChunkSubscription, Subscription: Subscription{
+			Version: math.MaxUint32, Active: true, Video: AllVideo, Delay: time.Second, LossPercent: 100,
+			From: Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4},
+		}},
+		{Kind: ChunkShard, Shard: Shard{Block: math.MaxUint16, Index: 255, SourceCount: MaxSourceShardCount, Data: make([]byte, MaxShardSize)}},
+		{Kind: ChunkEvent, Body: make([]byte, MaxBodySize)},
+		{Kind: ChunkRequest, Body: []byte{1}},
+		{Kind: ChunkAnswer, Body: []byte{2}},
+		{Kind: ChunkSnapshot, Fragment: SnapshotFragment{Snapshot: math.MaxUint32, TotalSize: MaxSnapshotSize, Index: 5, Data: make([]byte, MaxBodySize)}},
+		{Kind: ChunkSnapshot, Fragment: SnapshotFragment{Snapshot: 1, TotalSize: MaxBodySize + 1, Index: 1, Data: []byte{9}}},
+	}
+)
+
+func encodeChunk(chunk *Chunk) []byte {
+	switch chunk.Kind {
+	case ChunkPing:
+		return []byte{byte(ChunkPing)}
+	case ChunkFrame:
+		return AppendFrame(nil, &chunk.Frame)
+	case ChunkAck:
+		return AppendAck(nil, &chunk.Ack)
+	case ChunkClock:
+		return AppendClock(nil, chunk.ClockOffset)
+	case ChunkHeartbeat:
+		return AppendHeartbeat(nil, &chunk.Heartbeat)
+	case ChunkSubscription:
+		return AppendSubscription(nil, &chunk.Subscription)
+	case ChunkShard:
+		return AppendShard(nil, chunk.Shard)
+	case ChunkSnapshot:
+		return AppendSnapshotFragment(nil, chunk.Fragment)
+	default:
+		return AppendBody(nil, chunk.Kind, chunk.Body)
+	}
+}
+
+func decodeChunk(data []byte) (chunk Chunk, err error) {
+	reader := codec.NewReader(data)
+	ReadChunk(&reader, &chunk)
+	return chunk, reader.Err()
+}
+
+func TestChunksRoundTripFitADatagramAndRejectTruncation(t *testing.T) {
+	for _, expected := range sampleChunks {
+		encoded := encodeChunk(&expected)
+		if chunk, err := decodeChunk(encoded); err != nil || !reflect.DeepEqual(chunk, expected) || len(encoded) > MaxChunkSize {
+			t.Errorf("kind %d, %d bytes: decoded %+v with error %v", expected.Kind, len(encoded), chunk, err)
+		}
+		for size := 1; size < len(encoded); size++ {
+			if _, err := decodeChunk(encoded[:size]); err == nil {
+				t.Errorf("kind %d: a prefix of %d bytes was accepted", expected.Kind, size)
+			}
+		}
+	}
+}
+
+func TestLargestVideoFrameRoundTripsAndFitsABlock(t *testing.T) {
+	encoded := AppendFrame(nil, &largestVideo)
+	reader := codec.NewReader(encoded)
+	if frame := ReadFrame(&reader); !reflect.DeepEqual(frame, largestVideo) || reader.Len() != 0 || len(encoded) > MaxBlockSize {
+		t.Errorf("the frame of %d bytes does not round-trip within MaxBlockSize (%d)", len(encoded), MaxBlockSize)
+	}
+}
+
+func TestOutOfRangeFieldsAreRejected(t *testing.T) {
+	for name, chunk := range map[string]Chunk{
+		"slot 7":               {Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Slot: class.SlotCount}}},
+		"video as a chunk":     {Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Track: GetVideoTrack(0)}}},
+		"negative capture":     {Kind: ChunkFrame, Frame: Frame{Capture: -1}},
+		"large audio":          {Kind: ChunkFrame, Frame: Frame{Payload: make([]byte, MaxAudioPayloadSize+1)}},
+		"long bitmap":          {Kind: ChunkAck, Ack: Ack{Bitmap: make([]byte, MaxAckBitmapSize+1)}},
+		"many arrivals":        {Kind: ChunkAck, Ack: Ack{Arrivals: make([]Arrival, MaxArrivalCount+1)}},
+		"unknown track":        {Kind: ChunkSubscription, Subscription: Subscription{Video: AllVideo + 1}},
+		"no source shard":      {Kind: ChunkShard, Shard: Shard{Data: []byte{1}}},
+		"many source shards":   {Kind: ChunkShard, Shard: Shard{SourceCount: MaxSourceShardCount + 1, Data: []byte{1}}},
+		"empty shard":          {Kind: ChunkShard, Shard: Shard{SourceCount: 1}},
+		"fragment past end":    {Kind: ChunkSnapshot, Fragment: SnapshotFragment{TotalSize: MaxBodySize, Index: 1, Data: []byte{1}}},
+		"large snapshot":       {Kind: ChunkSnapshot, Fragment: SnapshotFragment{TotalSize: MaxSnapshotSize + 1, Data: make([]byte, MaxBodySize)}},
+		"large body":           {Kind: ChunkEvent, Body: make([]byte, MaxBodySize+1)},
+		"unassigned chunk 127": {Kind: 127, Body: make([]byte, 20)},
+	} {
+		if _, err := decodeChunk(encodeChunk(&chunk)); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+}
+
+// The bytes are the example in docs/protocol.md.
+func TestDatagramLayoutIsStable(t *testing.T) {
+	expectedHeader := Header{PacketNumber: 258, AckPromptly: true}
+	datagram := AppendFrame(AppendHeader(nil, expectedHeader), &Frame{
+		Stream: StreamID{Slot: 2, Grant: 9, Incarnation: 1}, Sequence: 300, Capture: 10_000_000, Silent: true, Payload: []byte{0xf8},
+	})
+	if expected := "\x11\x00\x00\x01\x02\xc2\x09\x01\xac\x02\x80\xad\xe2\x04\x01\xf8"; string(datagram) != expected {
+		t.Errorf("datagram = % x, expected % x", datagram, expected)
+	}
+	if header, _, err := ReadHeader(datagram); err != nil || header != expectedHeader {
+		t.Errorf("header = %+v with error %v", header, err)
+	}
+	datagram[0] += 1 << versionShift
+	if _, _, err := ReadHeader(datagram); !errors.Is(err, ErrVersion) {
+		t.Errorf("error of the next version = %v", err)
+	}
+}
+
+func FuzzReadDatagram(f *testing.F) {
+	for _, chunk := range sampleChunks {
+		f.Add(append(AppendHeader(nil, Header{}), encodeChunk(&chunk)...))
+	}
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		_, reader, err := ReadHeader(datagram)
+		for err == nil && reader.Len() > 0 {
+			var chunk Chunk
+			if ReadChunk(&reader, &chunk); reader.Err() != nil {
+				return
+			}
+			if again, err := decodeChunk(encodeChunk(&chunk)); err != nil || !reflect.DeepEqual(again, chunk) {
+				t.Fatalf("chunk %+v decodes again as %+v with error %v", chunk, again, err)
+			}
+		}
+	})
+}
+
+func FuzzReadFrame(f *testing.F) {
+	small := largestVideo
+	small.Payload = bytes.Repeat([]byte{1}, 9)
+	f.Add(AppendFrame(nil, &small))
+	f.Add(encodeChunk(&sampleChunks[1]))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reader := codec.NewReader(data)
+		frame := ReadFrame(&reader)
+		if reader.Err() != nil {
+			return
+		}
+		reader = codec.NewReader(AppendFrame(nil, &frame))
+		if again := ReadFrame(&reader); !reflect.DeepEqual(again, frame) || frame.Stream.Slot >= class.SlotCount || frame.Stream.Track > LayerCount {
+			t.Fatalf("frame %+v decodes again as %+v", frame, again)
+		}
+	})
+}
