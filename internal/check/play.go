@@ -47,9 +47,11 @@ type track struct {
 	judged bool
 
 	// hasOutput is set by the first valid frame. It guards played and clockOffset.
-	hasOutput   bool
-	played      playedRange
-	clockOffset timeline.ClassTime
+	hasOutput bool
+	played    playedRange
+	// outputCapture is the newest true capture time put out, whether or not it was displayed.
+	outputCapture timeline.Instant
+	clockOffset   timeline.ClassTime
 	// last is the last frame played or displayed, if hasPlayed.
 	hasPlayed bool
 	last      playedFrame
@@ -115,7 +117,7 @@ func (t *track) reportPlayedRange(data *classData) {
 // dropIdleTracks releases the tracks whose publication has ended and been judged.
 func (r *Recorder) dropIdleTracks() {
 	r.tracks = slices.DeleteFunc(r.tracks, func(t *track) bool {
-		if t.judged || t.hasPlayed && t.last.capture >= r.judgedUntil.Add(-judgmentLag) {
+		if t.judged || t.hasOutput && t.outputCapture >= r.judgedUntil.Add(-judgmentLag) {
 			return false
 		}
 		r.endFreeze(t, t.video.pendingDuration)
@@ -136,6 +138,7 @@ func (r *Recorder) verifyFrame(now timeline.Instant, frame *wire.Frame, isVideo 
 	if !t.hasOutput {
 		t.hasOutput, t.played.First, t.played.Last = true, frame.Capture, frame.Capture
 	}
+	t.outputCapture = max(t.outputCapture, header.Capture)
 	t.played.First, t.played.Last = min(t.played.First, frame.Capture), max(t.played.Last, frame.Capture)
 	if frame.Stream.Slot == class.TeacherSlot {
 		t.played.AsTeacher = true

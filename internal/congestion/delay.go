@@ -31,6 +31,12 @@ func (f *minimumFilter) addSample(now timeline.Instant, sample time.Duration) {
 	}
 }
 
+// raise adds increase to the minimum, and restarts the windows.
+func (f *minimumFilter) raise(now timeline.Instant, increase time.Duration) {
+	minimum := f.getMinimum() + increase
+	*f = minimumFilter{minimum, minimum, now.Add(minimumWindow)}
+}
+
 func (f *minimumFilter) getMinimum() time.Duration { return min(f.current, f.previous) }
 
 // DelayMeter measures the round trip and the offset of the peer's clock. One-way delays are
@@ -38,24 +44,29 @@ func (f *minimumFilter) getMinimum() time.Duration { return min(f.current, f.pre
 type DelayMeter struct {
 	smoothed, variation time.Duration
 	forward, backward   minimumFilter
+	sampleCount         int
 }
 
-// AddRoundTrip records one exchange: a packet's delay to the peer and its acknowledgement's delay back.
-func (m *DelayMeter) AddRoundTrip(now timeline.Instant, forward, backward time.Duration) {
-	sample := max(forward+backward, 0)
-	if !m.HasSample() {
-		m.smoothed, m.variation = sample, sample/4
+// AddRoundTrip records one exchange: a packet's delay to the peer, of which the sender's own queue was
+// predicted to cause queueDelay, and its acknowledgement's delay back.
+func (m *DelayMeter) AddRoundTrip(now timeline.Instant, forward, backward, queueDelay time.Duration) {
+	m.forward.addSample(now, forward)
+	m.backward.addSample(now, backward)
+	minimum := max(m.forward.getMinimum()+m.backward.getMinimum(), 0)
+	sample := max(forward+backward-queueDelay, minimum)
+	// A peer that is sent little has few samples, and its first ones wait behind the joining burst.
+	if m.sampleCount = min(m.sampleCount+1, 8); m.sampleCount < 8 {
+		m.smoothed, m.variation = minimum, minimum/8
+		return
 	}
 	m.variation += ((sample - m.smoothed).Abs() - m.variation) / 8
 	m.smoothed += (sample - m.smoothed) / 8
-	m.forward.addSample(now, forward)
-	m.backward.addSample(now, backward)
 }
 
 // HasSample reports whether any round trip has been measured.
-func (m *DelayMeter) HasSample() bool { return m.backward.rotateAt != 0 }
+func (m *DelayMeter) HasSample() bool { return m.sampleCount > 0 }
 
-// GetRoundTripTime returns the smoothed round trip, queueing included.
+// GetRoundTripTime returns the smoothed round trip, without the sender's own queue.
 func (m *DelayMeter) GetRoundTripTime() time.Duration {
 	if !m.HasSample() {
 		return initialRoundTripTime

@@ -27,32 +27,32 @@ const PacketOverhead = 20 + 8 + 12 + 16
 
 const (
 	initialCapacity = 500 * Kbps
-	minCapacity     = 48 * Kbps
+	minCapacity     = 80 * Kbps
 	maxCapacity     = 50_000 * Kbps
+	// maxQueueDelay bounds the modelled queue, as a real queue is bounded, so that data which is sent
+	// regardless of it cannot block the rest for long.
+	maxQueueDelay = 400 * time.Millisecond
 
 	// maxBusyPeriod restarts the capacity sample, so that it reflects the recent path.
-	maxBusyPeriod = 400 * time.Millisecond
-	// timingGuard covers timestamp resolution and scheduling in a capacity sample's duration.
-	timingGuard = 2 * time.Millisecond
-	// initialJitter makes the first samples cautious, while the minimum delay is still uncertain.
-	initialJitter = 20 * time.Millisecond
+	maxBusyPeriod = 600 * time.Millisecond
+	// A capacity sample's duration is lengthened by timingGuard for timestamp resolution, and by
+	// baseUncertainty divided by the number of unqueued packets for the error of the base delay.
+	timingGuard     = 2 * time.Millisecond
+	baseUncertainty = 30 * time.Millisecond
+	initialJitter   = 10 * time.Millisecond
+	maxJitterSample = 40 * time.Millisecond
 
-	// An overload episode lasts while delay exceeds the prediction by excessThreshold plus twice the
-	// jitter. It is judged from minEpisode on, which outlasts a scheduling pause at either end.
-	excessThreshold = 30 * time.Millisecond
-	minEpisode      = 120 * time.Millisecond
-	maxEpisode      = time.Second
-	minExcessGrowth = 20 * time.Millisecond
-
-	// A policer or a shallow queue drops the last packet of a batch and passes the first. Random loss
-	// does the opposite equally often, which tailLossPenalty punishes threefold: by the resulting
-	// random walk, fewer than one in 5,000 runs of random loss reaches tailLossThreshold.
-	tailLossPenalty   = 3
-	tailLossThreshold = 14
-	// A policer passes bursts at any speed, so its rate stays a ceiling for a time that doubles with
-	// each detection.
-	minCeilingDuration = 4 * time.Second
-	maxCeilingDuration = 32 * time.Second
+	// The path is overloaded if every packet of a window is later than predicted by excessThreshold
+	// plus twice the jitter. A window outlasts a swing of jitter and a scheduling pause at either end.
+	windowDuration  = 100 * time.Millisecond
+	excessThreshold = 10 * time.Millisecond
+	// One window lowers the capacity to no less than maxReduction of it, because a burst of loss or a
+	// pause of the media can make the delivered rate arbitrarily low.
+	minReduction, maxReduction = 0.95, 0.7
+	// An excess that survives externalStrikeCount pauses, each within externalStrikePeriod of the last,
+	// is a longer route or another flow's queue. It becomes part of the base delay.
+	externalStrikeCount  = 3
+	externalStrikePeriod = time.Second
 )
 
 // SendRecord is what the estimator needs to know about a packet when its outcome is reported.
@@ -62,33 +62,40 @@ type SendRecord struct {
 	// and queueMicroseconds is its predicted queueing delay.
 	busyMicroseconds, queueMicroseconds int32
 	busySize                            uint32
-	totalSize                           uint32
-	size                                uint16
+	// totalSize and correctionMicroseconds are the estimator's running totals.
+	totalSize, correctionMicroseconds uint32
+	size                              uint16
 	// IsFirst and IsLast mark the ends of a batch.
 	IsFirst, IsLast bool
 }
 
-// GetDrainTime returns when the packet was predicted to leave the bottleneck.
-func (r *SendRecord) GetDrainTime() timeline.Instant {
-	return r.SentAt + timeline.Instant(r.queueMicroseconds)
+// GetQueueDelay returns how long the packet was predicted to take through the bottleneck.
+func (r *SendRecord) GetQueueDelay() time.Duration {
+	return time.Duration(r.queueMicroseconds) * time.Microsecond
 }
 
-// checkpoint holds cumulative sizes at the start of a measurement.
-type checkpoint struct {
-	time                    timeline.Instant
+// window collects the packets that arrive in one windowDuration.
+type window struct {
+	start, firstSentAt      timeline.Instant
 	sentSize, deliveredSize uint32
+	minExcess               time.Duration
+	sampleCount             int
 }
 
-// Estimator models a path as one bottleneck queue followed by random loss. Every batch is also a
-// probe: the bytes of a busy period divided by the time until its last packet arrived are a lower
-// bound of the capacity that jitter can only lower, so the estimate rises without padding.
+// Estimator models a path as one bottleneck queue followed by random loss, and corrects the model
+// with the arrival times that acknowledgements report. Every batch is also a probe: the bytes of a
+// busy period divided by the time until its last packet arrived are a lower bound of the capacity
+// that jitter can only lower, so the estimate rises without padding.
 type Estimator struct {
 	DelayMeter
 	// Loss counts only packets outside overload, so it is the loss that redundancy can overcome.
 	Loss LossMeter
 
 	capacity Rate
-	jitter   time.Duration
+	// base is the one-way delay of an empty queue, and jitter the mean delay above it without a queue.
+	base          minimumFilter
+	jitter        time.Duration
+	unqueuedCount int
 
 	// The modelled queue empties at drainAt.
 	drainAt, busyStart       timeline.Instant
@@ -98,16 +105,17 @@ type Estimator struct {
 	sampleStart         timeline.Instant
 	sampleDeliveredSize uint32
 
-	episode       checkpoint
-	episodeExcess time.Duration
-	// reducedAt excludes packets that were predicted with an older, higher capacity.
-	reducedAt timeline.Instant
+	window       window
+	isOverloaded bool
+	// correctionMicroseconds totals what overloads have added to the modelled queue. The last one
+	// was at reducedAt.
+	correctionMicroseconds uint32
+	reducedAt              timeline.Instant
+	strikeCount            int
+	// capacityBeforeStrikes is restored if the excess turns out not to be the sender's.
+	capacityBeforeStrikes Rate
 
-	tailLoss        checkpoint
-	tailLossScore   int
-	isFirstLost     bool
-	ceilingUntil    timeline.Instant
-	ceilingDuration time.Duration
+	policer policerDetector
 }
 
 // NewEstimator returns the estimator of a path about which nothing is known.
@@ -116,12 +124,16 @@ func NewEstimator() Estimator { return Estimator{capacity: initialCapacity, jitt
 // GetCapacity returns the rate that the bottleneck passes, packets lost after it included.
 func (e *Estimator) GetCapacity() Rate { return e.capacity }
 
-// AssumeCapacity raises the estimate to a rate that the peer reports receiving on another path.
-func (e *Estimator) AssumeCapacity(rate Rate) { e.capacity = min(max(e.capacity, rate), maxCapacity) }
+// AssumeCapacity replaces the estimate with one from another connection over the same link.
+func (e *Estimator) AssumeCapacity(rate Rate) { e.capacity = min(max(rate, minCapacity), maxCapacity) }
 
 // GetQueueDelay returns how long a packet sent now is predicted to wait at the bottleneck.
 func (e *Estimator) GetQueueDelay(now timeline.Instant) time.Duration {
 	return max(e.drainAt.Sub(now), 0)
+}
+
+func (e *Estimator) extendQueue(now timeline.Instant, duration time.Duration) {
+	e.drainAt = now.Add(min(e.GetQueueDelay(now)+duration, maxQueueDelay))
 }
 
 // RecordSend adds a datagram of this size to the modelled queue.
@@ -130,12 +142,12 @@ func (e *Estimator) RecordSend(now timeline.Instant, datagramSize int) SendRecor
 	if e.drainAt <= now || now.Sub(e.busyStart) > maxBusyPeriod {
 		e.busyStart, e.busySize = now, 0
 	}
-	e.drainAt = max(e.drainAt, now).Add(e.capacity.GetTransmissionTime(size))
+	e.extendQueue(now, e.capacity.GetTransmissionTime(size))
 	e.busySize += uint32(size)
 	e.totalSize += uint32(size)
 	return SendRecord{
 		SentAt: now, busyMicroseconds: int32(now - e.busyStart), queueMicroseconds: int32(e.drainAt - now),
-		busySize: e.busySize, totalSize: e.totalSize, size: uint16(size),
+		busySize: e.busySize, totalSize: e.totalSize, correctionMicroseconds: e.correctionMicroseconds, size: uint16(size),
 	}
 }
 
@@ -149,20 +161,22 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 	if arrivedAt == 0 {
 		return
 	}
-	e.forward.addSample(now, arrivedAt.Sub(packet.SentAt))
-	queueDelay := arrivedAt.Sub(packet.SentAt) - e.forward.getMinimum()
-	excess := queueDelay - time.Duration(packet.queueMicroseconds)*time.Microsecond
-	if excess > excessThreshold+2*e.jitter {
-		e.continueEpisode(now, packet, arrivedAt, excess)
+	e.base.addSample(now, arrivedAt.Sub(packet.SentAt))
+	queueDelay := arrivedAt.Sub(packet.SentAt) - e.base.getMinimum()
+	correction := time.Duration(e.correctionMicroseconds-packet.correctionMicroseconds) * time.Microsecond
+	excess := queueDelay - packet.GetQueueDelay() - correction
+	e.addToWindow(now, packet, arrivedAt, excess)
+	if e.isOverloaded {
 		return
 	}
-	e.episode = checkpoint{}
-	if packet.busySize == uint32(packet.size) {
-		e.jitter += (max(excess, 0) - e.jitter) / 16
+	if packet.busySize == uint32(packet.size) && correction == 0 {
+		e.unqueuedCount++
+		e.jitter += (min(max(excess, 0), maxJitterSample) - e.jitter) / 32
 	}
-	if now >= e.ceilingUntil {
-		duration := time.Duration(packet.busyMicroseconds)*time.Microsecond + queueDelay + timingGuard + e.jitter/2
-		e.AssumeCapacity(getRate(e.getPassedSize(packet.busySize, e.sampleDeliveredSize), duration))
+	if e.unqueuedCount > 0 && !e.policer.hasCeiling(now) {
+		guard := timingGuard + e.jitter/4 + baseUncertainty/time.Duration(e.unqueuedCount)
+		duration := time.Duration(packet.busyMicroseconds)*time.Microsecond + queueDelay + guard
+		e.capacity = min(max(e.capacity, getRate(e.getPassedSize(packet.busySize, e.sampleDeliveredSize), duration)), maxCapacity)
 	}
 }
 
@@ -171,66 +185,63 @@ func (e *Estimator) getPassedSize(sentSize, deliveredSize uint32) float64 {
 	return min(float64(sentSize), float64(deliveredSize)/(1-e.Loss.GetRate()))
 }
 
-// continueEpisode lowers the capacity to the delivered rate if the queue grows or overflows. A
-// constant excess without loss is a longer route or another flow's queue, which sending less does
-// not shorten.
-func (e *Estimator) continueEpisode(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant, excess time.Duration) {
-	duration := arrivedAt.Sub(e.episode.time)
-	if e.episode.time == 0 || duration > maxEpisode || packet.SentAt <= e.reducedAt {
-		e.episode, e.episodeExcess = checkpoint{arrivedAt, packet.totalSize, e.deliveredSize}, excess
-		return
+func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant, excess time.Duration) {
+	w := &e.window
+	w.minExcess = min(w.minExcess, excess)
+	w.sampleCount++
+	duration, sentSize := arrivedAt.Sub(w.start), packet.totalSize-w.sentSize
+	if w.start != 0 {
+		if duration < windowDuration || w.sampleCount < 3 || int32(sentSize) <= 0 {
+			return
+		}
+		if e.isOverloaded = w.minExcess > excessThreshold+2*e.jitter; e.isOverloaded {
+			// A burst of random loss inside the window says nothing about the bottleneck.
+			passedSize := e.getPassedSize(sentSize, e.deliveredSize-w.deliveredSize)
+			if e.Loss.IsLossy() {
+				passedSize = float64(sentSize)
+			}
+			excess -= e.handleOverload(now, getRate(passedSize, duration))
+		}
 	}
-	sentSize := packet.totalSize - e.episode.sentSize
-	if duration < minEpisode || int32(sentSize) <= 0 {
-		return
+	*w = window{arrivedAt, packet.SentAt, packet.totalSize, e.deliveredSize, excess, 1}
+}
+
+// handleOverload lowers the capacity toward the delivered rate, and adds the window's excess to the
+// modelled queue so that the sender pauses until the real one has drained. It returns that excess.
+func (e *Estimator) handleOverload(now timeline.Instant, deliveredRate Rate) time.Duration {
+	excess := e.window.minExcess - e.jitter/2
+	limit := e.capacity
+	if e.window.firstSentAt > e.reducedAt {
+		if now.Sub(e.reducedAt) > externalStrikePeriod {
+			e.strikeCount, e.capacityBeforeStrikes = 0, e.capacity
+		}
+		isSaturated := deliveredRate > e.capacity*maxReduction
+		if e.strikeCount++; e.strikeCount >= externalStrikeCount && !isSaturated {
+			e.base.raise(now, excess)
+			e.capacity, e.strikeCount = max(e.capacity, e.capacityBeforeStrikes*maxReduction), 0
+			return excess
+		}
+		limit *= minReduction
 	}
-	// One burst of random loss can empty a short episode, so it lowers the rate by half at most.
-	passedSize := max(e.getPassedSize(sentSize, e.deliveredSize-e.episode.deliveredSize), float64(sentSize)/2)
-	isOverflowing := passedSize < 0.8*float64(sentSize) && duration > 2*minEpisode
-	if excess-e.episodeExcess > minExcessGrowth+e.jitter || isOverflowing {
-		e.reduceCapacity(now, getRate(passedSize, duration))
-		e.drainAt = max(e.drainAt, now).Add(excess)
-	}
+	e.reduceCapacity(now, min(max(deliveredRate, e.capacity*maxReduction), limit))
+	e.extendQueue(now, excess)
+	e.correctionMicroseconds += uint32(excess.Microseconds())
+	return excess
 }
 
 func (e *Estimator) reduceCapacity(now timeline.Instant, rate Rate) {
-	e.capacity = max(min(e.capacity, rate)*0.95, minCapacity)
-	e.reducedAt = now
+	e.capacity, e.reducedAt = max(min(e.capacity, rate), minCapacity), now
 }
 
 // RecordOutcome records the final outcome of a packet. Calls are in send order.
 func (e *Estimator) RecordOutcome(now timeline.Instant, packet *SendRecord, isLost bool) {
-	isOverloaded := e.episode.time != 0 || e.tailLossScore > tailLossThreshold/2
-	if !isOverloaded {
+	if !e.isOverloaded && !e.policer.isSuspicious() {
 		e.Loss.AddSample(isLost)
 	}
-	if e.tailLossScore == 0 {
-		e.tailLoss = checkpoint{time: packet.SentAt, sentSize: packet.totalSize}
-	} else if !isLost {
-		e.tailLoss.deliveredSize += uint32(packet.size)
+	if packet.SentAt <= e.reducedAt {
+		return
 	}
-	switch {
-	case packet.IsFirst:
-		e.isFirstLost = isLost
-	case !packet.IsLast || packet.SentAt <= e.reducedAt:
-	case isLost && !e.isFirstLost:
-		if e.tailLossScore++; e.tailLossScore >= tailLossThreshold {
-			e.applyCeiling(now, packet)
-		}
-	case !isLost && e.isFirstLost:
-		e.tailLossScore = max(e.tailLossScore-tailLossPenalty, 0)
-	case !isLost && !e.Loss.IsLossy():
-		e.tailLossScore = max(e.tailLossScore-1, 0)
+	if run, isDetected := e.policer.recordOutcome(now, packet, isLost, e.Loss.IsLossy()); isDetected {
+		e.reduceCapacity(now, getRate(e.getPassedSize(run.sentSize, run.deliveredSize), run.duration)*minReduction)
 	}
-}
-
-func (e *Estimator) applyCeiling(now timeline.Instant, packet *SendRecord) {
-	if duration := packet.SentAt.Sub(e.tailLoss.time); duration > 0 {
-		e.reduceCapacity(now, getRate(e.getPassedSize(packet.totalSize-e.tailLoss.sentSize, e.tailLoss.deliveredSize), duration))
-	}
-	if now.Sub(e.ceilingUntil) > maxCeilingDuration {
-		e.ceilingDuration = 0
-	}
-	e.ceilingDuration = min(max(2*e.ceilingDuration, minCeilingDuration), maxCeilingDuration)
-	e.ceilingUntil, e.tailLossScore = now.Add(e.ceilingDuration), 0
 }

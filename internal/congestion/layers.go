@@ -1,6 +1,8 @@
 package congestion
 
 import (
+	"math/bits"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -20,6 +22,15 @@ type Choice struct {
 	Tracks wire.VideoSet
 	// IsBaseOnly omits the discardable frames.
 	IsBaseOnly bool
+}
+
+// IsBelow reports whether c is less video than other, counting only the tracks in live.
+func (c Choice) IsBelow(other Choice, live wire.VideoSet) bool {
+	tracks, otherTracks := c.Tracks&live, other.Tracks&live
+	if teacher := wire.GetSlotVideo(class.TeacherSlot); tracks&teacher != otherTracks&teacher {
+		return tracks&teacher < otherTracks&teacher
+	}
+	return c.IsBaseOnly && !other.IsBaseOnly || c.IsBaseOnly == other.IsBaseOnly && bits.OnesCount32(uint32(tracks)) < bits.OnesCount32(uint32(otherTracks))
 }
 
 // Budget is the part of a path that video may use.

@@ -29,7 +29,7 @@ type Stats struct {
 	stream.Stats
 	ConnectionCount, ClassCount int
 	StampedEvents               uint64
-	// RefusedFrames came from a client that did not hold their slot at their capture time.
+	// RefusedFrames came from a client that did not hold their slot at their capture time, or exceeded its rate.
 	RefusedFrames uint64
 }
 

@@ -48,6 +48,7 @@ type grant struct {
 type slotTimers struct {
 	// heardAt is when the slot's holder was last heard from, through either core.
 	heardAt, releasedAt timeline.Instant
+	limit               publishLimit
 }
 
 // updateGrants makes grants agree with the stage, which changed at stamp.
@@ -86,11 +87,12 @@ func (h *hostedClass) updateAccess(now timeline.Instant) {
 			}
 			h.slots[slot].heardAt = max(h.slots[slot].heardAt, now.Add(-p.Session.GetSilence(now)))
 		}
-		isReplaced := slices.ContainsFunc(h.people, func(other *person) bool {
+		// Any student can connect, so only those with access cost a search.
+		isSuspended := !isTeacher && now >= p.accessUntil || slices.ContainsFunc(h.people, func(other *person) bool {
 			isSamePublisher := other.Identity.Role == p.Identity.Role && (isTeacher || other.Identity.User == p.Identity.User)
 			return isSamePublisher && other.Identity.Session > p.Identity.Session
 		})
-		p.SetSuspended(now, isReplaced || !isTeacher && now >= p.accessUntil)
+		p.SetSuspended(now, isSuspended)
 	}
 }
 
@@ -126,7 +128,7 @@ func (h *hostedClass) HandlePublishedFrame(now timeline.Instant, subscriber *fan
 	}
 	if frame.IsAudio() && age < stream.MaxAudioAge {
 		index := slices.IndexFunc(h.people, func(p *person) bool { return p.Subscriber == subscriber })
-		h.people[index].uplink.addFrame(now, frame.Sequence, age)
+		h.people[index].uplink.addFrame(now, frame.Capture, age)
 	}
 	h.isIngesting = true
 	h.upstream.Merger.AddFrame(now, frame)
@@ -150,6 +152,10 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 			return
 		}
 		h.slots[frame.Stream.Slot].heardAt = now
+		if h.isIngesting && !h.slots[frame.Stream.Slot].limit.admitFrame(now, frame) {
+			h.core.refusedFrames++
+			return
+		}
 	} else if !frame.IsAudio() {
 		// The teacher's own mark counts only for events that this core lacks.
 		if h.isIngesting && frame.EventIndex < h.upstream.Merger.GetNextEvent() {

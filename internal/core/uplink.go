@@ -21,13 +21,13 @@ const (
 type uplinkMeter struct {
 	peakAge time.Duration
 	peakAt  timeline.Instant
-	// Repeats of a frame are older than its first copy, so only frames beyond newestSequence count.
-	newestSequence uint32
+	// Repeats of a frame are older than its first copy, so only frames beyond newestCapture count.
+	newestCapture timeline.ClassTime
 }
 
-func (m *uplinkMeter) addFrame(now timeline.Instant, sequence uint32, age time.Duration) {
-	if m.peakAt == 0 || int32(sequence-m.newestSequence) > 0 {
-		m.peakAge, m.peakAt, m.newestSequence = max(m.getPeakAge(now), age), now, sequence
+func (m *uplinkMeter) addFrame(now timeline.Instant, capture timeline.ClassTime, age time.Duration) {
+	if capture > m.newestCapture {
+		m.peakAge, m.peakAt, m.newestCapture = max(m.getPeakAge(now), age), now, capture
 	}
 }
 

@@ -156,16 +156,19 @@ func (b *Buffer) getBlock(first uint32, members uint64) *stream.Block {
 		}
 	}
 	frames := b.frameScratch[:0]
-	var references wire.VideoSet
+	var references, keyframes wire.VideoSet
 	for index, rest := first, members; rest != 0; index, rest = index+1, rest>>1 {
 		if member := b.video.At(index); rest&1 != 0 {
 			frames = append(frames, member.encoded)
 			if !member.isDiscardable {
 				references |= member.track
 			}
+			if member.isKeyframe {
+				keyframes |= member.track
+			}
 		}
 	}
-	block := stream.NewBlock(frames, references)
+	block := stream.NewBlock(frames, references, keyframes)
 	clear(frames)
 	b.frameScratch = frames
 	head.blocks = append(head.blocks, sharedBlock{members, block})

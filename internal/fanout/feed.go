@@ -51,6 +51,7 @@ type Feed struct {
 	resumed     wire.VideoSet
 	resumeAfter timeline.ClassTime
 	probeAt     timeline.Instant
+	upgrade     upgradeTimer
 }
 
 // NewFeed returns an inactive feed from buffer to session.
@@ -64,7 +65,7 @@ func (f *Feed) IsActive() bool { return f.isActive }
 // GetAllowedVideo returns the tracks that the subscriber accepts.
 func (f *Feed) GetAllowedVideo() wire.VideoSet { return f.allowed }
 
-// Subscribe applies a subscription. What is already queued in the session is still delivered.
+// Subscribe applies a subscription. Audio and events that are already queued are still delivered.
 func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) {
 	from, allowed := &subscription.From, subscription.Video
 	if !subscription.Active {
@@ -80,6 +81,10 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 	}
 	if f.allowed == 0 && allowed != 0 {
 		f.resumeVideo(from.Decoding&allowed, from.Video)
+	} else if f.allowed != 0 && allowed == 0 {
+		// The subscriber's next parent resumes from what has arrived.
+		f.session.CancelBlocks(true)
+		f.session.TakeLostVideo()
 	}
 	f.isActive, f.allowed = subscription.Active, allowed
 }

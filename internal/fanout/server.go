@@ -99,6 +99,9 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	version := subscriber.Subscription.Version
 	subscriber.Session.Receive(now, datagram, subscriber)
 	switch {
+	case subscriber.isOverLimit:
+		s.host.Stats.RateLimitedConnections++
+		s.Disconnect(now, subscriber)
 	case subscriber.Subscription.Version != version:
 		s.Wake(now, subscriber)
 	case subscriber.isImmediate() || !subscriber.Feed.IsActive():

@@ -4,14 +4,26 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// minDelay keeps a subscriber from asking for deadlines that no path meets.
-const minDelay = 100 * time.Millisecond
+const (
+	// minDelay keeps a subscriber from asking for deadlines that no path meets.
+	minDelay = 60 * time.Millisecond
+	// maxSpreadDelay is the playout delay up to which a listener on stage has no time for feedback.
+	maxSpreadDelay = 500 * time.Millisecond
+)
+
+// A subscription can make the server queue seconds of video, so a person who exceeds 20 a second,
+// after a burst of 100, is disconnected.
+const (
+	subscriptionCost  = 50 * time.Millisecond
+	subscriptionBurst = 100 * subscriptionCost
+)
 
 // Subscriber is one child connection: a viewer, a speaker or a node. It has no goroutine or timer.
 type Subscriber struct {
@@ -22,6 +34,9 @@ type Subscriber struct {
 	Identity     link.Identity
 
 	channel *Channel
+	// isOverLimit is set once subscriptionLimit has refused a subscription.
+	subscriptionLimit timeline.Bucket
+	isOverLimit       bool
 	// isSuspended overrides Subscription.Active.
 	isSuspended    bool
 	heartbeatCount uint32
@@ -42,7 +57,14 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription.Active = subscription.Active && !s.isSuspended
 	if subscription.Active {
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
+		s.Session.Policy.Redundancy = stream.RedundancyLate
+		if s.Session.Policy.IsUrgent && subscription.Delay <= maxSpreadDelay {
+			s.Session.Policy.Redundancy = stream.RedundancySpread
+		}
+	}
+	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 {
 		s.Session.AssumeLoss(float64(subscription.LossPercent) / 100)
+		s.Session.Path.AssumeCapacity(congestion.Rate(subscription.CapacityKbps) * congestion.Kbps)
 	}
 	s.Feed.Subscribe(now, &subscription)
 }
@@ -67,6 +89,10 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 	switch chunk.Kind {
 	case wire.ChunkSubscription:
 		if previous := s.Subscription; chunk.Subscription.Version > previous.Version {
+			if s.Identity.Role != link.RoleNode && !s.subscriptionLimit.Take(now, subscriptionCost, subscriptionBurst) {
+				s.isOverLimit = true
+				return
+			}
 			s.Subscription = chunk.Subscription
 			s.applySubscription(now)
 			s.channel.owner.HandleSubscription(now, s, &previous)

@@ -17,6 +17,10 @@ const (
 	// of padding every probeInterval.
 	probeInterval = time.Second
 	probeDuration = 60 * time.Millisecond
+	// Limits of upgradeTimer, and the share of the budget that an upgrade may use while it runs.
+	minUpgradeDelay = time.Second
+	maxUpgradeDelay = 16 * time.Second
+	heldBudgetShare = 0.75
 )
 
 var teacherVideo = wire.GetSlotVideo(class.TeacherSlot)
@@ -38,14 +42,6 @@ func (f *Feed) resumeVideo(tracks wire.VideoSet, after timeline.ClassTime) {
 			break
 		}
 	}
-	// The link carried these tracks a moment ago.
-	var rate congestion.Rate
-	for rest := uint32(tracks); rest != 0; rest &= rest - 1 {
-		bit := bits.TrailingZeros32(rest)
-		rate += f.buffer.rates[bit/wire.LayerCount][bit%wire.LayerCount]
-	}
-	const audioAllowance = 100 * congestion.Kbps
-	f.session.Path.AssumeCapacity(rate*congestion.GetVideoCost(f.session.Path.Loss.GetRate()) + audioAllowance)
 }
 
 func (f *Feed) queueVideo(now timeline.Instant) {
@@ -80,13 +76,45 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 	if f.mode == ModePublisher {
 		choose = congestion.ChoosePublisherVideo
 	}
-	choice := choose(f.session.GetVideoBudget(), &f.buffer.rates, f.allowed, f.choice)
-	if (choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != f.buffer.getLiveVideo()) && now >= f.probeAt && f.allowed&f.buffer.getLiveVideo() != 0 {
+	budget, rates := f.session.GetVideoBudget(now), &f.buffer.rates
+	choice := choose(budget, rates, f.allowed, f.choice)
+	if choice == f.choice && choice.Tracks != 0 && f.mode == ModeViewer {
+		return choice
+	}
+	live := f.buffer.getLiveVideo() & f.allowed
+	if choice.IsBelow(f.choice, live) {
+		f.upgrade.recordDowngrade(now)
+	} else if f.choice.IsBelow(choice, live) && !f.upgrade.isAllowed(now) {
+		budget.Rate *= heldBudgetShare
+		if choice = choose(budget, rates, f.allowed, f.choice); choice.IsBelow(f.choice, live) {
+			choice = f.choice
+		}
+	}
+	if isStarved := choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != live; isStarved && live != 0 && now >= f.probeAt {
 		f.session.QueuePing(int(float64(f.session.Path.GetCapacity()) * probeDuration.Seconds()))
 		f.probeAt = now.Add(probeInterval)
 	}
 	return choice
 }
+
+// upgradeTimer prevents oscillation: after a downgrade, an upgrade needs a wide margin for a time
+// that doubles with each downgrade that follows soon.
+type upgradeTimer struct {
+	until    timeline.Instant
+	duration time.Duration
+}
+
+func (t *upgradeTimer) recordDowngrade(now timeline.Instant) {
+	if now.Sub(t.until) > maxUpgradeDelay {
+		t.duration = 0
+	}
+	if now >= t.until {
+		t.duration = min(max(2*t.duration, minUpgradeDelay), maxUpgradeDelay)
+	}
+	t.until = now.Add(t.duration)
+}
+
+func (t *upgradeTimer) isAllowed(now timeline.Instant) bool { return now >= t.until }
 
 func (b *Buffer) getLiveVideo() (live wire.VideoSet) {
 	for slot := range class.Slot(class.SlotCount) {
@@ -106,11 +134,14 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	f.choice = choice
 	kept := choice.Tracks
 	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current != 0 && target != 0 {
-		if target < current && f.session.HasUnsentBlock(now.Add(f.session.Policy.Delay*3/4)) {
-			f.session.CancelUnsentBlocks()
+		if target < current && f.session.HasVideoBacklog(now) {
+			f.session.CancelBlocks(false)
 		} else {
 			kept, started = kept|current, started&^teacherVideo
 		}
+	}
+	if f.mode == ModePublisher && f.sending != 0 {
+		started = 0
 	}
 	f.sending &= kept &^ f.session.TakeLostVideo()
 	return started
@@ -170,6 +201,6 @@ func (b *blockBuilder) finishBlock() {
 	buffer, session := b.feed.buffer, b.feed.session
 	// Cached frames are past their own deadline, but the frames that depend on them are not.
 	origin := max(buffer.getLocalTime(b.now, buffer.video.At(b.first).capture), b.now.Add(-session.Policy.Delay/2))
-	session.QueueBlock(buffer.getBlock(b.first, b.members), origin.Add(session.Policy.Delay))
+	session.QueueBlock(b.now, buffer.getBlock(b.first, b.members), origin.Add(session.Policy.Delay))
 	b.members, b.size = 0, 0
 }

@@ -13,7 +13,7 @@ const (
 	// catchUpTimeout bounds the wait for the stage delay, on a link that cannot reach it.
 	catchUpTimeout = 5 * time.Second
 	// returnTimeout bounds the time on the core after a release. The core stops serving soon after it.
-	returnTimeout = 4500 * time.Millisecond
+	returnTimeout = 4300 * time.Millisecond
 	// returnMargin is how close to the audience's delay playout must be before a relay takes over.
 	returnMargin = 60 * time.Millisecond
 	// acceptRetryInterval repeats an acceptance that floor control refused for want of a quorum.
@@ -30,6 +30,8 @@ type handoff struct {
 	changedAt timeline.Instant
 	// isReturning is set from a release until playout can depend on a relay again.
 	isReturning bool
+	// releaseStamp is the stamp of the last release. Playout keeps the stage delay until it.
+	releaseStamp timeline.ClassTime
 
 	// consentedInvitation is the invitation that the person accepted. acceptSequence is the
 	// unanswered RequestAccept for it, or 0.
@@ -40,14 +42,19 @@ type handoff struct {
 
 func (h *handoff) hasSlot() bool { return h.slot != class.TeacherSlot }
 
-// findSlot updates the student's slot after a change of the stage.
-func (h *handoff) findSlot(now timeline.Instant, identity *link.Identity) {
+// hasConsent is false for a speaker who has rejoined, because consent belongs to one session.
+func (h *handoff) hasConsent() bool { return h.consentedInvitation == h.holder.Invitation }
+
+// findSlot updates the student's slot after a change of the stage at stamp.
+func (h *handoff) findSlot(now timeline.Instant, identity *link.Identity, stamp timeline.ClassTime) {
 	slot, hasSlot := h.stage.FindUser(identity.User)
 	if !hasSlot || identity.Role != link.RoleStudent {
 		slot = class.TeacherSlot
 	}
 	if holder := h.stage[slot]; holder != h.holder {
-		h.isReturning = slot == class.TeacherSlot
+		if h.isReturning = slot == class.TeacherSlot; h.isReturning {
+			h.releaseStamp = stamp
+		}
 		h.slot, h.holder, h.changedAt, h.acceptSequence = slot, holder, now, 0
 	}
 }
@@ -70,7 +77,7 @@ func (p *Participant) needsCores() bool {
 
 func (p *Participant) updatePhase(now timeline.Instant, goal playout.Goal) {
 	h := &p.handoff
-	if h.isReturning && (!p.routes.isOnCore() || p.getDelay(now) > goal.Target-returnMargin || now.Sub(h.changedAt) > returnTimeout) {
+	if h.isReturning && p.player.GetPosition() >= h.releaseStamp && (!p.routes.isOnCore() || p.getDelay(now) > goal.Target-returnMargin || now.Sub(h.changedAt) > returnTimeout) {
 		h.isReturning = false
 	}
 	phase := PhaseAudience
@@ -79,11 +86,11 @@ func (p *Participant) updatePhase(now timeline.Instant, goal playout.Goal) {
 		phase = PhaseEnded
 	case p.player.GetPosition() == 0:
 		phase = PhaseConnecting
-	case p.isTeacher() || h.holder.Grant != 0:
+	case p.isTeacher() || h.holder.Grant != 0 && h.hasConsent():
 		phase = PhaseOnStage
 	case h.hasSlot():
 		phase = PhaseInvited
-		p.requestGrantIfReady(now)
+		p.requestGrantIfReady(now, goal)
 	case h.isReturning || p.routes.isOnCore():
 		phase = PhaseReturning
 	}
@@ -93,10 +100,10 @@ func (p *Participant) updatePhase(now timeline.Instant, goal playout.Goal) {
 	}
 }
 
-func (p *Participant) requestGrantIfReady(now timeline.Instant) {
+func (p *Participant) requestGrantIfReady(now timeline.Instant, goal playout.Goal) {
 	h := &p.handoff
-	isReady := p.routes.isOnCore() && (p.getDelay(now) <= playout.StageLimit+playout.StartError || now.Sub(h.changedAt) > catchUpTimeout)
-	if !isReady || h.consentedInvitation != h.holder.Invitation || h.acceptSequence != 0 || now < h.acceptAt {
+	isReady := p.routes.isOnCore() && (p.getDelay(now) <= max(goal.Target, playout.StageLimit) || now.Sub(h.changedAt) > catchUpTimeout)
+	if !isReady || !h.hasConsent() || h.acceptSequence != 0 || now < h.acceptAt {
 		return
 	}
 	// A full outbox leaves acceptSequence 0, so the next Advance tries again.

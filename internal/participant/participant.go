@@ -11,6 +11,9 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// catchUpLead is how much the delay can fall before a parent has heard of it.
+const catchUpLead = 200 * time.Millisecond
+
 // Participant is one person's client in one class. It implements link.Machine, and its driver calls
 // Advance after any other method.
 type Participant struct {
@@ -27,6 +30,7 @@ type Participant struct {
 	phase                   Phase
 	isClosed                bool
 	audiencePath, stagePath playout.Path
+	width                   playout.WidthFilter
 	handCount               uint32
 }
 
@@ -59,6 +63,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		return timeline.Never
 	}
 	deadline := now.Add(wire.HeartbeatInterval)
+	p.width.Update(now, p.upstream.GetCapacity())
 	goal := p.getGoal()
 	if p.upstream.Clock.IsSet() {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)
@@ -72,7 +77,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	if p.isTeacher() {
 		video &^= wire.GetSlotVideo(class.TeacherSlot)
 	}
-	if p.routes.update(now, p.needsCores(), video, max(goal.Target, min(p.getDelay(now), goal.Limit))) {
+	if p.routes.update(now, p.needsCores(), video, max(goal.Target, p.getDelay(now)-catchUpLead)) {
 		p.outbox.RepeatAll(now)
 	}
 	p.sendRequests(now)
@@ -131,9 +136,9 @@ func (p *Participant) getDelay(now timeline.Instant) time.Duration {
 func (p *Participant) getGoal() playout.Goal {
 	var link playout.Link
 	if source := p.routes.current; source != nil && source.Session != nil {
-		link = playout.Link{RoundTripTime: source.Session.Path.GetRoundTripTime(), IsLossy: source.Session.GetReceiveLoss().IsLossy()}
+		link = playout.Link{RoundTripTime: source.Session.Path.GetRoundTripTime(), IsLossy: source.Session.GetReceiveLoss().IsLossy(), IsNarrow: p.width.IsNarrow()}
 	}
-	if p.isTeacher() || p.handoff.hasSlot() && p.routes.isOnCore() {
+	if p.isTeacher() || p.routes.isOnCore() && (p.handoff.hasSlot() || p.player.GetPosition() < p.handoff.releaseStamp) {
 		return p.stagePath.GetStageGoal(link)
 	}
 	return p.audiencePath.GetAudienceGoal(link)
@@ -154,14 +159,14 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 	o.player.HandleEvent(now, event)
 	if event.Kind != class.EventBoard {
 		o.handoff.stage.Apply(event)
-		o.handoff.findSlot(now, &o.config.Identity)
+		o.handoff.findSlot(now, &o.config.Identity, event.Stamp)
 	}
 }
 
 func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
 	o.player.HandleSnapshot(now, header, snapshot)
 	o.handoff.stage = header.Stage
-	o.handoff.findSlot(now, &o.config.Identity)
+	o.handoff.findSlot(now, &o.config.Identity, header.Stamp)
 }
 
 func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, source *stream.Source, heartbeat *wire.Heartbeat) {

@@ -7,6 +7,14 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+const (
+	// incarnationCount keeps the incarnation to one byte on the wire.
+	incarnationCount = 127
+	// A track's sequence numbers start at the class time in units of 10 ms, which outruns any frame rate
+	// that a core admits. So they follow those of an earlier session, even one with the same incarnation.
+	sequenceOriginDivisor = 10_000
+)
+
 // publishedTrack numbers the frames of one track.
 type publishedTrack struct {
 	stream      wire.StreamID
@@ -57,14 +65,13 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 	if p.publisher == nil {
 		p.publisher = &publisher{buffer: fanout.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{}}
 	}
-	session := p.config.Identity.Session
 	frame.Stream = wire.StreamID{
 		Slot: p.handoff.slot, Grant: holder.Grant, Track: trackID,
-		Incarnation: uint16(session ^ session>>16 ^ session>>32 ^ session>>48),
+		Incarnation: uint16(p.config.Identity.Session % incarnationCount),
 	}
 	track := &p.publisher.tracks[trackID]
 	if track.stream != frame.Stream {
-		*track = publishedTrack{stream: frame.Stream}
+		*track = publishedTrack{stream: frame.Stream, next: uint32(p.upstream.Clock.GetClassTime(now) / sequenceOriginDivisor)}
 	}
 	if !isIndependent && !track.hasReference {
 		return false
@@ -107,8 +114,10 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 			b.feeds[source] = &coreFeed{source.Session, fanout.NewFeed(fanout.ModePublisher, b.buffer, source.Session)}
 		}
 		subscription := wire.Subscription{Active: true, Delay: stream.MaxAudioAge}
+		// The other core's copy matters only if the first fails, so it gets no redundancy up front.
+		source.Session.Policy.Redundancy = stream.RedundancyLate
 		if index == 0 {
-			subscription.Video = wire.AllVideo
+			subscription.Video, source.Session.Policy.Redundancy = wire.AllVideo, stream.RedundancyEarly
 		}
 		feed := &b.feeds[source].feed
 		feed.Subscribe(now, &subscription)

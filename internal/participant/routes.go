@@ -21,8 +21,8 @@ const (
 	dialHeadStart = 1500 * time.Millisecond
 	// coreLinger keeps the connections to the cores for a student who is invited again.
 	coreLinger = 5 * time.Second
-	// delayResolution keeps small changes of the playout delay from causing subscriptions.
-	delayResolution = 60 * time.Millisecond
+	// delayResolutionDivisor keeps changes of the playout delay below 4% from causing subscriptions.
+	delayResolutionDivisor = 25
 )
 
 // tier is the preferred source and the standby of one kind: relays or cores.
@@ -62,7 +62,7 @@ func (r *routes) isOnCore() bool { return r.isCore(r.current) }
 // update sets every source's demand. It returns true if the current source failed and another took over.
 func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, delay time.Duration) (hasFailedOver bool) {
 	r.updateCoreConnections(now, needsCores)
-	if (delay - r.delay).Abs() > delayResolution {
+	if (delay - r.delay).Abs() > delay/delayResolutionDivisor {
 		r.delay = delay
 	}
 	preferred, lateAge := r.relays, relayLateAge
@@ -93,8 +93,14 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		for _, source := range sources {
 			var demand stream.Demand
 			switch source {
-			case next, r.current:
-				demand = stream.Demand{Active: true, Video: video, Delay: r.delay}
+			case next:
+				demand = stream.Demand{Active: true, Video: video, Delay: r.delay, IsPrimary: next == r.current}
+			case r.current:
+				// Two parents must not both fill the link, so video moves as soon as the next can be asked.
+				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: true}
+				if next.Session == nil {
+					demand.Video = video
+				}
 			case standby:
 				demand = stream.Demand{Active: true, Delay: r.delay}
 			}

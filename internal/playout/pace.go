@@ -11,9 +11,9 @@ const (
 	fastRate, slowRate             = 1.22, 0.82
 	gentleFastRate, gentleSlowRate = 1.06, 0.94
 	largeError                     = 40 * time.Millisecond
-	// A correction starts at StartError and runs until the error changes sign, so that playout is at
+	// A correction starts at startError and runs until the error changes sign, so that playout is at
 	// the natural rate most of the time.
-	StartError = 12 * time.Millisecond
+	startError = 12 * time.Millisecond
 	// trimThreshold is the excess delay from which silence is trimmed.
 	trimThreshold = 30 * time.Millisecond
 )
@@ -38,9 +38,9 @@ func (p *pace) adjustRate(excess time.Duration) {
 		p.rate = fastRate
 	case excess < -largeError:
 		p.rate = slowRate
-	case excess > StartError || excess > 0 && p.rate > 1:
+	case excess > startError || excess > 0 && p.rate > 1:
 		p.rate = gentleFastRate
-	case excess < -StartError || excess < 0 && p.rate < 1:
+	case excess < -startError || excess < 0 && p.rate < 1:
 		p.rate = gentleSlowRate
 	default:
 		p.rate = 1

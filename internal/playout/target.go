@@ -3,27 +3,28 @@ package playout
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
 	// StageLimit is the longest delay on stage: 300 ms less the error of two class clocks.
-	StageLimit     = 286 * time.Millisecond
-	maxStageTarget = StageLimit - 4*time.Millisecond
+	StageLimit     = 290 * time.Millisecond
+	maxStageTarget = StageLimit - 3*time.Millisecond
 	minStageTarget = 100 * time.Millisecond
+	// narrowStageTarget applies to a lossy link too narrow for redundancy. It leaves time for feedback,
+	// because a speaker who hears late is better off than one who misses words.
+	narrowStageTarget = 750 * time.Millisecond
 	// The audience's target leaves room below MaxDelay for playout to wait once more.
 	maxAudienceTarget = 900 * time.Millisecond
-	minAudienceTarget = 300 * time.Millisecond
-	// InitialTarget applies until the first heartbeat, and fits a clean link.
-	InitialTarget = 450 * time.Millisecond
+	// minAudienceTarget covers the uplink of a speaker at 40% loss, so that a clean viewer's delay does
+	// not move with every change of the stage.
+	minAudienceTarget = 460 * time.Millisecond
 
-	// cleanRepairAllowance is a clean viewer's two ticks, one to send a frame and one to repair it, and
-	// the transmission of a keyframe. A round trip is added to it.
-	cleanRepairAllowance = 150 * time.Millisecond
-	// cleanUplinkDelay is the most that a clean publisher needs. What a lossy one needs beyond it is
-	// rarely needed together with a repair on the viewer's link, so the two are not added.
-	cleanUplinkDelay = 90 * time.Millisecond
+	// cleanRepairAllowance is a clean publisher's uplink, a clean viewer's two ticks, one to send a frame
+	// and one to repair it, and the transmission of a keyframe. A round trip is added to it.
+	cleanRepairAllowance = 240 * time.Millisecond
 	// transitDecayDivisor lets a peak of the transit time fade by 25 ms each second.
 	transitDecayDivisor = 40
 	// maxTransitGrowth keeps one outlier from raising the delay.
@@ -34,7 +35,32 @@ const (
 type Link struct {
 	RoundTripTime time.Duration
 	IsLossy       bool
+	// IsNarrow marks a link without room for the redundancy that the stage needs under loss.
+	IsNarrow bool
 }
+
+const (
+	// narrowCapacity is the estimate below which a downlink cannot carry the stage's redundancy. An
+	// estimate is a lower bound, so it is set below 1 Mbit/s.
+	narrowCapacity = 750 * congestion.Kbps
+	// narrowTimeout outlasts the dip of an estimate after an overload.
+	narrowTimeout = 6 * time.Second
+)
+
+// WidthFilter decides whether a link is narrow. The zero value says that it is.
+type WidthFilter struct {
+	wideAt, now timeline.Instant
+}
+
+// Update records the current estimate of the link's capacity.
+func (f *WidthFilter) Update(now timeline.Instant, capacity congestion.Rate) {
+	if f.now = now; capacity >= narrowCapacity {
+		f.wideAt = now
+	}
+}
+
+// IsNarrow reports whether no recent estimate was wide.
+func (f *WidthFilter) IsNarrow() bool { return f.wideAt == 0 || f.now.Sub(f.wideAt) > narrowTimeout }
 
 // Path estimates how late frames arrive on one kind of path, the stage's or the audience's.
 type Path struct {
@@ -47,7 +73,7 @@ type Path struct {
 func (p *Path) AddHeartbeat(now timeline.Instant, classNow timeline.ClassTime, heartbeat *wire.Heartbeat) {
 	age := max(classNow.Sub(heartbeat.Time), 0)
 	if p.updatedAt == 0 {
-		p.transit = min(age, cleanUplinkDelay)
+		p.transit = min(age, minStageTarget)
 	}
 	faded := p.transit - min(now.Sub(p.updatedAt), time.Second)/transitDecayDivisor
 	p.transit = max(faded, min(age, p.transit+maxTransitGrowth))
@@ -57,18 +83,18 @@ func (p *Path) AddHeartbeat(now timeline.Instant, classNow timeline.ClassTime, h
 // GetAudienceGoal returns the goal of a viewer. A lossy link gets all the time there is, because time
 // is cheaper than redundancy.
 func (p *Path) GetAudienceGoal(link Link) Goal {
-	target := InitialTarget
-	switch {
-	case link.IsLossy:
-		target = maxAudienceTarget
-	case p.updatedAt != 0:
-		target = p.transit + max(min(p.uplinkDelay, cleanUplinkDelay)+cleanRepairAllowance+link.RoundTripTime, p.uplinkDelay+cleanRepairAllowance/2)
+	target := maxAudienceTarget
+	if !link.IsLossy {
+		target = min(max(p.transit+cleanRepairAllowance+link.RoundTripTime, minAudienceTarget), target)
 	}
-	return Goal{Target: min(max(target, minAudienceTarget), maxAudienceTarget), Limit: MaxDelay}
+	return Goal{Target: target, Limit: MaxDelay}
 }
 
 // GetStageGoal returns the goal of the teacher or a speaker. A clean link needs time for one repeat.
 func (p *Path) GetStageGoal(link Link) Goal {
+	if link.IsLossy && link.IsNarrow {
+		return Goal{Target: narrowStageTarget, Limit: MaxDelay}
+	}
 	target := maxStageTarget
 	if !link.IsLossy && p.updatedAt != 0 {
 		target = p.uplinkDelay + p.transit + wire.AudioFrameDuration

@@ -61,9 +61,17 @@ type Client struct {
 	Hands []HandChange
 }
 
+// minTeacherUplink, in bit/s, carries the reference simulcast: 1.5 × (1,800 + 32) kbit/s, rounded up.
+// The narrowest clean links do not, and then no viewer could be served the top layer.
+const minTeacherUplink = 3_000_000
+
 // NewLink returns a model of the client's access link. All copies have the same loss trace.
 func (c *Client) NewLink() *netem.Link {
-	return netem.NewLink(netem.DrawProfile(c.LinkClass, c.LinkSeed), c.LinkSeed)
+	profile := netem.DrawProfile(c.LinkClass, c.LinkSeed)
+	if c.Role == link.RoleTeacher {
+		profile.Up.BitsPerSecond = max(profile.Up.BitsPerSecond, minTeacherUplink)
+	}
+	return netem.NewLink(profile, c.LinkSeed)
 }
 
 // HandChange raises or lowers a student's hand.

@@ -15,6 +15,8 @@ const (
 	ackCoverage = 500 * time.Millisecond
 	// maxUnackedCount keeps the packets between two acknowledgements well inside one bitmap.
 	maxUnackedCount = 96
+	// repeatedArrivalCount arrival times are reported again, in case the last acknowledgements were lost.
+	repeatedArrivalCount = 5
 	// lossLag is the distance below the largest packet at which a missing packet counts as lost
 	// rather than reordered.
 	lossLag = 8
@@ -37,9 +39,9 @@ type acknowledger struct {
 	oldest, nextOldest uint32
 	rotateAt           timeline.Instant
 
-	// arrivals is a ring of the newest of the unackedCount packets since the last acknowledgement.
-	unackedCount int
-	arrivals     [wire.MaxArrivalCount]arrival
+	// arrivals is a ring of the newest of arrivalCount packets, of which unackedCount are not yet reported.
+	arrivalCount, unackedCount int
+	arrivals                   [wire.MaxArrivalCount]arrival
 }
 
 // recordPacket returns false for a duplicate.
@@ -52,11 +54,13 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 		return false, false
 	}
 	for distance := min(lead, windowSize-lossLag) - 1; distance >= 0; distance-- {
-		if settled := packetNumber - uint32(distance+lossLag); int32(settled) >= 0 {
+		// Numbers below 0 were never sent.
+		if settled := packetNumber - uint32(distance+lossLag); settled < packetNumber {
 			a.loss.AddSample(!a.received.contains(settled))
 		}
 	}
-	a.arrivals[a.unackedCount%len(a.arrivals)] = arrival{packetNumber, uint32(now)}
+	a.arrivals[a.arrivalCount%len(a.arrivals)] = arrival{packetNumber, uint32(now)}
+	a.arrivalCount++
 	a.unackedCount++
 	return true, lead > 1
 }
@@ -85,7 +89,8 @@ func (a *acknowledger) takeAck(now timeline.Instant, host *Host) *wire.Ack {
 		ack.Bitmap[index] = byte(a.received.bits[index/8] >> (index % 8 * 8))
 	}
 	ack.Arrivals = ack.Arrivals[:0]
-	for _, arrival := range a.arrivals[:min(a.unackedCount, len(a.arrivals))] {
+	for index := a.arrivalCount - min(a.unackedCount+repeatedArrivalCount, a.arrivalCount, len(a.arrivals)); index < a.arrivalCount; index++ {
+		arrival := a.arrivals[index%len(a.arrivals)]
 		if distance := largest - arrival.packetNumber; distance < windowSize {
 			age := time.Duration(uint32(now)-arrival.time) * time.Microsecond
 			ack.Arrivals = append(ack.Arrivals, wire.Arrival{Distance: uint8(distance), Age: age})

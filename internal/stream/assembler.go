@@ -7,19 +7,21 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// maxPartialBlockCount bounds a session's incomplete blocks. It exceeds one second of a teacher's
-// three layers.
-const maxPartialBlockCount = 96
+// maxPartialSize bounds the memory of a session's incomplete blocks. It is several seconds of a
+// teacher's three layers.
+const maxPartialSize = 1 << 20
 
 type partialBlock struct {
 	number  uint32
+	size    int
 	decoder erasure.Decoder
 }
 
 // blockAssembler restores blocks from their shards.
 type blockAssembler struct {
-	completed window
-	partial   []partialBlock
+	completed   window
+	partial     []partialBlock
+	partialSize int
 }
 
 // addShard returns the block that shard completes, or nil. The block's memory is never reused.
@@ -30,11 +32,13 @@ func (a *blockAssembler) addShard(shard *wire.Shard) []byte {
 	}
 	index := slices.IndexFunc(a.partial, func(block partialBlock) bool { return block.number == number })
 	if index < 0 {
-		for len(a.partial) >= maxPartialBlockCount || len(a.partial) > 0 && !a.completed.isNew(a.partial[0].number) {
-			a.partial = slices.Delete(a.partial, 0, 1)
+		for len(a.partial) >= maxBlockCount || a.partialSize > maxPartialSize || len(a.partial) > 0 && !a.completed.isNew(a.partial[0].number) {
+			a.removeBlock(0)
 		}
+		size := int(shard.SourceCount) * len(shard.Data)
+		a.partialSize += size
 		index = len(a.partial)
-		a.partial = append(a.partial, partialBlock{number, erasure.NewDecoder(int(shard.SourceCount), len(shard.Data))})
+		a.partial = append(a.partial, partialBlock{number, size, erasure.NewDecoder(int(shard.SourceCount), len(shard.Data))})
 	}
 	decoder := &a.partial[index].decoder
 	if !decoder.HasShape(int(shard.SourceCount), len(shard.Data)) {
@@ -43,9 +47,14 @@ func (a *blockAssembler) addShard(shard *wire.Shard) []byte {
 	block := decoder.AddShard(int(shard.Index), shard.Data)
 	if block != nil {
 		a.completed.add(number)
-		a.partial = slices.Delete(a.partial, index, index+1)
+		a.removeBlock(index)
 	}
 	return block
+}
+
+func (a *blockAssembler) removeBlock(index int) {
+	a.partialSize -= a.partial[index].size
+	a.partial = slices.Delete(a.partial, index, index+1)
 }
 
 // snapshotAssembler restores the newest snapshot from its fragments.

@@ -14,17 +14,20 @@ const (
 	// blockGracePeriod is how long a block is still repaired after its deadline: a late reference
 	// frame is not shown, but the frames that depend on it are.
 	blockGracePeriod = 600 * time.Millisecond
+	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe.
+	backlogAge = 300 * time.Millisecond
 )
 
 // Block is a group of whole video frames, erasure-coded once and shared by every session that sends it.
 type Block struct {
 	encoder erasure.Encoder
-	// references holds the tracks that have a frame here on which later frames depend.
-	references wire.VideoSet
+	// references holds the tracks that have a frame here on which later frames depend, and keyframes
+	// those that have a keyframe.
+	references, keyframes wire.VideoSet
 }
 
 // NewBlock returns the block of these encoded frames, which total at most wire.MaxBlockSize bytes.
-func NewBlock(frames [][]byte, references wire.VideoSet) *Block {
+func NewBlock(frames [][]byte, references, keyframes wire.VideoSet) *Block {
 	size := 0
 	for _, frame := range frames {
 		size += len(frame)
@@ -34,14 +37,15 @@ func NewBlock(frames [][]byte, references wire.VideoSet) *Block {
 	for _, frame := range frames {
 		source = append(source, frame...)
 	}
-	return &Block{erasure.NewEncoder(source[:paddedSize], sourceCount), references}
+	return &Block{erasure.NewEncoder(source[:paddedSize], sourceCount), references, keyframes}
 }
 
 // sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
 type sentBlock struct {
 	// block is nil once the block is delivered or cancelled.
-	block    *Block
-	deadline timeline.Instant
+	block              *Block
+	queuedAt, deadline timeline.Instant
+	keyframes          wire.VideoSet
 	// missingCount is the number of further shards that the receiver is not known to have.
 	missingCount, inFlightCount, sentCount int16
 }
@@ -58,27 +62,31 @@ func (b *sentBlock) recordOutcome(wasInFlight, isDelivered bool) {
 }
 
 // QueueBlock queues block, which should arrive by deadline.
-func (s *Session) QueueBlock(block *Block, deadline timeline.Instant) {
+func (s *Session) QueueBlock(now timeline.Instant, block *Block, deadline timeline.Instant) {
 	if s.blocks.Len() >= maxBlockCount {
 		s.dropOldestBlock()
 	}
-	s.blocks.Push(sentBlock{block: block, deadline: deadline, missingCount: int16(block.encoder.GetSourceCount())})
+	s.blocks.Push(sentBlock{block: block, keyframes: block.keyframes, queuedAt: now, deadline: deadline, missingCount: int16(block.encoder.GetSourceCount())})
 }
 
-// HasUnsentBlock reports whether a block with a deadline before limit has not begun to be sent.
-func (s *Session) HasUnsentBlock(limit timeline.Instant) bool {
-	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
-		if sent := s.blocks.At(index); sent.block != nil && sent.sentCount == 0 {
-			return sent.deadline < limit
+// getBacklogSize returns the bytes of reference frames that have waited too long to be sent.
+func (s *Session) getBacklogSize(now timeline.Instant) (size int) {
+	for index := s.blocks.Start(); index != s.blocks.End() && now.Sub(s.blocks.At(index).queuedAt) > backlogAge; index++ {
+		if sent := s.blocks.At(index); sent.block != nil && sent.block.references != 0 {
+			size += max(sent.block.encoder.GetSourceCount()-int(sent.sentCount), 0) * sent.block.encoder.GetShardSize()
 		}
 	}
-	return false
+	return size
 }
 
-// CancelUnsentBlocks drops the blocks of which no shard has been sent. TakeLostVideo reports their tracks.
-func (s *Session) CancelUnsentBlocks() {
+// HasVideoBacklog reports whether video is queued faster than the path takes it.
+func (s *Session) HasVideoBacklog(now timeline.Instant) bool { return s.getBacklogSize(now) > 0 }
+
+// CancelBlocks drops the blocks that are not wholly sent, or all if includeSent is set. TakeLostVideo
+// reports their tracks.
+func (s *Session) CancelBlocks(includeSent bool) {
 	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
-		if sent := s.blocks.At(index); sent.block != nil && sent.sentCount == 0 {
+		if sent := s.blocks.At(index); sent.block != nil && (includeSent || int(sent.sentCount) < sent.block.encoder.GetSourceCount()) {
 			s.lostVideo |= sent.block.references
 			sent.block = nil
 		}
@@ -93,6 +101,12 @@ func (s *Session) TakeLostVideo() wire.VideoSet {
 }
 
 func (s *Session) trimBlocks(now timeline.Instant) {
+	for index := s.blocks.Start(); index != s.blocks.End() && s.blocks.At(index).deadline < now; index++ {
+		if sent := s.blocks.At(index); sent.block != nil && sent.block.references == 0 {
+			s.host.Stats.ExpiredBlocks++
+			sent.block = nil
+		}
+	}
 	for s.blocks.Len() > 0 {
 		if front := s.blocks.Front(); front.block != nil && now < front.deadline.Add(blockGracePeriod) {
 			return
@@ -101,12 +115,20 @@ func (s *Session) trimBlocks(now timeline.Instant) {
 	}
 }
 
+// getRestartedVideo returns the tracks that have a keyframe after the oldest block.
+func (s *Session) getRestartedVideo() (tracks wire.VideoSet) {
+	for index := s.blocks.Start() + 1; index != s.blocks.End(); index++ {
+		tracks |= s.blocks.At(index).keyframes
+	}
+	return tracks
+}
+
 func (s *Session) dropOldestBlock() {
 	if sent := s.blocks.Front(); sent.block != nil {
 		s.host.Stats.ExpiredBlocks++
 		// Shards in flight may have completed the block.
 		if sent.inFlightCount < sent.missingCount {
-			s.lostVideo |= sent.block.references
+			s.lostVideo |= sent.block.references &^ s.getRestartedVideo()
 		}
 	}
 	s.blocks.Pop()

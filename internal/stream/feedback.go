@@ -14,7 +14,7 @@ const (
 	// packet's loss final. Repair does not wait for it.
 	reorderWindow = 60 * time.Millisecond
 	// lostAckAllowance lets several prompt acknowledgements be lost before a packet times out.
-	lostAckAllowance = 60 * time.Millisecond
+	lostAckAllowance = 80 * time.Millisecond
 	// maxSentCount bounds the packets without a final outcome.
 	maxSentCount = 1024
 )
@@ -63,15 +63,17 @@ func (s *Session) handleAck(now timeline.Instant, ack *wire.Ack) bool {
 	}
 	arrivals := &s.host.arrivals
 	// The exchange with the least queueing gives the round trip, so a batch's own tail does not inflate it.
-	forward := time.Duration(timeline.Never)
+	forward, queueDelay := time.Duration(timeline.Never), time.Duration(0)
 	for _, arrival := range ack.Arrivals {
 		if number := ack.Largest - uint32(arrival.Distance); s.sent.Contains(number) {
 			arrivals[arrival.Distance] = ack.SentAt.Add(-arrival.Age)
-			forward = min(forward, arrivals[arrival.Distance].Sub(s.sent.At(number).SentAt))
+			if packet := s.sent.At(number); arrivals[arrival.Distance].Sub(packet.SentAt) < forward {
+				forward, queueDelay = arrivals[arrival.Distance].Sub(packet.SentAt), packet.GetQueueDelay()
+			}
 		}
 	}
 	if forward != time.Duration(timeline.Never) {
-		s.Path.AddRoundTrip(now, forward, now.Sub(ack.SentAt))
+		s.Path.AddRoundTrip(now, forward, now.Sub(ack.SentAt), queueDelay)
 	}
 	for number := s.sent.Start(); number != ack.Largest+1; number++ {
 		packet, distance := s.sent.At(number), ack.Largest-number
@@ -119,7 +121,7 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 	}
 	for s.timeoutCursor = s.sent.ClampIndex(s.timeoutCursor); s.timeoutCursor != s.sent.End(); s.timeoutCursor++ {
 		packet := s.sent.At(s.timeoutCursor)
-		if packet.GetDrainTime() > sentBefore {
+		if packet.SentAt.Add(packet.GetQueueDelay()) > sentBefore {
 			return
 		}
 		s.markMissing(now, packet)

@@ -10,28 +10,29 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// The predicted queueing delay at the bottleneck up to which each kind of data is sent. These limits
-// are the priority order under a shortage. The first copy of teacher audio has no limit.
-const (
-	teacherAudioQueueLimit = 250 * time.Millisecond
-	messageQueueLimit      = 200 * time.Millisecond
-	stageAudioQueueLimit   = 150 * time.Millisecond
-	// speculationDiscount lowers those limits for a copy that may be unnecessary.
-	speculationDiscount = 50 * time.Millisecond
-	videoQueueLimit     = 70 * time.Millisecond
-	// Video on the stage path must not delay the audio behind it.
-	urgentVideoQueueLimit = 25 * time.Millisecond
-)
+// queueLimits holds the predicted queueing delay at the bottleneck up to which each kind of data is
+// sent. They are the priority order under a shortage. The teacher's audio and messages have no limit
+// unless a copy is in flight.
+type queueLimits struct {
+	stageAudio, speculation, bulk, video time.Duration
+}
 
-var laneQueueLimits = [laneCount]time.Duration{teacherAudioQueueLimit, messageQueueLimit, stageAudioQueueLimit}
+var (
+	// A clean viewer's limits cover its longer tick.
+	cleanLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 80 * time.Millisecond, video: 70 * time.Millisecond}
+	// A lossy viewer's queue lengthens every round of repair.
+	lossyLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond}
+	// On the stage path, nothing may delay the audio behind it.
+	urgentLimits = queueLimits{stageAudio: 200 * time.Millisecond, speculation: 50 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond}
+)
 
 const (
 	// RepairInterval is the period at which a session with unacknowledged data is flushed.
 	RepairInterval = 20 * time.Millisecond
+	// minResumeDelay bounds the rate of flushes while video is held back.
+	minResumeDelay = 4 * time.Millisecond
 	// maxShardBatchSize leaves room in a batch for audio and messages after the video.
 	maxShardBatchSize = maxBatchSize - 8
-	// essentialRatePeriod is the period over which the rate of audio and messages is measured.
-	essentialRatePeriod = 500 * time.Millisecond
 )
 
 // Annotations are unreliable chunks that a parent adds to a flush.
@@ -54,19 +55,29 @@ func (s *Session) GetDeadline() timeline.Instant {
 	if s.blocks.Len()+s.lanes[0].items.Len()+s.lanes[1].items.Len()+s.lanes[2].items.Len() > 0 {
 		deadline = min(deadline, s.flushedAt.Add(RepairInterval))
 	}
+	if s.resumeAt != 0 {
+		deadline = min(deadline, s.resumeAt)
+	}
 	return deadline
 }
 
-// GetVideoBudget returns the part of the path's capacity that audio and messages leave.
-func (s *Session) GetVideoBudget() congestion.Budget {
-	return congestion.Budget{Rate: s.Path.GetCapacity() - s.essentialRate, LossRate: s.Path.Loss.GetRate()}
+// GetVideoBudget returns the part of the path's capacity that audio, messages and the backlog of video leave.
+func (s *Session) GetVideoBudget(now timeline.Instant) congestion.Budget {
+	lossRate := s.Path.Loss.GetRate()
+	backlog := congestion.Rate(s.getBacklogSize(now)) * congestion.GetVideoCost(lossRate)
+	return congestion.Budget{Rate: s.Path.GetCapacity() - s.essentialRate.rate - backlog, LossRate: lossRate}
 }
 
 // Flush sends, in one batch, the new data and the repairs that are due and fit the path.
 func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
-	s.flushedAt = now
+	s.flushedAt, s.resumeAt = now, 0
 	s.detectTimeouts(now)
-	w := batchWriter{session: s, plan: s.planRepair(now)}
+	w := batchWriter{session: s, plan: s.planRepair(now), limits: &cleanLimits}
+	if s.Policy.IsUrgent {
+		w.limits = &urgentLimits
+	} else if w.plan.isLossy {
+		w.limits = &lossyLimits
+	}
 	s.host.batch = s.host.batch[:0]
 	s.host.Stats.ExpiredAudioFrames += s.lanes[LaneTeacherAudio].trim(w.plan.expiredBefore) + s.lanes[LaneStageAudio].trim(w.plan.expiredBefore)
 	s.lanes[LaneMessages].trim(OriginControl)
@@ -77,7 +88,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 
 	// On a clean audience link the audio goes last: the shards have equal sizes, and only the last
 	// segment of a segmented send may be shorter. Elsewhere audio must not wait behind video.
-	isAudioLast := !w.plan.isLossy && !s.Policy.IsUrgent && s.Path.GetQueueDelay(now) == 0
+	isAudioLast := w.limits == &cleanLimits && s.Path.GetQueueDelay(now) == 0 && s.Path.HasSample()
 	if isAudioLast {
 		w.writeShards()
 		if len(s.host.batch) > 1 {
@@ -97,6 +108,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 type batchWriter struct {
 	session *Session
 	plan    repairPlan
+	limits  *queueLimits
 	// datagram and packet are the open datagram and its record, or nil.
 	datagram *[]byte
 	packet   *sentPacket
@@ -130,13 +142,14 @@ func (w *batchWriter) finishDatagram() {
 	w.datagram, w.packet = nil, nil
 }
 
-// fitsQueue reports whether the bottleneck's queue, the open datagram included, is within limit.
+// fitsQueue reports whether the bottleneck's queue is within limit. A small open datagram does not
+// count, so that a shard can join the audio in it.
 func (w *batchWriter) fitsQueue(limit time.Duration) bool {
 	s := w.session
 	if s.Policy.IsProvisioned {
 		return true
 	}
-	if w.datagram != nil {
+	if w.datagram != nil && len(*w.datagram) > wire.MaxShardSize/2 {
 		limit -= s.Path.GetCapacity().GetTransmissionTime(len(*w.datagram))
 	}
 	return s.Path.GetQueueDelay(w.plan.now) <= limit
@@ -147,10 +160,10 @@ func (w *batchWriter) writeChunk(chunk []byte) bool {
 		if !w.startDatagram() {
 			return false
 		}
-		w.session.essentialSize += wire.HeaderSize + congestion.PacketOverhead
+		w.session.essentialRate.size += wire.HeaderSize + congestion.PacketOverhead
 	}
 	*w.datagram = append(*w.datagram, chunk...)
-	w.session.essentialSize += len(chunk)
+	w.session.essentialRate.size += len(chunk)
 	return true
 }
 
@@ -164,8 +177,8 @@ func (w *batchWriter) writeLanes() {
 			if item.chunk == nil || item.inFlightCount > 0 || laneIndex != LaneMessages && item.origin < w.plan.expiredBefore {
 				continue
 			}
-			isUnlimited := laneIndex == LaneTeacherAudio && item.sentAt == 0
-			if !isUnlimited && !w.fitsQueue(getQueueLimit(laneIndex, item)) || !w.writeItem(laneIndex, lane.scanFrom) {
+			isBlocked := laneIndex == LaneStageAudio && !w.fitsQueue(w.limits.stageAudio) || item.origin == OriginBulk && !w.fitsQueue(w.limits.bulk)
+			if isBlocked || !w.writeItem(laneIndex, lane.scanFrom) {
 				break
 			}
 		}
@@ -177,21 +190,14 @@ func (w *batchWriter) writeLanes() {
 		items := &s.lanes[laneIndex].items
 		for index := items.Start(); index != items.End(); index++ {
 			item := items.At(index)
-			if item.chunk == nil || item.inFlightCount == 0 || !w.plan.needsRepeat(item) {
+			if item.chunk == nil || item.inFlightCount == 0 || !w.plan.needsRepeat(laneIndex, item) {
 				continue
 			}
-			if !w.fitsQueue(laneQueueLimits[laneIndex]-speculationDiscount) || !w.writeItem(laneIndex, index) {
+			if !w.fitsQueue(w.limits.speculation) || !w.writeItem(laneIndex, index) {
 				break
 			}
 		}
 	}
-}
-
-func getQueueLimit(lane Lane, item *item) time.Duration {
-	if item.origin == OriginBulk {
-		return stageAudioQueueLimit - speculationDiscount
-	}
-	return laneQueueLimits[lane]
 }
 
 func (w *batchWriter) writeItem(lane Lane, index uint32) bool {
@@ -212,17 +218,19 @@ func (w *batchWriter) writeItem(lane Lane, index uint32) bool {
 	}
 	item.sentAt = w.plan.now
 	item.inFlightCount++
+	item.sentCount++
 	return true
 }
 
 func (w *batchWriter) writeAnnotations(annotations Annotations) {
 	s, now := w.session, w.plan.now
-	chunks := append(s.host.scratch[:0], annotations.Heartbeat...)
+	s.host.scratch = append(s.host.scratch[:0], annotations.Heartbeat...)
+	chunks := s.host.scratch
 	// An acknowledgement that is owed leaves early with any other data.
 	if dueAt := s.acknowledger.dueAt; dueAt != 0 && (now >= dueAt || len(s.host.batch) > 0 || s.pingSize > 0) {
 		chunks = wire.AppendAck(chunks, s.acknowledger.takeAck(now, s.host))
 		if annotations.Clock != nil && annotations.Clock.IsSet() {
-			chunks = wire.AppendClock(chunks, annotations.Clock.GetOffset(now))
+			chunks = wire.AppendReport(chunks, wire.Report{ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetCapacity() / congestion.Kbps)})
 		}
 	}
 	if len(chunks) > 0 {
@@ -231,41 +239,42 @@ func (w *batchWriter) writeAnnotations(annotations Annotations) {
 	s.host.scratch = chunks
 }
 
+// writeShards serves blocks by deadline, but those that later frames depend on before the others.
 func (w *batchWriter) writeShards() {
 	s := w.session
-	queueLimit := videoQueueLimit
-	if s.Policy.IsUrgent {
-		queueLimit = urgentVideoQueueLimit
-	}
-	for number := s.blocks.Start(); number != s.blocks.End(); number++ {
-		sent := s.blocks.At(number)
-		if sent.block == nil {
-			continue
-		}
-		encoder := &sent.block.encoder
-		for range w.plan.getShardCount(sent) {
-			// A shard index is never reused: a duplicate would be counted as progress.
-			if sent.sentCount == erasure.ShardIndexCount {
-				break
-			}
-			if len(s.host.batch) >= maxShardBatchSize || !w.fitsQueue(queueLimit) {
+	for _, hasReferences := range [...]bool{true, false} {
+		for number := s.blocks.Start(); number != s.blocks.End(); number++ {
+			if sent := s.blocks.At(number); sent.block != nil && hasReferences == (sent.block.references != 0) && !w.writeBlock(number, sent) {
+				s.resumeAt = w.plan.now.Add(max(s.Path.GetQueueDelay(w.plan.now)-w.limits.video/2, minResumeDelay))
 				return
 			}
-			if !w.hasRoom(wire.ShardHeaderSize+encoder.GetShardSize()) || w.packet.hasShard {
-				w.startDatagram()
-			}
-			*w.datagram = wire.AppendShard(*w.datagram, wire.Shard{
-				Block: uint16(number), Index: uint8(sent.sentCount), SourceCount: uint8(encoder.GetSourceCount()),
-				Data: encoder.GetShard(int(sent.sentCount)),
-			})
-			w.packet.block, w.packet.hasShard = number, true
-			if int(sent.sentCount) >= encoder.GetSourceCount() {
-				s.host.Stats.RepairShards++
-			}
-			sent.sentCount++
-			sent.inFlightCount++
 		}
 	}
+}
+
+// writeBlock returns false if the queue or the batch is full.
+func (w *batchWriter) writeBlock(number uint32, sent *sentBlock) bool {
+	s, encoder := w.session, &sent.block.encoder
+	// A shard index is never reused: a duplicate would be counted as progress.
+	for range min(w.plan.getShardCount(sent), erasure.ShardIndexCount-int(sent.sentCount)) {
+		if len(s.host.batch) >= maxShardBatchSize || !w.fitsQueue(w.limits.video) {
+			return false
+		}
+		if !w.hasRoom(wire.ShardHeaderSize+encoder.GetShardSize()) || w.packet.hasShard {
+			w.startDatagram()
+		}
+		*w.datagram = wire.AppendShard(*w.datagram, wire.Shard{
+			Block: uint16(number), Index: uint8(sent.sentCount), SourceCount: uint8(encoder.GetSourceCount()),
+			Data: encoder.GetShard(int(sent.sentCount)),
+		})
+		w.packet.block, w.packet.hasShard = number, true
+		if int(sent.sentCount) >= encoder.GetSourceCount() {
+			s.host.Stats.RepairShards++
+		}
+		sent.sentCount++
+		sent.inFlightCount++
+	}
+	return true
 }
 
 // writePing comes last, because a ping extends to the end of its datagram.
@@ -287,9 +296,6 @@ func (w *batchWriter) send() {
 		s.host.Stats.SentDatagrams += uint64(len(s.host.batch))
 		s.host.Network.Send(s.conn, s.host.batch)
 	}
-	if elapsed := now.Sub(s.essentialSince); elapsed >= essentialRatePeriod {
-		rate := congestion.Rate(float64(s.essentialSize) / elapsed.Seconds())
-		s.essentialRate += (rate - s.essentialRate) / 4
-		s.essentialSize, s.essentialSince = 0, now
-	}
+	s.audioRate.update(now)
+	s.essentialRate.update(now)
 }

@@ -17,14 +17,16 @@ const maxBatchSize = 48
 type Stats struct {
 	SentDatagrams, SentBytes uint64
 	ReceivedDatagrams        uint64
-	// MalformedDatagrams counts datagrams that did not parse or held a chunk that the peer may not send.
-	MalformedDatagrams uint64
+	// MalformedDatagrams counts datagrams that did not parse, and RefusedChunks what the peer may not send.
+	MalformedDatagrams, RefusedChunks uint64
 	// RepairedChunks and RepairShards count repeated audio or messages, and parity.
 	RepairedChunks, RepairShards uint64
 	// ExpiredAudioFrames and ExpiredBlocks were not acknowledged before they became useless.
 	ExpiredAudioFrames, ExpiredBlocks uint64
 	// OverflowedChunks were refused by a full queue.
 	OverflowedChunks uint64
+	// RateLimitedConnections were closed because they changed their subscription too often.
+	RateLimitedConnections uint64
 }
 
 // Host holds what the sessions of one state machine share, so that a session stays small and the

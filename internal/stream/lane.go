@@ -35,9 +35,9 @@ type item struct {
 	// chunk is nil once the item is delivered or expired.
 	chunk []byte
 	// origin is the local time of a frame's capture or an event's stamp.
-	origin        timeline.Instant
-	sentAt        timeline.Instant
-	inFlightCount uint16
+	origin                   timeline.Instant
+	sentAt                   timeline.Instant
+	inFlightCount, sentCount uint16
 }
 
 type lane struct {
@@ -86,6 +86,9 @@ func (s *Session) QueueChunk(lane Lane, chunk []byte, origin timeline.Instant) b
 	if s.GetLaneLength(lane) >= maxLaneLength {
 		s.host.Stats.OverflowedChunks++
 		return false
+	}
+	if lane != LaneMessages {
+		s.audioRate.size += len(chunk)
 	}
 	s.lanes[lane].items.Push(item{chunk: chunk, origin: origin})
 	return true

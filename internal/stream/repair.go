@@ -7,79 +7,131 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// This file decides how much redundancy to send. Feedback is the cheapest repair, so speculation
-// grows only as the deadline leaves fewer round trips. journal/repair.md has the measurements.
+// Redundancy says when a session repeats audio without waiting to hear that it is missing.
+// journal/repair.md compares the schemes.
+type Redundancy uint8
+
+// Kinds of redundancy.
+const (
+	// RedundancyLate relies on feedback, the cheapest repair. On a lossy link it repeats what is still
+	// unacknowledged near its deadline, more and more often.
+	RedundancyLate Redundancy = iota
+	// RedundancySpread is for the last hop of the stage path, which has no time for feedback. It spreads
+	// the copies that the loss needs over all the time there is, to outlast bursts.
+	RedundancySpread
+	// RedundancyEarly is for the first hop of the stage path, where time saved goes to the next hop.
+	RedundancyEarly
+)
+
 const (
 	// MaxAudioAge is the age after which no receiver plays a frame.
 	MaxAudioAge = time.Second
-	// stallAllowance is how far an urgent receiver's playout may fall behind its announced delay.
-	stallAllowance = 150 * time.Millisecond
 
-	// repeatSpacing separates the speculative copies of a chunk: just under one audio frame, so that
-	// they share the datagram of the next frame.
-	repeatSpacing = 17 * time.Millisecond
-	// speculationWindow is the last part of a chunk's time, in which a lossy link repeats it without
-	// waiting for feedback. It spans several bursts of loss.
-	speculationWindow = 300 * time.Millisecond
-	// cleanCopyCount is the number of copies in flight of an urgent chunk on a clean link.
+	// minRepeatSpacing is just under one audio frame, so that a copy shares the next frame's datagram.
+	minRepeatSpacing = 17 * time.Millisecond
+	// RedundancyLate starts lateWindow before the deadline, and repeats whenever the remaining time has
+	// shrunk by one part in the lane's lateDivisors.
+	lateWindow = 450 * time.Millisecond
+	// teacherStallAllowance is how much longer than its delay a viewer waits for the teacher's audio.
+	teacherStallAllowance = 50 * time.Millisecond
+
+	// cleanCopyCount is the number of copies of stage audio and control messages on a clean link.
 	cleanCopyCount = 2
+	// RedundancySpread sends enough copies to lose spreadResidualLoss under independent loss, and at
+	// least minSpreadCopyCount for bursts.
+	spreadResidualLoss = 0.003
+	minSpreadCopyCount = 4
+	// audioShare is the part of the capacity that the copies of audio may fill.
+	audioShare = 0.8
 )
+
+var lateDivisors = [laneCount]time.Duration{LaneTeacherAudio: 6, LaneMessages: 4, LaneStageAudio: 4}
 
 // repairPlan holds the decisions that are the same for everything in one flush.
 type repairPlan struct {
-	now timeline.Instant
-	// A chunk with an origin before speculateBefore may have maxCopyCount copies in flight.
-	speculateBefore timeline.Instant
-	maxCopyCount    uint16
-	// Audio with an origin before expiredBefore would arrive too late.
-	expiredBefore timeline.Instant
+	now        timeline.Instant
+	redundancy Redundancy
+	isLossy    bool
+	lossRate   float64
 	// oneWay is the time for a packet to arrive, and round the time until its repair can be sent.
 	oneWay, round time.Duration
-	lossRate      float64
-	isLossy       bool
+	// Audio with the origin lastOrigin arrives just in time to play, and before expiredBefore not at all.
+	lastOrigin, expiredBefore timeline.Instant
+	// copyCount is the number of copies of RedundancySpread, and the most in flight of RedundancyEarly.
+	copyCount uint16
 }
 
 func (s *Session) planRepair(now timeline.Instant) repairPlan {
-	roundTrip := s.Path.GetRoundTripTime()
+	roundTrip := s.Path.GetRoundTripTime() + s.Path.GetVariation()
 	plan := repairPlan{
-		now: now, speculateBefore: OriginControl + 1, maxCopyCount: cleanCopyCount,
-		oneWay: roundTrip / 2, round: roundTrip + lostAckAllowance,
-		lossRate: s.Path.Loss.GetRate(), isLossy: s.IsLossy(),
+		now: now, redundancy: s.Policy.Redundancy, isLossy: s.IsLossy(), lossRate: s.Path.Loss.GetRate(),
+		oneWay: roundTrip/2 + s.Path.GetQueueDelay(now), copyCount: cleanCopyCount,
 	}
-	maxAge := MaxAudioAge
-	if plan.isLossy {
-		plan.maxCopyCount = math.MaxUint16
-		plan.speculateBefore = now.Add(plan.oneWay + speculationWindow - s.Policy.Delay)
+	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
+	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
+	if plan.isLossy && plan.redundancy != RedundancyLate {
+		needed := float64(plan.round / minRepeatSpacing)
+		if plan.redundancy == RedundancySpread {
+			needed = max(math.Ceil(math.Log(spreadResidualLoss)/math.Log(plan.lossRate+0.02)), minSpreadCopyCount)
+		}
+		affordable := audioShare * float64(s.Path.GetCapacity()/max(s.audioRate.rate, 1))
+		plan.copyCount = uint16(max(min(needed, affordable), 1))
 	}
-	if s.Policy.IsUrgent {
-		plan.speculateBefore = OriginBulk
-		maxAge = min(maxAge, s.Policy.Delay+stallAllowance)
-	}
-	plan.expiredBefore = now.Add(plan.oneWay - maxAge)
 	return plan
 }
 
-// isSpeculative reports whether media chunks may be repeated while a copy is in flight.
-func (p *repairPlan) isSpeculative() bool { return p.speculateBefore > OriginControl+1 }
+// isSpeculative reports whether audio may be repeated while a copy is in flight.
+func (p *repairPlan) isSpeculative() bool { return p.isLossy || p.redundancy != RedundancyLate }
 
 // needsRepeat reports whether an item that has a copy in flight gets another.
-func (p *repairPlan) needsRepeat(item *item) bool {
-	return item.origin < p.speculateBefore && item.inFlightCount < p.maxCopyCount && p.now.Sub(item.sentAt) >= repeatSpacing
+func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
+	elapsed, timeLeft := p.now.Sub(item.sentAt), item.origin.Sub(p.lastOrigin)
+	switch {
+	case elapsed < minRepeatSpacing || item.origin == OriginBulk:
+		return false
+	case !p.isLossy:
+		return item.inFlightCount < cleanCopyCount && (item.origin == OriginControl || p.redundancy != RedundancyLate)
+	case item.origin == OriginControl:
+		return true
+	case p.redundancy == RedundancyEarly:
+		return elapsed*time.Duration(p.copyCount) >= p.round
+	case p.redundancy == RedundancySpread:
+		// The last copy leaves in the last flush that is in time.
+		remainingCount := time.Duration(p.copyCount) - time.Duration(item.sentCount)
+		if lane == LaneTeacherAudio {
+			remainingCount++
+		}
+		return remainingCount > 0 && timeLeft >= 0 && elapsed*remainingCount >= elapsed+timeLeft-RepairInterval
+	}
+	if lane == LaneTeacherAudio {
+		timeLeft += teacherStallAllowance
+	}
+	isUseful := timeLeft >= 0 || lane == LaneMessages
+	return isUseful && timeLeft < lateWindow && elapsed*lateDivisors[lane] >= timeLeft.Abs()
 }
 
 // getShardCount returns how many shards of a block to send now.
 func (p *repairPlan) getShardCount(sent *sentBlock) int {
-	missingCount, inFlightCount := int(sent.missingCount), int(sent.inFlightCount)
-	roundCount := (sent.deadline.Sub(p.now) - p.oneWay) / p.round
-	if !p.isLossy || roundCount >= 3 {
-		return missingCount - inFlightCount
+	missingCount, inFlightCount := float64(sent.missingCount), int(sent.inFlightCount)
+	if !p.isLossy {
+		return int(missingCount) - inFlightCount
 	}
 	// Keep enough shards in flight for missingCount to arrive, with a margin in standard deviations of
-	// the binomial distribution that grows as the rounds run out.
-	margin := [...]float64{2, 1, 0}[max(roundCount, 0)]
-	expected := float64(missingCount)
-	expected += margin*math.Sqrt(expected*p.lossRate) + margin*margin*p.lossRate/2
-	count := int(expected/(1-p.lossRate)+0.5) - inFlightCount
+	// the binomial distribution. It is negative while rounds remain, so that little is wasted.
+	margins := &referenceMargins
+	if sent.block.references == 0 {
+		margins = &discardableMargins
+	}
+	roundCount := (sent.deadline.Sub(p.now) - p.oneWay) / p.round
+	margin := margins[min(max(int(roundCount), 0), len(margins)-1)]
+	expected := missingCount + margin*math.Sqrt(missingCount*p.lossRate) + max(margin, 0)*p.lossRate
+	count := int(max(expected/(1-p.lossRate)+0.5, missingCount)) - inFlightCount
 	// One burst erases a whole flush, so the surplus is spread over several.
-	return min(count, missingCount)
+	return min(count, int(missingCount))
 }
+
+// Margins by the number of further repair rounds that fit before the deadline.
+var (
+	referenceMargins   = [...]float64{1.5, 0.5, -0.3, -1}
+	discardableMargins = [...]float64{0.5, 0, -0.5, -1}
+)

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"math"
 	"time"
 
 	"zuhra.academy/classroom/internal/codec"
@@ -14,8 +15,9 @@ import (
 // Policy describes the receiver of a session's media.
 type Policy struct {
 	// Delay is the receiver's playout delay. Repairs aim to arrive within it.
-	Delay time.Duration
-	// IsUrgent marks the stage path, which has no time for feedback and sends redundancy up front.
+	Delay      time.Duration
+	Redundancy Redundancy
+	// IsUrgent marks the stage path, on which no queue may build.
 	IsUrgent bool
 	// IsProvisioned marks a link between nodes, which is not paced.
 	IsProvisioned bool
@@ -41,6 +43,8 @@ type Session struct {
 	conn       link.ConnID
 	receivedAt timeline.Instant
 	flushedAt  timeline.Instant
+	// resumeAt is when the queue admits the video that the last flush held back, or 0.
+	resumeAt timeline.Instant
 
 	// sent holds packets whose outcome is not final. Those before timeoutCursor are not in flight.
 	sent          ring.Queue[sentPacket]
@@ -51,11 +55,9 @@ type Session struct {
 	lanes     [laneCount]lane
 	blocks    ring.Queue[sentBlock]
 	lostVideo wire.VideoSet
-	// essentialRate is the average of everything sent but video and padding.
-	essentialRate  congestion.Rate
-	essentialSize  int
-	essentialSince timeline.Instant
-	pingSize       int
+	// audioRate measures the audio that is queued, and essentialRate all that is sent but video and padding.
+	audioRate, essentialRate rateMeter
+	pingSize                 int
 
 	acknowledger acknowledger
 	assembler    blockAssembler
@@ -64,7 +66,11 @@ type Session struct {
 
 // NewSession returns the session of the open connection conn.
 func NewSession(now timeline.Instant, host *Host, conn link.ConnID, policy Policy) Session {
-	return Session{Policy: policy, Path: congestion.NewEstimator(), host: host, conn: conn, receivedAt: now, essentialSince: now}
+	session := Session{Policy: policy, Path: congestion.NewEstimator(), host: host, conn: conn, receivedAt: now}
+	if policy.IsProvisioned {
+		session.Path.AssumeCapacity(congestion.Rate(math.Inf(1)))
+	}
+	return session
 }
 
 // GetConn returns the session's connection.
@@ -120,7 +126,7 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 	case chunk.Kind == wire.ChunkAck:
 		return s.handleAck(now, &chunk.Ack)
 	case !handler.AcceptsChunk(chunk.Kind):
-		return false
+		s.host.Stats.RefusedChunks++
 	case chunk.Kind == wire.ChunkShard:
 		return s.handleBlock(now, s.assembler.addShard(&chunk.Shard), handler)
 	case chunk.Kind == wire.ChunkSnapshot:

@@ -26,6 +26,8 @@ type Demand struct {
 	Active bool
 	Video  wire.VideoSet
 	Delay  time.Duration
+	// IsPrimary marks the source whose measurements of the link are passed on to new sources.
+	IsPrimary bool
 }
 
 // Source is the connection to one parent. It dials, subscribes and redials by itself.
@@ -131,14 +133,15 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 
 func (s *Source) updateSubscription(now timeline.Instant) {
 	sent := &s.subscription
-	if (Demand{sent.Active, sent.Video, sent.Delay}) == s.demand {
+	if (Demand{sent.Active, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand {
 		return
 	}
 	lossRate := s.upstream.GetLossRate()
 	s.Session.AssumeLoss(lossRate)
 	next := wire.Subscription{
 		Version: sent.Version + 1, Active: s.demand.Active, Video: s.demand.Video, Delay: s.demand.Delay,
-		LossPercent: uint8(100 * lossRate), From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
+		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.capacityKbps,
+		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
 	}
 	if !s.Session.QueueChunk(LaneMessages, wire.AppendSubscription(nil, &next), OriginControl) {
 		return

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -34,6 +35,7 @@ type Upstream struct {
 	sources       []*Source
 	heartbeatTime timeline.ClassTime
 	lossRate      float64
+	capacityKbps  uint32
 }
 
 // NewUpstream returns an Upstream without sources.
@@ -130,7 +132,12 @@ func (u *Upstream) GetOldestPlayable(now timeline.Instant) timeline.ClassTime {
 	return u.Clock.GetClassTime(now).Add(-MaxAudioAge)
 }
 
-// GetLossRate returns the loss of the connection that delivered the newest heartbeat.
+// GetCapacity returns the primary source's estimate of the downlink, or 0 if there is none.
+func (u *Upstream) GetCapacity() congestion.Rate {
+	return congestion.Rate(u.capacityKbps) * congestion.Kbps
+}
+
+// GetLossRate returns the loss on the downlink from the primary source.
 func (u *Upstream) GetLossRate() float64 { return u.lossRate }
 
 func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire.Chunk) {
@@ -152,12 +159,18 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		}
 	case wire.ChunkHeartbeat:
 		if source.demand.Active && chunk.Heartbeat.Time > u.heartbeatTime {
-			u.heartbeatTime, u.lossRate = chunk.Heartbeat.Time, source.Session.GetReceiveLoss().GetRate()
+			u.heartbeatTime = chunk.Heartbeat.Time
+			if source.demand.IsPrimary {
+				u.lossRate = source.Session.GetReceiveLoss().GetRate()
+			}
 			u.owner.HandleHeartbeat(now, source, &chunk.Heartbeat)
 		}
-	case wire.ChunkClock:
+	case wire.ChunkReport:
 		if path := &source.Session.Path; path.HasSample() && (!u.Clock.IsSet() || source.demand.Active && !u.OwnsClock) {
-			u.Clock.Adjust(now, path.GetPeerOffset()+chunk.ClockOffset)
+			u.Clock.Adjust(now, path.GetPeerOffset()+chunk.Report.ClockOffset)
+		}
+		if source.demand.Active && source.demand.IsPrimary {
+			u.capacityKbps = chunk.Report.CapacityKbps
 		}
 	default:
 	}

@@ -55,7 +55,7 @@ const (
 	// ChunkPing asks for an acknowledgement. The rest of the datagram is padding.
 	ChunkPing ChunkKind = iota
 	ChunkAck
-	ChunkClock
+	ChunkReport
 	ChunkHeartbeat
 	ChunkSubscription
 	ChunkShard
@@ -68,7 +68,7 @@ const (
 )
 
 // ElicitsAck reports whether a datagram with a chunk of this kind must be acknowledged.
-func (k ChunkKind) ElicitsAck() bool { return k != ChunkAck && k != ChunkClock && k != ChunkHeartbeat }
+func (k ChunkKind) ElicitsAck() bool { return k != ChunkAck && k != ChunkReport && k != ChunkHeartbeat }
 
 // Chunk is a decoded chunk. Only the field that Kind selects is valid, and it aliases the datagram.
 type Chunk struct {
@@ -79,8 +79,7 @@ type Chunk struct {
 	Subscription Subscription
 	Shard        Shard
 	Fragment     SnapshotFragment
-	// ClockOffset is the sender's class time minus its local time.
-	ClockOffset time.Duration
+	Report       Report
 	// Body is the encoding of an event, a request or an answer.
 	Body []byte
 }
@@ -94,8 +93,8 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		r.ReadFixed(r.Len())
 	case ChunkAck:
 		readAck(r, &chunk.Ack)
-	case ChunkClock:
-		chunk.ClockOffset = time.Duration(int64(r.ReadUint(2*maxTime))-maxTime) * time.Microsecond
+	case ChunkReport:
+		chunk.Report = readReport(r)
 	case ChunkHeartbeat:
 		chunk.Heartbeat = readHeartbeat(r)
 	case ChunkSubscription:
@@ -119,9 +118,23 @@ func AppendBody(dst []byte, kind ChunkKind, body []byte) []byte {
 	return codec.AppendBytes(append(dst, byte(kind)), body)
 }
 
-// AppendClock appends a ChunkClock. The offset is biased by maxTime to make it unsigned.
-func AppendClock(dst []byte, offset time.Duration) []byte {
-	return codec.AppendUint(append(dst, byte(ChunkClock)), offset.Microseconds()+maxTime)
+// Report accompanies a parent's acknowledgements.
+type Report struct {
+	// ClockOffset is the parent's class time minus its local time.
+	ClockOffset time.Duration
+	// CapacityKbps is the parent's estimate of the path to the child.
+	CapacityKbps uint32
+}
+
+// AppendReport appends a ChunkReport. The offset is biased by maxTime to make it unsigned.
+func AppendReport(dst []byte, report Report) []byte {
+	dst = codec.AppendUint(append(dst, byte(ChunkReport)), report.ClockOffset.Microseconds()+maxTime)
+	return codec.AppendUint(dst, report.CapacityKbps)
+}
+
+func readReport(r *codec.Reader) Report {
+	offset := time.Duration(int64(r.ReadUint(2*maxTime))-maxTime) * time.Microsecond
+	return Report{ClockOffset: offset, CapacityKbps: uint32(r.ReadUint(math.MaxUint32))}
 }
 
 // Shard is one shard of an erasure-coded block, which holds whole video frames and zero padding.

@@ -52,9 +52,11 @@ type Subscription struct {
 	Video VideoSet
 	// Delay is the subscriber's playout delay, which sets the deadlines of repairs.
 	Delay time.Duration
-	// LossPercent is the loss that the subscriber has measured, on this connection or an earlier one.
-	LossPercent uint8
-	From        Position
+	// LossPercent and CapacityKbps describe the subscriber's link as measured on an earlier connection,
+	// or are 0.
+	LossPercent  uint8
+	CapacityKbps uint32
+	From         Position
 }
 
 // AppendSubscription appends a ChunkSubscription.
@@ -66,6 +68,7 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 	}
 	dst = codec.AppendUint(append(dst, active), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
+	dst = codec.AppendUint(dst, s.CapacityKbps)
 	dst = codec.AppendUint(dst, max(s.From.Audio, 0))
 	dst = codec.AppendUint(dst, s.From.NextEvent)
 	dst = codec.AppendUint(dst, s.From.Decoding)
@@ -74,11 +77,12 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 
 func readSubscription(r *codec.Reader) Subscription {
 	return Subscription{
-		Version:     uint32(r.ReadUint(math.MaxUint32)),
-		Active:      r.ReadUint(1) == 1,
-		Video:       VideoSet(r.ReadUint(uint64(AllVideo))),
-		Delay:       readMilliseconds(r),
-		LossPercent: uint8(r.ReadUint(100)),
+		Version:      uint32(r.ReadUint(math.MaxUint32)),
+		Active:       r.ReadUint(1) == 1,
+		Video:        VideoSet(r.ReadUint(uint64(AllVideo))),
+		Delay:        readMilliseconds(r),
+		LossPercent:  uint8(r.ReadUint(100)),
+		CapacityKbps: uint32(r.ReadUint(math.MaxUint32)),
 		From: Position{
 			Audio:     readClassTime(r),
 			NextEvent: readEventIndex(r),

@@ -1,0 +1,30 @@
+package stream
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const meterPeriod = 250 * time.Millisecond
+
+// rateMeter follows a rate quickly upward and slowly downward, so that what fits beside speech is not
+// decided in its pauses.
+type rateMeter struct {
+	rate  congestion.Rate
+	size  int
+	since timeline.Instant
+}
+
+func (m *rateMeter) update(now timeline.Instant) {
+	elapsed := now.Sub(m.since)
+	if elapsed < meterPeriod {
+		return
+	}
+	if m.since != 0 {
+		difference := congestion.Rate(float64(m.size)/elapsed.Seconds()) - m.rate
+		m.rate += max(difference/5, difference/10)
+	}
+	m.size, m.since = 0, now
+}
