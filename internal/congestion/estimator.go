@@ -33,6 +33,12 @@ const (
 	// regardless of it cannot block the rest for long.
 	maxQueueDelay = 400 * time.Millisecond
 
+	// pacingShare drains, even under a backlog, a queue that the base delay has wrongly absorbed.
+	pacingShare = 0.95
+	// handoverQueueDelay is assumed to be left by the previous connection over a link. Waiting it out
+	// also keeps it out of the base delay.
+	handoverQueueDelay = 100 * time.Millisecond
+
 	// maxBusyPeriod restarts the capacity sample, so that it reflects the recent path.
 	maxBusyPeriod = 600 * time.Millisecond
 	// A capacity sample's duration is lengthened by timingGuard for timestamp resolution, and by
@@ -78,7 +84,7 @@ func (r *SendRecord) GetQueueDelay() time.Duration {
 type window struct {
 	start, firstSentAt      timeline.Instant
 	sentSize, deliveredSize uint32
-	minExcess               time.Duration
+	minExcess, maxExcess    time.Duration
 	sampleCount             int
 }
 
@@ -93,8 +99,12 @@ type Estimator struct {
 
 	capacity Rate
 	// base is the one-way delay of an empty queue, and jitter the mean delay above it without a queue.
-	base          minimumFilter
-	jitter        time.Duration
+	base   minimumFilter
+	jitter time.Duration
+	// baseSize is the size of the packet that set the base, whose transmission time the base includes.
+	baseSize uint32
+	// emptyAt is when a packet last found the queue empty.
+	emptyAt       timeline.Instant
 	unqueuedCount int
 
 	// The modelled queue empties at drainAt.
@@ -107,8 +117,8 @@ type Estimator struct {
 
 	window       window
 	isOverloaded bool
-	// correctionMicroseconds totals what overloads have added to the modelled queue. The last one
-	// was at reducedAt.
+	// correctionMicroseconds totals the corrections of the modelled queue. The last overload was at
+	// reducedAt.
 	correctionMicroseconds uint32
 	reducedAt              timeline.Instant
 	strikeCount            int
@@ -124,8 +134,14 @@ func NewEstimator() Estimator { return Estimator{capacity: initialCapacity, jitt
 // GetCapacity returns the rate that the bottleneck passes, packets lost after it included.
 func (e *Estimator) GetCapacity() Rate { return e.capacity }
 
-// AssumeCapacity replaces the estimate with one from another connection over the same link.
-func (e *Estimator) AssumeCapacity(rate Rate) { e.capacity = min(max(rate, minCapacity), maxCapacity) }
+// SetProvisioned gives the path the highest capacity.
+func (e *Estimator) SetProvisioned() { e.capacity = maxCapacity }
+
+// TakeOverLink starts from the capacity that another connection over the same link has measured.
+func (e *Estimator) TakeOverLink(now timeline.Instant, capacity Rate) {
+	e.capacity = min(max(capacity*minReduction, minCapacity), maxCapacity)
+	e.extendQueue(now, handoverQueueDelay)
+}
 
 // GetQueueDelay returns how long a packet sent now is predicted to wait at the bottleneck.
 func (e *Estimator) GetQueueDelay(now timeline.Instant) time.Duration {
@@ -142,7 +158,7 @@ func (e *Estimator) RecordSend(now timeline.Instant, datagramSize int) SendRecor
 	if e.drainAt <= now || now.Sub(e.busyStart) > maxBusyPeriod {
 		e.busyStart, e.busySize = now, 0
 	}
-	e.extendQueue(now, e.capacity.GetTransmissionTime(size))
+	e.extendQueue(now, (e.capacity * pacingShare).GetTransmissionTime(size))
 	e.busySize += uint32(size)
 	e.totalSize += uint32(size)
 	return SendRecord{
@@ -163,7 +179,13 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 	}
 	e.base.addSample(now, arrivedAt.Sub(packet.SentAt))
 	queueDelay := arrivedAt.Sub(packet.SentAt) - e.base.getMinimum()
-	correction := time.Duration(e.correctionMicroseconds-packet.correctionMicroseconds) * time.Microsecond
+	if queueDelay == 0 {
+		e.baseSize = uint32(packet.size)
+	}
+	if queueDelay < excessThreshold+2*e.jitter {
+		e.emptyAt = now
+	}
+	correction := time.Duration(int32(e.correctionMicroseconds-packet.correctionMicroseconds)) * time.Microsecond
 	excess := queueDelay - packet.GetQueueDelay() - correction
 	e.addToWindow(now, packet, arrivedAt, excess)
 	if e.isOverloaded {
@@ -176,7 +198,7 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 	if e.unqueuedCount > 0 && !e.policer.hasCeiling(now) {
 		guard := timingGuard + e.jitter/4 + baseUncertainty/time.Duration(e.unqueuedCount)
 		duration := time.Duration(packet.busyMicroseconds)*time.Microsecond + queueDelay + guard
-		e.capacity = min(max(e.capacity, getRate(e.getPassedSize(packet.busySize, e.sampleDeliveredSize), duration)), maxCapacity)
+		e.capacity = min(max(e.capacity, getRate(e.getPassedSize(packet.busySize, e.sampleDeliveredSize)-float64(e.baseSize), duration)), maxCapacity)
 	}
 }
 
@@ -187,7 +209,7 @@ func (e *Estimator) getPassedSize(sentSize, deliveredSize uint32) float64 {
 
 func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant, excess time.Duration) {
 	w := &e.window
-	w.minExcess = min(w.minExcess, excess)
+	w.minExcess, w.maxExcess = min(w.minExcess, excess), max(w.maxExcess, excess)
 	w.sampleCount++
 	duration, sentSize := arrivedAt.Sub(w.start), packet.totalSize-w.sentSize
 	if w.start != 0 {
@@ -201,9 +223,12 @@ func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrive
 				passedSize = float64(sentSize)
 			}
 			excess -= e.handleOverload(now, getRate(passedSize, duration))
+		} else if w.maxExcess < -excessThreshold && !e.policer.hasCeiling(now) {
+			// The real queue is shorter than the modelled one. The batch that this admits is a probe.
+			excess -= e.correctQueue(now, -min(-w.maxExcess, e.GetQueueDelay(now)))
 		}
 	}
-	*w = window{arrivedAt, packet.SentAt, packet.totalSize, e.deliveredSize, excess, 1}
+	*w = window{arrivedAt, packet.SentAt, packet.totalSize, e.deliveredSize, excess, excess, 1}
 }
 
 // handleOverload lowers the capacity toward the delivered rate, and adds the window's excess to the
@@ -215,8 +240,7 @@ func (e *Estimator) handleOverload(now timeline.Instant, deliveredRate Rate) tim
 		if now.Sub(e.reducedAt) > externalStrikePeriod {
 			e.strikeCount, e.capacityBeforeStrikes = 0, e.capacity
 		}
-		isSaturated := deliveredRate > e.capacity*maxReduction
-		if e.strikeCount++; e.strikeCount >= externalStrikeCount && !isSaturated {
+		if e.strikeCount++; e.strikeCount >= externalStrikeCount && now.Sub(e.emptyAt) > externalStrikePeriod {
 			e.base.raise(now, excess)
 			e.capacity, e.strikeCount = max(e.capacity, e.capacityBeforeStrikes*maxReduction), 0
 			return excess
@@ -224,9 +248,14 @@ func (e *Estimator) handleOverload(now timeline.Instant, deliveredRate Rate) tim
 		limit *= minReduction
 	}
 	e.reduceCapacity(now, min(max(deliveredRate, e.capacity*maxReduction), limit))
-	e.extendQueue(now, excess)
-	e.correctionMicroseconds += uint32(excess.Microseconds())
-	return excess
+	return e.correctQueue(now, excess)
+}
+
+// correctQueue adds correction to the modelled queue and to the predictions of the packets in flight.
+func (e *Estimator) correctQueue(now timeline.Instant, correction time.Duration) time.Duration {
+	e.extendQueue(now, correction)
+	e.correctionMicroseconds += uint32(correction.Microseconds())
+	return correction
 }
 
 func (e *Estimator) reduceCapacity(now timeline.Instant, rate Rate) {

@@ -10,6 +10,10 @@ import (
 const (
 	// upgradeMargin is the hysteresis between adding a track and keeping it.
 	upgradeMargin = 1.12
+	// Every track but the teacher's lowest leaves headroom for keyframes and repairs. A lossy link's
+	// demand varies more.
+	cleanHeadroom   = 1.1
+	headroomPerLoss = 0.5
 	// baseLayerShare is the share of a track's bytes without its discardable frames.
 	baseLayerShare = 0.65
 )
@@ -45,8 +49,11 @@ type Budget struct {
 func GetVideoCost(lossRate float64) Rate { return Rate((1.1 + 0.4*lossRate) / (1 - lossRate)) }
 
 // take subtracts the cost of a track from the budget if it fits.
-func (b *Budget) take(mediaRate Rate, isCurrent bool) bool {
+func (b *Budget) take(mediaRate Rate, isCurrent, needsHeadroom bool) bool {
 	cost := mediaRate * GetVideoCost(b.LossRate)
+	if needsHeadroom {
+		cost *= Rate(cleanHeadroom + headroomPerLoss*b.LossRate)
+	}
 	required := cost
 	if !isCurrent {
 		required *= upgradeMargin
@@ -70,19 +77,19 @@ func ChooseViewerVideo(budget Budget, rates *TrackRates, allowed wire.VideoSet, 
 			continue
 		}
 		lowestLayer = layer
-		if budget.take(rate, current.Tracks&bit != 0 && !current.IsBaseOnly) {
+		if budget.take(rate, current.Tracks&bit != 0 && !current.IsBaseOnly, layer > 0) {
 			choice.Tracks = bit
 		}
 	}
 	if choice.Tracks == 0 && lowestLayer >= 0 {
 		bit := wire.GetVideoBit(class.TeacherSlot, lowestLayer)
-		if budget.take(rates[class.TeacherSlot][lowestLayer]*baseLayerShare, current.Tracks&bit != 0) {
+		if budget.take(rates[class.TeacherSlot][lowestLayer]*baseLayerShare, current.Tracks&bit != 0, false) {
 			return Choice{Tracks: bit, IsBaseOnly: true}
 		}
 		return Choice{}
 	}
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
-		if bit := wire.GetVideoBit(slot, 0); allowed&bit != 0 && budget.take(rates[slot][0], current.Tracks&bit != 0) {
+		if bit := wire.GetVideoBit(slot, 0); allowed&bit != 0 && budget.take(rates[slot][0], current.Tracks&bit != 0, true) {
 			choice.Tracks |= bit
 		}
 	}
@@ -94,7 +101,7 @@ func ChoosePublisherVideo(budget Budget, rates *TrackRates, allowed wire.VideoSe
 	var choice Choice
 	for slot := range class.Slot(class.SlotCount) {
 		for layer, rate := range rates[slot] {
-			if bit := wire.GetVideoBit(slot, layer); allowed&bit != 0 && budget.take(rate, current.Tracks&bit != 0) {
+			if bit := wire.GetVideoBit(slot, layer); allowed&bit != 0 && budget.take(rate, current.Tracks&bit != 0, false) {
 				choice.Tracks |= bit
 			}
 		}

@@ -41,12 +41,16 @@ type hostedClass struct {
 	slots  [class.SlotCount]slotTimers
 	// unstamped holds committed events that neither core has stamped.
 	unstamped ring.Queue[committedEvent]
-	// nextStamp is after every stamp so far and every forwarded frame of the teacher's video.
+	// nextStamp is after every stamp so far and every forwarded frame that an event can affect.
 	nextStamp      timeline.ClassTime
 	confirmedEvent class.EventIndex
+	// peerCompleteThrough is the class time through which this core has every stamp of its peer.
+	peerCompleteThrough timeline.ClassTime
+	heldFrames          ring.Queue[heldFrame]
 	// isIngesting is set while the merger handles a frame straight from its publisher.
 	isIngesting bool
 
+	endedAt     timeline.Instant
 	handCount   uint32
 	heartbeatAt timeline.Instant
 }
@@ -89,6 +93,7 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 		h.stampDueEvents(now)
 		h.confirmStamps(now)
 	}
+	h.releaseHeldFrames(now)
 	if now >= h.heartbeatAt {
 		h.heartbeatAt = now.Add(wire.HeartbeatInterval)
 		h.sendHeartbeat(now)
@@ -127,6 +132,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
 	h.channel.Trim(now)
 	h.updateAccess(now)
 	h.releaseAbandonedSlots(now, classNow)
+	h.nextStamp = max(h.nextStamp, classNow+1)
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),
 	})
@@ -144,6 +150,11 @@ func (h *hostedClass) closeIfIdle(now timeline.Instant) bool {
 
 // HandleRequest implements fanout.Owner.
 func (h *hostedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Subscriber, request class.Request) {
+	if subscriber.Identity.Role == link.RoleTeacher && subscriber.IsSuspended() && h.endedAt == 0 {
+		// A newer session has replaced this teacher.
+		h.core.server.SendAnswer(now, subscriber.Session.GetConn(), &class.Answer{Sequence: request.Sequence, Outcome: class.OutcomeRefused, Refusal: class.RefusalForbidden})
+		return
+	}
 	h.core.floor.Submit(now, subscriber.Session.GetConn(), &subscriber.Identity, request)
 }
 
@@ -158,9 +169,6 @@ func (h *hostedClass) HandleLeave(now timeline.Instant, subscriber *fanout.Subsc
 		h.people = slices.DeleteFunc(h.people, func(p *person) bool { return p.Subscriber == subscriber })
 	}
 }
-
-// HandleHeartbeat implements stream.UpstreamOwner. Each core sends its own heartbeats.
-func (h *hostedClass) HandleHeartbeat(timeline.Instant, *stream.Source, *wire.Heartbeat) {}
 
 // HandleAnswer implements stream.UpstreamOwner. A core sends its peer no request.
 func (h *hostedClass) HandleAnswer(timeline.Instant, *class.Answer) {}

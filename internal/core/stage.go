@@ -42,7 +42,6 @@ type grant struct {
 	slot        class.Slot
 	user        class.UserID
 	from, until timeline.ClassTime
-	isReleased  bool
 }
 
 type slotTimers struct {
@@ -54,11 +53,11 @@ type slotTimers struct {
 // updateGrants makes grants agree with the stage, which changed at stamp.
 func (h *hostedClass) updateGrants(now timeline.Instant, stamp timeline.ClassTime) {
 	for index := range h.grants {
-		if g := &h.grants[index]; !g.isReleased && h.stage[g.slot].Grant != g.index {
-			g.until, g.isReleased = stamp, true
+		if g := &h.grants[index]; h.stage[g.slot].Grant != g.index {
+			g.until = min(g.until, stamp)
 		}
 	}
-	h.grants = slices.DeleteFunc(h.grants, func(g grant) bool { return g.isReleased && stamp.Sub(g.until) > maxFrameAge })
+	h.grants = slices.DeleteFunc(h.grants, func(g grant) bool { return g.until < stamp.Add(-maxFrameAge) })
 	for slot, holder := range &h.stage {
 		if holder.Grant != 0 && h.findGrant(holder.Grant) == nil {
 			h.grants = append(h.grants, grant{index: holder.Grant, slot: class.Slot(slot), user: holder.User, from: holder.Since, until: math.MaxInt64})
@@ -75,6 +74,11 @@ func (h *hostedClass) findGrant(index class.EventIndex) *grant {
 	return nil
 }
 
+// hasEnded leaves clients time to receive the last event.
+func (h *hostedClass) hasEnded(now timeline.Instant) bool {
+	return h.endedAt != 0 && now.Sub(h.endedAt) > returnPeriod
+}
+
 // updateAccess serves the teacher and the students who hold a slot or are returning from one. Of two
 // sessions of one person, or two teachers, only the newer is served.
 func (h *hostedClass) updateAccess(now timeline.Instant) {
@@ -88,7 +92,7 @@ func (h *hostedClass) updateAccess(now timeline.Instant) {
 			h.slots[slot].heardAt = max(h.slots[slot].heardAt, now.Add(-p.Session.GetSilence(now)))
 		}
 		// Any student can connect, so only those with access cost a search.
-		isSuspended := !isTeacher && now >= p.accessUntil || slices.ContainsFunc(h.people, func(other *person) bool {
+		isSuspended := h.hasEnded(now) || !isTeacher && now >= p.accessUntil || slices.ContainsFunc(h.people, func(other *person) bool {
 			isSamePublisher := other.Identity.Role == p.Identity.Role && (isTeacher || other.Identity.User == p.Identity.User)
 			return isSamePublisher && other.Identity.Session > p.Identity.Session
 		})
@@ -142,27 +146,4 @@ func (h *hostedClass) isPublisher(identity *link.Identity, frame *wire.Frame) bo
 	g := h.findGrant(frame.Stream.Grant)
 	return g != nil && g.user == identity.User && g.slot == frame.Stream.Slot && frame.Stream.Track <= wire.GetVideoTrack(0) &&
 		frame.Capture >= g.from && frame.Capture < g.until
-}
-
-// HandleFrame implements stream.Sink.
-func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
-	if frame.Stream.Slot != class.TeacherSlot {
-		// The peer may not have had the release yet, and this core may not have the grant yet.
-		if g := h.findGrant(frame.Stream.Grant); g != nil && g.isReleased && frame.Capture >= g.until {
-			return
-		}
-		h.slots[frame.Stream.Slot].heardAt = now
-		if h.isIngesting && !h.slots[frame.Stream.Slot].limit.admitFrame(now, frame) {
-			h.core.refusedFrames++
-			return
-		}
-	} else if !frame.IsAudio() {
-		// The teacher's own mark counts only for events that this core lacks.
-		if h.isIngesting && frame.EventIndex < h.upstream.Merger.GetNextEvent() {
-			frame.EventIndex = 0
-		}
-		frame.EventIndex = max(frame.EventIndex, h.channel.GetEventIndexAt(frame.Capture))
-		h.nextStamp = max(h.nextStamp, frame.Capture+1)
-	}
-	h.channel.AddFrame(now, frame, h.isIngesting)
 }

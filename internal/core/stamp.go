@@ -24,14 +24,6 @@ func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Eve
 		return
 	}
 	h.unstamped.Push(committedEvent{event, now})
-	// The stamp will be about now. Until it arrives, frames from after now come only through the peer.
-	if event.Kind == class.EventRelease && event.Index >= h.upstream.Merger.GetNextEvent() && h.upstream.Clock.IsSet() {
-		for index := range h.grants {
-			if g := &h.grants[index]; g.slot == event.Slot && g.index < event.Index {
-				g.until = min(g.until, h.upstream.Clock.GetClassTime(now))
-			}
-		}
-	}
 }
 
 // findTeacher returns the teacher's connection if this core is the one that it takes media from.
@@ -76,6 +68,9 @@ func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	h.nextStamp = max(h.nextStamp, event.Stamp)
 	h.channel.AddEvent(now, event)
 	h.core.floor.ReportStamps(now, h.route.ID, event.Index, []timeline.ClassTime{event.Stamp})
+	if event.Kind == class.EventEnd {
+		h.endedAt = now
+	}
 	if event.Kind != class.EventBoard {
 		h.stage.Apply(event)
 		h.updateGrants(now, event.Stamp)

@@ -21,6 +21,12 @@ const (
 	ModePublisher
 )
 
+// audioCursor is the next index of the buffer's audio, and the capture time from which it is needed.
+type audioCursor struct {
+	index uint32
+	from  timeline.ClassTime
+}
+
 // Feed moves one subscriber's share of a Buffer into its session.
 type Feed struct {
 	// IsPublisher excludes the subscriber's own frames, those of OwnGrant. The teacher's grant is 0.
@@ -36,9 +42,9 @@ type Feed struct {
 	isActive bool
 	allowed  wire.VideoSet
 
-	audioCursor uint32
-	audioFrom   timeline.ClassTime
-	nextEvent   class.EventIndex
+	teacherAudio, stageAudio audioCursor
+	isTeacherOnly            bool
+	nextEvent                class.EventIndex
 	// fragments is the rest of a snapshot that precedes nextEvent.
 	fragments [][]byte
 
@@ -68,13 +74,17 @@ func (f *Feed) GetAllowedVideo() wire.VideoSet { return f.allowed }
 // Subscribe applies a subscription. Audio and events that are already queued are still delivered.
 func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) {
 	from, allowed := &subscription.From, subscription.Video
+	start := audioCursor{f.buffer.audio.Start(), from.Audio}
+	if from.Audio == 0 && f.buffer.clock.IsSet() {
+		start.from = f.buffer.clock.GetClassTime(now).Add(-subscription.Delay)
+	}
+	if !f.isActive || f.isTeacherOnly {
+		f.stageAudio = start
+	}
 	if !subscription.Active {
 		allowed = 0
 	} else if !f.isActive {
-		f.audioCursor, f.audioFrom = f.buffer.audio.Start(), from.Audio
-		if from.Audio == 0 && f.buffer.clock.IsSet() {
-			f.audioFrom = f.buffer.clock.GetClassTime(now).Add(-subscription.Delay)
-		}
+		f.teacherAudio = start
 		if from.NextEvent > f.nextEvent {
 			f.nextEvent, f.fragments = from.NextEvent, nil
 		}
@@ -86,7 +96,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 		f.session.CancelBlocks(true)
 		f.session.TakeLostVideo()
 	}
-	f.isActive, f.allowed = subscription.Active, allowed
+	f.isActive, f.isTeacherOnly, f.allowed = subscription.Active, subscription.TeacherOnly, allowed
 }
 
 // Update queues what has entered the buffer since the last call.
@@ -94,7 +104,10 @@ func (f *Feed) Update(now timeline.Instant) {
 	if !f.isActive {
 		return
 	}
-	f.queueAudio(now)
+	f.queueAudio(now, &f.teacherAudio, stream.LaneTeacherAudio)
+	if !f.isTeacherOnly {
+		f.queueAudio(now, &f.stageAudio, stream.LaneStageAudio)
+	}
 	f.queueEvents(now)
 	if f.allowed != 0 {
 		f.queueVideo(now)
@@ -105,17 +118,12 @@ func (f *Feed) excludes(frame *entry) bool {
 	return f.IsLocalOnly && !frame.isLocal || f.IsPublisher && frame.grant == f.OwnGrant
 }
 
-func (f *Feed) queueAudio(now timeline.Instant) {
+func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, lane stream.Lane) {
 	audio := &f.buffer.audio
-	for f.audioCursor = audio.ClampIndex(f.audioCursor); f.audioCursor != audio.End(); f.audioCursor++ {
-		frame := audio.At(f.audioCursor)
-		if frame.capture < f.audioFrom || f.excludes(frame) {
-			continue
+	for cursor.index = audio.ClampIndex(cursor.index); cursor.index != audio.End(); cursor.index++ {
+		frame := audio.At(cursor.index)
+		if isTeacher := frame.slot == class.TeacherSlot; isTeacher == (lane == stream.LaneTeacherAudio) && frame.capture >= cursor.from && !f.excludes(frame) {
+			f.session.QueueChunk(lane, frame.encoded, f.buffer.getLocalTime(now, frame.capture))
 		}
-		lane := stream.LaneStageAudio
-		if frame.slot == class.TeacherSlot {
-			lane = stream.LaneTeacherAudio
-		}
-		f.session.QueueChunk(lane, frame.encoded, f.buffer.getLocalTime(now, frame.capture))
 	}
 }

@@ -44,6 +44,9 @@ type Subscriber struct {
 	dueSlot        int64
 }
 
+// IsSuspended returns the last value passed to SetSuspended.
+func (s *Subscriber) IsSuspended() bool { return s.isSuspended }
+
 // SetSuspended stops or resumes the subscriber's media, whatever it subscribes to.
 func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 	if s.isSuspended != isSuspended {
@@ -62,9 +65,9 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 			s.Session.Policy.Redundancy = stream.RedundancySpread
 		}
 	}
-	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 {
+	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 && !s.Session.Policy.IsProvisioned {
 		s.Session.AssumeLoss(float64(subscription.LossPercent) / 100)
-		s.Session.Path.AssumeCapacity(congestion.Rate(subscription.CapacityKbps) * congestion.Kbps)
+		s.Session.Path.TakeOverLink(now, congestion.Rate(subscription.CapacityKbps)*congestion.Kbps)
 	}
 	s.Feed.Subscribe(now, &subscription)
 }

@@ -128,12 +128,13 @@ func (b *Buffer) getLiveVideo() (live wire.VideoSet) {
 }
 
 // changeChoice sets the target, and returns the tracks to start from their cached keyframes. A viewer
-// keeps its teacher layer until the new one has a keyframe, unless the old one is falling behind.
+// keeps its teacher layer until the new one has a keyframe, unless the old one is falling behind or
+// no longer subscribed to, in which case this node may stop receiving it.
 func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (started wire.VideoSet) {
 	started = choice.Tracks &^ f.choice.Tracks &^ f.sending
 	f.choice = choice
 	kept := choice.Tracks
-	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current != 0 && target != 0 {
+	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current&f.allowed != 0 && target != 0 {
 		if target < current && f.session.HasVideoBacklog(now) {
 			f.session.CancelBlocks(false)
 		} else {

@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -8,6 +10,8 @@ import (
 )
 
 const (
+	// backupInterval groups the audio frames for the second core.
+	backupInterval = 50 * time.Millisecond
 	// incarnationCount keeps the incarnation to one byte on the wire.
 	incarnationCount = 127
 	// A track's sequence numbers start at the class time in units of 10 ms, which outruns any frame rate
@@ -37,6 +41,7 @@ type publisher struct {
 	tracks   [1 + wire.LayerCount]publishedTrack
 	feeds    map[*stream.Source]*coreFeed
 	hasFrame bool
+	backupAt timeline.Instant
 }
 
 // PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
@@ -113,11 +118,14 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 			source.Session.AssumeLoss(r.upstream.GetLossRate())
 			b.feeds[source] = &coreFeed{source.Session, fanout.NewFeed(fanout.ModePublisher, b.buffer, source.Session)}
 		}
-		subscription := wire.Subscription{Active: true, Delay: stream.MaxAudioAge}
-		// The other core's copy matters only if the first fails, so it gets no redundancy up front.
-		source.Session.Policy.Redundancy = stream.RedundancyLate
-		if index == 0 {
-			subscription.Video, source.Session.Policy.Redundancy = wire.AllVideo, stream.RedundancyEarly
+		subscription := wire.Subscription{Active: true, Delay: stream.MaxAudioAge, Video: wire.AllVideo}
+		source.Session.Policy.Redundancy = stream.RedundancyEarly
+		if index > 0 {
+			// The other core's copy matters only if the first fails, so it is sent cheaply.
+			if subscription.Video, source.Session.Policy.Redundancy = 0, stream.RedundancyNone; now < b.backupAt {
+				continue
+			}
+			b.backupAt = now.Add(backupInterval)
 		}
 		feed := &b.feeds[source].feed
 		feed.Subscribe(now, &subscription)

@@ -11,12 +11,18 @@ import (
 )
 
 const (
-	// When the current source's heartbeat is this late, the standby sends audio too. A burst of loss
-	// also triggers that, at the cost of some duplicate audio.
-	relayLateAge = 250 * time.Millisecond
+	// When the current source's heartbeat is this late, the standby sends the teacher's audio too. A
+	// burst of loss also triggers that, at the cost of a few duplicate frames.
+	relayLateAge = 200 * time.Millisecond
 	coreLateAge  = 120 * time.Millisecond
-	// When it is this late and the standby delivers, the standby becomes the current source.
-	failoverAge = 500 * time.Millisecond
+	// The standby takes over when it has delivered for this long while the current source stays late.
+	// A burst silences both, and at its end either may be heard first.
+	cleanTakeoverDelay = 60 * time.Millisecond
+	lossyTakeoverDelay = 350 * time.Millisecond
+	// firstHeartbeatTimeout, plus a round trip, is the time for a new subscription to deliver.
+	firstHeartbeatTimeout = 700 * time.Millisecond
+	// uplinkDeadline is the age by which published frames must reach the core to be on time for most viewers.
+	uplinkDeadline = 350 * time.Millisecond
 	// dialHeadStart is how long the preferred source may take to connect before the standby is used.
 	dialHeadStart = 1500 * time.Millisecond
 	// coreLinger keeps the connections to the cores for a student who is invited again.
@@ -40,7 +46,9 @@ type routes struct {
 	needsCores bool
 	// changedAt is when needsCores last changed.
 	changedAt timeline.Instant
-	delay     time.Duration
+	// takeoverAt is when the standby replaces a late source, or 0.
+	takeoverAt timeline.Instant
+	delay      time.Duration
 }
 
 func newRoutes(upstream *stream.Upstream, config *Config) routes {
@@ -78,11 +86,19 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		isDialing := preferred[0].Session == nil && preferred[0] != r.current && now.Sub(r.changedAt) < dialHeadStart
 		switch {
 		case isDialing || age <= lateAge+getFirstHeartbeatAllowance(now, preferred[0]):
-		case age > failoverAge && preferred[1].IsDelivering(now, lateAge):
-			hasFailedOver = preferred[0] == r.current
-			preferred[0], preferred[1] = preferred[1], preferred[0]
-		default:
+			r.takeoverAt = 0
+		case !preferred[1].IsDelivering(now, lateAge):
+			standby, r.takeoverAt = preferred[1], 0
+		case r.takeoverAt == 0:
+			standby, r.takeoverAt = preferred[1], now.Add(cleanTakeoverDelay)
+			if standby.Session.IsLossy() {
+				r.takeoverAt = now.Add(lossyTakeoverDelay)
+			}
+		case now < r.takeoverAt:
 			standby = preferred[1]
+		default:
+			hasFailedOver, r.takeoverAt = preferred[0] == r.current, 0
+			preferred[0], preferred[1] = preferred[1], preferred[0]
 		}
 	}
 	next := preferred[0]
@@ -102,7 +118,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 					demand.Video = video
 				}
 			case standby:
-				demand = stream.Demand{Active: true, Delay: r.delay}
+				demand = stream.Demand{Active: true, TeacherOnly: true, Delay: r.delay}
 			}
 			source.SetDemand(demand)
 		}
@@ -115,7 +131,7 @@ func getFirstHeartbeatAllowance(now timeline.Instant, source *stream.Source) tim
 	if source.Session == nil || source.IsDelivering(now, stream.SilenceTimeout) {
 		return 0
 	}
-	return failoverAge + source.Session.Path.GetRoundTripTime()
+	return firstHeartbeatTimeout + source.Session.Path.GetRoundTripTime()
 }
 
 func (r *routes) updateCoreConnections(now timeline.Instant, needsCores bool) {
@@ -126,7 +142,7 @@ func (r *routes) updateCoreConnections(now timeline.Instant, needsCores bool) {
 	case needsCores && len(r.cores) == 0:
 		for _, node := range r.coreNodes {
 			if node != 0 {
-				policy := stream.Policy{Delay: stream.MaxAudioAge, IsUrgent: true}
+				policy := stream.Policy{Delay: uplinkDeadline, IsUrgent: true}
 				r.cores = append(r.cores, r.upstream.AddSource([]link.Address{{Node: node}}, policy))
 			}
 		}

@@ -67,7 +67,7 @@ func (v *voice) isNextSilent() bool {
 
 func (p *Player) playNextAudio(now timeline.Instant, slot class.Slot) {
 	voice := &p.voices[slot]
-	if frame := voice.frames.Front(); p.isAudible(frame) && p.position.Sub(frame.Capture) <= maxStep+maxAudioLateness+wire.AudioFrameDuration {
+	if frame := voice.frames.Front(); frame.Capture > voice.lastCapture && p.isAudible(frame) && p.position.Sub(frame.Capture) <= maxStep+maxAudioLateness+wire.AudioFrameDuration {
 		p.output.PlayAudio(now, frame, p.pace.rate)
 		p.pace.mayTrim = frame.Silent && (p.pace.mayTrim || slot == class.TeacherSlot)
 	}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxVideoLateness is how far a picture may trail its voice. A later frame is only decoded.
-	maxVideoLateness = 90 * time.Millisecond
+	maxVideoLateness = 110 * time.Millisecond
 	// maxVideoAge is the age beyond which no frame is shown.
 	maxVideoAge = 985 * time.Millisecond
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.

@@ -13,7 +13,8 @@ const (
 	maxBlockCount = windowSize - 32
 	// blockGracePeriod is how long a block is still repaired after its deadline: a late reference
 	// frame is not shown, but the frames that depend on it are.
-	blockGracePeriod = 600 * time.Millisecond
+	blockGracePeriod       = 600 * time.Millisecond
+	discardableGracePeriod = 60 * time.Millisecond
 	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe.
 	backlogAge = 300 * time.Millisecond
 )
@@ -101,7 +102,7 @@ func (s *Session) TakeLostVideo() wire.VideoSet {
 }
 
 func (s *Session) trimBlocks(now timeline.Instant) {
-	for index := s.blocks.Start(); index != s.blocks.End() && s.blocks.At(index).deadline < now; index++ {
+	for index := s.blocks.Start(); index != s.blocks.End() && s.blocks.At(index).deadline.Add(discardableGracePeriod) < now; index++ {
 		if sent := s.blocks.At(index); sent.block != nil && sent.block.references == 0 {
 			s.host.Stats.ExpiredBlocks++
 			sent.block = nil

@@ -17,7 +17,7 @@ func sendAdaptiveVideo(p *pair, duration time.Duration) (kbps, dropShare float64
 	p.receiver.handle = func(chunk *wire.Chunk) { receivedSize += len(chunk.Frame.Payload) }
 	dropCount, sentCount := p.sender.path.GetStats().QueueDrops, session.host.Stats.SentDatagrams
 	p.runFor(duration, func() {
-		if budget := session.GetVideoBudget(); p.now%frameInterval == 0 {
+		if budget := session.GetVideoBudget(p.sender.getNow()); p.now%frameInterval == 0 {
 			rate := min(0.9*budget.Rate/congestion.GetVideoCost(budget.LossRate), 2000*congestion.Kbps)
 			p.queueVideo(0, max(int(float64(rate)*frameInterval.Seconds()), 1))
 		}
@@ -42,7 +42,12 @@ func TestSenderFollowsACapDownAndUp(t *testing.T) {
 
 func TestRandomLossIsNotCongestion(t *testing.T) {
 	for seed := range uint64(3) {
-		p := newPair(netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.4, BitsPerSecond: 3e6}, audience, seed)
+		params := netem.Params{Delay: 30 * time.Millisecond, BitsPerSecond: 3e6}
+		p := newPair(params, audience, seed)
+		sendAdaptiveVideo(p, 5*time.Second)
+		params.LossRate = 0.4
+		p.sender.path.SetParams(p.now, params)
+		p.receiver.path.SetParams(p.now, params)
 		sendAdaptiveVideo(p, 10*time.Second)
 		// 3,000 kbit/s leave 1,800 after loss.
 		if kbps, _ := sendAdaptiveVideo(p, 5*time.Second); kbps < 1800/2 {

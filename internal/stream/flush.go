@@ -28,7 +28,8 @@ var (
 
 const (
 	// RepairInterval is the period at which a session with unacknowledged data is flushed.
-	RepairInterval = 20 * time.Millisecond
+	RepairInterval   = 20 * time.Millisecond
+	bulkShareDivisor = 3
 	// minResumeDelay bounds the rate of flushes while video is held back.
 	minResumeDelay = 4 * time.Millisecond
 	// maxShardBatchSize leaves room in a batch for audio and messages after the video.
@@ -177,7 +178,7 @@ func (w *batchWriter) writeLanes() {
 			if item.chunk == nil || item.inFlightCount > 0 || laneIndex != LaneMessages && item.origin < w.plan.expiredBefore {
 				continue
 			}
-			isBlocked := laneIndex == LaneStageAudio && !w.fitsQueue(w.limits.stageAudio) || item.origin == OriginBulk && !w.fitsQueue(w.limits.bulk)
+			isBlocked := laneIndex == LaneStageAudio && !w.fitsQueue(w.limits.stageAudio) || item.origin == OriginBulk && !w.admitBulk(len(item.chunk))
 			if isBlocked || !w.writeItem(laneIndex, lane.scanFrom) {
 				break
 			}
@@ -198,6 +199,19 @@ func (w *batchWriter) writeLanes() {
 			}
 		}
 	}
+}
+
+// admitBulk gives bulk data what the path has spare, and at least one part in bulkShareDivisor.
+func (w *batchWriter) admitBulk(size int) bool {
+	s, now := w.session, w.plan.now
+	if w.fitsQueue(w.limits.bulk) {
+		return true
+	}
+	if now < s.bulkAt {
+		return false
+	}
+	s.bulkAt = max(s.bulkAt, now.Add(-RepairInterval)).Add(bulkShareDivisor * s.Path.GetCapacity().GetTransmissionTime(size))
+	return true
 }
 
 func (w *batchWriter) writeItem(lane Lane, index uint32) bool {

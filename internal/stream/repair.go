@@ -21,6 +21,8 @@ const (
 	RedundancySpread
 	// RedundancyEarly is for the first hop of the stage path, where time saved goes to the next hop.
 	RedundancyEarly
+	// RedundancyNone repeats only what is reported missing.
+	RedundancyNone
 )
 
 const (
@@ -41,6 +43,8 @@ const (
 	// least minSpreadCopyCount for bursts.
 	spreadResidualLoss = 0.003
 	minSpreadCopyCount = 4
+	// RedundancyEarly sends more, because it carries one voice for every listener.
+	earlyExtraCopyCount = 2
 	// audioShare is the part of the capacity that the copies of audio may fill.
 	audioShare = 0.8
 )
@@ -69,10 +73,10 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 	}
 	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
 	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
-	if plan.isLossy && plan.redundancy != RedundancyLate {
-		needed := float64(plan.round / minRepeatSpacing)
-		if plan.redundancy == RedundancySpread {
-			needed = max(math.Ceil(math.Log(spreadResidualLoss)/math.Log(plan.lossRate+0.02)), minSpreadCopyCount)
+	if plan.isLossy && plan.isUpFront() {
+		needed := max(math.Ceil(math.Log(spreadResidualLoss)/math.Log(plan.lossRate+0.02)), minSpreadCopyCount)
+		if plan.redundancy == RedundancyEarly {
+			needed += earlyExtraCopyCount
 		}
 		affordable := audioShare * float64(s.Path.GetCapacity()/max(s.audioRate.rate, 1))
 		plan.copyCount = uint16(max(min(needed, affordable), 1))
@@ -81,7 +85,13 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 }
 
 // isSpeculative reports whether audio may be repeated while a copy is in flight.
-func (p *repairPlan) isSpeculative() bool { return p.isLossy || p.redundancy != RedundancyLate }
+func (p *repairPlan) isSpeculative() bool {
+	return p.isUpFront() || p.isLossy && p.redundancy == RedundancyLate
+}
+
+func (p *repairPlan) isUpFront() bool {
+	return p.redundancy == RedundancySpread || p.redundancy == RedundancyEarly
+}
 
 // needsRepeat reports whether an item that has a copy in flight gets another.
 func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
@@ -90,11 +100,11 @@ func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
 	case elapsed < minRepeatSpacing || item.origin == OriginBulk:
 		return false
 	case !p.isLossy:
-		return item.inFlightCount < cleanCopyCount && (item.origin == OriginControl || p.redundancy != RedundancyLate)
+		return item.inFlightCount < cleanCopyCount && (item.origin == OriginControl || p.isUpFront())
 	case item.origin == OriginControl:
 		return true
 	case p.redundancy == RedundancyEarly:
-		return elapsed*time.Duration(p.copyCount) >= p.round
+		return item.sentCount < p.copyCount/2 || elapsed*time.Duration(p.copyCount) >= p.round
 	case p.redundancy == RedundancySpread:
 		// The last copy leaves in the last flush that is in time.
 		remainingCount := time.Duration(p.copyCount) - time.Duration(item.sentCount)

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"math"
 	"time"
 
 	"zuhra.academy/classroom/internal/codec"
@@ -45,6 +44,8 @@ type Session struct {
 	flushedAt  timeline.Instant
 	// resumeAt is when the queue admits the video that the last flush held back, or 0.
 	resumeAt timeline.Instant
+	// bulkAt is when bulk data is next sent regardless of the queue.
+	bulkAt timeline.Instant
 
 	// sent holds packets whose outcome is not final. Those before timeoutCursor are not in flight.
 	sent          ring.Queue[sentPacket]
@@ -68,7 +69,7 @@ type Session struct {
 func NewSession(now timeline.Instant, host *Host, conn link.ConnID, policy Policy) Session {
 	session := Session{Policy: policy, Path: congestion.NewEstimator(), host: host, conn: conn, receivedAt: now}
 	if policy.IsProvisioned {
-		session.Path.AssumeCapacity(congestion.Rate(math.Inf(1)))
+		session.Path.SetProvisioned()
 	}
 	return session
 }

@@ -23,9 +23,9 @@ const (
 
 // Demand is what the owner of a Source wants from it. See wire.Subscription.
 type Demand struct {
-	Active bool
-	Video  wire.VideoSet
-	Delay  time.Duration
+	Active, TeacherOnly bool
+	Video               wire.VideoSet
+	Delay               time.Duration
 	// IsPrimary marks the source whose measurements of the link are passed on to new sources.
 	IsPrimary bool
 }
@@ -133,13 +133,13 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 
 func (s *Source) updateSubscription(now timeline.Instant) {
 	sent := &s.subscription
-	if (Demand{sent.Active, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand {
+	if (Demand{sent.Active, sent.TeacherOnly, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand {
 		return
 	}
 	lossRate := s.upstream.GetLossRate()
 	s.Session.AssumeLoss(lossRate)
 	next := wire.Subscription{
-		Version: sent.Version + 1, Active: s.demand.Active, Video: s.demand.Video, Delay: s.demand.Delay,
+		Version: sent.Version + 1, Active: s.demand.Active, TeacherOnly: s.demand.TeacherOnly, Video: s.demand.Video, Delay: s.demand.Delay,
 		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.capacityKbps,
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
 	}

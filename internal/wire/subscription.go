@@ -48,6 +48,8 @@ type Subscription struct {
 	Version uint32
 	// Active turns on audio, events and heartbeats. An inactive subscription is a standby.
 	Active bool
+	// TeacherOnly omits the speakers' audio, which makes a mistaken failover cheap.
+	TeacherOnly bool
 	// Video holds the acceptable tracks. A node receives all of them, a person one layer per slot.
 	Video VideoSet
 	// Delay is the subscriber's playout delay, which sets the deadlines of repairs.
@@ -59,14 +61,22 @@ type Subscription struct {
 	From         Position
 }
 
+const (
+	activeFlag = 1 << iota
+	teacherOnlyFlag
+)
+
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	active := byte(0)
+	flags := byte(0)
 	if s.Active {
-		active = 1
+		flags |= activeFlag
 	}
-	dst = codec.AppendUint(append(dst, active), s.Video)
+	if s.TeacherOnly {
+		flags |= teacherOnlyFlag
+	}
+	dst = codec.AppendUint(append(dst, flags), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(dst, s.CapacityKbps)
 	dst = codec.AppendUint(dst, max(s.From.Audio, 0))
@@ -76,9 +86,11 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 }
 
 func readSubscription(r *codec.Reader) Subscription {
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag)
 	return Subscription{
-		Version:      uint32(r.ReadUint(math.MaxUint32)),
-		Active:       r.ReadUint(1) == 1,
+		Version:      version,
+		Active:       flags&activeFlag != 0,
+		TeacherOnly:  flags&teacherOnlyFlag != 0,
 		Video:        VideoSet(r.ReadUint(uint64(AllVideo))),
 		Delay:        readMilliseconds(r),
 		LossPercent:  uint8(r.ReadUint(100)),

@@ -24,11 +24,11 @@ var (
 		{Kind: ChunkFrame, Frame: Frame{Stream: largestStream, Sequence: math.MaxUint32, Capture: maxTime, Silent: true, Payload: make([]byte, MaxAudioPayloadSize)}},
 		{Kind: ChunkFrame, Frame: Frame{Sequence: 1, Capture: 2, Payload: []byte{3}}},
 		{Kind: ChunkAck, Ack: Ack{Largest: math.MaxUint32, SentAt: maxTime, Bitmap: make([]byte, MaxAckBitmapSize), Arrivals: []Arrival{{0, 0}, {255, time.Hour}}}},
-		{Kind: ChunkClock, ClockOffset: -maxTime * time.Microsecond},
-		{Kind: ChunkClock, ClockOffset: maxTime * time.Microsecond},
+		{Kind: ChunkReport, Report: Report{ClockOffset: -maxTime * time.Microsecond}},
+		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, UplinkDelay: 4 * time.Millisecond}},
 		{Kind: ChunkSubscription, Subscription: Subscription{
-			Version: math.MaxUint32, Active: true, Video: AllVideo, Delay: time.Second, LossPercent: 100,
+			Version: math.MaxUint32, Active: true, Video: AllVideo, Delay: time.Second, LossPercent: 100, CapacityKbps: 5,
 			From: Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4},
 		}},
 		{Kind: ChunkShard, Shard: Shard{Block: math.MaxUint16, Index: 255, SourceCount: MaxSourceShardCount, Data: make([]byte, MaxShardSize)}},
@@ -48,8 +48,8 @@ func encodeChunk(chunk *Chunk) []byte {
 		return AppendFrame(nil, &chunk.Frame)
 	case ChunkAck:
 		return AppendAck(nil, &chunk.Ack)
-	case ChunkClock:
-		return AppendClock(nil, chunk.ClockOffset)
+	case ChunkReport:
+		return AppendReport(nil, chunk.Report)
 	case ChunkHeartbeat:
 		return AppendHeartbeat(nil, &chunk.Heartbeat)
 	case ChunkSubscription:
