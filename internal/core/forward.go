@@ -30,6 +30,10 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 		return
 	}
 	h.slots[frame.Stream.Slot].heardAt = now
+	if h.isIngesting && !h.slots[frame.Stream.Slot].limit.admitFrame(now, frame) {
+		h.core.refusedFrames++
+		return
+	}
 	if h.heldFrames.Len() == 0 && h.knowsEventsThrough(now, frame.Capture) {
 		h.forwardStudentFrame(now, frame, h.isIngesting)
 		return
