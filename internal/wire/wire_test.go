@@ -28,7 +28,7 @@ var (
 		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, UplinkDelay: 4 * time.Millisecond}},
 		{Kind: ChunkSubscription, Subscription: Subscription{
-			Version: math.MaxUint32, Active: true, Video: AllVideo, Delay: time.Second, LossPercent: 100, CapacityKbps: 5,
+			Version: math.MaxUint32, Active: true, TeacherOnly: true, Video: AllVideo, Delay: time.Second, LossPercent: 100, CapacityKbps: 5,
 			From: Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4},
 		}},
 		{Kind: ChunkShard, Shard: Shard{Block: math.MaxUint16, Index: 255, SourceCount: MaxSourceShardCount, Data: make([]byte, MaxShardSize)}},

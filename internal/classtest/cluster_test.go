@@ -1,0 +1,148 @@
+// Package classtest tests whole classes in virtual time: real participants, relays, cores and floor
+// control on the simulator's kernel. Tests named F1, F4 and so on cover known failures of live classrooms.
+package classtest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floorclient"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/relay"
+	"zuhra.academy/classroom/internal/replica"
+	"zuhra.academy/classroom/internal/sim/kernel"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	floorNode link.NodeID = iota + 1
+	gatewayNode
+	firstCore
+	secondCore
+	firstRelay
+	secondRelay
+)
+
+const className = "test"
+
+var (
+	floorConfig = floorclient.Config{Shards: [][]link.NodeID{{floorNode}}, Directory: []link.NodeID{floorNode}}
+	cleanLink   = netem.Params{Delay: 15 * time.Millisecond}
+	badLink     = netem.Params{Delay: 30 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.4, ReorderRate: 0.05}
+)
+
+type clusterOptions struct {
+	// age is the class's age at the start, and clockOffset is added to every local clock.
+	age, clockOffset time.Duration
+	// mtu applies between nodes.
+	mtu int
+}
+
+type cluster struct {
+	*kernel.Kernel
+	t            *testing.T
+	clock        kernel.Clock
+	route        link.ClassRoute
+	cores        []*core.Core
+	relays       []*relay.Worker
+	gateway      *kernel.Host
+	directory    *floorclient.Directory
+	sessionCount uint64
+}
+
+// startCluster returns a cluster with one class and nobody in it.
+func startCluster(t *testing.T, options clusterOptions) *cluster {
+	t.Parallel()
+	c := &cluster{Kernel: kernel.New(1), t: t, clock: kernel.Clock{Offset: options.clockOffset}}
+	c.SetRegionParams(0, 0, netem.Params{Delay: time.Millisecond, MTU: options.mtu})
+	addHost := func(id link.NodeID) *kernel.Host { return c.AddNode(id, 0, c.clock).AddHost(0) }
+	host := addHost(floorNode)
+	node, err := replica.NewNode(replica.Config{Self: floorNode, Shards: floorConfig.Shards, Directory: floorConfig.Directory},
+		replica.NewMemoryDisk(time.Millisecond), host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	host.Start(node)
+	origin := host.GetInstant()
+	getUnixTime := func(now timeline.Instant) time.Time { return time.Unix(0, 0).Add(options.age + now.Sub(origin)) }
+	for _, id := range []link.NodeID{firstCore, secondCore} {
+		host = addHost(id)
+		machine := core.New(core.Config{Self: id, Floor: floorConfig, GetUnixTime: getUnixTime}, host.GetNetwork(), host.GetMesh())
+		c.cores = append(c.cores, machine)
+		host.Start(machine)
+	}
+	for _, id := range []link.NodeID{firstRelay, secondRelay} {
+		host = addHost(id)
+		worker := relay.NewWorker(relay.Config{
+			Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig,
+			GetParents: func(route link.ClassRoute) []link.NodeID { return route.Cores[:] },
+		}, host.GetNetwork(), host.GetMesh())
+		c.relays = append(c.relays, worker)
+		host.Start(worker)
+	}
+	c.gateway = addHost(gatewayNode)
+	c.directory = floorclient.NewDirectory(floorConfig, c.gateway.GetMesh(), 1)
+	c.gateway.Start(c.directory)
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.CreateClass(now, className, link.ClassRoute{Cores: [2]link.NodeID{firstCore, secondCore}}, func(record floor.ClassRecord, _ error) {
+			c.route = record.Route
+		})
+	})
+	c.waitUntil("the class exists", 5*time.Second, func() bool { return c.route.ID != 0 })
+	return c
+}
+
+// startClass returns a cluster whose teacher publishes audio and video.
+func startClass(t *testing.T, options clusterOptions) (*cluster, *person) {
+	c := startCluster(t, options)
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	teacher.waitUntilPlaying()
+	return c, teacher
+}
+
+func (c *cluster) waitUntil(description string, timeout time.Duration, condition func() bool) {
+	c.t.Helper()
+	for deadline := c.GetTime() + timeout; !condition(); c.RunFor(10 * time.Millisecond) {
+		if c.GetTime() > deadline {
+			c.t.Fatalf("at %v: timeout of %v while waiting until %s", c.GetTime(), timeout, description)
+		}
+	}
+}
+
+// client is the simulated process of a person or a rawClient.
+type client struct {
+	cluster  *cluster
+	identity link.Identity
+	link     *netem.Link
+	process  *kernel.Process
+	host     *kernel.Host
+}
+
+func (c *cluster) addClient(role link.Role, user class.UserID, params netem.Params) client {
+	c.sessionCount++
+	added := client{
+		cluster: c, identity: link.Identity{Class: c.route, Role: role, User: user, Name: string(user), Session: c.sessionCount},
+		link: netem.NewLink(netem.Profile{Up: params, Down: params}, c.sessionCount),
+	}
+	added.process = c.AddClient(0, c.clock, added.link, added.identity)
+	added.host = added.process.AddHost(0)
+	return added
+}
+
+func (c *cluster) joinStudents(count int, params netem.Params) []*person {
+	c.t.Helper()
+	students := make([]*person, count)
+	for index := range students {
+		students[index] = c.join(link.RoleStudent, class.UserID(fmt.Sprint("student-", c.sessionCount)), params)
+	}
+	for _, student := range students {
+		student.waitUntilPlaying()
+	}
+	return students
+}
