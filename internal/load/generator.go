@@ -18,6 +18,7 @@ import (
 	"zuhra.academy/classroom/internal/actor"
 	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/netem/impair"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/scenario"
@@ -43,7 +44,7 @@ type GeneratorOptions struct {
 	RunID        string `help:"Suffix of the class names." required:""`
 	ShareIndex   int    `help:"This process runs the clients whose index modulo share-count is share-index."`
 	ShareCount   int    `help:"Number of generator processes." default:"1"`
-	LoopCount    int    `help:"Number of event loops." default:"1"`
+	LoopCount    int    `help:"Number of event loops for the audience." default:"1"`
 	RegionDelays bool   `help:"Add the scenario's delay between regions to the clients' links."`
 	DisableGRO   bool   `help:"Receive without UDP_GRO." name:"no-gro"`
 	CPUProfile   string `help:"Write a CPU profile of the second half of the run to this file."`
@@ -123,7 +124,7 @@ func getBackboneDelays(plan *scenario.Plan, cluster *config.Cluster) []map[netip
 func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encoder *json.Encoder) (*generatorOutcome, error) {
 	population := actor.NewPopulation(g.plan)
 	origin := udp.Now().Add(time.Until(g.start))
-	for range g.options.LoopCount {
+	for range g.options.LoopCount + 1 {
 		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO})
 		if err != nil {
 			return nil, err
@@ -194,8 +195,13 @@ func finishPopulation(population *actor.Population, encoder *json.Encoder, other
 	return population.Finish(records...), nil
 }
 
+// getLoop keeps the teachers and the volunteers on the last loop, so that the audience's bursts of
+// work do not count against the stage's short deadlines.
 func (g *generator) getLoop(client *scenario.Client) *clientLoop {
-	return g.loops[client.Index/g.options.ShareCount%len(g.loops)]
+	if client.Role == link.RoleTeacher || client.IsVolunteer {
+		return g.loops[g.options.LoopCount]
+	}
+	return g.loops[client.Index/g.options.ShareCount%g.options.LoopCount]
 }
 
 // startActor joins through a gateway and attaches a to its loop.

@@ -30,7 +30,7 @@ type generatorProcess struct {
 }
 
 // planGenerators returns the fewest processes that can open the clients' sockets, but at least
-// minProcessCount, and the loops of each. One CPU is left for the proxies, the handshakes and the collector.
+// minProcessCount, and the loops of each. One CPU is left for the stage's loop, the proxies and the handshakes.
 func planGenerators(clientCount, cpuCount int, descriptorLimit uint64, minProcessCount int) (processCount, loopCount int) {
 	clientsPerProcess := max(1, int((float64(min(descriptorLimit, 1<<20))-reservedDescriptors)/socketsPerClient))
 	processCount = max(minProcessCount, (clientCount+clientsPerProcess-1)/clientsPerProcess)

@@ -1,6 +1,10 @@
 package load
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"zuhra.academy/classroom/internal/check"
@@ -25,23 +29,41 @@ type Health struct {
 	TimerCount     uint64        `json:"timer_count"`
 	LateTimerCount uint64        `json:"late_timer_count"`
 	MaxLag         time.Duration `json:"max_lag_nanoseconds"`
-	// DropCount counts the packets, dials and tasks that were lost outside the link model.
-	DropCount uint64 `json:"drop_count"`
+	// DropCounts counts the packets, dials and tasks that were lost outside the link model, by reason.
+	DropCounts map[string]uint64 `json:"drop_counts"`
 }
 
 func (h *Health) add(other Health) {
 	h.TimerCount += other.TimerCount
 	h.LateTimerCount += other.LateTimerCount
 	h.MaxLag = max(h.MaxLag, other.MaxLag)
-	h.DropCount += other.DropCount
+	for reason, count := range other.DropCounts {
+		h.addDrops(reason, count)
+	}
+}
+
+func (h *Health) addDrops(reason string, count uint64) {
+	if count == 0 {
+		return
+	}
+	if h.DropCounts == nil {
+		h.DropCounts = make(map[string]uint64)
+	}
+	h.DropCounts[reason] += count
+}
+
+func (h *Health) addSocketDrops(owner string, stats udp.Stats) {
+	h.addDrops(owner+"_receive_buffer", stats.ReceiveDrops)
+	h.addDrops(owner+"_send_buffer", stats.SendDrops)
 }
 
 func (l *clientLoop) getHealth() Health {
 	stats := l.GetStats()
-	health := Health{
-		MaxLag: max(l.TakeMaxLag(), l.poller.GetMaxLateness()),
-		DropCount: countDrops(stats.UDP) + stats.LocalDialErrors +
-			stats.Drops[transport.DropInboxFull] + stats.Drops[transport.DropHandshakeLimit],
+	health := Health{MaxLag: max(l.TakeMaxLag(), l.poller.GetMaxLateness())}
+	health.addSocketDrops("client", stats.UDP)
+	health.addDrops("local_dial_error", stats.LocalDialErrors)
+	for _, reason := range []transport.DropReason{transport.DropInboxFull, transport.DropHandshakeLimit} {
+		health.addDrops(reason.String(), stats.Drops[reason])
 	}
 	for index, count := range stats.LagCounts {
 		health.TimerCount += count
@@ -52,13 +74,19 @@ func (l *clientLoop) getHealth() Health {
 	return health
 }
 
-func countDrops(stats udp.Stats) uint64 { return stats.ReceiveDrops + stats.SendDrops }
-
 func (h *Health) getChecks() []check.Check {
+	var dropCount uint64
+	var reasons []string
+	for _, reason := range slices.Sorted(maps.Keys(h.DropCounts)) {
+		dropCount += h.DropCounts[reason]
+		reasons = append(reasons, fmt.Sprint(h.DropCounts[reason], " ", reason))
+	}
+	drops := newUpperBoundCheck(generatorTarget, "own_drops", "", float64(dropCount), 0)
+	drops.Note = strings.Join(reasons, ", ")
 	return []check.Check{
 		newUpperBoundCheck(generatorTarget, "late_timers", "%", 100*float64(h.LateTimerCount)/float64(max(1, h.TimerCount)), maxLateTimerPercent),
 		newUpperBoundCheck(generatorTarget, "max_lag", "ms", h.MaxLag.Seconds()*1000, maxLag.Seconds()*1000),
-		newUpperBoundCheck(generatorTarget, "own_drops", "", float64(h.DropCount), 0),
+		drops,
 	}
 }
 

@@ -25,7 +25,7 @@ func TestVerdict(t *testing.T) {
 		"a crashed node":  {[]check.Check{passed}, ProcessReport{NodeFailure: "panic"}, "FAILED: cluster node_failure"},
 		"late timers":     {[]check.Check{passed}, ProcessReport{Health: Health{TimerCount: 1000, LateTimerCount: 2}}, "VOID"},
 		"one long stall":  {[]check.Check{passed}, ProcessReport{Health: Health{MaxLag: 101 * time.Millisecond}}, "VOID"},
-		"one own drop":    {[]check.Check{passed}, ProcessReport{Health: Health{DropCount: 1}}, "VOID"},
+		"one own drop":    {[]check.Check{passed}, ProcessReport{Health: Health{DropCounts: map[string]uint64{"client_receive_buffer": 1}}}, "VOID"},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {

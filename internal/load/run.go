@@ -212,7 +212,7 @@ func (c *coordinator) startGenerators(ctx context.Context, share GeneratorOption
 			return time.Time{}, err
 		}
 	}
-	c.printProgress("running %d clients in %d processes of %d loops", len(c.plan.Clients), share.ShareCount, share.LoopCount)
+	c.printProgress("running %d clients in %d processes of %d audience loops", len(c.plan.Clients), share.ShareCount, share.LoopCount)
 	start := time.Now().Add(startDelay + setupTimePerClient*time.Duration(len(c.plan.Clients)/share.ShareCount))
 	return start, c.sendToGenerators(coordinatorMessage{Start: start})
 }
@@ -244,7 +244,8 @@ func (c *coordinator) superviseCluster(ctx context.Context, start time.Time) err
 	}
 	<-ctx.Done()
 	c.owned.addAllUsage(1)
-	c.processes.Health.add(Health{MaxLag: c.owned.proxy.GetMaxLateness(), DropCount: countDrops(c.owned.proxy.GetStats())})
+	c.processes.Health.MaxLag = c.owned.proxy.GetMaxLateness()
+	c.processes.Health.addSocketDrops("proxy", c.owned.proxy.GetStats())
 	return nil
 }
 

@@ -57,6 +57,8 @@ type Client struct {
 	ClockDriftPPM float64
 	// LeaveAt is Scenario.Duration for a client that stays to the end.
 	JoinAt, LeaveAt time.Duration
+	// IsVolunteer is set for a student who raises a hand for one of the planned invitations.
+	IsVolunteer bool
 	// Hands is ordered by time.
 	Hands []HandChange
 }

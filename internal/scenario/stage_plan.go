@@ -77,6 +77,7 @@ func assignVolunteers(students []Client, invitations []Invitation, firstTurn int
 		}
 		volunteer := order[position]
 		order = append(slices.Delete(order, position, position+1), volunteer)
+		students[volunteer].IsVolunteer = true
 		students[volunteer].Hands = append(students[volunteer].Hands, HandChange{At: at, Raised: true})
 	}
 }
