@@ -12,8 +12,11 @@ const MaxMemberCount = 200_000
 
 // classState is the state machine of one class.
 type classState struct {
-	id    class.ID
-	cores [2]link.NodeID
+	id      class.ID
+	cores   [2]link.NodeID
+	version partVersion
+	// isDeleted marks the tombstone of an ended class, which keeps late requests from recreating it.
+	isDeleted bool
 
 	// final is the result of the events with final stamps, and head that of unstamped as well.
 	// Decisions use head. Snapshots for watchers use final.
@@ -68,6 +71,15 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted})
 		return
 	}
+	if c.isDeleted {
+		// An earlier attempt may have been accepted, and its answer is gone.
+		if command.Request.Attempt == 0 {
+			call.sendAnswer(output, newRefusal(class.RefusalClassEnded))
+		} else {
+			output.SendResult(call.Origin, Result{Key: command.GetKey()})
+		}
+		return
+	}
 	author := c.members[command.User]
 	if author == nil {
 		if command.Role == link.RoleStudent && len(c.members) >= MaxMemberCount {
@@ -83,6 +95,12 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 	} else {
 		call.sendAnswer(output, c.applyHandRequest(author, command))
 	}
+}
+
+// deleteContent discards the board, the events and the names of an ended class.
+func (c *classState) deleteContent() {
+	ended := class.State{Index: c.head.Index, Stamp: c.final.Stamp, Ended: true}
+	*c = classState{id: c.id, cores: c.cores, version: c.version, isDeleted: true, final: ended, head: ended}
 }
 
 // applyNodeRequest ensures the request's postcondition, so a repetition has nothing left to do.

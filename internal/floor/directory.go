@@ -62,6 +62,7 @@ type directorySnapshot struct {
 
 // Directory maps class names to routes.
 type Directory struct {
+	version partVersion
 	// entries[i] describes the class with ID i+1.
 	entries []directoryEntry
 	// indexByName points to the newest entry of each name.
@@ -75,10 +76,13 @@ func NewDirectory() *Directory {
 }
 
 // Apply implements StateMachine for an encoded DirectoryCommand.
-func (d *Directory) Apply(origin link.Address, proposal []byte, output Output) error {
+func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byte, output Output) error {
 	var command DirectoryCommand
 	if err := DecodeBody(proposal, &command); err != nil {
 		return err
+	}
+	if !d.version.admitEntry(entryIndex) {
+		return nil
 	}
 	result := DirectoryResult{Token: command.Token}
 	switch command.Operation {
@@ -127,20 +131,32 @@ func (d *Directory) addEntry(entry directoryEntry) {
 	d.entries = append(d.entries, entry)
 }
 
-// EncodeSnapshot implements StateMachine.
-func (d *Directory) EncodeSnapshot() []byte {
-	return encodeValue(&directorySnapshot{Entries: d.entries})
+// ListParts implements StateMachine. The directory is one part.
+func (d *Directory) ListParts(afterIndex uint64) []PartID {
+	if d.version.changedIndex <= afterIndex {
+		return nil
+	}
+	return []PartID{0}
 }
 
-// RestoreSnapshot implements StateMachine.
-func (d *Directory) RestoreSnapshot(data []byte) error {
+// EncodePart implements StateMachine.
+func (d *Directory) EncodePart(PartID) Part {
+	return Part{Index: d.version.changedIndex, Data: EncodeBody(&directorySnapshot{Entries: d.entries})}
+}
+
+// RestorePart implements StateMachine.
+func (d *Directory) RestorePart(part *Part) (bool, error) {
+	if d.version.changedIndex > part.Index {
+		return false, nil
+	}
 	var snapshot directorySnapshot
-	if err := DecodeBody(data, &snapshot); err != nil {
-		return fmt.Errorf("decode directory snapshot: %w", err)
+	if err := DecodeBody(part.Data, &snapshot); err != nil {
+		return false, fmt.Errorf("decode the directory: %w", err)
 	}
 	*d = *NewDirectory()
+	d.version = partVersion{changedIndex: part.Index, restoredIndex: part.Index}
 	for _, entry := range snapshot.Entries {
 		d.addEntry(entry)
 	}
-	return nil
+	return true, nil
 }

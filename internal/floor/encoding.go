@@ -51,15 +51,15 @@ func NewMessageHeader(kind MessageKind, group Group) []byte {
 
 // EncodeMessage returns a message whose body is one of this package's types.
 func EncodeMessage(kind MessageKind, group Group, body any) []byte {
-	return append(NewMessageHeader(kind, group), encodeValue(body)...)
+	return append(NewMessageHeader(kind, group), EncodeBody(body)...)
 }
 
 // DecodeBody decodes the body of a message into the value that target points to.
 func DecodeBody(body []byte, target any) error { return decodeMode.Unmarshal(body, target) }
 
-// encodeValue cannot fail for this package's types. None of them holds a map, so equal values have
+// EncodeBody returns the body of a message. It cannot fail for the types of floor control. None of them holds a map, so equal values have
 // equal encodings.
-func encodeValue(value any) []byte {
+func EncodeBody(value any) []byte {
 	data, err := cbor.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("floor: cannot encode a value of type %T: %v", value, err))

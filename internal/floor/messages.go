@@ -28,6 +28,12 @@ const (
 	MessageProbe
 	// MessageReply carries a Reply.
 	MessageReply
+	// MessageRecoveryQuery and MessageRecoveryReport pass between a restarted replica and its peers.
+	MessageRecoveryQuery
+	MessageRecoveryReport
+	// MessagePartRequest and MessageParts transfer a snapshot between replicas.
+	MessagePartRequest
+	MessageParts
 )
 
 // Key identifies a request in a shard.
@@ -104,6 +110,8 @@ type StampReport struct {
 type Batch struct {
 	Commands []Command     `cbor:"1,keyasint,omitempty"`
 	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
+	// Deletions names ended classes whose content is to be discarded. The leader proposes them.
+	Deletions []class.ID `cbor:"3,keyasint,omitempty"`
 }
 
 // Result ends the retries of a command.
@@ -122,7 +130,7 @@ type Watch struct {
 	Generation uint32 `cbor:"3,keyasint,omitempty"`
 }
 
-// Probe asks a group's leader for a Reply, and renews the sender's watches. Other replicas ignore it.
+// Probe asks a group's leader for a Reply, and renews the sender's watches. Other replicas stay silent.
 type Probe struct {
 	Watches []Watch `cbor:"1,keyasint,omitempty"`
 }

@@ -1,6 +1,8 @@
 package floor
 
 import (
+	"slices"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -15,15 +17,19 @@ type Output interface {
 	NotifyEvent(id class.ID)
 }
 
-// StateMachine is the replicated state of one group: a *Shard or a *Directory.
+// StateMachine is the replicated state of one group: a *Shard or a *Directory. It consists of
+// independent parts. A part that was restored from a later point of the log ignores the entries that it
+// already includes, so the parts of one snapshot can be encoded, stored and sent at different times.
 type StateMachine interface {
-	// Apply applies the body of a MessageProposal from the client at origin. A malformed proposal
-	// changes nothing.
-	Apply(origin link.Address, proposal []byte, output Output) error
-	// EncodeSnapshot returns the whole state. Equal states have equal snapshots.
-	EncodeSnapshot() []byte
-	// RestoreSnapshot replaces the state.
-	RestoreSnapshot(snapshot []byte) error
+	// Apply applies the log entry at index: the body of a MessageProposal from the client at origin. A
+	// malformed proposal changes nothing.
+	Apply(index uint64, origin link.Address, proposal []byte, output Output) error
+	// ListParts returns, in ascending order, the parts that an entry after afterIndex has changed.
+	ListParts(afterIndex uint64) []PartID
+	// EncodePart returns a listed part. Equal states have equal encodings.
+	EncodePart(id PartID) Part
+	// RestorePart replaces a part unless the current one is newer, and reports whether it did.
+	RestorePart(part *Part) (bool, error)
 }
 
 // Shard holds the classes of one group. A class comes into existence with its first command.
@@ -34,20 +40,14 @@ type Shard struct {
 // NewShard returns a shard without classes.
 func NewShard() *Shard { return &Shard{classes: make(map[class.ID]*classState)} }
 
-// Apply implements StateMachine for an encoded Batch.
-func (s *Shard) Apply(origin link.Address, proposal []byte, output Output) error {
+// Apply implements StateMachine for an encoded Batch: its stamps, commands and deletions, in that order.
+func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
 	var batch Batch
 	if err := DecodeBody(proposal, &batch); err != nil {
 		return err
 	}
-	s.ApplyBatch(origin, &batch, output)
-	return nil
-}
-
-// ApplyBatch applies the stamps, then the commands, of the client at origin. It retains their points.
-func (s *Shard) ApplyBatch(origin link.Address, batch *Batch, output Output) {
 	for _, report := range batch.Stamps {
-		if state := s.classes[report.Class]; state != nil {
+		if state := s.classes[report.Class]; state != nil && state.version.admitEntry(index) {
 			state.recordStamp(origin.Node, report, output)
 		}
 	}
@@ -62,8 +62,29 @@ func (s *Shard) ApplyBatch(origin link.Address, batch *Batch, output Output) {
 			state = newClassState(call.Command.Class, call.Command.Cores)
 			s.classes[state.id] = state
 		}
-		state.applyCommand(&call, output)
+		if state.version.admitEntry(index) {
+			state.applyCommand(&call, output)
+		}
 	}
+	for _, id := range batch.Deletions {
+		if state := s.classes[id]; state != nil && state.head.Ended && state.version.admitEntry(index) {
+			state.deleteContent()
+			output.NotifyEvent(id)
+		}
+	}
+	return nil
+}
+
+// ListEndedClasses returns, in ascending order, the classes that have ended and are not deleted yet.
+func (s *Shard) ListEndedClasses() []class.ID {
+	var ids []class.ID
+	for id, state := range s.classes {
+		if state.head.Ended && !state.isDeleted {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // ReadUpdate returns every committed event of a class from index next. The events follow a snapshot

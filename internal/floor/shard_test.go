@@ -38,6 +38,14 @@ type testShard struct {
 	*Shard
 	t         *testing.T
 	sequences map[class.UserID]uint32
+	lastIndex uint64
+}
+
+func encodeParts(machine StateMachine) (parts []Part) {
+	for _, id := range machine.ListParts(0) {
+		parts = append(parts, machine.EncodePart(id))
+	}
+	return parts
 }
 
 func newTestShard(t *testing.T) *testShard {
@@ -47,16 +55,19 @@ func newTestShard(t *testing.T) *testShard {
 func (s *testShard) applyBatch(origin link.NodeID, batch Batch) []Result {
 	s.t.Helper()
 	restored := NewShard()
-	if err := restored.RestoreSnapshot(s.EncodeSnapshot()); err != nil {
-		s.t.Fatal(err)
-	}
-	var outputs [2]recordedOutput
-	for i, shard := range []*Shard{s.Shard, restored} {
-		if err := shard.Apply(link.Address{Node: origin}, encodeValue(&batch), &outputs[i]); err != nil {
+	for _, part := range encodeParts(s) {
+		if _, err := restored.RestorePart(&part); err != nil {
 			s.t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(s.EncodeSnapshot(), restored.EncodeSnapshot()) || !bytes.Equal(encodeValue(outputs[0].results), encodeValue(outputs[1].results)) {
+	s.lastIndex++
+	var outputs [2]recordedOutput
+	for i, shard := range []*Shard{s.Shard, restored} {
+		if err := shard.Apply(s.lastIndex, link.Address{Node: origin}, EncodeBody(&batch), &outputs[i]); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	if !bytes.Equal(EncodeBody(encodeParts(s)), EncodeBody(encodeParts(restored))) || !bytes.Equal(EncodeBody(outputs[0].results), EncodeBody(outputs[1].results)) {
 		s.t.Fatal("the restored shard diverges from the original")
 	}
 	return outputs[0].results
@@ -302,7 +313,9 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 	applyDraw := func(sequence uint32) {
 		request := newDraw(sequence, 0, sequence)
 		request.Board.Points = make([]class.Point, class.MaxOperationPointCount)
-		shard.ApplyBatch(link.Address{}, &Batch{Commands: []Command{NewCommand(&teacher, &request)}}, output)
+		if err := shard.Apply(uint64(sequence), link.Address{}, EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}), output); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for sequence := uint32(1); sequence <= maxUnstampedCount+1; sequence++ {
 		applyDraw(sequence)
@@ -325,18 +338,19 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	for _, request := range []class.Request{newDraw(1, 0, 0), {Sequence: 1, Kind: class.RequestInvite, User: "a"}, {Sequence: 1, Kind: class.RequestListHands}} {
-		f.Add(encodeValue(&Batch{Commands: []Command{NewCommand(&teacher, &request)}, Stamps: []StampReport{{Class: 1, Index: 1, Stamp: 5, IsConfirmed: true}}}))
+		f.Add(EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}, Stamps: []StampReport{{Class: 1, Index: 1, Stamp: 5, IsConfirmed: true}}}))
 	}
-	f.Add(encodeValue(&DirectoryCommand{Token: 1, Operation: DirectoryCreate, Name: "a"}))
+	f.Add(EncodeBody(&DirectoryCommand{Token: 1, Operation: DirectoryCreate, Name: "a"}))
 	f.Fuzz(func(t *testing.T, proposal []byte) {
 		for _, machine := range []StateMachine{NewShard(), NewDirectory()} {
 			// The second application finds the events that its stamps name.
-			for range 2 {
-				_ = machine.Apply(link.Address{Node: 11}, proposal, &recordedOutput{})
+			for index := range uint64(2) {
+				_ = machine.Apply(index+1, link.Address{Node: 11}, proposal, &recordedOutput{})
 			}
-			snapshot := machine.EncodeSnapshot()
-			if err := machine.RestoreSnapshot(snapshot); err != nil || !bytes.Equal(machine.EncodeSnapshot(), snapshot) {
-				t.Fatalf("%T does not survive its snapshot: %v", machine, err)
+			for _, part := range encodeParts(machine) {
+				if _, err := machine.RestorePart(&part); err != nil || !bytes.Equal(machine.EncodePart(part.ID).Data, part.Data) {
+					t.Fatalf("%T does not survive its snapshot: %v", machine, err)
+				}
 			}
 		}
 	})

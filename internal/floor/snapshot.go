@@ -9,8 +9,28 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-type shardSnapshot struct {
-	Classes []classSnapshot `cbor:"1,keyasint,omitempty"`
+// PartID names a part of a StateMachine: a class's ID in a shard, and 0 in the directory.
+type PartID uint32
+
+// Part is the state of one part after the log entry at Index, which is the last that changed it.
+type Part struct {
+	ID    PartID `cbor:"1,keyasint"`
+	Index uint64 `cbor:"2,keyasint"`
+	Data  []byte `cbor:"3,keyasint"`
+}
+
+// partVersion is the position of a part in the log.
+type partVersion struct {
+	changedIndex, restoredIndex uint64
+}
+
+// admitEntry reports whether the part lacks the entry at index, and if so records the change.
+func (v *partVersion) admitEntry(index uint64) bool {
+	if index <= v.restoredIndex {
+		return false
+	}
+	v.changedIndex = index
+	return true
 }
 
 type classSnapshot struct {
@@ -23,39 +43,49 @@ type classSnapshot struct {
 	// Members starts with the HandCount members whose hands are raised, in queue order.
 	Members   []*member `cbor:"6,keyasint,omitempty"`
 	HandCount int       `cbor:"7,keyasint,omitempty"`
+	IsDeleted bool      `cbor:"8,keyasint,omitempty"`
 }
 
-// EncodeSnapshot implements StateMachine.
-func (s *Shard) EncodeSnapshot() []byte {
-	var snapshot shardSnapshot
-	for _, id := range slices.Sorted(maps.Keys(s.classes)) {
-		snapshot.Classes = append(snapshot.Classes, s.classes[id].takeSnapshot())
-	}
-	return encodeValue(&snapshot)
-}
-
-// RestoreSnapshot implements StateMachine.
-func (s *Shard) RestoreSnapshot(data []byte) error {
-	var snapshot shardSnapshot
-	if err := DecodeBody(data, &snapshot); err != nil {
-		return fmt.Errorf("decode shard snapshot: %w", err)
-	}
-	classes := make(map[class.ID]*classState, len(snapshot.Classes))
-	for i := range snapshot.Classes {
-		state, err := restoreClass(&snapshot.Classes[i])
-		if err != nil {
-			return fmt.Errorf("restore class %d: %w", snapshot.Classes[i].ID, err)
+// ListParts implements StateMachine.
+func (s *Shard) ListParts(afterIndex uint64) []PartID {
+	var ids []PartID
+	for id, state := range s.classes {
+		if state.version.changedIndex > afterIndex {
+			ids = append(ids, PartID(id))
 		}
-		classes[state.id] = state
 	}
-	s.classes = classes
-	return nil
+	slices.Sort(ids)
+	return ids
+}
+
+// EncodePart implements StateMachine.
+func (s *Shard) EncodePart(id PartID) Part {
+	state := s.classes[class.ID(id)]
+	return Part{ID: id, Index: state.version.changedIndex, Data: EncodeBody(state.takeSnapshot())}
+}
+
+// RestorePart implements StateMachine.
+func (s *Shard) RestorePart(part *Part) (bool, error) {
+	if current := s.classes[class.ID(part.ID)]; current != nil && current.version.changedIndex > part.Index {
+		return false, nil
+	}
+	var snapshot classSnapshot
+	if err := DecodeBody(part.Data, &snapshot); err != nil {
+		return false, fmt.Errorf("decode class %d: %w", part.ID, err)
+	}
+	state, err := restoreClass(&snapshot)
+	if err != nil {
+		return false, fmt.Errorf("restore class %d: %w", part.ID, err)
+	}
+	state.version = partVersion{changedIndex: part.Index, restoredIndex: part.Index}
+	s.classes[class.ID(part.ID)] = state
+	return true, nil
 }
 
 func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
 		ID: c.id, Cores: c.cores, Final: class.AppendState(nil, &c.final),
-		Recent: c.recent, Unstamped: c.unstamped, HandCount: c.hands.Len(),
+		Recent: c.recent, Unstamped: c.unstamped, HandCount: c.hands.Len(), IsDeleted: c.isDeleted,
 	}
 	for element := c.hands.Front(); element != nil; element = element.Next() {
 		snapshot.Members = append(snapshot.Members, getMember(element))
@@ -70,7 +100,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 
 func restoreClass(snapshot *classSnapshot) (*classState, error) {
 	state := newClassState(snapshot.ID, snapshot.Cores)
-	state.recent, state.unstamped = snapshot.Recent, snapshot.Unstamped
+	state.recent, state.unstamped, state.isDeleted = snapshot.Recent, snapshot.Unstamped, snapshot.IsDeleted
 	// Each state is decoded by itself, because the two must not share a board.
 	for _, target := range []*class.State{&state.final, &state.head} {
 		var err error

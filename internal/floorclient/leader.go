@@ -15,7 +15,7 @@ const (
 	// searchInterval is the period of probes to all replicas while no leader responds.
 	searchInterval = 50 * time.Millisecond
 	// leaderTimeout is the silence after which a client searches for another leader.
-	leaderTimeout = 250 * time.Millisecond
+	leaderTimeout = 200 * time.Millisecond
 	// quorumLifetime is how long a leader's report of a quorum lets promotions through. With the
 	// leader's own window, it keeps the refusal of promotions within 1 s of a loss of quorum.
 	quorumLifetime = 400 * time.Millisecond
@@ -49,6 +49,10 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 		return false
 	}
 	isNewLeader = from != t.leader || reply.Term != t.term
+	if isNewLeader && t.isActive && t.leader != 0 {
+		// The new leader may have announced itself without having this client's watches.
+		t.nextProbe = now
+	}
 	t.leader, t.term, t.searchAt, t.quorumUntil = from, reply.Term, now.Add(leaderTimeout), 0
 	if reply.HasQuorum {
 		t.quorumUntil = now.Add(quorumLifetime)

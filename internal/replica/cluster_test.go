@@ -3,8 +3,8 @@ package replica
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
 	"slices"
-	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -24,8 +24,14 @@ const (
 
 var testRoute = link.ClassRoute{ID: 7, Cores: [2]link.NodeID{101, 102}}
 
+// reporter is the part of testing.T that a cluster needs. A test of a planted bug expects its failure.
+type reporter interface {
+	Helper()
+	Fatalf(format string, values ...any)
+}
+
 type testCluster struct {
-	t      *testing.T
+	t      reporter
 	kernel *kernel.Kernel
 	random *rand.Rand
 	config Config
@@ -35,12 +41,44 @@ type testCluster struct {
 	people []*person
 	// faultRate is the probability that a message is lost, and again that it is duplicated or delayed.
 	faultRate float64
+	// maxMessageCount is 0 for no limit.
+	messageCount, maxMessageCount int
+	// maxLeaderTerm is the highest term in which a leader of shard 0 has sent a message.
+	maxLeaderTerm uint64
+	// crashes holds the nodes that die in the middle of a step.
+	crashes   map[link.NodeID]*plannedCrash
+	receivers map[link.NodeID]receiver
+	// faultKinds, if set, replaces the kinds of fault that a schedule draws for itself.
+	faultKinds []faultKind
+	// wrapDisk and alterNode, if set, plant a bug in each node that starts.
+	wrapDisk  func(*MemoryDisk) Disk
+	alterNode func(*Node)
+
+	// events holds every event that a core has received, and reports each core's stamps for it.
+	events  map[class.EventIndex]class.Event
+	reports map[class.EventIndex][]stampReport
+	// releases holds the requests of cores, by sequence.
+	releases []*trackedRequest
 }
 
-func newTestCluster(t *testing.T, seed uint64, replicaCount, snapshotLogSize int) *testCluster {
+type stampReport struct {
+	core  *frontend
+	stamp timeline.ClassTime
+}
+
+// plannedCrash loses every message of a node after the next sendCount, and then calls kill.
+type plannedCrash struct {
+	sendCount int
+	kill      func()
+}
+
+// newTestCluster applies options before it starts the nodes.
+func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, options ...func(*testCluster)) *testCluster {
 	c := &testCluster{
 		t: t, kernel: kernel.New(seed), random: rand.New(rand.NewPCG(seed, 1)),
-		nodes: make(map[link.NodeID]*Node), disks: make(map[link.NodeID]*MemoryDisk),
+		nodes: make(map[link.NodeID]*Node), disks: make(map[link.NodeID]*MemoryDisk), crashes: make(map[link.NodeID]*plannedCrash),
+		receivers: make(map[link.NodeID]receiver),
+		events:    make(map[class.EventIndex]class.Event), reports: make(map[class.EventIndex][]stampReport),
 	}
 	var replicas []link.NodeID
 	for region := range replicaCount {
@@ -53,6 +91,9 @@ func newTestCluster(t *testing.T, seed uint64, replicaCount, snapshotLogSize int
 		}
 	}
 	c.config = Config{Shards: [][]link.NodeID{replicas, replicas}, Directory: replicas, SnapshotLogSize: snapshotLogSize}
+	for _, option := range options {
+		option(c)
+	}
 	for _, id := range replicas {
 		c.startNode(id)
 	}
@@ -73,11 +114,18 @@ func (c *testCluster) startNode(id link.NodeID) {
 	host := c.kernel.GetNode(id).AddHost(0)
 	config := c.config
 	config.Self = id
-	node, err := NewNode(config, c.disks[id], faultyMesh{c, host}, rand.New(rand.NewPCG(c.random.Uint64(), 0)))
+	var disk Disk = c.disks[id]
+	if c.wrapDisk != nil {
+		disk = c.wrapDisk(c.disks[id])
+	}
+	node, err := NewNode(config, disk, faultyMesh{c, host, id}, rand.New(rand.NewPCG(c.random.Uint64(), 0)))
 	if err != nil {
 		c.t.Fatalf("start node %d: %v", id, err)
 	}
-	c.nodes[id] = node
+	if c.alterNode != nil {
+		c.alterNode(node)
+	}
+	c.nodes[id], c.receivers[id] = node, receiver{host: host, handler: node}
 	host.Start(node)
 }
 
@@ -121,12 +169,37 @@ func (c *testCluster) waitUntil(timeout time.Duration, description string, isDon
 	return c.kernel.GetTime() - start
 }
 
+func encodeState(machine floor.StateMachine) []byte {
+	var parts []floor.Part
+	for _, id := range machine.ListParts(0) {
+		parts = append(parts, machine.EncodePart(id))
+	}
+	return floor.EncodeBody(parts)
+}
+
+// isServing reports whether the node runs and has caught up in all groups.
+func (c *testCluster) isServing(id link.NodeID) bool {
+	return c.nodes[id] != nil && !slices.ContainsFunc(c.nodes[id].groups, func(g *group) bool { return !g.recovery.isCaughtUp })
+}
+
+// requireEqualReplicas waits until the running replicas have applied the same entries.
 func (c *testCluster) requireEqualReplicas() {
 	c.t.Helper()
+	c.waitUntil(20*time.Second, "replicas catch up", func() bool {
+		leader := c.nodes[c.findLeader()]
+		for id, node := range c.nodes {
+			for i, g := range node.groups {
+				if leader == nil || !c.isServing(id) || g.appliedIndex != leader.groups[i].appliedIndex {
+					return false
+				}
+			}
+		}
+		return true
+	})
 	for id, node := range c.nodes {
 		for i, g := range node.groups {
-			if !bytes.Equal(g.machine.EncodeSnapshot(), c.nodes[c.findLeader()].groups[i].machine.EncodeSnapshot()) {
-				c.t.Fatalf("group %d: node %d differs from node %d", g.id, id, c.findLeader())
+			if !bytes.Equal(encodeState(g.machine), encodeState(c.nodes[c.findLeader()].groups[i].machine)) {
+				c.t.Fatalf("safety: group %d: node %d differs from node %d", g.id, id, c.findLeader())
 			}
 		}
 	}
@@ -149,16 +222,54 @@ func (c *testCluster) runFaulty(minDelay time.Duration, action func()) {
 type faultyMesh struct {
 	cluster *testCluster
 	host    *kernel.Host
+	id      link.NodeID
 }
 
 func (m faultyMesh) Send(to link.Address, message []byte) {
-	if m.cluster.faultRate == 0 {
-		m.host.GetMesh().Send(to, message)
-	} else if m.cluster.random.Float64() >= m.cluster.faultRate {
-		m.cluster.runFaulty(0, func() {
-			m.host.Call(func(timeline.Instant) { m.host.GetMesh().Send(to, slices.Clone(message)) })
-		})
+	c := m.cluster
+	if c.messageCount++; c.messageCount == c.maxMessageCount {
+		c.t.Fatalf("the nodes have sent %d messages, which indicates a loop", c.messageCount)
 	}
+	if node := c.nodes[m.id]; node != nil && node.groups[0].election.isLeader {
+		c.maxLeaderTerm = max(c.maxLeaderTerm, node.groups[0].hardState.GetTerm())
+	}
+	if crash := c.crashes[m.id]; crash != nil {
+		if crash.sendCount--; crash.sendCount == -1 {
+			c.kernel.Schedule(c.kernel.GetTime(), crash.kill)
+		}
+		if crash.sendCount < 0 {
+			return
+		}
+	}
+	if c.faultRate > 0 && c.random.Float64() < 3*c.faultRate {
+		// The mesh reorders and repeats only rarely, but the protocol must not rely on that.
+		if c.random.IntN(3) > 0 {
+			c.deliverLater(m.id, to, slices.Clone(message))
+		}
+		if c.random.IntN(3) > 0 {
+			return
+		}
+	}
+	m.host.GetMesh().Send(to, message)
+}
+
+// deliverLater delays a message, possibly beyond a restart of its sender or of its receiver.
+func (c *testCluster) deliverLater(from link.NodeID, to link.Address, message []byte) {
+	limit := []time.Duration{80 * time.Millisecond, 2 * time.Second}[c.random.IntN(2)]
+	c.kernel.Schedule(c.kernel.GetTime()+time.Duration(c.random.Int64N(int64(limit))), func() {
+		if receiver, isKnown := c.receivers[to.Node]; isKnown {
+			receiver.host.Call(func(now timeline.Instant) {
+				receiver.handler.HandleMessage(now, link.Address{Node: from, Port: c.receivers[from].port}, message)
+			})
+		}
+	})
+}
+
+// receiver is the newest incarnation of a node.
+type receiver struct {
+	host    *kernel.Host
+	handler link.MessageHandler
+	port    uint8
 }
 
 // frontend is the part of a relay or core that talks to floor control.
@@ -166,6 +277,7 @@ type frontend struct {
 	*floorclient.Client
 	cluster    *testCluster
 	host       *kernel.Host
+	id         link.NodeID
 	isStamping bool
 
 	state         class.State
@@ -176,10 +288,18 @@ type frontend struct {
 }
 
 func (c *testCluster) addFrontend(id link.NodeID) *frontend {
-	f := &frontend{cluster: c, host: c.kernel.AddNode(id, 0, kernel.Clock{}).AddHost(0), arrivals: make(map[class.EventIndex]timeline.ClassTime)}
-	f.Client = floorclient.New(c.getClientConfig(), faultyMesh{c, f.host}, f)
-	f.host.Start(f.Client)
+	c.kernel.AddNode(id, 0, kernel.Clock{})
+	f := &frontend{cluster: c, id: id, arrivals: make(map[class.EventIndex]timeline.ClassTime)}
+	f.startProcess()
 	return f
+}
+
+func (f *frontend) startProcess() {
+	c := f.cluster
+	f.host, f.state = c.kernel.GetNode(f.id).AddHost(0), class.State{}
+	f.Client = floorclient.New(c.getClientConfig(), faultyMesh{c, f.host, f.id}, f)
+	c.receivers[f.id] = receiver{host: f.host, handler: f.Client}
+	f.host.Start(f.Client)
 }
 
 func (f *frontend) watchClass(next class.EventIndex) {
@@ -190,18 +310,28 @@ func (f *frontend) HandleAnswer(_ timeline.Instant, origin link.ConnID, answer *
 	received := *answer
 	if origin != 0 {
 		f.cluster.runFaulty(0, func() { f.cluster.people[origin-1].handleAnswer(&received) })
+	} else if releases := f.cluster.releases; len(releases) > 0 {
+		tracked := releases[answer.Sequence-1]
+		tracked.answer, tracked.latency, tracked.isCompleted = received, f.cluster.kernel.GetTime()-tracked.submitted, true
 	}
 }
 
 func (f *frontend) HandleEvent(now timeline.Instant, id class.ID, event *class.Event) {
 	if event.Index != f.state.Index+1 {
-		f.cluster.t.Fatalf("event %d follows event %d", event.Index, f.state.Index)
+		f.cluster.t.Fatalf("safety: event %d follows event %d", event.Index, f.state.Index)
 	}
 	f.state.Apply(event)
 	f.events = append(f.events, *event)
+	unstamped := *event
+	unstamped.Stamp = 0
+	if known, isKnown := f.cluster.events[event.Index]; isKnown && !reflect.DeepEqual(known, unstamped) {
+		f.cluster.t.Fatalf("safety: event %+v was %+v before", unstamped, known)
+	}
+	f.cluster.events[event.Index] = unstamped
 	if f.isStamping && event.Stamp == 0 {
 		// The stamp is the reference time of the event's arrival.
 		f.arrivals[event.Index] = timeline.ClassTime(0).Add(f.cluster.kernel.GetTime())
+		f.cluster.reports[event.Index] = append(f.cluster.reports[event.Index], stampReport{core: f, stamp: f.arrivals[event.Index]})
 		f.ReportStamps(now, id, event.Index, []timeline.ClassTime{f.arrivals[event.Index]})
 	}
 }
@@ -209,7 +339,7 @@ func (f *frontend) HandleEvent(now timeline.Instant, id class.ID, event *class.E
 func (f *frontend) HandleSnapshot(_ timeline.Instant, _ class.ID, data []byte) {
 	state, err := class.DecodeState(data)
 	if err != nil || state.Index < f.state.Index {
-		f.cluster.t.Fatalf("snapshot at %d after event %d: %v", state.Index, f.state.Index, err)
+		f.cluster.t.Fatalf("safety: snapshot at %d after event %d: %v", state.Index, f.state.Index, err)
 	}
 	f.state = state
 	f.snapshotCount++
@@ -259,7 +389,8 @@ func (p *person) submitRequest(request class.Request) *trackedRequest {
 }
 
 func (p *person) sendDue() {
-	via := p.frontend
+	// A transmission belongs to a connection, and so cannot reach a restarted process.
+	via := *p.frontend
 	for _, request := range p.outbox.TakeDue(p.getNow()) {
 		p.cluster.runFaulty(0, func() {
 			via.host.Call(func(now timeline.Instant) { via.Submit(now, p.conn, &p.identity, request) })
@@ -319,7 +450,8 @@ type testGateway struct {
 
 func (c *testCluster) addGateway(id link.NodeID) *testGateway {
 	host := c.kernel.AddNode(id, 0, kernel.Clock{}).AddHost(3)
-	gateway := &testGateway{Directory: floorclient.NewDirectory(c.getClientConfig(), faultyMesh{c, host}, c.random.Uint64()), cluster: c, host: host}
+	gateway := &testGateway{Directory: floorclient.NewDirectory(c.getClientConfig(), faultyMesh{c, host, id}, c.random.Uint64()), cluster: c, host: host}
+	c.receivers[id] = receiver{host: host, handler: gateway.Directory, port: 3}
 	host.Start(gateway.Directory)
 	return gateway
 }

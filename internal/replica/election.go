@@ -2,26 +2,32 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 const (
 	// tickInterval is the period of a leader's heartbeats.
-	tickInterval = 50 * time.Millisecond
+	tickInterval = 40 * time.Millisecond
 	// checkQuorumTicks is the period of the check that makes an isolated leader step down.
-	checkQuorumTicks = 10
-	// leaseTimeout is how long a follower rejects candidates after it last heard from its leader, and
-	// how long a response counts toward a leader's quorum.
-	leaseTimeout = 300 * time.Millisecond
-	// A follower campaigns a random part of campaignJitter after campaignTimeout, which leaves time for
-	// the other followers' leases to end.
+	checkQuorumTicks = 12
+	// leaseTimeout is how long a follower rejects candidates after it last heard from its leader.
+	leaseTimeout = 180 * time.Millisecond
+	// quorumTimeout is how long a response counts toward a leader's quorum.
+	quorumTimeout = 300 * time.Millisecond
+	// The best-ranked follower campaigns after campaignTimeout, when the others' leases have ended, and
+	// each further one campaignStagger later. That avoids most split votes, and campaignJitter the rest.
 	campaignTimeout = leaseTimeout + 20*time.Millisecond
-	campaignJitter  = 200 * time.Millisecond
+	campaignStagger = 60 * time.Millisecond
+	campaignJitter  = 10 * time.Millisecond
+	// candidateTimeout replaces campaignTimeout during an election, which takes two round trips and syncs.
+	candidateTimeout = 300 * time.Millisecond
 	// maxCampaignBackoff bounds the doublings of the timeout after undecided elections, which let a
 	// group with slow disks elect a leader.
 	maxCampaignBackoff = 4
@@ -36,40 +42,63 @@ type election struct {
 	group    *group
 	isLeader bool
 
-	// forgetAt and campaignAt apply to other replicas than the leader. campaignAt is 0 before the start.
+	// forgetAt and campaignAt apply to other replicas than the leader.
 	forgetAt, campaignAt timeline.Instant
 	backoff              int
+	// Until eagerUntil a pre-vote is repeated quickly, because the peers may not be admitted yet.
+	eagerUntil timeline.Instant
 
-	nextTick timeline.Instant
+	nextTick, nextBalance timeline.Instant
+	// balanceIndex is the applied index at the last balance check.
+	balanceIndex uint64
 	// followers is indexed by Raft ID.
-	followers map[uint64]followerTimes
+	followers map[uint64]*followerState
 }
 
-type followerTimes struct {
-	// activeUntil is leaseTimeout after the last response, and snapshotCheck 0 without a snapshot in flight.
+type followerState struct {
+	// activeUntil is quorumTimeout after the last response, and snapshotCheck 0 without a snapshot in flight.
 	activeUntil, snapshotCheck timeline.Instant
+	healthyCount               int
 }
 
 func (e *election) getDeadline() timeline.Instant {
-	if e.isLeader {
+	switch {
+	case !e.group.recovery.isAdmitted:
+		return timeline.Never
+	case e.isLeader:
 		return e.nextTick
+	default:
+		return min(e.forgetAt, e.campaignAt)
 	}
-	return min(e.forgetAt, e.campaignAt)
 }
 
 func (e *election) restartTimeout(now timeline.Instant) {
-	jitter := time.Duration(e.group.node.random.Int64N(int64(campaignJitter)))
-	e.forgetAt, e.campaignAt = now.Add(leaseTimeout), now.Add((campaignTimeout+jitter)<<e.backoff)
+	g := e.group
+	leader, rank := link.NodeID(g.raft.BasicStatus().Lead), slices.Index(g.replicas, g.node.config.Self)
+	if slices.Contains(g.replicas[:rank], leader) {
+		rank--
+	}
+	timeout, jitter := campaignTimeout, campaignJitter
+	if leader == 0 {
+		timeout, jitter = candidateTimeout, campaignStagger
+	}
+	timeout += time.Duration(rank)*campaignStagger + time.Duration(g.node.random.Int64N(int64(jitter)))
+	e.forgetAt, e.campaignAt = now.Add(leaseTimeout), now.Add(timeout<<e.backoff)
+}
+
+// startTimers follows the replica's admission. The best-ranked replica campaigns at once, which spreads
+// the leaders of nodes that start together. Pre-votes keep it from disturbing a leader.
+func (e *election) startTimers(now timeline.Instant) {
+	e.restartTimeout(now)
+	if e.group.replicas[0] == e.group.node.config.Self {
+		e.campaignAt, e.eagerUntil = now, now.Add(candidateTimeout)
+	}
 }
 
 func (e *election) runTimers(now timeline.Instant) {
 	g := e.group
-	if e.campaignAt == 0 {
-		e.restartTimeout(now)
-		// Each group has another first candidate, which spreads the leaders of nodes that start together.
-		if g.replicas[int(g.id)%len(g.replicas)] == g.node.config.Self {
-			e.campaignAt = now
-		}
+	if !g.recovery.isAdmitted {
+		return
 	}
 	if e.isLeader {
 		e.runLeaderTimers(now)
@@ -83,8 +112,13 @@ func (e *election) runTimers(now timeline.Instant) {
 		if g.raft.BasicStatus().RaftState == raft.StateCandidate {
 			e.backoff = min(e.backoff+1, maxCampaignBackoff)
 		}
+		if g.recovery.canSupport(g.lastPosition) {
+			g.requireSuccess(g.raft.Campaign())
+		}
 		e.restartTimeout(now)
-		g.requireSuccess(g.raft.Campaign())
+		if now < e.eagerUntil {
+			e.campaignAt = now.Add(2 * queryInterval)
+		}
 	}
 }
 
@@ -95,14 +129,15 @@ func (e *election) runLeaderTimers(now timeline.Instant) {
 		return
 	}
 	e.nextTick = now.Add(tickInterval)
-	for _, replica := range g.replicas {
-		id := uint64(replica)
-		if times := e.followers[id]; times.snapshotCheck != 0 && now >= times.snapshotCheck {
-			e.followers[id] = followerTimes{activeUntil: times.activeUntil}
+	for _, peer := range g.peers {
+		id := uint64(peer)
+		if follower := e.followers[id]; follower.snapshotCheck != 0 && now >= follower.snapshotCheck {
+			follower.snapshotCheck = 0
 			// Raft then probes the follower, and sends the snapshot again if it was lost.
 			g.raft.ReportSnapshot(id, raft.SnapshotFinish)
 		}
 	}
+	e.balanceLeadership(now)
 	g.raft.Tick()
 }
 
@@ -114,9 +149,13 @@ func (e *election) observeRole(now timeline.Instant, state *raft.SoftState) {
 	if isLeader == e.isLeader {
 		return
 	}
-	e.isLeader, e.nextTick, e.followers = isLeader, now.Add(tickInterval), make(map[uint64]followerTimes)
+	e.isLeader, e.nextTick, e.followers = isLeader, now.Add(tickInterval), make(map[uint64]*followerState)
+	for _, peer := range e.group.peers {
+		// The election was a response of a majority.
+		e.followers[uint64(peer)] = &followerState{activeUntil: now.Add(tickInterval)}
+	}
 	e.restartTimeout(now)
-	e.group.service.discardWatchers()
+	e.group.service.announceRole(now)
 	e.group.logger.Info("leadership changed", slog.Bool("is_leader", isLeader), slog.Uint64("term", e.group.raft.BasicStatus().GetTerm()))
 }
 
@@ -128,24 +167,23 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 			e.restartTimeout(now)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if e.isLeader {
-			times := e.followers[message.GetFrom()]
-			times.activeUntil = now.Add(leaseTimeout)
-			e.followers[message.GetFrom()] = times
+		if e.isLeader && message.GetTerm() == e.group.hardState.GetTerm() {
+			e.followers[message.GetFrom()].activeUntil = now.Add(quorumTimeout)
+			if message.GetReject() {
+				e.observeRejection(now, message)
+			}
 		}
 	default:
 	}
 }
 
-func (e *election) observeSend(now timeline.Instant, message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgSnap && e.isLeader {
-		times := e.followers[message.GetTo()]
-		times.snapshotCheck = now.Add(snapshotTimeout)
-		e.followers[message.GetTo()] = times
+func (e *election) observeOffer(now timeline.Instant, follower uint64) {
+	if e.isLeader {
+		e.followers[follower].snapshotCheck = now.Add(snapshotTimeout)
 	}
 }
 
-// hasQuorum reports whether this leader has heard from a majority within leaseTimeout. It notices a
+// hasQuorum reports whether this leader has heard from a majority within quorumTimeout. It notices a
 // loss of quorum sooner than Raft's own check, and decides only whether clients send promotions.
 func (e *election) hasQuorum(now timeline.Instant) bool {
 	activeCount := 1

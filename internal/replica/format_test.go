@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -36,8 +37,8 @@ func writeDiskSample(t *testing.T) {
 	held.Sequence, held.After = 5, 4
 	teacher.submitUntracked(held)
 	c.kernel.RunFor(100 * time.Millisecond)
-	shard := c.nodes[1].groups[0]
-	shard.compactLog()
+	c.nodes[1].groups[0].snapshots.appliedSize = defaultSnapshotLogSize
+	c.kernel.RunFor(100 * time.Millisecond)
 	c.nodes[1].config.SnapshotLogSize = defaultSnapshotLogSize
 	c.addPerson(link.RoleStudent, "second", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
 
@@ -103,16 +104,14 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 	}
 }
 
-func TestDamagedStoreIsRefused(t *testing.T) {
+func TestForeignStoreIsRefused(t *testing.T) {
 	for expected, damage := range map[string]func(pairs map[string][]byte){
 		"format version 2 is not": func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = 2 },
 		"no floor header":         func(pairs map[string][]byte) { delete(pairs, string(keyHeader)) },
-		"group has no snapshot":   func(pairs map[string][]byte) { delete(pairs, string([]byte{keySnapshot, 0})) },
-		"is expected":             func(pairs map[string][]byte) { pairs[string(newEntryKey(0, 1000))] = []byte{} },
 	} {
 		disk := readDiskSample(t, 1)
 		damage(disk.pairs)
-		if _, err := NewNode(Config{Self: 1, Shards: [][]link.NodeID{{1}}}, disk, nil, nil); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := NewNode(Config{Self: 1, Shards: [][]link.NodeID{{1}}}, disk, nil, rand.New(rand.NewPCG(1, 1))); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -25,108 +27,149 @@ const (
 	entryOverhead = 128
 	// entryHeaderSize covers the proposer's node and port, which precede the proposal in an entry.
 	entryHeaderSize = 3
+	// markerSize covers the node and incarnation of a recovery marker, which is an entry of proposer 0.
+	markerSize      = 10
+	incarnationSize = 8
 )
+
+// initialPosition is the snapshot of the empty state, which is the same on every replica.
+var initialPosition = logPosition{Term: 1, Index: 1}
 
 // group is one replica of one Raft group. A replica's Raft ID is its link.NodeID.
 type group struct {
-	node     *Node
-	id       floor.Group
-	replicas []link.NodeID
-	logger   *slog.Logger
+	node *Node
+	id   floor.Group
+	// replicas is in the order of rankReplicas, and peers is replicas without this one.
+	replicas, peers []link.NodeID
+	logger          *slog.Logger
 
 	raft *raft.RawNode
 	// log holds what is durable: an entry is added when its write completes.
-	log       *raft.MemoryStorage
-	confState *raftpb.ConfState
-	// hardState and lastIndex include writes that are in progress.
-	hardState *raftpb.HardState
-	lastIndex uint64
-	proposals []*raftpb.Entry
+	log *raft.MemoryStorage
+	// hardState and lastPosition include writes that are in progress.
+	hardState    *raftpb.HardState
+	lastPosition logPosition
+	proposals    []*raftpb.Entry
+	// matched is the last index that this incarnation has acknowledged, with the term in which it did.
+	matched logPosition
+	// candidate is the incarnation of the sender of the MsgVote that is being answered.
+	candidate []byte
 
 	machine                   floor.StateMachine
 	appliedIndex, appliedTerm uint64
-	// appliedSize is the size of the entries applied since the snapshot.
-	snapshotIndex             uint64
-	snapshotSize, appliedSize int
 
-	election election
-	service  service
+	recovery  recovery
+	snapshots snapshots
+	election  election
+	service   service
 }
 
-func newGroup(node *Node, id floor.Group, replicas []link.NodeID, machine floor.StateMachine, stored *storedLog) (*group, error) {
+func getVoters(replicas []link.NodeID) (voters []uint64) {
+	for _, replica := range slices.Sorted(slices.Values(replicas)) {
+		voters = append(voters, uint64(replica))
+	}
+	return voters
+}
+
+func newInitialLog(replicas []link.NodeID, hasLostData bool) *storedLog {
+	metadata := &raftpb.SnapshotMetadata{
+		Index: new(initialPosition.Index), Term: new(initialPosition.Term), ConfState: &raftpb.ConfState{Voters: getVoters(replicas)},
+	}
+	return &storedLog{snapshot: &raftpb.Snapshot{Metadata: metadata}, hardState: &raftpb.HardState{Term: metadata.Term}, hasLostData: hasLostData}
+}
+
+func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *storedLog) (*group, error) {
+	voters := getVoters(replicas)
+	if voters[0] == 0 || len(slices.Compact(slices.Clone(voters))) != len(voters) {
+		return nil, fmt.Errorf("replicas %v must be distinct and non-zero", replicas)
+	}
+	if storedVoters := stored.snapshot.GetMetadata().GetConfState().GetVoters(); !slices.Equal(storedVoters, voters) {
+		return nil, fmt.Errorf("configured replicas %v differ from the replicas %v on disk", voters, storedVoters)
+	}
 	g := &group{
-		node: node, id: id, replicas: replicas, machine: machine, log: raft.NewMemoryStorage(),
+		node: node, id: id, replicas: rankReplicas(id, replicas), machine: floor.NewShard(), log: raft.NewMemoryStorage(),
 		logger: node.config.Logger.With(slog.Int("group", int(id))),
 	}
-	g.election.group, g.service.group = g, g
-	if err := g.restoreLog(stored); err != nil {
-		return nil, err
+	if id == floor.DirectoryGroup {
+		g.machine = floor.NewDirectory()
 	}
-	var err error
+	g.peers = slices.DeleteFunc(slices.Clone(g.replicas), func(replica link.NodeID) bool { return replica == node.config.Self })
+	g.recovery, g.service, g.election.group, g.snapshots.group = newRecovery(g), newService(g), g, g
+	g.recovery.hasLostData = stored.hasLostData
+	if err := g.restoreLog(stored); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return g, g.startRaft()
+}
+
+// startRaft creates the Raft state machine from log and hardState.
+func (g *group) startRaft() (err error) {
+	if err = g.log.SetHardState(g.hardState); err != nil {
+		return err
+	}
 	g.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(node.config.Self), Storage: g.log, Applied: g.appliedIndex, Logger: libraryLogger{g.logger},
+		ID: uint64(g.node.config.Self), Storage: g.log, Applied: g.appliedIndex, Logger: libraryLogger{g.logger},
 		ElectionTick: checkQuorumTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxAppendSize, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightSize,
 		MaxUncommittedEntriesSize: maxUncommittedSize,
 	})
-	return g, err
+	return err
 }
 
-// restoreLog loads stored. Without one, it starts from a snapshot of the empty state that is the same
-// on every replica.
 func (g *group) restoreLog(stored *storedLog) error {
-	var voters []uint64
-	for _, replica := range slices.Sorted(slices.Values(g.replicas)) {
-		voters = append(voters, uint64(replica))
-	}
-	if voters[0] == 0 || len(slices.Compact(slices.Clone(voters))) != len(voters) {
-		return fmt.Errorf("replicas %v must be distinct and non-zero", g.replicas)
-	}
-	if stored == nil {
-		metadata := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: voters}}
-		stored = &storedLog{
-			snapshot:  &raftpb.Snapshot{Metadata: metadata, Data: g.machine.EncodeSnapshot()},
-			hardState: &raftpb.HardState{Term: new(uint64(1))},
+	for i := range stored.parts {
+		if _, err := g.machine.RestorePart(&stored.parts[i]); err != nil {
+			return err
 		}
-		g.node.storage.putSnapshot(g.id, stored.snapshot)
-		g.node.storage.putHardState(g.id, stored.hardState)
 	}
-	if storedVoters := stored.snapshot.GetMetadata().GetConfState().GetVoters(); !slices.Equal(storedVoters, voters) {
-		return fmt.Errorf("configured replicas %v differ from the replicas %v on disk", voters, storedVoters)
-	}
-	if err := g.installSnapshot(stored.snapshot); err != nil {
+	g.snapshots.adoptMetadata(stored.snapshot.GetMetadata())
+	if err := errors.Join(g.installSnapshot(stored.snapshot), g.log.Append(stored.entries)); err != nil {
 		return err
 	}
-	g.lastIndex = g.snapshotIndex + uint64(len(stored.entries))
+	g.lastPosition = g.getDurablePosition()
 	// The commit index is stored only along with other writes, so a snapshot can be ahead of it.
-	g.hardState = stored.hardState
-	g.hardState.Commit = new(max(g.hardState.GetCommit(), g.snapshotIndex))
-	if g.hardState.GetCommit() > g.lastIndex {
-		return fmt.Errorf("commit index %d on disk exceeds the last index %d", g.hardState.GetCommit(), g.lastIndex)
+	g.hardState = &raftpb.HardState{Term: stored.hardState.Term, Vote: stored.hardState.Vote, Commit: new(max(stored.hardState.GetCommit(), g.appliedIndex))}
+	if g.hardState.GetCommit() > g.lastPosition.Index {
+		return fmt.Errorf("commit index %d on disk exceeds the last index %d", g.hardState.GetCommit(), g.lastPosition.Index)
 	}
-	if err := g.log.SetHardState(g.hardState); err != nil {
-		return err
-	}
-	return g.log.Append(stored.entries)
+	return nil
 }
 
+// installSnapshot restarts the log at a snapshot whose parts the machine already has.
 func (g *group) installSnapshot(snapshot *raftpb.Snapshot) error {
-	if err := g.machine.RestoreSnapshot(snapshot.GetData()); err != nil {
-		return err
-	}
-	metadata := snapshot.GetMetadata()
-	g.confState, g.appliedIndex, g.appliedTerm = metadata.GetConfState(), metadata.GetIndex(), metadata.GetTerm()
-	g.snapshotIndex, g.snapshotSize, g.appliedSize = metadata.GetIndex(), len(snapshot.GetData()), 0
+	g.appliedIndex, g.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
 	return g.log.ApplySnapshot(snapshot)
+}
+
+func (g *group) getDurablePosition() logPosition {
+	index, err := g.log.LastIndex()
+	g.requireSuccess(err)
+	term, err := g.log.Term(index)
+	g.requireSuccess(err)
+	return logPosition{Term: term, Index: index}
+}
+
+func (g *group) sendMessage(peer link.NodeID, kind floor.MessageKind, body any) {
+	g.node.mesh.Send(link.Address{Node: peer}, floor.EncodeMessage(kind, g.id, body))
 }
 
 // handleMessage reports whether the message was well-formed.
 func (g *group) handleMessage(now timeline.Instant, from link.Address, message floor.Message) bool {
+	isPeer := slices.Contains(g.peers, from.Node)
 	switch message.Kind {
 	case floor.MessageRaft:
-		return g.handlePeerMessage(now, from.Node, message.Body)
+		return isPeer && g.handleRaftMessage(now, from.Node, message.Body)
+	case floor.MessageRecoveryQuery:
+		return isPeer && dispatchBody(now, from.Node, message.Body, g.recovery.handleQuery)
+	case floor.MessageRecoveryReport:
+		return isPeer && dispatchBody(now, from.Node, message.Body, g.recovery.handleReport)
+	case floor.MessagePartRequest:
+		return isPeer && dispatchBody(now, from.Node, message.Body, g.snapshots.handleRequest)
+	case floor.MessageParts:
+		return isPeer && dispatchBody(now, from.Node, message.Body, g.snapshots.handleResponse)
 	case floor.MessageProposal:
+		g.service.recordClient(now, from)
 		g.handleProposal(from, message.Body)
 		return true
 	case floor.MessageProbe:
@@ -136,12 +179,69 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 	}
 }
 
-// handlePeerMessage is the only way from the network into Raft.
-func (g *group) handlePeerMessage(now timeline.Instant, peer link.NodeID, body []byte) bool {
-	message := &raftpb.Message{}
-	if proto.Unmarshal(body, message) != nil || message.GetFrom() != uint64(peer) || !slices.Contains(g.replicas, peer) {
+func dispatchBody[T any](now timeline.Instant, peer link.NodeID, body []byte, handle func(timeline.Instant, link.NodeID, *T)) bool {
+	var decoded T
+	if floor.DecodeBody(body, &decoded) != nil {
 		return false
 	}
+	handle(now, peer, &decoded)
+	return true
+}
+
+// handleRaftMessage is the only way from the network into Raft. It withholds or amends what a replica
+// that may have lost data must not act on.
+func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body []byte) bool {
+	message := &raftpb.Message{}
+	if proto.Unmarshal(body, message) != nil || message.GetFrom() != uint64(peer) {
+		return false
+	}
+	if !g.recovery.isAdmitted {
+		return true
+	}
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !g.recovery.canSupport(logPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
+			return true
+		}
+		if message.GetType() == raftpb.MsgVote {
+			return g.handleVoteRequest(now, message)
+		}
+	case raftpb.MsgVoteResp:
+		// An earlier incarnation can have campaigned in the same term, with another log.
+		if !bytes.Equal(message.GetContext(), binary.BigEndian.AppendUint64(nil, g.node.incarnation)) {
+			return true
+		}
+	case raftpb.MsgTimeoutNow:
+		if !g.recovery.canSupport(g.lastPosition) {
+			return true
+		}
+	case raftpb.MsgHeartbeat:
+		// The leader's commit index relies on acknowledgements that may come from an earlier incarnation.
+		if message.Commit = new(min(message.GetCommit(), g.matched.Index)); g.matched.Term != message.GetTerm() {
+			message.Commit = nil
+		}
+	case raftpb.MsgSnap:
+		if message.GetSnapshot().GetMetadata().GetIndex() > g.hardState.GetCommit() {
+			g.snapshots.handleOffer(now, message)
+			return true
+		}
+	default:
+	}
+	return g.stepMessage(now, message)
+}
+
+// handleVoteRequest removes the candidate's incarnation from the context, for writeLog to echo it.
+func (g *group) handleVoteRequest(now timeline.Instant, message *raftpb.Message) bool {
+	if len(message.GetContext()) < incarnationSize {
+		return false
+	}
+	g.candidate, message.Context = message.Context[:incarnationSize], message.Context[incarnationSize:]
+	isValid := g.stepMessage(now, message)
+	g.processReady(now)
+	return isValid
+}
+
+func (g *group) stepMessage(now timeline.Instant, message *raftpb.Message) bool {
 	if g.raft.Step(message) != nil {
 		return false
 	}
@@ -156,12 +256,17 @@ func (g *group) handleProposal(from link.Address, proposal []byte) {
 		g.service.getReply(from)
 		return
 	}
+	g.queueProposal(from, proposal)
+}
+
+func (g *group) queueProposal(from link.Address, proposal []byte) {
 	data := binary.BigEndian.AppendUint16(make([]byte, 0, entryHeaderSize+len(proposal)), uint16(from.Node))
 	g.proposals = append(g.proposals, &raftpb.Entry{Data: append(append(data, from.Port), proposal...)})
 }
 
 func (g *group) runTimers(now timeline.Instant) {
 	g.election.runTimers(now)
+	g.service.proposeDeletions(now)
 	if len(g.proposals) > 0 {
 		if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.node.config.Self)), Entries: g.proposals}) != nil {
 			g.node.stats.DroppedProposals += uint64(len(g.proposals))
@@ -194,11 +299,26 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 		case uint64(g.node.config.Self):
 			g.requireSuccess(g.raft.Step(message))
 		default:
-			g.election.observeSend(now, message)
+			g.prepareSend(now, message)
 			data, err := proto.MarshalOptions{}.MarshalAppend(floor.NewMessageHeader(floor.MessageRaft, g.id), message)
 			g.requireSuccess(err)
 			g.node.mesh.Send(link.Address{Node: link.NodeID(message.GetTo())}, data)
 		}
+	}
+}
+
+func (g *group) prepareSend(now timeline.Instant, message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgVote:
+		message.Context = append(binary.BigEndian.AppendUint64(nil, g.node.incarnation), message.Context...)
+	case raftpb.MsgAppResp:
+		acknowledged := logPosition{Term: message.GetTerm(), Index: message.GetIndex()}
+		if !message.GetReject() && comparePositions(acknowledged, g.matched) > 0 {
+			g.matched = acknowledged
+		}
+	case raftpb.MsgSnap:
+		g.election.observeOffer(now, message.GetTo())
+	default:
 	}
 }
 
@@ -215,15 +335,22 @@ func (g *group) writeLog(now timeline.Instant, message *raftpb.Message) {
 		}
 		g.hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 	}
-	if hasSnapshot {
-		store.deleteEntries(g.id, 0, g.lastIndex)
+	for _, response := range message.GetResponses() {
+		if response.GetType() == raftpb.MsgVoteResp {
+			response.Context = g.candidate
+		}
+	}
+	if metadata := snapshot.GetMetadata(); hasSnapshot {
+		store.deleteEntries(g.id, 0, g.lastPosition.Index)
 		store.putSnapshot(g.id, snapshot)
-		g.lastIndex = snapshot.GetMetadata().GetIndex()
+		g.snapshots.adoptMetadata(metadata)
+		g.lastPosition = logPosition{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
 	}
 	if len(entries) > 0 {
-		store.deleteEntries(g.id, entries[0].GetIndex(), g.lastIndex)
+		store.deleteEntries(g.id, entries[0].GetIndex(), g.lastPosition.Index)
 		store.putEntries(g.id, entries)
-		g.lastIndex = entries[len(entries)-1].GetIndex()
+		last := entries[len(entries)-1]
+		g.lastPosition = logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
 	}
 	if mustSync {
 		store.putHardState(g.id, g.hardState)
@@ -241,35 +368,18 @@ func (g *group) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		data := entry.GetData()
 		g.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
-		g.appliedSize += entryOverhead + len(data)
+		g.snapshots.appliedSize += entryOverhead + len(data)
 		// A new leader's first entry is empty.
 		if len(data) < entryHeaderSize {
 			continue
 		}
 		origin := link.Address{Node: link.NodeID(binary.BigEndian.Uint16(data)), Port: data[2]}
-		if g.machine.Apply(origin, data[entryHeaderSize:], &g.service) != nil {
+		if origin.Node == 0 {
+			g.recovery.applyMarker(entry, data[entryHeaderSize:])
+		} else if g.machine.Apply(entry.GetIndex(), origin, data[entryHeaderSize:], &g.service) != nil {
 			g.node.stats.MalformedMessages++
 		}
 	}
-	// A snapshot waits for as many log bytes as the last one had, so its amortized cost is constant.
-	if g.appliedSize >= max(g.node.config.SnapshotLogSize, g.snapshotSize) {
-		g.compactLog()
-	}
-}
-
-// compactLog replaces the applied entries on disk with a snapshot. Memory keeps the entries since the
-// previous snapshot, so that a follower that is slightly behind needs no snapshot.
-func (g *group) compactLog() {
-	snapshot, err := g.log.CreateSnapshot(g.appliedIndex, g.confState, g.machine.EncodeSnapshot())
-	g.requireSuccess(err)
-	g.node.storage.putSnapshot(g.id, snapshot)
-	g.node.storage.deleteEntries(g.id, 0, g.appliedIndex)
-	firstIndex, err := g.log.FirstIndex()
-	g.requireSuccess(err)
-	if g.snapshotIndex >= firstIndex {
-		g.requireSuccess(g.log.Compact(g.snapshotIndex))
-	}
-	g.snapshotIndex, g.snapshotSize, g.appliedSize = g.appliedIndex, len(snapshot.GetData()), 0
 }
 
 // requireSuccess stops the process on a broken invariant, because a replica that went on could diverge.

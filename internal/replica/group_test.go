@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -30,13 +33,28 @@ func newScriptedFollower(t *testing.T) *scriptedFollower {
 
 func (f *scriptedFollower) restartNode() {
 	var err error
-	if f.node, err = NewNode(Config{Self: 3, Shards: [][]link.NodeID{{1, 2, 3}}}, f.disk, f, rand.New(rand.NewPCG(1, 1))); err != nil {
+	if f.node, err = NewNode(Config{Self: 3, Shards: [][]link.NodeID{{1, 2, 3}}}, f.disk, f, rand.New(rand.NewPCG(1, uint64(f.now)))); err != nil {
 		f.t.Fatal(err)
 	}
+	// The peers report the initial state twice, so what the node remembers comes from its disk alone.
+	for range 2 {
+		for peer := link.NodeID(1); peer <= 2; peer++ {
+			query := recoveryQuery{Incarnation: f.node.incarnation, Round: f.node.groups[0].recovery.round}
+			f.sendReport(peer, &recoveryReport{Query: query, Incarnation: 1, Term: 2, Position: initialPosition})
+		}
+	}
+	f.node.Advance(f.now)
+}
+
+func (f *scriptedFollower) sendReport(from link.NodeID, report *recoveryReport) {
+	f.node.HandleMessage(f.now, link.Address{Node: from}, floor.EncodeMessage(floor.MessageRecoveryReport, 0, report))
 }
 
 func (f *scriptedFollower) Send(_ link.Address, data []byte) {
 	message, err := floor.ParseMessage(data)
+	if message.Kind != floor.MessageRaft {
+		return
+	}
 	if f.response = new(raftpb.Message); err != nil || proto.Unmarshal(message.Body, f.response) != nil {
 		f.t.Fatalf("message %x is malformed", data)
 	}
@@ -61,7 +79,7 @@ func (f *scriptedFollower) exchangeMessage(from link.NodeID, term uint64, messag
 func TestVoteSurvivesRestart(t *testing.T) {
 	f := newScriptedFollower(t)
 	for _, candidate := range []link.NodeID{1, 2} {
-		response := f.exchangeMessage(candidate, 2, &raftpb.Message{Type: raftpb.MsgVote.Enum(), Index: new(uint64(1)), LogTerm: new(uint64(1))})
+		response := f.exchangeMessage(candidate, 3, &raftpb.Message{Type: raftpb.MsgVote.Enum(), Context: make([]byte, incarnationSize), Index: new(uint64(1)), LogTerm: new(uint64(1))})
 		if response.GetType() != raftpb.MsgVoteResp || response.GetReject() != (candidate == 2) {
 			t.Errorf("response to candidate %d is %v", candidate, response)
 		}
@@ -78,9 +96,35 @@ func TestOverwrittenEntriesStayDeletedAfterRestart(t *testing.T) {
 		for index := uint64(2); index <= step.lastIndex; index++ {
 			message.Entries = append(message.Entries, &raftpb.Entry{Term: &step.term, Index: &index})
 		}
-		if response := f.exchangeMessage(step.leader, step.term, message); response.GetIndex() != step.lastIndex || f.node.groups[0].lastIndex != step.lastIndex {
-			t.Errorf("term %d: response is %v, and the restored log ends at %d", step.term, response, f.node.groups[0].lastIndex)
+		if response := f.exchangeMessage(step.leader, step.term, message); response.GetIndex() != step.lastIndex || f.node.groups[0].lastPosition.Index != step.lastIndex {
+			t.Errorf("term %d: response is %v, and the restored log ends at %d", step.term, response, f.node.groups[0].lastPosition.Index)
 		}
+	}
+}
+
+func TestVoteForEarlierIncarnationIsIgnored(t *testing.T) {
+	f := newScriptedFollower(t)
+	g := f.node.groups[0]
+	deliver := func(kind raftpb.MessageType, incarnation uint64) {
+		body, err := proto.Marshal(&raftpb.Message{Type: &kind, From: new(uint64(1)), Term: new(uint64(3)), Context: binary.BigEndian.AppendUint64(nil, incarnation)})
+		if err != nil || !g.handleRaftMessage(f.now, 1, body) {
+			t.Fatalf("message of type %v is refused: %v", kind, err)
+		}
+		for range 3 {
+			f.now = f.now.Add(syncLatency)
+			f.node.Advance(f.now)
+		}
+	}
+	for g.raft.BasicStatus().RaftState != raft.StatePreCandidate {
+		f.now = f.now.Add(time.Millisecond)
+		f.node.Advance(f.now)
+	}
+	deliver(raftpb.MsgPreVoteResp, 0)
+	if deliver(raftpb.MsgVoteResp, f.node.incarnation+1); g.election.isLeader {
+		t.Error("a vote for another incarnation has elected the replica")
+	}
+	if deliver(raftpb.MsgVoteResp, f.node.incarnation); !g.election.isLeader {
+		t.Error("a vote for this incarnation has not elected the replica")
 	}
 }
 
@@ -98,7 +142,7 @@ func TestMalformedMessagesAreCounted(t *testing.T) {
 		f.node.HandleMessage(f.now, link.Address{Node: 1}, message)
 	}
 	f.node.Advance(f.now)
-	if count := f.node.GetStats().MalformedMessages; int(count) != len(messages) || f.node.GetStatus()[0].Term != 1 {
+	if count := f.node.GetStats().MalformedMessages; int(count) != len(messages) || f.node.GetStatus()[0].Term != 2 {
 		t.Errorf("%d of %d messages counted, status %+v", count, len(messages), f.node.GetStatus())
 	}
 }

@@ -5,6 +5,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -29,21 +30,14 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// GroupStatus describes one replica.
-type GroupStatus struct {
-	Group floor.Group
-	// Leader is 0 while the replica knows of none.
-	Leader                            link.NodeID
-	IsLeader                          bool
-	Term, AppliedIndex, SnapshotIndex uint64
-}
-
 // Stats counts the messages that a Node has discarded.
 type Stats struct {
 	// MalformedMessages could not be decoded, or name a group or sender that does not belong here.
 	MalformedMessages uint64
 	// DroppedProposals arrived while the leader had too many uncommitted entries.
 	DroppedProposals uint64
+	// StalledMessages arrived while the disk was full or stalled.
+	StalledMessages uint64
 }
 
 // Node is a floor node's logic. It implements link.Timer and link.MessageHandler, and serves all of its
@@ -55,9 +49,12 @@ type Node struct {
 	storage *storage
 	groups  []*group
 	stats   Stats
+	// incarnation tells this run of the node from all others. It is random, because the disk may be old.
+	incarnation uint64
+	isStalled   bool
 }
 
-// NewNode restores a node from disk, or initializes an empty disk.
+// NewNode restores a node from disk. It initializes an empty disk, and replaces a damaged one.
 func NewNode(config Config, disk Disk, mesh link.Mesh, random *rand.Rand) (*Node, error) {
 	if len(config.Shards) > int(floor.DirectoryGroup) {
 		return nil, fmt.Errorf("shard count %d exceeds %d", len(config.Shards), floor.DirectoryGroup)
@@ -68,58 +65,110 @@ func NewNode(config Config, disk Disk, mesh link.Mesh, random *rand.Rand) (*Node
 	if config.SnapshotLogSize == 0 {
 		config.SnapshotLogSize = defaultSnapshotLogSize
 	}
-	store, logs, err := openStorage(disk, config.Self)
+	node := &Node{config: config, mesh: mesh, random: random, storage: &storage{disk: disk}, incarnation: random.Uint64() | 1}
+	logs, err := loadLogs(disk.Load, config.Self)
+	if err == nil {
+		err = node.addGroups(logs, false)
+	}
+	if errors.Is(err, ErrDamaged) {
+		config.Logger.Error("replacing the damaged store; the replicas recover from their peers", slog.Any("error", err))
+		node.groups, node.storage = nil, &storage{disk: disk}
+		if err = node.addGroups(nil, true); err == nil {
+			err = disk.Replace(node.storage.mutations)
+			node.storage.mutations = nil
+		}
+	}
 	if err != nil {
 		return nil, err
-	}
-	node := &Node{config: config, mesh: mesh, random: random, storage: store}
-	for index, replicas := range config.Shards {
-		id := floor.Group(index)
-		err = errors.Join(err, node.addGroup(id, replicas, floor.NewShard(), logs[id]))
-	}
-	err = errors.Join(err, node.addGroup(floor.DirectoryGroup, config.Directory, floor.NewDirectory(), logs[floor.DirectoryGroup]))
-	if err != nil {
-		return nil, err
-	}
-	if len(node.groups) == 0 {
-		return nil, fmt.Errorf("node %d is not a replica of any shard or of the directory", config.Self)
 	}
 	return node, nil
 }
 
-func (n *Node) addGroup(id floor.Group, replicas []link.NodeID, machine floor.StateMachine, stored *storedLog) error {
-	if !slices.Contains(replicas, n.config.Self) {
-		return nil
+// listGroups yields the groups that node Self belongs to, with their replicas.
+func (c *Config) listGroups() iter.Seq2[floor.Group, []link.NodeID] {
+	return func(yield func(floor.Group, []link.NodeID) bool) {
+		for index, replicas := range append(slices.Clip(c.Shards), c.Directory) {
+			id := floor.Group(index)
+			if index == len(c.Shards) {
+				id = floor.DirectoryGroup
+			}
+			if slices.Contains(replicas, c.Self) && !yield(id, replicas) {
+				return
+			}
+		}
 	}
-	added, err := newGroup(n, id, replicas, machine, stored)
-	if err != nil {
-		return fmt.Errorf("group %d: %w", id, err)
+}
+
+func (n *Node) addGroups(logs map[floor.Group]*storedLog, hasLostData bool) error {
+	if len(logs) == 0 {
+		n.storage.putHeader(n.config.Self)
 	}
-	n.groups = append(n.groups, added)
+	for id, replicas := range n.config.listGroups() {
+		stored := logs[id]
+		if stored == nil {
+			stored = newInitialLog(replicas, hasLostData)
+			n.storage.putLog(id, stored)
+		}
+		added, err := newGroup(n, id, replicas, stored)
+		if err != nil {
+			return fmt.Errorf("group %d: %w", id, err)
+		}
+		n.groups = append(n.groups, added)
+	}
+	if len(n.groups) == 0 {
+		return fmt.Errorf("node %d is not a replica of any shard or of the directory", n.config.Self)
+	}
 	return nil
+}
+
+// ForceRecovery lets the groups of this node that wait for a member, or that have lost a majority's
+// data, continue with the newest log among a reachable majority. Acknowledged writes can be lost.
+func (n *Node) ForceRecovery(now timeline.Instant) {
+	n.config.Logger.Warn("an operator has forced the recovery")
+	for _, g := range n.groups {
+		g.recovery.commandedUntil = now.Add(forceLifetime)
+		g.recovery.startOverride(now)
+	}
 }
 
 // HandleMessage implements link.MessageHandler.
 func (n *Node) HandleMessage(now timeline.Instant, from link.Address, data []byte) {
 	message, err := floor.ParseMessage(data)
 	index := slices.IndexFunc(n.groups, func(g *group) bool { return g.id == message.Group })
-	if err != nil || index < 0 || !n.groups[index].handleMessage(now, from, message) {
+	if n.isStalled && message.Kind != floor.MessageRecoveryQuery {
+		n.stats.StalledMessages++
+	} else if err != nil || index < 0 || !n.groups[index].handleMessage(now, from, message) {
 		n.stats.MalformedMessages++
 	}
 }
 
 // Advance implements link.Timer. Proposals that arrived since the last call share one Raft round.
 func (n *Node) Advance(now timeline.Instant) timeline.Instant {
+	n.storage.runCompletions(now)
+	wasStalled := n.isStalled
+	if n.isStalled = n.storage.isStalled(now); n.isStalled != wasStalled {
+		n.config.Logger.Warn("disk state changed", slog.Bool("is_full_or_stalled", n.isStalled))
+		for _, g := range n.groups {
+			g.election.restartTimeout(now)
+		}
+	}
+	if n.isStalled {
+		// A leader cannot apply what it has not stored. Its silence makes the others elect a new one.
+		return n.storage.flushWrites(now)
+	}
 	for _, g := range n.groups {
 		g.runTimers(now)
 	}
+	deadline := timeline.Never
 	for hasWork := true; hasWork; {
-		hasWork = n.storage.runCompletions(now)
+		hasWork, deadline = false, timeline.Never
 		for _, g := range n.groups {
+			deadline = min(deadline, g.recovery.runTimers(now), g.snapshots.runTimers(now))
 			hasWork = g.processReady(now) || hasWork
 		}
+		hasWork = n.storage.runCompletions(now) || hasWork
 	}
-	deadline := n.storage.flushWrites(now)
+	deadline = min(deadline, n.storage.flushWrites(now))
 	for _, g := range n.groups {
 		g.service.sendReplies(now)
 		deadline = min(deadline, g.election.getDeadline())
@@ -131,10 +180,7 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 func (n *Node) GetStatus() []GroupStatus {
 	statuses := make([]GroupStatus, len(n.groups))
 	for i, g := range n.groups {
-		statuses[i] = GroupStatus{
-			Group: g.id, Leader: link.NodeID(g.raft.BasicStatus().Lead), IsLeader: g.election.isLeader,
-			Term: g.hardState.GetTerm(), AppliedIndex: g.appliedIndex, SnapshotIndex: g.snapshotIndex,
-		}
+		statuses[i] = g.getStatus()
 	}
 	return statuses
 }

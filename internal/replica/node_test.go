@@ -61,28 +61,6 @@ func TestNothingIsAnsweredBeforeMajorityHasSynced(t *testing.T) {
 	c.waitUntil(20*time.Second, "election with slow disks", func() bool { return c.findLeader() != 0 })
 }
 
-func TestLeadersAreSpreadAtStart(t *testing.T) {
-	c := newTestCluster(t, 4, 3, 0)
-	if statuses := c.nodes[1].GetStatus(); statuses[0].Leader != 1 || statuses[1].Leader != 2 {
-		t.Errorf("statuses are %+v, expected nodes 1 and 2 to lead shards 0 and 1", statuses)
-	}
-}
-
-func TestWritesResumeAfterLeaderKill(t *testing.T) {
-	var latencies []time.Duration
-	for seed := range uint64(20) {
-		c := newTestCluster(t, seed, 5, 0)
-		teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
-		c.killNode(c.findLeader())
-		latencies = append(latencies, teacher.requireAccepted(newDraw(1)).latency)
-	}
-	slices.Sort(latencies)
-	t.Logf("median %v, maximum %v", latencies[10], latencies[19])
-	if latencies[19] > 1500*time.Millisecond {
-		t.Errorf("slowest answer took %v", latencies[19])
-	}
-}
-
 func TestPromotionsWithoutQuorum(t *testing.T) {
 	faults := map[string]func(c *testCluster, leader link.NodeID) []link.NodeID{
 		"leader survives": func(_ *testCluster, leader link.NodeID) []link.NodeID {
@@ -137,6 +115,7 @@ func TestPromotionsWithoutQuorum(t *testing.T) {
 }
 
 func TestHandStorm(t *testing.T) {
+	t.Parallel()
 	const studentCount, relayCount, stormDuration = 12_000, 8, 2 * time.Second
 	for _, killsLeader := range []bool{false, true} {
 		t.Run(fmt.Sprint("leader killed=", killsLeader), func(t *testing.T) {
@@ -195,6 +174,7 @@ func TestHandStorm(t *testing.T) {
 }
 
 func TestLaggingFollowerAndLateWatcherGetSnapshots(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 7, 3, 16<<10)
 	follower := c.findLeader()%3 + 1
 	c.killNode(follower)

@@ -3,10 +3,15 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"path/filepath"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -17,38 +22,100 @@ const pebbleMemTableSize = 32 << 20
 
 // pebbleDisk is a Disk on Pebble. Each write and its fsync run on a goroutine of their own.
 type pebbleDisk struct {
+	directory string
+	files     *retryingFS
+	logger    *slog.Logger
+	lock      io.Closer
+	// damage is set if the store could not be opened, or lacks writes. database may then be nil.
 	database *pebble.DB
-	writer   sync.WaitGroup
+	damage   error
+
+	writeCount uint64
+	writer     sync.WaitGroup
 	// completions carries the result of each write to the driver, which then sets isDurable.
 	completions chan error
 	isDurable   bool
 }
 
-func openPebbleDisk(directory string, logger *slog.Logger) (*pebbleDisk, error) {
-	database, err := pebble.Open(directory, &pebble.Options{
+func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbleDisk, error) {
+	d := &pebbleDisk{directory: filepath.Clean(directory), files: &retryingFS{FS: files, logger: logger}, logger: logger, completions: make(chan error, 1)}
+	err := d.files.MkdirAll(d.directory, 0o700)
+	if err == nil {
+		// This lock outlasts Pebble's own, which a damaged store does not hold.
+		d.lock, err = d.files.Lock(filepath.Join(d.directory, "NODE-LOCK"))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock floor data directory %s: %w", directory, err)
+	}
+	if d.damage = markDamage(d.openDatabase()); d.damage != nil && !errors.Is(d.damage, ErrDamaged) {
+		return nil, errors.Join(fmt.Errorf("open floor data directory %s: %w", directory, d.damage), d.closeDatabase())
+	}
+	return d, nil
+}
+
+func (d *pebbleDisk) getStorePath() string { return filepath.Join(d.directory, "store") }
+
+func (d *pebbleDisk) openDatabase() (err error) {
+	d.database, err = pebble.Open(d.getStorePath(), &pebble.Options{
 		// A fixed format keeps an upgrade of Pebble from changing the files.
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		MemTableSize:       pebbleMemTableSize,
-		Logger:             libraryLogger{logger},
+		FS:                 d.files,
+		Merger:             sumMerger,
+		Logger:             libraryLogger{d.logger},
+		// The default ends the process. The read fails as well, and the next start replaces the store.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			d.logger.Error("store is damaged", slog.String("path", info.Path), slog.Any("error", info.Details))
+		}},
 	})
-	if err != nil {
-		return nil, fmt.Errorf("open floor data directory %s: %w", directory, err)
-	}
-	return &pebbleDisk{database: database, completions: make(chan error, 1)}, nil
-}
-
-func (d *pebbleDisk) Load(visit func(key, value []byte) error) error {
-	iterator, err := d.database.NewIter(nil)
 	if err != nil {
 		return err
 	}
+	return d.loadWriteCount()
+}
+
+// markDamage wraps ErrDamaged around every error that comes from the store's content. An error of the
+// operating system, such as a missing permission, says nothing about the content.
+func markDamage(err error) error {
+	if errno, isSystem := errors.AsType[syscall.Errno](err); err == nil || (isSystem && errno != syscall.ENOENT) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// Load is safe for concurrent use with writes, and sees a consistent state.
+func (d *pebbleDisk) Load(visit func(key, value []byte) error) error {
+	if d.damage != nil {
+		return d.damage
+	}
+	iterator, err := d.database.NewIter(&pebble.IterOptions{UpperBound: keyWriteNumber})
+	if err != nil {
+		return markDamage(err)
+	}
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
+		// The iterator keeps a read error for Close.
+		if value, readErr := iterator.ValueAndErr(); readErr == nil {
 			err = visit(iterator.Key(), value)
 		}
 	}
-	return errors.Join(err, iterator.Close())
+	return errors.Join(err, markDamage(iterator.Close()))
+}
+
+// Replace keeps the damaged store beside the new one, for the operator to inspect or delete.
+func (d *pebbleDisk) Replace(mutations []Mutation) error {
+	if d.database != nil {
+		if err := d.database.Close(); err != nil {
+			d.logger.Warn("cannot close the damaged store", slog.Any("error", err))
+		}
+		d.database = nil
+	}
+	if err := d.files.Rename(d.getStorePath(), filepath.Join(d.directory, fmt.Sprint("damaged-", time.Now().UnixMicro()))); err != nil {
+		return err
+	}
+	if d.damage = d.openDatabase(); d.damage != nil {
+		return d.damage
+	}
+	return d.commitMutations(mutations)
 }
 
 func (d *pebbleDisk) StartWrite(_ timeline.Instant, mutations []Mutation) {
@@ -58,7 +125,7 @@ func (d *pebbleDisk) StartWrite(_ timeline.Instant, mutations []Mutation) {
 
 func (d *pebbleDisk) commitMutations(mutations []Mutation) error {
 	batch := d.database.NewBatch()
-	var err error
+	err := d.countWrite(batch)
 	for _, mutation := range mutations {
 		if mutation.End == nil {
 			err = errors.Join(err, batch.Set(mutation.Key, mutation.Value, nil))
@@ -76,7 +143,14 @@ func (d *pebbleDisk) PollWrite(timeline.Instant) (bool, timeline.Instant) {
 	return d.isDurable, timeline.Never
 }
 
+// closeDatabase abandons a store that waits for space, because Pebble cannot cancel a write.
 func (d *pebbleDisk) closeDatabase() error {
+	if d.files.waitingCount.Load() > 0 {
+		return fmt.Errorf("close %s: %w", d.directory, syscall.ENOSPC)
+	}
 	d.writer.Wait()
-	return d.database.Close()
+	if d.database == nil {
+		return d.lock.Close()
+	}
+	return errors.Join(d.database.Close(), d.lock.Close())
 }

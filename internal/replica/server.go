@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -19,9 +21,13 @@ const inboxSize = 1 << 14
 
 // Server drives a Node with the process's clock and a Pebble store.
 type Server struct {
-	node  *Node
-	disk  *pebbleDisk
-	inbox chan inboundMessage
+	node          *Node
+	disk          *pebbleDisk
+	inbox         chan inboundMessage
+	forceRequests chan struct{}
+	// diskMutex keeps the disk open during a backup.
+	diskMutex sync.RWMutex
+	isClosed  bool
 
 	overflowCount atomic.Uint64
 	// mutex guards the copies that other goroutines read.
@@ -44,10 +50,14 @@ type ServerStats struct {
 
 // Open loads or creates the store in dataDirectory. The caller must call Run, which closes it.
 func Open(config Config, dataDirectory string, mesh link.Mesh) (*Server, error) {
+	return openServer(config, vfs.Default, dataDirectory, mesh)
+}
+
+func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mesh) (*Server, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	disk, err := openPebbleDisk(dataDirectory, config.Logger)
+	disk, err := openPebbleDisk(dataDirectory, files, config.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +65,7 @@ func Open(config Config, dataDirectory string, mesh link.Mesh) (*Server, error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("floor data directory %s: %w", dataDirectory, err), disk.closeDatabase())
 	}
-	return &Server{node: node, disk: disk, inbox: make(chan inboundMessage, inboxSize), status: node.GetStatus()}, nil
+	return &Server{node: node, disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1), status: node.GetStatus()}, nil
 }
 
 // Deliver queues a mesh message and takes ownership of it. It never blocks, and is safe for concurrent use.
@@ -67,9 +77,21 @@ func (s *Server) Deliver(from link.Address, message []byte) {
 	}
 }
 
-// Run serves until ctx ends, which is no error, or until a write fails.
+// Run serves until ctx ends, which is no error, or until a write fails for another cause than a full disk.
 func (s *Server) Run(ctx context.Context) error {
-	return errors.Join(s.runLoop(ctx), s.disk.closeDatabase())
+	err := s.runLoop(ctx)
+	s.diskMutex.Lock()
+	defer s.diskMutex.Unlock()
+	s.isClosed = true
+	return errors.Join(err, s.disk.closeDatabase())
+}
+
+// ForceRecovery is Node.ForceRecovery. It never blocks, and is safe for concurrent use.
+func (s *Server) ForceRecovery() {
+	select {
+	case s.forceRequests <- struct{}{}:
+	default:
+	}
 }
 
 func (s *Server) runLoop(ctx context.Context) error {
@@ -82,6 +104,8 @@ func (s *Server) runLoop(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+		case <-s.forceRequests:
+			s.node.ForceRecovery(getNow())
 		case message := <-s.inbox:
 			s.node.HandleMessage(getNow(), message.from, message.data)
 		case err := <-s.disk.completions:

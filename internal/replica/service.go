@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,8 +12,20 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// watchLifetime is how long a watch lasts after the probe that last renewed it.
-const watchLifetime = 2 * time.Second
+const (
+	// watchLifetime is how long a watch lasts after the probe that last renewed it.
+	watchLifetime = 2 * time.Second
+	// EndedClassLifetime is how long a class keeps its board and answers after its end. A new leader
+	// starts the period again.
+	EndedClassLifetime    = 15 * time.Minute
+	deletionCheckInterval = 10 * time.Second
+)
+
+// shardReader is the part of *floor.Shard that the directory lacks.
+type shardReader interface {
+	ReadUpdate(id class.ID, next class.EventIndex) floor.Update
+	ListEndedClasses() []class.ID
+}
 
 // service is a replica's side of the client protocol. It implements floor.Output, and gathers what one
 // Advance has for a client into one floor.Reply. None of its state is replicated: a new leader rebuilds
@@ -24,6 +37,16 @@ type service struct {
 	nextExpiry timeline.Instant
 	// changedClasses holds the watched classes with new events.
 	changedClasses []class.ID
+
+	// isCurrent is set once a leader has applied an entry of its own term. Before that, its state may
+	// lack acknowledged events, and watchers wait.
+	isCurrent bool
+	// clients holds the expiry of each recent sender of a probe or proposal. They are told of a change of role.
+	clients map[link.Address]timeline.Instant
+
+	// deletionTimes holds the instant at which this leader deletes each ended class.
+	deletionTimes     map[class.ID]timeline.Instant
+	nextDeletionCheck timeline.Instant
 
 	replies map[link.Address]*floor.Reply
 	// recipients holds the keys of replies, in a deterministic order.
@@ -38,13 +61,17 @@ type watcher struct {
 	expiry timeline.Instant
 }
 
+func newService(g *group) service {
+	return service{
+		group: g, watchers: make(map[class.ID][]*watcher), clients: make(map[link.Address]timeline.Instant),
+		replies: make(map[link.Address]*floor.Reply),
+	}
+}
+
 // getReply returns the reply that sendReplies will send to a client.
 func (s *service) getReply(to link.Address) *floor.Reply {
 	reply := s.replies[to]
 	if reply == nil {
-		if s.replies == nil {
-			s.replies = make(map[link.Address]*floor.Reply)
-		}
 		reply = &floor.Reply{}
 		s.replies[to] = reply
 		s.recipients = append(s.recipients, to)
@@ -67,7 +94,7 @@ func (s *service) SendDirectoryResult(to link.Address, result floor.DirectoryRes
 }
 
 func (s *service) NotifyEvent(id class.ID) {
-	if len(s.watchers[id]) > 0 && !slices.Contains(s.changedClasses, id) {
+	if s.isCurrent && len(s.watchers[id]) > 0 && !slices.Contains(s.changedClasses, id) {
 		s.changedClasses = append(s.changedClasses, id)
 	}
 }
@@ -75,21 +102,27 @@ func (s *service) NotifyEvent(id class.ID) {
 // handleProbe reports whether body was well-formed.
 func (s *service) handleProbe(now timeline.Instant, from link.Address, body []byte) bool {
 	var probe floor.Probe
-	_, isShard := s.group.machine.(*floor.Shard)
+	_, isShard := s.group.machine.(shardReader)
 	if floor.DecodeBody(body, &probe) != nil || (!isShard && len(probe.Watches) > 0) {
 		return false
 	}
-	if !s.group.election.isLeader {
-		return true
-	}
-	s.getReply(from)
-	// Until it has applied an entry of its own term, a leader's state may lack acknowledged events.
-	if s.group.appliedTerm == s.group.hardState.GetTerm() {
-		for _, watch := range probe.Watches {
-			s.addUpdate(watch.Class, s.renewWatcher(now, from, watch))
+	s.recordClient(now, from)
+	// A follower keeps the watches too, so that it can serve them as soon as it is elected.
+	for _, watch := range probe.Watches {
+		if renewed := s.renewWatcher(now, from, watch); s.isCurrent {
+			s.addUpdate(watch.Class, renewed)
+		} else {
+			renewed.next = watch.Next
 		}
 	}
+	if s.group.election.isLeader {
+		s.getReply(from)
+	}
 	return true
+}
+
+func (s *service) recordClient(now timeline.Instant, from link.Address) {
+	s.clients[from] = now.Add(watchLifetime)
 }
 
 func (s *service) renewWatcher(now timeline.Instant, from link.Address, watch floor.Watch) *watcher {
@@ -108,7 +141,7 @@ func (s *service) renewWatcher(now timeline.Instant, from link.Address, watch fl
 }
 
 func (s *service) addUpdate(id class.ID, target *watcher) {
-	shard, _ := s.group.machine.(*floor.Shard)
+	shard, _ := s.group.machine.(shardReader)
 	update := shard.ReadUpdate(id, target.next)
 	update.Generation = target.generation
 	target.next = update.First + class.EventIndex(len(update.Events))
@@ -116,7 +149,34 @@ func (s *service) addUpdate(id class.ID, target *watcher) {
 	reply.Updates = append(reply.Updates, update)
 }
 
-func (s *service) discardWatchers() { s.watchers = make(map[class.ID][]*watcher) }
+// announceRole spares the clients the wait for their next probe.
+func (s *service) announceRole(now timeline.Instant) {
+	s.isCurrent, s.changedClasses, s.deletionTimes = false, nil, nil
+	compareAddresses := func(a, b link.Address) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Port, b.Port)) }
+	for _, client := range slices.SortedFunc(maps.Keys(s.clients), compareAddresses) {
+		if now < s.clients[client] {
+			s.getReply(client)
+		}
+	}
+}
+
+func (s *service) proposeDeletions(now timeline.Instant) {
+	shard, isShard := s.group.machine.(shardReader)
+	if !isShard || !s.isCurrent || now < s.nextDeletionCheck {
+		return
+	}
+	s.nextDeletionCheck = now.Add(deletionCheckInterval)
+	var batch floor.Batch
+	deletionTimes := make(map[class.ID]timeline.Instant)
+	for _, id := range shard.ListEndedClasses() {
+		if deletionTimes[id] = cmp.Or(s.deletionTimes[id], now.Add(EndedClassLifetime)); now >= deletionTimes[id] {
+			batch.Deletions = append(batch.Deletions, id)
+		}
+	}
+	if s.deletionTimes = deletionTimes; len(batch.Deletions) > 0 {
+		s.group.queueProposal(link.Address{Node: s.group.node.config.Self}, floor.EncodeBody(&batch))
+	}
+}
 
 func (s *service) sendReplies(now timeline.Instant) {
 	if now >= s.nextExpiry {
@@ -125,13 +185,17 @@ func (s *service) sendReplies(now timeline.Instant) {
 			s.watchers[id] = slices.DeleteFunc(watchers, func(w *watcher) bool { return now >= w.expiry })
 		}
 		maps.DeleteFunc(s.watchers, func(_ class.ID, watchers []*watcher) bool { return len(watchers) == 0 })
+		maps.DeleteFunc(s.clients, func(_ link.Address, expiry timeline.Instant) bool { return now >= expiry })
+	}
+	g := s.group
+	if !s.isCurrent && g.election.isLeader && g.appliedTerm == g.hardState.GetTerm() {
+		s.isCurrent, s.changedClasses = true, slices.Sorted(maps.Keys(s.watchers))
 	}
 	for _, id := range s.changedClasses {
 		for _, target := range s.watchers[id] {
 			s.addUpdate(id, target)
 		}
 	}
-	g := s.group
 	for _, to := range s.recipients {
 		reply := s.replies[to]
 		reply.Term, reply.IsLeader, reply.HasQuorum = g.hardState.GetTerm(), g.election.isLeader, g.election.hasQuorum(now)

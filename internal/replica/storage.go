@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -16,15 +18,21 @@ import (
 // formatVersion covers the keys below, the layout of entries and the snapshots of package floor.
 const formatVersion = 1
 
-// The first byte of a key. All keys but the header continue with the group, and entries then with
-// their big-endian index. The header is the version and the node ID, 16 bits each. The other values
-// are Raft's protocol buffers.
+// stallTimeout is the duration of a write after which a node leaves its groups to the other replicas.
+const stallTimeout = time.Second
+
+// The first byte of a key. docs/floor.md describes the rest of each key, and the values.
 const (
 	keyHeader byte = iota
 	keySnapshot
 	keyHardState
 	keyEntry
+	keyPart
+	keyLossFlag
 )
+
+// ErrDamaged marks a store that cannot be read. A node replaces it with an empty one, and recovers.
+var ErrDamaged = errors.New("the store is damaged")
 
 // Mutation sets Key to Value or, if End is set, deletes the keys from Key up to but excluding End.
 type Mutation struct {
@@ -35,6 +43,8 @@ type Mutation struct {
 type Disk interface {
 	// Load passes every durable pair to visit, in key order. The slices are valid only during the call.
 	Load(visit func(key, value []byte) error) error
+	// Replace sets a damaged store aside, and durably creates one with the pairs that mutations set.
+	Replace(mutations []Mutation) error
 	// StartWrite starts to apply mutations atomically and in order, and takes ownership of them.
 	StartWrite(now timeline.Instant, mutations []Mutation)
 	// PollWrite reports whether the last write is durable. If it is not, deadline is the instant at
@@ -44,9 +54,11 @@ type Disk interface {
 
 // storedLog is one group's durable state. entries follow snapshot without a gap.
 type storedLog struct {
-	snapshot  *raftpb.Snapshot
-	hardState *raftpb.HardState
-	entries   []*raftpb.Entry
+	snapshot    *raftpb.Snapshot
+	hardState   *raftpb.HardState
+	entries     []*raftpb.Entry
+	parts       []floor.Part
+	hasLostData bool
 }
 
 // storage implements the disk format and the group commit: whatever all groups write while one sync is
@@ -54,33 +66,28 @@ type storedLog struct {
 type storage struct {
 	disk      Disk
 	isWriting bool
+	// stallAt is stallTimeout after the start of the write in progress.
+	stallAt   timeline.Instant
 	mutations []Mutation
 	// The callbacks of the write in progress precede those of the next, which holds mutations.
 	currentCallbacks, nextCallbacks []func(timeline.Instant)
 }
 
-func openStorage(disk Disk, self link.NodeID) (*storage, map[floor.Group]*storedLog, error) {
+// loadLogs reads the store of node self, which may be empty.
+func loadLogs(load func(visit func(key, value []byte) error) error, self link.NodeID) (map[floor.Group]*storedLog, error) {
 	logs := make(map[floor.Group]*storedLog)
 	hasHeader := false
-	err := disk.Load(func(key, value []byte) error {
+	err := load(func(key, value []byte) error {
 		if !hasHeader {
 			hasHeader = true
 			return checkHeader(key, value, self)
 		}
 		if err := loadPair(logs, key, value); err != nil {
-			return fmt.Errorf("key %x: %w", key, err)
+			return fmt.Errorf("%w: key %x: %w", ErrDamaged, key, err)
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, nil, fmt.Errorf("load floor data: %w", err)
-	}
-	store := &storage{disk: disk}
-	if !hasHeader {
-		header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, formatVersion), uint16(self))
-		store.mutations = []Mutation{{Key: []byte{keyHeader}, Value: header}}
-	}
-	return store, logs, nil
+	return logs, err
 }
 
 func checkHeader(key, value []byte, self link.NodeID) error {
@@ -90,7 +97,7 @@ func checkHeader(key, value []byte, self link.NodeID) error {
 	if version := binary.BigEndian.Uint16(value); version != formatVersion {
 		return fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
 	}
-	if owner := link.NodeID(binary.BigEndian.Uint16(value[2:])); owner != self {
+	if owner := link.NodeID(binary.BigEndian.Uint16(value[2:])); owner != self && self != anyNode {
 		return fmt.Errorf("the data belongs to node %d, not to node %d", owner, self)
 	}
 	return nil
@@ -112,6 +119,13 @@ func loadPair(logs map[floor.Group]*storedLog, key, value []byte) error {
 		return errors.New("group has no snapshot")
 	case key[0] == keyHardState:
 		return proto.Unmarshal(value, log.hardState)
+	case key[0] == keyPart && len(key) == 6 && len(value) >= 8:
+		id := floor.PartID(binary.BigEndian.Uint32(key[2:]))
+		log.parts = append(log.parts, floor.Part{ID: id, Index: binary.BigEndian.Uint64(value), Data: slices.Clone(value[8:])})
+		return nil
+	case key[0] == keyLossFlag:
+		log.hasLostData = true
+		return nil
 	case key[0] != keyEntry:
 		return errors.New("key type is unknown")
 	}
@@ -136,6 +150,34 @@ func (s *storage) putMessage(key []byte, message proto.Message) {
 		panic(fmt.Sprintf("replica: cannot encode the value of key %x: %v", key, err))
 	}
 	s.mutations = append(s.mutations, Mutation{Key: key, Value: value})
+}
+
+func (s *storage) putHeader(self link.NodeID) {
+	header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, formatVersion), uint16(self))
+	s.mutations = append(s.mutations, Mutation{Key: []byte{keyHeader}, Value: header})
+}
+
+func (s *storage) putLog(id floor.Group, log *storedLog) {
+	s.putSnapshot(id, log.snapshot)
+	s.putHardState(id, log.hardState)
+	s.putEntries(id, log.entries)
+	for i := range log.parts {
+		s.putPart(id, &log.parts[i])
+	}
+	if log.hasLostData {
+		s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, Value: []byte{1}})
+	}
+}
+
+func (s *storage) deleteLossFlag(id floor.Group) {
+	s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
+}
+
+func (s *storage) putPart(id floor.Group, part *floor.Part) {
+	s.mutations = append(s.mutations, Mutation{
+		Key:   binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part.ID)),
+		Value: slices.Concat(binary.BigEndian.AppendUint64(nil, part.Index), part.Data),
+	})
 }
 
 func (s *storage) putSnapshot(id floor.Group, snapshot *raftpb.Snapshot) {
@@ -184,6 +226,8 @@ func (s *storage) runCompletions(now timeline.Instant) bool {
 	return len(callbacks) > 0
 }
 
+func (s *storage) isStalled(now timeline.Instant) bool { return s.isWriting && now >= s.stallAt }
+
 // flushWrites starts the next write if the disk is idle, and returns the instant of the next poll.
 // runCompletions must have left no callback that is due.
 func (s *storage) flushWrites(now timeline.Instant) timeline.Instant {
@@ -192,11 +236,15 @@ func (s *storage) flushWrites(now timeline.Instant) timeline.Instant {
 			return timeline.Never
 		}
 		s.disk.StartWrite(now, s.mutations)
+		s.stallAt = now.Add(stallTimeout)
 		s.isWriting, s.mutations, s.currentCallbacks, s.nextCallbacks = true, nil, s.nextCallbacks, nil
 	}
 	isDurable, deadline := s.disk.PollWrite(now)
 	if isDurable {
 		return now
+	}
+	if now < s.stallAt {
+		return min(deadline, s.stallAt)
 	}
 	return deadline
 }

@@ -1,0 +1,261 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	queryInterval = 50 * time.Millisecond
+	// markerInterval is the least time between two markers for one incarnation of a peer.
+	markerInterval = 250 * time.Millisecond
+	// forceLifetime is how long an operator's override lasts, and forceDelay how long it first waits
+	// for the reports of the replicas that are reachable.
+	forceLifetime, forceDelay = 10 * time.Second, time.Second
+	// waitingLogDelay is the duration of a recovery after which its cause is logged.
+	waitingLogDelay = 5 * time.Second
+)
+
+// logPosition is the term and index of a log's last entry.
+type logPosition struct {
+	Term  uint64 `cbor:"1,keyasint"`
+	Index uint64 `cbor:"2,keyasint"`
+}
+
+// comparePositions is Raft's "more up-to-date" order.
+func comparePositions(a, b logPosition) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+// recoveryQuery is what a replica sends to its peers until it has caught up.
+type recoveryQuery struct {
+	Incarnation uint64 `cbor:"1,keyasint"`
+	Round       uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// recoveryReport answers Query. With IsMarker, Position is a committed marker, and Term its term.
+type recoveryReport struct {
+	Query       recoveryQuery `cbor:"1,keyasint"`
+	Incarnation uint64        `cbor:"2,keyasint"`
+	Term        uint64        `cbor:"3,keyasint"`
+	Position    logPosition   `cbor:"4,keyasint"`
+	IsMarker    bool          `cbor:"5,keyasint,omitempty"`
+	HasLostData bool          `cbor:"6,keyasint,omitempty"`
+	// IsForced passes an operator's override on to the other replicas.
+	IsForced bool `cbor:"7,keyasint,omitempty"`
+}
+
+// recovery makes a restart safe whatever the disk holds. An old disk looks healthy, so after every start
+// a replica takes no part in Raft until it is admitted in one of two ways:
+//
+//   - A leader commits a marker for this incarnation, without this replica. A candidate that holds a
+//     forgotten vote lacks the marker and cannot win, and every forgotten acknowledgement precedes it.
+//   - Every replica reports its term and log position, and none restarted during the collection. The
+//     reports then include a holder of each committed entry, and every candidate and leader that can
+//     still count a forgotten vote or acknowledgement.
+//
+// Admission yields a term, in which the replica does not vote, and a log position, below which it supports
+// no candidate. Both are safe while at most a minority has lost data and not yet caught up.
+type recovery struct {
+	group *group
+
+	isAdmitted, isCaughtUp bool
+	required               logPosition
+	// hasLostData is set from the discovery of a damaged disk until the replica has caught up.
+	hasLostData bool
+	// isMajorityLost is set while the reports show that too many replicas have lost their data.
+	isMajorityLost bool
+
+	// round changes when a peer has a new incarnation, which invalidates all earlier reports.
+	round        uint64
+	incarnations map[link.NodeID]uint64
+	reports      map[link.NodeID]*recoveryReport
+	nextQuery    timeline.Instant
+	logAt        timeline.Instant
+
+	// commandedUntil is set on the node that got the operator's command, and the others on every replica.
+	commandedUntil, forcedFrom, forcedUntil timeline.Instant
+
+	// markers holds the last marker that this replica proposed, as a leader, for each peer.
+	markers map[link.NodeID]proposedMarker
+}
+
+type proposedMarker struct {
+	incarnation uint64
+	repeatAt    timeline.Instant
+}
+
+func newRecovery(g *group) recovery {
+	return recovery{
+		group: g, incarnations: make(map[link.NodeID]uint64), reports: make(map[link.NodeID]*recoveryReport),
+		markers: make(map[link.NodeID]proposedMarker),
+	}
+}
+
+// runTimers returns the next deadline.
+func (r *recovery) runTimers(now timeline.Instant) timeline.Instant {
+	g := r.group
+	if r.isCaughtUp {
+		return timeline.Never
+	}
+	r.evaluateReports(now)
+	if r.isAdmitted && comparePositions(g.getDurablePosition(), r.required) >= 0 {
+		r.isCaughtUp = true
+		if r.hasLostData {
+			r.hasLostData = false
+			g.node.storage.deleteLossFlag(g.id)
+		}
+		g.logger.Info("replica has caught up", slog.Uint64("index", g.lastPosition.Index))
+		return timeline.Never
+	}
+	if r.logAt == 0 {
+		r.logAt = now.Add(waitingLogDelay)
+	} else if now >= r.logAt {
+		r.logAt = timeline.Never
+		status := g.getStatus()
+		g.logger.Warn("replica is not serving", slog.String("state", status.DescribeState()))
+	}
+	if now >= r.nextQuery {
+		r.nextQuery = now.Add(queryInterval)
+		for _, peer := range g.peers {
+			r.sendQuery(peer)
+		}
+	}
+	return r.nextQuery
+}
+
+func (r *recovery) sendQuery(peer link.NodeID) {
+	r.group.sendMessage(peer, floor.MessageRecoveryQuery, &recoveryQuery{Incarnation: r.group.node.incarnation, Round: r.round})
+}
+
+// newReport includes what is not durable yet, because a leader has already sent that to its followers.
+func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recoveryReport {
+	g := r.group
+	return &recoveryReport{
+		Query: query, Incarnation: g.node.incarnation, Term: g.hardState.GetTerm(), Position: g.lastPosition,
+		HasLostData: r.hasLostData, IsForced: now < r.commandedUntil,
+	}
+}
+
+func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *recoveryQuery) {
+	g := r.group
+	// The report must cover the effects of every message that was stepped before it.
+	g.processReady(now)
+	g.sendMessage(peer, floor.MessageRecoveryReport, r.newReport(now, *query))
+	if !r.isCaughtUp && r.reports[peer] == nil && r.markers[peer].incarnation != query.Incarnation {
+		// The peer has just started, so it has missed the last query.
+		r.sendQuery(peer)
+	}
+	if last := r.markers[peer]; last.incarnation != query.Incarnation || now >= last.repeatAt {
+		r.markers[peer] = proposedMarker{incarnation: query.Incarnation, repeatAt: now.Add(markerInterval)}
+		if g.election.isLeader {
+			g.queueProposal(link.Address{}, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(nil, uint16(peer)), query.Incarnation))
+		}
+	}
+}
+
+// applyMarker admits the marker's replica if this leader committed the marker in its own term.
+func (r *recovery) applyMarker(entry *raftpb.Entry, marker []byte) {
+	g := r.group
+	if len(marker) == markerSize && g.election.isLeader && entry.GetTerm() == g.hardState.GetTerm() {
+		g.sendMessage(link.NodeID(binary.BigEndian.Uint16(marker)), floor.MessageRecoveryReport, &recoveryReport{
+			Query: recoveryQuery{Incarnation: binary.BigEndian.Uint64(marker[2:])}, IsMarker: true,
+			Term: entry.GetTerm(), Position: logPosition{Term: entry.GetTerm(), Index: entry.GetIndex()},
+		})
+	}
+}
+
+func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *recoveryReport) {
+	if r.isCaughtUp || report.Query.Incarnation != r.group.node.incarnation {
+		return
+	}
+	if report.IsForced {
+		r.startOverride(now)
+	}
+	switch {
+	case report.IsMarker:
+		if !r.isAdmitted {
+			r.admitReplica(now, report.Term, report.Position)
+		}
+	case report.Incarnation != r.incarnations[peer]:
+		r.incarnations[peer] = report.Incarnation
+		r.startRound(now)
+	case report.Query.Round == r.round:
+		r.reports[peer] = report
+	}
+}
+
+func (r *recovery) startRound(now timeline.Instant) {
+	r.round++
+	r.nextQuery = now
+	clear(r.reports)
+}
+
+// startOverride discards the reports of replicas that may have died since.
+func (r *recovery) startOverride(now timeline.Instant) {
+	if now >= r.forcedUntil {
+		r.forcedFrom, r.forcedUntil = now.Add(forceDelay), now.Add(forceLifetime)
+		r.startRound(now)
+	}
+}
+
+func (r *recovery) evaluateReports(now timeline.Instant) {
+	g := r.group
+	isForced, minority := now >= r.forcedFrom && now < r.forcedUntil, (len(g.replicas)-1)/2
+	if missingCount := len(g.peers) - len(r.reports); missingCount > 0 && (!isForced || missingCount > minority) {
+		return
+	}
+	reports := []*recoveryReport{r.newReport(now, recoveryQuery{})}
+	for _, report := range r.reports {
+		reports = append(reports, report)
+	}
+	newest := slices.MaxFunc(reports, func(a, b *recoveryReport) int { return comparePositions(a.Position, b.Position) }).Position
+	var term uint64
+	lostCount := 0
+	for _, report := range reports {
+		term = max(term, report.Term)
+		// A majority had left the initial term before the first entry was written.
+		if report.HasLostData || (report.Term == initialPosition.Term && newest != initialPosition) {
+			lostCount++
+		}
+	}
+	r.isMajorityLost = lostCount > minority && !isForced
+	switch {
+	case r.isMajorityLost:
+	case !r.isAdmitted:
+		r.admitReplica(now, term, newest)
+	case comparePositions(newest, r.required) < 0:
+		// The required entry was never committed, and its last holder has lost it.
+		r.required = newest
+	}
+}
+
+func (r *recovery) admitReplica(now timeline.Instant, term uint64, required logPosition) {
+	g := r.group
+	r.isAdmitted, r.required = true, required
+	if term >= g.hardState.GetTerm() {
+		// A vote for itself stands in for the vote that the replica may have forgotten.
+		g.hardState = &raftpb.HardState{Term: &term, Vote: new(uint64(g.node.config.Self)), Commit: g.hardState.Commit}
+		g.node.storage.putHardState(g.id, g.hardState)
+	}
+	g.requireSuccess(g.startRaft())
+	g.election.startTimers(now)
+}
+
+// canSupport reports whether a candidate whose log ends at position has all that this replica may have lost.
+func (r *recovery) canSupport(position logPosition) bool {
+	return r.isCaughtUp || (r.isAdmitted && comparePositions(position, r.required) >= 0)
+}
+
+func (r *recovery) listMissingPeers() []link.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.group.peers), func(peer link.NodeID) bool { return r.reports[peer] != nil })
+}

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// partBatchSize is the size at which no further part joins one write or one message.
+	partBatchSize = 256 << 10
+	// snapshotBytesPerSecond paces a snapshot, so that it takes a small share of the loop and the disk.
+	snapshotBytesPerSecond = 64 << 20
+	// A request for parts is repeated after partTimeout, which doubles up to maxPartTimeout.
+	partTimeout, maxPartTimeout = 500 * time.Millisecond, 16 * time.Second
+)
+
+// partRequest asks for the parts from First, in a state that includes the entry at SnapshotIndex.
+type partRequest struct {
+	SnapshotIndex uint64       `cbor:"1,keyasint"`
+	First         floor.PartID `cbor:"2,keyasint,omitempty"`
+}
+
+type partResponse struct {
+	Request partRequest  `cbor:"1,keyasint"`
+	Parts   []floor.Part `cbor:"2,keyasint,omitempty"`
+	HasMore bool         `cbor:"3,keyasint,omitempty"`
+}
+
+// snapshots compacts the log and transfers state, a few parts at a time. Raft's own snapshot holds only
+// metadata. The invariant on disk is that each part includes at least the entries up to the metadata's
+// index. A part may include more, so a write or a transfer can stop at any point.
+type snapshots struct {
+	group    *group
+	metadata *raftpb.SnapshotMetadata
+	// appliedSize is the size of the entries applied since the last snapshot began, and writtenSize
+	// that of the parts that it has written.
+	appliedSize, writtenSize int
+
+	// targetIndex is the index of the snapshot in progress, or 0. It still has to write dirtyParts.
+	targetIndex uint64
+	dirtyParts  []floor.PartID
+	nextWrite   timeline.Instant
+
+	// offer is the leader's MsgSnap. Raft gets it when all parts have arrived.
+	offer       *raftpb.Message
+	request     partRequest
+	nextRequest timeline.Instant
+	timeout     time.Duration
+}
+
+// runTimers returns the next deadline.
+func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
+	return min(s.compactLog(now), s.requestParts(now))
+}
+
+func (s *snapshots) compactLog(now timeline.Instant) timeline.Instant {
+	g := s.group
+	if s.targetIndex == 0 {
+		// A snapshot waits for as many log bytes as the last one wrote, so its amortized cost is constant.
+		if s.appliedSize < max(g.node.config.SnapshotLogSize, s.writtenSize) || g.appliedIndex <= s.metadata.GetIndex() {
+			return timeline.Never
+		}
+		s.targetIndex, s.dirtyParts = g.appliedIndex, g.machine.ListParts(s.metadata.GetIndex())
+		s.appliedSize, s.writtenSize = 0, 0
+	}
+	if now < s.nextWrite {
+		return s.nextWrite
+	}
+	parts, size := s.encodeParts(s.dirtyParts)
+	for i := range parts {
+		g.node.storage.putPart(g.id, &parts[i])
+	}
+	s.dirtyParts, s.writtenSize = s.dirtyParts[len(parts):], s.writtenSize+size
+	if len(s.dirtyParts) == 0 {
+		s.finishSnapshot()
+	}
+	s.nextWrite = timeline.Never
+	g.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextWrite = now.Add(getPacingDelay(size)) })
+	return timeline.Never
+}
+
+func getPacingDelay(size int) time.Duration {
+	return time.Duration(size) * time.Second / snapshotBytesPerSecond
+}
+
+// encodeParts encodes a prefix of ids, and returns it with its size.
+func (s *snapshots) encodeParts(ids []floor.PartID) (parts []floor.Part, size int) {
+	for _, id := range ids {
+		if size >= partBatchSize {
+			break
+		}
+		part := s.group.machine.EncodePart(id)
+		parts, size = append(parts, part), size+len(part.Data)
+	}
+	return parts, size
+}
+
+// finishSnapshot deletes the covered entries from the disk. Memory keeps the entries since the previous
+// snapshot, so that a follower that is slightly behind needs no transfer.
+func (s *snapshots) finishSnapshot() {
+	g := s.group
+	snapshot, err := g.log.CreateSnapshot(s.targetIndex, s.metadata.GetConfState(), nil)
+	g.requireSuccess(err)
+	g.node.storage.putSnapshot(g.id, snapshot)
+	g.node.storage.deleteEntries(g.id, 0, s.targetIndex)
+	firstIndex, err := g.log.FirstIndex()
+	g.requireSuccess(err)
+	if s.metadata.GetIndex() >= firstIndex {
+		g.requireSuccess(g.log.Compact(s.metadata.GetIndex()))
+	}
+	s.metadata, s.targetIndex = snapshot.GetMetadata(), 0
+}
+
+// adoptMetadata records a snapshot whose parts are already stored, and abandons an older one in progress.
+func (s *snapshots) adoptMetadata(metadata *raftpb.SnapshotMetadata) {
+	s.metadata, s.targetIndex, s.dirtyParts, s.appliedSize = metadata, 0, nil, 0
+}
+
+// handleOffer starts a transfer. The leader repeats its offer while a long one is in progress.
+func (s *snapshots) handleOffer(now timeline.Instant, offer *raftpb.Message) {
+	if s.offer == nil || offer.GetTerm() > s.offer.GetTerm() {
+		s.offer, s.request = offer, partRequest{SnapshotIndex: offer.GetSnapshot().GetMetadata().GetIndex()}
+		s.nextRequest, s.timeout = now, partTimeout
+	}
+}
+
+func (s *snapshots) requestParts(now timeline.Instant) timeline.Instant {
+	g := s.group
+	if s.offer != nil && (s.offer.GetTerm() < g.hardState.GetTerm() || s.request.SnapshotIndex <= g.appliedIndex) {
+		s.offer = nil
+	}
+	if s.offer == nil {
+		return timeline.Never
+	}
+	if now >= s.nextRequest {
+		g.sendMessage(link.NodeID(s.offer.GetFrom()), floor.MessagePartRequest, &s.request)
+		s.nextRequest, s.timeout = now.Add(s.timeout), min(2*s.timeout, maxPartTimeout)
+	}
+	return s.nextRequest
+}
+
+func (s *snapshots) handleRequest(_ timeline.Instant, peer link.NodeID, request *partRequest) {
+	g := s.group
+	if g.appliedIndex < request.SnapshotIndex {
+		return
+	}
+	ids := g.machine.ListParts(0)
+	start, _ := slices.BinarySearch(ids, request.First)
+	parts, _ := s.encodeParts(ids[start:])
+	g.sendMessage(peer, floor.MessageParts, &partResponse{Request: *request, Parts: parts, HasMore: start+len(parts) < len(ids)})
+}
+
+func (s *snapshots) handleResponse(now timeline.Instant, _ link.NodeID, response *partResponse) {
+	g := s.group
+	if s.offer == nil || response.Request != s.request {
+		return
+	}
+	for i := range response.Parts {
+		part := &response.Parts[i]
+		isRestored, err := g.machine.RestorePart(part)
+		if err != nil {
+			g.node.stats.MalformedMessages++
+			return
+		}
+		if isRestored {
+			g.node.storage.putPart(g.id, part)
+		}
+		s.request.First = part.ID + 1
+	}
+	if !response.HasMore {
+		offer := s.offer
+		s.offer = nil
+		g.stepMessage(now, offer)
+		return
+	}
+	s.nextRequest, s.timeout = timeline.Never, partTimeout
+	g.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextRequest = now })
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"fmt"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// State is a replica's ability to take part in its group.
+type State string
+
+// The states of a replica. It passes through the first ones after every start.
+const (
+	// StateWaiting neither votes nor stores entries, until a leader admits it or all replicas answer.
+	StateWaiting State = "waiting"
+	// StateMajorityLost waits for an operator, because acknowledged writes may be gone.
+	StateMajorityLost State = "majority_lost"
+	// StateCatchingUp lacks entries that it may have acknowledged before, and cannot lead.
+	StateCatchingUp State = "catching_up"
+	StateServing    State = "serving"
+	// StateDiskStalled has a write that has not completed within stallTimeout, as on a full disk.
+	StateDiskStalled State = "disk_stalled"
+)
+
+// GroupStatus describes one replica.
+type GroupStatus struct {
+	Group floor.Group
+	State State
+	// WaitingFor lists the replicas that a recovery has not heard from.
+	WaitingFor []link.NodeID
+	// Leader is 0 while the replica knows of none.
+	Leader                            link.NodeID
+	IsLeader                          bool
+	Term, AppliedIndex, SnapshotIndex uint64
+}
+
+// DescribeState returns the state as a phrase for an operator.
+func (s *GroupStatus) DescribeState() string {
+	switch {
+	case s.State == StateWaiting && len(s.WaitingFor) == 1:
+		return fmt.Sprintf("waiting for its last member, node %d", s.WaitingFor[0])
+	case s.State == StateWaiting:
+		return fmt.Sprintf("waiting for a leader, or for nodes %v", s.WaitingFor)
+	case s.State == StateMajorityLost:
+		return "waiting for an operator: a majority of the replicas has lost its data"
+	case s.State == StateCatchingUp:
+		return "catching up"
+	case s.State == StateDiskStalled:
+		return "disk is full or stalled"
+	case s.Leader == 0:
+		return "no leader"
+	default:
+		return "serving"
+	}
+}
+
+func (g *group) getStatus() GroupStatus {
+	status := GroupStatus{
+		Group: g.id, State: StateServing, Leader: link.NodeID(g.raft.BasicStatus().Lead), IsLeader: g.election.isLeader,
+		Term: g.hardState.GetTerm(), AppliedIndex: g.appliedIndex, SnapshotIndex: g.snapshots.metadata.GetIndex(),
+	}
+	switch r := &g.recovery; {
+	case g.node.isStalled:
+		status.State, status.Leader, status.IsLeader = StateDiskStalled, 0, false
+	case r.isCaughtUp:
+	case r.isAdmitted:
+		status.State = StateCatchingUp
+	case r.isMajorityLost:
+		status.State = StateMajorityLost
+	default:
+		status.State, status.WaitingFor = StateWaiting, r.listMissingPeers()
+	}
+	return status
+}
