@@ -52,6 +52,8 @@ const (
 	sweepPartCount = 5
 	// replayWindowSize is the reordering, in packets, that a receiver accepts.
 	replayWindowSize = 1024
+	// maxSSRCCount bounds the SSRCs that carry one connection's datagrams to this end.
+	maxSSRCCount = 8
 	// maxAddressCount bounds the remote addresses remembered for one session: a browser checks from
 	// each of its interfaces.
 	maxAddressCount = 8

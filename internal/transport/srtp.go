@@ -9,7 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// SRTP with AEAD_AES_128_GCM (RFC 7714) for one SSRC in each direction.
+// SRTP with AEAD_AES_128_GCM (RFC 7714). A connection sends with one SSRC and receives up to maxSSRCCount.
 const (
 	rtpHeaderSize = 12
 	srtpTagSize   = 16
@@ -90,9 +90,16 @@ func (s *srtpSender) appendPacket(destination, payload []byte, now timeline.Inst
 
 type srtpReceiver struct {
 	srtpCipher
-	// ssrc is that of the first authenticated packet that is more than padding. Others are refused.
-	ssrc    uint32
+	// The embedded stream is that of the first authenticated packet that is more than padding.
+	srtpStream
 	hasSSRC bool
+	// otherStreams is empty except for a publishing browser, which gets 100 packets/s from each SSRC.
+	otherStreams []srtpStream
+}
+
+// srtpStream is the replay window of one SSRC.
+type srtpStream struct {
+	ssrc uint32
 	// highestIndex is the largest index received. Bit index%replayWindowSize of received is set for
 	// the received indexes among the replayWindowSize up to it.
 	highestIndex uint64
@@ -102,10 +109,10 @@ type srtpReceiver struct {
 type srtpVerdict uint8
 
 const (
-	// srtpNewest is an authentic packet with the highest index so far.
+	// srtpNewest is an authentic packet with the highest index of its SSRC so far.
 	srtpNewest srtpVerdict = iota
 	srtpReordered
-	// srtpProbe is authentic padding before the stream's first packet, possibly of another SSRC.
+	// srtpProbe is authentic padding of an SSRC that has carried no payload.
 	srtpProbe
 	srtpMalformed
 	srtpReplayed
@@ -141,21 +148,22 @@ func (r *srtpReceiver) openPacket(buffer, packet []byte, nonce *[srtpSaltSize]by
 		return nil, srtpMalformed
 	}
 	ssrc, index := getSSRC(packet), uint64(binary.BigEndian.Uint16(packet[2:]))
-	if r.hasSSRC {
-		if ssrc != r.ssrc {
-			return nil, srtpUnauthenticated
-		}
+	stream := r.findStream(ssrc)
+	if stream == nil && 1+len(r.otherStreams) == maxSSRCCount {
+		return nil, srtpUnauthenticated
+	}
+	if stream != nil {
 		// The nearest index with this sequence number (RFC 3711, appendix A), unless it is negative.
-		if nearest := int64(r.highestIndex) + int64(int16(index-r.highestIndex)); nearest >= 0 {
+		if nearest := int64(stream.highestIndex) + int64(int16(index-stream.highestIndex)); nearest >= 0 {
 			index = uint64(nearest)
 		}
-		if r.isReplayed(index) {
+		if stream.isReplayed(index) {
 			return nil, srtpReplayed
 		}
 	}
 	header, ciphertext := packet[:headerSize], packet[headerSize:]
 	payload, err := r.aead.Open(buffer[:0], r.fillNonce(nonce, ssrc, index), ciphertext, header)
-	if err != nil && !r.hasSSRC {
+	if err != nil && stream == nil {
 		// A peer starts at any sequence number, and every packet before the first wrap may be lost.
 		index += 1 << 16
 		payload, err = r.aead.Open(buffer[:0], r.fillNonce(nonce, ssrc, index), ciphertext, header)
@@ -168,34 +176,57 @@ func (r *srtpReceiver) openPacket(buffer, packet []byte, nonce *[srtpSaltSize]by
 			return nil, srtpMalformed
 		}
 		payload = payload[:len(payload)-int(payload[len(payload)-1])]
-		if len(payload) == 0 && !r.hasSSRC {
+		if len(payload) == 0 && stream == nil {
 			return nil, srtpProbe
 		}
 	}
 	verdict := srtpReordered
-	if !r.hasSSRC || index > r.highestIndex {
+	if stream == nil || index > stream.highestIndex {
 		verdict = srtpNewest
 	}
-	r.ssrc, r.hasSSRC = ssrc, true
-	r.markReceived(index)
+	if stream == nil {
+		stream = r.addStream(ssrc)
+	}
+	stream.markReceived(index)
 	return payload, verdict
 }
 
-func (r *srtpReceiver) isReplayed(index uint64) bool {
-	if index > r.highestIndex {
-		return false
+func (r *srtpReceiver) findStream(ssrc uint32) *srtpStream {
+	if r.hasSSRC && ssrc == r.ssrc {
+		return &r.srtpStream
 	}
-	return r.highestIndex-index >= replayWindowSize || r.received[index%replayWindowSize/64]&(1<<(index%64)) != 0
+	for index := range r.otherStreams {
+		if r.otherStreams[index].ssrc == ssrc {
+			return &r.otherStreams[index]
+		}
+	}
+	return nil
 }
 
-func (r *srtpReceiver) markReceived(index uint64) {
-	if index >= r.highestIndex+replayWindowSize {
-		r.highestIndex = index
-		clear(r.received[:])
+func (r *srtpReceiver) addStream(ssrc uint32) *srtpStream {
+	if !r.hasSSRC {
+		r.ssrc, r.hasSSRC = ssrc, true
+		return &r.srtpStream
 	}
-	for r.highestIndex < index {
-		r.highestIndex++
-		r.received[r.highestIndex%replayWindowSize/64] &^= 1 << (r.highestIndex % 64)
+	r.otherStreams = append(r.otherStreams, srtpStream{ssrc: ssrc})
+	return &r.otherStreams[len(r.otherStreams)-1]
+}
+
+func (s *srtpStream) isReplayed(index uint64) bool {
+	if index > s.highestIndex {
+		return false
 	}
-	r.received[index%replayWindowSize/64] |= 1 << (index % 64)
+	return s.highestIndex-index >= replayWindowSize || s.received[index%replayWindowSize/64]&(1<<(index%64)) != 0
+}
+
+func (s *srtpStream) markReceived(index uint64) {
+	if index >= s.highestIndex+replayWindowSize {
+		s.highestIndex = index
+		clear(s.received[:])
+	}
+	for s.highestIndex < index {
+		s.highestIndex++
+		s.received[s.highestIndex%replayWindowSize/64] &^= 1 << (s.highestIndex % 64)
+	}
+	s.received[index%replayWindowSize/64] |= 1 << (index % 64)
 }

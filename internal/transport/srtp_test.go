@@ -102,7 +102,7 @@ func TestReceiverVerdicts(t *testing.T) {
 	}{
 		{"padding probe", rtp.Header{SSRC: 0, SequenceNumber: 9000, Padding: true, PaddingSize: 200}, "", srtpProbe},
 		{"extension, CSRCs and padding", decorated, "payload", srtpNewest},
-		{"second SSRC", rtp.Header{SSRC: 6, SequenceNumber: 101}, "", srtpUnauthenticated},
+		{"second SSRC", rtp.Header{SSRC: 6, SequenceNumber: 100}, "other", srtpNewest},
 		{"jump past the window", rtp.Header{SSRC: 5, SequenceNumber: 2000 + replayWindowSize}, "new", srtpNewest},
 		{"oldest in the window", rtp.Header{SSRC: 5, SequenceNumber: 2001}, "old", srtpReordered},
 		{"older than the window", rtp.Header{SSRC: 5, SequenceNumber: 1999}, "", srtpReplayed},
@@ -110,6 +110,26 @@ func TestReceiverVerdicts(t *testing.T) {
 		payload, verdict := openTestPacket(&receiver, sealWithReference(t, reference, step.header, []byte(step.payload)))
 		if verdict != step.expected || string(payload) != step.payload {
 			t.Errorf("%s: verdict %d and payload %q, expected %d and %q", step.name, verdict, payload, step.expected, step.payload)
+		}
+	}
+}
+
+func TestReceiverKeepsOneReplayWindowForEachSSRC(t *testing.T) {
+	reference, receiver := newReferenceContext(t), srtpReceiver{srtpCipher: newTestCipher(t)}
+	for index := range uint16(100) {
+		for ssrc := range uint32(maxSSRCCount + 1) {
+			// Each SSRC wraps at another index.
+			header := rtp.Header{SSRC: ssrc, SequenceNumber: 65500 + 3*uint16(ssrc) + index}
+			packet := sealWithReference(t, reference, header, []byte("payload"))
+			expected := [2]srtpVerdict{srtpNewest, srtpReplayed}
+			if ssrc == maxSSRCCount {
+				expected = [2]srtpVerdict{srtpUnauthenticated, srtpUnauthenticated}
+			}
+			_, first := openTestPacket(&receiver, packet)
+			_, second := openTestPacket(&receiver, packet)
+			if actual := [2]srtpVerdict{first, second}; actual != expected {
+				t.Fatalf("the verdicts on two copies of packet %d of SSRC %d are %v, expected %v", index, ssrc, actual, expected)
+			}
 		}
 	}
 }
