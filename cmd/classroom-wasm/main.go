@@ -18,6 +18,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/view"
 )
 
 // An instance of the module runs one participant.
@@ -81,7 +82,7 @@ func addRelay(node uint32) { config.Relays = append(config.Relays, link.NodeID(n
 //go:wasmexport start
 func start(layerCount int32, students, verifySyntheticFrames bool) {
 	config.Video = participant.VideoPreference{LayerCount: int(layerCount), Students: students}
-	machine = participant.New(config, &network{}, &output{verifySyntheticFrames: verifySyntheticFrames})
+	machine = participant.New(config, &network{}, &output{model: view.Model{Emit: emitEvent}, verifySyntheticFrames: verifySyntheticFrames})
 }
 
 //go:wasmexport advance

@@ -19,13 +19,6 @@ var (
 		participant.PhaseReturning:  "returning",
 		participant.PhaseEnded:      "ended",
 	}
-	eventNames = []string{
-		class.EventInvite:  "invite",
-		class.EventGrant:   "grant",
-		class.EventRelease: "release",
-		class.EventBoard:   "board",
-		class.EventEnd:     "end",
-	}
 	requestNames = []string{
 		class.RequestRaiseHand:     "raiseHand",
 		class.RequestLowerHand:     "lowerHand",
@@ -57,16 +50,9 @@ var (
 		class.RefusalNoQuorum:       "noQuorum",
 		class.RefusalClassEnded:     "classEnded",
 		class.RefusalRateLimited:    "rateLimited",
+		class.RefusalBoardFull:      "boardFull",
 	}
 )
-
-// getName returns the name of value, or "unknown" if it has none.
-func getName[T ~uint8](names []string, value T) string {
-	if int(value) >= len(names) {
-		return "unknown"
-	}
-	return names[value]
-}
 
 // findValue returns the value with the name, or 0, which fails validation.
 func findValue[T ~uint8](names []string, name string) T { return T(max(slices.Index(names, name), 0)) }

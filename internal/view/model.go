@@ -1,0 +1,138 @@
+// Package view turns a class's events into JSON events that tell a page what to draw, so that pages
+// need no stage or whiteboard logic. The WebAssembly client and the WHEP endpoint share it.
+// web/src/shared/types.ts defines the events.
+package view
+
+import (
+	"strconv"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+var (
+	eventNames = []string{
+		class.EventInvite:  "invite",
+		class.EventGrant:   "grant",
+		class.EventRelease: "release",
+		class.EventBoard:   "board",
+		class.EventEnd:     "end",
+	}
+	releaseReasonNames = []string{
+		class.ReleaseDemoted:      "demoted",
+		class.ReleaseLeft:         "left",
+		class.ReleaseExpired:      "expired",
+		class.ReleaseDisconnected: "disconnected",
+	}
+)
+
+// GetName returns the name of value, or "unknown" if it has none.
+func GetName[T ~uint8](names []string, value T) string {
+	if int(value) >= len(names) {
+		return "unknown"
+	}
+	return names[value]
+}
+
+// Model is a class's state at one playout position.
+type Model struct {
+	State class.State
+	// Emit receives each JSON event, which is valid only during the call.
+	Emit   func(event []byte)
+	writer Writer
+}
+
+// EmitState emits everything that a new page needs: "snapshot", "stage" and "board".
+func (m *Model) EmitState() {
+	w := m.writer.BeginEvent("snapshot")
+	w.WriteInt("index", int64(m.State.Index))
+	m.Emit(w.EndEvent())
+	m.emitStage()
+	m.emitBoard()
+}
+
+// ApplyEvent applies the event that follows State, and emits what it changes.
+func (m *Model) ApplyEvent(event *class.Event) {
+	operation, previousPage := &event.Board, m.State.Board.CurrentPage
+	fits := m.State.Board.HasCapacity(operation)
+	m.State.Apply(event)
+
+	w := m.writer.BeginEvent("event")
+	w.WriteInt("index", int64(event.Index))
+	w.WriteInt("stampUs", int64(event.Stamp))
+	w.WriteString("kind", GetName(eventNames, event.Kind))
+	if event.Kind == class.EventRelease {
+		w.WriteString("user", string(event.User))
+		w.WriteString("reason", GetName(releaseReasonNames, event.Reason))
+	}
+	m.Emit(w.EndEvent())
+
+	switch {
+	case event.Kind != class.EventBoard:
+		m.emitStage()
+	case !fits || (operation.Page != previousPage && operation.Kind != class.BoardShowPage):
+		// The shown page is unchanged.
+	case operation.Kind == class.BoardDraw:
+		m.emitDraw(operation)
+	default:
+		m.emitBoard()
+	}
+}
+
+func (m *Model) emitDraw(operation *class.BoardOperation) {
+	// Points appended to an erased stroke stay hidden until an undo restores it.
+	stroke := m.State.Board.FindVisibleStroke(operation.Page, operation.StrokeID)
+	if stroke == nil {
+		return
+	}
+	w := m.writer.BeginEvent("draw")
+	writeStroke(w, "stroke", stroke, operation.Points)
+	m.Emit(w.EndEvent())
+}
+
+func (m *Model) emitBoard() {
+	board := &m.State.Board
+	w := m.writer.BeginEvent("board")
+	w.WriteInt("page", int64(board.CurrentPage))
+	w.WriteInt("pageCount", int64(board.GetPageCount()))
+	w.BeginArray("strokes")
+	for stroke := range board.GetStrokes(board.CurrentPage) {
+		writeStroke(w, "", stroke, stroke.Points)
+	}
+	w.EndArray()
+	m.Emit(w.EndEvent())
+}
+
+func writeStroke(w *Writer, key string, stroke *class.Stroke, points []class.Point) {
+	w.BeginObject(key)
+	w.WriteString("id", strconv.FormatUint(stroke.ID, 10))
+	w.WriteInt("color", int64(stroke.Color))
+	w.WriteInt("width", int64(stroke.Width))
+	w.BeginArray("points")
+	for _, point := range points {
+		w.BeginArray("")
+		w.WriteInt("", int64(point.X))
+		w.WriteInt("", int64(point.Y))
+		w.WriteInt("", int64(point.Pressure))
+		w.EndArray()
+	}
+	w.EndArray()
+	w.EndObject()
+}
+
+func (m *Model) emitStage() {
+	w := m.writer.BeginEvent("stage")
+	w.BeginArray("slots")
+	for slot, occupant := range &m.State.Stage {
+		if occupant.User == "" {
+			continue
+		}
+		w.BeginObject("")
+		w.WriteInt("slot", int64(slot))
+		w.WriteString("user", string(occupant.User))
+		w.WriteString("name", occupant.Name)
+		w.WriteBool("isSpeaking", occupant.Grant != 0)
+		w.EndObject()
+	}
+	w.EndArray()
+	m.Emit(w.EndEvent())
+}
