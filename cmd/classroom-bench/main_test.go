@@ -144,7 +144,8 @@ func TestRunningClusterAndFailedCheck(t *testing.T) {
 	}
 	path := writeScenario(t, "duration: 4s\nclasses: [{viewers: 2, joins: [{at: 0s, share: 1}]}]\nchecks: {min_promotions: 1}\n")
 	report := runForReport(t, "run", path, "--cluster", cluster.ConfigPath, "--seed", "7")
-	if report.Passed || report.Seed != 7 || report.Processes.Joins.JoinedCount != 3 || !strings.Contains(report.FormatVerdict(), "workload promotions") {
+	hasFailed := slices.ContainsFunc(report.Checks, func(c check.Check) bool { return c.Metric == "promotions" && !c.Passed })
+	if report.Passed || report.Seed != 7 || report.Processes.Joins.JoinedCount != 3 || !hasFailed {
 		t.Errorf("seed %d, joins %+v: %s", report.Seed, report.Processes.Joins, report.FormatVerdict())
 	}
 	if classes, err := cluster.GetAdminClient().ListClasses(t.Context()); err != nil || len(classes) > 0 {

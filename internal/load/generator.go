@@ -261,8 +261,12 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 		}
 	}
 	sleepUntil(ctx, end)
-	for _, loop := range g.loops {
-		outcome.Health.add(loop.getHealth())
+	for index, loop := range g.loops {
+		health := loop.getHealth()
+		if index == g.options.LoopCount {
+			health.MaxStageLag = health.MaxLag
+		}
+		outcome.Health.add(health)
 	}
 	outcome.Usage, err = readUsage(os.Getpid())
 	outcome.Usage.Name = fmt.Sprintf("generator-%d", g.options.ShareIndex+1)

@@ -29,6 +29,8 @@ type Health struct {
 	TimerCount     uint64        `json:"timer_count"`
 	LateTimerCount uint64        `json:"late_timer_count"`
 	MaxLag         time.Duration `json:"max_lag_nanoseconds"`
+	// MaxStageLag is that of the teachers and volunteers. It shows whether an audio gap can be the generator's.
+	MaxStageLag time.Duration `json:"max_stage_lag_nanoseconds"`
 	// DropCounts counts the packets, dials and tasks that were lost outside the link model, by reason.
 	DropCounts map[string]uint64 `json:"drop_counts"`
 }
@@ -37,6 +39,7 @@ func (h *Health) add(other Health) {
 	h.TimerCount += other.TimerCount
 	h.LateTimerCount += other.LateTimerCount
 	h.MaxLag = max(h.MaxLag, other.MaxLag)
+	h.MaxStageLag = max(h.MaxStageLag, other.MaxStageLag)
 	for reason, count := range other.DropCounts {
 		h.addDrops(reason, count)
 	}
@@ -81,11 +84,13 @@ func (h *Health) getChecks() []check.Check {
 		dropCount += h.DropCounts[reason]
 		reasons = append(reasons, fmt.Sprint(h.DropCounts[reason], " ", reason))
 	}
+	lag := newUpperBoundCheck(generatorTarget, "max_lag", "ms", h.MaxLag.Seconds()*1000, maxLag.Seconds()*1000)
+	lag.Note = fmt.Sprintf("%v for teachers and volunteers", h.MaxStageLag)
 	drops := newUpperBoundCheck(generatorTarget, "own_drops", "", float64(dropCount), 0)
 	drops.Note = strings.Join(reasons, ", ")
 	return []check.Check{
 		newUpperBoundCheck(generatorTarget, "late_timers", "%", 100*float64(h.LateTimerCount)/float64(max(1, h.TimerCount)), maxLateTimerPercent),
-		newUpperBoundCheck(generatorTarget, "max_lag", "ms", h.MaxLag.Seconds()*1000, maxLag.Seconds()*1000),
+		lag,
 		drops,
 	}
 }
