@@ -75,8 +75,8 @@ func (p *Participant) needsCores() bool {
 	return p.isTeacher() || p.handoff.hasSlot() || p.handoff.isReturning
 }
 
-func (p *Participant) updatePhase(now timeline.Instant, goal playout.Goal) {
-	h := &p.handoff
+func (p *Participant) updatePhase(now timeline.Instant) {
+	h, goal := &p.handoff, p.getGoal()
 	if h.isReturning && p.player.GetPosition() >= h.releaseStamp && (!p.routes.isOnCore() || p.getDelay(now) > goal.Target-returnMargin || now.Sub(h.changedAt) > returnTimeout) {
 		h.isReturning = false
 	}

@@ -68,7 +68,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	if p.upstream.Clock.IsSet() {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)
 	}
-	p.updatePhase(now, goal)
+	p.updatePhase(now)
 	if p.phase == PhaseEnded {
 		p.Close(now)
 		return timeline.Never

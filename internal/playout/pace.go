@@ -1,6 +1,10 @@
 package playout
 
-import "time"
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
 
 const (
 	// MaxDelay is the longest delay at which anything plays. It leaves the rest of one second for the
@@ -14,6 +18,11 @@ const (
 	// A correction starts at startError and runs until the error changes sign, so that playout is at
 	// the natural rate most of the time.
 	startError = 12 * time.Millisecond
+	// A wait for a speaker interrupts the teacher, so it is too short and too rare to be noticed. It
+	// covers one more copy of a frame than the target does.
+	speakerWait         = 22 * time.Millisecond
+	speakerWaitInterval = 200 * time.Millisecond
+	stallPollInterval   = 5 * time.Millisecond
 	// trimThreshold is the excess delay from which silence is trimmed.
 	trimThreshold = 30 * time.Millisecond
 )
@@ -21,6 +30,8 @@ const (
 // Goal is the delay that playout aims for, and the Limit up to which it waits for the teacher's audio.
 type Goal struct {
 	Target, Limit time.Duration
+	// WaitsForSpeakers allows a short wait for a speaker's audio too.
+	WaitsForSpeakers bool
 }
 
 // pace controls the speed of the position.
@@ -29,6 +40,16 @@ type pace struct {
 	isStalled bool
 	// mayTrim is set by a silent frame of the teacher, and cleared by speech and by a trim.
 	mayTrim bool
+	// speakerWaitStart is the start of the last wait for a speaker.
+	speakerWaitStart timeline.Instant
+}
+
+// mayWaitForSpeaker starts or continues a wait, if one is allowed.
+func (p *pace) mayWaitForSpeaker(now timeline.Instant) bool {
+	if now.Sub(p.speakerWaitStart) > speakerWaitInterval {
+		p.speakerWaitStart = now
+	}
+	return now.Sub(p.speakerWaitStart) < speakerWait
 }
 
 // adjustRate sets the rate for a delay that exceeds its target by excess.

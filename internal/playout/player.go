@@ -99,6 +99,9 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 	p.pace.adjustRate(classNow.Sub(p.position) - goal.Target)
 
 	wait := wire.AudioFrameDuration
+	if p.pace.isStalled {
+		wait = stallPollInterval
+	}
 	if next, kind, _ := p.findNext(); kind != dueNothing && !p.pace.isStalled {
 		wait = min(wait, time.Duration(float64(next.Sub(p.position))/p.pace.rate)+time.Microsecond)
 	}
@@ -111,10 +114,16 @@ func (p *Player) movePosition(now timeline.Instant, classNow timeline.ClassTime,
 	limit := min(max(goal.Limit, classNow.Sub(p.position)-elapsed), MaxDelay)
 	next := p.position.Add(time.Duration(float64(min(elapsed, maxStep)) * p.pace.rate))
 	// Waiting for a missing frame of the teacher costs a pause, whereas going on costs words.
-	expected, isMissing := p.voices[class.TeacherSlot].findMissingFrame(next)
-	p.pace.isStalled = isMissing && classNow.Sub(expected) < limit
-	if p.pace.isStalled {
-		next = expected
+	p.pace.isStalled = false
+	for slot := range class.Slot(class.SlotCount) {
+		voice := &p.voices[slot]
+		if slot != class.TeacherSlot && (!goal.WaitsForSpeakers || p.stage[slot].Grant != voice.lastStream.Grant) {
+			continue
+		}
+		expected, isMissing := voice.findMissingFrame(next)
+		if isMissing && classNow.Sub(expected) < limit && (slot == class.TeacherSlot || expected >= p.position && p.pace.mayWaitForSpeaker(now)) {
+			next, p.pace.isStalled = expected, true
+		}
 	}
 	p.position, p.updatedAt = max(p.position, next, classNow.Add(-limit)), now
 }

@@ -12,7 +12,7 @@ const (
 	// StageLimit is the longest delay on stage: 300 ms less the error of two class clocks.
 	StageLimit     = 290 * time.Millisecond
 	maxStageTarget = StageLimit - 3*time.Millisecond
-	minStageTarget = 100 * time.Millisecond
+	minStageTarget = 120 * time.Millisecond
 	// narrowStageTarget applies to a lossy link too narrow for redundancy. It leaves time for feedback,
 	// because a speaker who hears late is better off than one who misses words.
 	narrowStageTarget = 750 * time.Millisecond
@@ -99,5 +99,5 @@ func (p *Path) GetStageGoal(link Link) Goal {
 	if !link.IsLossy && p.updatedAt != 0 {
 		target = p.uplinkDelay + p.transit + wire.AudioFrameDuration
 	}
-	return Goal{Target: min(max(target, minStageTarget), maxStageTarget), Limit: StageLimit}
+	return Goal{Target: min(max(target, minStageTarget), maxStageTarget), Limit: StageLimit, WaitsForSpeakers: true}
 }

@@ -17,6 +17,8 @@ const (
 	maxUnackedCount = 96
 	// repeatedArrivalCount arrival times are reported again, in case the last acknowledgements were lost.
 	repeatedArrivalCount = 5
+	// gapReportPeriod spans the sender's next tick.
+	gapReportPeriod = 70 * time.Millisecond
 	// lossLag is the distance below the largest packet at which a missing packet counts as lost
 	// rather than reordered.
 	lossLag = 8
@@ -34,6 +36,8 @@ type acknowledger struct {
 	loss     congestion.LossMeter
 	// dueAt is 0 while no acknowledgement is owed.
 	dueAt, sentAt timeline.Instant
+	// promptUntil keeps acknowledgements prompt after a gap, in case the first is lost.
+	promptUntil timeline.Instant
 
 	// The bitmap reaches down to oldest, which was the largest packet one to two ackCoverage ago.
 	oldest, nextOldest uint32
@@ -45,13 +49,13 @@ type acknowledger struct {
 }
 
 // recordPacket returns false for a duplicate.
-func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (isNew, hasGap bool) {
+func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (isNew bool) {
 	lead := int(packetNumber) + 1
 	if a.received.isStarted {
 		lead = a.received.getLead(packetNumber)
 	}
 	if !a.received.add(packetNumber) {
-		return false, false
+		return false
 	}
 	for distance := min(lead, windowSize-lossLag) - 1; distance >= 0; distance-- {
 		// Numbers below 0 were never sent.
@@ -62,13 +66,16 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 	a.arrivals[a.arrivalCount%len(a.arrivals)] = arrival{packetNumber, uint32(now)}
 	a.arrivalCount++
 	a.unackedCount++
-	return true, lead > 1
+	if lead > 1 {
+		a.promptUntil = now.Add(gapReportPeriod)
+	}
+	return true
 }
 
 // schedule makes an acknowledgement due.
 func (a *acknowledger) schedule(now timeline.Instant, isPrompt bool) {
 	dueAt := now.Add(wire.LazyAckDelay - wire.PromptAckDelay)
-	if isPrompt || a.unackedCount >= maxUnackedCount {
+	if isPrompt || now < a.promptUntil || a.unackedCount >= maxUnackedCount {
 		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(wire.PromptAckDelay))
 	}
 	if a.dueAt == 0 || dueAt < a.dueAt {

@@ -37,8 +37,9 @@ const (
 	// teacherStallAllowance is how much longer than its delay a viewer waits for the teacher's audio.
 	teacherStallAllowance = 50 * time.Millisecond
 
-	// cleanCopyCount is the number of copies of stage audio and control messages on a clean link.
-	cleanCopyCount = 2
+	// cleanCopyCount is the number of copies of stage audio and control messages on a clean link. Two
+	// would lose a frame every few minutes at 1% loss.
+	cleanCopyCount = 3
 	// RedundancySpread sends enough copies to lose spreadResidualLoss under independent loss, and at
 	// least minSpreadCopyCount for bursts.
 	spreadResidualLoss = 0.003
@@ -49,14 +50,15 @@ const (
 	audioShare = 0.8
 )
 
-var lateDivisors = [laneCount]time.Duration{LaneTeacherAudio: 6, LaneMessages: 4, LaneStageAudio: 4}
+var lateDivisors = [laneCount]int{LaneTeacherAudio: 6, LaneMessages: 4, LaneStageAudio: 4}
 
 // repairPlan holds the decisions that are the same for everything in one flush.
 type repairPlan struct {
 	now        timeline.Instant
 	redundancy Redundancy
-	isLossy    bool
-	lossRate   float64
+	// isRepairing is set on a lossy link, and on a clean one for a round trip after a loss.
+	isLossy, isRepairing bool
+	lossRate             float64
 	// oneWay is the time for a packet to arrive, and round the time until its repair can be sent.
 	oneWay, round time.Duration
 	// Audio with the origin lastOrigin arrives just in time to play, and before expiredBefore not at all.
@@ -71,6 +73,7 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 		now: now, redundancy: s.Policy.Redundancy, isLossy: s.IsLossy(), lossRate: s.Path.Loss.GetRate(),
 		oneWay: roundTrip/2 + s.Path.GetQueueDelay(now), copyCount: cleanCopyCount,
 	}
+	plan.isRepairing = plan.isLossy || now < s.promptUntil
 	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
 	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
 	if plan.isLossy && plan.isUpFront() {
@@ -86,7 +89,7 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 
 // isSpeculative reports whether audio may be repeated while a copy is in flight.
 func (p *repairPlan) isSpeculative() bool {
-	return p.isUpFront() || p.isLossy && p.redundancy == RedundancyLate
+	return p.isUpFront() || p.isRepairing && p.redundancy == RedundancyLate
 }
 
 func (p *repairPlan) isUpFront() bool {
@@ -100,24 +103,25 @@ func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
 	case elapsed < minRepeatSpacing || item.origin == OriginBulk:
 		return false
 	case !p.isLossy:
-		return item.inFlightCount < cleanCopyCount && (item.origin == OriginControl || p.isUpFront())
+		// A repair is doubled, because there is rarely time for a second round.
+		return item.inFlightCount < cleanCopyCount && (item.origin == OriginControl || p.isUpFront() || item.sentCount == 2)
 	case item.origin == OriginControl:
 		return true
 	case p.redundancy == RedundancyEarly:
 		return item.sentCount < p.copyCount/2 || elapsed*time.Duration(p.copyCount) >= p.round
 	case p.redundancy == RedundancySpread:
 		// The last copy leaves in the last flush that is in time.
-		remainingCount := time.Duration(p.copyCount) - time.Duration(item.sentCount)
+		remainingCount := int(p.copyCount) - int(item.sentCount)
 		if lane == LaneTeacherAudio {
 			remainingCount++
 		}
-		return remainingCount > 0 && timeLeft >= 0 && elapsed*remainingCount >= elapsed+timeLeft-RepairInterval
+		return remainingCount > 0 && timeLeft >= 0 && elapsed*time.Duration(remainingCount) >= elapsed+timeLeft-RepairInterval
 	}
 	if lane == LaneTeacherAudio {
 		timeLeft += teacherStallAllowance
 	}
 	isUseful := timeLeft >= 0 || lane == LaneMessages
-	return isUseful && timeLeft < lateWindow && elapsed*lateDivisors[lane] >= timeLeft.Abs()
+	return isUseful && timeLeft < lateWindow && elapsed*time.Duration(lateDivisors[lane]) >= timeLeft.Abs()
 }
 
 // getShardCount returns how many shards of a block to send now.

@@ -103,8 +103,7 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 		s.host.Stats.MalformedDatagrams++
 		return
 	}
-	isNew, hasGap := s.acknowledger.recordPacket(now, header.PacketNumber)
-	if !isNew {
+	if !s.acknowledger.recordPacket(now, header.PacketNumber) {
 		return
 	}
 	s.receivedAt = now
@@ -116,7 +115,7 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 			return
 		}
 		if chunk.Kind.ElicitsAck() {
-			s.acknowledger.schedule(now, header.AckPromptly || hasGap)
+			s.acknowledger.schedule(now, header.AckPromptly)
 		}
 	}
 }

@@ -71,6 +71,9 @@ func (s *Source) GetHeartbeatAge(now timeline.Instant) time.Duration {
 	if s.Session == nil {
 		return SilenceTimeout
 	}
+	if !s.subscription.Active {
+		return 0
+	}
 	return now.Sub(max(s.heartbeatAt, s.activeSince))
 }
 
