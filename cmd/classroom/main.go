@@ -18,10 +18,11 @@ import (
 type commandLine struct {
 	LogLevel slog.Level `default:"info" help:"Lowest level to log: debug, info, warn or error."`
 
-	Dev   devCommand   `cmd:"" help:"Run a cluster on loopback with a demo class."`
-	Init  initCommand  `cmd:"" help:"Create the cluster file, certificates and keys for a list of machines."`
-	Token tokenCommand `cmd:"" help:"Print a signed token."`
-	Class classCommand `cmd:"" help:"Create, list and end classes."`
+	Dev     devCommand     `cmd:"" help:"Run a cluster on loopback with a demo class."`
+	Init    initCommand    `cmd:"" help:"Create the cluster file, certificates and keys for a list of machines."`
+	Token   tokenCommand   `cmd:"" help:"Print a signed token."`
+	Class   classCommand   `cmd:"" help:"Create, list and end classes."`
+	Replica replicaCommand `cmd:"" help:"Inspect, recover, back up, restore and replace floor nodes."`
 
 	Gateway nodeCommand `cmd:"" group:"Nodes:" help:"Serve the web client and the HTTP API."`
 	Floor   nodeCommand `cmd:"" group:"Nodes:" help:"Run a replica of floor control."`
@@ -48,7 +49,28 @@ func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context, logger *slo
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, cluster, self, logger)
+	return node.Run(ctx, cluster, self, logger, c.reloadOnHangup(ctx, logger))
+}
+
+// reloadOnHangup reads the cluster file again after each SIGHUP.
+func (c *nodeCommand) reloadOnHangup(ctx context.Context, logger *slog.Logger) <-chan *config.Cluster {
+	hangups, reloads := make(chan os.Signal, 1), make(chan *config.Cluster)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			cluster, err := config.Load(c.Config)
+			if err != nil {
+				logger.Error("cannot reload the cluster file", "error", err)
+				continue
+			}
+			select {
+			case reloads <- cluster:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return reloads
 }
 
 func main() {

@@ -308,6 +308,32 @@ func TestEndIsLastEvent(t *testing.T) {
 	}
 }
 
+func TestRestoredPartIgnoresEntriesThatItIncludes(t *testing.T) {
+	source, replayed := NewShard(), NewShard()
+	applyDraws := func(shard *Shard, output Output) {
+		for sequence := uint32(1); sequence <= 3; sequence++ {
+			request := newDraw(sequence, 0, sequence)
+			if err := shard.Apply(uint64(sequence), link.Address{}, EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}), output); err != nil {
+				t.Fatal(err)
+			}
+			if part := shard.EncodePart(PartID(testRoute.ID)); shard == source && sequence == 2 {
+				if isRestored, err := replayed.RestorePart(&part); !isRestored || err != nil {
+					t.Fatalf("restored=%t: %v", isRestored, err)
+				}
+			}
+		}
+	}
+	applyDraws(source, &recordedOutput{})
+	older, output := replayed.EncodePart(PartID(testRoute.ID)), &recordedOutput{}
+	applyDraws(replayed, output)
+	if isRestored, err := replayed.RestorePart(&older); isRestored || err != nil {
+		t.Errorf("an older part: restored=%t: %v", isRestored, err)
+	}
+	if len(output.results) != 0 || !bytes.Equal(EncodeBody(encodeParts(source)), EncodeBody(encodeParts(replayed))) {
+		t.Errorf("the replay has %d results, or a different state", len(output.results))
+	}
+}
+
 func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 	shard, output := NewShard(), &recordedOutput{}
 	applyDraw := func(sequence uint32) {

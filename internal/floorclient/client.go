@@ -1,6 +1,6 @@
 // Package floorclient is the side of floor control that runs in relays, cores and gateways. It finds
 // each group's leader, batches and retries requests, answers repetitions from a cache, limits each
-// connection's rate, and follows classes for cores. It does no I/O of its own.
+// person's rate, and follows classes for cores. It does no I/O of its own.
 package floorclient
 
 import (
@@ -45,7 +45,7 @@ type Sink interface {
 // Stats counts a Client's work since its creation.
 type Stats struct {
 	SentBatches, SentCommands, CachedAnswers uint64
-	// RateLimitedRequests were refused or dropped by a connection's limit, OverflowRequests dropped
+	// RateLimitedRequests were refused or dropped by a person's limit, OverflowRequests dropped
 	// at maxCallCount, and ExpiredRequests abandoned because their authors stopped repeating them.
 	RateLimitedRequests, OverflowRequests, ExpiredRequests uint64
 	MalformedMessages                                      uint64
@@ -92,7 +92,7 @@ func (c *Client) GetStats() Stats { return c.stats }
 func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.Identity, request class.Request) {
 	command := floor.NewCommand(author, &request)
 	key := command.GetKey()
-	limit := c.limits.admitRequest(now, origin, author.Role)
+	limit := c.limits.admitRequest(now, origin, author)
 	if limit != limitPassed {
 		c.stats.RateLimitedRequests++
 	}

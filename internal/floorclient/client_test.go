@@ -142,7 +142,7 @@ func TestPromotionIsRefusedOnlyIfEveryAttemptWasWithheld(t *testing.T) {
 	}
 }
 
-func TestConnectionLimitAndLocalChecks(t *testing.T) {
+func TestStudentLimitAndLocalChecks(t *testing.T) {
 	s := newScriptedShard(t)
 	s.submitRequest(student, class.Request{Sequence: 1, Kind: class.RequestLowerAllHands})
 	s.requireLastAnswer(class.OutcomeRefused, class.RefusalForbidden, 0)
@@ -155,7 +155,11 @@ func TestConnectionLimitAndLocalChecks(t *testing.T) {
 	for sequence := uint32(3); sequence < 1000; sequence++ {
 		s.submitRequest(student, class.Request{Sequence: sequence, Kind: class.RequestRaiseHand})
 	}
+	// A second connection shares the limit, and another student does not.
 	s.Submit(s.now, 2, &student, class.Request{Sequence: 1000, Kind: class.RequestRaiseHand})
+	other := student
+	other.User = "other"
+	s.Submit(s.now, 3, &other, class.Request{Sequence: 1, Kind: class.RequestRaiseHand})
 	if callCount := len(s.shards[0].calls); callCount != studentBurst+1 || len(s.answers) != studentBurst || s.answers[0].Refusal != class.RefusalRateLimited {
 		t.Errorf("%d calls and %d answers", callCount, len(s.answers))
 	}

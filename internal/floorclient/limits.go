@@ -5,11 +5,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// Request rates of one connection, per second, and their bursts.
+// Request rates of one student or of one connection of a teacher, per second, and their bursts.
 const (
 	studentRate, studentBurst = 10, 30
 	teacherRate, teacherBurst = 2000, 2048
@@ -25,7 +26,14 @@ const (
 	limitDrop
 )
 
-// connectionLimit holds the token buckets of one connection. Refusals have their own, because each
+// limitKey has no connection for a student, so that more connections give no more requests.
+type limitKey struct {
+	class  class.ID
+	user   class.UserID
+	origin link.ConnID
+}
+
+// connectionLimit holds the token buckets of one limitKey. Refusals have their own, because each
 // takes a cache entry. A teacher gets none: a dropped stroke is repeated, and a refused one is lost.
 type connectionLimit struct {
 	requests, refusals *rate.Limiter
@@ -34,24 +42,28 @@ type connectionLimit struct {
 // connectionLimits keeps the buckets of the connections that have made a request recently, in two
 // generations, so that it needs no notice of closed connections.
 type connectionLimits struct {
-	current, previous map[link.ConnID]connectionLimit
+	current, previous map[limitKey]connectionLimit
 	nextRotation      timeline.Instant
 }
 
-func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID, role link.Role) limitDecision {
-	if role == link.RoleNode {
+func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID, author *link.Identity) limitDecision {
+	if author.Role == link.RoleNode {
 		return limitPassed
 	}
+	key := limitKey{class: author.Class.ID, user: author.User}
+	if author.Role == link.RoleTeacher {
+		key.origin = origin
+	}
 	if now >= l.nextRotation {
-		l.previous, l.current = l.current, make(map[link.ConnID]connectionLimit)
+		l.previous, l.current = l.current, make(map[limitKey]connectionLimit)
 		l.nextRotation = now.Add(limitLifetime)
 	}
-	limit, isFound := l.current[origin]
+	limit, isFound := l.current[key]
 	if !isFound {
-		if limit, isFound = l.previous[origin]; !isFound {
-			limit = newConnectionLimit(role)
+		if limit, isFound = l.previous[key]; !isFound {
+			limit = newConnectionLimit(author.Role)
 		}
-		l.current[origin] = limit
+		l.current[key] = limit
 	}
 	switch instant := time.UnixMicro(int64(now)); {
 	case limit.requests.AllowN(instant, 1):

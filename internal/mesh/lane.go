@@ -91,13 +91,13 @@ func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	dialer := tls.Dialer{Config: l.mesh.newTLSConfig(auth.GetServerName(l.node))}
-	address := l.mesh.config.Peers[l.node].String()
 	started := time.Now()
 	var warnOnce sync.Once
 	connections := make(chan *tls.Conn)
 	ticker := time.NewTicker(dialInterval)
 	defer ticker.Stop()
 	for {
+		address := l.mesh.getPeerAddress(l.node).String()
 		l.mesh.group.Go(func() {
 			dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 			defer cancelDial()

@@ -7,6 +7,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -91,6 +92,8 @@ type Mesh struct {
 	// mutex guards lanes, and orders the start of a lane's goroutine before Close waits for group.
 	mutex sync.Mutex
 	lanes map[laneKey]*lane
+	// movedPeers overrides addresses of config.Peers, and is also guarded by mutex.
+	movedPeers map[link.NodeID]netip.AddrPort
 
 	sentMessages, receivedMessages                           atomic.Uint64
 	invalidDrops, queueFullDrops, expiredDrops, handlerDrops atomic.Uint64
@@ -103,7 +106,7 @@ func Listen(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bind control address: %w", err)
 	}
-	m := &Mesh{config: config, listener: listener, lanes: make(map[laneKey]*lane)}
+	m := &Mesh{config: config, listener: listener, lanes: make(map[laneKey]*lane), movedPeers: make(map[link.NodeID]netip.AddrPort)}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
 }
@@ -125,6 +128,19 @@ func (m *Mesh) GetAddress() netip.AddrPort { return m.listener.Addr().(*net.TCPA
 
 // Connect dials node ahead of the first message, which then needs no handshake. The peer dials back.
 func (m *Mesh) Connect(node link.NodeID) { m.getLane(laneKey{node: node}) }
+
+// SetPeerAddress changes the address of a configured peer for all later dials.
+func (m *Mesh) SetPeerAddress(node link.NodeID, address netip.AddrPort) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.movedPeers[node] = address
+}
+
+func (m *Mesh) getPeerAddress(node link.NodeID) netip.AddrPort {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return cmp.Or(m.movedPeers[node], m.config.Peers[node])
+}
 
 // GetPort returns the link.Mesh of the state machine at a port of this node.
 func (m *Mesh) GetPort(port uint8) link.Mesh { return sourcePort{m, port} }

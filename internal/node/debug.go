@@ -46,6 +46,9 @@ func (p *process) newDebugHandler(started role) http.Handler {
 		// Writing fails only if the client has gone.
 		_ = json.NewEncoder(w).Encode(map[string]any{string(p.self.Role): status})
 	})
+	if started.floorCommands != nil {
+		mux.Handle("/floor/", started.floorCommands)
+	}
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -13,9 +13,15 @@ import (
 type floorStats struct {
 	replica.ServerStats
 	GroupCount, LedGroupCount, LeaderlessGroupCount int
+	// UnavailableGroupCount counts the replicas that wait, catch up or have a stalled disk.
+	UnavailableGroupCount int
 }
 
 func (p *process) startFloor(ctx context.Context) (role, error) {
+	authorization, err := DeriveAuthorization(p.secrets)
+	if err != nil {
+		return role{}, err
+	}
 	dataDirectory := p.cluster.GetDataDirectory(p.self)
 	server, err := replica.Open(replica.Config{
 		Self:      p.self.ID,
@@ -32,14 +38,18 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 		return true
 	})
 	return role{
+		floorCommands: newFloorCommandHandler(server, authorization, p.logger),
 		isReady: func() bool {
 			groups := server.GetStatus()
-			return !slices.ContainsFunc(groups, func(group replica.GroupStatus) bool { return group.Leader == 0 })
+			return !slices.ContainsFunc(groups, func(group replica.GroupStatus) bool { return group.Leader == 0 || group.State != replica.StateServing })
 		},
 		getStats: func(context.Context) (map[string]any, error) {
 			stats := floorStats{ServerStats: server.GetStats()}
 			for _, group := range server.GetStatus() {
 				stats.GroupCount++
+				if group.State != replica.StateServing {
+					stats.UnavailableGroupCount++
+				}
 				if group.IsLeader {
 					stats.LedGroupCount++
 				} else if group.Leader == 0 {

@@ -47,10 +47,13 @@ type role struct {
 	getStats func(ctx context.Context) (map[string]any, error)
 	// getStatus returns the role's part of the reply to GET /status.
 	getStatus func(ctx context.Context) (any, error)
+	// floorCommands is nil except on a floor node.
+	floorCommands http.Handler
 }
 
-// Run runs the node self until ctx is canceled, and then returns nil, or until it fails.
-func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger) error {
+// Run runs the node self until ctx is canceled, and then returns nil, or until it fails. It takes
+// the floor nodes' addresses from each cluster file in reloads.
+func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger, reloads <-chan *config.Cluster) error {
 	p := &process{cluster: cluster, self: self, logger: logger.With("node", self.Name)}
 	var err error
 	if p.secrets, err = cluster.LoadSecrets(self); err != nil {
@@ -79,6 +82,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger
 		cancel()
 		return errors.Join(err, p.tasks.Wait())
 	}
+	p.startTask(ctx, func(ctx context.Context) error { return p.applyReloads(ctx, reloads) })
 	p.logger.Info("node started", "id", self.ID, "role", self.Role, "region", self.Region)
 	if err := p.tasks.Wait(); err != nil {
 		return err

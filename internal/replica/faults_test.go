@@ -305,7 +305,11 @@ func (s *faultSchedule) requireCompleteLeader() {
 	last := class.EventIndex(len(s.events))
 	if node := s.nodes[s.findLeader()]; node != nil && last > 0 {
 		g := node.groups[0]
-		if g.service.isCurrent && g.hardState.GetTerm() == s.maxLeaderTerm && len(g.machine.(shardReader).ReadUpdate(testRoute.ID, last).Events) == 0 {
+		if !g.service.isCurrent || g.hardState.GetTerm() != s.maxLeaderTerm {
+			return
+		}
+		events, expected := g.machine.(shardReader).ReadUpdate(testRoute.ID, last).Events, s.events[last]
+		if len(events) == 0 || events[0].Kind != expected.Kind || events[0].User != expected.User || events[0].Board.StrokeID != expected.Board.StrokeID {
 			s.t.Fatalf("safety: the leader of term %d lacks event %d", s.maxLeaderTerm, last)
 		}
 	}

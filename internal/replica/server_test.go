@@ -29,6 +29,9 @@ type serverCluster struct {
 	files     vfs.FS
 	start     time.Time
 
+	// alterNode, if set, changes each node before it runs.
+	alterNode func(*Node)
+
 	mutex       sync.Mutex
 	servers     map[link.NodeID]*Server
 	stopServers func()
@@ -84,6 +87,9 @@ func (c *serverCluster) startServers(ids ...link.NodeID) {
 		server, err := openServer(config, c.files, c.getDataDirectory(id), serverMesh{c, link.Address{Node: id}})
 		if err != nil {
 			c.t.Fatal(err)
+		}
+		if c.alterNode != nil {
+			c.alterNode(server.node)
 		}
 		c.mutex.Lock()
 		c.servers[id] = server

@@ -1,0 +1,210 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/parser"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/node"
+	"zuhra.academy/classroom/internal/replica"
+)
+
+// floorNodeTimeout bounds the wait for a floor node's connection or response header.
+const floorNodeTimeout = 5 * time.Second
+
+type replicaCommand struct {
+	Status        replicaStatusCommand `cmd:"" help:"Show the groups of a running floor node, and what they wait for."`
+	ForceRecovery forceRecoveryCommand `cmd:"" help:"Continue with the reachable majority. Acknowledged writes can be lost."`
+	Backup        backupCommand        `cmd:"" help:"Copy a running floor node's data to a new file."`
+	Restore       restoreCommand       `cmd:"" help:"Create a stopped floor node's data from backups."`
+	Replace       replaceCommand       `cmd:"" help:"Move a stopped floor node to another machine for good."`
+}
+
+// floorNodeArgument selects a floor node.
+type floorNodeArgument struct {
+	configFlag
+	Node string `arg:"" help:"Name or ID of the floor node."`
+}
+
+func (a *floorNodeArgument) loadNode() (*config.Cluster, *config.Node, error) {
+	cluster, err := config.Load(a.Config)
+	if err != nil {
+		return nil, nil, err
+	}
+	target, err := cluster.FindNode(config.RoleFloor, a.Node)
+	return cluster, target, err
+}
+
+// callNode sends a request to the node's debug address, and passes the body of a success to readBody.
+func (a *floorNodeArgument) callNode(ctx context.Context, method, path string, readBody func(io.Reader) error) error {
+	cluster, target, err := a.loadNode()
+	if err != nil {
+		return err
+	}
+	if !target.DebugAddress.IsValid() {
+		return fmt.Errorf("node %s has no debug_address", target.Name)
+	}
+	secrets, err := cluster.LoadSecrets(target)
+	if err != nil {
+		return err
+	}
+	authorization, err := node.DeriveAuthorization(secrets)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+target.DebugAddress.String()+path, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", authorization)
+	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: floorNodeTimeout}).DialContext, ResponseHeaderTimeout: floorNodeTimeout}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("node %s does not answer; run this command on machine %s: %w", target.Name, target.Machine, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		reason, err := io.ReadAll(response.Body)
+		return errors.Join(fmt.Errorf("node %s: %s", target.Name, strings.TrimSpace(string(reason))), err)
+	}
+	return readBody(response.Body)
+}
+
+type replicaStatusCommand struct{ floorNodeArgument }
+
+func (c *replicaStatusCommand) Run(ctx context.Context) error {
+	return c.callNode(ctx, http.MethodGet, "/status", func(body io.Reader) error {
+		var status struct{ Floor []replica.GroupStatus }
+		if err := json.NewDecoder(body).Decode(&status); err != nil {
+			return err
+		}
+		rows := []string{"GROUP\tLEADER\tTERM\tAPPLIED\tSTATE"}
+		for _, group := range status.Floor {
+			name := fmt.Sprint("shard ", group.Group)
+			if group.Group == floor.DirectoryGroup {
+				name = "directory"
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s", name, group.Leader, group.Term, group.AppliedIndex, group.DescribeState()))
+		}
+		return printTable(rows)
+	})
+}
+
+type forceRecoveryCommand struct {
+	floorNodeArgument
+	AcceptDataLoss bool `required:"" help:"Confirm that writes which only the absent replicas hold may be lost."`
+}
+
+func (c *forceRecoveryCommand) Run(ctx context.Context) error {
+	if !c.AcceptDataLoss {
+		return errors.New("--accept-data-loss is false, expected true")
+	}
+	return c.callNode(ctx, http.MethodPost, node.ForceRecoveryPath, func(io.Reader) error {
+		_, err := fmt.Println("The override lasts 10 s and needs a running majority. Check the result with `classroom replica status`.")
+		return err
+	})
+}
+
+type backupCommand struct {
+	floorNodeArgument
+	File string `arg:"" help:"Path of the backup, which must not exist."`
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	err = c.callNode(ctx, http.MethodGet, node.BackupPath, func(body io.Reader) error { return replica.VerifyBackup(io.TeeReader(body, file)) })
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(c.File))
+	}
+	return nil
+}
+
+type restoreCommand struct {
+	floorNodeArgument
+	Files []*os.File `arg:"" name:"file" help:"Backups of any nodes. Each group comes from the first that holds it."`
+}
+
+func (c *restoreCommand) Run() error {
+	cluster, target, err := c.loadNode()
+	if err != nil {
+		return err
+	}
+	var backups []io.Reader
+	for _, file := range c.Files {
+		backups = append(backups, file)
+	}
+	replicas := replica.Config{Self: target.ID, Shards: cluster.Floor.Shards, Directory: cluster.Floor.Directory}
+	return replica.RestoreBackups(replicas, cluster.GetDataDirectory(target), backups...)
+}
+
+type replaceCommand struct {
+	floorNodeArgument
+	Address netip.AddrPort `required:"" help:"The new control address, as IP:PORT."`
+	Machine string         `required:"" help:"Name of the new machine."`
+	Region  string         `help:"Region of the new machine. Defaults to the old one."`
+}
+
+func (c *replaceCommand) Run() error {
+	cluster, target, err := c.loadNode()
+	if err != nil {
+		return err
+	}
+	if connection, err := net.DialTimeout("tcp", target.ControlAddress.String(), floorNodeTimeout); err == nil {
+		return errors.Join(fmt.Errorf("node %s still listens on %s; stop it first", target.Name, target.ControlAddress), connection.Close())
+	}
+	index := slices.IndexFunc(cluster.Nodes, func(n config.Node) bool { return n.ID == target.ID })
+	fields := map[string]string{"control_address": c.Address.String(), "machine": c.Machine, "region": c.Region}
+	if target.ControlListenAddress.IsValid() {
+		fields["control_listen_address"] = netip.AddrPortFrom(netip.IPv6Unspecified(), c.Address.Port()).String()
+	}
+	if err := replaceNodeFields(c.Config, index, fields); err != nil {
+		return err
+	}
+	fmt.Printf("Updated %s. Copy it to every machine and send SIGHUP to every node. Then run `classroom floor %s` on %s.\n", c.Config, target.Name, c.Machine)
+	return nil
+}
+
+// replaceNodeFields sets the non-empty fields of a node. It keeps the rest of the file, with its comments
+// and relative paths, and changes nothing if the result is invalid.
+func replaceNodeFields(path string, nodeIndex int, fields map[string]string) error {
+	document, err := parser.ParseFile(path, parser.ParseComments)
+	if err != nil {
+		return err
+	}
+	for name, value := range fields {
+		if value == "" {
+			continue
+		}
+		field := (&yaml.PathBuilder{}).Root().Child("nodes").Index(uint(nodeIndex)).Child(name).Build()
+		if err := field.ReplaceWithReader(document, strings.NewReader(strconv.Quote(value))); err != nil {
+			return fmt.Errorf("set %s: %w", field, err)
+		}
+	}
+	temporaryPath := filepath.Clean(path) + ".new"
+	if err := os.WriteFile(temporaryPath, []byte(document.String()), 0o644); err != nil {
+		return err
+	}
+	if _, err := config.Load(temporaryPath); err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return os.Rename(temporaryPath, path)
+}

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// BenchmarkStrokesDuringSnapshot measures strokes while three replicas each write a snapshot of 30 boards
+// of 50,000 strokes. Run it with -benchtime 1x.
+func BenchmarkStrokesDuringSnapshot(b *testing.B) {
+	const classCount, strokeCount = 30, 50_000
+	var state class.State
+	for id := range uint64(strokeCount) {
+		state.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, StrokeID: id + 1, Width: 2, Points: make([]class.Point, 30)})
+	}
+	// The keys are those of a class's part.
+	data := floor.EncodeBody(map[int]any{3: class.AppendState(nil, &state)})
+	for b.Loop() {
+		c := newServerCluster(b, 0)
+		c.alterNode = func(node *Node) {
+			for id := range floor.PartID(classCount) {
+				// A part from after the snapshot's index counts as changed.
+				if _, err := node.groups[0].machine.RestorePart(&floor.Part{ID: 100 + id, Index: initialPosition.Index + 1, Data: data}); err != nil {
+					b.Fatal(err)
+				}
+			}
+			node.groups[0].snapshots.appliedSize = defaultSnapshotLogSize - 100_000
+		}
+		c.startServers(1, 2, 3)
+		c.drawStroke(1)
+		firstTerm, start := c.servers[1].GetStatus()[0].Term, time.Now()
+		var latencies []time.Duration
+		isWriting := func(id link.NodeID) bool { return c.servers[id].GetStatus()[0].SnapshotIndex == initialPosition.Index }
+		for sequence := uint32(2); slices.ContainsFunc(c.config.Shards[0], isWriting); sequence++ {
+			sent := time.Now()
+			c.drawStroke(sequence)
+			latencies = append(latencies, time.Since(sent))
+		}
+		slices.Sort(latencies)
+		b.ReportMetric(time.Since(start).Seconds(), "snapshot-s")
+		b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+		b.ReportMetric(latencies[len(latencies)-1].Seconds()*1000, "max-ms")
+		b.ReportMetric(float64(c.servers[1].GetStatus()[0].Term-firstTerm), "elections")
+		c.stopServers()
+	}
+}
