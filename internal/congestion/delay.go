@@ -52,7 +52,7 @@ type DelayMeter struct {
 func (m *DelayMeter) AddRoundTrip(now timeline.Instant, forward, backward, queueDelay time.Duration) {
 	m.forward.addSample(now, forward)
 	m.backward.addSample(now, backward)
-	minimum := max(m.forward.getMinimum()+m.backward.getMinimum(), 0)
+	minimum := m.GetMinRoundTripTime()
 	sample := max(forward+backward-queueDelay, minimum)
 	// A peer that is sent little has few samples, and its first ones wait behind the joining burst.
 	if m.sampleCount = min(m.sampleCount+1, 8); m.sampleCount < 8 {
@@ -76,6 +76,11 @@ func (m *DelayMeter) GetRoundTripTime() time.Duration {
 
 // GetVariation returns the mean deviation of the round trip.
 func (m *DelayMeter) GetVariation() time.Duration { return m.variation }
+
+// GetMinRoundTripTime returns the round trip without queueing or jitter.
+func (m *DelayMeter) GetMinRoundTripTime() time.Duration {
+	return max(m.forward.getMinimum()+m.backward.getMinimum(), 0)
+}
 
 // GetPeerOffset returns the peer's clock minus the local clock. It takes each direction's minimum
 // separately, so that it needs no single exchange without queueing in both.

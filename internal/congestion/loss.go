@@ -1,5 +1,7 @@
 package congestion
 
+import "math"
+
 const (
 	// The slow average is steady enough to tell 1% from 5% loss in bursts. The fast one follows a
 	// link that degrades, and counts only by what exceeds its own noise, fastLossMargin.
@@ -8,9 +10,13 @@ const (
 	fastLossMargin = 0.06
 	// priorSampleCount keeps one early loss from classifying a link as lossy.
 	priorSampleCount = 40
-	// A link is lossy above lossyEnterRate and until it falls below lossyExitRate.
-	lossyEnterRate = 0.03
-	lossyExitRate  = 0.015
+	// A link is lossy once its loss exceeds cleanLossRate by lossyDeviationCount standard deviations,
+	// and until it falls below lossyExitRate.
+	cleanLossRate       = 0.01
+	lossyDeviationCount = 5
+	lossyExitRate       = 0.015
+	// lossyHintRate is the least loss that is passed on from another connection.
+	lossyHintRate = 0.025
 	// maxLossRate bounds the redundancy that loss can ask for.
 	maxLossRate = 0.6
 )
@@ -31,14 +37,18 @@ func (m *LossMeter) AddSample(isLost bool) {
 	m.sampleCount = min(m.sampleCount+1, slowLossWindow-priorSampleCount)
 	m.slow += (sample - m.slow) / float32(m.sampleCount+priorSampleCount)
 	m.fast += (sample - m.fast) * (1.0 / fastLossWindow)
-	rate := m.GetRate()
-	m.isLossy = rate > lossyEnterRate || m.isLossy && rate > lossyExitRate
+	if m.isLossy {
+		m.isLossy = m.GetRate() > lossyExitRate
+	} else if isLost {
+		count := float64(m.sampleCount + priorSampleCount)
+		m.isLossy = m.GetRate() > cleanLossRate+lossyDeviationCount*math.Sqrt(cleanLossRate/count)+1/count
+	}
 }
 
 // Assume starts the average at a rate measured on another connection over the same link, unless the
 // meter has enough samples of its own.
 func (m *LossMeter) Assume(rate float64) {
-	if m.sampleCount < fastLossWindow && rate > lossyEnterRate {
+	if m.sampleCount < fastLossWindow && rate > lossyHintRate {
 		*m = LossMeter{slow: float32(rate), fast: float32(rate), sampleCount: 2 * fastLossWindow, isLossy: true}
 	}
 }

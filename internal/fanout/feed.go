@@ -112,6 +112,9 @@ func (f *Feed) Update(now timeline.Instant) {
 	if f.allowed != 0 {
 		f.queueVideo(now)
 	}
+	if f.sending == 0 && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {
+		f.probeCapacity(now)
+	}
 }
 
 func (f *Feed) excludes(frame *entry) bool {

@@ -17,6 +17,8 @@ const (
 	// of padding every probeInterval.
 	probeInterval = time.Second
 	probeDuration = 60 * time.Millisecond
+	// stageCapacity is enough for the audio of a full stage under any loss.
+	stageCapacity = 1200 * congestion.Kbps
 	// Limits of upgradeTimer, and the share of the budget that an upgrade may use while it runs.
 	minUpgradeDelay = time.Second
 	maxUpgradeDelay = 16 * time.Second
@@ -90,11 +92,17 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 			choice = f.choice
 		}
 	}
-	if isStarved := choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != live; isStarved && live != 0 && now >= f.probeAt {
+	if live != 0 && (choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != live) {
+		f.probeCapacity(now)
+	}
+	return choice
+}
+
+func (f *Feed) probeCapacity(now timeline.Instant) {
+	if now >= f.probeAt {
 		f.session.QueuePing(int(float64(f.session.Path.GetCapacity()) * probeDuration.Seconds()))
 		f.probeAt = now.Add(probeInterval)
 	}
-	return choice
 }
 
 // upgradeTimer prevents oscillation: after a downgrade, an upgrade needs a wide margin for a time

@@ -167,7 +167,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		}
 	case wire.ChunkReport:
 		if path := &source.Session.Path; path.HasSample() && (!u.Clock.IsSet() || source.demand.Active && !u.OwnsClock) {
-			u.Clock.Adjust(now, path.GetPeerOffset()+chunk.Report.ClockOffset)
+			u.Clock.AddMeasurement(now, path.GetPeerOffset()+chunk.Report.ClockOffset, path.GetMinRoundTripTime()/2)
 		}
 		if source.demand.Active && source.demand.IsPrimary {
 			u.capacityKbps = chunk.Report.CapacityKbps

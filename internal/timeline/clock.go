@@ -5,6 +5,10 @@ import "time"
 const (
 	// slewDivisor limits slewing to 1/50 of elapsed time, so frames stay within 2% of their spacing.
 	slewDivisor = 50
+	// uncertaintyGrowthDivisor ages a measurement by 1 ms each second, several times the drift of two clocks.
+	uncertaintyGrowthDivisor = 1000
+	// pathAllowance admits a parent in another region, whose longer path is no less symmetric.
+	pathAllowance = 40 * time.Millisecond
 	// stepThreshold is an error that only a restarted class clock explains. Slewing it away would
 	// silence the class for minutes, so the clock steps.
 	stepThreshold = 500 * time.Millisecond
@@ -16,6 +20,9 @@ type Clock struct {
 	isSet          bool
 	adjustedAt     Instant
 	offset, target time.Duration
+	// uncertainty is that of the best measurement, which was at measuredAt.
+	uncertainty time.Duration
+	measuredAt  Instant
 }
 
 // IsSet reports whether the clock has been adjusted at least once.
@@ -28,6 +35,17 @@ func (c *Clock) Adjust(now Instant, offset time.Duration) {
 		c.offset = offset
 	}
 	c.isSet, c.adjustedAt, c.target = true, now, offset
+}
+
+// AddMeasurement follows an offset that is within uncertainty of the truth. One that is far less certain
+// than the best, such as a measurement behind a queue, moves it only as far as it proves an error.
+func (c *Clock) AddMeasurement(now Instant, offset, uncertainty time.Duration) {
+	if best := c.uncertainty + now.Sub(c.measuredAt)/uncertaintyGrowthDivisor; !c.isSet || uncertainty <= best {
+		c.uncertainty, c.measuredAt = uncertainty, now
+	} else if uncertainty > best+pathAllowance {
+		offset = min(max(c.target, offset-uncertainty), offset+uncertainty)
+	}
+	c.Adjust(now, offset)
 }
 
 // GetOffset returns class time minus local time at now.
