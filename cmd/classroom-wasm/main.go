@@ -51,11 +51,11 @@ func reserveInput(size uint32) *byte {
 // setClass sets the class's route, before start.
 //
 //go:wasmexport setClass
-func setClass(id, shard, primaryCore, secondaryCore, startUnixSeconds uint32) {
+func setClass(id, shard, primaryCore, secondaryCore, spareCore, startUnixSeconds uint32) {
 	config.Identity.Class = link.ClassRoute{
 		ID:               class.ID(id),
 		Shard:            uint8(shard),
-		Cores:            [2]link.NodeID{link.NodeID(primaryCore), link.NodeID(secondaryCore)},
+		Cores:            link.Cores{link.NodeID(primaryCore), link.NodeID(secondaryCore), link.NodeID(spareCore)},
 		StartUnixSeconds: startUnixSeconds,
 	}
 }

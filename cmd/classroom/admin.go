@@ -21,7 +21,7 @@ const (
 
 type tokenCommand struct {
 	configFlag
-	Role     auth.Role     `enum:"student,teacher,admin" default:"student" help:"One of ${enum}."`
+	Role     auth.Role     `enum:"student,teacher,moderator,admin" default:"student" help:"One of ${enum}."`
 	Class    string        `help:"Name of the class. Required except for role admin."`
 	User     class.UserID  `required:"" help:"The person's unique ID."`
 	Name     string        `help:"Display name. Defaults to the user ID."`
@@ -119,7 +119,7 @@ func printClasses(classes ...join.Class) error {
 	rows := []string{"NAME\tID\tSHARD\tCORES\tCREATED"}
 	for _, c := range classes {
 		created := time.Unix(int64(c.StartUnixSeconds), 0).Format(time.RFC3339)
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d,%d\t%s", c.Name, c.ID, c.Shard, c.Cores[0], c.Cores[1], created))
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%v\t%s", c.Name, c.ID, c.Shard, c.Cores.GetNodes(), created))
 	}
 	return printTable(rows)
 }

@@ -79,7 +79,7 @@ func TestVerifyTokenRefusesInvalidTokens(t *testing.T) {
 func newLargestTicket() Ticket {
 	return Ticket{
 		Identity: link.Identity{
-			Class: link.ClassRoute{ID: 1<<32 - 1, Shard: 7, Cores: [2]link.NodeID{65535, 2}, StartUnixSeconds: 1_799_999_000},
+			Class: link.ClassRoute{ID: 1<<32 - 1, Shard: 7, Cores: link.Cores{65535, 2}, StartUnixSeconds: 1_799_999_000},
 			Role:  link.RoleStudent, Node: 9, Session: 1<<64 - 1,
 			User: class.UserID(strings.Repeat("u", class.MaxUserIDSize)), Name: strings.Repeat("n", class.MaxNameSize),
 		},

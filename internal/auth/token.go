@@ -22,6 +22,8 @@ type Role string
 const (
 	RoleStudent Role = "student"
 	RoleTeacher Role = "teacher"
+	// RoleModerator watches, and manages the stage, the hands and exclusions. It cannot draw or publish.
+	RoleModerator Role = "moderator"
 	// RoleAdmin creates, lists and ends classes, and cannot join one.
 	RoleAdmin Role = "admin"
 )
@@ -33,6 +35,8 @@ func (r Role) GetLinkRole() link.Role {
 		return link.RoleStudent
 	case RoleTeacher:
 		return link.RoleTeacher
+	case RoleModerator:
+		return link.RoleModerator
 	default:
 		return 0
 	}
@@ -61,7 +65,7 @@ type jwtClaims struct {
 
 func (c *Claims) validate() error {
 	if c.Role != RoleAdmin && c.Role.GetLinkRole() == 0 {
-		return fmt.Errorf(`claim "role" is %q, expected student, teacher or admin`, c.Role)
+		return fmt.Errorf(`claim "role" is %q, expected student, teacher, moderator or admin`, c.Role)
 	}
 	if c.Role != RoleAdmin && c.Class == "" {
 		return fmt.Errorf(`claim "class" is required for role %s`, c.Role)

@@ -32,6 +32,8 @@ func AppendEvent(dst []byte, event *Event) []byte {
 		}
 	case EventBoard:
 		dst = appendOperation(dst, &event.Board)
+	case EventRemove, EventBan, EventUnban:
+		dst = codec.AppendBytes(dst, event.User)
 	case EventEnd:
 	}
 	return dst
@@ -54,6 +56,9 @@ func DecodeEvent(data []byte) (Event, error) {
 	case EventBoard:
 		event.Board = readOperation(&reader)
 		isValid = event.Board.validate() == nil
+	case EventRemove, EventBan, EventUnban:
+		event.User = UserID(reader.ReadBytes(MaxUserIDSize))
+		isValid = event.User != ""
 	case EventEnd:
 		isValid = true
 	}
@@ -71,7 +76,7 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	dst = codec.AppendUint(dst, request.Oldest)
 	dst = append(dst, byte(request.Kind))
 	switch request.Kind {
-	case RequestInvite, RequestDemote:
+	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban:
 		dst = codec.AppendBytes(dst, request.User)
 	case RequestAccept:
 		dst = codec.AppendUint(dst, request.Fence)
@@ -96,7 +101,7 @@ func DecodeRequest(data []byte) (Request, error) {
 		Kind: RequestKind(reader.ReadByteValue()),
 	}
 	switch request.Kind {
-	case RequestInvite, RequestDemote:
+	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban:
 		request.User = UserID(reader.ReadBytes(MaxUserIDSize))
 	case RequestAccept:
 		request.Fence = readIndex(&reader)

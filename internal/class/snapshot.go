@@ -33,10 +33,10 @@ func AppendState(dst []byte, state *State) []byte {
 	for i := range state.Board.pages {
 		dst = appendPage(dst, &state.Board.pages[i])
 	}
-	return dst
+	return appendExclusions(dst, state.Exclusions)
 }
 
-// DecodeStateHeader decodes every field of an encoded State but Board, in constant time.
+// DecodeStateHeader decodes every field of an encoded State but Board and Exclusions, in constant time.
 func DecodeStateHeader(data []byte) (State, error) {
 	reader := codec.NewReader(data)
 	state := readStateHeader(&reader)
@@ -54,6 +54,7 @@ func DecodeState(data []byte) (State, error) {
 	for range reader.ReadUint(MaxPageCount) {
 		state.Board.readPage(&reader)
 	}
+	state.Exclusions = readExclusions(&reader)
 	if state.Board.size > MaxBoardSize || !isExhausted(&reader) {
 		return State{}, codec.ErrMalformed
 	}

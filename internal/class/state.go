@@ -11,6 +11,8 @@ type State struct {
 	Ended bool
 	Stage Stage
 	Board Board
+	// Exclusions is part of every snapshot, so that a node also refuses a student who was banned while offline.
+	Exclusions Exclusions
 }
 
 // Apply applies event, which the caller has checked to follow s.Index. It does not retain event.
@@ -18,6 +20,7 @@ func (s *State) Apply(event *Event) {
 	s.Index = event.Index
 	s.Stamp = max(s.Stamp, event.Stamp)
 	s.Stage.Apply(event)
+	s.Exclusions.Apply(event)
 	if event.Kind == EventBoard {
 		s.Board.Apply(&event.Board)
 	}
@@ -42,7 +45,7 @@ func (s *Stage) Apply(event *Event) {
 		slot.User, slot.Name, slot.Grant, slot.Since = event.User, event.Name, event.Index, event.Stamp
 	case EventRelease:
 		*slot = SlotState{}
-	case EventBoard, EventEnd:
+	case EventBoard, EventEnd, EventRemove, EventBan, EventUnban:
 	}
 }
 

@@ -52,6 +52,13 @@ const (
 	EventEnd
 )
 
+// Event kinds that change Exclusions for User.
+const (
+	EventRemove EventKind = iota + 16
+	EventBan
+	EventUnban
+)
+
 // ReleaseReason says why a slot became free.
 type ReleaseReason uint8
 
@@ -136,6 +143,14 @@ const (
 	RequestLowerAllHands
 	// RequestEnd, from a gateway, ends the class.
 	RequestEnd
+)
+
+// Request kinds of the teacher, a moderator or a gateway that cause the event of the same name for User.
+// A removal or ban also frees the student's slot and lowers the hand.
+const (
+	RequestRemove RequestKind = iota + 32
+	RequestBan
+	RequestUnban
 )
 
 // Request asks floor control for a change. The author's session and Sequence form its idempotency key.

@@ -24,7 +24,7 @@ func (r *Request) Validate() error {
 		return ErrOrdering
 	}
 	switch r.Kind {
-	case RequestInvite, RequestDemote:
+	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban:
 		if r.User == "" || len(r.User) > MaxUserIDSize {
 			return ErrUser
 		}

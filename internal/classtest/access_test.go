@@ -143,9 +143,8 @@ func TestSecondSessionReplacesTheFirst(t *testing.T) {
 	if c.RunFor(2 * time.Second); secondSpeaker.tickCount > 0 {
 		t.Error("the second session was on stage without its own consent")
 	}
-	if answer := teacher.sendRequest(makeDraw(1, 0, 1)); answer.Refusal != class.RefusalForbidden {
-		t.Errorf("answer to the replaced teacher's stroke = %+v", answer)
-	}
+	teacher.waitUntilDismissed(wire.DismissalReplaced)
+	speaker.waitUntilDismissed(wire.DismissalReplaced)
 	secondSpeaker.host.Call(secondSpeaker.Accept)
 	secondSpeaker.waitUntilPhase(participant.PhaseOnStage)
 	c.RunFor(2 * time.Second)
@@ -157,4 +156,12 @@ func TestSecondSessionReplacesTheFirst(t *testing.T) {
 	c.RunFor(time.Second)
 	viewer.checkHears(secondTeacher, secondSpeaker)
 	secondTeacher.checkHears(secondSpeaker)
+}
+
+func TestTeacherWhomAnotherHasReplacedCannotDraw(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	c.join(link.RoleTeacher, "substitute", cleanLink).waitUntilPlaying()
+	if answer := teacher.sendRequest(makeDraw(1, 0, 1)); answer.Refusal != class.RefusalForbidden {
+		t.Errorf("answer to the replaced teacher's stroke = %+v", answer)
+	}
 }

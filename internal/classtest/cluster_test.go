@@ -18,6 +18,7 @@ import (
 	"zuhra.academy/classroom/internal/replica"
 	"zuhra.academy/classroom/internal/sim/kernel"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -51,6 +52,7 @@ type cluster struct {
 	route        link.ClassRoute
 	cores        []*core.Core
 	relays       []*relay.Worker
+	processes    map[link.NodeID]*kernel.Process
 	gateway      *kernel.Host
 	directory    *floorclient.Directory
 	sessionCount uint64
@@ -61,7 +63,11 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Parallel()
 	c := &cluster{Kernel: kernel.New(1), t: t, clock: kernel.Clock{Offset: options.clockOffset}}
 	c.SetRegionParams(0, 0, netem.Params{Delay: time.Millisecond, MTU: options.mtu})
-	addHost := func(id link.NodeID) *kernel.Host { return c.AddNode(id, 0, c.clock).AddHost(0) }
+	c.processes = make(map[link.NodeID]*kernel.Process)
+	addHost := func(id link.NodeID) *kernel.Host {
+		c.processes[id] = c.AddNode(id, 0, c.clock)
+		return c.processes[id].AddHost(0)
+	}
 	host := addHost(floorNode)
 	node, err := replica.NewNode(replica.Config{Self: floorNode, Shards: floorConfig.Shards, Directory: floorConfig.Directory},
 		replica.NewMemoryDisk(time.Millisecond), host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
@@ -81,6 +87,9 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		host = addHost(id)
 		worker := relay.NewWorker(relay.Config{
 			Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig,
+			Renew: func(identity *link.Identity) []wire.Notice {
+				return []wire.Notice{{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}}}
+			},
 			GetParents: func(route link.ClassRoute) []link.NodeID { return route.Cores[:] },
 		}, host.GetNetwork(), host.GetMesh())
 		c.relays = append(c.relays, worker)
@@ -90,7 +99,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	c.directory = floorclient.NewDirectory(floorConfig, c.gateway.GetMesh(), 1)
 	c.gateway.Start(c.directory)
 	c.gateway.Call(func(now timeline.Instant) {
-		c.directory.CreateClass(now, className, link.ClassRoute{Cores: [2]link.NodeID{firstCore, secondCore}}, func(record floor.ClassRecord, _ error) {
+		c.directory.CreateClass(now, className, link.ClassRoute{Cores: link.Cores{firstCore, secondCore}}, func(record floor.ClassRecord, _ error) {
 			c.route = record.Route
 		})
 	})

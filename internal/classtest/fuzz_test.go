@@ -21,7 +21,7 @@ const parentConn, childConn link.ConnID = 1, 1 << 32
 const fuzzStart timeline.Instant = 10e6
 
 var (
-	fuzzRoute     = link.ClassRoute{ID: 1, Cores: [2]link.NodeID{firstCore, secondCore}}
+	fuzzRoute     = link.ClassRoute{ID: 1, Cores: link.Cores{firstCore, secondCore}}
 	fuzzSeparator = []byte{0xff, 0xfe}
 	// fuzzState has the user "student" on stage with grant 2.
 	fuzzState = class.State{Index: 2, Stamp: 1, Stage: class.Stage{1: {User: "student", Invitation: 1, Grant: 2, Since: 1}}}

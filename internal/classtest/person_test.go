@@ -39,14 +39,17 @@ type person struct {
 }
 
 func (c *cluster) join(role link.Role, user class.UserID, params netem.Params) *person {
+	return c.joinWithConfig(role, user, params, participant.Config{Relays: []link.NodeID{firstRelay, secondRelay}})
+}
+
+// joinWithConfig fills in the identity and the video preference of config.
+func (c *cluster) joinWithConfig(role link.Role, user class.UserID, params netem.Params, config participant.Config) *person {
 	p := &person{
 		client: c.addClient(role, user, params), layerCount: 1, keyframeInterval: 50, videoSize: 200,
 		answers: map[uint32]class.Answer{}, seen: map[frameID]bool{},
 	}
-	p.Participant = participant.New(participant.Config{
-		Identity: p.identity, Relays: []link.NodeID{firstRelay, secondRelay},
-		Video: participant.VideoPreference{LayerCount: wire.LayerCount, Students: true},
-	}, p.host.GetNetwork(), p)
+	config.Identity, config.Video = p.identity, participant.VideoPreference{LayerCount: wire.LayerCount, Students: true}
+	p.Participant = participant.New(config, p.host.GetNetwork(), p)
 	p.host.Start(p)
 	return p
 }

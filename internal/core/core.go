@@ -11,8 +11,10 @@ import (
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/presence"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // Config describes a core.
@@ -22,6 +24,8 @@ type Config struct {
 	// GetUnixTime converts a local instant to wall-clock time. It only seeds a class clock that no
 	// core is running.
 	GetUnixTime func(timeline.Instant) time.Time
+	// Renew is optional. See fanout.Admission.
+	Renew func(*link.Identity) []wire.Notice
 }
 
 // Stats describes a core.
@@ -35,11 +39,13 @@ type Stats struct {
 
 // Core hosts any number of classes. It implements link.Machine and link.MessageHandler.
 type Core struct {
-	config  Config
-	host    *stream.Host
-	server  *fanout.Server
-	floor   *floorclient.Client
-	classes []*hostedClass
+	config   Config
+	host     *stream.Host
+	server   *fanout.Server
+	floor    *floorclient.Client
+	classes  []*hostedClass
+	mesh     link.Mesh
+	sessions presence.Registry
 
 	stampedEvents, refusedFrames uint64
 }
@@ -48,6 +54,7 @@ type Core struct {
 func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c := &Core{config: config, host: stream.NewHost(network)}
 	c.server = fanout.NewServer(c.host)
+	c.mesh, c.server.Admission.Renew = mesh, config.Renew
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
 	return c
 }
@@ -100,11 +107,14 @@ func (c *Core) HandleClose(now timeline.Instant, conn link.ConnID) {
 
 // HandleMessage implements link.MessageHandler.
 func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	c.floor.HandleMessage(now, from, message)
+	if !c.sessions.HandleMessage(now, from, message, c.mesh) {
+		c.floor.HandleMessage(now, from, message)
+	}
 }
 
 // Advance implements link.Machine.
 func (c *Core) Advance(now timeline.Instant) timeline.Instant {
+	c.sessions.Advance(now)
 	deadline := timeline.Never
 	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h.closeIfIdle(now) })
 	for _, hosted := range c.classes {

@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/presence"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -40,6 +41,7 @@ type Ingest interface {
 // Channel is one class on a Server.
 type Channel struct {
 	*Buffer
+	roster roster
 	owner  Owner
 	ingest Ingest
 	// immediate holds the subscribers that are never held for a tick: nodes and the stage.
@@ -55,6 +57,10 @@ func NewChannel(clock *timeline.Clock, owner Owner, ingest Ingest) *Channel {
 
 // Server serves the children of one relay worker or core.
 type Server struct {
+	// Admission is set before the first subscriber is added.
+	Admission Admission
+	people    map[presence.Person][]*Subscriber
+
 	host        *stream.Host
 	subscribers map[link.ConnID]*Subscriber
 	wheel       wheel
@@ -64,7 +70,7 @@ type Server struct {
 
 // NewServer returns a server without subscribers.
 func NewServer(host *stream.Host) *Server {
-	return &Server{host: host, subscribers: map[link.ConnID]*Subscriber{}}
+	return &Server{host: host, people: map[presence.Person][]*Subscriber{}, subscribers: map[link.ConnID]*Subscriber{}}
 }
 
 // AddSubscriber adds the accepted connection conn to channel, with an inactive subscription.
@@ -84,6 +90,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	subscriber.phase = time.Duration(s.addedCount) * time.Millisecond % CleanTick
 	s.subscribers[conn] = subscriber
 	s.wheel.schedule(now, now.Add(idleTick), subscriber)
+	s.admitPerson(now, subscriber)
 	return subscriber
 }
 
@@ -117,6 +124,7 @@ func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 		return false
 	}
 	delete(s.subscribers, conn)
+	s.removePerson(subscriber)
 	// No slot is negative, so the wheel skips the subscriber and never schedules it again.
 	subscriber.dueSlot = -1
 	channel := subscriber.channel
@@ -156,6 +164,7 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 
 // ServeChannel sends what channel has gained to the subscribers that are not held for a tick.
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
+	s.updateRoster(now, channel)
 	if channel.servedVersion == channel.version {
 		return
 	}
@@ -170,7 +179,7 @@ func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 // Advance serves the subscribers that are due, and returns the next deadline.
 func (s *Server) Advance(now timeline.Instant) timeline.Instant {
 	return s.wheel.serveDue(now, maxServedCount, func(subscriber *Subscriber) {
-		if subscriber.hasTimedOut(now) {
+		if subscriber.hasTimedOut(now) || !s.reviewAdmission(now, subscriber) {
 			s.Disconnect(now, subscriber)
 		} else {
 			s.serveSubscriber(now, subscriber)

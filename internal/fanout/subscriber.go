@@ -37,6 +37,9 @@ type Subscriber struct {
 	// isOverLimit is set once subscriptionLimit has refused a subscription.
 	subscriptionLimit timeline.Bucket
 	isOverLimit       bool
+	// reviewAt is when a person is next announced and renewed, or disconnected if isDismissed is set.
+	reviewAt    timeline.Instant
+	isDismissed bool
 	// isSuspended overrides Subscription.Active.
 	isSuspended    bool
 	heartbeatCount uint32
@@ -57,7 +60,7 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
-	subscription.Active = subscription.Active && !s.isSuspended
+	subscription.Active = subscription.Active && !s.isSuspended && !s.isDismissed
 	if subscription.Active {
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
 		s.Session.Policy.Redundancy = stream.RedundancyLate
@@ -74,6 +77,9 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 
 // AcceptsChunk implements stream.Handler.
 func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
+	if s.isDismissed {
+		return false
+	}
 	isPerson := s.Identity.Role != link.RoleNode
 	switch kind {
 	case wire.ChunkSubscription:

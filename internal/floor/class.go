@@ -13,7 +13,7 @@ const MaxMemberCount = 200_000
 // classState is the state machine of one class.
 type classState struct {
 	id      class.ID
-	cores   [2]link.NodeID
+	cores   link.Cores
 	version partVersion
 	// isDeleted marks the tombstone of an ended class, which keeps late requests from recreating it.
 	isDeleted bool
@@ -59,13 +59,17 @@ func newRefusal(refusal class.Refusal) class.Answer {
 	return class.Answer{Outcome: class.OutcomeRefused, Refusal: refusal}
 }
 
-func newClassState(id class.ID, cores [2]link.NodeID) *classState {
+func newClassState(id class.ID, cores link.Cores) *classState {
 	return &classState{id: id, cores: cores, members: make(map[class.UserID]*member)}
 }
 
 // applyCommand applies a command that has passed Check.
 func (c *classState) applyCommand(call *routedCommand, output Output) {
 	command := &call.Command
+	if command.Role == link.RoleNode && command.Request.Kind.IsExclusion() {
+		call.sendAnswer(output, c.applyNodeExclusion(&command.Request.Request, output))
+		return
+	}
 	if command.Role == link.RoleNode {
 		c.applyNodeRequest(&command.Request.Request, output)
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted})
@@ -121,6 +125,9 @@ func (c *classState) executeRequest(call *routedCommand, output Output) class.An
 		return newRefusal(class.RefusalClassEnded)
 	}
 	event, refusal := c.decideEvent(&call.Command)
+	if call.Command.Request.Kind.IsExclusion() {
+		event, refusal = c.startExclusion(&call.Command.Request.Request, output)
+	}
 	if refusal != 0 {
 		return newRefusal(refusal)
 	}
@@ -169,6 +176,9 @@ func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) 
 func (c *classState) decideInvitation(teacher, student class.UserID) (class.Event, class.Refusal) {
 	if _, isFound := c.head.Stage.FindUser(student); isFound || student == teacher {
 		return class.Event{}, class.RefusalAlreadyOnStage
+	}
+	if c.head.Exclusions[student].IsBan {
+		return class.Event{}, class.RefusalForbidden
 	}
 	slot, isFound := c.head.Stage.FindFreeSlot()
 	if !isFound {

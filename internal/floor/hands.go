@@ -16,6 +16,9 @@ func (c *classState) applyHandRequest(author *member, command *Command) class.An
 		if c.head.Ended {
 			return newRefusal(class.RefusalClassEnded)
 		}
+		if c.head.Exclusions[author.User].IsBan {
+			return newRefusal(class.RefusalForbidden)
+		}
 		author.HandSession, author.HandSequence = command.Session, command.Request.Sequence
 		if command.Request.Kind == class.RequestLowerHand {
 			c.lowerHand(author)

@@ -46,13 +46,13 @@ type Key struct {
 
 // Command is a request and its authenticated author.
 type Command struct {
-	Class   class.ID       `cbor:"1,keyasint"`
-	Cores   [2]link.NodeID `cbor:"2,keyasint"`
-	Role    link.Role      `cbor:"3,keyasint"`
-	User    class.UserID   `cbor:"4,keyasint,omitempty"`
-	Name    string         `cbor:"5,keyasint,omitempty"`
-	Session uint64         `cbor:"6,keyasint,omitempty"`
-	Request Request        `cbor:"7,keyasint"`
+	Class   class.ID     `cbor:"1,keyasint"`
+	Cores   link.Cores   `cbor:"2,keyasint"`
+	Role    link.Role    `cbor:"3,keyasint"`
+	User    class.UserID `cbor:"4,keyasint,omitempty"`
+	Name    string       `cbor:"5,keyasint,omitempty"`
+	Session uint64       `cbor:"6,keyasint,omitempty"`
+	Request Request      `cbor:"7,keyasint"`
 }
 
 // NewCommand returns the command for a request of author.
@@ -80,20 +80,24 @@ func (c *Command) Check() class.Refusal {
 		(isPerson && (c.User == "" || request.Sequence == 0)) {
 		return class.RefusalInvalid
 	}
-	if c.Role != getRequiredRole(request.Kind) {
+	if !isPermitted(c.Role, request.Kind) {
 		return class.RefusalForbidden
 	}
 	return 0
 }
 
-func getRequiredRole(kind class.RequestKind) link.Role {
+func isPermitted(role link.Role, kind class.RequestKind) bool {
 	switch kind {
 	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave:
-		return link.RoleStudent
+		return role == link.RoleStudent
 	case class.RequestRelease, class.RequestEnd:
-		return link.RoleNode
+		return role == link.RoleNode
+	case class.RequestRemove, class.RequestBan, class.RequestUnban:
+		return role == link.RoleTeacher || role == link.RoleModerator || role == link.RoleNode
+	case class.RequestInvite, class.RequestDemote, class.RequestListHands, class.RequestLowerAllHands:
+		return role == link.RoleTeacher || role == link.RoleModerator
 	default:
-		return link.RoleTeacher
+		return role == link.RoleTeacher
 	}
 }
 

@@ -92,7 +92,7 @@ func (s *Shard) ListEndedClasses() []class.ID {
 func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
 	state := s.classes[id]
 	if state == nil {
-		state = newClassState(id, [2]link.NodeID{})
+		state = newClassState(id, link.Cores{})
 	}
 	update := Update{Class: id, First: next, FinalIndex: state.final.Index, HandCount: state.getHandCount()}
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))

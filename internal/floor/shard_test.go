@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	testRoute = link.ClassRoute{ID: 1, Cores: [2]link.NodeID{11, 12}}
+	testRoute = link.ClassRoute{ID: 1, Cores: link.Cores{11, 12}}
 	teacher   = link.Identity{Class: testRoute, Role: link.RoleTeacher, User: "teacher", Session: 1}
 	core      = link.Identity{Class: testRoute, Role: link.RoleNode}
 )

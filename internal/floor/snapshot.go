@@ -34,8 +34,8 @@ func (v *partVersion) admitEntry(index uint64) bool {
 }
 
 type classSnapshot struct {
-	ID    class.ID       `cbor:"1,keyasint"`
-	Cores [2]link.NodeID `cbor:"2,keyasint"`
+	ID    class.ID   `cbor:"1,keyasint"`
+	Cores link.Cores `cbor:"2,keyasint"`
 	// Final is an encoded class.State. Applying Unstamped to it gives the head state.
 	Final     []byte           `cbor:"3,keyasint"`
 	Recent    []Event          `cbor:"4,keyasint,omitempty"`

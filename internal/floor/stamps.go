@@ -19,8 +19,8 @@ const (
 type unstampedEvent struct {
 	Event Event `cbor:"1,keyasint"`
 	// Reports holds the highest stamp that each of classState.cores has reported, or 0.
-	Reports     [2]timeline.ClassTime `cbor:"2,keyasint"`
-	IsConfirmed bool                  `cbor:"3,keyasint,omitempty"`
+	Reports     [link.MaxCoreCount]timeline.ClassTime `cbor:"2,keyasint"`
+	IsConfirmed bool                                  `cbor:"3,keyasint,omitempty"`
 	// Waiter is nil for an event that a node requested.
 	Waiter *waiter `cbor:"4,keyasint,omitempty"`
 }
@@ -58,15 +58,19 @@ func (c *classState) recordStamp(core link.NodeID, report StampReport, output Ou
 // canFinalize reports whether no core can carry the teacher's video past the event without having it:
 // either every core has it, or the teacher's client has it and hands it to the next core.
 func (c *classState) canFinalize(candidate *unstampedEvent) bool {
-	hasEveryReport := candidate.Reports[0] != 0 && (c.cores[1] == 0 || candidate.Reports[1] != 0)
-	return hasEveryReport || candidate.IsConfirmed
+	for index, core := range c.cores {
+		if core != 0 && candidate.Reports[index] == 0 {
+			return candidate.IsConfirmed
+		}
+	}
+	return true
 }
 
 func (c *classState) finalizeOldestEvent(output Output) {
 	oldest := c.unstamped[0]
 	c.unstamped = c.unstamped[1:]
 	event := oldest.Event
-	event.Stamp = max(oldest.Reports[0], oldest.Reports[1], c.final.Stamp)
+	event.Stamp = max(slices.Max(oldest.Reports[:]), c.final.Stamp)
 	c.final.Apply(&event.Event)
 	c.recent = append(c.recent, event)
 	c.recent = c.recent[max(0, len(c.recent)-maxRecentCount):]

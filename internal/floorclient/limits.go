@@ -76,7 +76,7 @@ func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID
 }
 
 func newConnectionLimit(role link.Role) connectionLimit {
-	if role == link.RoleTeacher {
+	if role == link.RoleTeacher || role == link.RoleModerator {
 		return connectionLimit{requests: rate.NewLimiter(teacherRate, teacherBurst)}
 	}
 	return connectionLimit{requests: rate.NewLimiter(studentRate, studentBurst), refusals: rate.NewLimiter(studentRate, studentBurst)}

@@ -153,7 +153,7 @@ func (g *Gateway) assignSession(joined join.Class, role auth.Role, region string
 	defer g.mutex.Unlock()
 	g.lastSessionTick = max(g.lastSessionTick+1, time.Now().UnixNano()/int64(sessionResolution))
 	session = uint64(g.lastSessionTick)<<16 | uint64(g.config.Self.ID)
-	if role == auth.RoleStudent {
+	if role != auth.RoleTeacher {
 		relays = g.balancer.AssignRelays(g.readClock(), joined.ID, region, session)
 	}
 	return session, relays

@@ -60,11 +60,11 @@ type Endpoint struct {
 
 // Class is a class's name and route.
 type Class struct {
-	Name             string         `json:"name"`
-	ID               class.ID       `json:"id"`
-	Shard            uint8          `json:"shard"`
-	Cores            [2]link.NodeID `json:"cores"`
-	StartUnixSeconds uint32         `json:"start_unix_seconds"`
+	Name             string     `json:"name"`
+	ID               class.ID   `json:"id"`
+	Shard            uint8      `json:"shard"`
+	Cores            link.Cores `json:"cores"`
+	StartUnixSeconds uint32     `json:"start_unix_seconds"`
 }
 
 // NewClass returns the API's form of a directory entry.

@@ -26,7 +26,26 @@ const (
 	RoleTeacher
 	// RoleNode is a server that holds a cluster certificate.
 	RoleNode
+	// RoleModerator watches as a student does, and manages the stage, the hands and exclusions.
+	RoleModerator
 )
+
+// MaxCoreCount is the number of cores that host a class, if the cluster has as many.
+const MaxCoreCount = 3
+
+// Cores lists a class's primary core, its second core and a spare, which becomes the second core when
+// either fails. Missing cores are 0.
+type Cores [MaxCoreCount]NodeID
+
+// GetNodes returns the cores that exist.
+func (c Cores) GetNodes() (nodes []NodeID) {
+	for _, node := range c {
+		if node != 0 {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
 
 // ClassRoute is the directory's record of a class. Tickets carry it, so a relay joins the class's
 // tree without the control plane.
@@ -34,8 +53,7 @@ type ClassRoute struct {
 	ID class.ID
 	// Shard is the floor shard that orders the class's events.
 	Shard uint8
-	// Cores lists the primary core first. The second is 0 in a cluster with one core.
-	Cores [2]NodeID
+	Cores Cores
 	// StartUnixSeconds is the class's creation time. It seeds the class clock when no core has one.
 	StartUnixSeconds uint32
 }

@@ -18,6 +18,8 @@ type Config struct {
 	// Relays lists the active relay, the standby, then further candidates. A teacher needs none.
 	Relays []link.NodeID
 	Video  VideoPreference
+	// HandleRenewal, if set, receives a fresh ticket or relay list. The driver uses it for later dials.
+	HandleRenewal func(notice *wire.Notice)
 }
 
 // VideoPreference limits the video that a participant receives.
@@ -62,13 +64,15 @@ const (
 	PhaseOnStage
 	// PhaseReturning has left the stage and stretches back to the audience delay.
 	PhaseReturning
-	// PhaseEnded follows the class's last event.
+	// PhaseEnded follows the class's last event, or a dismissal.
 	PhaseEnded
 )
 
 // Status describes a participant for display.
 type Status struct {
 	Phase Phase
+	// Dismissal is set if PhaseEnded is the end of this session, and not of the class.
+	Dismissal wire.Dismissal
 	// Delay is the time from capture to playout.
 	Delay time.Duration
 	// RoundTripTime and LossRate describe the connection that carries the teacher's audio, and Node

@@ -82,7 +82,7 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 	}
 	phase := PhaseAudience
 	switch {
-	case p.player.HasEnded():
+	case p.player.HasEnded() || p.dismissal != 0:
 		phase = PhaseEnded
 	case p.player.GetPosition() == 0:
 		phase = PhaseConnecting

@@ -28,6 +28,7 @@ type Participant struct {
 	publisher *publisher
 
 	phase                   Phase
+	dismissal               wire.Dismissal
 	isClosed                bool
 	audiencePath, stagePath playout.Path
 	width                   playout.WidthFilter
@@ -38,6 +39,7 @@ type Participant struct {
 func New(config Config, network link.Network, output Output) *Participant {
 	p := &Participant{config: config, output: output, player: playout.NewPlayer(output, config.Identity.User)}
 	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, upstreamOwner{p})
+	p.upstream.HandleNotice = p.handleNotice
 	p.routes = newRoutes(p.upstream, &config)
 	return p
 }
@@ -112,7 +114,7 @@ func (p *Participant) SetVideoPreference(_ timeline.Instant, preference VideoPre
 
 // GetStatus describes the participant.
 func (p *Participant) GetStatus(now timeline.Instant) Status {
-	status := Status{Phase: p.phase, Delay: p.getDelay(now), LossRate: p.upstream.GetLossRate(), HandCount: p.handCount}
+	status := Status{Phase: p.phase, Dismissal: p.dismissal, Delay: p.getDelay(now), LossRate: p.upstream.GetLossRate(), HandCount: p.handCount}
 	if source := p.routes.current; source != nil && source.Session != nil {
 		status.RoundTripTime, status.Node = source.Session.Path.GetRoundTripTime(), source.GetTarget().Node
 	}

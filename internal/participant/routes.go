@@ -38,7 +38,7 @@ type tier []*stream.Source
 // source, merge both, and deactivate the current one once the next delivers.
 type routes struct {
 	upstream      *stream.Upstream
-	coreNodes     [2]link.NodeID
+	coreNodes     link.Cores
 	relays, cores tier
 	// current carries the video and the requests. It is nil until a source delivers.
 	current *stream.Source
@@ -57,7 +57,7 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 	for _, node := range config.Relays {
 		candidates = append(candidates, link.Address{Node: node})
 	}
-	for config.Identity.Role == link.RoleStudent && len(r.relays) < min(2, len(candidates)) {
+	for config.Identity.Role != link.RoleTeacher && len(r.relays) < min(2, len(candidates)) {
 		r.relays = append(r.relays, upstream.AddSource(candidates, stream.Policy{}))
 	}
 	return r

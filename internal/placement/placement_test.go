@@ -34,8 +34,8 @@ func TestPlaceClassBalancesShardsAndCores(t *testing.T) {
 	shardLoads, coreLoads := make(map[uint8]int), make(map[link.NodeID]int)
 	for range 36 {
 		shard, cores := topology.PlaceClass("", running)
-		if cores[1] == 0 || nodes[cores[0]].Region == nodes[cores[1]].Region {
-			t.Fatalf("cores %v are not in two regions", cores)
+		if regions := (map[string]bool{nodes[cores[0]].Region: true, nodes[cores[1]].Region: true, nodes[cores[2]].Region: true}); len(regions) != 3 || regions[""] {
+			t.Fatalf("cores %v are not in three regions", cores)
 		}
 		running = append(running, link.ClassRoute{Shard: shard, Cores: cores})
 		shardLoads[shard]++
@@ -48,7 +48,7 @@ func TestPlaceClassBalancesShardsAndCores(t *testing.T) {
 		t.Errorf("cores = %v, expected the primary in the teacher's region", cores)
 	}
 	single, _ := newTopology(1, 1)
-	if _, cores := single.PlaceClass("r9", nil); cores != [2]link.NodeID{1, 0} {
+	if _, cores := single.PlaceClass("r9", nil); cores != (link.Cores{1}) {
 		t.Errorf("cores = %v, expected the only core", cores)
 	}
 }
@@ -57,8 +57,10 @@ func TestGetParentsBuildsTwoLevelTree(t *testing.T) {
 	for _, relaysPerRegion := range []int{1, 2, 3, 10} {
 		topology, nodes := newTopology(2, relaysPerRegion)
 		for id := range class.ID(20) {
-			route := link.ClassRoute{ID: id + 1, Cores: [2]link.NodeID{2, 1}}
-			isHub := func(relay link.NodeID) bool { return slices.Equal(topology.GetParents(relay, route), route.Cores[:]) }
+			route := link.ClassRoute{ID: id + 1, Cores: link.Cores{2, 1}}
+			isHub := func(relay link.NodeID) bool {
+				return slices.Equal(topology.GetParents(relay, route)[:2], route.Cores[:2])
+			}
 			hubTotal, videoChildCounts := 0, make(map[link.NodeID]int)
 			for _, relay := range topology.Relays {
 				if isHub(relay.ID) {
@@ -68,8 +70,9 @@ func TestGetParentsBuildsTwoLevelTree(t *testing.T) {
 				parents := topology.GetParents(relay.ID, route)
 				first, second := nodes[parents[0]], nodes[parents[1]]
 				if !isHub(first.ID) || !isHub(second.ID) || first.Region != relay.Region || second.Region != relay.Region ||
-					first.Machine == second.Machine || !slices.Equal(parents[2:], route.Cores[:]) {
-					t.Fatalf("edge %d has parents %v, expected its region's hubs on two machines, then the cores", relay.ID, parents)
+					first.Machine == second.Machine || !slices.Equal(parents[2:4], route.Cores[:2]) || len(parents) != 6 ||
+					slices.ContainsFunc(parents[4:], func(id link.NodeID) bool { return !isHub(id) || nodes[id].Region == relay.Region }) {
+					t.Fatalf("edge %d has parents %v, expected its region's hubs on two machines, the cores, then the other hubs", relay.ID, parents)
 				}
 				if videoChildCounts[first.ID]++; videoChildCounts[first.ID] > (relaysPerRegion-1)/2 {
 					t.Fatalf("hub %d sends video to more than half of the edges", first.ID)

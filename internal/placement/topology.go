@@ -30,22 +30,26 @@ type Topology struct {
 
 // PlaceClass returns the shard and the cores of a new class, given the running classes. The primary
 // core is in teacherRegion if that region has one. The second core is in another region, else on
-// another machine, else any other; it is 0 in a cluster with one core.
-func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (shard uint8, cores [2]link.NodeID) {
+// another machine, else any other. The spare is as independent of both as the cluster allows.
+func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (shard uint8, cores link.Cores) {
 	shardLoads := make([]int, t.ShardCount)
-	// coreLoads counts each core's classes as primary and as second core.
-	coreLoads := [2]map[link.NodeID]int{{}, {}}
+	// coreLoads counts each core's classes by its index in their routes.
+	var coreLoads [link.MaxCoreCount]map[link.NodeID]int
+	for index := range coreLoads {
+		coreLoads[index] = map[link.NodeID]int{}
+	}
 	for _, route := range running {
 		if int(route.Shard) < t.ShardCount {
 			shardLoads[route.Shard]++
 		}
-		coreLoads[0][route.Cores[0]]++
-		coreLoads[1][route.Cores[1]]++
+		for index, core := range route.Cores {
+			coreLoads[index][core]++
+		}
 	}
 	shard = uint8(slices.Index(shardLoads, slices.Min(shardLoads)))
 
 	chooseCore := func(candidates []*Node, position int) *Node {
-		same, other := coreLoads[position], coreLoads[1-position]
+		same, other := coreLoads[position], coreLoads[1-min(position, 1)]
 		return slices.MinFunc(candidates, func(a, b *Node) int {
 			return cmp.Or(cmp.Compare(same[a.ID], same[b.ID]), cmp.Compare(other[a.ID], other[b.ID]), cmp.Compare(a.ID, b.ID))
 		})
@@ -54,27 +58,58 @@ func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (
 	primary := chooseCore(preferNodes(all, func(n *Node) bool { return n.Region == teacherRegion }), 0)
 	cores[0] = primary.ID
 	if others := getIndependentNodes(all, primary); len(others) > 0 {
-		cores[1] = chooseCore(others, 1).ID
+		second := chooseCore(others, 1)
+		cores[1] = second.ID
+		if others = getIndependentNodes(all, primary, second); len(others) > 0 {
+			cores[2] = chooseCore(others, 2).ID
+		}
 	}
 	return shard, cores
 }
 
-// GetParents returns the parents of relay for a class: the source of video first, the second source
-// of audio and events next, then fallbacks. A hub lists the cores. An edge lists its region's hubs,
-// then the cores. Every parent is nearer to the cores than its child, so no choice forms a loop.
+// GetParents returns the candidate parents of relay for a class, in order of preference: an edge's two
+// hubs, the cores, then the hubs of other regions, which are detours around a partition. Only hubs list
+// each other, and package relay keeps those from forming a loop.
 func (t *Topology) GetParents(relay link.NodeID, route link.ClassRoute) []link.NodeID {
-	cores := slices.DeleteFunc(route.Cores[:], func(core link.NodeID) bool { return core == 0 })
+	parents := route.Cores.GetNodes()
 	index := slices.IndexFunc(t.Relays, func(n Node) bool { return n.ID == relay })
 	if index < 0 {
-		return cores
+		return parents
 	}
-	hubs, edges := t.splitRegion(route.ID, t.Relays[index].Region)
-	rank := slices.IndexFunc(edges, func(n *Node) bool { return n.ID == relay })
-	if rank < 0 {
-		return cores
+	region := t.Relays[index].Region
+	hubs, edges := t.splitRegion(route.ID, region)
+	if rank := slices.IndexFunc(edges, func(n *Node) bool { return n.ID == relay }); rank >= 0 {
+		// Viewers fill the edges in rank order, so alternating by rank balances the hubs' video.
+		parents = append([]link.NodeID{hubs[rank%hubCount].ID, hubs[(rank+1)%hubCount].ID}, parents...)
 	}
-	// Viewers fill the edges in rank order, so alternating by rank balances the hubs' video.
-	return append([]link.NodeID{hubs[rank%hubCount].ID, hubs[(rank+1)%hubCount].ID}, cores...)
+	// A region without one of the class's cores comes first: it is the likeliest to reach both sides.
+	regions := slices.DeleteFunc(t.GetRegions(), func(other string) bool { return other == region })
+	getCoreRank := func(region string) int {
+		return slices.IndexFunc(route.Cores[:2], func(core link.NodeID) bool {
+			return slices.ContainsFunc(t.Cores, func(n Node) bool { return n.ID == core && n.Region == region })
+		})
+	}
+	slices.SortStableFunc(regions, func(a, b string) int { return cmp.Compare(getCoreRank(a), getCoreRank(b)) })
+	for offset := range hubCount {
+		for _, other := range regions {
+			if hubs, _ := t.splitRegion(route.ID, other); offset < len(hubs) {
+				parents = append(parents, hubs[(index+offset)%len(hubs)].ID)
+			}
+		}
+	}
+	return parents
+}
+
+// GetRegions returns the sorted regions that have a relay.
+func (t *Topology) GetRegions() []string {
+	var regions []string
+	for _, relay := range t.Relays {
+		if !slices.Contains(regions, relay.Region) {
+			regions = append(regions, relay.Region)
+		}
+	}
+	slices.Sort(regions)
+	return regions
 }
 
 // splitRegion ranks a region's relays for a class by rendezvous hashing. The hubs are the first relay
@@ -92,12 +127,17 @@ func (t *Topology) splitRegion(id class.ID, region string) (hubs, edges []*Node)
 	return hubs, slices.Delete(ranked, second, second+1)[1:]
 }
 
-// getIndependentNodes returns the nodes that are least likely to fail together with reference, in
-// their original order.
-func getIndependentNodes(nodes []*Node, reference *Node) []*Node {
-	nodes = filterNodes(nodes, func(n *Node) bool { return n.ID != reference.ID })
-	nodes = preferNodes(nodes, func(n *Node) bool { return n.Region != reference.Region })
-	return preferNodes(nodes, func(n *Node) bool { return n.Machine != reference.Machine })
+// getIndependentNodes returns the nodes that are least likely to fail together with any of references,
+// in their original order.
+func getIndependentNodes(nodes []*Node, references ...*Node) []*Node {
+	nodes = filterNodes(nodes, func(n *Node) bool { return !slices.Contains(references, n) })
+	for _, reference := range references {
+		nodes = preferNodes(nodes, func(n *Node) bool { return n.Region != reference.Region })
+	}
+	for _, reference := range references {
+		nodes = preferNodes(nodes, func(n *Node) bool { return n.Machine != reference.Machine })
+	}
+	return nodes
 }
 
 // preferNodes returns the nodes that match, or all nodes if none does.

@@ -12,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // Config describes a worker and its place in the cluster.
@@ -22,6 +23,8 @@ type Config struct {
 	Floor       floorclient.Config
 	// GetParents returns the relay's parents for a class: two to use, then fallbacks.
 	GetParents func(link.ClassRoute) []link.NodeID
+	// Renew is optional. See fanout.Admission.
+	Renew func(*link.Identity) []wire.Notice
 }
 
 // Stats describes a worker.
@@ -45,6 +48,7 @@ type Worker struct {
 func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 	w := &Worker{config: config, host: stream.NewHost(network)}
 	w.server = fanout.NewServer(w.host)
+	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew}
 	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
 	return w
 }
@@ -85,7 +89,9 @@ func (w *Worker) HandleClose(now timeline.Instant, conn link.ConnID) {
 
 // HandleMessage implements link.MessageHandler.
 func (w *Worker) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	w.floor.HandleMessage(now, from, message)
+	if !w.server.HandleMessage(now, message) {
+		w.floor.HandleMessage(now, from, message)
+	}
 }
 
 // Advance implements link.Machine.

@@ -22,7 +22,7 @@ const (
 	syncLatency = 2 * time.Millisecond
 )
 
-var testRoute = link.ClassRoute{ID: 7, Cores: [2]link.NodeID{101, 102}}
+var testRoute = link.ClassRoute{ID: 7, Cores: link.Cores{101, 102}}
 
 // reporter is the part of testing.T that a cluster needs. A test of a planted bug expects its failure.
 type reporter interface {

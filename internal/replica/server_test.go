@@ -19,7 +19,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-var singleCoreRoute = link.ClassRoute{ID: 1, Cores: [2]link.NodeID{100}}
+var singleCoreRoute = link.ClassRoute{ID: 1, Cores: link.Cores{100}}
 
 // serverCluster is three Servers on Pebble, joined by function calls, and one core on the test's goroutine.
 type serverCluster struct {

@@ -27,6 +27,8 @@ type Stats struct {
 	OverflowedChunks uint64
 	// RateLimitedConnections were closed because they changed their subscription too often.
 	RateLimitedConnections uint64
+	// DismissedConnections belonged to a replaced session, or to a removed or banned student.
+	DismissedConnections uint64
 }
 
 // Host holds what the sessions of one state machine share, so that a session stays small and the

@@ -56,6 +56,9 @@ type Source struct {
 // GetTarget returns the parent that the source is connected to or dials next.
 func (s *Source) GetTarget() link.Address { return s.target }
 
+// SetCandidates replaces the parents among which later dials choose.
+func (s *Source) SetCandidates(candidates []link.Address) { s.candidates = candidates }
+
 // GetDemand returns the last value passed to SetDemand.
 func (s *Source) GetDemand() Demand { return s.demand }
 

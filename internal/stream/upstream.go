@@ -28,6 +28,8 @@ type Upstream struct {
 	Clock  timeline.Clock
 	// OwnsClock keeps a clock that is set from following the parents. The primary core sets it.
 	OwnsClock bool
+	// HandleNotice, if set, receives each notice, possibly more than once.
+	HandleNotice func(now timeline.Instant, notice *wire.Notice)
 
 	host          *Host
 	route         link.ClassRoute
@@ -156,6 +158,11 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		var answer class.Answer
 		if answer, err = class.DecodeAnswer(chunk.Body); err == nil {
 			u.owner.HandleAnswer(now, &answer)
+		}
+	case wire.ChunkNotice:
+		var notice wire.Notice
+		if notice, err = wire.DecodeNotice(chunk.Body); err == nil && u.HandleNotice != nil {
+			u.HandleNotice(now, &notice)
 		}
 	case wire.ChunkHeartbeat:
 		if source.demand.Active && chunk.Heartbeat.Time > u.heartbeatTime {

@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	testRoute     = link.ClassRoute{ID: 42, Shard: 1, Cores: [2]link.NodeID{3, 4}}
+	testRoute     = link.ClassRoute{ID: 42, Shard: 1, Cores: link.Cores{3, 4}}
 	serverAddress = link.Address{Node: serverNode}
 	loopbackAny   = netip.MustParseAddrPort("127.0.0.1:0")
 )

@@ -63,6 +63,8 @@ const (
 	ChunkRequest
 	ChunkAnswer
 	ChunkSnapshot
+	// ChunkNotice carries a Notice from a node to a person.
+	ChunkNotice ChunkKind = 24
 	// ChunkFrame stands for every first byte of a frame. Only audio frames travel as chunks.
 	ChunkFrame ChunkKind = frameMarker
 )
@@ -101,7 +103,7 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Subscription = readSubscription(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
-	case ChunkEvent, ChunkRequest, ChunkAnswer:
+	case ChunkEvent, ChunkRequest, ChunkAnswer, ChunkNotice:
 		chunk.Body = r.ReadBytes(MaxBodySize)
 	case ChunkSnapshot:
 		chunk.Fragment = readSnapshotFragment(r)

@@ -15,7 +15,7 @@ import (
 
 const sendInterval = 20 * time.Millisecond
 
-var testRoute = link.ClassRoute{ID: 7, Cores: [2]link.NodeID{1}}
+var testRoute = link.ClassRoute{ID: 7, Cores: link.Cores{1}}
 
 // echoMachine returns what arrives on accepted connections. If target is set, it also dials target
 // and sends its local time every sendInterval.

@@ -21,7 +21,7 @@ interface Exports {
   memory: WebAssembly.Memory;
   _initialize(): void;
   reserveInput(size: number): number;
-  setClass(id: number, shard: number, primaryCore: number, secondaryCore: number, startUnixSeconds: number): void;
+  setClass(id: number, shard: number, primaryCore: number, secondaryCore: number, spareCore: number, startUnixSeconds: number): void;
   setPerson(isTeacher: boolean, session: bigint, ...userAndName: [...Span, ...Span]): void;
   addRelay(node: number): void;
   start(layerCount: number, students: boolean, verifySyntheticFrames: boolean): void;
@@ -103,7 +103,7 @@ export class Participant {
     const wasm = instance.exports as unknown as Exports;
     this.#exports = wasm;
     wasm._initialize();
-    wasm.setClass(config.classId, config.shard, config.cores[0] ?? 0, config.cores[1] ?? 0, config.startUnixSeconds);
+    wasm.setClass(config.classId, config.shard, config.cores[0] ?? 0, config.cores[1] ?? 0, config.cores[2] ?? 0, config.startUnixSeconds);
     wasm.setPerson(config.isTeacher, BigInt(config.session), ...this.#writeTextPair(config.user, config.name));
     for (const node of config.relays) wasm.addRelay(node);
     wasm.start(config.video.layerCount, config.video.students, config.verifySyntheticFrames);

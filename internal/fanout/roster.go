@@ -1,0 +1,185 @@
+package fanout
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/presence"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// dismissalLinger is the time in which a dismissal is repeated before its connection closes.
+	dismissalLinger = 3 * time.Second
+	// announceDelay gathers the announcements of a wave of joins into few messages.
+	announceDelay = 50 * time.Millisecond
+)
+
+// Admission connects a Server's people to the rest of the cluster. Both fields are optional.
+type Admission struct {
+	// Mesh carries announcements to the cores. A core has none, since every student also uses a relay.
+	Mesh link.Mesh
+	// Renew returns a fresh ticket and relay list for a person.
+	Renew func(identity *link.Identity) []wire.Notice
+}
+
+// roster is a channel's share of admission.
+type roster struct {
+	// exclusions follows the newest event, not the delayed state from which snapshots are made.
+	exclusions class.Exclusions
+	// unenforced holds the students whose exclusion has changed since the last updateRoster.
+	unenforced []class.UserID
+	// announcement is sent to cores at announceAt, if it is not empty.
+	announcement []byte
+	announceAt   timeline.Instant
+	cores        link.Cores
+	id           class.ID
+}
+
+// AddEvent is Buffer.AddEvent that also notes removals and bans.
+func (c *Channel) AddEvent(now timeline.Instant, event *class.Event) {
+	c.Buffer.AddEvent(now, event)
+	if event.Kind.IsExclusion() {
+		c.roster.exclusions.Apply(event)
+		c.roster.unenforced = append(c.roster.unenforced, event.User)
+	}
+}
+
+// SetSnapshot is Buffer.SetSnapshot that also notes removals and bans.
+func (c *Channel) SetSnapshot(snapshot []byte) error {
+	err := c.Buffer.SetSnapshot(snapshot)
+	if err == nil {
+		c.roster.exclusions = maps.Clone(c.events.state.Exclusions)
+		c.roster.unenforced = slices.Sorted(maps.Keys(c.roster.exclusions))
+	}
+	return err
+}
+
+// admitPerson lists a new connection, and dismisses it or the person's older sessions.
+func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
+	subscriber.reviewAt = timeline.Never
+	if subscriber.Identity.Role == link.RoleNode {
+		return
+	}
+	person, route := presence.GetPerson(&subscriber.Identity), &subscriber.Identity.Class
+	subscriber.channel.roster.id, subscriber.channel.roster.cores = route.ID, route.Cores
+	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
+	s.people[person] = append(s.people[person], subscriber)
+	s.enforceExclusion(now, subscriber)
+	newest := uint64(0)
+	for _, other := range s.people[person] {
+		newest = max(newest, other.Identity.Session)
+	}
+	s.dismissOlderSessions(now, person, newest)
+	s.announceSession(now, subscriber)
+}
+
+func (s *Server) removePerson(subscriber *Subscriber) {
+	person := presence.GetPerson(&subscriber.Identity)
+	if rest := slices.DeleteFunc(s.people[person], func(other *Subscriber) bool { return other == subscriber }); len(rest) > 0 {
+		s.people[person] = rest
+	} else {
+		delete(s.people, person)
+	}
+}
+
+// HandleMessage reports whether message is a core's list of newest sessions, and if so dismisses older ones.
+func (s *Server) HandleMessage(now timeline.Instant, message []byte) bool {
+	return presence.ReadSessions(message, func(person presence.Person, session uint64) { s.dismissOlderSessions(now, person, session) })
+}
+
+func (s *Server) dismissOlderSessions(now timeline.Instant, person presence.Person, newest uint64) {
+	for _, subscriber := range s.people[person] {
+		if subscriber.Identity.Session < newest {
+			s.dismissSubscriber(now, subscriber, wire.DismissalReplaced)
+		}
+	}
+}
+
+func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) {
+	channel := subscriber.channel
+	exclusion, isListed := channel.roster.exclusions[subscriber.Identity.User]
+	switch {
+	case !isListed || subscriber.Identity.Role != link.RoleStudent:
+	case exclusion.IsBan:
+		s.dismissSubscriber(now, subscriber, wire.DismissalBanned)
+	case channel.clock.IsSet() && exclusion.IsActive(channel.clock.GetClassTime(now)):
+		s.dismissSubscriber(now, subscriber, wire.DismissalRemoved)
+	}
+}
+
+// dismissSubscriber ends a connection's media and requests at once, and closes it after the notice.
+func (s *Server) dismissSubscriber(now timeline.Instant, subscriber *Subscriber, reason wire.Dismissal) {
+	if subscriber.isDismissed {
+		return
+	}
+	s.host.Stats.DismissedConnections++
+	subscriber.isDismissed, subscriber.reviewAt = true, now.Add(dismissalLinger)
+	subscriber.applySubscription(now)
+	subscriber.Session.QueueChunk(stream.LaneMessages, wire.AppendNotice(nil, &wire.Notice{Dismissal: reason}), stream.OriginControl)
+	s.Wake(now, subscriber)
+}
+
+func (s *Server) announceSession(now timeline.Instant, subscriber *Subscriber) {
+	if s.Admission.Mesh == nil || subscriber.isDismissed {
+		return
+	}
+	r := &subscriber.channel.roster
+	if len(r.announcement) == 0 {
+		r.announceAt = now.Add(announceDelay)
+	}
+	r.announcement = presence.AppendSession(r.announcement, presence.GetPerson(&subscriber.Identity), subscriber.Identity.Session)
+}
+
+// Renew queues a fresh ticket and relay list for a person who has not been dismissed.
+func (s *Server) Renew(subscriber *Subscriber) {
+	if s.Admission.Renew == nil || subscriber.isDismissed {
+		return
+	}
+	for _, notice := range s.Admission.Renew(&subscriber.Identity) {
+		subscriber.Session.QueueChunk(stream.LaneMessages, wire.AppendNotice(nil, &notice), stream.OriginBulk)
+	}
+}
+
+// reviewAdmission does a person's periodic work, and reports whether the connection may stay open.
+func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) bool {
+	if now < subscriber.reviewAt {
+		return true
+	}
+	if subscriber.isDismissed {
+		return false
+	}
+	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
+	s.announceSession(now, subscriber)
+	if subscriber.Feed.IsActive() {
+		s.Renew(subscriber)
+	}
+	return true
+}
+
+// updateRoster needs no deadline of its own, because heartbeats and pings advance every class.
+func (s *Server) updateRoster(now timeline.Instant, channel *Channel) {
+	r := &channel.roster
+	for _, user := range r.unenforced {
+		for _, subscriber := range s.people[presence.Person{Class: r.id, Role: link.RoleStudent, User: user}] {
+			s.enforceExclusion(now, subscriber)
+		}
+	}
+	// A removal is judged on the class clock, which a new relay can learn after its snapshot.
+	if channel.clock.IsSet() {
+		r.unenforced = nil
+	}
+	if len(r.announcement) > 0 && now >= r.announceAt {
+		for _, core := range r.cores {
+			if core != 0 {
+				s.Admission.Mesh.Send(link.Address{Node: core}, slices.Clone(r.announcement))
+			}
+		}
+		r.announcement = nil
+	}
+}

@@ -1,0 +1,45 @@
+package floor
+
+import "zuhra.academy/classroom/internal/class"
+
+var exclusionEvents = map[class.RequestKind]class.EventKind{
+	class.RequestRemove: class.EventRemove, class.RequestBan: class.EventBan, class.RequestUnban: class.EventUnban,
+}
+
+// startExclusion frees the student's slot and lowers the hand, and returns the event that must follow.
+// That event is zero if the request's postcondition already holds.
+func (c *classState) startExclusion(request *class.Request, output Output) (class.Event, class.Refusal) {
+	event := class.Event{Kind: exclusionEvents[request.Kind], User: request.User}
+	current, isListed := c.head.Exclusions[request.User]
+	switch {
+	case request.Kind == class.RequestUnban && isListed:
+		return event, 0
+	case request.Kind == class.RequestUnban || current.IsBan:
+		return class.Event{}, 0
+	case !isListed && len(c.head.Exclusions) >= class.MaxExclusionCount:
+		return class.Event{}, class.RefusalInvalid
+	}
+	if slot, isOnStage := c.head.Stage.FindUser(request.User); isOnStage {
+		c.appendEvent(c.newRelease(slot, class.ReleaseDemoted), nil, output)
+	}
+	if student := c.members[request.User]; student != nil {
+		c.lowerHand(student)
+	}
+	return event, 0
+}
+
+// applyNodeExclusion carries out a request of the HTTP API. It is answered before its event has a
+// stamp, because a class that nobody attends has no core to give it one.
+func (c *classState) applyNodeExclusion(request *class.Request, output Output) class.Answer {
+	if c.head.Ended {
+		return newRefusal(class.RefusalClassEnded)
+	}
+	event, refusal := c.startExclusion(request, output)
+	if refusal != 0 {
+		return newRefusal(refusal)
+	}
+	if event.Kind != 0 {
+		c.appendEvent(event, nil, output)
+	}
+	return class.Answer{Outcome: class.OutcomeAccepted}
+}
