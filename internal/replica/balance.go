@@ -76,8 +76,7 @@ func (e *election) observeRejection(now timeline.Instant, rejection *raftpb.Mess
 		return
 	}
 	if successor == raft.None {
-		// A response from the next term is Raft's only public way to make a leader step down.
-		g.requireSuccess(g.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: rejection.From, Term: new(rejection.GetTerm() + 1)}))
+		g.advanceTerm(rejection.GetTerm() + 1)
 	} else if g.raft.BasicStatus().LeadTransferee == raft.None {
 		g.raft.TransferLeader(successor)
 	}

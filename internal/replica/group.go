@@ -142,6 +142,14 @@ func (g *group) installSnapshot(snapshot *raftpb.Snapshot) error {
 	return g.log.ApplySnapshot(snapshot)
 }
 
+// advanceTerm makes the replica a follower in term, if that is later than its own. A peer's response from
+// that term is Raft's only public way to do so.
+func (g *group) advanceTerm(term uint64) {
+	if term > g.raft.BasicStatus().GetTerm() {
+		g.requireSuccess(g.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(g.peers[0])), Term: &term}))
+	}
+}
+
 func (g *group) getDurablePosition() logPosition {
 	index, err := g.log.LastIndex()
 	g.requireSuccess(err)
@@ -196,6 +204,10 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 		return false
 	}
 	if !g.recovery.isAdmitted {
+		return true
+	}
+	if g.mayHaveDiverged(message) {
+		g.node.resetGroup(now, g, message.GetTerm())
 		return true
 	}
 	switch message.GetType() {

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	queryInterval = 50 * time.Millisecond
+	queryInterval      = 50 * time.Millisecond
+	maxUnansweredCount = 20
 	// markerInterval is the least time between two markers for one incarnation of a peer.
 	markerInterval = 250 * time.Millisecond
 	// forceLifetime is how long an operator's override lasts, and forceDelay how long it first waits
@@ -52,6 +53,8 @@ type recoveryReport struct {
 	HasLostData bool          `cbor:"6,keyasint,omitempty"`
 	// IsForced passes an operator's override on to the other replicas.
 	IsForced bool `cbor:"7,keyasint,omitempty"`
+	// HasQuorum is set by a leader that can commit a marker, which makes an override unnecessary.
+	HasQuorum bool `cbor:"8,keyasint,omitempty"`
 }
 
 // recovery makes a restart safe whatever the disk holds. An old disk looks healthy, so after every start
@@ -79,8 +82,10 @@ type recovery struct {
 	round        uint64
 	incarnations map[link.NodeID]uint64
 	reports      map[link.NodeID]*recoveryReport
-	nextQuery    timeline.Instant
-	logAt        timeline.Instant
+	// unansweredCounts holds the number of queries since each peer's last report, for the status.
+	unansweredCounts map[link.NodeID]int
+	nextQuery        timeline.Instant
+	logAt            timeline.Instant
 
 	// commandedUntil is set on the node that got the operator's command, and the others on every replica.
 	commandedUntil, forcedFrom, forcedUntil timeline.Instant
@@ -97,7 +102,7 @@ type proposedMarker struct {
 func newRecovery(g *group) recovery {
 	return recovery{
 		group: g, incarnations: make(map[link.NodeID]uint64), reports: make(map[link.NodeID]*recoveryReport),
-		markers: make(map[link.NodeID]proposedMarker),
+		markers: make(map[link.NodeID]proposedMarker), unansweredCounts: make(map[link.NodeID]int),
 	}
 }
 
@@ -134,6 +139,7 @@ func (r *recovery) runTimers(now timeline.Instant) timeline.Instant {
 }
 
 func (r *recovery) sendQuery(peer link.NodeID) {
+	r.unansweredCounts[peer]++
 	r.group.sendMessage(peer, floor.MessageRecoveryQuery, &recoveryQuery{Incarnation: r.group.node.incarnation, Round: r.round})
 }
 
@@ -142,7 +148,7 @@ func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recover
 	g := r.group
 	return &recoveryReport{
 		Query: query, Incarnation: g.node.incarnation, Term: g.hardState.GetTerm(), Position: g.lastPosition,
-		HasLostData: r.hasLostData, IsForced: now < r.commandedUntil,
+		HasLostData: r.hasLostData, IsForced: now < r.commandedUntil, HasQuorum: g.election.hasQuorum(now),
 	}
 }
 
@@ -178,6 +184,7 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 	if r.isCaughtUp || report.Query.Incarnation != r.group.node.incarnation {
 		return
 	}
+	r.unansweredCounts[peer] = 0
 	if report.IsForced {
 		r.startOverride(now)
 	}
@@ -211,7 +218,11 @@ func (r *recovery) startOverride(now timeline.Instant) {
 func (r *recovery) evaluateReports(now timeline.Instant) {
 	g := r.group
 	isForced, minority := now >= r.forcedFrom && now < r.forcedUntil, (len(g.replicas)-1)/2
-	if missingCount := len(g.peers) - len(r.reports); missingCount > 0 && (!isForced || missingCount > minority) {
+	for _, report := range r.reports {
+		isForced = isForced && !report.HasQuorum
+	}
+	missingCount := len(g.peers) - len(r.reports)
+	if missingCount > 0 && (!isForced || missingCount > minority) {
 		return
 	}
 	reports := []*recoveryReport{r.newReport(now, recoveryQuery{})}
@@ -231,11 +242,25 @@ func (r *recovery) evaluateReports(now timeline.Instant) {
 	r.isMajorityLost = lostCount > minority && !isForced
 	switch {
 	case r.isMajorityLost:
+	case missingCount > 0 || lostCount > minority:
+		r.applyOverride(now, max(term, getEpochStart(newest.Term)+epochTermCount), newest)
 	case !r.isAdmitted:
 		r.admitReplica(now, term, newest)
 	case comparePositions(newest, r.required) < 0:
 		// The required entry was never committed, and its last holder has lost it.
 		r.required = newest
+	}
+}
+
+// applyOverride moves the replica to term, which is in a later epoch than every reported log.
+func (r *recovery) applyOverride(now timeline.Instant, term uint64, required logPosition) {
+	g := r.group
+	switch {
+	case !r.isAdmitted:
+		r.admitReplica(now, term, required)
+	case comparePositions(required, r.required) < 0:
+		r.required = required
+		g.advanceTerm(term)
 	}
 }
 
@@ -256,6 +281,9 @@ func (r *recovery) canSupport(position logPosition) bool {
 	return r.isCaughtUp || (r.isAdmitted && comparePositions(position, r.required) >= 0)
 }
 
+// listMissingPeers returns the peers without a report, or without a recent one.
 func (r *recovery) listMissingPeers() []link.NodeID {
-	return slices.DeleteFunc(slices.Clone(r.group.peers), func(peer link.NodeID) bool { return r.reports[peer] != nil })
+	return slices.DeleteFunc(slices.Clone(r.group.peers), func(peer link.NodeID) bool {
+		return r.reports[peer] != nil && r.unansweredCounts[peer] <= maxUnansweredCount
+	})
 }

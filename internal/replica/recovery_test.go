@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -112,8 +113,9 @@ func TestOverrideEndsWaitForLastMember(t *testing.T) {
 		t.Fatalf("an override of a minority has led to status %+v", status)
 	}
 	c.forceRecovery(2)
-	if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 2 {
-		t.Errorf("the next stroke has index %d", index)
+	groups := slices.Clone(c.nodes[3].groups)
+	if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 2 || !slices.Equal(groups, c.nodes[3].groups) {
+		t.Errorf("the next stroke has index %d, or node 3 has discarded its state", index)
 	}
 	c.startNode(1)
 	c.startNode(5)
@@ -167,4 +169,64 @@ func TestFullDisks(t *testing.T) {
 			c.requireEqualReplicas()
 		})
 	}
+}
+
+// TestReplicaAheadOfOverrideRejoins loses an acknowledged stroke through an override. Its only holder then
+// returns, and must adopt the group's history.
+func TestReplicaAheadOfOverrideRejoins(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		for _, snapshotLogSize := range []int{0, 1} {
+			c := newTestCluster(t, 8, 3, snapshotLogSize)
+			teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+			teacher.requireAccepted(newDraw(1))
+			c.setIsolated(3, true, true)
+			for i := range uint64(5) {
+				teacher.requireAccepted(newDraw(2 + i))
+			}
+			if isPaused {
+				c.kernel.GetNode(1).Pause()
+			} else {
+				c.killNode(1)
+			}
+			c.killNode(2)
+			c.disks[2].Wipe()
+			c.startNode(2)
+			c.setIsolated(3, false, false)
+			c.forceRecovery(2)
+			c.addPerson(link.RoleStudent, "student", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+			if isPaused {
+				c.kernel.GetNode(1).Resume()
+			} else {
+				c.startNode(1)
+			}
+			c.kernel.RunFor(time.Second)
+			c.requireEqualReplicas()
+			c.killNode(1)
+			c.startNode(1)
+			c.requireEqualReplicas()
+		}
+	}
+}
+
+func TestOverrideEndsWaitForLostEntry(t *testing.T) {
+	c := newTestCluster(t, 9, 3, 0)
+	c.killNode(2)
+	c.killNode(3)
+	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	teacher.submitRequest(newDraw(1))
+	c.kernel.RunFor(time.Second)
+	c.startNode(2)
+	c.startNode(3)
+	c.waitUntil(time.Second, "admission", func() bool {
+		return c.getShardStatus(2).State == StateCatchingUp && c.getShardStatus(3).State == StateCatchingUp
+	})
+	c.killNode(1)
+	c.kernel.RunFor(3 * time.Second)
+	if status := c.getShardStatus(2); status.DescribeState() != "waiting for its last member, node 1" {
+		t.Fatalf("status without the holder of the newest log is %q", status.DescribeState())
+	}
+	c.forceRecovery(3)
+	c.waitUntil(3*time.Second, "answer", teacher.isIdle)
+	c.startNode(1)
+	c.requireEqualReplicas()
 }

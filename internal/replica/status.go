@@ -38,13 +38,13 @@ type GroupStatus struct {
 // DescribeState returns the state as a phrase for an operator.
 func (s *GroupStatus) DescribeState() string {
 	switch {
-	case s.State == StateWaiting && len(s.WaitingFor) == 1:
+	case len(s.WaitingFor) == 1:
 		return fmt.Sprintf("waiting for its last member, node %d", s.WaitingFor[0])
-	case s.State == StateWaiting:
+	case len(s.WaitingFor) > 1:
 		return fmt.Sprintf("waiting for a leader, or for nodes %v", s.WaitingFor)
 	case s.State == StateMajorityLost:
 		return "waiting for an operator: a majority of the replicas has lost its data"
-	case s.State == StateCatchingUp:
+	case s.State == StateCatchingUp || s.State == StateWaiting:
 		return "catching up"
 	case s.State == StateDiskStalled:
 		return "disk is full or stalled"
@@ -65,7 +65,9 @@ func (g *group) getStatus() GroupStatus {
 		status.State, status.Leader, status.IsLeader = StateDiskStalled, 0, false
 	case r.isCaughtUp:
 	case r.isAdmitted:
-		status.State = StateCatchingUp
+		if status.State = StateCatchingUp; status.Leader == 0 {
+			status.WaitingFor = r.listMissingPeers()
+		}
 	case r.isMajorityLost:
 		status.State = StateMajorityLost
 	default:

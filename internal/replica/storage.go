@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -166,6 +167,14 @@ func (s *storage) putLog(id floor.Group, log *storedLog) {
 	}
 	if log.hasLostData {
 		s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, Value: []byte{1}})
+	}
+}
+
+// deleteGroup deletes the entries and parts of a group.
+func (s *storage) deleteGroup(id floor.Group) {
+	for _, kind := range []byte{keyEntry, keyPart} {
+		end := append([]byte{kind, byte(id)}, bytes.Repeat([]byte{0xFF}, 9)...)
+		s.mutations = append(s.mutations, Mutation{Key: []byte{kind, byte(id)}, End: end})
 	}
 }
 
