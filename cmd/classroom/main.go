@@ -49,22 +49,17 @@ func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context, logger *slo
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, cluster, self, logger, c.reloadOnHangup(ctx, logger))
+	return node.Run(ctx, cluster, self, logger, c.reloadOnHangup(ctx))
 }
 
-// reloadOnHangup reads the cluster file again after each SIGHUP.
-func (c *nodeCommand) reloadOnHangup(ctx context.Context, logger *slog.Logger) <-chan *config.Cluster {
-	hangups, reloads := make(chan os.Signal, 1), make(chan *config.Cluster)
+// reloadOnHangup returns a channel that yields the loader of the cluster file after each SIGHUP.
+func (c *nodeCommand) reloadOnHangup(ctx context.Context) <-chan func() (*config.Cluster, error) {
+	hangups, reloads := make(chan os.Signal, 1), make(chan func() (*config.Cluster, error))
 	signal.Notify(hangups, syscall.SIGHUP)
 	go func() {
 		for range hangups {
-			cluster, err := config.Load(c.Config)
-			if err != nil {
-				logger.Error("cannot reload the cluster file", "error", err)
-				continue
-			}
 			select {
-			case reloads <- cluster:
+			case reloads <- func() (*config.Cluster, error) { return config.Load(c.Config) }:
 			case <-ctx.Done():
 				return
 			}

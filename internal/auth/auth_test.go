@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
@@ -34,13 +35,19 @@ func newSealer(seed byte) *TicketSealer {
 	return requireValue(NewTicketSealer(bytes.Repeat([]byte{seed}, TicketKeySize)))
 }
 
+func verifyToken(key ed25519.PublicKey, token string, now time.Time) (Claims, error) {
+	var verifier TokenVerifier
+	verifier.SetKeys(key)
+	return verifier.Verify(context.Background(), token, now)
+}
+
 func TestTokenRoundTripTruncatesNameAtRuneBoundary(t *testing.T) {
 	key := newSigningKey(1)
 	claims := Claims{Class: "physics", Role: RoleTeacher, User: "u1", Name: "a" + strings.Repeat("ز", 40), Expiry: testTime.Add(time.Hour)}
-	verified, err := VerifyToken(key.Public().(ed25519.PublicKey), requireValue(SignToken(key, claims)), testTime)
+	verified, err := verifyToken(key.Public().(ed25519.PublicKey), requireValue(SignToken(key, claims)), testTime)
 	claims.Name = "a" + strings.Repeat("ز", 29)
 	if err != nil || verified != claims || !utf8.ValidString(verified.Name) {
-		t.Errorf("VerifyToken = %+v, %v, expected %+v", verified, err, claims)
+		t.Errorf("claims = %+v, %v, expected %+v", verified, err, claims)
 	}
 }
 
@@ -55,7 +62,7 @@ func TestVerifyTokenRefusesInvalidTokens(t *testing.T) {
 		return requireValue(jwt.NewWithClaims(method, claims).SignedString(key))
 	}
 	changeClaim := func(name string, value any) string { return signClaims(jwt.SigningMethodEdDSA, key, name, value) }
-	if claims, err := VerifyToken(publicKey, changeClaim("name", nil), testTime); err != nil || claims.Name != "u1" {
+	if claims, err := verifyToken(publicKey, changeClaim("name", nil), testTime); err != nil || claims.Name != "u1" {
 		t.Fatalf("valid token without a name: claims = %+v, error = %v", claims, err)
 	}
 	for _, test := range []struct{ name, token, expected string }{
@@ -70,7 +77,7 @@ func TestVerifyTokenRefusesInvalidTokens(t *testing.T) {
 		{"no user", changeClaim("sub", nil), "has 0 bytes"},
 		{"long user", changeClaim("sub", strings.Repeat("x", 49)), "has 49 bytes"},
 	} {
-		if _, err := VerifyToken(publicKey, test.token, testTime); err == nil || !strings.Contains(err.Error(), test.expected) {
+		if _, err := verifyToken(publicKey, test.token, testTime); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error = %v, expected it to contain %q", test.name, err, test.expected)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -21,7 +23,8 @@ const (
 	MaxTicketLength = 255
 	// TicketKeySize is the size of the cluster's ticket key.
 	TicketKeySize = 32
-	// TicketLifetime outlasts a lesson, so a client reconnects after its token has expired.
+	// TicketLifetime outlasts a lesson, so a client reconnects after its token has expired. Nodes
+	// renew the ticket of a connected client every minute.
 	TicketLifetime = 12 * time.Hour
 
 	fingerprintPrefixSize = 16
@@ -34,6 +37,9 @@ var (
 	ErrTicketInvalid = errors.New("ticket is malformed or was not sealed with the cluster's ticket key")
 	ErrTicketExpired = errors.New("ticket has expired")
 )
+
+// ErrTicketKeyID reports two ticket keys that tickets could not tell apart.
+var ErrTicketKeyID = errors.New("two ticket keys have the same one-byte ID; replace the newer")
 
 // ticketEncoding uses only characters that are valid in an ICE username fragment.
 var ticketEncoding = base64.RawStdEncoding.Strict()
@@ -67,32 +73,65 @@ type ticketHeader struct {
 	UserSize          uint8
 }
 
-// TicketSealer seals and opens tickets with one key. It is safe for concurrent use.
+// TicketSealer seals tickets with its first key and opens them with any. It is safe for concurrent use.
 type TicketSealer struct {
-	// keyID starts every ticket, so that a node with several keys can select one without trial decryption.
-	keyID       byte
+	keys atomic.Pointer[[]ticketKey]
+}
+
+type ticketKey struct {
+	// id starts every ticket, and selects its key without trial decryption.
+	id          byte
 	aead        cipher.AEAD
 	passwordKey []byte
 }
 
-// NewTicketSealer returns a sealer for key, which has TicketKeySize bytes.
-func NewTicketSealer(key []byte) (*TicketSealer, error) {
+// NewTicketSealer returns a sealer for one or more keys of TicketKeySize bytes.
+func NewTicketSealer(keys ...[]byte) (*TicketSealer, error) {
+	var derivedKeys []ticketKey
+	for _, key := range keys {
+		derived, err := deriveTicketKey(key)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(derivedKeys, func(other ticketKey) bool { return other.id == derived.id }) {
+			return nil, ErrTicketKeyID
+		}
+		derivedKeys = append(derivedKeys, derived)
+	}
+	if len(derivedKeys) == 0 {
+		return nil, errors.New("expected at least one ticket key")
+	}
+	sealer := &TicketSealer{}
+	sealer.keys.Store(&derivedKeys)
+	return sealer, nil
+}
+
+func deriveTicketKey(key []byte) (ticketKey, error) {
 	if len(key) != TicketKeySize {
-		return nil, fmt.Errorf("ticket key has %d bytes, expected %d", len(key), TicketKeySize)
+		return ticketKey{}, fmt.Errorf("ticket key has %d bytes, expected %d", len(key), TicketKeySize)
 	}
 	derived, err := hkdf.Key(sha256.New, key, nil, "classroom ticket", 32+32+1)
 	if err != nil {
-		return nil, err
+		return ticketKey{}, err
 	}
 	block, err := aes.NewCipher(derived[:32])
 	if err != nil {
-		return nil, err
+		return ticketKey{}, err
 	}
 	aead, err := cipher.NewGCMWithRandomNonce(block)
-	if err != nil {
-		return nil, err
+	return ticketKey{aead: aead, passwordKey: derived[32:64], id: derived[64]}, err
+}
+
+// AdoptKeys replaces the keys of s with those of other.
+func (s *TicketSealer) AdoptKeys(other *TicketSealer) { s.keys.Store(other.keys.Load()) }
+
+// findKey returns the key that the first byte of sealed names, or else the sealing key, which cannot open it.
+func (s *TicketSealer) findKey(sealed string) *ticketKey {
+	keys := *s.keys.Load()
+	if start, err := ticketEncoding.DecodeString(sealed[:min(4, len(sealed))]); err == nil && len(start) > 0 {
+		return &keys[max(0, slices.IndexFunc(keys, func(key ticketKey) bool { return key.id == start[0] }))]
 	}
-	return &TicketSealer{aead: aead, passwordKey: derived[32:64], keyID: derived[64]}, nil
+	return &keys[0]
 }
 
 // Seal encrypts ticket into at most MaxTicketLength characters. It truncates an over-long name.
@@ -114,7 +153,8 @@ func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 		return "", err
 	}
 	plaintext = append(append(plaintext, identity.User...), TruncateName(identity.Name)...)
-	return ticketEncoding.EncodeToString(s.aead.Seal([]byte{s.keyID}, nil, plaintext, nil)), nil
+	key := &(*s.keys.Load())[0]
+	return ticketEncoding.EncodeToString(key.aead.Seal([]byte{key.id}, nil, plaintext, nil)), nil
 }
 
 // Open decrypts sealed. It returns ErrTicketInvalid or ErrTicketExpired on failure.
@@ -122,12 +162,13 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	if len(sealed) > MaxTicketLength {
 		return Ticket{}, ErrTicketInvalid
 	}
+	key := s.findKey(sealed)
 	ciphertext, err := ticketEncoding.DecodeString(sealed)
 	// The decoder skips line breaks; the length check leaves each ticket exactly one spelling.
-	if err != nil || len(ciphertext) == 0 || ticketEncoding.EncodedLen(len(ciphertext)) != len(sealed) || ciphertext[0] != s.keyID {
+	if err != nil || len(ciphertext) == 0 || ticketEncoding.EncodedLen(len(ciphertext)) != len(sealed) || ciphertext[0] != key.id {
 		return Ticket{}, ErrTicketInvalid
 	}
-	plaintext, err := s.aead.Open(nil, nil, ciphertext[1:], nil)
+	plaintext, err := key.aead.Open(nil, nil, ciphertext[1:], nil)
 	if err != nil {
 		return Ticket{}, ErrTicketInvalid
 	}
@@ -158,7 +199,7 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 // GetICEPassword derives the ICE password of a sealed ticket. The ticket travels in clear text, so
 // the password is what proves that a client received the ticket from a gateway.
 func (s *TicketSealer) GetICEPassword(sealed string) string {
-	mac := hmac.New(sha256.New, s.passwordKey)
+	mac := hmac.New(sha256.New, s.findKey(sealed).passwordKey)
 	mac.Write([]byte(sealed))
 	return ticketEncoding.EncodeToString(mac.Sum(nil)[:icePasswordSize])
 }

@@ -51,7 +51,7 @@ type Claims struct {
 	Class string
 	Role  Role
 	User  class.UserID
-	// Name is the display name. VerifyToken defaults it to User and truncates it to class.MaxNameSize.
+	// Name is the display name. TokenVerifier defaults it to User and truncates it to class.MaxNameSize.
 	Name   string
 	Expiry time.Time
 }
@@ -91,33 +91,6 @@ func SignToken(key ed25519.PrivateKey, claims Claims) (string, error) {
 		Role:             claims.Role,
 		Name:             claims.Name,
 	}).SignedString(key)
-}
-
-// VerifyToken checks the algorithm, signature, expiry and claims of token.
-func VerifyToken(key ed25519.PublicKey, token string, now time.Time) (Claims, error) {
-	var parsed jwtClaims
-	_, err := jwt.ParseWithClaims(token, &parsed, func(*jwt.Token) (any, error) { return key, nil },
-		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
-		jwt.WithExpirationRequired(),
-		jwt.WithLeeway(clockSkewTolerance),
-		jwt.WithTimeFunc(func() time.Time { return now }))
-	if err != nil {
-		return Claims{}, err
-	}
-	claims := Claims{
-		Class:  parsed.Class,
-		Role:   parsed.Role,
-		User:   class.UserID(parsed.Subject),
-		Name:   TruncateName(parsed.Name),
-		Expiry: parsed.ExpiresAt.Time,
-	}
-	if claims.Name == "" {
-		claims.Name = parsed.Subject
-	}
-	if err := claims.validate(); err != nil {
-		return Claims{}, err
-	}
-	return claims, nil
 }
 
 // TruncateName shortens name to at most class.MaxNameSize bytes, at a rune boundary.

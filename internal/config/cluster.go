@@ -35,8 +35,10 @@ type Cluster struct {
 	// the file they may be relative to the file's own directory; Load resolves them.
 	SecretsDirectory string `yaml:"secrets_directory"`
 	DataDirectory    string `yaml:"data_directory"`
-	Floor            Floor  `yaml:"floor"`
-	Nodes            []Node `yaml:"nodes"`
+	// Tokens names a sign-in service whose tokens gateways accept, besides those of the keys in token.pub.
+	Tokens auth.Provider `yaml:"tokens,omitzero"`
+	Floor  Floor         `yaml:"floor"`
+	Nodes  []Node        `yaml:"nodes"`
 }
 
 // Floor lists the replicas of each Raft group.
@@ -67,6 +69,12 @@ type Node struct {
 	// HTTPAddress is the TCP address of a gateway's API and web client.
 	HTTPAddress       netip.AddrPort `yaml:"http_address"`
 	HTTPListenAddress netip.AddrPort `yaml:"http_listen_address"`
+	// TLSCertificate and TLSKey are the PEM files that a gateway presents to browsers, absolute or in the
+	// secrets directory. Without them it presents its cluster certificate.
+	TLSCertificate string `yaml:"tls_certificate,omitempty"`
+	TLSKey         string `yaml:"tls_key,omitempty"`
+	// PlainHTTP turns TLS off, for a gateway behind a proxy that provides it.
+	PlainHTTP bool `yaml:"plain_http,omitempty"`
 	// DebugAddress, if set, serves readiness, metrics and profiles without authentication.
 	DebugAddress netip.AddrPort `yaml:"debug_address"`
 
@@ -95,7 +103,37 @@ func (n *Node) GetHTTPListenAddress() netip.AddrPort {
 }
 
 // GetURL returns the base URL of a gateway.
-func (n *Node) GetURL() string { return "http://" + n.HTTPAddress.String() }
+func (n *Node) GetURL() string {
+	if n.UsesTLS() {
+		return "https://" + n.HTTPAddress.String()
+	}
+	return "http://" + n.HTTPAddress.String()
+}
+
+// UsesTLS reports whether a gateway serves HTTPS. By default only one on loopback does not.
+func (n *Node) UsesTLS() bool {
+	return n.TLSCertificate != "" || !n.PlainHTTP && !n.GetHTTPListenAddress().Addr().IsLoopback()
+}
+
+// FindFixedDifference returns a field that differs from running and that only a restart can apply, or "".
+func (n *Node) FindFixedDifference(running *Node) string {
+	for _, field := range []struct {
+		name    string
+		isEqual bool
+	}{
+		{"name", n.Name == running.Name}, {"role", n.Role == running.Role}, {"region", n.Region == running.Region},
+		{"fingerprint", n.Fingerprint == running.Fingerprint}, {"worker_count", n.WorkerCount == running.WorkerCount},
+		{"control_address", n.GetControlListenAddress() == running.GetControlListenAddress()},
+		{"media_address", n.GetMediaListenAddress() == running.GetMediaListenAddress()},
+		{"http_address", n.GetHTTPListenAddress() == running.GetHTTPListenAddress()},
+		{"debug_address", n.DebugAddress == running.DebugAddress}, {"plain_http or tls_certificate", n.UsesTLS() == running.UsesTLS()},
+	} {
+		if !field.isEqual {
+			return field.name
+		}
+	}
+	return ""
+}
 
 // GetWorkerCount returns the number of a core's or relay's event loops.
 func (n *Node) GetWorkerCount() int { return max(1, n.WorkerCount) }

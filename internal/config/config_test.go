@@ -1,11 +1,13 @@
 package config
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -150,7 +152,7 @@ func TestInitializeWritesPrivateSecretsAndNeverOverwrites(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if (secrets.Tickets == nil) != (node.Role == RoleFloor) || secrets.TokenKey.Equal(signingKey.Public()) != (node.Role == RoleGateway) {
+		if (secrets.Tickets == nil) != (node.Role == RoleFloor) || slices.ContainsFunc(secrets.TokenKeys, signingKey.Public().(ed25519.PublicKey).Equal) != (node.Role == RoleGateway) {
 			t.Errorf("%s did not load exactly the keys of its role", node.Name)
 		}
 	}

@@ -20,6 +20,8 @@ import (
 // every netip.AddrPort.
 var unsetAddressPattern = regexp.MustCompile(`(?m)^ +\w+_address: ""\n`)
 
+const byteOrderMark = "\ufeff"
+
 // Load reads and validates the cluster file at path.
 func Load(path string) (*Cluster, error) {
 	data, err := os.ReadFile(path)
@@ -45,15 +47,20 @@ func (c *Cluster) Save(path string) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
-	data, err := yaml.MarshalWithOptions(c, yaml.IndentSequence(true))
+	data, err := encodeYAML(c)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, unsetAddressPattern.ReplaceAll(data, nil), 0o644)
+	return replaceFile(path, data, 0o644)
+}
+
+func encodeYAML(value any) ([]byte, error) {
+	data, err := yaml.MarshalWithOptions(value, yaml.IndentSequence(true))
+	return unsetAddressPattern.ReplaceAll(data, nil), err
 }
 
 func parseCluster(data []byte) (*Cluster, error) {
-	file, err := parser.ParseBytes([]byte(strings.TrimPrefix(string(data), "\ufeff")), 0)
+	file, err := parser.ParseBytes([]byte(strings.TrimPrefix(string(data), byteOrderMark)), 0)
 	if err != nil {
 		return nil, describeYAMLError(nil, err)
 	}

@@ -16,6 +16,8 @@ const maxReplicaCount = 5
 type Machine struct {
 	Name, Region string
 	Address      netip.Addr
+	// PublicAddress, if set, is where clients reach the machine's ports through NAT.
+	PublicAddress netip.Addr
 }
 
 // LayOutNodes returns the nodes of a cluster on machines: a relay on each machine, a gateway and a core
@@ -37,14 +39,8 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 	addNodes := func(role Role, count int) {
 		for index := range count {
 			machine := machines[index%len(machines)]
-			node := Node{
-				ID: link.NodeID(len(nodes) + 1), Name: fmt.Sprintf("%s-%d", role, index+1),
-				Role: role, Region: machine.Region, Machine: machine.Name,
-			}
-			if role == RoleRelay {
-				node.WorkerCount = relayWorkerCount
-			}
-			node.AssignAddresses(func() netip.AddrPort {
+			node := Node{ID: link.NodeID(len(nodes) + 1), Name: fmt.Sprintf("%s-%d", role, index+1), Role: role}
+			node.assignMachine(machine, relayWorkerCount, func() netip.AddrPort {
 				host := machine.Address
 				if host.IsLoopback() {
 					// All loopback addresses are one host, and share its debug addresses.
@@ -61,6 +57,21 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 	addNodes(RoleCore, max(2, len(regions)))
 	addNodes(RoleRelay, len(machines))
 	return nodes
+}
+
+func (n *Node) assignMachine(machine Machine, relayWorkerCount int, allocateAddress func() netip.AddrPort) {
+	n.Region, n.Machine = machine.Region, machine.Name
+	if n.Role == RoleRelay {
+		n.WorkerCount = relayWorkerCount
+	}
+	n.AssignAddresses(allocateAddress)
+	if machine.PublicAddress.IsValid() && n.MediaAddress.IsValid() {
+		n.PublicMediaAddress = netip.AddrPortFrom(machine.PublicAddress, n.MediaAddress.Port())
+		if machine.PublicAddress.Is6() != machine.Address.Is6() {
+			// NAT keeps the family, so the machine itself has both addresses.
+			n.MediaListenAddress = netip.AddrPortFrom(netip.IPv6Unspecified(), n.MediaAddress.Port())
+		}
+	}
 }
 
 // AssignAddresses sets the addresses that the node's role needs, and a debug address on loopback.

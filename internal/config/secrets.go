@@ -1,6 +1,8 @@
 package config
 
 import (
+	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -40,18 +42,18 @@ type Secrets struct {
 	Certificate tls.Certificate
 	// Tickets is nil on a floor node.
 	Tickets *auth.TicketSealer
-	// TokenKey verifies tokens, and is set only on a gateway.
-	TokenKey ed25519.PublicKey
+	// TokenKeys verify tokens, and PublicCertificate is presented to browsers. Only a gateway has them.
+	TokenKeys         []crypto.PublicKey
+	PublicCertificate *tls.Certificate
 }
 
 // LoadSecrets reads the files that the role of node needs, and checks that they belong together.
 func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
-	secrets := &Secrets{Authority: x509.NewCertPool()}
-	authority, err := parsePEMFile(c.getSecretPath(authorityCertificateFile), pemCertificate, x509.ParseCertificate)
+	authority, err := c.LoadAuthorityPool()
 	if err != nil {
 		return nil, err
 	}
-	secrets.Authority.AddCert(authority)
+	secrets := &Secrets{Authority: authority}
 
 	path := c.getSecretPath(node.Name + nodeFileExtension)
 	data, err := readPrivateFile(path)
@@ -72,54 +74,108 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 	}
 
 	if node.Role != RoleFloor {
-		if secrets.Tickets, err = parsePEMFile(c.getSecretPath(ticketKeyFile), pemTicketKey, auth.NewTicketSealer); err != nil {
+		path := c.getSecretPath(ticketKeyFile)
+		keys, err := readPEMFile(path, pemTicketKey)
+		if err != nil {
 			return nil, err
+		}
+		if secrets.Tickets, err = auth.NewTicketSealer(keys...); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	if node.Role == RoleGateway {
-		secrets.TokenKey, err = parsePEMFile(c.getSecretPath(tokenPublicKeyFile), pemPublicKey, requireKeyType[ed25519.PublicKey](x509.ParsePKIXPublicKey))
-		if err != nil {
+		if secrets.TokenKeys, err = parsePEMFile(c.getSecretPath(tokenPublicKeyFile), pemPublicKey, parseTokenKey); err != nil {
 			return nil, err
+		}
+	}
+	if node.TLSCertificate != "" {
+		if secrets.PublicCertificate, err = loadKeyPair(c.getSecretPath(node.TLSCertificate), c.getSecretPath(node.TLSKey)); err != nil {
+			return nil, fmt.Errorf("load tls_certificate %s and tls_key %s: %w", node.TLSCertificate, node.TLSKey, err)
 		}
 	}
 	return secrets, nil
 }
 
+// LoadAuthorityPool reads the certificate to which those of the nodes chain.
+func (c *Cluster) LoadAuthorityPool() (*x509.CertPool, error) {
+	certificates, err := parsePEMFile(c.getSecretPath(authorityCertificateFile), pemCertificate, x509.ParseCertificate)
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool, err
+}
+
 // LoadTokenSigningKey reads the key that signs tokens. No node needs it.
 func (c *Cluster) LoadTokenSigningKey() (ed25519.PrivateKey, error) {
-	return parsePEMFile(c.getSecretPath(tokenSigningKeyFile), pemPrivateKey, requireKeyType[ed25519.PrivateKey](x509.ParsePKCS8PrivateKey))
-}
-
-func (c *Cluster) getSecretPath(name string) string { return filepath.Join(c.SecretsDirectory, name) }
-
-func requireKeyType[Key any](parse func([]byte) (any, error)) func([]byte) (Key, error) {
-	return func(der []byte) (Key, error) {
-		parsed, err := parse(der)
-		key, matches := parsed.(Key)
-		if err == nil && !matches {
-			err = fmt.Errorf("key has type %T, expected %T", parsed, key)
-		}
-		return key, err
+	keys, err := parsePEMFile(c.getSecretPath(tokenSigningKeyFile), pemPrivateKey, parseSigningKey)
+	if err != nil {
+		return nil, err
 	}
+	return keys[0], nil
 }
 
-func parsePEMFile[T any](path, blockType string, parse func([]byte) (T, error)) (value T, err error) {
+func (c *Cluster) getSecretPath(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(c.SecretsDirectory, name)
+}
+
+func loadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
+	chain, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return nil, err
+	}
+	key, err := readPrivateFile(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair(chain, key)
+	return &pair, err
+}
+
+func parseSigningKey(der []byte) (ed25519.PrivateKey, error) {
+	parsed, err := x509.ParsePKCS8PrivateKey(der)
+	key, isEd25519 := parsed.(ed25519.PrivateKey)
+	if err == nil && !isEd25519 {
+		err = fmt.Errorf("key has type %T, expected an Ed25519 key", parsed)
+	}
+	return key, err
+}
+
+func parseTokenKey(der []byte) (crypto.PublicKey, error) { return x509.ParsePKIXPublicKey(der) }
+
+// parsePEMFile returns at least one value, or an error.
+func parsePEMFile[T any](path, blockType string, parse func([]byte) (T, error)) ([]T, error) {
+	blocks, err := readPEMFile(path, blockType)
+	values := make([]T, len(blocks))
+	for index := 0; index < len(blocks) && err == nil; index++ {
+		if values[index], err = parse(blocks[index]); err != nil {
+			return nil, fmt.Errorf("%s: block %d: %w", path, index+1, err)
+		}
+	}
+	return values, err
+}
+
+// readPEMFile returns the content of the file's blocks, of which there is at least one.
+func readPEMFile(path, blockType string) (blocks [][]byte, err error) {
 	readFile := readPrivateFile
 	if blockType == pemCertificate || blockType == pemPublicKey {
 		readFile = os.ReadFile
 	}
 	data, err := readFile(path)
 	if err != nil {
-		return value, err
+		return nil, err
 	}
-	block, _ := pem.Decode(data)
-	if block == nil || block.Type != blockType {
-		return value, fmt.Errorf("%s: expected a PEM block of type %q", path, blockType)
+	for block, rest := pem.Decode(data); block != nil && block.Type == blockType; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block.Bytes)
 	}
-	if value, err = parse(block.Bytes); err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
+	// pem.Decode skips a damaged block, which would silently drop a key.
+	if len(blocks) == 0 || len(blocks) != bytes.Count(data, []byte("-----BEGIN")) {
+		return nil, fmt.Errorf("%s: expected a PEM block of type %q, or several, and no other or damaged one", path, blockType)
 	}
-	return value, nil
+	return blocks, nil
 }
 
 // readPrivateFile refuses a file that every user of the machine can access.
@@ -185,14 +241,9 @@ func generateSecrets(nodes []Node) (map[string][]byte, error) {
 	appendBlock(authorityCertificateFile, pemCertificate, authority.Leaf.Raw, nil)
 	appendPrivateKey(authorityKeyFile, authority.PrivateKey)
 	for index := range nodes {
-		node := &nodes[index]
-		certificate, err := auth.NewNodeCertificate(authority, node.ID, time.Now())
-		if err != nil {
+		if files[nodes[index].Name+nodeFileExtension], err = issueNodeFile(authority, &nodes[index]); err != nil {
 			return nil, err
 		}
-		node.Fingerprint = auth.GetFingerprint(certificate.Leaf.Raw)
-		appendBlock(node.Name+nodeFileExtension, pemCertificate, certificate.Leaf.Raw, nil)
-		appendPrivateKey(node.Name+nodeFileExtension, certificate.PrivateKey)
 	}
 
 	ticketKey := make([]byte, auth.TicketKeySize)

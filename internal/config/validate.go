@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"slices"
 
@@ -44,6 +45,9 @@ func (c *Cluster) Validate() error {
 	if c.DataDirectory == "" {
 		return newFieldError("data_directory", "", "the field is required")
 	}
+	if err := validateProvider(c.Tokens); err != nil {
+		return err
+	}
 	// firstUses maps each value that must be unique to the path of the field that has it.
 	firstUses := make(map[string]string)
 	for index := range c.Nodes {
@@ -65,6 +69,23 @@ func (c *Cluster) Validate() error {
 		}
 	}
 	return c.validateGroup("floor.directory", c.Floor.Directory)
+}
+
+func validateProvider(provider auth.Provider) error {
+	if provider == (auth.Provider{}) {
+		return nil
+	}
+	location, err := url.Parse(provider.KeySetURL)
+	if err != nil || location.Host == "" {
+		return newFieldError("tokens.jwks_url", provider.KeySetURL, "expected an https URL")
+	}
+	if host, _ := netip.ParseAddr(location.Hostname()); location.Scheme != "https" && (location.Scheme != "http" || !host.IsLoopback()) {
+		return newFieldError("tokens.jwks_url", provider.KeySetURL, "expected an https URL, because whoever can alter the keys can sign tokens")
+	}
+	if provider.Audience == "" {
+		return newFieldError("tokens.audience", "", "the field is required with jwks_url, to refuse the provider's tokens for other services")
+	}
+	return nil
 }
 
 func (c *Cluster) validateGroup(path string, replicas []link.NodeID) error {
@@ -111,6 +132,14 @@ func (n *Node) validate(prefix string, firstUses map[string]string) error {
 	}
 	if n.WorkerCount < 0 || n.WorkerCount > maxWorkerCount {
 		return newFieldError(prefix+"worker_count", n.WorkerCount, "expected 1 to %d", maxWorkerCount)
+	}
+	switch {
+	case n.Role != RoleGateway && (n.TLSCertificate != "" || n.TLSKey != "" || n.PlainHTTP):
+		return newFieldError(prefix+"role", n.Role, "tls_certificate, tls_key and plain_http apply only to role gateway")
+	case (n.TLSCertificate == "") != (n.TLSKey == ""):
+		return newFieldError(prefix+"tls_key", n.TLSKey, "expected both or neither of tls_certificate and tls_key")
+	case n.PlainHTTP && n.TLSCertificate != "":
+		return newFieldError(prefix+"plain_http", n.PlainHTTP, "contradicts tls_certificate")
 	}
 	if err := cmp.Or(requireUnique("id", "id", n.ID), requireUnique("name", "name", n.Name)); err != nil {
 		return err

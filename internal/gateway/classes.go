@@ -150,7 +150,7 @@ func (g *Gateway) createClass(ctx context.Context, request join.CreateClassReque
 		running = append(running, entry.GetRoute())
 	}
 	route := link.ClassRoute{StartUnixSeconds: uint32(time.Now().Unix())}
-	route.Shard, route.Cores = g.topology.PlaceClass(request.Region, running)
+	route.Shard, route.Cores = g.layout.Load().topology.PlaceClass(request.Region, running)
 	created, err := g.config.Directory.CreateClass(ctx, request.Name, route)
 	if err != nil {
 		return join.Class{}, newUnavailableError(err)

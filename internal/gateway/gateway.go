@@ -5,7 +5,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"net/http"
 	"slices"
@@ -28,7 +27,7 @@ const sessionResolution = 16 * time.Microsecond
 type Config struct {
 	Cluster   *config.Cluster
 	Self      *config.Node
-	TokenKey  ed25519.PublicKey
+	Tokens    *auth.TokenVerifier
 	Tickets   *auth.TicketSealer
 	Directory Directory
 	// Web serves every path outside the API.
@@ -44,9 +43,7 @@ type Stats struct {
 // Gateway is an http.Handler. It is safe for concurrent use.
 type Gateway struct {
 	config    Config
-	topology  *placement.Topology
-	endpoints map[link.NodeID]join.Endpoint
-	regions   []string
+	layout    atomic.Pointer[layout]
 	classes   *classCache
 	mux       *http.ServeMux
 	startedAt time.Time
@@ -64,23 +61,39 @@ type Gateway struct {
 func New(gatewayConfig Config) *Gateway {
 	g := &Gateway{
 		config:    gatewayConfig,
-		topology:  gatewayConfig.Cluster.GetTopology(),
-		endpoints: make(map[link.NodeID]join.Endpoint),
 		classes:   newClassCache(gatewayConfig.Directory),
 		startedAt: time.Now(),
+		balancer:  placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
 		creation:  make(chan struct{}, 1),
 	}
-	g.balancer = placement.NewBalancer(g.topology)
-	for _, node := range gatewayConfig.Cluster.Nodes {
-		if node.MediaAddress.IsValid() {
-			g.endpoints[node.ID] = join.Endpoint{Node: node.ID, Region: node.Region, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint}
-		}
-		if !slices.Contains(g.regions, node.Region) {
-			g.regions = append(g.regions, node.Region)
-		}
-	}
+	g.SetCluster(gatewayConfig.Cluster)
 	g.mux = g.newMux()
 	return g
+}
+
+// layout is what a gateway derives from the cluster file. It is never modified.
+type layout struct {
+	cluster   *config.Cluster
+	topology  *placement.Topology
+	endpoints map[link.NodeID]join.Endpoint
+	regions   []string
+}
+
+// SetCluster replaces Config.Cluster. Relays that stay in it keep their reported load.
+func (g *Gateway) SetCluster(cluster *config.Cluster) {
+	next := &layout{cluster: cluster, topology: cluster.GetTopology(), endpoints: make(map[link.NodeID]join.Endpoint)}
+	for _, node := range cluster.Nodes {
+		if node.MediaAddress.IsValid() {
+			next.endpoints[node.ID] = join.Endpoint{Node: node.ID, Region: node.Region, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint}
+		}
+		if !slices.Contains(next.regions, node.Region) {
+			next.regions = append(next.regions, node.Region)
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.layout.Store(next)
+	g.balancer = g.balancer.WithTopology(next.topology)
 }
 
 // Run keeps the gateway's copy of the class directory current until ctx is canceled.
@@ -108,7 +121,7 @@ func (g *Gateway) readClock() timeline.Instant {
 }
 
 func (g *Gateway) joinClass(ctx context.Context, request join.Request) (*join.Reply, error) {
-	claims, err := g.verifyToken(request.Token)
+	claims, err := g.verifyToken(ctx, request.Token)
 	if err != nil {
 		return nil, err
 	}
@@ -162,15 +175,15 @@ func (g *Gateway) assignSession(joined join.Class, role auth.Role, region string
 func (g *Gateway) getEndpoints(nodes []link.NodeID) []join.Endpoint {
 	endpoints := make([]join.Endpoint, 0, len(nodes))
 	for _, node := range nodes {
-		if endpoint, exists := g.endpoints[node]; exists {
+		if endpoint, exists := g.layout.Load().endpoints[node]; exists {
 			endpoints = append(endpoints, endpoint)
 		}
 	}
 	return endpoints
 }
 
-func (g *Gateway) verifyToken(token string) (auth.Claims, error) {
-	claims, err := auth.VerifyToken(g.config.TokenKey, token, time.Now())
+func (g *Gateway) verifyToken(ctx context.Context, token string) (auth.Claims, error) {
+	claims, err := g.config.Tokens.Verify(ctx, token, time.Now())
 	if err != nil {
 		return claims, newError(http.StatusUnauthorized, join.CodeInvalidToken, "invalid token: %s", err)
 	}
@@ -178,8 +191,8 @@ func (g *Gateway) verifyToken(token string) (auth.Claims, error) {
 }
 
 func (g *Gateway) validateRegion(region string) error {
-	if region != "" && !slices.Contains(g.regions, region) {
-		return newError(http.StatusBadRequest, join.CodeInvalidRequest, `field "region" is %q, expected one of %v`, region, g.regions)
+	if region != "" && !slices.Contains(g.layout.Load().regions, region) {
+		return newError(http.StatusBadRequest, join.CodeInvalidRequest, `field "region" is %q, expected one of %v`, region, g.layout.Load().regions)
 	}
 	return nil
 }

@@ -86,7 +86,9 @@ func newFixture(t testing.TB) *fixture {
 	}
 	secrets := requireValue(cluster.LoadSecrets(cluster.GetNode(1)))
 	f := &fixture{directory: &fakeDirectory{classes: make(map[string]join.Class)}, signingKey: requireValue(cluster.LoadTokenSigningKey())}
-	f.Gateway = New(Config{Cluster: cluster, Self: cluster.GetNode(1), TokenKey: secrets.TokenKey, Tickets: secrets.Tickets, Directory: f.directory, Web: http.NotFoundHandler()})
+	tokens := &auth.TokenVerifier{}
+	tokens.SetKeys(secrets.TokenKeys...)
+	f.Gateway = New(Config{Cluster: cluster, Self: cluster.GetNode(1), Tokens: tokens, Tickets: secrets.Tickets, Directory: f.directory, Web: http.NotFoundHandler()})
 	go f.Run(t.Context())
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)

@@ -53,7 +53,7 @@ func (g *Gateway) getHealth() join.Health {
 		Node:               g.config.Self.Name,
 		Region:             g.config.Self.Region,
 		DirectoryReachable: snapshot.classes != nil && snapshot.err == nil,
-		RelayCount:         len(g.topology.Relays),
+		RelayCount:         len(g.layout.Load().topology.Relays),
 		LiveRelayCount:     g.GetStats().LiveRelayCount,
 	}
 }
@@ -107,7 +107,7 @@ func (g *Gateway) requireAdmin(handler apiHandler) apiHandler {
 		if !strings.EqualFold(scheme, "Bearer") {
 			return nil, newError(http.StatusUnauthorized, join.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
 		}
-		claims, err := g.verifyToken(token)
+		claims, err := g.verifyToken(ctx, token)
 		if err != nil {
 			return nil, err
 		}

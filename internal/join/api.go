@@ -5,11 +5,13 @@ package join
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // Paths of the API.
@@ -88,13 +90,32 @@ func (r *Reply) GetIdentity() link.Identity {
 	}
 }
 
-// GetParticipantConfig returns the configuration of the client's state machine.
+// GetParticipantConfig returns the configuration of the client's state machine, which then writes
+// renewals to r on its goroutine.
 func (r *Reply) GetParticipantConfig(video participant.VideoPreference) participant.Config {
-	config := participant.Config{Identity: r.GetIdentity(), Video: video}
+	config := participant.Config{Identity: r.GetIdentity(), Video: video, HandleRenewal: r.applyRenewal}
 	for _, relay := range r.Relays {
 		config.Relays = append(config.Relays, relay.Node)
 	}
 	return config
+}
+
+// applyRenewal replaces the ticket, and adds or updates relays.
+func (r *Reply) applyRenewal(notice *wire.Notice) {
+	if notice.Ticket != "" {
+		r.Ticket, r.ICEPassword = notice.Ticket, notice.Password
+	}
+	for _, relay := range notice.Relays {
+		address, err := netip.ParseAddrPort(relay.Address)
+		if err != nil {
+			continue
+		}
+		index := slices.IndexFunc(r.Relays, func(known Endpoint) bool { return known.Node == relay.Node })
+		if index < 0 {
+			index, r.Relays = len(r.Relays), append(r.Relays, Endpoint{Node: relay.Node})
+		}
+		r.Relays[index].Address, r.Relays[index].Fingerprint = address, relay.Fingerprint
+	}
 }
 
 // FindEndpoint returns the listed relay or core with the ID.

@@ -68,6 +68,8 @@ type Identity struct {
 	Node NodeID
 	// Session is unique for each join, and larger for a person's later join.
 	Session uint64
+	// Certificate is the start of the fingerprint to which the ticket is bound. A renewed ticket keeps it.
+	Certificate [16]byte
 }
 
 // Address names a state machine in the cluster: a node, and a worker or service in its process.

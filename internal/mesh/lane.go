@@ -25,6 +25,7 @@ type lane struct {
 	node     link.NodeID
 	capacity int
 	wake     chan struct{}
+	stop     context.CancelFunc
 
 	mutex      sync.Mutex
 	queue      []message

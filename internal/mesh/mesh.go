@@ -7,7 +7,6 @@
 package mesh
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -19,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -59,7 +59,9 @@ type Config struct {
 	Peers       map[link.NodeID]netip.AddrPort
 	Authority   *x509.CertPool
 	Certificate tls.Certificate
-	Logger      *slog.Logger
+	// VerifyMember, if set, further checks a peer's certificate once it has chained to Authority.
+	VerifyMember func(node link.NodeID, der []byte) error
+	Logger       *slog.Logger
 }
 
 // Handler receives a message for a port of this node and takes ownership of it. It is called on one
@@ -92,8 +94,7 @@ type Mesh struct {
 	// mutex guards lanes, and orders the start of a lane's goroutine before Close waits for group.
 	mutex sync.Mutex
 	lanes map[laneKey]*lane
-	// movedPeers overrides addresses of config.Peers, and is also guarded by mutex.
-	movedPeers map[link.NodeID]netip.AddrPort
+	peers atomic.Pointer[map[link.NodeID]netip.AddrPort]
 
 	sentMessages, receivedMessages                           atomic.Uint64
 	invalidDrops, queueFullDrops, expiredDrops, handlerDrops atomic.Uint64
@@ -106,7 +107,8 @@ func Listen(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bind control address: %w", err)
 	}
-	m := &Mesh{config: config, listener: listener, lanes: make(map[laneKey]*lane), movedPeers: make(map[link.NodeID]netip.AddrPort)}
+	m := &Mesh{config: config, listener: listener, lanes: make(map[laneKey]*lane)}
+	m.peers.Store(&config.Peers)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
 }
@@ -129,17 +131,25 @@ func (m *Mesh) GetAddress() netip.AddrPort { return m.listener.Addr().(*net.TCPA
 // Connect dials node ahead of the first message, which then needs no handshake. The peer dials back.
 func (m *Mesh) Connect(node link.NodeID) { m.getLane(laneKey{node: node}) }
 
-// SetPeerAddress changes the address of a configured peer for all later dials.
-func (m *Mesh) SetPeerAddress(node link.NodeID, address netip.AddrPort) {
+// SetPeers replaces Config.Peers and retains peers. A new address applies to later dials, and the
+// connections of a node that is no longer listed end.
+func (m *Mesh) SetPeers(peers map[link.NodeID]netip.AddrPort) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.movedPeers[node] = address
+	m.peers.Store(&peers)
+	for key, l := range m.lanes {
+		if !m.isPeer(key.node) {
+			l.stop()
+			delete(m.lanes, key)
+		}
+	}
 }
 
-func (m *Mesh) getPeerAddress(node link.NodeID) netip.AddrPort {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return cmp.Or(m.movedPeers[node], m.config.Peers[node])
+func (m *Mesh) getPeerAddress(node link.NodeID) netip.AddrPort { return (*m.peers.Load())[node] }
+
+func (m *Mesh) isPeer(node link.NodeID) bool {
+	_, isListed := (*m.peers.Load())[node]
+	return isListed
 }
 
 // GetPort returns the link.Mesh of the state machine at a port of this node.
@@ -167,7 +177,7 @@ func (m *Mesh) getLane(key laneKey) *lane {
 	if l := m.lanes[key]; l != nil {
 		return l
 	}
-	if _, isKnown := m.config.Peers[key.node]; !isKnown || m.ctx.Err() != nil {
+	if !m.isPeer(key.node) || m.ctx.Err() != nil {
 		return nil
 	}
 	l := &lane{mesh: m, node: key.node, capacity: orderedQueueSize, wake: make(chan struct{}, 1)}
@@ -175,7 +185,9 @@ func (m *Mesh) getLane(key laneKey) *lane {
 		l.capacity = bulkQueueSize
 	}
 	m.lanes[key] = l
-	m.group.Go(func() { l.run(m.ctx) })
+	ctx, stop := context.WithCancel(m.ctx)
+	l.stop = stop
+	m.group.Go(func() { l.run(ctx) })
 	return l
 }
 
@@ -199,5 +211,12 @@ func (m *Mesh) newTLSConfig(serverName string) *tls.Config {
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		ServerName:             serverName,
 		SessionTicketsDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peer, err := auth.GetNodeID(state.PeerCertificates[0])
+			if err == nil && m.config.VerifyMember != nil {
+				err = m.config.VerifyMember(peer, state.PeerCertificates[0].Raw)
+			}
+			return err
+		},
 	}
 }

@@ -49,6 +49,9 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 		if err != nil {
 			return err
 		}
+		if !m.isPeer(peer) {
+			return fmt.Errorf("node %d has left the cluster file", peer)
+		}
 		if len(received.payload) == 0 {
 			continue
 		}
@@ -66,7 +69,7 @@ func (m *Mesh) authenticatePeer(connection *tls.Conn) (link.NodeID, error) {
 		return 0, err
 	}
 	peer, err := auth.GetNodeID(connection.ConnectionState().PeerCertificates[0])
-	if _, isKnown := m.config.Peers[peer]; err == nil && !isKnown {
+	if err == nil && !m.isPeer(peer) {
 		err = fmt.Errorf("node %d is not in the cluster file", peer)
 	}
 	return peer, err

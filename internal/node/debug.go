@@ -27,7 +27,9 @@ func (p *process) newDebugHandler(started role) http.Handler {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		statsCollector(started.getStats),
-		statsCollector(func(context.Context) (map[string]any, error) { return map[string]any{"mesh": p.mesh.GetStats()}, nil }),
+		statsCollector(func(context.Context) (map[string]any, error) {
+			return map[string]any{"mesh": p.mesh.GetStats(), "config": p.getConfigStats()}, nil
+		}),
 	)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

@@ -22,11 +22,11 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 	if err != nil {
 		return role{}, err
 	}
-	dataDirectory := p.cluster.GetDataDirectory(p.self)
+	dataDirectory := p.getCluster().GetDataDirectory(p.self)
 	server, err := replica.Open(replica.Config{
 		Self:      p.self.ID,
-		Shards:    p.cluster.Floor.Shards,
-		Directory: p.cluster.Floor.Directory,
+		Shards:    p.getCluster().Floor.Shards,
+		Directory: p.getCluster().Floor.Directory,
 		Logger:    p.logger,
 	}, dataDirectory, p.mesh.GetPort(0))
 	if err != nil {

@@ -27,18 +27,23 @@ const (
 const directoryQueueLength = 256
 
 func (p *process) startGateway(ctx context.Context) (role, error) {
+	p.tokens.SetKeys(p.secrets.TokenKeys...)
+	if err := p.tokens.SetProvider(ctx, p.getCluster().Tokens, p.logger); err != nil {
+		return role{}, err
+	}
 	directory := &directoryDriver{
 		client: floorclient.NewDirectory(p.getFloorConfig(), p.mesh.GetPort(directoryPort), rand.Uint64()),
 		calls:  make(chan func(timeline.Instant), directoryQueueLength),
 	}
 	server := gateway.New(gateway.Config{
-		Cluster:   p.cluster,
+		Cluster:   p.getCluster(),
 		Self:      p.self,
-		TokenKey:  p.secrets.TokenKey,
+		Tokens:    &p.tokens,
 		Tickets:   p.secrets.Tickets,
 		Directory: directory,
 		Web:       web.NewHandler(),
 	})
+	p.handleReload = server.SetCluster
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
 		if port == directoryPort {
 			return directory.deliverMessage(from, message)
@@ -62,7 +67,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 			return map[string]any{"gateway": server.GetStats()}, nil
 		},
 		getStatus: func(context.Context) (any, error) { return flattenStats(server.GetStats()), nil },
-	}, p.startHTTPServer(ctx, "HTTP", p.self.GetHTTPListenAddress(), server)
+	}, p.startHTTPServer(ctx, "HTTP", p.self.GetHTTPListenAddress(), p.getHTTPSConfig(), server)
 }
 
 // directoryDriver runs the directory client on one goroutine and implements gateway.Directory on it.

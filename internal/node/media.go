@@ -33,7 +33,7 @@ type mediaServer[Stats any] struct {
 
 func (p *process) startCore(ctx context.Context) (role, error) {
 	media, err := startMediaServer(ctx, p, func(_ link.Address, network link.Network, mesh link.Mesh) mediaMachine[core.Stats] {
-		return core.New(core.Config{Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime}, network, mesh)
+		return core.New(core.Config{Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission}, network, mesh)
 	})
 	if err != nil {
 		return role{}, err
@@ -42,13 +42,13 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 }
 
 func (p *process) startRelay(ctx context.Context) (role, error) {
-	topology := p.cluster.GetTopology()
 	media, err := startMediaServer(ctx, p, func(self link.Address, network link.Network, mesh link.Mesh) mediaMachine[relay.Stats] {
 		return relay.NewWorker(relay.Config{
 			Self:        self,
+			Renew:       p.renewAdmission,
 			WorkerCount: p.self.GetWorkerCount(),
 			Floor:       p.getFloorConfig(),
-			GetParents:  func(route link.ClassRoute) []link.NodeID { return topology.GetParents(p.self.ID, route) },
+			GetParents:  func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },
 		}, network, mesh)
 	})
 	if err != nil {
@@ -61,7 +61,7 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 // reportLoad sends the viewer count to every gateway. The count comes from the workers' event loops, so
 // a relay with a stuck worker stops reporting and gets no new viewers.
 func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats]) error {
-	gateways, port := p.cluster.GetNodes(config.RoleGateway), p.mesh.GetPort(0)
+	port := p.mesh.GetPort(0)
 	ticker := time.NewTicker(placement.ReportInterval)
 	defer ticker.Stop()
 	for {
@@ -70,7 +70,7 @@ func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats
 			for _, stats := range workers {
 				viewerCount += stats.ViewerCount
 			}
-			for _, gateway := range gateways {
+			for _, gateway := range p.getCluster().GetNodes(config.RoleGateway) {
 				port.Send(link.Address{Node: gateway.ID, Port: loadReportPort}, codec.AppendUint(nil, viewerCount))
 			}
 		}
@@ -143,6 +143,7 @@ func (p *process) openTicket(sealed string) (transport.Admission, error) {
 	if err != nil {
 		return transport.Admission{}, err
 	}
+	ticket.Identity.Certificate = ticket.Certificate
 	return transport.Admission{
 		Identity:    ticket.Identity,
 		Fingerprint: ticket.Certificate,
@@ -158,12 +159,15 @@ func (p *process) verifyNode(chain [][]byte, expected link.NodeID) error {
 	if err == nil && node != expected {
 		err = fmt.Errorf("certificate names node %d, expected %d", node, expected)
 	}
+	if err == nil {
+		err = p.verifyMember(node, chain[0])
+	}
 	return err
 }
 
 // resolveNode seals this node's own ticket for a connection to target.
 func (p *process) resolveNode(target link.Address, route link.ClassRoute) (transport.DialTarget, error) {
-	peer := p.cluster.GetNode(target.Node)
+	peer := p.getCluster().GetNode(target.Node)
 	if peer == nil || !peer.MediaAddress.IsValid() {
 		return transport.DialTarget{}, fmt.Errorf("the cluster file has no core or relay with ID %d", target.Node)
 	}

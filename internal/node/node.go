@@ -4,19 +4,21 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floorclient"
-	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/mesh"
 )
 
@@ -30,7 +32,6 @@ const (
 
 // process holds what every role has.
 type process struct {
-	cluster *config.Cluster
 	self    *config.Node
 	secrets *config.Secrets
 	logger  *slog.Logger
@@ -38,6 +39,13 @@ type process struct {
 	// tasks end when the context passed to the role's start function is canceled. The first failure
 	// cancels that context.
 	tasks *errgroup.Group
+
+	// settings, tokens and the keys of secrets.Tickets follow reloads. handleReload, if set, is called after one.
+	settings        atomic.Pointer[settings]
+	tokens          auth.TokenVerifier
+	handleReload    func(*config.Cluster)
+	reloadCount     atomic.Uint64
+	hasFailedReload atomic.Bool
 }
 
 // role is a started role as the debug server sees it. Its functions are safe for concurrent use.
@@ -51,21 +59,19 @@ type role struct {
 	floorCommands http.Handler
 }
 
-// Run runs the node self until ctx is canceled, and then returns nil, or until it fails. It takes
-// the floor nodes' addresses from each cluster file in reloads.
-func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger, reloads <-chan *config.Cluster) error {
-	p := &process{cluster: cluster, self: self, logger: logger.With("node", self.Name)}
+// Run runs the node self until ctx is canceled, and then returns nil, or until it fails. It reads
+// its files again with each function in reloads.
+func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger, reloads <-chan func() (*config.Cluster, error)) error {
+	p := &process{self: self, logger: logger.With("node", self.Name)}
 	var err error
 	if p.secrets, err = cluster.LoadSecrets(self); err != nil {
 		return fmt.Errorf("load secrets: %w", err)
 	}
-	peers := make(map[link.NodeID]netip.AddrPort)
-	for _, node := range cluster.Nodes {
-		peers[node.ID] = node.ControlAddress
-	}
+	p.settings.Store(newSettings(cluster, p.secrets))
 	p.mesh, err = mesh.Listen(mesh.Config{
 		ListenAddress: self.GetControlListenAddress(),
-		Peers:         peers,
+		Peers:         p.settings.Load().getPeers(),
+		VerifyMember:  p.verifyMember,
 		Authority:     p.secrets.Authority,
 		Certificate:   p.secrets.Certificate,
 		Logger:        p.logger,
@@ -102,7 +108,7 @@ func (p *process) startRole(ctx context.Context) error {
 		return err
 	}
 	// Every role talks to floor control, and its first request should not wait for a handshake.
-	for _, floor := range p.cluster.GetNodes(config.RoleFloor) {
+	for _, floor := range p.getCluster().GetNodes(config.RoleFloor) {
 		if floor.ID != p.self.ID {
 			p.mesh.Connect(floor.ID)
 		}
@@ -110,7 +116,7 @@ func (p *process) startRole(ctx context.Context) error {
 	if !p.self.DebugAddress.IsValid() {
 		return nil
 	}
-	return p.startHTTPServer(ctx, "debug", p.self.DebugAddress, p.newDebugHandler(started))
+	return p.startHTTPServer(ctx, "debug", p.self.DebugAddress, nil, p.newDebugHandler(started))
 }
 
 // startTask runs a function that returns when ctx is canceled, with nil or with ctx's error.
@@ -123,10 +129,13 @@ func (p *process) startTask(ctx context.Context, run func(context.Context) error
 	})
 }
 
-func (p *process) startHTTPServer(ctx context.Context, purpose string, address netip.AddrPort, handler http.Handler) error {
+func (p *process) startHTTPServer(ctx context.Context, purpose string, address netip.AddrPort, tlsConfig *tls.Config, handler http.Handler) error {
 	listener, err := net.Listen("tcp", address.String())
 	if err != nil {
 		return fmt.Errorf("bind %s address: %w", purpose, err)
+	}
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
 	}
 	server := &http.Server{
 		Handler:        handler,
@@ -134,7 +143,7 @@ func (p *process) startHTTPServer(ctx context.Context, purpose string, address n
 		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: maxHeaderSize,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ErrorLog:       slog.NewLogLogger(p.logger.Handler(), slog.LevelWarn),
+		ErrorLog:       slog.NewLogLogger(p.logger.Handler(), slog.LevelInfo),
 	}
 	p.tasks.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -155,5 +164,5 @@ func (p *process) startHTTPServer(ctx context.Context, purpose string, address n
 }
 
 func (p *process) getFloorConfig() floorclient.Config {
-	return floorclient.Config{Shards: p.cluster.Floor.Shards, Directory: p.cluster.Floor.Directory}
+	return floorclient.Config{Shards: p.getCluster().Floor.Shards, Directory: p.getCluster().Floor.Directory}
 }

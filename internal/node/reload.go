@@ -2,21 +2,130 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
+	"net/netip"
+	"reflect"
+	"time"
 
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
 )
 
-// applyReloads adopts the control addresses of the floor nodes in each reloaded cluster file.
-func (p *process) applyReloads(ctx context.Context, reloads <-chan *config.Cluster) error {
+// settings is what a reload replaces. It is never modified.
+type settings struct {
+	cluster  *config.Cluster
+	topology *placement.Topology
+	nodes    map[link.NodeID]*config.Node
+	// publicCertificate is nil unless the node is a gateway with one.
+	publicCertificate *tls.Certificate
+}
+
+// configStats shows whether the node runs with the files that the operator last gave it.
+type configStats struct {
+	Reloads uint64
+	// LastReloadFailed is 1 or 0.
+	LastReloadFailed, NodeCount int
+	// CertificateExpirySeconds is the Unix time at which the first of the node's certificates expires.
+	CertificateExpirySeconds int64
+}
+
+func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
+	s := &settings{cluster: cluster, topology: cluster.GetTopology(), nodes: make(map[link.NodeID]*config.Node), publicCertificate: secrets.PublicCertificate}
+	for index := range cluster.Nodes {
+		s.nodes[cluster.Nodes[index].ID] = &cluster.Nodes[index]
+	}
+	return s
+}
+
+func (s *settings) getPeers() map[link.NodeID]netip.AddrPort {
+	peers := make(map[link.NodeID]netip.AddrPort)
+	for id, node := range s.nodes {
+		peers[id] = node.ControlAddress
+	}
+	return peers
+}
+
+// getCluster returns the cluster file as of the last reload.
+func (p *process) getCluster() *config.Cluster { return p.settings.Load().cluster }
+
+func (p *process) getTopology() *placement.Topology { return p.settings.Load().topology }
+
+// verifyMember refuses the certificate of a node that has left the cluster file, or has been issued another.
+func (p *process) verifyMember(id link.NodeID, der []byte) error {
+	if node := p.settings.Load().nodes[id]; node == nil || node.Fingerprint != auth.GetFingerprint(der) {
+		return fmt.Errorf("the cluster file has no node %d with fingerprint %s", id, auth.GetFingerprint(der))
+	}
+	return nil
+}
+
+func (p *process) getConfigStats() configStats {
+	current := p.settings.Load()
+	stats := configStats{Reloads: p.reloadCount.Load(), NodeCount: len(current.nodes), CertificateExpirySeconds: p.secrets.Certificate.Leaf.NotAfter.Unix()}
+	if p.hasFailedReload.Load() {
+		stats.LastReloadFailed = 1
+	}
+	if current.publicCertificate != nil {
+		stats.CertificateExpirySeconds = min(stats.CertificateExpirySeconds, current.publicCertificate.Leaf.NotAfter.Unix())
+	}
+	return stats
+}
+
+// applyReloads reads the cluster file and the secrets again for each value from reloads. Invalid files
+// change nothing.
+func (p *process) applyReloads(ctx context.Context, reloads <-chan func() (*config.Cluster, error)) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case cluster := <-reloads:
-			for _, peer := range cluster.GetNodes(config.RoleFloor) {
-				p.mesh.SetPeerAddress(peer.ID, peer.ControlAddress)
+		case loadCluster := <-reloads:
+			started := time.Now()
+			cluster, err := loadCluster()
+			if err == nil {
+				err = p.applyCluster(ctx, cluster)
 			}
-			p.logger.Info("reloaded the addresses of the floor nodes")
+			p.hasFailedReload.Store(err != nil)
+			p.reloadCount.Add(1)
+			if err != nil {
+				p.logger.Error("reload failed; the previous configuration stays in use", "error", err)
+			} else {
+				p.logger.Info("configuration reloaded", "node_count", len(cluster.Nodes), "duration", time.Since(started))
+			}
 		}
 	}
+}
+
+func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) error {
+	self := cluster.GetNode(p.self.ID)
+	if self == nil {
+		return fmt.Errorf("the cluster file has no node with this node's ID %d", p.self.ID)
+	}
+	if !reflect.DeepEqual(cluster.Floor, p.getCluster().Floor) {
+		return fmt.Errorf("field floor changed from %v to %v, which a running node cannot follow", p.getCluster().Floor, cluster.Floor)
+	}
+	if field := self.FindFixedDifference(p.self); field != "" {
+		return fmt.Errorf("field %s of this node changed, which needs a restart", field)
+	}
+	secrets, err := cluster.LoadSecrets(self)
+	if err != nil {
+		return err
+	}
+	if p.self.Role == config.RoleGateway {
+		if err := p.tokens.SetProvider(ctx, cluster.Tokens, p.logger); err != nil {
+			return err
+		}
+		p.tokens.SetKeys(secrets.TokenKeys...)
+	}
+	if secrets.Tickets != nil {
+		p.secrets.Tickets.AdoptKeys(secrets.Tickets)
+	}
+	next := newSettings(cluster, secrets)
+	p.settings.Store(next)
+	p.mesh.SetPeers(next.getPeers())
+	if p.handleReload != nil {
+		p.handleReload(cluster)
+	}
+	return nil
 }

@@ -60,6 +60,17 @@ func NewBalancer(topology *Topology) *Balancer {
 	return b
 }
 
+// WithTopology returns a Balancer for topology that has b's reports of the relays in both.
+func (b *Balancer) WithTopology(topology *Topology) *Balancer {
+	next := NewBalancer(topology)
+	for _, relay := range topology.Relays {
+		if load := b.loads[relay.ID]; load != nil {
+			next.loads[relay.ID] = load
+		}
+	}
+	return next
+}
+
 // HandleReport records the number of viewers that relay serves. It ignores other nodes.
 func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, viewerCount int) {
 	load := b.loads[relay]

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// renewAdmission returns a ticket sealed with the current key, and relays from the current cluster
+// file. It needs no gateway, so renewals go on while the control plane is down.
+func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
+	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{Identity: *identity, Expiry: time.Now().Add(auth.TicketLifetime), Certificate: identity.Certificate})
+	if err != nil {
+		p.logger.Error("cannot renew a ticket", "class", identity.Class.ID, "error", err)
+		return nil
+	}
+	notices := []wire.Notice{{Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket)}}
+	if identity.Role == link.RoleTeacher {
+		return notices
+	}
+	current := p.settings.Load()
+	var relays []wire.Endpoint
+	for _, id := range current.topology.SampleRelays(p.self.Region, identity.Session, wire.MaxNoticeRelayCount) {
+		relay := current.nodes[id]
+		relays = append(relays, wire.Endpoint{Node: id, Address: relay.GetPublicMediaAddress().String(), Fingerprint: relay.Fingerprint})
+	}
+	return append(notices, wire.Notice{Relays: relays})
+}
