@@ -27,7 +27,7 @@ func connectRaw(base client, node link.NodeID) *rawClient {
 	r.process = c.AddClient(0, c.clock, r.link, r.identity)
 	r.host = r.process.AddHost(0)
 	r.upstream = stream.NewUpstream(stream.NewHost(r.host.GetNetwork()), c.route, r)
-	r.source = r.upstream.AddSource([]link.Address{{Node: node}}, stream.Policy{Delay: time.Second, IsProvisioned: true})
+	r.source = r.upstream.AddSource(link.Address{Node: node}, stream.Policy{Delay: time.Second, IsProvisioned: true})
 	r.source.SetDemand(stream.Demand{Active: true, Video: wire.AllVideo, Delay: time.Second})
 	r.host.Start(r)
 	c.waitUntil("the raw client has the class clock", 5*time.Second, r.upstream.Clock.IsSet)

@@ -13,13 +13,8 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-const (
-	// clockAdoptionTimeout is how long a core waits for its peer's clock before it starts one. The
-	// secondary waits longer, so that a new class has only the primary's.
-	clockAdoptionTimeout = time.Second
-	// idleTimeout keeps a class that has no child but the peer core.
-	idleTimeout = 30 * time.Second
-)
+// idleTimeout keeps a class that has no child on any of its cores.
+const idleTimeout = 30 * time.Second
 
 // hostedClass is one class on a core.
 type hostedClass struct {
@@ -27,10 +22,14 @@ type hostedClass struct {
 	route    link.ClassRoute
 	upstream *stream.Upstream
 	channel  *fanout.Channel
-	// peer is nil in a cluster with one core.
-	peer      *stream.Source
-	isPrimary bool
+	// peers is nil while the class is idle.
+	peers []peer
+	// rank is this core's index in route.Cores.
+	rank      int
 	createdAt timeline.Instant
+	// childClock is the most advanced class clock of a trusted child.
+	childClock    timeline.Clock
+	hasHeardChild bool
 
 	people          []*person
 	subscriberCount int
@@ -39,14 +38,16 @@ type hostedClass struct {
 	stage  class.Stage
 	grants []grant
 	slots  [class.SlotCount]slotTimers
-	// unstamped holds committed events that neither core has stamped.
+	// unstamped holds committed events that no core has stamped.
 	unstamped ring.Queue[committedEvent]
 	// nextStamp is after every stamp so far and every forwarded frame that an event can affect.
-	nextStamp      timeline.ClassTime
+	nextStamp, lastStamp timeline.ClassTime
+	// watchAt is when floor control may next be asked for final stamps.
+	watchAt        timeline.Instant
 	confirmedEvent class.EventIndex
-	// peerCompleteThrough is the class time through which this core has every stamp of its peer.
-	peerCompleteThrough timeline.ClassTime
-	heldFrames          ring.Queue[heldFrame]
+	// Each slot has its own queue, so that one speaker cannot delay another.
+	heldFrames [class.SlotCount]ring.Queue[heldFrame]
+	marks      videoMarks
 	// isIngesting is set while the merger handles a frame straight from its publisher.
 	isIngesting bool
 
@@ -56,27 +57,22 @@ type hostedClass struct {
 }
 
 func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *hostedClass {
-	h := &hostedClass{core: core, route: route, isPrimary: route.Cores[0] == core.config.Self, createdAt: now, idleSince: now}
+	h := &hostedClass{core: core, route: route, rank: slices.Index(route.Cores[:], core.config.Self), createdAt: now, idleSince: now}
 	h.upstream = stream.NewUpstream(core.host, route, h)
-	h.upstream.OwnsClock = h.isPrimary
+	h.upstream.OwnsClock = h.rank == 0
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
-	for _, node := range route.Cores {
-		if node != 0 && node != core.config.Self {
-			h.peer = h.upstream.AddSource([]link.Address{{Node: node}}, stream.Policy{IsProvisioned: true})
-			h.peer.SetDemand(stream.Demand{Active: true, Video: wire.AllVideo, Delay: stream.MaxAudioAge})
-		}
-	}
+	h.dialPeers()
 	core.floor.Watch(now, route, 0)
 	return h
 }
 
-func (h *hostedClass) isPeer(subscriber *fanout.Subscriber) bool {
-	return subscriber.Identity.Role == link.RoleNode && slices.Contains(h.route.Cores[:], subscriber.Identity.Node)
-}
-
 func (h *hostedClass) addSubscriber(now timeline.Instant, subscriber *fanout.Subscriber) {
-	if h.isPeer(subscriber) {
+	if isPeer(&subscriber.Identity) {
 		subscriber.Feed.IsLocalOnly = true
+		if h.peers == nil {
+			// Only a peer with children, or one that has just had them, dials.
+			h.idleSince = now
+		}
 		return
 	}
 	h.subscriberCount++
@@ -88,8 +84,10 @@ func (h *hostedClass) addSubscriber(now timeline.Instant, subscriber *fanout.Sub
 }
 
 func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
+	h.updatePeers(now)
 	h.startClockIfDue(now)
 	if h.upstream.Clock.IsSet() {
+		h.updateMarks(now)
 		h.stampDueEvents(now)
 		h.confirmStamps(now)
 	}
@@ -100,28 +98,6 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 	}
 	h.core.server.ServeChannel(now, h.channel)
 	return min(h.heartbeatAt, h.upstream.Advance(now))
-}
-
-// startClockIfDue starts the class clock at the class's age, so that it continues roughly where it
-// was if both cores have restarted.
-func (h *hostedClass) startClockIfDue(now timeline.Instant) {
-	if h.upstream.Clock.IsSet() {
-		return
-	}
-	timeout := clockAdoptionTimeout
-	if !h.isPrimary {
-		timeout *= 2
-	}
-	// A peer that has acknowledged a packet without reporting a clock has none.
-	hasPeerClock := h.peer != nil && (h.peer.Session == nil || !h.peer.Session.Path.HasSample() || !h.isPrimary)
-	if hasPeerClock && now.Sub(h.createdAt) < timeout {
-		return
-	}
-	// Class time starts well above 0, which stands for an unknown position.
-	const origin = timeline.ClassTime(10 * time.Second / time.Microsecond)
-	age := h.core.config.GetUnixTime(now).Sub(time.Unix(int64(h.route.StartUnixSeconds), 0))
-	start := max(origin.Add(max(age, 0)), h.nextStamp)
-	h.upstream.Clock.Adjust(now, start.Sub(timeline.ClassTime(now)))
 }
 
 func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
@@ -135,6 +111,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
 	h.nextStamp = max(h.nextStamp, classNow+1)
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),
+		TeacherCore: h.getTeacherCore(now), HasChildren: h.subscriberCount > 0,
 	})
 }
 
@@ -159,11 +136,13 @@ func (h *hostedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Sub
 }
 
 // HandleSubscription implements fanout.Owner. A core has every track whether or not a child wants it.
-func (h *hostedClass) HandleSubscription(timeline.Instant, *fanout.Subscriber, *wire.Subscription) {}
+func (h *hostedClass) HandleSubscription(now timeline.Instant, subscriber *fanout.Subscriber, _ *wire.Subscription) {
+	h.recordChildClock(now, subscriber)
+}
 
 // HandleLeave implements fanout.Owner.
 func (h *hostedClass) HandleLeave(now timeline.Instant, subscriber *fanout.Subscriber) {
-	if !h.isPeer(subscriber) {
+	if !isPeer(&subscriber.Identity) {
 		h.subscriberCount--
 		h.idleSince = now
 		h.people = slices.DeleteFunc(h.people, func(p *person) bool { return p.Subscriber == subscriber })

@@ -1,6 +1,6 @@
 // Package core is the selective forwarding unit of the stage. It admits the frames of the teacher and
 // of the six slots' holders, stamps floor control's events on the class timeline, and is the root of
-// the relay tree. Each class has two cores, which subscribe to each other.
+// the relay tree. Each class has up to three cores, which subscribe to each other.
 package core
 
 import (
@@ -137,8 +137,11 @@ func (s floorSink) HandleEvent(now timeline.Instant, id class.ID, event *class.E
 }
 
 func (s floorSink) HandleSnapshot(now timeline.Instant, id class.ID, state []byte) {
-	if hosted := s.core.findClass(id); hosted != nil && hosted.upstream.Merger.AddSnapshot(now, state) != nil {
-		s.core.host.Stats.MalformedDatagrams++
+	if hosted := s.core.findClass(id); hosted != nil {
+		hosted.marks.isStale = true
+		if hosted.upstream.Merger.AddSnapshot(now, state) != nil {
+			s.core.host.Stats.MalformedDatagrams++
+		}
 	}
 }
 
@@ -146,4 +149,12 @@ func (s floorSink) HandleHandCount(_ timeline.Instant, id class.ID, count uint32
 	if hosted := s.core.findClass(id); hosted != nil {
 		hosted.handCount = count
 	}
+}
+
+// StartDrain asks every child to move to another core. The core serves each until it has.
+func (c *Core) StartDrain(timeline.Instant) { c.host.State.IsDraining = true }
+
+// IsDrained reports whether no child but the other cores has an active subscription.
+func (c *Core) IsDrained() bool {
+	return !c.server.HasActiveSubscriber(func(identity *link.Identity) bool { return !isPeer(identity) })
 }

@@ -2,7 +2,7 @@ package core
 
 import (
 	"bytes"
-	"time"
+	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/stream"
@@ -10,12 +10,8 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-const (
-	// peerTimeout is the heartbeat age at which a core stops waiting for its peer's stamps.
-	peerTimeout = 150 * time.Millisecond
-	// maxHeldFrameCount exceeds what six speakers send in peerTimeout.
-	maxHeldFrameCount = 256
-)
+// maxHeldFrameCount exceeds what a speaker may send in peerTimeout.
+const maxHeldFrameCount = 64
 
 // heldFrame is a student's frame whose grant the peer may have ended without this core knowing yet.
 type heldFrame struct {
@@ -34,34 +30,43 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 		h.core.refusedFrames++
 		return
 	}
-	if h.heldFrames.Len() == 0 && h.knowsEventsThrough(now, frame.Capture) {
+	queue := &h.heldFrames[frame.Stream.Slot]
+	if queue.Len() == 0 && h.knowsEventsThrough(now, frame.Capture) {
 		h.forwardStudentFrame(now, frame, h.isIngesting)
 		return
 	}
-	held := h.heldFrames.Push(heldFrame{*frame, h.isIngesting})
+	held := queue.Push(heldFrame{*frame, h.isIngesting})
 	held.frame.Payload = bytes.Clone(frame.Payload)
 }
 
 // knowsEventsThrough reports whether no event can still arrive with a stamp at or before classTime.
-// The core with the teacher stamps first. The other learns it from its heartbeats, for as long as they come.
+// The core with the teacher stamps first. The others learn it from its heartbeats, for as long as they
+// come. A frame from the future waits for its time, so that it does not delay the stamps.
 func (h *hostedClass) knowsEventsThrough(now timeline.Instant, classTime timeline.ClassTime) bool {
-	return h.peer == nil || h.findTeacher() != nil || !h.peer.IsDelivering(now, peerTimeout) || classTime <= h.peerCompleteThrough
+	if classTime > h.upstream.Clock.GetClassTime(now) {
+		return !h.upstream.Clock.IsSet()
+	}
+	if h.findTeacher() != nil {
+		return true
+	}
+	if p := h.findTeacherPeer(now); p != nil {
+		return classTime <= p.completeThrough
+	}
+	return !slices.ContainsFunc(h.peers, func(p peer) bool { return p.isAlive(now) && classTime > p.completeThrough })
 }
 
 // HandleHeartbeat implements stream.UpstreamOwner. Each core sends its children its own heartbeats.
-func (h *hostedClass) HandleHeartbeat(_ timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
-	if heartbeat.EventIndex < h.upstream.Merger.GetNextEvent() {
-		h.peerCompleteThrough = heartbeat.Time
-	}
-}
+func (h *hostedClass) HandleHeartbeat(timeline.Instant, *stream.Source, *wire.Heartbeat) {}
 
 func (h *hostedClass) releaseHeldFrames(now timeline.Instant) {
-	for ; h.heldFrames.Len() > 0; h.heldFrames.Pop() {
-		held := h.heldFrames.Front()
-		if h.heldFrames.Len() < maxHeldFrameCount && !h.knowsEventsThrough(now, held.frame.Capture) {
-			return
+	for slot := range h.heldFrames {
+		for queue := &h.heldFrames[slot]; queue.Len() > 0; queue.Pop() {
+			held := queue.Front()
+			if queue.Len() < maxHeldFrameCount && !h.knowsEventsThrough(now, held.frame.Capture) {
+				break
+			}
+			h.forwardStudentFrame(now, &held.frame, held.isLocal)
 		}
-		h.forwardStudentFrame(now, &held.frame, held.isLocal)
 	}
 }
 
@@ -75,10 +80,6 @@ func (h *hostedClass) forwardStudentFrame(now timeline.Instant, frame *wire.Fram
 
 func (h *hostedClass) forwardTeacherFrame(now timeline.Instant, frame *wire.Frame) {
 	if !frame.IsAudio() {
-		// The teacher's own mark counts only for events that this core lacks.
-		if h.isIngesting && frame.EventIndex < h.upstream.Merger.GetNextEvent() {
-			frame.EventIndex = 0
-		}
 		frame.EventIndex = max(frame.EventIndex, h.channel.GetEventIndexAt(frame.Capture))
 		h.nextStamp = max(h.nextStamp, frame.Capture+1)
 	}

@@ -8,6 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/ring"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -32,6 +33,8 @@ type person struct {
 	*fanout.Subscriber
 	// accessUntil is when a student stops receiving from this core.
 	accessUntil timeline.Instant
+	heldVideo   ring.Queue[heldVideo]
+	isSilent    bool
 	uplink      uplinkMeter
 }
 
@@ -84,6 +87,7 @@ func (h *hostedClass) hasEnded(now timeline.Instant) bool {
 func (h *hostedClass) updateAccess(now timeline.Instant) {
 	for _, p := range h.people {
 		isTeacher := p.Identity.Role == link.RoleTeacher
+		p.isSilent = p.Session.GetSilence(now) > fanout.UplinkTimeout
 		if slot, isOnStage := h.stage.FindUser(p.Identity.User); isOnStage && !isTeacher {
 			p.accessUntil = now.Add(returnPeriod)
 			if h.stage[slot].Grant != 0 {
@@ -102,7 +106,8 @@ func (h *hostedClass) updateAccess(now timeline.Instant) {
 
 // releaseAbandonedSlots asks floor control to free expired invitations and the slots of lost speakers.
 func (h *hostedClass) releaseAbandonedSlots(now timeline.Instant, classNow timeline.ClassTime) {
-	if h.findTeacher() == nil && !h.isPrimary {
+	if h.findTeacher() == nil && (h.rank > 0 || !h.hasEveryPeer(now) || h.findTeacherPeer(now) != nil) {
+		// A core that is cut off from the others cannot tell who is still speaking.
 		return
 	}
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
@@ -130,10 +135,18 @@ func (h *hostedClass) HandlePublishedFrame(now timeline.Instant, subscriber *fan
 		h.core.refusedFrames++
 		return
 	}
+	publisher := h.people[slices.IndexFunc(h.people, func(p *person) bool { return p.Subscriber == subscriber })]
 	if frame.IsAudio() && age < stream.MaxAudioAge {
-		index := slices.IndexFunc(h.people, func(p *person) bool { return p.Subscriber == subscriber })
-		h.people[index].uplink.addFrame(now, frame.Capture, age)
+		publisher.uplink.addFrame(now, frame.Capture, age)
 	}
+	if frame.Stream.Slot == class.TeacherSlot && !frame.IsAudio() {
+		h.handleTeacherVideo(now, publisher, frame)
+	} else {
+		h.ingestFrame(now, frame)
+	}
+}
+
+func (h *hostedClass) ingestFrame(now timeline.Instant, frame *wire.Frame) {
 	h.isIngesting = true
 	h.upstream.Merger.AddFrame(now, frame)
 	h.isIngesting = false

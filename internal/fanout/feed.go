@@ -32,7 +32,8 @@ type Feed struct {
 	// IsPublisher excludes the subscriber's own frames, those of OwnGrant. The teacher's grant is 0.
 	IsPublisher bool
 	OwnGrant    class.EventIndex
-	// IsLocalOnly excludes frames from other nodes, so that two cores do not echo each other.
+	// IsLocalOnly excludes video from other nodes. Audio is echoed, so that it passes a broken link between
+	// two cores by way of the third.
 	IsLocalOnly bool
 
 	mode    Mode
@@ -118,7 +119,7 @@ func (f *Feed) Update(now timeline.Instant) {
 }
 
 func (f *Feed) excludes(frame *entry) bool {
-	return f.IsLocalOnly && !frame.isLocal || f.IsPublisher && frame.grant == f.OwnGrant
+	return f.IsLocalOnly && !frame.isLocal && frame.track != 0 || f.IsPublisher && frame.grant == f.OwnGrant
 }
 
 func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, lane stream.Lane) {

@@ -97,6 +97,16 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 // GetSubscriberCount returns the number of connections, standbys included.
 func (s *Server) GetSubscriberCount() int { return len(s.subscribers) }
 
+// HasActiveSubscriber reports whether any subscriber whose identity matches is being sent media.
+func (s *Server) HasActiveSubscriber(matches func(*link.Identity) bool) bool {
+	for _, subscriber := range s.subscribers {
+		if subscriber.Feed.IsActive() && matches(&subscriber.Identity) {
+			return true
+		}
+	}
+	return false
+}
+
 // HandleDatagram reports whether conn belongs to a subscriber, and if so processes datagram.
 func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) bool {
 	subscriber := s.subscribers[conn]

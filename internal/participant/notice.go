@@ -3,7 +3,6 @@ package participant
 import (
 	"slices"
 
-	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -19,19 +18,13 @@ func (p *Participant) handleNotice(_ timeline.Instant, notice *wire.Notice) {
 		return
 	}
 	p.config.HandleRenewal(notice)
-	if len(notice.Relays) == 0 {
-		return
-	}
-	var candidates []link.Address
-	for _, node := range p.config.Relays {
-		candidates = append(candidates, link.Address{Node: node})
-	}
-	for _, relay := range notice.Relays {
-		if !slices.Contains(p.config.Relays, relay.Node) {
-			candidates = append(candidates, link.Address{Node: relay.Node})
+	if relays := &p.routes.relays; len(notice.Relays) > 0 {
+		// Earlier renewals are forgotten unless they are in use, which bounds the list.
+		relays.candidates = slices.DeleteFunc(relays.candidates, func(c candidate) bool {
+			return !slices.Contains(p.config.Relays, c.node) && relays.findSource(c.node) == nil
+		})
+		for _, relay := range notice.Relays {
+			relays.addCandidate(relay.Node)
 		}
-	}
-	for _, source := range p.routes.relays {
-		source.SetCandidates(candidates)
 	}
 }

@@ -14,6 +14,9 @@ import (
 // catchUpLead is how much the delay can fall before a parent has heard of it.
 const catchUpLead = 200 * time.Millisecond
 
+// stampRetention is how long a teacher keeps stamps for its next core. Older ones are final.
+const stampRetention = 3 * time.Second
+
 // Participant is one person's client in one class. It implements link.Machine, and its driver calls
 // Advance after any other method.
 type Participant struct {
@@ -65,6 +68,10 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		return timeline.Never
 	}
 	deadline := now.Add(wire.HeartbeatInterval)
+	if p.upstream.TakeRewind() {
+		p.player.Rewind()
+		p.publisher, p.handoff.releaseStamp = nil, 0
+	}
 	p.width.Update(now, p.upstream.GetCapacity())
 	goal := p.getGoal()
 	if p.upstream.Clock.IsSet() {
@@ -159,6 +166,13 @@ func (o upstreamOwner) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 
 func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 	o.player.HandleEvent(now, event)
+	if o.isTeacher() {
+		stamps := &o.upstream.Stamps
+		*stamps = append(*stamps, event.Stamp)
+		for len(*stamps) > wire.MaxStampCount || event.Stamp.Sub((*stamps)[0]) > stampRetention {
+			*stamps = (*stamps)[1:]
+		}
+	}
 	if event.Kind != class.EventBoard {
 		o.handoff.stage.Apply(event)
 		o.handoff.findSlot(now, &o.config.Identity, event.Stamp)
@@ -167,12 +181,15 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 
 func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
 	o.player.HandleSnapshot(now, header, snapshot)
-	o.handoff.stage = header.Stage
+	o.handoff.stage, o.upstream.Stamps = header.Stage, nil
 	o.handoff.findSlot(now, &o.config.Identity, header.Stamp)
 }
 
 func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, source *stream.Source, heartbeat *wire.Heartbeat) {
 	o.handCount = heartbeat.HandCount
+	if !o.isTeacher() {
+		o.routes.followTeacher(heartbeat.TeacherCore)
+	}
 	if !o.upstream.Clock.IsSet() {
 		return
 	}

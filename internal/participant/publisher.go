@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"maps"
 	"time"
 
 	"zuhra.academy/classroom/internal/fanout"
@@ -103,14 +104,14 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 }
 
 func (b *publisher) feedCores(now timeline.Instant, r *routes) {
-	if len(r.cores) == 0 {
-		clear(b.feeds)
+	if len(b.feeds) > len(r.cores.sources) {
+		maps.DeleteFunc(b.feeds, func(source *stream.Source, _ *coreFeed) bool { return source.Session == nil })
 	}
 	if !b.hasFrame {
 		return
 	}
 	b.hasFrame = false
-	for index, source := range r.cores {
+	for index, source := range r.cores.sources {
 		if source.Session == nil {
 			continue
 		}

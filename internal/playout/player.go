@@ -63,6 +63,13 @@ func NewPlayer(output Output, self class.UserID) *Player {
 // GetPosition returns the class time being played, or 0 before playout has started.
 func (p *Player) GetPosition() timeline.ClassTime { return p.position }
 
+// Rewind restarts playout after the class clock has stepped back. It keeps the queued events.
+func (p *Player) Rewind() {
+	p.position = 0
+	clear(p.voices[:])
+	clear(p.pictures[:])
+}
+
 // HasEnded reports whether the class's last event has been applied.
 func (p *Player) HasEnded() bool { return p.hasEnded }
 

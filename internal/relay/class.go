@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -12,14 +13,8 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-const (
-	// parentCount parents send audio and events all the time, so losing one loses no frame.
-	parentCount = 2
-	// parentTimeout is the heartbeat age at which video moves to the other parent.
-	parentTimeout = 150 * time.Millisecond
-	// idleTimeout keeps a class without children, for viewers who reconnect.
-	idleTimeout = 10 * time.Second
-)
+// idleTimeout keeps a class without children, for viewers who reconnect.
+const idleTimeout = 10 * time.Second
 
 // relayedClass is a worker's part of one class's tree.
 type relayedClass struct {
@@ -27,8 +22,7 @@ type relayedClass struct {
 	id       class.ID
 	upstream *stream.Upstream
 	channel  *fanout.Channel
-	// parents[0] sends the video.
-	parents []*stream.Source
+	parents  *parentSet
 
 	subscriberCount int
 	idleSince       timeline.Instant
@@ -42,30 +36,26 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 	c.upstream = stream.NewUpstream(w.host, route, c)
 	c.channel = fanout.NewChannel(&c.upstream.Clock, c, nil)
 	home := link.Address{Node: w.config.Self.Node, Port: uint8(int(route.ID) % max(w.config.WorkerCount, 1))}
-	candidates := []link.Address{home}
-	if home == w.config.Self {
-		candidates = nil
-		for _, node := range w.config.GetParents(route) {
-			candidates = append(candidates, link.Address{Node: node})
-		}
+	if home != w.config.Self {
+		c.parents = newParentSet(c.upstream, []link.Address{home}, wire.MaxHopCount, 0)
+		return c
 	}
-	for range min(parentCount, len(candidates)) {
-		c.parents = append(c.parents, c.upstream.AddSource(candidates, stream.Policy{IsProvisioned: true}))
+	var candidates []link.Address
+	for _, node := range w.config.GetParents(route) {
+		candidates = append(candidates, link.Address{Node: node})
 	}
+	maxHopCount := uint8(2)
+	if isHub := len(candidates) > 0 && slices.Contains(route.Cores[:], candidates[0].Node); isHub {
+		maxHopCount = 1
+	}
+	c.parents = newParentSet(c.upstream, candidates, maxHopCount, 1)
 	return c
 }
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
-	if len(c.parents) == parentCount && c.parents[0].GetHeartbeatAge(now) > parentTimeout && c.parents[1].IsDelivering(now, parentTimeout/2) {
-		c.parents[0], c.parents[1] = c.parents[1], c.parents[0]
-	}
-	video := c.demand
-	for _, parent := range c.parents {
-		parent.SetDemand(stream.Demand{Active: true, Video: video, Delay: stream.MaxAudioAge})
-		video = 0
-	}
+	deadline := c.parents.updateDemand(now, c.demand)
 	c.worker.server.ServeChannel(now, c.channel)
-	return c.upstream.Advance(now)
+	return min(deadline, c.upstream.Advance(now))
 }
 
 func (c *relayedClass) closeIfIdle(now timeline.Instant) bool {
@@ -94,7 +84,10 @@ func (c *relayedClass) countDemand(subscriber *fanout.Subscriber, subscription *
 }
 
 // HandleSubscription implements fanout.Owner.
-func (c *relayedClass) HandleSubscription(_ timeline.Instant, subscriber *fanout.Subscriber, previous *wire.Subscription) {
+func (c *relayedClass) HandleSubscription(now timeline.Instant, subscriber *fanout.Subscriber, previous *wire.Subscription) {
+	if subscriber.Identity.Role == link.RoleNode {
+		c.upstream.RaiseClock(now, subscriber.Subscription.Clock)
+	}
 	c.countDemand(subscriber, previous, -1)
 	c.countDemand(subscriber, &subscriber.Subscription, 1)
 }
@@ -130,7 +123,9 @@ func (c *relayedClass) HandleSnapshot(_ timeline.Instant, _ *class.State, snapsh
 
 // HandleHeartbeat implements stream.UpstreamOwner.
 func (c *relayedClass) HandleHeartbeat(_ timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
-	c.channel.SetHeartbeat(heartbeat)
+	forwarded := *heartbeat
+	c.parents.describePath(&forwarded)
+	c.channel.SetHeartbeat(&forwarded)
 }
 
 // HandleAnswer implements stream.UpstreamOwner. Requests do not travel up the tree, so no answer comes down.

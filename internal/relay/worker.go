@@ -114,3 +114,13 @@ func (s answerSink) HandleAnswer(now timeline.Instant, origin link.ConnID, answe
 func (answerSink) HandleEvent(timeline.Instant, class.ID, *class.Event) {}
 func (answerSink) HandleSnapshot(timeline.Instant, class.ID, []byte)    {}
 func (answerSink) HandleHandCount(timeline.Instant, class.ID, uint32)   {}
+
+// StartDrain asks every child to move to another parent. The worker serves each until it has.
+func (w *Worker) StartDrain(timeline.Instant) { w.host.State.IsDraining = true }
+
+// IsDrained reports whether no child outside this process has an active subscription.
+func (w *Worker) IsDrained() bool {
+	return !w.server.HasActiveSubscriber(func(identity *link.Identity) bool {
+		return identity.Role != link.RoleNode || identity.Node != w.config.Self.Node
+	})
+}

@@ -97,7 +97,7 @@ func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, 
 	for _, id := range replicas {
 		c.startNode(id)
 	}
-	for i, id := range testRoute.Cores {
+	for i, id := range testRoute.Cores.GetNodes() {
 		c.cores[i] = c.addFrontend(id)
 		c.cores[i].isStamping = true
 		c.cores[i].watchClass(0)

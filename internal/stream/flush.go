@@ -244,7 +244,9 @@ func (w *batchWriter) writeAnnotations(annotations Annotations) {
 	if dueAt := s.acknowledger.dueAt; dueAt != 0 && (now >= dueAt || len(s.host.batch) > 0 || s.pingSize > 0) {
 		chunks = wire.AppendAck(chunks, s.acknowledger.takeAck(now, s.host))
 		if annotations.Clock != nil && annotations.Clock.IsSet() {
-			chunks = wire.AppendReport(chunks, wire.Report{ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetCapacity() / congestion.Kbps)})
+			chunks = wire.AppendReport(chunks, wire.Report{
+				ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetCapacity() / congestion.Kbps), ParentState: s.host.State,
+			})
 		}
 	}
 	if len(chunks) > 0 {

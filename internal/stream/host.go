@@ -36,6 +36,8 @@ type Stats struct {
 type Host struct {
 	Network link.Network
 	Stats   Stats
+	// State is reported to every child.
+	State wire.ParentState
 
 	batch      [][]byte
 	buffers    [][]byte

@@ -19,6 +19,14 @@ const (
 	// SilenceTimeout is the time without a datagram after which either end gives up a connection.
 	// Failover does not wait for it.
 	SilenceTimeout = 6 * time.Second
+	// An idle connection is unresponsive after idleResponseTimeout, in which eleven pings are lost. A node
+	// then dials again, because its parent may have restarted.
+	idleResponseTimeout = 2500 * time.Millisecond
+	// An active connection is pinged from activeOverdueSilence on, and is unresponsive after a round trip
+	// more than the timeout for its kind of link.
+	activeOverdueSilence = 200 * time.Millisecond
+	cleanResponseTimeout = 400 * time.Millisecond
+	lossyResponseTimeout = 1200 * time.Millisecond
 )
 
 // Demand is what the owner of a Source wants from it. See wire.Subscription.
@@ -35,29 +43,57 @@ type Source struct {
 	// Session is nil while the connection is not open.
 	Session *Session
 
-	upstream   *Upstream
-	policy     Policy
-	candidates []link.Address
-	target     link.Address
-	conn       link.ConnID
-	dialAt     timeline.Instant
+	upstream *Upstream
+	policy   Policy
+	target   link.Address
+	conn     link.ConnID
+	dialAt   timeline.Instant
+	// addedAt is the first Advance, or 0 before it.
+	addedAt timeline.Instant
+	state   wire.ParentState
 
 	demand       Demand
 	subscription wire.Subscription
 	needsFlush   bool
 	pingedAt     timeline.Instant
 	pingCount    int
+	// isBehind is set when the parent has reported a clock that this node must correct.
+	isBehind bool
 
 	heartbeat   wire.Heartbeat
 	heartbeatAt timeline.Instant
 	activeSince timeline.Instant
 }
 
-// GetTarget returns the parent that the source is connected to or dials next.
+// GetTarget returns the parent.
 func (s *Source) GetTarget() link.Address { return s.target }
 
-// SetCandidates replaces the parents among which later dials choose.
-func (s *Source) SetCandidates(candidates []link.Address) { s.candidates = candidates }
+// GetAge returns the time since the first dial.
+func (s *Source) GetAge(now timeline.Instant) time.Duration {
+	if s.addedAt == 0 {
+		return 0
+	}
+	return now.Sub(s.addedAt)
+}
+
+// GetState returns what the parent last reported on this connection.
+func (s *Source) GetState() wire.ParentState { return s.state }
+
+// GetHeartbeat returns the newest heartbeat of this connection.
+func (s *Source) GetHeartbeat() *wire.Heartbeat { return &s.heartbeat }
+
+// IsResponsive reports whether the parent answers, whether or not it has a path to a core.
+func (s *Source) IsResponsive(now timeline.Instant) bool {
+	if s.Session == nil {
+		return false
+	}
+	silence, timeout := s.Session.GetSilence(now), cleanResponseTimeout
+	if s.Session.IsLossy() || s.Session.Path.GetRoundTripTime() > cleanResponseTimeout/2 {
+		timeout = lossyResponseTimeout
+	}
+	isOverdue := s.subscription.Active && min(silence, now.Sub(s.activeSince)) > timeout+s.Session.Path.GetRoundTripTime()
+	return !isOverdue && silence < idleResponseTimeout
+}
 
 // GetDemand returns the last value passed to SetDemand.
 func (s *Source) GetDemand() Demand { return s.demand }
@@ -101,7 +137,14 @@ func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 
 func (s *Source) advance(now timeline.Instant) timeline.Instant {
 	host := s.upstream.host
-	if s.Session != nil && s.Session.GetSilence(now) > SilenceTimeout {
+	if s.addedAt == 0 {
+		s.addedAt = now
+	}
+	timeout := SilenceTimeout
+	if s.policy.IsProvisioned {
+		timeout = idleResponseTimeout
+	}
+	if s.Session != nil && s.Session.GetSilence(now) > timeout {
 		host.Network.Close(s.conn)
 		s.handleClose(now)
 	}
@@ -131,7 +174,7 @@ func (s *Source) advance(now timeline.Instant) timeline.Instant {
 
 func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 	isNew := s.demand.Active && (s.pingCount < fastPingCount || !s.upstream.Clock.IsSet())
-	if isNew || s.Session.GetSilence(now) > overdueSilence {
+	if silence := s.Session.GetSilence(now); isNew || silence > overdueSilence || s.demand.Active && silence > activeOverdueSilence {
 		return s.pingedAt.Add(fastPingInterval)
 	}
 	return s.pingedAt.Add(pingInterval)
@@ -139,7 +182,7 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 
 func (s *Source) updateSubscription(now timeline.Instant) {
 	sent := &s.subscription
-	if (Demand{sent.Active, sent.TeacherOnly, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand {
+	if (Demand{sent.Active, sent.TeacherOnly, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand && !s.isBehind {
 		return
 	}
 	lossRate := s.upstream.GetLossRate()
@@ -149,13 +192,19 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.capacityKbps,
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
 	}
+	if s.upstream.Clock.IsSet() {
+		next.Clock = s.upstream.Clock.GetClassTime(now)
+	}
+	if next.Active && !next.TeacherOnly {
+		next.Stamps = s.upstream.Stamps
+	}
 	if !s.Session.QueueChunk(LaneMessages, wire.AppendSubscription(nil, &next), OriginControl) {
 		return
 	}
 	if next.Active && !sent.Active {
 		s.activeSince = now
 	}
-	*sent, s.needsFlush = next, true
+	*sent, s.needsFlush, s.isBehind = next, true, false
 }
 
 func (s *Source) handleOpen(now timeline.Instant) {
@@ -163,11 +212,7 @@ func (s *Source) handleOpen(now timeline.Instant) {
 	s.Session, s.activeSince = &session, now
 }
 
-// handleClose schedules a dial to the next candidate that no other source uses.
+// handleClose schedules the next dial.
 func (s *Source) handleClose(now timeline.Instant) {
-	*s = Source{
-		upstream: s.upstream, policy: s.policy, candidates: s.candidates, target: s.target, demand: s.demand,
-		dialAt: now.Add(redialDelay),
-	}
-	s.target = s.upstream.chooseTarget(s)
+	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, demand: s.demand, addedAt: s.addedAt, dialAt: now.Add(redialDelay)}
 }

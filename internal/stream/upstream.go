@@ -28,6 +28,8 @@ type Upstream struct {
 	Clock  timeline.Clock
 	// OwnsClock keeps a clock that is set from following the parents. The primary core sets it.
 	OwnsClock bool
+	// Stamps is passed to every parent that becomes the source of media. See wire.Subscription.
+	Stamps []timeline.ClassTime
 	// HandleNotice, if set, receives each notice, possibly more than once.
 	HandleNotice func(now timeline.Instant, notice *wire.Notice)
 
@@ -38,6 +40,7 @@ type Upstream struct {
 	heartbeatTime timeline.ClassTime
 	lossRate      float64
 	capacityKbps  uint32
+	hasRewound    bool
 }
 
 // NewUpstream returns an Upstream without sources.
@@ -45,11 +48,10 @@ func NewUpstream(host *Host, route link.ClassRoute, owner UpstreamOwner) *Upstre
 	return &Upstream{Merger: NewMerger(owner), host: host, route: route, owner: owner}
 }
 
-// AddSource adds an inactive source that connects to the first of candidates that no other source
-// uses, and to the next ones when it fails. policy applies to what the owner sends to the parent.
-func (u *Upstream) AddSource(candidates []link.Address, policy Policy) *Source {
-	source := &Source{upstream: u, policy: policy, candidates: candidates}
-	source.target = u.chooseTarget(source)
+// AddSource adds an inactive source that dials target until it is removed. policy applies to what the
+// owner sends to the parent.
+func (u *Upstream) AddSource(target link.Address, policy Policy) *Source {
+	source := &Source{upstream: u, policy: policy, target: target}
 	u.sources = append(u.sources, source)
 	return source
 }
@@ -68,17 +70,6 @@ func (u *Upstream) Close() {
 	for len(u.sources) > 0 {
 		u.RemoveSource(u.sources[0])
 	}
-}
-
-func (u *Upstream) chooseTarget(source *Source) link.Address {
-	first := slices.Index(source.candidates, source.target) + 1
-	for offset := range source.candidates {
-		candidate := source.candidates[(first+offset)%len(source.candidates)]
-		if !slices.ContainsFunc(u.sources, func(s *Source) bool { return s != source && s.target == candidate }) {
-			return candidate
-		}
-	}
-	return source.candidates[first%len(source.candidates)]
 }
 
 func (u *Upstream) findSource(conn link.ConnID) *Source {
@@ -173,9 +164,8 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.owner.HandleHeartbeat(now, source, &chunk.Heartbeat)
 		}
 	case wire.ChunkReport:
-		if path := &source.Session.Path; path.HasSample() && (!u.Clock.IsSet() || source.demand.Active && !u.OwnsClock) {
-			u.Clock.AddMeasurement(now, path.GetPeerOffset()+chunk.Report.ClockOffset, path.GetMinRoundTripTime()/2)
-		}
+		source.state = chunk.Report.ParentState
+		u.followClock(now, source, chunk.Report.ClockOffset)
 		if source.demand.Active && source.demand.IsPrimary {
 			u.capacityKbps = chunk.Report.CapacityKbps
 		}

@@ -9,9 +9,9 @@ const (
 	uncertaintyGrowthDivisor = 1000
 	// pathAllowance admits a parent in another region, whose longer path is no less symmetric.
 	pathAllowance = 40 * time.Millisecond
-	// stepThreshold is an error that only a restarted class clock explains. Slewing it away would
+	// StepThreshold is an error that only a restarted class clock explains. Slewing it away would
 	// silence the class for minutes, so the clock steps.
-	stepThreshold = 500 * time.Millisecond
+	StepThreshold = 500 * time.Millisecond
 )
 
 // Clock maps the local clock to class time. After its first adjustment it slews toward each new
@@ -31,7 +31,7 @@ func (c *Clock) IsSet() bool { return c.isSet }
 // Adjust makes the clock converge to class time = local time + offset.
 func (c *Clock) Adjust(now Instant, offset time.Duration) {
 	c.offset = c.GetOffset(now)
-	if !c.isSet || (offset-c.offset).Abs() > stepThreshold {
+	if !c.isSet || (offset-c.offset).Abs() > StepThreshold {
 		c.offset = offset
 	}
 	c.isSet, c.adjustedAt, c.target = true, now, offset

@@ -126,17 +126,39 @@ type Report struct {
 	ClockOffset time.Duration
 	// CapacityKbps is the parent's estimate of the path to the child.
 	CapacityKbps uint32
+	ParentState
+}
+
+// ParentState is what a parent says about itself to every child, standbys included.
+type ParentState struct {
+	// IsDraining asks the child to move to another parent, because this one is about to stop.
+	IsDraining bool
+	// IsOverloaded asks the child not to move here unless it must.
+	IsOverloaded bool
 }
 
 // AppendReport appends a ChunkReport. The offset is biased by maxTime to make it unsigned.
 func AppendReport(dst []byte, report Report) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkReport)), report.ClockOffset.Microseconds()+maxTime)
-	return codec.AppendUint(dst, report.CapacityKbps)
+	return append(codec.AppendUint(dst, report.CapacityKbps), packFlags(report.IsDraining, report.IsOverloaded))
 }
 
 func readReport(r *codec.Reader) Report {
 	offset := time.Duration(int64(r.ReadUint(2*maxTime))-maxTime) * time.Microsecond
-	return Report{ClockOffset: offset, CapacityKbps: uint32(r.ReadUint(math.MaxUint32))}
+	report := Report{ClockOffset: offset, CapacityKbps: uint32(r.ReadUint(math.MaxUint32))}
+	flags := r.ReadUint(3)
+	report.IsDraining, report.IsOverloaded = flags&1 != 0, flags&2 != 0
+	return report
+}
+
+// packFlags returns a byte whose bit i is flags[i].
+func packFlags(flags ...bool) (packed byte) {
+	for index, isSet := range flags {
+		if isSet {
+			packed |= 1 << index
+		}
+	}
+	return packed
 }
 
 // Shard is one shard of an erasure-coded block, which holds whole video frames and zero padding.

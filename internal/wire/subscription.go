@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -59,7 +60,14 @@ type Subscription struct {
 	LossPercent  uint8
 	CapacityKbps uint32
 	From         Position
+	// Clock is the subscriber's class time, or 0. It restores the clock of a parent that has restarted.
+	Clock timeline.ClassTime
+	// Stamps holds the stamps of the events just before From.NextEvent. Only the teacher sends them.
+	Stamps []timeline.ClassTime
 }
+
+// MaxStampCount bounds Subscription.Stamps.
+const MaxStampCount = 128
 
 const (
 	activeFlag = 1 << iota
@@ -82,7 +90,13 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(dst, max(s.From.Audio, 0))
 	dst = codec.AppendUint(dst, s.From.NextEvent)
 	dst = codec.AppendUint(dst, s.From.Decoding)
-	return codec.AppendUint(dst, max(s.From.Video, 0))
+	dst = codec.AppendUint(dst, max(s.From.Video, 0))
+	dst = codec.AppendUint(dst, max(s.Clock, 0))
+	dst = codec.AppendUint(dst, len(s.Stamps))
+	for _, stamp := range s.Stamps {
+		dst = codec.AppendUint(dst, stamp)
+	}
+	return dst
 }
 
 func readSubscription(r *codec.Reader) Subscription {
@@ -101,7 +115,16 @@ func readSubscription(r *codec.Reader) Subscription {
 			Decoding:  VideoSet(r.ReadUint(uint64(AllVideo))),
 			Video:     readClassTime(r),
 		},
+		Clock:  readClassTime(r),
+		Stamps: readStamps(r),
 	}
+}
+
+func readStamps(r *codec.Reader) (stamps []timeline.ClassTime) {
+	for range r.ReadUint(MaxStampCount) {
+		stamps = append(stamps, readClassTime(r))
+	}
+	return stamps
 }
 
 // Heartbeat leaves a core every HeartbeatInterval. A node passes on the newest that it has, so an
@@ -113,7 +136,19 @@ type Heartbeat struct {
 	HandCount  uint32
 	// UplinkDelay is the age by which nearly all audio of the current publishers reaches the core.
 	UplinkDelay time.Duration
+	// The remaining fields describe the sender, and each hop rewrites them.
+
+	// TeacherCore is the core that has the teacher, or 0 if the sender's video does not come from it.
+	TeacherCore link.NodeID
+	// HopCount is the number of relays on the sender's video path, itself included, or MaxHopCount if
+	// it has none. It exposes loops.
+	HopCount uint8
+	// HasChildren is set by a core that serves anyone but the other cores.
+	HasChildren bool
 }
+
+// MaxHopCount is the Heartbeat.HopCount of a relay without a video path.
+const MaxHopCount = 7
 
 // HeartbeatInterval is the period of a core's heartbeats.
 const HeartbeatInterval = 20 * time.Millisecond
@@ -123,14 +158,19 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkHeartbeat)), h.Time)
 	dst = codec.AppendUint(dst, h.EventIndex)
 	dst = codec.AppendUint(dst, h.HandCount)
-	return appendMilliseconds(dst, h.UplinkDelay)
+	dst = codec.AppendUint(appendMilliseconds(dst, h.UplinkDelay), h.TeacherCore)
+	return append(dst, h.HopCount<<1|packFlags(h.HasChildren))
 }
 
 func readHeartbeat(r *codec.Reader) Heartbeat {
-	return Heartbeat{
+	heartbeat := Heartbeat{
 		Time:        readClassTime(r),
 		EventIndex:  readEventIndex(r),
 		HandCount:   uint32(r.ReadUint(math.MaxUint32)),
 		UplinkDelay: readMilliseconds(r),
+		TeacherCore: link.NodeID(r.ReadUint(math.MaxUint16)),
 	}
+	path := r.ReadUint(MaxHopCount<<1 | 1)
+	heartbeat.HopCount, heartbeat.HasChildren = uint8(path>>1), path&1 != 0
+	return heartbeat
 }

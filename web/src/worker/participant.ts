@@ -1,7 +1,7 @@
 /** A typed binding of cmd/classroom-wasm. Times are microseconds of the worker's monotonic clock. */
 
-import type { ParticipantConfig } from "../shared/messages";
-import type { AudioInput, FloorRequest, SessionEvent, VideoInput, VideoPreference } from "../shared/types";
+import type { ModuleEvent, ParticipantConfig } from "../shared/messages";
+import type { FloorRequest, VideoPreference } from "../shared/types";
 import { createWasiImports } from "./wasi";
 
 /** What the module calls. Implementations must not call back into the Participant. */
@@ -10,7 +10,24 @@ export interface Host {
   /** Takes ownership of `datagram`. */
   send(connectionId: number, datagram: ArrayBuffer): void;
   close(connectionId: number): void;
-  emit(event: SessionEvent): void;
+  emit(event: ModuleEvent): void;
+}
+
+/** One encoded frame of 20 ms from the microphone. */
+export interface AudioInput {
+  /** The time of the first sample, as `performance.now()`. */
+  captureMs: number;
+  isSilent: boolean;
+  payload: Uint8Array;
+}
+
+/** One encoded frame of one spatial layer from the camera. */
+export interface VideoInput {
+  captureMs: number;
+  layer: number;
+  isKeyframe: boolean;
+  isDiscardable: boolean;
+  payload: Uint8Array;
 }
 
 /** A pointer and a length in the module's memory. */
@@ -22,9 +39,10 @@ interface Exports {
   _initialize(): void;
   reserveInput(size: number): number;
   setClass(id: number, shard: number, primaryCore: number, secondaryCore: number, spareCore: number, startUnixSeconds: number): void;
-  setPerson(isTeacher: boolean, session: bigint, ...userAndName: [...Span, ...Span]): void;
+  setRole(...role: Span): void;
+  setPerson(session: bigint, ...userAndName: [...Span, ...Span]): void;
   addRelay(node: number): void;
-  start(layerCount: number, students: boolean, verifySyntheticFrames: boolean): void;
+  start(layerCount: number, students: boolean): void;
   advance(now: number): number;
   handleOpen(now: number, connectionId: number): void;
   handleDatagram(now: number, connectionId: number, size: number): void;
@@ -33,6 +51,7 @@ interface Exports {
   addPoint(x: number, y: number, pressure: number): void;
   submit(now: number, offset: number, ...kindAndUser: [...Span, ...Span]): number;
   accept(now: number): void;
+  setMuted(now: number, isMuted: boolean, ...user: Span): number;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
   publishVideo(
     now: number,
@@ -104,9 +123,10 @@ export class Participant {
     this.#exports = wasm;
     wasm._initialize();
     wasm.setClass(config.classId, config.shard, config.cores[0] ?? 0, config.cores[1] ?? 0, config.cores[2] ?? 0, config.startUnixSeconds);
-    wasm.setPerson(config.isTeacher, BigInt(config.session), ...this.#writeTextPair(config.user, config.name));
+    wasm.setRole(...this.#writeBytes(encoder.encode(config.role)));
+    wasm.setPerson(BigInt(config.session), ...this.#writeTextPair(config.user, config.name));
     for (const node of config.relays) wasm.addRelay(node);
-    wasm.start(config.video.layerCount, config.video.students, config.verifySyntheticFrames);
+    wasm.start(config.video.layerCount, config.video.students);
   }
 
   /** Does the work that is due, and returns the delay in milliseconds until the next deadline. */
@@ -157,14 +177,22 @@ export class Participant {
     this.#exports.accept(getNow());
   }
 
+  /** Throws an InvalidRequestError unless this is the teacher and `user` holds a slot. */
+  setMuted(user: string, isMuted: boolean): void {
+    const isSet = this.#exports.setMuted(getNow(), isMuted, ...this.#writeBytes(encoder.encode(user)));
+    if (!isSet) throw new InvalidRequestError(this.#lastError);
+  }
+
   publishAudio({ captureMs, isSilent, payload }: AudioInput): void {
-    const capture = convertToInstant(captureMs - performance.timeOrigin);
+    const capture = convertToInstant(captureMs);
     this.#exports.publishAudio(getNow(), capture, isSilent, this.#writeBytes(payload)[1]);
   }
 
-  publishVideo({ captureMs, layer, isKeyframe, isDiscardable, payload }: VideoInput): void {
-    const capture = convertToInstant(captureMs - performance.timeOrigin);
-    this.#exports.publishVideo(getNow(), capture, layer, isKeyframe, isDiscardable, this.#writeBytes(payload)[1]);
+  /** Returns false if the frame was not sent. */
+  publishVideo({ captureMs, layer, isKeyframe, isDiscardable, payload }: VideoInput): boolean {
+    const capture = convertToInstant(captureMs);
+    const size = this.#writeBytes(payload)[1];
+    return this.#exports.publishVideo(getNow(), capture, layer, isKeyframe, isDiscardable, size) !== 0;
   }
 
   setVideoPreference({ layerCount, students }: VideoPreference): void {

@@ -1,0 +1,60 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// clockAdoptionTimeout is how long the primary core waits for a peer's clock before it starts one.
+	// Each later core waits that much longer, so that a new class has only one.
+	clockAdoptionTimeout = time.Second
+	// clockOrigin is well above 0, which stands for an unknown position.
+	clockOrigin = timeline.ClassTime(10 * time.Second / time.Microsecond)
+	// maxTeacherClockLead bounds how far a teacher's client can put the clock ahead of the class's age.
+	maxTeacherClockLead = 24 * time.Hour
+)
+
+// recordChildClock keeps the class clock of a node or the teacher, from which a restarted core continues.
+func (h *hostedClass) recordChildClock(now timeline.Instant, subscriber *fanout.Subscriber) {
+	reading := subscriber.Subscription.Clock
+	switch role := subscriber.Identity.Role; {
+	case role == link.RoleNode:
+		h.upstream.RaiseClock(now, reading)
+	case role != link.RoleTeacher || reading > h.estimateClassTime(now).Add(maxTeacherClockLead):
+		return
+	}
+	h.hasHeardChild = true
+	if offset := reading.Sub(timeline.ClassTime(now)); reading != 0 && (!h.childClock.IsSet() || offset > h.childClock.GetOffset(now)) {
+		h.childClock = timeline.Clock{}
+		h.childClock.Adjust(now, offset)
+	}
+}
+
+// estimateClassTime derives the class time from the class's age, and so depends on wall clocks.
+func (h *hostedClass) estimateClassTime(now timeline.Instant) timeline.ClassTime {
+	age := h.core.config.GetUnixTime(now).Sub(time.Unix(int64(h.route.StartUnixSeconds), 0))
+	return clockOrigin.Add(max(age, 0))
+}
+
+// startClockIfDue starts the class clock if no peer has one: from a child's, or else at the class's age.
+func (h *hostedClass) startClockIfDue(now timeline.Instant) {
+	if h.upstream.Clock.IsSet() {
+		h.upstream.RaiseClock(now, h.nextStamp)
+		return
+	}
+	// A peer that has acknowledged a packet without reporting a clock has none.
+	mayHavePeerClock := h.rank > 0 || slices.ContainsFunc(h.peers, func(p peer) bool { return p.Session == nil || !p.Session.Path.HasSample() })
+	if (mayHavePeerClock || !h.hasHeardChild) && now.Sub(h.createdAt) < time.Duration(h.rank+1)*clockAdoptionTimeout {
+		return
+	}
+	start := h.estimateClassTime(now)
+	if h.childClock.IsSet() {
+		start = h.childClock.GetClassTime(now)
+	}
+	h.upstream.Clock.Adjust(now, max(start, h.nextStamp).Sub(timeline.ClassTime(now)))
+}

@@ -1,0 +1,115 @@
+package core
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// This file keeps one promise through changes and restarts of cores: a frame of the teacher's video is
+// marked with every event whose final stamp is at or before its capture. Either the core raises the
+// frame's mark, or it reports a stamp after the frame. docs/floor.md lists the rules.
+
+// maxHeldVideoCount is the cached frames of three layers that a teacher sends to a new core.
+const maxHeldVideoCount = 512
+
+// videoMarks is what a core must remember about the teacher's video that it has ingested.
+type videoMarks struct {
+	// ingestedThrough is at or after the capture of every frame that this core, an earlier process of it,
+	// or the teacher's previous core may have forwarded without the mark of an event that comes now.
+	ingestedThrough timeline.ClassTime
+	// minMark covers the events that an earlier process of this core may have reported. isStale is set
+	// from a snapshot until minMark includes the events that came with it.
+	minMark class.EventIndex
+	isStale bool
+	// teacher is the connection that findTeacher last returned.
+	teacher *person
+}
+
+// heldVideo is a frame that came before the teacher's subscription, or before the class's events.
+type heldVideo struct {
+	frame      wire.Frame
+	receivedAt timeline.Instant
+}
+
+// getHandedStamp returns the stamp that the teacher's client had for event when it last subscribed, or 0.
+func (p *person) getHandedStamp(event class.EventIndex) timeline.ClassTime {
+	stamps := p.Subscription.Stamps
+	if index := len(stamps) - (int(p.Subscription.From.NextEvent) - int(event)); index >= 0 && index < len(stamps) {
+		return stamps[index]
+	}
+	return 0
+}
+
+// updateMarks runs once the class clock is set, before events are stamped or confirmed.
+func (h *hostedClass) updateMarks(now timeline.Instant) {
+	m, next, classNow := &h.marks, h.upstream.Merger.GetNextEvent(), h.upstream.Clock.GetClassTime(now)
+	if m.isStale && next != 0 {
+		m.isStale, m.minMark = false, max(m.minMark, next-1)
+		if h.unstamped.Len() > 0 {
+			m.minMark = max(m.minMark, h.unstamped.At(h.unstamped.End()-1).event.Index)
+		}
+		for _, p := range h.peers {
+			m.minMark = max(m.minMark, p.GetHeartbeat().EventIndex)
+		}
+	}
+	if m.ingestedThrough == 0 {
+		m.ingestedThrough = classNow
+	}
+	if teacher := h.findTeacher(); teacher != m.teacher {
+		if m.teacher = teacher; teacher != nil {
+			// The teacher will confirm events that it lacked while it sent frames to another core.
+			m.ingestedThrough = max(m.ingestedThrough, classNow)
+			if first := max(teacher.Subscription.From.NextEvent, h.confirmedEvent+1, next-min(next, wire.MaxStampCount)); first < next {
+				h.core.floor.ReportStamps(now, h.route.ID, first, slices.Repeat([]timeline.ClassTime{classNow}, int(next-first)))
+			}
+		}
+	}
+	for _, p := range h.people {
+		for ; p.heldVideo.Len() > 0; p.heldVideo.Pop() {
+			if held := p.heldVideo.Front(); h.canMarkVideo(p) {
+				h.ingestTeacherVideo(now, p, &held.frame)
+			} else if now.Sub(held.receivedAt) < stream.MaxAudioAge/2 && p.heldVideo.Len() < maxHeldVideoCount {
+				break
+			}
+		}
+	}
+}
+
+func (h *hostedClass) canMarkVideo(teacher *person) bool {
+	return teacher == h.marks.teacher && !h.marks.isStale && h.upstream.Merger.GetNextEvent() != 0
+}
+
+// handleTeacherVideo ingests or holds an authorized frame.
+func (h *hostedClass) handleTeacherVideo(now timeline.Instant, teacher *person, frame *wire.Frame) {
+	if teacher.heldVideo.Len() == 0 && h.canMarkVideo(teacher) {
+		h.ingestTeacherVideo(now, teacher, frame)
+	} else {
+		teacher.heldVideo.Push(heldVideo{*frame, now})
+	}
+}
+
+// ingestTeacherVideo never lowers the teacher's own mark, whose event may have an earlier final stamp
+// than this core has for it.
+func (h *hostedClass) ingestTeacherVideo(now timeline.Instant, teacher *person, frame *wire.Frame) {
+	frame.EventIndex = max(frame.EventIndex, h.marks.minMark)
+	for event := teacher.Subscription.From.NextEvent; event > frame.EventIndex+1; event-- {
+		if teacher.getHandedStamp(event-1) <= frame.Capture {
+			frame.EventIndex = event - 1
+		}
+	}
+	h.marks.ingestedThrough = max(h.marks.ingestedThrough, frame.Capture)
+	h.ingestFrame(now, frame)
+}
+
+// getReportedStamp returns the stamp to report for event, which is later than its own if this core has
+// ingested frames past it. A stamp that the teacher handed over has marked those frames.
+func (h *hostedClass) getReportedStamp(event *class.Event) timeline.ClassTime {
+	if teacher := h.marks.teacher; teacher != nil && event.Index < teacher.Subscription.From.NextEvent {
+		return event.Stamp
+	}
+	return max(event.Stamp, h.marks.ingestedThrough+1)
+}

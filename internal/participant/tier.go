@@ -1,0 +1,278 @@
+package participant
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// The standby takes over when it has delivered for this long while the first source stays late.
+	// A burst silences both, and at its end either may be heard first.
+	cleanTakeoverDelay = 60 * time.Millisecond
+	lossyTakeoverDelay = 350 * time.Millisecond
+	// firstHeartbeatTimeout, plus a round trip, is the time for a new subscription to deliver.
+	firstHeartbeatTimeout = 700 * time.Millisecond
+	// dialHeadStart is how long the first source may take to connect before the standby is used.
+	dialHeadStart = 1500 * time.Millisecond
+	// dialTimeout is how long a dial counts as a standby. It goes on while no other source works,
+	// because abandoning handshakes would only add to the load of a busy relay.
+	dialTimeout = 2500 * time.Millisecond
+	// pathTimeout is the heartbeat age at which a parent that still answers is replaced.
+	pathTimeout = 2 * time.Second
+	// moveTimeout bounds an attempt to move to a better parent.
+	moveTimeout = 4 * time.Second
+	// maxMoveShift bounds the doubling of the delay between moves.
+	maxMoveShift = 3
+)
+
+// tierTimers distinguishes relays from cores. Each delay is drawn from one to three times its value.
+type tierTimers struct {
+	// When the first source's heartbeat is lateAge old, the standby sends the teacher's audio too. A
+	// burst of loss also triggers that, at the cost of a few duplicate frames.
+	lateAge time.Duration
+	// standbyDelay precedes the dial of a new standby, and moveDelay a move to the home node.
+	standbyDelay, moveDelay time.Duration
+}
+
+var (
+	// Thousands of viewers lose the same relay, so their handshakes and moves are spread out.
+	relayTimers = tierTimers{lateAge: 200 * time.Millisecond, standbyDelay: 1500 * time.Millisecond, moveDelay: 15 * time.Second}
+	coreTimers  = tierTimers{lateAge: 120 * time.Millisecond, standbyDelay: 50 * time.Millisecond, moveDelay: 500 * time.Millisecond}
+)
+
+type candidate struct {
+	node link.NodeID
+	// droppedAt is when the node was last given up, or 0.
+	droppedAt timeline.Instant
+}
+
+// tier holds the sources of one kind, relays or cores, and keeps one working standby among them.
+type tier struct {
+	upstream *stream.Upstream
+	timers   *tierTimers
+	policy   stream.Policy
+	// Relays at even indexes of candidates are in the viewer's region, and the others outside it.
+	candidates []candidate
+	// sources[0] is the one to take media from.
+	sources []*stream.Source
+	// home is the node to move to when there is no hurry, or 0. destination is set during a move.
+	home, destination link.NodeID
+	moveShift         uint8
+	// Each of these is 0 unless it is pending. moveAt starts a move, or abandons the one in progress.
+	takeoverAt, standbyAt, moveAt timeline.Instant
+	isLate                        bool
+	// successor is the source that is about to replace a first source that still works, or nil.
+	successor   *stream.Source
+	randomState uint64
+}
+
+func (t *tier) addCandidate(node link.NodeID) {
+	if t.findCandidate(node) < 0 {
+		t.candidates = append(t.candidates, candidate{node: node})
+	}
+}
+
+func (t *tier) findCandidate(node link.NodeID) int {
+	return slices.IndexFunc(t.candidates, func(c candidate) bool { return c.node == node })
+}
+
+func (t *tier) findSource(node link.NodeID) *stream.Source {
+	for _, source := range t.sources {
+		if source.GetTarget().Node == node {
+			return source
+		}
+	}
+	return nil
+}
+
+func (t *tier) addSource(node link.NodeID) {
+	t.sources = append(t.sources, t.upstream.AddSource(link.Address{Node: node}, t.policy))
+}
+
+// openSources dials the home node, or else the first candidate, and a standby.
+func (t *tier) openSources() {
+	if t.findCandidate(t.home) >= 0 {
+		t.addSource(t.home)
+	} else if len(t.candidates) > 0 {
+		t.addSource(t.candidates[0].node)
+	}
+	t.isLate, t.successor, t.destination, t.takeoverAt, t.standbyAt, t.moveAt = false, nil, 0, 0, 0, 0
+	if len(t.sources) > 0 {
+		t.dialStandby()
+	}
+}
+
+func (t *tier) closeSources() {
+	for _, source := range t.sources {
+		t.upstream.RemoveSource(source)
+	}
+	t.sources = nil
+}
+
+// drawDelay returns a duration from base to three times base, which differs between sessions.
+func (t *tier) drawDelay(base time.Duration) time.Duration {
+	// SplitMix64, because the package may use no global randomness.
+	t.randomState += 0x9e3779b97f4a7c15
+	x := (t.randomState ^ t.randomState>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return base + time.Duration((x^x>>31)%uint64(2*base))
+}
+
+func isUsable(now timeline.Instant, source *stream.Source) bool {
+	return source.IsResponsive(now) && !source.GetState().IsDraining && source.GetHeartbeatAge(now) < pathTimeout
+}
+
+func isDialing(now timeline.Instant, source *stream.Source) bool {
+	return source.Session == nil && source.GetAge(now) < dialTimeout
+}
+
+// isIndependent reports whether node is unlikely to fail together with the first source.
+func (t *tier) isIndependent(node link.NodeID) bool {
+	return t.findCandidate(node)%2 != t.findCandidate(t.sources[0].GetTarget().Node)%2
+}
+
+// findStandby returns the best usable source after the first, or nil.
+func (t *tier) findStandby(now timeline.Instant) (standby *stream.Source) {
+	for _, source := range t.sources[1:] {
+		if isUsable(now, source) && (standby == nil || !t.isIndependent(standby.GetTarget().Node)) {
+			standby = source
+		}
+	}
+	return standby
+}
+
+// dialStandby dials the unused candidate that was given up longest ago, if possible an independent one.
+func (t *tier) dialStandby() {
+	var best *candidate
+	for index := range t.candidates {
+		if c := &t.candidates[index]; t.findSource(c.node) == nil &&
+			(best == nil || c.droppedAt < best.droppedAt || c.droppedAt == best.droppedAt && t.isIndependent(c.node) && !t.isIndependent(best.node)) {
+			best = c
+		}
+	}
+	if best != nil {
+		t.addSource(best.node)
+	}
+}
+
+func (t *tier) promoteSource(source *stream.Source) {
+	index := slices.Index(t.sources, source)
+	t.sources[0], t.sources[index] = source, t.sources[0]
+	t.isLate, t.successor, t.destination, t.takeoverAt, t.moveAt = false, nil, 0, 0, 0
+}
+
+// chooseSource replaces a first source that is late, draining or not the home node, once another
+// delivers. The tier has been in use since usedSince, and current carries the media now.
+func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Source) {
+	first := t.sources[0]
+	hasHeadStart := first.Session == nil && first != current && now.Sub(usedSince) < dialHeadStart
+	t.isLate = !hasHeadStart && first.GetHeartbeatAge(now) > t.timers.lateAge+getFirstHeartbeatAllowance(now, first)
+	t.planMove(now)
+	var next *stream.Source
+	for _, source := range t.sources[1:] {
+		if t.isOnTrial(source) && source.IsDelivering(now, t.timers.lateAge) && (next == nil || next.GetState().IsDraining) {
+			next = source
+		}
+	}
+	switch {
+	case next == nil:
+		t.takeoverAt = 0
+	case t.takeoverAt == 0 && next.Session.IsLossy():
+		t.takeoverAt = now.Add(lossyTakeoverDelay)
+	case t.takeoverAt == 0:
+		t.takeoverAt = now.Add(cleanTakeoverDelay)
+	case now >= t.takeoverAt:
+		t.promoteSource(next)
+	}
+}
+
+// isOnTrial reports whether source, which is not the first, must send the teacher's audio.
+func (t *tier) isOnTrial(source *stream.Source) bool { return t.isLate || source == t.successor }
+
+// planMove sets successor and destination.
+func (t *tier) planMove(now timeline.Instant) {
+	first := t.sources[0]
+	t.successor = nil
+	switch {
+	case first.GetState().IsDraining:
+		t.successor, t.destination, t.moveAt = t.findStandby(now), 0, 0
+	case t.home == 0 || t.home == first.GetTarget().Node:
+		t.destination, t.moveAt = 0, 0
+	case t.moveAt == 0 || t.destination != 0 && now >= t.moveAt:
+		// The delay doubles with each attempt, so that a flapping node draws few viewers back.
+		t.destination, t.moveAt = 0, now.Add(t.drawDelay(t.timers.moveDelay<<t.moveShift))
+		t.moveShift = min(t.moveShift+1, maxMoveShift)
+	case t.destination != 0:
+		if source := t.findSource(t.destination); isUsable(now, source) && source.Session.Path.HasSample() && !source.GetState().IsOverloaded {
+			t.successor = source
+		}
+	case now >= t.moveAt:
+		t.destination, t.moveAt = t.home, now.Add(moveTimeout)
+		// A standby in the viewer's region is home enough for now, and needs no handshake.
+		standby := t.findStandby(now)
+		if t.timers == &relayTimers && t.findCandidate(first.GetTarget().Node)%2 == 1 && standby != nil && t.isIndependent(standby.GetTarget().Node) {
+			t.destination = standby.GetTarget().Node
+		} else if t.findSource(t.home) == nil {
+			t.addSource(t.home)
+		}
+	}
+}
+
+// idleSources is chooseSource for a tier that carries no media.
+func (t *tier) idleSources(now timeline.Instant) {
+	t.isLate, t.successor, t.destination, t.takeoverAt, t.moveAt = false, nil, 0, 0, 0
+	if first, standby := t.sources[0], t.findStandby(now); standby != nil && !isUsable(now, first) && !isDialing(now, first) {
+		t.promoteSource(standby)
+	}
+}
+
+// maintainStandby dials a standby if none is usable, and closes surplus sources other than current.
+func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
+	first, standby := t.sources[0], t.findStandby(now)
+	if len(t.sources) == 2 && standby != nil {
+		t.standbyAt = 0
+		return
+	}
+	// While the first source is in doubt the fault may be the client's own link, after which the
+	// existing connections recover soonest.
+	mayClose := !t.isLate && first.IsResponsive(now)
+	hasDial := false
+	for index := len(t.sources) - 1; index > 0; index-- {
+		source := t.sources[index]
+		node := source.GetTarget().Node
+		switch {
+		case isDialing(now, source):
+			hasDial = true
+		case mayClose && source != standby && source != current && node != t.destination:
+			if !isUsable(now, source) {
+				t.candidates[t.findCandidate(node)].droppedAt = now
+			}
+			t.upstream.RemoveSource(source)
+			t.sources = slices.Delete(t.sources, index, index+1)
+		}
+	}
+	// Parents that answer but have no heartbeats mean a fault near the cores, which all viewers share.
+	isUrgent := first.GetState().IsDraining ||
+		t.isLate && !slices.ContainsFunc(t.sources, func(s *stream.Source) bool { return s.IsResponsive(now) })
+	switch {
+	case standby != nil || hasDial:
+		t.standbyAt = 0
+	case isUrgent || t.standbyAt != 0 && now >= t.standbyAt:
+		t.standbyAt = 0
+		t.dialStandby()
+	case t.standbyAt == 0:
+		t.standbyAt = now.Add(t.drawDelay(t.timers.standbyDelay))
+	}
+}
+
+// getFirstHeartbeatAllowance returns the time that a new subscription needs to bring its first heartbeat.
+func getFirstHeartbeatAllowance(now timeline.Instant, source *stream.Source) time.Duration {
+	if source.Session == nil || source.IsDelivering(now, stream.SilenceTimeout) {
+		return 0
+	}
+	return firstHeartbeatTimeout + source.Session.Path.GetRoundTripTime()
+}

@@ -1,0 +1,63 @@
+package stream
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// followClock adjusts the class clock to a parent's report. A node's clock never steps back: it
+// corrects the parent instead, so the class clock survives as long as any node holds it.
+func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffset time.Duration) {
+	path, isNode := &source.Session.Path, source.policy.IsProvisioned
+	if !path.HasSample() || u.Clock.IsSet() && !source.demand.Active {
+		return
+	}
+	// The offset is wrong by at most half of the round trip, which a paused parent inflates.
+	offset, uncertainty := path.GetPeerOffset()+parentOffset, path.GetMinRoundTripTime()/2
+	isPrecise := uncertainty < timeline.StepThreshold/2
+	switch lead := offset - u.Clock.GetOffset(now); {
+	case !u.Clock.IsSet():
+		if isNode && !isPrecise {
+			return
+		}
+	case lead.Abs() <= timeline.StepThreshold:
+		if u.OwnsClock {
+			return
+		}
+	case !isPrecise && (isNode || lead.Abs() < 2*uncertainty):
+		return
+	case lead < 0 && isNode:
+		source.isBehind = true
+		return
+	case lead < 0:
+		u.rewindStream()
+		u.Clock = timeline.Clock{}
+	}
+	u.Clock.AddMeasurement(now, offset, uncertainty)
+}
+
+// rewindStream forgets every time of the abandoned timeline. Events keep their indexes.
+func (u *Upstream) rewindStream() {
+	u.heartbeatTime, u.hasRewound = 0, true
+	clear(u.Merger.streams[:])
+	for _, source := range u.sources {
+		source.heartbeat = wire.Heartbeat{}
+	}
+}
+
+// TakeRewind reports once that a person's class clock has stepped back, which happens only if every
+// node that held it has restarted. The owner must then restart playout.
+func (u *Upstream) TakeRewind() (hasRewound bool) {
+	hasRewound, u.hasRewound = u.hasRewound, false
+	return hasRewound
+}
+
+// RaiseClock steps a running clock forward to classTime, a past reading of the class clock from a
+// trusted source, if it is far behind that.
+func (u *Upstream) RaiseClock(now timeline.Instant, classTime timeline.ClassTime) {
+	if u.Clock.IsSet() && classTime.Sub(u.Clock.GetClassTime(now)) > timeline.StepThreshold {
+		u.Clock.Adjust(now, classTime.Sub(timeline.ClassTime(now)))
+	}
+}
