@@ -37,6 +37,14 @@ audio on time and 3 and 15 gaps; six runs after had 97.8% to over 99% and 0 to 3
 higher scheduling priority, so the gain of this change by itself is not established. All eight were void: servers and
 generator together keep 12 of the 16 CPUs busy, and 0.1 to 1.7% of the timers were late.
 
+## A stall at 2,048 descriptors
+
+The stage's loop still stalled for 25 to 30 ms once in each run of 1,000 viewers, about when the last had joined. The
+collector was the wrong guess: with `GOGC=off` the stall stayed. A stack taken during it showed a speaker opening its
+socket to a core, and it did not occur with 100 viewers. The likely cause is that the kernel doubles the descriptor
+table, which waits for an RCU grace period in a threaded process. The generator now grows the table before the run. The
+loop's worst lag in `bench-clean.yaml` at 1,000 viewers went from 33 ms (two runs) to 10 ms (one run).
+
 ## When a run is void
 
 A limit on the worst lag alone voids every run on a shared machine or none, so there are two: 0.1% of the timers at

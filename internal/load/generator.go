@@ -84,6 +84,9 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 	if options.ShareIndex < 0 || options.ShareIndex >= options.ShareCount || options.LoopCount < 1 {
 		return fmt.Errorf("share %d of %d with %d loops is invalid", options.ShareIndex, options.ShareCount, options.LoopCount)
 	}
+	if err := growDescriptorTable(len(plan.Clients) / options.ShareCount); err != nil {
+		return err
+	}
 	cluster, err := config.Load(options.Cluster)
 	if err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -35,6 +37,17 @@ func planGenerators(clientCount, cpuCount int, descriptorLimit uint64, minProces
 	clientsPerProcess := max(1, int((float64(min(descriptorLimit, 1<<20))-reservedDescriptors)/socketsPerClient))
 	processCount = max(minProcessCount, (clientCount+clientsPerProcess-1)/clientsPerProcess)
 	return processCount, max(1, min(cpuCount-1, clientCount/clientsPerLoop)/processCount)
+}
+
+// growDescriptorTable makes room for the sockets of clientCount clients. Otherwise the kernel doubles
+// the table during the run, and each time blocks the opening threads for about 25 ms.
+func growDescriptorTable(clientCount int) error {
+	highest := int(float64(clientCount)*socketsPerClient) + reservedDescriptors - 2 // Go's limit is one below the hard one
+	descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest)
+	if err != nil {
+		return fmt.Errorf("reserve %d file descriptors for %d clients: %w", highest, clientCount, err)
+	}
+	return unix.Close(descriptor)
 }
 
 // startGenerator starts a generator that is killed when ctx ends. The caller must call stop.
