@@ -28,7 +28,8 @@ const (
 type devCommand struct {
 	Port      uint16 `default:"8080" help:"HTTP port of the first gateway. 0 selects a free port."`
 	Directory string `short:"d" help:"New directory for the configuration, data and logs, kept afterwards. Defaults to a temporary one."`
-	NoTeacher bool   `help:"Start no synthetic teacher, and print a teacher's link."`
+	NoTeacher bool   `help:"Start no demo teacher, and print a teacher's link."`
+	Synthetic bool   `help:"Make the demo teacher send synthetic frames, which clients can verify, instead of Opus and VP8."`
 	JSON      bool   `name:"json" help:"Print the links as one line of JSON."`
 }
 
@@ -80,8 +81,8 @@ func (c *devCommand) Run(ctx context.Context, logger *slog.Logger, level slog.Le
 		}
 		defer teacher.Close()
 		go func() {
-			if err := demo.RunTeacher(ctx, teacher); ctx.Err() == nil && !errors.Is(err, client.ErrClosed) {
-				logger.Warn("the synthetic teacher stopped", "error", err)
+			if err := demo.RunTeacher(ctx, teacher, c.Synthetic); ctx.Err() == nil && !errors.Is(err, client.ErrClosed) {
+				logger.Warn("the demo teacher stopped", "error", err)
 			}
 		}()
 	}

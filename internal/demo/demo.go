@@ -1,4 +1,4 @@
-// Package demo drives a client with synthetic media, so that a development cluster has a class to join.
+// Package demo drives a client with generated media, so that a development cluster has a class to join.
 package demo
 
 import (
@@ -21,15 +21,21 @@ const (
 )
 
 // RunTeacher speaks, sends video, draws, and invites students who raise a hand, until ctx is canceled,
-// the class ends or the client fails.
-func RunTeacher(ctx context.Context, teacher *client.Client) error {
+// the class ends or the client fails. If isSynthetic is set, its frames and strokes are those of package
+// synth, which a receiver can verify and cannot decode.
+func RunTeacher(ctx context.Context, teacher *client.Client, isSynthetic bool) error {
 	if err := teacher.WaitForPhase(ctx, client.PhaseOnStage); err != nil {
 		return err
 	}
-	media := synth.GetReferenceMedia()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return PublishMedia(ctx, teacher, media.Audio, media.TeacherVideo, synth.Origin{}) })
-	group.Go(func() error { return drawStrokes(ctx, teacher, media.Strokes) })
+	if isSynthetic {
+		media := synth.GetReferenceMedia()
+		group.Go(func() error { return PublishMedia(ctx, teacher, media.Audio, media.TeacherVideo, synth.Origin{}) })
+		group.Go(func() error { return drawStrokes(ctx, teacher, media.Strokes) })
+	} else {
+		group.Go(func() error { return PublishRecording(ctx, teacher) })
+		group.Go(func() error { return drawFigure(ctx, teacher) })
+	}
 	group.Go(func() error { return moderateStage(ctx, teacher) })
 	return group.Wait()
 }

@@ -1,0 +1,101 @@
+// Package bitstream reads the few header fields of Opus, VP8 and H.264 frames that publishing needs.
+package bitstream
+
+import (
+	"bytes"
+	"time"
+)
+
+// maxSilentOpusSize is the size of a packet of digital silence. Discontinuous transmission sends smaller ones.
+const maxSilentOpusSize = 3
+
+// IsOpusSilent reports whether packet encodes no sound.
+func IsOpusSilent(packet []byte) bool { return len(packet) <= maxSilentOpusSize }
+
+// GetOpusDuration returns the duration of packet (RFC 6716, section 3.1), or 0 if it is truncated.
+func GetOpusDuration(packet []byte) time.Duration {
+	if len(packet) == 0 {
+		return 0
+	}
+	var frameDuration time.Duration
+	switch configuration := packet[0] >> 3; {
+	case configuration < 12: // SILK
+		frameDuration = [...]time.Duration{10, 20, 40, 60}[configuration%4] * time.Millisecond
+	case configuration < 16: // Hybrid
+		frameDuration = 10 * time.Millisecond << (configuration % 2)
+	default: // CELT
+		frameDuration = 2500 * time.Microsecond << (configuration % 4)
+	}
+	switch code := packet[0] & 3; {
+	case code == 0:
+		return frameDuration
+	case code < 3:
+		return 2 * frameDuration
+	case len(packet) < 2:
+		return 0
+	default:
+		return time.Duration(int64(packet[1]&0x3f) * int64(frameDuration))
+	}
+}
+
+// IsVP8Keyframe reports whether frame has a keyframe's type and start code (RFC 6386, section 9.1).
+func IsVP8Keyframe(frame []byte) bool {
+	return len(frame) >= 10 && frame[0]&1 == 0 && string(frame[3:6]) == "\x9d\x01\x2a"
+}
+
+const h264StartCode = "\x00\x00\x00\x01"
+
+// NAL unit types of H.264, table 7-1.
+const (
+	nalSlice     = 1
+	nalIDRSlice  = 5
+	nalSPS       = 7
+	nalPPS       = 8
+	nalDelimiter = 9
+	nalFiller    = 12
+)
+
+// IsH264 reports whether keyframe is in Annex B format. A VP8 keyframe has 0x9d as its fourth byte.
+func IsH264(keyframe []byte) bool { return bytes.HasPrefix(keyframe, []byte(h264StartCode)) }
+
+// H264Normalizer makes each keyframe of one stream decodable by itself.
+type H264Normalizer struct{ sps, pps []byte }
+
+// H264Frame is an access unit in Annex B format. A keyframe starts with the SPS and the PPS.
+type H264Frame struct {
+	Payload               []byte
+	Keyframe, Discardable bool
+}
+
+// NormalizeFrame takes an access unit with four-byte start codes. It returns false if that has no
+// slice, or is a keyframe whose parameter sets have not arrived.
+func (n *H264Normalizer) NormalizeFrame(accessUnit []byte) (frame H264Frame, isValid bool) {
+	var units [][]byte
+	hasSlice, isReference := false, false
+	for unit := range bytes.SplitSeq(accessUnit, []byte(h264StartCode)) {
+		if len(unit) == 0 {
+			continue
+		}
+		switch unitType := unit[0] & 0x1f; unitType {
+		case nalSPS:
+			n.sps = bytes.Clone(unit)
+		case nalPPS:
+			n.pps = bytes.Clone(unit)
+		case nalDelimiter, nalFiller:
+		case nalSlice, nalIDRSlice:
+			hasSlice, isReference = true, isReference || unit[0]&0x60 != 0
+			frame.Keyframe = frame.Keyframe || unitType == nalIDRSlice
+			fallthrough
+		default:
+			units = append(units, unit)
+		}
+	}
+	if frame.Keyframe {
+		units = append([][]byte{n.sps, n.pps}, units...)
+	}
+	for _, unit := range units {
+		frame.Payload = append(append(frame.Payload, h264StartCode...), unit...)
+	}
+	frame.Discardable = !isReference
+	return frame, hasSlice && (!frame.Keyframe || n.sps != nil && n.pps != nil)
+}
