@@ -95,6 +95,10 @@ func handleOpen(now float64, conn uint32) {
 
 //go:wasmexport handleDatagram
 func handleDatagram(now float64, conn, size uint32) {
+	if response := link.AnswerChallenge(input[:size]); response != nil {
+		send(conn, unsafe.SliceData(response), uint32(len(response)))
+		return
+	}
 	machine.HandleDatagram(timeline.Instant(now), link.ConnID(conn), input[:size])
 }
 

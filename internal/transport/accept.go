@@ -161,16 +161,6 @@ func (c *connection) recordTransaction(id [stun.TransactionIDSize]byte) bool {
 	return true
 }
 
-// migrateConnection makes the addresses of an authenticated packet those of the open connection c.
-func (l *Loop) migrateConnection(c *connection, packet *udp.Packet) {
-	c.local = packet.Local
-	if c.remote != packet.Remote {
-		c.remote = packet.Remote
-		l.addAddress(c, packet.Remote)
-		l.counters.migrations.Add(1)
-	}
-}
-
 func (l *Loop) addAddress(c *connection, address netip.AddrPort) {
 	if l.byAddress[address] == c {
 		return

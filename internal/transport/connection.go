@@ -62,6 +62,8 @@ type connection struct {
 	nextCheck timeline.Instant
 	// The remaining fields are set on an accepted connection.
 	holder holder
+	// candidate is nil unless the peer has used an address other than remote.
+	candidate *candidate
 	// addresses are the peer's authenticated addresses, the most recently added last.
 	addresses []netip.AddrPort
 	// recentTransactions holds prefixes of the latest STUN transaction IDs, newest first.

@@ -100,6 +100,9 @@ func (l *Loop) receiveSRTP(c *connection, packet *udp.Packet) (reason DropReason
 	if len(payload) > link.MaxDatagramSize {
 		return DropMalformed, false
 	}
+	if len(payload) == link.ProbeSize && l.handleProbe(c, packet, payload) {
+		return 0, true
+	}
 	if len(payload) > 0 {
 		l.deliverDatagram(c, payload[:len(payload):len(payload)])
 	}

@@ -76,7 +76,10 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 			l.countDrop(DropUnknownPeer)
 			return
 		}
-		c.remote, c.local = packet.Remote, packet.Local
+		// Every flight goes to the address of the ClientHello, which a completed handshake therefore proves.
+		if c.state == stateChecking {
+			c.remote, c.local = packet.Remote, packet.Local
+		}
 		c.setup.sendBudget += amplificationFactor * len(datagram)
 	}
 	if c.state == stateChecking {

@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+
+	"zuhra.academy/classroom/internal/link"
+)
+
+// A client that cannot read what arrives at its new address is in the position of one that forges it.
+func TestUnprovenAddressGetsOnlyChallenges(t *testing.T) {
+	var isDeaf atomic.Bool
+	var sentSize, receivedSize atomic.Int64
+	server := startServer(t, ServerConfig{WorkerCount: 2})
+	client := startFilteredClient(t, func(isOutbound bool, datagram []byte) bool {
+		if isDeaf.Load() && isOutbound {
+			sentSize.Add(int64(len(datagram)))
+		} else if isDeaf.Load() {
+			receivedSize.Add(int64(len(datagram)))
+			return false
+		}
+		return true
+	})
+	dialed, accepted := client.connectTo(t, server)
+	sendDatagrams(t, dialed, []byte("first"))
+	server.events.expectDatagram(t, []byte("first"))
+	callOnLoop(t, dialed.endpoint, func() {
+		isDeaf.Store(true)
+		if err := dialed.endpoint.Rebind(); err != nil {
+			t.Error(err)
+		}
+	})
+	for index := range byte(50) {
+		sendDatagrams(t, dialed, link.AnswerChallenge(link.NewChallenge(link.ProbeNonce{index})), []byte{index})
+		server.events.expectDatagram(t, []byte{index})
+		sendDatagrams(t, accepted, bytes.Repeat([]byte{index}, link.MaxDatagramSize))
+	}
+	waitUntil(t, "a challenge has arrived", func() bool { return receivedSize.Load() > 0 })
+	if count := server.GetStats().Migrations; count != 0 || receivedSize.Load() > amplificationFactor*sentSize.Load() {
+		t.Errorf("%d migrations, and %d bytes to an address that sent %d", count, receivedSize.Load(), sentSize.Load())
+	}
+
+	isDeaf.Store(false)
+	waitUntil(t, "the server has migrated", func() bool {
+		sendDatagrams(t, dialed, []byte("ping"))
+		return server.GetStats().Migrations == 1
+	})
+	sendDatagrams(t, accepted, []byte("proved"))
+	client.events.expectDatagram(t, []byte("proved"))
+}
