@@ -16,9 +16,9 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// pebbleMemTableSize holds the log of several snapshot intervals, so most entries are deleted before
-// they reach a table.
-const pebbleMemTableSize = 32 << 20
+// pebbleMemTableSize holds several storms. Pebble preallocates and recycles several write-ahead logs of
+// this size: at 32 MiB they took 250 MB, and a busy class needed most of an hour to fill them.
+const pebbleMemTableSize = 4 << 20
 
 // pebbleDisk is a Disk on Pebble. Each write and its fsync run on a goroutine of their own.
 type pebbleDisk struct {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -20,6 +21,8 @@ import (
 
 const (
 	mebibyte = 1 << 20
+	// blockSize is the unit of Stat_t.Blocks.
+	blockSize = 512
 	// growthTolerance is the share by which a peak may exceed the previous one, beyond Resource.Slack.
 	growthTolerance = 0.1
 	scrapeTimeout   = 30 * time.Second
@@ -160,7 +163,8 @@ func measureDirectory(directory string) (size int64, err error) {
 			info, err = entry.Info()
 		}
 		if err == nil {
-			size += info.Size()
+			// Preallocated blocks count, although the file's length does not show them.
+			size += info.Sys().(*syscall.Stat_t).Blocks * blockSize
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
