@@ -60,7 +60,7 @@ func (e *election) balanceLeadership(now timeline.Instant) {
 // Raft never lowers a follower's progress within a term, so the group needs a new term.
 func (e *election) observeRejection(now timeline.Instant, rejection *raftpb.Message) {
 	g := e.group
-	if now >= g.recovery.markers[link.NodeID(rejection.GetFrom())].repeatAt.Add(quorumTimeout) {
+	if !g.recovery.isPeerRecovering(now, rejection.GetFrom()) {
 		// The follower is not recovering, so the rejection is a delayed one.
 		return
 	}
@@ -68,16 +68,18 @@ func (e *election) observeRejection(now timeline.Instant, rejection *raftpb.Mess
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == rejection.GetFrom() {
 			match = progress.Match
-		} else if follower := e.followers[id]; follower != nil && now < follower.activeUntil && progress.Match > successorMatch {
+		} else if follower := e.followers[id]; follower != nil && now < follower.activeUntil && progress.Match > successorMatch && !g.recovery.isPeerRecovering(now, id) {
 			successor, successorMatch = id, progress.Match
 		}
 	})
-	if rejection.GetIndex() > match && rejection.GetRejectHint() >= match {
+	if (rejection.GetIndex() > match && rejection.GetRejectHint() >= match) || g.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	if successor == raft.None {
+	// A transfer is quicker than an election, but blocks proposals while it lasts, so it is tried once.
+	if successor == raft.None || e.failoverTerm == rejection.GetTerm() {
 		g.advanceTerm(rejection.GetTerm() + 1)
-	} else if g.raft.BasicStatus().LeadTransferee == raft.None {
-		g.raft.TransferLeader(successor)
+		return
 	}
+	e.failoverTerm = rejection.GetTerm()
+	g.raft.TransferLeader(successor)
 }

@@ -51,6 +51,8 @@ type election struct {
 	nextTick, nextBalance timeline.Instant
 	// balanceIndex is the applied index at the last balance check.
 	balanceIndex uint64
+	// failoverTerm is the last term in which a follower's lost entries started a transfer.
+	failoverTerm uint64
 	// followers is indexed by Raft ID.
 	followers map[uint64]*followerState
 }

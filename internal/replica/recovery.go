@@ -169,6 +169,11 @@ func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *re
 	}
 }
 
+// isPeerRecovering reports whether the replica with that Raft ID has sent a query recently.
+func (r *recovery) isPeerRecovering(now timeline.Instant, id uint64) bool {
+	return now < r.markers[link.NodeID(id)].repeatAt.Add(quorumTimeout)
+}
+
 // applyMarker admits the marker's replica if this leader committed the marker in its own term.
 func (r *recovery) applyMarker(entry *raftpb.Entry, marker []byte) {
 	g := r.group

@@ -230,3 +230,22 @@ func TestOverrideEndsWaitForLostEntry(t *testing.T) {
 	c.startNode(1)
 	c.requireEqualReplicas()
 }
+
+// TestTwoWipedFollowersRejoin makes the leader hand over to a follower that has just lost its disk too.
+func TestTwoWipedFollowersRejoin(t *testing.T) {
+	c := newTestCluster(t, 10, 5, 0)
+	c.maxMessageCount = 50_000
+	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	teacher.requireAccepted(newDraw(1))
+	c.kernel.RunFor(100 * time.Millisecond)
+	c.killNode(2)
+	c.disks[2].Wipe()
+	c.startNode(2)
+	c.kernel.RunFor(25 * time.Millisecond)
+	c.killNode(3)
+	c.disks[3].Wipe()
+	c.kernel.RunFor(150 * time.Millisecond)
+	c.startNode(3)
+	teacher.requireAccepted(newDraw(2))
+	c.requireEqualReplicas()
+}
