@@ -69,12 +69,27 @@ func (c *nodeCommand) reloadOnHangup(ctx context.Context) <-chan func() (*config
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// A second signal ends the process at once.
-	context.AfterFunc(ctx, stop)
+	ctx := watchStopSignals()
 	var arguments commandLine
 	parsed := kong.Parse(&arguments, kong.Name("classroom"), kong.Description("A live classroom platform."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: arguments.LogLevel}))
 	parsed.FatalIfErrorf(parsed.Run(logger, arguments.LogLevel))
+}
+
+// watchStopSignals returns a context that SIGTERM and SIGINT cancel. Only SIGTERM drains a node, and a
+// second signal ends the process at once.
+func watchStopSignals() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		var cause error
+		if <-signals == os.Interrupt {
+			cause = node.ErrSkipDrain
+		}
+		signal.Stop(signals)
+		cancel(cause)
+	}()
+	return ctx
 }

@@ -80,6 +80,8 @@ type Node struct {
 
 	// WorkerCount is a relay's number of event loops, one per CPU core. 0 counts as 1.
 	WorkerCount int `yaml:"worker_count,omitzero"`
+	// EgressMbps is the bandwidth that a relay may use, in Mbit/s of IP packets. 0 is unlimited.
+	EgressMbps uint32 `yaml:"egress_mbps,omitzero"`
 }
 
 // GetControlListenAddress returns the address that the node's mesh binds.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/presence"
 	"zuhra.academy/classroom/internal/stream"
@@ -20,6 +21,8 @@ const (
 	idleTick = time.Second
 	// maxServedCount bounds the work between two receives to a few milliseconds.
 	maxServedCount = 128
+	// goldenRatio scatters consecutive numbers.
+	goldenRatio = 0x9e3779b9
 )
 
 // Owner is the relay's or core's state of one class.
@@ -36,17 +39,21 @@ type Owner interface {
 type Ingest interface {
 	// HandlePublishedFrame receives a frame whose authorization is not yet checked.
 	HandlePublishedFrame(now timeline.Instant, subscriber *Subscriber, frame *wire.Frame)
+	// HandleMutes receives the mutes of the current teacher.
+	HandleMutes(mutes *class.Mutes)
 }
 
 // Channel is one class on a Server.
 type Channel struct {
 	*Buffer
 	roster roster
+	load   channelLoad
 	owner  Owner
 	ingest Ingest
 	// immediate holds the subscribers that are never held for a tick: nodes and the stage.
 	immediate     []*Subscriber
 	servedVersion uint32
+	audience      audienceSums
 }
 
 // NewChannel returns the channel of owner's class. ingest is nil on a relay. A channel with an ingest
@@ -60,6 +67,10 @@ type Server struct {
 	// Admission is set before the first subscriber is added.
 	Admission Admission
 	people    map[presence.Person][]*Subscriber
+
+	// EgressLimit is the rate above which viewers lose video, or 0.
+	EgressLimit congestion.Rate
+	governor    governor
 
 	host        *stream.Host
 	subscribers map[link.ConnID]*Subscriber
@@ -87,6 +98,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 		channel.immediate = append(channel.immediate, subscriber)
 	}
 	s.addedCount++
+	subscriber.group = uint8(uint32(s.addedCount) * goldenRatio >> 16 % groupCount)
 	subscriber.phase = time.Duration(s.addedCount) * time.Millisecond % CleanTick
 	s.subscribers[conn] = subscriber
 	s.wheel.schedule(now, now.Add(idleTick), subscriber)
@@ -141,6 +153,7 @@ func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 	if subscriber.isImmediate() {
 		channel.immediate = slices.DeleteFunc(channel.immediate, func(other *Subscriber) bool { return other == subscriber })
 	}
+	subscriber.setAudience(wire.Audience{})
 	channel.owner.HandleLeave(now, subscriber)
 	return true
 }
@@ -188,10 +201,14 @@ func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 
 // Advance serves the subscribers that are due, and returns the next deadline.
 func (s *Server) Advance(now timeline.Instant) timeline.Instant {
+	s.controlLoad(now)
 	return s.wheel.serveDue(now, maxServedCount, func(subscriber *Subscriber) {
-		if subscriber.hasTimedOut(now) || !s.reviewAdmission(now, subscriber) {
+		switch {
+		case subscriber.hasTimedOut(now) || !s.reviewAdmission(now, subscriber):
 			s.Disconnect(now, subscriber)
-		} else {
+		case subscriber.Feed.IsActive() && !subscriber.isImmediate():
+			s.serveViewer(now, s.wheel.getLag(now), subscriber)
+		default:
 			s.serveSubscriber(now, subscriber)
 		}
 	})

@@ -38,12 +38,18 @@ type Subscriber struct {
 	Identity     link.Identity
 
 	channel *Channel
+	// audience is what the child has reported or, for the teacher, what it has been sent.
+	audience wire.Audience
 	// isOverLimit is set once subscriptionLimit has refused a subscription.
 	subscriptionLimit timeline.Bucket
 	isOverLimit       bool
 	// reviewAt is when a person is next announced and renewed, or disconnected if isDismissed is set.
 	reviewAt    timeline.Instant
 	isDismissed bool
+	// videoLimit is the video that overload control allows a viewer. It is 0 until the video is admitted.
+	videoLimit   wire.VideoSet
+	group        uint8
+	subscribedAt timeline.Instant
 	// isSuspended overrides Subscription.Active.
 	isSuspended    bool
 	heartbeatCount uint32
@@ -65,6 +71,12 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
 	subscription.Active = subscription.Active && !s.isSuspended && !s.isDismissed
+	if !s.isImmediate() {
+		if !subscription.Active || subscription.Video == 0 {
+			s.videoLimit = 0
+		}
+		subscription.Video &= s.videoLimit
+	}
 	if subscription.Active {
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
 		s.Session.Policy.Redundancy = stream.RedundancyLate
@@ -93,7 +105,7 @@ func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
 	case wire.ChunkFrame, wire.ChunkShard:
 		return isPerson && s.channel.ingest != nil && !s.isSuspended
 	default:
-		return false
+		return s.acceptsStateChunk(kind)
 	}
 }
 
@@ -106,7 +118,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 				s.isOverLimit = true
 				return
 			}
-			s.Subscription = chunk.Subscription
+			s.Subscription, s.subscribedAt = chunk.Subscription, now
 			s.applySubscription(now)
 			s.channel.owner.HandleSubscription(now, s, &previous)
 		}
@@ -119,6 +131,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 	case wire.ChunkFrame:
 		s.channel.ingest.HandlePublishedFrame(now, s, &chunk.Frame)
 	default:
+		s.handleStateChunk(chunk)
 	}
 }
 
@@ -133,6 +146,9 @@ func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
 
 func (s *Subscriber) flush(now timeline.Instant) {
 	s.Feed.Update(now)
+	if s.Identity.Role == link.RoleTeacher && s.Feed.IsActive() {
+		s.Session.QueueAudience(&s.audience, s.channel.audience.total)
+	}
 	annotations := stream.Annotations{Clock: s.channel.clock}
 	if s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && s.Session.GetSilence(now) < UplinkTimeout {
 		annotations.Heartbeat, s.heartbeatCount = s.channel.heartbeat, s.channel.heartbeatCount

@@ -1,6 +1,10 @@
 package fanout
 
-import "zuhra.academy/classroom/internal/timeline"
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
 
 const (
 	wheelSlotMicroseconds = 1000
@@ -56,4 +60,9 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 		slot++
 	}
 	return timeline.Instant(slot * wheelSlotMicroseconds)
+}
+
+// getLag returns how late the slot that serveDue is serving is.
+func (w *wheel) getLag(now timeline.Instant) time.Duration {
+	return now.Sub(timeline.Instant((w.next - 1) * wheelSlotMicroseconds))
 }

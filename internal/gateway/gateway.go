@@ -102,11 +102,22 @@ func (g *Gateway) Run(ctx context.Context) { g.classes.run(ctx) }
 // IsReady reports whether the gateway has a copy of the class directory.
 func (g *Gateway) IsReady() bool { return g.classes.getSnapshot().classes != nil }
 
-// HandleLoadReport records the number of viewers that relay serves.
-func (g *Gateway) HandleLoadReport(relay link.NodeID, viewerCount int) {
+// HandleLoadReports records a relay's own report, or another gateway's summary.
+func (g *Gateway) HandleLoadReports(sender link.NodeID, reports ...placement.Report) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.balancer.HandleReport(g.readClock(), relay, viewerCount)
+	if len(reports) == 1 && reports[0].Relay == sender {
+		g.balancer.HandleReport(g.readClock(), sender, reports[0].Load)
+	} else {
+		g.balancer.HandleSummary(g.readClock(), reports)
+	}
+}
+
+// GetLoadSummary returns the loads of the relays that report to this gateway.
+func (g *Gateway) GetLoadSummary() []placement.Report {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.balancer.GetSummary(g.readClock())
 }
 
 // GetStats returns the counters since New.

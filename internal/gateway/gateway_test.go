@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
 )
 
 var (
@@ -143,7 +144,8 @@ func TestJoinReturnsTicketAndNodes(t *testing.T) {
 
 func TestJoinAvoidsRelayWithoutReports(t *testing.T) {
 	f := newFixture(t)
-	f.HandleLoadReport(f.config.Cluster.GetNodes(config.RoleRelay)[1].ID, 10)
+	reporter := f.config.Cluster.GetNodes(config.RoleRelay)[1].ID
+	f.HandleLoadReports(reporter, placement.Report{Relay: reporter})
 	if relays := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "north")).Relays; len(relays) != 1 || relays[0].Region != "south" {
 		t.Errorf("relays = %+v, expected only the one in south", relays)
 	}

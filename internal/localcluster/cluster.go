@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"zuhra.academy/classroom/internal/auth"
@@ -199,13 +200,13 @@ func (c *Cluster) Start(ctx context.Context) error {
 	return nil
 }
 
-// Stop terminates every process and releases the ports. It returns an error for each node that failed
+// Stop terminates every process without a drain, and releases the ports. It returns an error for each node that failed
 // at any time without having been killed, or that did not shut down cleanly.
 func (c *Cluster) Stop() error {
 	failures := make([]error, len(c.Config.Nodes))
 	var group sync.WaitGroup
 	for index, node := range c.Config.Nodes {
-		group.Go(func() { failures[index] = c.StopNode(node.ID) })
+		group.Go(func() { failures[index] = c.stopNode(node.ID, syscall.SIGINT) })
 	}
 	group.Wait()
 	c.ports.release()

@@ -153,13 +153,15 @@ func (c *Cluster) RestartNode(id link.NodeID) error {
 
 // StopNode sends SIGTERM, also to a paused node, and waits for the process to exit. It returns an error
 // if the node exits or has exited with a failure that KillNode did not cause.
-func (c *Cluster) StopNode(id link.NodeID) error {
+func (c *Cluster) StopNode(id link.NodeID) error { return c.stopNode(id, syscall.SIGTERM) }
+
+func (c *Cluster) stopNode(id link.NodeID, signal syscall.Signal) error {
 	p := c.getProcess(id)
 	if p == nil {
 		return nil
 	}
 	// These signals fail only if the process has exited, and its exit status is reported below.
-	_ = p.command.Process.Signal(syscall.SIGTERM)
+	_ = p.command.Process.Signal(signal)
 	_ = p.command.Process.Signal(syscall.SIGCONT)
 	select {
 	case <-p.exited:

@@ -3,22 +3,21 @@ package node
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"time"
 
-	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/udp"
 	"zuhra.academy/classroom/web"
 )
 
-// Mesh ports of a gateway. A load report is the relay's viewer count as a varint.
+// Mesh ports of a gateway. Load reports and summaries are encoded by placement.AppendReports.
 const (
 	directoryPort  = 0
 	loadReportPort = 1
@@ -48,15 +47,15 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		if port == directoryPort {
 			return directory.deliverMessage(from, message)
 		}
-		reader := codec.NewReader(message)
-		viewerCount := int(reader.ReadUint(math.MaxInt32))
-		if port != loadReportPort || reader.Err() != nil {
+		reports, err := placement.DecodeReports(message)
+		if port != loadReportPort || err != nil {
 			return false
 		}
-		server.HandleLoadReport(from.Node, viewerCount)
+		server.HandleLoadReports(from.Node, reports...)
 		return true
 	})
 	p.startTask(ctx, directory.run)
+	p.startTask(ctx, func(ctx context.Context) error { return p.sendLoadSummaries(ctx, server) })
 	p.startTask(ctx, func(ctx context.Context) error {
 		server.Run(ctx)
 		return nil

@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/core"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/relay"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
@@ -23,6 +22,8 @@ type mediaMachine[Stats any] interface {
 	link.Machine
 	link.MessageHandler
 	GetStats() Stats
+	StartDrain(now timeline.Instant)
+	IsDrained() bool
 }
 
 // mediaServer runs one machine per worker of a transport.Server. A worker's index is its mesh port.
@@ -47,6 +48,7 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 			Self:        self,
 			Renew:       p.renewAdmission,
 			WorkerCount: p.self.GetWorkerCount(),
+			EgressLimit: p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
 			Floor:       p.getFloorConfig(),
 			GetParents:  func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },
 		}, network, mesh)
@@ -56,30 +58,6 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 	}
 	p.startTask(ctx, func(ctx context.Context) error { return p.reportLoad(ctx, media) })
 	return media.getRole(p.self.Role), nil
-}
-
-// reportLoad sends the viewer count to every gateway. The count comes from the workers' event loops, so
-// a relay with a stuck worker stops reporting and gets no new viewers.
-func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats]) error {
-	port := p.mesh.GetPort(0)
-	ticker := time.NewTicker(placement.ReportInterval)
-	defer ticker.Stop()
-	for {
-		if workers, err := media.getMachineStats(ctx); err == nil {
-			viewerCount := 0
-			for _, stats := range workers {
-				viewerCount += stats.ViewerCount
-			}
-			for _, gateway := range p.getCluster().GetNodes(config.RoleGateway) {
-				port.Send(link.Address{Node: gateway.ID, Port: loadReportPort}, codec.AppendUint(nil, viewerCount))
-			}
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }
 
 func startMediaServer[Stats any](
@@ -104,6 +82,7 @@ func startMediaServer[Stats any](
 		media.machines = append(media.machines, machine)
 		endpoint.Attach(machine)
 	}
+	p.startDrain = media.startDrain
 	p.startTask(ctx, server.Run)
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
 		return int(port) < len(media.machines) &&

@@ -39,6 +39,8 @@ type process struct {
 	// tasks end when the context passed to the role's start function is canceled. The first failure
 	// cancels that context.
 	tasks *errgroup.Group
+	// startDrain is nil except on a core or a relay. It may be called repeatedly.
+	startDrain func(context.Context) (isDrained bool, err error)
 
 	// settings, tokens and the keys of secrets.Tickets follow reloads. handleReload, if set, is called after one.
 	settings        atomic.Pointer[settings]
@@ -59,7 +61,7 @@ type role struct {
 	floorCommands http.Handler
 }
 
-// Run runs the node self until ctx is canceled, and then returns nil, or until it fails. It reads
+// Run runs the node self until ctx is canceled, and then drains it and returns nil, or until it fails. It reads
 // its files again with each function in reloads.
 func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger, reloads <-chan func() (*config.Cluster, error)) error {
 	p := &process{self: self, logger: logger.With("node", self.Name)}
@@ -81,7 +83,9 @@ func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger
 	}
 	defer p.mesh.Close()
 
-	ctx, cancel := context.WithCancel(ctx)
+	// The tasks outlive the request to stop by the drain.
+	stop := ctx
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	p.tasks, ctx = errgroup.WithContext(ctx)
 	if err := p.startRole(ctx); err != nil {
@@ -90,6 +94,14 @@ func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger
 	}
 	p.startTask(ctx, func(ctx context.Context) error { return p.applyReloads(ctx, reloads) })
 	p.logger.Info("node started", "id", self.ID, "role", self.Role, "region", self.Region)
+	select {
+	case <-ctx.Done():
+	case <-stop.Done():
+		if !errors.Is(context.Cause(stop), ErrSkipDrain) {
+			p.waitUntilDrained(ctx)
+		}
+		cancel()
+	}
 	if err := p.tasks.Wait(); err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 	seed := config.Identity.Session
 	r := routes{
 		upstream: upstream,
-		relays:   tier{upstream: upstream, timers: &relayTimers, randomState: seed},
-		cores:    tier{upstream: upstream, timers: &coreTimers, randomState: seed, policy: stream.Policy{Delay: uplinkDeadline, IsUrgent: true}},
+		relays:   tier{upstream: upstream, timers: &relayTimers, seed: seed},
+		cores:    tier{upstream: upstream, timers: &coreTimers, seed: seed, policy: stream.Policy{Delay: uplinkDeadline, IsUrgent: true}},
 	}
 	for _, node := range config.Identity.Class.Cores.GetNodes() {
 		r.cores.addCandidate(node)

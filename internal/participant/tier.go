@@ -66,8 +66,9 @@ type tier struct {
 	takeoverAt, standbyAt, moveAt timeline.Instant
 	isLate                        bool
 	// successor is the source that is about to replace a first source that still works, or nil.
-	successor   *stream.Source
-	randomState uint64
+	successor *stream.Source
+	// seed differs between sessions, and drawCount numbers the values drawn from it.
+	seed, drawCount uint64
 }
 
 func (t *tier) addCandidate(node link.NodeID) {
@@ -115,11 +116,16 @@ func (t *tier) closeSources() {
 
 // drawDelay returns a duration from base to three times base, which differs between sessions.
 func (t *tier) drawDelay(base time.Duration) time.Duration {
-	// SplitMix64, because the package may use no global randomness.
-	t.randomState += 0x9e3779b97f4a7c15
-	x := (t.randomState ^ t.randomState>>30) * 0xbf58476d1ce4e5b9
+	t.drawCount++
+	return base + time.Duration(t.getRandom(t.drawCount)%uint64(2*base))
+}
+
+// getRandom returns the value at index of a SplitMix64 sequence, because the package may use no global randomness.
+func (t *tier) getRandom(index uint64) uint64 {
+	x := t.seed + index*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return base + time.Duration((x^x>>31)%uint64(2*base))
+	return x ^ x>>31
 }
 
 func isUsable(now timeline.Instant, source *stream.Source) bool {
@@ -186,6 +192,9 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 	case t.takeoverAt == 0:
 		t.takeoverAt = now.Add(cleanTakeoverDelay)
 	case now >= t.takeoverAt:
+		if first.GetTarget().Node == t.home && next.GetTarget().Node == t.destination {
+			t.home = t.destination
+		}
 		t.promoteSource(next)
 	}
 }
@@ -197,10 +206,15 @@ func (t *tier) isOnTrial(source *stream.Source) bool { return t.isLate || source
 func (t *tier) planMove(now timeline.Instant) {
 	first := t.sources[0]
 	t.successor = nil
+	home := t.home
+	if home == first.GetTarget().Node && first.GetState().IsOverloaded && t.timers == &relayTimers {
+		// Renewals add the relays that have joined since, so these get their share.
+		home = t.candidates[t.getRandom(0)%uint64(len(t.candidates))].node
+	}
 	switch {
 	case first.GetState().IsDraining:
 		t.successor, t.destination, t.moveAt = t.findStandby(now), 0, 0
-	case t.home == 0 || t.home == first.GetTarget().Node:
+	case home == 0 || home == first.GetTarget().Node:
 		t.destination, t.moveAt = 0, 0
 	case t.moveAt == 0 || t.destination != 0 && now >= t.moveAt:
 		// The delay doubles with each attempt, so that a flapping node draws few viewers back.
@@ -211,13 +225,13 @@ func (t *tier) planMove(now timeline.Instant) {
 			t.successor = source
 		}
 	case now >= t.moveAt:
-		t.destination, t.moveAt = t.home, now.Add(moveTimeout)
+		t.destination, t.moveAt = home, now.Add(moveTimeout)
 		// A standby in the viewer's region is home enough for now, and needs no handshake.
 		standby := t.findStandby(now)
 		if t.timers == &relayTimers && t.findCandidate(first.GetTarget().Node)%2 == 1 && standby != nil && t.isIndependent(standby.GetTarget().Node) {
 			t.destination = standby.GetTarget().Node
-		} else if t.findSource(t.home) == nil {
-			t.addSource(t.home)
+		} else if t.findSource(home) == nil {
+			t.addSource(home)
 		}
 	}
 }

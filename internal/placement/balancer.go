@@ -23,6 +23,13 @@ const (
 	packedViewersPerWorker = 100
 	maxImbalance           = 1.05
 
+	// maxUtilization is the projected utilization from which a relay is full.
+	maxUtilization = 0.85
+	// standbyCost is the cost of a displaced viewer's audio, relative to a viewer with video.
+	standbyCost = 0.5
+	// minSampleCount keeps a relay's fixed costs out of its estimated cost per viewer.
+	minSampleCount = 500
+
 	// standbyPoolSize bounds the relays that carry a class only for standbys. The viewers of a failed
 	// relay move to this many relays.
 	standbyPoolSize = 16
@@ -33,8 +40,9 @@ const (
 )
 
 type relayLoad struct {
-	reportedAt  timeline.Instant
-	viewerCount int
+	Load
+	// reportedAt is the time of any report, and heardAt of one from the relay itself.
+	reportedAt, heardAt timeline.Instant
 	// assignments counts new viewers per report interval, the current interval first.
 	assignments [assignmentReportCount]int
 }
@@ -53,10 +61,8 @@ func NewBalancer(topology *Topology) *Balancer {
 	b := &Balancer{topology: topology, loads: make(map[link.NodeID]*relayLoad), rankings: make(map[class.ID][]*Node)}
 	for _, relay := range topology.Relays {
 		b.loads[relay.ID] = &relayLoad{}
-		b.regions = append(b.regions, relay.Region)
 	}
-	slices.Sort(b.regions)
-	b.regions = slices.Compact(b.regions)
+	b.regions = topology.GetRegions()
 	return b
 }
 
@@ -71,15 +77,41 @@ func (b *Balancer) WithTopology(topology *Topology) *Balancer {
 	return next
 }
 
-// HandleReport records the number of viewers that relay serves. It ignores other nodes.
-func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, viewerCount int) {
-	load := b.loads[relay]
-	if load == nil {
-		return
+// HandleReport records the load that relay has reported. It ignores other nodes.
+func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, reported Load) {
+	if load := b.loads[relay]; load != nil {
+		load.heardAt = now
+		load.update(now, reported)
 	}
-	load.reportedAt, load.viewerCount = now, viewerCount
-	copy(load.assignments[1:], load.assignments[:])
-	load.assignments[0] = 0
+}
+
+// HandleSummary records another gateway's GetSummary, for the relays that do not report to this one.
+func (b *Balancer) HandleSummary(now timeline.Instant, summary []Report) {
+	for _, report := range summary {
+		if load := b.loads[report.Relay]; load != nil && !load.isHeard(now) && (load.reportedAt == 0 || now.Sub(load.reportedAt) > ReportInterval/2) {
+			load.update(now, report.Load)
+		}
+	}
+}
+
+// GetSummary returns the recent reports that came straight from their relays.
+func (b *Balancer) GetSummary(now timeline.Instant) (summary []Report) {
+	for _, relay := range b.topology.Relays {
+		if load := b.loads[relay.ID]; load.isHeard(now) {
+			summary = append(summary, Report{relay.ID, load.Load})
+		}
+	}
+	return summary
+}
+
+func (l *relayLoad) isHeard(now timeline.Instant) bool {
+	return l.heardAt != 0 && now.Sub(l.heardAt) < 2*ReportInterval
+}
+
+func (l *relayLoad) update(now timeline.Instant, reported Load) {
+	l.reportedAt, l.Load = now, reported
+	copy(l.assignments[1:], l.assignments[:])
+	l.assignments[0] = 0
 }
 
 // GetLiveRelayCount returns the number of relays with a recent report.
@@ -92,14 +124,28 @@ func (b *Balancer) isLive(now timeline.Instant, relay *Node) bool {
 	return reportedAt != 0 && now.Sub(reportedAt) < reportTimeout
 }
 
-// AssignRelays returns the relays of a new viewer: active, standby, then further candidates. The
-// active relay is in region unless that has no live relay. If no relay at all has reported, all count
-// as live, because the fault is then more likely the caller's.
+// isFull projects the relay's utilization with its recent assignments, and with the audio of the
+// standbys that the loss of one other region, or else of one other relay, would activate.
+func (b *Balancer) isFull(relay *Node) bool {
+	load, domainCount := b.loads[relay.ID], len(b.regions)
+	if domainCount == 1 {
+		domainCount = len(b.topology.Relays)
+	}
+	added := float64(b.estimateViewerCount(relay)-load.ViewerCount) + standbyCost*float64(load.StandbyCount)/float64(max(domainCount-1, 1))
+	return load.IsOverloaded || load.Utilization*(1+added/float64(max(load.ViewerCount, minSampleCount*max(1, relay.WorkerCount)))) >= maxUtilization
+}
+
+// AssignRelays returns the relays of a new viewer: active, standby, then further candidates, which
+// alternate between the active relay's region and others. The active relay is in region unless all of
+// its live relays are full and another is not. If no relay at all has reported, all count as live,
+// because the fault is then more likely the caller's.
 func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string, session uint64) []link.NodeID {
-	ranked := preferNodes(b.rankRelays(id), func(n *Node) bool { return b.isLive(now, n) })
-	local := preferNodes(ranked, func(n *Node) bool { return n.Region == region })
-	active := b.chooseActiveRelay(local)
+	ranked := preferNodes(b.rankRelays(id), func(n *Node) bool { return b.isLive(now, n) && !b.loads[n.ID].IsDraining })
+	hasRoom := func(n *Node) bool { return !b.isFull(n) }
+	active := b.chooseActiveRelay(preferNodes(preferNodes(ranked, hasRoom), func(n *Node) bool { return n.Region == region }))
 	b.loads[active.ID].assignments[0]++
+	local := filterNodes(ranked, func(n *Node) bool { return n.Region == active.Region })
+	independent := getIndependentNodes(ranked, active)
 
 	relays := []link.NodeID{active.ID}
 	// appendRelays adds up to count new relays from the start of pool, beginning at an index that
@@ -114,8 +160,10 @@ func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string
 			}
 		}
 	}
-	appendRelays(getIndependentNodes(ranked, active), 1)
-	appendRelays(local, 2)
+	appendRelays(preferNodes(independent, hasRoom), 1)
+	appendRelays(local, 1)
+	appendRelays(independent, 1)
+	appendRelays(local, 1)
 	appendRelays(ranked, maxRelayCount)
 	return relays
 }
@@ -162,7 +210,7 @@ func (b *Balancer) chooseActiveRelay(ranked []*Node) *Node {
 
 func (b *Balancer) estimateViewerCount(relay *Node) int {
 	load := b.loads[relay.ID]
-	count := load.viewerCount
+	count := load.ViewerCount
 	for _, assigned := range load.assignments {
 		count += assigned
 	}

@@ -112,7 +112,7 @@ func TestLoadIsBoundedPerWorkerWithDelayedReports(t *testing.T) {
 		if session%1000 == 0 {
 			now = now.Add(ReportInterval)
 			for _, relay := range topology.Relays {
-				balancer.HandleReport(now, relay.ID, reported[relay.ID])
+				balancer.HandleReport(now, relay.ID, Load{ViewerCount: reported[relay.ID]})
 			}
 			reported = maps.Clone(viewerCounts)
 		}
@@ -130,9 +130,9 @@ func TestSilentRelaysGetNoViewers(t *testing.T) {
 	balancer := NewBalancer(topology)
 	later := timeline.Instant(1).Add(reportTimeout)
 	for _, relay := range topology.Relays {
-		balancer.HandleReport(1, relay.ID, 0)
+		balancer.HandleReport(1, relay.ID, Load{})
 		if relay.Region == "r1" {
-			balancer.HandleReport(later, relay.ID, 0)
+			balancer.HandleReport(later, relay.ID, Load{})
 		}
 	}
 	relays := balancer.AssignRelays(later, 1, "r0", 1)
@@ -145,6 +145,56 @@ func TestSilentRelaysGetNoViewers(t *testing.T) {
 	if relays := balancer.AssignRelays(later.Add(reportTimeout), 1, "r0", 2); nodes[relays[0]].Region != "r0" {
 		t.Errorf("relays = %v, expected one of r0 first when no relay reports", relays)
 	}
+}
+
+func TestFullRelaysSpillOverAndKeepTheirReserve(t *testing.T) {
+	for name, test := range map[string]struct {
+		local, remote  Load
+		expectedRegion string
+	}{
+		"room at home":         {Load{ViewerCount: 4000, Utilization: 0.7}, Load{}, "r0"},
+		"full at home":         {Load{ViewerCount: 4000, Utilization: 0.9}, Load{}, "r1"},
+		"reserved for standby": {Load{ViewerCount: 4000, StandbyCount: 4000, Utilization: 0.7}, Load{}, "r1"},
+		"shedding video":       {Load{IsOverloaded: true}, Load{}, "r1"},
+		"draining":             {Load{IsDraining: true}, Load{Utilization: 1}, "r1"},
+		"full everywhere":      {Load{Utilization: 1}, Load{Utilization: 0.9}, "r0"},
+	} {
+		topology, nodes := newTopology(2, 2)
+		balancer := NewBalancer(topology)
+		for _, relay := range topology.Relays {
+			balancer.HandleReport(1, relay.ID, map[string]Load{"r0": test.local, "r1": test.remote}[relay.Region])
+		}
+		if relays := balancer.AssignRelays(1, 1, "r0", 1); nodes[relays[0]].Region != test.expectedRegion {
+			t.Errorf("%s: relays = %v, expected the first in %s", name, relays, test.expectedRegion)
+		}
+	}
+}
+
+func TestSummariesPassOnlyFirstHandReports(t *testing.T) {
+	topology, _ := newTopology(2, 1)
+	first, second := NewBalancer(topology), NewBalancer(topology)
+	report := Report{100, Load{ViewerCount: 7, StandbyCount: 9, Utilization: 0.25, IsDraining: true}}
+	first.HandleReport(1, report.Relay, report.Load)
+	summary, err := DecodeReports(AppendReports(nil, first.GetSummary(1)...))
+	if err != nil || !slices.Equal(summary, []Report{report}) {
+		t.Fatalf("summary = %v, %v", summary, err)
+	}
+	if second.HandleSummary(1, summary); second.GetLiveRelayCount(1) != 1 || len(second.GetSummary(1)) != 0 {
+		t.Errorf("the second gateway has %d live relays and the summary %v", second.GetLiveRelayCount(1), second.GetSummary(1))
+	}
+	if late := first.GetSummary(timeline.Instant(1).Add(reportTimeout)); len(late) != 0 {
+		t.Errorf("the summary keeps a silent relay: %v", late)
+	}
+}
+
+func FuzzDecodeReports(f *testing.F) {
+	f.Add(AppendReports(nil, Report{1, Load{ViewerCount: 300, Utilization: 0.5}}))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		reports, err := DecodeReports(message)
+		if again, _ := DecodeReports(AppendReports(nil, reports...)); err == nil && len(again) != len(reports) {
+			t.Errorf("%d reports became %d", len(reports), len(again))
+		}
+	})
 }
 
 func BenchmarkAssignRelays(b *testing.B) {

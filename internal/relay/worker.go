@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -23,6 +25,8 @@ type Config struct {
 	Floor       floorclient.Config
 	// GetParents returns the relay's parents for a class: two to use, then fallbacks.
 	GetParents func(link.ClassRoute) []link.NodeID
+	// EgressLimit is this worker's share of the relay's bandwidth, or 0 if it is unlimited.
+	EgressLimit congestion.Rate
 	// Renew is optional. See fanout.Admission.
 	Renew func(*link.Identity) []wire.Notice
 }
@@ -32,6 +36,11 @@ type Stats struct {
 	stream.Stats
 	// ViewerCount counts people with an active subscription, ConnectionCount also standbys and nodes.
 	ViewerCount, ConnectionCount, ClassCount int
+	// ShedLevel is 0 unless the worker is overloaded. 1 sheds students' video, 2 and 3 the teacher's upper
+	// layers, and 4 all video.
+	ShedLevel int
+	// DrainingCount is 1 while the worker drains.
+	DrainingCount int
 }
 
 // Worker serves its share of a relay's children. It implements link.Machine and link.MessageHandler.
@@ -49,13 +58,21 @@ func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 	w := &Worker{config: config, host: stream.NewHost(network)}
 	w.server = fanout.NewServer(w.host)
 	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew}
+	w.server.EgressLimit = config.EgressLimit
 	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
 	return w
 }
 
 // GetStats returns the worker's counters.
 func (w *Worker) GetStats() Stats {
-	return Stats{w.host.Stats, w.viewerCount, w.server.GetSubscriberCount(), len(w.classes)}
+	stats := Stats{
+		Stats: w.host.Stats, ViewerCount: w.viewerCount, ConnectionCount: w.server.GetSubscriberCount(), ClassCount: len(w.classes),
+		ShedLevel: w.server.GetShedLevel(),
+	}
+	if w.host.State.IsDraining {
+		stats.DrainingCount = 1
+	}
+	return stats
 }
 
 // HandleOpen implements link.Machine.
@@ -123,4 +140,16 @@ func (w *Worker) IsDrained() bool {
 	return !w.server.HasActiveSubscriber(func(identity *link.Identity) bool {
 		return identity.Role != link.RoleNode || identity.Node != w.config.Self.Node
 	})
+}
+
+// GetLoad returns the load of a relay whose workers have these stats, all but Load.Utilization.
+func GetLoad(workers []Stats) (load placement.Load) {
+	for index := range workers {
+		stats := &workers[index]
+		load.ViewerCount += stats.ViewerCount
+		load.StandbyCount += stats.ConnectionCount - stats.ViewerCount
+		load.IsOverloaded = load.IsOverloaded || stats.ShedLevel > 0
+		load.IsDraining = load.IsDraining || stats.DrainingCount > 0
+	}
+	return load
 }

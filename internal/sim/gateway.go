@@ -8,6 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/relay"
 	"zuhra.academy/classroom/internal/sim/kernel"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -44,13 +45,16 @@ func (c *cluster) findGateway(region string) *gateway {
 // reportLoads passes each responsive relay's load to the gateways, without delay, and repeats itself.
 func (c *cluster) reportLoads() {
 	for _, relayNode := range c.nodes {
-		if relayNode.workers == nil || !relayNode.isResponsive() {
+		if relayNode.workers == nil || !relayNode.isResponsive() || relayNode.isDraining {
 			continue
 		}
-		viewerCount := relayNode.getViewerCount()
+		var workers []relay.Stats
+		for _, worker := range relayNode.workers {
+			workers = append(workers, worker.GetStats())
+		}
 		for _, n := range c.nodes {
 			if n.gateway != nil && n.isResponsive() {
-				n.gateway.balancer.HandleReport(n.gateway.host.GetInstant(), relayNode.ID, viewerCount)
+				n.gateway.balancer.HandleReport(n.gateway.host.GetInstant(), relayNode.ID, relay.GetLoad(workers))
 			}
 		}
 	}

@@ -25,6 +25,8 @@ type Stats struct {
 	ExpiredAudioFrames, ExpiredBlocks uint64
 	// OverflowedChunks were refused by a full queue.
 	OverflowedChunks uint64
+	// DeferredVideoStarts counts the ticks in which a viewer's video waited for admission.
+	DeferredVideoStarts uint64
 	// RateLimitedConnections were closed because they changed their subscription too often.
 	RateLimitedConnections uint64
 	// DismissedConnections belonged to a replaced session, or to a removed or banned student.

@@ -49,14 +49,15 @@ type Source struct {
 	conn     link.ConnID
 	dialAt   timeline.Instant
 	// addedAt is the first Advance, or 0 before it.
-	addedAt timeline.Instant
-	state   wire.ParentState
+	addedAt     timeline.Instant
+	parentState wire.ParentState
 
 	demand       Demand
 	subscription wire.Subscription
 	needsFlush   bool
 	pingedAt     timeline.Instant
 	pingCount    int
+	replicated   sourceState
 	// isBehind is set when the parent has reported a clock that this node must correct.
 	isBehind bool
 
@@ -77,7 +78,7 @@ func (s *Source) GetAge(now timeline.Instant) time.Duration {
 }
 
 // GetState returns what the parent last reported on this connection.
-func (s *Source) GetState() wire.ParentState { return s.state }
+func (s *Source) GetState() wire.ParentState { return s.parentState }
 
 // GetHeartbeat returns the newest heartbeat of this connection.
 func (s *Source) GetHeartbeat() *wire.Heartbeat { return &s.heartbeat }

@@ -144,7 +144,9 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.Merger.AddEvent(now, &event)
 		}
 	case wire.ChunkSnapshot:
-		err = u.Merger.AddSnapshot(now, chunk.Body)
+		err = u.Merger.AddSnapshot(now, slices.Clone(chunk.Body))
+	case wire.ChunkMutes, wire.ChunkAudience, wire.ChunkPageFragment:
+		err = u.handleStateChunk(now, source, chunk)
 	case wire.ChunkAnswer:
 		var answer class.Answer
 		if answer, err = class.DecodeAnswer(chunk.Body); err == nil {
@@ -164,7 +166,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.owner.HandleHeartbeat(now, source, &chunk.Heartbeat)
 		}
 	case wire.ChunkReport:
-		source.state = chunk.Report.ParentState
+		source.parentState = chunk.Report.ParentState
 		u.followClock(now, source, chunk.Report.ClockOffset)
 		if source.demand.Active && source.demand.IsPrimary {
 			u.capacityKbps = chunk.Report.CapacityKbps

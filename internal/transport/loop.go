@@ -86,9 +86,19 @@ func (l *Loop) Run(ctx context.Context) error {
 		defer reserveProcessors(1 + cap(l.cryptoSlots))()
 	}
 	defer context.AfterFunc(ctx, l.poller.Wake)()
-	receive := l.receivePacket
+	// busySince is 0 while the loop waits.
+	var busySince timeline.Instant
+	receive := func(packet *udp.Packet) {
+		if busySince == 0 {
+			busySince = udp.Now()
+		}
+		l.receivePacket(packet)
+	}
 	var err error
 	for err == nil && ctx.Err() == nil {
+		if busySince == 0 {
+			busySince = udp.Now()
+		}
 		l.drainInbox()
 		l.advanceEndpoints()
 		l.flushBatch()
@@ -96,6 +106,8 @@ func (l *Loop) Run(ctx context.Context) error {
 		if len(l.scheduled) > 0 {
 			deadline = l.now
 		}
+		l.counters.busyMicroseconds.Add(uint64(udp.Now() - busySince))
+		busySince = 0
 		err = l.poller.Poll(deadline, receive)
 	}
 	if err = errors.Join(err, l.releaseResources()); err != nil {

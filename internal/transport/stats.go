@@ -66,6 +66,8 @@ type Stats struct {
 	Migrations uint64
 	// ForwardedPackets counts packets passed to the worker that owns their session.
 	ForwardedPackets uint64
+	// BusyMicroseconds is the time not spent waiting for a packet or a deadline.
+	BusyMicroseconds uint64
 	Drops            [DropReasonCount]uint64
 	// LagCounts is a histogram of how long after its deadline each due Advance was called.
 	LagCounts [LagBucketCount]uint64
@@ -79,6 +81,7 @@ func (s *Stats) Add(other *Stats) {
 	s.FailedHandshakes += other.FailedHandshakes
 	s.LocalDialErrors += other.LocalDialErrors
 	s.Migrations += other.Migrations
+	s.BusyMicroseconds += other.BusyMicroseconds
 	s.ForwardedPackets += other.ForwardedPackets
 	for reason := range s.Drops {
 		s.Drops[reason] += other.Drops[reason]
@@ -104,6 +107,7 @@ func (s *Stats) GetLagQuantile(quantile float64) time.Duration {
 }
 
 type counters struct {
+	busyMicroseconds                                       atomic.Uint64
 	connectionCount, maxLag                                atomic.Int64
 	completedHandshakes, failedHandshakes, localDialErrors atomic.Uint64
 	migrations, forwardedPackets                           atomic.Uint64
@@ -136,6 +140,7 @@ func (l *Loop) GetStats() Stats {
 		CompletedHandshakes: c.completedHandshakes.Load(),
 		FailedHandshakes:    c.failedHandshakes.Load(),
 		LocalDialErrors:     c.localDialErrors.Load(),
+		BusyMicroseconds:    c.busyMicroseconds.Load(),
 		Migrations:          c.migrations.Load(),
 		ForwardedPackets:    c.forwardedPackets.Load(),
 	}

@@ -1,0 +1,134 @@
+package fanout
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// journal/overload.md has the measurements behind these values.
+const (
+	// The server is overloaded if it served every subscriber of a controlPeriod at least overloadLag
+	// late. Taking the minimum ignores a single stall, and the burst of a keyframe.
+	controlPeriod = 100 * time.Millisecond
+	overloadLag   = 40 * time.Millisecond
+	// Below relaxedLag, and below relaxedEgressShare of the egress limit, video returns.
+	relaxedLag         = 10 * time.Millisecond
+	relaxedEgressShare = 0.85
+	// egressTimeConstant spans half of a keyframe interval.
+	egressTimeConstant = time.Second
+
+	// Each step of pressure takes one of groupCount groups of a class's viewers down by one level.
+	groupCount  = 16
+	maxPressure = (len(videoLevels) - 1) * groupCount
+	// lagPerStep sets how many steps an overloaded period adds.
+	lagPerStep = 10 * time.Millisecond
+	// sendCost is the cost of serving a subscriber, in the bytes that take as much CPU time.
+	sendCost = 12_000
+
+	// A video starts with up to a keyframe interval of cached frames. Each class may start 2,000 a
+	// second after a burst of 100, and none while the server lags by admissionLag.
+	videoStartCost  = 500 * time.Microsecond
+	videoStartBurst = 100 * videoStartCost
+	admissionLag    = 20 * time.Millisecond
+	// maxResumeAge is the wait after which starting from a keyframe is cheaper than resuming.
+	maxResumeAge = 400 * time.Millisecond
+)
+
+// videoLevels is the order in which video is shed: students, then the teacher's layers from the top.
+var videoLevels = [...]wire.VideoSet{
+	wire.AllVideo, wire.GetVideoSet(3, false), wire.GetVideoSet(2, false), wire.GetVideoSet(1, false), 0,
+}
+
+// channelLoad is one class's part in overload control.
+type channelLoad struct {
+	pressure int
+	// cost is the work for the class's viewers in the current period.
+	cost        uint64
+	videoStarts timeline.Bucket
+}
+
+// governor sheds viewers' video when the server lacks CPU time or bandwidth, so that audio stays on
+// time. It never limits nodes or the stage.
+type governor struct {
+	startedAt timeline.Instant
+	minLag    time.Duration
+	// loads holds the classes with a cost in this period.
+	loads       []*channelLoad
+	sentBytes   uint64
+	egress      congestion.Rate
+	maxPressure int
+}
+
+// GetShedLevel returns the number of levels of video that the most limited class loses, from 0 to 4.
+func (s *Server) GetShedLevel() int {
+	return (s.governor.maxPressure + groupCount - 1) / groupCount
+}
+
+// serveViewer serves an active viewer whose tick was due lag ago.
+func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber *Subscriber) {
+	g, load := &s.governor, &subscriber.channel.load
+	g.minLag = min(g.minLag, lag)
+	if limit := videoLevels[(load.pressure+int(subscriber.group))/groupCount]; limit != subscriber.videoLimit && subscriber.Subscription.Video != 0 {
+		if subscriber.videoLimit != 0 || lag < admissionLag && load.videoStarts.Take(now, videoStartCost, videoStartBurst) {
+			subscriber.setVideoLimit(now, limit)
+		} else {
+			s.host.Stats.DeferredVideoStarts++
+		}
+	}
+	if load.cost == 0 {
+		g.loads = append(g.loads, load)
+	}
+	sentBytes := s.host.Stats.SentBytes
+	s.serveSubscriber(now, subscriber)
+	load.cost += sendCost + s.host.Stats.SentBytes - sentBytes
+}
+
+func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {
+	if now.Sub(s.subscribedAt) > maxResumeAge {
+		s.Subscription.From.Decoding = 0
+	}
+	s.videoLimit = limit
+	s.applySubscription(now)
+}
+
+// controlLoad ends a period if it is due. Under overload the classes that cost at least the mean lose
+// video, so a small class keeps its video beside a large one.
+func (s *Server) controlLoad(now timeline.Instant) {
+	g := &s.governor
+	elapsed := now.Sub(g.startedAt)
+	if elapsed < controlPeriod {
+		return
+	}
+	rate := congestion.Rate(float64(s.host.Stats.SentBytes-g.sentBytes) / elapsed.Seconds())
+	g.egress += (rate - g.egress) * congestion.Rate(min(elapsed.Seconds()/egressTimeConstant.Seconds(), 1))
+	step := 0
+	switch {
+	case g.minLag >= overloadLag:
+		step = int(min(g.minLag/lagPerStep, groupCount))
+	case s.EgressLimit > 0 && g.egress > s.EgressLimit:
+		step = 1
+	case g.minLag < relaxedLag && (s.EgressLimit == 0 || g.egress < relaxedEgressShare*s.EgressLimit):
+		step = -1
+	}
+	var totalCost, classCount uint64
+	for _, load := range g.loads {
+		if load.pressure < maxPressure {
+			totalCost, classCount = totalCost+load.cost, classCount+1
+		}
+	}
+	g.maxPressure = 0
+	for _, load := range g.loads {
+		if step < 0 || load.cost*classCount >= totalCost {
+			load.pressure = min(max(load.pressure+step, 0), maxPressure)
+		}
+		g.maxPressure, load.cost = max(g.maxPressure, load.pressure), 0
+	}
+	s.host.State.IsOverloaded = g.maxPressure > 0
+	g.loads = slices.Delete(g.loads, 0, len(g.loads))
+	g.startedAt, g.minLag, g.sentBytes = now, math.MaxInt64, s.host.Stats.SentBytes
+}

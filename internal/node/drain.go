@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// DrainTimeout bounds the wait for children to move. One that has nowhere to go never does.
+	DrainTimeout      = 8 * time.Second
+	drainPollInterval = 100 * time.Millisecond
+	// drainLinger lets the last repairs and answers reach children that have moved.
+	drainLinger = 300 * time.Millisecond
+)
+
+// ErrSkipDrain, as the cause of the cancellation of Run's context, stops a node without a drain.
+var ErrSkipDrain = errors.New("stop without a drain")
+
+// startDrain asks the children of every worker to move, and reports whether all of them have.
+func (m *mediaServer[Stats]) startDrain(ctx context.Context) (isDrained bool, err error) {
+	results := make([]bool, len(m.machines))
+	isDrained = true
+	for index, machine := range m.machines {
+		if err := m.server.GetEndpoint(index).Call(ctx, func(now timeline.Instant) {
+			machine.StartDrain(now)
+			results[index] = machine.IsDrained()
+		}); err != nil {
+			return false, err
+		}
+		isDrained = isDrained && results[index]
+	}
+	return isDrained, nil
+}
+
+// waitUntilDrained returns when a core or relay has no active child, or after DrainTimeout.
+func (p *process) waitUntilDrained(ctx context.Context) {
+	if p.startDrain == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
+	defer cancel()
+	for startedAt, pollCount := time.Now(), 0; ; pollCount++ {
+		isDrained, err := p.startDrain(ctx)
+		if err != nil || ctx.Err() != nil {
+			p.logger.Warn("the node stops before all of its children have moved", "duration", time.Since(startedAt))
+			return
+		}
+		if isDrained {
+			if pollCount > 0 {
+				p.logger.Info("node drained", "duration", time.Since(startedAt))
+				time.Sleep(drainLinger)
+			}
+			return
+		}
+		time.Sleep(drainPollInterval)
+	}
+}

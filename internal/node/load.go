@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/relay"
+)
+
+// utilizationWeight averages a relay's utilization over about two seconds, one keyframe interval.
+const utilizationWeight = 0.125
+
+// repeatUntilDone calls action at once, and then every interval until ctx is canceled.
+func repeatUntilDone(ctx context.Context, interval time.Duration, action func()) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		action()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (p *process) getEgressLimit() congestion.Rate {
+	return congestion.Rate(p.self.EgressMbps) * 1000 * congestion.Kbps
+}
+
+// reportLoad sends the relay's load to its gateways. The counts come from the workers' event loops, so
+// a relay with a stuck worker stops reporting and gets no new viewers.
+func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats]) error {
+	var (
+		busyMicroseconds, sentBytes uint64
+		timeShare, egressShare      float64
+	)
+	port, sampledAt := p.mesh.GetPort(0), time.Now()
+	return repeatUntilDone(ctx, placement.ReportInterval, func() {
+		workers, err := media.getMachineStats(ctx)
+		if err != nil {
+			return
+		}
+		busyTotal, sentTotal := media.server.GetStats().BusyMicroseconds, uint64(0)
+		for index := range workers {
+			sentTotal += workers[index].SentBytes
+		}
+		seconds := max(time.Since(sampledAt), placement.ReportInterval).Seconds()
+		timeShare += (float64(busyTotal-busyMicroseconds)/1e6/seconds/float64(len(workers)) - timeShare) * utilizationWeight
+		if limit := p.getEgressLimit(); limit > 0 {
+			egressShare += (float64(sentTotal-sentBytes)/seconds/float64(limit) - egressShare) * utilizationWeight
+		}
+		busyMicroseconds, sentBytes, sampledAt = busyTotal, sentTotal, time.Now()
+		report := placement.Report{Relay: p.self.ID, Load: relay.GetLoad(workers)}
+		report.Utilization = max(timeShare, egressShare)
+		for _, target := range selectReportTargets(p.getCluster().GetNodes(config.RoleGateway), p.self.Region) {
+			port.Send(link.Address{Node: target, Port: loadReportPort}, placement.AppendReports(nil, report))
+		}
+	})
+}
+
+// selectReportTargets returns the gateways of region, and the next gateway outside it, which passes on
+// the region's load when those are down.
+func selectReportTargets(gateways []*config.Node, region string) (targets []link.NodeID) {
+	first, hasOutsider := max(slices.IndexFunc(gateways, func(n *config.Node) bool { return n.Region == region }), 0), false
+	for offset := range gateways {
+		if node := gateways[(first+offset)%len(gateways)]; node.Region == region || !hasOutsider {
+			targets, hasOutsider = append(targets, node.ID), hasOutsider || node.Region != region
+		}
+	}
+	return targets
+}
+
+// sendLoadSummaries tells the other gateways what this one hears from relays.
+func (p *process) sendLoadSummaries(ctx context.Context, server *gateway.Gateway) error {
+	port := p.mesh.GetPort(loadReportPort)
+	return repeatUntilDone(ctx, placement.ReportInterval, func() {
+		summary := placement.AppendReports(nil, server.GetLoadSummary()...)
+		for _, other := range p.getCluster().GetNodes(config.RoleGateway) {
+			if other.ID != p.self.ID && len(summary) > 0 {
+				port.Send(link.Address{Node: other.ID, Port: loadReportPort}, slices.Clone(summary))
+			}
+		}
+	})
+}
