@@ -28,6 +28,12 @@ var (
 	ErrSlowCallbacks = fmt.Errorf("client closed because %d callbacks were waiting to run", callbackQueueLength)
 )
 
+// Errors of SetMuted.
+var (
+	ErrNotTeacher = participant.ErrNotTeacher
+	ErrNotOnStage = participant.ErrNotOnStage
+)
+
 // ErrClassEnded is returned by calls that are waiting at PhaseEnded or are made after it.
 var ErrClassEnded = errors.New("the class has ended")
 
@@ -46,10 +52,14 @@ type Options struct {
 	OnAudio func(frame *Frame, rate float64)
 	// OnVideo decodes frame with the decoder of frame.Stream, and shows it if display is set.
 	OnVideo func(frame *Frame, display bool)
-	// OnSnapshot replaces the stage and the board. Pass each later event to state.Apply.
+	// OnSnapshot replaces the stage and the board. Pass each later event to state.Apply, and each
+	// page to state.ApplyPage. The board's pages are missing until then; the current one comes first.
 	OnSnapshot func(state *State)
 	OnEvent    func(event *Event)
-	OnPhase    func(phase Phase)
+	OnPage     func(page *PageImage)
+	// OnMutes reports a change of the muted slots. Discard their audio that is not yet audible.
+	OnMutes func(muted [SlotCount]bool)
+	OnPhase func(phase Phase)
 }
 
 // Client is one person's session in one class. It is safe for concurrent use.
@@ -150,6 +160,13 @@ func (c *Client) GetStatus() (Status, error) {
 // SetVideoPreference limits the video that the client receives.
 func (c *Client) SetVideoPreference(preference VideoPreference) error {
 	return c.callParticipant(context.Background(), func(now Instant) { c.participant.SetVideoPreference(now, preference) })
+}
+
+// SetMuted mutes or unmutes a student who is invited or on stage, until the slot is released. Only the
+// teacher may call it. It works without floor control, and Options.OnMutes reports the result.
+func (c *Client) SetMuted(user UserID, isMuted bool) error {
+	refusal, err := callForValue(c, func(now Instant) error { return c.participant.SetMuted(now, user, isMuted) })
+	return cmp.Or(err, refusal)
 }
 
 // PublishAudio sends one frame and reports whether it was sent, which requires PhaseOnStage.

@@ -63,6 +63,18 @@ func (o output) ApplyEvent(_ Instant, event *Event) {
 	}
 }
 
+func (o output) ApplyPage(_ Instant, page *PageImage) {
+	if callback := o.client.options.OnPage; callback != nil {
+		o.queueCallback(func() { callback(page) })
+	}
+}
+
+func (o output) HandleMutes(_ Instant, muted [SlotCount]bool) {
+	if callback := o.client.options.OnMutes; callback != nil {
+		o.queueCallback(func() { callback(muted) })
+	}
+}
+
 func (o output) HandleAnswer(_ Instant, answer *class.Answer) {
 	if waiter, exists := o.client.answers[answer.Sequence]; exists && answer.Outcome != class.OutcomePending {
 		delete(o.client.answers, answer.Sequence)

@@ -28,6 +28,7 @@ type (
 	Slot               = class.Slot
 	State              = class.State
 	Event              = class.Event
+	PageImage          = class.PageImage
 	EventIndex         = class.EventIndex
 	EventKind          = class.EventKind
 	ReleaseReason      = class.ReleaseReason
@@ -49,6 +50,7 @@ const (
 	AudioFrameDuration = wire.AudioFrameDuration
 	LayerCount         = wire.LayerCount
 	TeacherSlot        = class.TeacherSlot
+	SlotCount          = class.SlotCount
 )
 
 // Values of Phase.
@@ -68,6 +70,7 @@ const (
 	EventRelease = class.EventRelease
 	EventBoard   = class.EventBoard
 	EventEnd     = class.EventEnd
+	EventMute    = class.EventMute
 )
 
 // Values of ReleaseReason.

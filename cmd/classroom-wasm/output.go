@@ -70,6 +70,26 @@ func (o *output) ApplySnapshot(_ timeline.Instant, snapshot []byte) {
 
 func (o *output) ApplyEvent(_ timeline.Instant, event *class.Event) { o.model.ApplyEvent(event) }
 
+func (o *output) ApplyPage(_ timeline.Instant, page *class.PageImage) {
+	if err := o.model.ApplyPage(page); err != nil {
+		w := beginEvent("error")
+		w.WriteString("message", "cannot apply a page of the board: "+err.Error())
+		emitEvent(w.EndEvent())
+	}
+}
+
+func (o *output) HandleMutes(_ timeline.Instant, muted [class.SlotCount]bool) {
+	w := beginEvent("mutes")
+	w.BeginArray("slots")
+	for slot, isMuted := range muted {
+		if isMuted {
+			w.WriteInt("", int64(slot))
+		}
+	}
+	w.EndArray()
+	emitEvent(w.EndEvent())
+}
+
 func (o *output) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 	w := beginEvent("answer")
 	w.WriteInt("sequence", int64(answer.Sequence))

@@ -97,7 +97,7 @@ func (a *audit) auditReplay() {
 	var state class.State
 	for {
 		for ; len(snapshots) > 0 && snapshots[0].Index == state.Index; snapshots = snapshots[1:] {
-			a.judgeEvent(metricSnapshots, state.Index, snapshots[0].Digest != computeStateDigest(state))
+			a.judgeEvent(metricSnapshots, state.Index, !snapshots[0].matchesState(&state))
 		}
 		event := a.findReplayEvent(state.Index + 1)
 		if event == nil {
@@ -135,7 +135,7 @@ func isValidStageChange(stage *class.Stage, event *class.Event) bool {
 		return slot.User == "" && event.User != "" && !holdsSlot
 	case class.EventGrant:
 		return slot.User != "" && slot.User == event.User && slot.Grant == 0
-	case class.EventRelease:
+	case class.EventRelease, class.EventMute:
 		return slot.User != "" && event.User == slot.User
 	default:
 		return false

@@ -12,6 +12,11 @@ type eventState struct {
 	index class.EventIndex
 	stage class.Stage
 	ended bool
+	// The last snapshot had snapshotIndex. It or one of its pages was applied at loadedAt.
+	snapshotIndex class.EventIndex
+	loadedAt      timeline.Instant
+	missingPages  class.PageSet
+	currentPage   uint16
 	// displayed is the latest capture time of a teacher's frame that the client has displayed.
 	displayed timeline.ClassTime
 }
@@ -52,6 +57,9 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 		r.addVerdict(metricLostEvents, now, verdictFailed)
 	}
 	e.index = event.Index
+	if event.Kind == class.EventBoard && event.Board.Kind == class.BoardShowPage {
+		e.currentPage = event.Board.Page
+	}
 	if event.Kind != class.EventBoard {
 		e.stage.Apply(event)
 		e.ended = e.ended || event.Kind == class.EventEnd
@@ -80,6 +88,7 @@ func (r *Recorder) ApplySnapshot(local timeline.Instant, snapshot []byte) {
 		}
 	})
 	e.index, e.stage, e.ended = state.Index, state.Stage, state.Ended
+	e.snapshotIndex, e.loadedAt, e.missingPages, e.currentPage = state.Index, now, state.Board.GetMissingPages(), state.Board.CurrentPage
 	r.observeOwnSlot(now)
 }
 
@@ -128,6 +137,9 @@ func (r *Recorder) judgeLostEvents() {
 	record.mutex.RLock()
 	defer record.mutex.RUnlock()
 	v := excuseIf(lacksChances(r.config.Link.Downlink, due, r.end))
+	if !r.events.missingPages.IsEmpty() && r.end.Sub(r.events.loadedAt) > pageTimeout {
+		r.addVerdict(metricLostEvents, r.events.loadedAt, v)
+	}
 	for index := int(r.events.index) + 1; index < len(record.data.Events); index++ {
 		if acknowledgements := record.data.Events[index].Acknowledgements; len(acknowledgements) > 0 && acknowledgements[0].Time <= due {
 			r.addVerdict(metricLostEvents, acknowledgements[0].Time, v)

@@ -222,6 +222,9 @@ func (r *Recorder) PlayVideo(local timeline.Instant, frame *wire.Frame, display 
 	isTeacher := frame.Stream.Slot == class.TeacherSlot
 	if display && isTeacher {
 		r.events.displayed = max(r.events.displayed, frame.Capture)
+		if r.events.missingPages.Contains(r.events.currentPage) {
+			r.addVerdict(metricLateEvents, now, verdictFailed)
+		}
 	}
 	broken := !header.IsKeyframe() && t.references[header.Layer] != header.Reference+1
 	r.addVerdict(metricBrokenReferences, now, failIf(broken))

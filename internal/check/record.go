@@ -135,6 +135,8 @@ func (e *eventRecord) getStamp() timeline.ClassTime {
 type snapshotRecord struct {
 	Index  class.EventIndex
 	Digest uint64
+	Page   uint16
+	IsPage bool
 }
 
 // NewClassRecord returns an empty record of the class name, which publishes media.
@@ -241,7 +243,7 @@ func (d *classData) addEvent(event *class.Event) bool {
 	known := record.Event
 	known.Stamp = max(known.Stamp, event.Stamp)
 	return known.Kind == event.Kind && known.Slot == event.Slot && known.User == event.User && known.Name == event.Name &&
-		known.Reason == event.Reason && areOperationsEqual(&known.Board, &event.Board)
+		known.Reason == event.Reason && known.Mute == event.Mute && known.DiscardsHistories == event.DiscardsHistories && areOperationsEqual(&known.Board, &event.Board)
 }
 
 func areOperationsEqual(a, b *class.BoardOperation) bool {

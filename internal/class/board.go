@@ -56,6 +56,8 @@ type page struct {
 	current *layer
 	// history is ordered from oldest to newest.
 	history []undoRecord
+	// deferred holds the operations on a missing page, in order.
+	deferred []deferredOperation
 }
 
 // Board is the whiteboard. The zero value is empty and shows page 0. The cost of an operation does
@@ -63,7 +65,8 @@ type page struct {
 type Board struct {
 	CurrentPage uint16
 
-	pages []page
+	pages   []page
+	missing PageSet
 	// size covers visible strokes and those that only an undo history retains.
 	size int
 }
@@ -140,14 +143,23 @@ func (b *Board) Apply(operation *BoardOperation) {
 
 func getDrawSize(operation *BoardOperation) int { return strokeSize + pointSize*len(operation.Points) }
 
-func (b *Board) drawStroke(target *page, operation *BoardOperation) {
-	// Undo histories give way to new strokes, so that erasing always frees capacity.
-	if b.size+getDrawSize(operation) > MaxBoardSize {
-		for i := range b.pages {
-			for len(b.pages[i].history) > 0 {
-				b.discardOldestRecord(&b.pages[i])
-			}
+// NeedsHistoryCapacity reports whether operation discards every undo history. Histories give way to
+// new strokes, so that erasing always frees capacity.
+func (b *Board) NeedsHistoryCapacity(operation *BoardOperation) bool {
+	return operation.Kind == BoardDraw && b.size+getDrawSize(operation) > MaxBoardSize
+}
+
+func (b *Board) discardHistories() {
+	for i := range b.pages {
+		for len(b.pages[i].history) > 0 {
+			b.discardOldestRecord(&b.pages[i])
 		}
+	}
+}
+
+func (b *Board) drawStroke(target *page, operation *BoardOperation) {
+	if b.NeedsHistoryCapacity(operation) {
+		b.discardHistories()
 	}
 	stroke := target.current.findStroke(operation.StrokeID)
 	if stroke == nil {

@@ -112,7 +112,7 @@ func TestDecodedStateFollowsOriginal(t *testing.T) {
 		if restored, err = DecodeState(encoded); err != nil || restored.Board.size != original.Board.size {
 			t.Fatalf("decoded size is %d, expected %d: %v", restored.Board.size, original.Board.size, err)
 		}
-		expected := State{Index: index, Stamp: original.Stamp, Stage: original.Stage}
+		expected := State{Index: index, Stamp: original.Stamp, Stage: original.Stage, Board: Board{CurrentPage: original.Board.CurrentPage}}
 		if header, err := DecodeStateHeader(encoded); err != nil || !reflect.DeepEqual(header, expected) {
 			t.Fatalf("header is %+v: %v", header, err)
 		}

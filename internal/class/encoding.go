@@ -11,6 +11,9 @@ import (
 // maxAnswerHeaderSize bounds the fields of an encoded answer that precede its hands.
 const maxAnswerHeaderSize = 40
 
+// discardsHistoriesFlag is added to the kind of an encoded EventBoard.
+const discardsHistoriesFlag = 0x80
+
 // MaxHandPageSize bounds the sum of GetEncodedSize over the hands of one answer.
 const MaxHandPageSize = MaxEncodedSize - maxAnswerHeaderSize
 
@@ -23,14 +26,20 @@ func AppendEvent(dst []byte, event *Event) []byte {
 	dst = codec.AppendUint(dst, event.Stamp)
 	dst = append(dst, byte(event.Kind))
 	switch event.Kind {
-	case EventInvite, EventGrant, EventRelease:
+	case EventInvite, EventGrant, EventRelease, EventMute:
 		dst = append(dst, byte(event.Slot))
 		dst = codec.AppendBytes(dst, event.User)
 		dst = codec.AppendBytes(dst, event.Name)
 		if event.Kind == EventRelease {
 			dst = append(dst, byte(event.Reason))
 		}
+		if event.Kind == EventMute {
+			dst = appendMute(dst, event.Mute)
+		}
 	case EventBoard:
+		if event.DiscardsHistories {
+			dst[len(dst)-1] |= discardsHistoriesFlag
+		}
 		dst = appendOperation(dst, &event.Board)
 	case EventRemove, EventBan, EventUnban:
 		dst = codec.AppendBytes(dst, event.User)
@@ -43,15 +52,21 @@ func AppendEvent(dst []byte, event *Event) []byte {
 func DecodeEvent(data []byte) (Event, error) {
 	reader := codec.NewReader(data)
 	event := Event{Index: readIndex(&reader), Stamp: readStamp(&reader), Kind: EventKind(reader.ReadByteValue())}
+	if event.Kind == EventBoard|discardsHistoriesFlag {
+		event.Kind, event.DiscardsHistories = EventBoard, true
+	}
 	isValid := false
 	switch event.Kind {
-	case EventInvite, EventGrant, EventRelease:
+	case EventInvite, EventGrant, EventRelease, EventMute:
 		event.Slot = Slot(reader.ReadByteValue())
 		event.User, event.Name = readPerson(&reader)
 		isValid = event.Slot.isStudent() && event.User != ""
 		if event.Kind == EventRelease {
 			event.Reason = ReleaseReason(reader.ReadByteValue())
 			isValid = isValid && event.Reason.isKnown()
+		}
+		if event.Kind == EventMute {
+			event.Mute = readMute(&reader)
 		}
 	case EventBoard:
 		event.Board = readOperation(&reader)
@@ -87,6 +102,8 @@ func AppendRequest(dst []byte, request *Request) []byte {
 		dst = appendOperation(dst, &request.Board)
 	case RequestListHands:
 		dst = codec.AppendUint(dst, request.Offset)
+	case RequestMute:
+		dst = appendMute(append(dst, byte(request.Slot)), request.Mute)
 	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestLowerAllHands, RequestEnd:
 	}
 	return dst
@@ -113,6 +130,8 @@ func DecodeRequest(data []byte) (Request, error) {
 		request.Board = readOperation(&reader)
 	case RequestListHands:
 		request.Offset = readUint32(&reader)
+	case RequestMute:
+		request.Slot, request.Mute = Slot(reader.ReadByteValue()), readMute(&reader)
 	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestLowerAllHands, RequestEnd:
 	}
 	if !isExhausted(&reader) {

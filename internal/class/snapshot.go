@@ -7,18 +7,36 @@ import (
 	"zuhra.academy/classroom/internal/codec"
 )
 
-// stateVersion is the first byte of an encoded State.
-const stateVersion = 1
+// stateVersion is the first byte of an encoded State. Version 1 has no mutes, and always has its pages.
+const stateVersion = 2
 
-// minEncodedStrokeSize covers a stroke's five fixed fields and one point.
-const minEncodedStrokeSize = 5 + pointSize
+// minEncodedStrokeSize covers a stroke's five fixed fields and one point, and maxStrokeHeaderSize the
+// longest encoding of those fields.
+const (
+	minEncodedStrokeSize = 5 + pointSize
+	maxStrokeHeaderSize  = 20
+)
 
 // AppendState appends the encoding of state. It includes the undo histories, so a decoded state
-// reacts to later events exactly as the original does. Equal states have equal encodings.
+// reacts to later events exactly as the original does. Equal states have equal encodings. A state
+// that lacks a page is encoded as by AppendStateHeader.
 func AppendState(dst []byte, state *State) []byte {
+	if !state.Board.missing.IsEmpty() {
+		return AppendStateHeader(dst, state)
+	}
 	// The board's size bounds the encoding of its strokes.
-	dst = append(slices.Grow(dst, state.Board.size), stateVersion)
-	dst = codec.AppendUint(dst, state.Index)
+	dst = appendHeaderFields(slices.Grow(dst, state.Board.size), state, true)
+	for i := range state.Board.pages {
+		dst = appendPage(dst, &state.Board.pages[i])
+	}
+	return appendExclusions(dst, state.Exclusions)
+}
+
+// AppendStateHeader appends at most MaxEncodedSize bytes that decode to state with every page missing.
+func AppendStateHeader(dst []byte, state *State) []byte { return appendHeaderFields(dst, state, false) }
+
+func appendHeaderFields(dst []byte, state *State, hasPages bool) []byte {
+	dst = codec.AppendUint(append(dst, stateVersion), state.Index)
 	dst = codec.AppendUint(dst, state.Stamp)
 	dst = appendBool(dst, state.Ended)
 	for _, slot := range state.Stage[1:] {
@@ -28,31 +46,33 @@ func AppendState(dst []byte, state *State) []byte {
 		dst = codec.AppendUint(dst, slot.Grant)
 		dst = codec.AppendUint(dst, slot.Since)
 	}
+	dst = appendBool(AppendMutes(dst, &state.Mutes), hasPages)
+	dst = appendBool(dst, !hasPages && (len(state.Exclusions) > 0 || state.Board.IsPageMissing(ExclusionsPage)))
 	dst = codec.AppendUint(dst, state.Board.CurrentPage)
-	dst = codec.AppendUint(dst, len(state.Board.pages))
-	for i := range state.Board.pages {
-		dst = appendPage(dst, &state.Board.pages[i])
-	}
-	return appendExclusions(dst, state.Exclusions)
+	return codec.AppendUint(dst, len(state.Board.pages))
 }
 
-// DecodeStateHeader decodes every field of an encoded State but Board and Exclusions, in constant time.
+// DecodeStateHeader decodes an encoded State in constant time. It omits Exclusions, and all of
+// Board but CurrentPage and the missing pages.
 func DecodeStateHeader(data []byte) (State, error) {
 	reader := codec.NewReader(data)
-	state := readStateHeader(&reader)
+	state, _ := readStateHeader(&reader)
 	if err := reader.Err(); err != nil {
 		return State{}, err
 	}
 	return state, nil
 }
 
-// DecodeState decodes exactly one State. The result does not alias data.
+// DecodeState decodes exactly one State, with or without its pages. The result does not alias data.
 func DecodeState(data []byte) (State, error) {
 	reader := codec.NewReader(data)
-	state := readStateHeader(&reader)
-	state.Board.CurrentPage = uint16(reader.ReadUint(MaxPageCount - 1))
-	for range reader.ReadUint(MaxPageCount) {
-		state.Board.readPage(&reader)
+	state, pageCount := readStateHeader(&reader)
+	for pageIndex := range pageCount {
+		if state.Board.IsPageMissing(pageIndex) {
+			state.Board.pages = append(state.Board.pages, page{current: &layer{}})
+		} else {
+			state.Board.readPage(&reader)
+		}
 	}
 	state.Exclusions = readExclusions(&reader)
 	if state.Board.size > MaxBoardSize || !isExhausted(&reader) {
@@ -61,17 +81,29 @@ func DecodeState(data []byte) (State, error) {
 	return state, nil
 }
 
-func readStateHeader(reader *codec.Reader) State {
-	if reader.ReadByteValue() != stateVersion {
+func readStateHeader(reader *codec.Reader) (state State, pageCount uint16) {
+	version := reader.ReadByteValue()
+	if version == 0 || version > stateVersion {
 		reader.Fail()
 	}
-	state := State{Index: readIndex(reader), Stamp: readStamp(reader), Ended: readBool(reader)}
+	state = State{Index: readIndex(reader), Stamp: readStamp(reader), Ended: readBool(reader)}
 	for i := 1; i < SlotCount; i++ {
 		slot := &state.Stage[i]
 		slot.User, slot.Name = readPerson(reader)
 		slot.Invitation, slot.Grant, slot.Since = readIndex(reader), readIndex(reader), readStamp(reader)
 	}
-	return state
+	hasPages := true
+	if version > 1 {
+		state.Mutes, hasPages = readMutes(reader), readBool(reader)
+		if readBool(reader) {
+			state.Board.missing.Add(ExclusionsPage)
+		}
+	}
+	state.Board.CurrentPage, pageCount = uint16(reader.ReadUint(MaxPageCount-1)), uint16(reader.ReadUint(MaxPageCount))
+	for pageIndex := uint16(0); !hasPages && pageIndex < pageCount; pageIndex++ {
+		state.Board.missing.Add(pageIndex)
+	}
+	return state, pageCount
 }
 
 // appendPage appends the current layer, then the history from newest to oldest. A clear is followed

@@ -10,9 +10,12 @@ type State struct {
 	Stamp timeline.ClassTime
 	Ended bool
 	Stage Stage
+	Mutes Mutes
 	Board Board
 	// Exclusions is part of every snapshot, so that a node also refuses a student who was banned while offline.
 	Exclusions Exclusions
+	// deferredExclusions holds the events that changed Exclusions while ExclusionsPage is missing.
+	deferredExclusions []Event
 }
 
 // Apply applies event, which the caller has checked to follow s.Index. It does not retain event.
@@ -20,9 +23,13 @@ func (s *State) Apply(event *Event) {
 	s.Index = event.Index
 	s.Stamp = max(s.Stamp, event.Stamp)
 	s.Stage.Apply(event)
+	s.Mutes.Apply(event)
 	s.Exclusions.Apply(event)
+	if event.Kind.IsExclusion() && s.Board.IsPageMissing(ExclusionsPage) {
+		s.deferredExclusions = append(s.deferredExclusions, *event)
+	}
 	if event.Kind == EventBoard {
-		s.Board.Apply(&event.Board)
+		s.Board.applyEvent(event)
 	}
 	if event.Kind == EventEnd {
 		s.Ended = true
@@ -45,7 +52,7 @@ func (s *Stage) Apply(event *Event) {
 		slot.User, slot.Name, slot.Grant, slot.Since = event.User, event.Name, event.Index, event.Stamp
 	case EventRelease:
 		*slot = SlotState{}
-	case EventBoard, EventEnd, EventRemove, EventBan, EventUnban:
+	case EventBoard, EventEnd, EventMute, EventRemove, EventBan, EventUnban:
 	}
 }
 

@@ -50,6 +50,8 @@ const (
 	EventBoard
 	// EventEnd ends the class. It is the last event.
 	EventEnd
+	// EventMute records Mute for User in Slot. Cores and clients enforce a mute before it is recorded.
+	EventMute
 )
 
 // Event kinds that change Exclusions for User.
@@ -81,6 +83,10 @@ type Event struct {
 	Name   string
 	Reason ReleaseReason
 	Board  BoardOperation
+	// DiscardsHistories marks a draw that needs the capacity that the undo histories take. A board
+	// with missing pages cannot tell that by itself.
+	DiscardsHistories bool
+	Mute              Mute
 }
 
 // BoardOperationKind discriminates BoardOperation.
@@ -143,6 +149,8 @@ const (
 	RequestLowerAllHands
 	// RequestEnd, from a gateway, ends the class.
 	RequestEnd
+	// RequestMute, from a core, records Mute for Slot if it is newer than the recorded one.
+	RequestMute
 )
 
 // Request kinds of the teacher, a moderator or a gateway that cause the event of the same name for User.
@@ -172,6 +180,7 @@ type Request struct {
 	Reason ReleaseReason
 	Board  BoardOperation
 	Offset uint32
+	Mute   Mute
 }
 
 // Outcome is the result of a request.

@@ -9,6 +9,7 @@ var (
 	ErrUser        = errors.New("request field User must have 1 to 48 bytes")
 	ErrFence       = errors.New("request field Fence must be an event index, from 1")
 	ErrRelease     = errors.New("release request needs a Slot from 1 to 6 and a known Reason")
+	ErrMute        = errors.New("mute request needs a Slot from 1 to 6 and an Invitation")
 	ErrBoardKind   = errors.New("board operation kind is unknown")
 	ErrPage        = errors.New("board operation field Page must be below 256")
 	ErrColor       = errors.New("board operation field Color must be at most 0xFFFFFF")
@@ -34,6 +35,10 @@ func (r *Request) Validate() error {
 		}
 		if r.Kind == RequestRelease && (!r.Slot.isStudent() || !r.Reason.isKnown()) {
 			return ErrRelease
+		}
+	case RequestMute:
+		if !r.Slot.isStudent() || r.Mute.Invitation == 0 {
+			return ErrMute
 		}
 	case RequestBoard:
 		return r.Board.validate()
@@ -61,9 +66,9 @@ func (o *BoardOperation) validate() error {
 func (r ReleaseReason) isKnown() bool { return r >= ReleaseDemoted && r <= ReleaseDisconnected }
 
 // IsOrdered reports whether a session's requests of this kind take effect in sequence order. The
-// other kinds are idempotent in any order: a hand by its counter, a release by its fence.
+// other kinds are idempotent in any order: a hand by its counter, a release by its fence, a mute by its version.
 func (k RequestKind) IsOrdered() bool {
-	return k != RequestRaiseHand && k != RequestLowerHand && k != RequestRelease && k != RequestEnd
+	return k != RequestRaiseHand && k != RequestLowerHand && k != RequestRelease && k != RequestEnd && k != RequestMute
 }
 
 // IsPromotion reports whether a request of this kind is refused while floor control has no quorum.

@@ -50,12 +50,14 @@ func (nullMesh) Send(link.Address, []byte) {}
 
 type nullOutput struct{}
 
-func (nullOutput) PlayAudio(timeline.Instant, *wire.Frame, float64) {}
-func (nullOutput) PlayVideo(timeline.Instant, *wire.Frame, bool)    {}
-func (nullOutput) ApplySnapshot(timeline.Instant, []byte)           {}
-func (nullOutput) ApplyEvent(timeline.Instant, *class.Event)        {}
-func (nullOutput) HandleAnswer(timeline.Instant, *class.Answer)     {}
-func (nullOutput) HandlePhase(timeline.Instant, participant.Phase)  {}
+func (nullOutput) PlayAudio(timeline.Instant, *wire.Frame, float64)    {}
+func (nullOutput) PlayVideo(timeline.Instant, *wire.Frame, bool)       {}
+func (nullOutput) ApplyPage(timeline.Instant, *class.PageImage)        {}
+func (nullOutput) HandleMutes(timeline.Instant, [class.SlotCount]bool) {}
+func (nullOutput) ApplySnapshot(timeline.Instant, []byte)              {}
+func (nullOutput) ApplyEvent(timeline.Instant, *class.Event)           {}
+func (nullOutput) HandleAnswer(timeline.Instant, *class.Answer)        {}
+func (nullOutput) HandlePhase(timeline.Instant, participant.Phase)     {}
 
 // makeMediaChunks returns an audio frame and a block with a keyframe.
 func makeMediaChunks(id wire.StreamID, sequence uint32) []byte {
@@ -108,7 +110,7 @@ func feedMachine(t *testing.T, machine link.Machine, sender uint8, input []byte)
 	machine.Advance(now)
 	snapshot := class.AppendState(nil, &fuzzState)
 	receive(parentConn, wire.AppendReport(wire.AppendAck(nil, &wire.Ack{SentAt: now, Bitmap: []byte{1}, Arrivals: []wire.Arrival{{}}}), wire.Report{}))
-	receive(parentConn, wire.AppendSnapshotFragment(nil, wire.SnapshotFragment{Snapshot: 3, TotalSize: len(snapshot), Data: snapshot}))
+	receive(parentConn, wire.AppendBody(nil, wire.ChunkSnapshot, snapshot))
 	for index, chunks := range bytes.SplitN(input, fuzzSeparator, 32) {
 		receive(inputConn, chunks)
 		receive(parentConn, makeMediaChunks(wire.StreamID{}, uint32(index)))

@@ -31,6 +31,7 @@ type person struct {
 
 	phase         participant.Phase
 	state         class.State
+	muted         [class.SlotCount]bool
 	events        []class.Event
 	answers       map[uint32]class.Answer
 	played, shown []wire.Frame
@@ -113,6 +114,7 @@ func (p *person) PlayVideo(_ timeline.Instant, frame *wire.Frame, display bool) 
 	if display {
 		p.checkOrder(&brief)
 		p.failIf(frame.EventIndex > p.state.Index, "frame shown before its event", &brief)
+		p.failIf(frame.Stream.Slot == class.TeacherSlot && p.state.Board.IsPageMissing(p.state.Board.CurrentPage), "frame shown without the current page", &brief)
 		p.shown = append(p.shown, brief)
 	}
 }
@@ -129,6 +131,13 @@ func (p *person) ApplyEvent(_ timeline.Instant, event *class.Event) {
 	p.state.Apply(event)
 	p.events = append(p.events, *event)
 }
+
+func (p *person) ApplyPage(_ timeline.Instant, page *class.PageImage) {
+	err := p.state.ApplyPage(page)
+	p.failIf(err != nil, "invalid page", err)
+}
+
+func (p *person) HandleMutes(_ timeline.Instant, muted [class.SlotCount]bool) { p.muted = muted }
 
 func (p *person) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 	stored := *answer

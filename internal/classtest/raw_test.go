@@ -93,6 +93,7 @@ func (r *rawClient) HandleFrame(_ timeline.Instant, frame *wire.Frame) {
 }
 
 func (*rawClient) HandleEvent(timeline.Instant, *class.Event)                        {}
+func (*rawClient) HandlePage(timeline.Instant, *class.PageImage)                     {}
 func (*rawClient) HandleSnapshot(timeline.Instant, *class.State, []byte)             {}
 func (*rawClient) HandleHeartbeat(timeline.Instant, *stream.Source, *wire.Heartbeat) {}
 func (*rawClient) HandleAnswer(timeline.Instant, *class.Answer)                      {}

@@ -35,9 +35,12 @@ type hostedClass struct {
 	subscriberCount int
 	idleSince       timeline.Instant
 
-	stage  class.Stage
-	grants []grant
-	slots  [class.SlotCount]slotTimers
+	stage        class.Stage
+	grants       []grant
+	slots        [class.SlotCount]slotTimers
+	muteRecorder muteRecorder
+	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
+	pagesReloadAt timeline.Instant
 	// unstamped holds committed events that no core has stamped.
 	unstamped ring.Queue[committedEvent]
 	// nextStamp is after every stamp so far and every forwarded frame that an event can affect.
@@ -96,6 +99,7 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 		h.heartbeatAt = now.Add(wire.HeartbeatInterval)
 		h.sendHeartbeat(now)
 	}
+	h.channel.ExchangeState(now, h.upstream, h.findLivePeer(now))
 	h.core.server.ServeChannel(now, h.channel)
 	return min(h.heartbeatAt, h.upstream.Advance(now))
 }
@@ -108,6 +112,8 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
 	h.channel.Trim(now)
 	h.updateAccess(now)
 	h.releaseAbandonedSlots(now, classNow)
+	h.recordMutes(now)
+	h.reloadMissingPages(now)
 	h.nextStamp = max(h.nextStamp, classNow+1)
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),

@@ -139,7 +139,7 @@ func (s floorSink) HandleEvent(now timeline.Instant, id class.ID, event *class.E
 func (s floorSink) HandleSnapshot(now timeline.Instant, id class.ID, state []byte) {
 	if hosted := s.core.findClass(id); hosted != nil {
 		hosted.marks.isStale = true
-		if hosted.upstream.Merger.AddSnapshot(now, state) != nil {
+		if hosted.handleFloorSnapshot(now, state) != nil {
 			s.core.host.Stats.MalformedDatagrams++
 		}
 	}

@@ -72,7 +72,7 @@ func (h *hostedClass) releaseHeldFrames(now timeline.Instant) {
 
 func (h *hostedClass) forwardStudentFrame(now timeline.Instant, frame *wire.Frame, isLocal bool) {
 	// A frame from the peer may be ahead of its grant, so an unknown grant passes. Clients check it.
-	if g := h.findGrant(frame.Stream.Grant); g == nil || frame.Capture < g.until {
+	if g := h.findGrant(frame.Stream.Grant); g == nil || frame.Capture < g.until && !h.isMuted(g, frame) {
 		h.nextStamp = max(h.nextStamp, frame.Capture+1)
 		h.channel.AddFrame(now, frame, isLocal)
 	}

@@ -41,10 +41,10 @@ type person struct {
 // grant is the interval of capture times in which user may publish in slot. It outlives its release,
 // because frames from before the release are still arriving.
 type grant struct {
-	index       class.EventIndex
-	slot        class.Slot
-	user        class.UserID
-	from, until timeline.ClassTime
+	index, invitation class.EventIndex
+	slot              class.Slot
+	user              class.UserID
+	from, until       timeline.ClassTime
 }
 
 type slotTimers struct {
@@ -63,7 +63,7 @@ func (h *hostedClass) updateGrants(now timeline.Instant, stamp timeline.ClassTim
 	h.grants = slices.DeleteFunc(h.grants, func(g grant) bool { return g.until < stamp.Add(-maxFrameAge) })
 	for slot, holder := range &h.stage {
 		if holder.Grant != 0 && h.findGrant(holder.Grant) == nil {
-			h.grants = append(h.grants, grant{index: holder.Grant, slot: class.Slot(slot), user: holder.User, from: holder.Since, until: math.MaxInt64})
+			h.grants = append(h.grants, grant{index: holder.Grant, invitation: holder.Invitation, slot: class.Slot(slot), user: holder.User, from: holder.Since, until: math.MaxInt64})
 			h.slots[slot].heardAt = now
 		}
 	}

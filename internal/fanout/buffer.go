@@ -71,6 +71,9 @@ type Buffer struct {
 	rates       congestion.TrackRates
 	events      eventLog
 	heartbeat   []byte
+	// mutes is the encoded chunk of mutesVersion.
+	mutes        []byte
+	mutesVersion uint32
 	// heartbeatCount and version count heartbeats, and changes of any kind.
 	heartbeatCount, version uint32
 	frameScratch            [][]byte

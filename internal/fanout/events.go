@@ -15,7 +15,7 @@ const (
 	snapshotLag = stream.MaxAudioAge
 	// maxEventCount is the number of events kept for subscribers that resume or load a snapshot slowly.
 	maxEventCount = 8192
-	// snapshotLifetime lets a wave of joiners share one encoding of the board.
+	// snapshotLifetime lets a wave of joiners share one snapshot, and so one encoding of each page.
 	snapshotLifetime = 2 * time.Second
 	// messageWindow leaves room in a subscriber's lane for answers.
 	messageWindow = 256
@@ -35,10 +35,11 @@ type eventLog struct {
 	// unapplied holds the events that follow state.
 	unapplied ring.Queue[*class.Event]
 
-	// fragments is the encoding of the state before the event fragmentsNext.
-	fragments     [][]byte
-	fragmentsNext class.EventIndex
-	encodedAt     timeline.Instant
+	// snapshot is the chunk of the state's header before the event snapshotNext.
+	snapshot     []byte
+	snapshotNext class.EventIndex
+	encodedAt    timeline.Instant
+	pages        pageCache
 }
 
 func (l *eventLog) getEnd() class.EventIndex { return l.first + class.EventIndex(l.events.Len()) }
@@ -51,7 +52,7 @@ func (l *eventLog) getEvent(index class.EventIndex) *loggedEvent {
 func (b *Buffer) SetSnapshot(snapshot []byte) error {
 	state, err := class.DecodeState(snapshot)
 	if err == nil {
-		b.events = eventLog{first: state.Index + 1, state: state}
+		b.events = eventLog{first: state.Index + 1, state: state, pages: pageCache{newestShown: state.Board.CurrentPage}}
 		b.version++
 	}
 	return err
@@ -66,6 +67,9 @@ func (b *Buffer) AddEvent(now timeline.Instant, event *class.Event) {
 	b.version++
 	l.events.Push(loggedEvent{wire.AppendBody(nil, wire.ChunkEvent, class.AppendEvent(nil, event)), event.Stamp})
 	l.unapplied.Push(event)
+	if event.Kind == class.EventBoard && event.Board.Kind == class.BoardShowPage {
+		l.pages.newestShown = event.Board.Page
+	}
 	b.applyOldEvents(now)
 	if l.events.Len() > maxEventCount {
 		l.events.Pop()
@@ -80,6 +84,7 @@ func (b *Buffer) applyOldEvents(now timeline.Instant) {
 			return
 		}
 		l.state.Apply(event)
+		l.pages.recordChange(event)
 	}
 }
 
@@ -93,34 +98,30 @@ func (b *Buffer) GetEventIndexAt(classTime timeline.ClassTime) class.EventIndex 
 	return max(end, 1) - 1
 }
 
-// getSnapshot returns the chunks of a snapshot, and the index of the event that follows it.
-func (b *Buffer) getSnapshot(now timeline.Instant) ([][]byte, class.EventIndex) {
+// getSnapshot returns the chunk of a snapshot without pages, and the index of the event that follows it.
+func (b *Buffer) getSnapshot(now timeline.Instant) ([]byte, class.EventIndex) {
 	l := &b.events
 	b.applyOldEvents(now)
-	isStale := l.fragmentsNext != l.state.Index+1 && now.Sub(l.encodedAt) > snapshotLifetime
-	if l.fragmentsNext < l.first || isStale {
-		snapshot := class.AppendState(nil, &l.state)
-		l.fragments, l.fragmentsNext, l.encodedAt = nil, l.state.Index+1, now
-		for offset := 0; offset < len(snapshot); offset += wire.MaxBodySize {
-			l.fragments = append(l.fragments, wire.AppendSnapshotFragment(nil, wire.SnapshotFragment{
-				Snapshot: uint32(l.fragmentsNext), TotalSize: len(snapshot), Index: len(l.fragments),
-				Data: snapshot[offset:min(offset+wire.MaxBodySize, len(snapshot))],
-			}))
-		}
+	if l.snapshotNext < l.first || now.Sub(l.encodedAt) > snapshotLifetime {
+		l.snapshot = wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, &l.state))
+		l.snapshotNext, l.encodedAt = l.state.Index+1, now
 	}
-	return l.fragments, l.fragmentsNext
+	return l.snapshot, l.snapshotNext
 }
 
-// queueEvents queues the events from the feed's position on, after a snapshot if they are not kept.
+// queueEvents queues the mutes if they have changed, and the events from the feed's position on, after
+// a snapshot if they are not kept.
 func (f *Feed) queueEvents(now timeline.Instant) {
 	l := &f.buffer.events
-	if f.nextEvent < l.first {
-		f.fragments, f.nextEvent = f.buffer.getSnapshot(now)
+	if f.mutesVersion != f.buffer.mutesVersion && f.session.QueueChunk(stream.LaneMessages, f.buffer.mutes, stream.OriginControl) {
+		f.mutesVersion = f.buffer.mutesVersion
 	}
-	for (len(f.fragments) > 0 || l.first != 0 && f.nextEvent < l.getEnd()) && f.session.GetLaneLength(stream.LaneMessages) < messageWindow {
-		if len(f.fragments) > 0 {
-			f.session.QueueChunk(stream.LaneMessages, f.fragments[0], stream.OriginBulk)
-			f.fragments = f.fragments[1:]
+	for l.first != 0 && f.nextEvent < l.getEnd() && f.session.GetLaneLength(stream.LaneMessages) < messageWindow {
+		if f.nextEvent < l.first {
+			var snapshot []byte
+			snapshot, f.nextEvent = f.buffer.getSnapshot(now)
+			f.session.QueueChunk(stream.LaneMessages, snapshot, stream.OriginControl)
+			f.snapshotNext = f.nextEvent
 			continue
 		}
 		event := l.getEvent(f.nextEvent)
@@ -137,7 +138,8 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 func (f *Feed) GetConfirmedEvent() class.EventIndex {
 	// Events enter the lane in order, so the unacknowledged ones are among the newest that it can hold.
 	unconfirmedCount := class.EventIndex(f.session.GetLaneLength(stream.LaneMessages)) + 1
-	if len(f.fragments) > 0 || f.nextEvent < unconfirmedCount {
+	// An unacknowledged snapshot stands for all the events before it.
+	if f.nextEvent < f.snapshotNext+unconfirmedCount-1 || f.nextEvent < unconfirmedCount {
 		return 0
 	}
 	return f.nextEvent - unconfirmedCount

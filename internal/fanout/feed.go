@@ -46,8 +46,11 @@ type Feed struct {
 	teacherAudio, stageAudio audioCursor
 	isTeacherOnly            bool
 	nextEvent                class.EventIndex
-	// fragments is the rest of a snapshot that precedes nextEvent.
-	fragments [][]byte
+	// snapshotNext is the event after the last snapshot sent, or 0.
+	snapshotNext class.EventIndex
+	mutesVersion uint32
+	// pages is nil until the subscriber requests some.
+	pages *pageSender
 
 	videoCursor uint32
 	// choice is the target. sending holds the tracks whose dependency chain the subscriber has; it
@@ -87,7 +90,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 	} else if !f.isActive {
 		f.teacherAudio = start
 		if from.NextEvent > f.nextEvent {
-			f.nextEvent, f.fragments = from.NextEvent, nil
+			f.nextEvent = from.NextEvent
 		}
 	}
 	if f.allowed == 0 && allowed != 0 {
@@ -110,6 +113,9 @@ func (f *Feed) Update(now timeline.Instant) {
 		f.queueAudio(now, &f.stageAudio, stream.LaneStageAudio)
 	}
 	f.queueEvents(now)
+	if f.pages != nil && f.pages.isBusy() {
+		f.queuePages(now)
+	}
 	if f.allowed != 0 {
 		f.queueVideo(now)
 	}

@@ -54,10 +54,17 @@ func (c *Channel) AddEvent(now timeline.Instant, event *class.Event) {
 func (c *Channel) SetSnapshot(snapshot []byte) error {
 	err := c.Buffer.SetSnapshot(snapshot)
 	if err == nil {
-		c.roster.exclusions = maps.Clone(c.events.state.Exclusions)
-		c.roster.unenforced = slices.Sorted(maps.Keys(c.roster.exclusions))
+		c.reloadExclusions()
 	}
 	return err
+}
+
+func (c *Channel) reloadExclusions() {
+	c.roster.exclusions = maps.Clone(c.events.state.Exclusions)
+	for unapplied, index := &c.events.unapplied, c.events.unapplied.Start(); index != unapplied.End(); index++ {
+		c.roster.exclusions.Apply(*unapplied.At(index))
+	}
+	c.roster.unenforced = slices.Sorted(maps.Keys(c.roster.exclusions))
 }
 
 // admitPerson lists a new connection, and dismisses it or the person's older sessions.

@@ -114,6 +114,11 @@ func (c *classState) applyNodeRequest(request *class.Request, output Output) {
 	case request.Kind == class.RequestEnd:
 		c.lowerAllHands()
 		c.appendEvent(class.Event{Kind: class.EventEnd}, nil, output)
+	case request.Kind == class.RequestMute:
+		holder := &c.head.Stage[request.Slot]
+		if holder.Invitation == request.Mute.Invitation && request.Mute.IsNewerThan(c.head.Mutes[request.Slot]) {
+			c.appendEvent(class.Event{Kind: class.EventMute, Slot: request.Slot, User: holder.User, Name: holder.Name, Mute: request.Mute}, nil, output)
+		}
 	case c.head.Stage[request.Slot].GetFence() == request.Fence:
 		c.appendEvent(c.newRelease(request.Slot, request.Reason), nil, output)
 	}
@@ -167,7 +172,7 @@ func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) 
 		if !c.head.Board.HasCapacity(&request.Board) {
 			return class.Event{}, class.RefusalBoardFull
 		}
-		return class.Event{Kind: class.EventBoard, Board: request.Board}, 0
+		return class.Event{Kind: class.EventBoard, Board: request.Board, DiscardsHistories: c.head.Board.NeedsHistoryCapacity(&request.Board)}, 0
 	default:
 		return class.Event{}, 0
 	}

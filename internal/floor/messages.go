@@ -90,7 +90,7 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 	switch kind {
 	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave:
 		return role == link.RoleStudent
-	case class.RequestRelease, class.RequestEnd:
+	case class.RequestRelease, class.RequestEnd, class.RequestMute:
 		return role == link.RoleNode
 	case class.RequestRemove, class.RequestBan, class.RequestUnban:
 		return role == link.RoleTeacher || role == link.RoleModerator || role == link.RoleNode

@@ -39,10 +39,16 @@ type Output interface {
 	// PlayVideo decodes frame, whose references have all been passed before, and shows it if display
 	// is set.
 	PlayVideo(now timeline.Instant, frame *wire.Frame, display bool)
-	// ApplySnapshot replaces the stage and the board. snapshot is the encoding of a class.State.
+	// ApplySnapshot replaces the stage and the board. snapshot is the encoding of a class.State whose
+	// pages are all missing.
 	ApplySnapshot(now timeline.Instant, snapshot []byte)
 	// ApplyEvent applies the event that follows the previous event or snapshot.
 	ApplyEvent(now timeline.Instant, event *class.Event)
+	// ApplyPage supplies a missing page, for class.State.ApplyPage. The current page comes first, and the
+	// teacher's video is not displayed without it.
+	ApplyPage(now timeline.Instant, page *class.PageImage)
+	// HandleMutes reports a change of the muted slots. No further audio of those is played.
+	HandleMutes(now timeline.Instant, muted [class.SlotCount]bool)
 	// HandleAnswer reports the answer to a request.
 	HandleAnswer(now timeline.Instant, answer *class.Answer)
 	// HandlePhase reports a change of Status.Phase.
@@ -81,6 +87,13 @@ type Status struct {
 	LossRate      float64
 	Node          link.NodeID
 	HandCount     uint32
+	// ViewerCount is the number of students in the class, and OnTimeCount the number of those who
+	// missed at most 1% of the teacher's audio in the last seconds. Only the teacher gets them.
+	ViewerCount, OnTimeCount uint32
+	// IsMuted is set while the teacher has muted this student.
+	IsMuted bool
+	// MissingPageCount is the number of the board's pages that are still loading.
+	MissingPageCount int
 }
 
 // AudioInput is one encoded frame of wire.AudioFrameDuration from the microphone.

@@ -27,6 +27,9 @@ type Participant struct {
 	routes   routes
 	handoff  handoff
 	outbox   class.Outbox
+	hearing  hearingMeter
+	// mutesVersion is that of the mutes that the player has.
+	mutesVersion uint32
 	// publisher is nil until the first frame.
 	publisher *publisher
 
@@ -72,6 +75,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.player.Rewind()
 		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
+	p.applyMutes(now)
 	p.width.Update(now, p.upstream.GetCapacity())
 	goal := p.getGoal()
 	if p.upstream.Clock.IsSet() {
@@ -90,6 +94,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.outbox.RepeatAll(now)
 	}
 	p.sendRequests(now)
+	p.reportState(now)
 	if p.publisher != nil {
 		p.publisher.feedCores(now, &p.routes)
 	}
@@ -125,6 +130,7 @@ func (p *Participant) GetStatus(now timeline.Instant) Status {
 	if source := p.routes.current; source != nil && source.Session != nil {
 		status.RoundTripTime, status.Node = source.Session.Path.GetRoundTripTime(), source.GetTarget().Node
 	}
+	p.addStateStatus(&status)
 	return status
 }
 
@@ -183,6 +189,10 @@ func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State,
 	o.player.HandleSnapshot(now, header, snapshot)
 	o.handoff.stage, o.upstream.Stamps = header.Stage, nil
 	o.handoff.findSlot(now, &o.config.Identity, header.Stamp)
+}
+
+func (o upstreamOwner) HandlePage(now timeline.Instant, page *class.PageImage) {
+	o.player.HandlePage(now, page)
 }
 
 func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, source *stream.Source, heartbeat *wire.Heartbeat) {

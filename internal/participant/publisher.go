@@ -46,10 +46,10 @@ type publisher struct {
 }
 
 // PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
-// stage or the payload is too large.
+// stage, is muted, or the payload is too large.
 func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire.StreamID, uint32, bool) {
 	frame := wire.Frame{Silent: input.Silent, Payload: input.Payload}
-	isSent := len(input.Payload) <= wire.MaxAudioPayloadSize && p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true)
+	isSent := len(input.Payload) <= wire.MaxAudioPayloadSize && !p.isMuted() && p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true)
 	return frame.Stream, frame.Sequence, isSent
 }
 

@@ -24,6 +24,8 @@ type voice struct {
 	lastStream   wire.StreamID
 	lastSequence uint32
 	lastCapture  timeline.ClassTime
+	// missedCount counts the sequence numbers that were passed over.
+	missedCount uint32
 }
 
 func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime) {
@@ -36,6 +38,9 @@ func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime) {
 
 func (v *voice) popFrame() {
 	frame := v.frames.Front()
+	if frame.Stream == v.lastStream && v.lastCapture != 0 {
+		v.missedCount += uint32(max(int32(frame.Sequence-v.lastSequence-1), 0))
+	}
 	v.lastStream, v.lastSequence, v.lastCapture = frame.Stream, frame.Sequence, frame.Capture
 	v.frames.Pop()
 }
@@ -67,7 +72,7 @@ func (v *voice) isNextSilent() bool {
 
 func (p *Player) playNextAudio(now timeline.Instant, slot class.Slot) {
 	voice := &p.voices[slot]
-	if frame := voice.frames.Front(); frame.Capture > voice.lastCapture && p.isAudible(frame) && p.position.Sub(frame.Capture) <= maxStep+maxAudioLateness+wire.AudioFrameDuration {
+	if frame := voice.frames.Front(); frame.Capture > voice.lastCapture && p.isAudible(frame) && !p.muted[slot] && p.position.Sub(frame.Capture) <= maxStep+maxAudioLateness+wire.AudioFrameDuration {
 		p.output.PlayAudio(now, frame, p.pace.rate)
 		p.pace.mayTrim = frame.Silent && (p.pace.mayTrim || slot == class.TeacherSlot)
 	}

@@ -18,6 +18,8 @@ type Output interface {
 	PlayVideo(now timeline.Instant, frame *wire.Frame, display bool)
 	ApplySnapshot(now timeline.Instant, snapshot []byte)
 	ApplyEvent(now timeline.Instant, event *class.Event)
+	ApplyPage(now timeline.Instant, page *class.PageImage)
+	HandleMutes(now timeline.Instant, muted [class.SlotCount]bool)
 }
 
 const (
@@ -53,6 +55,10 @@ type Player struct {
 	stage        class.Stage
 	appliedEvent class.EventIndex
 	hasEnded     bool
+	board        boardProgress
+	// mutes apply on arrival, and muted is their effect on stage.
+	mutes class.Mutes
+	muted [class.SlotCount]bool
 }
 
 // NewPlayer returns a player that never plays the frames of the user self.
@@ -89,6 +95,8 @@ func (p *Player) HandleEvent(_ timeline.Instant, event *class.Event) {
 
 // HandleSnapshot queues a snapshot.
 func (p *Player) HandleSnapshot(_ timeline.Instant, header *class.State, snapshot []byte) {
+	p.board.arrived = nil
+	p.board.queuedSnapshotCount++
 	p.events.Push(queuedEvent{stamp: header.Stamp, header: header, snapshot: snapshot})
 }
 
@@ -183,6 +191,8 @@ func (p *Player) presentDue(now timeline.Instant, classNow timeline.ClassTime) {
 func (p *Player) applyNextEvent(now timeline.Instant) {
 	queued := *p.events.Front()
 	p.events.Pop()
+	p.board.recordEvent(&queued)
+	defer p.applyArrivedState(now)
 	if queued.event == nil {
 		p.stage, p.appliedEvent, p.hasEnded = queued.header.Stage, queued.header.Index, queued.header.Ended
 		p.output.ApplySnapshot(now, queued.snapshot)

@@ -66,6 +66,10 @@ func (c *checker) PlayVideo(now timeline.Instant, frame *wire.Frame, display boo
 	}
 }
 
+func (c *checker) ApplyPage(timeline.Instant, *class.PageImage) {}
+
+func (c *checker) HandleMutes(timeline.Instant, [class.SlotCount]bool) {}
+
 func (c *checker) ApplySnapshot(timeline.Instant, []byte) {}
 
 func (c *checker) ApplyEvent(_ timeline.Instant, event *class.Event) { c.state.Apply(event) }

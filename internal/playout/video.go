@@ -73,7 +73,7 @@ func (p *Player) playNextVideo(now timeline.Instant, classNow timeline.ClassTime
 	picture := &p.pictures[slot]
 	frame := picture.frames.Front()
 	if p.isAudible(frame) && picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
-		hasEvents := slot != class.TeacherSlot || frame.EventIndex <= p.appliedEvent
+		hasEvents := slot != class.TeacherSlot || frame.EventIndex <= p.appliedEvent && p.board.hasCurrentPage()
 		isOnTime := p.position.Sub(frame.Capture) <= maxVideoLateness && classNow.Sub(frame.Capture) <= maxVideoAge
 		display := hasEvents && isOnTime && frame.Capture > picture.shownCapture
 		if display {

@@ -54,6 +54,9 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
 	deadline := c.parents.updateDemand(now, c.demand)
+	if c.parents.video != nil {
+		c.channel.ExchangeState(now, c.upstream, c.parents.video.Source)
+	}
 	c.worker.server.ServeChannel(now, c.channel)
 	return min(deadline, c.upstream.Advance(now))
 }
@@ -119,6 +122,11 @@ func (c *relayedClass) HandleSnapshot(_ timeline.Instant, _ *class.State, snapsh
 	if c.channel.SetSnapshot(snapshot) != nil {
 		c.worker.host.Stats.MalformedDatagrams++
 	}
+}
+
+// HandlePage implements stream.Sink.
+func (c *relayedClass) HandlePage(now timeline.Instant, page *class.PageImage) {
+	c.channel.AddPage(now, page)
 }
 
 // HandleHeartbeat implements stream.UpstreamOwner.

@@ -57,29 +57,46 @@ func (a *blockAssembler) removeBlock(index int) {
 	a.partial = slices.Delete(a.partial, index, index+1)
 }
 
-// snapshotAssembler restores the newest snapshot from its fragments.
-type snapshotAssembler struct {
-	number       uint32
+// partialPage is the newest transfer of one page. data is nil once it is complete.
+type partialPage struct {
+	transfer     uint32
 	data         []byte
 	received     []bool
 	missingCount int
 }
 
-// addFragment returns the snapshot that fragment completes, or nil.
-func (a *snapshotAssembler) addFragment(fragment *wire.SnapshotFragment) []byte {
-	if fragment.Snapshot > a.number {
-		count := (fragment.TotalSize + wire.MaxBodySize - 1) / wire.MaxBodySize
-		*a = snapshotAssembler{fragment.Snapshot, make([]byte, fragment.TotalSize), make([]bool, count), count}
+// pageAssembler restores pages from their fragments.
+type pageAssembler struct {
+	pages       map[uint16]*partialPage
+	partialSize int
+}
+
+// addFragment returns the page that fragment completes, or nil.
+func (a *pageAssembler) addFragment(fragment *wire.PageFragment) []byte {
+	page := a.pages[fragment.Page]
+	if page == nil || fragment.Transfer > page.transfer {
+		if page != nil {
+			a.partialSize -= len(page.data)
+		}
+		// An honest parent's incomplete pages are those of one board, so only another's are discarded.
+		if a.pages == nil || a.partialSize > wire.MaxPageSize {
+			*a = pageAssembler{pages: map[uint16]*partialPage{}}
+		}
+		count := max((fragment.TotalSize+wire.MaxBodySize-1)/wire.MaxBodySize, 1)
+		page = &partialPage{fragment.Transfer, make([]byte, fragment.TotalSize), make([]bool, count), count}
+		a.pages[fragment.Page] = page
+		a.partialSize += fragment.TotalSize
 	}
-	if fragment.Snapshot != a.number || fragment.TotalSize != len(a.data) || a.received[fragment.Index] {
+	if page.data == nil || fragment.Transfer != page.transfer || fragment.TotalSize != len(page.data) || page.received[fragment.Index] {
 		return nil
 	}
-	a.received[fragment.Index] = true
-	copy(a.data[fragment.Index*wire.MaxBodySize:], fragment.Data)
-	if a.missingCount--; a.missingCount > 0 {
+	page.received[fragment.Index] = true
+	copy(page.data[fragment.Index*wire.MaxBodySize:], fragment.Data)
+	if page.missingCount--; page.missingCount > 0 {
 		return nil
 	}
-	snapshot := a.data
-	a.data, a.received = nil, nil
-	return snapshot
+	data := page.data
+	page.data, page.received = nil, nil
+	a.partialSize -= len(data)
+	return data
 }

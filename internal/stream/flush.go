@@ -53,7 +53,7 @@ func (s *Session) GetDeadline() timeline.Instant {
 	if s.acknowledger.dueAt != 0 {
 		deadline = s.acknowledger.dueAt
 	}
-	if s.blocks.Len()+s.lanes[0].items.Len()+s.lanes[1].items.Len()+s.lanes[2].items.Len() > 0 {
+	if s.blocks.Len()+s.lanes[0].items.Len()+s.lanes[1].items.Len()+s.lanes[2].items.Len()+s.lanes[LaneBulk].items.Len() > 0 {
 		deadline = min(deadline, s.flushedAt.Add(RepairInterval))
 	}
 	if s.resumeAt != 0 {
@@ -82,6 +82,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.host.batch = s.host.batch[:0]
 	s.host.Stats.ExpiredAudioFrames += s.lanes[LaneTeacherAudio].trim(w.plan.expiredBefore) + s.lanes[LaneStageAudio].trim(w.plan.expiredBefore)
 	s.lanes[LaneMessages].trim(OriginControl)
+	s.lanes[LaneBulk].trim(OriginControl)
 	s.trimBlocks(now)
 	if w.plan.isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned || s.pingSize > 0 {
 		s.requestPromptAcks(now)
@@ -225,6 +226,10 @@ func (w *batchWriter) writeItem(lane Lane, index uint32) bool {
 	}
 	if !w.writeChunk(item.chunk) {
 		return false
+	}
+	if lane == LaneBulk {
+		// Pages take what video leaves, so they must not lower its budget.
+		s.essentialRate.size -= len(item.chunk)
 	}
 	w.packet.addItem(lane, index)
 	if item.sentAt != 0 {

@@ -17,6 +17,8 @@ const (
 	// LaneMessages carries events, requests, answers, subscriptions and snapshots, which never expire.
 	LaneMessages
 	LaneStageAudio
+	// LaneBulk carries the board's pages, so that no event waits behind one. They never expire.
+	LaneBulk
 	laneCount
 )
 
@@ -87,7 +89,7 @@ func (s *Session) QueueChunk(lane Lane, chunk []byte, origin timeline.Instant) b
 		s.host.Stats.OverflowedChunks++
 		return false
 	}
-	if lane != LaneMessages {
+	if lane == LaneTeacherAudio || lane == LaneStageAudio {
 		s.audioRate.size += len(chunk)
 	}
 	s.lanes[lane].items.Push(item{chunk: chunk, origin: origin})

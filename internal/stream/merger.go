@@ -30,6 +30,9 @@ type Sink interface {
 	HandleEvent(now timeline.Instant, event *class.Event)
 	// HandleSnapshot receives a snapshot that is ahead of every event so far. header lacks the board.
 	HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte)
+	// HandlePage receives each page that the last snapshot lacks, once, and may retain it. The page can
+	// be ahead of the events so far.
+	HandlePage(now timeline.Instant, page *class.PageImage)
 }
 
 type streamState struct {
@@ -48,6 +51,12 @@ type Merger struct {
 	// nextEvent is 0 until the first snapshot.
 	nextEvent  class.EventIndex
 	heldEvents map[class.EventIndex]*class.Event
+	// missingPages have not been delivered since the snapshot with snapshotIndex.
+	missingPages  class.PageSet
+	snapshotIndex class.EventIndex
+	// mutesVersion counts the changes of mutes.
+	mutes        class.Mutes
+	mutesVersion uint32
 }
 
 // NewMerger returns a Merger that delivers to sink.
@@ -130,6 +139,8 @@ func (m *Merger) AddSnapshot(now timeline.Instant, snapshot []byte) error {
 		return err
 	}
 	m.nextEvent = header.Index + 1
+	m.missingPages, m.snapshotIndex = header.Board.GetMissingPages(), header.Index
+	m.AddMutes(&header.Mutes)
 	for index := range m.heldEvents {
 		if index < m.nextEvent {
 			delete(m.heldEvents, index)
@@ -145,6 +156,9 @@ func (m *Merger) releaseEvents(now timeline.Instant) {
 		event := m.heldEvents[m.nextEvent]
 		delete(m.heldEvents, m.nextEvent)
 		m.nextEvent++
+		if m.mutes.Apply(event) {
+			m.mutesVersion++
+		}
 		m.sink.HandleEvent(now, event)
 	}
 }

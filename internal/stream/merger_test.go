@@ -25,6 +25,8 @@ func (s *recordingSink) HandleEvent(_ timeline.Instant, event *class.Event) {
 	s.events = append(s.events, event.Index)
 }
 
+func (*recordingSink) HandlePage(timeline.Instant, *class.PageImage) {}
+
 func (s *recordingSink) HandleSnapshot(_ timeline.Instant, header *class.State, _ []byte) {
 	s.snapshots = append(s.snapshots, header.Index)
 }

@@ -25,11 +25,11 @@ type Policy struct {
 // Handler consumes the chunks of a session.
 type Handler interface {
 	// AcceptsChunk reports whether the peer may send this kind of chunk. The session asks before it
-	// allocates anything for a shard or a snapshot.
+	// allocates anything for a shard or a page.
 	AcceptsChunk(kind wire.ChunkKind) bool
 	// HandleChunk receives every accepted chunk except pings and acknowledgements, possibly more than
 	// once. A completed block arrives as one ChunkFrame for each frame, whose payload may be retained,
-	// and a completed snapshot as one ChunkSnapshot with the whole in Body.
+	// and a completed page as its last ChunkPageFragment with the whole in Body.
 	HandleChunk(now timeline.Instant, chunk *wire.Chunk)
 }
 
@@ -62,7 +62,7 @@ type Session struct {
 
 	acknowledger acknowledger
 	assembler    blockAssembler
-	snapshot     snapshotAssembler
+	pages        pageAssembler
 }
 
 // NewSession returns the session of the open connection conn.
@@ -129,8 +129,8 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 		s.host.Stats.RefusedChunks++
 	case chunk.Kind == wire.ChunkShard:
 		return s.handleBlock(now, s.assembler.addShard(&chunk.Shard), handler)
-	case chunk.Kind == wire.ChunkSnapshot:
-		if chunk.Body = s.snapshot.addFragment(&chunk.Fragment); chunk.Body != nil {
+	case chunk.Kind == wire.ChunkPageFragment:
+		if chunk.Body = s.pages.addFragment(&chunk.Fragment); chunk.Body != nil {
 			handler.HandleChunk(now, chunk)
 		}
 	default:

@@ -110,7 +110,7 @@ func TestReceiveLossIsMeasuredAtHighPacketNumbers(t *testing.T) {
 	}
 }
 
-func TestSnapshotSurvivesLossAndAnOutage(t *testing.T) {
+func TestPageSurvivesLossAndAnOutage(t *testing.T) {
 	p := newPair(badLink, audience, 1)
 	outage := badLink
 	outage.Outage = true
@@ -118,13 +118,13 @@ func TestSnapshotSurvivesLossAndAnOutage(t *testing.T) {
 	p.sender.path.SetParams(4*time.Second, badLink)
 	expected := makePayload(1, 60*wire.MaxBodySize+1)
 	for index, data := range slices.Collect(slices.Chunk(expected, wire.MaxBodySize)) {
-		fragment := wire.SnapshotFragment{Snapshot: 1, TotalSize: len(expected), Index: index, Data: data}
-		p.sender.session.QueueChunk(LaneMessages, wire.AppendSnapshotFragment(nil, fragment), OriginBulk)
+		fragment := wire.PageFragment{Transfer: 1, TotalSize: len(expected), Index: index, Data: data}
+		p.sender.session.QueueChunk(LaneBulk, wire.AppendPageFragment(nil, &fragment), OriginBulk)
 	}
-	var snapshots [][]byte
-	p.receiver.handle = func(chunk *wire.Chunk) { snapshots = append(snapshots, chunk.Body) }
-	if p.runFor(30*time.Second, nil); len(snapshots) != 1 || !bytes.Equal(snapshots[0], expected) {
-		t.Errorf("received %d snapshots, expected one intact", len(snapshots))
+	var pages [][]byte
+	p.receiver.handle = func(chunk *wire.Chunk) { pages = append(pages, chunk.Body) }
+	if p.runFor(30*time.Second, nil); len(pages) != 1 || !bytes.Equal(pages[0], expected) {
+		t.Errorf("received %d pages, expected one intact", len(pages))
 	}
 }
 
@@ -161,7 +161,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(bytes.Join([][]byte{
 		wire.AppendShard(nil, wire.Shard{Block: 900, Index: 200, SourceCount: 2, Data: []byte{1, 2}}),
 		wire.AppendShard(nil, wire.Shard{Block: 900, Index: 201, SourceCount: 2, Data: []byte{3, 4}}),
-		wire.AppendSnapshotFragment(nil, wire.SnapshotFragment{Snapshot: 2, TotalSize: 1001, Index: 1, Data: []byte{5}}),
+		wire.AppendPageFragment(nil, &wire.PageFragment{Transfer: 2, TotalSize: 1001, Index: 1, Data: []byte{5}}),
 	}, separator))
 	f.Fuzz(func(_ *testing.T, input []byte) {
 		p := newPair(netem.Params{Delay: 10 * time.Millisecond, LossRate: 0.2}, Policy{Delay: audienceDelay, IsUrgent: len(input)%2 == 0}, 1)

@@ -15,6 +15,7 @@ var (
 		class.EventGrant:   "grant",
 		class.EventRelease: "release",
 		class.EventBoard:   "board",
+		class.EventMute:    "mute",
 		class.EventEnd:     "end",
 	}
 	releaseReasonNames = []string{
@@ -78,6 +79,15 @@ func (m *Model) ApplyEvent(event *class.Event) {
 	}
 }
 
+// ApplyPage fills a missing page, and emits it if it is shown.
+func (m *Model) ApplyPage(page *class.PageImage) error {
+	err := m.State.ApplyPage(page)
+	if err == nil && page.Page == m.State.Board.CurrentPage {
+		m.emitBoard()
+	}
+	return err
+}
+
 func (m *Model) emitDraw(operation *class.BoardOperation) {
 	// Points appended to an erased stroke stay hidden until an undo restores it.
 	stroke := m.State.Board.FindVisibleStroke(operation.Page, operation.StrokeID)
@@ -94,6 +104,7 @@ func (m *Model) emitBoard() {
 	w := m.writer.BeginEvent("board")
 	w.WriteInt("page", int64(board.CurrentPage))
 	w.WriteInt("pageCount", int64(board.GetPageCount()))
+	w.WriteBool("isLoading", board.IsPageMissing(board.CurrentPage))
 	w.BeginArray("strokes")
 	for stroke := range board.GetStrokes(board.CurrentPage) {
 		writeStroke(w, "", stroke, stroke.Points)

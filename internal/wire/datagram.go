@@ -69,6 +69,14 @@ const (
 	ChunkFrame ChunkKind = frameMarker
 )
 
+// Kinds of the chunks that replicate state. Each holds the whole of a value, so the newest copy applies.
+const (
+	ChunkMutes ChunkKind = iota + 16
+	ChunkAudience
+	ChunkPageRequest
+	ChunkPageFragment
+)
+
 // ElicitsAck reports whether a datagram with a chunk of this kind must be acknowledged.
 func (k ChunkKind) ElicitsAck() bool { return k != ChunkAck && k != ChunkReport && k != ChunkHeartbeat }
 
@@ -80,9 +88,11 @@ type Chunk struct {
 	Heartbeat    Heartbeat
 	Subscription Subscription
 	Shard        Shard
-	Fragment     SnapshotFragment
+	Fragment     PageFragment
+	PageRequest  PageRequest
+	Audience     Audience
 	Report       Report
-	// Body is the encoding of an event, a request or an answer.
+	// Body is the encoding of an event, a request, an answer, a snapshot or the mutes.
 	Body []byte
 }
 
@@ -103,10 +113,14 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Subscription = readSubscription(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
-	case ChunkEvent, ChunkRequest, ChunkAnswer, ChunkNotice:
+	case ChunkEvent, ChunkRequest, ChunkAnswer, ChunkSnapshot, ChunkMutes, ChunkNotice:
 		chunk.Body = r.ReadBytes(MaxBodySize)
-	case ChunkSnapshot:
-		chunk.Fragment = readSnapshotFragment(r)
+	case ChunkAudience:
+		chunk.Audience = readAudience(r)
+	case ChunkPageRequest:
+		chunk.PageRequest = readPageRequest(r)
+	case ChunkPageFragment:
+		chunk.Fragment = readPageFragment(r)
 	default:
 		chunk.Kind, chunk.Frame = ChunkFrame, readFrameAfter(first, r)
 		if !chunk.Frame.IsAudio() {
@@ -115,7 +129,7 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 	}
 }
 
-// AppendBody appends a ChunkEvent, ChunkRequest or ChunkAnswer.
+// AppendBody appends a chunk that consists of a Body.
 func AppendBody(dst []byte, kind ChunkKind, body []byte) []byte {
 	return codec.AppendBytes(append(dst, byte(kind)), body)
 }
@@ -188,38 +202,6 @@ func readShard(r *codec.Reader) Shard {
 		r.Fail()
 	}
 	return shard
-}
-
-// SnapshotFragment is the Index-th piece of MaxBodySize bytes of an encoded class.State.
-type SnapshotFragment struct {
-	// Snapshot is the index of the event that follows the snapshot. A newer one replaces an incomplete one.
-	Snapshot  uint32
-	TotalSize int
-	Index     int
-	Data      []byte
-}
-
-// AppendSnapshotFragment appends a ChunkSnapshot.
-func AppendSnapshotFragment(dst []byte, fragment SnapshotFragment) []byte {
-	dst = codec.AppendUint(append(dst, byte(ChunkSnapshot)), fragment.Snapshot)
-	dst = codec.AppendUint(dst, fragment.TotalSize)
-	dst = codec.AppendUint(dst, fragment.Index)
-	return append(dst, fragment.Data...)
-}
-
-func readSnapshotFragment(r *codec.Reader) SnapshotFragment {
-	fragment := SnapshotFragment{
-		Snapshot:  uint32(r.ReadUint(math.MaxUint32)),
-		TotalSize: int(r.ReadUint(MaxSnapshotSize)),
-		Index:     int(r.ReadUint(MaxSnapshotSize / MaxBodySize)),
-	}
-	remainingSize := fragment.TotalSize - fragment.Index*MaxBodySize
-	if remainingSize <= 0 {
-		r.Fail()
-		return fragment
-	}
-	fragment.Data = r.ReadFixed(min(remainingSize, MaxBodySize))
-	return fragment
 }
 
 func appendMilliseconds(dst []byte, duration time.Duration) []byte {

@@ -14,7 +14,7 @@ const (
 	HeaderSize = 5
 	// MaxChunkSize is the room for chunks in one datagram.
 	MaxChunkSize = link.MaxDatagramSize - HeaderSize
-	// MaxBodySize bounds an encoded event, request or answer and a snapshot fragment, so that each
+	// MaxBodySize bounds an encoded event, request, answer or snapshot and a page fragment, so that each
 	// fits in one datagram.
 	MaxBodySize = 1000
 
@@ -37,8 +37,8 @@ const (
 	// MaxVideoPayloadSize lets any frame and its header fit in one block.
 	MaxVideoPayloadSize = MaxBlockSize - 64
 
-	// MaxSnapshotSize bounds the memory that a parent can make a child allocate.
-	MaxSnapshotSize = 64 << 20
+	// MaxPageSize bounds an encoded page, which can hold the whole board.
+	MaxPageSize = 64 << 20
 
 	// maxTime, about 71 years in microseconds, keeps differences of decoded times within a time.Duration.
 	maxTime = 1 << 51

@@ -35,8 +35,12 @@ var (
 		{Kind: ChunkEvent, Body: make([]byte, MaxBodySize)},
 		{Kind: ChunkRequest, Body: []byte{1}},
 		{Kind: ChunkAnswer, Body: []byte{2}},
-		{Kind: ChunkSnapshot, Fragment: SnapshotFragment{Snapshot: math.MaxUint32, TotalSize: MaxSnapshotSize, Index: 5, Data: make([]byte, MaxBodySize)}},
-		{Kind: ChunkSnapshot, Fragment: SnapshotFragment{Snapshot: 1, TotalSize: MaxBodySize + 1, Index: 1, Data: []byte{9}}},
+		{Kind: ChunkSnapshot, Body: []byte{3}},
+		{Kind: ChunkMutes, Body: []byte{4}},
+		{Kind: ChunkAudience, Audience: Audience{Version: math.MaxUint32, ViewerCount: 30_000, OnTimeCount: 29_000}},
+		{Kind: ChunkPageRequest, PageRequest: PageRequest{Version: 1, Since: 2, Pages: [33]byte{1, 0, 0x80}}},
+		{Kind: ChunkPageFragment, Fragment: PageFragment{Transfer: math.MaxUint32, Page: 255, EventIndex: math.MaxUint32, TotalSize: MaxPageSize, Index: 5, Data: make([]byte, MaxBodySize)}},
+		{Kind: ChunkPageFragment, Fragment: PageFragment{Transfer: 1, TotalSize: MaxBodySize + 1, Index: 1, Data: []byte{9}}},
 	}
 )
 
@@ -56,8 +60,12 @@ func encodeChunk(chunk *Chunk) []byte {
 		return AppendSubscription(nil, &chunk.Subscription)
 	case ChunkShard:
 		return AppendShard(nil, chunk.Shard)
-	case ChunkSnapshot:
-		return AppendSnapshotFragment(nil, chunk.Fragment)
+	case ChunkAudience:
+		return AppendAudience(nil, chunk.Audience)
+	case ChunkPageRequest:
+		return AppendPageRequest(nil, &chunk.PageRequest)
+	case ChunkPageFragment:
+		return AppendPageFragment(nil, &chunk.Fragment)
 	default:
 		return AppendBody(nil, chunk.Kind, chunk.Body)
 	}
@@ -103,8 +111,8 @@ func TestOutOfRangeFieldsAreRejected(t *testing.T) {
 		"no source shard":      {Kind: ChunkShard, Shard: Shard{Data: []byte{1}}},
 		"many source shards":   {Kind: ChunkShard, Shard: Shard{SourceCount: MaxSourceShardCount + 1, Data: []byte{1}}},
 		"empty shard":          {Kind: ChunkShard, Shard: Shard{SourceCount: 1}},
-		"fragment past end":    {Kind: ChunkSnapshot, Fragment: SnapshotFragment{TotalSize: MaxBodySize, Index: 1, Data: []byte{1}}},
-		"large snapshot":       {Kind: ChunkSnapshot, Fragment: SnapshotFragment{TotalSize: MaxSnapshotSize + 1, Data: make([]byte, MaxBodySize)}},
+		"fragment past end":    {Kind: ChunkPageFragment, Fragment: PageFragment{TotalSize: MaxBodySize, Index: 1, Data: []byte{1}}},
+		"large page":           {Kind: ChunkPageFragment, Fragment: PageFragment{TotalSize: MaxPageSize + 1, Data: make([]byte, MaxBodySize)}},
 		"large body":           {Kind: ChunkEvent, Body: make([]byte, MaxBodySize+1)},
 		"unassigned chunk 127": {Kind: 127, Body: make([]byte, 20)},
 	} {

@@ -1,0 +1,46 @@
+package check
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// pageTimeout is the time without a further page after which a client's missing pages count as lost.
+const pageTimeout = 30 * time.Second
+
+// ApplyPage implements participant.Output. The audit compares the page with the replayed events.
+func (r *Recorder) ApplyPage(local timeline.Instant, page *class.PageImage) {
+	now, present := r.convertTime(local)
+	if !present {
+		return
+	}
+	e := &r.events
+	isValid := e.missingPages.Contains(page.Page) && page.Index >= e.snapshotIndex && page.Index <= e.index
+	if r.addVerdict(metricEventOrder, now, failIf(!isValid)); !isValid {
+		return
+	}
+	e.missingPages.Remove(page.Page)
+	e.loadedAt = now
+	record, classRecord := snapshotRecord{Index: page.Index, Digest: computeDigest(page.Data), Page: page.Page, IsPage: true}, r.config.Class
+	classRecord.updateData(func(data *classData) {
+		// The snapshot that this page completes has created the map.
+		if !classRecord.seenSnapshots[record] {
+			classRecord.seenSnapshots[record] = true
+			data.Snapshots = append(data.Snapshots, record)
+		}
+	})
+}
+
+// HandleMutes implements participant.Output. A muted speaker's frames are not excused.
+func (r *Recorder) HandleMutes(timeline.Instant, [class.SlotCount]bool) {}
+
+// matchesState reports whether the record is of a page of state, of its header, or of all of it.
+func (s *snapshotRecord) matchesState(state *class.State) bool {
+	if s.IsPage {
+		return s.Digest == computeDigest(state.AppendPage(nil, s.Page))
+	}
+	header, err := class.DecodeState(class.AppendStateHeader(nil, state))
+	return err == nil && s.Digest == computeStateDigest(header) || s.Digest == computeStateDigest(*state)
+}

@@ -1,0 +1,83 @@
+package class
+
+import (
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Mute is the teacher's newest decision on the audio of one slot. Copies merge in any order, so it
+// takes effect without floor control.
+type Mute struct {
+	// Invitation is the index of the slot's EventInvite. The mute does not apply to a later occupant.
+	Invitation EventIndex
+	// Version is the class time of the decision, so that a reloaded teacher's page continues the order.
+	Version timeline.ClassTime
+	IsMuted bool
+}
+
+// IsNewerThan orders mutes by invitation, then by version. A tie goes to the muted one.
+func (m Mute) IsNewerThan(other Mute) bool {
+	if m.Invitation != other.Invitation {
+		return m.Invitation > other.Invitation
+	}
+	return m.Version > other.Version || m.Version == other.Version && m.IsMuted && !other.IsMuted
+}
+
+// Silences reports whether m mutes the occupant who was invited by the event with index invitation.
+func (m Mute) Silences(invitation EventIndex) bool {
+	return m.IsMuted && invitation != 0 && m.Invitation == invitation
+}
+
+// Mutes holds the newest Mute of each slot. The teacher's element stays zero.
+type Mutes [SlotCount]Mute
+
+// Merge takes each mute of other that is newer, and reports whether there was one.
+func (m *Mutes) Merge(other *Mutes) (hasChanged bool) {
+	for slot := Slot(1); slot < SlotCount; slot++ {
+		if other[slot].IsNewerThan(m[slot]) {
+			m[slot], hasChanged = other[slot], true
+		}
+	}
+	return hasChanged
+}
+
+// Apply merges the mute of an EventMute, and reports whether it was newer.
+func (m *Mutes) Apply(event *Event) (hasChanged bool) {
+	if hasChanged = event.Kind == EventMute && event.Slot.isStudent() && event.Mute.IsNewerThan(m[event.Slot]); hasChanged {
+		m[event.Slot] = event.Mute
+	}
+	return hasChanged
+}
+
+// AppendMutes appends the encoding of mutes.
+func AppendMutes(dst []byte, mutes *Mutes) []byte {
+	for _, mute := range mutes[1:] {
+		dst = appendMute(dst, mute)
+	}
+	return dst
+}
+
+// DecodeMutes decodes exactly one Mutes.
+func DecodeMutes(data []byte) (Mutes, error) {
+	reader := codec.NewReader(data)
+	mutes := readMutes(&reader)
+	if !isExhausted(&reader) {
+		return Mutes{}, codec.ErrMalformed
+	}
+	return mutes, nil
+}
+
+func readMutes(reader *codec.Reader) (mutes Mutes) {
+	for slot := 1; slot < SlotCount; slot++ {
+		mutes[slot] = readMute(reader)
+	}
+	return mutes
+}
+
+func appendMute(dst []byte, mute Mute) []byte {
+	return appendBool(codec.AppendUint(codec.AppendUint(dst, mute.Invitation), mute.Version), mute.IsMuted)
+}
+
+func readMute(reader *codec.Reader) Mute {
+	return Mute{Invitation: readIndex(reader), Version: readStamp(reader), IsMuted: readBool(reader)}
+}

@@ -1,0 +1,144 @@
+package class
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+
+	"zuhra.academy/classroom/internal/codec"
+)
+
+// ErrUnexpectedPage reports a page image that State.ApplyPage cannot use.
+var ErrUnexpectedPage = errors.New("page image is for a page that is not missing, or its Index is ahead of the state's")
+
+// ExclusionsPage is the page number under which State.Exclusions travels, because it too can outgrow
+// a datagram.
+const ExclusionsPage = MaxPageCount
+
+// PageSet is a set of pages up to ExclusionsPage: bit page%8 of byte page/8.
+type PageSet [ExclusionsPage/8 + 1]byte
+
+// Contains reports whether page is in the set.
+func (s *PageSet) Contains(page uint16) bool {
+	return page <= ExclusionsPage && s[page/8]&(1<<(page%8)) != 0
+}
+
+// Add adds page, which is at most ExclusionsPage.
+func (s *PageSet) Add(page uint16) { s[page/8] |= 1 << (page % 8) }
+
+// Remove removes page, which is at most ExclusionsPage.
+func (s *PageSet) Remove(page uint16) { s[page/8] &^= 1 << (page % 8) }
+
+// IsEmpty reports whether the set has no page.
+func (s *PageSet) IsEmpty() bool { return *s == PageSet{} }
+
+// Len returns the number of pages in the set.
+func (s *PageSet) Len() (count int) {
+	for _, pages := range s {
+		count += bits.OnesCount8(pages)
+	}
+	return count
+}
+
+// PageImage is one page, with its undo history, after the event with Index. It completes a state that
+// was decoded from a header at or before Index.
+type PageImage struct {
+	Page  uint16
+	Index EventIndex
+	// Data is the result of State.AppendPage. Nobody modifies it, so it may be retained.
+	Data []byte
+}
+
+// deferredOperation changes a missing page. A zero operation discards the page's history.
+type deferredOperation struct {
+	index     EventIndex
+	operation BoardOperation
+}
+
+// GetMissingPages returns the pages that a state decoded from a header still lacks. They have no strokes.
+func (b *Board) GetMissingPages() PageSet { return b.missing }
+
+// IsPageMissing reports whether GetMissingPages contains pageIndex.
+func (b *Board) IsPageMissing(pageIndex uint16) bool { return b.missing.Contains(pageIndex) }
+
+// AppendPage appends the encoding of a page that is not missing. Equal pages have equal encodings.
+func (s *State) AppendPage(dst []byte, pageIndex uint16) []byte {
+	b := &s.Board
+	if pageIndex == ExclusionsPage {
+		return appendExclusions(dst, s.Exclusions)
+	}
+	if int(pageIndex) >= len(b.pages) {
+		return appendPage(dst, &page{current: &layer{}})
+	}
+	source := &b.pages[pageIndex]
+	return appendPage(slices.Grow(dst, source.current.size-source.current.strokes.Len()*(strokeSize-maxStrokeHeaderSize)), source)
+}
+
+// applyEvent applies an EventBoard, and defers what it does to missing pages.
+func (b *Board) applyEvent(event *Event) {
+	if event.DiscardsHistories {
+		b.discardHistories()
+		for i := range b.pages {
+			if b.IsPageMissing(uint16(i)) {
+				b.pages[i].deferred = append(b.pages[i].deferred, deferredOperation{index: event.Index})
+			}
+		}
+	}
+	operation := event.Board
+	if operation.Kind == BoardShowPage || !b.IsPageMissing(operation.Page) || int(operation.Page) >= len(b.pages) {
+		b.Apply(&operation)
+		return
+	}
+	target := &b.pages[operation.Page]
+	operation.Page, operation.Points = 0, slices.Clone(operation.Points)
+	target.deferred = append(target.deferred, deferredOperation{event.Index, operation})
+}
+
+// ApplyPage fills a missing page, and brings it up to s.Index with the operations deferred since image.Index.
+func (s *State) ApplyPage(image *PageImage) error {
+	b := &s.Board
+	if !b.IsPageMissing(image.Page) || image.Index > s.Index {
+		return ErrUnexpectedPage
+	}
+	if image.Page == ExclusionsPage {
+		return s.loadExclusions(image)
+	}
+	if int(image.Page) >= len(b.pages) {
+		return ErrUnexpectedPage
+	}
+	// The page is replayed on a board of its own, because the other pages are at a later index.
+	var single Board
+	reader := codec.NewReader(image.Data)
+	if single.readPage(&reader); single.size > MaxBoardSize || !isExhausted(&reader) {
+		return codec.ErrMalformed
+	}
+	for _, deferred := range b.pages[image.Page].deferred {
+		switch {
+		case deferred.index <= image.Index:
+		case deferred.operation.Kind == 0:
+			single.discardHistories()
+		default:
+			single.Apply(&deferred.operation)
+		}
+	}
+	b.pages[image.Page] = single.pages[0]
+	b.size += single.size
+	b.missing.Remove(image.Page)
+	return nil
+}
+
+func (s *State) loadExclusions(image *PageImage) error {
+	reader := codec.NewReader(image.Data)
+	exclusions := readExclusions(&reader)
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	for i := range s.deferredExclusions {
+		if event := &s.deferredExclusions[i]; event.Index > image.Index {
+			exclusions.Apply(event)
+		}
+	}
+	s.Exclusions, s.deferredExclusions = exclusions, nil
+	s.Board.missing.Remove(ExclusionsPage)
+	return nil
+}

@@ -1,0 +1,40 @@
+package core
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// muteSequenceFlag keeps the sequences of mute requests apart from those of releases, which are event indexes.
+const muteSequenceFlag = 1 << 31
+
+// muteRecorder holds the mutes that a core has asked floor control to record.
+type muteRecorder struct {
+	submitted    class.Mutes
+	requestCount uint32
+}
+
+// HandleMutes implements fanout.Ingest.
+func (h *hostedClass) HandleMutes(mutes *class.Mutes) { h.upstream.Merger.AddMutes(mutes) }
+
+func (h *hostedClass) isMuted(g *grant, frame *wire.Frame) bool {
+	mutes, _ := h.upstream.Merger.GetMutes()
+	return frame.IsAudio() && mutes[g.slot].Silences(g.invitation)
+}
+
+// recordMutes writes each change to the log, for the case that both cores and the teacher lose it. The
+// floor client repeats a node's request until there is a quorum.
+func (h *hostedClass) recordMutes(now timeline.Instant) {
+	mutes, _ := h.upstream.Merger.GetMutes()
+	recorder := &h.muteRecorder
+	for slot, mute := range mutes {
+		if mute.Invitation != 0 && mute.Invitation == h.stage[slot].Invitation && mute != recorder.submitted[slot] {
+			recorder.submitted[slot] = mute
+			recorder.requestCount++
+			request := class.Request{Kind: class.RequestMute, Sequence: muteSequenceFlag | recorder.requestCount, Slot: class.Slot(slot), Mute: mute}
+			h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package fanout
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// An encoding is released after imageTimeout without a reader, or sooner if all of them exceed
+	// maxImageCacheSize. A subscriber that was still reading it starts the page again.
+	imageTimeout      = 10 * time.Second
+	maxImageCacheSize = wire.MaxPageSize
+	// minEncodeInterval bounds the work that requests for a changing page can cause.
+	minEncodeInterval = time.Second
+	// pageWindow bounds a subscriber's unacknowledged fragments, and maxFragmentBurst leaves room in a
+	// batch for video.
+	pageWindow       = 128
+	maxFragmentBurst = 24
+	// Pages that are not shown take half of what a person's media leave of the path, within these rates.
+	minBackgroundRate = 16 * congestion.Kbps
+	maxBackgroundRate = 1000 * congestion.Kbps
+	// videoHeadroom is the share of its mean rate that video needs for keyframes and repairs.
+	videoHeadroom = 1.25
+)
+
+// encodedPage is an image that subscribers share. Its Data is nil once it is released.
+type encodedPage struct {
+	class.PageImage
+	encodedAt, readAt timeline.Instant
+}
+
+// pageCache holds the pages on their way into and out of an eventLog's state.
+type pageCache struct {
+	// arrived holds images from a parent that are ahead of the state.
+	arrived []*class.PageImage
+	// encoded is in order of encoding.
+	encoded []*encodedPage
+	// changedAt is the index of the last applied event that changed each page.
+	changedAt [class.ExclusionsPage + 1]class.EventIndex
+	// newestShown is the current page after the events that are not applied yet.
+	newestShown uint16
+	// hasNewExclusions is set when the state has got class.ExclusionsPage.
+	hasNewExclusions bool
+}
+
+func (c *pageCache) recordChange(event *class.Event) {
+	if event.Kind == class.EventBoard && event.Board.Kind != class.BoardShowPage {
+		c.changedAt[event.Board.Page] = event.Index
+	}
+	if event.Kind.IsExclusion() {
+		c.changedAt[class.ExclusionsPage] = event.Index
+	}
+	for page := 0; event.DiscardsHistories && page < len(c.changedAt); page++ {
+		c.changedAt[page] = event.Index
+	}
+}
+
+func (c *pageCache) releaseImages(now timeline.Instant) {
+	size := 0
+	for _, image := range slices.Backward(c.encoded) {
+		if size+len(image.Data) > maxImageCacheSize || now.Sub(image.readAt) > imageTimeout {
+			image.Data = nil
+		}
+		size += len(image.Data)
+	}
+	c.encoded = slices.DeleteFunc(c.encoded, func(image *encodedPage) bool { return image.Data == nil })
+}
+
+// AddPage completes the last snapshot with page, and retains it.
+func (b *Buffer) AddPage(now timeline.Instant, page *class.PageImage) {
+	b.events.pages.arrived = append(b.events.pages.arrived, page)
+	b.updateState(now)
+}
+
+// updateState brings the state to snapshotLag ago.
+func (b *Buffer) updateState(now timeline.Instant) {
+	l := &b.events
+	b.applyOldEvents(now)
+	l.pages.arrived = slices.DeleteFunc(l.pages.arrived, func(page *class.PageImage) bool {
+		if page.Index > l.state.Index {
+			return false
+		}
+		// A page that does not decode stays missing, so it is not passed on.
+		_ = l.state.ApplyPage(page)
+		l.pages.hasNewExclusions = l.pages.hasNewExclusions || page.Page == class.ExclusionsPage
+		return true
+	})
+}
+
+// getPage returns an encoding of page that is valid at or after the event since, or nil if there is
+// none yet. Only that page is encoded, and only if no earlier encoding serves.
+func (b *Buffer) getPage(now timeline.Instant, page uint16, since class.EventIndex) *encodedPage {
+	l, cache := &b.events, &b.events.pages
+	if l.first == 0 || l.state.Index < since || l.state.Board.IsPageMissing(page) {
+		return nil
+	}
+	for _, image := range slices.Backward(cache.encoded) {
+		if image.Page != page {
+			continue
+		}
+		if image.Index >= min(since, cache.changedAt[page]) {
+			return image
+		}
+		if now.Sub(image.encodedAt) < minEncodeInterval {
+			return nil
+		}
+		break
+	}
+	image := &encodedPage{class.PageImage{Page: page, Index: l.state.Index, Data: l.state.AppendPage([]byte{}, page)}, now, now}
+	cache.encoded = append(cache.encoded, image)
+	cache.releaseImages(now)
+	return image
+}
+
+// pageSender is a subscriber's position in the pages that it has requested.
+type pageSender struct {
+	// A page leaves request.Pages when its last fragment is queued.
+	request wire.PageRequest
+	// image is the page in transfer or nil, and fragmentIndex its next fragment.
+	image         *encodedPage
+	fragmentIndex int
+	transfer      uint32
+	pacer         timeline.Bucket
+}
+
+func (s *pageSender) isBusy() bool { return !s.request.Pages.IsEmpty() }
+
+// RequestPages replaces the pages to send, if request is the newest.
+func (f *Feed) RequestPages(request *wire.PageRequest) {
+	if f.pages == nil {
+		f.pages = &pageSender{}
+	}
+	if request.Version > f.pages.request.Version {
+		f.pages.request, f.pages.image = *request, nil
+	}
+}
+
+// queuePages sends the shown page ahead of video, and the others in the background.
+func (f *Feed) queuePages(now timeline.Instant) {
+	s := f.pages
+	f.buffer.updateState(now)
+	for range min(maxFragmentBurst, pageWindow-f.session.GetLaneLength(stream.LaneBulk)) {
+		isShown := f.choosePage(now)
+		if s.image == nil {
+			return
+		}
+		data := s.image.Data[s.fragmentIndex*wire.MaxBodySize:]
+		isLast := len(data) <= wire.MaxBodySize
+		data = data[:min(len(data), wire.MaxBodySize)]
+		if !isShown && f.mode != ModeNode {
+			cost := f.getBackgroundRate(now).GetTransmissionTime(len(data))
+			if !s.pacer.Take(now, cost, cost+CleanTick) {
+				return
+			}
+		}
+		const headerSize = 24
+		f.session.QueueChunk(stream.LaneBulk, wire.AppendPageFragment(make([]byte, 0, headerSize+len(data)), &wire.PageFragment{
+			Transfer: s.transfer, Page: s.image.Page, EventIndex: max(s.image.Index, s.request.Since),
+			TotalSize: len(s.image.Data), Index: s.fragmentIndex, Data: data,
+		}), stream.OriginBulk)
+		s.image.readAt = now
+		if s.fragmentIndex++; isLast {
+			s.request.Pages.Remove(s.image.Page)
+			s.image = nil
+		}
+	}
+}
+
+// choosePage sets the page in transfer, and reports whether the teacher shows it. Such a page
+// interrupts any other. The subscriber's playout is between the state and the newest event.
+func (f *Feed) choosePage(now timeline.Instant) (isShown bool) {
+	s, l := f.pages, &f.buffer.events
+	if s.image != nil && s.image.Data == nil {
+		s.image = nil
+	}
+	shown := [...]uint16{l.state.Board.CurrentPage, l.pages.newestShown}
+	if s.image != nil && slices.Contains(shown[:], s.image.Page) || f.startTransfer(now, shown[0]) || f.startTransfer(now, shown[1]) {
+		return true
+	}
+	// The exclusions come next, then the recent pages, to which a teacher most likely returns.
+	for page := class.ExclusionsPage; s.image == nil && page >= 0; page-- {
+		f.startTransfer(now, uint16(page))
+	}
+	return false
+}
+
+func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
+	s := f.pages
+	if !s.request.Pages.Contains(page) {
+		return false
+	}
+	image := f.buffer.getPage(now, page, s.request.Since)
+	if image != nil {
+		s.image, s.fragmentIndex = image, 0
+		s.transfer++
+	}
+	return image != nil
+}
+
+func (f *Feed) getBackgroundRate(now timeline.Instant) congestion.Rate {
+	budget := f.session.GetVideoBudget(now)
+	for rest := uint32(f.choice.Tracks); rest != 0; rest &= rest - 1 {
+		bit := bits.TrailingZeros32(rest)
+		budget.Rate -= videoHeadroom * congestion.GetVideoCost(budget.LossRate) * f.buffer.rates[bit/wire.LayerCount][bit%wire.LayerCount]
+	}
+	return min(max(budget.Rate*congestion.Rate(1-budget.LossRate)/2, minBackgroundRate), maxBackgroundRate)
+}

@@ -1,0 +1,86 @@
+package fanout
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// audienceInterval is the least time between two changes of the counts that a node reports.
+const audienceInterval = 500 * time.Millisecond
+
+// audienceSums adds up what a channel's subscribers report. Each viewer and each relay reports to one
+// parent, so nobody counts twice.
+type audienceSums struct {
+	// below covers the children but the peer cores, and peer the children of those.
+	below, peer wire.Audience
+	// reported is below, and total the sum of both, as of refreshedAt.
+	reported, total wire.Audience
+	refreshedAt     timeline.Instant
+}
+
+// ExchangeState passes upstream's mutes to the subscribers, and reports their audience and the missing
+// pages to the parent primary, which may be nil. The owner calls it before each Upstream.Advance.
+func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream, primary *stream.Source) {
+	if mutes, version := upstream.Merger.GetMutes(); version != c.mutesVersion {
+		c.mutes, c.mutesVersion = wire.AppendBody(nil, wire.ChunkMutes, class.AppendMutes(nil, mutes)), version
+		c.version++
+	}
+	if len(c.events.pages.arrived) > 0 {
+		c.updateState(now)
+	}
+	if c.events.pages.hasNewExclusions {
+		c.events.pages.hasNewExclusions = false
+		c.reloadExclusions()
+	}
+	if sums := &c.audience; now.Sub(sums.refreshedAt) >= audienceInterval {
+		sums.reported, sums.refreshedAt = sums.below, now
+		sums.total = wire.Audience{ViewerCount: sums.below.ViewerCount + sums.peer.ViewerCount, OnTimeCount: sums.below.OnTimeCount + sums.peer.OnTimeCount}
+		c.events.pages.releaseImages(now)
+	}
+	// Each core adds up the class for itself, so each peer gets this core's part.
+	upstream.ReportState(primary, c.audience.reported, c.ingest != nil)
+}
+
+// setAudience replaces the subscriber's part of its channel's sums. A person counts as one at most.
+func (s *Subscriber) setAudience(audience wire.Audience) {
+	if s.Identity.Role != link.RoleNode {
+		audience.ViewerCount, audience.OnTimeCount = min(audience.ViewerCount, 1), min(audience.OnTimeCount, 1)
+	}
+	sum := &s.channel.audience.below
+	if s.Feed.IsLocalOnly {
+		sum = &s.channel.audience.peer
+	}
+	if s.Identity.Role != link.RoleTeacher {
+		sum.ViewerCount += audience.ViewerCount - s.audience.ViewerCount
+		sum.OnTimeCount += audience.OnTimeCount - s.audience.OnTimeCount
+		s.audience = audience
+	}
+}
+
+func (s *Subscriber) acceptsStateChunk(kind wire.ChunkKind) bool {
+	isMutesAccepted := s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil && !s.isSuspended
+	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkMutes && isMutesAccepted
+}
+
+func (s *Subscriber) handleStateChunk(chunk *wire.Chunk) {
+	switch chunk.Kind {
+	case wire.ChunkAudience:
+		if chunk.Audience.Version > s.audience.Version {
+			s.setAudience(chunk.Audience)
+		}
+	case wire.ChunkPageRequest:
+		s.Feed.RequestPages(&chunk.PageRequest)
+	case wire.ChunkMutes:
+		if mutes, err := class.DecodeMutes(chunk.Body); err == nil {
+			s.channel.ingest.HandleMutes(&mutes)
+		} else {
+			s.Session.CountMalformed()
+		}
+	default:
+	}
+}

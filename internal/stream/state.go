@@ -1,0 +1,124 @@
+package stream
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// sourceState is the replicated state that one connection has carried. A new connection starts at
+// zero, so every reconnect repeats what the parent needs.
+type sourceState struct {
+	sentAudience, receivedAudience wire.Audience
+	// pageRequest is the last one sent. Its Pages are those that were missing then.
+	pageRequest      wire.PageRequest
+	sentMutesVersion uint32
+}
+
+// AddMutes merges mutes.
+func (m *Merger) AddMutes(mutes *class.Mutes) {
+	if m.mutes.Merge(mutes) {
+		m.mutesVersion++
+	}
+}
+
+// GetMutes returns the newest mutes from any parent, event or snapshot, and the count of their changes.
+func (m *Merger) GetMutes() (mutes *class.Mutes, version uint32) { return &m.mutes, m.mutesVersion }
+
+// GetMissingPages returns the pages that have not arrived since the last snapshot.
+func (m *Merger) GetMissingPages() *class.PageSet { return &m.missingPages }
+
+// AddPage delivers page if it is missing and not older than the last snapshot.
+func (m *Merger) AddPage(now timeline.Instant, page *class.PageImage) {
+	if m.missingPages.Contains(page.Page) && page.Index >= m.snapshotIndex {
+		m.missingPages.Remove(page.Page)
+		m.sink.HandlePage(now, page)
+	}
+}
+
+// GetAudience returns the class's audience, which a core reports to the teacher.
+func (s *Source) GetAudience() wire.Audience { return s.replicated.receivedAudience }
+
+// ReportState makes primary, which may be nil, the one parent that counts audience and sends the
+// missing pages. With isReportedToAll, every parent gets audience. It sends only changes.
+func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReportedToAll bool) {
+	for _, source := range u.sources {
+		if source.Session == nil {
+			continue
+		}
+		if source == primary || isReportedToAll {
+			source.reportAudience(audience)
+		} else {
+			source.reportAudience(wire.Audience{})
+		}
+		if source == primary {
+			source.requestPages(&u.Merger.missingPages, u.Merger.snapshotIndex)
+		} else if !source.replicated.pageRequest.Pages.IsEmpty() {
+			source.sendPageRequest(class.PageSet{}, 0)
+		}
+	}
+}
+
+// SendMutes sends every parent the mutes that it has not had from this child. Only a teacher calls it.
+func (u *Upstream) SendMutes() {
+	mutes, version := u.Merger.GetMutes()
+	for _, source := range u.sources {
+		if source.Session != nil && source.replicated.sentMutesVersion != version &&
+			source.queueControl(wire.AppendBody(nil, wire.ChunkMutes, class.AppendMutes(nil, mutes))) {
+			source.replicated.sentMutesVersion = version
+		}
+	}
+}
+
+func (s *Source) queueControl(chunk []byte) bool {
+	s.RequestFlush()
+	return s.Session.QueueChunk(LaneMessages, chunk, OriginControl)
+}
+
+func (s *Source) reportAudience(audience wire.Audience) {
+	if sent := &s.replicated.sentAudience; s.Session.QueueAudience(sent, audience) {
+		s.RequestFlush()
+	}
+}
+
+// QueueAudience queues audience if its counts differ from those of sent, and then updates sent.
+func (s *Session) QueueAudience(sent *wire.Audience, audience wire.Audience) (isQueued bool) {
+	if audience.Version = sent.Version; audience == *sent {
+		return false
+	}
+	audience.Version++
+	if isQueued = s.QueueChunk(LaneMessages, wire.AppendAudience(nil, audience), OriginControl); isQueued {
+		*sent = audience
+	}
+	return isQueued
+}
+
+// requestPages needs no new request as pages arrive, because the parent sends each once.
+func (s *Source) requestPages(missing *class.PageSet, since class.EventIndex) {
+	if sent := &s.replicated.pageRequest; !missing.IsEmpty() && (sent.Pages.IsEmpty() || sent.Since != since) {
+		s.sendPageRequest(*missing, since)
+	}
+}
+
+func (s *Source) sendPageRequest(pages class.PageSet, since class.EventIndex) {
+	request := wire.PageRequest{Version: s.replicated.pageRequest.Version + 1, Since: since, Pages: pages}
+	if s.queueControl(wire.AppendPageRequest(nil, &request)) {
+		s.replicated.pageRequest = request
+	}
+}
+
+func (u *Upstream) handleStateChunk(now timeline.Instant, source *Source, chunk *wire.Chunk) error {
+	switch chunk.Kind {
+	case wire.ChunkMutes:
+		mutes, err := class.DecodeMutes(chunk.Body)
+		u.Merger.AddMutes(&mutes)
+		return err
+	case wire.ChunkAudience:
+		if received := &source.replicated.receivedAudience; chunk.Audience.Version > received.Version {
+			*received = chunk.Audience
+		}
+	default:
+		u.Merger.AddPage(now, &class.PageImage{Page: chunk.Fragment.Page, Index: chunk.Fragment.EventIndex, Data: chunk.Body})
+	}
+	return nil
+}

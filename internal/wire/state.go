@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"bytes"
+	"math"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
+)
+
+// maxViewerCount keeps sums of counts far from overflow.
+const maxViewerCount = 1 << 24
+
+// Audience counts the students at and below a child. A core sends the teacher the whole class's.
+type Audience struct {
+	// Version counts the reports of one connection and direction from 1.
+	Version uint32
+	// OnTimeCount is the number of viewers who hear the teacher without loss.
+	ViewerCount, OnTimeCount uint32
+}
+
+// AppendAudience appends a ChunkAudience.
+func AppendAudience(dst []byte, audience Audience) []byte {
+	dst = codec.AppendUint(append(dst, byte(ChunkAudience)), audience.Version)
+	dst = codec.AppendUint(dst, min(audience.ViewerCount, maxViewerCount))
+	return codec.AppendUint(dst, min(audience.OnTimeCount, maxViewerCount))
+}
+
+func readAudience(r *codec.Reader) Audience {
+	audience := Audience{Version: uint32(r.ReadUint(math.MaxUint32)), ViewerCount: uint32(r.ReadUint(maxViewerCount))}
+	audience.OnTimeCount = uint32(r.ReadUint(uint64(audience.ViewerCount)))
+	return audience
+}
+
+// PageRequest asks a parent for images of Pages at or after the event with index Since. It replaces
+// every request with a lower Version, so one without pages cancels.
+type PageRequest struct {
+	Version uint32
+	Since   class.EventIndex
+	Pages   class.PageSet
+}
+
+// AppendPageRequest appends a ChunkPageRequest.
+func AppendPageRequest(dst []byte, request *PageRequest) []byte {
+	dst = codec.AppendUint(append(dst, byte(ChunkPageRequest)), request.Version)
+	return codec.AppendBytes(codec.AppendUint(dst, request.Since), bytes.TrimRight(request.Pages[:], "\x00"))
+}
+
+func readPageRequest(r *codec.Reader) PageRequest {
+	request := PageRequest{Version: uint32(r.ReadUint(math.MaxUint32)), Since: readEventIndex(r)}
+	copy(request.Pages[:], r.ReadBytes(len(request.Pages)))
+	return request
+}
+
+// PageFragment is the Index-th piece of MaxBodySize bytes of a class.PageImage.
+type PageFragment struct {
+	// Transfer counts a connection's images from 1. A higher one replaces an incomplete image of Page.
+	Transfer   uint32
+	Page       uint16
+	EventIndex class.EventIndex
+	TotalSize  int
+	Index      int
+	Data       []byte
+}
+
+// AppendPageFragment appends a ChunkPageFragment.
+func AppendPageFragment(dst []byte, fragment *PageFragment) []byte {
+	dst = codec.AppendUint(append(dst, byte(ChunkPageFragment)), fragment.Transfer)
+	dst = codec.AppendUint(dst, fragment.Page)
+	dst = codec.AppendUint(dst, fragment.EventIndex)
+	dst = codec.AppendUint(dst, fragment.TotalSize)
+	dst = codec.AppendUint(dst, fragment.Index)
+	return append(dst, fragment.Data...)
+}
+
+func readPageFragment(r *codec.Reader) PageFragment {
+	fragment := PageFragment{
+		Transfer:   uint32(r.ReadUint(math.MaxUint32)),
+		Page:       uint16(r.ReadUint(class.ExclusionsPage)),
+		EventIndex: readEventIndex(r),
+		TotalSize:  int(r.ReadUint(MaxPageSize)),
+		Index:      int(r.ReadUint(MaxPageSize / MaxBodySize)),
+	}
+	remainingSize := fragment.TotalSize - fragment.Index*MaxBodySize
+	if remainingSize <= 0 && fragment.Index > 0 {
+		r.Fail()
+		return fragment
+	}
+	fragment.Data = r.ReadFixed(min(remainingSize, MaxBodySize))
+	return fragment
+}
