@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/actor"
+	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/load"
 	"zuhra.academy/classroom/internal/scenario"
 	"zuhra.academy/classroom/internal/sim"
@@ -31,6 +33,8 @@ type simCommand struct {
 type seedsReport struct {
 	Passed bool           `json:"passed"`
 	Runs   []*load.Report `json:"runs"`
+	// Pooled judges the samples of all runs together. It does not affect Passed.
+	Pooled *load.Report `json:"pooled"`
 }
 
 func (c *simCommand) Run(ctx context.Context) error {
@@ -77,7 +81,7 @@ func (c *simCommand) simulatePlan(ctx context.Context, plan *scenario.Plan) erro
 		return err
 	}
 	for _, fault := range result.Faults {
-		fmt.Println(fault)
+		fmt.Println(&fault)
 	}
 	fmt.Printf("trace hash %016x\n", result.TraceHash)
 	report := load.NewReport(plan, result.Result, nil)
@@ -85,19 +89,20 @@ func (c *simCommand) simulatePlan(ctx context.Context, plan *scenario.Plan) erro
 }
 
 // simulateSeeds prints a line for each seed, then the table of the first seed that failed, or of the
-// first of all.
+// first of all, then that of all samples together.
 func (c *simCommand) simulateSeeds(ctx context.Context, s *scenario.Scenario) error {
 	seeds := make([]uint64, c.Seeds)
 	for index := range seeds {
 		seeds[index] = s.Seed + uint64(index)
 	}
 	var reports []*load.Report
-	passedCount := 0
+	passedCount, pooled := 0, &actor.Result{Summary: new(check.Summary)}
 	err := sim.RunSeeds(ctx, s, seeds, cmp.Or(c.Parallel, runtime.GOMAXPROCS(0)), func(plan *scenario.Plan, result *sim.Result, err error) {
 		if err != nil {
 			fmt.Printf("seed %d: %v\n", plan.Scenario.Seed, err)
 			return
 		}
+		pooled.AddRun(result.Result)
 		report := load.NewReport(plan, result.Result, nil)
 		fmt.Printf("seed %d, trace hash %016x: %s\n", report.Seed, result.TraceHash, report.FormatVerdict())
 		if reports = append(reports, report); report.Passed {
@@ -108,12 +113,14 @@ func (c *simCommand) simulateSeeds(ctx context.Context, s *scenario.Scenario) er
 		return err
 	}
 	slices.SortFunc(reports, func(a, b *load.Report) int { return cmp.Compare(a.Seed, b.Seed) })
+	pooledReport := load.NewReport(scenario.Expand(s), pooled, nil)
+	pooledReport.Scenario = fmt.Sprintf("%s pooled over %d seeds", s.Name, len(reports))
 	if len(reports) > 0 {
 		index := max(0, slices.IndexFunc(reports, func(report *load.Report) bool { return !report.Passed }))
-		if err := reports[index].PrintTable(os.Stdout, c.Details); err != nil {
+		if err := errors.Join(reports[index].PrintTable(os.Stdout, c.Details), pooledReport.PrintTable(os.Stdout, c.Details)); err != nil {
 			return err
 		}
 	}
 	fmt.Printf("%d of %d seeds passed\n", passedCount, c.Seeds)
-	return c.finishCommand(seedsReport{Passed: passedCount == c.Seeds, Runs: reports}, passedCount == c.Seeds)
+	return c.finishCommand(seedsReport{Passed: passedCount == c.Seeds, Runs: reports, Pooled: pooledReport}, passedCount == c.Seeds)
 }

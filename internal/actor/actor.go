@@ -45,6 +45,7 @@ type Actor struct {
 
 	// participant is nil before Start and after the actor has left.
 	participant *participant.Participant
+	network     observedNetwork
 	phase       participant.Phase
 	stage       class.Stage
 	// publisher is nil unless phase is PhaseOnStage.
@@ -56,6 +57,8 @@ type Actor struct {
 	flushAt       timeline.Instant
 	recordedBytes uint64
 	hasLeft       bool
+	// requestKinds holds the unanswered requests by sequence, for the triggers of faults.
+	requestKinds map[uint32]class.RequestKind
 	// deferredListings waits for the records of the students in other populations.
 	deferredListings []handListing
 }
@@ -83,7 +86,8 @@ func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPr
 // Start hands the actor its join reply and its network. The driver calls Advance next.
 func (a *Actor) Start(now timeline.Instant, identity link.Identity, relays []link.NodeID, network link.Network) {
 	config := participant.Config{Identity: identity, Relays: relays, Video: getVideoPreference(a.client)}
-	a.participant = participant.New(config, network, &output{Recorder: a.recorder, actor: a})
+	a.network = observedNetwork{Network: network}
+	a.participant = participant.New(config, &a.network, &output{Recorder: a.recorder, actor: a})
 	a.recorder.RecordTicket(a.group.toTrue(now))
 	// The random phase spreads the flushes of a join wave.
 	a.flushAt = a.group.toTrue(now).Add(scenario.DurationRange{Max: flushInterval}.Draw(a.random))
@@ -96,6 +100,7 @@ func getVideoPreference(client *scenario.Client) participant.VideoPreference {
 // HandleOpen implements link.Machine.
 func (a *Actor) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Identity) {
 	if a.participant != nil {
+		a.network.markOpen(conn)
 		a.participant.HandleOpen(a.toLocal(now), conn, peer)
 	}
 }
@@ -110,6 +115,7 @@ func (a *Actor) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram 
 // HandleClose implements link.Machine.
 func (a *Actor) HandleClose(now timeline.Instant, conn link.ConnID) {
 	if a.participant != nil {
+		a.network.removeConnection(conn)
 		a.participant.HandleClose(a.toLocal(now), conn)
 	}
 }
@@ -166,6 +172,7 @@ func (a *Actor) submitRequest(now timeline.Instant, request class.Request) uint3
 		return 0
 	}
 	a.recorder.RecordRequest(now, sequence, &request)
+	a.observeRequest(now, sequence, request.Kind)
 	return sequence
 }
 
@@ -227,6 +234,7 @@ func (o *output) ApplyEvent(local timeline.Instant, event *class.Event) {
 
 func (o *output) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 	o.Recorder.HandleAnswer(local, answer)
+	o.actor.observeAnswer(o.actor.clock.toTrue(local), answer)
 	o.actor.behavior.handleAnswer(o.actor.clock.toTrue(local), answer)
 	o.actor.actionAt = 0
 }

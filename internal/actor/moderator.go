@@ -12,6 +12,8 @@ import (
 const (
 	// retryInterval separates reads of an empty hand queue, and attempts at a refused demotion.
 	retryInterval = 250 * time.Millisecond
+	// listTimeout is the wait for the hand queue, which floor control cannot read without a quorum.
+	listTimeout = 750 * time.Millisecond
 	// auditDelay is the time from the end of a storm to the listing of the whole hand queue.
 	auditDelay = time.Second
 )
@@ -59,7 +61,7 @@ func newModerator(plan *scenario.ClassPlan, submitRequest func(timeline.Instant,
 }
 
 func (m *moderator) performActions(now timeline.Instant) timeline.Instant {
-	deadline := timeline.Never
+	deadline := m.inviteVolunteers(now)
 	for index := range m.promotions {
 		p := &m.promotions[index]
 		if p.dueAt <= now {
@@ -71,6 +73,29 @@ func (m *moderator) performActions(now timeline.Instant) timeline.Instant {
 		deadline = min(deadline, p.dueAt)
 	}
 	return min(deadline, m.listHands(now))
+}
+
+// inviteVolunteers keeps to the plan's invitations while the queue cannot be read.
+func (m *moderator) inviteVolunteers(now timeline.Instant) timeline.Instant {
+	for m.listSequence != 0 && m.auditStart == 0 && m.canInvite() {
+		if at := max(toTrueTime(m.invitations[0].At), m.listAt.Add(listTimeout-retryInterval)); at > now {
+			return at
+		}
+		if user := m.invitations[0].Volunteer; user != "" && m.findPromotion(user) < 0 {
+			m.startPromotion(now, user)
+		} else {
+			m.invitations = m.invitations[1:]
+		}
+	}
+	return timeline.Never
+}
+
+func (m *moderator) startPromotion(now timeline.Instant, user class.UserID) {
+	m.promotions = append(m.promotions, promotion{
+		user: user, stay: m.invitations[0].Stay, toggleStay: m.invitations[0].ToggleStay,
+		dueKind: class.RequestInvite, dueAt: now,
+	})
+	m.invitations = m.invitations[1:]
 }
 
 func (m *moderator) listHands(now timeline.Instant) timeline.Instant {
@@ -135,11 +160,7 @@ func (m *moderator) handleHandPage(now timeline.Instant, answer *class.Answer) {
 			return
 		}
 		if m.findPromotion(hand.User) < 0 {
-			m.promotions = append(m.promotions, promotion{
-				user: hand.User, stay: m.invitations[0].Stay, toggleStay: m.invitations[0].ToggleStay,
-				dueKind: class.RequestInvite, dueAt: now,
-			})
-			m.invitations = m.invitations[1:]
+			m.startPromotion(now, hand.User)
 		}
 	}
 }

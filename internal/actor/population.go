@@ -2,7 +2,6 @@ package actor
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/check"
@@ -10,9 +9,6 @@ import (
 	"zuhra.academy/classroom/internal/scenario"
 	"zuhra.academy/classroom/internal/timeline"
 )
-
-// faultWindow is the time after a fault in which its effects are reported apart.
-const faultWindow = 10 * time.Second
 
 // Population is the set of a plan's clients that one process runs.
 type Population struct {
@@ -45,6 +41,9 @@ type Group struct {
 	summary    *check.Summary
 	counters   Counters
 	actors     []*Actor
+	// armedFaults lists the indexes in Plan.Faults whose trigger has not occurred in this group.
+	armedFaults   []int
+	handleTrigger func(index int, at time.Duration)
 }
 
 // NewGroup adds a group whose driver's clock reads start when the scenario starts.
@@ -82,23 +81,6 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 	g.actors = append(g.actors, a)
 	g.population.actorCounts[client.ClassIndex]++
 	return a
-}
-
-// RecordFault divides the present actors into those that one of nodes serves and the bystanders, and
-// reports each cohort apart for the next faultWindow.
-func (g *Group) RecordFault(now timeline.Instant, name string, nodes []link.NodeID) {
-	start := g.toTrue(now)
-	for _, a := range g.actors {
-		status, isPresent := a.GetStatus(now)
-		if !isPresent {
-			continue
-		}
-		cohort := "bystanders"
-		if slices.Contains(nodes, status.Node) {
-			cohort = "affected"
-		}
-		a.recorder.AddWindow(name+": "+cohort, start, start.Add(faultWindow))
-	}
 }
 
 // Leave ends the presence of every actor, and returns the class records that the plan's other

@@ -48,13 +48,26 @@ func (r *Result) Merge(other *Result) {
 	r.Counters.add(&other.Counters)
 }
 
-// Evaluate judges the merged result of all of a plan's clients.
-func (r *Result) Evaluate(plan *scenario.Plan) []check.Check {
+// AddRun adds the complete result of a run with another seed to r, which has no Records of its own.
+// Windows are left out unless they test a target, and are then pooled by target and cohort, because their
+// names differ between seeds.
+func (r *Result) AddRun(other *Result) {
+	r.Summary.MergeAcrossWindows(other.getAuditedSummary())
+	r.Counters.add(&other.Counters)
+}
+
+func (r *Result) getAuditedSummary() *check.Summary {
 	summary := new(check.Summary)
 	summary.Merge(r.Summary)
 	for _, record := range r.Records {
 		summary.AddAudit(record)
 	}
+	return summary
+}
+
+// Evaluate judges the merged result of all of a plan's clients.
+func (r *Result) Evaluate(plan *scenario.Plan) []check.Check {
+	summary := r.getAuditedSummary()
 	config := &plan.Scenario.Checks
 	checks := check.Evaluate(summary, config.Policy)
 	checks = append(checks, checkStageChanges("promotions", r.Counters.PromotionCounts, config.MinPromotions))

@@ -34,6 +34,7 @@ func (s *student) performActions(now timeline.Instant) timeline.Instant {
 	if now >= s.acceptAt {
 		s.acceptAt = now.Add(acceptRepeatInterval)
 		s.participant.Accept(s.clock.toLocal(now))
+		s.fireTriggers(now, class.RequestAccept, scenario.PhaseSent)
 	}
 	if now >= s.leaveStageAt {
 		s.leaveStageAt = timeline.Never

@@ -26,7 +26,7 @@ var (
 	driverPackages     = []string{"udp", "transport", "mesh", "node", "replica", "gateway", "join", "config", "auth", "localcluster", "client"}
 	productionPackages = []string{"cmd/classroom", "cmd/classroom-wasm", "client"}
 	// harnessPackages inject faults or judge runs.
-	harnessPackages = []string{"netem", "sim", "load", "actor", "scenario", "check"}
+	harnessPackages = []string{"netem", "sim", "load", "actor", "scenario", "check", "fault"}
 )
 
 // importGraph maps each package of the module to its direct imports, tests excluded.

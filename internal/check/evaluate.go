@@ -66,13 +66,13 @@ func HavePassed(checks []Check) bool {
 func (p *Policy) Validate() error {
 	var failures []error
 	for _, rule := range p.Enforce {
-		if !slices.ContainsFunc(metrics[:], func(m metric) bool { return m.target == rule.Target }) {
-			failures = append(failures, fmt.Errorf("checks: target %q has no checker; expected T1 to T10, T16 or T18", rule.Target))
+		if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.target == rule.Target }) {
+			failures = append(failures, fmt.Errorf("checks: target %q has no checker; expected T1 to T16, or T18", rule.Target))
 		}
 	}
 	for _, key := range append(slices.Sorted(maps.Keys(p.Limits)), p.Optional...) {
 		name, _, _ := strings.Cut(key, "/")
-		if !slices.ContainsFunc(metrics[:], func(m metric) bool { return m.name == name }) {
+		if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.name == name }) {
 			failures = append(failures, fmt.Errorf("checks: unknown metric %q; docs/checks.md lists the metrics", name))
 		}
 	}
@@ -117,8 +117,8 @@ func Evaluate(summary *Summary, policy Policy) []Check {
 		return cmp.Or(cmp.Compare(a.Scope.Class, b.Scope.Class), cmp.Compare(a.Scope.Window, b.Scope.Window),
 			compareLinks(a.Scope.Link, b.Scope.Link), compareLinks(a.Scope.SpeakerLink, b.Scope.SpeakerLink))
 	})
-	for id := range metricCount {
-		checks = append(checks, policy.evaluateMetric(id, groups, allLinks)...)
+	for index := range allMetrics {
+		checks = append(checks, policy.evaluateMetric(&allMetrics[index], groups, allLinks)...)
 	}
 	return checks
 }
@@ -127,31 +127,30 @@ func compareLinks(a, b string) int {
 	return cmp.Or(cmp.Compare(getLimitIndex(a), getLimitIndex(b)), cmp.Compare(a, b))
 }
 
-func (p *Policy) evaluateMetric(id metricID, groups []*Group, allLinks []string) []Check {
-	m := &metrics[id]
+func (p *Policy) evaluateMetric(m *metric, groups []*Group, allLinks []string) []Check {
 	links, enforced := p.getEnforcedLinks(m.target, allLinks)
 	enforced = enforced && !m.reportOnly
 	isEnforcedLink := func(link string) bool { return link == "" || slices.Contains(links, link) }
 
 	unsampledLinks := slices.Clone(links)
-	if m.classWide || len(links) == 0 {
+	if m.classWide || m.isFaultMetric || len(links) == 0 {
 		unsampledLinks = []string{""}
 	}
 	var sampled, unsampled []Check
 	for _, group := range groups {
-		scope, measure := group.Scope, &group.Measures[id]
-		if measure.Total == 0 {
+		scope, measure := group.Scope, &group.Measures[m.source]
+		if measure.Total == 0 || !m.appliesTo(&scope) {
 			continue
 		}
 		check := p.makeCheck(m, scope, measure)
 		check.Enforced = enforced && isEnforcedLink(scope.Link) && isEnforcedLink(scope.SpeakerLink) &&
 			(scope.Class == "" || p.EnforceByClass)
 		if check.Enforced {
-			unsampledLinks = slices.DeleteFunc(unsampledLinks, func(link string) bool { return link == scope.Link })
+			unsampledLinks = slices.DeleteFunc(unsampledLinks, func(link string) bool { return link == scope.Link || m.isFaultMetric })
 		}
 		sampled = append(sampled, check)
 	}
-	if !enforced {
+	if !enforced || m.mayLackSamples {
 		return sampled
 	}
 	for _, link := range unsampledLinks {

@@ -61,6 +61,7 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 		e.currentPage = event.Board.Page
 	}
 	if event.Kind != class.EventBoard {
+		r.observeFaultRelease(now, event)
 		e.stage.Apply(event)
 		e.ended = e.ended || event.Kind == class.EventEnd
 		r.observeOwnSlot(now)

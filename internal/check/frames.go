@@ -72,6 +72,9 @@ func (j *frameJudge) judgePublication(p *publication, start, end timeline.Instan
 			second := frame.Capture - frame.Capture%timeline.Instant(time.Second.Microseconds())
 			carried, carriedUntil = j.getCarriage(second), second.Add(time.Second)
 		}
+		if len(j.windows) > 1 && (!p.Video || carried.teacherLayer >= 0) {
+			j.observeResumption(p, frame, m)
+		}
 		if p.Video {
 			j.judgeVideoFrame(p, t, frame, m, carried)
 		} else {

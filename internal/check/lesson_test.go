@@ -77,6 +77,7 @@ type client struct {
 	hasTicket    bool
 	networkBytes int
 	windows      map[string]interval
+	faults       []Window
 }
 
 func (c *client) deleteSteps(matches func(*step) bool) {
@@ -297,7 +298,10 @@ func replayClients(clients []*client, record *ClassRecord, summary *Summary, flu
 			r.RecordTicket(config.Start.Add(10 * time.Millisecond))
 		}
 		for name, w := range c.windows {
-			r.AddWindow(name, w.start, w.end)
+			r.AddWindow(Window{Name: name, Start: w.start, End: w.end})
+		}
+		for _, w := range c.faults {
+			r.AddWindow(w)
 		}
 		r.RecordNetworkBytes(c.networkBytes)
 		recorders = append(recorders, r)
@@ -325,7 +329,9 @@ func replayClients(clients []*client, record *ClassRecord, summary *Summary, flu
 func getStrictPolicy() Policy {
 	var policy Policy
 	for _, m := range metrics {
-		policy.Enforce = append(policy.Enforce, Rule{Target: m.target})
+		if !m.isFaultMetric {
+			policy.Enforce = append(policy.Enforce, Rule{Target: m.target})
+		}
 	}
 	return policy
 }

@@ -64,6 +64,15 @@ const (
 	metricStamps
 	metricLateEvents
 	metricEventAnswer
+	metricWritesResumed
+	metricPromotionAnswer
+	metricPromotionsNotRefused
+	metricAcknowledgedWithoutQuorum
+	metricVideoBack
+	metricRefusedAudio
+	metricHearingAgain
+	metricSpeakersDropped
+	metricHeardAgain
 	metricJoin
 	metricJoinRequest
 	metricOverhead
@@ -103,6 +112,12 @@ type metric struct {
 	classWide bool
 	// reportOnly metrics have no Must. Their limit is a reference and is never enforced.
 	reportOnly bool
+	// A fault metric covers only the windows of its target, and of cohort unless that is empty. Cohorts are
+	// small, so it needs samples in one link class only, or with mayLackSamples in none.
+	isFaultMetric, mayLackSamples bool
+	cohort                        string
+	// source is the measure that an element of allMetrics reads.
+	source metricID
 }
 
 // metrics is the list of checks. docs/checks.md defines each.
@@ -155,6 +170,16 @@ var metrics = [metricCount]metric{
 	metricStamps:        {target: "T10", name: "stamp_violations", classWide: true},
 	metricLateEvents:    {target: "T10", name: "events_after_their_frame", classWide: true},
 	metricEventAnswer:   {target: "T10", name: "event_answer_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(500), reportOnly: true},
+
+	metricWritesResumed:             {target: "T11", name: "writes_resumed_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(3000), goal: repeatLimit(500), isFaultMetric: true},
+	metricPromotionAnswer:           {target: "T12", name: "promotion_answer_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(500), isFaultMetric: true},
+	metricPromotionsNotRefused:      {target: "T12", name: "promotions_not_refused", isFaultMetric: true},
+	metricAcknowledgedWithoutQuorum: {target: "T12", name: "acknowledged_without_quorum", isFaultMetric: true},
+	metricVideoBack:                 {target: "T13", name: "video_back_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(1000), goal: repeatLimit(1000), isFaultMetric: true, reportOnly: true},
+	metricRefusedAudio:              {target: "T14", name: "viewers_refused_audio", isFaultMetric: true},
+	metricHearingAgain:              {target: "T14", name: "hearing_again_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(2000), goal: linkLimits{2000}, isFaultMetric: true, reportOnly: true},
+	metricSpeakersDropped:           {target: "T15", name: "speakers_dropped", isFaultMetric: true, mayLackSamples: true},
+	metricHeardAgain:                {target: "T15", name: "speaker_heard_again_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(1000), isFaultMetric: true},
 
 	metricJoin:        {target: "T16", name: "join_p99", reduction: reduceQuantile, quantile: 0.99, limit: linkLimits{1000, 3000, 3000, 3000}, goal: linkLimits{500}},
 	metricJoinRequest: {target: "T16", name: "join_request_p99", reduction: reduceQuantile, quantile: 0.99, limit: linkLimits{1000, 3000, 3000, 3000}, reportOnly: true},

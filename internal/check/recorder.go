@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -82,6 +83,7 @@ type window struct {
 	group *Group
 	// The teacher's audio frames of this client alone, for metricViewers.
 	frameCounts [verdictExcused + 1]uint64
+	faultState
 }
 
 // judgmentLag is the age at which Flush judges a frame. By then its publisher has recorded it, and the
@@ -95,19 +97,22 @@ func NewRecorder(config RecorderConfig) *Recorder {
 		config: config, end: timeline.Never, ticketTime: timeline.Never, firstAudioTime: timeline.Never,
 		audioStart: expectedStart, videoStart: expectedStart, judgedUntil: math.MinInt64,
 	}
-	r.AddWindow("", math.MinInt64, timeline.Never)
+	r.AddWindow(Window{Start: math.MinInt64, End: timeline.Never})
 	if config.Teacher {
 		r.handoff.stageIntervals = []interval{r.windows[0].interval}
 	}
 	return r
 }
 
-// AddWindow also reports, under name, this client's frames captured and requests made from start until
-// end. Clients that share a name form a cohort, such as those displaced by a fault. Call it by start.
-func (r *Recorder) AddWindow(name string, start, end timeline.Instant) {
-	var scope Scope
-	r.config.Class.updateData(func(data *classData) { scope = Scope{Class: data.Name, Link: r.config.Link.Class, Window: name} })
-	r.windows = append(r.windows, window{interval: interval{start, end}, group: r.config.Summary.getGroup(scope)})
+// AddWindow also reports this client's frames captured and requests made in w. Clients that share its
+// Name and Cohort are reported together. Call it at w.Start.
+func (r *Recorder) AddWindow(w Window) {
+	scope := Scope{Link: r.config.Link.Class, Window: w.Name, Cohort: w.Cohort, Targets: strings.Join(w.Targets, " ")}
+	if w.Cohort != "" {
+		scope.Window += ": " + w.Cohort
+	}
+	r.config.Class.updateData(func(data *classData) { scope.Class = data.Name })
+	r.windows = append(r.windows, window{interval: interval{w.Start, w.End}, group: r.config.Summary.getGroup(scope)})
 }
 
 // updateMeasures calls update with the measure of id in each window that contains at.
@@ -259,6 +264,9 @@ func (r *Recorder) Finish() {
 	}
 	r.tracks = nil
 	r.judgeLostEvents()
+	for index := range r.windows[1:] {
+		r.finishFault(&r.windows[1+index])
+	}
 	if r.config.Teacher {
 		return
 	}

@@ -21,6 +21,8 @@ type pendingRequest struct {
 	answered timeline.Instant
 	// isFirstTap marks a raised hand that is unanswered and that no earlier unanswered one precedes.
 	isFirstTap bool
+	// hasAnswer is also set by OutcomePending.
+	hasAnswer bool
 }
 
 // handRecord is what a student's hand must be.
@@ -38,6 +40,7 @@ func (r *Recorder) RecordRequest(now timeline.Instant, sequence uint32, request 
 	pending.isFirstTap = request.Kind == class.RequestRaiseHand &&
 		!slices.ContainsFunc(r.requests, func(p pendingRequest) bool { return p.isFirstTap })
 	r.requests = append(r.requests, pending)
+	r.observeFaultRequest(now, request.Kind)
 	r.config.Class.updateData(func(data *classData) {
 		if pending.expected != nil && isCountedKind(pending.expected.Kind) {
 			data.RequestCounts[computeRequestDigest(pending.expected)]++
@@ -92,12 +95,16 @@ func computeRequestDigest(event *class.Event) uint64 {
 // HandleAnswer implements participant.Output.
 func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 	now, present := r.convertTime(local)
+	index := slices.IndexFunc(r.requests, func(p pendingRequest) bool { return p.sequence == answer.Sequence })
+	if present && index >= 0 {
+		r.observeFaultAnswer(now, &r.requests[index], answer)
+	}
 	if !present || answer.Outcome == class.OutcomePending {
 		return
 	}
 	accepted := answer.Outcome == class.OutcomeAccepted
 	acknowledged := acknowledgement{Time: now, Stamp: answer.Stamp}
-	if index := slices.IndexFunc(r.requests, func(p pendingRequest) bool { return p.sequence == answer.Sequence }); index >= 0 {
+	if index >= 0 {
 		request := &r.requests[index]
 		acknowledged.Expected = request.expected
 		switch {
@@ -155,6 +162,7 @@ func (r *Recorder) judgeUnansweredRequests(now timeline.Instant) {
 	for index := range r.requests {
 		request := &r.requests[index]
 		age := now.Sub(request.time)
+		r.judgeUnansweredPromotion(request)
 		if request.isFirstTap && age > deliveryTimeout {
 			r.addVerdict(metricHandErrors, request.time, excuseIf(r.config.Link.lacksChancesEitherWay(request.time, age)))
 		}

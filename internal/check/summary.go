@@ -173,8 +173,10 @@ type Scope struct {
 	Link string `json:"link,omitempty"`
 	// SpeakerLink is the link class of the student who published it.
 	SpeakerLink string `json:"speaker_link,omitempty"`
-	// Window is the name given to Recorder.AddWindow.
-	Window string `json:"window,omitempty"`
+	// Window names a Window and its Cohort, and Targets joins its targets with spaces.
+	Window  string `json:"window,omitempty"`
+	Cohort  string `json:"cohort,omitempty"`
+	Targets string `json:"targets,omitempty"`
 }
 
 // Group holds the measures of one scope. Their order is that of one build of this package.
@@ -224,6 +226,20 @@ func (s *Summary) getSpeakerGroup(parent *Group, speakerLink string) *Group {
 func (s *Summary) Merge(other *Summary) {
 	for _, group := range other.Groups {
 		s.getGroup(group.Scope).mergeGroup(group)
+	}
+}
+
+// MergeAcrossWindows is Merge for runs whose faults differ. It pools the windows that have the same targets
+// and cohort, and leaves out those without a target.
+func (s *Summary) MergeAcrossWindows(other *Summary) {
+	for _, group := range other.Groups {
+		scope := group.Scope
+		if scope.Targets != "" {
+			scope.Window = "faults of " + scope.Targets + ": " + scope.Cohort
+		} else if scope.Window != "" {
+			continue
+		}
+		s.getGroup(scope).mergeGroup(group)
 	}
 }
 

@@ -123,9 +123,11 @@ func TestPolicySelectsEnforcedChecks(t *testing.T) {
 }
 
 func TestEmptySummaryFailsEveryEnforcedMetric(t *testing.T) {
-	checks := Evaluate(new(Summary), getStrictPolicy())
-	for _, m := range metrics {
-		if !m.reportOnly && !slices.ContainsFunc(checks, func(c Check) bool { return c.Metric == m.name && c.Enforced && !c.Passed }) {
+	policy := getStrictPolicy()
+	policy.Enforce = append(policy.Enforce, faultRules...)
+	checks := Evaluate(new(Summary), policy)
+	for _, m := range allMetrics {
+		if !m.reportOnly && !m.mayLackSamples && !slices.ContainsFunc(checks, func(c Check) bool { return c.Metric == m.name && c.Enforced && !c.Passed }) {
 			t.Errorf("%s did not fail without samples", m.name)
 		}
 	}

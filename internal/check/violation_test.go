@@ -257,7 +257,7 @@ func TestEveryMetricHasAViolation(t *testing.T) {
 		}
 	}
 	for id := range metricCount {
-		if !covered[id] {
+		if !covered[id] && !metrics[id].isFaultMetric { // See TestFaultViolationFailsItsChecks.
 			t.Errorf("no element of violations makes %s fail", metrics[id].name)
 		}
 	}

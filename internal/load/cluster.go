@@ -3,7 +3,10 @@ package load
 import (
 	"context"
 	"errors"
+	"os/exec"
 	"slices"
+	"sync"
+	"time"
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/link"
@@ -18,23 +21,31 @@ type ownedCluster struct {
 	*localcluster.Cluster
 	plan  *scenario.Plan
 	proxy *impair.Proxy
-	// forwardedNodes caches the addresses at which the nodes of a region reach a node of another.
-	forwardedNodes map[forwardingKey]config.Node
+	// forwardedNodes caches the addresses at which one node reaches another, and paths the path between them.
+	forwardedNodes map[[2]link.NodeID]config.Node
+	paths          map[[2]link.NodeID]*impair.SharedPath
 	// usages is indexed like plan.Nodes.
 	usages []Usage
+
+	// What faults leave for stop to clean up.
+	killedNodes []link.NodeID
+	drains      sync.WaitGroup
+	tracers     map[link.NodeID]*exec.Cmd
+	mounts      []string
 }
 
-type forwardingKey struct {
-	fromRegion int
-	to         link.NodeID
-}
+// absenceDelay exceeds the silence after which gateways assign no viewer to a relay.
+const absenceDelay = 2 * time.Second
 
 func startCluster(ctx context.Context, plan *scenario.Plan, options *Options, directory string, cpus []int) (*ownedCluster, error) {
 	proxy, err := impair.NewProxy()
 	if err != nil {
 		return nil, err
 	}
-	c := &ownedCluster{plan: plan, proxy: proxy, forwardedNodes: make(map[forwardingKey]config.Node)}
+	c := &ownedCluster{
+		plan: plan, proxy: proxy, forwardedNodes: make(map[[2]link.NodeID]config.Node),
+		paths: make(map[[2]link.NodeID]*impair.SharedPath), tracers: make(map[link.NodeID]*exec.Cmd),
+	}
 	var specs []localcluster.NodeSpec
 	for _, node := range plan.Nodes {
 		spec := localcluster.NodeSpec{Role: config.Role(node.Role), Region: node.Region, CPUs: cpus}
@@ -52,29 +63,65 @@ func startCluster(ctx context.Context, plan *scenario.Plan, options *Options, di
 	for _, node := range c.Config.Nodes {
 		c.usages = append(c.usages, Usage{Name: node.Name})
 	}
-	if err := c.Start(ctx); err != nil {
+	if err = c.prepareDisks(); err == nil {
+		err = c.Start(ctx)
+	}
+	if err == nil {
+		err = c.stopAddedNodes(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
 	return c, nil
 }
 
-// routeThroughProxy makes node self reach the nodes of other regions through the proxy.
+// stopAddedNodes leaves the cluster as if the nodes that a fault adds had never run.
+func (c *ownedCluster) stopAddedNodes(ctx context.Context) error {
+	deadline := time.Now()
+	for _, node := range c.plan.Nodes {
+		if node.AddedBy != 0 {
+			if err := c.KillNode(node.ID); err != nil {
+				return err
+			}
+			deadline = time.Now().Add(absenceDelay)
+		}
+	}
+	sleepUntil(ctx, deadline)
+	return nil
+}
+
+// getPath returns the path of the traffic from one node to another.
+func (c *ownedCluster) getPath(from, to link.NodeID) *impair.SharedPath {
+	key := [2]link.NodeID{from, to}
+	if c.paths[key] == nil {
+		delay := c.plan.GetRoundTrip(c.plan.Nodes[from-1].Region, c.plan.Nodes[to-1].Region) / 2
+		c.paths[key] = c.proxy.NewPath(netem.Params{Delay: delay}, c.plan.Scenario.Seed<<32^uint64(from)<<16^uint64(to))
+	}
+	return c.paths[key]
+}
+
+// routeThroughProxy makes node self reach the nodes of other regions through the proxy. If the plan has a
+// fault of paths, each pair of nodes has forwarders of its own, also within a region.
 func (c *ownedCluster) routeThroughProxy(self link.NodeID, nodeConfig *config.Cluster) error {
-	regions := c.plan.Scenario.Cluster.Regions
-	from := slices.Index(regions, nodeConfig.GetNode(self).Region)
+	region := c.plan.Nodes[self-1].Region
+	hasPathFault := hasRealFault(c.plan, func(f *scenario.Fault) bool {
+		return f.Action == scenario.ActionImpair || f.Action == scenario.ActionPartition && f.Cut != scenario.CutClients
+	})
+	from := self
+	if !hasPathFault {
+		from = c.plan.Nodes[slices.IndexFunc(c.plan.Nodes, func(node scenario.Node) bool { return node.Region == region })].ID
+	}
 	for index := range nodeConfig.Nodes {
 		peer := &nodeConfig.Nodes[index]
-		delay := c.plan.RoundTrips[from][slices.Index(regions, peer.Region)] / 2
-		if delay == 0 {
+		if peer.ID == self || !hasPathFault && c.plan.GetRoundTrip(region, peer.Region) == 0 {
 			continue
 		}
-		key := forwardingKey{from, peer.ID}
+		key := [2]link.NodeID{from, peer.ID}
 		if forwarded, exists := c.forwardedNodes[key]; exists {
 			*peer = forwarded
 			continue
 		}
-		params := netem.Params{Delay: delay}
-		forwarding := impair.Forwarding{Target: peer.ControlAddress, Forward: c.proxy.NewPath(params, 0), Reverse: c.proxy.NewPath(params, 0)}
+		forwarding := impair.Forwarding{Target: peer.ControlAddress, Forward: c.getPath(from, peer.ID), Reverse: c.getPath(peer.ID, from)}
 		var err error
 		if peer.ControlAddress, err = c.proxy.ForwardTCP(forwarding); err != nil {
 			return err
@@ -107,4 +154,14 @@ func (c *ownedCluster) addAllUsage(sign float64) {
 }
 
 // stop also returns the failures of nodes that exited during the run.
-func (c *ownedCluster) stop() error { return errors.Join(c.Stop(), c.proxy.Close()) }
+func (c *ownedCluster) stop() error {
+	c.drains.Wait()
+	var failures []error
+	for _, id := range c.killedNodes {
+		failures = append(failures, c.KillNode(id))
+	}
+	for id := range c.tracers {
+		c.stopTracer(id)
+	}
+	return errors.Join(append(failures, c.Stop(), c.proxy.Close(), c.unmountDisks())...)
+}

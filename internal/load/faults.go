@@ -1,161 +1,173 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/actor"
+	"zuhra.academy/classroom/internal/fault"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/netem"
 	"zuhra.academy/classroom/internal/replica"
 	"zuhra.academy/classroom/internal/scenario"
 )
 
-// statusTimeout bounds the delay that choosing a target adds to a fault.
+// statusTimeout bounds the delay that reading one node adds to a fault.
 const statusTimeout = 500 * time.Millisecond
 
-// FaultRecord describes a fault that was injected.
-type FaultRecord struct {
-	Name    string        `json:"name"`
-	Seconds float64       `json:"seconds"`
-	Nodes   []link.NodeID `json:"nodes"`
+// faultCluster is the fault.Cluster of real processes. It acts with signals, proxies and files, so the
+// servers contain no code for faults. Only runFaults's goroutine calls it.
+type faultCluster struct {
+	*coordinator
+	ctx   context.Context
+	start time.Time
+	// steps is ordered by time. posted receives the actions of other goroutines.
+	steps  []faultStep
+	posted chan func() error
 }
 
-// faultStep starts a fault or, if it has nodes, ends one.
 type faultStep struct {
-	at    time.Duration
-	fault scenario.Fault
-	nodes []link.NodeID
+	at     time.Duration
+	action func() error
 }
 
-// faultInjector acts on the server processes with signals, so they contain no code for faults.
-type faultInjector struct {
-	cluster *ownedCluster
-	random  *rand.Rand
-	// running lists the nodes that no fault holds.
-	running []scenario.NodeState
-}
-
-// injectFaults runs the plan's faults until none is left or ctx ends, and calls report for each.
-func (c *ownedCluster) injectFaults(ctx context.Context, start time.Time, report func(FaultRecord) error) error {
-	injector := faultInjector{cluster: c, random: c.plan.NewFaultRandom(), running: slices.Clone(c.plan.Nodes)}
-	var steps []faultStep
-	for _, fault := range c.plan.Scenario.Faults {
-		steps = append(steps, faultStep{at: fault.At, fault: fault})
+// validateFaults rejects, before the run, what cannot be injected into real processes.
+func validateFaults(plan *scenario.Plan) error {
+	if hasRealFault(plan, func(f *scenario.Fault) bool { return f.Action == scenario.ActionClockStep }) {
+		return errors.New("clock_step cannot be injected into real processes, which share the machine's clock: " +
+			"set simulated_only on the fault, or use the simulator")
 	}
-	for len(steps) > 0 {
-		slices.SortStableFunc(steps, func(a, b faultStep) int { return cmp.Compare(a.at, b.at) })
-		step := steps[0]
-		steps = steps[1:]
-		if !sleepUntil(ctx, start.Add(step.at)) {
-			return nil
+	return nil
+}
+
+func hasRealFault(plan *scenario.Plan, matches func(*scenario.Fault) bool) bool {
+	return slices.ContainsFunc(plan.Faults, func(f scenario.Fault) bool { return !f.SimulatedOnly && matches(&f) })
+}
+
+// runFaults injects the plan's faults until ctx ends.
+func (c *coordinator) runFaults(ctx context.Context, start time.Time) ([]fault.Record, error) {
+	f := &faultCluster{coordinator: c, ctx: ctx, start: start, posted: make(chan func() error)}
+	injector := fault.Start(c.plan, fault.Layout{Topology: c.cluster.GetTopology(), Shards: c.cluster.Floor.Shards, Routes: c.routes}, f)
+	for {
+		var timeout <-chan time.Time
+		if len(f.steps) > 0 {
+			timeout = time.After(f.steps[0].at - f.GetTime())
 		}
-		if step.nodes != nil {
-			if err := injector.endFault(step.fault.Action, step.nodes); err != nil {
-				return err
-			}
-			continue
+		var err error
+		select {
+		case <-ctx.Done():
+			return injector.Finish()
+		case trigger := <-c.triggers:
+			injector.HandleTrigger(trigger.FaultIndex, trigger.At)
+		case action := <-f.posted:
+			err = action()
+		case <-timeout:
+			step := f.steps[0]
+			f.steps = f.steps[1:]
+			err = step.action()
 		}
-		record, err := injector.startFault(ctx, step.fault)
 		if err != nil {
-			return fmt.Errorf("%s at %v: %w", step.fault.Action, step.at, err)
-		}
-		record.Seconds = time.Since(start).Seconds()
-		if err := report(record); err != nil {
-			return err
-		}
-		if step.fault.Action != scenario.ActionKill {
-			steps = append(steps, faultStep{at: step.at + step.fault.Duration, fault: step.fault, nodes: record.Nodes})
+			return nil, err
 		}
 	}
-	return nil
 }
 
-func (f *faultInjector) startFault(ctx context.Context, fault scenario.Fault) (FaultRecord, error) {
-	if fault.Target.Select == scenario.SelectBusiest || fault.Target.Select == scenario.SelectLeader {
-		if err := f.updateStates(ctx, fault.Target.Role); err != nil {
-			return FaultRecord{}, err
-		}
+func (f *faultCluster) GetTime() time.Duration { return time.Since(f.start) }
+
+func (f *faultCluster) Schedule(at time.Duration, action func() error) {
+	index := slices.IndexFunc(f.steps, func(step faultStep) bool { return step.at > at })
+	if index < 0 {
+		index = len(f.steps)
 	}
-	targets := fault.Target.SelectNodes(f.running, f.random)
-	if len(targets) == 0 {
-		return FaultRecord{}, fmt.Errorf("no running node matches the target %+v", fault.Target)
-	}
-	record := FaultRecord{Name: string(fault.Action)}
-	for _, target := range targets {
-		// A killed node only stops, until the run ends: the closed sockets of a dead process would
-		// send its peers resets and ICMP errors.
-		stopNode := f.cluster.PauseNode
-		if fault.Action == scenario.ActionRestart {
-			f.cluster.addUsage(target.ID, 1)
-			stopNode = f.cluster.KillNode
-		}
-		if err := stopNode(target.ID); err != nil {
-			return FaultRecord{}, err
-		}
-		f.running = slices.DeleteFunc(f.running, func(node scenario.NodeState) bool { return node.ID == target.ID })
-		record.Name += " " + f.cluster.Config.GetNode(target.ID).Name
-		record.Nodes = append(record.Nodes, target.ID)
-	}
-	record.Name += " at " + fault.At.String()
-	return record, nil
+	f.steps = slices.Insert(f.steps, index, faultStep{at, action})
 }
 
-func (f *faultInjector) endFault(action scenario.Action, nodes []link.NodeID) error {
-	for _, id := range nodes {
-		startNode := f.cluster.ResumeNode
-		if action == scenario.ActionRestart {
-			startNode = f.cluster.StartNode
-		}
-		if err := startNode(id); err != nil {
-			return err
-		}
-		f.running = append(f.running, f.cluster.plan.Nodes[id-1])
-	}
-	slices.SortFunc(f.running, func(a, b scenario.NodeState) int { return cmp.Compare(a.ID, b.ID) })
-	return nil
-}
-
-// updateStates reads the load and leadership of the running nodes with role. A relay's load is its
-// viewer count, and any other node's its CPU time.
-func (f *faultInjector) updateStates(ctx context.Context, role scenario.NodeRole) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+func (f *faultCluster) ReadNode(id link.NodeID) (fault.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(f.ctx, statusTimeout)
 	defer cancel()
-	for index := range f.running {
-		node := &f.running[index]
-		if role != "" && node.Role != role {
-			continue
-		}
-		body, err := fetchDebugPage(ctx, f.cluster.Config.GetNode(node.ID), "/status")
-		if err != nil {
-			return err
-		}
-		var status struct {
-			Relay struct {
-				ViewerCount int `json:"viewer_count"`
-			} `json:"relay"`
-			Floor []replica.GroupStatus `json:"floor"`
-		}
-		if err := json.Unmarshal(body, &status); err != nil {
-			return fmt.Errorf("decode the status of node %d: %w", node.ID, err)
-		}
-		usage, err := readUsage(f.cluster.GetPID(node.ID))
-		if err != nil {
-			return err
-		}
-		node.Load = usage.CPUSeconds
-		if role == scenario.RoleRelay {
-			node.Load = float64(status.Relay.ViewerCount)
-		}
-		node.IsLeader = slices.ContainsFunc(status.Floor, func(group replica.GroupStatus) bool {
-			return group.IsLeader && int(group.Group) < len(f.cluster.Config.Floor.Shards)
-		})
+	body, err := fetchDebugPage(ctx, f.cluster.GetNode(id), "/status")
+	if err != nil {
+		return fault.NodeStatus{}, err
 	}
-	return nil
+	var page struct {
+		Relay struct {
+			ViewerCount int `json:"viewer_count"`
+		} `json:"relay"`
+		Floor []replica.GroupStatus `json:"floor"`
+	}
+	if err := json.Unmarshal(body, &page); err != nil {
+		return fault.NodeStatus{}, fmt.Errorf("decode the status of node %d: %w", id, err)
+	}
+	usage, err := readUsage(f.owned.GetPID(id))
+	status := fault.NodeStatus{ViewerCount: page.Relay.ViewerCount, CPUSeconds: usage.CPUSeconds}
+	for _, group := range page.Floor {
+		if group.IsLeader {
+			status.LedShards = append(status.LedShards, int(group.Group))
+		}
+	}
+	return status, err
 }
+
+// GetAttachments is up to progressInterval old.
+func (f *faultCluster) GetAttachments() []actor.Attachment {
+	var attachments []actor.Attachment
+	for _, generator := range f.generators {
+		attachments = append(attachments, generator.progress.Load().Attachments...)
+	}
+	return attachments
+}
+
+func (f *faultCluster) AnnounceFault(announced *actor.Fault) error {
+	f.printProgress("%s", announced.Name)
+	return f.sendToGenerators(coordinatorMessage{Fault: announced})
+}
+
+// KillNode only stops the process, until the run ends: the closed sockets of a dead process would
+// send its peers resets and ICMP errors.
+func (f *faultCluster) KillNode(id link.NodeID) error {
+	f.owned.killedNodes = append(f.owned.killedNodes, id)
+	return f.owned.PauseNode(id)
+}
+
+func (f *faultCluster) CrashNode(id link.NodeID) error {
+	f.owned.addUsage(id, 1)
+	return f.owned.KillNode(id)
+}
+
+func (f *faultCluster) DrainNode(id link.NodeID, handleExit func() error) {
+	f.owned.addUsage(id, 1)
+	f.owned.drains.Go(func() {
+		err := f.owned.StopNode(id)
+		select {
+		case f.posted <- func() error { return errors.Join(err, handleExit()) }:
+		case <-f.ctx.Done():
+		}
+	})
+}
+
+func (f *faultCluster) StartNode(id link.NodeID) error { return f.owned.StartNode(id) }
+
+func (f *faultCluster) SetPaused(id link.NodeID, isPaused bool) error {
+	if isPaused {
+		return f.owned.PauseNode(id)
+	}
+	return f.owned.ResumeNode(id)
+}
+
+func (f *faultCluster) SetPath(from, to link.NodeID, params netem.Params) {
+	f.owned.getPath(from, to).SetParams(params)
+}
+
+func (f *faultCluster) SetClientCut(id link.NodeID, isOutboundCut, isInboundCut bool) error {
+	address := f.cluster.GetNode(id).GetPublicMediaAddress()
+	return f.sendToGenerators(coordinatorMessage{Cut: &clientCut{Address: address, ToClients: isOutboundCut, FromClients: isInboundCut}})
+}
+
+func (f *faultCluster) StepClock(link.NodeID, time.Duration) error { return validateFaults(f.plan) }
 
 // sleepUntil returns false if ctx ends before deadline.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime/pprof"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,6 +77,8 @@ type generator struct {
 	backboneDelays []map[netip.AddrPort]time.Duration
 	loops          []*clientLoop
 	start          time.Time
+	// outputMutex serializes the messages that are sent while the clients run.
+	outputMutex sync.Mutex
 }
 
 // RunGenerator runs one share of the plan's clients under a coordinator, which writes to input and
@@ -135,6 +138,10 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 		poller := impair.NewPoller(inner, origin)
 		g.loops = append(g.loops, &clientLoop{Loop: transport.NewLoop(poller), poller: poller, group: population.NewGroup(origin)})
 	}
+	triggers := make(chan trigger, len(g.loops)*len(g.plan.Faults))
+	for _, loop := range g.loops {
+		loop.group.ObserveTriggers(func(index int, at time.Duration) { triggers <- trigger{index, at} })
+	}
 	var actors []*actor.Actor
 	for index := g.options.ShareIndex; index < len(g.plan.Clients); index += g.options.ShareCount {
 		client := &g.plan.Clients[index]
@@ -168,6 +175,7 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 		return nil
 	})
 	group.Go(func() error { return g.writeProfile(runContext) })
+	group.Go(func() error { return g.forwardTriggers(runContext, triggers, encoder) })
 	outcome := new(generatorOutcome)
 	group.Go(func() error { return g.monitorLoops(runContext, encoder, outcome) })
 	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
@@ -245,10 +253,58 @@ func (g *generator) forwardFaults(decoder *json.Decoder) ([]json.RawMessage, err
 		}
 		if fault := message.Fault; fault != nil {
 			for _, loop := range g.loops {
-				loop.Post(func(now timeline.Instant) { loop.group.RecordFault(now, fault.Name, fault.Nodes) })
+				loop.Post(func(now timeline.Instant) { loop.group.RecordFault(now, fault) })
+			}
+		}
+		if cut := message.Cut; cut != nil {
+			for _, loop := range g.loops {
+				loop.Post(func(timeline.Instant) { loop.poller.SetCut(cut.Address, cut.FromClients, cut.ToClients) })
 			}
 		}
 	}
+}
+
+func (g *generator) sendMessage(encoder *json.Encoder, message generatorMessage) error {
+	g.outputMutex.Lock()
+	defer g.outputMutex.Unlock()
+	return encoder.Encode(message)
+}
+
+// forwardTriggers reports the first occurrence of each fault's trigger.
+func (g *generator) forwardTriggers(ctx context.Context, triggers <-chan trigger, encoder *json.Encoder) error {
+	isReported := make([]bool, len(g.plan.Faults))
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case t := <-triggers:
+			if isReported[t.FaultIndex] {
+				continue
+			}
+			isReported[t.FaultIndex] = true
+			if err := g.sendMessage(encoder, generatorMessage{Trigger: &t}); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// collectAttachments asks each loop, if a fault's target depends on the answer.
+func (g *generator) collectAttachments(ctx context.Context) (attachments []actor.Attachment) {
+	needsAttachments := func(t *scenario.Target) bool { return t != nil && (t.Serves != "" || t.Standbys != "") }
+	if !hasRealFault(g.plan, func(f *scenario.Fault) bool { return needsAttachments(&f.Target) || needsAttachments(f.Peers) }) {
+		return nil
+	}
+	for _, loop := range g.loops {
+		result := make(chan []actor.Attachment, 1)
+		loop.Post(func(now timeline.Instant) { result <- loop.group.GetAttachments(now) })
+		select {
+		case part := <-result:
+			attachments = append(attachments, part...)
+		case <-ctx.Done():
+		}
+	}
+	return attachments
 }
 
 // monitorLoops reports progress, and fills in the outcome's health and usage at the end of the run.
@@ -259,7 +315,8 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 		for _, loop := range g.loops {
 			progress.ReceivedBytes += loop.poller.GetStats().ReceivedBytes
 		}
-		if err := encoder.Encode(generatorMessage{Progress: &progress}); err != nil {
+		progress.Attachments = g.collectAttachments(ctx)
+		if err := g.sendMessage(encoder, generatorMessage{Progress: &progress}); err != nil {
 			return err
 		}
 	}

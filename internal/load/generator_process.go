@@ -85,10 +85,17 @@ func (p *generatorProcess) readMessage() (message generatorMessage, err error) {
 	return message, nil
 }
 
-// readRecords stores progress until the generator sends its class records.
-func (p *generatorProcess) readRecords() (json.RawMessage, error) {
+// readRecords stores progress and passes on triggers until the generator sends its class records.
+func (p *generatorProcess) readRecords(triggers chan<- trigger) (json.RawMessage, error) {
 	for {
 		message, err := p.readMessage()
+		if message.Trigger != nil {
+			select {
+			case triggers <- *message.Trigger:
+			default: // The channel holds one for each fault, so only a repetition can find it full.
+			}
+			continue
+		}
 		if err != nil || message.Progress == nil {
 			return message.Records, err
 		}

@@ -93,17 +93,20 @@ func (c *gatewayClient) getAdminClient(classIndex int) (*join.Client, string, er
 	return &join.Client{GatewayURL: gateway.GetURL(), HTTPClient: c.httpClient, AdminToken: token}, gateway.Region, err
 }
 
-func (c *gatewayClient) createClasses(ctx context.Context) error {
+func (c *gatewayClient) createClasses(ctx context.Context) ([]link.ClassRoute, error) {
+	var routes []link.ClassRoute
 	for index := range c.plan.Classes {
+		var created join.Class
 		admin, region, err := c.getAdminClient(index)
 		if err == nil {
-			_, err = admin.CreateClass(ctx, join.CreateClassRequest{Name: c.getClassName(index), Region: region})
+			created, err = admin.CreateClass(ctx, join.CreateClassRequest{Name: c.getClassName(index), Region: region})
 		}
 		if err != nil {
-			return fmt.Errorf("create class %s: %w", c.getClassName(index), err)
+			return nil, fmt.Errorf("create class %s: %w", c.getClassName(index), err)
 		}
+		routes = append(routes, link.ClassRoute{ID: created.ID, Shard: created.Shard, Cores: created.Cores})
 	}
-	return nil
+	return routes, nil
 }
 
 func (c *gatewayClient) endClasses(ctx context.Context) error {

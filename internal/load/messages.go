@@ -2,25 +2,41 @@ package load
 
 import (
 	"encoding/json"
+	"net/netip"
 	"time"
 
 	"zuhra.academy/classroom/internal/actor"
 )
 
 // A coordinator and a generator exchange JSON objects over the generator's standard input and output.
-// The generator sends Ready, and gets Start. During the run it sends Progress and gets Faults. Then
+// The generator sends Ready, and gets Start. During the run it sends Progress and Triggers, and gets Faults and Cuts. Then
 // it sends its Records, gets OtherRecords, which say what its viewers should have played, and sends
 // its Outcome.
 
 type coordinatorMessage struct {
 	// Start is the wall-clock time at which the scenario starts.
 	Start time.Time    `json:"start,omitzero"`
-	Fault *FaultRecord `json:"fault,omitempty"`
+	Fault *actor.Fault `json:"fault,omitempty"`
+	Cut   *clientCut   `json:"cut,omitempty"`
 	// OtherRecords holds the Records of every other generator.
 	OtherRecords []json.RawMessage `json:"other_records,omitzero"`
 }
 
+// clientCut partitions the clients from the node at Address, or ends the partition.
+type clientCut struct {
+	Address     netip.AddrPort `json:"address"`
+	ToClients   bool           `json:"to_clients"`
+	FromClients bool           `json:"from_clients"`
+}
+
+// trigger reports that the trigger of the fault with FaultIndex in Plan.Faults has occurred.
+type trigger struct {
+	FaultIndex int           `json:"fault_index"`
+	At         time.Duration `json:"at"`
+}
+
 type generatorMessage struct {
+	Trigger  *trigger           `json:"trigger,omitempty"`
 	Ready    bool               `json:"ready,omitempty"`
 	Progress *generatorProgress `json:"progress,omitempty"`
 	// Records is the encoding of a []*check.ClassRecord.
@@ -31,6 +47,8 @@ type generatorMessage struct {
 type generatorProgress struct {
 	JoinedCount   int    `json:"joined_count"`
 	ReceivedBytes uint64 `json:"received_bytes"`
+	// Attachments is set only if a fault's target depends on it.
+	Attachments []actor.Attachment `json:"attachments,omitempty"`
 }
 
 type generatorOutcome struct {

@@ -10,6 +10,7 @@ import (
 
 	"zuhra.academy/classroom/internal/actor"
 	"zuhra.academy/classroom/internal/check"
+	"zuhra.academy/classroom/internal/fault"
 	"zuhra.academy/classroom/internal/scenario"
 )
 
@@ -39,10 +40,10 @@ type ProcessReport struct {
 	Servers       []Usage `json:"servers"`
 	Generators    []Usage `json:"generators"`
 	// Receivers says whether the clients' sockets used UDP_GRO, which lowers the sender's cost on loopback.
-	Receivers string        `json:"receivers"`
-	Health    Health        `json:"generator_health"`
-	Joins     JoinStats     `json:"join_requests"`
-	Faults    []FaultRecord `json:"faults"`
+	Receivers string         `json:"receivers"`
+	Health    Health         `json:"generator_health"`
+	Joins     JoinStats      `json:"join_requests"`
+	Faults    []fault.Record `json:"faults"`
 	// NodeFailure describes the nodes that exited without a fault, or did not shut down cleanly.
 	NodeFailure string `json:"node_failure,omitempty"`
 }

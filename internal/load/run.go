@@ -21,6 +21,7 @@ import (
 
 	"zuhra.academy/classroom/internal/actor"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/scenario"
 )
 
@@ -63,6 +64,9 @@ type coordinator struct {
 	owned      *ownedCluster
 	generators []*generatorProcess
 	processes  ProcessReport
+	// routes is indexed like Plan.Classes.
+	routes   []link.ClassRoute
+	triggers chan trigger
 }
 
 // Run runs the scenario once. A failed check or a void run is no error, and is in the report.
@@ -93,7 +97,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 }
 
 func (c *coordinator) runOnRunningCluster(ctx context.Context, cpus []int) (result *actor.Result, err error) {
-	if count := len(c.plan.Scenario.Faults); count > 0 {
+	if count := len(c.plan.Faults); count > 0 {
 		return nil, fmt.Errorf("the scenario has %d faults, which are injected only into a cluster that the run starts", count)
 	}
 	if c.cluster, err = config.Load(c.ClusterPath); err != nil {
@@ -104,6 +108,9 @@ func (c *coordinator) runOnRunningCluster(ctx context.Context, cpus []int) (resu
 }
 
 func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result *actor.Result, err error) {
+	if err := validateFaults(c.plan); err != nil {
+		return nil, err
+	}
 	if c.processes.ServerCPUs, c.processes.GeneratorCPUs, err = splitCPUs(cpus, c.plan.Scenario.Cluster.CPUCount); err != nil {
 		return nil, err
 	}
@@ -141,7 +148,7 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 		return nil, err
 	}
 	defer gateways.httpClient.CloseIdleConnections()
-	if err := gateways.createClasses(ctx); err != nil {
+	if c.routes, err = gateways.createClasses(ctx); err != nil {
 		return nil, err
 	}
 	if c.owned == nil {
@@ -175,9 +182,10 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	})
 	defer detachCancel()
 	records := make([]json.RawMessage, len(c.generators))
+	c.triggers = make(chan trigger, len(c.generators)*len(c.plan.Faults))
 	for index, generator := range c.generators {
 		group.Go(func() (err error) {
-			records[index], err = generator.readRecords()
+			records[index], err = generator.readRecords(c.triggers)
 			return err
 		})
 	}
@@ -234,15 +242,10 @@ func (c *coordinator) superviseCluster(ctx context.Context, start time.Time) err
 	ctx, cancel := context.WithDeadline(ctx, start.Add(c.plan.Scenario.Duration))
 	defer cancel()
 	c.owned.addAllUsage(-1)
-	err := c.owned.injectFaults(ctx, start, func(fault FaultRecord) error {
-		c.printProgress("%s", fault.Name)
-		c.processes.Faults = append(c.processes.Faults, fault)
-		return c.sendToGenerators(coordinatorMessage{Fault: &fault})
-	})
-	if err != nil {
+	var err error
+	if c.processes.Faults, err = c.runFaults(ctx, start); err != nil {
 		return err
 	}
-	<-ctx.Done()
 	c.owned.addAllUsage(1)
 	c.processes.Health.MaxLag = c.owned.proxy.GetMaxLateness()
 	c.processes.Health.addSocketDrops("proxy", c.owned.proxy.GetStats())

@@ -27,6 +27,9 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 	}))
 	fmt.Fprintln(table)
 	if p := r.Processes; p != nil {
+		for index := range p.Faults {
+			fmt.Fprintln(table, &p.Faults[index])
+		}
 		r.printUsage(table, slices.Concat(p.Servers, p.Generators))
 		fmt.Fprintf(table, "servers: %.2f cores busy of %d; generators: %.2f of %d; receivers %s\n",
 			sumCPUSeconds(p.Servers)/r.Seconds, len(p.ServerCPUs), sumCPUSeconds(p.Generators)/r.Seconds, len(p.GeneratorCPUs), p.Receivers)

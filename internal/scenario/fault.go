@@ -11,14 +11,58 @@ import (
 // Action is what a fault does to its target.
 type Action string
 
-// Actions.
+// Actions. All but ActionKill, ActionAdd and ActionClockStep last Fault.Duration.
 const (
 	// ActionKill ends a node silently and for good: its peers get no reset and no ICMP error.
 	ActionKill Action = "kill"
-	// ActionPause freezes a node for Fault.Duration.
+	// ActionPause freezes a node.
 	ActionPause Action = "pause"
-	// ActionRestart crashes a node, and starts it again on the same disk after Fault.Duration.
+	// ActionRestart crashes a node, applies Fault.Disk, and starts the node again.
 	ActionRestart Action = "restart"
+	// ActionDrain asks a node to shut down. Fault.Duration counts from its exit.
+	ActionDrain Action = "drain"
+	// ActionAdd starts a node that has been down since before time 0.
+	ActionAdd Action = "add"
+	// ActionPartition drops, and ActionImpair applies Fault.Link to, the traffic with Fault.Peers.
+	ActionPartition Action = "partition"
+	ActionImpair    Action = "impair"
+	// ActionSlowDisk makes each sync take Fault.Latency.
+	ActionSlowDisk Action = "slow_disk"
+	ActionFullDisk Action = "full_disk"
+	// ActionClockStep adds Fault.Step to a node's wall clock and, if positive, to its monotonic clock.
+	ActionClockStep Action = "clock_step"
+)
+
+// DiskDamage is what happens to a floor node's disk while the node is down.
+type DiskDamage string
+
+// Disk damages. With the empty value the write in progress completes.
+const (
+	DiskPowerLoss DiskDamage = "power_loss"
+	DiskTornTail  DiskDamage = "torn_tail"
+	DiskCorrupt   DiskDamage = "corrupt"
+	DiskWiped     DiskDamage = "wiped"
+	DiskRestored  DiskDamage = "restored"
+)
+
+// Direction selects traffic as seen from a fault's target. The empty value means DirectionBoth.
+type Direction string
+
+// Directions.
+const (
+	DirectionBoth     Direction = "both"
+	DirectionOutbound Direction = "outbound"
+	DirectionInbound  Direction = "inbound"
+)
+
+// Cut selects whom a partition separates from its target. The empty value means CutNodes.
+type Cut string
+
+// Cuts.
+const (
+	CutNodes   Cut = "nodes"
+	CutClients Cut = "clients"
+	CutAll     Cut = "all"
 )
 
 // NodeRole is a node's job.
@@ -32,60 +76,200 @@ const (
 	RoleGateway NodeRole = "gateway"
 )
 
-// Selection chooses among the nodes that match a target's role and region.
+// Tier is a node's position in the tree of a class.
+type Tier string
+
+// Tiers.
+const (
+	TierHub         Tier = "hub"
+	TierEdge        Tier = "edge"
+	TierPrimaryCore Tier = "primary_core"
+	TierSecondCore  Tier = "second_core"
+)
+
+// ClientKind groups clients by what they do at one time.
+type ClientKind string
+
+// Client kinds.
+const (
+	KindTeacher  ClientKind = "teacher"
+	KindSpeakers ClientKind = "speakers"
+	KindViewers  ClientKind = "viewers"
+)
+
+// Standbys extends a target to the other relays to which the selected relays' viewers are connected.
+type Standbys string
+
+// Values of Target.Standbys.
+const (
+	StandbysAlso Standbys = "also"
+	StandbysOnly Standbys = "only"
+)
+
+// Selection chooses among the nodes that match a target's other fields.
 type Selection string
 
 // Selections. The empty value means SelectRandom.
 const (
 	SelectRandom  Selection = "random"
 	SelectBusiest Selection = "busiest"
-	SelectLeader  Selection = "leader"
-	SelectAll     Selection = "all"
+	// SelectGainedMost compares each relay's viewers with those at the previous fault.
+	SelectGainedMost Selection = "gained_most"
+	// SelectLeader takes the leader of the class's shard first, then its other replicas.
+	SelectLeader   Selection = "leader"
+	SelectFollower Selection = "follower"
+	SelectAll      Selection = "all"
 )
 
-// Fault is one timed failure.
+// Fault is one failure of nodes.
 type Fault struct {
+	// At is the fault's time or, with After, the time from which the trigger is armed.
 	At       time.Duration `yaml:"at"`
+	After    *Trigger      `yaml:"after"`
 	Action   Action        `yaml:"action"`
-	Duration time.Duration `yaml:"duration"`
+	Duration DurationRange `yaml:"duration"`
 	Target   Target        `yaml:"target"`
+	// Repeat, if above 1, applies the action that many times to the same nodes, Interval apart.
+	Repeat   int           `yaml:"repeat"`
+	Interval time.Duration `yaml:"interval"`
+	// Stagger, if positive, applies the action to one node after another, that far apart.
+	Stagger time.Duration `yaml:"stagger"`
+
+	// Peers selects all matching nodes by default, and every other node if it is nil.
+	Peers     *Target    `yaml:"peers"`
+	Direction Direction  `yaml:"direction"`
+	Cut       Cut        `yaml:"cut"`
+	Link      LinkParams `yaml:"link"`
+
+	Disk DiskDamage `yaml:"disk"`
+	// CopyAge is the time from the copy that DiskRestored restores until At.
+	CopyAge time.Duration `yaml:"copy_age"`
+	Latency time.Duration `yaml:"latency"`
+	Step    time.Duration `yaml:"step"`
+
+	// Check replaces the targets, from T11 to T15, that follow from the nodes hit.
+	Check string `yaml:"check"`
+	// SimulatedOnly skips the fault on real processes.
+	SimulatedOnly bool `yaml:"simulated_only"`
+	// IsRandom marks a fault drawn from RandomFaults, which is skipped if no node matches.
+	IsRandom bool `yaml:"-"`
 }
 
-// Target describes the nodes that a fault hits. An empty Role or Region matches any.
+// Trigger starts a fault Delay after a client of Class has sent a request, or had it acknowledged.
+type Trigger struct {
+	Request TriggerRequest `yaml:"request"`
+	Phase   TriggerPhase   `yaml:"phase"`
+	// Class defaults to any class.
+	Class string        `yaml:"class"`
+	Delay time.Duration `yaml:"delay"`
+}
+
+// TriggerRequest names a kind of request.
+type TriggerRequest string
+
+// Requests that can trigger a fault.
+const (
+	TriggerInvite    TriggerRequest = "invite"
+	TriggerAccept    TriggerRequest = "accept"
+	TriggerDemote    TriggerRequest = "demote"
+	TriggerStroke    TriggerRequest = "stroke"
+	TriggerRaiseHand TriggerRequest = "raise_hand"
+)
+
+// TriggerPhase is a step of a request.
+type TriggerPhase string
+
+// Trigger phases.
+const (
+	PhaseSent         TriggerPhase = "sent"
+	PhaseAcknowledged TriggerPhase = "acknowledged"
+)
+
+// RandomFaults draws faults from Choices between Start and End.
+type RandomFaults struct {
+	Start time.Duration `yaml:"start"`
+	End   time.Duration `yaml:"end"`
+	// Gap counts from the end of the previous fault or, with Overlap, from its start.
+	Gap     DurationRange `yaml:"gap"`
+	Overlap bool          `yaml:"overlap"`
+	Choices []Fault       `yaml:"choices"`
+}
+
+// Target describes the nodes that a fault hits. An empty field matches any node.
 type Target struct {
-	Role   NodeRole  `yaml:"role"`
-	Region string    `yaml:"region"`
-	Select Selection `yaml:"select"`
+	Role   NodeRole `yaml:"role"`
+	Region string   `yaml:"region"`
+	// Class is the class to which Tier, Serves and the leader refer, by default the first. If it is
+	// set, floor nodes must be replicas of its shard.
+	Class  string     `yaml:"class"`
+	Tier   Tier       `yaml:"tier"`
+	Serves ClientKind `yaml:"serves"`
+	Select Selection  `yaml:"select"`
+	// Count is the number of nodes, by default 1.
+	Count    int      `yaml:"count"`
+	Standbys Standbys `yaml:"standbys"`
 }
 
-// NodeState describes a running node at the time when a fault fires.
-type NodeState struct {
+// Node is one server process of a plan.
+type Node struct {
 	ID     link.NodeID
 	Role   NodeRole
 	Region string
-	// Load is comparable among the nodes of one role, such as a relay's viewer count.
-	Load float64
-	// IsLeader is set on a floor node that leads a shard.
-	IsLeader bool
+	// AddedBy is 1 plus the index of the ActionAdd that starts the node, or 0 if it runs from the start.
+	AddedBy int
 }
 
-// SelectNodes returns the nodes that t names among running, which is in a stable order. The result is
-// empty if none matches.
-func (t Target) SelectNodes(running []NodeState, random *rand.Rand) []NodeState {
-	matches := slices.DeleteFunc(slices.Clone(running), func(node NodeState) bool {
-		return t.Role != "" && node.Role != t.Role || t.Region != "" && node.Region != t.Region ||
-			t.Select == SelectLeader && !node.IsLeader
-	})
-	if len(matches) == 0 || t.Select == SelectAll {
-		return matches
+// MatchesNode applies Role and Region.
+func (t *Target) MatchesNode(node Node) bool {
+	return (t.Role == "" || node.Role == t.Role) && (t.Region == "" || node.Region == t.Region)
+}
+
+// drawFaults returns the file's faults followed by the random ones, each with a constant Duration.
+func drawFaults(s *Scenario, random *rand.Rand) []Fault {
+	faults := slices.Clone(s.Faults)
+	drawDuration := func(fault *Fault) time.Duration {
+		duration := fault.Duration.Draw(random)
+		fault.Duration = DurationRange{duration, duration}
+		return duration
 	}
-	index := random.IntN(len(matches))
-	if t.Select == SelectBusiest {
-		for candidate, node := range matches {
-			if node.Load > matches[index].Load {
-				index = candidate
-			}
+	for index := range faults {
+		drawDuration(&faults[index])
+	}
+	r := &s.RandomFaults
+	for at := r.Start; len(r.Choices) > 0; at += r.Gap.Draw(random) {
+		fault := r.Choices[random.IntN(len(r.Choices))]
+		fault.At, fault.IsRandom = at.Truncate(time.Millisecond), true
+		end := at + drawDuration(&fault) + time.Duration(max(fault.Repeat-1, 0))*fault.Interval
+		if at >= r.End {
+			break
+		}
+		if end > r.End {
+			continue
+		}
+		if faults = append(faults, fault); !r.Overlap {
+			at = end
 		}
 	}
-	return matches[index : index+1]
+	return faults
+}
+
+// markAddedNodes gives each ActionAdd the last matching nodes that no earlier one has taken. It returns
+// the index of the first fault that finds too few, or -1.
+func markAddedNodes(nodes []Node, faults []Fault) int {
+	for index := range faults {
+		if faults[index].Action != ActionAdd {
+			continue
+		}
+		missingCount := max(faults[index].Target.Count, 1)
+		for position := len(nodes) - 1; position >= 0 && missingCount > 0; position-- {
+			if node := &nodes[position]; node.AddedBy == 0 && faults[index].Target.MatchesNode(*node) {
+				node.AddedBy = index + 1
+				missingCount--
+			}
+		}
+		if missingCount > 0 {
+			return index
+		}
+	}
+	return -1
 }

@@ -22,8 +22,10 @@ type Plan struct {
 	Scenario *Scenario
 	// RoundTrips is the round-trip time between two regions, by their indexes in Cluster.Regions.
 	RoundTrips [][]time.Duration
-	// Nodes is ordered by ID, from 1. Load and IsLeader are zero.
-	Nodes   []NodeState
+	// Nodes is ordered by ID, from 1.
+	Nodes []Node
+	// Faults holds the scenario's faults, then the random ones.
+	Faults  []Fault
 	Classes []ClassPlan
 	// Clients holds each class's teacher, followed by its students.
 	Clients []Client
@@ -87,6 +89,7 @@ const (
 	streamRegions = iota
 	streamFaults
 	streamFirstClass
+	streamFaultSchedule = 1 << 31
 )
 
 // GetViewerCount returns the number of students in all classes.
@@ -117,6 +120,8 @@ func (s *Scenario) WithViewerCount(total int) *Scenario {
 // Expand draws the plan of a validated scenario from its seed.
 func Expand(s *Scenario) *Plan {
 	plan := &Plan{Scenario: s, RoundTrips: drawRoundTrips(s), Nodes: layOutNodes(&s.Cluster)}
+	plan.Faults = drawFaults(s, rand.New(rand.NewPCG(s.Seed, streamFaultSchedule)))
+	markAddedNodes(plan.Nodes, plan.Faults)
 	for index := range s.Classes {
 		plan.addClass(&s.Classes[index], rand.New(rand.NewPCG(s.Seed, streamFirstClass+uint64(index))))
 	}
@@ -132,23 +137,41 @@ func (p *Plan) FindClient(user class.UserID) *Client {
 	return nil
 }
 
-// NewFaultRandom returns the generator for Target.SelectNodes.
+// FindClassIndex returns the index in Classes of the class with the given name, or -1.
+func (p *Plan) FindClassIndex(name string) int {
+	return slices.IndexFunc(p.Classes, func(c ClassPlan) bool { return c.Name == name })
+}
+
+// GetRoundTrip returns the round-trip time between two regions.
+func (p *Plan) GetRoundTrip(from, to string) time.Duration {
+	regions := p.Scenario.Cluster.Regions
+	return p.RoundTrips[slices.Index(regions, from)][slices.Index(regions, to)]
+}
+
+// NewFaultRandom returns the generator that chooses among the nodes that match a target.
 func (p *Plan) NewFaultRandom() *rand.Rand {
 	return rand.New(rand.NewPCG(p.Scenario.Seed, streamFaults))
 }
 
 // layOutNodes spreads the nodes of each role over the regions in turn.
-func layOutNodes(c *Cluster) []NodeState {
-	var nodes []NodeState
+func layOutNodes(c *Cluster) []Node {
+	var nodes []Node
 	addNodes := func(role NodeRole, count int) {
 		for index := range count {
-			nodes = append(nodes, NodeState{ID: link.NodeID(len(nodes) + 1), Role: role, Region: c.Regions[index%len(c.Regions)]})
+			nodes = append(nodes, Node{ID: link.NodeID(len(nodes) + 1), Role: role, Region: c.Regions[index%len(c.Regions)]})
 		}
 	}
 	addNodes(RoleGateway, c.GatewaysPerRegion*len(c.Regions))
 	addNodes(RoleFloor, c.FloorCount)
 	addNodes(RoleCore, c.CoreCount)
-	addNodes(RoleRelay, c.RelaysPerRegion*len(c.Regions))
+	for rank, count := 0, -1; count < len(nodes); rank++ {
+		count = len(nodes)
+		for _, region := range c.Regions {
+			if rank < cmp.Or(c.Relays[region], c.RelaysPerRegion) {
+				nodes = append(nodes, Node{ID: link.NodeID(len(nodes) + 1), Role: RoleRelay, Region: region})
+			}
+		}
+	}
 	return nodes
 }
 
@@ -185,6 +208,9 @@ func (p *Plan) addClass(c *Class, random *rand.Rand) {
 	assignJoins(students, c.Joins, random)
 	for index := range students {
 		students[index].RegionIndex = index % len(s.Cluster.Regions)
+		if len(c.ViewerRegions) > 0 {
+			students[index].RegionIndex = slices.Index(s.Cluster.Regions, c.ViewerRegions[index%len(c.ViewerRegions)])
+		}
 	}
 	for _, index := range drawSample(len(students), c.SmallScreenShare, random) {
 		students[index].LayerCount = wire.LayerCount - 1

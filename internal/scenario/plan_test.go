@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -52,29 +51,5 @@ func TestWithViewerCountKeepsProportions(t *testing.T) {
 	scaled := original.WithViewerCount(1000)
 	if scaled.Classes[0].ViewerCount != 700 || scaled.GetViewerCount() != 1000 || original.GetViewerCount() != 100 {
 		t.Errorf("scaled = %+v, original = %+v", scaled.Classes, original.Classes)
-	}
-}
-
-func TestSelectNodes(t *testing.T) {
-	running := []NodeState{
-		{ID: 1, Role: RoleFloor, Region: "west"},
-		{ID: 2, Role: RoleFloor, Region: "east", IsLeader: true},
-		{ID: 3, Role: RoleRelay, Region: "west", Load: 5},
-		{ID: 4, Role: RoleRelay, Region: "east", Load: 9},
-	}
-	for target, expected := range map[Target][]link.NodeID{
-		{Role: RoleRelay, Select: SelectBusiest}: {4},
-		{Role: RoleRelay, Region: "west"}:        {3},
-		{Role: RoleFloor, Select: SelectLeader}:  {2},
-		{Region: "west", Select: SelectAll}:      {1, 3},
-		{Role: RoleCore}:                         nil,
-	} {
-		var actual []link.NodeID
-		for _, node := range target.SelectNodes(running, rand.New(rand.NewPCG(1, 1))) {
-			actual = append(actual, node.ID)
-		}
-		if !slices.Equal(actual, expected) {
-			t.Errorf("%+v selects %v, expected %v", target, actual, expected)
-		}
 	}
 }

@@ -16,11 +16,12 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	Cluster  Cluster       `yaml:"cluster"`
 	// Links gives the relative share of viewers in each link class.
-	Links   map[string]float64 `yaml:"links"`
-	Clocks  Clocks             `yaml:"clocks"`
-	Classes []Class            `yaml:"classes"`
-	Faults  []Fault            `yaml:"faults"`
-	Checks  Checks             `yaml:"checks"`
+	Links        map[string]float64 `yaml:"links"`
+	Clocks       Clocks             `yaml:"clocks"`
+	Classes      []Class            `yaml:"classes"`
+	Faults       []Fault            `yaml:"faults"`
+	RandomFaults RandomFaults       `yaml:"random_faults"`
+	Checks       Checks             `yaml:"checks"`
 }
 
 // Cluster describes the server processes.
@@ -36,6 +37,8 @@ type Cluster struct {
 	RelaysPerRegion   int `yaml:"relays_per_region"`
 	GatewaysPerRegion int `yaml:"gateways_per_region"`
 	WorkersPerRelay   int `yaml:"workers_per_relay"`
+	// Relays replaces RelaysPerRegion in the regions that it names.
+	Relays map[string]int `yaml:"relays"`
 	// CPUCount confines all server processes together to that many CPUs, and the load generator to
 	// the others. With 0 they share every CPU.
 	CPUCount int `yaml:"cpus"`
@@ -59,6 +62,8 @@ type Class struct {
 	ViewerCount int    `yaml:"viewers"`
 	// Region is the teacher's region. By default classes take the regions in turn.
 	Region string `yaml:"region"`
+	// ViewerRegions lists the regions that the viewers take in turn, by default all.
+	ViewerRegions []string `yaml:"viewer_regions"`
 	// SmallScreenShare is the share of viewers that ask for the middle layer at most.
 	SmallScreenShare float64       `yaml:"small_screen_share"`
 	Media            synth.Media   `yaml:"media"`

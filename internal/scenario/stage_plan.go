@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/netem"
 )
 
@@ -28,6 +29,8 @@ type Invitation struct {
 	ToggleStay time.Duration
 	// Forced invitations are sent even when the teacher sees no free slot.
 	Forced bool
+	// Volunteer is the student whom the teacher invites if it cannot read the queue. It may be empty.
+	Volunteer class.UserID
 }
 
 // drawInvitations leaves out periodic invitations whose demotion would not fit in duration.
@@ -77,7 +80,7 @@ func assignVolunteers(students []Client, invitations []Invitation, firstTurn int
 		}
 		volunteer := order[position]
 		order = append(slices.Delete(order, position, position+1), volunteer)
-		students[volunteer].IsVolunteer = true
+		students[volunteer].IsVolunteer, invitations[index].Volunteer = true, students[volunteer].User
 		students[volunteer].Hands = append(students[volunteer].Hands, HandChange{At: at, Raised: true})
 	}
 }

@@ -81,9 +81,7 @@ func (v *validator) validateScenario(s *Scenario) {
 	if count := s.GetViewerCount(); count > MaxViewerCount {
 		v.reject("classes", "%d viewers exceed the limit of %d", count, MaxViewerCount)
 	}
-	for index, fault := range s.Faults {
-		v.validateFault(fmt.Sprintf("faults[%d]", index), fault)
-	}
+	v.validateFaults(s)
 	v.validateChecks(&s.Checks)
 }
 
@@ -109,6 +107,10 @@ func (v *validator) validateCluster(c *Cluster) {
 	requireRange(v, "cluster.floors", c.FloorCount, 1, maxNodeCount)
 	requireRange(v, "cluster.cores", c.CoreCount, 1, maxNodeCount)
 	requireRange(v, "cluster.relays_per_region", c.RelaysPerRegion, 1, maxNodeCount)
+	for _, region := range slices.Sorted(maps.Keys(c.Relays)) {
+		requireOneOf(v, "cluster.relays", region, c.Regions...)
+		requireRange(v, "cluster.relays."+region, c.Relays[region], 1, maxNodeCount)
+	}
 	requireRange(v, "cluster.gateways_per_region", c.GatewaysPerRegion, 1, maxNodeCount)
 	requireRange(v, "cluster.workers_per_relay", c.WorkersPerRelay, 1, 64)
 	requireRange(v, "cluster.cpus", c.CPUCount, 0, 1024)
@@ -117,6 +119,9 @@ func (v *validator) validateCluster(c *Cluster) {
 func (v *validator) validateClass(path string, c *Class) {
 	requireRange(v, path+".viewers", c.ViewerCount, 1, MaxViewerCount)
 	requireOneOf(v, path+".region", c.Region, v.scenario.Cluster.Regions...)
+	for _, region := range c.ViewerRegions {
+		requireOneOf(v, path+".viewer_regions", region, v.scenario.Cluster.Regions...)
+	}
 	requireRange(v, path+".small_screen_share", c.SmallScreenShare, 0, 1)
 	if err := c.Media.Validate(); err != nil {
 		v.reject(path+".media", "%v", err)
@@ -162,29 +167,6 @@ func (v *validator) validateWave(path string, wave Wave, maxShare float64) {
 	requireRange(v, path+".over", wave.Over, 0, max(0, v.scenario.Duration-wave.At))
 	if isInRange := wave.Share > 0 && wave.Share <= maxShare; !isInRange {
 		v.reject(path+".share", "%v must be above 0 and at most %v", wave.Share, maxShare)
-	}
-}
-
-func (v *validator) validateFault(path string, fault Fault) {
-	v.requireTime(path+".at", fault.At)
-	requireOneOf(v, path+".action", fault.Action, ActionKill, ActionPause, ActionRestart)
-	if fault.Action != ActionKill {
-		requireRange(v, path+".duration", fault.Duration, time.Millisecond, maxDuration)
-	} else if fault.Duration != 0 {
-		v.reject(path+".duration", "%v has no meaning for a kill, which is permanent", fault.Duration)
-	}
-	target := fault.Target
-	if target.Role != "" {
-		requireOneOf(v, path+".target.role", target.Role, RoleFloor, RoleCore, RoleRelay, RoleGateway)
-	}
-	if target.Region != "" {
-		requireOneOf(v, path+".target.region", target.Region, v.scenario.Cluster.Regions...)
-	}
-	if target.Select != "" {
-		requireOneOf(v, path+".target.select", target.Select, SelectRandom, SelectBusiest, SelectLeader, SelectAll)
-	}
-	if target.Select == SelectLeader && target.Role != RoleFloor {
-		v.reject(path+".target.select", "%q requires the role %q, not %q", target.Select, RoleFloor, target.Role)
 	}
 }
 

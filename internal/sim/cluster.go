@@ -32,8 +32,13 @@ const (
 
 // node is one server process. The fields of other roles stay zero.
 type node struct {
-	scenario.NodeState
+	scenario.Node
 	process *kernel.Process
+	// wallClockOffset is the sum of the backward clock steps.
+	wallClockOffset time.Duration
+	isDraining      bool
+	// diskCopies is keyed by the index of the fault that restores the copy.
+	diskCopies map[int]*replica.MemoryDisk
 
 	disk    *replica.MemoryDisk
 	replica *replica.Node
@@ -67,12 +72,15 @@ func startCluster(k *kernel.Kernel, plan *scenario.Plan) (*cluster, error) {
 			WorkerCount: plan.Scenario.Cluster.WorkersPerRelay,
 		})
 		process := k.AddNode(state.ID, slices.Index(plan.Scenario.Cluster.Regions, state.Region), c.drawClock())
-		c.nodes = append(c.nodes, &node{NodeState: state, process: process})
+		c.nodes = append(c.nodes, &node{Node: state, process: process})
 	}
 	configuration.Floor = config.LayOutFloor(configuration.Nodes, shardCount)
 	c.topology = configuration.GetTopology()
 	c.floor = floorclient.Config{Shards: configuration.Floor.Shards, Directory: configuration.Floor.Directory}
 	for _, n := range c.nodes {
+		if n.AddedBy != 0 {
+			continue
+		}
 		if err := c.startNode(n); err != nil {
 			return nil, err
 		}
@@ -91,8 +99,8 @@ func (c *cluster) drawClock() kernel.Clock {
 }
 
 // convertToUnixTime makes a node's wall clock as wrong as its monotonic clock.
-func convertToUnixTime(now timeline.Instant) time.Time {
-	return time.Unix(startUnixSeconds, 0).Add(now.Sub(kernel.Origin))
+func (n *node) convertToUnixTime(now timeline.Instant) time.Time {
+	return time.Unix(startUnixSeconds, 0).Add(now.Sub(kernel.Origin) + n.wallClockOffset)
 }
 
 // startNode starts or restarts the machines of n. Only the disk survives a restart.
@@ -102,7 +110,7 @@ func (c *cluster) startNode(n *node) error {
 		return c.startFloor(n)
 	case scenario.RoleCore:
 		host := n.process.AddHost(0)
-		n.core = core.New(core.Config{Self: n.ID, Floor: c.floor, GetUnixTime: convertToUnixTime}, host.GetNetwork(), host.GetMesh())
+		n.core = core.New(core.Config{Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime}, host.GetNetwork(), host.GetMesh())
 		host.Start(n.core)
 	case scenario.RoleRelay:
 		c.startRelay(n)
@@ -147,23 +155,4 @@ func (n *node) getViewerCount() int {
 		viewerCount += worker.GetStats().ViewerCount
 	}
 	return viewerCount
-}
-
-// getResponsiveStates describes the nodes that a fault can select.
-func (c *cluster) getResponsiveStates() []scenario.NodeState {
-	var states []scenario.NodeState
-	for _, n := range c.nodes {
-		if !n.isResponsive() {
-			continue
-		}
-		state := n.NodeState
-		state.Load = float64(n.getViewerCount())
-		if n.replica != nil {
-			state.IsLeader = slices.ContainsFunc(n.replica.GetStatus(), func(group replica.GroupStatus) bool {
-				return group.IsLeader && int(group.Group) < shardCount
-			})
-		}
-		states = append(states, state)
-	}
-	return states
 }

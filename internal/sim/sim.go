@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zuhra.academy/classroom/internal/actor"
+	"zuhra.academy/classroom/internal/fault"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/scenario"
 	"zuhra.academy/classroom/internal/sim/kernel"
@@ -44,8 +45,7 @@ type Result struct {
 	// TraceHash is equal for two runs that made the same calls into the state machines.
 	TraceHash uint64
 	Kernel    kernel.Stats
-	// Faults describes each fault and the nodes that it hit.
-	Faults []string
+	Faults    []fault.Record
 }
 
 // simulation is the state of one run.
@@ -57,7 +57,6 @@ type simulation struct {
 	group   *actor.Group
 	// routes is indexed like Plan.Classes.
 	routes []link.ClassRoute
-	faults []string
 	// err ends the run.
 	err error
 }
@@ -99,7 +98,7 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	for _, index := range s.options.DebugClients {
 		s.logClient(actors[index])
 	}
-	s.scheduleFaults()
+	injector := s.startFaults()
 
 	for end := s.plan.Scenario.Duration; s.kernel.GetTime() < end; {
 		if err := ctx.Err(); err != nil {
@@ -113,7 +112,11 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 		}
 	}
 	s.logNodes()
-	return &Result{Result: population.Finish(), TraceHash: s.kernel.GetTraceHash(), Kernel: s.kernel.GetStats(), Faults: s.faults}, nil
+	faults, err := injector.Finish()
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Result: population.Finish(), TraceHash: s.kernel.GetTraceHash(), Kernel: s.kernel.GetStats(), Faults: faults}, nil
 }
 
 // joinClass stands for the join request, which takes no virtual time.

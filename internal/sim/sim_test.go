@@ -56,7 +56,7 @@ func TestSeedDeterminesTraceAndChecks(t *testing.T) {
 		t.Errorf("the debug log has no status line of student-1:\n%s", log.String())
 	}
 	if len(logged.Faults) != len(plan.Scenario.Faults) {
-		t.Errorf("faults = %q, expected %d", logged.Faults, len(plan.Scenario.Faults))
+		t.Errorf("faults = %v, expected %d", logged.Faults, len(plan.Scenario.Faults))
 	}
 	expectChecksPass(t, plan, logged)
 
@@ -90,7 +90,7 @@ func TestRunReportsInvalidInputAndCancellation(t *testing.T) {
 	}
 	cancel()
 	killCores := scenario.Fault{Action: scenario.ActionKill, Target: scenario.Target{Role: scenario.RoleCore, Select: scenario.SelectAll}}
-	plan.Scenario.Faults = []scenario.Fault{killCores, killCores}
+	plan.Faults = []scenario.Fault{killCores, killCores}
 	if _, err := sim.Run(t.Context(), plan, sim.Options{}); err == nil || !strings.Contains(err.Error(), "no running node") {
 		t.Errorf("error of a fault without a target = %v", err)
 	}

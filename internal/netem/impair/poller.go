@@ -50,6 +50,8 @@ type Poller struct {
 	origin  timeline.Instant
 	sockets map[udp.SocketID]*socket
 	wheel   timerWheel
+	// cuts holds the remote addresses that are partitioned from the impaired sockets.
+	cuts map[cut]bool
 
 	// receive is the callback of the current Poll, and batchTime the arrival time of its batch or 0.
 	receive       func(*udp.Packet)
@@ -60,6 +62,20 @@ type Poller struct {
 	packet        udp.Packet
 	overflowDrops atomic.Uint64
 	maxLateness   atomic.Int64
+}
+
+type cut struct {
+	remote     netip.AddrPort
+	isOutbound bool
+}
+
+// SetCut drops what the impaired sockets send to remote, and what they receive from it. It must be
+// called on the Poller's goroutine.
+func (p *Poller) SetCut(remote netip.AddrPort, dropsSent, dropsReceived bool) {
+	if p.cuts == nil {
+		p.cuts = map[cut]bool{}
+	}
+	p.cuts[cut{remote, true}], p.cuts[cut{remote, false}] = dropsSent, dropsReceived
 }
 
 // NewPoller decorates inner. origin is the reading of udp.Now at netem's time 0.
@@ -149,7 +165,7 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 }
 
 func (p *Poller) holdPacket(now timeline.Instant, s *socket, packet *udp.Packet, isOutbound bool) {
-	if s.isClosed {
+	if s.isClosed || p.cuts != nil && p.cuts[cut{packet.Remote, isOutbound}] {
 		return
 	}
 	direction, origin := s.access.Down, p.origin

@@ -135,7 +135,8 @@ func (e *endpoint) connectInProcess(host *Host) {
 // transmitPacket returns the arrivals at the peer of a packet with payloadSize bytes of UDP payload.
 func (e *endpoint) transmitPacket(payloadSize int) netem.Delivery {
 	k := e.host.kernel
-	if e.route.isBlocked {
+	from, to := e.host.process, e.peer.host.process
+	if e.route.isBlocked || from.isCutToClients && to.node == 0 || to.isCutFromClients && from.node == 0 {
 		k.stats.PartitionDrops++
 		return netem.Delivery{}
 	}

@@ -38,6 +38,9 @@ func (h *Host) GetNetwork() link.Network { return (*hostNetwork)(h) }
 // GetMesh returns the link.Mesh for the host's machine.
 func (h *Host) GetMesh() link.Mesh { return (*hostMesh)(h) }
 
+// GetMachine returns the argument of Start, or nil on a host that has stopped.
+func (h *Host) GetMachine() link.Timer { return h.timer }
+
 // GetInstant returns the current reading of the process's clock.
 func (h *Host) GetInstant() timeline.Instant { return h.process.clock.ConvertToInstant(h.kernel.now) }
 

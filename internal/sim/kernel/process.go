@@ -3,6 +3,7 @@ package kernel
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/netem"
@@ -23,6 +24,9 @@ type Process struct {
 	accessLink *netem.Link
 	identity   link.Identity
 	hosts      []*Host
+
+	// isCutToClients and isCutFromClients drop a node's traffic with every client.
+	isCutToClients, isCutFromClients bool
 
 	isPaused bool
 	// backlog holds the events that became due during the pause.
@@ -78,6 +82,32 @@ func (p *Process) findHost(port uint8) *Host {
 		return p.hosts[index]
 	}
 	return nil
+}
+
+// GetHosts returns the running hosts.
+func (p *Process) GetHosts() []*Host { return p.hosts }
+
+// SetClientCut starts or ends a silent partition between a node and all clients, in each direction.
+func (p *Process) SetClientCut(isOutboundCut, isInboundCut bool) {
+	p.isCutToClients, p.isCutFromClients = isOutboundCut, isInboundCut
+}
+
+// StepClock moves the process's monotonic clock forward by step.
+func (p *Process) StepClock(step time.Duration) {
+	p.clock.Offset += step
+	for _, host := range p.hosts {
+		host.requestAdvance()
+	}
+}
+
+// Exit closes every connection, which notifies the peers, and stops every host.
+func (p *Process) Exit() {
+	for _, host := range p.hosts {
+		for id := range host.endpoints {
+			host.GetNetwork().Close(link.ConnID(id + 1))
+		}
+	}
+	p.Kill()
 }
 
 // Kill stops every host silently: peers get no notice, and packets in flight from it still arrive.
