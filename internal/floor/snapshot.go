@@ -33,11 +33,11 @@ func (v *partVersion) admitEntry(index uint64) bool {
 	return true
 }
 
+// classSnapshot starts a class's part. The encoded class.State of the finally stamped events follows it,
+// outside CBOR, so that a large board is not copied. Applying Unstamped to that gives the head state.
 type classSnapshot struct {
-	ID    class.ID   `cbor:"1,keyasint"`
-	Cores link.Cores `cbor:"2,keyasint"`
-	// Final is an encoded class.State. Applying Unstamped to it gives the head state.
-	Final     []byte           `cbor:"3,keyasint"`
+	ID        class.ID         `cbor:"1,keyasint"`
+	Cores     link.Cores       `cbor:"2,keyasint"`
 	Recent    []Event          `cbor:"4,keyasint,omitempty"`
 	Unstamped []unstampedEvent `cbor:"5,keyasint,omitempty"`
 	// Members starts with the HandCount members whose hands are raised, in queue order.
@@ -61,7 +61,7 @@ func (s *Shard) ListParts(afterIndex uint64) []PartID {
 // EncodePart implements StateMachine.
 func (s *Shard) EncodePart(id PartID) Part {
 	state := s.classes[class.ID(id)]
-	return Part{ID: id, Index: state.version.changedIndex, Data: EncodeBody(state.takeSnapshot())}
+	return Part{ID: id, Index: state.version.changedIndex, Data: class.AppendState(EncodeBody(state.takeSnapshot()), &state.final)}
 }
 
 // RestorePart implements StateMachine.
@@ -70,10 +70,11 @@ func (s *Shard) RestorePart(part *Part) (bool, error) {
 		return false, nil
 	}
 	var snapshot classSnapshot
-	if err := DecodeBody(part.Data, &snapshot); err != nil {
+	final, err := decodeMode.UnmarshalFirst(part.Data, &snapshot)
+	if err != nil {
 		return false, fmt.Errorf("decode class %d: %w", part.ID, err)
 	}
-	state, err := restoreClass(&snapshot)
+	state, err := restoreClass(&snapshot, final)
 	if err != nil {
 		return false, fmt.Errorf("restore class %d: %w", part.ID, err)
 	}
@@ -84,7 +85,7 @@ func (s *Shard) RestorePart(part *Part) (bool, error) {
 
 func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
-		ID: c.id, Cores: c.cores, Final: class.AppendState(nil, &c.final),
+		ID: c.id, Cores: c.cores,
 		Recent: c.recent, Unstamped: c.unstamped, HandCount: c.hands.Len(), IsDeleted: c.isDeleted,
 	}
 	for element := c.hands.Front(); element != nil; element = element.Next() {
@@ -98,13 +99,13 @@ func (c *classState) takeSnapshot() classSnapshot {
 	return snapshot
 }
 
-func restoreClass(snapshot *classSnapshot) (*classState, error) {
+func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 	state := newClassState(snapshot.ID, snapshot.Cores)
 	state.recent, state.unstamped, state.isDeleted = snapshot.Recent, snapshot.Unstamped, snapshot.IsDeleted
 	// Each state is decoded by itself, because the two must not share a board.
 	for _, target := range []*class.State{&state.final, &state.head} {
 		var err error
-		if *target, err = class.DecodeState(snapshot.Final); err != nil {
+		if *target, err = class.DecodeState(final); err != nil {
 			return nil, err
 		}
 	}

@@ -18,8 +18,8 @@ func BenchmarkStrokesDuringSnapshot(b *testing.B) {
 	for id := range uint64(strokeCount) {
 		state.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, StrokeID: id + 1, Width: 2, Points: make([]class.Point, 30)})
 	}
-	// The keys are those of a class's part.
-	data := floor.EncodeBody(map[int]any{3: class.AppendState(nil, &state)})
+	// A class's part is a CBOR map, which may be empty, and its state.
+	data := class.AppendState(floor.EncodeBody(struct{}{}), &state)
 	for b.Loop() {
 		c := newServerCluster(b, 0)
 		c.alterNode = func(node *Node) {

@@ -122,7 +122,8 @@ func loadPair(logs map[floor.Group]*storedLog, key, value []byte) error {
 		return proto.Unmarshal(value, log.hardState)
 	case key[0] == keyPart && len(key) == 6 && len(value) >= 8:
 		id := floor.PartID(binary.BigEndian.Uint32(key[2:]))
-		log.parts = append(log.parts, floor.Part{ID: id, Index: binary.BigEndian.Uint64(value), Data: slices.Clone(value[8:])})
+		data, index := value[:len(value)-8], binary.BigEndian.Uint64(value[len(value)-8:])
+		log.parts = append(log.parts, floor.Part{ID: id, Index: index, Data: slices.Clone(data)})
 		return nil
 	case key[0] == keyLossFlag:
 		log.hasLostData = true
@@ -182,10 +183,11 @@ func (s *storage) deleteLossFlag(id floor.Group) {
 	s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
 }
 
+// putPart takes ownership of part.Data.
 func (s *storage) putPart(id floor.Group, part *floor.Part) {
 	s.mutations = append(s.mutations, Mutation{
 		Key:   binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part.ID)),
-		Value: slices.Concat(binary.BigEndian.AppendUint64(nil, part.Index), part.Data),
+		Value: binary.BigEndian.AppendUint64(part.Data, part.Index),
 	})
 }
 
