@@ -13,6 +13,7 @@ import (
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/icetcp"
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/transport"
@@ -35,7 +36,8 @@ var (
 )
 
 // ErrClassEnded is returned by calls that are waiting at PhaseEnded or are made after it.
-var ErrClassEnded = errors.New("the class has ended")
+// Status.Dismissal tells whether only this session has ended.
+var ErrClassEnded = errors.New("the class, or this session in it, has ended")
 
 // Options configures a session. Every field is optional.
 //
@@ -101,7 +103,7 @@ func Join(ctx context.Context, gatewayURL, token string, options Options) (*Clie
 	if err != nil {
 		return nil, err
 	}
-	loop := transport.NewLoop(poller)
+	loop := transport.NewLoop(icetcp.NewFallbackPoller(poller, reply.FindTCPAddress))
 	c := &Client{
 		identity:     reply.Identity,
 		options:      options,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"reflect"
 	"slices"
 	"strings"
@@ -34,6 +35,11 @@ type person struct {
 
 func joinClass(t *testing.T, cluster *localcluster.Cluster, region string, role auth.Role, user client.UserID) *person {
 	t.Helper()
+	return joinClassWithClient(t, cluster, region, role, user, nil)
+}
+
+func joinClassWithClient(t *testing.T, cluster *localcluster.Cluster, region string, role auth.Role, user client.UserID, httpClient *http.Client) *person {
+	t.Helper()
 	p := &person{audioCounts: make(map[uint32]int), videoCounts: make(map[uint32]int)}
 	countFrame := func(counts map[uint32]int, frame *client.Frame) {
 		header, err := synth.VerifyPayload(frame.Payload)
@@ -45,6 +51,7 @@ func joinClass(t *testing.T, cluster *localcluster.Cluster, region string, role 
 	token := requireValue(cluster.IssueToken(className, role, user, ""))
 	var err error
 	p.Client, err = client.Join(t.Context(), cluster.GetGatewayURL(region), token, client.Options{
+		HTTPClient: httpClient,
 		OnAudio:    func(frame *client.Frame, _ float64) { countFrame(p.audioCounts, frame) },
 		OnVideo:    func(frame *client.Frame, _ bool) { countFrame(p.videoCounts, frame) },
 		OnSnapshot: func(state *client.State) { p.updateRecord(func() { p.state = *state }) },

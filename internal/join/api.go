@@ -54,9 +54,11 @@ type Identity struct {
 
 // Endpoint is a media node as clients reach it.
 type Endpoint struct {
-	Node        link.NodeID      `json:"node"`
-	Region      string           `json:"region"`
-	Address     netip.AddrPort   `json:"address"`
+	Node    link.NodeID    `json:"node"`
+	Region  string         `json:"region"`
+	Address netip.AddrPort `json:"address"`
+	// TCPAddress accepts ICE-TCP, for networks that block UDP.
+	TCPAddress  netip.AddrPort   `json:"tcp_address,omitzero"`
 	Fingerprint auth.Fingerprint `json:"fingerprint"`
 }
 
@@ -115,6 +117,8 @@ func (r *Reply) applyRenewal(notice *wire.Notice) {
 			index, r.Relays = len(r.Relays), append(r.Relays, Endpoint{Node: relay.Node})
 		}
 		r.Relays[index].Address, r.Relays[index].Fingerprint = address, relay.Fingerprint
+		// An empty TCPAddress does not parse, and gives the zero value.
+		r.Relays[index].TCPAddress, _ = netip.ParseAddrPort(relay.TCPAddress)
 	}
 }
 
@@ -128,6 +132,16 @@ func (r *Reply) FindEndpoint(node link.NodeID) (Endpoint, bool) {
 		}
 	}
 	return Endpoint{}, false
+}
+
+// FindTCPAddress returns the TCPAddress of the listed node with udpAddress, or the zero value.
+func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort {
+	for _, endpoint := range slices.Concat(r.Relays, r.Cores) {
+		if endpoint.Address == udpAddress {
+			return endpoint.TCPAddress
+		}
+	}
+	return netip.AddrPort{}
 }
 
 // CreateClassRequest is the body of POST /v1/classes.
@@ -159,6 +173,8 @@ const (
 	CodeForbidden      = "forbidden"
 	CodeNotFound       = "not_found"
 	CodeTooLarge       = "too_large"
+	CodeRefused        = "refused"
+	CodeRateLimited    = "rate_limited"
 	CodeUnavailable    = "unavailable"
 	CodeInternal       = "internal"
 )

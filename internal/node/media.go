@@ -10,11 +10,20 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/icetcp"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/relay"
+	"zuhra.academy/classroom/internal/status"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
 	"zuhra.academy/classroom/internal/udp"
+)
+
+// A busy worker wakes at these intervals instead of for each packet and timer. Each hop adds half an
+// interval to the mean delay (journal/wake-ups.md).
+const (
+	coreWakeInterval  = 2 * time.Millisecond
+	relayWakeInterval = 5 * time.Millisecond
 )
 
 // mediaMachine is a core or a relay worker.
@@ -24,16 +33,18 @@ type mediaMachine[Stats any] interface {
 	GetStats() Stats
 	StartDrain(now timeline.Instant)
 	IsDrained() bool
+	Inspect(now timeline.Instant, query status.Query) status.Report
 }
 
 // mediaServer runs one machine per worker of a transport.Server. A worker's index is its mesh port.
 type mediaServer[Stats any] struct {
 	server   *transport.Server
+	tcp      *icetcp.Listener
 	machines []mediaMachine[Stats]
 }
 
 func (p *process) startCore(ctx context.Context) (role, error) {
-	media, err := startMediaServer(ctx, p, func(_ link.Address, network link.Network, mesh link.Mesh) mediaMachine[core.Stats] {
+	media, err := startMediaServer(ctx, p, coreWakeInterval, func(_ link.Address, network link.Network, mesh link.Mesh) mediaMachine[core.Stats] {
 		return core.New(core.Config{Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission}, network, mesh)
 	})
 	if err != nil {
@@ -43,7 +54,7 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 }
 
 func (p *process) startRelay(ctx context.Context) (role, error) {
-	media, err := startMediaServer(ctx, p, func(self link.Address, network link.Network, mesh link.Mesh) mediaMachine[relay.Stats] {
+	media, err := startMediaServer(ctx, p, relayWakeInterval, func(self link.Address, network link.Network, mesh link.Mesh) mediaMachine[relay.Stats] {
 		return relay.NewWorker(relay.Config{
 			Self:        self,
 			Renew:       p.renewAdmission,
@@ -61,8 +72,13 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 }
 
 func startMediaServer[Stats any](
-	ctx context.Context, p *process, newMachine func(link.Address, link.Network, link.Mesh) mediaMachine[Stats],
+	ctx context.Context, p *process, wakeInterval time.Duration,
+	newMachine func(link.Address, link.Network, link.Mesh) mediaMachine[Stats],
 ) (*mediaServer[Stats], error) {
+	tcp, err := icetcp.Listen(ctx, p.self.GetMediaListenAddress())
+	if err != nil {
+		return nil, fmt.Errorf("bind media address: %w", err)
+	}
 	server, err := transport.Listen(transport.ServerConfig{
 		Node:        p.self.ID,
 		Address:     p.self.GetMediaListenAddress(),
@@ -71,11 +87,15 @@ func startMediaServer[Stats any](
 		OpenTicket:  p.openTicket,
 		VerifyNode:  p.verifyNode,
 		Resolve:     p.resolveNode,
+		NewPoller: func() (udp.Poller, error) {
+			poller, err := udp.NewPoller(udp.Options{WakeInterval: wakeInterval})
+			return tcp.WrapPoller(poller), err
+		},
 	})
 	if err != nil {
-		return nil, fmt.Errorf("bind media address: %w", err)
+		return nil, errors.Join(fmt.Errorf("bind media address: %w", err), tcp.Close())
 	}
-	media := &mediaServer[Stats]{server: server}
+	media := &mediaServer[Stats]{server: server, tcp: tcp}
 	for index := range p.self.GetWorkerCount() {
 		self, endpoint := link.Address{Node: p.self.ID, Port: uint8(index)}, server.GetEndpoint(index)
 		machine := newMachine(self, endpoint, p.mesh.GetPort(self.Port))
@@ -84,6 +104,7 @@ func startMediaServer[Stats any](
 	}
 	p.startDrain = media.startDrain
 	p.startTask(ctx, server.Run)
+	p.startTask(ctx, tcp.Run)
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
 		return int(port) < len(media.machines) &&
 			server.GetEndpoint(int(port)).Post(func(now timeline.Instant) { media.machines[port].HandleMessage(now, from, message) })
@@ -105,10 +126,19 @@ func (m *mediaServer[Stats]) getRole(name config.Role) role {
 	return role{
 		// Media never waits for the control plane.
 		isReady: func() bool { return true },
+		inspect: m.inspectMachines,
+		getSentBytes: func(ctx context.Context) uint64 {
+			// After an error the counters are missing, and count as 0.
+			stats, _ := m.getMachineStats(ctx)
+			return uint64(flattenStats(stats)["sent_bytes"+counterSuffix])
+		},
 		getStats: func(ctx context.Context) (map[string]any, error) {
 			stats, err := m.getMachineStats(ctx)
+			audience, audienceErr := m.getAudienceStats(ctx)
 			network := m.server.GetStats()
-			return map[string]any{string(name): stats, "transport": network, "transport_arrays": getTransportMetrics(&network)}, err
+			return map[string]any{
+				string(name): stats, "audience": audience, "transport": network, "tcp": m.tcp.GetStats(), "transport_arrays": getTransportMetrics(&network),
+			}, errors.Join(err, audienceErr)
 		},
 		getStatus: func(ctx context.Context) (any, error) {
 			stats, err := m.getMachineStats(ctx)

@@ -24,7 +24,8 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 	var relays []wire.Endpoint
 	for _, id := range current.topology.SampleRelays(p.self.Region, identity.Session, wire.MaxNoticeRelayCount) {
 		relay := current.nodes[id]
-		relays = append(relays, wire.Endpoint{Node: id, Address: relay.GetPublicMediaAddress().String(), Fingerprint: relay.Fingerprint})
+		address := relay.GetPublicMediaAddress().String()
+		relays = append(relays, wire.Endpoint{Node: id, Address: address, TCPAddress: address, Fingerprint: relay.Fingerprint})
 	}
 	return append(notices, wire.Notice{Relays: relays})
 }

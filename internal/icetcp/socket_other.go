@@ -1,0 +1,8 @@
+//go:build !linux
+
+package icetcp
+
+import "syscall"
+
+// limitUnsentBytes does nothing here, so the kernel's send buffer bounds the backlog.
+func limitUnsentBytes(string, string, syscall.RawConn) error { return nil }
