@@ -259,6 +259,11 @@ func (t pathTrace) ProbeDelivery(sent timeline.Instant) (timeline.Instant, bool)
 	return toTrueTime(arrival), isDelivered
 }
 
+func (t pathTrace) GetMinDelay(at timeline.Instant) time.Duration {
+	params := t.path.GetParams(at.Sub(trueOrigin))
+	return params.GetMinDelay()
+}
+
 func (t pathTrace) GetCapacity(at timeline.Instant) (bitsPerSecond, lossRate float64) {
 	params := t.path.GetParams(at.Sub(trueOrigin))
 	return float64(params.BitsPerSecond), params.GetMeanLossRate()

@@ -137,6 +137,7 @@ func (p *Policy) evaluateMetric(m *metric, groups []*Group, allLinks []string) [
 		unsampledLinks = []string{""}
 	}
 	var sampled, unsampled []Check
+	var pools Summary
 	for _, group := range groups {
 		scope, measure := group.Scope, &group.Measures[m.source]
 		if measure.Total == 0 || !m.appliesTo(&scope) {
@@ -148,6 +149,15 @@ func (p *Policy) evaluateMetric(m *metric, groups []*Group, allLinks []string) [
 		if check.Enforced {
 			unsampledLinks = slices.DeleteFunc(unsampledLinks, func(link string) bool { return link == scope.Link || m.isFaultMetric })
 		}
+		if check.Enforced && m.poolsLinks && len(links) > 1 {
+			check.Enforced, scope.Link = false, ""
+			pools.getGroup(scope).Measures[m.source].mergeMeasure(measure)
+		}
+		sampled = append(sampled, check)
+	}
+	for _, pool := range pools.Groups {
+		check := p.makeCheck(m, pool.Scope, &pool.Measures[m.source])
+		check.Enforced = true
 		sampled = append(sampled, check)
 	}
 	if !enforced || m.mayLackSamples {

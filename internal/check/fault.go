@@ -147,7 +147,7 @@ func (r *Recorder) observeResumption(p *publication, frame publishedFrame, m mar
 		}
 		state := w.resumptions[p]
 		if state == nil {
-			state = &resumption{isExcused: frame.Flags&flagLiveExcused != 0 || r.config.Link.lacksChancesEitherWay(w.start, heardDeadline)}
+			state = &resumption{isExcused: r.config.Link.lacksPathChances(frame, p.Video, heardDeadline)}
 			if w.resumptions == nil {
 				w.resumptions = map[*publication]*resumption{}
 			}

@@ -75,10 +75,14 @@ func (j *frameJudge) judgePublication(p *publication, start, end timeline.Instan
 		if len(j.windows) > 1 && (!p.Video || carried.teacherLayer >= 0) {
 			j.observeResumption(p, frame, m)
 		}
+		frameCarriage := carried
+		if frame.Flags&flagNotCarried != 0 {
+			frameCarriage.speakerAudio, frameCarriage.studentVideo = false, false
+		}
 		if p.Video {
-			j.judgeVideoFrame(p, t, frame, m, carried)
+			j.judgeVideoFrame(p, t, frame, m, frameCarriage)
 		} else {
-			j.judgeAudioFrame(p, t, frame, m, carried)
+			j.judgeAudioFrame(p, t, frame, m, frameCarriage)
 		}
 	}
 	t.dropMarksBefore(p.FirstCounter + uint32(p.findFrame(end)))
@@ -111,7 +115,7 @@ func (j *frameJudge) getCarriage(at timeline.Instant) carriage {
 	afterAudio, afterStudents := math.Inf(1), math.Inf(1)
 	for age := time.Duration(0); age <= capacityDuration; age += time.Second {
 		sampled := at.Add(-age)
-		remaining, studentBitrate := j.config.Link.getMediaBitrate(sampled), 0.0
+		remaining, studentBitrate := getMediaBitrate(j.config.Link.Downlink, sampled), 0.0
 		for _, p := range j.recent {
 			switch {
 			case !p.overlapsInterval(sampled, sampled.Add(time.Second)):
@@ -143,12 +147,7 @@ func (j *frameJudge) judgeDeadline(p *publication, frame publishedFrame, m mark,
 	if m.getDelay() <= deadline {
 		return verdictPassed
 	}
-	uplinkFlag := flagLiveExcused
-	if deadline <= stageDeadline {
-		uplinkFlag = flagStageExcused
-	}
-	return excuseIf(frame.Flags&uplinkFlag != 0 ||
-		lacksChances(j.config.Link.Downlink, getAvailableTime(frame.Capture, p.Video), frame.Capture.Add(deadline)))
+	return excuseIf(j.config.Link.lacksPathChances(frame, p.Video, deadline))
 }
 
 func (j *frameJudge) judgeAudioFrame(p *publication, t *track, frame publishedFrame, m mark, carried carriage) {

@@ -196,11 +196,17 @@ func (r *Recorder) observeSettling(current *playedFrame) {
 	if h.settled {
 		return
 	}
-	if h.up && delay > stageDeadline || !h.up && (h.phase != participant.PhaseAudience || delay > liveDeadline) {
+	// The stage deadline does not apply below minStageBitrate. Such a speaker has also settled at any steady
+	// delay within the live deadline, like a viewer.
+	isAtStageDelay, isInFinalPhase := h.up && delay <= stageDeadline, !h.up && h.phase == participant.PhaseAudience
+	if h.up && h.phase == participant.PhaseOnStage && !r.config.Link.hasStageCapacity(current.capture) {
+		isInFinalPhase = true
+	}
+	if !isAtStageDelay && (!isInFinalPhase || delay > liveDeadline) {
 		h.settleRun = frameRun{}
 		return
 	}
-	if !h.up && (delay-h.settleRun.delay).Abs() > settledDelayRange {
+	if !isAtStageDelay && (delay-h.settleRun.delay).Abs() > settledDelayRange {
 		h.settleRun = frameRun{}
 	}
 	if h.settleRun.addFrame(current); h.settleRun.count == settledFrameCount {

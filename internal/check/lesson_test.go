@@ -361,6 +361,8 @@ func (o outageTrace) GetCapacity(timeline.Instant) (bitsPerSecond, lossRate floa
 	return o.bitsPerSecond, o.lossRate
 }
 
+func (outageTrace) GetMinDelay(timeline.Instant) time.Duration { return 20 * time.Millisecond }
+
 func makeOutage(start, end float64) outageTrace {
 	return outageTrace{outage: interval{getInstant(start), getInstant(end)}}
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -14,6 +15,8 @@ type Trace interface {
 	ProbeDelivery(sent timeline.Instant) (arrival timeline.Instant, delivered bool)
 	// GetCapacity returns the rate cap, or 0 without one, and the mean loss rate.
 	GetCapacity(at timeline.Instant) (bitsPerSecond, lossRate float64)
+	// GetMinDelay returns a time that no packet sent at the time at undercuts.
+	GetMinDelay(at timeline.Instant) time.Duration
 }
 
 // Link describes a client's link. A nil Trace is ideal, so it excuses nothing and carries everything.
@@ -60,7 +63,56 @@ func lacksChances(trace Trace, from, deadline timeline.Instant) bool {
 
 // lacksChancesEitherWay applies lacksChances to an exchange that uses both directions.
 func (l *Link) lacksChancesEitherWay(from timeline.Instant, timeout time.Duration) bool {
-	return lacksChances(l.Uplink, from, from.Add(timeout)) || lacksChances(l.Downlink, from, from.Add(timeout))
+	deadline := from.Add(timeout)
+	return lacksChances(l.Uplink, from, deadline.Add(-getMinDelay(l.Downlink, from))) ||
+		lacksChances(l.Downlink, from.Add(getMinDelay(l.Uplink, from)), deadline)
+}
+
+// findLastChance returns the time by which a packet available at from has had minChanceCount chances, or
+// deadline + 1 if that is later.
+func findLastChance(trace Trace, from, deadline timeline.Instant) timeline.Instant {
+	if trace == nil {
+		return from
+	}
+	// arrivals holds the earliest arrivals in order. Reordering lets a later slot arrive first.
+	var arrivals [minChanceCount]timeline.Instant
+	for index := range arrivals {
+		arrivals[index] = deadline + 1
+	}
+	last := &arrivals[minChanceCount-1]
+	for sent := from; sent < min(*last, deadline); sent = sent.Add(chanceInterval) {
+		if arrival, delivered := trace.ProbeDelivery(sent); delivered && arrival < *last {
+			*last = arrival
+			slices.Sort(arrivals[:])
+		}
+	}
+	return *last
+}
+
+func getMinDelay(trace Trace, at timeline.Instant) time.Duration {
+	if trace == nil {
+		return 0
+	}
+	return trace.GetMinDelay(at)
+}
+
+// lacksPathChances reports whether frame had too few chances, on its publisher's uplink or on this
+// downlink, to be played within deadline. A slot is in time only if it leaves the other link its minimum
+// delay. The backbone gets no such allowance, because the product chooses the route.
+func (l *Link) lacksPathChances(frame publishedFrame, isVideo bool, deadline time.Duration) bool {
+	available := getAvailableTime(frame.Capture, isVideo)
+	return time.Duration(frame.LastChanceMs)*time.Millisecond+getMinDelay(l.Downlink, available) > deadline ||
+		lacksChances(l.Downlink, available.Add(time.Duration(frame.MinDelayMs)*time.Millisecond), frame.Capture.Add(deadline))
+}
+
+// carriesUplink reports whether the uplink has carried bitrate for the capacityDuration before at.
+func (l *Link) carriesUplink(bitrate int, at timeline.Instant) bool {
+	for age := time.Duration(0); age <= capacityDuration; age += time.Second {
+		if float64(bitrate) > getMediaBitrate(l.Uplink, at.Add(-age)) {
+			return false
+		}
+	}
+	return true
 }
 
 // getCapacity is Trace.GetCapacity with +Inf for no cap.
@@ -74,9 +126,9 @@ func getCapacity(trace Trace, at timeline.Instant) (bitsPerSecond, lossRate floa
 	return bitsPerSecond, lossRate
 }
 
-// getMediaBitrate returns the largest media bitrate that fits the downlink at the time at.
-func (l *Link) getMediaBitrate(at timeline.Instant) float64 {
-	bitsPerSecond, lossRate := getCapacity(l.Downlink, at)
+// getMediaBitrate returns the largest media bitrate that fits trace at the time at.
+func getMediaBitrate(trace Trace, at timeline.Instant) float64 {
+	bitsPerSecond, lossRate := getCapacity(trace, at)
 	if lossRate >= 1 {
 		return 0
 	}

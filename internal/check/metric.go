@@ -37,6 +37,7 @@ const (
 	metricLayer
 	metricDelay
 	metricCreep
+	metricGrowth
 	metricStageAudio
 	metricStageAudioLowCapacity
 	metricStageDelay
@@ -110,6 +111,8 @@ type metric struct {
 	limit, goal linkLimits
 	// classWide metrics have no link class.
 	classWide bool
+	// poolsLinks metrics are enforced over the enforced link classes together, and reported for each.
+	poolsLinks bool
 	// reportOnly metrics have no Must. Their limit is a reference and is never enforced.
 	reportOnly bool
 	// A fault metric covers only the windows of its target, and of cohort unless that is empty. Cohorts are
@@ -123,7 +126,7 @@ type metric struct {
 // metrics is the list of checks. docs/checks.md defines each.
 var metrics = [metricCount]metric{
 	metricTeacherAudio:  {target: "T1", name: "teacher_audio_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.9), goal: repeatLimit(99.99)},
-	metricViewers:       {target: "T1", name: "viewers_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.5)},
+	metricViewers:       {target: "T1", name: "viewers_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.5), poolsLinks: true},
 	metricSpeakerAudio:  {target: "T1", name: "speaker_audio_on_time", reduction: reducePassedPercent, limit: repeatLimit(99)},
 	metricCorruptFrames: {target: "T1", name: "corrupt_frames"},
 
@@ -135,8 +138,9 @@ var metrics = [metricCount]metric{
 
 	metricLayer: {target: "T3", name: "best_layer_served", reduction: reducePassedPercent, limit: repeatLimit(90)},
 
-	metricDelay: {target: "T4", name: "audience_delay_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(1000), goal: linkLimits{500}},
-	metricCreep: {target: "T4", name: "delay_creep_p90", reduction: reduceQuantile, quantile: 0.9, limit: repeatLimit(50)},
+	metricDelay:  {target: "T4", name: "audience_delay_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(1000), goal: linkLimits{500}},
+	metricCreep:  {target: "T4", name: "delay_creep_p90", reduction: reduceQuantile, quantile: 0.9, limit: repeatLimit(50)},
+	metricGrowth: {target: "T4", name: "delay_growth_p90", reduction: reduceQuantile, quantile: 0.9, limit: repeatLimit(50), reportOnly: true},
 
 	metricStageAudio:            {target: "T5", name: "stage_audio_on_time", reduction: reducePassedPercent, limit: repeatLimit(99)},
 	metricStageAudioLowCapacity: {target: "T5", name: "stage_audio_below_1mbit", reduction: reducePassedPercent, limit: repeatLimit(99), reportOnly: true},

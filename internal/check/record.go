@@ -61,6 +61,10 @@ type publication struct {
 type publishedFrame struct {
 	Capture timeline.Instant `json:"t"`
 	Flags   frameFlags       `json:"f"`
+	// LastChanceMs is the time from Capture until the uplink had given enough chances, and MinDelayMs the
+	// uplink's minimum delay. Both are rounded down, which excuses less.
+	LastChanceMs uint16 `json:"c"`
+	MinDelayMs   uint16 `json:"d"`
 }
 
 type frameFlags uint8
@@ -71,9 +75,8 @@ const (
 	_
 	_
 	flagSpeech
-	// flagLiveExcused and flagStageExcused mark too few chances on the uplink before either deadline.
-	flagLiveExcused
-	flagStageExcused
+	// flagNotCarried marks a student's frame that the student's own uplink does not carry.
+	flagNotCarried
 	flagLowCapacity
 )
 

@@ -169,7 +169,7 @@ func (r *Recorder) RecordPublished(frame *synth.Frame, stream wire.StreamID, sen
 	if index < 0 && !sent || r.events.ended {
 		return
 	}
-	flags := r.getPublishedFlags(frame)
+	published := r.describeFrame(frame)
 	r.config.Class.updateData(func(data *classData) {
 		if index < 0 {
 			p := &publication{
@@ -186,25 +186,36 @@ func (r *Recorder) RecordPublished(frame *synth.Frame, stream wire.StreamID, sen
 		for len(p.Frames) <= position {
 			p.Frames = append(p.Frames, publishedFrame{Capture: frame.Capture})
 		}
-		p.Frames[position].Flags |= flags
+		published.Flags |= p.Frames[position].Flags
+		p.Frames[position] = published
 	})
 }
 
-func (r *Recorder) getPublishedFlags(frame *synth.Frame) frameFlags {
-	flags, available := flagLayer<<frame.Layer, getAvailableTime(frame.Capture, frame.Video)
+// describeFrame returns the record of one layer's frame.
+func (r *Recorder) describeFrame(frame *synth.Frame) publishedFrame {
+	l, available := &r.config.Link, getAvailableTime(frame.Capture, frame.Video)
+	lastChance := findLastChance(l.Uplink, available, frame.Capture.Add(liveDeadline+time.Millisecond))
+	published := publishedFrame{
+		Capture: frame.Capture, Flags: flagLayer << frame.Layer,
+		LastChanceMs: uint16(lastChance.Sub(frame.Capture).Milliseconds()),
+		MinDelayMs:   uint16(min(getMinDelay(l.Uplink, available), liveDeadline).Milliseconds()),
+	}
 	if !frame.Video && !frame.Silent {
-		flags |= flagSpeech
+		published.Flags |= flagSpeech
 	}
-	if lacksChances(r.config.Link.Uplink, available, frame.Capture.Add(stageDeadline)) {
-		flags |= flagStageExcused
-		if lacksChances(r.config.Link.Uplink, available, frame.Capture.Add(liveDeadline)) {
-			flags |= flagLiveExcused
-		}
+	if !l.hasStageCapacity(frame.Capture) {
+		published.Flags |= flagLowCapacity
 	}
-	if !r.config.Link.hasStageCapacity(frame.Capture) {
-		flags |= flagLowCapacity
+	// The media never change after NewClassRecord. The only live audio on an uplink is the student's own.
+	media := &r.config.Class.data.Media
+	bitrate := media.Audio.Bitrate
+	if frame.Video && len(media.StudentVideo.Layers) > 0 {
+		bitrate += media.StudentVideo.Layers[0].Bitrate
 	}
-	return flags
+	if !r.config.Teacher && !l.carriesUplink(bitrate, frame.Capture) {
+		published.Flags |= flagNotCarried
+	}
+	return published
 }
 
 // getAvailableTime returns the time at which a frame is complete at its publisher.

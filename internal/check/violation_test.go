@@ -105,7 +105,7 @@ var violations = []struct {
 		l.viewer.deleteSteps(func(s *step) bool { return matchVideo(0, 7, 9)(s) && s.frame.IsKeyframe() })
 	}},
 	{"layer below the link's best", []metricID{metricLayer}, func(l *lesson) { l.serveLayer(1) }},
-	{"delay creeps", []metricID{metricCreep}, func(l *lesson) {
+	{"delay creeps", []metricID{metricCreep, metricGrowth}, func(l *lesson) {
 		for index := range l.viewer.steps {
 			s := &l.viewer.steps[index]
 			s.time += s.time / 250

@@ -131,7 +131,7 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	population := actor.NewPopulation(g.plan)
 	origin := udp.Now().Add(time.Until(g.start))
 	for range g.options.LoopCount + 1 {
-		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO})
+		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO, WakeInterval: timerResolution.Sub(0)})
 		if err != nil {
 			return nil, err
 		}

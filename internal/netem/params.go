@@ -68,6 +68,11 @@ func (p *Params) GetMeanLossRate() float64 {
 	return 1 - (1-p.LossRate)*(1-p.BurstLossRate)
 }
 
+// GetMinDelay returns the shortest one-way delay, for parameters whose defaults are filled in.
+func (p *Params) GetMinDelay() time.Duration {
+	return max(p.Delay-time.Duration(p.ReorderRate*float64(p.ReorderDelay))-p.Jitter/2, 0)
+}
+
 // Validate reports the first value that is out of range.
 func (p *Params) Validate() error {
 	for _, rate := range []struct {

@@ -1,0 +1,113 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/participant"
+)
+
+// These tests pin both sides of each reading that journal/checker-design.md discusses.
+
+func expectVerdict(t *testing.T, name string, l *lesson, id metricID, expected bool) {
+	t.Helper()
+	if c := findCheck(t, l.evaluateChecks(), id); c.Passed != expected {
+		t.Errorf("%s: expected Passed = %v: %+v", name, expected, c)
+	}
+}
+
+func TestSlowLinkSettlesAtAnySteadyDelayOnStage(t *testing.T) {
+	for _, testCase := range []struct {
+		name                string
+		bitsPerSecond       float64
+		isOnStage, expected bool
+	}{
+		{"below 1 Mbit/s", 999_000, true, true},
+		{"below 1 Mbit/s and never on stage", 999_000, false, false},
+		{"at 1 Mbit/s", 1_000_000, true, false},
+	} {
+		l := newLesson()
+		l.student.config.Link.Downlink = outageTrace{bitsPerSecond: testCase.bitsPerSecond}
+		l.student.deleteSteps(matchAudio(0, 0, 2*endTime))
+		l.student.steps = append(l.student.steps, slices.DeleteFunc(slices.Clone(l.viewer.steps), func(s step) bool { return !s.isAudio(0) })...)
+		if testCase.isOnStage {
+			l.student.steps = append(l.student.steps, step{time: getInstant(grantTime + 0.15), phase: participant.PhaseOnStage})
+		}
+		expectVerdict(t, testCase.name, l, metricSettleUp, testCase.expected)
+	}
+}
+
+func TestChanceLeavesTheOtherLinkItsDelay(t *testing.T) {
+	// Each link takes 20 ms, and the frame is complete at 20 ms. Three slots must start by 260 ms.
+	for outageEnd, expected := range map[time.Duration]bool{220 * time.Millisecond: false, 221 * time.Millisecond: true} {
+		capture := getInstant(1)
+		uplink := outageTrace{outage: interval{capture, capture.Add(outageEnd)}}
+		lastChance := findLastChance(uplink, getAvailableTime(capture, false), capture.Add(liveDeadline))
+		frame := publishedFrame{Capture: capture, LastChanceMs: uint16(lastChance.Sub(capture).Milliseconds()), MinDelayMs: 20}
+		if listener := (Link{Downlink: outageTrace{}}); listener.lacksPathChances(frame, false, stageDeadline) != expected {
+			t.Errorf("uplink outage until %v: expected excused = %v", outageEnd, expected)
+		}
+	}
+	// The frame cannot be on the downlink before 40 ms.
+	for outageStart, expected := range map[time.Duration]bool{81 * time.Millisecond: false, 80 * time.Millisecond: true} {
+		listener := Link{Downlink: outageTrace{outage: interval{getInstant(1).Add(outageStart), getInstant(2)}}}
+		if listener.lacksPathChances(publishedFrame{Capture: getInstant(1), MinDelayMs: 20}, false, stageDeadline) != expected {
+			t.Errorf("downlink outage from %v: expected excused = %v", outageStart, expected)
+		}
+	}
+}
+
+func TestViewerSharePoolsTheEnforcedLinkClasses(t *testing.T) {
+	var summary Summary
+	summary.getGroup(Scope{Class: "physics", Link: "clean"}).Measures[metricViewers] = Measure{Total: 900}
+	summary.getGroup(Scope{Class: "physics", Link: "bad"}).Measures[metricViewers] = Measure{Total: 100, Failed: 5}
+	hasPassed := func(links ...string) bool {
+		return !slices.ContainsFunc(Evaluate(&summary, Policy{Enforce: []Rule{{Target: "T1", Links: links}}}), func(c Check) bool {
+			return c.Metric == metrics[metricViewers].name && c.Enforced && !c.Passed
+		})
+	}
+	if !hasPassed() || hasPassed("bad") {
+		t.Error("5 late viewers of 1,000 must pass, and of the 100 in the only enforced link class must fail")
+	}
+	if summary.Groups[1].Measures[metricViewers].Failed++; hasPassed() {
+		t.Error("6 late viewers of 1,000 passed")
+	}
+}
+
+func TestOnlyPhonesMayAdaptTheirDelayOnce(t *testing.T) {
+	for _, testCase := range []struct {
+		name, linkClass string
+		stepTimes       []float64
+		expected        bool
+	}{
+		{"one step on a phone", "bad", []float64{9}, true},
+		{"one step on a clean link", "clean", []float64{9}, false},
+		{"two steps on a phone", "bad", []float64{9, 20}, false},
+	} {
+		l := newLesson()
+		l.viewer.config.Link.Class = testCase.linkClass
+		for _, at := range testCase.stepTimes {
+			l.viewer.delaySteps(60*time.Millisecond, matchAudio(0, at, 2*endTime))
+		}
+		expectVerdict(t, testCase.name, l, metricCreep, testCase.expected)
+	}
+	l := newLesson()
+	l.viewer.config.Link.Class = "bad"
+	for index := range l.viewer.steps {
+		l.viewer.steps[index].time += l.viewer.steps[index].time / 400
+	}
+	expectVerdict(t, "steady growth of 55 ms on a phone", l, metricCreep, false)
+}
+
+func TestStudentVideoIsExpectedOnlyIfTheUplinkCarriesIt(t *testing.T) {
+	// Video and the speaker's own voice need 1.5 × 132 kbit/s ÷ 0.6 = 330 kbit/s at 40% loss.
+	for bitsPerSecond, expected := range map[float64]bool{329_000: false, 331_000: true} {
+		l := newLesson()
+		l.student.config.Link.Uplink = outageTrace{bitsPerSecond: bitsPerSecond, lossRate: 0.4}
+		isExpected := slices.ContainsFunc(l.evaluateChecks(), func(c Check) bool { return c.Metric == metrics[metricStudentFrames].name && c.SampleCount > 0 })
+		if isExpected != expected {
+			t.Errorf("uplink of %v bit/s: student video expected = %v", bitsPerSecond, isExpected)
+		}
+	}
+}
