@@ -33,11 +33,15 @@ const (
 	// regardless of it cannot block the rest for long.
 	maxQueueDelay = 400 * time.Millisecond
 
-	// pacingShare drains, even under a backlog, a queue that the base delay has wrongly absorbed.
-	pacingShare = 0.95
-	// handoverQueueDelay is assumed to be left by the previous connection over a link. Waiting it out
-	// also keeps it out of the base delay.
-	handoverQueueDelay = 100 * time.Millisecond
+	// A standing queue cannot be told from a longer path. So the sender holds back what can wait: for
+	// handoverHold after another connection has used the link, for drainHold after the modelled queue has
+	// been busy for maxSaturation, and again while that lowers the base delay by minBaseDrop.
+	handoverHold  = 120 * time.Millisecond
+	drainHold     = 50 * time.Millisecond
+	maxSaturation = 1500 * time.Millisecond
+	minBaseDrop   = 15 * time.Millisecond
+
+	cautiousShare = 0.88
 
 	// maxBusyPeriod restarts the capacity sample, so that it reflects the recent path.
 	maxBusyPeriod = 600 * time.Millisecond
@@ -55,6 +59,9 @@ const (
 	// One window lowers the capacity to no less than maxReduction of it, because a burst of loss or a
 	// pause of the media can make the delivered rate arbitrarily low.
 	minReduction, maxReduction = 0.95, 0.7
+	// One window raises it by at most maxGrowth, and not within growthHoldTime of a reduction.
+	maxGrowth      = 0.02
+	growthHoldTime = 500 * time.Millisecond
 	// An excess that survives externalStrikeCount pauses, each within externalStrikePeriod of the last,
 	// is a longer route or another flow's queue. It becomes part of the base delay.
 	externalStrikeCount  = 3
@@ -84,7 +91,7 @@ func (r *SendRecord) GetQueueDelay() time.Duration {
 type window struct {
 	start, firstSentAt      timeline.Instant
 	sentSize, deliveredSize uint32
-	minExcess, maxExcess    time.Duration
+	minExcess               time.Duration
 	sampleCount             int
 }
 
@@ -96,6 +103,8 @@ type Estimator struct {
 	DelayMeter
 	// Loss counts only packets outside overload, so it is the loss that redundancy can overcome.
 	Loss LossMeter
+	// AvoidsQueue gives up some throughput so that the real queue stays empty.
+	AvoidsQueue bool
 
 	capacity Rate
 	// base is the one-way delay of an empty queue, and jitter the mean delay above it without a queue.
@@ -111,6 +120,8 @@ type Estimator struct {
 	drainAt, busyStart       timeline.Instant
 	busySize                 uint32
 	totalSize, deliveredSize uint32
+	// idleAt is when it was last empty or drained by a hold.
+	idleAt, holdUntil timeline.Instant
 
 	sampleStart         timeline.Instant
 	sampleDeliveredSize uint32
@@ -140,8 +151,11 @@ func (e *Estimator) SetProvisioned() { e.capacity = maxCapacity }
 // TakeOverLink starts from the capacity that another connection over the same link has measured.
 func (e *Estimator) TakeOverLink(now timeline.Instant, capacity Rate) {
 	e.capacity = min(max(capacity*minReduction, minCapacity), maxCapacity)
-	e.extendQueue(now, handoverQueueDelay)
+	e.holdUntil = now.Add(handoverHold)
 }
+
+// IsHolding reports whether only data that cannot wait should be sent, so that the real queue drains.
+func (e *Estimator) IsHolding(now timeline.Instant) bool { return now < e.holdUntil }
 
 // GetQueueDelay returns how long a packet sent now is predicted to wait at the bottleneck.
 func (e *Estimator) GetQueueDelay(now timeline.Instant) time.Duration {
@@ -155,10 +169,19 @@ func (e *Estimator) extendQueue(now timeline.Instant, duration time.Duration) {
 // RecordSend adds a datagram of this size to the modelled queue.
 func (e *Estimator) RecordSend(now timeline.Instant, datagramSize int) SendRecord {
 	size := datagramSize + PacketOverhead
+	if e.drainAt <= now {
+		e.idleAt = now
+	} else if now.Sub(e.idleAt) > maxSaturation {
+		e.idleAt, e.holdUntil = now, e.drainAt.Add(drainHold)
+	}
 	if e.drainAt <= now || now.Sub(e.busyStart) > maxBusyPeriod {
 		e.busyStart, e.busySize = now, 0
 	}
-	e.extendQueue(now, (e.capacity * pacingShare).GetTransmissionTime(size))
+	rate := e.capacity
+	if e.AvoidsQueue {
+		rate *= cautiousShare
+	}
+	e.extendQueue(now, rate.GetTransmissionTime(size))
 	e.busySize += uint32(size)
 	e.totalSize += uint32(size)
 	return SendRecord{
@@ -177,6 +200,9 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 	if arrivedAt == 0 {
 		return
 	}
+	if drop := e.base.getMinimum() - arrivedAt.Sub(packet.SentAt); drop > minBaseDrop && e.unqueuedCount > 0 && packet.SentAt.Sub(e.holdUntil) < drainHold {
+		e.holdUntil = max(e.holdUntil, now.Add(handoverHold))
+	}
 	e.base.addSample(now, arrivedAt.Sub(packet.SentAt))
 	queueDelay := arrivedAt.Sub(packet.SentAt) - e.base.getMinimum()
 	if queueDelay == 0 {
@@ -185,7 +211,7 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 	if queueDelay < excessThreshold+2*e.jitter {
 		e.emptyAt = now
 	}
-	correction := time.Duration(int32(e.correctionMicroseconds-packet.correctionMicroseconds)) * time.Microsecond
+	correction := time.Duration(e.correctionMicroseconds-packet.correctionMicroseconds) * time.Microsecond
 	excess := queueDelay - packet.GetQueueDelay() - correction
 	e.addToWindow(now, packet, arrivedAt, excess)
 	if e.isOverloaded {
@@ -209,7 +235,7 @@ func (e *Estimator) getPassedSize(sentSize, deliveredSize uint32) float64 {
 
 func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant, excess time.Duration) {
 	w := &e.window
-	w.minExcess, w.maxExcess = min(w.minExcess, excess), max(w.maxExcess, excess)
+	w.minExcess = min(w.minExcess, excess)
 	w.sampleCount++
 	duration, sentSize := arrivedAt.Sub(w.start), packet.totalSize-w.sentSize
 	if w.start != 0 {
@@ -223,12 +249,13 @@ func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrive
 				passedSize = float64(sentSize)
 			}
 			excess -= e.handleOverload(now, getRate(passedSize, duration))
-		} else if w.maxExcess < -excessThreshold && !e.policer.hasCeiling(now) {
-			// The real queue is shorter than the modelled one. The batch that this admits is a probe.
-			excess -= e.correctQueue(now, -min(-w.maxExcess, e.GetQueueDelay(now)))
+		} else if w.minExcess < -excessThreshold && !e.AvoidsQueue && !e.policer.hasCeiling(now) && now.Sub(e.reducedAt) > growthHoldTime {
+			// Under a backlog every batch is small, so its capacity sample proves little. A real queue
+			// that is shorter than the modelled one shows spare capacity all the same.
+			e.capacity = min(e.capacity*(1+Rate(min(-w.minExcess.Seconds(), maxGrowth))), maxCapacity)
 		}
 	}
-	*w = window{arrivedAt, packet.SentAt, packet.totalSize, e.deliveredSize, excess, excess, 1}
+	*w = window{arrivedAt, packet.SentAt, packet.totalSize, e.deliveredSize, excess, 1}
 }
 
 // handleOverload lowers the capacity toward the delivered rate, and adds the window's excess to the
@@ -248,14 +275,9 @@ func (e *Estimator) handleOverload(now timeline.Instant, deliveredRate Rate) tim
 		limit *= minReduction
 	}
 	e.reduceCapacity(now, min(max(deliveredRate, e.capacity*maxReduction), limit))
-	return e.correctQueue(now, excess)
-}
-
-// correctQueue adds correction to the modelled queue and to the predictions of the packets in flight.
-func (e *Estimator) correctQueue(now timeline.Instant, correction time.Duration) time.Duration {
-	e.extendQueue(now, correction)
-	e.correctionMicroseconds += uint32(correction.Microseconds())
-	return correction
+	e.extendQueue(now, excess)
+	e.correctionMicroseconds += uint32(excess.Microseconds())
+	return excess
 }
 
 func (e *Estimator) reduceCapacity(now timeline.Instant, rate Rate) {

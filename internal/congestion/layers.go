@@ -1,8 +1,6 @@
 package congestion
 
 import (
-	"math/bits"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -10,12 +8,16 @@ import (
 const (
 	// upgradeMargin is the hysteresis between adding a track and keeping it.
 	upgradeMargin = 1.12
-	// Every track but the teacher's lowest leaves headroom for keyframes and repairs. A lossy link's
-	// demand varies more.
+	// A track that the sender cannot hold back alone needs headroom for keyframes and repairs. A lossy
+	// link's demand varies more.
 	cleanHeadroom   = 1.1
 	headroomPerLoss = 0.5
 	// baseLayerShare is the share of a track's bytes without its discardable frames.
 	baseLayerShare = 0.65
+	// A track that only gets what is left over harms no other, and stopping it freezes it until a
+	// keyframe. So it starts when leftoverStartShare of its cost fits, and stays down to leftoverKeepShare.
+	leftoverStartShare = 0.8
+	leftoverKeepShare  = 0.4
 )
 
 // TrackRates holds the media rate of each video track by slot and layer, 0 if it is not live.
@@ -28,41 +30,46 @@ type Choice struct {
 	IsBaseOnly bool
 }
 
-// IsBelow reports whether c is less video than other, counting only the tracks in live.
-func (c Choice) IsBelow(other Choice, live wire.VideoSet) bool {
-	tracks, otherTracks := c.Tracks&live, other.Tracks&live
-	if teacher := wire.GetSlotVideo(class.TeacherSlot); tracks&teacher != otherTracks&teacher {
-		return tracks&teacher < otherTracks&teacher
-	}
-	return c.IsBaseOnly && !other.IsBaseOnly || c.IsBaseOnly == other.IsBaseOnly && bits.OnesCount32(uint32(tracks)) < bits.OnesCount32(uint32(otherTracks))
-}
-
 // Budget is the part of a path that video may use.
 type Budget struct {
-	// Rate is the capacity less what audio and events use.
-	Rate     Rate
-	LossRate float64
+	// Rate is the capacity less what audio and events use, and Backlog the rate that would clear the
+	// teacher's overdue video in a second.
+	Rate, Backlog Rate
+	LossRate      float64
+	// SeparatesStudents is set if students' frames travel in blocks of their own, behind the teacher's.
+	SeparatesStudents bool
 }
 
 // GetVideoCost returns the IP bytes sent per byte of video at lossRate: headers, the parity that
 // replaces lost shards, and the parity that arrives after its block is complete.
 func GetVideoCost(lossRate float64) Rate { return Rate((1.1 + 0.4*lossRate) / (1 - lossRate)) }
 
-// take subtracts the cost of a track from the budget if it fits.
-func (b *Budget) take(mediaRate Rate, isCurrent, needsHeadroom bool) bool {
+// take subtracts the cost of a track from the budget if share times that cost fits.
+func (b *Budget) take(mediaRate, share Rate) bool {
 	cost := mediaRate * GetVideoCost(b.LossRate)
-	if needsHeadroom {
-		cost *= Rate(cleanHeadroom + headroomPerLoss*b.LossRate)
-	}
-	required := cost
-	if !isCurrent {
-		required *= upgradeMargin
-	}
-	if mediaRate == 0 || required > b.Rate {
+	if mediaRate == 0 || cost*share > b.Rate {
 		return false
 	}
-	b.Rate -= cost
+	b.Rate -= cost * max(min(share, cleanHeadroom), 1)
 	return true
+}
+
+func getPlainShare(isCurrent bool) Rate {
+	if isCurrent {
+		return 1
+	}
+	return upgradeMargin
+}
+
+func (b *Budget) getHeadroomShare(isCurrent bool) Rate {
+	return getPlainShare(isCurrent) * Rate(cleanHeadroom+headroomPerLoss*b.LossRate)
+}
+
+func getLeftoverShare(isCurrent bool) Rate {
+	if isCurrent {
+		return leftoverKeepShare
+	}
+	return leftoverStartShare
 }
 
 // ChooseViewerVideo returns one layer per slot from allowed: the teacher's best layer that fits, then
@@ -70,26 +77,38 @@ func (b *Budget) take(mediaRate Rate, isCurrent, needsHeadroom bool) bool {
 // then returns no video.
 func ChooseViewerVideo(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) Choice {
 	var choice Choice
+	teacherRates := &rates[class.TeacherSlot]
 	lowestLayer := -1
+	budget.Rate -= budget.Backlog
 	for layer := wire.LayerCount - 1; layer >= 0 && choice.Tracks == 0; layer-- {
-		bit, rate := wire.GetVideoBit(class.TeacherSlot, layer), rates[class.TeacherSlot][layer]
-		if allowed&bit == 0 || rate == 0 {
+		bit := wire.GetVideoBit(class.TeacherSlot, layer)
+		if allowed&bit == 0 || teacherRates[layer] == 0 {
 			continue
 		}
 		lowestLayer = layer
-		if budget.take(rate, current.Tracks&bit != 0 && !current.IsBaseOnly, layer > 0) {
+		// The sender drops the lowest layer's discardable frames by itself when they do not fit.
+		share := Rate(baseLayerShare) * getPlainShare(current.Tracks&bit != 0 && !current.IsBaseOnly)
+		if layer > 0 {
+			share = budget.getHeadroomShare(current.Tracks&bit != 0)
+		}
+		if budget.take(teacherRates[layer], share) {
 			choice.Tracks = bit
 		}
 	}
 	if choice.Tracks == 0 && lowestLayer >= 0 {
-		bit := wire.GetVideoBit(class.TeacherSlot, lowestLayer)
-		if budget.take(rates[class.TeacherSlot][lowestLayer]*baseLayerShare, current.Tracks&bit != 0, false) {
-			return Choice{Tracks: bit, IsBaseOnly: true}
+		budget.Rate += budget.Backlog
+		if budget.take(teacherRates[lowestLayer]*baseLayerShare, getLeftoverShare(current.Tracks != 0)) {
+			return Choice{Tracks: wire.GetVideoBit(class.TeacherSlot, lowestLayer), IsBaseOnly: true}
 		}
 		return Choice{}
 	}
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
-		if bit := wire.GetVideoBit(slot, 0); allowed&bit != 0 && budget.take(rates[slot][0], current.Tracks&bit != 0, true) {
+		bit := wire.GetVideoBit(slot, 0)
+		share := budget.getHeadroomShare(current.Tracks&bit != 0)
+		if budget.SeparatesStudents {
+			share = getLeftoverShare(current.Tracks&bit != 0)
+		}
+		if allowed&bit != 0 && budget.take(rates[slot][0], share) {
 			choice.Tracks |= bit
 		}
 	}
@@ -101,8 +120,16 @@ func ChoosePublisherVideo(budget Budget, rates *TrackRates, allowed wire.VideoSe
 	var choice Choice
 	for slot := range class.Slot(class.SlotCount) {
 		for layer, rate := range rates[slot] {
-			if bit := wire.GetVideoBit(slot, layer); allowed&bit != 0 && budget.take(rate, current.Tracks&bit != 0, false) {
+			bit := wire.GetVideoBit(slot, layer)
+			share := getPlainShare(current.Tracks&bit != 0)
+			if layer == 0 {
+				share = baseLayerShare * getLeftoverShare(current.Tracks&bit != 0)
+			}
+			if allowed&bit != 0 && budget.take(rate, share) {
 				choice.Tracks |= bit
+			}
+			if layer == 0 && rate > 0 {
+				budget.Rate -= budget.Backlog
 			}
 		}
 	}

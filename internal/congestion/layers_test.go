@@ -23,6 +23,10 @@ func TestViewerChoiceFitsTheBudgetAndPutsTheTeacherFirst(t *testing.T) {
 				for rest := uint32(choice.Tracks); rest != 0 && !choice.IsBaseOnly; rest &= rest - 1 {
 					total += referenceRates[bits.TrailingZeros32(rest)/wire.LayerCount][bits.TrailingZeros32(rest)%wire.LayerCount]
 				}
+				// The sender drops the discardable frames of the lowest layer alone as they stop fitting.
+				if choice.Tracks == wire.GetVideoBit(class.TeacherSlot, 0) {
+					total *= baseLayerShare
+				}
 				if choice.Tracks&^allowed != 0 || bits.OnesCount32(uint32(teacher)) > 1 || teacher < previous ||
 					teacher == 0 && choice.Tracks != 0 || total > rate*Rate(1-lossRate) {
 					t.Fatalf("%d layers, loss %.1f, %.0f kbit/s: choice = %+v", layerCount, lossRate, rate/Kbps, choice)

@@ -58,5 +58,8 @@ func (m *LossMeter) GetRate() float64 {
 	return float64(min(max(m.slow, m.fast-fastLossMargin), maxLossRate))
 }
 
+// GetSteadyRate is GetRate without its response to the last few bursts.
+func (m *LossMeter) GetSteadyRate() float64 { return float64(min(m.slow, maxLossRate)) }
+
 // IsLossy reports whether repair on request is too slow or too uncertain for this link.
 func (m *LossMeter) IsLossy() bool { return m.isLossy }

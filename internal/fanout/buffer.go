@@ -159,19 +159,20 @@ func (b *Buffer) getBlock(first uint32, members uint64) *stream.Block {
 		}
 	}
 	frames := b.frameScratch[:0]
-	var references, keyframes wire.VideoSet
+	var content stream.BlockContent
 	for index, rest := first, members; rest != 0; index, rest = index+1, rest>>1 {
 		if member := b.video.At(index); rest&1 != 0 {
 			frames = append(frames, member.encoded)
+			content.Tracks |= member.track
 			if !member.isDiscardable {
-				references |= member.track
+				content.References |= member.track
 			}
 			if member.isKeyframe {
-				keyframes |= member.track
+				content.Keyframes |= member.track
 			}
 		}
 	}
-	block := stream.NewBlock(frames, references, keyframes)
+	block := stream.NewBlock(frames, content)
 	clear(frames)
 	b.frameScratch = frames
 	head.blocks = append(head.blocks, sharedBlock{members, block})

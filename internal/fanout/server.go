@@ -193,7 +193,7 @@ func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	}
 	channel.servedVersion = channel.version
 	for _, subscriber := range channel.immediate {
-		if subscriber.Feed.IsActive() {
+		if subscriber.Feed.IsActive() && !subscriber.isCatchingUp() {
 			s.serveSubscriber(now, subscriber)
 		}
 	}

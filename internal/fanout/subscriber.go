@@ -83,6 +83,10 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 		if s.Session.Policy.IsUrgent && subscription.Delay <= maxSpreadDelay {
 			s.Session.Policy.Redundancy = stream.RedundancySpread
 		}
+		if subscription.TeacherOnly {
+			// Most likely the other parent is alive and is filling the same link.
+			s.Session.Policy.Redundancy = stream.RedundancyNone
+		}
 	}
 	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 && !s.Session.Policy.IsProvisioned {
 		s.Session.AssumeLoss(float64(subscription.LossPercent) / 100)
@@ -139,6 +143,11 @@ func (s *Subscriber) isImmediate() bool {
 	return s.Session.Policy.IsProvisioned || s.Session.Policy.IsUrgent
 }
 
+// isCatchingUp reports whether a core's listener plays at a long delay. Its voices then share datagrams.
+func (s *Subscriber) isCatchingUp() bool {
+	return s.Session.Policy.IsUrgent && s.Session.Policy.Redundancy == stream.RedundancyLate
+}
+
 // hasTimedOut ends media to a silent peer. An idle standby costs nothing, and the transport expires it.
 func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
 	return s.Session.GetSilence(now) > stream.SilenceTimeout && (s.Feed.IsActive() || s.Session.GetDeadline() != timeline.Never)
@@ -160,6 +169,8 @@ func (s *Subscriber) getDeadline(now timeline.Instant) timeline.Instant {
 	switch {
 	case !s.Feed.IsActive():
 		return min(s.Session.GetDeadline(), now.Add(idleTick))
+	case s.isCatchingUp():
+		return now.Add(stream.RepairInterval)
 	case s.isImmediate():
 		return min(s.Session.GetDeadline(), now.Add(2*wire.HeartbeatInterval))
 	}

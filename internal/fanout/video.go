@@ -25,7 +25,10 @@ const (
 	heldBudgetShare = 0.75
 )
 
-var teacherVideo = wire.GetSlotVideo(class.TeacherSlot)
+var (
+	teacherVideo = wire.GetSlotVideo(class.TeacherSlot)
+	upperLayers  = teacherVideo &^ wire.GetVideoBit(class.TeacherSlot, 0)
+)
 
 // getSiblings returns every layer of the slot of the single track in set.
 func getSiblings(set wire.VideoSet) wire.VideoSet {
@@ -51,7 +54,12 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	f.videoCursor = video.ClampIndex(f.videoCursor)
 	// A track that lost a reference frame waits for its next keyframe.
 	f.sending &^= f.session.TakeLostVideo()
+	// Frames in one block share their fate, and cost one segmented send.
 	blocks := blockBuilder{feed: f, now: now}
+	studentBlocks := &blocks
+	if f.separatesStudents() {
+		studentBlocks = &blockBuilder{feed: f, now: now}
+	}
 	if choice := f.chooseVideo(now); choice != f.choice {
 		f.queueCachedFrames(&blocks, f.changeChoice(now, choice))
 	}
@@ -63,12 +71,21 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 		if frame.isKeyframe && f.choice.Tracks&frame.track != 0 {
 			f.sending = f.sending&^(getSiblings(frame.track)&^f.choice.Tracks) | frame.track
 		}
-		if f.sending&frame.track != 0 && (!frame.isDiscardable || !f.choice.IsBaseOnly) {
+		switch {
+		case f.sending&frame.track == 0 || frame.isDiscardable && f.choice.IsBaseOnly:
+		case frame.slot == class.TeacherSlot:
 			blocks.addFrame(f.videoCursor)
+		default:
+			studentBlocks.addFrame(f.videoCursor)
 		}
 	}
 	blocks.finishBlock()
+	studentBlocks.finishBlock()
 }
+
+// separatesStudents reports whether students' frames get blocks of their own, which can yield to the
+// teacher's. That costs more sends, which a clean audience link does not need.
+func (f *Feed) separatesStudents() bool { return f.session.IsLossy() || f.session.Policy.IsUrgent }
 
 func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 	if f.mode == ModeNode {
@@ -79,17 +96,18 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 		choose = congestion.ChoosePublisherVideo
 	}
 	budget, rates := f.session.GetVideoBudget(now), &f.buffer.rates
+	budget.SeparatesStudents = f.separatesStudents()
 	choice := choose(budget, rates, f.allowed, f.choice)
 	if choice == f.choice && choice.Tracks != 0 && f.mode == ModeViewer {
 		return choice
 	}
 	live := f.buffer.getLiveVideo() & f.allowed
-	if choice.IsBelow(f.choice, live) {
+	if current, next := f.choice.Tracks&live&upperLayers, choice.Tracks&upperLayers; next < current {
 		f.upgrade.recordDowngrade(now)
-	} else if f.choice.IsBelow(choice, live) && !f.upgrade.isAllowed(now) {
-		budget.Rate *= heldBudgetShare
-		if choice = choose(budget, rates, f.allowed, f.choice); choice.IsBelow(f.choice, live) {
-			choice = f.choice
+	} else if next > current && !f.upgrade.isAllowed(now) {
+		held := budget
+		if held.Rate *= heldBudgetShare; choose(held, rates, f.allowed, f.choice).Tracks&upperLayers < next {
+			choice = choose(budget, rates, f.allowed&^(next&^current), f.choice)
 		}
 	}
 	if live != 0 && (choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != live) {
@@ -105,7 +123,7 @@ func (f *Feed) probeCapacity(now timeline.Instant) {
 	}
 }
 
-// upgradeTimer prevents oscillation: after a downgrade, an upgrade needs a wide margin for a time
+// upgradeTimer prevents oscillation: after a step down of the teacher's layer, a step up needs a wide margin for a time
 // that doubles with each downgrade that follows soon.
 type upgradeTimer struct {
 	until    timeline.Instant

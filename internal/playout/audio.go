@@ -15,6 +15,9 @@ const (
 	maxAudioLateness = wire.AudioFrameDuration / 2
 	// idleVoiceTimeout is the time without a frame after which a speaker does not prevent trimming.
 	idleVoiceTimeout = time.Second
+	// startTransit is the age at which the newest frames of a healthy queue have arrived.
+	startTransit = 250 * time.Millisecond
+	startTimeout = 400 * time.Millisecond
 )
 
 // voice is the audio of one slot.
@@ -26,6 +29,7 @@ type voice struct {
 	lastCapture  timeline.ClassTime
 	// missedCount counts the sequence numbers that were passed over.
 	missedCount uint32
+	firstDueAt  timeline.ClassTime
 }
 
 func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime) {
@@ -61,6 +65,19 @@ func (v *voice) findMissingFrame(limit timeline.ClassTime) (expected timeline.Cl
 	return expected, expected <= limit
 }
 
+// canStart reports whether the queue begins with as many consecutive frames as a healthy one has at this
+// delay, or has been refused for startTimeout. A joiner's oldest frames have little time for repair, and a
+// start that breaks off at once is worse than a later one.
+func (v *voice) canStart(position timeline.ClassTime, delay time.Duration) bool {
+	if v.firstDueAt == 0 {
+		v.firstDueAt = position
+	}
+	count := uint32(max((delay-startTransit)/wire.AudioFrameDuration/2, 0))
+	last := v.frames.Start() + count
+	isContiguous := v.frames.Contains(last) && v.frames.At(last).Sequence-v.frames.Front().Sequence == count
+	return isContiguous || position.Sub(v.firstDueAt) > startTimeout
+}
+
 // isNextSilent reports whether the frame that follows the last one has arrived and holds no speech.
 func (v *voice) isNextSilent() bool {
 	if v.frames.Len() == 0 {
@@ -70,8 +87,12 @@ func (v *voice) isNextSilent() bool {
 	return next.Silent && next.Stream == v.lastStream && next.Sequence == v.lastSequence+1
 }
 
-func (p *Player) playNextAudio(now timeline.Instant, slot class.Slot) {
+func (p *Player) playNextAudio(now timeline.Instant, classNow timeline.ClassTime, slot class.Slot) {
 	voice := &p.voices[slot]
+	if slot == class.TeacherSlot && voice.lastCapture == 0 && !voice.canStart(p.position, classNow.Sub(p.position)) {
+		voice.frames.Pop()
+		return
+	}
 	if frame := voice.frames.Front(); frame.Capture > voice.lastCapture && p.isAudible(frame) && !p.muted[slot] && p.position.Sub(frame.Capture) <= maxStep+maxAudioLateness+wire.AudioFrameDuration {
 		p.output.PlayAudio(now, frame, p.pace.rate)
 		p.pace.mayTrim = frame.Silent && (p.pace.mayTrim || slot == class.TeacherSlot)

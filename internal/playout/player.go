@@ -181,7 +181,7 @@ func (p *Player) presentDue(now timeline.Instant, classNow timeline.ClassTime) {
 		case dueEvent:
 			p.applyNextEvent(now)
 		case dueAudio:
-			p.playNextAudio(now, slot)
+			p.playNextAudio(now, classNow, slot)
 		default:
 			p.playNextVideo(now, classNow, slot)
 		}

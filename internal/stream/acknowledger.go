@@ -76,7 +76,8 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 func (a *acknowledger) schedule(now timeline.Instant, isPrompt bool) {
 	dueAt := now.Add(wire.LazyAckDelay - wire.PromptAckDelay)
 	if isPrompt || now < a.promptUntil || a.unackedCount >= maxUnackedCount {
-		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(wire.PromptAckDelay))
+		// Slightly more than one audio frame after the last, so that a publisher's next frame carries it.
+		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(wire.PromptAckDelay+ackHoldTime/2))
 	}
 	if a.dueAt == 0 || dueAt < a.dueAt {
 		a.dueAt = dueAt

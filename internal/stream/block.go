@@ -3,6 +3,7 @@ package stream
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/erasure"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -22,13 +23,42 @@ const (
 // Block is a group of whole video frames, erasure-coded once and shared by every session that sends it.
 type Block struct {
 	encoder erasure.Encoder
-	// references holds the tracks that have a frame here on which later frames depend, and keyframes
-	// those that have a keyframe.
-	references, keyframes wire.VideoSet
+	content BlockContent
+}
+
+// BlockContent holds the tracks that have a frame in a block, those that have a frame on which later
+// frames depend, and those that have a keyframe.
+type BlockContent struct {
+	Tracks, References, Keyframes wire.VideoSet
+}
+
+// blockPriority orders blocks on a full path. The lowest value goes first.
+type blockPriority uint8
+
+const (
+	priorityTeacherReference blockPriority = iota
+	priorityTeacherDiscardable
+	priorityStudentReference
+	priorityStudentDiscardable
+	priorityCount
+)
+
+func (c BlockContent) getPriority() blockPriority {
+	teacher := wire.GetSlotVideo(class.TeacherSlot)
+	switch {
+	case c.Tracks&teacher != 0 && c.References != 0:
+		return priorityTeacherReference
+	case c.Tracks&teacher != 0:
+		return priorityTeacherDiscardable
+	case c.References != 0:
+		return priorityStudentReference
+	default:
+		return priorityStudentDiscardable
+	}
 }
 
 // NewBlock returns the block of these encoded frames, which total at most wire.MaxBlockSize bytes.
-func NewBlock(frames [][]byte, references, keyframes wire.VideoSet) *Block {
+func NewBlock(frames [][]byte, content BlockContent) *Block {
 	size := 0
 	for _, frame := range frames {
 		size += len(frame)
@@ -38,7 +68,7 @@ func NewBlock(frames [][]byte, references, keyframes wire.VideoSet) *Block {
 	for _, frame := range frames {
 		source = append(source, frame...)
 	}
-	return &Block{erasure.NewEncoder(source[:paddedSize], sourceCount), references, keyframes}
+	return &Block{erasure.NewEncoder(source[:paddedSize], sourceCount), content}
 }
 
 // sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
@@ -49,6 +79,7 @@ type sentBlock struct {
 	keyframes          wire.VideoSet
 	// missingCount is the number of further shards that the receiver is not known to have.
 	missingCount, inFlightCount, sentCount int16
+	priority                               blockPriority
 }
 
 func (b *sentBlock) recordOutcome(wasInFlight, isDelivered bool) {
@@ -67,13 +98,14 @@ func (s *Session) QueueBlock(now timeline.Instant, block *Block, deadline timeli
 	if s.blocks.Len() >= maxBlockCount {
 		s.dropOldestBlock()
 	}
-	s.blocks.Push(sentBlock{block: block, keyframes: block.keyframes, queuedAt: now, deadline: deadline, missingCount: int16(block.encoder.GetSourceCount())})
+	s.blocks.Push(sentBlock{block: block, keyframes: block.content.Keyframes, priority: block.content.getPriority(),
+		queuedAt: now, deadline: deadline, missingCount: int16(block.encoder.GetSourceCount())})
 }
 
-// getBacklogSize returns the bytes of reference frames that have waited too long to be sent.
+// getBacklogSize returns the bytes of the teacher's reference frames that have waited too long to be sent.
 func (s *Session) getBacklogSize(now timeline.Instant) (size int) {
 	for index := s.blocks.Start(); index != s.blocks.End() && now.Sub(s.blocks.At(index).queuedAt) > backlogAge; index++ {
-		if sent := s.blocks.At(index); sent.block != nil && sent.block.references != 0 {
+		if sent := s.blocks.At(index); sent.block != nil && sent.priority == priorityTeacherReference {
 			size += max(sent.block.encoder.GetSourceCount()-int(sent.sentCount), 0) * sent.block.encoder.GetShardSize()
 		}
 	}
@@ -88,7 +120,7 @@ func (s *Session) HasVideoBacklog(now timeline.Instant) bool { return s.getBackl
 func (s *Session) CancelBlocks(includeSent bool) {
 	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
 		if sent := s.blocks.At(index); sent.block != nil && (includeSent || int(sent.sentCount) < sent.block.encoder.GetSourceCount()) {
-			s.lostVideo |= sent.block.references
+			s.lostVideo |= sent.block.content.References
 			sent.block = nil
 		}
 	}
@@ -103,7 +135,7 @@ func (s *Session) TakeLostVideo() wire.VideoSet {
 
 func (s *Session) trimBlocks(now timeline.Instant) {
 	for index := s.blocks.Start(); index != s.blocks.End() && s.blocks.At(index).deadline.Add(discardableGracePeriod) < now; index++ {
-		if sent := s.blocks.At(index); sent.block != nil && sent.block.references == 0 {
+		if sent := s.blocks.At(index); sent.block != nil && sent.block.content.References == 0 {
 			s.host.Stats.ExpiredBlocks++
 			sent.block = nil
 		}
@@ -129,7 +161,7 @@ func (s *Session) dropOldestBlock() {
 		s.host.Stats.ExpiredBlocks++
 		// Shards in flight may have completed the block.
 		if sent.inFlightCount < sent.missingCount {
-			s.lostVideo |= sent.block.references &^ s.getRestartedVideo()
+			s.lostVideo |= sent.block.content.References &^ s.getRestartedVideo()
 		}
 	}
 	s.blocks.Pop()

@@ -15,15 +15,17 @@ import (
 // unless a copy is in flight.
 type queueLimits struct {
 	stageAudio, speculation, bulk, video time.Duration
+	// Data with a limit below minHeld also waits while the estimator lets the queue drain.
+	minHeld time.Duration
 }
 
 var (
 	// A clean viewer's limits cover its longer tick.
-	cleanLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 80 * time.Millisecond, video: 70 * time.Millisecond}
+	cleanLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 80 * time.Millisecond, video: 70 * time.Millisecond, minHeld: 200 * time.Millisecond}
 	// A lossy viewer's queue lengthens every round of repair.
-	lossyLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond}
+	lossyLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 70 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond, minHeld: 200 * time.Millisecond}
 	// On the stage path, nothing may delay the audio behind it.
-	urgentLimits = queueLimits{stageAudio: 200 * time.Millisecond, speculation: 50 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond}
+	urgentLimits = queueLimits{stageAudio: 200 * time.Millisecond, speculation: 50 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond, minHeld: 40 * time.Millisecond}
 )
 
 const (
@@ -62,11 +64,13 @@ func (s *Session) GetDeadline() timeline.Instant {
 	return deadline
 }
 
-// GetVideoBudget returns the part of the path's capacity that audio, messages and the backlog of video leave.
+// GetVideoBudget returns the part of the path's capacity that audio and messages leave.
 func (s *Session) GetVideoBudget(now timeline.Instant) congestion.Budget {
-	lossRate := s.Path.Loss.GetRate()
-	backlog := congestion.Rate(s.getBacklogSize(now)) * congestion.GetVideoCost(lossRate)
-	return congestion.Budget{Rate: s.Path.GetCapacity() - s.essentialRate.rate - backlog, LossRate: lossRate}
+	lossRate := s.Path.Loss.GetSteadyRate()
+	return congestion.Budget{
+		Rate: s.Path.GetCapacity() - s.essentialRate.rate, LossRate: lossRate,
+		Backlog: congestion.Rate(s.getBacklogSize(now)) * congestion.GetVideoCost(lossRate),
+	}
 }
 
 // Flush sends, in one batch, the new data and the repairs that are due and fit the path.
@@ -74,7 +78,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.flushedAt, s.resumeAt = now, 0
 	s.detectTimeouts(now)
 	w := batchWriter{session: s, plan: s.planRepair(now), limits: &cleanLimits}
-	if s.Policy.IsUrgent {
+	if s.Path.AvoidsQueue = w.plan.isUpFront() && w.plan.isLossy; w.plan.isUpFront() {
 		w.limits = &urgentLimits
 	} else if w.plan.isLossy {
 		w.limits = &lossyLimits
@@ -150,6 +154,9 @@ func (w *batchWriter) fitsQueue(limit time.Duration) bool {
 	s := w.session
 	if s.Policy.IsProvisioned {
 		return true
+	}
+	if limit < w.limits.minHeld && s.Path.IsHolding(w.plan.now) {
+		return false
 	}
 	if w.datagram != nil && len(*w.datagram) > wire.MaxShardSize/2 {
 		limit -= s.Path.GetCapacity().GetTransmissionTime(len(*w.datagram))
@@ -260,16 +267,22 @@ func (w *batchWriter) writeAnnotations(annotations Annotations) {
 	s.host.scratch = chunks
 }
 
-// writeShards serves blocks by deadline, but those that later frames depend on before the others.
+// writeShards serves blocks by priority, then by deadline.
 func (w *batchWriter) writeShards() {
 	s := w.session
-	for _, hasReferences := range [...]bool{true, false} {
+	for priority := blockPriority(0); priority < priorityCount; {
+		next := priorityCount
 		for number := s.blocks.Start(); number != s.blocks.End(); number++ {
-			if sent := s.blocks.At(number); sent.block != nil && hasReferences == (sent.block.references != 0) && !w.writeBlock(number, sent) {
+			switch sent := s.blocks.At(number); {
+			case sent.block == nil:
+			case sent.priority > priority:
+				next = min(next, sent.priority)
+			case sent.priority == priority && !w.writeBlock(number, sent):
 				s.resumeAt = w.plan.now.Add(max(s.Path.GetQueueDelay(w.plan.now)-w.limits.video/2, minResumeDelay))
 				return
 			}
 		}
+		priority = next
 	}
 }
 

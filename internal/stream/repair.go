@@ -33,7 +33,7 @@ const (
 	minRepeatSpacing = 17 * time.Millisecond
 	// RedundancyLate starts lateWindow before the deadline, and repeats whenever the remaining time has
 	// shrunk by one part in the lane's lateDivisors.
-	lateWindow = 450 * time.Millisecond
+	lateWindow = 350 * time.Millisecond
 	// teacherStallAllowance is how much longer than its delay a viewer waits for the teacher's audio.
 	teacherStallAllowance = 50 * time.Millisecond
 
@@ -133,7 +133,7 @@ func (p *repairPlan) getShardCount(sent *sentBlock) int {
 	// Keep enough shards in flight for missingCount to arrive, with a margin in standard deviations of
 	// the binomial distribution. It is negative while rounds remain, so that little is wasted.
 	margins := &referenceMargins
-	if sent.block.references == 0 {
+	if sent.block.content.References == 0 {
 		margins = &discardableMargins
 	}
 	roundCount := (sent.deadline.Sub(p.now) - p.oneWay) / p.round
@@ -146,6 +146,6 @@ func (p *repairPlan) getShardCount(sent *sentBlock) int {
 
 // Margins by the number of further repair rounds that fit before the deadline.
 var (
-	referenceMargins   = [...]float64{1.5, 0.5, -0.3, -1}
+	referenceMargins   = [...]float64{1, 0, -0.5, -1}
 	discardableMargins = [...]float64{0.5, 0, -0.5, -1}
 )

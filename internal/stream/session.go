@@ -16,7 +16,7 @@ type Policy struct {
 	// Delay is the receiver's playout delay. Repairs aim to arrive within it.
 	Delay      time.Duration
 	Redundancy Redundancy
-	// IsUrgent marks the stage path, on which no queue may build.
+	// IsUrgent marks a connection between a person and a core.
 	IsUrgent bool
 	// IsProvisioned marks a link between nodes, which is not paced.
 	IsProvisioned bool
