@@ -34,12 +34,15 @@ const (
 	maxQueueDelay = 400 * time.Millisecond
 
 	// A standing queue cannot be told from a longer path. So the sender holds back what can wait: for
-	// handoverHold after another connection has used the link, for drainHold after the modelled queue has
-	// been busy for maxSaturation, and again while that lowers the base delay by minBaseDrop.
-	handoverHold  = 120 * time.Millisecond
+	// drainHold after the modelled queue has been busy for maxSaturation, and for twice that while it
+	// lowers the base delay by minBaseDrop.
 	drainHold     = 50 * time.Millisecond
 	maxSaturation = 1500 * time.Millisecond
 	minBaseDrop   = 15 * time.Millisecond
+	// maxAsymmetry covers the error of two class clocks. A path that is more asymmetric looks like a
+	// queue for peerOffsetLifetime at most.
+	maxAsymmetry       = 20 * time.Millisecond
+	peerOffsetLifetime = 2 * time.Second
 
 	cautiousShare = 0.88
 
@@ -111,7 +114,9 @@ type Estimator struct {
 	base   minimumFilter
 	jitter time.Duration
 	// baseSize is the size of the packet that set the base, whose transmission time the base includes.
-	baseSize uint32
+	baseSize        uint32
+	peerOffset      time.Duration
+	peerOffsetUntil timeline.Instant
 	// emptyAt is when a packet last found the queue empty.
 	emptyAt       timeline.Instant
 	unqueuedCount int
@@ -148,10 +153,25 @@ func (e *Estimator) GetCapacity() Rate { return e.capacity }
 // SetProvisioned gives the path the highest capacity.
 func (e *Estimator) SetProvisioned() { e.capacity = maxCapacity }
 
-// TakeOverLink starts from the capacity that another connection over the same link has measured.
-func (e *Estimator) TakeOverLink(now timeline.Instant, capacity Rate) {
+// AssumeCapacity starts from the capacity that another connection over the same link has measured.
+func (e *Estimator) AssumeCapacity(capacity Rate) {
 	e.capacity = min(max(capacity*minReduction, minCapacity), maxCapacity)
-	e.holdUntil = now.Add(handoverHold)
+}
+
+// AssumePeerOffset gives the peer's clock minus the local clock, as known from the class clock. A
+// connection that starts behind another's queue never sees the empty path, but with the offset the
+// delay of the acknowledgements bounds the base delay.
+func (e *Estimator) AssumePeerOffset(now timeline.Instant, offset time.Duration) {
+	e.peerOffset, e.peerOffsetUntil = offset, now.Add(peerOffsetLifetime)
+}
+
+// AddRoundTrip is DelayMeter.AddRoundTrip with the bound of AssumePeerOffset.
+func (e *Estimator) AddRoundTrip(now timeline.Instant, forward, backward, queueDelay time.Duration) {
+	if bound := backward + 2*e.peerOffset + maxAsymmetry; now < e.peerOffsetUntil && bound < forward {
+		e.base.addSample(now, bound)
+		forward, queueDelay = bound, 0
+	}
+	e.DelayMeter.AddRoundTrip(now, forward, backward, queueDelay)
 }
 
 // IsHolding reports whether only data that cannot wait should be sent, so that the real queue drains.
@@ -201,7 +221,7 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 		return
 	}
 	if drop := e.base.getMinimum() - arrivedAt.Sub(packet.SentAt); drop > minBaseDrop && e.unqueuedCount > 0 && packet.SentAt.Sub(e.holdUntil) < drainHold {
-		e.holdUntil = max(e.holdUntil, now.Add(handoverHold))
+		e.holdUntil = max(e.holdUntil, now.Add(2*drainHold))
 	}
 	e.base.addSample(now, arrivedAt.Sub(packet.SentAt))
 	queueDelay := arrivedAt.Sub(packet.SentAt) - e.base.getMinimum()

@@ -57,11 +57,11 @@ type Feed struct {
 	// reaches the target at keyframes.
 	choice  congestion.Choice
 	sending wire.VideoSet
-	// The subscriber has the tracks in resumed through capture time resumeAfter.
-	resumed     wire.VideoSet
-	resumeAfter timeline.ClassTime
-	probeAt     timeline.Instant
-	upgrade     upgradeTimer
+	// The subscriber has the tracks in resumed through these capture times.
+	resumed                                wire.VideoSet
+	teacherResumeAfter, studentResumeAfter timeline.ClassTime
+	probeAt                                timeline.Instant
+	upgrade                                upgradeTimer
 }
 
 // NewFeed returns an inactive feed from buffer to session.
@@ -94,7 +94,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 		}
 	}
 	if f.allowed == 0 && allowed != 0 {
-		f.resumeVideo(from.Decoding&allowed, from.Video)
+		f.resumeVideo(from.Decoding&allowed, from)
 	} else if f.allowed != 0 && allowed == 0 {
 		// The subscriber's next parent resumes from what has arrived.
 		f.session.CancelBlocks(true)

@@ -90,7 +90,10 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	}
 	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 && !s.Session.Policy.IsProvisioned {
 		s.Session.AssumeLoss(float64(subscription.LossPercent) / 100)
-		s.Session.Path.TakeOverLink(now, congestion.Rate(subscription.CapacityKbps)*congestion.Kbps)
+		s.Session.Path.AssumeCapacity(congestion.Rate(subscription.CapacityKbps) * congestion.Kbps)
+		if clock := s.channel.clock; clock.IsSet() && subscription.Clock != 0 {
+			s.Session.Path.AssumePeerOffset(now, clock.GetOffset(now)-subscription.Clock.Sub(timeline.ClassTime(subscription.SentAt)))
+		}
 	}
 	s.Feed.Subscribe(now, &subscription)
 }

@@ -36,17 +36,27 @@ func getSiblings(set wire.VideoSet) wire.VideoSet {
 }
 
 // resumeVideo continues tracks that the subscriber got from another parent, without a keyframe.
-func (f *Feed) resumeVideo(tracks wire.VideoSet, after timeline.ClassTime) {
+func (f *Feed) resumeVideo(tracks wire.VideoSet, from *wire.Position) {
 	if teacher := tracks & teacherVideo; f.mode == ModeViewer && teacher != 0 {
 		tracks = tracks&^teacherVideo | 1<<(bits.Len32(uint32(teacher))-1)
 	}
-	f.choice, f.sending, f.resumed, f.resumeAfter = congestion.Choice{Tracks: tracks}, tracks, tracks, after
+	f.choice, f.sending, f.resumed = congestion.Choice{Tracks: tracks}, tracks, tracks
+	f.teacherResumeAfter, f.studentResumeAfter = from.Video, from.StudentVideo
 	video := &f.buffer.video
 	for f.videoCursor = video.Start(); f.videoCursor != video.End(); f.videoCursor++ {
-		if frame := video.At(f.videoCursor); frame.track&tracks != 0 && frame.capture > after {
+		if frame := video.At(f.videoCursor); frame.track&tracks != 0 && !f.isResumedAfter(frame) {
 			break
 		}
 	}
+}
+
+// isResumedAfter reports whether the subscriber got frame from its previous parent.
+func (f *Feed) isResumedAfter(frame *entry) bool {
+	after := f.studentResumeAfter
+	if frame.slot == class.TeacherSlot {
+		after = f.teacherResumeAfter
+	}
+	return frame.track&f.resumed != 0 && frame.capture <= after
 }
 
 func (f *Feed) queueVideo(now timeline.Instant) {
@@ -65,7 +75,7 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	}
 	for ; f.videoCursor != video.End(); f.videoCursor++ {
 		frame := video.At(f.videoCursor)
-		if frame.track&f.resumed != 0 && frame.capture <= f.resumeAfter || f.excludes(frame) {
+		if f.isResumedAfter(frame) || f.excludes(frame) {
 			continue
 		}
 		if frame.isKeyframe && f.choice.Tracks&frame.track != 0 {

@@ -178,11 +178,15 @@ func (m *Merger) GetPosition(oldestNeeded timeline.ClassTime) wire.Position {
 				newest[layer] = video.newestCapture
 			}
 		}
+		complete := &position.StudentVideo
+		if slot == class.TeacherSlot {
+			complete = &position.Video
+		}
 		threshold := max(oldestNeeded, slices.Max(newest[:])).Add(-decodingSlack)
 		for layer, capture := range newest {
 			if capture > 0 && capture >= threshold {
-				if position.Decoding == 0 || capture < position.Video {
-					position.Video = capture
+				if *complete == 0 || capture < *complete {
+					*complete = capture
 				}
 				position.Decoding |= wire.GetVideoBit(slot, layer)
 			}

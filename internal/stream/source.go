@@ -194,7 +194,7 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
 	}
 	if s.upstream.Clock.IsSet() {
-		next.Clock = s.upstream.Clock.GetClassTime(now)
+		next.Clock, next.SentAt = s.upstream.Clock.GetClassTime(now), now
 	}
 	if next.Active && !next.TeacherOnly {
 		next.Stamps = s.upstream.Stamps

@@ -39,9 +39,10 @@ type Position struct {
 	Audio timeline.ClassTime
 	// NextEvent is the first missing event, or 0 to ask for a snapshot.
 	NextEvent class.EventIndex
-	// Decoding holds the tracks that are complete through capture time Video, and so need no keyframe.
-	Decoding VideoSet
-	Video    timeline.ClassTime
+	// Decoding holds the tracks that need no keyframe. The teacher's are complete through capture time
+	// Video, and the students' through StudentVideo.
+	Decoding            VideoSet
+	Video, StudentVideo timeline.ClassTime
 }
 
 // Subscription is the whole of what a child asks of its parent. The highest Version applies.
@@ -60,8 +61,10 @@ type Subscription struct {
 	LossPercent  uint8
 	CapacityKbps uint32
 	From         Position
-	// Clock is the subscriber's class time, or 0. It restores the clock of a parent that has restarted.
-	Clock timeline.ClassTime
+	// Clock is the subscriber's class time at its local time SentAt, or 0. It restores the clock of a
+	// parent that has restarted, and lets a parent tell a queue from a long path.
+	Clock  timeline.ClassTime
+	SentAt timeline.Instant
 	// Stamps holds the stamps of the events just before From.NextEvent. Only the teacher sends them.
 	Stamps []timeline.ClassTime
 }
@@ -91,7 +94,9 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(dst, s.From.NextEvent)
 	dst = codec.AppendUint(dst, s.From.Decoding)
 	dst = codec.AppendUint(dst, max(s.From.Video, 0))
+	dst = codec.AppendUint(dst, max(s.From.StudentVideo, 0))
 	dst = codec.AppendUint(dst, max(s.Clock, 0))
+	dst = codec.AppendUint(dst, s.SentAt)
 	dst = codec.AppendUint(dst, len(s.Stamps))
 	for _, stamp := range s.Stamps {
 		dst = codec.AppendUint(dst, stamp)
@@ -110,12 +115,14 @@ func readSubscription(r *codec.Reader) Subscription {
 		LossPercent:  uint8(r.ReadUint(100)),
 		CapacityKbps: uint32(r.ReadUint(math.MaxUint32)),
 		From: Position{
-			Audio:     readClassTime(r),
-			NextEvent: readEventIndex(r),
-			Decoding:  VideoSet(r.ReadUint(uint64(AllVideo))),
-			Video:     readClassTime(r),
+			Audio:        readClassTime(r),
+			NextEvent:    readEventIndex(r),
+			Decoding:     VideoSet(r.ReadUint(uint64(AllVideo))),
+			Video:        readClassTime(r),
+			StudentVideo: readClassTime(r),
 		},
 		Clock:  readClassTime(r),
+		SentAt: readInstant(r),
 		Stamps: readStamps(r),
 	}
 }
