@@ -47,12 +47,14 @@ type clusterOptions struct {
 
 type cluster struct {
 	*kernel.Kernel
-	t            *testing.T
-	clock        kernel.Clock
-	route        link.ClassRoute
-	cores        []*core.Core
-	relays       []*relay.Worker
-	processes    map[link.NodeID]*kernel.Process
+	t         *testing.T
+	clock     kernel.Clock
+	route     link.ClassRoute
+	cores     []*core.Core
+	relays    []*relay.Worker
+	processes map[link.NodeID]*kernel.Process
+	// starters start a core or relay again after its process was killed.
+	starters     map[link.NodeID]func()
 	gateway      *kernel.Host
 	directory    *floorclient.Directory
 	sessionCount uint64
@@ -61,11 +63,17 @@ type cluster struct {
 // startCluster returns a cluster with one class and nobody in it.
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Parallel()
-	c := &cluster{Kernel: kernel.New(1), t: t, clock: kernel.Clock{Offset: options.clockOffset}}
+	return startSerialCluster(t, options)
+}
+
+func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
+	c := &cluster{starters: map[link.NodeID]func(){}, Kernel: kernel.New(1), t: t, clock: kernel.Clock{Offset: options.clockOffset}}
 	c.SetRegionParams(0, 0, netem.Params{Delay: time.Millisecond, MTU: options.mtu})
 	c.processes = make(map[link.NodeID]*kernel.Process)
 	addHost := func(id link.NodeID) *kernel.Host {
-		c.processes[id] = c.AddNode(id, 0, c.clock)
+		if c.processes[id] == nil {
+			c.processes[id] = c.AddNode(id, 0, c.clock)
+		}
 		return c.processes[id].AddHost(0)
 	}
 	host := addHost(floorNode)
@@ -78,22 +86,28 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	origin := host.GetInstant()
 	getUnixTime := func(now timeline.Instant) time.Time { return time.Unix(0, 0).Add(options.age + now.Sub(origin)) }
 	for _, id := range []link.NodeID{firstCore, secondCore} {
-		host = addHost(id)
-		machine := core.New(core.Config{Self: id, Floor: floorConfig, GetUnixTime: getUnixTime}, host.GetNetwork(), host.GetMesh())
-		c.cores = append(c.cores, machine)
-		host.Start(machine)
+		c.starters[id] = func() {
+			host := addHost(id)
+			machine := core.New(core.Config{Self: id, Floor: floorConfig, GetUnixTime: getUnixTime}, host.GetNetwork(), host.GetMesh())
+			c.cores = append(c.cores, machine)
+			host.Start(machine)
+		}
+		c.starters[id]()
 	}
 	for _, id := range []link.NodeID{firstRelay, secondRelay} {
-		host = addHost(id)
-		worker := relay.NewWorker(relay.Config{
-			Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig,
-			Renew: func(identity *link.Identity) []wire.Notice {
-				return []wire.Notice{{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}}}
-			},
-			GetParents: func(route link.ClassRoute) []link.NodeID { return route.Cores[:] },
-		}, host.GetNetwork(), host.GetMesh())
-		c.relays = append(c.relays, worker)
-		host.Start(worker)
+		c.starters[id] = func() {
+			host := addHost(id)
+			worker := relay.NewWorker(relay.Config{
+				Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig,
+				Renew: func(identity *link.Identity) []wire.Notice {
+					return []wire.Notice{{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}}}
+				},
+				GetParents: func(route link.ClassRoute) []link.NodeID { return route.Cores[:] },
+			}, host.GetNetwork(), host.GetMesh())
+			c.relays = append(c.relays, worker)
+			host.Start(worker)
+		}
+		c.starters[id]()
 	}
 	c.gateway = addHost(gatewayNode)
 	c.directory = floorclient.NewDirectory(floorConfig, c.gateway.GetMesh(), 1)
@@ -121,6 +135,16 @@ func (c *cluster) waitUntil(description string, timeout time.Duration, condition
 		if c.GetTime() > deadline {
 			c.t.Fatalf("at %v: timeout of %v while waiting until %s", c.GetTime(), timeout, description)
 		}
+	}
+}
+
+func (c *cluster) restartNodes(ids ...link.NodeID) {
+	for _, id := range ids {
+		c.processes[id].Kill()
+	}
+	c.RunFor(time.Second)
+	for _, id := range ids {
+		c.starters[id]()
 	}
 }
 

@@ -23,6 +23,7 @@ type frameID struct {
 type person struct {
 	*participant.Participant
 	client
+	network countingNetwork
 
 	// A video frame follows every second audio frame. Payloads are filled with the low byte of the session.
 	layerCount, keyframeInterval, videoSize int
@@ -50,7 +51,8 @@ func (c *cluster) joinWithConfig(role link.Role, user class.UserID, params netem
 		answers: map[uint32]class.Answer{}, seen: map[frameID]bool{},
 	}
 	config.Identity, config.Video = p.identity, participant.VideoPreference{LayerCount: wire.LayerCount, Students: true}
-	p.Participant = participant.New(config, p.host.GetNetwork(), p)
+	p.network.Network = p.host.GetNetwork()
+	p.Participant = participant.New(config, &p.network, p)
 	p.host.Start(p)
 	return p
 }
