@@ -20,8 +20,8 @@ func reserveProcessors(count int) (release func()) {
 	reservedProcessors.Lock()
 	defer reservedProcessors.Unlock()
 	reservedProcessors.count += count
-	if required := min(reservedProcessors.count, 2*runtime.NumCPU()); required > runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(required)
+	if reservedProcessors.count > runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(reservedProcessors.count)
 	}
 	return func() {
 		reservedProcessors.Lock()

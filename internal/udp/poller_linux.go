@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,8 +26,8 @@ const (
 	wakeSocket SocketID = 0
 )
 
-// epollPoller is the Poller of Linux. Only the wait goes through the Go scheduler's system call path.
-// Sends and receives never block, so they are raw calls, which keep the goroutine on its processor.
+// epollPoller is the Poller of Linux. Sends and receives never block, so they are raw system calls, which
+// keep the goroutine on its processor.
 type epollPoller struct {
 	counters
 	options    Options
@@ -37,6 +36,9 @@ type epollPoller struct {
 	lastSocket SocketID
 	// lacksPwait2 is set on kernels before 5.11 and under seccomp filters that refuse epoll_pwait2.
 	lacksPwait2 bool
+	// hasBacklog is set if the last Poll may have left packets unread, and isIdle if it found no event.
+	hasBacklog, isIdle bool
+	polledAt           timeline.Instant
 
 	events  [maxEventCount]unix.EpollEvent
 	inbound headerBatch
@@ -120,7 +122,11 @@ func (p *epollPoller) countDrops(s *socket, dropCount uint32) {
 
 // Poll implements Poller.
 func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) error {
+	if p.options.WakeInterval > 0 {
+		deadline = p.moderateWakeUp(deadline)
+	}
 	eventCount, err := p.waitForEvents(getTimeout(deadline))
+	p.polledAt, p.hasBacklog, p.isIdle = Now(), eventCount == maxEventCount, eventCount == 0
 	if errors.Is(err, unix.EINTR) {
 		return nil
 	}
@@ -138,31 +144,10 @@ func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) err
 	return nil
 }
 
-// waitForEvents uses calls with nanosecond timeouts; epoll_wait's are in milliseconds.
-func (p *epollPoller) waitForEvents(timeout time.Duration) (int, error) {
-	timespec := unix.NsecToTimespec(int64(timeout))
-	// epoll_pwait2 takes 64-bit fields, which unix.Timespec lacks on 32-bit systems.
-	if !p.lacksPwait2 && unsafe.Sizeof(timespec) == 16 {
-		count, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.epollFD),
-			uintptr(unsafe.Pointer(&p.events[0])), maxEventCount, uintptr(unsafe.Pointer(&timespec)), 0, 0)
-		if errno == 0 {
-			return int(count), nil
-		}
-		if errno != unix.ENOSYS && errno != unix.EPERM {
-			return 0, errno
-		}
-		p.lacksPwait2 = true
-	}
-	descriptors := [1]unix.PollFd{{Fd: int32(p.epollFD), Events: unix.POLLIN}}
-	if count, err := unix.Ppoll(descriptors[:], &timespec, nil); count <= 0 {
-		return 0, err
-	}
-	return unix.EpollWait(p.epollFD, p.events[:], 0)
-}
-
 func (p *epollPoller) receiveBatch(id SocketID, s *socket, receive func(*Packet)) {
 	// An error is EAGAIN or an ICMP report. The latter is unauthenticated, so it is only cleared.
 	count, _ := p.inbound.transfer(unix.SYS_RECVMMSG, s.fd, 0, receiveBatchSize)
+	p.hasBacklog = p.hasBacklog || count == receiveBatchSize
 	packetCount, byteCount := 0, 0
 	for index := range count {
 		buffer := p.getBuffer(index)
