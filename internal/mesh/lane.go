@@ -133,27 +133,52 @@ func (l *lane) useConnection(ctx context.Context, connection *tls.Conn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	// Closing the TCP connection interrupts a blocked write; closing the TLS one would write an alert.
 	context.AfterFunc(ctx, func() { connection.NetConn().Close() })
-	l.mesh.group.Go(func() { cancel(readProgressReports(connection)) })
-	cancel(l.writeMessages(ctx, connection))
+	monitor := &progressMonitor{connection: connection, keepalive: time.NewTimer(keepaliveInterval)}
+	defer monitor.keepalive.Stop()
+	l.mesh.group.Go(func() { cancel(monitor.readReports()) })
+	cancel(l.writeMessages(ctx, connection, monitor))
 	return context.Cause(ctx)
 }
 
-func readProgressReports(connection *tls.Conn) error {
+// progressMonitor fails a connection on which a write is not followed by a progress report.
+type progressMonitor struct {
+	connection *tls.Conn
+	keepalive  *time.Timer
+
+	mutex             sync.Mutex
+	isReportRequested bool
+}
+
+// Setting a deadline fails only on a closed connection, whose next read or write fails too.
+func (m *progressMonitor) readReports() error {
 	var reports [64]byte
 	for {
-		if err := connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		if _, err := m.connection.Read(reports[:]); err != nil {
 			return err
 		}
-		if _, err := connection.Read(reports[:]); err != nil {
-			return err
-		}
+		m.mutex.Lock()
+		m.isReportRequested = false
+		_ = m.connection.SetReadDeadline(time.Time{})
+		// A long write needs further reports.
+		_ = m.connection.SetWriteDeadline(time.Now().Add(silenceTimeout))
+		m.keepalive.Reset(keepaliveInterval)
+		m.mutex.Unlock()
 	}
 }
 
-func (l *lane) writeMessages(ctx context.Context, connection *tls.Conn) error {
+// requestReport precedes each write.
+func (m *progressMonitor) requestReport() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isReportRequested {
+		m.isReportRequested = true
+		_ = m.connection.SetDeadline(time.Now().Add(silenceTimeout))
+		m.keepalive.Reset(reminderDelay)
+	}
+}
+
+func (l *lane) writeMessages(ctx context.Context, connection *tls.Conn, monitor *progressMonitor) error {
 	writer := bufio.NewWriterSize(connection, bufferSize)
-	keepalive := time.NewTimer(keepaliveInterval)
-	defer keepalive.Stop()
 	var batch []message
 	for {
 		batch = l.takeQueue(batch)
@@ -162,12 +187,13 @@ func (l *lane) writeMessages(ctx context.Context, connection *tls.Conn) error {
 			select {
 			case <-l.wake:
 				continue
-			case <-keepalive.C:
+			case <-monitor.keepalive.C:
 				batch = append(batch, message{})
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
+		monitor.requestReport()
 		for _, m := range batch {
 			header := binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(m.payload)))
 			// A bufio.Writer keeps its first error for Flush.
@@ -177,6 +203,5 @@ func (l *lane) writeMessages(ctx context.Context, connection *tls.Conn) error {
 		if err := writer.Flush(); err != nil {
 			return err
 		}
-		keepalive.Reset(keepaliveInterval)
 	}
 }

@@ -39,8 +39,13 @@ const (
 )
 
 const (
-	keepaliveInterval = 100 * time.Millisecond
-	// silenceTimeout is the time without progress reports after which a sender redials.
+	// A receiver reports progress at most once per reportInterval. A sender whose write has no report after
+	// reminderDelay, which is longer, sends a keepalive to get one.
+	reportInterval = 150 * time.Millisecond
+	reminderDelay  = 200 * time.Millisecond
+	// keepaliveInterval applies to an idle connection. It is long because a node may have hundreds.
+	keepaliveInterval = 2 * time.Second
+	// silenceTimeout is the time from a write without a progress report until the sender redials.
 	silenceTimeout = 600 * time.Millisecond
 	// A new dial starts every dialInterval even while earlier ones are pending. Recovery after a
 	// partition then takes one interval, and a slow handshake still has dialTimeout to complete.
@@ -85,11 +90,12 @@ type laneKey struct {
 
 // Mesh is one node's connections to the others. It is safe for concurrent use.
 type Mesh struct {
-	config   Config
-	listener net.Listener
-	ctx      context.Context
-	cancel   context.CancelFunc
-	group    sync.WaitGroup
+	config       Config
+	listener     net.Listener
+	ctx          context.Context
+	cancel       context.CancelFunc
+	group        sync.WaitGroup
+	portHandlers [1 << 8]Handler
 
 	// mutex guards lanes, and orders the start of a lane's goroutine before Close waits for group.
 	mutex sync.Mutex
@@ -112,6 +118,9 @@ func Listen(config Config) (*Mesh, error) {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
 }
+
+// HandlePort gives the messages for one port to handler, and not to that of Start, which it must precede.
+func (m *Mesh) HandlePort(port uint8, handler Handler) { m.portHandlers[port] = handler }
 
 // Start passes received messages to handler until Close.
 func (m *Mesh) Start(handler Handler) { m.group.Go(func() { m.acceptConnections(handler) }) }

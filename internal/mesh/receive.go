@@ -43,6 +43,9 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 	}
 	// Most messages are answered, and the answer should not wait for a handshake.
 	m.Connect(peer)
+	if err := connection.SetDeadline(time.Now().Add(receiveTimeout)); err != nil {
+		return err
+	}
 	reader := bufio.NewReaderSize(&progressReader{connection: connection}, bufferSize)
 	for {
 		received, err := readMessage(reader)
@@ -56,7 +59,11 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 			continue
 		}
 		m.receivedMessages.Add(1)
-		if !handler(link.Address{Node: peer, Port: received.sourcePort}, received.destinationPort, received.payload) {
+		deliver := m.portHandlers[received.destinationPort]
+		if deliver == nil {
+			deliver = handler
+		}
+		if !deliver(link.Address{Node: peer, Port: received.sourcePort}, received.destinationPort, received.payload) {
 			m.handlerDrops.Add(1)
 		}
 	}
@@ -96,14 +103,12 @@ type progressReader struct {
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
-	if now := time.Now(); now.Sub(r.reportedAt) >= keepaliveInterval/2 {
+	size, err := r.connection.Read(buffer)
+	if now := time.Now(); err == nil && now.Sub(r.reportedAt) >= reportInterval {
 		r.reportedAt = now
-		if err := r.connection.SetDeadline(now.Add(receiveTimeout)); err != nil {
-			return 0, err
-		}
-		if _, err := r.connection.Write([]byte{0}); err != nil {
-			return 0, err
+		if err = r.connection.SetDeadline(now.Add(receiveTimeout)); err == nil {
+			_, err = r.connection.Write([]byte{0})
 		}
 	}
-	return r.connection.Read(buffer)
+	return size, err
 }
