@@ -87,7 +87,7 @@ func (h *hostedClass) hasEnded(now timeline.Instant) bool {
 func (h *hostedClass) updateAccess(now timeline.Instant) {
 	for _, p := range h.people {
 		isTeacher := p.Identity.Role == link.RoleTeacher
-		p.isSilent = p.Session.GetSilence(now) > fanout.UplinkTimeout
+		p.isSilent = p.Session.HasLostUplink(now)
 		if slot, isOnStage := h.stage.FindUser(p.Identity.User); isOnStage && !isTeacher {
 			p.accessUntil = now.Add(returnPeriod)
 			if h.stage[slot].Grant != 0 {

@@ -38,7 +38,7 @@ func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Eve
 // findTeacher returns the teacher's connection if this core is the one that it takes media from.
 func (h *hostedClass) findTeacher() *person {
 	for _, p := range h.people {
-		if p.Identity.Role == link.RoleTeacher && p.Feed.IsActive() && !p.Subscription.TeacherOnly && !p.isSilent {
+		if p.Identity.Role == link.RoleTeacher && p.Feed.IsActive() && !p.Subscription.IsBackup && !p.isSilent {
 			return p
 		}
 	}

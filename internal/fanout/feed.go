@@ -75,6 +75,9 @@ func (f *Feed) IsActive() bool { return f.isActive }
 // GetAllowedVideo returns the tracks that the subscriber accepts.
 func (f *Feed) GetAllowedVideo() wire.VideoSet { return f.allowed }
 
+// GetSendingVideo returns the tracks that are being sent.
+func (f *Feed) GetSendingVideo() wire.VideoSet { return f.sending }
+
 // Subscribe applies a subscription. Audio and events that are already queued are still delivered.
 func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) {
 	from, allowed := &subscription.From, subscription.Video
@@ -116,8 +119,14 @@ func (f *Feed) Update(now timeline.Instant) {
 	if f.pages != nil && f.pages.isBusy() {
 		f.queuePages(now)
 	}
-	if f.allowed != 0 {
+	switch {
+	case f.allowed == 0:
+	case f.mode != ModeViewer || !f.session.HasLostUplink(now):
 		f.queueVideo(now)
+	case f.session.GetSilence(now) > stream.MaxAudioAge:
+		// A silent viewer may have moved, and its link does not carry two videos. If it returns, it
+		// starts from a keyframe.
+		f.choice, f.sending, f.videoCursor = congestion.Choice{}, 0, f.buffer.video.End()
 	}
 	if f.sending == 0 && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {
 		f.probeCapacity(now)

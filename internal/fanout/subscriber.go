@@ -18,10 +18,6 @@ const (
 	maxSpreadDelay = 500 * time.Millisecond
 )
 
-// UplinkTimeout is the silence after which a child gets no heartbeats, so that it fails over from a path
-// that works in one direction only. It spans two lost acknowledgements.
-const UplinkTimeout = 800 * time.Millisecond
-
 // A subscription can make the server queue seconds of video, so a person who exceeds 20 a second,
 // after a burst of 100, is disconnected.
 const (
@@ -162,7 +158,8 @@ func (s *Subscriber) flush(now timeline.Instant) {
 		s.Session.QueueAudience(&s.audience, s.channel.audience.total)
 	}
 	annotations := stream.Annotations{Clock: s.channel.clock}
-	if s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && s.Session.GetSilence(now) < UplinkTimeout {
+	// Without heartbeats, a child fails over from a path that works in one direction only.
+	if s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !s.Session.HasLostUplink(now) {
 		annotations.Heartbeat, s.heartbeatCount = s.channel.heartbeat, s.channel.heartbeatCount
 	}
 	s.Session.Flush(now, annotations)

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// backupInterval groups the audio frames for the second core.
+	// backupInterval groups the audio frames for the second core on a lossy link.
 	backupInterval = 50 * time.Millisecond
+	// forwardingAllowance is the time from a capture until a core has the frame and has passed it on.
+	forwardingAllowance = 60 * time.Millisecond
 	// incarnationCount keeps the incarnation to one byte on the wire.
 	incarnationCount = 127
 	// A track's sequence numbers start at the class time in units of 10 ms, which outruns any frame rate
@@ -38,11 +40,14 @@ type coreFeed struct {
 
 // publisher sends a participant's audio to both cores, and its video to the one it takes media from.
 type publisher struct {
+	clock    *timeline.Clock
 	buffer   *fanout.Buffer
 	tracks   [1 + wire.LayerCount]publishedTrack
 	feeds    map[*stream.Source]*coreFeed
 	hasFrame bool
 	backupAt timeline.Instant
+	// videoFeed is the feed that carries the video.
+	videoFeed *coreFeed
 }
 
 // PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
@@ -69,7 +74,7 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 		return false
 	}
 	if p.publisher == nil {
-		p.publisher = &publisher{buffer: fanout.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{}}
+		p.publisher = &publisher{clock: &p.upstream.Clock, buffer: fanout.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{}}
 	}
 	frame.Stream = wire.StreamID{
 		Slot: p.handoff.slot, Grant: holder.Grant, Track: trackID,
@@ -126,11 +131,29 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 			if subscription.Video, source.Session.Policy.Redundancy = 0, stream.RedundancyNone; now < b.backupAt {
 				continue
 			}
-			b.backupAt = now.Add(backupInterval)
+			if source.Session.IsLossy() {
+				b.backupAt = now.Add(backupInterval)
+			}
+		}
+		if index == 0 && b.videoFeed != b.feeds[source] {
+			subscription.From = b.moveVideo(now, b.feeds[source])
 		}
 		feed := &b.feeds[source].feed
 		feed.Subscribe(now, &subscription)
 		feed.Update(now)
 		source.RequestFlush()
 	}
+}
+
+// moveVideo makes next the video feed, and returns the position from which it continues the previous
+// one's tracks without a keyframe.
+func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed) (from wire.Position) {
+	previous := b.videoFeed
+	if b.videoFeed = next; previous == nil {
+		return from
+	}
+	next.session.Path.TakeOverLink(now, previous.session.Path.GetCapacity())
+	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-previous.session.GetUndeliveredAge(now)-forwardingAllowance)
+	previous.feed.Subscribe(now, &wire.Subscription{Active: true})
+	return from
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -13,6 +14,10 @@ import (
 const (
 	// uplinkDeadline is the age by which published frames must reach the core to be on time for most viewers.
 	uplinkDeadline = 350 * time.Millisecond
+	// lossyLateAge is longer than nearly all bursts of loss. From it a standby sends the speakers' audio too.
+	lossyLateAge = 350 * time.Millisecond
+	// hotStandbyCapacity leaves room for a second copy of every voice.
+	hotStandbyCapacity = 1000 * congestion.Kbps
 	// coreLinger keeps the connections to the cores for a student who is invited again.
 	coreLinger = 5 * time.Second
 	// delayResolutionDivisor keeps changes of the playout delay below 4% from causing subscriptions.
@@ -89,6 +94,8 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		idle.idleSources(now)
 		idle.maintainStandby(now, r.current)
 	}
+	isLossy := r.current != nil && r.current.Session != nil && r.current.Session.IsLossy()
+	hasRoom := r.isOnCore() && !isLossy && r.upstream.GetCapacity() >= hotStandbyCapacity
 	for _, t := range [...]*tier{used, idle} {
 		for _, source := range t.sources {
 			var demand stream.Demand
@@ -101,8 +108,13 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 				if next.Session == nil {
 					demand.Video = video
 				}
+			case t == used && needsCores && hasRoom && !source.GetState().IsDraining:
+				// The stage's delay leaves no time to notice a dead core and ask another.
+				demand = stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge}
 			case t.isOnTrial(source):
-				demand = stream.Demand{Active: true, TeacherOnly: true, Delay: r.delay}
+				// On a lossy link most trials are mistaken, and must be cheap.
+				isTeacherOnly := !t.isLate || isLossy && next.GetHeartbeatAge(now) < lossyLateAge
+				demand = stream.Demand{Active: true, IsBackup: true, TeacherOnly: isTeacherOnly, Delay: r.delay}
 			}
 			source.SetDemand(demand)
 		}

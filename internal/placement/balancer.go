@@ -165,6 +165,8 @@ func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string
 	appendRelays(independent, 1)
 	appendRelays(local, 1)
 	appendRelays(ranked, maxRelayCount)
+	// A relay that is down now may be the only one left later.
+	appendRelays(b.rankRelays(id), maxRelayCount)
 	return relays
 }
 

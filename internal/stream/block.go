@@ -166,3 +166,13 @@ func (s *Session) dropOldestBlock() {
 	}
 	s.blocks.Pop()
 }
+
+// GetUndeliveredAge returns the time since the oldest block that is not acknowledged was queued.
+func (s *Session) GetUndeliveredAge(now timeline.Instant) time.Duration {
+	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
+		if sent := s.blocks.At(index); sent.block != nil {
+			return now.Sub(sent.queuedAt)
+		}
+	}
+	return 0
+}

@@ -11,7 +11,7 @@ import (
 // corrects the parent instead, so the class clock survives as long as any node holds it.
 func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffset time.Duration) {
 	path, isNode := &source.Session.Path, source.policy.IsProvisioned
-	if !path.HasSample() || u.Clock.IsSet() && !source.demand.Active {
+	if !path.HasSample() || u.Clock.IsSet() && (!source.demand.Active || source.demand.IsBackup) {
 		return
 	}
 	// The offset is wrong by at most half of the round trip, which a paused parent inflates.

@@ -11,11 +11,13 @@ import (
 const (
 	// Pings measure the round trip and the clock, and keep an idle standby alive. They are frequent
 	// while an active connection is new or any connection is overdue.
-	pingInterval     = time.Second
-	fastPingInterval = 100 * time.Millisecond
-	fastPingCount    = 8
-	overdueSilence   = pingInterval + 400*time.Millisecond
-	redialDelay      = 200 * time.Millisecond
+	pingInterval            = time.Second
+	fastPingInterval        = 100 * time.Millisecond
+	fastPingCount           = 8
+	overdueSilence          = pingInterval + 400*time.Millisecond
+	promptKeepaliveInterval = 80 * time.Millisecond
+	lazyKeepaliveInterval   = 300 * time.Millisecond
+	redialDelay             = 200 * time.Millisecond
 	// SilenceTimeout is the time without a datagram after which either end gives up a connection.
 	// Failover does not wait for it.
 	SilenceTimeout = 6 * time.Second
@@ -31,9 +33,9 @@ const (
 
 // Demand is what the owner of a Source wants from it. See wire.Subscription.
 type Demand struct {
-	Active, TeacherOnly bool
-	Video               wire.VideoSet
-	Delay               time.Duration
+	Active, TeacherOnly, IsBackup bool
+	Video                         wire.VideoSet
+	Delay                         time.Duration
 	// IsPrimary marks the source whose measurements of the link are passed on to new sources.
 	IsPrimary bool
 }
@@ -178,25 +180,30 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 	if silence := s.Session.GetSilence(now); isNew || silence > overdueSilence || s.demand.Active && silence > activeOverdueSilence {
 		return s.pingedAt.Add(fastPingInterval)
 	}
+	if s.demand.Active {
+		// Heartbeats elicit no acknowledgement, and a parent withholds them from a silent child.
+		return min(s.pingedAt.Add(pingInterval), s.Session.flushedAt.Add(s.Session.getKeepaliveInterval()))
+	}
 	return s.pingedAt.Add(pingInterval)
 }
 
 func (s *Source) updateSubscription(now timeline.Instant) {
 	sent := &s.subscription
-	if (Demand{sent.Active, sent.TeacherOnly, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand && !s.isBehind {
+	if (Demand{sent.Active, sent.TeacherOnly, sent.IsBackup, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand && !s.isBehind {
 		return
 	}
 	lossRate := s.upstream.GetLossRate()
 	s.Session.AssumeLoss(lossRate)
 	next := wire.Subscription{
-		Version: sent.Version + 1, Active: s.demand.Active, TeacherOnly: s.demand.TeacherOnly, Video: s.demand.Video, Delay: s.demand.Delay,
+		Version: sent.Version + 1, Active: s.demand.Active, TeacherOnly: s.demand.TeacherOnly, IsBackup: s.demand.IsBackup,
+		Video: s.demand.Video, Delay: s.demand.Delay,
 		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.capacityKbps,
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
 	}
 	if s.upstream.Clock.IsSet() {
 		next.Clock, next.SentAt = s.upstream.Clock.GetClassTime(now), now
 	}
-	if next.Active && !next.TeacherOnly {
+	if next.Active && !next.IsBackup {
 		next.Stamps = s.upstream.Stamps
 	}
 	if !s.Session.QueueChunk(LaneMessages, wire.AppendSubscription(nil, &next), OriginControl) {
@@ -216,4 +223,21 @@ func (s *Source) handleOpen(now timeline.Instant) {
 // handleClose schedules the next dial.
 func (s *Source) handleClose(now timeline.Instant) {
 	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, demand: s.demand, addedAt: s.addedAt, dialAt: now.Add(redialDelay)}
+}
+
+// getKeepaliveInterval returns the longest time for which an active child sends nothing.
+func (s *Session) getKeepaliveInterval() time.Duration {
+	if s.Policy.IsUrgent || s.Policy.IsProvisioned {
+		return promptKeepaliveInterval
+	}
+	return lazyKeepaliveInterval
+}
+
+// HasLostUplink reports whether a parent has missed so many datagrams of an active child that the path
+// may work in one direction only.
+func (s *Session) HasLostUplink(now timeline.Instant) bool {
+	if s.IsLossy() {
+		return s.GetSilence(now) > 3*lazyKeepaliveInterval
+	}
+	return s.GetSilence(now) > 3*s.getKeepaliveInterval()
 }

@@ -56,6 +56,9 @@ func (u *Upstream) AddSource(target link.Address, policy Policy) *Source {
 	return source
 }
 
+// GetSources returns the sources, which the caller must not modify.
+func (u *Upstream) GetSources() []*Source { return u.sources }
+
 // RemoveSource closes source.
 func (u *Upstream) RemoveSource(source *Source) {
 	if source.conn != 0 {
@@ -158,7 +161,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.HandleNotice(now, &notice)
 		}
 	case wire.ChunkHeartbeat:
-		if source.demand.Active && chunk.Heartbeat.Time > u.heartbeatTime {
+		if source.demand.Active && !source.demand.IsBackup && chunk.Heartbeat.Time > u.heartbeatTime {
 			u.heartbeatTime = chunk.Heartbeat.Time
 			if source.demand.IsPrimary {
 				u.lossRate = source.Session.GetReceiveLoss().GetRate()

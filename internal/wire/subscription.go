@@ -52,6 +52,8 @@ type Subscription struct {
 	Active bool
 	// TeacherOnly omits the speakers' audio, which makes a mistaken failover cheap.
 	TeacherOnly bool
+	// IsBackup marks a subscription beside the one that carries the media. It does not move the teacher.
+	IsBackup bool
 	// Video holds the acceptable tracks. A node receives all of them, a person one layer per slot.
 	Video VideoSet
 	// Delay is the subscriber's playout delay, which sets the deadlines of repairs.
@@ -75,19 +77,13 @@ const MaxStampCount = 128
 const (
 	activeFlag = 1 << iota
 	teacherOnlyFlag
+	backupFlag
 )
 
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	flags := byte(0)
-	if s.Active {
-		flags |= activeFlag
-	}
-	if s.TeacherOnly {
-		flags |= teacherOnlyFlag
-	}
-	dst = codec.AppendUint(append(dst, flags), s.Video)
+	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup)), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(dst, s.CapacityKbps)
 	dst = codec.AppendUint(dst, max(s.From.Audio, 0))
@@ -105,11 +101,12 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 }
 
 func readSubscription(r *codec.Reader) Subscription {
-	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag)
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag)
 	return Subscription{
 		Version:      version,
 		Active:       flags&activeFlag != 0,
 		TeacherOnly:  flags&teacherOnlyFlag != 0,
+		IsBackup:     flags&backupFlag != 0,
 		Video:        VideoSet(r.ReadUint(uint64(AllVideo))),
 		Delay:        readMilliseconds(r),
 		LossPercent:  uint8(r.ReadUint(100)),
