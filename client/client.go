@@ -90,12 +90,20 @@ type Client struct {
 // Join presents token to the gateway and starts connecting to the class. ctx bounds only that HTTP
 // request. If the gateway refuses, the error is a *GatewayError. The caller must call Close.
 func Join(ctx context.Context, gatewayURL, token string, options Options) (*Client, error) {
+	api := join.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient}
+	return Connect(options, func(fingerprint Fingerprint) (*JoinReply, error) {
+		return api.Join(ctx, join.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
+	})
+}
+
+// Connect is Join for a caller that reaches the gateway by its own means. requestJoin returns the reply
+// to a join request with fingerprint. Options.Region and Options.HTTPClient are not used.
+func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
 	certificate, err := auth.NewClientCertificate(time.Now())
 	if err != nil {
 		return nil, err
 	}
-	api := join.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient}
-	reply, err := api.Join(ctx, join.Request{Token: token, Fingerprint: auth.GetFingerprint(certificate.Leaf.Raw), Region: options.Region})
+	reply, err := requestJoin(auth.GetFingerprint(certificate.Leaf.Raw))
 	if err != nil {
 		return nil, fmt.Errorf("join class: %w", err)
 	}

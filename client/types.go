@@ -1,6 +1,7 @@
 package client
 
 import (
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/participant"
@@ -21,6 +22,7 @@ type (
 	AudioInput      = participant.AudioInput
 	VideoInput      = participant.VideoInput
 	VideoPreference = participant.VideoPreference
+	Dismissal       = wire.Dismissal
 	Phase           = participant.Phase
 	Status          = participant.Status
 
@@ -41,6 +43,9 @@ type (
 
 	// Identity is the person that a token names.
 	Identity = join.Identity
+	// Fingerprint identifies a client's certificate, and JoinReply admits its holder.
+	Fingerprint = auth.Fingerprint
+	JoinReply   = join.Reply
 	// GatewayError is a gateway's refusal of a join, such as for an expired token.
 	GatewayError = join.Error
 )
@@ -63,8 +68,18 @@ const (
 	PhaseEnded      = participant.PhaseEnded
 )
 
+// Values of Dismissal, which Status has in PhaseEnded.
+const (
+	DismissalReplaced = wire.DismissalReplaced
+	DismissalRemoved  = wire.DismissalRemoved
+	DismissalBanned   = wire.DismissalBanned
+)
+
 // Values of EventKind.
 const (
+	EventRemove  = class.EventRemove
+	EventBan     = class.EventBan
+	EventUnban   = class.EventUnban
 	EventInvite  = class.EventInvite
 	EventGrant   = class.EventGrant
 	EventRelease = class.EventRelease

@@ -58,6 +58,12 @@ const (
 // IsH264 reports whether keyframe is in Annex B format. A VP8 keyframe has 0x9d as its fourth byte.
 func IsH264(keyframe []byte) bool { return bytes.HasPrefix(keyframe, []byte(h264StartCode)) }
 
+// IsH264Start reports whether data starts with an SPS or a delimiter, which precede an access unit's slices.
+func IsH264Start(data []byte) bool {
+	unit, hasStartCode := bytes.CutPrefix(data, []byte(h264StartCode))
+	return hasStartCode && len(unit) > 0 && (unit[0]&0x1f == nalSPS || unit[0]&0x1f == nalDelimiter)
+}
+
 // H264Normalizer makes each keyframe of one stream decodable by itself.
 type H264Normalizer struct{ sps, pps []byte }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
@@ -75,6 +76,9 @@ type Node struct {
 	TLSKey         string `yaml:"tls_key,omitempty"`
 	// PlainHTTP turns TLS off, for a gateway behind a proxy that provides it.
 	PlainHTTP bool `yaml:"plain_http,omitempty"`
+	// WebRTCAddress, if set, is the UDP and TCP address at which WHIP and WHEP peers reach a gateway.
+	WebRTCAddress       netip.AddrPort `yaml:"webrtc_address"`
+	WebRTCListenAddress netip.AddrPort `yaml:"webrtc_listen_address"`
 	// DebugAddress, if set, serves readiness, metrics and profiles without authentication.
 	DebugAddress netip.AddrPort `yaml:"debug_address"`
 
@@ -155,16 +159,20 @@ func (c *Cluster) GetNode(id link.NodeID) *Node {
 	return nil
 }
 
-// FindNode returns the node with the role and the given name or decimal ID.
+// FindNode returns the node with the given name or decimal ID, and with role unless that is empty.
 func (c *Cluster) FindNode(role Role, nameOrID string) (*Node, error) {
 	var names []string
-	for _, node := range c.GetNodes(role) {
+	for index := range c.Nodes {
+		node := &c.Nodes[index]
+		if role != "" && node.Role != role {
+			continue
+		}
 		if node.Name == nameOrID || strconv.Itoa(int(node.ID)) == nameOrID {
 			return node, nil
 		}
 		names = append(names, node.Name)
 	}
-	return nil, fmt.Errorf("the cluster has no %s node %q, expected one of %v", role, nameOrID, names)
+	return nil, fmt.Errorf("the cluster has no %s %q, expected one of %v", strings.TrimSpace(string(role)+" node"), nameOrID, names)
 }
 
 // GetNodes returns the elements of Nodes that have the role.

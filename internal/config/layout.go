@@ -65,6 +65,12 @@ func (n *Node) assignMachine(machine Machine, relayWorkerCount int, allocateAddr
 		n.WorkerCount = relayWorkerCount
 	}
 	n.AssignAddresses(allocateAddress)
+	if machine.PublicAddress.IsValid() && n.WebRTCAddress.IsValid() {
+		n.WebRTCAddress = netip.AddrPortFrom(machine.PublicAddress, n.WebRTCAddress.Port())
+		if machine.PublicAddress.Is6() == machine.Address.Is6() {
+			n.WebRTCListenAddress = netip.AddrPortFrom(machine.Address, n.WebRTCAddress.Port())
+		}
+	}
 	if machine.PublicAddress.IsValid() && n.MediaAddress.IsValid() {
 		n.PublicMediaAddress = netip.AddrPortFrom(machine.PublicAddress, n.MediaAddress.Port())
 		if machine.PublicAddress.Is6() != machine.Address.Is6() {
@@ -78,7 +84,7 @@ func (n *Node) assignMachine(machine Machine, relayWorkerCount int, allocateAddr
 func (n *Node) AssignAddresses(allocateAddress func() netip.AddrPort) {
 	switch n.Role {
 	case RoleGateway:
-		n.HTTPAddress = allocateAddress()
+		n.HTTPAddress, n.WebRTCAddress = allocateAddress(), allocateAddress()
 	case RoleCore, RoleRelay:
 		n.MediaAddress = allocateAddress()
 	}

@@ -160,6 +160,8 @@ func (n *Node) validate(prefix string, firstUses map[string]string) error {
 		{"public_media_address", n.PublicMediaAddress, hasMedia, false, "public udp"},
 		{"http_address", n.HTTPAddress, hasHTTP, hasHTTP, "tcp"},
 		{"http_listen_address", n.HTTPListenAddress, hasHTTP, false, ""},
+		{"webrtc_address", n.WebRTCAddress, hasHTTP, n.WebRTCListenAddress.IsValid(), "public udp"},
+		{"webrtc_listen_address", n.WebRTCListenAddress, hasHTTP, false, ""},
 		{"debug_address", n.DebugAddress, true, false, ""},
 	} {
 		path := prefix + field.name

@@ -17,6 +17,8 @@ import (
 // Paths of the API.
 const (
 	JoinPath    = "/v1/join"
+	WHIPPath    = "/v1/whip"
+	WHEPPath    = "/v1/whep"
 	ClassesPath = "/v1/classes"
 	HealthPath  = "/v1/health"
 )
