@@ -100,23 +100,38 @@ func (c *Client) LeaveStage(ctx context.Context) error {
 	return c.submitCommand(ctx, class.RequestLeave, "")
 }
 
-// InviteStudent reserves a slot for user. Only the teacher may call it.
+// InviteStudent reserves a slot for user. Only the teacher or a moderator may call it.
 func (c *Client) InviteStudent(ctx context.Context, user UserID) error {
 	return c.submitCommand(ctx, class.RequestInvite, user)
 }
 
-// DemoteStudent frees the slot of user. Only the teacher may call it.
+// DemoteStudent frees the slot of user. Only the teacher or a moderator may call it.
 func (c *Client) DemoteStudent(ctx context.Context, user UserID) error {
 	return c.submitCommand(ctx, class.RequestDemote, user)
 }
 
-// LowerAllHands empties the hand queue. Only the teacher may call it.
+// RemoveStudent disconnects user, who can return after a minute.
+func (c *Client) RemoveStudent(ctx context.Context, user UserID) error {
+	return c.submitCommand(ctx, class.RequestRemove, user)
+}
+
+// BanStudent disconnects user, whom every node refuses until UnbanStudent.
+func (c *Client) BanStudent(ctx context.Context, user UserID) error {
+	return c.submitCommand(ctx, class.RequestBan, user)
+}
+
+// UnbanStudent ends a ban or a removal of user.
+func (c *Client) UnbanStudent(ctx context.Context, user UserID) error {
+	return c.submitCommand(ctx, class.RequestUnban, user)
+}
+
+// LowerAllHands empties the hand queue. Only the teacher or a moderator may call it.
 func (c *Client) LowerAllHands(ctx context.Context) error {
 	return c.submitCommand(ctx, class.RequestLowerAllHands, "")
 }
 
 // ListHands returns one page of the hand queue from offset, and the queue's length. Only the teacher
-// may call it.
+// or a moderator may call it.
 func (c *Client) ListHands(ctx context.Context, offset int) (hands []Hand, handCount int, err error) {
 	answer, err := c.submitRequest(ctx, class.Request{Kind: class.RequestListHands, Offset: uint32(offset)})
 	return answer.Hands, int(answer.HandCount), err

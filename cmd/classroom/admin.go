@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -15,7 +17,9 @@ import (
 
 const (
 	// gatewayTimeout exceeds the time for which a gateway waits for floor control.
-	gatewayTimeout     = 10 * time.Second
+	gatewayTimeout = 10 * time.Second
+	// dialTimeout moves on from a gateway whose machine is down.
+	dialTimeout        = 2 * time.Second
 	adminTokenLifetime = time.Hour
 )
 
@@ -59,19 +63,32 @@ type classCommand struct {
 	End    endClassCommand    `cmd:"" help:"End a class."`
 }
 
-// callGateway runs call with an admin token against each gateway in turn, until one gives an answer.
-func (c *classCommand) callGateway(call func(*join.Client) error) error {
-	cluster, err := config.Load(c.Config)
-	if err != nil {
-		return err
-	}
+func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*join.Client, error) {
 	token, err := signToken(cluster, auth.Claims{Role: auth.RoleAdmin, User: "cli", Expiry: time.Now().Add(adminTokenLifetime)})
+	if err != nil {
+		return nil, err
+	}
+	authority, err := cluster.LoadAuthorityPool()
+	transport := &http.Transport{
+		DialContext:     (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: auth.GetServerName(gateway.ID)},
+	}
+	return &join.Client{GatewayURL: gateway.GetURL(), AdminToken: token, HTTPClient: &http.Client{Timeout: gatewayTimeout, Transport: transport}}, err
+}
+
+// callGateway runs call with an admin token against each gateway in turn, until one gives an answer.
+func (c *configFlag) callGateway(call func(*join.Client) error) error {
+	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err
 	}
 	var failures []error
 	for _, gateway := range cluster.GetNodes(config.RoleGateway) {
-		err := call(&join.Client{GatewayURL: gateway.GetURL(), AdminToken: token, HTTPClient: &http.Client{Timeout: gatewayTimeout}})
+		api, err := newAdminClient(cluster, gateway)
+		if err != nil {
+			return err
+		}
+		err = call(api)
 		if refusal, isRefusal := errors.AsType[*join.Error](err); err == nil || isRefusal && refusal.Code != join.CodeUnavailable {
 			return err
 		}

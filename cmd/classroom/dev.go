@@ -17,6 +17,7 @@ import (
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/localcluster"
+	"zuhra.academy/classroom/internal/operator"
 )
 
 const (
@@ -39,6 +40,7 @@ type devLinks struct {
 	Class       string   `json:"class"`
 	Config      string   `json:"config"`
 	StudentURLs []string `json:"student_urls"`
+	OperatorURL string   `json:"operator_url"`
 	TeacherURL  string   `json:"teacher_url"`
 }
 
@@ -105,6 +107,7 @@ func (c *devCommand) printLinks(cluster *localcluster.Cluster, teacherToken stri
 		}
 		links.StudentURLs = append(links.StudentURLs, linkPrefix+token)
 	}
+	links.OperatorURL = links.GatewayURL + operator.Path + "#token=" + cluster.GetAdminClient().AdminToken
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(links)
 	}
@@ -115,6 +118,7 @@ func (c *devCommand) printLinks(cluster *localcluster.Cluster, teacherToken stri
 	if c.NoTeacher {
 		fmt.Printf("Teacher: %s\n\n", links.TeacherURL)
 	}
+	fmt.Printf("Operator: %s\n\n", links.OperatorURL)
 	fmt.Printf("More tokens: classroom token --config %s --class %s --user USER\n", links.Config, links.Class)
 	fmt.Printf("Logs: %s\n", filepath.Dir(cluster.GetLogPath(1)))
 	return nil

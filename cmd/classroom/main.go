@@ -16,14 +16,24 @@ import (
 )
 
 type commandLine struct {
-	LogLevel slog.Level `default:"info" help:"Lowest level to log: debug, info, warn or error."`
+	LogLevel  slog.Level       `default:"info" help:"Lowest level to log: debug, info, warn or error."`
+	LogFormat string           `default:"text" enum:"text,json" env:"CLASSROOM_LOG_FORMAT" help:"One of ${enum}."`
+	Version   kong.VersionFlag `help:"Print the version."`
 
-	Dev     devCommand     `cmd:"" help:"Run a cluster on loopback with a demo class."`
-	Init    initCommand    `cmd:"" help:"Create the cluster file, certificates and keys for a list of machines."`
-	Token   tokenCommand   `cmd:"" help:"Print a signed token."`
-	Class   classCommand   `cmd:"" help:"Create, list and end classes."`
-	Replica replicaCommand `cmd:"" help:"Inspect, recover, back up, restore and replace floor nodes."`
+	Dev      devCommand      `cmd:"" help:"Run a cluster on loopback with a demo class."`
+	Init     initCommand     `cmd:"" help:"Create the cluster file, certificates and keys for a list of machines."`
+	Add      addCommand      `cmd:"" help:"Add a machine's nodes to the cluster file."`
+	Export   exportCommand   `cmd:"" help:"Write the files that one machine needs, and print the names of its nodes."`
+	Key      keyCommand      `cmd:"" help:"Take one step of a key rotation."`
+	Status   statusCommand   `cmd:"" help:"Show every node, Raft group and class. Fails if there is a problem."`
+	Selftest selftestCommand `cmd:"" help:"Hold a short class through every gateway."`
+	Drain    drainCommand    `cmd:"" help:"Make a core or relay hand over its viewers and exit."`
+	Student  studentCommand  `cmd:"" help:"Look up, remove and ban students."`
+	Token    tokenCommand    `cmd:"" help:"Print a signed token."`
+	Class    classCommand    `cmd:"" help:"Create, list and end classes."`
+	Replica  replicaCommand  `cmd:"" help:"Inspect, recover, back up, restore and replace floor nodes."`
 
+	Node    nodeCommand `cmd:"" group:"Nodes:" help:"Run a node of any role."`
 	Gateway nodeCommand `cmd:"" group:"Nodes:" help:"Serve the web client and the HTTP API."`
 	Floor   nodeCommand `cmd:"" group:"Nodes:" help:"Run a replica of floor control."`
 	Core    nodeCommand `cmd:"" group:"Nodes:" help:"Forward the teacher and the stage."`
@@ -45,7 +55,11 @@ func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context, logger *slo
 	if err != nil {
 		return err
 	}
-	self, err := cluster.FindNode(config.Role(parsed.Selected().Name), c.Node)
+	role := config.Role(parsed.Selected().Name)
+	if role == "node" {
+		role = ""
+	}
+	self, err := cluster.FindNode(role, c.Node)
 	if err != nil {
 		return err
 	}
@@ -72,8 +86,12 @@ func main() {
 	ctx := watchStopSignals()
 	var arguments commandLine
 	parsed := kong.Parse(&arguments, kong.Name("classroom"), kong.Description("A live classroom platform."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: arguments.LogLevel}))
+		kong.Vars{"version": node.GetVersion()}, kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
+	options := &slog.HandlerOptions{Level: arguments.LogLevel}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, options))
+	if arguments.LogFormat == "json" {
+		logger = slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
 	parsed.FatalIfErrorf(parsed.Run(logger, arguments.LogLevel))
 }
 

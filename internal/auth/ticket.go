@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -83,6 +84,8 @@ type ticketKey struct {
 	id          byte
 	aead        cipher.AEAD
 	passwordKey []byte
+	// tokenKey signs the tokens that gateways issue.
+	tokenKey ed25519.PrivateKey
 }
 
 // NewTicketSealer returns a sealer for one or more keys of TicketKeySize bytes.
@@ -110,7 +113,7 @@ func deriveTicketKey(key []byte) (ticketKey, error) {
 	if len(key) != TicketKeySize {
 		return ticketKey{}, fmt.Errorf("ticket key has %d bytes, expected %d", len(key), TicketKeySize)
 	}
-	derived, err := hkdf.Key(sha256.New, key, nil, "classroom ticket", 32+32+1)
+	derived, err := hkdf.Key(sha256.New, key, nil, "classroom ticket", 32+32+1+ed25519.SeedSize)
 	if err != nil {
 		return ticketKey{}, err
 	}
@@ -119,7 +122,7 @@ func deriveTicketKey(key []byte) (ticketKey, error) {
 		return ticketKey{}, err
 	}
 	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return ticketKey{aead: aead, passwordKey: derived[32:64], id: derived[64]}, err
+	return ticketKey{aead: aead, passwordKey: derived[32:64], id: derived[64], tokenKey: ed25519.NewKeyFromSeed(derived[65:])}, err
 }
 
 // AdoptKeys replaces the keys of s with those of other.

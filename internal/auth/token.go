@@ -79,18 +79,26 @@ func (c *Claims) validate() error {
 
 // SignToken returns claims as a JWT signed with EdDSA.
 func SignToken(key ed25519.PrivateKey, claims Claims) (string, error) {
+	return signToken(key, "", claims)
+}
+
+func signToken(key ed25519.PrivateKey, keyID string, claims Claims) (string, error) {
 	if err := claims.validate(); err != nil {
 		return "", err
 	}
 	if claims.Expiry.IsZero() {
 		return "", errors.New(`claim "exp" is required`)
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwtClaims{
+	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwtClaims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: string(claims.User), ExpiresAt: jwt.NewNumericDate(claims.Expiry)},
 		Class:            claims.Class,
 		Role:             claims.Role,
 		Name:             claims.Name,
-	}).SignedString(key)
+	})
+	if keyID != "" {
+		token.Header["kid"] = keyID
+	}
+	return token.SignedString(key)
 }
 
 // TruncateName shortens name to at most class.MaxNameSize bytes, at a rune boundary.

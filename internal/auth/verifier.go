@@ -38,6 +38,9 @@ type Provider struct {
 // TokenVerifier checks tokens against configured public keys and a provider's key set. The zero value
 // accepts no token. Verify is safe for concurrent use, also with one goroutine that calls the setters.
 type TokenVerifier struct {
+	// Tickets, if set before the first Verify, makes the tokens of its SignToken valid too.
+	Tickets *TicketSealer
+
 	keys     atomic.Pointer[jwt.VerificationKeySet]
 	provider atomic.Pointer[providerKeys]
 }
@@ -88,7 +91,10 @@ func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logg
 
 // Verify checks the algorithm, signature, expiry and claims of token.
 func (v *TokenVerifier) Verify(ctx context.Context, token string, now time.Time) (Claims, error) {
-	claims, err := parseToken(token, now, func(*jwt.Token) (any, error) {
+	claims, err := parseToken(token, now, func(parsed *jwt.Token) (any, error) {
+		if parsed.Header["kid"] == gatewayKeyID && v.Tickets != nil {
+			return v.Tickets.getTokenKeys(parsed)
+		}
 		if keys := v.keys.Load(); keys != nil {
 			return *keys, nil
 		}

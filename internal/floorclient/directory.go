@@ -96,18 +96,12 @@ func (d *Directory) EndClass(now timeline.Instant, name string, done func(floor.
 }
 
 func (d *Directory) endInShard(now timeline.Instant, record floor.ClassRecord, done func(floor.ClassRecord, error)) {
-	d.lastToken++
-	command := floor.NewCommand(&link.Identity{Class: record.Route, Role: link.RoleNode}, &class.Request{Kind: class.RequestEnd})
-	command.Session = d.lastToken
-	d.startCall(now, &directoryCall{
-		tracker: d.trackers[record.Route.Shard], token: d.lastToken, proposal: &floor.Batch{Commands: []floor.Command{command}},
-		done: func(now timeline.Instant, _ *floor.DirectoryResult, err error) {
-			if err != nil {
-				done(record, err)
-				return
-			}
-			d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryEnd, Name: record.Name, Route: record.Route}, omitTime(done))
-		},
+	d.submitRequest(now, record.Route, class.Request{Kind: class.RequestEnd}, func(now timeline.Instant, err error) {
+		if err != nil {
+			done(record, err)
+			return
+		}
+		d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryEnd, Name: record.Name, Route: record.Route}, omitTime(done))
 	})
 }
 
@@ -179,7 +173,8 @@ func (d *Directory) HandleMessage(now timeline.Instant, from link.Address, messa
 		d.finishCall(now, &reply.Directory[i], nil)
 	}
 	for _, result := range reply.Results {
-		d.finishCall(now, &floor.DirectoryResult{Token: result.Key.Session}, nil)
+		isRefused := result.Answer != nil && result.Answer.Outcome == class.OutcomeRefused
+		d.finishCall(now, &floor.DirectoryResult{Token: result.Key.Session, IsConflict: isRefused}, nil)
 	}
 }
 

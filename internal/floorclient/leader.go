@@ -34,7 +34,9 @@ type leaderTracker struct {
 	searchAt    timeline.Instant
 	quorumUntil timeline.Instant
 	nextProbe   timeline.Instant
-	isActive    bool
+	// activeSince is when the probes started, and quorumAt the last report of a quorum.
+	activeSince, quorumAt timeline.Instant
+	isActive              bool
 }
 
 // handleReply reports whether the reply reveals a new leader, which lacks all unanswered proposals.
@@ -55,7 +57,7 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 	}
 	t.leader, t.term, t.searchAt, t.quorumUntil = from, reply.Term, now.Add(leaderTimeout), 0
 	if reply.HasQuorum {
-		t.quorumUntil = now.Add(quorumLifetime)
+		t.quorumUntil, t.quorumAt = now.Add(quorumLifetime), now
 	}
 	return isNewLeader
 }
@@ -63,6 +65,11 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 func (t *leaderTracker) isReplica(node link.NodeID) bool { return slices.Contains(t.replicas, node) }
 
 func (t *leaderTracker) hasQuorum(now timeline.Instant) bool { return now < t.quorumUntil }
+
+// hasLostQuorum reports whether probes have found no quorum for longer than an election takes.
+func (t *leaderTracker) hasLostQuorum(now timeline.Instant) bool {
+	return t.isActive && now.Sub(max(t.activeSince, t.quorumAt)) > time.Second
+}
 
 // requestProbe makes a probe due, for an owner that needs a reply before the next periodic one.
 func (t *leaderTracker) requestProbe(now timeline.Instant) {
@@ -74,6 +81,9 @@ func (t *leaderTracker) requestProbe(now timeline.Instant) {
 func (t *leaderTracker) setActive(now timeline.Instant, isActive bool) {
 	if isActive && !t.isActive && t.leader != 0 {
 		t.searchAt, t.nextProbe = now.Add(leaderTimeout), now.Add(probeInterval)
+	}
+	if isActive && !t.isActive {
+		t.activeSince = now
 	}
 	t.isActive = isActive
 }

@@ -65,6 +65,10 @@ func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, comman
 	}
 	if command.Request.Kind.IsPromotion() {
 		started.answerAt = now.Add(promotionTimeout)
+		if s.tracker.hasLostQuorum(now) {
+			// The author may already have waited for a core that died.
+			started.answerAt = now
+		}
 		if !s.tracker.hasQuorum(now) {
 			s.tracker.requestProbe(now)
 		}

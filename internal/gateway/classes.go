@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -35,6 +36,8 @@ type Directory interface {
 	CreateClass(ctx context.Context, name string, route link.ClassRoute) (join.Class, error)
 	ListClasses(ctx context.Context) ([]join.Class, error)
 	EndClass(ctx context.Context, name string) (found bool, err error)
+	// SubmitRequest commits a removal, a ban or its end in the class's shard.
+	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
 }
 
 // directorySnapshot is the result of the latest refresh. It is never modified.

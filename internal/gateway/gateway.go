@@ -6,11 +6,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/maphash"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
@@ -30,6 +33,7 @@ type Config struct {
 	Tokens    *auth.TokenVerifier
 	Tickets   *auth.TicketSealer
 	Directory Directory
+	QueryNode QueryNode
 	// Web serves every path outside the API.
 	Web http.Handler
 }
@@ -48,11 +52,13 @@ type Gateway struct {
 	mux       *http.ServeMux
 	startedAt time.Time
 	// creation admits one CreateClass at a time, so that each placement accounts for the previous one.
-	creation chan struct{}
+	creation    chan struct{}
+	statusCalls singleflight.Group
 
 	mutex           sync.Mutex
 	balancer        *placement.Balancer
 	lastSessionTick int64
+	joinLimiter     joinLimiter
 
 	joins, refusedRequests atomic.Uint64
 }
@@ -66,6 +72,7 @@ func New(gatewayConfig Config) *Gateway {
 		balancer:  placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
 		creation:  make(chan struct{}, 1),
 	}
+	g.joinLimiter.seed = maphash.MakeSeed()
 	g.SetCluster(gatewayConfig.Cluster)
 	g.mux = g.newMux()
 	return g
@@ -84,7 +91,8 @@ func (g *Gateway) SetCluster(cluster *config.Cluster) {
 	next := &layout{cluster: cluster, topology: cluster.GetTopology(), endpoints: make(map[link.NodeID]join.Endpoint)}
 	for _, node := range cluster.Nodes {
 		if node.MediaAddress.IsValid() {
-			next.endpoints[node.ID] = join.Endpoint{Node: node.ID, Region: node.Region, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint}
+			address := node.GetPublicMediaAddress()
+			next.endpoints[node.ID] = join.Endpoint{Node: node.ID, Region: node.Region, Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
 		}
 		if !slices.Contains(next.regions, node.Region) {
 			next.regions = append(next.regions, node.Region)
@@ -132,13 +140,27 @@ func (g *Gateway) readClock() timeline.Instant {
 }
 
 func (g *Gateway) joinClass(ctx context.Context, request join.Request) (*join.Reply, error) {
-	claims, err := g.verifyToken(ctx, request.Token)
+	claims, err := g.AuthorizeToken(ctx, request.Token)
 	if err != nil {
 		return nil, err
 	}
-	if claims.Role.GetLinkRole() == 0 {
-		return nil, newError(http.StatusForbidden, join.CodeForbidden, "a token with role %s cannot join a class", claims.Role)
+	return g.AdmitPerson(ctx, claims, request)
+}
+
+// AuthorizeToken returns the claims of a token that may join a class, and counts one join of its person.
+func (g *Gateway) AuthorizeToken(ctx context.Context, token string) (auth.Claims, error) {
+	claims, err := g.verifyToken(ctx, token)
+	if err != nil {
+		return claims, err
 	}
+	if claims.Role.GetLinkRole() == 0 {
+		return claims, newError(http.StatusForbidden, join.CodeForbidden, "a token with role %s cannot join a class", claims.Role)
+	}
+	return claims, g.limitJoins(&claims)
+}
+
+// AdmitPerson answers a join request of the person that claims names. It ignores request.Token.
+func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request join.Request) (*join.Reply, error) {
 	if request.Fingerprint == (auth.Fingerprint{}) {
 		return nil, newError(http.StatusBadRequest, join.CodeInvalidRequest, `field "fingerprint" is required`)
 	}

@@ -70,6 +70,12 @@ func (d *fakeDirectory) EndClass(_ context.Context, name string) (bool, error) {
 	return found, d.err
 }
 
+func (d *fakeDirectory) SubmitRequest(context.Context, link.ClassRoute, class.Request) error {
+	d.Lock()
+	defer d.Unlock()
+	return d.err
+}
+
 // fixture is a gateway in region north, with the class "physics".
 type fixture struct {
 	*Gateway
@@ -87,7 +93,7 @@ func newFixture(t testing.TB) *fixture {
 	}
 	secrets := requireValue(cluster.LoadSecrets(cluster.GetNode(1)))
 	f := &fixture{directory: &fakeDirectory{classes: make(map[string]join.Class)}, signingKey: requireValue(cluster.LoadTokenSigningKey())}
-	tokens := &auth.TokenVerifier{}
+	tokens := &auth.TokenVerifier{Tickets: secrets.Tickets}
 	tokens.SetKeys(secrets.TokenKeys...)
 	f.Gateway = New(Config{Cluster: cluster, Self: cluster.GetNode(1), Tokens: tokens, Tickets: secrets.Tickets, Directory: f.directory, Web: http.NotFoundHandler()})
 	go f.Run(t.Context())

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	_ "embed"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,11 +12,16 @@ import (
 	"strings"
 
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/operator"
 )
 
 // maxBodySize is many times the size of a join request with a long token.
 const maxBodySize = 16 << 10
+
+//go:embed openapi.yaml
+var openAPIDescription []byte
 
 // apiHandler returns the value to send as JSON, or an error, usually a *join.Error.
 type apiHandler func(ctx context.Context, request *http.Request) (any, error)
@@ -25,10 +31,34 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	g.mux.ServeHTTP(w, request)
 }
 
+// MountHandler passes the requests for path, and for the paths below it, to handler.
+func (g *Gateway) MountHandler(path string, handler http.Handler) {
+	g.mux.Handle(path, handler)
+	g.mux.Handle(path+"/", handler)
+}
+
 func (g *Gateway) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("/", g.config.Web)
-	for pattern, handler := range map[string]apiHandler{
+	mux.Handle("GET "+operator.Path, operator.NewHandler())
+	mux.HandleFunc("GET "+join.OpenAPIPath, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/yaml")
+		// Writing fails only if the client has gone.
+		_, _ = w.Write(openAPIDescription)
+	})
+	mux.Handle("/v1/", g.encodeReply(func(_ context.Context, request *http.Request) (any, error) {
+		return nil, newError(http.StatusNotFound, join.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
+	}))
+	for pattern, handler := range g.getOperations() {
+		mux.Handle(pattern, g.encodeReply(handler))
+	}
+	return mux
+}
+
+// getOperations returns the JSON operations by their pattern. openapi.yaml describes each.
+func (g *Gateway) getOperations() map[string]apiHandler {
+	const personPath = join.ClassesPath + "/{name}/people/{user}"
+	return map[string]apiHandler{
 		"POST " + join.JoinPath:    decodeBody(g.joinClass),
 		"POST " + join.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
 		"GET " + join.ClassesPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) {
@@ -38,13 +68,16 @@ func (g *Gateway) newMux() *http.ServeMux {
 			return struct{}{}, g.endClass(ctx, request.PathValue("name"))
 		}),
 		"GET " + join.HealthPath: func(context.Context, *http.Request) (any, error) { return g.getHealth(), nil },
-		"/v1/": func(_ context.Context, request *http.Request) (any, error) {
-			return nil, newError(http.StatusNotFound, join.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
-		},
-	} {
-		mux.Handle(pattern, g.encodeReply(handler))
+		"GET " + join.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
+		"POST " + join.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
+			return struct{}{}, g.drainNode(ctx, request.PathValue("name"))
+		}),
+		"POST " + join.TokensPath:       g.requireAdmin(decodeBody(g.issueToken)),
+		"GET " + personPath:             g.requireAdmin(g.findPerson),
+		"DELETE " + personPath:          g.requireAdmin(g.newExclusionHandler(class.RequestRemove)),
+		"PUT " + personPath + "/ban":    g.requireAdmin(g.newExclusionHandler(class.RequestBan)),
+		"DELETE " + personPath + "/ban": g.requireAdmin(g.newExclusionHandler(class.RequestUnban)),
 	}
-	return mux
 }
 
 func (g *Gateway) getHealth() join.Health {

@@ -21,7 +21,7 @@ type Client struct {
 	GatewayURL string
 	// HTTPClient defaults to http.DefaultClient.
 	HTTPClient *http.Client
-	// AdminToken authorizes CreateClass, ListClasses and EndClass.
+	// AdminToken authorizes every method but Join and GetHealth.
 	AdminToken string
 }
 

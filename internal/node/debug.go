@@ -33,8 +33,11 @@ func (p *process) newDebugHandler(started role) http.Handler {
 	)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
-		if !started.isReady() {
+		if p.queries.isDraining.Load() {
+			http.Error(w, "the node is draining", http.StatusServiceUnavailable)
+		} else if !started.isReady() {
 			http.Error(w, "floor control has no reachable leader", http.StatusServiceUnavailable)
 		}
 	})

@@ -40,6 +40,7 @@ func (p *process) waitUntilDrained(ctx context.Context) {
 	if p.startDrain == nil {
 		return
 	}
+	p.queries.isDraining.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
 	defer cancel()
 	for startedAt, pollCount := time.Now(), 0; ; pollCount++ {

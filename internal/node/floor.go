@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/replica"
+	"zuhra.academy/classroom/internal/status"
 )
 
 // floorStats also counts the Raft groups of one floor node.
@@ -39,6 +40,14 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 	})
 	return role{
 		floorCommands: newFloorCommandHandler(server, authorization, p.logger),
+		inspect: func(_ context.Context, _ status.Query, report *status.Report) error {
+			for _, group := range server.GetStatus() {
+				report.Replicas = append(report.Replicas, status.Replica{
+					Group: uint8(group.Group), Leader: group.Leader, Term: group.Term, IsServing: group.State == replica.StateServing, State: group.DescribeState(),
+				})
+			}
+			return nil
+		},
 		isReady: func() bool {
 			groups := server.GetStatus()
 			return !slices.ContainsFunc(groups, func(group replica.GroupStatus) bool { return group.Leader == 0 || group.State != replica.StateServing })

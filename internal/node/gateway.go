@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/gateway"
@@ -26,6 +27,7 @@ const (
 const directoryQueueLength = 256
 
 func (p *process) startGateway(ctx context.Context) (role, error) {
+	p.tokens.Tickets = p.secrets.Tickets
 	p.tokens.SetKeys(p.secrets.TokenKeys...)
 	if err := p.tokens.SetProvider(ctx, p.getCluster().Tokens, p.logger); err != nil {
 		return role{}, err
@@ -40,8 +42,13 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Tokens:    &p.tokens,
 		Tickets:   p.secrets.Tickets,
 		Directory: directory,
+		QueryNode: p.queryNode,
 		Web:       web.NewHandler(),
 	})
+	getBridgeStats, err := p.startBridge(ctx, server)
+	if err != nil {
+		return role{}, err
+	}
 	p.handleReload = server.SetCluster
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
 		if port == directoryPort {
@@ -63,7 +70,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	return role{
 		isReady: server.IsReady,
 		getStats: func(context.Context) (map[string]any, error) {
-			return map[string]any{"gateway": server.GetStats()}, nil
+			return map[string]any{"gateway": server.GetStats(), "bridge": getBridgeStats()}, nil
 		},
 		getStatus: func(context.Context) (any, error) { return flattenStats(server.GetStats()), nil },
 	}, p.startHTTPServer(ctx, "HTTP", p.self.GetHTTPListenAddress(), p.getHTTPSConfig(), server)
@@ -148,4 +155,14 @@ func (d *directoryDriver) EndClass(ctx context.Context, name string) (found bool
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func (d *directoryDriver) SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error {
+	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(struct{}, error)) {
+		d.client.SubmitRequest(now, route, request, func(err error) { done(struct{}{}, err) })
+	})
+	if errors.Is(err, floorclient.ErrRefused) {
+		return gateway.ErrRefused
+	}
+	return err
 }

@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/mesh"
+	"zuhra.academy/classroom/internal/status"
 )
 
 const (
@@ -48,6 +49,7 @@ type process struct {
 	handleReload    func(*config.Cluster)
 	reloadCount     atomic.Uint64
 	hasFailedReload atomic.Bool
+	queries         queryService
 }
 
 // role is a started role as the debug server sees it. Its functions are safe for concurrent use.
@@ -57,6 +59,9 @@ type role struct {
 	getStats func(ctx context.Context) (map[string]any, error)
 	// getStatus returns the role's part of the reply to GET /status.
 	getStatus func(ctx context.Context) (any, error)
+	// inspect adds the role's part of the answer to a query, and getSentBytes counts media. Both are optional.
+	inspect      func(ctx context.Context, query status.Query, report *status.Report) error
+	getSentBytes func(ctx context.Context) uint64
 	// floorCommands is nil except on a floor node.
 	floorCommands http.Handler
 }
@@ -82,6 +87,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger
 		return err
 	}
 	defer p.mesh.Close()
+	p.registerQueryPorts()
 
 	// The tasks outlive the request to stop by the drain.
 	stop := ctx
@@ -93,9 +99,12 @@ func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger
 		return errors.Join(err, p.tasks.Wait())
 	}
 	p.startTask(ctx, func(ctx context.Context) error { return p.applyReloads(ctx, reloads) })
-	p.logger.Info("node started", "id", self.ID, "role", self.Role, "region", self.Region)
+	p.logger.Info("node started", "id", self.ID, "role", self.Role, "region", self.Region, "version", GetVersion())
 	select {
 	case <-ctx.Done():
+	case <-p.queries.drainRequested:
+		p.waitUntilDrained(ctx)
+		cancel()
 	case <-stop.Done():
 		if !errors.Is(context.Cause(stop), ErrSkipDrain) {
 			p.waitUntilDrained(ctx)
@@ -125,6 +134,7 @@ func (p *process) startRole(ctx context.Context) error {
 			p.mesh.Connect(floor.ID)
 		}
 	}
+	p.startTask(ctx, func(ctx context.Context) error { return p.answerQueries(ctx, started) })
 	if !p.self.DebugAddress.IsValid() {
 		return nil
 	}

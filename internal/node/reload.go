@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"hash/crc32"
 	"net/netip"
 	"reflect"
 	"time"
@@ -19,6 +20,8 @@ type settings struct {
 	cluster  *config.Cluster
 	topology *placement.Topology
 	nodes    map[link.NodeID]*config.Node
+	// digest covers what all copies of the cluster file share about the nodes.
+	digest string
 	// publicCertificate is nil unless the node is a gateway with one.
 	publicCertificate *tls.Certificate
 }
@@ -34,9 +37,13 @@ type configStats struct {
 
 func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
 	s := &settings{cluster: cluster, topology: cluster.GetTopology(), nodes: make(map[link.NodeID]*config.Node), publicCertificate: secrets.PublicCertificate}
+	digest := crc32.NewIEEE()
 	for index := range cluster.Nodes {
-		s.nodes[cluster.Nodes[index].ID] = &cluster.Nodes[index]
+		node := &cluster.Nodes[index]
+		s.nodes[node.ID] = node
+		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint)
 	}
+	s.digest = fmt.Sprintf("%08x", digest.Sum32())
 	return s
 }
 

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/node"
+	"zuhra.academy/classroom/internal/status"
+)
+
+// drainPollInterval paces the status requests of a command that waits for a drain.
+const drainPollInterval = 300 * time.Millisecond
+
+type statusCommand struct {
+	configFlag
+	JSON bool `name:"json" help:"Print the API's reply."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	var cluster join.ClusterStatus
+	err := c.callGateway(func(api *join.Client) (err error) {
+		cluster, err = api.GetStatus(ctx)
+		return err
+	})
+	if err == nil && c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(cluster)
+	} else if err == nil {
+		err = printStatus(&cluster)
+	}
+	if err == nil && len(cluster.Problems) > 0 {
+		return fmt.Errorf("the cluster has problems:\n%s", strings.Join(cluster.Problems, "\n"))
+	}
+	return err
+}
+
+func formatShare(count, total int) string {
+	if total == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f%%", float64(1000*count/total)/10)
+}
+
+func printStatus(cluster *join.ClusterStatus) error {
+	names := map[link.NodeID]string{0: "no quorum"}
+	rows := []string{"NODE\tREGION\tMACHINE\tSTATE\tUPTIME\tCPU CORES\tMBIT/S\tVIEWERS\tON TIME"}
+	for _, n := range cluster.Nodes {
+		names[n.ID] = n.Name
+		row := fmt.Sprintf("%s\t%s\t%s\t", n.Name, n.Region, n.Machine)
+		if n.Report == nil {
+			rows = append(rows, row+"no answer\t-\t-\t-\t-\t-")
+			continue
+		}
+		state := "ready"
+		if n.Report.IsDraining {
+			state = "draining"
+		} else if !n.Report.IsReady {
+			state = "not ready"
+		}
+		var audience status.Audience
+		for _, branch := range n.Report.Branches {
+			audience.Add(branch.Audience)
+		}
+		rows = append(rows, row+fmt.Sprintf("%s\t%s\t%.2f\t%.1f\t%d\t%s", state, time.Duration(n.Report.UptimeSeconds)*time.Second,
+			n.Report.CPUCores, n.Report.SentMbps, audience.ViewerCount, formatShare(audience.OnTimeCount, audience.ViewerCount)))
+	}
+	rows = append(rows, "", "GROUP\tLEADER\tSERVING")
+	for _, group := range cluster.Groups {
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%d of %d", group.Name, names[group.Leader], group.ServingCount, len(group.Replicas)))
+	}
+	if len(cluster.Classes) > 0 {
+		rows = append(rows, "", "CLASS\tHAS TEACHER\tVIEWERS\tON TIME\tVIDEO NONE/LOW/MEDIUM/HIGH")
+	}
+	for _, c := range cluster.Classes {
+		rows = append(rows, fmt.Sprintf("%s\t%t\t%d\t%s\t%v", c.Name, c.HasTeacher, c.ViewerCount, formatShare(c.OnTimeCount, c.ViewerCount), c.LayerCounts))
+	}
+	return printTable(rows)
+}
+
+type drainCommand struct {
+	configFlag
+	Node string `arg:"" help:"Name of a core or relay."`
+}
+
+func (c *drainCommand) Run(ctx context.Context) error {
+	var gateway *join.Client
+	if err := c.callGateway(func(api *join.Client) error {
+		gateway = api
+		return api.DrainNode(ctx, c.Node)
+	}); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(2 * node.DrainTimeout); time.Now().Before(deadline); time.Sleep(drainPollInterval) {
+		cluster, err := gateway.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(cluster.Nodes, func(n join.NodeStatus) bool { return n.Name == c.Node && n.Report != nil }) {
+			fmt.Printf("%s has drained and stopped.\n", c.Node)
+			return nil
+		}
+	}
+	return fmt.Errorf("%s still answers after %s; its supervisor may have restarted it", c.Node, 2*node.DrainTimeout)
+}
+
+type studentCommand struct {
+	configFlag
+	Show   showStudentCommand   `cmd:"" help:"Look up a person's connections, and the likeliest cause of a silence."`
+	Remove removeStudentCommand `cmd:"" help:"Disconnect a student, who can return after a minute."`
+	Ban    banStudentCommand    `cmd:"" help:"Keep a student out of a class."`
+	Unban  unbanStudentCommand  `cmd:"" help:"End a ban or a removal."`
+}
+
+type studentArguments struct {
+	Class string       `arg:"" help:"Name of the class."`
+	User  class.UserID `arg:"" help:"The person's unique ID."`
+}
+
+type (
+	showStudentCommand   struct{ studentArguments }
+	removeStudentCommand struct{ studentArguments }
+	banStudentCommand    struct{ studentArguments }
+	unbanStudentCommand  struct{ studentArguments }
+)
+
+func (c *showStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
+	return parent.callGateway(func(api *join.Client) error {
+		person, err := api.FindPerson(ctx, c.Class, c.User)
+		if err != nil {
+			return err
+		}
+		rows := []string{person.Diagnosis}
+		if len(person.Connections) > 0 {
+			rows = append(rows, "", "NODE\tSTATE\tDELAY\tROUND TRIP\tLOSS\tKBIT/S\tLAYER\tLAST PACKET")
+		}
+		for _, c := range person.Connections {
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%d ms\t%d ms\t%d%%\t%d\t%d\t%d ms ago", c.Node, c.State, c.DelayMs, c.RoundTripMs, c.LossPercent, c.CapacityKbps, c.Layer, c.SilenceMs))
+		}
+		return printTable(rows)
+	})
+}
+
+func (c *removeStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
+	return parent.callGateway(func(api *join.Client) error { return api.RemoveStudent(ctx, c.Class, c.User) })
+}
+
+func (c *banStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
+	return parent.callGateway(func(api *join.Client) error { return api.BanStudent(ctx, c.Class, c.User) })
+}
+
+func (c *unbanStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
+	return parent.callGateway(func(api *join.Client) error { return api.UnbanStudent(ctx, c.Class, c.User) })
+}

@@ -1,0 +1,16 @@
+package core
+
+import (
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/status"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Inspect describes the classes and connections that query selects.
+func (c *Core) Inspect(now timeline.Instant, query status.Query) status.Report {
+	classes := make([]fanout.InspectedClass, len(c.classes))
+	for index, served := range c.classes {
+		classes[index] = fanout.InspectedClass{ID: served.route.ID, Channel: served.channel, Upstream: served.upstream}
+	}
+	return c.server.Inspect(now, c.config.Self, query, classes)
+}

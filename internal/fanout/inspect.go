@@ -1,0 +1,118 @@
+package fanout
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/presence"
+	"zuhra.academy/classroom/internal/status"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// InspectedClass is one class of a Server's owner.
+type InspectedClass struct {
+	ID       class.ID
+	Channel  *Channel
+	Upstream *stream.Upstream
+}
+
+// Inspect describes the classes that query selects on the node self. It visits every subscriber once.
+func (s *Server) Inspect(now timeline.Instant, self link.NodeID, query status.Query, classes []InspectedClass) status.Report {
+	var report status.Report
+	indexes := make(map[*Channel]int)
+	for _, inspected := range classes {
+		if query.Class != 0 && query.Class != inspected.ID {
+			continue
+		}
+		indexes[inspected.Channel] = len(report.Branches)
+		report.Branches = append(report.Branches, inspected.describeBranch(now, self))
+		if exclusion, isListed := inspected.Channel.roster.exclusions[query.User]; isListed && exclusion.IsBan {
+			report.Exclusion = "banned"
+		} else if isListed && exclusion.IsActive(inspected.Upstream.Clock.GetClassTime(now)) {
+			report.Exclusion = "removed"
+		}
+	}
+	// Sums do not depend on the order of the map.
+	for _, subscriber := range s.subscribers {
+		if index, isSelected := indexes[subscriber.channel]; isSelected && subscriber.Identity.Role != link.RoleNode {
+			subscriber.addToBranch(&report.Branches[index])
+		}
+	}
+	for _, role := range []link.Role{link.RoleStudent, link.RoleTeacher, link.RoleModerator} {
+		for _, subscriber := range s.people[presence.Person{Class: query.Class, Role: role, User: query.User}] {
+			report.Connections = append(report.Connections, subscriber.describeConnection(now))
+		}
+	}
+	return report
+}
+
+func (c *InspectedClass) describeBranch(now timeline.Instant, self link.NodeID) status.Branch {
+	branch := status.Branch{Class: c.ID, Parents: []link.NodeID{}, HeartbeatAgeMs: -1, TeacherAudioAgeMs: -1}
+	for _, source := range c.Upstream.GetSources() {
+		if !source.IsDelivering(now, stream.SilenceTimeout) {
+			continue
+		}
+		if age := source.GetHeartbeatAge(now).Milliseconds(); branch.HeartbeatAgeMs < 0 || age < branch.HeartbeatAgeMs {
+			branch.HeartbeatAgeMs = age
+		}
+		if node := source.GetTarget().Node; node != self && source.GetDemand().Video != 0 {
+			branch.Parents = slices.Insert(branch.Parents, 0, node)
+		} else if node != self {
+			branch.Parents = append(branch.Parents, node)
+		}
+	}
+	if c.Channel.ingest != nil {
+		// A core makes its own heartbeats.
+		branch.HeartbeatAgeMs = 0
+	}
+	audio := &c.Channel.audio
+	for index := audio.End(); index != audio.Start() && branch.TeacherAudioAgeMs < 0; index-- {
+		if frame := audio.At(index - 1); frame.slot == class.TeacherSlot {
+			branch.TeacherAudioAgeMs = now.Sub(frame.arrivedAt).Milliseconds()
+		}
+	}
+	return branch
+}
+
+func (s *Subscriber) addToBranch(branch *status.Branch) {
+	switch {
+	case s.Identity.Role == link.RoleTeacher:
+		branch.HasTeacher = branch.HasTeacher || s.Feed.IsActive()
+	case s.audience.ViewerCount > 0 && s.Feed.IsActive():
+		branch.ViewerCount++
+		branch.OnTimeCount += int(s.audience.OnTimeCount)
+		branch.LayerCounts[s.getTeacherLayer()+1]++
+	default:
+		branch.StandbyCount++
+	}
+}
+
+// getTeacherLayer returns the highest layer of the teacher's video that is sent, or -1.
+func (s *Subscriber) getTeacherLayer() int {
+	layer := wire.LayerCount - 1
+	for layer >= 0 && s.Feed.sending&s.Feed.allowed&wire.GetVideoBit(class.TeacherSlot, layer) == 0 {
+		layer--
+	}
+	return layer
+}
+
+func (s *Subscriber) describeConnection(now timeline.Instant) status.Connection {
+	path := &s.Session.Path
+	connection := status.Connection{
+		Session: s.Identity.Session, State: status.StateStandby, IsOnStagePath: s.channel.ingest != nil,
+		IsTeacher: s.Identity.Role == link.RoleTeacher,
+		SilenceMs: s.Session.GetSilence(now).Milliseconds(), RoundTripMs: path.GetRoundTripTime().Milliseconds(),
+		LossPercent: int(100 * path.Loss.GetRate()), Layer: s.getTeacherLayer(),
+	}
+	if s.isDismissed {
+		connection.State = status.StateDismissed
+	} else if s.Feed.IsActive() {
+		connection.State, connection.IsOnTime = status.StateActive, s.audience.OnTimeCount > 0
+		connection.DelayMs, connection.CapacityKbps = s.Subscription.Delay.Milliseconds(), int(path.GetCapacity()/congestion.Kbps)
+	}
+	return connection
+}

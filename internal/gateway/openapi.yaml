@@ -1,0 +1,275 @@
+openapi: 3.0.3
+info:
+  title: Classroom gateway
+  version: "1"
+  description: >-
+    Every gateway serves this API. Bodies are JSON of at most 16 KiB, and unknown fields are refused.
+    Repeating a request after a 503 is safe.
+security:
+  - admin: []
+paths:
+  /v1/join:
+    post:
+      operationId: joinClass
+      summary: Exchange a person's token for a ticket and a list of nodes
+      security: []
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/JoinRequest"}}}}
+      responses:
+        "200": {description: Admitted, content: {application/json: {schema: {$ref: "#/components/schemas/JoinReply"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Read this gateway's own state
+      security: []
+      responses:
+        "200": {description: The gateway runs, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+  /v1/tokens:
+    post:
+      operationId: issueToken
+      summary: Issue a token for a role in a class
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
+      responses:
+        "200": {description: Issued, content: {application/json: {schema: {$ref: "#/components/schemas/TokenReply"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes:
+    post:
+      operationId: createClass
+      summary: Create a class, or return the running one with that name
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CreateClassRequest"}}}}
+      responses:
+        "200": {description: Running, content: {application/json: {schema: {$ref: "#/components/schemas/Class"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listClasses
+      summary: List the running classes by name
+      responses:
+        "200": {description: The list, content: {application/json: {schema: {$ref: "#/components/schemas/ClassList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    delete:
+      operationId: endClass
+      summary: End a class
+      responses: &done
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/people/{user}:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/User"]
+    get:
+      operationId: findPerson
+      summary: Look up a person's connections on every core and relay
+      responses:
+        "200": {description: The result, content: {application/json: {schema: {$ref: "#/components/schemas/PersonStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeStudent
+      summary: Disconnect a student, who can return after a minute
+      responses: *done
+  /v1/classes/{name}/people/{user}/ban:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/User"]
+    put:
+      operationId: banStudent
+      summary: Keep a student out of the class
+      responses: *done
+    delete:
+      operationId: unbanStudent
+      summary: End a ban or a removal
+      responses: *done
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Ask every node for its report, waiting at most 2 s
+      responses:
+        "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/drain:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: drainNode
+      summary: Make a core or relay hand over its children and exit, without waiting for that
+      responses: *done
+components:
+  securitySchemes:
+    admin: {type: http, scheme: bearer, bearerFormat: JWT, description: A token with role admin}
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {type: string}}
+    User: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/User"}}
+  responses:
+    Done: {description: Done, content: {application/json: {schema: {type: object}}}}
+    Error: {description: Refused, content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+  schemas:
+    User: {type: string, minLength: 1, maxLength: 48, description: "The academy's ID of a person, in at most 48 bytes"}
+    Role: {type: string, enum: [student, teacher, moderator]}
+    Session: {type: string, pattern: "^[0-9]+$", description: Larger for a later join}
+    Fingerprint: {type: string, description: "SHA-256 digest of a certificate, in hexadecimal as in SDP"}
+    NodeIDs: {type: array, items: {type: integer}}
+    LayerCounts: {type: array, items: {type: integer}, description: "Viewers without the teacher's video, then those of each layer from the lowest"}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, enum: [invalid_request, invalid_token, forbidden, not_found, refused, too_large, rate_limited, unavailable, internal]}
+        message: {type: string}
+    JoinRequest:
+      type: object
+      required: [token, fingerprint]
+      properties:
+        token: {type: string}
+        fingerprint: {$ref: "#/components/schemas/Fingerprint"}
+        region: {type: string, description: Defaults to the gateway's}
+    JoinReply:
+      type: object
+      properties:
+        class: {$ref: "#/components/schemas/Class"}
+        identity: {$ref: "#/components/schemas/Identity"}
+        ticket: {type: string, description: The ICE username fragment of every node}
+        ice_password: {type: string}
+        relays: {type: array, items: {$ref: "#/components/schemas/Endpoint"}, description: "The active relay, the standby, then candidates"}
+        cores: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+    Identity:
+      type: object
+      properties:
+        role: {$ref: "#/components/schemas/Role"}
+        user: {$ref: "#/components/schemas/User"}
+        name: {type: string}
+        session: {$ref: "#/components/schemas/Session"}
+    Endpoint:
+      type: object
+      properties:
+        node: {type: integer}
+        region: {type: string}
+        address: {type: string, example: "[2001:db8::1]:7010"}
+        tcp_address: {type: string, description: Accepts ICE-TCP}
+        fingerprint: {$ref: "#/components/schemas/Fingerprint"}
+    Health:
+      type: object
+      properties:
+        node: {type: string}
+        region: {type: string}
+        directory_reachable: {type: boolean}
+        relay_count: {type: integer}
+        live_relay_count: {type: integer}
+    TokenRequest:
+      type: object
+      required: [class, role, user]
+      properties:
+        class: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        user: {$ref: "#/components/schemas/User"}
+        name: {type: string, description: Cut to 60 bytes}
+        lifetime_seconds: {type: integer, minimum: 1, maximum: 604800, default: 43200}
+    TokenReply:
+      type: object
+      properties:
+        token: {type: string}
+    CreateClassRequest:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string, maxLength: 128, description: "Letters, digits, spaces and ._:-"}
+        region: {type: string, description: "The teacher's region, which gets the primary core"}
+    Class:
+      type: object
+      properties: &class
+        name: {type: string}
+        id: {type: integer}
+        shard: {type: integer}
+        cores: {$ref: "#/components/schemas/NodeIDs"}
+        start_unix_seconds: {type: integer}
+    ClassList:
+      type: object
+      properties:
+        classes: {type: array, items: {$ref: "#/components/schemas/Class"}}
+    ClusterStatus:
+      type: object
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
+        classes: {type: array, items: {$ref: "#/components/schemas/ClassStatus"}}
+        problems: {type: array, items: {type: string}, description: Empty for a healthy cluster}
+    ClassStatus:
+      type: object
+      properties:
+        <<: *class
+        viewer_count: {type: integer}
+        on_time_count: {type: integer}
+        layer_counts: {$ref: "#/components/schemas/LayerCounts"}
+        has_teacher: {type: boolean}
+    GroupStatus:
+      type: object
+      properties:
+        name: {type: string}
+        leader: {type: integer, description: 0 without a quorum}
+        replicas: {$ref: "#/components/schemas/NodeIDs"}
+        serving_count: {type: integer}
+    NodeStatus:
+      type: object
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        role: {type: string, enum: [gateway, floor, core, relay]}
+        region: {type: string}
+        machine: {type: string}
+        worker_count: {type: integer}
+        report: {$ref: "#/components/schemas/Report"}
+    Report:
+      type: object
+      nullable: true
+      description: Null for a node that did not answer
+      properties:
+        version: {type: string}
+        is_ready: {type: boolean}
+        is_draining: {type: boolean}
+        uptime_seconds: {type: integer}
+        cpu_cores: {type: number}
+        sent_mbps: {type: number}
+        has_failed_reload: {type: boolean}
+        configuration: {type: string, description: A digest of the list of nodes}
+        ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}
+        branches: {type: array, items: {$ref: "#/components/schemas/Branch"}}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        connections: {type: array, items: {$ref: "#/components/schemas/Connection"}}
+        exclusion: {type: string, enum: [banned, removed]}
+    Branch:
+      type: object
+      description: One node's part of a class's tree. An age of -1 means never
+      properties:
+        class: {type: integer}
+        viewer_count: {type: integer}
+        on_time_count: {type: integer}
+        layer_counts: {$ref: "#/components/schemas/LayerCounts"}
+        standby_count: {type: integer}
+        parents: {$ref: "#/components/schemas/NodeIDs"}
+        has_teacher: {type: boolean}
+        heartbeat_age_ms: {type: integer}
+        teacher_audio_age_ms: {type: integer}
+    Replica:
+      type: object
+      properties:
+        group: {type: integer, description: "A shard, or 255 for the directory"}
+        leader: {type: integer}
+        term: {type: integer}
+        is_serving: {type: boolean}
+        state: {type: string}
+    PersonStatus:
+      type: object
+      properties:
+        diagnosis: {type: string}
+        connections: {type: array, items: {$ref: "#/components/schemas/Connection"}}
+        silent_nodes: {type: array, items: {type: string}}
+    Connection:
+      type: object
+      properties:
+        node: {type: string}
+        session: {$ref: "#/components/schemas/Session"}
+        state: {type: string, enum: [active, standby, dismissed]}
+        is_on_stage_path: {type: boolean}
+        is_on_time: {type: boolean}
+        is_teacher: {type: boolean}
+        silence_ms: {type: integer}
+        delay_ms: {type: integer}
+        round_trip_ms: {type: integer}
+        loss_percent: {type: integer}
+        capacity_kbps: {type: integer}
+        layer: {type: integer, description: "The layer of the teacher's video, or -1"}

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"net/http"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/status"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	defaultTokenLifetime = 12 * time.Hour
+	maxTokenLifetime     = 7 * 24 * time.Hour
+
+	// A person may join once a second, after a burst of 20. Each join counts as load on a relay.
+	joinCost  = time.Second
+	joinBurst = 20 * joinCost
+	// joinBucketCount keeps the buckets' memory fixed. People whose hashes collide share one.
+	joinBucketCount = 1 << 16
+
+	// staleAgeMs is the age at which a heartbeat, audio or a client's last packet explains a silence.
+	staleAgeMs = 2000
+)
+
+// ErrRefused is the error of Directory.SubmitRequest for a request that floor control refused.
+var ErrRefused = errors.New("floor control refused the request")
+
+// joinLimiter is guarded by Gateway.mutex.
+type joinLimiter struct {
+	seed    maphash.Seed
+	buckets [joinBucketCount]timeline.Bucket
+}
+
+func (g *Gateway) limitJoins(claims *auth.Claims) error {
+	index := maphash.Comparable(g.joinLimiter.seed, [2]string{claims.Class, string(claims.User)}) % joinBucketCount
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.joinLimiter.buckets[index].Take(g.readClock(), joinCost, joinBurst) {
+		return newError(http.StatusTooManyRequests, join.CodeRateLimited, "user %q joins more than once a second; wait and repeat the request", claims.User)
+	}
+	return nil
+}
+
+func (g *Gateway) issueToken(_ context.Context, request join.TokenRequest) (join.TokenReply, error) {
+	if request.LifetimeSeconds < 0 || request.LifetimeSeconds > int(maxTokenLifetime.Seconds()) {
+		return join.TokenReply{}, newError(http.StatusBadRequest, join.CodeInvalidRequest,
+			`field "lifetime_seconds" is %d, expected 1 to %.0f`, request.LifetimeSeconds, maxTokenLifetime.Seconds())
+	}
+	lifetime := time.Duration(request.LifetimeSeconds) * time.Second
+	if lifetime == 0 {
+		lifetime = defaultTokenLifetime
+	}
+	token, err := g.config.Tickets.SignToken(auth.Claims{Class: request.Class, Role: request.Role, User: request.User, Name: request.Name, Expiry: time.Now().Add(lifetime)})
+	if err != nil {
+		return join.TokenReply{}, newError(http.StatusBadRequest, join.CodeInvalidRequest, "%s", err)
+	}
+	return join.TokenReply{Token: token}, nil
+}
+
+// parsePerson returns the class and the user that the request's path names.
+func (g *Gateway) parsePerson(ctx context.Context, request *http.Request) (join.Class, class.UserID, error) {
+	user := class.UserID(request.PathValue("user"))
+	if len(user) > class.MaxUserIDSize {
+		return join.Class{}, "", newError(http.StatusBadRequest, join.CodeInvalidRequest, "user ID has %d bytes, expected 1 to %d", len(user), class.MaxUserIDSize)
+	}
+	running, err := g.classes.findClass(ctx, request.PathValue("name"))
+	return running, user, err
+}
+
+func (g *Gateway) newExclusionHandler(kind class.RequestKind) apiHandler {
+	return func(ctx context.Context, request *http.Request) (any, error) {
+		running, user, err := g.parsePerson(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		err = g.config.Directory.SubmitRequest(ctx, running.GetRoute(), class.Request{Kind: kind, User: user})
+		if errors.Is(err, ErrRefused) {
+			return nil, newError(http.StatusConflict, join.CodeRefused, "class %q has ended, or already excludes %d students", running.Name, class.MaxExclusionCount)
+		} else if err != nil {
+			return nil, newUnavailableError(err)
+		}
+		return struct{}{}, nil
+	}
+}
+
+func (g *Gateway) findPerson(ctx context.Context, request *http.Request) (any, error) {
+	running, user, err := g.parsePerson(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	nodes := g.queryNodes(ctx, g.layout.Load().cluster, status.Query{Class: running.ID, User: user}, config.RoleCore, config.RoleRelay)
+	person := join.PersonStatus{Connections: []status.Connection{}, SilentNodes: []string{}}
+	for _, node := range nodes {
+		if node.Report == nil {
+			person.SilentNodes = append(person.SilentNodes, node.Name)
+		} else {
+			person.Connections = append(person.Connections, node.Report.Connections...)
+		}
+	}
+	person.Diagnosis = diagnosePerson(&person, nodes, describeClass(running, nodes).HasTeacher)
+	return person, nil
+}
+
+// diagnosePerson follows the teacher's audio from its source, and describes the first fault on its way.
+func diagnosePerson(person *join.PersonStatus, nodes []join.NodeStatus, hasTeacher bool) string {
+	var active *status.Connection
+	var branch status.Branch
+	for _, node := range nodes {
+		if node.Report == nil {
+			continue
+		}
+		if node.Report.Exclusion != "" {
+			return "The student is " + node.Report.Exclusion + ", so nodes refuse the connection."
+		}
+		for index := range node.Report.Connections {
+			if c := &node.Report.Connections[index]; c.State == status.StateActive && (active == nil || c.SilenceMs < active.SilenceMs) {
+				active, branch = c, node.Report.Branches[0]
+			}
+		}
+	}
+	isStale := func(ageMs int64) bool { return ageMs < 0 || ageMs > staleAgeMs }
+	switch {
+	case active == nil && slices.ContainsFunc(person.Connections, func(c status.Connection) bool { return c.State == status.StateStandby }):
+		return "The client is connected but asks no node for media. It is starting or failing over, or its tab is frozen."
+	case active == nil && len(person.SilentNodes) > 0:
+		return fmt.Sprintf("No node that answered has a connection of this person, and %v did not answer.", person.SilentNodes)
+	case active == nil:
+		return "No node has a connection of this person: the page is closed, the join was refused, or the network blocks the media ports."
+	case isStale(branch.HeartbeatAgeMs):
+		return active.Node + " has no path to the class's cores, so it has nothing to send."
+	case !hasTeacher:
+		return "The teacher is not connected to a core."
+	case isStale(branch.TeacherAudioAgeMs):
+		return "The teacher is connected but sends no audio. Check the teacher's microphone and uplink."
+	case isStale(active.SilenceMs):
+		return fmt.Sprintf("The client has sent nothing to %s for %d ms: its network is down, or its device is asleep.", active.Node, active.SilenceMs)
+	case active.IsTeacher:
+		return "This is the teacher, whose audio reaches " + active.Node + "."
+	case !active.IsOnTime:
+		return fmt.Sprintf("Audio reaches the client late or with gaps. Its link to %s has %d%% loss, a round trip of %d ms and about %d kbit/s.",
+			active.Node, active.LossPercent, active.RoundTripMs, active.CapacityKbps)
+	default:
+		return fmt.Sprintf("The client receives the teacher's audio on time from %s. Check its volume and output device, and that the page was allowed to play sound.", active.Node)
+	}
+}

@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/status"
+)
+
+const (
+	// queryTimeout covers a handshake with a node in another region.
+	queryTimeout = 2 * time.Second
+	// minOnTimeShare is the share of a class's viewers on time below which the status lists a problem.
+	minOnTimeShare = 0.9
+)
+
+// QueryNode asks one node for its report. It fails once ctx is canceled.
+type QueryNode func(ctx context.Context, node link.NodeID, query status.Query) (*status.Report, error)
+
+// queryNodes asks the nodes that have one of roles, at the same time.
+func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query status.Query, roles ...config.Role) []join.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var nodes []join.NodeStatus
+	for _, role := range roles {
+		for _, n := range cluster.GetNodes(role) {
+			nodes = append(nodes, join.NodeStatus{ID: n.ID, Name: n.Name, Role: string(role), Region: n.Region, Machine: n.Machine, WorkerCount: n.GetWorkerCount()})
+		}
+	}
+	var group sync.WaitGroup
+	for index := range nodes {
+		// The only error is silence, which a nil report expresses.
+		group.Go(func() { nodes[index].Report, _ = g.config.QueryNode(ctx, nodes[index].ID, query) })
+	}
+	group.Wait()
+	return nodes
+}
+
+// getStatus shares one round of queries among concurrent requests, so open pages do not multiply the load.
+func (g *Gateway) getStatus(ctx context.Context) (any, error) {
+	reply, err, _ := g.statusCalls.Do("", func() (any, error) {
+		cluster := g.layout.Load().cluster
+		nodes := g.queryNodes(context.WithoutCancel(ctx), cluster, status.Query{}, config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay)
+		reply := join.ClusterStatus{Nodes: nodes, Classes: []join.ClassStatus{}}
+		for shard, replicas := range cluster.Floor.Shards {
+			reply.Groups = append(reply.Groups, describeGroup(fmt.Sprint("shard ", shard), floor.Group(shard), replicas, nodes))
+		}
+		reply.Groups = append(reply.Groups, describeGroup("directory", floor.DirectoryGroup, cluster.Floor.Directory, nodes))
+		for _, running := range g.classes.getSnapshot().classes {
+			reply.Classes = append(reply.Classes, describeClass(running, nodes))
+		}
+		slices.SortFunc(reply.Classes, func(a, b join.ClassStatus) int { return strings.Compare(a.Name, b.Name) })
+		reply.Problems = findProblems(&reply)
+		return reply, nil
+	})
+	return reply, err
+}
+
+func describeGroup(name string, group floor.Group, replicas []link.NodeID, nodes []join.NodeStatus) join.GroupStatus {
+	described, votes := join.GroupStatus{Name: name, Replicas: replicas}, make(map[link.NodeID]int)
+	for _, node := range nodes {
+		if node.Report == nil {
+			continue
+		}
+		for _, replica := range node.Report.Replicas {
+			if floor.Group(replica.Group) == group && replica.IsServing {
+				described.ServingCount++
+				if votes[replica.Leader]++; 2*votes[replica.Leader] > len(replicas) {
+					described.Leader = replica.Leader
+				}
+			}
+		}
+	}
+	return described
+}
+
+func describeClass(running join.Class, nodes []join.NodeStatus) join.ClassStatus {
+	described := join.ClassStatus{Class: running}
+	for _, node := range nodes {
+		if node.Report == nil {
+			continue
+		}
+		for _, branch := range node.Report.Branches {
+			if branch.Class == running.ID {
+				described.Add(branch.Audience)
+				described.HasTeacher = described.HasTeacher || branch.HasTeacher
+			}
+		}
+	}
+	return described
+}
+
+func findProblems(cluster *join.ClusterStatus) []string {
+	problems := []string{}
+	addProblem := func(format string, arguments ...any) { problems = append(problems, fmt.Sprintf(format, arguments...)) }
+	for _, group := range cluster.Groups {
+		if group.Leader == 0 {
+			addProblem("%s has no quorum: %d of %d replicas are serving", group.Name, group.ServingCount, len(group.Replicas))
+		}
+	}
+	// references holds the first node that reports each value which all nodes should share.
+	references := make(map[string][2]string)
+	for _, node := range cluster.Nodes {
+		report := node.Report
+		if report == nil {
+			addProblem("%s on machine %s does not answer", node.Name, node.Machine)
+			continue
+		}
+		if report.HasFailedReload {
+			addProblem("%s could not reload its configuration; its log has the cause", node.Name)
+		}
+		if index := slices.IndexFunc(report.Replicas, func(r status.Replica) bool { return !r.IsServing }); index >= 0 {
+			addProblem("%s is %s", node.Name, report.Replicas[index].State)
+		}
+		for _, field := range [][2]string{{"version", report.Version}, {"list of nodes", report.Configuration}, {"ticket keys", report.TicketKeys}} {
+			if reference, isSet := references[field[0]]; field[1] != "" && !isSet {
+				references[field[0]] = [2]string{node.Name, field[1]}
+			} else if field[1] != "" && field[1] != reference[1] {
+				addProblem("%s has %s %s, but %s has %s", node.Name, field[0], field[1], reference[0], reference[1])
+			}
+		}
+	}
+	for _, running := range cluster.Classes {
+		if float64(running.OnTimeCount) < minOnTimeShare*float64(running.ViewerCount) {
+			addProblem("in class %q, %d of %d viewers are on time", running.Name, running.OnTimeCount, running.ViewerCount)
+		}
+	}
+	return problems
+}
+
+func (g *Gateway) drainNode(ctx context.Context, name string) error {
+	cluster := g.layout.Load().cluster
+	index := slices.IndexFunc(cluster.Nodes, func(n config.Node) bool { return n.Name == name })
+	if index < 0 {
+		return newError(http.StatusNotFound, join.CodeNotFound, "the cluster has no node %q", name)
+	}
+	node := &cluster.Nodes[index]
+	if !node.MediaAddress.IsValid() {
+		return newError(http.StatusBadRequest, join.CodeInvalidRequest, "node %s has role %s, expected core or relay; other roles stop without a drain", name, node.Role)
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	if _, err := g.config.QueryNode(ctx, node.ID, status.Query{Drain: true}); err != nil {
+		return newError(http.StatusServiceUnavailable, join.CodeUnavailable, "node %s did not answer: %s", name, err)
+	}
+	return nil
+}

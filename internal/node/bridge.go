@@ -1,0 +1,30 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"zuhra.academy/classroom/internal/bridge"
+	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/join"
+)
+
+// startBridge adds WHIP and WHEP to a gateway that has a WebRTC address.
+func (p *process) startBridge(ctx context.Context, server *gateway.Gateway) (getStats func() bridge.Stats, err error) {
+	if !p.self.WebRTCAddress.IsValid() {
+		return func() bridge.Stats { return bridge.Stats{} }, nil
+	}
+	endpoints, err := bridge.Listen(bridge.Config{
+		Address: p.self.WebRTCAddress, ListenAddress: cmp.Or(p.self.WebRTCListenAddress, p.self.WebRTCAddress), Gateway: server, Logger: p.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	server.MountHandler(join.WHIPPath, endpoints)
+	server.MountHandler(join.WHEPPath, endpoints)
+	p.startTask(ctx, func(ctx context.Context) error {
+		<-ctx.Done()
+		return endpoints.Close()
+	})
+	return endpoints.GetStats, nil
+}

@@ -1,0 +1,223 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/status"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// Every node receives queries on queryPort, and a gateway their reports on reportPort. Both are above
+	// the highest worker index.
+	queryPort  = 254
+	reportPort = 253
+
+	queryQueueLength = 16
+	// queryRetryInterval repeats a query that a reconnection lost.
+	queryRetryInterval = 500 * time.Millisecond
+	// rateInterval is the period over which a node measures its CPU time and traffic.
+	rateInterval = 2 * time.Second
+)
+
+// queryMessage is a query or, with the same ID, its report.
+type queryMessage struct {
+	ID     uint64         `json:"id"`
+	Query  status.Query   `json:"query,omitzero"`
+	Report *status.Report `json:"report,omitempty"`
+}
+
+type receivedQuery struct {
+	from    link.NodeID
+	message queryMessage
+}
+
+// queryService is both ends of the operator's queries. They travel on the mesh, so they need no further
+// port or credential, and nothing is sent while nobody asks.
+type queryService struct {
+	received chan receivedQuery
+	// waiters maps a query's ID to the chan *status.Report of its caller.
+	waiters sync.Map
+	// drainRequested is closed by the first query with Drain.
+	drainRequested chan struct{}
+	requestDrain   func()
+	isDraining     atomic.Bool
+}
+
+// GetVersion returns the module version that the Go toolchain derived from the checkout.
+func GetVersion() string {
+	if info, isKnown := debug.ReadBuildInfo(); isKnown {
+		return cmp.Or(info.Main.Version, "unknown")
+	}
+	return "unknown"
+}
+
+// registerQueryPorts must precede the start of the mesh.
+func (p *process) registerQueryPorts() {
+	q := &p.queries
+	q.received, q.drainRequested = make(chan receivedQuery, queryQueueLength), make(chan struct{})
+	q.requestDrain = sync.OnceFunc(func() { close(q.drainRequested) })
+	p.mesh.HandlePort(queryPort, func(from link.Address, _ uint8, data []byte) bool {
+		query := receivedQuery{from: from.Node}
+		if sender := p.settings.Load().nodes[from.Node]; sender == nil || sender.Role != config.RoleGateway || json.Unmarshal(data, &query.message) != nil {
+			return false
+		}
+		select {
+		case q.received <- query:
+			return true
+		default:
+			return false
+		}
+	})
+	p.mesh.HandlePort(reportPort, func(_ link.Address, _ uint8, data []byte) bool {
+		var message queryMessage
+		if json.Unmarshal(data, &message) != nil || message.Report == nil {
+			return false
+		}
+		if waiter, isWaiting := q.waiters.LoadAndDelete(message.ID); isWaiting {
+			waiter.(chan *status.Report) <- message.Report
+		}
+		return true
+	})
+}
+
+func (p *process) sendQueryMessage(to link.Address, message queryMessage) error {
+	data, err := json.Marshal(message)
+	if err == nil {
+		p.mesh.GetPort(to.Port).Send(to, data)
+	}
+	return err
+}
+
+// queryNode implements gateway.QueryNode.
+func (p *process) queryNode(ctx context.Context, node link.NodeID, query status.Query) (*status.Report, error) {
+	message, reports := queryMessage{ID: rand.Uint64(), Query: query}, make(chan *status.Report, 1)
+	p.queries.waiters.Store(message.ID, reports)
+	defer p.queries.waiters.Delete(message.ID)
+	for {
+		if err := p.sendQueryMessage(link.Address{Node: node, Port: queryPort}, message); err != nil {
+			return nil, err
+		}
+		select {
+		case report := <-reports:
+			return report, nil
+		case <-time.After(queryRetryInterval):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// usageSample is the node's cumulative use of the CPU and the network.
+type usageSample struct {
+	takenAt   time.Time
+	cpuTime   time.Duration
+	sentBytes uint64
+}
+
+func takeUsageSample(ctx context.Context, started role) usageSample {
+	sample := usageSample{takenAt: time.Now()}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		sample.cpuTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	if started.getSentBytes != nil {
+		sample.sentBytes = started.getSentBytes(ctx)
+	}
+	return sample
+}
+
+// answerQueries runs until ctx is canceled. A node whose event loop is stuck does not answer.
+func (p *process) answerQueries(ctx context.Context, started role) error {
+	ticker := time.NewTicker(rateInterval)
+	defer ticker.Stop()
+	first := takeUsageSample(ctx, started)
+	previous, rates := first, status.Report{}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			sample := takeUsageSample(ctx, started)
+			seconds := sample.takenAt.Sub(previous.takenAt).Seconds()
+			rates.CPUCores = (sample.cpuTime - previous.cpuTime).Seconds() / seconds
+			rates.SentMbps = float64(sample.sentBytes-min(previous.sentBytes, sample.sentBytes)) * 8 / 1e6 / seconds
+			previous = sample
+		case query := <-p.queries.received:
+			report := rates
+			report.UptimeSeconds = int64(time.Since(first.takenAt).Seconds())
+			if err := p.fillReport(ctx, started, query.message.Query, &report); err != nil {
+				continue
+			}
+			if err := p.sendQueryMessage(link.Address{Node: query.from, Port: reportPort}, queryMessage{ID: query.message.ID, Report: &report}); err != nil {
+				return err
+			}
+			if query.message.Query.Drain && p.startDrain != nil {
+				p.logger.Info("drain requested", "gateway", query.from)
+				// An idle node exits at once, and its report must leave first.
+				time.AfterFunc(queryRetryInterval, p.queries.requestDrain)
+			}
+		}
+	}
+}
+
+func (p *process) fillReport(ctx context.Context, started role, query status.Query, report *status.Report) error {
+	report.Version, report.IsReady, report.IsDraining = GetVersion(), started.isReady(), p.queries.isDraining.Load()
+	report.HasFailedReload, report.Configuration = p.hasFailedReload.Load(), p.settings.Load().digest
+	if p.secrets.Tickets != nil {
+		report.TicketKeys = fmt.Sprintf("%x", p.secrets.Tickets.GetKeyIDs())
+	}
+	if started.inspect == nil {
+		return nil
+	}
+	err := started.inspect(ctx, query, report)
+	for index := range report.Connections {
+		report.Connections[index].Node = p.self.Name
+	}
+	return err
+}
+
+func (m *mediaServer[Stats]) inspectMachines(ctx context.Context, query status.Query, report *status.Report) error {
+	parts := make([]status.Report, len(m.machines))
+	for index, machine := range m.machines {
+		if err := m.server.GetEndpoint(index).Call(ctx, func(now timeline.Instant) { parts[index] = machine.Inspect(now, query) }); err != nil {
+			return fmt.Errorf("inspect worker %d: %w", index, err)
+		}
+		report.Branches = status.MergeBranches(report.Branches, parts[index].Branches)
+		report.Connections = append(report.Connections, parts[index].Connections...)
+		report.Exclusion = cmp.Or(report.Exclusion, parts[index].Exclusion)
+	}
+	return nil
+}
+
+// audienceStats sums a node's classes, so that the metrics need no label per class.
+type audienceStats struct {
+	ViewerCount, OnTimeCount, StandbyCount int
+	// OrphanedClassCount counts the classes with viewers and without a fresh heartbeat.
+	OrphanedClassCount int
+}
+
+func (m *mediaServer[Stats]) getAudienceStats(ctx context.Context) (stats audienceStats, err error) {
+	var report status.Report
+	err = m.inspectMachines(ctx, status.Query{}, &report)
+	for _, branch := range report.Branches {
+		stats.ViewerCount += branch.ViewerCount
+		stats.OnTimeCount += branch.OnTimeCount
+		stats.StandbyCount += branch.StandbyCount
+		if branch.ViewerCount+branch.StandbyCount > 0 && (branch.HeartbeatAgeMs < 0 || branch.HeartbeatAgeMs > time.Second.Milliseconds()) {
+			stats.OrphanedClassCount++
+		}
+	}
+	return stats, err
+}

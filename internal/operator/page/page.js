@@ -1,0 +1,166 @@
+import { createElement, createVerdict, fillTable, formatCount, formatShare, isOnTime } from "./dom.js";
+import { drawTree } from "./tree.js";
+
+const refreshIntervalMs = 2000;
+const requestTimeoutMs = 8000;
+const layerNames = ["audio only", "low", "medium", "high"];
+
+const getElement = (id) => document.getElementById(id);
+const main = document.querySelector("main");
+let cluster;
+let refreshTimer;
+
+function getFragmentValue(name) {
+  return new URLSearchParams(location.hash.slice(1)).get(name);
+}
+
+async function callAPI(path) {
+  const response = await fetch(path, {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    signal: AbortSignal.timeout(requestTimeoutMs),
+  });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.message), { status: response.status });
+  return body;
+}
+
+function showFreshness(text, isBad) {
+  getElement("freshness").textContent = text;
+  getElement("freshness").className = isBad ? "bad" : "";
+  main.classList.toggle("stale", isBad);
+}
+
+async function refreshCluster() {
+  clearTimeout(refreshTimer);
+  try {
+    if (sessionStorage.getItem("token")) {
+      cluster = await callAPI("/v1/status");
+      renderCluster();
+      showFreshness(`Updated at ${new Date().toLocaleTimeString()}`, false);
+    }
+  } catch (error) {
+    if (error.status === 401 || error.status === 403) sessionStorage.removeItem("token");
+    showFreshness(error.status ? error.message : `The gateway does not answer: ${error.message}`, true);
+  }
+  const hasToken = sessionStorage.getItem("token") !== null;
+  getElement("sign-in").hidden = hasToken;
+  main.hidden = !hasToken || !cluster;
+  clearTimeout(refreshTimer);
+  if (hasToken) refreshTimer = setTimeout(refreshCluster, refreshIntervalMs);
+}
+
+function sumAudiences(audiences) {
+  const sumField = (field) => audiences.reduce((sum, audience) => sum + audience[field], 0);
+  return { viewer_count: sumField("viewer_count"), on_time_count: sumField("on_time_count") };
+}
+
+function renderOnTime(audience) {
+  return audience.viewer_count > 0 ? createVerdict(isOnTime(audience), formatShare(audience.on_time_count, audience.viewer_count)) : "–";
+}
+
+function getSelectedClass() {
+  return cluster.classes.find((running) => running.name === getFragmentValue("class")) ?? cluster.classes[0];
+}
+
+function getNodeName(id) {
+  return cluster.nodes.find((node) => node.id === id)?.name ?? `node ${id}`;
+}
+
+function renderCluster() {
+  renderTotals();
+  getElement("problems").replaceChildren(...cluster.problems.map((problem) => createElement("li", {}, problem)));
+  renderClasses();
+  getElement("regions").replaceChildren(...[...Map.groupBy(cluster.nodes, (node) => node.region)].map(renderRegion));
+  fillTable(getElement("groups"), ["Group", "Leader", "Serving", "Replicas"], cluster.groups.map((group) => [
+    group.name,
+    createVerdict(group.leader !== 0, group.leader ? getNodeName(group.leader) : "no quorum"),
+    createVerdict(group.serving_count === group.replicas.length, `${group.serving_count} of ${group.replicas.length}`),
+    group.replicas.map(getNodeName).join(", "),
+  ]));
+}
+
+function renderTotals() {
+  const audience = sumAudiences(cluster.classes);
+  const renderRatio = (items, isGood) => createVerdict(items.every(isGood), `${items.filter(isGood).length} of ${items.length}`);
+  const totals = {
+    Viewers: formatCount(audience.viewer_count),
+    "On time": renderOnTime(audience),
+    Classes: formatCount(cluster.classes.length),
+    "Nodes answering": renderRatio(cluster.nodes, (node) => node.report),
+    "Groups with a quorum": renderRatio(cluster.groups, (group) => group.leader),
+  };
+  getElement("totals").replaceChildren(...Object.entries(totals).map(([label, value]) =>
+    createElement("div", { class: "card" }, createElement("span", { class: "muted" }, label), createElement("strong", {}, value))));
+}
+
+function renderClasses() {
+  const selected = getSelectedClass();
+  const focusedLink = document.activeElement.closest("#classes a")?.getAttribute("href");
+  fillTable(getElement("classes"), ["Class", "Teacher", "Viewers", "On time", ...layerNames.map((name) => name[0].toUpperCase() + name.slice(1)), "Shard"], cluster.classes.map((running) => [
+    createElement("a", { href: `#${new URLSearchParams({ class: running.name })}`, ...(running === selected && { "aria-current": "true" }) }, running.name),
+    running.has_teacher ? "connected" : createVerdict(running.viewer_count === 0, "absent"),
+    formatCount(running.viewer_count),
+    renderOnTime(running),
+    ...running.layer_counts.map((count) => formatShare(count, running.viewer_count)),
+    String(running.shard),
+  ]));
+  [...document.querySelectorAll("#classes a")].find((link) => link.getAttribute("href") === focusedLink)?.focus();
+  getElement("class-detail").hidden = !selected;
+  if (selected) {
+    getElement("class-title").textContent = `Tree of ${selected.name}`;
+    getElement("tree").replaceChildren(drawTree(cluster.nodes, selected));
+  }
+}
+
+function renderRegion([region, nodes]) {
+  const rows = nodes.map(({ name, machine, role, worker_count: workerCount, report }) => {
+    if (!report) return [name, machine, createVerdict(false, "no answer"), "", "", "", ""];
+    const state = report.is_draining ? "draining" : report.is_ready ? "ready" : "not ready";
+    const cpu = [createElement("meter", { value: report.cpu_cores / workerCount, high: 0.7, optimum: 0 }), report.cpu_cores.toFixed(2)];
+    const audience = sumAudiences(report.branches ?? []);
+    const media = role === "core" || role === "relay" ? [report.sent_mbps.toFixed(1), formatCount(audience.viewer_count), renderOnTime(audience)] : ["", "", ""];
+    return [name, machine, createVerdict(state === "ready", state), cpu, ...media];
+  });
+  const table = fillTable(createElement("table"), ["Node", "Machine", "State", "CPU cores", "Mbit/s", "Viewers", "On time"], rows);
+  return createElement("section", { class: "card" }, createElement("h2", {}, `Region ${region}`), createElement("div", { class: "scroll" }, table));
+}
+
+function showPerson(diagnosis, connections) {
+  getElement("diagnosis").textContent = diagnosis;
+  fillTable(getElement("connections"), ["Node", "State", "Delay", "Round trip", "Loss", "Capacity", "Video", "Last packet"], connections.map((c) => {
+    const stream = (text) => (c.state === "active" ? text : "–");
+    return [c.node, c.state, stream(`${c.delay_ms} ms`), `${c.round_trip_ms} ms`, `${c.loss_percent}%`, stream(`${formatCount(c.capacity_kbps)} kbit/s`), stream(layerNames[c.layer + 1]), `${c.silence_ms} ms ago`];
+  }));
+}
+
+getElement("lookup").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const user = getElement("user").value.trim();
+  showPerson("Asking every core and relay…", []);
+  try {
+    const person = await callAPI(`/v1/classes/${encodeURIComponent(getSelectedClass().name)}/people/${encodeURIComponent(user)}`);
+    showPerson(`${user}: ${person.diagnosis}`, person.connections);
+  } catch (error) {
+    showPerson(error.message, []);
+  }
+});
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", getElement("token").value.trim());
+  refreshCluster();
+});
+
+function applyFragment() {
+  // The token leaves the address bar, where a screenshot would show it.
+  if (getFragmentValue("token")) {
+    sessionStorage.setItem("token", getFragmentValue("token"));
+    history.replaceState(null, "", location.pathname);
+  }
+  showPerson("", []);
+  if (cluster) renderClasses();
+  refreshCluster();
+}
+
+addEventListener("hashchange", applyFragment);
+applyFragment();

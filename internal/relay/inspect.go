@@ -1,0 +1,16 @@
+package relay
+
+import (
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/status"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Inspect describes the classes and connections that query selects.
+func (w *Worker) Inspect(now timeline.Instant, query status.Query) status.Report {
+	classes := make([]fanout.InspectedClass, len(w.classes))
+	for index, served := range w.classes {
+		classes[index] = fanout.InspectedClass{ID: served.id, Channel: served.channel, Upstream: served.upstream}
+	}
+	return w.server.Inspect(now, w.config.Self.Node, query, classes)
+}

@@ -1,0 +1,127 @@
+// Package status defines what nodes tell an operator about themselves, their classes and one person's
+// connections. The types are part of the HTTP API.
+package status
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Audience counts the people whom a node, or a whole class, serves.
+type Audience struct {
+	ViewerCount int `json:"viewer_count"`
+	OnTimeCount int `json:"on_time_count"`
+	// LayerCounts counts viewers without the teacher's video, then those of each layer from the lowest.
+	LayerCounts [wire.LayerCount + 1]int `json:"layer_counts"`
+}
+
+// Add adds the counts of other to a.
+func (a *Audience) Add(other Audience) {
+	a.ViewerCount += other.ViewerCount
+	a.OnTimeCount += other.OnTimeCount
+	for index, count := range other.LayerCounts {
+		a.LayerCounts[index] += count
+	}
+}
+
+// Branch is one node's part of a class's tree. An age of -1 means never.
+type Branch struct {
+	Class class.ID `json:"class"`
+	Audience
+	StandbyCount int `json:"standby_count"`
+	// Parents lists the other nodes that this one subscribes to, the source of its video first.
+	Parents           []link.NodeID `json:"parents"`
+	HasTeacher        bool          `json:"has_teacher"`
+	HeartbeatAgeMs    int64         `json:"heartbeat_age_ms"`
+	TeacherAudioAgeMs int64         `json:"teacher_audio_age_ms"`
+}
+
+// MergeBranches adds one worker's branches to those of the node's other workers.
+func MergeBranches(branches, added []Branch) []Branch {
+	for _, branch := range added {
+		index := slices.IndexFunc(branches, func(other Branch) bool { return other.Class == branch.Class })
+		if index < 0 {
+			branches = append(branches, branch)
+			continue
+		}
+		merged := &branches[index]
+		merged.Add(branch.Audience)
+		merged.StandbyCount += branch.StandbyCount
+		// Only the class's home worker has parents on other nodes.
+		if len(branch.Parents) > 0 {
+			merged.Parents, merged.HeartbeatAgeMs, merged.TeacherAudioAgeMs = branch.Parents, branch.HeartbeatAgeMs, branch.TeacherAudioAgeMs
+		}
+	}
+	return branches
+}
+
+// Values of Connection.State.
+const (
+	StateActive    = "active"
+	StateStandby   = "standby"
+	StateDismissed = "dismissed"
+)
+
+// Connection is one connection of a person, as its node sees it.
+type Connection struct {
+	Node    string `json:"node"`
+	Session uint64 `json:"session,string"`
+	State   string `json:"state"`
+	// IsOnStagePath is set for a connection to a core.
+	IsOnStagePath bool `json:"is_on_stage_path"`
+	IsOnTime      bool `json:"is_on_time"`
+	IsTeacher     bool `json:"is_teacher"`
+	// SilenceMs is the time since the client's last packet, and DelayMs its playout delay.
+	SilenceMs    int64 `json:"silence_ms"`
+	DelayMs      int64 `json:"delay_ms"`
+	RoundTripMs  int64 `json:"round_trip_ms"`
+	LossPercent  int   `json:"loss_percent"`
+	CapacityKbps int   `json:"capacity_kbps"`
+	// Layer is the layer of the teacher's video that is sent, or -1.
+	Layer int `json:"layer"`
+}
+
+// Replica is a floor node's view of one Raft group.
+type Replica struct {
+	Group  uint8       `json:"group"`
+	Leader link.NodeID `json:"leader"`
+	Term   uint64      `json:"term"`
+	// IsServing is unset while State explains what the replica waits for.
+	IsServing bool   `json:"is_serving"`
+	State     string `json:"state"`
+}
+
+// Query is a gateway's request to one node.
+type Query struct {
+	// Drain makes a core or relay hand over its children and exit.
+	Drain bool `json:"drain,omitempty"`
+	// Class, if set, restricts the report to that class and adds the connections of User.
+	Class class.ID     `json:"class,omitempty"`
+	User  class.UserID `json:"user,omitempty"`
+}
+
+// Report is a node's answer to a Query.
+type Report struct {
+	Version       string `json:"version"`
+	IsReady       bool   `json:"is_ready"`
+	IsDraining    bool   `json:"is_draining"`
+	UptimeSeconds int64  `json:"uptime_seconds"`
+	// CPUCores is the CPU time per second over the last seconds, and SentMbps the media sent in them.
+	CPUCores float64 `json:"cpu_cores"`
+	SentMbps float64 `json:"sent_mbps"`
+	// HasFailedReload reports that the node runs with older files than the operator gave it.
+	HasFailedReload bool `json:"has_failed_reload"`
+	// Configuration is a digest of the list of nodes, and TicketKeys holds the IDs of the node's ticket
+	// keys, the sealing one first. They show whether a change has reached every node.
+	Configuration string `json:"configuration"`
+	TicketKeys    string `json:"ticket_keys,omitempty"`
+
+	Branches    []Branch     `json:"branches,omitempty"`
+	Replicas    []Replica    `json:"replicas,omitempty"`
+	Connections []Connection `json:"connections,omitempty"`
+	// Exclusion is "banned" or "removed" if the node refuses Query.User.
+	Exclusion string `json:"exclusion,omitempty"`
+}
