@@ -152,7 +152,7 @@ func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed) (from wire.P
 	if b.videoFeed = next; previous == nil {
 		return from
 	}
-	next.session.Path.TakeOverLink(now, previous.session.Path.GetCapacity())
+	next.session.Path.AssumeCapacity(previous.session.Path.GetCapacity())
 	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-previous.session.GetUndeliveredAge(now)-forwardingAllowance)
 	previous.feed.Subscribe(now, &wire.Subscription{Active: true})
 	return from
