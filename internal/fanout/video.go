@@ -75,14 +75,16 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	}
 	for ; f.videoCursor != video.End(); f.videoCursor++ {
 		frame := video.At(f.videoCursor)
-		if f.isResumedAfter(frame) || f.excludes(frame) {
+		if f.excludes(frame) {
 			continue
 		}
 		if frame.isKeyframe && f.choice.Tracks&frame.track != 0 {
 			f.sending = f.sending&^(getSiblings(frame.track)&^f.choice.Tracks) | frame.track
 		}
+		// A keyframe that the subscriber has from its previous parent starts the track too: this node may
+		// have begun to pull the track only for this subscriber.
 		switch {
-		case f.sending&frame.track == 0 || frame.isDiscardable && f.choice.IsBaseOnly:
+		case f.sending&frame.track == 0 || f.isResumedAfter(frame) || frame.isDiscardable && f.choice.IsBaseOnly:
 		case frame.slot == class.TeacherSlot:
 			blocks.addFrame(f.videoCursor)
 		default:

@@ -154,6 +154,7 @@ func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed) (from wire.P
 	}
 	next.session.Path.AssumeCapacity(previous.session.Path.GetCapacity())
 	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-previous.session.GetUndeliveredAge(now)-forwardingAllowance)
+	from.StudentVideo = from.Video
 	previous.feed.Subscribe(now, &wire.Subscription{Active: true})
 	return from
 }
