@@ -74,7 +74,7 @@ type recovery struct {
 	isAdmitted, isCaughtUp bool
 	required               logPosition
 	// hasLostData is set from the discovery of a damaged disk until the replica has caught up.
-	hasLostData bool
+	hasLostData, isClearingFlag bool
 	// isMajorityLost is set while the reports show that too many replicas have lost their data.
 	isMajorityLost bool
 
@@ -113,12 +113,15 @@ func (r *recovery) runTimers(now timeline.Instant) timeline.Instant {
 		return timeline.Never
 	}
 	r.evaluateReports(now)
-	if r.isAdmitted && comparePositions(g.getDurablePosition(), r.required) >= 0 {
+	hasEntries := r.isAdmitted && comparePositions(g.getDurablePosition(), r.required) >= 0
+	if hasEntries && r.hasLostData && !r.isClearingFlag {
+		// A replica that has counted as caught up must not count as lost after a restart.
+		r.isClearingFlag = true
+		g.node.storage.deleteLossFlag(g.id)
+		g.node.storage.runWhenDurable(func(timeline.Instant) { r.hasLostData = false })
+	}
+	if hasEntries && !r.hasLostData {
 		r.isCaughtUp = true
-		if r.hasLostData {
-			r.hasLostData = false
-			g.node.storage.deleteLossFlag(g.id)
-		}
 		g.logger.Info("replica has caught up", slog.Uint64("index", g.lastPosition.Index))
 		return timeline.Never
 	}

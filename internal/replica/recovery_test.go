@@ -249,3 +249,18 @@ func TestTwoWipedFollowersRejoin(t *testing.T) {
 	teacher.requireAccepted(newDraw(2))
 	c.requireEqualReplicas()
 }
+
+func TestCaughtUpReplicaIsNotCountedAsLostAfterRestart(t *testing.T) {
+	c := newTestCluster(t, 11, 3, 0)
+	c.killNode(2)
+	c.disks[2].Corrupt()
+	c.disks[2].SetSyncLatency(20 * time.Millisecond)
+	c.startNode(2)
+	c.waitUntil(3*time.Second, "recovery", func() bool { return c.isServing(2) })
+	c.killNode(2)
+	c.killNode(3)
+	c.disks[3].Wipe()
+	c.startNode(2)
+	c.startNode(3)
+	c.requireEqualReplicas()
+}

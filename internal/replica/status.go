@@ -64,12 +64,12 @@ func (g *group) getStatus() GroupStatus {
 	case g.node.isStalled:
 		status.State, status.Leader, status.IsLeader = StateDiskStalled, 0, false
 	case r.isCaughtUp:
+	case r.isMajorityLost && status.Leader == 0:
+		status.State = StateMajorityLost
 	case r.isAdmitted:
 		if status.State = StateCatchingUp; status.Leader == 0 {
 			status.WaitingFor = r.listMissingPeers()
 		}
-	case r.isMajorityLost:
-		status.State = StateMajorityLost
 	default:
 		status.State, status.WaitingFor = StateWaiting, r.listMissingPeers()
 	}
