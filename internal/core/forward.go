@@ -10,8 +10,13 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// maxHeldFrameCount exceeds what a speaker may send in peerTimeout.
-const maxHeldFrameCount = 64
+const (
+	// holdTimeout is the heartbeat age at which frames stop waiting for a peer. It is three heartbeats,
+	// because the stage must not notice that the teacher's core has died.
+	holdTimeout = 3 * wire.HeartbeatInterval
+	// maxHeldFrameCount exceeds what a speaker may send while frames wait.
+	maxHeldFrameCount = 64
+)
 
 // heldFrame is a student's frame whose grant the peer may have ended without this core knowing yet.
 type heldFrame struct {
@@ -49,10 +54,11 @@ func (h *hostedClass) knowsEventsThrough(now timeline.Instant, classTime timelin
 	if h.findTeacher() != nil {
 		return true
 	}
+	isPending := func(p peer) bool { return p.IsDelivering(now, holdTimeout) && classTime > p.completeThrough }
 	if p := h.findTeacherPeer(now); p != nil {
-		return classTime <= p.completeThrough
+		return !isPending(*p)
 	}
-	return !slices.ContainsFunc(h.peers, func(p peer) bool { return p.isAlive(now) && classTime > p.completeThrough })
+	return !slices.ContainsFunc(h.peers, isPending)
 }
 
 // HandleHeartbeat implements stream.UpstreamOwner. Each core sends its children its own heartbeats.

@@ -26,7 +26,8 @@ type videoMarks struct {
 	minMark class.EventIndex
 	isStale bool
 	// teacher is the connection that findTeacher last returned.
-	teacher *person
+	teacher      *person
+	teacherSince timeline.Instant
 }
 
 // heldVideo is a frame that came before the teacher's subscription, or before the class's events.
@@ -60,7 +61,7 @@ func (h *hostedClass) updateMarks(now timeline.Instant) {
 		m.ingestedThrough = classNow
 	}
 	if teacher := h.findTeacher(); teacher != m.teacher {
-		if m.teacher = teacher; teacher != nil {
+		if m.teacher, m.teacherSince = teacher, now; teacher != nil {
 			// The teacher will confirm events that it lacked while it sent frames to another core.
 			m.ingestedThrough = max(m.ingestedThrough, classNow)
 			if first := max(teacher.Subscription.From.NextEvent, h.confirmedEvent+1, next-min(next, wire.MaxStampCount)); first < next {

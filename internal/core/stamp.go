@@ -9,14 +9,16 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
+// Two stamps of one event are safe if floor control sees both, because it commits the later. But the
+// teacher's core can commit its stamp alone, so the others leave stamping to it.
 const (
-	// peerStampTimeout is how long a core without the teacher waits for a live peer's stamp. Two stamps
-	// of one event are safe, because floor control commits the later.
+	// peerStampTimeout covers a change of the teacher's core. In a class without a teacher, each core
+	// waits that much longer than the one before it.
 	peerStampTimeout = 200 * time.Millisecond
-	// A core that misses a peer and sees no teacher waits for isolatedStampTimeout, and meanwhile asks
-	// floor control for the final stamps: the missing peer may have the teacher, and commit earlier ones.
-	isolatedStampTimeout = 2 * time.Second
-	watchInterval        = 100 * time.Millisecond
+	// A core that sees the teacher elsewhere, or misses a peer, waits for foreignStampTimeout, and
+	// meanwhile asks floor control for the final stamps every watchInterval.
+	foreignStampTimeout = 2 * time.Second
+	watchInterval       = 100 * time.Millisecond
 )
 
 type committedEvent struct {
@@ -71,17 +73,21 @@ func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEven
 			return max(min(stamp, classNow), classNow.Add(-maxFrameAge), h.lastStamp, 1)
 		}
 	}
+	isStamped := slices.ContainsFunc(h.peers, func(p peer) bool {
+		return p.isAlive(now) && p.GetHeartbeat().EventIndex >= committed.event.Index
+	})
 	var timeout time.Duration
 	switch {
-	case len(h.peers) == 0 || teacher != nil && (other == nil || slices.Index(h.route.Cores[:], other.GetTarget().Node) > h.rank):
-	case other != nil || h.hasEveryPeer(now):
-		timeout = peerStampTimeout + time.Duration(h.rank)*peerStampTimeout/2
-	default:
-		timeout = isolatedStampTimeout
-		if next := h.upstream.Merger.GetNextEvent(); now >= h.watchAt && now.Sub(committed.receivedAt) > watchInterval {
+	case isStamped || teacher == nil && (other != nil || !h.hasEveryPeer(now)):
+		timeout = foreignStampTimeout
+		if now >= h.watchAt && now.Sub(committed.receivedAt) > peerStampTimeout {
 			h.watchAt = now.Add(watchInterval)
-			h.core.floor.Watch(now, h.route, next)
+			h.core.floor.Watch(now, h.route, h.upstream.Merger.GetNextEvent())
 		}
+	case teacher == nil && len(h.peers) > 0:
+		timeout = time.Duration(h.rank+1) * peerStampTimeout
+	case other != nil && now.Sub(h.marks.teacherSince) < foreignStampTimeout:
+		timeout = 2 * peerStampTimeout
 	}
 	if now.Sub(committed.receivedAt) < timeout {
 		return 0

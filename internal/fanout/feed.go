@@ -112,7 +112,9 @@ func (f *Feed) Update(now timeline.Instant) {
 		return
 	}
 	f.queueAudio(now, &f.teacherAudio, stream.LaneTeacherAudio)
-	if !f.isTeacherOnly {
+	// A silent viewer may have moved, and its link may not carry the class twice.
+	isAbsent := f.mode == ModeViewer && f.session.GetSilence(now) > stream.MaxAudioAge
+	if !f.isTeacherOnly && !isAbsent {
 		f.queueAudio(now, &f.stageAudio, stream.LaneStageAudio)
 	}
 	f.queueEvents(now)
@@ -123,9 +125,8 @@ func (f *Feed) Update(now timeline.Instant) {
 	case f.allowed == 0:
 	case f.mode != ModeViewer || !f.session.HasLostUplink(now):
 		f.queueVideo(now)
-	case f.session.GetSilence(now) > stream.MaxAudioAge:
-		// A silent viewer may have moved, and its link does not carry two videos. If it returns, it
-		// starts from a keyframe.
+	case isAbsent:
+		// If it returns, it starts from a keyframe.
 		f.choice, f.sending, f.videoCursor = congestion.Choice{}, 0, f.buffer.video.End()
 	}
 	if f.sending == 0 && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {

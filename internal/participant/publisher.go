@@ -82,6 +82,8 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 	}
 	track := &p.publisher.tracks[trackID]
 	if track.stream != frame.Stream {
+		// A new grant continues nothing.
+		p.publisher.videoFeed = nil
 		*track = publishedTrack{stream: frame.Stream, next: uint32(p.upstream.Clock.GetClassTime(now) / sequenceOriginDivisor)}
 	}
 	if !isIndependent && !track.hasReference {

@@ -18,6 +18,8 @@ const (
 	lossyLateAge = 350 * time.Millisecond
 	// hotStandbyCapacity leaves room for a second copy of every voice.
 	hotStandbyCapacity = 1000 * congestion.Kbps
+	// recentSilence is the silence up to which a source that does not deliver yet counts as alive.
+	recentSilence = 100 * time.Millisecond
 	// coreLinger keeps the connections to the cores for a student who is invited again.
 	coreLinger = 5 * time.Second
 	// delayResolutionDivisor keeps changes of the playout delay below 4% from causing subscriptions.
@@ -29,8 +31,10 @@ const (
 type routes struct {
 	upstream      *stream.Upstream
 	relays, cores tier
-	// current carries the video and the requests. It is nil until a source delivers.
+	// current carries the audio and the requests. It is nil until a source delivers.
 	current *stream.Source
+	// video is current, or the source that is about to become it.
+	video *stream.Source
 
 	needsCores bool
 	// changedAt is when needsCores last changed.
@@ -89,6 +93,12 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		hasFailedOver = r.current != nil && (slices.Contains(used.sources, r.current) || !isUsable(now, r.current))
 		r.current = next
 	}
+	// Two parents must not both fill the link, so video moves as soon as the next is known to be alive.
+	if r.current == nil || next == r.current || next.Session != nil && next.Session.GetSilence(now) < recentSilence {
+		r.video = next
+	} else if r.video != next {
+		r.video = r.current
+	}
 	used.maintainStandby(now, r.current)
 	if len(idle.sources) > 0 {
 		idle.idleSources(now)
@@ -101,13 +111,9 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 			var demand stream.Demand
 			switch {
 			case source == next:
-				demand = stream.Demand{Active: true, Video: video, Delay: r.delay, IsPrimary: next == r.current}
+				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: next == r.current}
 			case source == r.current:
-				// Two parents must not both fill the link, so video moves as soon as the next can be asked.
 				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: true}
-				if next.Session == nil {
-					demand.Video = video
-				}
 			case t == used && needsCores && hasRoom && !source.GetState().IsDraining:
 				// The stage's delay leaves no time to notice a dead core and ask another.
 				demand = stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge}
@@ -115,6 +121,9 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 				// On a lossy link most trials are mistaken, and must be cheap.
 				isTeacherOnly := !t.isLate || isLossy && next.GetHeartbeatAge(now) < lossyLateAge
 				demand = stream.Demand{Active: true, IsBackup: true, TeacherOnly: isTeacherOnly, Delay: r.delay}
+			}
+			if source == r.video {
+				demand.Video = video
 			}
 			source.SetDemand(demand)
 		}

@@ -271,7 +271,7 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 	}
 	// Parents that answer but have no heartbeats mean a fault near the cores, which all viewers share.
 	isUrgent := first.GetState().IsDraining ||
-		t.isLate && !slices.ContainsFunc(t.sources, func(s *stream.Source) bool { return s.IsResponsive(now) })
+		(t.isLate || first.Session != nil) && !slices.ContainsFunc(t.sources, func(s *stream.Source) bool { return s.IsResponsive(now) })
 	switch {
 	case standby != nil || hasDial:
 		t.standbyAt = 0
