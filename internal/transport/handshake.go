@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/logging"
@@ -47,8 +48,8 @@ func runHandshake(pipe *handshakePipe, certificate tls.Certificate, verifyPeer f
 		// verifyPeer replaces the check against system roots and a host name.
 		dtls.WithInsecureSkipVerify(true),
 		dtls.WithVerifyPeerCertificate(func(chain [][]byte, _ [][]*x509.Certificate) error { return verifyPeer(chain) }),
-		dtls.WithFlightInterval(flightInterval),
-		dtls.WithDisableRetransmitBackoff(true),
+		// The loop repeats flights. pion would encode and cache each repeat again.
+		dtls.WithFlightInterval(time.Hour),
 		dtls.WithMTU(dtlsFragmentSize),
 		dtls.WithLoggerFactory(silentLoggers),
 		dtls.WithKeyLogWriter(&log),

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v3/pkg/protocol"
@@ -24,11 +23,14 @@ type handshakePipe struct {
 	cryptoSlots chan struct{}
 	closed      chan struct{}
 
-	// isAwaitingSlot is set while a received datagram waits to be processed.
-	isAwaitingSlot atomic.Bool
+	// lastOffered belongs to the loop's goroutine.
+	lastOffered []byte
 
 	mutex             sync.Mutex
 	hasSlot, isClosed bool
+	// flight holds the datagrams written since the last read that pion answered.
+	flight  [][]byte
+	hasRead bool
 	// serverRandom and finalFlight are captured from the datagrams that pass.
 	serverRandom, finalFlight []byte
 }
@@ -40,9 +42,16 @@ func newHandshakePipe(isServer bool, cryptoSlots chan struct{}, send func(datagr
 	}
 }
 
+// offerDatagram queues a copy of datagram, unless it repeats the previous one. It returns false if the
+// queue is full.
 func (p *handshakePipe) offerDatagram(datagram []byte) bool {
+	if bytes.Equal(datagram, p.lastOffered) {
+		return true
+	}
+	datagram = bytes.Clone(datagram)
 	select {
 	case p.inbound <- datagram:
+		p.lastOffered = datagram
 		return true
 	default:
 		return false
@@ -51,8 +60,6 @@ func (p *handshakePipe) offerDatagram(datagram []byte) bool {
 
 // acquireSlot waits for a slot, and returns false if the pipe closes first.
 func (p *handshakePipe) acquireSlot() bool {
-	p.isAwaitingSlot.Store(true)
-	defer p.isAwaitingSlot.Store(false)
 	select {
 	case p.cryptoSlots <- struct{}{}:
 	case <-p.closed:
@@ -64,7 +71,7 @@ func (p *handshakePipe) acquireSlot() bool {
 		<-p.cryptoSlots
 		return false
 	}
-	p.hasSlot = true
+	p.hasSlot, p.hasRead = true, true
 	return true
 }
 
@@ -105,10 +112,11 @@ func (p *handshakePipe) WriteTo(datagram []byte, _ net.Addr) (int, error) {
 	case p.isClosed || len(datagram) == 0:
 	case p.isServer && protocol.ContentType(datagram[0]) == protocol.ContentTypeChangeCipherSpec:
 		p.finalFlight = bytes.Clone(datagram)
-	case p.isAwaitingSlot.Load():
-		// A retransmission on timeout, while the answer may be what waits. Under overload these would
-		// take the CPU that the queue needs.
 	default:
+		if p.hasRead {
+			p.flight, p.hasRead = nil, false
+		}
+		p.flight = append(p.flight, bytes.Clone(datagram))
 		p.send(datagram)
 	}
 	return len(datagram), nil
@@ -130,6 +138,13 @@ func startsWithMessage(datagram []byte, messageType handshake.Type) bool {
 		protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake &&
 		datagram[3] == 0 && datagram[4] == 0 && // Epoch 0.
 		handshake.Type(datagram[recordlayer.FixedHeaderSize]) == messageType
+}
+
+// getFlight returns the datagrams of the last flight, which the caller must not modify.
+func (p *handshakePipe) getFlight() [][]byte {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.flight
 }
 
 func (p *handshakePipe) getCaptures() (serverRandom, finalFlight []byte) {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"crypto/tls"
 	"math/rand/v2"
 	"slices"
@@ -23,13 +22,14 @@ type setup struct {
 	pipe *handshakePipe
 	// isCheckAnswered is set when a dialer may start DTLS.
 	isCheckAnswered bool
+	// nextRepeat is when the last flight is sent again.
+	nextRepeat timeline.Instant
 
 	// The remaining fields are a server's.
 	identity *link.Identity
 	// sendBudget is the number of bytes that may be sent before the peer has proved its address.
 	sendBudget int
-	// nextRepeat and repeatCount schedule the repeats of the final flight.
-	nextRepeat  timeline.Instant
+	// repeatCount counts the repeats of the final flight.
 	repeatCount int
 }
 
@@ -41,6 +41,11 @@ func (l *Loop) beginSetup(c *connection, s *setup) {
 
 func (l *Loop) advanceSetup(c *connection) {
 	s := c.setup
+	if c.state == stateHandshaking && s.nextRepeat != 0 && l.now >= s.nextRepeat {
+		for _, datagram := range s.pipe.getFlight() {
+			l.sendFlight(c, datagram)
+		}
+	}
 	switch {
 	case c.state == stateOpen:
 		// A browser's retransmission timer backs off, so the server does not wait to be asked.
@@ -85,7 +90,7 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 	if c.state == stateChecking {
 		l.startHandshake(c)
 	}
-	if c.state != stateHandshaking || !c.setup.pipe.offerDatagram(bytes.Clone(datagram)) {
+	if c.state != stateHandshaking || !c.setup.pipe.offerDatagram(datagram) {
 		l.countDrop(DropHandshakeLimit)
 	}
 }
@@ -110,6 +115,7 @@ func (l *Loop) sendFlight(c *connection, datagram []byte) {
 	if c.state != stateHandshaking {
 		return
 	}
+	c.setup.nextRepeat = l.now.Add(flightInterval)
 	copyCount := dialerFlightCopyCount
 	if c.kind == kindAccepted {
 		copyCount = min(serverFlightCopyCount, c.setup.sendBudget/len(datagram))
@@ -170,6 +176,7 @@ func (l *Loop) completeHandshake(c *connection, keys *sessionKeys) {
 	c.state = stateOpen
 	identity := c.setup.identity
 	if c.kind == kindAccepted {
+		c.setup.nextRepeat = l.now
 		l.advanceSetup(c)
 	} else {
 		c.setup, c.nextCheck = nil, l.now.Add(consentInterval)
