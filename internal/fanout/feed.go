@@ -60,7 +60,6 @@ type Feed struct {
 	// The subscriber has the tracks in resumed through these capture times.
 	resumed                                wire.VideoSet
 	teacherResumeAfter, studentResumeAfter timeline.ClassTime
-	probeAt                                timeline.Instant
 	upgrade                                upgradeTimer
 }
 
@@ -130,7 +129,7 @@ func (f *Feed) Update(now timeline.Instant) {
 		f.choice, f.sending, f.videoCursor = congestion.Choice{}, 0, f.buffer.video.End()
 	}
 	if f.sending == 0 && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {
-		f.probeCapacity(now)
+		f.session.ProbeCapacity(now, probeInterval)
 	}
 }
 

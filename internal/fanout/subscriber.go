@@ -14,6 +14,8 @@ import (
 const (
 	// minDelay keeps a subscriber from asking for deadlines that no path meets.
 	minDelay = 60 * time.Millisecond
+	// settlingTime is how long a listener takes to catch up to the delay that it has announced.
+	settlingTime = time.Second
 	// maxSpreadDelay is the playout delay up to which a listener on stage has no time for feedback.
 	maxSpreadDelay = 500 * time.Millisecond
 )
@@ -49,8 +51,10 @@ type Subscriber struct {
 	// isSuspended overrides Subscription.Active.
 	isSuspended    bool
 	heartbeatCount uint32
-	phase          time.Duration
-	dueSlot        int64
+	// settledAt is when playout has reached the delay of the subscription.
+	settledAt timeline.Instant
+	phase     time.Duration
+	dueSlot   int64
 }
 
 // IsSuspended returns the last value passed to SetSuspended.
@@ -74,6 +78,7 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 		subscription.Video &= s.videoLimit
 	}
 	if subscription.Active {
+		s.settledAt = now.Add(settlingTime)
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
 		s.Session.Policy.Redundancy = stream.RedundancyLate
 		if s.Session.Policy.IsUrgent && subscription.Delay <= maxSpreadDelay {
@@ -153,6 +158,7 @@ func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
 }
 
 func (s *Subscriber) flush(now timeline.Instant) {
+	s.Session.Policy.IsDelayFixed = s.Session.Policy.Redundancy == stream.RedundancySpread && s.Session.IsLossy() && now >= s.settledAt
 	s.Feed.Update(now)
 	if s.Identity.Role == link.RoleTeacher && s.Feed.IsActive() {
 		s.Session.QueueAudience(&s.audience, s.channel.audience.total)

@@ -13,10 +13,7 @@ import (
 const (
 	// maxGroupedSize bounds a block of several frames, whose decoding cost grows with its square.
 	maxGroupedSize = 32 * wire.MaxShardSize
-	// A subscriber without video has no batches that could reveal capacity, so it gets probeDuration
-	// of padding every probeInterval.
-	probeInterval = time.Second
-	probeDuration = 60 * time.Millisecond
+	probeInterval  = time.Second
 	// stageCapacity is enough for the audio of a full stage under any loss.
 	stageCapacity = 1200 * congestion.Kbps
 	// Limits of upgradeTimer, and the share of the budget that an upgrade may use while it runs.
@@ -123,16 +120,9 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 		}
 	}
 	if live != 0 && (choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != live) {
-		f.probeCapacity(now)
+		f.session.ProbeCapacity(now, probeInterval)
 	}
 	return choice
-}
-
-func (f *Feed) probeCapacity(now timeline.Instant) {
-	if now >= f.probeAt {
-		f.session.QueuePing(int(float64(f.session.Path.GetCapacity()) * probeDuration.Seconds()))
-		f.probeAt = now.Add(probeInterval)
-	}
 }
 
 // upgradeTimer prevents oscillation: after a step down of the teacher's layer, a step up needs a wide margin for a time

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/playout"
 	"zuhra.academy/classroom/internal/timeline"
@@ -16,6 +17,9 @@ const (
 	returnTimeout = 4300 * time.Millisecond
 	// returnMargin is how close to the audience's delay playout must be before a relay takes over.
 	returnMargin = 60 * time.Millisecond
+	// speakerCapacity carries one voice and its video under any loss.
+	speakerCapacity     = 1000 * congestion.Kbps
+	uplinkProbeInterval = 300 * time.Millisecond
 	// acceptRetryInterval repeats an acceptance that floor control refused for want of a quorum.
 	acceptRetryInterval = 500 * time.Millisecond
 )
@@ -90,6 +94,7 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 		phase = PhaseOnStage
 	case h.hasSlot():
 		phase = PhaseInvited
+		p.probeUplink(now)
 		p.requestGrantIfReady(now, goal)
 	case h.isReturning || p.routes.isOnCore():
 		phase = PhaseReturning
@@ -97,6 +102,16 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 	if phase != p.phase {
 		p.phase = phase
 		p.output.HandlePhase(now, phase)
+	}
+}
+
+// probeUplink measures the uplink while it is still idle, so that the first words and the first
+// keyframe are sent with the redundancy that it allows.
+func (p *Participant) probeUplink(now timeline.Instant) {
+	if source := p.routes.current; p.routes.isOnCore() && source.Session != nil && source.Session.Path.GetCapacity() < speakerCapacity {
+		if source.Session.ProbeCapacity(now, uplinkProbeInterval) {
+			source.RequestFlush()
+		}
 	}
 }
 

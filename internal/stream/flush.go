@@ -23,15 +23,16 @@ var (
 	// A clean viewer's limits cover its longer tick.
 	cleanLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 80 * time.Millisecond, video: 70 * time.Millisecond, minHeld: 200 * time.Millisecond}
 	// A lossy viewer's queue lengthens every round of repair.
-	lossyLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 70 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond, minHeld: 200 * time.Millisecond}
+	lossyLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 70 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond, minHeld: 100 * time.Millisecond}
 	// On the stage path, nothing may delay the audio behind it.
-	urgentLimits = queueLimits{stageAudio: 200 * time.Millisecond, speculation: 50 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond, minHeld: 40 * time.Millisecond}
+	urgentLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 50 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond, minHeld: 40 * time.Millisecond}
 )
 
 const (
 	// RepairInterval is the period at which a session with unacknowledged data is flushed.
 	RepairInterval   = 20 * time.Millisecond
 	bulkShareDivisor = 3
+	probeDuration    = 60 * time.Millisecond
 	// minResumeDelay bounds the rate of flushes while video is held back.
 	minResumeDelay = 4 * time.Millisecond
 	// maxShardBatchSize leaves room in a batch for audio and messages after the video.
@@ -48,6 +49,16 @@ type Annotations struct {
 
 // QueuePing makes the next flush ask for an acknowledgement, with size bytes of padding as a probe.
 func (s *Session) QueuePing(size int) { s.pingSize = max(s.pingSize, size, 1) }
+
+// ProbeCapacity queues a batch of padding, at most once per interval. A path without video has no
+// other batches that could reveal its capacity.
+func (s *Session) ProbeCapacity(now timeline.Instant, interval time.Duration) (isQueued bool) {
+	if isQueued = now.Sub(s.probedAt) >= interval; isQueued {
+		s.QueuePing(int(float64(s.Path.GetCapacity()) * probeDuration.Seconds()))
+		s.probedAt = now
+	}
+	return isQueued
+}
 
 // GetDeadline returns when Flush is due if nothing more is queued.
 func (s *Session) GetDeadline() timeline.Instant {
@@ -78,7 +89,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.flushedAt, s.resumeAt = now, 0
 	s.detectTimeouts(now)
 	w := batchWriter{session: s, plan: s.planRepair(now), limits: &cleanLimits}
-	if s.Path.AvoidsQueue = w.plan.isUpFront() && w.plan.isLossy; w.plan.isUpFront() {
+	if s.Path.AvoidsQueue = w.plan.isUpFront(); s.Path.AvoidsQueue {
 		w.limits = &urgentLimits
 	} else if w.plan.isLossy {
 		w.limits = &lossyLimits

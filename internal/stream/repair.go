@@ -76,6 +76,9 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 	plan.isRepairing = plan.isLossy || now < s.promptUntil
 	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
 	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
+	if s.Policy.IsDelayFixed {
+		plan.expiredBefore = now.Add(roundTrip/2 - s.Policy.Delay - 2*RepairInterval)
+	}
 	if plan.isLossy && plan.isUpFront() {
 		needed := max(math.Ceil(math.Log(spreadResidualLoss)/math.Log(plan.lossRate+0.02)), minSpreadCopyCount)
 		if plan.redundancy == RedundancyEarly {

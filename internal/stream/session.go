@@ -16,6 +16,8 @@ type Policy struct {
 	// Delay is the receiver's playout delay. Repairs aim to arrive within it.
 	Delay      time.Duration
 	Redundancy Redundancy
+	// IsDelayFixed is set if the receiver cannot wait beyond Delay, so that later repairs are waste.
+	IsDelayFixed bool
 	// IsUrgent marks a connection between a person and a core.
 	IsUrgent bool
 	// IsProvisioned marks a link between nodes, which is not paced.
@@ -58,6 +60,7 @@ type Session struct {
 	lostVideo wire.VideoSet
 	// audioRate measures the audio that is queued, and essentialRate all that is sent but video and padding.
 	audioRate, essentialRate rateMeter
+	probedAt                 timeline.Instant
 	pingSize                 int
 
 	acknowledger acknowledger
