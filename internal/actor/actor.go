@@ -52,6 +52,13 @@ type Actor struct {
 	publisher *publisher
 	epoch     uint32
 
+	// steps holds the interruptions still to come. forger is nil unless one of them sends forbidden media.
+	steps        []scenario.ClientStep
+	pausedUntil  timeline.Instant
+	forger       *forger
+	route        link.ClassRoute
+	competitions []competition
+
 	// actionAt is the true time of the next call to performActions. Output resets it.
 	actionAt      timeline.Instant
 	flushAt       timeline.Instant
@@ -77,7 +84,7 @@ func (a *Actor) GetLink() *netem.Link { return a.link }
 
 // GetStatus returns the participant's status, if the actor has joined and not left.
 func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPresent bool) {
-	if a.participant == nil {
+	if a.participant == nil || a.hasLeft {
 		return participant.Status{}, false
 	}
 	return a.participant.GetStatus(a.toLocal(now)), true
@@ -86,7 +93,7 @@ func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPr
 // Start hands the actor its join reply and its network. The driver calls Advance next.
 func (a *Actor) Start(now timeline.Instant, identity link.Identity, relays []link.NodeID, network link.Network) {
 	config := participant.Config{Identity: identity, Relays: relays, Video: getVideoPreference(a.client)}
-	a.network = observedNetwork{Network: network}
+	a.network, a.route = observedNetwork{Network: network}, identity.Class
 	a.participant = participant.New(config, &a.network, &output{Recorder: a.recorder, actor: a})
 	a.recorder.RecordTicket(a.group.toTrue(now))
 	// The random phase spreads the flushes of a join wave.
@@ -99,6 +106,9 @@ func getVideoPreference(client *scenario.Client) participant.VideoPreference {
 
 // HandleOpen implements link.Machine.
 func (a *Actor) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Identity) {
+	if a.forger != nil && a.forger.upstream.HandleOpen(a.toLocal(now), conn) {
+		return
+	}
 	if a.participant != nil {
 		a.network.markOpen(conn)
 		a.participant.HandleOpen(a.toLocal(now), conn, peer)
@@ -107,6 +117,9 @@ func (a *Actor) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Id
 
 // HandleDatagram implements link.Machine.
 func (a *Actor) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	if a.forger != nil && a.forger.upstream.HandleDatagram(a.toLocal(now), conn, datagram) {
+		return
+	}
 	if a.participant != nil {
 		a.participant.HandleDatagram(a.toLocal(now), conn, datagram)
 	}
@@ -114,6 +127,9 @@ func (a *Actor) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram 
 
 // HandleClose implements link.Machine.
 func (a *Actor) HandleClose(now timeline.Instant, conn link.ConnID) {
+	if a.forger != nil && a.forger.upstream.HandleClose(a.toLocal(now), conn) {
+		return
+	}
 	if a.participant != nil {
 		a.network.removeConnection(conn)
 		a.participant.HandleClose(a.toLocal(now), conn)
@@ -131,10 +147,10 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 	}
 	now := a.group.toTrue(driverTime)
 	if now >= toTrueTime(a.client.LeaveAt) {
-		a.leave()
-		a.participant.Close(a.clock.toLocal(now))
-		a.participant = nil
-		return timeline.Never
+		return a.group.toDriver(a.advanceDeparted(now))
+	}
+	if now < a.pausedUntil {
+		return a.group.toDriver(min(a.pausedUntil, toTrueTime(a.client.LeaveAt)))
 	}
 	for {
 		if now >= a.actionAt {
@@ -144,9 +160,40 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 		}
 		deadline := a.participant.Advance(a.clock.toLocal(now))
 		if now < a.actionAt {
-			return a.group.toDriver(min(a.actionAt, a.clock.toTrue(deadline)))
+			return a.group.toDriver(min(a.actionAt, a.clock.toTrue(deadline), a.advanceForger(now), a.advanceCompetitions(now)))
 		}
 	}
+}
+
+func (a *Actor) advanceForger(now timeline.Instant) timeline.Instant {
+	if a.forger != nil && now >= a.forger.end {
+		a.forger.upstream.Close()
+		a.forger = nil
+	}
+	if a.forger == nil {
+		return timeline.Never
+	}
+	return a.forger.sendFrames(now)
+}
+
+// advanceDeparted ends the session. One that another device has replaced only stops acting.
+func (a *Actor) advanceDeparted(now timeline.Instant) timeline.Instant {
+	a.leave()
+	a.advanceForger(timeline.Never)
+	switch a.client.Departure {
+	case scenario.DepartureReplaced:
+		return a.clock.toTrue(a.participant.Advance(a.clock.toLocal(now)))
+	case scenario.DepartureSilent:
+		// From now on no packet passes, not even the transport's own.
+		outage := netem.Params{Outage: true}
+		for _, at := range append(a.client.GetLinkChangeTimes(), 0) {
+			a.link.SetProfile(max(at, now.Sub(trueOrigin)), netem.Profile{Up: outage, Down: outage})
+		}
+	case scenario.DepartureClose:
+	}
+	a.participant.Close(a.clock.toLocal(now))
+	a.participant = nil
+	return timeline.Never
 }
 
 func (a *Actor) performActions(now timeline.Instant) timeline.Instant {
@@ -157,7 +204,7 @@ func (a *Actor) performActions(now timeline.Instant) timeline.Instant {
 		}
 		a.flushAt = now.Add(flushInterval)
 	}
-	deadline := min(a.behavior.performActions(now), a.flushAt, toTrueTime(a.client.LeaveAt))
+	deadline := min(a.performSteps(now), a.behavior.performActions(now), a.flushAt, toTrueTime(a.client.LeaveAt))
 	if a.publisher != nil {
 		deadline = min(deadline, a.publisher.publishDueFrames(now))
 	}

@@ -54,10 +54,26 @@ func newModerator(plan *scenario.ClassPlan, submitRequest func(timeline.Instant,
 ) *moderator {
 	m := &moderator{submitRequest: submitRequest, recordHandQueue: recordHandQueue, invitations: plan.Invitations}
 	for _, storm := range plan.Storms {
-		m.auditTimes = append(m.auditTimes, toTrueTime(storm.At+storm.Over+auditDelay))
+		m.auditTimes = append(m.auditTimes, toTrueTime(storm.GetEnd()+auditDelay))
+	}
+	for _, at := range plan.HandAudits {
+		m.auditTimes = append(m.auditTimes, toTrueTime(at))
 	}
 	slices.Sort(m.auditTimes)
 	return m
+}
+
+// resumeLesson drops what an earlier session of the teacher had to do, and takes over its stage.
+func (m *moderator) resumeLesson(now timeline.Instant, stage *class.Stage, stay time.Duration) {
+	m.invitations = slices.DeleteFunc(slices.Clone(m.invitations), func(i scenario.Invitation) bool { return toTrueTime(i.At) < now })
+	m.auditTimes = slices.DeleteFunc(m.auditTimes, func(at timeline.Instant) bool { return at < now })
+	for index := range stage {
+		if slot := &stage[index]; slot.User != "" {
+			m.promotions = append(m.promotions, promotion{
+				user: slot.User, stay: stay, isGranted: slot.Grant != 0, dueKind: class.RequestDemote, dueAt: now.Add(stay),
+			})
+		}
+	}
 }
 
 func (m *moderator) performActions(now timeline.Instant) timeline.Instant {

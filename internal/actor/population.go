@@ -10,6 +10,9 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
+// epochsPerSession keeps the publications of a person's sessions apart.
+const epochsPerSession = 1 << 16
+
 // Population is the set of a plan's clients that one process runs.
 type Population struct {
 	plan    *scenario.Plan
@@ -30,7 +33,7 @@ func NewPopulation(plan *scenario.Plan) *Population {
 
 // holdsWholeClass reports whether the class's record is complete while the run lasts.
 func (p *Population) holdsWholeClass(classIndex int) bool {
-	return p.actorCounts[classIndex] == p.plan.Classes[classIndex].ViewerCount+1
+	return p.actorCounts[classIndex] == p.plan.Classes[classIndex].SessionCount
 }
 
 // Group is the set of actors that one goroutine runs.
@@ -57,7 +60,12 @@ func (g *Group) toTrue(driverTime timeline.Instant) timeline.Instant {
 	return driverTime + g.trueOffset
 }
 
-func (g *Group) toDriver(trueTime timeline.Instant) timeline.Instant { return trueTime - g.trueOffset }
+func (g *Group) toDriver(trueTime timeline.Instant) timeline.Instant {
+	if trueTime == timeline.Never {
+		return trueTime
+	}
+	return trueTime - g.trueOffset
+}
 
 // NewActor adds the actor of client, an element of the plan's Clients, before any group runs. The
 // driver joins it at client.JoinAt and then calls Start. One that is never started counts as refused.
@@ -65,12 +73,16 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 	a := &Actor{
 		group: g, client: client, classPlan: &g.population.plan.Classes[client.ClassIndex], link: client.NewLink(),
 		clock:  newSkewedClock(client.ClockOffset, client.ClockDriftPPM),
-		random: rand.New(rand.NewPCG(client.Seed, 0)),
+		random: rand.New(rand.NewPCG(client.Seed, 0)), epoch: uint32(client.Session) * epochsPerSession, steps: client.Steps,
 	}
+	a.competitions = listCompetitions(client, a.link)
 	a.recorder = check.NewRecorder(check.RecorderConfig{
 		Class: g.population.records[client.ClassIndex], Summary: g.summary,
-		User: client.User, Author: getAuthor(client.Index), Teacher: client.Role == link.RoleTeacher,
-		Link:  check.Link{Class: client.LinkClass.String(), Uplink: pathTrace{&a.link.Up}, Downlink: pathTrace{&a.link.Down}},
+		User: client.User, Author: getAuthor(client), Teacher: client.Role == link.RoleTeacher,
+		Link: check.Link{
+			Class: client.LinkName, Base: client.LinkClass.String(), Uplink: pathTrace{&a.link.Up}, Downlink: pathTrace{&a.link.Down},
+			CapLifts: findCapLifts(client, a.link),
+		},
 		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt), GetTrueTime: a.clock.toTrue,
 	})
 	if client.Role == link.RoleTeacher {

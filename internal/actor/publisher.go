@@ -3,6 +3,7 @@ package actor
 import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/scenario"
 	"zuhra.academy/classroom/internal/synth"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -28,10 +29,10 @@ func newPublisher(a *Actor, start timeline.Instant) *publisher {
 }
 
 func (a *Actor) getOrigin() synth.Origin {
-	return synth.Origin{Author: getAuthor(a.client.Index), Epoch: a.epoch}
+	return synth.Origin{Author: getAuthor(a.client), Epoch: a.epoch}
 }
 
-func getAuthor(clientIndex int) uint32 { return uint32(clientIndex) + 1 }
+func getAuthor(client *scenario.Client) uint32 { return uint32(client.Person) + 1 }
 
 // publishDueFrames returns the true time of the next frame.
 func (p *publisher) publishDueFrames(now timeline.Instant) timeline.Instant {

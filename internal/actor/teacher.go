@@ -60,8 +60,12 @@ func (t *teacher) drawStroke(now timeline.Instant) timeline.Instant {
 
 func (t *teacher) handlePhase(now timeline.Instant, phase participant.Phase) {
 	if phase == participant.PhaseOnStage && t.strokes == nil {
-		t.strokes = synth.NewStrokeSource(t.classPlan.Media.Strokes, t.getOrigin(), t.classPlan.Seed, now)
+		t.strokes = synth.NewStrokeSource(t.classPlan.Media.Strokes, t.getOrigin(), t.classPlan.Seed+uint64(t.client.Session), now)
 		t.strokeAt = t.strokes.GetDeadline()
+		if t.client.Session > 0 {
+			t.moderator.resumeLesson(now, &t.stage, t.classPlan.Stage.Stay.Min)
+			t.bursts = slices.DeleteFunc(t.bursts, func(burst scenario.StrokeBurst) bool { return toTrueTime(burst.At) < now })
+		}
 	}
 }
 
@@ -70,7 +74,7 @@ func (t *teacher) handleStageEvent(now timeline.Instant, event *class.Event) {
 	if event.Kind == class.EventRelease {
 		user = t.stage[event.Slot].User
 	}
-	if client := t.group.population.plan.FindClient(user); client != nil {
+	if client := t.group.population.plan.FindClient(user); client != nil && !t.hasLeft {
 		if event.Kind == class.EventGrant {
 			t.group.counters.PromotionCounts[client.LinkClass]++
 		} else if event.Kind == class.EventRelease && t.stage[event.Slot].Grant != 0 {

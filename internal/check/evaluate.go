@@ -25,6 +25,8 @@ type Policy struct {
 	// Optional lists the metrics that the scenario does not exercise. Any other enforced metric fails
 	// without samples.
 	Optional []string `yaml:"optional"`
+	// LinkBases gives the link class whose limits apply to each custom one.
+	LinkBases map[string]string `yaml:"-"`
 }
 
 // Check is the result of one metric in one scope.
@@ -172,7 +174,7 @@ func (p *Policy) evaluateMetric(m *metric, groups []*Group, allLinks []string) [
 }
 
 func (p *Policy) makeCheck(m *metric, scope Scope, measure *Measure) Check {
-	limitIndex := max(getLimitIndex(scope.Link), getLimitIndex(scope.SpeakerLink))
+	limitIndex := max(getLimitIndex(cmp.Or(p.LinkBases[scope.Link], scope.Link)), getLimitIndex(cmp.Or(p.LinkBases[scope.SpeakerLink], scope.SpeakerLink)))
 	check := Check{
 		Target: m.target, Metric: m.name, Scope: describeScope(scope),
 		Class: scope.Class, Link: scope.Link, SpeakerLink: scope.SpeakerLink, Window: scope.Window,

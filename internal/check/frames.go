@@ -106,14 +106,18 @@ func (j *frameJudge) limitToGrant(expected interval, p *publication, t *track) i
 	return expected
 }
 
-// getCarriage samples the link and the load once a second over the capacityDuration before at.
 func (j *frameJudge) getCarriage(at timeline.Instant) carriage {
-	if cached, found := j.capacities[at]; found {
-		return cached
+	if _, found := j.capacities[at]; !found {
+		j.capacities[at] = j.computeCarriage(at, capacityDuration)
 	}
+	return j.capacities[at]
+}
+
+// computeCarriage samples the link and the load once a second over the duration before at.
+func (j *frameJudge) computeCarriage(at timeline.Instant, duration time.Duration) carriage {
 	media := &j.data.Media
 	afterAudio, afterStudents := math.Inf(1), math.Inf(1)
-	for age := time.Duration(0); age <= capacityDuration; age += time.Second {
+	for age := time.Duration(0); age <= duration; age += time.Second {
 		sampled := at.Add(-age)
 		remaining, studentBitrate := getMediaBitrate(j.config.Link.Downlink, sampled), 0.0
 		for _, p := range j.recent {
@@ -138,7 +142,6 @@ func (j *frameJudge) getCarriage(at timeline.Instant) carriage {
 		}
 	}
 	carried.studentVideo = j.config.Video.Students && afterStudents >= teacherBitrate
-	j.capacities[at] = carried
 	return carried
 }
 
@@ -228,6 +231,10 @@ func (j *frameJudge) judgeVideoFrame(p *publication, t *track, frame publishedFr
 		s.shownLayer = m.getLayer()
 	}
 
+	if p.Teacher && (len(j.config.Link.CapLifts) > 0 || j.recovery.start != 0) {
+		j.observeRecovery(s, at, m)
+	}
+
 	if p.Teacher && carried.teacherLayer >= 0 || !p.Teacher && carried.studentVideo {
 		freezeID, framesID := s.getMetrics()
 		j.updateMeasures(freezeID, at, s.speakerLink, func(measure *Measure) { measure.Total += uint64(step.Microseconds()) })
@@ -273,6 +280,48 @@ func (j *frameJudge) judgeLayer(s *videoState, at timeline.Instant, bestLayer in
 		v = frameVerdict
 	}
 	j.addVerdict(metricLayer, at, v)
+}
+
+// layerRecovery is the wait for layer after a cap has lifted at start, which is 0 without one.
+type layerRecovery struct {
+	start timeline.Instant
+	layer int
+}
+
+// observeRecovery measures from a lift until the screen shows the best layer that the new cap fits. A lift
+// gives no sample if that layer was already shown, or if it stops fitting first.
+func (j *frameJudge) observeRecovery(s *videoState, at timeline.Instant, m mark) {
+	l, r := &j.config.Link, &j.recovery
+	getBestLayer := func() int {
+		layer := j.computeCarriage(at, 0).teacherLayer
+		if l.isPhone() && layer > 0 {
+			layer--
+		}
+		return layer
+	}
+	for ; len(l.CapLifts) > 0 && l.CapLifts[0] <= at; l.CapLifts = l.CapLifts[1:] {
+		isLive := s.hasShown && at.Sub(s.shownCapture) <= maxFreeze
+		if layer := getBestLayer(); r.start == 0 && layer >= 0 && (!isLive || layer > s.shownLayer) {
+			*r = layerRecovery{l.CapLifts[0], layer}
+		}
+	}
+	switch {
+	case r.start == 0:
+	case m.getDelay() <= liveDeadline && m.getLayer() >= r.layer:
+		j.addDuration(metricLayerRecovery, r.start, at.Sub(r.start)+m.getDelay(), verdictPassed)
+		r.start = 0
+	case getBestLayer() < r.layer:
+		j.abandonRecovery(at)
+	}
+}
+
+// abandonRecovery fails a recovery that has had its time by the capture time at.
+func (r *Recorder) abandonRecovery(at timeline.Instant) {
+	const recoveryDeadline = 5 * time.Second
+	if start := r.recovery.start; start != 0 && at.Sub(start) > recoveryDeadline {
+		r.addDuration(metricLayerRecovery, start, neverDuration, verdictFailed)
+	}
+	r.recovery.start = 0
 }
 
 // endFreeze judges the duration for which t's last frame stayed on the screen.

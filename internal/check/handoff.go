@@ -139,7 +139,9 @@ func (r *Recorder) observeHandoffFrame(t *track, current *playedFrame, concealed
 		v := r.judgeGap(&t.last, current, hole)
 		r.updateMeasures(metricGaps, current.time, "", func(m *Measure) { m.addVerdict(v, r.makeSample(current.time, hole)) })
 	}
-	if t.hasPlayed && h.active {
+	if !t.hasPlayed {
+		h.rateRun = frameRun{} // The teacher's new session follows a time without frames.
+	} else if h.active {
 		if concealedCount > 0 || hole > maxGap {
 			h.rateRun = frameRun{}
 		}

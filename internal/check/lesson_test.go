@@ -51,6 +51,8 @@ type step struct {
 	phase     participant.Phase
 	hands     []class.Hand
 
+	forbiddenSequence uint32
+
 	rate float64
 }
 
@@ -275,6 +277,8 @@ func (s *step) replayStep(r *Recorder) {
 		r.RecordRequest(s.time, s.request.Sequence, s.request)
 	case s.answer != nil:
 		r.HandleAnswer(local, s.answer)
+	case s.forbiddenSequence != 0:
+		r.RecordForbiddenRequest(s.time, s.forbiddenSequence)
 	case s.hands != nil:
 		r.RecordHandQueue(s.time, s.hands)
 	default:

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -22,9 +23,11 @@ type Trace interface {
 // Link describes a client's link. A nil Trace is ideal, so it excuses nothing and carries everything.
 type Link struct {
 	// Class is the link class: "clean", "fair", "poor", "bad", or another name, which gets the limits
-	// of "clean".
-	Class            string
+	// of Base, by default those of "clean".
+	Class, Base      string
 	Uplink, Downlink Trace
+	// CapLifts lists, in order, the times at which the downlink's cap rises.
+	CapLifts []timeline.Instant
 }
 
 const (
@@ -39,11 +42,11 @@ const (
 )
 
 // isPhone reports whether the link is in one of the lossy classes.
-func (l *Link) isPhone() bool { return getLimitIndex(l.Class) > 0 }
+func (l *Link) isPhone() bool { return getLimitIndex(cmp.Or(l.Base, l.Class)) > 0 }
 
 // getJoinAllowance returns the Must of T16. Frames captured during it are not yet expected.
 func (l *Link) getJoinAllowance() time.Duration {
-	return time.Duration(metrics[metricJoin].limit[getLimitIndex(l.Class)]) * time.Millisecond
+	return time.Duration(metrics[metricJoin].limit[getLimitIndex(cmp.Or(l.Base, l.Class))]) * time.Millisecond
 }
 
 // lacksChances reports whether a packet available at from had fewer than minChanceCount chances to

@@ -35,6 +35,7 @@ const (
 	metricStudentFrames
 	metricBrokenReferences
 	metricLayer
+	metricLayerRecovery
 	metricDelay
 	metricCreep
 	metricGrowth
@@ -59,6 +60,7 @@ const (
 	metricStageOccupancy
 	metricNonSpeakers
 	metricSnapshots
+	metricForbiddenRequests
 	metricLostEvents
 	metricDoubledEvents
 	metricEventContent
@@ -116,9 +118,11 @@ type metric struct {
 	// reportOnly metrics have no Must. Their limit is a reference and is never enforced.
 	reportOnly bool
 	// A fault metric covers only the windows of its target, and of cohort unless that is empty. Cohorts are
-	// small, so it needs samples in one link class only, or with mayLackSamples in none.
-	isFaultMetric, mayLackSamples bool
-	cohort                        string
+	// small, so it needs samples in one link class only.
+	isFaultMetric bool
+	cohort        string
+	// mayLackSamples metrics concern what only some scenarios do.
+	mayLackSamples bool
 	// source is the measure that an element of allMetrics reads.
 	source metricID
 }
@@ -136,7 +140,8 @@ var metrics = [metricCount]metric{
 	metricStudentFrames:    {target: "T2", name: "student_video_on_time", reduction: reducePassedPercent, limit: repeatLimit(90)},
 	metricBrokenReferences: {target: "T2", name: "broken_references"},
 
-	metricLayer: {target: "T3", name: "best_layer_served", reduction: reducePassedPercent, limit: repeatLimit(90)},
+	metricLayer:         {target: "T3", name: "best_layer_served", reduction: reducePassedPercent, limit: repeatLimit(90)},
+	metricLayerRecovery: {target: "T3", name: "layer_recovery_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(5000), goal: repeatLimit(5000), reportOnly: true},
 
 	metricDelay:  {target: "T4", name: "audience_delay_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(1000), goal: linkLimits{500}},
 	metricCreep:  {target: "T4", name: "delay_creep_p90", reduction: reduceQuantile, quantile: 0.9, limit: repeatLimit(50)},
@@ -163,10 +168,11 @@ var metrics = [metricCount]metric{
 	metricHandErrors: {target: "T8", name: "hand_answer_errors"},
 	metricHandQueue:  {target: "T8", name: "hand_queue_errors", classWide: true},
 
-	metricEventOrder:     {target: "T9", name: "event_order_violations"},
-	metricStageOccupancy: {target: "T9", name: "stage_violations", classWide: true},
-	metricNonSpeakers:    {target: "T9", name: "non_speaker_streams", classWide: true},
-	metricSnapshots:      {target: "T9", name: "inconsistent_snapshots", classWide: true},
+	metricEventOrder:        {target: "T9", name: "event_order_violations"},
+	metricStageOccupancy:    {target: "T9", name: "stage_violations", classWide: true},
+	metricNonSpeakers:       {target: "T9", name: "non_speaker_streams", classWide: true},
+	metricSnapshots:         {target: "T9", name: "inconsistent_snapshots", classWide: true},
+	metricForbiddenRequests: {target: "T9", name: "forbidden_requests_accepted", mayLackSamples: true},
 
 	metricLostEvents:    {target: "T10", name: "lost_events"},
 	metricDoubledEvents: {target: "T10", name: "doubled_events"},

@@ -57,6 +57,7 @@ type Recorder struct {
 
 	drift    driftState
 	creep    creepState
+	recovery layerRecovery
 	handoff  handoffState
 	events   eventState
 	requests []pendingRequest
@@ -274,6 +275,7 @@ func (r *Recorder) Finish() {
 		r.endFreeze(t, t.video.pendingDuration)
 	}
 	r.tracks = nil
+	r.abandonRecovery(r.judgedUntil)
 	r.judgeLostEvents()
 	for index := range r.windows[1:] {
 		r.finishFault(&r.windows[1+index])

@@ -22,7 +22,8 @@ type pendingRequest struct {
 	// isFirstTap marks a raised hand that is unanswered and that no earlier unanswered one precedes.
 	isFirstTap bool
 	// hasAnswer is also set by OutcomePending.
-	hasAnswer bool
+	hasAnswer   bool
+	isForbidden bool
 }
 
 // handRecord is what a student's hand must be.
@@ -54,6 +55,12 @@ func (r *Recorder) RecordRequest(now timeline.Instant, sequence uint32, request 
 			data.HandsLowered = timeline.Never
 		}
 	})
+}
+
+// RecordForbiddenRequest notes a request that the client has no right to make. An event that it causes
+// also fails the audit, because no recorded request explains it.
+func (r *Recorder) RecordForbiddenRequest(now timeline.Instant, sequence uint32) {
+	r.requests = append(r.requests, pendingRequest{sequence: sequence, time: now, answered: timeline.Never, isForbidden: true})
 }
 
 func isHandRequest(kind class.RequestKind) bool {
@@ -108,6 +115,8 @@ func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 		request := &r.requests[index]
 		acknowledged.Expected = request.expected
 		switch {
+		case request.isForbidden:
+			r.addVerdict(metricForbiddenRequests, request.time, failIf(accepted))
 		case isHandRequest(request.kind):
 			r.judgeHandAnswer(now, index, accepted)
 		case request.kind == class.RequestLowerAllHands:

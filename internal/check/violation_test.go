@@ -105,6 +105,18 @@ var violations = []struct {
 		l.viewer.deleteSteps(func(s *step) bool { return matchVideo(0, 7, 9)(s) && s.frame.IsKeyframe() })
 	}},
 	{"layer below the link's best", []metricID{metricLayer}, func(l *lesson) { l.serveLayer(1) }},
+	{"layer stays low after a cap lifts", []metricID{metricLayerRecovery}, func(l *lesson) {
+		l.viewer.config.Link.CapLifts = []timeline.Instant{getInstant(10)}
+		l.serveLayer(0)
+	}},
+	{"video returns 5 s after a cap lifts", []metricID{metricLayerRecovery}, func(l *lesson) {
+		l.viewer.config.Link.CapLifts = []timeline.Instant{getInstant(10)}
+		l.viewer.deleteSteps(matchVideo(0, 9, 15.5))
+	}},
+	{"student's listing accepted", []metricID{metricForbiddenRequests}, func(l *lesson) {
+		l.viewer.steps = append(l.viewer.steps, step{time: getInstant(9), forbiddenSequence: 2},
+			step{time: getInstant(9.1), answer: &class.Answer{Sequence: 2, Outcome: class.OutcomeAccepted}})
+	}},
 	{"delay creeps", []metricID{metricCreep, metricGrowth}, func(l *lesson) {
 		for index := range l.viewer.steps {
 			s := &l.viewer.steps[index]

@@ -65,11 +65,18 @@ func printChecks(table io.Writer, title string, checks []check.Check) {
 func printByLinkClass(table io.Writer, checks []check.Check) {
 	type rowKey struct{ target, metric, window string }
 	var keys []rowKey
+	var linkNames []string
+	for linkClass := range netem.Class(netem.ClassCount) {
+		linkNames = append(linkNames, linkClass.String())
+	}
 	cells := make(map[rowKey]map[string]check.Check)
 	for _, c := range checks {
 		key := rowKey{c.Target, c.Metric, c.Window}
 		if c.Class != "" || c.SampleCount == 0 {
 			continue
+		}
+		if c.Link != "" && !slices.Contains(linkNames, c.Link) {
+			linkNames = append(linkNames, c.Link)
 		}
 		if cells[key] == nil {
 			cells[key] = make(map[string]check.Check)
@@ -88,11 +95,11 @@ func printByLinkClass(table io.Writer, checks []check.Check) {
 			if key.window != "" {
 				fmt.Fprintln(table, "\nAfter "+key.window)
 			}
-			fmt.Fprintln(table, "TARGET\tMETRIC\tCLEAN\tFAIR\tPOOR\tBAD")
+			fmt.Fprintln(table, "TARGET\tMETRIC\t"+strings.ToUpper(strings.Join(linkNames, "\t")))
 		}
 		fmt.Fprintf(table, "%s\t%s", key.target, key.metric)
-		for linkClass := range netem.Class(netem.ClassCount) {
-			c, exists := cells[key][linkClass.String()]
+		for _, name := range linkNames {
+			c, exists := cells[key][name]
 			if !exists {
 				c = cells[key][""] // a result for the whole class
 			}

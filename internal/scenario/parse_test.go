@@ -100,7 +100,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil || s.GetViewerCount() > 1000 {
 			return
 		}
-		if count := len(Expand(s).Clients); count != s.GetViewerCount()+len(s.Classes) {
+		if count := len(Expand(s).Clients); count < s.GetViewerCount()+len(s.Classes) {
 			t.Errorf("%d clients for %d viewers in %d classes", count, s.GetViewerCount(), len(s.Classes))
 		}
 	})

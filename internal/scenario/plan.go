@@ -27,7 +27,7 @@ type Plan struct {
 	// Faults holds the scenario's faults, then the random ones.
 	Faults  []Fault
 	Classes []ClassPlan
-	// Clients holds each class's teacher, followed by its students.
+	// Clients holds each class's teacher, followed by its students, then by their further sessions.
 	Clients []Client
 }
 
@@ -38,19 +38,28 @@ type ClassPlan struct {
 	Seed uint64
 	// Teacher is the teacher's index in Plan.Clients.
 	Teacher int
+	// SessionCount is the number of the class's elements of Plan.Clients.
+	SessionCount int
 	// Invitations is ordered by time.
 	Invitations []Invitation
 }
 
-// Client is one person and their device.
+// Client is one session of a person.
 type Client struct {
 	// Index, ClassIndex and RegionIndex refer to Plan.Clients, Plan.Classes and Cluster.Regions.
 	Index, ClassIndex, RegionIndex int
 	Role                           link.Role
 	User                           class.UserID
+	// Person is the Index of the person's first session, and Session counts the earlier ones.
+	Person, Session int
 	// Seed seeds the client's media and behaviour.
-	Seed      uint64
+	Seed uint64
+	// LinkName is that of LinkClass, unless LinkEdit makes the link one of the scenario's own classes.
 	LinkClass netem.Class
+	LinkName  string
+	LinkEdit  *LinkEdit
+	// LinkPeriods apply in order, and may overlap.
+	LinkPeriods []LinkPeriod
 	// LinkSeed seeds the parameters and the loss trace of the client's link.
 	LinkSeed uint64
 	// LayerCount is the number of spatial layers that the screen can use.
@@ -59,23 +68,13 @@ type Client struct {
 	ClockDriftPPM float64
 	// LeaveAt is Scenario.Duration for a client that stays to the end.
 	JoinAt, LeaveAt time.Duration
+	Departure       Departure
+	// Steps is ordered by time.
+	Steps []ClientStep
 	// IsVolunteer is set for a student who raises a hand for one of the planned invitations.
 	IsVolunteer bool
 	// Hands is ordered by time.
 	Hands []HandChange
-}
-
-// minTeacherUplink, in bit/s, carries the reference simulcast: 1.5 × (1,800 + 32) kbit/s, rounded up.
-// The narrowest clean links do not, and then no viewer could be served the top layer.
-const minTeacherUplink = 3_000_000
-
-// NewLink returns a model of the client's access link. All copies have the same loss trace.
-func (c *Client) NewLink() *netem.Link {
-	profile := netem.DrawProfile(c.LinkClass, c.LinkSeed)
-	if c.Role == link.RoleTeacher {
-		profile.Up.BitsPerSecond = max(profile.Up.BitsPerSecond, minTeacherUplink)
-	}
-	return netem.NewLink(profile, c.LinkSeed)
 }
 
 // HandChange raises or lowers a student's hand.
@@ -204,7 +203,7 @@ func (p *Plan) addClass(c *Class, random *rand.Rand) {
 		p.addClient(link.RoleStudent, random)
 	}
 	students := p.Clients[classPlan.Teacher+1:]
-	assignLinkClasses(students, s.Links, random)
+	assignLinkClasses(students, s, random)
 	assignJoins(students, c.Joins, random)
 	for index := range students {
 		students[index].RegionIndex = index % len(s.Cluster.Regions)
@@ -227,6 +226,9 @@ func (p *Plan) addClass(c *Class, random *rand.Rand) {
 	for index := range students {
 		slices.SortStableFunc(students[index].Hands, func(a, b HandChange) int { return cmp.Compare(a.At, b.At) })
 	}
+	assignLinkChanges(p.Clients[classPlan.Teacher:], c.LinkChanges, random)
+	p.applyInterruptions(classPlan.Teacher, c.Interruptions, random)
+	classPlan.SessionCount = len(p.Clients) - classPlan.Teacher
 	p.Classes = append(p.Classes, classPlan)
 }
 
@@ -236,7 +238,7 @@ func (p *Plan) addClient(role link.Role, random *rand.Rand) *Client {
 		prefix = "teacher"
 	}
 	p.Clients = append(p.Clients, Client{
-		Index: len(p.Clients), ClassIndex: len(p.Classes), Role: role,
+		Index: len(p.Clients), ClassIndex: len(p.Classes), Role: role, Person: len(p.Clients), LinkName: netem.Clean.String(),
 		User: class.UserID(fmt.Sprintf("%s-%d", prefix, len(p.Clients))),
 		Seed: random.Uint64(), LinkClass: netem.Clean, LinkSeed: random.Uint64(), LayerCount: wire.LayerCount,
 		ClockOffset:   DurationRange{-clocks.MaxOffset, clocks.MaxOffset}.Draw(random),
@@ -244,16 +246,6 @@ func (p *Plan) addClient(role link.Role, random *rand.Rand) *Client {
 		LeaveAt:       p.Scenario.Duration,
 	})
 	return &p.Clients[len(p.Clients)-1]
-}
-
-func assignLinkClasses(students []Client, links map[string]float64, random *rand.Rand) {
-	shares := make([]float64, netem.ClassCount)
-	for index := range shares {
-		shares[index] = links[netem.Class(index).String()]
-	}
-	for index, group := range drawGroups(len(students), shares, random) {
-		students[index].LinkClass = netem.Class(group)
-	}
 }
 
 func assignJoins(students []Client, waves []Wave, random *rand.Rand) {
@@ -274,8 +266,15 @@ func assignStorms(students []Client, storms []Storm, random *rand.Rand) {
 				continue
 			}
 			student.Hands = append(student.Hands, HandChange{At: at, Raised: true})
-			if storm.Hold > 0 {
-				student.Hands = append(student.Hands, HandChange{At: at + storm.Hold})
+			lowerAt := at + storm.Hold
+			for range storm.TapCount - 1 {
+				at += storm.TapInterval.Draw(random)
+				student.Hands = append(student.Hands, HandChange{At: at, Raised: true})
+			}
+			if storm.WithdrawShare > 0 && random.Float64() < storm.WithdrawShare {
+				student.Hands = append(student.Hands, HandChange{At: at + storm.WithdrawAfter.Draw(random)})
+			} else if storm.Hold > 0 {
+				student.Hands = append(student.Hands, HandChange{At: max(lowerAt, at)})
 			}
 		}
 	}

@@ -11,10 +11,11 @@ import (
 
 // Scenario is the content of a scenario file. Every time in it counts from the teachers' join.
 type Scenario struct {
-	Name     string        `yaml:"name"`
-	Seed     uint64        `yaml:"seed"`
-	Duration time.Duration `yaml:"duration"`
-	Cluster  Cluster       `yaml:"cluster"`
+	Name        string               `yaml:"name"`
+	Seed        uint64               `yaml:"seed"`
+	Duration    time.Duration        `yaml:"duration"`
+	Cluster     Cluster              `yaml:"cluster"`
+	LinkClasses map[string]LinkClass `yaml:"link_classes"`
 	// Links gives the relative share of viewers in each link class.
 	Links        map[string]float64 `yaml:"links"`
 	Clocks       Clocks             `yaml:"clocks"`
@@ -72,8 +73,12 @@ type Class struct {
 	Stage            Stage         `yaml:"stage"`
 	Storms           []Storm       `yaml:"storms"`
 	// Joins spreads the viewers' joins over waves. The shares are relative.
-	Joins  []Wave `yaml:"joins"`
-	Leaves []Wave `yaml:"leaves"`
+	Joins         []Wave         `yaml:"joins"`
+	Leaves        []Wave         `yaml:"leaves"`
+	LinkChanges   []LinkChange   `yaml:"link_changes"`
+	Interruptions []Interruption `yaml:"interruptions"`
+	// HandAudits lists times at which the teacher reads the whole hand queue, as it does after each storm.
+	HandAudits []time.Duration `yaml:"hand_audits"`
 }
 
 // Talk decides which of the students on stage speak.
@@ -120,6 +125,17 @@ type Storm struct {
 	Over  time.Duration `yaml:"over"`
 	Share float64       `yaml:"share"`
 	Hold  time.Duration `yaml:"hold"`
+	// TapCount is the number of times that each student raises the hand, TapInterval apart.
+	TapCount    int           `yaml:"taps"`
+	TapInterval DurationRange `yaml:"tap_interval"`
+	// WithdrawShare of the students lower the hand WithdrawAfter after their last tap.
+	WithdrawShare float64       `yaml:"withdraw_share"`
+	WithdrawAfter DurationRange `yaml:"withdraw_after"`
+}
+
+// GetEnd returns the time of the last possible tap or withdrawal.
+func (s *Storm) GetEnd() time.Duration {
+	return s.At + s.Over + time.Duration(max(s.TapCount-1, 0))*s.TapInterval.Max + s.WithdrawAfter.Max
 }
 
 // Wave makes Share of a class join, or leave, between At and At+Over.

@@ -9,7 +9,6 @@ import (
 
 	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/netem"
 )
 
 // Limits of a scenario, above the largest evening that the system is meant for.
@@ -48,15 +47,14 @@ func (v *validator) requireTime(path string, value time.Duration) {
 }
 
 func (v *validator) requireLinkClass(path, name string) {
-	if _, err := netem.ParseClass(name); err != nil {
-		v.reject(path, "%v", err)
-	}
+	requireOneOf(v, path, name, v.scenario.getLinkNames()...)
 }
 
 func (v *validator) validateScenario(s *Scenario) {
 	v.scenario = s
 	requireRange(v, "duration", s.Duration, time.Second, maxDuration)
 	v.validateCluster(&s.Cluster)
+	v.validateLinkClasses(s)
 	totalShare := 0.0
 	for _, name := range slices.Sorted(maps.Keys(s.Links)) {
 		v.requireLinkClass("links."+name, name)
@@ -137,6 +135,17 @@ func (v *validator) validateClass(path string, c *Class) {
 		stormPath := fmt.Sprintf("%s.storms[%d]", path, index)
 		v.validateWave(stormPath, Wave{storm.At, storm.Over, storm.Share}, 1)
 		requireRange(v, stormPath+".hold", storm.Hold, 0, maxDuration)
+		requireRange(v, stormPath+".taps", storm.TapCount, 0, 100)
+		requireRange(v, stormPath+".withdraw_share", storm.WithdrawShare, 0, 1)
+	}
+	for index := range c.LinkChanges {
+		v.validateLinkChange(fmt.Sprintf("%s.link_changes[%d]", path, index), &c.LinkChanges[index])
+	}
+	for index := range c.Interruptions {
+		v.validateInterruption(fmt.Sprintf("%s.interruptions[%d]", path, index), &c.Interruptions[index])
+	}
+	for index, at := range c.HandAudits {
+		v.requireTime(fmt.Sprintf("%s.hand_audits[%d]", path, index), at)
 	}
 	if len(c.Joins) == 0 {
 		v.reject(path+".joins", "at least one wave is required")

@@ -29,7 +29,7 @@ func (s *simulation) logClient(a *actor.Actor) {
 	client, accessLink := a.GetClient(), a.GetLink()
 	s.writeLog("%s class=%s region=%s layers=%d join=%v clock=%v%+.0fppm link=%v %+v", client.User,
 		s.plan.Classes[client.ClassIndex].Name, s.plan.Scenario.Cluster.Regions[client.RegionIndex], client.LayerCount,
-		client.JoinAt, client.ClockOffset, client.ClockDriftPPM, client.LinkClass, accessLink.Down.GetParams(0))
+		client.JoinAt, client.ClockOffset, client.ClockDriftPPM, client.LinkName, accessLink.Down.GetParams(0))
 
 	up, down := pathSampler{path: &accessLink.Up}, pathSampler{path: &accessLink.Down}
 	var logStatus func()

@@ -31,6 +31,8 @@ type endpoint struct {
 	identity    *link.Identity
 	lastArrival time.Duration
 	handshake   handshake
+	// address counts the dialer's address changes. The acceptor holds the newest that it has seen.
+	address uint32
 }
 
 // hostNetwork is the link.Network view of a Host.
@@ -89,6 +91,29 @@ func (n *hostNetwork) Close(conn link.ConnID) {
 	closed.releaseID()
 }
 
+// Rebind moves every dialed connection to a new address, and announces it like transport.Endpoint.Rebind.
+func (n *hostNetwork) Rebind() error {
+	for _, e := range n.endpoints {
+		if e == nil || e.identity != nil {
+			continue
+		}
+		e.address++
+		if e.sendFlight(flightCheck); e.state == stateOpen {
+			e.sendFlight(flightAddressNotice)
+		}
+	}
+	return nil
+}
+
+// acceptAddress reports whether a packet reaches e. A dialer gets nothing that was sent to an old address.
+func (e *endpoint) acceptAddress(address uint32) bool {
+	if e.identity != nil {
+		e.address = max(e.address, address)
+		return true
+	}
+	return address == e.address
+}
+
 func (h *Host) findEndpoint(conn link.ConnID) *endpoint {
 	if conn == 0 || conn > link.ConnID(len(h.endpoints)) {
 		return nil
@@ -111,6 +136,9 @@ func (e *endpoint) releaseID() {
 func (e *endpoint) scheduleEvent(at time.Duration, kind eventKind) *event {
 	scheduled := e.host.kernel.addEvent(at, kind)
 	scheduled.host, scheduled.endpoint = e.host, e
+	if e.peer != nil {
+		scheduled.address = e.peer.address
+	}
 	return scheduled
 }
 

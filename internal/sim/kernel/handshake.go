@@ -30,6 +30,7 @@ const (
 	flightClientFinished
 	flightServerFinished
 	flightCloseAlert
+	flightAddressNotice
 )
 
 // flightShapes gives each flight's UDP payload size, its copies per transmission, and the interval at
@@ -45,6 +46,7 @@ var flightShapes = [...]struct {
 	flightClientFinished: {560, 2, 100 * time.Millisecond},
 	flightServerFinished: {75, 3, 100 * time.Millisecond},
 	flightCloseAlert:     {39, 3, 0},
+	flightAddressNotice:  {srtpOverhead, 3, 0},
 }
 
 // handshake is an endpoint's progress through the flights.

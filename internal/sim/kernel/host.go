@@ -115,6 +115,9 @@ func (h *Host) beginCall(kind eventKind, payload []byte) timeline.Instant {
 }
 
 func (h *Host) handleEvent(e *event) {
+	if (e.kind == eventDatagram || e.kind == eventFlight) && !e.endpoint.acceptAddress(e.address) {
+		return
+	}
 	switch e.kind {
 	case eventTimer:
 		h.handleTimer()

@@ -26,8 +26,10 @@ const (
 
 // event is pooled, and keeps the capacity of data between uses.
 type event struct {
-	kind     eventKind
-	flight   flight
+	kind   eventKind
+	flight flight
+	// address is the sender's endpoint.address.
+	address  uint32
 	from     link.Address
 	host     *Host
 	endpoint *endpoint
