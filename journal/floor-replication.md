@@ -18,6 +18,15 @@ Simulated, five replicas, 20 ms round trips, 20 seeds: a stroke that is submitte
 median and 612 ms at most. That meets the 3 s requirement and misses the 500 ms goal. The 320 ms minimum timeout is the largest part.
 A shorter one has not been tried: it should first be tested for false elections on loaded machines.
 
+The second version has a 200 ms timeout and 40 ms heartbeats. Followers campaign in the order of their rank, 60 ms apart, in place
+of 200 ms of jitter. They also keep the watches of clients that probe them, and announce their election. The three changes were
+measured only together: the same simulation gives 315 ms at the median and 320 ms at most. With round trips of 20 to 70 ms, a hand is
+answered after 429 ms at the median and a stroke after 523 ms; with 70 ms everywhere, after 541 and 683 ms. So the goal is still missed
+across regions. At 70 ms a stroke needs six round trips after the detection (pre-vote, vote, the event's commit, the stamp's commit, and
+two between core and leader), which leaves 80 ms to detect the death. That is less than one TCP retransmission, so it was not tried.
+Measured: 13 nodes and 8 busy loops on two cores had no election in 70 s after the first. In the simulator a leader's pause of
+150 ms causes none.
+
 A fixed timeout cannot elect a leader when an fsync takes longer than it, so the timeout doubles after each undecided election.
 A test elects a leader at 700 ms per fsync.
 
@@ -44,7 +53,24 @@ purpose-built codec.
 
 Encoding 50,000 strokes (8 MB) took 24 ms and allocated 42 MB, mostly in growing the buffer. Reserving the board's size first gives
 7 to 9 ms and 14 MB (measured, three runs each, not alternated). Snapshots are still encoded on the node's goroutine. Extrapolated,
-a shard with some tens of such boards would pause for longer than the election timeout, so this has to move off the loop.
+a shard with some tens of such boards would pause for longer than the election timeout. Thirty would also exceed the mesh's
+largest message, and hold up the group commit with one write of 240 MB. So moving the encoding off the loop would not have been enough.
+
+| Option | Verdict |
+|---|---|
+| Copy-on-write: encode a class before the first entry that changes it | Every active class changes within 100 ms, so the pause remains |
+| **One part per class, tagged with its own log index; replay skips what a part includes** | Classes are independent, so this is exact. Transfers use the same parts. Chosen |
+
+Measured, strokes while three replicas in one process each write 30 such boards, on six cores of a machine with a load average of 40,
+alternated:
+
+| | Slowest stroke | p99 |
+|---|---|---|
+| Board inside the part's CBOR, and copied again for its key's value | 394, 411, 137 ms | 44, 68, 49 ms |
+| Board appended once | 129, 119, 107 ms | 37, 30, 34 ms |
+
+The first guess was Pebble's write stalls; its listener reported none. The time was in the node's loop, and fell with the bytes allocated,
+which points to garbage collection on a heap of 180 boards.
 
 ## What the tests catch
 
