@@ -70,6 +70,7 @@ type role struct {
 // its files again with each function in reloads.
 func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger, reloads <-chan func() (*config.Cluster, error)) error {
 	p := &process{self: self, logger: logger.With("node", self.Name)}
+	p.configureScheduling()
 	var err error
 	if p.secrets, err = cluster.LoadSecrets(self); err != nil {
 		return fmt.Errorf("load secrets: %w", err)

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"zuhra.academy/classroom/internal/config"
+)
+
+// coreTimeSlice lets a core that wakes preempt the relays and floor nodes on its CPU, whose slices are
+// the default 3 ms. Its share of CPU time does not change.
+const coreTimeSlice = 500 * time.Microsecond
+
+// configureScheduling fits the process to a machine that it shares. journal/wake-ups.md has the measurements.
+func (p *process) configureScheduling() {
+	switch p.self.Role {
+	case config.RoleCore:
+		if err := setTimeSlice(coreTimeSlice); err != nil {
+			p.logger.Debug("the kernel refused a short time slice", "error", err)
+		}
+	case config.RoleFloor:
+		// The replicas run on one goroutine. With two processors, each message wakes a second thread that
+		// finds no work, which costs more than the mesh and the store gain from it.
+		if runtime.GOMAXPROCS(0) == 2 && os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(1)
+		}
+	default:
+	}
+}
