@@ -1,6 +1,7 @@
 // Builds the browser client into dist, which the Go package in this directory embeds.
 
 import { execFileSync } from "node:child_process";
+import { createHash } from "node:crypto";
 import { existsSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename } from "node:path";
 import { brotliCompressSync, gzipSync } from "node:zlib";
@@ -27,26 +28,40 @@ execFileSync(
   },
 );
 
-const { outputFiles } = await build({
-  entryPoints: [
-    { in: "src/lib/index.ts", out: "classroom" },
-    { in: "src/worker/main.ts", out: "worker" },
-    { in: "src/page/page.ts", out: "page" },
-    { in: "src/page/page.css", out: "page" },
-    { in: "src/page/index.html", out: "index" },
-  ],
-  absWorkingDir: import.meta.dirname,
-  loader: { ".html": "copy" },
-  outdir: "dist",
-  bundle: true,
-  minify: true,
-  format: "esm",
-  target: "es2022",
-  write: false,
-});
+const assets = new Map([["classroom.wasm", readFileSync(wasmPath)]]);
 
-const assets = new Map(outputFiles.map((file) => [basename(file.path), Buffer.from(file.contents)]));
-assets.set("classroom.wasm", readFileSync(wasmPath));
+/** Returns the prefix of an asset's ETag in handler.go. */
+function getVersion(name) {
+  return createHash("sha256").update(assets.get(name)).digest("hex").slice(0, 12);
+}
+
+/** Bundles `entryPoints`, which can refer to the versions of the assets that were built before. */
+async function bundle(entryPoints) {
+  const versions = Object.fromEntries([...assets.keys()].map((name) => [name, getVersion(name)]));
+  const { outputFiles } = await build({
+    entryPoints,
+    absWorkingDir: import.meta.dirname,
+    define: { ASSET_VERSIONS: JSON.stringify(versions) },
+    outdir: "dist",
+    bundle: true,
+    minify: true,
+    charset: "utf8",
+    format: "esm",
+    // The oldest browsers that the WHEP fallback is written for.
+    target: ["chrome87", "firefox90", "safari15"],
+    write: false,
+  });
+  for (const file of outputFiles) assets.set(basename(file.path), Buffer.from(file.contents));
+}
+
+await bundle({ worker: "src/worker/main.ts", worklet: "src/worklet/main.ts", opus: "src/worker/opus.ts" });
+await bundle([
+  { in: "src/lib/index.ts", out: "classroom" },
+  { in: "src/page/main.ts", out: "page" },
+  { in: "src/page/styles/main.css", out: "page" },
+]);
+const html = readFileSync("src/page/index.html", "utf8");
+assets.set("index.html", Buffer.from(html.replace(/page\.(css|js)/g, (name) => `${name}?v=${getVersion(name)}`)));
 
 for (const name of readdirSync("dist")) {
   if (name !== ".gitignore" && !assets.has(name.replace(/\.(br|gz)$/, ""))) rmSync(`dist/${name}`);

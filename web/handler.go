@@ -35,6 +35,10 @@ var contentTypes = map[string]string{
 // on localhost.
 var encodings = []struct{ name, suffix string }{{"br", ".br"}, {"gzip", ".gz"}}
 
+// versionSize is the number of hexadecimal digits of an asset's SHA-256 digest that build.mjs puts in
+// the query parameter "v".
+const versionSize = 12
+
 // asset is one file of dist.
 type asset struct {
 	content []byte
@@ -88,8 +92,12 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Content-Security-Policy", contentSecurityPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Vary", "Accept-Encoding")
-	// The names are not versioned, so a browser revalidates on each load and usually gets a 304.
-	header.Set("Cache-Control", "no-cache")
+	// A gateway of another release must not store its content under this version's URL.
+	if version := r.URL.Query().Get("v"); len(version) == versionSize && strings.HasPrefix(h[name].etag, `"`+version) {
+		header.Set("Cache-Control", "public, max-age=31536000, immutable")
+	} else {
+		header.Set("Cache-Control", "no-cache")
+	}
 	header.Set("ETag", selected.etag)
 	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(selected.content))
 }

@@ -53,3 +53,16 @@ func TestHandlerReportsMissingBuild(t *testing.T) {
 		t.Errorf("status = %d, expected 503", code)
 	}
 }
+
+func TestHandlerCachesOnlyTheRequestedVersion(t *testing.T) {
+	h := loadAssets(fstest.MapFS{"dist/page.js": {Data: []byte("abc")}, "dist/page.js.br": {Data: []byte("br")}})
+	for target, expected := range map[string]string{
+		"/page.js?v=ba7816bf8f01": "public, max-age=31536000, immutable",
+		"/page.js?v=000000000000": "no-cache",
+		"/page.js":                "no-cache",
+	} {
+		if value := requestAsset(t, h, target, http.Header{"Accept-Encoding": {"br"}}).Header().Get("Cache-Control"); value != expected {
+			t.Errorf("GET %s: Cache-Control = %q, expected %q", target, value, expected)
+		}
+	}
+}

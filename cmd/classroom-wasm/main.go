@@ -33,8 +33,8 @@ var (
 
 // The unused linter does not treat go:wasmexport as a use.
 var _ = []any{
-	reserveInput, setClass, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
-	setBoardOperation, addPoint, submit, accept, publishAudio, publishVideo, setVideoPreference, emitStatus, closeParticipant,
+	reserveInput, setClass, setRole, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
+	setBoardOperation, addPoint, submit, accept, setMuted, publishAudio, publishVideo, setVideoPreference, emitStatus, closeParticipant,
 }
 
 // main is not called in a reactor module.
@@ -60,15 +60,16 @@ func setClass(id, shard, primaryCore, secondaryCore, spareCore, startUnixSeconds
 	}
 }
 
+// setRole sets the identity's role, before start.
+//
+//go:wasmexport setRole
+func setRole(role string) { config.Identity.Role = findValue[link.Role](roleNames, role) }
+
 // setPerson sets the rest of the identity, before start.
 //
 //go:wasmexport setPerson
-func setPerson(isTeacher bool, session uint64, user, name string) {
+func setPerson(session uint64, user, name string) {
 	identity := &config.Identity
-	identity.Role = link.RoleStudent
-	if isTeacher {
-		identity.Role = link.RoleTeacher
-	}
 	identity.Session, identity.User, identity.Name = session, class.UserID(strings.Clone(user)), strings.Clone(name)
 }
 
@@ -80,13 +81,22 @@ func addRelay(node uint32) { config.Relays = append(config.Relays, link.NodeID(n
 // start creates the participant, which dials in its first advance.
 //
 //go:wasmexport start
-func start(layerCount int32, students, verifySyntheticFrames bool) {
+func start(layerCount int32, students bool) {
 	config.Video = participant.VideoPreference{LayerCount: int(layerCount), Students: students}
-	machine = participant.New(config, &network{}, &output{model: view.Model{Emit: emitEvent}, verifySyntheticFrames: verifySyntheticFrames})
+	config.HandleRenewal = emitRenewal
+	machine = participant.New(config, &network{}, &output{model: view.Model{Emit: emitEvent}})
 }
 
 //go:wasmexport advance
-func advance(now float64) float64 { return float64(machine.Advance(timeline.Instant(now))) }
+func advance(now float64) float64 {
+	deadline := machine.Advance(timeline.Instant(now))
+	if deadline == timeline.Never {
+		if status := machine.GetStatus(timeline.Instant(now)); status.Phase == participant.PhaseEnded {
+			emitEnd(status.Dismissal)
+		}
+	}
+	return float64(deadline)
+}
 
 //go:wasmexport handleOpen
 func handleOpen(now float64, conn uint32) {
@@ -149,6 +159,17 @@ func submit(now float64, offset uint32, kind, user string) uint32 {
 
 //go:wasmexport accept
 func accept(now float64) { machine.Accept(timeline.Instant(now)) }
+
+// setMuted mutes or unmutes a speaker, or calls setError and returns false.
+//
+//go:wasmexport setMuted
+func setMuted(now float64, isMuted bool, user string) bool {
+	err := machine.SetMuted(timeline.Instant(now), class.UserID(strings.Clone(user)), isMuted)
+	if err != nil {
+		setError(err.Error())
+	}
+	return err == nil
+}
 
 // publishAudio publishes the first size bytes of the input, and reports whether they were sent.
 //

@@ -6,11 +6,20 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // The host's names of enumerated values, so that their numbers are defined only in Go.
 var (
+	roleNames      = []string{link.RoleStudent: "student", link.RoleTeacher: "teacher", link.RoleModerator: "moderator"}
+	endReasonNames = []string{
+		0:                      "classEnded",
+		wire.DismissalReplaced: "replaced",
+		wire.DismissalRemoved:  "removed",
+		wire.DismissalBanned:   "banned",
+	}
 	phaseNames = []string{
 		participant.PhaseConnecting: "connecting",
 		participant.PhaseAudience:   "audience",
@@ -28,6 +37,9 @@ var (
 		class.RequestBoard:         "board",
 		class.RequestListHands:     "listHands",
 		class.RequestLowerAllHands: "lowerAllHands",
+		class.RequestRemove:        "remove",
+		class.RequestBan:           "ban",
+		class.RequestUnban:         "unban",
 	}
 	boardOperationNames = []string{
 		class.BoardDraw:     "draw",

@@ -5,7 +5,6 @@ package main
 import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/participant"
-	"zuhra.academy/classroom/internal/synth"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/view"
 	"zuhra.academy/classroom/internal/wire"
@@ -14,13 +13,11 @@ import (
 // output implements participant.Output with events to the host. It keeps the class's state, so that
 // the host draws what it is told and needs no stage or whiteboard logic.
 type output struct {
-	model                 view.Model
-	verifySyntheticFrames bool
+	model view.Model
 }
 
 func (o *output) PlayAudio(_ timeline.Instant, frame *wire.Frame, rate float64) {
 	w := o.beginFrame("audio", frame)
-	w.WriteBool("isSilent", frame.Silent)
 	w.WriteDecimal("rate", rate)
 	emitFrameEvent(w.EndEvent(), frame.Payload)
 }
@@ -29,7 +26,6 @@ func (o *output) PlayVideo(_ timeline.Instant, frame *wire.Frame, display bool) 
 	w := o.beginFrame("video", frame)
 	w.WriteInt("layer", int64(frame.Stream.Track.GetLayer()))
 	w.WriteBool("isKeyframe", frame.IsKeyframe())
-	w.WriteInt("eventIndex", int64(frame.EventIndex))
 	w.WriteBool("isDisplayed", display)
 	emitFrameEvent(w.EndEvent(), frame.Payload)
 }
@@ -41,19 +37,7 @@ func (o *output) beginFrame(eventType string, frame *wire.Frame) *view.Writer {
 	w.WriteInt("incarnation", int64(frame.Stream.Incarnation))
 	w.WriteInt("sequence", int64(frame.Sequence))
 	w.WriteInt("captureUs", int64(frame.Capture))
-	w.WriteString("integrity", o.checkIntegrity(frame))
 	return w
-}
-
-func (o *output) checkIntegrity(frame *wire.Frame) string {
-	// An empty video frame carries only an event index.
-	if !o.verifySyntheticFrames || (!frame.IsAudio() && len(frame.Payload) == 0) {
-		return "unchecked"
-	}
-	if header, err := synth.VerifyPayload(frame.Payload); err != nil || header.Video == frame.IsAudio() {
-		return "corrupt"
-	}
-	return "verified"
 }
 
 func (o *output) ApplySnapshot(_ timeline.Instant, snapshot []byte) {
@@ -123,5 +107,40 @@ func writeStatus(status participant.Status) {
 	w.WriteDecimal("roundTripTimeMs", status.RoundTripTime.Seconds()*1000)
 	w.WriteDecimal("lossRate", status.LossRate)
 	w.WriteInt("handCount", int64(status.HandCount))
+	w.WriteInt("viewerCount", int64(status.ViewerCount))
+	w.WriteInt("onTimeCount", int64(status.OnTimeCount))
 	emitEvent(w.EndEvent())
+}
+
+func emitEnd(dismissal wire.Dismissal) {
+	w := beginEvent("ended")
+	w.WriteString("reason", view.GetName(endReasonNames, dismissal))
+	emitEvent(w.EndEvent())
+}
+
+func emitRenewal(notice *wire.Notice) {
+	w := beginEvent("renewal")
+	w.WriteString("ticket", notice.Ticket)
+	w.WriteString("password", notice.Password)
+	w.BeginArray("relays")
+	for _, relay := range notice.Relays {
+		w.BeginObject("")
+		w.WriteInt("node", int64(relay.Node))
+		w.WriteString("address", relay.Address)
+		w.WriteString("tcp_address", relay.TCPAddress)
+		w.WriteString("fingerprint", formatFingerprint(relay.Fingerprint[:]))
+		w.EndObject()
+	}
+	w.EndArray()
+	emitEvent(w.EndEvent())
+}
+
+// formatFingerprint returns digest as SDP writes it. encoding/hex would link fmt.
+func formatFingerprint(digest []byte) string {
+	const hexDigits = "0123456789ABCDEF"
+	var text []byte
+	for _, value := range digest {
+		text = append(text, ':', hexDigits[value>>4], hexDigits[value&0x0f])
+	}
+	return string(text[1:])
 }

@@ -5,12 +5,13 @@ import { DatagramSender, MAX_QUEUE_LENGTH, MAX_SPARE_FRAME_COUNT } from "../src/
 /** Returns a sender that records [frame index, datagram size] for each write. */
 function createSender() {
   const writes: [number, number][] = [];
-  const sender = new DatagramSender<{ index: number; data: ArrayBuffer }>((frame) => {
+  const sender = new DatagramSender();
+  const addFrame = sender.addLane<{ index: number; data: ArrayBuffer }>((frame) => {
     writes.push([frame.index, frame.data.byteLength]);
   });
   let frameCount = 0;
   const addFrames = (count: number) => {
-    for (let i = 0; i < count; i++) sender.addFrame({ index: frameCount++, data: new ArrayBuffer(0) });
+    for (let i = 0; i < count; i++) addFrame({ index: frameCount++, data: new ArrayBuffer(0) });
   };
   return { sender, writes, addFrames };
 }

@@ -3,8 +3,17 @@
  * datagrams themselves go straight to the worker (worker/channel.ts) and never touch this thread.
  */
 
-import type { TransformOptions } from "../shared/messages";
+import type { Command, TransformOptions } from "../shared/messages";
 import { buildAnswer, type Credentials, type Endpoint } from "./sdp";
+
+/** Chrome's API before RTCRtpScriptTransform. */
+type EncodedStreamSource = (RTCRtpSender | RTCRtpReceiver) & { createEncodedStreams(): ReadableWritablePair };
+
+/** Reports whether the browser can read and write the payloads of RTP packets. */
+export function hasEncodedTransforms(): boolean {
+  if (!("RTCRtpSender" in globalThis)) return false;
+  return "RTCRtpScriptTransform" in globalThis || "createEncodedStreams" in RTCRtpSender.prototype;
+}
 
 /** Receives the state changes of connections. */
 export interface CarrierListener {
@@ -33,9 +42,14 @@ export class Carrier {
     this.#track = destination.stream.getAudioTracks()[0] as MediaStreamTrack;
   }
 
-  /** Connects to `endpoint`. The listener's `handleOpen` or `handleClose` follows. */
-  dial(connectionId: number, endpoint: Endpoint, credentials: Credentials): void {
-    this.#connect(connectionId, endpoint, credentials).catch((error) => this.#fail(connectionId, String(error)));
+  /**
+   * Connects to `endpoint`, with an upstream of 100 datagrams a second for each of `laneCount` lanes.
+   * The listener's `handleOpen` or `handleClose` follows.
+   */
+  dial(connectionId: number, endpoint: Endpoint, credentials: Credentials, laneCount = 1): void {
+    this.#connect(connectionId, endpoint, credentials, laneCount).catch((error) =>
+      this.#fail(connectionId, String(error)),
+    );
   }
 
   /** Releases a connection without notifying the listener. */
@@ -49,8 +63,12 @@ export class Carrier {
     this.#track.stop();
   }
 
-  async #connect(connectionId: number, endpoint: Endpoint, credentials: Credentials): Promise<void> {
-    const connection = new RTCPeerConnection({ certificates: [this.#certificate], bundlePolicy: "max-bundle" });
+  async #connect(connectionId: number, endpoint: Endpoint, credentials: Credentials, laneCount: number): Promise<void> {
+    const connection = new RTCPeerConnection({
+      certificates: [this.#certificate],
+      bundlePolicy: "max-bundle",
+      ...("RTCRtpScriptTransform" in globalThis ? {} : { encodedInsertableStreams: true }),
+    });
     this.#connections.set(connectionId, connection);
     connection.onconnectionstatechange = () => {
       // "disconnected" is ignored: a working connection flickers to it under heavy loss.
@@ -63,18 +81,30 @@ export class Carrier {
 
     // Chromium delivers nothing unless the transforms are set in the same task as addTransceiver.
     const { sender, receiver } = connection.addTransceiver(this.#track, { direction: "sendrecv" });
-    sender.transform = this.#createTransform({ connectionId, direction: "send" });
-    receiver.transform = this.#createTransform({ connectionId, direction: "receive" });
+    this.#attachTransform(sender, { connectionId, direction: "send" });
+    this.#attachTransform(receiver, { connectionId, direction: "receive" });
     // A bundled video section raises Chromium's UDP receive buffer, which a keyframe would overflow.
     connection.addTransceiver("video", { direction: "inactive" });
+    for (let index = 1; index < laneCount; index++) {
+      const lane = connection.addTransceiver(this.#track, { direction: "sendonly" });
+      this.#attachTransform(lane.sender, { connectionId, direction: "send" });
+    }
 
     const offer = await connection.createOffer();
     await connection.setLocalDescription(offer);
     await connection.setRemoteDescription({ type: "answer", sdp: buildAnswer(offer.sdp ?? "", endpoint, credentials) });
   }
 
-  #createTransform(options: TransformOptions): RTCRtpScriptTransform {
-    return new RTCRtpScriptTransform(this.#worker, options);
+  #attachTransform(target: RTCRtpSender | RTCRtpReceiver, options: TransformOptions): void {
+    if ("RTCRtpScriptTransform" in globalThis) {
+      target.transform = new RTCRtpScriptTransform(this.#worker, options);
+      return;
+    }
+    const { readable, writable } = (target as EncodedStreamSource).createEncodedStreams();
+    this.#worker.postMessage({ type: "attachStreams", options, readable, writable } satisfies Command, [
+      readable,
+      writable,
+    ]);
   }
 
   #fail(connectionId: number, reason: string): void {

@@ -1,28 +1,26 @@
 /** The join request (docs/api.md), which exchanges a token for a ticket and a list of nodes. */
 
-import type { ParticipantConfig } from "../shared/messages";
+import type { NodeEndpoint, ParticipantConfig } from "../shared/messages";
+import type { Role } from "../shared/types";
 import { type Credentials, type Endpoint, findFingerprint } from "./sdp";
 
-interface ReplyEndpoint extends Endpoint {
-  node: number;
-}
-
 interface Reply {
-  class: { id: number; shard: number; cores: number[]; start_unix_seconds: number };
-  identity: { role: "student" | "teacher"; user: string; name: string; session: string };
+  class: { name: string; id: number; shard: number; cores: number[]; start_unix_seconds: number };
+  identity: { role: Role; user: string; name: string; session: string };
   ticket: string;
   ice_password: string;
-  relays: ReplyEndpoint[] | null;
-  cores: ReplyEndpoint[];
+  relays: NodeEndpoint[] | null;
+  cores: NodeEndpoint[];
 }
 
 /** Everything that is needed to connect to any node of the class. */
 export interface Admission {
   /** The ticket is bound to this certificate, so every connection presents it. */
   certificate: RTCCertificate;
+  className: string;
   credentials: Credentials;
   endpoints: Map<number, Endpoint>;
-  config: Omit<ParticipantConfig, "video" | "verifySyntheticFrames">;
+  config: Omit<ParticipantConfig, "video">;
 }
 
 /** The gateway's refusal of a join request. */
@@ -35,6 +33,14 @@ export class JoinError extends Error {
     super(message);
     this.code = code;
   }
+}
+
+/** Throws a JoinError unless the gateway's `response` is a success. */
+export async function checkResponse(response: Response): Promise<void> {
+  if (response.ok) return;
+  // A proxy in front of the gateway may answer with another format.
+  const body: { code?: string; message?: string } = await response.json().catch(() => ({}));
+  throw new JoinError(body.code ?? "unavailable", body.message ?? `the gateway answered HTTP ${response.status}`);
 }
 
 /** Generates a certificate, and reads its fingerprint from an offer, which works in every browser. */
@@ -57,15 +63,12 @@ export async function requestAdmission(gatewayUrl: string | URL, token: string):
     headers: { "Content-Type": "application/json" },
     body: JSON.stringify({ token, fingerprint }),
   });
-  if (!response.ok) {
-    // A proxy in front of the gateway may answer with another format.
-    const body: { code?: string; message?: string } = await response.json().catch(() => ({}));
-    throw new JoinError(body.code ?? "unavailable", body.message ?? `the gateway answered HTTP ${response.status}`);
-  }
+  await checkResponse(response);
   const reply: Reply = await response.json();
   const relays = reply.relays ?? [];
   return {
     certificate,
+    className: reply.class.name,
     credentials: { ticket: reply.ticket, password: reply.ice_password },
     endpoints: new Map([...relays, ...reply.cores].map((endpoint) => [endpoint.node, endpoint])),
     config: {
@@ -73,7 +76,7 @@ export async function requestAdmission(gatewayUrl: string | URL, token: string):
       shard: reply.class.shard,
       cores: reply.class.cores,
       startUnixSeconds: reply.class.start_unix_seconds,
-      isTeacher: reply.identity.role === "teacher",
+      role: reply.identity.role,
       user: reply.identity.user,
       name: reply.identity.name,
       session: reply.identity.session,

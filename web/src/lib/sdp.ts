@@ -4,6 +4,8 @@
 export interface Endpoint {
   /** An IP literal and a UDP port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000". */
   address: string;
+  /** The address of ICE-TCP, which the browser uses if UDP is blocked. */
+  tcp_address?: string;
   /** The SHA-256 digest of the node's DTLS certificate, as colon-separated hexadecimal bytes. */
   fingerprint: string;
 }
@@ -32,18 +34,22 @@ export function findFingerprint(offer: string): string {
   return findValue(offer, /^a=fingerprint:sha-256 (\S+)/im);
 }
 
+/** Returns the IP and port of `address`, as they appear in a candidate. */
+function formatAddress(address: string): string {
+  const portIndex = address.lastIndexOf(":");
+  return `${address.slice(0, portIndex).replace(/[[\]]/g, "")} ${address.slice(portIndex + 1)}`;
+}
+
 /**
- * Returns the answer to `offer`, which has an audio section followed by an inactive video section.
- * It negotiates no header extension, so that the RTP header has 12 bytes in both directions.
+ * Returns the answer to `offer`, which has an audio section, an inactive video section, and an audio
+ * section for each further lane. It negotiates no header extension, so that the RTP header has 12
+ * bytes in both directions.
  */
 export function buildAnswer(offer: string, endpoint: Endpoint, credentials: Credentials): string {
-  const audioMid = findValue(offer, /^m=audio .*?^a=mid:(\S+)/ms);
-  const videoMid = findValue(offer, /^m=video .*?^a=mid:(\S+)/ms);
+  const mids = Array.from(offer.matchAll(/^a=mid:(\S+)/gm), (match) => match[1]);
+  const [audioMid, videoMid, ...laneMids] = mids;
   const opusType = findValue(offer, /^a=rtpmap:(\d+) opus\/48000/im);
   const vp8Type = findValue(offer, /^a=rtpmap:(\d+) VP8\/90000/im);
-  const portIndex = endpoint.address.lastIndexOf(":");
-  const ip = endpoint.address.slice(0, portIndex).replace(/[[\]]/g, "");
-  const port = endpoint.address.slice(portIndex + 1);
   const transportLines = [
     "c=IN IP4 0.0.0.0",
     `a=ice-ufrag:${credentials.ticket}`,
@@ -52,29 +58,37 @@ export function buildAnswer(offer: string, endpoint: Endpoint, credentials: Cred
     "a=setup:passive",
     "a=rtcp-mux",
   ];
+  const audioLines = [
+    `m=audio 9 UDP/TLS/RTP/SAVPF ${opusType}`,
+    ...transportLines,
+    `a=rtpmap:${opusType} opus/48000/2`,
+    // The encoder's output is discarded, so it runs at its lowest rate and bandwidth.
+    `a=fmtp:${opusType} minptime=${PACKET_TIME_MS};ptime=${PACKET_TIME_MS};maxaveragebitrate=6000;maxplaybackrate=8000`,
+    `a=ptime:${PACKET_TIME_MS}`,
+  ];
+  const candidates = [`a=candidate:1 1 udp 2130706431 ${formatAddress(endpoint.address)} typ host`];
+  if (endpoint.tcp_address) {
+    candidates.push(`a=candidate:2 1 tcp 1518280447 ${formatAddress(endpoint.tcp_address)} typ host tcptype passive`);
+  }
   return [
     "v=0",
     "o=- 0 0 IN IP4 0.0.0.0",
     "s=-",
     "t=0 0",
     "a=ice-lite",
-    `a=group:BUNDLE ${audioMid} ${videoMid}`,
-    `m=audio 9 UDP/TLS/RTP/SAVPF ${opusType}`,
-    ...transportLines,
+    `a=group:BUNDLE ${mids.join(" ")}`,
+    ...audioLines,
     `a=mid:${audioMid}`,
-    `a=candidate:1 1 udp 2130706431 ${ip} ${port} typ host`,
+    ...candidates,
     "a=end-of-candidates",
     "a=sendrecv",
-    `a=rtpmap:${opusType} opus/48000/2`,
-    // The encoder's output is discarded, so it runs at its lowest rate and bandwidth.
-    `a=fmtp:${opusType} minptime=${PACKET_TIME_MS};ptime=${PACKET_TIME_MS};maxaveragebitrate=6000;maxplaybackrate=8000`,
-    `a=ptime:${PACKET_TIME_MS}`,
     `a=ssrc:${NODE_SSRC} cname:classroom`,
     `m=video 9 UDP/TLS/RTP/SAVPF ${vp8Type}`,
     ...transportLines,
     `a=mid:${videoMid}`,
     "a=inactive",
     `a=rtpmap:${vp8Type} VP8/90000`,
+    ...laneMids.flatMap((mid) => [...audioLines, `a=mid:${mid}`, "a=recvonly"]),
     "",
   ].join("\r\n");
 }

@@ -1,9 +1,13 @@
 /** A person's presence in one class. */
 
 import type { Command, Report } from "../shared/messages";
-import type { Answer, AudioInput, FloorRequest, SessionEvent, VideoInput, VideoPreference } from "../shared/types";
+import type { Answer, FloorRequest, Role, SessionEvent, VideoPreference } from "../shared/types";
+import { getAssetUrl, loadModule } from "./assets";
+import { AudioGraph } from "./audio";
+import { type CameraSource, startCamera } from "./camera";
 import { Carrier } from "./carrier";
-import { type Admission, requestAdmission } from "./join";
+import { getSupport } from "./devices";
+import { type Admission, JoinError, requestAdmission } from "./join";
 
 export interface JoinOptions {
   /** The JWT that the academy signed for this person and class. */
@@ -14,35 +18,40 @@ export interface JoinOptions {
   handleEvent(event: SessionEvent): void;
   /** Defaults to every layer and the speakers' video. */
   video?: VideoPreference;
-  /** Checks each payload against the format of generated frames, and sets the frame's `integrity`. */
-  verifySyntheticFrames?: boolean;
 }
 
 /** The time that the last datagrams get to leave before the connections close. */
 const CLOSE_DELAY_MS = 100;
 
+/** The upstream lanes to a core, of 100 datagrams a second each: for the teacher's simulcast, and for a speaker. */
+const CORE_LANE_COUNTS: Record<Role, number> = { teacher: 6, student: 2, moderator: 1 };
+
 /**
  * Joins a class. Call it from a user gesture: without one the AudioContext stays suspended, and the
- * session cannot send. It loads worker.js and classroom.wasm from the directory of this script.
+ * session can neither play nor send. It loads its other files from the directory of this script.
  */
 export async function joinClass(options: JoinOptions): Promise<Session> {
-  if (!("RTCRtpScriptTransform" in globalThis)) {
-    throw new Error("this browser lacks RTCRtpScriptTransform: use Chrome 141, Firefox 117, Safari 15.4 or later");
+  if (!getSupport().canJoin) {
+    throw new JoinError("unsupported", "this browser lacks encoded transforms, AudioWorklet or VideoDecoder");
   }
-  const audioContext = new AudioContext({ sampleRate: 48000 });
-  const worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
+  const audio = new AudioGraph();
+  const worker = new Worker(getAssetUrl("worker.js"), { type: "module" });
   try {
-    const modulePromise = WebAssembly.compileStreaming(fetch(new URL("classroom.wasm", import.meta.url)));
     const workerPromise = new Promise((resolve, reject) => {
       worker.onmessage = resolve;
       worker.onerror = () => reject(new Error("worker.js failed to load"));
     });
-    const admissionPromise = requestAdmission(options.gatewayUrl, options.token);
-    const [module, admission] = await Promise.all([modulePromise, admissionPromise, workerPromise]);
-    return new Session(options, admission, module, worker, audioContext);
+    // Admission replaces the person's previous session, so it waits until this one can start.
+    const [module, playerPort] = await Promise.all([loadModule(), audio.startPlayer(), workerPromise]);
+    const admission = await requestAdmission(options.gatewayUrl, options.token);
+    const { video = { layerCount: 3, students: true } } = options;
+    const config = { ...admission.config, video };
+    const command: Command = { type: "start", module, config, playerPort, opusUrl: getAssetUrl("opus.js").href };
+    worker.postMessage(command, [playerPort]);
+    return new Session(options.handleEvent, admission, worker, audio);
   } catch (error) {
     worker.terminate();
-    void audioContext.close();
+    audio.close();
     throw error;
   }
 }
@@ -56,39 +65,50 @@ interface PendingRequest {
 export class Session {
   readonly user: string;
   readonly name: string;
-  readonly isTeacher: boolean;
-  readonly #options: JoinOptions;
+  readonly role: Role;
+  readonly className: string;
+  readonly #handleEvent: (event: SessionEvent) => void;
   readonly #admission: Admission;
   readonly #worker: Worker;
-  readonly #audioContext: AudioContext;
+  readonly #audio: AudioGraph;
+  /** Tells this browser's other tabs of a new session at once, whatever the state of their connections. */
+  readonly #tabChannel: BroadcastChannel;
   readonly #carrier: Carrier;
   /** A request is keyed by its call ID until the worker has assigned its sequence number. */
   readonly #requestsByCallId = new Map<number, PendingRequest>();
   readonly #requestsBySequence = new Map<number, PendingRequest>();
   #nextCallId = 1;
   #isClosed = false;
+  #outputLatencyMs = 0;
+  #stopCamera: (() => void) | undefined;
 
-  constructor(
-    options: JoinOptions,
-    admission: Admission,
-    module: WebAssembly.Module,
-    worker: Worker,
-    audioContext: AudioContext,
-  ) {
-    ({ user: this.user, name: this.name, isTeacher: this.isTeacher } = admission.config);
-    this.#options = options;
+  constructor(handleEvent: (event: SessionEvent) => void, admission: Admission, worker: Worker, audio: AudioGraph) {
+    const { config } = admission;
+    ({ user: this.user, name: this.name, role: this.role } = config);
+    this.className = admission.className;
+    this.#handleEvent = handleEvent;
     this.#admission = admission;
     this.#worker = worker;
-    this.#audioContext = audioContext;
-    this.#carrier = new Carrier(worker, admission.certificate, audioContext, {
+    this.#audio = audio;
+    this.#carrier = new Carrier(worker, admission.certificate, audio.context, {
       handleOpen: (connectionId) => this.#postCommand({ type: "handleOpen", connectionId }),
       handleClose: (connectionId, reason) => this.#failConnection(connectionId, reason),
     });
     worker.onmessage = ({ data }: MessageEvent<Report[]>) => {
       for (const report of data) this.#handleReport(report);
     };
-    const { video = { layerCount: 3, students: true }, verifySyntheticFrames = false } = options;
-    this.#postCommand({ type: "start", module, config: { ...admission.config, video, verifySyntheticFrames } });
+    audio.context.onstatechange = () => {
+      this.#handleReport({ type: "audioState", isRunning: audio.context.state === "running" });
+    };
+    this.#tabChannel = new BroadcastChannel(
+      JSON.stringify([config.classId, config.startUnixSeconds, config.role, config.user]),
+    );
+    this.#tabChannel.onmessage = ({ data }: MessageEvent<string>) => {
+      if (BigInt(data) > BigInt(config.session)) this.#handleReport({ type: "ended", reason: "replaced" });
+    };
+    this.#tabChannel.postMessage(config.session);
+    // Listeners wait for a missing frame of the teacher, so a teacher without a microphone sends silence.
+    if (this.role === "teacher") this.setMicrophone(undefined);
   }
 
   /**
@@ -109,14 +129,30 @@ export class Session {
     this.#postCommand({ type: "accept" });
   }
 
-  /** Publishes a copy of `input` if the phase is "onStage". */
-  publishAudio(input: AudioInput): void {
-    this.#postCommand({ type: "publishAudio", input });
+  /**
+   * Sets the microphone, which is published while the phase is "onStage". The caller owns `track`, and
+   * mutes it by clearing its `enabled`. `openMicrophone` returns one with echo cancellation.
+   */
+  setMicrophone(track: MediaStreamTrack | undefined): void {
+    if (this.#isClosed || !getSupport().canSpeak) return;
+    const port = this.#audio.setMicrophone(track, track !== undefined || this.role === "teacher");
+    if (port !== undefined) this.#postCommand({ type: "attachRecorder", port }, [port]);
   }
 
-  /** Publishes a copy of `input` if the phase is "onStage". */
-  publishVideo(input: VideoInput): void {
-    this.#postCommand({ type: "publishVideo", input });
+  /** Sets the camera, which is published while the phase is "onStage". The caller owns its track. */
+  setCamera(source: CameraSource | undefined): void {
+    this.#stopCamera?.();
+    this.#stopCamera = source && startCamera(source, (command, transfer) => this.#postCommand(command, transfer));
+  }
+
+  /** Lets the teacher mute a speaker. A "mutes" event follows if `user` holds a slot. */
+  setMuted(user: string, isMuted: boolean): void {
+    this.#postCommand({ type: "setMuted", user, isMuted });
+  }
+
+  /** Restarts the audio output after an "audioState" event has reported it suspended. */
+  resumeAudio(): Promise<void> {
+    return this.#audio.context.resume();
   }
 
   setVideoPreference(preference: VideoPreference): void {
@@ -127,6 +163,8 @@ export class Session {
   close(): void {
     if (this.#isClosed) return;
     this.#isClosed = true;
+    this.setCamera(undefined);
+    this.#tabChannel.close();
     this.#postCommand({ type: "close" });
     for (const request of [...this.#requestsByCallId.values(), ...this.#requestsBySequence.values()]) {
       request.reject(new Error("the session closed before the request was answered"));
@@ -134,32 +172,40 @@ export class Session {
     setTimeout(() => {
       this.#carrier.closeAll();
       this.#worker.terminate();
-      void this.#audioContext.close();
+      this.#audio.close();
     }, CLOSE_DELAY_MS);
   }
 
-  #postCommand(command: Command): void {
-    this.#worker.postMessage(command);
+  #postCommand(command: Command, transfer: Transferable[] = []): void {
+    this.#worker.postMessage(command, transfer);
   }
 
   #failConnection(connectionId: number, reason: string): void {
     if (this.#isClosed) return;
     this.#postCommand({ type: "handleClose", connectionId });
-    this.#options.handleEvent({ type: "connectionFailure", reason });
+    this.#handleEvent({ type: "connectionFailure", reason });
   }
 
   #handleReport(report: Report): void {
-    if (this.#isClosed) return;
+    if (this.#isClosed) {
+      if (report.type === "picture") report.frame.close();
+      return;
+    }
     switch (report.type) {
       case "dial": {
         const endpoint = this.#admission.endpoints.get(report.node);
         if (endpoint === undefined) {
           this.#failConnection(report.connectionId, `node ${report.node} is not in the join reply`);
         } else {
-          this.#carrier.dial(report.connectionId, endpoint, this.#admission.credentials);
+          const laneCount = this.#admission.config.cores.includes(report.node) ? CORE_LANE_COUNTS[this.role] : 1;
+          this.#carrier.dial(report.connectionId, endpoint, this.#admission.credentials, laneCount);
         }
         return;
       }
+      case "renewal":
+        if (report.ticket !== "") this.#admission.credentials = { ticket: report.ticket, password: report.password };
+        for (const relay of report.relays) this.#admission.endpoints.set(relay.node, relay);
+        return;
       case "closeConnection":
         this.#carrier.close(report.connectionId);
         return;
@@ -176,12 +222,19 @@ export class Session {
         this.#requestsBySequence.get(report.sequence)?.resolve(report);
         this.#requestsBySequence.delete(report.sequence);
         break;
+      case "status":
+        // The latency changes with the output device.
+        if (this.#outputLatencyMs === this.#audio.getOutputLatencyMs()) break;
+        this.#outputLatencyMs = this.#audio.getOutputLatencyMs();
+        this.#postCommand({ type: "setOutputLatency", latencyMs: this.#outputLatencyMs });
+        break;
+      case "ended":
       case "error":
         this.close();
         break;
     }
     try {
-      this.#options.handleEvent(report);
+      this.#handleEvent(report);
     } catch (error) {
       // A failing handler must not lose the rest of the batch, which may hold a dial or an answer.
       reportError(error);

@@ -1,6 +1,6 @@
-/** The private protocol between the main thread and the worker. */
+/** The private protocol between the main thread, the worker and the WebAssembly module. */
 
-import type { AudioInput, FloorRequest, SessionEvent, VideoInput, VideoPreference } from "./types";
+import type { FloorRequest, Role, SessionEvent, VideoPreference } from "./types";
 
 /** Identifies an encoded transform to the worker. */
 export interface TransformOptions {
@@ -14,30 +14,77 @@ export interface ParticipantConfig {
   shard: number;
   cores: number[];
   startUnixSeconds: number;
-  isTeacher: boolean;
+  role: Role;
   user: string;
   name: string;
   /** An unsigned 64-bit integer in decimal. */
   session: string;
   relays: number[];
   video: VideoPreference;
-  verifySyntheticFrames: boolean;
 }
+
+/** A node as the join reply lists it. */
+export interface NodeEndpoint {
+  node: number;
+  address: string;
+  tcp_address?: string;
+  fingerprint: string;
+}
+
+/** Credentials and relays for later connections. An empty ticket has not changed. */
+interface Renewal {
+  type: "renewal";
+  ticket: string;
+  password: string;
+  relays: NodeEndpoint[];
+}
+
+/** An encoded frame whose playout time has come. */
+interface DueFrame {
+  /** 0 is the teacher. */
+  slot: number;
+  grant: number;
+  incarnation: number;
+  sequence: number;
+  /** The capture time on the class timeline. */
+  captureUs: number;
+  payload: Uint8Array<ArrayBuffer>;
+}
+
+export interface DueAudio extends DueFrame {
+  /** The frame is time-scaled to last 20 ms / rate. */
+  rate: number;
+}
+
+export interface DueVideo extends DueFrame {
+  layer: number;
+  isKeyframe: boolean;
+  /** False if the frame is only decoded, as a reference of later frames. */
+  isDisplayed: boolean;
+}
+
+/** What the module emits. */
+export type ModuleEvent = SessionEvent | Renewal | ({ type: "audio" } & DueAudio) | ({ type: "video" } & DueVideo);
 
 /** A message to the worker. */
 export type Command =
-  | { type: "start"; module: WebAssembly.Module; config: ParticipantConfig }
+  | { type: "start"; module: WebAssembly.Module; config: ParticipantConfig; playerPort: MessagePort; opusUrl: string }
   | { type: "handleOpen" | "handleClose"; connectionId: number }
+  | ({ type: "attachStreams"; options: TransformOptions } & ReadableWritablePair)
   | { type: "submit"; callId: number; request: FloorRequest }
   | { type: "accept" }
-  | { type: "publishAudio"; input: AudioInput }
-  | { type: "publishVideo"; input: VideoInput }
+  | { type: "setMuted"; user: string; isMuted: boolean }
+  | { type: "attachRecorder"; port: MessagePort }
+  | { type: "setCamera"; frames: ReadableStream<VideoFrame> | undefined }
+  | { type: "encodeCameraFrame"; frame: VideoFrame }
+  | { type: "setOutputLatency"; latencyMs: number }
   | { type: "setVideoPreference"; preference: VideoPreference }
   | { type: "close" };
 
 /** A message from the worker, which posts arrays of them. */
 export type Report =
   | SessionEvent
+  | Renewal
   | { type: "dial"; connectionId: number; node: number }
   | { type: "closeConnection"; connectionId: number }
   | { type: "submitted"; callId: number; sequence: number }

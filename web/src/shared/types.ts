@@ -1,5 +1,7 @@
 /** The library's public data types. cmd/classroom-wasm writes the notifications as JSON in these shapes. */
 
+export type Role = "student" | "teacher" | "moderator";
+
 export type Phase = "connecting" | "audience" | "invited" | "onStage" | "returning" | "ended";
 
 /** Limits the video that a participant receives. */
@@ -18,6 +20,7 @@ export interface Stroke {
   id: string;
   /** 0xRRGGBB. */
   color: number;
+  /** In units of 1/1600 of the width of the page, whose aspect ratio is 16:9. */
   width: number;
   points: Point[];
 }
@@ -30,7 +33,7 @@ export type BoardOperation =
 /** A request to floor control. */
 export type FloorRequest =
   | { kind: "raiseHand" | "lowerHand" | "leave" | "lowerAllHands" }
-  | { kind: "invite" | "demote"; user: string }
+  | { kind: "invite" | "demote" | "remove" | "ban" | "unban"; user: string }
   | { kind: "listHands"; offset: number }
   | { kind: "board"; operation: BoardOperation };
 
@@ -55,6 +58,7 @@ export interface Answer {
     | "noQuorum"
     | "classEnded"
     | "rateLimited"
+    | "boardFull"
     | "unknown";
   /** The index and final stamp of the event that the request caused, or 0. */
   index: number;
@@ -73,80 +77,71 @@ export interface StageSlot extends Person {
 
 export interface Status {
   phase: Phase;
-  /** The time from capture to playout. */
+  /** The time from capture to playout, and the further time in the audio queue and the output device. */
   delayMs: number;
+  outputDelayMs: number;
   /** The far end, round-trip time and loss rate of the connection that carries the teacher's audio. */
   node: number;
   roundTripTimeMs: number;
   lossRate: number;
+  /** The time since any connection last delivered a datagram. */
+  datagramAgeMs: number;
   /** The number of upstream datagrams that the open connections dropped because their queues were full. */
   sendOverflowCount: number;
   handCount: number;
+  /** The size of the audience and the number in it that hears on time. Only the teacher gets them. */
+  viewerCount: number;
+  onTimeCount: number;
 }
 
-interface Frame {
+/** A decoded video frame that is due. The receiver must close `frame`. */
+export interface Picture {
   /** 0 is the teacher. */
   slot: number;
-  grant: number;
-  incarnation: number;
-  sequence: number;
-  /** The capture time on the class timeline. */
-  captureUs: number;
-  /** The result of the check that `JoinOptions.verifySyntheticFrames` enables. */
-  integrity: "unchecked" | "verified" | "corrupt";
-  payload: Uint8Array<ArrayBuffer>;
-}
-
-export interface AudioFrame extends Frame {
-  isSilent: boolean;
-  /** The frame is time-scaled to last 20 ms / rate. */
-  rate: number;
-}
-
-export interface VideoFrame extends Frame {
   layer: number;
-  isKeyframe: boolean;
-  /** The last event stamped at or before the capture time, in the teacher's video. */
-  eventIndex: number;
-  /** False if the frame is only decoded, as a reference of later frames. */
-  isDisplayed: boolean;
+  frame: VideoFrame;
 }
 
-/** One encoded frame of 20 ms from the microphone. */
-export interface AudioInput {
-  /** The time of the first sample, as `performance.timeOrigin + performance.now()`. */
-  captureMs: number;
-  isSilent: boolean;
-  payload: Uint8Array;
-}
+/** "replaced" means that the same person has joined again, in another tab or on another device. */
+export type EndReason = "classEnded" | "replaced" | "removed" | "banned";
 
-/** One encoded frame of one spatial layer from the camera. */
-export interface VideoInput {
-  /** On the same clock as `AudioInput.captureMs`. */
-  captureMs: number;
-  layer: number;
-  isKeyframe: boolean;
-  isDiscardable: boolean;
-  payload: Uint8Array;
-}
-
-/** What a session reports, in playout order. Frames and events are reported when they are due. */
-export type SessionEvent =
-  | ({ type: "audio" } & AudioFrame)
-  | ({ type: "video" } & VideoFrame)
+/** A change of the stage or the whiteboard. */
+export type ClassEvent =
   /** The class's state was replaced by that after event `index`. "stage" and "board" follow. */
   | { type: "snapshot"; index: number }
   /** The event `index` was applied. "stage", "board" or "draw" follows if it changed what is shown. */
-  | { type: "event"; index: number; stampUs: number; kind: "invite" | "grant" | "release" | "board" | "end" }
+  | {
+      type: "event";
+      index: number;
+      stampUs: number;
+      kind: "invite" | "grant" | "release" | "board" | "mute" | "end" | "unknown";
+      /** Set for "release". */
+      user?: string;
+      reason?: "demoted" | "left" | "expired" | "disconnected" | "unknown";
+    }
   | { type: "stage"; slots: StageSlot[] }
-  /** Replaces the shown page. */
-  | { type: "board"; page: number; strokes: Stroke[] }
+  /** Replaces the shown page. While `isLoading` is set, another "board" event will bring its strokes. */
+  | { type: "board"; page: number; pageCount: number; isLoading: boolean; strokes: Stroke[] }
   /** Appends points to a stroke of the shown page, and creates the stroke if necessary. */
-  | { type: "draw"; stroke: Stroke }
+  | { type: "draw"; stroke: Stroke };
+
+/** What a session reports, in playout order. Pictures and events are reported when they are due. */
+export type SessionEvent =
+  | ClassEvent
+  | ({ type: "picture" } & Picture)
+  /** The peak amplitude that each slot played in the last 250 ms, from 0 to 1. */
+  | { type: "levels"; levels: number[] }
+  /** The slots that the teacher has muted. */
+  | { type: "mutes"; slots: number[] }
   | ({ type: "answer" } & Answer)
   | { type: "phase"; phase: Phase }
   | ({ type: "status" } & Status)
+  /** The browser has suspended or resumed the audio output. Call `resumeAudio` from a user gesture. */
+  | { type: "audioState"; isRunning: boolean }
   /** A connection failed. The session goes on, and tries it or another node again. */
   | { type: "connectionFailure"; reason: string }
-  /** The session has stopped. */
+  /** The session goes on without sending from `device`. */
+  | { type: "encoderFailure"; device: "microphone" | "camera"; message: string }
+  /** The session has closed. */
+  | { type: "ended"; reason: EndReason }
   | { type: "error"; message: string };

@@ -6,20 +6,19 @@ import { DatagramSender } from "./sender";
 export class Channel {
   /** Whether the participant has been told that the connection is open. */
   isOpen = false;
-  readonly sender = new DatagramSender<RTCEncodedAudioFrame>((frame) => {
-    // A write fails only after the peer connection has closed, which the main thread reports.
-    this.#writer?.write(frame).catch(() => {});
-  });
+  readonly sender = new DatagramSender();
   readonly #readers: ReadableStreamDefaultReader<RTCEncodedAudioFrame>[] = [];
-  #writer: WritableStreamDefaultWriter<RTCEncodedAudioFrame> | undefined;
 
-  attachSender(transformer: RTCRtpScriptTransformer): void {
-    this.#writer = transformer.writable.getWriter();
-    void this.#readFrames(transformer, (frame) => this.sender.addFrame(frame));
+  /** Adds a lane to the sender. */
+  attachSender(transformer: ReadableWritablePair): void {
+    const writer = transformer.writable.getWriter();
+    // A write fails only after the peer connection has closed, which the main thread reports.
+    const addFrame = this.sender.addLane<RTCEncodedAudioFrame>((frame) => writer.write(frame).catch(() => {}));
+    void this.#readFrames(transformer, addFrame);
   }
 
   /** Passes each received payload to `handleDatagram`. Nothing is written on, so no decoder sees it. */
-  attachReceiver(transformer: RTCRtpScriptTransformer, handleDatagram: (datagram: Uint8Array) => void): void {
+  attachReceiver(transformer: ReadableWritablePair, handleDatagram: (datagram: Uint8Array) => void): void {
     void this.#readFrames(transformer, (frame) => handleDatagram(new Uint8Array(frame.data)));
   }
 
@@ -27,7 +26,7 @@ export class Channel {
     for (const reader of this.#readers) reader.cancel().catch(() => {});
   }
 
-  async #readFrames(transformer: RTCRtpScriptTransformer, handleFrame: (frame: RTCEncodedAudioFrame) => void) {
+  async #readFrames(transformer: ReadableWritablePair, handleFrame: (frame: RTCEncodedAudioFrame) => void) {
     const reader: ReadableStreamDefaultReader<RTCEncodedAudioFrame> = transformer.readable.getReader();
     this.#readers.push(reader);
     for (;;) {

@@ -5,6 +5,7 @@
 
 import type { Command, Report, TransformOptions } from "../shared/messages";
 import { Channel } from "./channel";
+import { Media } from "./media";
 import { type Host, InvalidRequestError, Participant } from "./participant";
 
 declare const self: DedicatedWorkerGlobalScope;
@@ -18,6 +19,8 @@ const channels = new Map<number, Channel>();
 let reports: Report[] = [];
 /** Undefined before "start", and after "close" or an error. */
 let participant: Participant | undefined;
+let media: Media;
+let lastDatagramMs = 0;
 let timerId: number | undefined;
 
 function closeChannel(connectionId: number): void {
@@ -38,8 +41,19 @@ const host: Host = {
     reports.push({ type: "closeConnection", connectionId });
   },
   emit(event) {
-    if (event.type === "status") {
-      event.sendOverflowCount = [...channels.values()].reduce((sum, { sender }) => sum + sender.overflowCount, 0);
+    switch (event.type) {
+      case "audio":
+        return media.playAudio(event);
+      case "video":
+        return media.playVideo(event);
+      case "phase":
+        media.setOnStage(event.phase === "onStage");
+        break;
+      case "status":
+        event.sendOverflowCount = [...channels.values()].reduce((sum, { sender }) => sum + sender.overflowCount, 0);
+        event.datagramAgeMs = performance.now() - lastDatagramMs;
+        event.outputDelayMs = media.queueDelayMs + media.outputLatencyMs;
+        break;
     }
     reports.push(event);
   },
@@ -52,7 +66,8 @@ function runStep(action?: () => void): void {
     action?.();
     if (participant !== undefined) {
       // setTimeout truncates its delay, and would fire before the deadline.
-      timerId = setTimeout(runStep, Math.ceil(Math.min(participant.advance(), MAX_TIMER_DELAY_MS)));
+      const delayMs = Math.min(participant.advance(), media.videoDecoders.advance(), MAX_TIMER_DELAY_MS);
+      timerId = setTimeout(runStep, Math.ceil(delayMs));
     }
   } catch (error) {
     participant = undefined;
@@ -61,16 +76,33 @@ function runStep(action?: () => void): void {
   if (reports.length === 0) return;
   self.postMessage(
     reports,
-    reports.flatMap((report) => ("payload" in report ? [report.payload.buffer] : [])),
+    reports.flatMap((report) => (report.type === "picture" ? [report.frame] : [])),
   );
   reports = [];
 }
 
+function startParticipant({ module, config, playerPort, opusUrl }: Command & { type: "start" }): void {
+  media = new Media(config.role === "teacher", playerPort, opusUrl, {
+    // An encoder can fail inside a step, and steps do not nest.
+    emit: (event) => queueMicrotask(() => runStep(() => reports.push(event))),
+    publishAudio: (input) => runStep(() => participant?.publishAudio(input)),
+    publishVideo(input) {
+      let isSent = false;
+      runStep(() => {
+        isSent = participant?.publishVideo(input) ?? false;
+      });
+      return isSent;
+    },
+  });
+  participant = new Participant(module, config, host);
+  setInterval(() => {
+    media.videoDecoders.closeIdleStreams();
+    runStep(() => participant?.emitStatus());
+  }, STATUS_INTERVAL_MS);
+}
+
 function executeCommand(command: Command): void {
-  if (command.type === "start") {
-    participant = new Participant(command.module, command.config, host);
-    setInterval(() => runStep(() => participant?.emitStatus()), STATUS_INTERVAL_MS);
-  }
+  if (command.type === "start") startParticipant(command);
   if (participant === undefined) return;
   switch (command.type) {
     case "handleOpen":
@@ -93,11 +125,28 @@ function executeCommand(command: Command): void {
     case "accept":
       participant.accept();
       break;
-    case "publishAudio":
-      participant.publishAudio(command.input);
+    case "setMuted":
+      try {
+        participant.setMuted(command.user, command.isMuted);
+      } catch (error) {
+        // The speaker has left meanwhile, which a "stage" event reports.
+        if (!(error instanceof InvalidRequestError)) throw error;
+      }
       break;
-    case "publishVideo":
-      participant.publishVideo(command.input);
+    case "attachStreams":
+      attachTransform(command.options, command);
+      break;
+    case "attachRecorder":
+      media.attachRecorder(command.port);
+      break;
+    case "setCamera":
+      void media.setCamera(command.frames);
+      break;
+    case "encodeCameraFrame":
+      media.encodeCameraFrame(command.frame);
+      break;
+    case "setOutputLatency":
+      media.outputLatencyMs = command.latencyMs;
       break;
     case "setVideoPreference":
       participant.setVideoPreference(command.preference);
@@ -117,10 +166,7 @@ function openChannel(connectionId: number): void {
   participant?.handleOpen(connectionId);
 }
 
-self.onmessage = ({ data }: MessageEvent<Command>) => runStep(() => executeCommand(data));
-
-self.onrtctransform = ({ transformer }) => {
-  const { connectionId, direction }: TransformOptions = transformer.options;
+function attachTransform({ connectionId, direction }: TransformOptions, transformer: ReadableWritablePair): void {
   const channel = channels.get(connectionId);
   if (direction === "send") {
     channel?.attachSender(transformer);
@@ -128,12 +174,16 @@ self.onrtctransform = ({ transformer }) => {
   }
   channel?.attachReceiver(transformer, (datagram) =>
     runStep(() => {
+      lastDatagramMs = performance.now();
       // A datagram can overtake the "handleOpen" command, which passes through the main thread.
       openChannel(connectionId);
       participant?.handleDatagram(connectionId, datagram);
     }),
   );
-};
+}
+
+self.onmessage = ({ data }: MessageEvent<Command>) => runStep(() => executeCommand(data));
+self.onrtctransform = ({ transformer }) => attachTransform(transformer.options, transformer);
 
 // An empty batch tells the main thread that this script has loaded.
 self.postMessage([]);

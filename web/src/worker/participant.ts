@@ -38,7 +38,14 @@ interface Exports {
   memory: WebAssembly.Memory;
   _initialize(): void;
   reserveInput(size: number): number;
-  setClass(id: number, shard: number, primaryCore: number, secondaryCore: number, spareCore: number, startUnixSeconds: number): void;
+  setClass(
+    id: number,
+    shard: number,
+    primaryCore: number,
+    secondaryCore: number,
+    spareCore: number,
+    startUnixSeconds: number,
+  ): void;
   setRole(...role: Span): void;
   setPerson(session: bigint, ...userAndName: [...Span, ...Span]): void;
   addRelay(node: number): void;
@@ -122,7 +129,14 @@ export class Participant {
     const wasm = instance.exports as unknown as Exports;
     this.#exports = wasm;
     wasm._initialize();
-    wasm.setClass(config.classId, config.shard, config.cores[0] ?? 0, config.cores[1] ?? 0, config.cores[2] ?? 0, config.startUnixSeconds);
+    wasm.setClass(
+      config.classId,
+      config.shard,
+      config.cores[0] ?? 0,
+      config.cores[1] ?? 0,
+      config.cores[2] ?? 0,
+      config.startUnixSeconds,
+    );
     wasm.setRole(...this.#writeBytes(encoder.encode(config.role)));
     wasm.setPerson(BigInt(config.session), ...this.#writeTextPair(config.user, config.name));
     for (const node of config.relays) wasm.addRelay(node);

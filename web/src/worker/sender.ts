@@ -5,54 +5,55 @@ export interface CarrierFrame {
   data: ArrayBuffer;
 }
 
-/** The largest burst that needs no wait for a frame. The browser supplies 100 frames a second. */
+/** The largest burst that needs no wait for a frame, for each lane. A lane supplies 100 frames a second. */
 export const MAX_SPARE_FRAME_COUNT = 64;
 
-/** Bounds the queueing delay to 160 ms. The protocol repeats whatever matters after that. */
+/** Bounds the queueing delay to 160 ms, for each lane. The protocol repeats whatever matters after that. */
 export const MAX_QUEUE_LENGTH = 16;
 
 /**
- * Sends datagrams as the payloads of the carrier track's encoded frames.
+ * Sends datagrams as the payloads of the carrier track's encoded frames. A lane is one RTP sender of
+ * that track, and a connection has several if it needs more than 100 datagrams a second.
  *
  * A sender transform can write only the frames that it has read, each once and in order. It need not
  * write them at once, so unused frames are kept as a token bucket, and a datagram waits for the next
  * frame only when the bucket is empty. No packet leaves while there is no datagram.
  */
-export class DatagramSender<Frame extends CarrierFrame = CarrierFrame> {
+export class DatagramSender {
   /** The number of datagrams dropped because the queue was full. */
   overflowCount = 0;
   /** At most one of `#spareFrames` and `#queue` is non-empty between calls. */
-  readonly #spareFrames: Frame[] = [];
+  readonly #spareFrames: ((datagram: ArrayBuffer) => void)[] = [];
   readonly #queue: ArrayBuffer[] = [];
-  readonly #writeFrame: (frame: Frame) => void;
+  #laneCount = 0;
 
-  constructor(writeFrame: (frame: Frame) => void) {
-    this.#writeFrame = writeFrame;
+  /** Adds a lane, and returns the function that accepts its encoded frames. */
+  addLane<Frame extends CarrierFrame>(writeFrame: (frame: Frame) => void): (frame: Frame) => void {
+    this.#laneCount++;
+    return (frame) => {
+      this.#spareFrames.push((datagram) => {
+        frame.data = datagram;
+        writeFrame(frame);
+      });
+      this.#flush();
+      if (this.#spareFrames.length > MAX_SPARE_FRAME_COUNT * this.#laneCount) this.#spareFrames.shift();
+    };
   }
 
   /** Sends `datagram` and takes ownership of it. */
   send(datagram: ArrayBuffer): void {
     this.#queue.push(datagram);
     this.#flush();
-    if (this.#queue.length > MAX_QUEUE_LENGTH) {
+    if (this.#queue.length > MAX_QUEUE_LENGTH * Math.max(this.#laneCount, 1)) {
       // The oldest goes, because a newer acknowledgement supersedes it.
       this.#queue.shift();
       this.overflowCount++;
     }
   }
 
-  /** Accepts the next encoded frame of the carrier track. */
-  addFrame(frame: Frame): void {
-    this.#spareFrames.push(frame);
-    this.#flush();
-    if (this.#spareFrames.length > MAX_SPARE_FRAME_COUNT) this.#spareFrames.shift();
-  }
-
   #flush(): void {
     while (this.#queue.length > 0 && this.#spareFrames.length > 0) {
-      const frame = this.#spareFrames.shift() as Frame;
-      frame.data = this.#queue.shift() as ArrayBuffer;
-      this.#writeFrame(frame);
+      this.#spareFrames.shift()?.(this.#queue.shift() as ArrayBuffer);
     }
   }
 }

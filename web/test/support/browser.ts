@@ -4,7 +4,7 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { type Browser, chromium, firefox } from "playwright-core";
 
-const isFirefox = process.env.CLASSROOM_BROWSER === "firefox";
+export const isFirefox = process.env.CLASSROOM_BROWSER === "firefox";
 const commandNames = isFirefox ? ["firefox-esr", "firefox"] : ["chromium", "chromium-browser", "google-chrome"];
 const directories = (process.env.PATH ?? "").split(delimiter);
 const executablePath =
@@ -19,8 +19,11 @@ export const browserTestOptions = {
   timeout: 300_000,
 };
 
-/** Launches a headless browser that resolves no host name and sends no mDNS. Autoplay needs a gesture, as for users. */
-export async function launchBrowser(): Promise<Browser> {
+/**
+ * Launches a headless browser that resolves no host name and sends no mDNS. Autoplay needs a gesture, as for users.
+ * It is muted unless `audioEnvironment` names a sound server.
+ */
+export async function launchBrowser(audioEnvironment?: Record<string, string>): Promise<Browser> {
   if (executablePath === undefined) throw new Error(missingMessage);
   if (isFirefox) {
     return firefox.launch({
@@ -37,6 +40,14 @@ export async function launchBrowser(): Promise<Browser> {
   }
   return chromium.launch({
     executablePath,
+    env: { ...process.env, ...audioEnvironment },
+    // A hidden tab is throttled, as for users.
+    ignoreDefaultArgs: [
+      "--disable-background-timer-throttling",
+      "--disable-backgrounding-occluded-windows",
+      "--disable-renderer-backgrounding",
+      ...(audioEnvironment ? ["--mute-audio"] : []),
+    ],
     args: [
       // Without it, Chromium gathers no candidate on a machine whose only interface is loopback.
       "--allow-loopback-in-peer-connection",

@@ -1,97 +1,70 @@
-/** A local cluster of real processes, and pages that join its class. */
+/** A local cluster of real processes. */
 
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import type { TestContext } from "node:test";
-import type { Browser, Page } from "playwright-core";
-import type { SessionEvent } from "../../src/lib";
-import { startServer, TIMEOUT_MS, waitUntil } from "./process";
+import type { Role } from "../../src/lib";
+import { startServer } from "./process";
 
-const binary = process.env.CLASSROOM_BINARY ?? "../bin/classroom";
+export const binary = process.env.CLASSROOM_BINARY ?? "../bin/classroom";
+
+/** Owns clean-up functions. A test's context is one. */
+export interface Scope {
+  after(cleanUp: () => unknown): void;
+}
 
 /** The line that `classroom dev --json` prints. */
 interface ClusterDescription {
   gateway_url: string;
   class: string;
   config: string;
-  student_urls: [string, ...string[]];
 }
 
 export interface Cluster extends ClusterDescription {
-  issueToken(role: "student" | "teacher", user: string, name: string): string;
+  directory: string;
+  issueToken(role: Role | "admin", user: string, name: string, className?: string): string;
+  /** Sends a request with an operator's token. */
+  requestAsAdmin(method: string, path: string, body?: object): Promise<Response>;
+  /** Sends `signal` to the nodes with the ID `selector`, or whose name starts with it. */
+  signalNodes(selector: number | string, signal: NodeJS.Signals): void;
 }
 
-/** Runs `classroom dev` until the end of the test `t`. */
-export async function startCluster(t: TestContext, ...flags: string[]): Promise<Cluster> {
+/** Runs `classroom dev`, without its own teacher, until the end of `scope`. */
+export async function startCluster(scope: Scope, flags = ["--no-teacher"]): Promise<Cluster> {
   const directory = mkdtempSync(join(tmpdir(), "classroom-web-"));
   const args = ["dev", "--port", "0", "--json", "--directory", directory, ...flags];
-  const { description, stop } = await startServer<ClusterDescription>(binary, args);
-  t.after(async () => {
+  const { description, pid, stop } = await startServer<ClusterDescription>(binary, args);
+  scope.after(async () => {
     await stop();
     rmSync(directory, { recursive: true });
   });
+  const issueToken: Cluster["issueToken"] = (role, user, name, className = description.class) => {
+    const claims = ["--class", className, "--role", role, "--user", user, "--name", name];
+    return execFileSync(binary, ["token", "--config", description.config, ...claims], { encoding: "utf8" }).trim();
+  };
   return {
     ...description,
-    issueToken(role, user, name) {
-      const claims = ["--class", description.class, "--role", role, "--user", user, "--name", name];
-      return execFileSync(binary, ["token", "--config", description.config, ...claims], { encoding: "utf8" }).trim();
+    directory,
+    issueToken,
+    requestAsAdmin(method, path, body) {
+      const headers = { Authorization: `Bearer ${issueToken("admin", "admin", "Admin")}` };
+      return fetch(description.gateway_url + path, { method, headers, body: body ? JSON.stringify(body) : null });
+    },
+    signalNodes(selector, signal) {
+      const config = readFileSync(description.config, "utf8");
+      const name =
+        typeof selector === "string" ? selector : new RegExp(`\\bid: ${selector}\\s+name: (\\S+)`).exec(config)?.[1];
+      const childPids = readdirSync(`/proc/${pid}/task`).flatMap((task) =>
+        readFileSync(`/proc/${pid}/task/${task}/children`, "utf8").split(" ").filter(Boolean),
+      );
+      const isSelected = (argument: string) =>
+        typeof selector === "string" ? argument.startsWith(selector) : argument === name;
+      const nodePids = childPids.filter((childPid) =>
+        readFileSync(`/proc/${childPid}/cmdline`, "utf8").split("\0").slice(2).some(isSelected),
+      );
+      if (nodePids.length === 0) throw new Error(`no child of process ${pid} is the node ${selector}`);
+      for (const nodePid of nodePids) process.kill(Number(nodePid), signal);
     },
   };
-}
-
-/** A session's event with a frame's payload as an array, and the page's time of delivery. */
-export type RecordedEvent = SessionEvent & { bytes: number[]; timeMs: number };
-
-/** Records what any worker posts, so that the page needs no test hook. Only short payloads are kept. */
-const RECORDER_SCRIPT = `
-  globalThis.recordedEvents = [];
-  globalThis.Worker = class extends Worker {
-    constructor(...args) {
-      super(...args);
-      this.addEventListener("message", ({ data }) => {
-        for (const { payload = [], ...event } of data) {
-          recordedEvents.push({ ...event, bytes: payload.length <= 16 ? [...payload] : [], timeMs: performance.now() });
-        }
-      });
-    }
-  };`;
-
-declare const recordedEvents: RecordedEvent[];
-
-/** Opens `url` and records the page's session events. Uncaught exceptions are appended to `errors`. */
-export async function openPage(browser: Browser, url: string, errors: Error[]): Promise<Page> {
-  const page = await browser.newPage();
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => errors.push(error));
-  await page.addInitScript(RECORDER_SCRIPT);
-  await page.goto(url);
-  return page;
-}
-
-/** Returns the recorded events with one of `types`, in order. */
-export async function getEvents<Type extends SessionEvent["type"]>(page: Page, ...types: Type[]) {
-  const json = await page.evaluate(
-    (types: string[]) => JSON.stringify(recordedEvents.filter((event) => types.includes(event.type))),
-    types,
-  );
-  return JSON.parse(json) as (RecordedEvent & { type: Type })[];
-}
-
-export async function waitUntilText(page: Page, selector: string, expected: string): Promise<void> {
-  await waitUntil(`${selector} shows "${expected}"`, async () => (await page.textContent(selector)) === expected);
-}
-
-export async function waitUntilCount(page: Page, selector: string, minimum: number): Promise<void> {
-  await waitUntil(`${selector} reaches ${minimum}`, async () => Number(await page.textContent(selector)) >= minimum);
-}
-
-/** Returns the number of painted pixels of the whiteboard. */
-export function countBoardPixels(page: Page): Promise<number> {
-  return page.evaluate(() => {
-    const canvas = document.getElementById("board") as HTMLCanvasElement;
-    const image = canvas.getContext("2d")?.getImageData(0, 0, canvas.width, canvas.height) as ImageData;
-    return new Uint32Array(image.data.buffer).filter((pixel) => pixel !== 0).length;
-  });
 }

@@ -10,6 +10,7 @@ export const TIMEOUT_MS = 60_000;
 
 export interface Server<Description> {
   description: Description;
+  pid: number;
   stop(): Promise<void>;
 }
 
@@ -32,6 +33,7 @@ export async function startServer<Description>(command: string, args: string[]):
   ]).finally(() => clearTimeout(timerId));
   return {
     description: JSON.parse(line),
+    pid: child.pid as number,
     async stop() {
       terminate();
       await exit;
@@ -40,12 +42,16 @@ export async function startServer<Description>(command: string, args: string[]):
 }
 
 /** Polls `getValue` until it returns a truthy value, and returns that value. */
-export async function waitUntil<T>(description: string, getValue: () => T | Promise<T>): Promise<NonNullable<T>> {
+export async function waitUntil<T>(
+  description: string,
+  getValue: () => T | Promise<T>,
+  intervalMs = 100,
+): Promise<NonNullable<T>> {
   const deadline = performance.now() + TIMEOUT_MS;
   for (;;) {
     const value = await getValue();
     if (value) return value;
     if (performance.now() > deadline) throw new Error(`timeout of ${TIMEOUT_MS} ms while waiting until ${description}`);
-    await sleep(50);
+    await sleep(intervalMs);
   }
 }

@@ -1,0 +1,21 @@
+/** Locates and loads the library's other files. */
+
+type AssetName = "classroom.wasm" | "worker.js" | "worklet.js" | "opus.js";
+
+/** Each file's content hash, which build.mjs defines. A URL with it is cached without revalidation. */
+declare const ASSET_VERSIONS: Record<AssetName, string>;
+
+let modulePromise: Promise<WebAssembly.Module> | undefined;
+
+export function getAssetUrl(name: AssetName): URL {
+  return new URL(`${name}?v=${ASSET_VERSIONS[name]}`, import.meta.url);
+}
+
+/** Downloads and compiles the WebAssembly client, once. Call it early to overlap that with the wait for a tap. */
+export function loadModule(): Promise<WebAssembly.Module> {
+  modulePromise ??= WebAssembly.compileStreaming(fetch(getAssetUrl("classroom.wasm"))).catch((error) => {
+    modulePromise = undefined;
+    throw error;
+  });
+  return modulePromise;
+}

@@ -1,0 +1,69 @@
+/** The session's AudioContext, with the player and the recorder of worklet/main.ts. */
+
+import { SAMPLE_RATE } from "../shared/audio";
+import { getAssetUrl } from "./assets";
+
+/** Safari's Audio Session API. */
+const audioSession = (globalThis.navigator as { audioSession?: { type: string } } | undefined)?.audioSession;
+
+/** Selects the mode of iOS's audio. "playback" ignores the silent switch and continues in the background, but forbids capture. */
+export function setAudioSessionType(type: "playback" | "play-and-record"): void {
+  if (audioSession !== undefined) audioSession.type = type;
+}
+
+/** Gives `node` one end of a new channel, and returns the other, which is for the worker. */
+function openChannel(node: AudioWorkletNode): MessagePort {
+  const { port1, port2 } = new MessageChannel();
+  node.port.postMessage(port1, [port1]);
+  return port2;
+}
+
+export class AudioGraph {
+  readonly context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
+  #recorder: AudioWorkletNode | undefined;
+  #microphone: MediaStreamAudioSourceNode | undefined;
+  #isRecording = false;
+
+  /** Starts the output, and returns the port that takes decoded frames. */
+  async startPlayer(): Promise<MessagePort> {
+    if (audioSession?.type === "auto") setAudioSessionType("playback");
+    await this.context.audioWorklet.addModule(getAssetUrl("worklet.js"));
+    const player = new AudioWorkletNode(this.context, "classroom-player", {
+      numberOfInputs: 0,
+      outputChannelCount: [1],
+    });
+    player.connect(this.context.destination);
+    return openChannel(player);
+  }
+
+  /** Replaces the recorder's input. If this starts the recording, it returns the port that yields the frames. */
+  setMicrophone(track: MediaStreamTrack | undefined, isRecording: boolean): MessagePort | undefined {
+    if (this.#recorder === undefined) {
+      const options = {
+        channelCount: 1,
+        channelCountMode: "explicit",
+        outputChannelCount: [1],
+      } satisfies AudioWorkletNodeOptions;
+      this.#recorder = new AudioWorkletNode(this.context, "classroom-recorder", options);
+      // Its output is silent. The connection makes every browser run it.
+      this.#recorder.connect(this.context.destination);
+    }
+    this.#microphone?.disconnect();
+    this.#microphone = track && this.context.createMediaStreamSource(new MediaStream([track]));
+    this.#microphone?.connect(this.#recorder);
+    if (isRecording === this.#isRecording) return undefined;
+    this.#isRecording = isRecording;
+    if (isRecording) return openChannel(this.#recorder);
+    this.#recorder.port.postMessage(null);
+    return undefined;
+  }
+
+  getOutputLatencyMs(): number {
+    // Safari has outputLatency from version 18.4.
+    return Math.round((this.context.baseLatency + (this.context.outputLatency ?? 0)) * 1000);
+  }
+
+  close(): void {
+    void this.context.close();
+  }
+}

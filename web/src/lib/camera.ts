@@ -1,0 +1,40 @@
+/** Passes a camera's frames to the worker. */
+
+import type { Command } from "../shared/messages";
+
+export interface CameraSource {
+  track: MediaStreamTrack;
+  /**
+   * A playing `<video>` element that shows `track`. A browser without MediaStreamTrackProcessor on the
+   * main thread reads the frames from it, and sends none while the page is hidden.
+   */
+  preview: HTMLVideoElement;
+}
+
+declare const MediaStreamTrackProcessor:
+  | (new (options: {
+      track: MediaStreamTrack;
+    }) => { readable: ReadableStream<VideoFrame> })
+  | undefined;
+
+/** Starts the flow of frames, and returns the function that stops it. */
+export function startCamera(
+  { track, preview }: CameraSource,
+  postCommand: (command: Command, transfer: Transferable[]) => void,
+): () => void {
+  let callbackId = 0;
+  if (typeof MediaStreamTrackProcessor === "undefined") {
+    callbackId = preview.requestVideoFrameCallback(function postFrame(nowMs) {
+      callbackId = preview.requestVideoFrameCallback(postFrame);
+      const frame = new VideoFrame(preview, { timestamp: Math.round(nowMs * 1000) });
+      postCommand({ type: "encodeCameraFrame", frame }, [frame]);
+    });
+  } else {
+    const frames = new MediaStreamTrackProcessor({ track }).readable;
+    postCommand({ type: "setCamera", frames }, [frames]);
+  }
+  return () => {
+    if (callbackId !== 0) preview.cancelVideoFrameCallback(callbackId);
+    postCommand({ type: "setCamera", frames: undefined }, []);
+  };
+}

@@ -1,0 +1,68 @@
+/** Watching over WHEP with stock WebRTC, for browsers in which `joinClass` cannot run. */
+
+import { SLOT_COUNT } from "../shared/audio";
+import type { ClassEvent } from "../shared/types";
+import { checkResponse } from "./join";
+
+export interface WatchOptions {
+  token: string;
+  gatewayUrl: string | URL;
+  /** The teacher's spatial layer, from 0 to 2. Without it there is no video. */
+  layer: number | undefined;
+  /** Receives the stage and the whiteboard. "disconnected" is the last event; watch again to go on. */
+  handleEvent(event: ClassEvent | { type: "connected" } | { type: "disconnected" }): void;
+}
+
+export interface Watch {
+  /** The teacher's audio and video. */
+  teacherStream: MediaStream;
+  /** One audio stream for each student slot. */
+  speakerStreams: MediaStream[];
+  close(): void;
+}
+
+export async function watchClass({ token, gatewayUrl, layer, handleEvent }: WatchOptions): Promise<Watch> {
+  const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  try {
+    const addReceiver = (kind: string) => connection.addTransceiver(kind, { direction: "recvonly" }).receiver.track;
+    const videoTracks = layer === undefined ? [] : [addReceiver("video")];
+    const teacherStream = new MediaStream([...videoTracks, addReceiver("audio")]);
+    const speakerStreams = Array.from({ length: SLOT_COUNT - 1 }, () => new MediaStream([addReceiver("audio")]));
+    const offer = await connection.createOffer();
+    await connection.setLocalDescription(offer);
+    const headers = { Authorization: `Bearer ${token}` };
+    const response = await fetch(new URL(`/v1/whep?layer=${layer ?? 0}`, gatewayUrl), {
+      method: "POST",
+      headers: { ...headers, "Content-Type": "application/sdp" },
+      body: offer.sdp ?? "",
+    });
+    await checkResponse(response);
+    const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url).href;
+    await connection.setRemoteDescription({ type: "answer", sdp: await response.text() });
+
+    const events = new EventSource(`${resourceUrl}/events`);
+    const close = () => {
+      if (connection.signalingState === "closed") return;
+      events.close();
+      connection.close();
+      // The server also ends a session whose connection has closed.
+      fetch(resourceUrl, { method: "DELETE", headers, keepalive: true }).catch(() => {});
+    };
+    const disconnect = () => {
+      close();
+      handleEvent({ type: "disconnected" });
+    };
+    events.onmessage = ({ data }) => handleEvent(JSON.parse(data));
+    events.onerror = () => {
+      if (events.readyState === EventSource.CLOSED) disconnect();
+    };
+    connection.oniceconnectionstatechange = () => {
+      if (connection.iceConnectionState === "connected") handleEvent({ type: "connected" });
+      else if (connection.iceConnectionState === "failed") disconnect();
+    };
+    return { teacherStream, speakerStreams, close };
+  } catch (error) {
+    connection.close();
+    throw error;
+  }
+}

@@ -1,0 +1,101 @@
+/** Draws strokes on a canvas at the screen's resolution. */
+
+import type { Point, Stroke } from "../lib";
+import { createElement } from "./dom";
+
+export const MAX_COORDINATE = 65535;
+/** The page's size in the unit of a stroke's width. */
+const PAGE_WIDTH = 1600;
+const PAGE_HEIGHT = 900;
+/** Lets a phone zoom in on small writing, and bounds the memory on a large screen. */
+const MIN_CANVAS_WIDTH = 960;
+const MAX_CANVAS_WIDTH = 2560;
+
+export function formatColor(color: number): string {
+  return `#${color.toString(16).padStart(6, "0")}`;
+}
+
+function convertToPage([x, y]: Point): [x: number, y: number] {
+  return [(x * PAGE_WIDTH) / MAX_COORDINATE, (y * PAGE_HEIGHT) / MAX_COORDINATE];
+}
+
+/** Returns the distance in page units from `point` to the segment from `start` to `end`. */
+function getDistance(point: Point, start: Point, end: Point): number {
+  const [x, y] = convertToPage(point);
+  const [startX, startY] = convertToPage(start);
+  const [endX, endY] = convertToPage(end);
+  const [lengthX, lengthY] = [endX - startX, endY - startY];
+  const projection = ((x - startX) * lengthX + (y - startY) * lengthY) / (lengthX ** 2 + lengthY ** 2 || 1);
+  const fraction = Math.min(Math.max(projection, 0), 1);
+  return Math.hypot(x - startX - fraction * lengthX, y - startY - fraction * lengthY);
+}
+
+export class BoardView {
+  readonly canvas = createElement("canvas");
+  readonly #context = this.canvas.getContext("2d") as CanvasRenderingContext2D;
+  /** In drawing order. */
+  readonly #strokes = new Map<string, Stroke>();
+
+  constructor() {
+    this.#resize(MIN_CANVAS_WIDTH);
+    new ResizeObserver(() => this.#resize(this.canvas.clientWidth * devicePixelRatio)).observe(this.canvas);
+  }
+
+  replaceStrokes(strokes: Stroke[]): void {
+    this.#strokes.clear();
+    for (const stroke of strokes) this.#strokes.set(stroke.id, stroke);
+    this.#redraw();
+  }
+
+  appendPoints({ points, ...style }: Stroke): void {
+    const stroke = this.#strokes.get(style.id) ?? { ...style, points: [] };
+    this.#strokes.set(stroke.id, stroke);
+    stroke.points.push(...points);
+    this.#drawStroke(stroke, stroke.points.length - points.length);
+  }
+
+  removeStroke(id: string): void {
+    if (this.#strokes.delete(id)) this.#redraw();
+  }
+
+  /** Returns the IDs of the strokes that pass within `radius` page units of `point`. */
+  findStrokes(point: Point, radius: number): string[] {
+    const isNear = ({ points, width }: Stroke) =>
+      points.some((end, index) => getDistance(point, points[index - 1] ?? end, end) <= radius + width / 2);
+    return [...this.#strokes.values()].filter(isNear).map(({ id }) => id);
+  }
+
+  #resize(screenWidth: number): void {
+    const width = Math.round(Math.min(Math.max(screenWidth, MIN_CANVAS_WIDTH), MAX_CANVAS_WIDTH));
+    if (width === this.canvas.width) return;
+    this.canvas.width = width;
+    this.canvas.height = Math.round((width * PAGE_HEIGHT) / PAGE_WIDTH);
+    this.#context.scale(width / PAGE_WIDTH, width / PAGE_WIDTH);
+    this.#context.lineCap = "round";
+    this.#redraw();
+  }
+
+  #redraw(): void {
+    this.#context.clearRect(0, 0, PAGE_WIDTH, PAGE_HEIGHT + 1);
+    for (const stroke of this.#strokes.values()) this.#drawStroke(stroke, 0);
+  }
+
+  /** Draws the segments that end at the points from `firstIndex`. Half pressure gives the stroke's width. */
+  #drawStroke({ color, width, points }: Stroke, firstIndex: number): void {
+    const context = this.#context;
+    context.strokeStyle = formatColor(color);
+    context.lineJoin = "round";
+    for (let index = firstIndex; index < points.length; ) {
+      const pressure = (points[index] as Point)[2];
+      context.lineWidth = Math.max(1.5, width * (0.3 + (1.4 * pressure) / 255));
+      context.beginPath();
+      context.moveTo(...convertToPage(points[Math.max(index - 1, 0)] as Point));
+      for (; points[index]?.[2] === pressure; index++) {
+        const [x, y] = convertToPage(points[index] as Point);
+        // A path of zero length is not drawn, so the offset makes a single point a dot.
+        context.lineTo(x + 0.01, y);
+      }
+      context.stroke();
+    }
+  }
+}

@@ -1,0 +1,51 @@
+/** Chooses how much video a viewer receives: by the size of the picture, the data saver and the tab's visibility. */
+
+import type { VideoPreference } from "../lib";
+import { createButton, setPressed } from "./dom";
+import type { Room } from "./room";
+import { getString } from "./strings";
+
+/** The widths of the teacher's two lower layers, which may be enlarged by up to MAX_ENLARGEMENT. */
+const LAYER_WIDTHS = [320, 640];
+const MAX_ENLARGEMENT = 1.35;
+/** A denser screen gains little from more pixels of a face, and they cost data. */
+const MAX_PIXEL_RATIO = 2;
+
+export function getVideoPreference(isSavingData: boolean, pictureWidth: number): VideoPreference {
+  if (isSavingData || document.hidden) return { layerCount: 0, students: false };
+  const width = pictureWidth * Math.min(devicePixelRatio, MAX_PIXEL_RATIO);
+  return {
+    layerCount: 1 + LAYER_WIDTHS.filter((layerWidth) => layerWidth * MAX_ENLARGEMENT < width).length,
+    students: true,
+  };
+}
+
+/** Calls `applyPreference` now and at each change, and returns the data saver's button. */
+export function manageReception(
+  room: Room,
+  isSavingData: boolean,
+  applyPreference: (preference: VideoPreference) => void,
+): HTMLElement {
+  const tile = room.teacherTile;
+  let applied = "";
+  const update = () => {
+    setPressed(button, isSavingData);
+    room.element.classList.toggle("is-saving-data", isSavingData);
+    tile.setPerson(getString("teacher"), getString(isSavingData ? "video.saver" : "video.none"));
+    const preference = getVideoPreference(isSavingData, tile.element.clientWidth);
+    if (JSON.stringify(preference) === applied || !room.element.isConnected) return;
+    applied = JSON.stringify(preference);
+    applyPreference(preference);
+  };
+  const toggle = () => {
+    isSavingData = !isSavingData;
+    update();
+  };
+  const button = createButton("secondary", getString("dataSaver"), toggle, "saver");
+  button.id = "data-saver";
+  button.title = getString("dataSaver.hint");
+  new ResizeObserver(update).observe(tile.element);
+  document.addEventListener("visibilitychange", update);
+  update();
+  return button;
+}

@@ -1,0 +1,85 @@
+/** The fallback for a browser that cannot run the client: stock WebRTC playback with the whiteboard. */
+
+import { JoinError, type Watch, watchClass } from "../lib";
+import { createElement } from "./dom";
+import { type Claims, describeJoinError } from "./lobby";
+import { manageReception } from "./reception";
+import { Room } from "./room";
+import { getString } from "./strings";
+
+/** The mean delay before another attempt. It is jittered, because a gateway's viewers lose it together. */
+const RETRY_DELAY_MS = 2000;
+
+export async function startWatching(
+  token: string,
+  claims: Claims,
+  isSavingData: boolean,
+  showEnd: (reason: "left" | "classEnded") => void,
+): Promise<void> {
+  let watch: Watch | undefined;
+  let layerCount = 0;
+  /** Identifies the newest connection attempt. */
+  let generation = 0;
+  const room = new Room({ className: claims.className, role: "student", user: "", leave: () => stop("left") });
+  room.showNotice("watchOnly", getString("notice.watchOnly"));
+  const players: HTMLAudioElement[] = [];
+
+  function stop(reason: "left" | "classEnded"): void {
+    generation++;
+    watch?.close();
+    showEnd(reason);
+  }
+
+  function startPlayers(): void {
+    room.hideNotice("audio");
+    Promise.all(players.map((player) => player.play())).catch((error: Error) => {
+      if (error.name !== "NotAllowedError") return;
+      room.showNotice("audio", getString("notice.audioPaused"), {
+        label: getString("notice.resumeAudio"),
+        handleClick: startPlayers,
+      });
+    });
+  }
+
+  async function connect(): Promise<void> {
+    const attempt = ++generation;
+    const retry = () => setTimeout(() => attempt === generation && connect(), RETRY_DELAY_MS * (0.5 + Math.random()));
+    watch?.close();
+    room.showPhase("connecting");
+    try {
+      const opened = await watchClass({
+        token,
+        gatewayUrl: location.origin,
+        layer: layerCount === 0 ? undefined : layerCount - 1,
+        handleEvent(event) {
+          if (event.type === "connected") room.showPhase("audience");
+          else if (event.type === "disconnected") retry();
+          else if (event.type === "event" && event.kind === "end") stop("classEnded");
+          else room.handleEvent(event);
+        },
+      });
+      if (attempt !== generation) return opened.close();
+      watch = opened;
+    } catch (error) {
+      if (attempt !== generation) return;
+      room.showNotice("unreachable", describeJoinError(error));
+      if (!(error instanceof JoinError) || error.code === "unavailable") retry();
+      return;
+    }
+    room.teacherTile.showStream(watch.teacherStream);
+    for (const [index, stream] of [watch.teacherStream, ...watch.speakerStreams].entries()) {
+      players[index] ??= room.element.appendChild(createElement("audio"));
+      players[index].srcObject = new MediaStream(stream.getAudioTracks());
+    }
+    startPlayers();
+  }
+
+  // A change of layer needs a new session, which interrupts the sound, so only the data saver causes one.
+  const dataSaverButton = manageReception(room, isSavingData, (preference) => {
+    if (document.hidden || (generation > 0 && (preference.layerCount === 0) === (layerCount === 0))) return;
+    layerCount = preference.layerCount;
+    void connect();
+  });
+  room.controls.append(createElement("div", { class: "buttons" }, dataSaverButton));
+  addEventListener("pagehide", () => stop("left"));
+}

@@ -1,0 +1,39 @@
+/** The audio format, and the messages between the worker and the AudioWorklet. */
+
+export const SAMPLE_RATE = 48000;
+export const SAMPLES_PER_MS = SAMPLE_RATE / 1000;
+export const FRAME_DURATION_MS = 20;
+export const FRAME_SIZE = FRAME_DURATION_MS * SAMPLES_PER_MS;
+/** The teacher and six students. */
+export const SLOT_COUNT = 7;
+
+/** A decoded frame that is due. */
+export interface DecodedAudio {
+  slot: number;
+  samples: Float32Array<ArrayBuffer>;
+  /** The frame is time-scaled to last its duration / rate. */
+  rate: number;
+  /** The number of frames before this one whose time passed without them. */
+  lostCount: number;
+}
+
+/** What the player measured since its previous report. */
+export interface PlayerReport {
+  /** The mean time that a frame waited for the output. */
+  queueDelayMs: number;
+  /** The peak amplitude of each slot, from 0 to 1. */
+  levels: number[];
+}
+
+/** One frame from the microphone. */
+export interface CapturedAudio {
+  /** The time of the end of the frame on the AudioContext's clock. */
+  endTimeMs: number;
+  samples: Float32Array<ArrayBuffer>;
+}
+
+export function getPeak(samples: Float32Array): number {
+  let peak = 0;
+  for (const sample of samples) peak = Math.max(peak, Math.abs(sample));
+  return peak;
+}

@@ -1,0 +1,105 @@
+/** The worker's codecs, between the participant on one side and the AudioWorklet and the page on the other. */
+
+import type { CapturedAudio, PlayerReport } from "../shared/audio";
+import type { DueAudio, DueVideo } from "../shared/messages";
+import type { SessionEvent } from "../shared/types";
+import { AudioDecoders, loadDecoderFactory } from "./audio-decoder";
+import { MicrophoneEncoder } from "./audio-encoder";
+import type { AudioInput, VideoInput } from "./participant";
+import { VideoDecoders } from "./video-decoder";
+import { CameraEncoder } from "./video-encoder";
+
+/** The time from a decoder's input to the screen. */
+const VIDEO_RENDER_DELAY_MS = 25;
+
+/** Receives the codecs' output. Each call is a task of its own. */
+export interface MediaListener {
+  emit(event: SessionEvent): void;
+  publishAudio(input: AudioInput): void;
+  publishVideo(input: VideoInput): boolean;
+}
+
+export class Media {
+  /** The latency of the audio device, which the main thread reads. */
+  outputLatencyMs = 0;
+  /** The time that audio waits in the AudioWorklet. */
+  queueDelayMs = 0;
+  readonly videoDecoders: VideoDecoders;
+  readonly #listener: MediaListener;
+  readonly #cameraEncoder: CameraEncoder;
+  /** Undefined while opus.js is loading. */
+  #audioDecoders: AudioDecoders | undefined;
+  #microphoneEncoder: MicrophoneEncoder | undefined;
+  #cameraReader: ReadableStreamDefaultReader<VideoFrame> | undefined;
+  #isOnStage = false;
+
+  constructor(isTeacher: boolean, playerPort: MessagePort, opusUrl: string, listener: MediaListener) {
+    this.#listener = listener;
+    this.videoDecoders = new VideoDecoders((picture) => listener.emit({ type: "picture", ...picture }));
+    this.#cameraEncoder = new CameraEncoder(isTeacher, listener.publishVideo, ({ message }) =>
+      listener.emit({ type: "encoderFailure", device: "camera", message }),
+    );
+    loadDecoderFactory(opusUrl).then(
+      (createDecoder) => {
+        this.#audioDecoders = new AudioDecoders(createDecoder, playerPort);
+      },
+      (error) => listener.emit({ type: "error", message: `cannot load the Opus decoder: ${error}` }),
+    );
+    playerPort.onmessage = ({ data }: MessageEvent<PlayerReport>) => {
+      this.queueDelayMs = data.queueDelayMs;
+      this.videoDecoders.delayMs = Math.max(data.queueDelayMs + this.outputLatencyMs - VIDEO_RENDER_DELAY_MS, 0);
+      listener.emit({ type: "levels", levels: data.levels });
+    };
+  }
+
+  playAudio(frame: DueAudio): void {
+    this.#audioDecoders?.playFrame(frame);
+  }
+
+  playVideo(frame: DueVideo): void {
+    this.videoDecoders.playFrame(frame);
+  }
+
+  /** Nothing is encoded off the stage. */
+  setOnStage(isOnStage: boolean): void {
+    this.#isOnStage = isOnStage;
+    if (isOnStage) return;
+    this.#cameraEncoder.close();
+    this.#microphoneEncoder?.close();
+    this.#microphoneEncoder = undefined;
+  }
+
+  attachRecorder(port: MessagePort): void {
+    port.onmessage = ({ data }: MessageEvent<CapturedAudio>) => {
+      if (!this.#isOnStage) return;
+      this.#microphoneEncoder ??= new MicrophoneEncoder(this.#listener.publishAudio, ({ message }) =>
+        this.#listener.emit({ type: "encoderFailure", device: "microphone", message }),
+      );
+      this.#microphoneEncoder.encodeFrame(data);
+    };
+  }
+
+  /** Replaces the camera. Without `frames`, the main thread passes each frame to `encodeCameraFrame`. */
+  async setCamera(frames: ReadableStream<VideoFrame> | undefined): Promise<void> {
+    this.#cameraReader?.cancel().catch(() => {});
+    this.#cameraEncoder.close();
+    const reader = frames?.getReader();
+    this.#cameraReader = reader;
+    for (;;) {
+      // A read fails only when the track has ended.
+      const frame = (await reader?.read().catch(() => undefined))?.value;
+      if (frame === undefined) return;
+      this.encodeCameraFrame(frame);
+    }
+  }
+
+  /** Encodes and closes `frame`. */
+  encodeCameraFrame(frame: VideoFrame): void {
+    try {
+      if (this.#isOnStage) this.#cameraEncoder.encodeFrame(frame);
+    } catch (error) {
+      this.#listener.emit({ type: "encoderFailure", device: "camera", message: String(error) });
+    }
+    frame.close();
+  }
+}

@@ -1,0 +1,109 @@
+/** Decodes the video streams, delayed by as much as the audio output delays the sound. */
+
+import type { DueVideo } from "../shared/messages";
+import type { Picture } from "../shared/types";
+
+/** A cached keyframe interval of 4 s fits. A decoder with more waiting is too slow, and restarts at a keyframe. */
+const MAX_DECODE_QUEUE_SIZE = 128;
+/** Releases the decoder of a layer or speaker that is no longer received. */
+const IDLE_TIMEOUT_MS = 10_000;
+
+interface Stream {
+  decoder: VideoDecoder;
+  codec: string;
+  /** The frames inside the decoder that are to be shown, by capture time. */
+  displayed: Map<number, DueVideo>;
+  lastFrameMs: number;
+}
+
+/** Returns the codec of a keyframe: H.264 if it starts with an Annex B start code and its SPS, otherwise VP8. */
+export function detectCodec(keyframe: Uint8Array): string {
+  if (keyframe.subarray(0, 4).join() !== "0,0,0,1") return "vp8";
+  return `avc1.${Array.from(keyframe.subarray(5, 8), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+}
+
+/** One decoder for each stream, because two layers of one slot interleave around a switch. */
+export class VideoDecoders {
+  /** Frames are delayed before decoding, because a hardware decoder stalls if its output is held. */
+  delayMs = 0;
+  readonly #queue: { frame: DueVideo; dueMs: number }[] = [];
+  readonly #streams = new Map<string, Stream>();
+  readonly #shownCaptures = new Map<number, number>();
+  readonly #handlePicture: (picture: Picture) => void;
+
+  constructor(handlePicture: (picture: Picture) => void) {
+    this.#handlePicture = handlePicture;
+  }
+
+  playFrame(frame: DueVideo): void {
+    // An empty frame carries only an event index.
+    if (frame.payload.length > 0) this.#queue.push({ frame, dueMs: performance.now() + this.delayMs });
+  }
+
+  /** Decodes the frames whose delay has passed, and returns the time in milliseconds until the next. */
+  advance(): number {
+    const nowMs = performance.now();
+    for (let next = this.#queue[0]; next !== undefined; next = this.#queue[0]) {
+      if (next.dueMs > nowMs) return next.dueMs - nowMs;
+      this.#queue.shift();
+      this.#decodeFrame(next.frame, nowMs);
+    }
+    return Infinity;
+  }
+
+  closeIdleStreams(): void {
+    for (const [key, stream] of this.#streams) {
+      if (performance.now() - stream.lastFrameMs > IDLE_TIMEOUT_MS) this.#closeStream(key);
+    }
+  }
+
+  #decodeFrame(frame: DueVideo, nowMs: number): void {
+    const key = `${frame.slot}/${frame.grant}/${frame.incarnation}/${frame.layer}`;
+    let stream = this.#streams.get(key);
+    const codec = frame.isKeyframe ? detectCodec(frame.payload) : stream?.codec;
+    if (
+      stream?.decoder.state !== "configured" ||
+      stream.codec !== codec ||
+      stream.decoder.decodeQueueSize > MAX_DECODE_QUEUE_SIZE
+    ) {
+      this.#closeStream(key);
+      if (!frame.isKeyframe) return;
+      stream = this.#openStream(key, codec as string);
+    }
+    stream.lastFrameMs = nowMs;
+    if (frame.isDisplayed) stream.displayed.set(frame.captureUs, frame);
+    try {
+      const type = frame.isKeyframe ? "key" : "delta";
+      stream.decoder.decode(new EncodedVideoChunk({ type, timestamp: frame.captureUs, data: frame.payload }));
+    } catch {
+      // The publisher marked a frame as a keyframe that is none.
+      this.#closeStream(key);
+    }
+  }
+
+  #openStream(key: string, codec: string): Stream {
+    const displayed = new Map<number, DueVideo>();
+    const decoder = new VideoDecoder({
+      output: (frame) => {
+        const due = displayed.get(frame.timestamp);
+        for (const captureUs of displayed.keys()) if (captureUs <= frame.timestamp) displayed.delete(captureUs);
+        // The decoders of two layers finish in any order.
+        if (due === undefined || due.captureUs <= (this.#shownCaptures.get(due.slot) ?? 0)) return frame.close();
+        this.#shownCaptures.set(due.slot, due.captureUs);
+        this.#handlePicture({ slot: due.slot, layer: due.layer, frame });
+      },
+      // An invalid frame closes the decoder, and the next keyframe replaces it.
+      error() {},
+    });
+    decoder.configure({ codec, optimizeForLatency: true });
+    const stream = { decoder, codec, displayed, lastFrameMs: 0 };
+    this.#streams.set(key, stream);
+    return stream;
+  }
+
+  #closeStream(key: string): void {
+    const decoder = this.#streams.get(key)?.decoder;
+    if (decoder !== undefined && decoder.state !== "closed") decoder.close();
+    this.#streams.delete(key);
+  }
+}

@@ -1,0 +1,115 @@
+/** Encodes the camera as VP8 simulcast with two temporal layers. */
+
+import { CaptureClock } from "./capture-clock";
+import type { VideoInput } from "./participant";
+
+interface LayerSettings {
+  pixelCount: number;
+  framerate: number;
+  bitrate: number;
+}
+
+const TEACHER_LAYERS: LayerSettings[] = [
+  { pixelCount: 320 * 180, framerate: 15, bitrate: 150_000 },
+  { pixelCount: 640 * 360, framerate: 30, bitrate: 450_000 },
+  { pixelCount: 1280 * 720, framerate: 30, bitrate: 1_200_000 },
+];
+const STUDENT_LAYERS: LayerSettings[] = [{ pixelCount: 320 * 180, framerate: 15, bitrate: 100_000 }];
+/** Relays cache the newest keyframe and switch layers at keyframes, so all layers have them at the same times. */
+const KEYFRAME_INTERVAL_MS = 2000;
+/** An encoder with more frames waiting skips input. An output frame is never skipped, since others depend on it. */
+const MAX_ENCODE_QUEUE_SIZE = 2;
+
+interface Layer {
+  encoder: VideoEncoder;
+  lastCaptureMs: number;
+  needsKeyframe: boolean;
+}
+
+export class CameraEncoder {
+  readonly #clock = new CaptureClock();
+  readonly #settings: LayerSettings[];
+  readonly #publishFrame: (input: VideoInput) => boolean;
+  readonly #handleError: (error: DOMException) => void;
+  #layers: Layer[] = [];
+  #sourceSize = "";
+  #keyframeDueMs = 0;
+
+  /** `publishFrame` returns false if the frame was not sent, after which the layer needs a keyframe. */
+  constructor(
+    isTeacher: boolean,
+    publishFrame: (input: VideoInput) => boolean,
+    handleError: (error: DOMException) => void,
+  ) {
+    this.#settings = isTeacher ? TEACHER_LAYERS : STUDENT_LAYERS;
+    this.#publishFrame = publishFrame;
+    this.#handleError = handleError;
+  }
+
+  /** Encodes `source`, which the caller closes. */
+  encodeFrame(source: VideoFrame): void {
+    const captureMs = this.#clock.convertTimestamp(source.timestamp / 1000, performance.now());
+    // The size changes when a phone is rotated.
+    const size = `${source.displayWidth}x${source.displayHeight}`;
+    if (size !== this.#sourceSize) {
+      this.close();
+      this.#sourceSize = size;
+      this.#openLayers(source.displayWidth, source.displayHeight);
+    }
+    if (captureMs >= this.#keyframeDueMs) {
+      this.#keyframeDueMs = captureMs + KEYFRAME_INTERVAL_MS;
+      for (const layer of this.#layers) layer.needsKeyframe = true;
+    }
+    const frame = new VideoFrame(source, { timestamp: Math.round(captureMs * 1000) });
+    for (const [index, layer] of this.#layers.entries()) {
+      const minIntervalMs = 750 / (this.#settings[index] as LayerSettings).framerate;
+      const isEarly = !layer.needsKeyframe && captureMs - layer.lastCaptureMs < minIntervalMs;
+      if (isEarly || layer.encoder.state !== "configured" || layer.encoder.encodeQueueSize > MAX_ENCODE_QUEUE_SIZE)
+        continue;
+      layer.encoder.encode(frame, { keyFrame: layer.needsKeyframe });
+      layer.needsKeyframe = false;
+      layer.lastCaptureMs = captureMs;
+    }
+    frame.close();
+  }
+
+  /** Releases the encoders. The next frame opens them again. */
+  close(): void {
+    for (const { encoder } of this.#layers) if (encoder.state !== "closed") encoder.close();
+    this.#layers = [];
+    this.#sourceSize = "";
+  }
+
+  /** Opens the layers that the source has enough pixels for, in its aspect ratio. */
+  #openLayers(sourceWidth: number, sourceHeight: number): void {
+    for (const [index, { pixelCount, framerate, bitrate }] of this.#settings.entries()) {
+      const scale = Math.sqrt(pixelCount / (sourceWidth * sourceHeight));
+      if (index > 0 && scale > 1.4) return;
+      const scaleLength = (length: number) => Math.max(2 * Math.round((length * Math.min(scale, 1)) / 2), 2);
+      const encoder = new VideoEncoder({
+        output: (chunk, metadata?: EncodedVideoChunkMetadata & { svc?: { temporalLayerId?: number } }) => {
+          const payload = new Uint8Array(chunk.byteLength);
+          chunk.copyTo(payload);
+          const isKeyframe = chunk.type === "key";
+          const isDiscardable = (metadata?.svc?.temporalLayerId ?? 0) > 0;
+          const captureMs = chunk.timestamp / 1000;
+          if (!this.#publishFrame({ captureMs, layer: index, isKeyframe, isDiscardable, payload }))
+            layer.needsKeyframe = true;
+        },
+        error: this.#handleError,
+      });
+      encoder.configure({
+        codec: "vp8",
+        width: scaleLength(sourceWidth),
+        height: scaleLength(sourceHeight),
+        framerate,
+        bitrate,
+        bitrateMode: "constant",
+        latencyMode: "realtime",
+        scalabilityMode: "L1T2",
+      });
+      const layer = { encoder, lastCaptureMs: -Infinity, needsKeyframe: true };
+      this.#layers.push(layer);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+/** A lesson in real browsers against a cluster of real processes, judged by what the pages play and show. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
+import { runLesson } from "./support/lesson";
+import { Fixture, Person } from "./support/person";
+
+test("a lesson", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const camera = { width: 320, frameRate: 15, isNumbered: true, paletteIndex: 0 };
+  const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", camera });
+  const student = await fixture.enterClass("student", "student", { voice: "student" });
+
+  await t.test(
+    "speech and pictures stay in order through a promotion, a demotion and the kill of a relay",
+    async (t) => {
+      const report = await runLesson({ fixture, teacher, student, syllableCount: 16 });
+      t.diagnostic(JSON.stringify(report));
+      for (const [part, { syllableCount, repeatedCount, skippedCount }] of Object.entries(report.speech)) {
+        assert.ok(syllableCount >= 10, `${part}: ${syllableCount} syllables were heard`);
+        assert.equal(repeatedCount, 0, `${part}: syllables were repeated`);
+        assert.equal(skippedCount, 0, `${part}: syllables were skipped`);
+      }
+      assert.equal(report.ownSyllableCount, 0, "a page played its own voice");
+      assert.equal(report.video.backwardCount, 0, "the picture went backward");
+      assert.ok(report.video.countAfterStrokes >= 30, `${report.video.countAfterStrokes} frames followed the strokes`);
+      assert.equal(report.video.countBeforeTheirStroke, 0, "a frame was shown before its stroke");
+      assert.deepEqual(fixture.errors, []);
+    },
+  );
+
+  const listener = await fixture.enterClass("student", "listener");
+
+  await t.test("F12: after the one tap, a later speaker is audible", async () => {
+    await listener.waitUntilStrokeCount(5);
+    await teacher.promoteStudent(student);
+    await listener.waitUntilHeard("student", 6);
+  });
+
+  await t.test("F8: a muted speaker leaves exact silence", async () => {
+    await teacher.waitUntilHeard("student", 3);
+    await teacher.clickButton("Mute {name}", student);
+    await teacher.page.waitForSelector("#stage .muted");
+    await student.waitUntilText("#own-state", /has muted you/);
+    const mutedMs = Date.now();
+    await student.waitUntilHeard("teacher", 18);
+    const sounds = (await teacher.readProbe("heard")).filter(({ timeMs, peak }) => timeMs > mutedMs + 300 && peak > 0);
+    assert.deepEqual(sounds, []);
+    await teacher.clickButton("Unmute {name}", student);
+    await teacher.waitUntilHeard("student", 3);
+  });
+
+  await t.test("F13: a second tab silences the first, and outlives it", async () => {
+    const second = new Person(await listener.page.context().newPage(), listener.front, "second tab");
+    await second.page.goto(listener.page.url());
+    await second.joinClass();
+    await listener.waitUntilText("h1", "You joined somewhere else");
+    await second.waitUntilHeard("teacher", 6);
+    const heardCount = (await listener.readProbe("heard")).length;
+    await second.waitUntilHeard("teacher", 6);
+    assert.equal((await listener.readProbe("heard")).length, heardCount, "the first tab's audio output still runs");
+    await listener.page.close();
+    await second.waitUntilHeard("teacher", 12);
+    assert.deepEqual(fixture.errors, []);
+  });
+});

@@ -1,0 +1,145 @@
+/**
+ * Runs before the page's own script. It replaces the capture devices by generated ones and observes the
+ * audio output and the screen, so the page needs no test hook.
+ */
+
+import type { SessionEvent, Status } from "../../src/lib";
+import { type CameraOptions, createCamera, createNumberReader } from "./camera";
+import type { Observation, VoiceName } from "./speech";
+
+export interface ProbeOptions {
+  /** Without a voice, the page gets the browser's own devices. */
+  voice?: VoiceName;
+  camera?: CameraOptions;
+  /** Globals to delete, as in an older browser. */
+  missingApis?: string[];
+  /** Leaves the audio output unobserved, for measurements of CPU time. */
+  isUnobserved?: boolean;
+}
+
+/** A picture of the teacher on the screen, and the number of strokes that crossed the board's middle row then. */
+export interface ShownFrame {
+  timeMs: number;
+  captureMs: number;
+  strokeCount: number;
+}
+
+const TAP_URL = "/test/tap.js";
+
+declare const probeOptions: ProbeOptions;
+
+const probe = {
+  spoken: [] as Observation[],
+  heard: [] as Observation[],
+  shown: [] as ShownFrame[],
+  status: undefined as Status | undefined,
+  /** The wall-clock times at which floor control acknowledged an event of this page. */
+  acknowledgedMs: [] as number[],
+  tracks: [] as MediaStreamTrack[],
+  /** The name of the error with which getUserMedia rejects. */
+  deviceError: "",
+  countStrokes,
+  recordFrames,
+};
+export type Probe = typeof probe;
+Object.assign(globalThis, { probe });
+
+const connect = AudioNode.prototype.connect as (this: AudioNode, destination: AudioNode) => AudioNode;
+const taps = new Map<BaseAudioContext, Promise<AudioNode>>();
+
+/** Appends observations of `node` to `observations`. The nodes of one context share a tap, which mixes them. */
+async function observeNode(node: AudioNode, observations: Observation[]): Promise<void> {
+  const { context } = node;
+  const tapPromise =
+    taps.get(context) ??
+    context.audioWorklet.addModule(TAP_URL).then(() => {
+      const tap = new AudioWorkletNode(context, "test-tap");
+      tap.port.onmessage = ({ data }) => observations.push(...data);
+      connect.call(tap, context.destination);
+      return tap;
+    });
+  taps.set(context, tapPromise);
+  connect.call(node, await tapPromise);
+}
+
+async function createMicrophone(voice: VoiceName): Promise<MediaStream> {
+  const context = new AudioContext({ sampleRate: 48000 });
+  await context.audioWorklet.addModule(TAP_URL);
+  const source = new AudioWorkletNode(context, "test-speech", { numberOfInputs: 0, outputChannelCount: [1] });
+  source.port.postMessage(voice);
+  const destination = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
+  source.connect(destination);
+  await observeNode(source, probe.spoken);
+  addEventListener("click", () => context.resume(), true);
+  return destination.stream;
+}
+
+function countStrokes(): number {
+  const canvas = document.querySelector("#board") as HTMLCanvasElement;
+  const context = canvas.getContext("2d") as CanvasRenderingContext2D;
+  const { data } = context.getImageData(0, canvas.height / 2, canvas.width, 1);
+  return new Uint32Array(data.buffer).filter((pixel, index, row) => pixel !== 0 && !row[index - 1]).length;
+}
+
+function recordFrames(): void {
+  const readCaptureTime = createNumberReader();
+  const recordFrame = (source: CanvasImageSource) => {
+    const captureMs = readCaptureTime(source);
+    if (captureMs !== probe.shown.at(-1)?.captureMs)
+      probe.shown.push({ timeMs: Date.now(), captureMs, strokeCount: countStrokes() });
+  };
+  const video = document.querySelector("#teacher video") as HTMLVideoElement;
+  const canvas = document.querySelector("#teacher canvas") as HTMLCanvasElement | null;
+  const schedule = (callback: () => void) =>
+    canvas ? requestAnimationFrame(callback) : video.requestVideoFrameCallback(callback);
+  schedule(function recordNextFrame() {
+    recordFrame(canvas ?? video);
+    schedule(recordNextFrame);
+  });
+}
+
+if (!probeOptions.isUnobserved) {
+  AudioNode.prototype.connect = function (this: AudioNode, destination: AudioNode) {
+    if (destination instanceof AudioDestinationNode) void observeNode(this, probe.heard);
+    return connect.call(this, destination);
+  } as AudioNode["connect"];
+  // The WHEP page plays through media elements.
+  const play = HTMLAudioElement.prototype.play;
+  let context: AudioContext | undefined;
+  HTMLAudioElement.prototype.play = function () {
+    context ??= new AudioContext({ sampleRate: 48000 });
+    void observeNode(context.createMediaStreamSource(this.srcObject as MediaStream), probe.heard);
+    return play.call(this);
+  };
+}
+
+globalThis.Worker = class extends Worker {
+  constructor(url: string | URL, options?: WorkerOptions) {
+    // The test's server prefixes the script with the deletion of these globals.
+    super(`${url}&missing=${probeOptions.missingApis ?? ""}`, options);
+    this.addEventListener("message", ({ data }: MessageEvent<SessionEvent[]>) => {
+      for (const event of data) {
+        if (event.type === "status") probe.status = event;
+        if (event.type === "answer" && event.index > 0) probe.acknowledgedMs.push(Date.now());
+      }
+    });
+  }
+};
+
+const { voice, camera } = probeOptions;
+if (voice !== undefined && navigator.mediaDevices !== undefined) {
+  let microphone: Promise<MediaStream> | undefined;
+  navigator.mediaDevices.getUserMedia = async (constraints) => {
+    if (probe.deviceError) throw new DOMException("injected", probe.deviceError);
+    if (constraints?.video && camera === undefined) throw new DOMException("injected", "NotFoundError");
+    if (constraints?.audio) microphone ??= createMicrophone(voice);
+    const stream = constraints?.video
+      ? createCamera(camera as CameraOptions)
+      : (await (microphone as Promise<MediaStream>)).clone();
+    for (const track of stream.getTracks()) Object.defineProperty(track, "label", { value: `Generated ${track.kind}` });
+    probe.tracks.push(...stream.getTracks());
+    return stream;
+  };
+}
+
+for (const name of probeOptions.missingApis ?? []) Reflect.deleteProperty(globalThis, name);

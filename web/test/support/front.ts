@@ -1,0 +1,87 @@
+/** An HTTP proxy in front of the gateway. It serves the probe's worklet, counts bytes, and can impair the media path. */
+
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { createServer, type IncomingMessage, type ServerResponse, request as sendRequest } from "node:http";
+import type { AddressInfo, Socket } from "node:net";
+import { join } from "node:path";
+import { json, text } from "node:stream/consumers";
+import { buildSync } from "esbuild";
+import type { NodeEndpoint } from "../../src/shared/messages";
+import type { Cluster, Scope } from "./cluster";
+import { startServer } from "./process";
+
+/** A client's UDP path. ICE-TCP is withheld unless `allowsTcp` is set, and is not impaired. */
+export interface Link {
+  lossRate: number;
+  roundTripTimeMs: number;
+  seed?: number;
+  allowsTcp?: boolean;
+}
+
+export interface Front {
+  origin: string;
+  paths: string[];
+  /** Returns the number of bytes sent to the browser, headers included. */
+  getSentSize(): number;
+}
+
+export function bundleScript(path: string): string {
+  return buildSync({ entryPoints: [path], bundle: true, write: false, target: "es2022" }).outputFiles[0]?.text ?? "";
+}
+
+const tapScript = bundleScript("test/probe/tap.ts");
+
+/** Replaces the addresses of `endpoints` by those of a proxy that applies `link`. */
+async function impairEndpoints(scope: Scope, cluster: Cluster, endpoints: NodeEndpoint[], link: Link): Promise<void> {
+  const flags = [`-loss=${link.lossRate}`, `-delay=${link.roundTripTimeMs / 2}ms`, `-seed=${link.seed ?? 1}`];
+  const proxy = await startServer<Record<string, string>>(join(cluster.directory, "impair"), [
+    ...flags,
+    ...endpoints.map(({ address }) => address),
+  ]);
+  scope.after(proxy.stop);
+  for (const endpoint of endpoints) {
+    endpoint.address = proxy.description[endpoint.address] as string;
+    if (!link.allowsTcp) endpoint.tcp_address = "";
+  }
+}
+
+export async function startFront(scope: Scope, cluster: Cluster, link?: Link): Promise<Front> {
+  const impairPath = join(cluster.directory, "impair");
+  if (link && !existsSync(impairPath)) execFileSync("go", ["build", "-o", impairPath, "./test/impair"]);
+  const paths: string[] = [];
+  const sockets: Socket[] = [];
+
+  async function handleRequest(request: IncomingMessage, response: ServerResponse): Promise<void> {
+    const url = new URL(request.url ?? "", cluster.gateway_url);
+    const sendScript = (script: string) =>
+      void response.writeHead(200, { "Content-Type": "text/javascript" }).end(script);
+    if (url.pathname === "/test/tap.js") return sendScript(tapScript);
+    paths.push(url.pathname);
+    const missingApis = url.searchParams.get("missing")?.split(",").filter(Boolean) ?? [];
+    const headers = missingApis.length > 0 ? {} : request.headers;
+    const [reply] = (await once(request.pipe(sendRequest(url, { method: request.method, headers })), "response")) as [
+      IncomingMessage,
+    ];
+    if (missingApis.length > 0)
+      return sendScript(missingApis.map((name) => `delete self.${name};`).join("") + (await text(reply)));
+    if (link && url.pathname === "/v1/join" && reply.statusCode === 200) {
+      const body = (await json(reply)) as { relays: NodeEndpoint[] | null; cores: NodeEndpoint[] };
+      await impairEndpoints(scope, cluster, [...(body.relays ?? []), ...body.cores], link);
+      return void response.end(JSON.stringify(body));
+    }
+    reply.pipe(response.writeHead(reply.statusCode as number, reply.headers));
+    response.once("close", () => reply.destroy());
+  }
+
+  const server = createServer((request, response) => handleRequest(request, response).catch(() => response.destroy()));
+  server.on("connection", (socket) => sockets.push(socket));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  scope.after(() => server.close().closeAllConnections());
+  return {
+    origin: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    paths,
+    getSentSize: () => sockets.reduce((sum, socket) => sum + socket.bytesWritten, 0),
+  };
+}

@@ -1,0 +1,152 @@
+/** People who use the served pages through the mouse, with generated devices. */
+
+import type { Browser, Page } from "playwright-core";
+import type { Role } from "../../src/lib";
+import type { Probe, ProbeOptions } from "../probe/inject";
+import type { VoiceName } from "../probe/speech";
+import { launchBrowser } from "./browser";
+import { type Cluster, type Scope, startCluster } from "./cluster";
+import { bundleScript, type Front, type Link, startFront } from "./front";
+import { findSyllables } from "./judge";
+import { TIMEOUT_MS, waitUntil } from "./process";
+
+declare const probe: Probe;
+
+export const DESKTOP = { width: 1366, height: 768 };
+export const PHONE = { width: 390, height: 760 };
+const probeScript = bundleScript("test/probe/inject.ts");
+
+export interface PersonOptions extends ProbeOptions {
+  name?: string;
+  viewport?: { width: number; height: number };
+  link?: Link;
+}
+
+/** A cluster and a browser. */
+export class Fixture {
+  /** The pages' uncaught exceptions. */
+  readonly errors: Error[] = [];
+  className: string;
+  readonly cluster: Cluster;
+  readonly browser: Browser;
+  readonly #scope: Scope;
+
+  constructor(scope: Scope, cluster: Cluster, browser: Browser) {
+    this.#scope = scope;
+    this.cluster = cluster;
+    this.browser = browser;
+    this.className = cluster.class;
+  }
+
+  static async start(scope: Scope, audioEnvironment?: Record<string, string>): Promise<Fixture> {
+    const browser = await launchBrowser(audioEnvironment);
+    scope.after(() => browser.close());
+    return new Fixture(scope, await startCluster(scope), browser);
+  }
+
+  /** Opens the lobby in a browser profile of its own. */
+  async openLobby(role: Role, user: string, options: PersonOptions = {}): Promise<Person> {
+    const { name = user, viewport = role === "student" ? PHONE : DESKTOP, link, ...probeOptions } = options;
+    const front = await startFront(this.#scope, this.cluster, link);
+    const context = await this.browser.newContext({ viewport });
+    context.setDefaultTimeout(TIMEOUT_MS);
+    context.on("weberror", (error) => this.errors.push(error.error()));
+    await context.addInitScript(`const probeOptions = ${JSON.stringify(probeOptions)};\n${probeScript}`);
+    const page = await context.newPage();
+    await page.goto(`${front.origin}/#token=${this.cluster.issueToken(role, user, name, this.className)}`);
+    return new Person(page, front, name);
+  }
+
+  async enterClass(role: Role, user: string, options: PersonOptions = {}): Promise<Person> {
+    const person = await this.openLobby(role, user, options);
+    await person.joinClass();
+    return person;
+  }
+}
+
+export class Person {
+  readonly page: Page;
+  readonly front: Front;
+  readonly name: string;
+
+  constructor(page: Page, front: Front, name: string) {
+    this.page = page;
+    this.front = front;
+    this.name = name;
+  }
+
+  async joinClass(): Promise<void> {
+    await this.page.click("#join");
+    await this.waitUntilText("#phase", "Live");
+  }
+
+  /** Returns a field of the page's probe. */
+  async readProbe<Key extends keyof Probe>(key: Key): Promise<Probe[Key]> {
+    return JSON.parse(await this.page.evaluate((key) => JSON.stringify(probe[key] ?? null), key));
+  }
+
+  /** Returns the visible text of `selector`, without the characters that isolate names. */
+  async readText(selector: string): Promise<string> {
+    return (await this.page.locator(selector).allInnerTexts()).join("\n").replace(/[\u2068\u2069]/g, "");
+  }
+
+  async waitUntilText(selector: string, expected: string | RegExp): Promise<void> {
+    const matches = (text: string) => (typeof expected === "string" ? text === expected : expected.test(text));
+    await waitUntil(`${this.name}'s ${selector} shows ${expected}`, async () =>
+      matches(await this.readText(selector)),
+    ).catch(async (error) => {
+      throw new Error(`${error.message}; the page shows:\n${await this.readText("body")}`);
+    });
+  }
+
+  /** Clicks the button whose accessible name is `label`, with "{name}" replaced by that of `subject`. */
+  clickButton(label: string, subject?: Person): Promise<void> {
+    return this.page
+      .getByRole("button", { name: label.replace("{name}", `\u2068${subject?.name}\u2069`), exact: true })
+      .click();
+  }
+
+  /** Waits until the audio output has played `count` more syllables of `voice`. */
+  async waitUntilHeard(voice: VoiceName, count: number): Promise<void> {
+    const startMs = Date.now();
+    const readRecent = () =>
+      this.page.evaluate((startMs) => JSON.stringify(probe.heard.filter(({ timeMs }) => timeMs > startMs)), startMs);
+    await waitUntil(
+      `${this.name} hears the ${voice}`,
+      async () => findSyllables(JSON.parse(await readRecent()), voice).length >= count,
+      250,
+    );
+  }
+
+  async waitUntilStrokeCount(expected: number): Promise<void> {
+    await waitUntil(
+      `${this.name}'s board has ${expected} strokes`,
+      async () => (await this.page.evaluate(() => probe.countStrokes())) === expected,
+    );
+  }
+
+  /** Waits for the teacher's picture, and records each one from then on. */
+  async recordFrames(): Promise<void> {
+    await this.page.waitForSelector("#teacher.has-video");
+    await this.page.evaluate(() => probe.recordFrames());
+  }
+
+  /** Drags the mouse through `points`, which are fractions of the board's size. */
+  async drawStroke(...points: [x: number, y: number][]): Promise<void> {
+    const box = await this.page.locator("#board").boundingBox();
+    if (box === null) throw new Error("the board is not visible");
+    for (const [index, [x, y]] of points.entries()) {
+      await this.page.mouse.move(box.x + x * box.width, box.y + y * box.height);
+      if (index === 0) await this.page.mouse.down();
+    }
+    await this.page.mouse.up();
+  }
+
+  /** Takes `student` from the audience to the stage. */
+  async promoteStudent(student: Person): Promise<void> {
+    await student.page.click("#hand");
+    await this.clickButton("Invite {name}", student);
+    await student.page.click("#accept");
+    await student.waitUntilText("#phase", "On stage");
+  }
+}
