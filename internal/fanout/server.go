@@ -16,7 +16,9 @@ import (
 const (
 	// CleanTick is the period at which an audience viewer on a clean link is served. A send costs about
 	// the same whatever its size, so this sets the relay's cost per viewer.
-	CleanTick = 50 * time.Millisecond
+	CleanTick = 80 * time.Millisecond
+	// lossyTick divides CleanTick, so one phase staggers both. journal/tick-length.md compares other values.
+	lossyTick = CleanTick / 2
 	// idleTick is the longest time between two visits to a subscriber.
 	idleTick = time.Second
 	// maxServedCount bounds the work between two receives to a few milliseconds.

@@ -183,7 +183,7 @@ func (s *Subscriber) getDeadline(now timeline.Instant) timeline.Instant {
 	// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
 	tick := CleanTick
 	if s.Session.IsLossy() {
-		tick = stream.RepairInterval
+		tick = lossyTick
 	}
 	return now.Add(tick - (time.Duration(now)*time.Microsecond+s.phase)%tick)
 }

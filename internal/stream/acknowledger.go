@@ -18,7 +18,7 @@ const (
 	// repeatedArrivalCount arrival times are reported again, in case the last acknowledgements were lost.
 	repeatedArrivalCount = 5
 	// gapReportPeriod spans the sender's next tick.
-	gapReportPeriod = 70 * time.Millisecond
+	gapReportPeriod = 100 * time.Millisecond
 	// lossLag is the distance below the largest packet at which a missing packet counts as lost
 	// rather than reordered.
 	lossLag = 8
