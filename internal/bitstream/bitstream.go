@@ -20,7 +20,7 @@ func GetOpusDuration(packet []byte) time.Duration {
 	var frameDuration time.Duration
 	switch configuration := packet[0] >> 3; {
 	case configuration < 12: // SILK
-		frameDuration = [...]time.Duration{10, 20, 40, 60}[configuration%4] * time.Millisecond
+		frameDuration = time.Duration([...]int{10, 20, 40, 60}[configuration%4]) * time.Millisecond
 	case configuration < 16: // Hybrid
 		frameDuration = 10 * time.Millisecond << (configuration % 2)
 	default: // CELT

@@ -21,7 +21,9 @@ import (
 
 const (
 	sdpMediaType = "application/sdp"
-	// maxOfferSize is three times a browser's offer of one video and seven audio sections.
+	// entityTag identifies a session's ICE credentials, which never change.
+	entityTag = `"1"`
+	// maxOfferSize is five times Chromium's offer of one video and seven audio sections.
 	maxOfferSize = 64 << 10
 	// requestTimeout bounds admission, and the wait for a new feed's snapshot.
 	requestTimeout = 10 * time.Second
@@ -43,7 +45,7 @@ type handlerFunc func(w http.ResponseWriter, request *http.Request) error
 // ServeHTTP implements http.Handler. Credentials are bearer tokens, so any origin may call.
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", "Location")
+	w.Header().Set("Access-Control-Expose-Headers", "Location, ETag")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	s.mux.ServeHTTP(w, request)
@@ -59,6 +61,7 @@ func (s *Server) newMux() *http.ServeMux {
 		handlers["OPTIONS "+path], handlers["OPTIONS "+path+"/{id}"] = describeEndpoint, describeEndpoint
 		handlers["GET "+path], handlers["GET "+path+"/{id}"] = describeEndpoint, describeEndpoint
 		handlers["DELETE "+path+"/{id}"] = s.deleteSession
+		handlers["PATCH "+path+"/{id}"] = s.acceptCandidates
 	}
 	mux := http.NewServeMux()
 	for pattern, handler := range handlers {
@@ -78,8 +81,8 @@ func (s *Server) newMux() *http.ServeMux {
 
 func describeEndpoint(w http.ResponseWriter, _ *http.Request) error {
 	w.Header().Set("Accept-Post", sdpMediaType)
-	w.Header().Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
-	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+	w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
@@ -109,6 +112,7 @@ func (s *Server) newOfferHandler(isPublisher bool, start func(context.Context, *
 		s.addSession(opened)
 		w.Header().Set("Content-Type", sdpMediaType)
 		w.Header().Set("Location", request.URL.Path+"/"+opened.id)
+		w.Header().Set("ETag", entityTag)
 		w.WriteHeader(http.StatusCreated)
 		_, _ = io.WriteString(w, answer) // If the client has gone, connectTimeout ends the session.
 		return nil
@@ -190,6 +194,26 @@ func (s *Server) deleteSession(_ http.ResponseWriter, request *http.Request) err
 		found.cancel(errDeleted)
 	}
 	return err
+}
+
+// acceptCandidates ignores trickled candidates, since a lite agent learns the peer's addresses from its
+// checks. It refuses an ICE restart.
+func (s *Server) acceptCandidates(w http.ResponseWriter, request *http.Request) error {
+	found, err := s.findSession(request)
+	if err != nil {
+		return err
+	}
+	fragment, err := io.ReadAll(http.MaxBytesReader(w, request.Body, maxOfferSize))
+	if err != nil {
+		return newError(http.StatusBadRequest, join.CodeInvalidRequest, "invalid SDP fragment: %s", err)
+	}
+	for line := range strings.FieldsSeq(string(fragment)) {
+		if strings.HasPrefix(line, "a=ice-ufrag:") && !slices.Contains(strings.Fields(found.peer.RemoteDescription().SDP), line) {
+			return newError(http.StatusUnprocessableEntity, join.CodeInvalidRequest, "an ICE restart is not supported; create a new session")
+		}
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // streamEvents sends the stage and the board as server-sent events, starting with their whole state.

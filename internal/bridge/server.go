@@ -29,6 +29,8 @@ import (
 const (
 	// defaultMaxViewerCount bounds the memory and CPU that players take from a gateway's joins.
 	defaultMaxViewerCount = 2000
+	// flightInterval replaces DTLS's timeout of one second. ffmpeg ignores the first flight.
+	flightInterval = 100 * time.Millisecond
 	// connectTimeout bounds the time from the answer to a connected peer.
 	connectTimeout = 20 * time.Second
 	// A peer without packets for disconnectedTimeout + failedTimeout loses its session.
@@ -119,6 +121,7 @@ func Listen(config Config) (*Server, error) {
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.SetICETimeouts(disconnectedTimeout, failedTimeout, keepaliveInterval)
+	settings.SetDTLSRetransmissionInterval(flightInterval)
 	var publisherErr, viewerErr error
 	s.publisherAPI, publisherErr = newPublisherAPI(settings)
 	s.viewerAPI, viewerErr = newViewerAPI(settings)
