@@ -101,7 +101,7 @@ func (a *Actor) Start(now timeline.Instant, identity link.Identity, relays []lin
 }
 
 func getVideoPreference(client *scenario.Client) participant.VideoPreference {
-	return participant.VideoPreference{LayerCount: client.LayerCount, Students: true}
+	return participant.VideoPreference{LayerCount: client.LayerCount, Students: client.LayerCount > 0}
 }
 
 // HandleOpen implements link.Machine.

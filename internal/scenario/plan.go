@@ -214,6 +214,11 @@ func (p *Plan) addClass(c *Class, random *rand.Rand) {
 	for _, index := range drawSample(len(students), c.SmallScreenShare, random) {
 		students[index].LayerCount = wire.LayerCount - 1
 	}
+	if c.DataSaverShare > 0 {
+		for _, index := range drawSample(len(students), c.DataSaverShare, random) {
+			students[index].LayerCount = 0
+		}
+	}
 	for _, wave := range c.Leaves {
 		for _, index := range drawSample(len(students), wave.Share, random) {
 			if at := drawWaveTime(wave.At, wave.Over, random); at > students[index].JoinAt {

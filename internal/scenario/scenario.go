@@ -66,12 +66,14 @@ type Class struct {
 	// ViewerRegions lists the regions that the viewers take in turn, by default all.
 	ViewerRegions []string `yaml:"viewer_regions"`
 	// SmallScreenShare is the share of viewers that ask for the middle layer at most.
-	SmallScreenShare float64       `yaml:"small_screen_share"`
-	Media            synth.Media   `yaml:"media"`
-	Talk             Talk          `yaml:"talk"`
-	StrokeBursts     []StrokeBurst `yaml:"stroke_bursts"`
-	Stage            Stage         `yaml:"stage"`
-	Storms           []Storm       `yaml:"storms"`
+	SmallScreenShare float64     `yaml:"small_screen_share"`
+	Media            synth.Media `yaml:"media"`
+	Talk             Talk        `yaml:"talk"`
+	// DataSaverShare is the share of viewers that ask for audio and the board, and no video.
+	DataSaverShare float64       `yaml:"data_saver_share"`
+	StrokeBursts   []StrokeBurst `yaml:"stroke_bursts"`
+	Stage          Stage         `yaml:"stage"`
+	Storms         []Storm       `yaml:"storms"`
 	// Joins spreads the viewers' joins over waves. The shares are relative.
 	Joins         []Wave         `yaml:"joins"`
 	Leaves        []Wave         `yaml:"leaves"`

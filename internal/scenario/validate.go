@@ -121,6 +121,7 @@ func (v *validator) validateClass(path string, c *Class) {
 		requireOneOf(v, path+".viewer_regions", region, v.scenario.Cluster.Regions...)
 	}
 	requireRange(v, path+".small_screen_share", c.SmallScreenShare, 0, 1)
+	requireRange(v, path+".data_saver_share", c.DataSaverShare, 0, 1)
 	if err := c.Media.Validate(); err != nil {
 		v.reject(path+".media", "%v", err)
 	}
