@@ -28,6 +28,7 @@ func (a *Actor) performSteps(now timeline.Instant) timeline.Instant {
 			}
 		case scenario.ClientPause:
 			a.pausedUntil = max(a.pausedUntil, end)
+			a.recorder.RecordPause(toTrueTime(step.At), end)
 		case scenario.ClientForbiddenRequests:
 			a.submitForbiddenRequests(now)
 		default:

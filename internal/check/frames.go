@@ -68,6 +68,12 @@ func (j *frameJudge) judgePublication(p *publication, start, end timeline.Instan
 		if frame.Flags == 0 {
 			continue
 		}
+		if isInAnyInterval(j.pauses, frame.Capture.Add(liveDeadline)) {
+			if t.video.lastCapture != 0 {
+				t.video.lastCapture = frame.Capture // The pause is no part of a freeze.
+			}
+			continue
+		}
 		if frame.Capture >= carriedUntil {
 			second := frame.Capture - frame.Capture%timeline.Instant(time.Second.Microseconds())
 			carried, carriedUntil = j.getCarriage(second), second.Add(time.Second)

@@ -80,6 +80,7 @@ type client struct {
 	networkBytes int
 	windows      map[string]interval
 	faults       []Window
+	pause        interval
 }
 
 func (c *client) deleteSteps(matches func(*step) bool) {
@@ -307,6 +308,7 @@ func replayClients(clients []*client, record *ClassRecord, summary *Summary, flu
 		for _, w := range c.faults {
 			r.AddWindow(w)
 		}
+		r.RecordPause(c.pause.start, c.pause.end)
 		r.RecordNetworkBytes(c.networkBytes)
 		recorders = append(recorders, r)
 		for index := range c.steps {

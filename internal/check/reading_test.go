@@ -111,3 +111,15 @@ func TestStudentVideoIsExpectedOnlyIfTheUplinkCarriesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseWaivesOnlyTheFramesDueInIt(t *testing.T) {
+	for lastLostCapture, expected := range map[float64]bool{7: true, 7.2: false} {
+		l := newLesson()
+		l.viewer.pause = interval{getInstant(6), getInstant(8)}
+		l.viewer.deleteSteps(matchCapture(0, 5, lastLostCapture))
+		expectVerdict(t, "audio after a pause", l, metricTeacherAudio, expected)
+		if expected {
+			expectVerdict(t, "video after a pause", l, metricTeacherFreeze, true)
+		}
+	}
+}

@@ -41,6 +41,7 @@ type Recorder struct {
 	// end is the time of Leave, or timeline.Never.
 	end      timeline.Instant
 	finished bool
+	pauses   []interval
 
 	ticketTime, firstAudioTime timeline.Instant
 	// audioStart and videoStart are the capture times from which frames are expected.
@@ -159,6 +160,12 @@ func (r *Recorder) convertTime(local timeline.Instant) (now timeline.Instant, pr
 
 // RecordTicket notes that the join request has returned a ticket.
 func (r *Recorder) RecordTicket(now timeline.Instant) { r.ticketTime = min(r.ticketTime, now) }
+
+// RecordPause notes that the device is suspended from start until end. As with Leave, frames whose deadline
+// falls in that time are not expected.
+func (r *Recorder) RecordPause(start, end timeline.Instant) {
+	r.pauses = append(r.pauses, interval{start, end})
+}
 
 // RecordNetworkBytes adds count IP bytes that servers sent toward the client, lost ones included.
 func (r *Recorder) RecordNetworkBytes(count int) { r.networkBytes += uint64(count) }

@@ -79,6 +79,11 @@ func (in *Injector) selectTarget(t scenario.Target, isCandidate func(*node) bool
 			})
 		})
 	}
+	if selected := nodes; t.WholeMachine {
+		nodes = in.filterNodes(func(n *node) bool {
+			return isCandidate(n) && slices.ContainsFunc(selected, func(other *node) bool { return other.Machine == n.Machine })
+		})
+	}
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("%w %+v", errNoTarget, t)
 	}

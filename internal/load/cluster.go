@@ -47,8 +47,13 @@ func startCluster(ctx context.Context, plan *scenario.Plan, options *Options, di
 		paths: make(map[[2]link.NodeID]*impair.SharedPath), tracers: make(map[link.NodeID]*exec.Cmd),
 	}
 	var specs []localcluster.NodeSpec
+	assignedCount := 0
 	for _, node := range plan.Nodes {
-		spec := localcluster.NodeSpec{Role: config.Role(node.Role), Region: node.Region, CPUs: cpus}
+		spec := localcluster.NodeSpec{Role: config.Role(node.Role), Region: node.Region, Machine: node.Machine, CPUs: cpus}
+		if count := min(plan.Scenario.Cluster.NodeCPUs[node.Role], len(cpus)); count > 0 {
+			first := assignedCount % len(cpus)
+			spec.CPUs, assignedCount = slices.Concat(cpus, cpus)[first:first+count], assignedCount+count
+		}
 		if node.Role == scenario.RoleRelay {
 			spec.WorkerCount = plan.Scenario.Cluster.WorkersPerRelay
 		}

@@ -208,6 +208,8 @@ type Target struct {
 	// Count is the number of nodes, by default 1.
 	Count    int      `yaml:"count"`
 	Standbys Standbys `yaml:"standbys"`
+	// WholeMachine adds the nodes that share a machine with a selected one.
+	WholeMachine bool `yaml:"whole_machine"`
 }
 
 // Node is one server process of a plan.
@@ -215,6 +217,8 @@ type Node struct {
 	ID     link.NodeID
 	Role   NodeRole
 	Region string
+	// Machine is shared by the nodes that fail together. Placement keeps a node's backup off it.
+	Machine string
 	// AddedBy is 1 plus the index of the ActionAdd that starts the node, or 0 if it runs from the start.
 	AddedBy int
 }

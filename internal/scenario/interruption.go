@@ -139,10 +139,13 @@ func endSession(c *Client, step ClientStep, random *rand.Rand) (next Client, exi
 	next.JoinAt, next.Session, next.Seed, next.Steps = step.At+step.Duration, c.Session+1, random.Uint64(), nil
 	next.Hands = slices.DeleteFunc(slices.Clone(c.Hands), func(hand HandChange) bool { return hand.At < step.At })
 	c.LeaveAt = step.At
-	if step.Action == ClientSilentLeave || step.Action == ClientRestart {
+	switch step.Action {
+	case ClientSilentLeave, ClientRestart:
 		c.Departure = DepartureSilent
-	} else if step.Action == ClientSecondDevice {
+	case ClientSecondDevice:
 		c.Departure, next.LinkSeed = DepartureReplaced, random.Uint64()
+	default:
+		c.Departure = DepartureClose
 	}
 	return next, step.Action != ClientLeave && step.Action != ClientSilentLeave && next.JoinAt < next.LeaveAt
 }

@@ -39,23 +39,30 @@ func TestErrorsNameLineAndValue(t *testing.T) {
 		source   string
 		expected []string
 	}{
-		"empty file":      {"", []string{"at least one class"}},
-		"unknown key":     {oneClass + "    pupils: 3\n", []string{"[3:", "pupils"}},
-		"duplicate key":   {"seed: 1\nseed: 2\n" + oneClass, []string{"[2:", "seed"}},
-		"wrong type":      {"classes:\n  - viewers: many\n", []string{"[2:", "many"}},
-		"missing unit":    {"duration: 40\n" + oneClass, []string{"[1:", "40"}},
-		"misspelled unit": {"duration: 40 sec\n" + oneClass, []string{"[1:", "40 sec"}},
-		"descending":      {oneClass + "    stage: {stay: 5s..2s}\n", []string{"[3:", "5s..2s"}},
-		"negative count":  {oneClass + "  - viewers: -4\n", []string{"line 3", "classes[1].viewers", "-4"}},
-		"missing viewers": {oneClass + "  - name: physics\n", []string{"line 3", "classes[1].viewers"}},
-		"null class":      {oneClass + "  -\n", []string{"classes[1].viewers"}},
-		"unknown region":  {oneClass + "    region: north\n", []string{"line 3", `"north"`}},
-		"unknown link":    {oneClass + "links:\n  awful: 1\n", []string{"line 4", "awful"}},
-		"not a number":    {oneClass + "links:\n  clean: .nan\n", []string{"line 4", "NaN"}},
-		"unknown target":  {oneClass + "checks:\n  enforce:\n    - target: T19\n", []string{"line 5", "T19"}},
-		"late fault":      {oneClass + "faults:\n  - action: kill\n    at: 41s\n", []string{"line 5", "41s"}},
-		"endless pause":   {oneClass + "faults:\n  - {action: pause, at: 1s}\n", []string{"line 4", "faults[0].duration"}},
-		"oversized file":  {strings.Repeat("#", maxFileSize+1), []string{"limit"}},
+		"empty file":           {"", []string{"at least one class"}},
+		"unknown key":          {oneClass + "    pupils: 3\n", []string{"[3:", "pupils"}},
+		"duplicate key":        {"seed: 1\nseed: 2\n" + oneClass, []string{"[2:", "seed"}},
+		"wrong type":           {"classes:\n  - viewers: many\n", []string{"[2:", "many"}},
+		"missing unit":         {"duration: 40\n" + oneClass, []string{"[1:", "40"}},
+		"misspelled unit":      {"duration: 40 sec\n" + oneClass, []string{"[1:", "40 sec"}},
+		"descending":           {oneClass + "    stage: {stay: 5s..2s}\n", []string{"[3:", "5s..2s"}},
+		"negative count":       {oneClass + "  - viewers: -4\n", []string{"line 3", "classes[1].viewers", "-4"}},
+		"missing viewers":      {oneClass + "  - name: physics\n", []string{"line 3", "classes[1].viewers"}},
+		"null class":           {oneClass + "  -\n", []string{"classes[1].viewers"}},
+		"unknown region":       {oneClass + "    region: north\n", []string{"line 3", `"north"`}},
+		"unknown link":         {oneClass + "links:\n  awful: 1\n", []string{"line 4", "awful"}},
+		"not a number":         {oneClass + "links:\n  clean: .nan\n", []string{"line 4", "NaN"}},
+		"unknown target":       {oneClass + "checks:\n  enforce:\n    - target: T19\n", []string{"line 5", "T19"}},
+		"late fault":           {oneClass + "faults:\n  - action: kill\n    at: 41s\n", []string{"line 5", "41s"}},
+		"endless pause":        {oneClass + "faults:\n  - {action: pause, at: 1s}\n", []string{"line 4", "faults[0].duration"}},
+		"ignored key":          {oneClass + "faults:\n  - {action: kill, direction: inbound}\n", []string{"line 4", "direction", "kill"}},
+		"disk of a relay":      {oneClass + "faults:\n  - {action: full_disk, duration: 1s, target: {role: relay}}\n", []string{"line 4", `"floor"`}},
+		"too many added":       {oneClass + "faults:\n  - {action: add, target: {role: core, count: 3}}\n", []string{"line 4", "too few"}},
+		"unknown class":        {oneClass + "faults:\n  - {action: kill, target: {class: art}}\n", []string{"line 4", `"art"`}},
+		"no gap":               {oneClass + "random_faults: {end: 9s, choices: [{action: kill}]}\n", []string{"line 3", "random_faults.gap"}},
+		"loss in percent":      {oneClass + "link_classes:\n  lossy: {both: {loss: 40}}\n", []string{"line 4", "40"}},
+		"unknown interruption": {oneClass + "    interruptions: [{action: sleep}]\n", []string{"line 3", `"sleep"`}},
+		"oversized file":       {strings.Repeat("#", maxFileSize+1), []string{"limit"}},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
@@ -95,6 +102,8 @@ func TestCommittedScenariosLoad(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte("classes:\n  - viewers: 5\n    stage: {stay: 1s..2s}\n    storms: [{at: 1s, share: 1}]\n"))
 	f.Add([]byte("cluster: {round_trips: [{between: [west, east], time: 1s}]}\nclasses: [{viewers: 1}]\n"))
+	f.Add([]byte("classes: [{viewers: 2, interruptions: [{at: 9s, action: restart}], link_changes: [{up: {cap: 1}}]}]\n" +
+		"random_faults: {end: 9s, gap: 1s, choices: [{action: pause, duration: 1s}]}\n"))
 	f.Fuzz(func(t *testing.T, source []byte) {
 		s, err := Parse(source)
 		if err != nil || s.GetViewerCount() > 1000 {

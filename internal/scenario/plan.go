@@ -171,6 +171,12 @@ func layOutNodes(c *Cluster) []Node {
 			}
 		}
 	}
+	nodeCounts := map[string]int{}
+	for index := range nodes {
+		node := &nodes[index]
+		node.Machine = fmt.Sprintf("%s-%d", node.Region, 1+nodeCounts[node.Region]%cmp.Or(c.MachinesPerRegion, len(nodes)))
+		nodeCounts[node.Region]++
+	}
 	return nodes
 }
 

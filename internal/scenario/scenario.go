@@ -40,6 +40,11 @@ type Cluster struct {
 	WorkersPerRelay   int `yaml:"workers_per_relay"`
 	// Relays replaces RelaysPerRegion in the regions that it names.
 	Relays map[string]int `yaml:"relays"`
+	// MachinesPerRegion, if positive, makes the nodes of a region take that many machines in turn.
+	// Otherwise each node has its own.
+	MachinesPerRegion int `yaml:"machines_per_region"`
+	// NodeCPUs confines each real process of a role to that many of the servers' CPUs, taken in turn.
+	NodeCPUs map[NodeRole]int `yaml:"node_cpus"`
 	// CPUCount confines all server processes together to that many CPUs, and the load generator to
 	// the others. With 0 they share every CPU.
 	CPUCount int `yaml:"cpus"`

@@ -109,6 +109,11 @@ func (v *validator) validateCluster(c *Cluster) {
 		requireOneOf(v, "cluster.relays", region, c.Regions...)
 		requireRange(v, "cluster.relays."+region, c.Relays[region], 1, maxNodeCount)
 	}
+	requireRange(v, "cluster.machines_per_region", c.MachinesPerRegion, 0, maxNodeCount)
+	for _, role := range slices.Sorted(maps.Keys(c.NodeCPUs)) {
+		requireOneOf(v, "cluster.node_cpus", role, RoleFloor, RoleCore, RoleRelay, RoleGateway)
+		requireRange(v, "cluster.node_cpus."+string(role), c.NodeCPUs[role], 1, 1024)
+	}
 	requireRange(v, "cluster.gateways_per_region", c.GatewaysPerRegion, 1, maxNodeCount)
 	requireRange(v, "cluster.workers_per_relay", c.WorkersPerRelay, 1, 64)
 	requireRange(v, "cluster.cpus", c.CPUCount, 0, 1024)

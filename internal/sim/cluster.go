@@ -68,7 +68,7 @@ func startCluster(k *kernel.Kernel, plan *scenario.Plan) (*cluster, error) {
 	var configuration config.Cluster
 	for _, state := range plan.Nodes {
 		configuration.Nodes = append(configuration.Nodes, config.Node{
-			ID: state.ID, Role: config.Role(state.Role), Region: state.Region, Machine: fmt.Sprint(state.ID),
+			ID: state.ID, Role: config.Role(state.Role), Region: state.Region, Machine: state.Machine,
 			WorkerCount: plan.Scenario.Cluster.WorkersPerRelay,
 		})
 		process := k.AddNode(state.ID, slices.Index(plan.Scenario.Cluster.Regions, state.Region), c.drawClock())

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/scenario"
 	"zuhra.academy/classroom/internal/sim"
 )
@@ -75,6 +76,33 @@ func TestSeedDeterminesTraceAndChecks(t *testing.T) {
 	})
 	if slices.Sort(reportedSeeds); err != nil || !slices.Equal(reportedSeeds, []uint64{seed, seed + 1}) {
 		t.Errorf("RunSeeds reported seeds %v and returned %v", reportedSeeds, err)
+	}
+}
+
+func TestEveryFaultAndInterruptionKeepsEventsRight(t *testing.T) {
+	t.Parallel()
+	for name, expectedMetrics := range map[string][]string{
+		"every-fault": {
+			"writes_resumed_max", "promotion_answer_max", "promotions_not_refused", "displaced_teacher_audio_on_time",
+			"bystander_teacher_audio_on_time", "speaker_heard_again_max",
+		},
+		"every-interruption": {"layer_recovery_max", "competing_flow_share", "forbidden_requests_accepted", "forged_frames_sent", "hand_queue_errors"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			plan := loadPlan(t, "testdata/"+name+".yaml")
+			result := runPlan(t, plan, sim.Options{})
+			expectChecksPass(t, plan, result)
+			checks := result.Evaluate(plan)
+			for _, metric := range expectedMetrics {
+				if !slices.ContainsFunc(checks, func(c check.Check) bool { return c.Metric == metric && c.SampleCount > 0 }) {
+					t.Errorf("%s has no samples", metric)
+				}
+			}
+			if repeated := runPlan(t, plan, sim.Options{}); repeated.TraceHash != result.TraceHash {
+				t.Errorf("trace hashes of two runs = %x and %x", result.TraceHash, repeated.TraceHash)
+			}
+		})
 	}
 }
 

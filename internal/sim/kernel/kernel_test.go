@@ -317,3 +317,34 @@ func BenchmarkEchoTraffic(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(eventCount), "ns/event")
 }
+
+func TestAddressChangeLosesRepliesUntilTheAcceptorLearnsIt(t *testing.T) {
+	k := kernel.New(1)
+	server := startNode(k, 1, 0, 0)
+	client := startClient(k, newSymmetricLink(netem.Params{Delay: 50 * time.Millisecond}, 1))
+	k.RunUntil(time.Second)
+	rebinder, _ := client.host.GetNetwork().(interface{ Rebind() error })
+	if err := rebinder.Rebind(); err != nil {
+		t.Fatal(err)
+	}
+	k.RunUntil(2 * time.Second)
+	client.isOpen = false
+	k.RunUntil(3 * time.Second)
+	// The replies of one round trip go to the old address.
+	if lostCount := server.echoCount - len(client.roundTrips); lostCount != 5 || len(client.closeTimes) > 0 {
+		t.Errorf("%d replies were lost, expected 5; close times = %v", lostCount, client.closeTimes)
+	}
+}
+
+func TestClientCutSparesOtherNodes(t *testing.T) {
+	k := kernel.New(1)
+	server, peer, client := startNode(k, 1, 0, 0), startNode(k, 2, 0, 1), startClient(k, nil)
+	k.RunUntil(time.Second + sendInterval/2)
+	k.GetNode(1).SetClientCut(true, false)
+	echoCount, peerCount, clientCount := server.echoCount, len(peer.roundTrips), len(client.roundTrips)
+	k.RunFor(10 * sendInterval)
+	if server.echoCount != echoCount+20 || len(peer.roundTrips) != peerCount+10 || len(client.roundTrips) != clientCount {
+		t.Errorf("after an outbound cut the server got %d datagrams, the other node %d and the client %d, expected 20, 10 and 0",
+			server.echoCount-echoCount, len(peer.roundTrips)-peerCount, len(client.roundTrips)-clientCount)
+	}
+}
