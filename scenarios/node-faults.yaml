@@ -1,7 +1,7 @@
 # Hubs, cores, a link between regions and a whole region fail, during promotions and a storm. Then all
 # gateways and floor nodes are down for a minute, in which a relay and the teacher's core fail too.
 seed: 1
-duration: 135s
+duration: 120s
 
 cluster:
   regions: [west, east, north]
@@ -26,11 +26,11 @@ faults:
   - {at: 32s, action: partition, direction: inbound, cut: all, duration: 3s, target: {role: core, serves: teacher}}
   - {at: 38s, action: partition, duration: 4s, target: {region: west, select: all}, peers: {region: east}}
   - {at: 46s, action: restart, duration: 5s, target: {region: west, select: all}}
-  - {at: 62s, action: restart, duration: 60s, target: {role: gateway, select: all}}
-  - {at: 62s, action: restart, duration: 60s, target: {role: floor, select: all}}
-  - {at: 75s, action: kill, target: {role: relay, select: busiest}}
-  - {at: 90s, action: kill, target: {role: core, serves: teacher}}
-  - {at: 105s, action: kill, target: {role: core, serves: teacher}}
+  - {at: 56s, action: restart, duration: 60s, target: {role: gateway, select: all}}
+  - {at: 56s, action: restart, duration: 60s, target: {role: floor, select: all}}
+  - {at: 70s, action: kill, target: {role: relay, select: busiest}}
+  - {at: 84s, action: kill, target: {role: core, serves: teacher}}
+  - {at: 98s, action: kill, target: {role: core, serves: teacher}}
 
 checks:
   enforce:

@@ -58,6 +58,8 @@ type cluster struct {
 	gateway      *kernel.Host
 	directory    *floorclient.Directory
 	sessionCount uint64
+	// wallClockStep is added to the wall clock of every core.
+	wallClockStep time.Duration
 }
 
 // startCluster returns a cluster with one class and nobody in it.
@@ -84,7 +86,9 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	}
 	host.Start(node)
 	origin := host.GetInstant()
-	getUnixTime := func(now timeline.Instant) time.Time { return time.Unix(0, 0).Add(options.age + now.Sub(origin)) }
+	getUnixTime := func(now timeline.Instant) time.Time {
+		return time.Unix(0, 0).Add(options.age + c.wallClockStep + now.Sub(origin))
+	}
 	for _, id := range []link.NodeID{firstCore, secondCore} {
 		c.starters[id] = func() {
 			host := addHost(id)

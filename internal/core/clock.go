@@ -15,6 +15,8 @@ const (
 	clockAdoptionTimeout = time.Second
 	// clockOrigin is well above 0, which stands for an unknown position.
 	clockOrigin = timeline.ClassTime(10 * time.Second / time.Microsecond)
+	// teacherClockPeriod is the time in which a teacher reconnects to a restarted core, and may correct its clock.
+	teacherClockPeriod = 10 * time.Second
 	// maxTeacherClockLead bounds how far a teacher's client can put the clock ahead of the class's age.
 	maxTeacherClockLead = 24 * time.Hour
 )
@@ -27,6 +29,8 @@ func (h *hostedClass) recordChildClock(now timeline.Instant, subscriber *fanout.
 		h.upstream.RaiseClock(now, reading)
 	case role != link.RoleTeacher || reading > h.estimateClassTime(now).Add(maxTeacherClockLead):
 		return
+	case now.Sub(h.createdAt) < teacherClockPeriod:
+		h.upstream.RaiseClock(now, reading)
 	}
 	h.hasHeardChild = true
 	if offset := reading.Sub(timeline.ClassTime(now)); reading != 0 && (!h.childClock.IsSet() || offset > h.childClock.GetOffset(now)) {

@@ -18,9 +18,14 @@ const maxHeldVideoCount = 512
 
 // videoMarks is what a core must remember about the teacher's video that it has ingested.
 type videoMarks struct {
-	// ingestedThrough is at or after the capture of every frame that this core, an earlier process of it,
-	// or the teacher's previous core may have forwarded without the mark of an event that comes now.
+	// ingestedThrough is at or after the capture of every frame that this core, or the teacher's previous
+	// core, may have forwarded without the mark of an event that comes now.
 	ingestedThrough timeline.ClassTime
+	// An earlier process of this core may have forwarded frames through startedAt. That matters only if
+	// no peer has the teacher, so reports wait in deferred until the peers have had time to say.
+	startedAt timeline.ClassTime
+	isSettled bool
+	deferred  []deferredReport
 	// minMark covers the events that an earlier process of this core may have reported. isStale is set
 	// from a snapshot until minMark includes the events that came with it.
 	minMark class.EventIndex
@@ -28,6 +33,11 @@ type videoMarks struct {
 	// teacher is the connection that findTeacher last returned.
 	teacher      *person
 	teacherSince timeline.Instant
+}
+
+type deferredReport struct {
+	event class.EventIndex
+	stamp timeline.ClassTime
 }
 
 // heldVideo is a frame that came before the teacher's subscription, or before the class's events.
@@ -57,8 +67,18 @@ func (h *hostedClass) updateMarks(now timeline.Instant) {
 			m.minMark = max(m.minMark, p.GetHeartbeat().EventIndex)
 		}
 	}
-	if m.ingestedThrough == 0 {
-		m.ingestedThrough = classNow
+	if m.startedAt == 0 {
+		m.startedAt = classNow
+	}
+	if !m.isSettled && (h.getTeacherCore(now) != 0 || classNow.Sub(m.startedAt) > peerTimeout) {
+		// A peer that has taken the teacher over has made its own reports late enough.
+		if m.isSettled = true; h.findTeacherPeer(now) == nil {
+			m.ingestedThrough = max(m.ingestedThrough, m.startedAt)
+		}
+		for _, report := range m.deferred {
+			h.reportStamp(now, report.event, report.stamp)
+		}
+		m.deferred = nil
 	}
 	if teacher := h.findTeacher(); teacher != m.teacher {
 		if m.teacher, m.teacherSince = teacher, now; teacher != nil {
@@ -106,11 +126,16 @@ func (h *hostedClass) ingestTeacherVideo(now timeline.Instant, teacher *person, 
 	h.ingestFrame(now, frame)
 }
 
-// getReportedStamp returns the stamp to report for event, which is later than its own if this core has
-// ingested frames past it. A stamp that the teacher handed over has marked those frames.
-func (h *hostedClass) getReportedStamp(event *class.Event) timeline.ClassTime {
-	if teacher := h.marks.teacher; teacher != nil && event.Index < teacher.Subscription.From.NextEvent {
-		return event.Stamp
+// reportStamp reports a later stamp than the event's own if this core has ingested frames past it. A
+// stamp that the teacher handed over has marked those frames.
+func (h *hostedClass) reportStamp(now timeline.Instant, event class.EventIndex, stamp timeline.ClassTime) {
+	m := &h.marks
+	if !m.isSettled {
+		m.deferred = append(m.deferred, deferredReport{event, stamp})
+		return
 	}
-	return max(event.Stamp, h.marks.ingestedThrough+1)
+	if m.teacher == nil || event >= m.teacher.Subscription.From.NextEvent {
+		stamp = max(stamp, m.ingestedThrough+1)
+	}
+	h.core.floor.ReportStamps(now, h.route.ID, event, []timeline.ClassTime{stamp})
 }

@@ -110,7 +110,7 @@ func (h *hostedClass) confirmStamps(now timeline.Instant) {
 func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	h.nextStamp, h.lastStamp = max(h.nextStamp, event.Stamp), max(h.lastStamp, event.Stamp)
 	h.channel.AddEvent(now, event)
-	h.core.floor.ReportStamps(now, h.route.ID, event.Index, []timeline.ClassTime{h.getReportedStamp(event)})
+	h.reportStamp(now, event.Index, event.Stamp)
 	if event.Kind == class.EventEnd {
 		h.endedAt = now
 	}

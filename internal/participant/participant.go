@@ -71,13 +71,17 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		return timeline.Never
 	}
 	deadline := now.Add(wire.HeartbeatInterval)
-	if p.upstream.TakeRewind() {
+	if p.upstream.TakeRewind(now) {
 		p.player.Rewind()
 		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
 	p.applyMutes(now)
 	p.width.Update(now, p.upstream.GetCapacity())
 	goal := p.getGoal()
+	if p.routes.isFailingOver(now) {
+		// On stage too, a late word is better than a lost one.
+		goal.Limit = playout.MaxDelay
+	}
 	if p.upstream.Clock.IsSet() {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)
 	}

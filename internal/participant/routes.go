@@ -39,7 +39,9 @@ type routes struct {
 	needsCores bool
 	// changedAt is when needsCores last changed.
 	changedAt timeline.Instant
-	delay     time.Duration
+	// failedOverAt is when current last changed within its tier, or 0.
+	failedOverAt timeline.Instant
+	delay        time.Duration
 }
 
 func newRoutes(upstream *stream.Upstream, config *Config) routes {
@@ -66,6 +68,12 @@ func (r *routes) isCore(source *stream.Source) bool { return slices.Contains(r.c
 
 func (r *routes) isOnCore() bool { return r.isCore(r.current) }
 
+// isFailingOver reports whether missing frames are more likely a dead node's than a burst's.
+func (r *routes) isFailingOver(now timeline.Instant) bool {
+	isLate := r.cores.isLate && r.current != nil && (r.current.Session == nil || !r.current.Session.IsLossy())
+	return isLate || r.failedOverAt != 0 && now.Sub(r.failedOverAt) < stream.MaxAudioAge
+}
+
 // followTeacher makes a student prefer core, if it is one of the class's.
 func (r *routes) followTeacher(core link.NodeID) {
 	if core != r.cores.home && r.cores.findCandidate(core) >= 0 {
@@ -87,11 +95,21 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	if len(used.sources) == 0 {
 		return false
 	}
+	// Until the handoff is complete, the tier that is being left must fail over too.
+	if slices.Contains(idle.sources, r.current) {
+		if idle.chooseSource(now, r.changedAt, r.current); idle.sources[0].IsDelivering(now, idle.timers.lateAge) {
+			r.current = idle.sources[0]
+		}
+	} else if len(idle.sources) > 0 {
+		idle.idleSources(now)
+	}
 	used.chooseSource(now, r.changedAt, r.current)
 	next := used.sources[0]
 	if next != r.current && next.IsDelivering(now, used.timers.lateAge) {
 		hasFailedOver = r.current != nil && (slices.Contains(used.sources, r.current) || !isUsable(now, r.current))
-		r.current = next
+		if r.current = next; hasFailedOver {
+			r.failedOverAt = now
+		}
 	}
 	// Two parents must not both fill the link, so video moves as soon as the next is known to be alive.
 	if r.current == nil || next == r.current || next.Session != nil && next.Session.GetSilence(now) < recentSilence {
@@ -101,7 +119,6 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	}
 	used.maintainStandby(now, r.current)
 	if len(idle.sources) > 0 {
-		idle.idleSources(now)
 		idle.maintainStandby(now, r.current)
 	}
 	isLossy := r.current != nil && r.current.Session != nil && r.current.Session.IsLossy()
@@ -119,7 +136,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 				demand = stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge}
 			case t.isOnTrial(source):
 				// On a lossy link most trials are mistaken, and must be cheap.
-				isTeacherOnly := !t.isLate || isLossy && next.GetHeartbeatAge(now) < lossyLateAge
+				isTeacherOnly := !t.isLate || isLossy && t.sources[0].GetHeartbeatAge(now) < lossyLateAge
 				demand = stream.Demand{Active: true, IsBackup: true, TeacherOnly: isTeacherOnly, Delay: r.delay}
 			}
 			if source == r.video {

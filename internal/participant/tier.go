@@ -18,6 +18,9 @@ const (
 	firstHeartbeatTimeout = 700 * time.Millisecond
 	// dialHeadStart is how long the first source may take to connect before the standby is used.
 	dialHeadStart = 1500 * time.Millisecond
+	// A core has few handshakes to serve, so below cleanLossRate it gets a shorter one.
+	cleanCoreHeadStart = 600 * time.Millisecond
+	cleanLossRate      = 0.03
 	// dialTimeout is how long a dial counts as a standby. It goes on while no other source works,
 	// because abandoning handshakes would only add to the load of a busy relay.
 	dialTimeout = 2500 * time.Millisecond
@@ -175,7 +178,11 @@ func (t *tier) promoteSource(source *stream.Source) {
 // delivers. The tier has been in use since usedSince, and current carries the media now.
 func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Source) {
 	first := t.sources[0]
-	hasHeadStart := first.Session == nil && first != current && now.Sub(usedSince) < dialHeadStart
+	headStart := dialHeadStart
+	if t.timers == &coreTimers && t.upstream.GetLossRate() < cleanLossRate {
+		headStart = cleanCoreHeadStart
+	}
+	hasHeadStart := first.Session == nil && first != current && now.Sub(usedSince) < headStart
 	t.isLate = !hasHeadStart && first.GetHeartbeatAge(now) > t.timers.lateAge+getFirstHeartbeatAllowance(now, first)
 	t.planMove(now)
 	var next *stream.Source
@@ -269,9 +276,10 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 			t.sources = slices.Delete(t.sources, index, index+1)
 		}
 	}
-	// Parents that answer but have no heartbeats mean a fault near the cores, which all viewers share.
+	// A standby that answers but has no heartbeats means a fault near the cores, which all viewers share.
+	isFirstLost := t.isLate || first.Session != nil && !first.IsResponsive(now)
 	isUrgent := first.GetState().IsDraining ||
-		(t.isLate || first.Session != nil) && !slices.ContainsFunc(t.sources, func(s *stream.Source) bool { return s.IsResponsive(now) })
+		isFirstLost && !slices.ContainsFunc(t.sources[1:], func(s *stream.Source) bool { return s.IsResponsive(now) })
 	switch {
 	case standby != nil || hasDial:
 		t.standbyAt = 0

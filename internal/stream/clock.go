@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/wire"
 )
 
 // followClock adjusts the class clock to a parent's report. A node's clock never steps back: it
@@ -42,16 +41,23 @@ func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffse
 func (u *Upstream) rewindStream() {
 	u.heartbeatTime, u.hasRewound = 0, true
 	clear(u.Merger.streams[:])
-	for _, source := range u.sources {
-		source.heartbeat = wire.Heartbeat{}
-	}
 }
 
 // TakeRewind reports once that a person's class clock has stepped back, which happens only if every
-// node that held it has restarted. The owner must then restart playout.
-func (u *Upstream) TakeRewind() (hasRewound bool) {
-	hasRewound, u.hasRewound = u.hasRewound, false
-	return hasRewound
+// node that held it has restarted. The owner must then restart playout. The sources reconnect, because
+// their parents have positions on the abandoned timeline.
+func (u *Upstream) TakeRewind(now timeline.Instant) bool {
+	if !u.hasRewound {
+		return false
+	}
+	u.hasRewound = false
+	for _, source := range u.sources {
+		if source.Session != nil {
+			u.host.Network.Close(source.conn)
+			source.handleClose(now)
+		}
+	}
+	return true
 }
 
 // RaiseClock steps a running clock forward to classTime, a past reading of the class clock from a

@@ -21,14 +21,14 @@ const (
 	// SilenceTimeout is the time without a datagram after which either end gives up a connection.
 	// Failover does not wait for it.
 	SilenceTimeout = 6 * time.Second
-	// An idle connection is unresponsive after idleResponseTimeout, in which eleven pings are lost. A node
-	// then dials again, because its parent may have restarted.
+	// An idle connection is unresponsive after idleResponseTimeout, in which eleven pings are lost. A node or a
+	// publisher then dials again, because its parent may have restarted.
 	idleResponseTimeout = 2500 * time.Millisecond
 	// An active connection is pinged from activeOverdueSilence on, and is unresponsive after a round trip
 	// more than the timeout for its kind of link.
 	activeOverdueSilence = 200 * time.Millisecond
 	cleanResponseTimeout = 400 * time.Millisecond
-	lossyResponseTimeout = 1200 * time.Millisecond
+	lossyResponseTimeout = 700 * time.Millisecond
 )
 
 // Demand is what the owner of a Source wants from it. See wire.Subscription.
@@ -144,7 +144,7 @@ func (s *Source) advance(now timeline.Instant) timeline.Instant {
 		s.addedAt = now
 	}
 	timeout := SilenceTimeout
-	if s.policy.IsProvisioned {
+	if s.policy.IsProvisioned || s.policy.IsUrgent {
 		timeout = idleResponseTimeout
 	}
 	if s.Session != nil && s.Session.GetSilence(now) > timeout {
