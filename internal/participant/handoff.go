@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/playout"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -16,9 +16,7 @@ const (
 	// returnTimeout bounds the time on the core after a release. The core stops serving soon after it.
 	returnTimeout = 4300 * time.Millisecond
 	// returnMargin is how close to the audience's delay playout must be before a relay takes over.
-	returnMargin = 60 * time.Millisecond
-	// speakerCapacity carries one voice and its video under any loss.
-	speakerCapacity     = 1000 * congestion.Kbps
+	returnMargin        = 60 * time.Millisecond
 	uplinkProbeInterval = 300 * time.Millisecond
 	// acceptRetryInterval repeats an acceptance that floor control refused for want of a quorum.
 	acceptRetryInterval = 500 * time.Millisecond
@@ -108,7 +106,7 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 // probeUplink measures the uplink while it is still idle, so that the first words and the first
 // keyframe are sent with the redundancy that it allows.
 func (p *Participant) probeUplink(now timeline.Instant) {
-	if source := p.routes.current; p.routes.isOnCore() && source.Session != nil && source.Session.Path.GetCapacity() < speakerCapacity {
+	if source := p.routes.current; p.routes.isOnCore() && source.Session != nil && source.Session.Path.GetCapacity() < stream.WideUplink {
 		if source.Session.ProbeCapacity(now, uplinkProbeInterval) {
 			source.RequestFlush()
 		}

@@ -130,7 +130,7 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 		source.Session.Policy.Redundancy = stream.RedundancyEarly
 		if index > 0 {
 			// The other core's copy matters only if the first fails, so it is sent cheaply.
-			if subscription.Video, source.Session.Policy.Redundancy = 0, stream.RedundancyNone; now < b.backupAt {
+			if subscription.Video, source.Session.Policy.Redundancy = 0, stream.RedundancyNone; now < b.backupAt || isNarrow(r.cores.sources[0].Session) {
 				continue
 			}
 			if source.Session.IsLossy() {
@@ -145,6 +145,12 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 		feed.Update(now)
 		source.RequestFlush()
 	}
+}
+
+// isNarrow reports whether an uplink has no room for the second core's copy. After a failover that
+// core gets the last second from the buffer instead.
+func isNarrow(session *stream.Session) bool {
+	return session != nil && session.IsLossy() && session.Path.GetCapacity() < stream.WideUplink
 }
 
 // moveVideo makes next the video feed, and returns the position from which it continues the previous

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -32,8 +33,12 @@ const (
 	// minRepeatSpacing is just under one audio frame, so that a copy shares the next frame's datagram.
 	minRepeatSpacing = 17 * time.Millisecond
 	// RedundancyLate starts lateWindow before the deadline, and repeats whenever the remaining time has
-	// shrunk by one part in the lane's lateDivisors.
-	lateWindow = 350 * time.Millisecond
+	// shrunk by one part in lateDivisor. The teacher's audio must outlast the longest bursts, so its window
+	// grows with the loss rate, and its copies are closer.
+	lateWindow           = 350 * time.Millisecond
+	teacherWindowPerLoss = 1200 * time.Millisecond
+	lateDivisor          = 4
+	teacherLateDivisor   = 7
 	// teacherStallAllowance is how much longer than its delay a viewer waits for the teacher's audio.
 	teacherStallAllowance = 50 * time.Millisecond
 
@@ -46,11 +51,11 @@ const (
 	minSpreadCopyCount = 4
 	// RedundancyEarly sends more, because it carries one voice for every listener.
 	earlyExtraCopyCount = 2
-	// audioShare is the part of the capacity that the copies of audio may fill.
+	// WideUplink carries one voice with all of its copies, a second core's copy, and video with ample parity.
+	WideUplink = 900 * congestion.Kbps
+	// audioShare is the part of the capacity that the copies of audio may fill. An uplink has one voice, and gets half.
 	audioShare = 0.8
 )
-
-var lateDivisors = [laneCount]int{LaneTeacherAudio: 6, LaneMessages: 4, LaneStageAudio: 4}
 
 // repairPlan holds the decisions that are the same for everything in one flush.
 type repairPlan struct {
@@ -58,7 +63,9 @@ type repairPlan struct {
 	redundancy Redundancy
 	// isRepairing is set on a lossy link, and on a clean one for a round trip after a loss.
 	isLossy, isRepairing bool
-	lossRate             float64
+	// hasSpareUplink is set if parity for a publisher, which every viewer waits for, displaces nothing.
+	hasSpareUplink bool
+	lossRate       float64
 	// oneWay is the time for a packet to arrive, and round the time until its repair can be sent.
 	oneWay, round time.Duration
 	// Audio with the origin lastOrigin arrives just in time to play, and before expiredBefore not at all.
@@ -74,6 +81,7 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 		oneWay: roundTrip/2 + s.Path.GetQueueDelay(now), copyCount: cleanCopyCount,
 	}
 	plan.isRepairing = plan.isLossy || now < s.promptUntil
+	plan.hasSpareUplink = plan.redundancy == RedundancyEarly && s.Path.GetCapacity() >= WideUplink
 	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
 	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
 	if s.Policy.IsDelayFixed {
@@ -81,10 +89,11 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 	}
 	if plan.isLossy && plan.isUpFront() {
 		needed := max(math.Ceil(math.Log(spreadResidualLoss)/math.Log(plan.lossRate+0.02)), minSpreadCopyCount)
+		share := audioShare
 		if plan.redundancy == RedundancyEarly {
-			needed += earlyExtraCopyCount
+			needed, share = needed+earlyExtraCopyCount, audioShare/2
 		}
-		affordable := audioShare * float64(s.Path.GetCapacity()/max(s.audioRate.rate, 1))
+		affordable := share * float64(s.Path.GetCapacity()/max(s.audioRate.rate, 1))
 		plan.copyCount = uint16(max(min(needed, affordable), 1))
 	}
 	return plan
@@ -122,9 +131,9 @@ func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
 	}
 	if lane == LaneTeacherAudio {
 		timeLeft += teacherStallAllowance
+		return timeLeft >= 0 && timeLeft < lateWindow+time.Duration(p.lossRate*float64(teacherWindowPerLoss)) && elapsed*teacherLateDivisor >= timeLeft
 	}
-	isUseful := timeLeft >= 0 || lane == LaneMessages
-	return isUseful && timeLeft < lateWindow && elapsed*time.Duration(lateDivisors[lane]) >= timeLeft.Abs()
+	return (timeLeft >= 0 || lane == LaneMessages) && timeLeft < lateWindow && elapsed*lateDivisor >= timeLeft.Abs()
 }
 
 // getShardCount returns how many shards of a block to send now.
@@ -139,6 +148,9 @@ func (p *repairPlan) getShardCount(sent *sentBlock) int {
 	if sent.block.content.References == 0 {
 		margins = &discardableMargins
 	}
+	if p.hasSpareUplink {
+		margins = &uplinkMargins
+	}
 	roundCount := (sent.deadline.Sub(p.now) - p.oneWay) / p.round
 	margin := margins[min(max(int(roundCount), 0), len(margins)-1)]
 	expected := missingCount + margin*math.Sqrt(missingCount*p.lossRate) + max(margin, 0)*p.lossRate
@@ -150,5 +162,6 @@ func (p *repairPlan) getShardCount(sent *sentBlock) int {
 // Margins by the number of further repair rounds that fit before the deadline.
 var (
 	referenceMargins   = [...]float64{1, 0, -0.5, -1}
+	uplinkMargins      = [...]float64{2, 1.5, 1, 0}
 	discardableMargins = [...]float64{0.5, 0, -0.5, -1}
 )
