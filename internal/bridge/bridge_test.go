@@ -179,6 +179,17 @@ func TestSlowEventStreamIsClosedInsteadOfSkipping(t *testing.T) {
 	}
 }
 
+func TestEventStreamsAreRateLimited(t *testing.T) {
+	v := &viewer{}
+	f := &feed{viewers: map[*viewer]struct{}{v: {}}}
+	for range 100 {
+		if f.subscribeEvents(v) == nil {
+			return
+		}
+	}
+	t.Error("100 consecutive subscriptions were accepted")
+}
+
 func TestViewersBeyondTheLimitAreRefused(t *testing.T) {
 	key := feedKey{className: "physics"}
 	s := &Server{ctx: t.Context(), maxViewerCount: 2, feeds: map[feedKey]*feed{key: {ctx: t.Context(), cancel: func(error) {}, referenceCount: 1}}}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
@@ -25,6 +26,8 @@ const (
 	maxRTPPayloadSize = 1172
 	// eventQueueLength is half a minute of drawing. A page that falls further behind reconnects.
 	eventQueueLength = 1024
+	// A new event stream encodes the board while the feed's media waits, so their rate is limited.
+	subscriptionCost, subscriptionBurst = time.Second, 3 * time.Second
 )
 
 type feedKey struct {
@@ -209,10 +212,14 @@ func (f *feed) broadcastEvent(event []byte) {
 	}
 }
 
-// subscribeEvents replaces the event stream of v. The result is closed when that ends.
+// subscribeEvents replaces the event stream of v. The result is closed when that ends, and is nil if v
+// subscribes too often.
 func (f *feed) subscribeEvents(v *viewer) <-chan []byte {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if !v.subscriptions.Take(client.ReadClock(), subscriptionCost, subscriptionBurst) {
+		return nil
+	}
 	v.closeEvents()
 	events := make(chan []byte, eventQueueLength)
 	v.events = events

@@ -226,6 +226,9 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 		return newError(http.StatusNotFound, join.CodeNotFound, "a WHIP session has no events")
 	}
 	events := found.viewer.feed.subscribeEvents(found.viewer)
+	if events == nil {
+		return newError(http.StatusTooManyRequests, join.CodeRateLimited, "the session opens an event stream more than once in %v", subscriptionCost)
+	}
 	w.Header().Set("Content-Type", "text/event-stream")
 	controller := http.NewResponseController(w)
 	keepalive := time.NewTicker(eventKeepaliveInterval)

@@ -18,6 +18,7 @@ import (
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 const (
@@ -46,9 +47,10 @@ type viewer struct {
 	audio []*outputTrack
 	video *outputTrack
 
-	// hasReferences and events are guarded by feed.mutex. events is nil without an event stream.
+	// The remaining fields are guarded by feed.mutex. events is nil without an event stream.
 	hasReferences bool
 	events        chan []byte
+	subscriptions timeline.Bucket
 }
 
 func (s *Server) startViewer(ctx context.Context, opened *session, received *offer) (string, error) {
