@@ -237,12 +237,17 @@ func BenchmarkHandBurst(b *testing.B) {
 func (c *serverCluster) receiveReply() (reply floor.Reply) {
 	select {
 	case received := <-c.inbox:
-		message, err := floor.ParseMessage(received.data)
-		if err != nil || floor.DecodeBody(message.Body, &reply) != nil {
-			c.t.Fatalf("reply %x is malformed", received.data)
-		}
+		reply = c.decodeReply(received.data)
 	case <-time.After(10 * time.Second):
 		c.t.Fatal("no reply within 10 s")
+	}
+	return reply
+}
+
+func (c *serverCluster) decodeReply(data []byte) (reply floor.Reply) {
+	message, err := floor.ParseMessage(data)
+	if err != nil || floor.DecodeBody(message.Body, &reply) != nil {
+		c.t.Fatalf("reply %x is malformed", data)
 	}
 	return reply
 }
