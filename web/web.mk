@@ -3,7 +3,7 @@
 BINARY ?= bin/classroom
 GOLANGCI_LINT ?= golangci-lint
 
-.PHONY: web-build web-lint web-test
+.PHONY: web-build web-lint web-test bench-browser
 
 web/node_modules/.package-lock.json: web/package.json web/package-lock.json
 	cd web && npm ci --ignore-scripts --no-audit --no-fund
@@ -20,3 +20,7 @@ web-lint: web/node_modules/.package-lock.json
 # Needs $(BINARY), built after web-build.
 web-test: web/node_modules/.package-lock.json
 	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" npm test --silent
+
+# Measures what real pages play. Name parts as in `make bench-browser ARGS="loss40 cpu"` (docs/web.md).
+bench-browser: build
+	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" node --import tsx test/benchmark.ts $(ARGS)

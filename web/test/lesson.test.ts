@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { browserTestOptions } from "./support/browser";
+import { browserTestOptions, isFirefox, launchTabbedProfile } from "./support/browser";
 import { runLesson } from "./support/lesson";
 import { Fixture, Person } from "./support/person";
+import { waitUntil } from "./support/process";
 
 test("a lesson", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
@@ -30,10 +31,18 @@ test("a lesson", browserTestOptions, async (t) => {
     },
   );
 
-  const listener = await fixture.enterClass("student", "listener");
+  const listener = await fixture.enterClass(
+    "student",
+    "listener",
+    isFirefox ? {} : { profile: await launchTabbedProfile(t) },
+  );
 
-  await t.test("F12: after the one tap, a later speaker is audible", async () => {
+  await t.test("F12: after the one tap, a later speaker is audible, also in a hidden tab", async () => {
     await listener.waitUntilStrokeCount(5);
+    if (!isFirefox) {
+      await (await listener.page.context().newPage()).bringToFront();
+      await waitUntil("the tab is hidden", () => listener.page.evaluate(() => document.hidden));
+    }
     await teacher.promoteStudent(student);
     await listener.waitUntilHeard("student", 6);
   });

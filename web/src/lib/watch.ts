@@ -1,7 +1,7 @@
 /** Watching over WHEP with stock WebRTC, for browsers in which `joinClass` cannot run. */
 
 import { SLOT_COUNT } from "../shared/audio";
-import type { ClassEvent } from "../shared/types";
+import type { ClassEvent, EndReason } from "../shared/types";
 import { checkResponse } from "./join";
 
 export interface WatchOptions {
@@ -9,8 +9,10 @@ export interface WatchOptions {
   gatewayUrl: string | URL;
   /** The teacher's spatial layer, from 0 to 2. Without it there is no video. */
   layer: number | undefined;
-  /** Receives the stage and the whiteboard. "disconnected" is the last event; watch again to go on. */
-  handleEvent(event: ClassEvent | { type: "connected" } | { type: "disconnected" }): void;
+  /** Receives the stage and the whiteboard. "disconnected" or "ended" is the last event; after the first, watch again. */
+  handleEvent(
+    event: ClassEvent | { type: "connected" } | { type: "disconnected" } | { type: "ended"; reason: EndReason },
+  ): void;
 }
 
 export interface Watch {
@@ -52,7 +54,13 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
       close();
       handleEvent({ type: "disconnected" });
     };
-    events.onmessage = ({ data }) => handleEvent(JSON.parse(data));
+    events.onmessage = ({ data }) => {
+      const event: ClassEvent | { type: "end"; reason: EndReason | "disconnected" } = JSON.parse(data);
+      if (event.type !== "end") return handleEvent(event);
+      if (event.reason === "disconnected") return disconnect();
+      close();
+      handleEvent({ type: "ended", reason: event.reason });
+    };
     events.onerror = () => {
       if (events.readyState === EventSource.CLOSED) disconnect();
     };

@@ -1,6 +1,6 @@
 /** The fallback for a browser that cannot run the client: stock WebRTC playback with the whiteboard. */
 
-import { JoinError, type Watch, watchClass } from "../lib";
+import { type EndReason, JoinError, type Watch, watchClass } from "../lib";
 import { createElement } from "./dom";
 import { type Claims, describeJoinError } from "./lobby";
 import { manageReception } from "./reception";
@@ -14,7 +14,7 @@ export async function startWatching(
   token: string,
   claims: Claims,
   isSavingData: boolean,
-  showEnd: (reason: "left" | "classEnded") => void,
+  showEnd: (reason: EndReason | "left") => void,
 ): Promise<void> {
   let watch: Watch | undefined;
   let layerCount = 0;
@@ -24,7 +24,7 @@ export async function startWatching(
   room.showNotice("watchOnly", getString("notice.watchOnly"));
   const players: HTMLAudioElement[] = [];
 
-  function stop(reason: "left" | "classEnded"): void {
+  function stop(reason: EndReason | "left"): void {
     generation++;
     watch?.close();
     showEnd(reason);
@@ -54,7 +54,7 @@ export async function startWatching(
         handleEvent(event) {
           if (event.type === "connected") room.showPhase("audience");
           else if (event.type === "disconnected") retry();
-          else if (event.type === "event" && event.kind === "end") stop("classEnded");
+          else if (event.type === "ended") stop(event.reason);
           else room.handleEvent(event);
         },
       });

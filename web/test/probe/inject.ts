@@ -10,6 +10,8 @@ import type { Observation, VoiceName } from "./speech";
 export interface ProbeOptions {
   /** Without a voice, the page gets the browser's own devices. */
   voice?: VoiceName;
+  /** A recording in base64 that the microphone repeats in place of the voice's syllables. */
+  recording?: string;
   camera?: CameraOptions;
   /** Globals to delete, as in an older browser. */
   missingApis?: string[];
@@ -65,8 +67,15 @@ async function observeNode(node: AudioNode, observations: Observation[]): Promis
 async function createMicrophone(voice: VoiceName): Promise<MediaStream> {
   const context = new AudioContext({ sampleRate: 48000 });
   await context.audioWorklet.addModule(TAP_URL);
-  const source = new AudioWorkletNode(context, "test-speech", { numberOfInputs: 0, outputChannelCount: [1] });
-  source.port.postMessage(voice);
+  let source: AudioWorkletNode | AudioBufferSourceNode;
+  if (probeOptions.recording === undefined) {
+    source = new AudioWorkletNode(context, "test-speech", { numberOfInputs: 0, outputChannelCount: [1] });
+    source.port.postMessage(voice);
+  } else {
+    const { buffer } = Uint8Array.from(atob(probeOptions.recording), (char) => char.charCodeAt(0));
+    source = new AudioBufferSourceNode(context, { loop: true, buffer: await context.decodeAudioData(buffer) });
+    source.start();
+  }
   const destination = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
   source.connect(destination);
   await observeNode(source, probe.spoken);

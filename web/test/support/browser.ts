@@ -1,8 +1,11 @@
 /** Finds and launches the browser under test. */
 
+import { once } from "node:events";
 import { existsSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
 import { delimiter, join } from "node:path";
-import { type Browser, chromium, firefox } from "playwright-core";
+import { type Browser, type BrowserContext, chromium, firefox } from "playwright-core";
+import type { Scope } from "./cluster";
 
 export const isFirefox = process.env.CLASSROOM_BROWSER === "firefox";
 const commandNames = isFirefox ? ["firefox-esr", "firefox"] : ["chromium", "chromium-browser", "google-chrome"];
@@ -23,7 +26,10 @@ export const browserTestOptions = {
  * Launches a headless browser that resolves no host name and sends no mDNS. Autoplay needs a gesture, as for users.
  * It is muted unless `audioEnvironment` names a sound server.
  */
-export async function launchBrowser(audioEnvironment?: Record<string, string>): Promise<Browser> {
+export async function launchBrowser(
+  audioEnvironment?: Record<string, string>,
+  extraArgs: string[] = [],
+): Promise<Browser> {
   if (executablePath === undefined) throw new Error(missingMessage);
   if (isFirefox) {
     return firefox.launch({
@@ -49,6 +55,7 @@ export async function launchBrowser(audioEnvironment?: Record<string, string>): 
       ...(audioEnvironment ? ["--mute-audio"] : []),
     ],
     args: [
+      ...extraArgs,
       // Without it, Chromium gathers no candidate on a machine whose only interface is loopback.
       "--allow-loopback-in-peer-connection",
       "--disable-gpu",
@@ -57,4 +64,16 @@ export async function launchBrowser(audioEnvironment?: Record<string, string>): 
       "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
     ],
   });
+}
+
+/** Returns a Chromium profile whose tabs can be hidden. Playwright keeps the tabs of its own profiles visible. */
+export async function launchTabbedProfile(scope: Scope): Promise<BrowserContext> {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  const browser = await launchBrowser(undefined, [`--remote-debugging-port=${port}`]);
+  scope.after(() => browser.close());
+  const connection = await chromium.connectOverCDP(`http://127.0.0.1:${port}`, { noDefaults: true });
+  return connection.contexts()[0] as BrowserContext;
 }

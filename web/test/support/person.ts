@@ -1,6 +1,6 @@
 /** People who use the served pages through the mouse, with generated devices. */
 
-import type { Browser, Page } from "playwright-core";
+import type { Browser, BrowserContext, Page } from "playwright-core";
 import type { Role } from "../../src/lib";
 import type { Probe, ProbeOptions } from "../probe/inject";
 import type { VoiceName } from "../probe/speech";
@@ -20,6 +20,8 @@ export interface PersonOptions extends ProbeOptions {
   name?: string;
   viewport?: { width: number; height: number };
   link?: Link;
+  /** Defaults to a new profile. */
+  profile?: BrowserContext;
 }
 
 /** A cluster and a browser. */
@@ -38,17 +40,17 @@ export class Fixture {
     this.className = cluster.class;
   }
 
-  static async start(scope: Scope, audioEnvironment?: Record<string, string>): Promise<Fixture> {
-    const browser = await launchBrowser(audioEnvironment);
+  static async start(scope: Scope): Promise<Fixture> {
+    const browser = await launchBrowser();
     scope.after(() => browser.close());
     return new Fixture(scope, await startCluster(scope), browser);
   }
 
-  /** Opens the lobby in a browser profile of its own. */
+  /** Opens the lobby of `user`. */
   async openLobby(role: Role, user: string, options: PersonOptions = {}): Promise<Person> {
-    const { name = user, viewport = role === "student" ? PHONE : DESKTOP, link, ...probeOptions } = options;
+    const { name = user, viewport = role === "student" ? PHONE : DESKTOP, link, profile, ...probeOptions } = options;
     const front = await startFront(this.#scope, this.cluster, link);
-    const context = await this.browser.newContext({ viewport });
+    const context = profile ?? (await this.browser.newContext({ viewport }));
     context.setDefaultTimeout(TIMEOUT_MS);
     context.on("weberror", (error) => this.errors.push(error.error()));
     await context.addInitScript(`const probeOptions = ${JSON.stringify(probeOptions)};\n${probeScript}`);

@@ -113,9 +113,9 @@ export const en = {
   "invitation.accept": "Go on stage",
   "invitation.decline": "Not now",
   "invitation.preparing": "Getting ready…",
-  "speaker.live": "You are on stage. Everyone can hear you.",
-  "speaker.microphoneOff": "You are on stage. Your microphone is off.",
-  "speaker.muted": "You are on stage. The teacher has muted you.",
+  "speaker.live": "On stage: everyone can hear you",
+  "speaker.microphoneOff": "On stage: your microphone is off",
+  "speaker.muted": "On stage: the teacher has muted you",
   "speaker.leave": "Leave stage",
 
   "audience.count": "{count} watching",

@@ -1,0 +1,112 @@
+/** The AudioWorklet's time scaling and concealment, in virtual time. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { FRAME_DURATION_MS, FRAME_SIZE, getPeak, SAMPLE_RATE, SAMPLES_PER_MS } from "../src/shared/audio";
+import { CaptureClock } from "../src/worker/capture-clock";
+import { detectCodec } from "../src/worker/video-decoder";
+import { FADE_LENGTH, Voice } from "../src/worklet/voice";
+
+const QUANTUM_SIZE = 128;
+
+interface Schedule {
+  pitchHz: number;
+  rate: number;
+  frameCount: number;
+  isLost?(index: number): boolean;
+  getJitterMs?(index: number): number;
+}
+
+/** Plays a tone of amplitude 0.5, and returns the output and the queue length at each frame's arrival. */
+function playTone({ pitchHz, rate, frameCount, isLost, getJitterMs }: Schedule) {
+  const voice = new Voice();
+  const output = new Float32Array(QUANTUM_SIZE * Math.ceil(((frameCount + 20) * FRAME_SIZE) / rate / QUANTUM_SIZE));
+  const queueLengths: number[] = [];
+  let index = 0;
+  let lostCount = 0;
+  for (let offset = 0; offset < output.length; offset += QUANTUM_SIZE) {
+    for (
+      ;
+      index < frameCount && (index * FRAME_DURATION_MS) / rate + (getJitterMs?.(index) ?? 0) <= offset / SAMPLES_PER_MS;
+      index++
+    ) {
+      if (isLost?.(index)) {
+        lostCount++;
+        continue;
+      }
+      const getSample = (_: unknown, step: number) =>
+        0.5 * Math.sin((2 * Math.PI * pitchHz * (index * FRAME_SIZE + step)) / SAMPLE_RATE);
+      queueLengths.push(voice.queueLength);
+      voice.addFrame(Float32Array.from({ length: FRAME_SIZE }, getSample), rate, lostCount);
+      lostCount = 0;
+    }
+    voice.mixInto(output.subarray(offset, offset + QUANTUM_SIZE));
+  }
+  const endIndex = Math.floor((frameCount * FRAME_SIZE) / rate);
+  return { steady: output.subarray(SAMPLE_RATE, endIndex), tail: output.subarray(endIndex), queueLengths };
+}
+
+/** Asserts that `samples` have the pitch, no click, and no 15 ms that are quieter than `minPeak`. */
+function checkTone(samples: Float32Array, pitchHz: number, minPeak: number): void {
+  let cycleCount = 0;
+  let maxStep = 0;
+  for (let index = 1; index < samples.length; index++) {
+    const [previous, current] = [samples[index - 1] as number, samples[index] as number];
+    if (previous < 0 && current >= 0) cycleCount++;
+    maxStep = Math.max(maxStep, Math.abs(current - previous));
+    if (index % 720 === 0)
+      assert.ok(getPeak(samples.subarray(index - 720, index)) > minPeak, `a dropout ends at sample ${index}`);
+  }
+  const measuredHz = (cycleCount * SAMPLE_RATE) / samples.length;
+  assert.ok(Math.abs(measuredHz / pitchHz - 1) < 0.01, `the pitch is ${measuredHz} Hz, expected ${pitchHz}`);
+  assert.ok(maxStep < (2 * Math.PI * pitchHz) / SAMPLE_RATE, `a step of ${maxStep} is twice the tone's`);
+}
+
+for (const rate of [0.82, 0.94, 1, 1.06, 1.22]) {
+  test(`rate ${rate} keeps the pitch, the level and a short queue`, () => {
+    for (const pitchHz of [83, 131, 220, 347]) {
+      const { steady, queueLengths } = playTone({ pitchHz, rate, frameCount: 600 });
+      checkTone(steady, pitchHz, 0.45);
+      const finalLength = Math.max(...queueLengths.slice(-50));
+      assert.ok(finalLength < 32 * SAMPLES_PER_MS, `${pitchHz} Hz: ${finalLength} samples are queued`);
+    }
+  });
+}
+
+test("lost frames are concealed without a click or a change of the delay", () => {
+  const { steady, queueLengths } = playTone({
+    pitchHz: 131,
+    rate: 1,
+    frameCount: 600,
+    isLost: (index) => index % 10 === 5,
+  });
+  checkTone(steady, 131, 0.35);
+  assert.ok(Math.max(...queueLengths.slice(-50)) < 50 * SAMPLES_PER_MS);
+});
+
+test("the margin grows to cover jitter", () => {
+  const getJitterMs = (index: number) => (index % 50 === 10 ? 60 : 0);
+  const { queueLengths } = playTone({ pitchHz: 131, rate: 1, frameCount: 1000, getJitterMs });
+  assert.equal(queueLengths[10], 0);
+  assert.ok(Math.min(...queueLengths.slice(100)) > 0, "the queue ran empty again");
+});
+
+test("a voice that stops fades to exact silence", () => {
+  const { tail } = playTone({ pitchHz: 131, rate: 1, frameCount: 100 });
+  assert.ok(getPeak(tail.subarray(30 * SAMPLES_PER_MS)) > 0.4, "nothing was concealed");
+  assert.equal(getPeak(tail.subarray(35 * SAMPLES_PER_MS + FADE_LENGTH)), 0);
+});
+
+test("capture times ignore jitter, and follow drift and a pause of the device", () => {
+  const clock = new CaptureClock();
+  for (let index = 0; index < 6000; index++) {
+    const trueMs = 5000 + index * 20.004 + (index >= 3000 ? 700 : 0);
+    const errorMs = clock.convertTimestamp(index * 20, trueMs + ((index * 7) % 5) * 4) - trueMs;
+    if (index < 3000 || index > 3040) assert.ok(Math.abs(errorMs) < 1, `frame ${index} is off by ${errorMs} ms`);
+  }
+});
+
+test("a keyframe identifies its codec", () => {
+  assert.equal(detectCodec(Uint8Array.of(0, 0, 0, 1, 0x67, 0x42, 0xc0, 0x0b)), "avc1.42c00b");
+  assert.equal(detectCodec(Uint8Array.of(0x50, 0x42, 0, 0x9d, 1, 0x2a)), "vp8");
+});
