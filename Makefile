@@ -1,4 +1,6 @@
 BINARY := bin/classroom
+PREFIX ?= /usr/local
+ARCHIVE = dist/classroom-$(shell go env GOOS)-$(shell go env GOARCH).tar.gz
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 
@@ -7,11 +9,21 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 SYSTEM_PACKAGES := ./cmd/... ./internal/load/... ./internal/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
 
-.PHONY: build run test test-unit test-system test-browser bench-clean lint clean
+.PHONY: build install dist run test test-unit test-system test-browser bench-clean lint clean
 .NOTPARALLEL:
 
 build: web-build
-	go build -o bin/ ./cmd/classroom ./cmd/classroom-bench
+	CGO_ENABLED=0 go build -o bin/ ./cmd/classroom ./cmd/classroom-bench
+
+install: build
+	install -D -m 755 -t "$(DESTDIR)$(PREFIX)/bin" bin/classroom bin/classroom-bench
+
+# The archive needs no library or other file. For another processor, pass GOARCH as in `make dist GOARCH=arm64`.
+dist: web-build
+	rm -rf dist/classroom
+	CGO_ENABLED=0 go build -trimpath -o dist/classroom/bin/ ./cmd/classroom ./cmd/classroom-bench
+	cp -R README.md deploy docs scenarios dist/classroom
+	tar -C dist --owner=0 --group=0 -czf $(ARCHIVE) classroom
 
 # Pass flags as in `make run ARGS="--port 9000"`.
 run: build
@@ -39,6 +51,6 @@ $(CURDIR)/.tools/golangci-lint-%/golangci-lint:
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
 
 clean:
-	rm -rf bin .tools
+	rm -rf bin dist .tools
 
 include web/web.mk

@@ -40,17 +40,21 @@ func joinClass(t *testing.T, cluster *localcluster.Cluster, region string, role 
 
 func joinClassWithClient(t *testing.T, cluster *localcluster.Cluster, region string, role auth.Role, user client.UserID, httpClient *http.Client) *person {
 	t.Helper()
+	return joinClassWithToken(t, cluster.GetGatewayURL(region), requireValue(cluster.IssueToken(className, role, user, "")), httpClient)
+}
+
+func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http.Client) *person {
+	t.Helper()
 	p := &person{audioCounts: make(map[uint32]int), videoCounts: make(map[uint32]int)}
 	countFrame := func(counts map[uint32]int, frame *client.Frame) {
 		header, err := synth.VerifyPayload(frame.Payload)
 		if err != nil {
-			t.Errorf("%s: frame %d of stream %+v: %v", user, frame.Sequence, frame.Stream, err)
+			t.Errorf("frame %d of stream %+v: %v", frame.Sequence, frame.Stream, err)
 		}
 		p.updateRecord(func() { counts[header.Author]++ })
 	}
-	token := requireValue(cluster.IssueToken(className, role, user, ""))
 	var err error
-	p.Client, err = client.Join(t.Context(), cluster.GetGatewayURL(region), token, client.Options{
+	p.Client, err = client.Join(t.Context(), gatewayURL, token, client.Options{
 		HTTPClient: httpClient,
 		OnAudio:    func(frame *client.Frame, _ float64) { countFrame(p.audioCounts, frame) },
 		OnVideo:    func(frame *client.Frame, _ bool) { countFrame(p.videoCounts, frame) },
@@ -111,7 +115,10 @@ const teacherAuthor, speakerAuthor = 1, 2
 
 // startClass starts the development topology with two workers per relay, and a publishing teacher.
 func startClass(t *testing.T) (context.Context, *localcluster.Cluster, *person) {
-	nodes := localcluster.GetDefaultNodes()
+	return startClassOnNodes(t, localcluster.GetDefaultNodes())
+}
+
+func startClassOnNodes(t *testing.T, nodes []localcluster.NodeSpec) (context.Context, *localcluster.Cluster, *person) {
 	for index := range nodes {
 		if nodes[index].Role == config.RoleRelay {
 			nodes[index].WorkerCount = 2

@@ -62,12 +62,17 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
-func readMetric(t *testing.T, node *config.Node, name string) float64 {
+func readMetrics(t *testing.T, node *config.Node) []byte {
 	t.Helper()
 	response, err := http.Get("http://" + node.DebugAddress.String() + "/metrics")
 	requireSuccess(t, err)
 	defer response.Body.Close()
-	body := requireValue(io.ReadAll(response.Body))
+	return requireValue(io.ReadAll(response.Body))
+}
+
+func readMetric(t *testing.T, node *config.Node, name string) float64 {
+	t.Helper()
+	body := readMetrics(t, node)
 	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (.*)$`).FindSubmatch(body)
 	if match == nil {
 		t.Fatalf("%s has no metric %s in:\n%s", node.Name, name, body)

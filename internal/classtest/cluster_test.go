@@ -43,6 +43,8 @@ type clusterOptions struct {
 	age, clockOffset time.Duration
 	// mtu applies between nodes.
 	mtu int
+	// hasDetours makes each relay the other's fallback parent, as the hubs of two regions are.
+	hasDetours bool
 }
 
 type cluster struct {
@@ -106,7 +108,12 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 				Renew: func(identity *link.Identity) []wire.Notice {
 					return []wire.Notice{{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}}}
 				},
-				GetParents: func(route link.ClassRoute) []link.NodeID { return route.Cores[:] },
+				GetParents: func(route link.ClassRoute) []link.NodeID {
+					if options.hasDetours {
+						return append(route.Cores[:], firstRelay+secondRelay-id)
+					}
+					return route.Cores[:]
+				},
 			}, host.GetNetwork(), host.GetMesh())
 			c.relays = append(c.relays, worker)
 			host.Start(worker)

@@ -111,6 +111,19 @@ func TestStageSurvivesTheTeachersCoreWithoutFloorControl(t *testing.T) {
 	viewer.checkNoTeacherAudioLost()
 }
 
+func TestTeacherLeavesACoreThatReachesNoOtherNode(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	viewer := c.joinStudents(1, cleanLink)[0]
+	c.RunFor(2 * time.Second)
+	for _, id := range []link.NodeID{floorNode, secondCore, firstRelay, secondRelay} {
+		c.SetBlocked(c.processes[id], c.processes[firstCore], true)
+	}
+	c.waitUntil("the teacher has moved", time.Second, func() bool { return teacher.getNode() == secondCore })
+	c.RunFor(time.Second)
+	checkLesson(teacher, viewer)
+	viewer.checkNoTeacherAudioLost()
+}
+
 func TestNextCoreUsesTheStampsThatTheTeacherConfirmed(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	viewer := c.joinStudents(1, cleanLink)[0]

@@ -112,3 +112,20 @@ func TestEndOfClassEndsEveryoneAndFreesTheNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestHubsWithLateHeartbeatsDoNotKeepAnEndedClassOnEachOther(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{hasDetours: true})
+	viewer := c.joinStudents(1, cleanLink)[0]
+	c.gateway.Call(func(now timeline.Instant) { c.directory.EndClass(now, className, func(floor.ClassRecord, error) {}) })
+	teacher.waitUntilPhase(participant.PhaseEnded)
+	viewer.waitUntilPhase(participant.PhaseEnded)
+	for range 15 {
+		c.processes[firstCore].Pause()
+		c.RunFor(300 * time.Millisecond)
+		c.processes[firstCore].Resume()
+		c.RunFor(4 * time.Second)
+	}
+	if count := c.relays[0].GetStats().ClassCount + c.relays[1].GetStats().ClassCount; count > 0 {
+		t.Errorf("%d relays still have the class a minute after its end", count)
+	}
+}

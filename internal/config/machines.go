@@ -65,7 +65,7 @@ func (c *Cluster) newNode(machine Machine, role Role, firstPort uint16, relayWor
 		lastID = max(lastID, other.ID)
 		address := other.GetControlListenAddress().Addr()
 		if other.Machine == machine.Name || address == machine.Address || address.IsLoopback() && machine.Address.IsLoopback() {
-			nextPort = max(nextPort, 1+max(other.ControlAddress.Port(), other.MediaAddress.Port(), other.HTTPAddress.Port(), other.DebugAddress.Port()))
+			nextPort = max(nextPort, 1+max(other.ControlAddress.Port(), other.MediaAddress.Port(), other.HTTPAddress.Port(), other.WebRTCAddress.Port(), other.DebugAddress.Port()))
 		}
 	}
 	if lastID == math.MaxUint16 {

@@ -27,6 +27,8 @@ type hostedClass struct {
 	// rank is this core's index in route.Cores.
 	rank      int
 	createdAt timeline.Instant
+	// connectedAt is when another node was last in contact.
+	connectedAt timeline.Instant
 	// childClock is the most advanced class clock of a trusted child.
 	childClock    timeline.Clock
 	hasHeardChild bool
@@ -110,6 +112,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
 	}
 	classNow := h.upstream.Clock.GetClassTime(now)
 	h.channel.Trim(now)
+	h.updateIsolation(now)
 	h.updateAccess(now)
 	h.releaseAbandonedSlots(now, classNow)
 	h.recordMutes(now)

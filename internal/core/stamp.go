@@ -15,8 +15,8 @@ const (
 	// peerStampTimeout covers a change of the teacher's core. In a class without a teacher, each core
 	// waits that much longer than the one before it.
 	peerStampTimeout = 200 * time.Millisecond
-	// A core that sees the teacher elsewhere, or misses a peer, waits for foreignStampTimeout, and
-	// meanwhile asks floor control for the final stamps every watchInterval.
+	// A core that misses a peer and sees no teacher waits for foreignStampTimeout. While it waits for
+	// another core, it asks floor control for the final stamps every watchInterval.
 	foreignStampTimeout = 2 * time.Second
 	watchInterval       = 100 * time.Millisecond
 )
@@ -83,6 +83,10 @@ func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEven
 		if now >= h.watchAt && now.Sub(committed.receivedAt) > peerStampTimeout {
 			h.watchAt = now.Add(watchInterval)
 			h.core.floor.Watch(now, h.route, h.upstream.Merger.GetNextEvent())
+		}
+		// A speaker starts at its grant's stamp, so a later final stamp would disown frames that were played.
+		if teacher == nil && (other != nil || committed.event.Kind == class.EventGrant) {
+			return 0
 		}
 	case teacher == nil && len(h.peers) > 0:
 		timeout = time.Duration(h.rank+1) * peerStampTimeout

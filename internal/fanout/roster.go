@@ -16,6 +16,7 @@ import (
 const (
 	// dismissalLinger is the time in which a dismissal is repeated before its connection closes.
 	dismissalLinger = 3 * time.Second
+	renewalSpread   = 2 * time.Second
 	// announceDelay gathers the announcements of a wave of joins into few messages.
 	announceDelay = 50 * time.Millisecond
 )
@@ -150,6 +151,16 @@ func (s *Server) Renew(subscriber *Subscriber) {
 	}
 	for _, notice := range s.Admission.Renew(&subscriber.Identity) {
 		subscriber.Session.QueueChunk(stream.LaneMessages, wire.AppendNotice(nil, &notice), stream.OriginBulk)
+	}
+}
+
+// RenewAll renews every person within renewalSpread and a tick, after a change of keys or relays.
+func (s *Server) RenewAll(now timeline.Instant) {
+	// Each deadline is independent of the order of the map.
+	for conn, subscriber := range s.subscribers {
+		if subscriber.Identity.Role != link.RoleNode && !subscriber.isDismissed {
+			subscriber.reviewAt = min(subscriber.reviewAt, now.Add(time.Duration(uint32(conn))*time.Millisecond%renewalSpread))
+		}
 	}
 }
 

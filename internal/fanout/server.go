@@ -48,10 +48,12 @@ type Ingest interface {
 // Channel is one class on a Server.
 type Channel struct {
 	*Buffer
-	roster roster
-	load   channelLoad
-	owner  Owner
-	ingest Ingest
+	// IsIsolated reports this node as draining to the children of this class.
+	IsIsolated bool
+	roster     roster
+	load       channelLoad
+	owner      Owner
+	ingest     Ingest
 	// immediate holds the subscribers that are never held for a tick: nodes and the stage.
 	immediate     []*Subscriber
 	servedVersion uint32
@@ -62,6 +64,13 @@ type Channel struct {
 // serves its people on the stage path.
 func NewChannel(clock *timeline.Clock, owner Owner, ingest Ingest) *Channel {
 	return &Channel{Buffer: NewBuffer(clock), owner: owner, ingest: ingest}
+}
+
+// HasLiveNode reports whether a node subscribes to the channel and is heard.
+func (c *Channel) HasLiveNode(now timeline.Instant) bool {
+	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {
+		return s.Identity.Role == link.RoleNode && s.Feed.IsActive() && !s.Session.HasLostUplink(now)
+	})
 }
 
 // Server serves the children of one relay worker or core.
@@ -111,10 +120,12 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 // GetSubscriberCount returns the number of connections, standbys included.
 func (s *Server) GetSubscriberCount() int { return len(s.subscribers) }
 
-// HasActiveSubscriber reports whether any subscriber whose identity matches is being sent media.
+// HasActiveSubscriber reports whether any subscriber whose identity matches depends on this server
+// for its media. One that was silent for a second before the current control period has left.
 func (s *Server) HasActiveSubscriber(matches func(*link.Identity) bool) bool {
 	for _, subscriber := range s.subscribers {
-		if subscriber.Feed.IsActive() && matches(&subscriber.Identity) {
+		isPresent := subscriber.Session.GetSilence(s.governor.startedAt) < stream.MaxAudioAge
+		if isPresent && subscriber.Feed.IsActive() && !subscriber.Subscription.IsBackup && matches(&subscriber.Identity) {
 			return true
 		}
 	}

@@ -163,7 +163,7 @@ func (s *Subscriber) flush(now timeline.Instant) {
 	if s.Identity.Role == link.RoleTeacher && s.Feed.IsActive() {
 		s.Session.QueueAudience(&s.audience, s.channel.audience.total)
 	}
-	annotations := stream.Annotations{Clock: s.channel.clock}
+	annotations := stream.Annotations{IsDraining: s.channel.IsIsolated, Clock: s.channel.clock}
 	// Without heartbeats, a child fails over from a path that works in one direction only.
 	if s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !s.Session.HasLostUplink(now) {
 		annotations.Heartbeat, s.heartbeatCount = s.channel.heartbeat, s.channel.heartbeatCount

@@ -89,9 +89,25 @@ paths:
       operationId: drainNode
       summary: Make a core or relay hand over its children and exit, without waiting for that
       responses: *done
+  /v1/whip:
+    post:
+      operationId: publishByWHIP
+      summary: Publish a teacher's audio and video (RFC 9725). DELETE on the Location ends the session
+      <<: &offer
+        security: [person: []]
+        requestBody: {required: true, content: {application/sdp: {schema: {type: string}}}}
+        responses:
+          "201": {description: The answer, headers: {Location: {schema: {type: string}}}, content: {application/sdp: {schema: {type: string}}}}
+          default: {$ref: "#/components/responses/Error"}
+  /v1/whep:
+    post:
+      operationId: watchByWHEP
+      summary: Watch a class. Location + "/events" streams the stage and the board, and DELETE on it ends the session
+      <<: *offer
 components:
   securitySchemes:
     admin: {type: http, scheme: bearer, bearerFormat: JWT, description: A token with role admin}
+    person: {type: http, scheme: bearer, bearerFormat: JWT, description: A token for a class}
   parameters:
     Name: {name: name, in: path, required: true, schema: {type: string}}
     User: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/User"}}

@@ -8,9 +8,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -47,6 +49,8 @@ type Options struct {
 	// Nodes defaults to GetDefaultNodes(), and ShardCount to 2.
 	Nodes      []NodeSpec
 	ShardCount int
+	// Address is the loopback address of every node, by default 127.0.0.1.
+	Address netip.Addr
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string
 	// RewriteConfig, if set, edits the copy of the cluster file that node self reads. To route the link
@@ -109,7 +113,7 @@ func Create(options Options) (*Cluster, error) {
 	c := &Cluster{
 		ConfigPath: filepath.Join(options.Directory, config.FileName),
 		options:    options,
-		ports:      &portAllocator{},
+		ports:      &portAllocator{host: options.Address},
 		processes:  make(map[link.NodeID]*process),
 	}
 	if err := c.writeFiles(); err != nil {
@@ -211,6 +215,20 @@ func (c *Cluster) Stop() error {
 	group.Wait()
 	c.ports.release()
 	return errors.Join(failures...)
+}
+
+// AdoptAddedNodes reads the nodes that `classroom add` has appended to the cluster file, so that
+// StartNode can start them, and returns their IDs. No other method may run meanwhile.
+func (c *Cluster) AdoptAddedNodes() (added []link.NodeID, err error) {
+	loaded, err := config.Load(c.ConfigPath)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range loaded.Nodes[len(c.Config.Nodes):] {
+		added, c.options.Nodes = append(added, node.ID), append(slices.Clip(c.options.Nodes), NodeSpec{})
+	}
+	c.Config = loaded
+	return added, nil
 }
 
 // GetGatewayURL returns the URL of the first gateway in region, or of the first gateway if region has none.

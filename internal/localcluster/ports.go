@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -18,6 +19,7 @@ const (
 // portAllocator hands out free loopback ports from blocks. A listener on a block's first port
 // reserves the block against the allocators of other clusters on the machine.
 type portAllocator struct {
+	host         netip.Addr
 	reservations []net.Listener
 	next, end    int
 	// err is set once no port is left.
@@ -34,7 +36,7 @@ func (a *portAllocator) allocateAddress() netip.AddrPort {
 			a.reserveBlock()
 			continue
 		}
-		address := getLoopbackAddress(a.next)
+		address := netip.AddrPortFrom(cmp.Or(a.host, getLoopbackAddress(0).Addr()), uint16(a.next))
 		a.next++
 		if isAddressFree(address) {
 			return address

@@ -138,6 +138,9 @@ func (c *Cluster) KillNode(id link.NodeID) error {
 // PauseNode sends SIGSTOP. The node's sockets stay open, so its peers observe only silence.
 func (c *Cluster) PauseNode(id link.NodeID) error { return c.signalNode(id, syscall.SIGSTOP) }
 
+// ReloadNode sends SIGHUP, and does not wait for the node to read its files.
+func (c *Cluster) ReloadNode(id link.NodeID) error { return c.signalNode(id, syscall.SIGHUP) }
+
 // ResumeNode sends SIGCONT.
 func (c *Cluster) ResumeNode(id link.NodeID) error { return c.signalNode(id, syscall.SIGCONT) }
 

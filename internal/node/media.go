@@ -33,6 +33,7 @@ type mediaMachine[Stats any] interface {
 	GetStats() Stats
 	StartDrain(now timeline.Instant)
 	IsDrained() bool
+	RenewAll(now timeline.Instant)
 	Inspect(now timeline.Instant, query status.Query) status.Report
 }
 
@@ -103,6 +104,12 @@ func startMediaServer[Stats any](
 		endpoint.Attach(machine)
 	}
 	p.startDrain = media.startDrain
+	p.handleReload = func(*config.Cluster) {
+		for index, machine := range media.machines {
+			// If the worker's queue is full, the periodic renewal follows within a minute.
+			server.GetEndpoint(index).Post(machine.RenewAll)
+		}
+	}
 	p.startTask(ctx, server.Run)
 	p.startTask(ctx, tcp.Run)
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {

@@ -114,11 +114,13 @@ func (c *relayedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 
 // HandleEvent implements stream.Sink.
 func (c *relayedClass) HandleEvent(now timeline.Instant, event *class.Event) {
+	c.parents.hasEnded = event.Kind == class.EventEnd
 	c.channel.AddEvent(now, event)
 }
 
 // HandleSnapshot implements stream.Sink.
-func (c *relayedClass) HandleSnapshot(_ timeline.Instant, _ *class.State, snapshot []byte) {
+func (c *relayedClass) HandleSnapshot(_ timeline.Instant, header *class.State, snapshot []byte) {
+	c.parents.hasEnded = header.Ended
 	if c.channel.SetSnapshot(snapshot) != nil {
 		c.worker.host.Stats.MalformedDatagrams++
 	}

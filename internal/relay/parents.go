@@ -64,6 +64,9 @@ type parentSet struct {
 	// ownHopCount is 0 on a worker whose parent is in the same process.
 	ownHopCount uint8
 	reviewAt    timeline.Instant
+	// hasEnded stops the dialing of fallbacks. Each dial keeps the class on another relay, so hubs whose
+	// heartbeats are sometimes late would otherwise keep an ended class alive on each other.
+	hasEnded bool
 }
 
 func newParentSet(upstream *stream.Upstream, candidates []link.Address, maxHopCount, ownHopCount uint8) *parentSet {
@@ -139,7 +142,7 @@ func (s *parentSet) reviewParents(now timeline.Instant) {
 			spare = p
 		}
 	}
-	if usableCount < parentCount && spare != nil {
+	if usableCount < parentCount && spare != nil && !s.hasEnded {
 		s.dialParent(spare)
 	}
 }

@@ -45,6 +45,8 @@ type Annotations struct {
 	Heartbeat []byte
 	// Clock, if it is set, is reported with each acknowledgement.
 	Clock *timeline.Clock
+	// IsDraining is reported for this session, whatever the state of its host.
+	IsDraining bool
 }
 
 // QueuePing makes the next flush ask for an acknowledgement, with size bytes of padding as a probe.
@@ -268,7 +270,8 @@ func (w *batchWriter) writeAnnotations(annotations Annotations) {
 		chunks = wire.AppendAck(chunks, s.acknowledger.takeAck(now, s.host))
 		if annotations.Clock != nil && annotations.Clock.IsSet() {
 			chunks = wire.AppendReport(chunks, wire.Report{
-				ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetCapacity() / congestion.Kbps), ParentState: s.host.State,
+				ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetCapacity() / congestion.Kbps),
+				ParentState: wire.ParentState{IsDraining: s.host.State.IsDraining || annotations.IsDraining, IsOverloaded: s.host.State.IsOverloaded},
 			})
 		}
 	}
@@ -304,6 +307,10 @@ func (w *batchWriter) writeBlock(number uint32, sent *sentBlock) bool {
 	for range min(w.plan.getShardCount(sent), erasure.ShardIndexCount-int(sent.sentCount)) {
 		if len(s.host.batch) >= maxShardBatchSize || !w.fitsQueue(w.limits.video) {
 			return false
+		}
+		if !s.Policy.IsProvisioned && !s.parityLimit.admitShard(int(sent.sentCount) >= encoder.GetSourceCount()) {
+			s.host.Stats.RefusedRepairs++
+			return true
 		}
 		if !w.hasRoom(wire.ShardHeaderSize+encoder.GetShardSize()) || w.packet.hasShard {
 			w.startDatagram()

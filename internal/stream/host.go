@@ -21,6 +21,8 @@ type Stats struct {
 	MalformedDatagrams, RefusedChunks uint64
 	// RepairedChunks and RepairShards count repeated audio or messages, and parity.
 	RepairedChunks, RepairShards uint64
+	// RefusedRepairs counts the flushes of a block in which a person had used up its parity.
+	RefusedRepairs uint64
 	// ExpiredAudioFrames and ExpiredBlocks were not acknowledged before they became useless.
 	ExpiredAudioFrames, ExpiredBlocks uint64
 	// OverflowedChunks were refused by a full queue.

@@ -55,9 +55,10 @@ type Session struct {
 	// Packets ask for prompt acknowledgements from promptSince to promptUntil.
 	promptSince, promptUntil timeline.Instant
 
-	lanes     [laneCount]lane
-	blocks    ring.Queue[sentBlock]
-	lostVideo wire.VideoSet
+	lanes       [laneCount]lane
+	blocks      ring.Queue[sentBlock]
+	parityLimit parityLimit
+	lostVideo   wire.VideoSet
 	// audioRate measures the audio that is queued, and essentialRate all that is sent but video and padding.
 	audioRate, essentialRate rateMeter
 	probedAt                 timeline.Instant

@@ -85,6 +85,12 @@ func (s *Source) GetState() wire.ParentState { return s.parentState }
 // GetHeartbeat returns the newest heartbeat of this connection.
 func (s *Source) GetHeartbeat() *wire.Heartbeat { return &s.heartbeat }
 
+// IsReleased reports whether the parent knows that the subscription is inactive, or cannot be told.
+// Closing earlier could leave it sending, because the transport's alert is not repeated until acknowledged.
+func (s *Source) IsReleased(now timeline.Instant) bool {
+	return !s.IsResponsive(now) || !s.subscription.Active && s.Session.GetLaneLength(LaneMessages) == 0
+}
+
 // IsResponsive reports whether the parent answers, whether or not it has a path to a core.
 func (s *Source) IsResponsive(now timeline.Instant) bool {
 	if s.Session == nil {

@@ -14,3 +14,6 @@ func (c *Core) Inspect(now timeline.Instant, query status.Query) status.Report {
 	}
 	return c.server.Inspect(now, c.config.Self, query, classes)
 }
+
+// RenewAll sends every person a fresh ticket and relay list soon.
+func (c *Core) RenewAll(now timeline.Instant) { c.server.RenewAll(now) }

@@ -14,3 +14,6 @@ func (w *Worker) Inspect(now timeline.Instant, query status.Query) status.Report
 	}
 	return w.server.Inspect(now, w.config.Self.Node, query, classes)
 }
+
+// RenewAll sends every person a fresh ticket and relay list soon.
+func (w *Worker) RenewAll(now timeline.Instant) { w.server.RenewAll(now) }

@@ -1,0 +1,76 @@
+# Prometheus alert rules. They expect every node's debug_address in the scrape job "classroom".
+# docs/operations.md says what to do about each.
+groups:
+  - name: classroom
+    rules:
+      - alert: ClassroomViewersLate
+        expr: sum(classroom_audience_on_time_count) / sum(classroom_audience_viewer_count) < 0.9 and sum(classroom_audience_viewer_count) >= 20
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the viewers hear the teacher on time"
+      - alert: ClassroomRelayViewersLate
+        expr: classroom_audience_on_time_count / classroom_audience_viewer_count < 0.8 and classroom_audience_viewer_count >= 50
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the viewers of {{ $labels.instance }} are on time"
+      - alert: ClassroomRelayCutOff
+        expr: classroom_audience_orphaned_class_count > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no path to the cores of {{ $value }} classes"
+      - alert: ClassroomNoQuorum
+        # Every group is on at least three nodes, so one isolated node does not fire this.
+        expr: count(classroom_floor_leaderless_group_count > 0) >= 2 or (count(classroom_floor_group_count) == 1 and count(classroom_floor_leaderless_group_count > 0))
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Floor control has no quorum, so promotions and strokes fail
+      - alert: ClassroomReplicaUnavailable
+        expr: classroom_floor_unavailable_group_count + classroom_floor_leaderless_group_count > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} waits for its peers, is cut off, or has a full disk"
+      - alert: ClassroomNodeDown
+        expr: up{job="classroom"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: ClassroomGatewaySeesNoRelay
+        expr: classroom_gateway_live_relay_count == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no load report from any relay"
+      - alert: ClassroomRelayShedsVideo
+        expr: classroom_relay_shed_level > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of CPU or bandwidth, and lowers video to keep audio"
+      - alert: ClassroomEventLoopLags
+        expr: histogram_quantile(0.99, rate(classroom_transport_lag_seconds_bucket[2m])) > 0.02
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Timers on {{ $labels.instance }} run {{ $value | humanizeDuration }} late"
+      - alert: ClassroomKernelDropsPackets
+        expr: rate(classroom_transport_udp_receive_drops_total[2m]) + rate(classroom_transport_udp_send_drops_total[2m]) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The socket buffers of {{ $labels.instance }} overflow"
+      - alert: ClassroomReloadFailed
+        expr: classroom_config_last_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not reload, and runs with its previous configuration"
+      - alert: ClassroomCertificateExpires
+        expr: classroom_config_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"

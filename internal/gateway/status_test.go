@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/status"
+)
+
+func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
+	document := requireValue(openapi3.NewLoader().LoadFromData(openAPIDescription))
+	if err := document.Validate(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f := newFixture(t)
+	var described []string
+	for path, item := range document.Paths.Map() {
+		for method, operation := range item.Operations() {
+			if strings.HasPrefix(path, join.WHIPPath) || strings.HasPrefix(path, join.WHEPPath) {
+				continue
+			}
+			described = append(described, method+" "+path)
+			for token, expected := range map[string]int{"": http.StatusUnauthorized, f.signToken("physics", auth.RoleTeacher): http.StatusForbidden} {
+				request, response := httptest.NewRequestWithContext(t.Context(), method, path, nil), httptest.NewRecorder()
+				request.Header.Set("Authorization", "Bearer "+token)
+				if f.ServeHTTP(response, request); operation.Security == nil && response.Code != expected {
+					t.Errorf("%s %s without an admin token has status %d, expected %d", method, path, response.Code, expected)
+				}
+			}
+		}
+	}
+	if served := slices.Sorted(maps.Keys(f.getOperations())); !slices.Equal(slices.Sorted(slices.Values(described)), served) {
+		t.Errorf("described operations = %q, expected %q", described, served)
+	}
+	types := map[string]any{
+		"Error": join.Error{}, "JoinRequest": join.Request{}, "JoinReply": join.Reply{}, "Identity": join.Identity{}, "Endpoint": join.Endpoint{},
+		"Health": join.Health{}, "TokenRequest": join.TokenRequest{}, "TokenReply": join.TokenReply{}, "CreateClassRequest": join.CreateClassRequest{},
+		"Class": join.Class{}, "ClassList": join.ClassList{}, "ClusterStatus": join.ClusterStatus{}, "ClassStatus": join.ClassStatus{},
+		"GroupStatus": join.GroupStatus{}, "NodeStatus": join.NodeStatus{}, "PersonStatus": join.PersonStatus{},
+		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},
+	}
+	for name, value := range types {
+		var fields []string
+		for _, field := range reflect.VisibleFields(reflect.TypeOf(value)) {
+			if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "" && key != "-" {
+				fields = append(fields, key)
+			}
+		}
+		if properties := slices.Sorted(maps.Keys(document.Components.Schemas[name].Value.Properties)); !slices.Equal(properties, slices.Sorted(slices.Values(fields))) {
+			t.Errorf("schema %s has %q, expected %q", name, properties, fields)
+		}
+	}
+}
+
+func TestIssuedTokenJoinsUntilTheJoinsAreTooFrequent(t *testing.T) {
+	f := newFixture(t)
+	token := requireValue(f.api.IssueToken(t.Context(), join.TokenRequest{Class: "physics", Role: auth.RoleModerator, User: "m1"}))
+	request := join.Request{Token: token, Fingerprint: auth.Fingerprint{1}}
+	if reply := requireValue(f.api.Join(t.Context(), request)); reply.Identity.Role != auth.RoleModerator || len(reply.Relays) == 0 {
+		t.Errorf("reply = %+v", reply)
+	}
+	var err error
+	count := 0
+	for ; err == nil && count < 1000; count++ {
+		_, err = f.api.Join(t.Context(), request)
+	}
+	if refusal, isRefusal := errors.AsType[*join.Error](err); !isRefusal || refusal.Status != http.StatusTooManyRequests || count < 20 {
+		t.Errorf("after %d joins: error = %v, expected status 429 after 20 or more", count, err)
+	}
+	for _, invalid := range []join.TokenRequest{
+		{Role: auth.RoleAdmin, User: "m1"}, {Class: "physics", Role: auth.RoleStudent}, {Class: "physics", Role: auth.RoleStudent, User: "u", LifetimeSeconds: 1 << 40},
+	} {
+		_, err := f.api.IssueToken(t.Context(), invalid)
+		if refusal, isRefusal := errors.AsType[*join.Error](err); !isRefusal || refusal.Code != join.CodeInvalidRequest {
+			t.Errorf("request %+v: error = %v", invalid, err)
+		}
+	}
+}
+
+func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
+	for expected, change := range map[string]func(report *status.Report, hasTeacher *bool){
+		"on time from relay-1":   func(*status.Report, *bool) {},
+		"is banned":              func(r *status.Report, _ *bool) { r.Exclusion = "banned" },
+		"No node has":            func(r *status.Report, _ *bool) { r.Connections = nil },
+		"asks no node for media": func(r *status.Report, _ *bool) { r.Connections[0].State = status.StateStandby },
+		"no path":                func(r *status.Report, hasTeacher *bool) { r.Branches[0].HeartbeatAgeMs, *hasTeacher = -1, false },
+		"is not connected":       func(_ *status.Report, hasTeacher *bool) { *hasTeacher = false },
+		"sends no audio":         func(r *status.Report, _ *bool) { r.Branches[0].TeacherAudioAgeMs = 9000 },
+		"sent nothing":           func(r *status.Report, _ *bool) { r.Connections[0].SilenceMs = 4000 },
+		"has 45% loss":           func(r *status.Report, _ *bool) { r.Connections[0].IsOnTime, r.Connections[0].LossPercent = false, 45 },
+	} {
+		report, hasTeacher := &status.Report{Branches: []status.Branch{{}}, Connections: []status.Connection{{Node: "relay-1", State: status.StateActive, IsOnTime: true}}}, true
+		change(report, &hasTeacher)
+		if actual := diagnosePerson(&join.PersonStatus{Connections: report.Connections}, []join.NodeStatus{{}, {Report: report}}, hasTeacher); !strings.Contains(actual, expected) {
+			t.Errorf("diagnosis = %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestLeaderWithoutAMajorityIsNoQuorum(t *testing.T) {
+	newNode := func(name string, leader link.NodeID, version string) join.NodeStatus {
+		return join.NodeStatus{Name: name, Report: &status.Report{Version: version, Replicas: []status.Replica{{Leader: leader, IsServing: true}}}}
+	}
+	nodes := []join.NodeStatus{newNode("floor-1", 1, "v1"), newNode("floor-2", 0, "v2"), {Name: "floor-3", Machine: "m3"}}
+	cluster := join.ClusterStatus{Nodes: nodes, Groups: []join.GroupStatus{describeGroup("shard 0", 0, []link.NodeID{1, 2, 3}, nodes)}}
+	expected := []string{"shard 0 has no quorum: 2 of 3 replicas are serving", "floor-2 has version v2, but floor-1 has v1", "floor-3 on machine m3 does not answer"}
+	if problems := findProblems(&cluster); !slices.Equal(problems, expected) {
+		t.Errorf("problems = %q, expected %q", problems, expected)
+	}
+	if nodes[1] = newNode("floor-2", 1, "v1"); describeGroup("shard 0", 0, []link.NodeID{1, 2, 3}, nodes).Leader != 1 {
+		t.Error("two of three replicas name the leader, but the group has none")
+	}
+}
+
+func FuzzRequestBody(f *testing.F) {
+	server := newFixture(f)
+	f.Add(uint8(0), []byte(`{"token":"`+server.signToken("physics", auth.RoleStudent)+`","fingerprint":"`+auth.Fingerprint{1}.String()+`"}`))
+	f.Add(uint8(1), []byte(`{"class":"physics","role":"student","user":"u","lifetime_seconds":5}`))
+	f.Fuzz(func(t *testing.T, operation uint8, body []byte) {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, []string{join.JoinPath, join.TokensPath}[operation%2], bytes.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+server.api.AdminToken)
+		response := httptest.NewRecorder()
+		if server.ServeHTTP(response, request); response.Code >= http.StatusInternalServerError {
+			t.Errorf("status %d: %s", response.Code, response.Body)
+		}
+	})
+}
