@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -62,15 +63,21 @@ func (c *pageCache) recordChange(event *class.Event) {
 	}
 }
 
+// releaseImages releases the least recently read first, so that a slow reader outlasts idle images.
 func (c *pageCache) releaseImages(now timeline.Instant) {
 	size := 0
-	for _, image := range slices.Backward(c.encoded) {
-		if size+len(image.Data) > maxImageCacheSize || now.Sub(image.readAt) > imageTimeout {
-			image.Data = nil
-		}
+	for _, image := range c.encoded {
 		size += len(image.Data)
 	}
-	c.encoded = slices.DeleteFunc(c.encoded, func(image *encodedPage) bool { return image.Data == nil })
+	for len(c.encoded) > 0 {
+		oldest := slices.MinFunc(c.encoded, func(a, b *encodedPage) int { return cmp.Compare(a.readAt, b.readAt) })
+		if size <= maxImageCacheSize && now.Sub(oldest.readAt) <= imageTimeout {
+			return
+		}
+		size -= len(oldest.Data)
+		oldest.Data = nil
+		c.encoded = slices.DeleteFunc(c.encoded, func(image *encodedPage) bool { return image == oldest })
+	}
 }
 
 // AddPage completes the last snapshot with page, and retains it.

@@ -73,6 +73,11 @@ func TestViewersThatNeverAcknowledgePinBoundedMemory(t *testing.T) {
 		now = now.Add(minEncodeInterval)
 		buffer.AddEvent(now, makeStroke(buffer.events.getEnd(), 0))
 		feeds = append(feeds, requestFirstPage(now, buffer))
+		// The first viewer is slow, but still reading.
+		feeds[0].pages.image.readAt = now
+	}
+	if feeds[0].pages.image.Data == nil {
+		t.Error("the image of a viewer that is reading was released")
 	}
 	if size, length := getPinnedSize(), feeds[0].session.GetLaneLength(stream.LaneBulk); size == 0 || size > maxImageCacheSize || length != pageWindow {
 		t.Errorf("%d bytes are pinned, and %d fragments queued for one viewer", size, length)
