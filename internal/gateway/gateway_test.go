@@ -152,8 +152,8 @@ func TestJoinAvoidsRelayWithoutReports(t *testing.T) {
 	f := newFixture(t)
 	reporter := f.config.Cluster.GetNodes(config.RoleRelay)[1].ID
 	f.HandleLoadReports(reporter, placement.Report{Relay: reporter})
-	if relays := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "north")).Relays; len(relays) != 1 || relays[0].Region != "south" {
-		t.Errorf("relays = %+v, expected only the one in south", relays)
+	if relays := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "north")).Relays; len(relays) != 2 || relays[0].Region != "south" {
+		t.Errorf("relays = %+v, expected the one in south to be active, and the silent one as a last resort", relays)
 	}
 }
 

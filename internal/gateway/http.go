@@ -46,6 +46,13 @@ func (g *Gateway) newMux() *http.ServeMux {
 		// Writing fails only if the client has gone.
 		_, _ = w.Write(openAPIDescription)
 	})
+	// An academy embeds the client in its own pages. The credential is the token in the body, never a cookie.
+	mux.HandleFunc("OPTIONS "+join.JoinPath, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+		w.Header().Set("Access-Control-Max-Age", "7200")
+		w.WriteHeader(http.StatusNoContent)
+	})
 	mux.Handle("/v1/", g.encodeReply(func(_ context.Context, request *http.Request) (any, error) {
 		return nil, newError(http.StatusNotFound, join.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
 	}))
@@ -100,6 +107,9 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
+		if request.URL.Path == join.JoinPath {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+		}
 		if err != nil {
 			g.refusedRequests.Add(1)
 			refusal := &join.Error{Status: http.StatusInternalServerError, Code: join.CodeInternal, Message: err.Error()}

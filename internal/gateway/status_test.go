@@ -89,6 +89,17 @@ func TestIssuedTokenJoinsUntilTheJoinsAreTooFrequent(t *testing.T) {
 	}
 }
 
+func TestOnlyJoinIsOpenToOtherOrigins(t *testing.T) {
+	f := newFixture(t)
+	for operation, expected := range map[string]string{"OPTIONS /v1/join": "*", "POST /v1/join": "*", "OPTIONS /v1/status": "", "GET /v1/classes": ""} {
+		method, path, _ := strings.Cut(operation, " ")
+		response := httptest.NewRecorder()
+		if f.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path, nil)); response.Header().Get("Access-Control-Allow-Origin") != expected {
+			t.Errorf("%s has headers %v, expected the allowed origin %q", operation, response.Header(), expected)
+		}
+	}
+}
+
 func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
 	for expected, change := range map[string]func(report *status.Report, hasTeacher *bool){
 		"on time from relay-1":   func(*status.Report, *bool) {},
