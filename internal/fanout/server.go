@@ -19,6 +19,10 @@ const (
 	CleanTick = 80 * time.Millisecond
 	// lossyTick divides CleanTick, so one phase staggers both. journal/tick-length.md compares other values.
 	lossyTick = CleanTick / 2
+	// Viewers are staggered across the tick in groups, which share their blocks and find the code in the
+	// CPU's caches. phaseStep visits every multiple of 5 ms in a scattered order.
+	phaseGroupSize = 64
+	phaseStep      = 35 * time.Millisecond
 	// idleTick is the longest time between two visits to a subscriber.
 	idleTick = time.Second
 	// maxServedCount bounds the work between two receives to a few milliseconds.
@@ -110,7 +114,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	}
 	s.addedCount++
 	subscriber.group = uint8(uint32(s.addedCount) * goldenRatio >> 16 % groupCount)
-	subscriber.phase = time.Duration(s.addedCount) * time.Millisecond % CleanTick
+	subscriber.phase = time.Duration(s.addedCount/phaseGroupSize) * phaseStep % CleanTick
 	s.subscribers[conn] = subscriber
 	s.wheel.schedule(now, now.Add(idleTick), subscriber)
 	s.admitPerson(now, subscriber)

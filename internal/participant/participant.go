@@ -80,7 +80,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	goal := p.getGoal()
 	if p.routes.isFailingOver(now) {
 		// On stage too, a late word is better than a lost one.
-		goal.Limit = playout.MaxDelay
+		goal.Limit, goal.IsFailingOver = playout.MaxDelay, true
 	}
 	if p.upstream.Clock.IsSet() {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)

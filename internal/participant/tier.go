@@ -268,7 +268,7 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 		switch {
 		case isDialing(now, source):
 			hasDial = true
-		case mayClose && source != standby && source != current && node != t.destination:
+		case mayClose && source != standby && source != current && node != t.destination && source.IsReleased(now):
 			if !isUsable(now, source) {
 				t.candidates[t.findCandidate(node)].droppedAt = now
 			}

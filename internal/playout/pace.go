@@ -22,6 +22,7 @@ const (
 	// covers one more copy of a frame than the target does.
 	speakerWait         = 22 * time.Millisecond
 	speakerWaitInterval = 200 * time.Millisecond
+	failoverWait        = 300 * time.Millisecond
 	stallPollInterval   = 5 * time.Millisecond
 	// trimThreshold is the excess delay from which silence is trimmed.
 	trimThreshold = 30 * time.Millisecond
@@ -32,6 +33,8 @@ type Goal struct {
 	Target, Limit time.Duration
 	// WaitsForSpeakers allows a short wait for a speaker's audio too.
 	WaitsForSpeakers bool
+	// IsFailingOver lengthens that wait, because the missing frames are on their way through another node.
+	IsFailingOver bool
 }
 
 // pace controls the speed of the position.
@@ -45,7 +48,13 @@ type pace struct {
 }
 
 // mayWaitForSpeaker starts or continues a wait, if one is allowed.
-func (p *pace) mayWaitForSpeaker(now timeline.Instant) bool {
+func (p *pace) mayWaitForSpeaker(now timeline.Instant, isFailingOver bool) bool {
+	if isFailingOver {
+		if now.Sub(p.speakerWaitStart) > MaxDelay {
+			p.speakerWaitStart = now
+		}
+		return now.Sub(p.speakerWaitStart) < failoverWait
+	}
 	if now.Sub(p.speakerWaitStart) > speakerWaitInterval {
 		p.speakerWaitStart = now
 	}

@@ -136,7 +136,7 @@ func (p *Player) movePosition(now timeline.Instant, classNow timeline.ClassTime,
 			continue
 		}
 		expected, isMissing := voice.findMissingFrame(next)
-		if isMissing && classNow.Sub(expected) < limit && (slot == class.TeacherSlot || expected >= p.position && p.pace.mayWaitForSpeaker(now)) {
+		if isMissing && classNow.Sub(expected) < limit && (slot == class.TeacherSlot || expected >= p.position && p.pace.mayWaitForSpeaker(now, goal.IsFailingOver)) {
 			next, p.pace.isStalled = expected, true
 		}
 	}
