@@ -31,6 +31,7 @@ type person struct {
 	audioCounts, videoCounts map[uint32]int
 	events                   []client.Event
 	state                    client.State
+	muted                    [client.SlotCount]bool
 }
 
 func joinClass(t *testing.T, cluster *localcluster.Cluster, region string, role auth.Role, user client.UserID) *person {
@@ -59,6 +60,14 @@ func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http
 		OnAudio:    func(frame *client.Frame, _ float64) { countFrame(p.audioCounts, frame) },
 		OnVideo:    func(frame *client.Frame, _ bool) { countFrame(p.videoCounts, frame) },
 		OnSnapshot: func(state *client.State) { p.updateRecord(func() { p.state = *state }) },
+		OnMutes:    func(muted [client.SlotCount]bool) { p.updateRecord(func() { p.muted = muted }) },
+		OnPage: func(page *client.PageImage) {
+			p.updateRecord(func() {
+				if err := p.state.ApplyPage(page); err != nil {
+					t.Errorf("page %d: %v", page.Page, err)
+				}
+			})
+		},
 		OnEvent: func(event *client.Event) {
 			p.updateRecord(func() {
 				p.events = append(p.events, *event)
@@ -164,6 +173,18 @@ func TestLesson(t *testing.T) {
 	viewer.waitForAudio(t, speakerAuthor)
 	speaker.waitForAudio(t, teacherAuthor)
 
+	if err := viewer.SetMuted("speaker", true); !errors.Is(err, client.ErrNotTeacher) {
+		t.Errorf("error of a student's SetMuted = %v", err)
+	}
+	requireSuccess(t, teacher.SetMuted("speaker", true))
+	for _, p := range []*person{teacher, speaker, viewer} {
+		p.waitForRecord(t, "has the mute, also from the log", func() bool { return p.muted[1] && p.state.Mutes[1].IsMuted })
+	}
+	if sent, err := speaker.PublishAudio(client.AudioInput{Capture: client.ReadClock(), Payload: []byte("x")}); sent || err != nil {
+		t.Errorf("PublishAudio while muted = %v, %v, expected false", sent, err)
+	}
+	waitUntil(t, "the teacher counts both students", func() bool { return requireValue(teacher.GetStatus()).ViewerCount == 2 })
+
 	requireSuccess(t, teacher.DemoteStudent(ctx, "speaker"))
 	requireSuccess(t, speaker.WaitForPhase(ctx, client.PhaseAudience))
 	if sent, err := speaker.PublishAudio(client.AudioInput{Capture: client.ReadClock(), Payload: []byte("x")}); sent || err != nil {
@@ -178,7 +199,7 @@ func TestLesson(t *testing.T) {
 	})
 
 	requireSuccess(t, cluster.GetAdminClient().EndClass(ctx, className))
-	expected := []client.EventKind{client.EventBoard, client.EventInvite, client.EventGrant, client.EventRelease, client.EventEnd}
+	expected := []client.EventKind{client.EventBoard, client.EventInvite, client.EventGrant, client.EventMute, client.EventRelease, client.EventEnd}
 	for _, p := range []*person{teacher, speaker, viewer} {
 		requireSuccess(t, p.WaitForPhase(ctx, client.PhaseEnded))
 		p.waitForRecord(t, "applies the last event", func() bool { return p.state.Ended })
