@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	// maxEventCount and receiveBatchSize bound one Poll, so that timers run between batches.
+	// maxEventCount sockets and maxReadCount reads of each bound one Poll, so that timers run in between.
+	// A relay must take in more acknowledgements than its sends of one iteration cause. Otherwise they
+	// queue, and it repairs what has arrived (journal/wake-ups.md).
 	maxEventCount    = 128
+	maxReadCount     = 32
 	receiveBatchSize = 32
 	// receiveBufferSize holds the largest coalesced run. Pages that no packet reaches stay unmapped.
 	receiveBufferSize = 1 << 16
@@ -36,9 +39,10 @@ type epollPoller struct {
 	lastSocket SocketID
 	// lacksPwait2 is set on kernels before 5.11 and under seccomp filters that refuse epoll_pwait2.
 	lacksPwait2 bool
-	// hasBacklog is set if the last Poll may have left packets unread, and isIdle if it found no event.
-	hasBacklog, isIdle bool
-	polledAt           timeline.Instant
+	// hasBacklog is set if the last Poll may have left packets unread.
+	hasBacklog bool
+	// polledAt is the end of the last wait, and activeAt of the last one that found an event.
+	polledAt, activeAt timeline.Instant
 
 	events  [maxEventCount]unix.EpollEvent
 	inbound headerBatch
@@ -126,7 +130,9 @@ func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) err
 		deadline = p.moderateWakeUp(deadline)
 	}
 	eventCount, err := p.waitForEvents(getTimeout(deadline))
-	p.polledAt, p.hasBacklog, p.isIdle = Now(), eventCount == maxEventCount, eventCount == 0
+	if p.polledAt, p.hasBacklog = Now(), eventCount == maxEventCount; eventCount > 0 {
+		p.activeAt = p.polledAt
+	}
 	if errors.Is(err, unix.EINTR) {
 		return nil
 	}
@@ -138,16 +144,25 @@ func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) err
 		if id == wakeSocket {
 			p.isWakePending.Store(false)
 		} else if s := p.sockets[id]; s != nil {
-			p.receiveBatch(id, s, receive)
+			p.readSocket(id, s, receive)
 		}
 	}
 	return nil
 }
 
-func (p *epollPoller) receiveBatch(id SocketID, s *socket, receive func(*Packet)) {
+func (p *epollPoller) readSocket(id SocketID, s *socket, receive func(*Packet)) {
+	for range maxReadCount {
+		if !p.receiveBatch(id, s, receive) {
+			return
+		}
+	}
+	p.hasBacklog = true
+}
+
+// receiveBatch reports whether s may hold more packets.
+func (p *epollPoller) receiveBatch(id SocketID, s *socket, receive func(*Packet)) (hasMore bool) {
 	// An error is EAGAIN or an ICMP report. The latter is unauthenticated, so it is only cleared.
 	count, _ := p.inbound.transfer(unix.SYS_RECVMMSG, s.fd, 0, receiveBatchSize)
-	p.hasBacklog = p.hasBacklog || count == receiveBatchSize
 	packetCount, byteCount := 0, 0
 	for index := range count {
 		buffer := p.getBuffer(index)
@@ -177,6 +192,7 @@ func (p *epollPoller) receiveBatch(id SocketID, s *socket, receive func(*Packet)
 	if !s.isClosed && (count == receiveBatchSize || 4*(byteCount+count*packetOverhead) >= s.bufferSize) {
 		p.countDrops(s, s.readDropCount())
 	}
+	return count == receiveBatchSize && !s.isClosed
 }
 
 // Send implements Poller. Consecutive messages of one socket share a system call.

@@ -15,6 +15,9 @@ import (
 // needs the processor, so this matters only with GODEBUG=asyncpreemptoff=1.
 const maxRawWait = 50 * time.Millisecond
 
+// After idleIntervalCount wake intervals without an event, a Poller wakes for the next one at once.
+const idleIntervalCount = 8
+
 // moderateWakeUp sleeps until the first multiple of WakeInterval after the previous Poll, without
 // watching the sockets, and returns the deadline for the wait that follows.
 func (p *epollPoller) moderateWakeUp(deadline timeline.Instant) timeline.Instant {
@@ -22,15 +25,14 @@ func (p *epollPoller) moderateWakeUp(deadline timeline.Instant) timeline.Instant
 	if p.hasBacklog || deadline <= now {
 		return now
 	}
-	// An idle Poller wakes for the first packet at once.
-	for next := (p.polledAt/interval + 1) * interval; !p.isIdle && now < next; now = Now() {
+	if now-p.activeAt > idleIntervalCount*interval {
+		return (min(deadline, now.Add(maxRawWait)) + interval - 1) / interval * interval
+	}
+	for next := (p.polledAt/interval + 1) * interval; now < next; now = Now() {
 		timespec := unix.NsecToTimespec(int64(next.Sub(now)))
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
 	}
-	if !p.isIdle {
-		return now
-	}
-	return (min(deadline, now.Add(maxRawWait)) + interval - 1) / interval * interval
+	return now
 }
 
 // waitForEvents uses calls with nanosecond timeouts; epoll_wait's are in milliseconds.
