@@ -27,6 +27,8 @@ const (
 	idleTick = time.Second
 	// maxServedCount bounds the work between two receives to a few milliseconds.
 	maxServedCount = 128
+	// maxUnackedAudioCount is 200 ms of audio, which exceeds the round trip between any two regions.
+	maxUnackedAudioCount = 10
 	// goldenRatio scatters consecutive numbers.
 	goldenRatio = 0x9e3779b9
 )
@@ -70,10 +72,11 @@ func NewChannel(clock *timeline.Clock, owner Owner, ingest Ingest) *Channel {
 	return &Channel{Buffer: NewBuffer(clock), owner: owner, ingest: ingest}
 }
 
-// HasLiveNode reports whether a node subscribes to the channel and is heard.
+// HasLiveNode reports whether a node subscribes to the channel, is heard, and acknowledges its audio.
 func (c *Channel) HasLiveNode(now timeline.Instant) bool {
 	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {
-		return s.Identity.Role == link.RoleNode && s.Feed.IsActive() && !s.Session.HasLostUplink(now)
+		return s.Identity.Role == link.RoleNode && s.Feed.IsActive() && !s.Session.HasLostUplink(now) &&
+			s.Session.GetLaneLength(stream.LaneTeacherAudio) < maxUnackedAudioCount
 	})
 }
 
