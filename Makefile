@@ -1,5 +1,7 @@
 BINARY := bin/classroom
 PREFIX ?= /usr/local
+VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
+GO_BUILD = CGO_ENABLED=0 go build -ldflags "-X zuhra.academy/classroom/internal/node.version=$(VERSION)"
 ARCHIVE = dist/classroom-$(shell go env GOOS)-$(shell go env GOARCH).tar.gz
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
@@ -13,7 +15,7 @@ UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list
 .NOTPARALLEL:
 
 build: web-build
-	CGO_ENABLED=0 go build -o bin/ ./cmd/classroom ./cmd/classroom-bench
+	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
 
 install: build
 	install -D -m 755 -t "$(DESTDIR)$(PREFIX)/bin" bin/classroom bin/classroom-bench
@@ -21,7 +23,7 @@ install: build
 # The archive needs no library or other file. For another processor, pass GOARCH as in `make dist GOARCH=arm64`.
 dist: web-build
 	rm -rf dist/classroom
-	CGO_ENABLED=0 go build -trimpath -o dist/classroom/bin/ ./cmd/classroom ./cmd/classroom-bench
+	$(GO_BUILD) -trimpath -o dist/classroom/bin/ ./cmd/classroom ./cmd/classroom-bench
 	cp -R README.md deploy docs scenarios dist/classroom
 	tar -C dist --owner=0 --group=0 -czf $(ARCHIVE) classroom
 

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -55,13 +54,11 @@ type queryService struct {
 	isDraining     atomic.Bool
 }
 
-// GetVersion returns the module version that the Go toolchain derived from the checkout.
-func GetVersion() string {
-	if info, isKnown := debug.ReadBuildInfo(); isKnown {
-		return cmp.Or(info.Main.Version, "unknown")
-	}
-	return "unknown"
-}
+// version is set by the Makefile.
+var version = "development"
+
+// GetVersion returns the commit from which the program was built.
+func GetVersion() string { return version }
 
 // registerQueryPorts must precede the start of the mesh.
 func (p *process) registerQueryPorts() {
