@@ -13,7 +13,7 @@ no driver code except the kernel's model of an address change.
 |---|---|---|
 | Partitions between real processes | Network namespaces and a firewall need root. Proxies between all pairs add load to every run | Proxies between all pairs, only if the plan has a fault of paths |
 | A slow disk | A device-mapper target or FUSE needs kernel support. A hook in the replica would be test code in production | `strace` delays the sync calls. It also slows the node's other system calls meanwhile |
-| A full disk | `RLIMIT_FSIZE` gives another error than `ENOSPC`, and hits the log file too | A tmpfs and a filler file |
+| A full disk | `RLIMIT_FSIZE` gives another error than `ENOSPC`, and hits the log file too. Filling three tmpfs of 256 MB with files delayed the schedule by seconds on a busy machine | A tmpfs that is remounted at its current usage |
 | A clock step | Go reads the clock through the vDSO, so preloading does nothing, and a time namespace has no wall-clock offset | Refused on real processes unless marked `simulated_only` |
 | Power loss | The page cache outlives the process | `SIGKILL` with a printed notice. Only the simulator, or separate machines, test it |
 | A rejoin | Restarting one actor needs a second join path in each driver | A further client in the plan with the same user, joined like any other |
@@ -28,3 +28,9 @@ no driver code except the kernel's model of an address change.
   replaced the earlier one a few milliseconds before use, and CPU time has ticks of 10 ms. A baseline is now at least 1.5 s old.
 - A client's pause was first only a link outage. Frames that had arrived but were due during the pause then failed: 98.6% of the
   teacher's audio after a 2 s pause on clean links (simulated). They are now not expected, as when a client leaves.
+
+**Can forged media fail a run?** With the core's check of the publisher and its suspension of students without a slot removed,
+`forbidden_media` gave 3 `non_speaker_streams` of 8, against 0 with them (simulated, 12 viewers).
+
+**Does a full disk reach the node?** At first it did not: with all three floor disks full for 4 s, strokes were acknowledged in 211 ms at
+p99 (measured), because Pebble preallocates its write-ahead log. The fault now releases that space too.

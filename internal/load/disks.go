@@ -2,15 +2,18 @@ package load
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"zuhra.academy/classroom/internal/config"
@@ -19,9 +22,8 @@ import (
 )
 
 const (
-	// tmpfsOptions sizes a floor node's disk for full_disk, and tmpfsSize is what a filler file may need.
-	tmpfsOptions = "size=256m"
-	tmpfsSize    = 256 << 20
+	// tmpfsOptions sizes a floor node's disk while it is not full.
+	tmpfsOptions = "size=1g"
 	// tornByteCount is less than any record of a write-ahead log.
 	tornByteCount = 7
 )
@@ -138,26 +140,47 @@ func (c *ownedCluster) stopTracer(id link.NodeID) (output string, hasRun bool) {
 	return fmt.Sprint(command.Stderr), command.ProcessState.ExitCode() != 1
 }
 
-// SetDiskFull allocates all free space to a filler file. The node can still use what it has preallocated.
-func (f *faultCluster) SetDiskFull(id link.NodeID, isFull bool) error {
-	path := filepath.Join(f.cluster.GetDataDirectory(f.cluster.GetNode(id)), "filler")
+// SetDiskFull shrinks the node's file system to its content, or restores its size.
+func (f *faultCluster) SetDiskFull(id link.NodeID, isFull bool) (err error) {
+	directory := f.cluster.GetDataDirectory(f.cluster.GetNode(id))
 	if !isFull {
-		return os.Remove(path)
+		return unix.Mount("tmpfs", directory, "tmpfs", unix.MS_REMOUNT, tmpfsOptions)
 	}
-	file, err := os.Create(path)
-	if err != nil {
+	// The node must not write between reading a size and applying it.
+	if err := f.owned.PauseNode(id); err != nil {
 		return err
 	}
-	defer file.Close()
-	offset := int64(0)
-	for size := int64(tmpfsSize); size >= int64(os.Getpagesize()); {
-		if err := unix.Fallocate(int(file.Fd()), 0, offset, size); errors.Is(err, unix.ENOSPC) {
-			size /= 2
-		} else if err == nil {
-			offset += size
-		} else if !errors.Is(err, unix.EINTR) {
-			return fmt.Errorf("fill %s: %w", path, err)
+	defer func() { err = errors.Join(err, f.owned.ResumeNode(id)) }()
+	if err := waitUntilStopped(f.ctx, f.owned.GetPID(id)); err != nil {
+		return err
+	}
+	// Truncating a log at its end releases its preallocated space, which would take minutes of writes.
+	paths, err := filepath.Glob(filepath.Join(f.owned.getStoreDirectory(id), "*.log"))
+	for _, path := range paths {
+		info, statErr := os.Stat(path)
+		if err = errors.Join(err, statErr); statErr == nil {
+			err = errors.Join(err, os.Truncate(path, info.Size()))
 		}
 	}
-	return nil
+	var usage unix.Statfs_t
+	if err = errors.Join(err, unix.Statfs(directory, &usage)); err != nil {
+		return err
+	}
+	return unix.Mount("tmpfs", directory, "tmpfs", unix.MS_REMOUNT, fmt.Sprintf("nr_blocks=%d", max(usage.Blocks-usage.Bfree, 1)))
+}
+
+// waitUntilStopped returns once SIGSTOP has reached every thread of a process, or with ctx's error.
+func waitUntilStopped(ctx context.Context, pid int) error {
+	for {
+		threads, err := procfs.AllThreads(pid)
+		if err != nil || !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+			stat, err := thread.Stat()
+			return err == nil && stat.State != "T"
+		}) {
+			return err
+		}
+		if !sleepUntil(ctx, time.Now().Add(time.Millisecond)) {
+			return ctx.Err()
+		}
+	}
 }

@@ -18,6 +18,22 @@ import (
 // maxFileSize is far above any real scenario, and bounds the parser's work.
 const maxFileSize = 256 << 10
 
+var decodeOptions = []yaml.DecodeOption{
+	yaml.Strict(), ignoreCase[Action](), ignoreCase[DiskDamage](), ignoreCase[Direction](), ignoreCase[Cut](), ignoreCase[NodeRole](),
+	ignoreCase[Tier](), ignoreCase[ClientKind](), ignoreCase[Standbys](), ignoreCase[Selection](), ignoreCase[TriggerRequest](),
+	ignoreCase[TriggerPhase](), ignoreCase[ClientRole](), ignoreCase[ClientAction](),
+}
+
+// ignoreCase decodes a keyword in any letter case.
+func ignoreCase[T ~string]() yaml.DecodeOption {
+	return yaml.CustomUnmarshaler(func(keyword *T, source []byte) error {
+		var text string
+		err := yaml.Unmarshal(source, &text)
+		*keyword = T(strings.ToLower(text))
+		return err
+	})
+}
+
 // Load reads and validates the scenario file at path. Its name defaults to the file's base name.
 func Load(path string) (*Scenario, error) {
 	source, err := os.ReadFile(filepath.Clean(path))
@@ -45,7 +61,7 @@ func Parse(source []byte) (*Scenario, error) {
 		return nil, &yaml.SyntaxError{Message: "YAML tags are not supported", Token: tokens[index]}
 	}
 	s := getDefaultScenario()
-	if err := yaml.UnmarshalWithOptions(source, &s, yaml.Strict()); err != nil {
+	if err := yaml.UnmarshalWithOptions(source, &s, decodeOptions...); err != nil {
 		return nil, addPosition(tokens, err)
 	}
 	if s.Links == nil {

@@ -33,6 +33,13 @@ func TestOmittedValuesAreTheReferenceWorkload(t *testing.T) {
 	}
 }
 
+func TestKeywordsIgnoreCase(t *testing.T) {
+	s := parseOrFail(t, "cluster: {node_cpus: {relay: 1}}\nclasses: [{viewers: 1}]\nfaults:\n  - action: Kill # silent\n    target: {role: \"RELAY\"}\n")
+	if f := s.Faults[0]; f.Action != ActionKill || f.Target.Role != RoleRelay || s.Cluster.NodeCPUs[RoleRelay] != 1 {
+		t.Errorf("fault = %+v, node_cpus = %v", f, s.Cluster.NodeCPUs)
+	}
+}
+
 func TestErrorsNameLineAndValue(t *testing.T) {
 	const oneClass = "classes:\n  - viewers: 5\n"
 	tests := map[string]struct {

@@ -86,6 +86,7 @@ func TestEveryFaultAndInterruptionKeepsEventsRight(t *testing.T) {
 			"writes_resumed_max", "promotion_answer_max", "promotions_not_refused", "displaced_teacher_audio_on_time",
 			"bystander_teacher_audio_on_time", "speaker_heard_again_max",
 		},
+		"random-faults":      {"failure_teacher_audio_on_time"},
 		"every-interruption": {"layer_recovery_max", "competing_flow_share", "forbidden_requests_accepted", "forged_frames_sent", "hand_queue_errors"},
 	} {
 		t.Run(name, func(t *testing.T) {
