@@ -115,7 +115,8 @@ func verifyRecord() error {
 	var pageErr error
 	noteProgress := func() {
 		lastIndex.Store(uint32(state.Index))
-		isLoaded.Store(state.Board.GetMissingPages().IsEmpty())
+		missingPages := state.Board.GetMissingPages()
+		isLoaded.Store(missingPages.IsEmpty())
 	}
 	teacher, err := joinClass(client.Options{
 		OnSnapshot: func(snapshot *client.State) { state = *snapshot; noteProgress() },
