@@ -38,6 +38,7 @@ func newPoller(t *testing.T) udp.Poller {
 func startEchoServer(t *testing.T, configure func(*Listener)) (*Listener, netip.AddrPort) {
 	listener, err := Listen(t.Context(), loopbackAny)
 	requireNoError(t, err)
+	listener.queueDelay = testTimeout
 	configure(listener)
 	poller := listener.WrapPoller(newPoller(t))
 	_, address, err := poller.Open(udp.SocketConfig{Local: loopbackAny})
@@ -121,14 +122,18 @@ func TestStalledConnectionDropsOldPacketsWhole(t *testing.T) {
 	local, remote := net.Pipe()
 	defer local.Close()
 	requireNoError(t, remote.SetDeadline(time.Now().Add(testTimeout)))
-	s := &stream{conn: local, inbox: &inbox{}}
+	s := &stream{conn: local, inbox: &inbox{}, queueDelay: testTimeout}
 	for range packetCount {
 		s.sendMessage(&udp.Message{Payload: bytes.Repeat([]byte{1}, packetSize)})
 	}
 	if dropCount := s.inbox.sendDrops.Load(); dropCount < packetCount-(maxQueuedBytes+2*maxUnsentBytes)/packetSize {
 		t.Errorf("%d packets were dropped, which leaves more than %d bytes queued", dropCount, maxQueuedBytes)
 	}
-	time.Sleep(2 * maxQueueDelay)
+	s.mutex.Lock()
+	for index := s.queue.Start(); index != s.queue.End(); index++ {
+		s.queue.At(index).queuedAt = udp.Now().Add(-2 * testTimeout)
+	}
+	s.mutex.Unlock()
 	s.sendMessage(&udp.Message{Payload: bytes.Repeat([]byte{2}, packetSize)})
 	// Only the write that was in progress precedes the new packet.
 	frame := make([]byte, lengthSize+packetSize)

@@ -31,11 +31,11 @@ type Listener struct {
 	listener net.Listener
 	pollers  []*serverPoller
 	// streams maps a netip.AddrPort to its *stream. A session's worker need not be the one that reads it.
-	streams            sync.Map
-	admissionTimeout   time.Duration
-	maxConnectionCount int64
-	connectionCount    atomic.Int64
-	refusedConnections atomic.Uint64
+	streams                      sync.Map
+	admissionTimeout, queueDelay time.Duration
+	maxConnectionCount           int64
+	connectionCount              atomic.Int64
+	refusedConnections           atomic.Uint64
 }
 
 // Listen binds address. Pass each worker's poller through WrapPoller, then call Run or Close.
@@ -46,7 +46,7 @@ func Listen(ctx context.Context, address netip.AddrPort) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("icetcp: %w", err)
 	}
-	return &Listener{listener: listener, admissionTimeout: defaultAdmissionTimeout, maxConnectionCount: defaultMaxConnectionCount}, nil
+	return &Listener{listener: listener, admissionTimeout: defaultAdmissionTimeout, queueDelay: maxQueueDelay, maxConnectionCount: defaultMaxConnectionCount}, nil
 }
 
 // GetAddress returns the bound address.
@@ -117,7 +117,7 @@ func (p *serverPoller) serveConnection(conn net.Conn) {
 	remote := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
 	// Only an IPv6 address can have a zone. STUN encodes an IPv4-mapped one as IPv4.
 	remote = netip.AddrPortFrom(netip.AddrFrom16(remote.Addr().As16()).WithZone(tcpZone), remote.Port())
-	s := &stream{conn: conn, inbox: &p.inbox}
+	s := &stream{conn: conn, inbox: &p.inbox, queueDelay: p.listener.queueDelay}
 	p.listener.streams.Store(remote, s)
 	defer p.listener.streams.CompareAndDelete(remote, s)
 	s.readFrames(udp.Packet{Socket: p.socket, Remote: remote})

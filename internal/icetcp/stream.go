@@ -21,11 +21,11 @@ const (
 	maxFrameSize = 2048
 	lengthSize   = 2
 	// A packet is dropped if it has waited for maxQueueDelay, or if maxQueuedBytes wait behind it. The
-	// stream protocol repeats what is still useful, audio first.
-	maxQueueDelay  = 200 * time.Millisecond
+	// stream protocol repeats what is still useful, audio first. See journal/standard-endpoints.md.
+	maxQueueDelay  = 60 * time.Millisecond
 	maxQueuedBytes = 256 << 10
 	// maxUnsentBytes bounds one write, and what the kernel holds unsent. Neither can be dropped any more.
-	maxUnsentBytes = 8 << 10
+	maxUnsentBytes = 2 << 10
 	// maxInboxPacketCount bounds the packets of one connection that wait for its event loop.
 	maxInboxPacketCount = 512
 )
@@ -49,6 +49,8 @@ type queuedFrame struct {
 type stream struct {
 	conn  net.Conn
 	inbox *inbox
+	// queueDelay is maxQueueDelay, except in tests.
+	queueDelay time.Duration
 	// inboxPacketCount is guarded by inbox.mutex.
 	inboxPacketCount int
 
@@ -78,7 +80,7 @@ func (s *stream) sendMessage(message *udp.Message) {
 }
 
 func (s *stream) dropExpiredFrames(now timeline.Instant) {
-	for s.queue.Len() > 0 && (s.queuedBytes > maxQueuedBytes || now.Sub(s.queue.Front().queuedAt) > maxQueueDelay) {
+	for s.queue.Len() > 0 && (s.queuedBytes > maxQueuedBytes || now.Sub(s.queue.Front().queuedAt) > s.queueDelay) {
 		s.popFrame()
 		s.inbox.sendDrops.Add(1)
 	}
