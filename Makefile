@@ -11,7 +11,7 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 SYSTEM_PACKAGES := ./cmd/... ./internal/load/... ./internal/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
 
-.PHONY: build install dist run test test-unit test-system test-browser bench-clean lint clean
+.PHONY: build install dist run test test-unit test-system test-browser bench bench-clean lint clean
 .NOTPARALLEL:
 
 build: web-build
@@ -41,7 +41,11 @@ test-system:
 
 test-browser: build web-test
 
-# Prints the largest audience per server core last. Pass flags as in `make bench-clean ARGS=--no-gro`.
+# Prints the headline number last: on-time viewers per server core, through one relay kill.
+bench: build
+	bin/classroom-bench capacity scenarios/bench.yaml $(ARGS)
+
+# The same on clean links without a fault. Pass flags as in `make bench-clean ARGS=--no-gro`.
 bench-clean: build
 	bin/classroom-bench capacity scenarios/bench-clean.yaml $(ARGS)
 

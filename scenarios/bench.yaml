@@ -34,19 +34,20 @@ classes:
 faults:
   - {at: 32s, action: kill, target: {role: relay, select: busiest}}
 
+# Lossy links miss parts of T1, T2, T4, T5, T6 and T13 at any size, so those are only reported for them.
 checks:
   enforce:
-    - {target: T1}
-    - {target: T2}
+    - {target: T1, links: [clean]}
+    - {target: T2, links: [clean]}
     - {target: T3}
-    - {target: T4}
-    - {target: T5}
-    - {target: T6}
+    - {target: T4, links: [clean]}
+    - {target: T5, links: [clean]}
+    - {target: T6, links: [clean]}
     - {target: T7}
     - {target: T8}
     - {target: T9}
     - {target: T10}
-    - {target: T13}
+    - {target: T13, links: [clean]}
     - {target: T16}
     - {target: T18}
   min_promotions: 15

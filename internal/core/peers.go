@@ -93,7 +93,7 @@ func (h *hostedClass) getTeacherCore(now timeline.Instant) link.NodeID {
 
 // updateIsolation makes publishers leave a core that still reaches them, but no other node.
 func (h *hostedClass) updateIsolation(now timeline.Instant) {
-	if len(h.peers) == 0 || slices.ContainsFunc(h.peers, func(p peer) bool { return p.isAlive(now) }) || h.channel.HasLiveNode(now) {
+	if len(h.peers) == 0 || h.channel.HasLiveNode(now) {
 		h.connectedAt = now
 	}
 	h.channel.IsIsolated = now.Sub(max(h.connectedAt, h.createdAt.Add(clockAdoptionTimeout))) > peerTimeout
