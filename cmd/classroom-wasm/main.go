@@ -12,6 +12,7 @@ package main
 import (
 	"slices"
 	"strings"
+	"time"
 	"unsafe"
 
 	"zuhra.academy/classroom/internal/class"
@@ -20,6 +21,9 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/view"
 )
+
+// outputDelay is the measured cost of the Opus codec and the AudioWorklet's queue (journal/browser-playout.md).
+const outputDelay = 50 * time.Millisecond
 
 // An instance of the module runs one participant.
 var (
@@ -83,7 +87,7 @@ func addRelay(node uint32) { config.Relays = append(config.Relays, link.NodeID(n
 //go:wasmexport start
 func start(layerCount int32, students bool) {
 	config.Video = participant.VideoPreference{LayerCount: int(layerCount), Students: students}
-	config.HandleRenewal = emitRenewal
+	config.HandleRenewal, config.OutputDelay = emitRenewal, outputDelay
 	machine = participant.New(config, &network{}, &output{model: view.Model{Emit: emitEvent}})
 }
 

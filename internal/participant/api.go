@@ -18,6 +18,8 @@ type Config struct {
 	// Relays lists the active relay, the standby, then further candidates. A teacher needs none.
 	Relays []link.NodeID
 	Video  VideoPreference
+	// OutputDelay is the time that the driver's codecs and audio queue add. The limits of the delay include it.
+	OutputDelay time.Duration
 	// HandleRenewal, if set, receives a fresh ticket or relay list. The driver uses it for later dials.
 	HandleRenewal func(notice *wire.Notice)
 }

@@ -158,9 +158,9 @@ func (p *Participant) getGoal() playout.Goal {
 		link = playout.Link{RoundTripTime: source.Session.Path.GetRoundTripTime(), IsLossy: source.Session.GetReceiveLoss().IsLossy(), IsNarrow: p.width.IsNarrow()}
 	}
 	if p.isTeacher() || p.routes.isOnCore() && (p.handoff.hasSlot() || p.player.GetPosition() < p.handoff.releaseStamp) {
-		return p.stagePath.GetStageGoal(link)
+		return p.stagePath.GetStageGoal(link).ReserveDelay(p.config.OutputDelay)
 	}
-	return p.audiencePath.GetAudienceGoal(link)
+	return p.audiencePath.GetAudienceGoal(link).ReserveDelay(p.config.OutputDelay)
 }
 
 func (p *Participant) isTeacher() bool { return p.config.Identity.Role == link.RoleTeacher }

@@ -101,3 +101,16 @@ func (p *Path) GetStageGoal(link Link) Goal {
 	}
 	return Goal{Target: min(max(target, minStageTarget), maxStageTarget), Limit: StageLimit, WaitsForSpeakers: true}
 }
+
+// ReserveDelay returns the goal of an output that sounds a frame outputDelay after it is due. A target
+// far below the limit is unchanged.
+func (g Goal) ReserveDelay(outputDelay time.Duration) Goal {
+	maxTarget := maxStageTarget
+	if g.Limit > StageLimit {
+		maxTarget = maxAudienceTarget
+	}
+	if outputDelay > 0 {
+		g.Target, g.Limit = min(g.Target, maxTarget-outputDelay), g.Limit-outputDelay
+	}
+	return g
+}

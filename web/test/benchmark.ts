@@ -6,8 +6,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
-import { launchBrowser } from "./support/browser";
-import { binary, type Scope, startCluster } from "./support/cluster";
+import { binary, type Scope } from "./support/cluster";
 import type { Link } from "./support/front";
 import { getPercentile } from "./support/judge";
 import { runLesson } from "./support/lesson";
@@ -68,32 +67,37 @@ async function measureCpuPercent(browser: Browser): Promise<number> {
 }
 
 /** Alternates the student's page and its WHEP fallback, which is native WebRTC playback of the same stream. */
-async function measureCpu(scope: Scope): Promise<void> {
-  const cluster = await startCluster(scope, []);
-  const browser = await launchBrowser();
-  scope.after(() => browser.close());
-  const fixture = new Fixture(scope, cluster, browser);
-  const sizes = { "320x180": PHONE, "1280x720": { width: 940, height: 1200 } };
-  for (const [size, viewport] of Object.entries(sizes)) {
-    const results = { client: [] as number[], native: [] as number[] };
-    for (const kind of ["client", "native", "client", "native", "client", "native"] as const) {
-      const missingApis = kind === "native" ? ["VideoDecoder"] : [];
-      const { page } = await fixture.enterClass("student", "student", { viewport, missingApis, isUnobserved: true });
-      const readSize = () =>
-        page
-          .locator("#teacher video")
-          .evaluate(({ videoWidth, videoHeight }: HTMLVideoElement) => `${videoWidth}x${videoHeight}`);
-      await waitUntil(`the picture is ${size}`, async () => (await readSize()) === size);
-      await sleep(2000);
-      results[kind].push(await measureCpuPercent(browser));
-      await page.context().close();
-    }
-    console.log(`student, ${size}, percent of a core: ${JSON.stringify(results)}`);
+async function measureStudentCpu(scope: Scope, size: string, viewport: typeof PHONE): Promise<void> {
+  const fixture = await Fixture.start(scope, []);
+  const results = { client: [] as number[], native: [] as number[] };
+  for (const kind of ["client", "native", "client", "native", "client", "native"] as const) {
+    const missingApis = kind === "native" ? ["VideoDecoder"] : [];
+    const { page } = await fixture.enterClass("student", "student", { viewport, missingApis, isUnobserved: true });
+    const readSize = () =>
+      page
+        .locator("#teacher video")
+        .evaluate(({ videoWidth, videoHeight }: HTMLVideoElement) => `${videoWidth}x${videoHeight}`);
+    await waitUntil(`the picture is ${size}`, async () => (await readSize()) === size);
+    await sleep(2000);
+    results[kind].push(await measureCpuPercent(fixture.browser));
+    await page.context().close();
   }
-  await fixture.enterClass("teacher", "teacher", { voice: "teacher", camera: CAMERA, isUnobserved: true });
+  console.log(`student, ${size}, percent of a core: ${JSON.stringify(results)}`);
+}
+
+async function measureTeacherCpu(scope: Scope): Promise<void> {
+  const fixture = await Fixture.start(scope);
+  const teacher = await fixture.openLobby("teacher", "teacher", {
+    voice: "teacher",
+    camera: CAMERA,
+    isUnobserved: true,
+  });
+  await sleep(3000);
+  const lobbyPercent = await measureCpuPercent(fixture.browser);
+  await teacher.joinClass();
   await sleep(3000);
   console.log(
-    `teacher, three layers, with the generation of its media: ${await measureCpuPercent(browser)}% of a core`,
+    `teacher, percent of a core: ${lobbyPercent} in the device check, ${await measureCpuPercent(fixture.browser)} teaching`,
   );
 }
 
@@ -184,7 +188,9 @@ const parts: Record<string, () => Promise<void>> = {
   loss20: () => measureLesson("20% loss, round trip 80 ms", { lossRate: 0.2, roundTripTimeMs: 80, seed }),
   loss40: () => measureLesson("40% loss, round trip 80 ms", { lossRate: 0.4, roundTripTimeMs: 80, seed }),
   throttled: () => measureLesson("main thread throttled 4x, round trip 40 ms", { lossRate: 0, roundTripTimeMs: 40 }, 4),
-  cpu: () => runInScope(measureCpu),
+  cpu180: () => runInScope((scope) => measureStudentCpu(scope, "320x180", PHONE)),
+  cpu720: () => runInScope((scope) => measureStudentCpu(scope, "1280x720", { width: 940, height: 1200 })),
+  cpuTeacher: () => runInScope(measureTeacherCpu),
   join: () => runInScope(measureJoin),
   crowd: () => runInScope(measureCrowd),
 };

@@ -40,3 +40,19 @@ test("a full queue drops and counts its oldest datagrams", () => {
     Array.from({ length: MAX_QUEUE_LENGTH }, (_, i) => [i, 4 + i]),
   );
 });
+
+test("lanes share one bucket, whose frames stop when it is full and start when it is half empty", () => {
+  const supplies: boolean[] = [];
+  const writes: number[] = [];
+  const sender = new DatagramSender((isSupplying) => supplies.push(isSupplying));
+  const lanes = [0, 1].map((lane) => sender.addLane(() => writes.push(lane)));
+  for (let index = 0; index < MAX_SPARE_FRAME_COUNT; index++) {
+    assert.deepEqual(supplies, []);
+    for (const addFrame of lanes) addFrame({ data: new ArrayBuffer(0) });
+  }
+  for (let index = 0; index < MAX_SPARE_FRAME_COUNT; index++) sender.send(new ArrayBuffer(1));
+  assert.deepEqual(supplies, [false]);
+  sender.send(new ArrayBuffer(1));
+  assert.deepEqual(supplies, [false, true]);
+  assert.deepEqual(writes.slice(0, 4), [0, 1, 0, 1]);
+});

@@ -19,7 +19,7 @@ interface Schedule {
 
 /** Plays a tone of amplitude 0.5, and returns the output and the queue length at each frame's arrival. */
 function playTone({ pitchHz, rate, frameCount, isLost, getJitterMs }: Schedule) {
-  const voice = new Voice();
+  const voice = new Voice(QUANTUM_SIZE);
   const output = new Float32Array(QUANTUM_SIZE * Math.ceil(((frameCount + 20) * FRAME_SIZE) / rate / QUANTUM_SIZE));
   const queueLengths: number[] = [];
   let index = 0;
@@ -85,10 +85,17 @@ test("lost frames are concealed without a click or a change of the delay", () =>
 });
 
 test("the margin grows to cover jitter", () => {
-  const getJitterMs = (index: number) => (index % 50 === 10 ? 60 : 0);
+  const getJitterMs = (index: number) => (index % 50 === 10 ? 40 : 0);
   const { queueLengths } = playTone({ pitchHz: 131, rate: 1, frameCount: 1000, getJitterMs });
   assert.equal(queueLengths[10], 0);
   assert.ok(Math.min(...queueLengths.slice(100)) > 0, "the queue ran empty again");
+});
+
+test("the delay of a long pause of the worker is gone within two seconds", () => {
+  const getJitterMs = (index: number) => (index === 200 ? 240 : 0);
+  const { queueLengths } = playTone({ pitchHz: 131, rate: 1, frameCount: 320, getJitterMs });
+  assert.ok(Math.max(...queueLengths.slice(200, 220)) > 200 * SAMPLES_PER_MS);
+  assert.ok(Math.max(...queueLengths.slice(300)) < 80 * SAMPLES_PER_MS, `${queueLengths[300]} samples are queued`);
 });
 
 test("a voice that stops fades to exact silence", () => {

@@ -30,6 +30,7 @@ export class AudioGraph {
     await this.context.audioWorklet.addModule(getAssetUrl("worklet.js"));
     const player = new AudioWorkletNode(this.context, "classroom-player", {
       numberOfInputs: 0,
+      processorOptions: { burstLength: this.context.baseLatency * SAMPLE_RATE },
       outputChannelCount: [1],
     });
     player.connect(this.context.destination);

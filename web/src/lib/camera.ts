@@ -26,10 +26,13 @@ export function startCamera(
   if (typeof MediaStreamTrackProcessor === "undefined") {
     callbackId = preview.requestVideoFrameCallback(function postFrame(nowMs) {
       callbackId = preview.requestVideoFrameCallback(postFrame);
-      // The callback can run for the first frame before the element exposes it.
-      if (preview.readyState < preview.HAVE_CURRENT_DATA) return;
-      const frame = new VideoFrame(preview, { timestamp: Math.round(nowMs * 1000) });
-      postCommand({ type: "encodeCameraFrame", frame }, [frame]);
+      try {
+        const frame = new VideoFrame(preview, { timestamp: Math.round(nowMs * 1000) });
+        postCommand({ type: "encodeCameraFrame", frame }, [frame]);
+      } catch (error) {
+        // Chromium can run the callback before the element exposes its first frame.
+        if (!(error instanceof DOMException && error.name === "InvalidStateError")) throw error;
+      }
     });
   } else {
     const frames = new MediaStreamTrackProcessor({ track }).readable;

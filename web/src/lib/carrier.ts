@@ -21,25 +21,29 @@ export interface CarrierListener {
   handleClose(connectionId: number, reason: string): void;
 }
 
+interface Entry {
+  connection: RTCPeerConnection;
+  destination: MediaStreamAudioDestinationNode;
+  isSupplying: boolean;
+}
+
 /** Owns the peer connections of one session, and the certificate and audio clock that they share. */
 export class Carrier {
-  readonly #connections = new Map<number, RTCPeerConnection>();
+  readonly #connections = new Map<number, Entry>();
   readonly #worker: Worker;
   readonly #certificate: RTCCertificate;
   readonly #listener: CarrierListener;
-  /** A silent track. Its encoded frames are the containers of upstream datagrams. */
-  readonly #track: MediaStreamTrack;
+  readonly #audioContext: AudioContext;
+  /** The silence that each connection's track encodes. The encoded frames are the containers of upstream datagrams. */
+  readonly #silence: ConstantSourceNode;
 
   constructor(worker: Worker, certificate: RTCCertificate, audioContext: AudioContext, listener: CarrierListener) {
     this.#worker = worker;
     this.#certificate = certificate;
     this.#listener = listener;
-    const destination = new MediaStreamAudioDestinationNode(audioContext, { channelCount: 1 });
-    // A destination with no running source produces no frames.
-    const source = new ConstantSourceNode(audioContext, { offset: 0 });
-    source.connect(destination);
-    source.start();
-    this.#track = destination.stream.getAudioTracks()[0] as MediaStreamTrack;
+    this.#audioContext = audioContext;
+    this.#silence = new ConstantSourceNode(audioContext, { offset: 0 });
+    this.#silence.start();
   }
 
   /**
@@ -52,15 +56,26 @@ export class Carrier {
     );
   }
 
+  /** Starts or stops a connection's frames. In Chromium a track without a source costs no encoding. */
+  setFrameSupply(connectionId: number, isSupplying: boolean): void {
+    const entry = this.#connections.get(connectionId);
+    if (entry === undefined || entry.isSupplying === isSupplying) return;
+    entry.isSupplying = isSupplying;
+    if (isSupplying) this.#silence.connect(entry.destination);
+    else this.#silence.disconnect(entry.destination);
+  }
+
   /** Releases a connection without notifying the listener. */
   close(connectionId: number): void {
-    this.#connections.get(connectionId)?.close();
+    this.setFrameSupply(connectionId, false);
+    const entry = this.#connections.get(connectionId);
+    entry?.connection.close();
+    entry?.destination.stream.getAudioTracks()[0]?.stop();
     this.#connections.delete(connectionId);
   }
 
   closeAll(): void {
     for (const connectionId of this.#connections.keys()) this.close(connectionId);
-    this.#track.stop();
   }
 
   async #connect(connectionId: number, endpoint: Endpoint, credentials: Credentials, laneCount: number): Promise<void> {
@@ -69,7 +84,10 @@ export class Carrier {
       bundlePolicy: "max-bundle",
       ...("RTCRtpScriptTransform" in globalThis ? {} : { encodedInsertableStreams: true }),
     });
-    this.#connections.set(connectionId, connection);
+    const destination = new MediaStreamAudioDestinationNode(this.#audioContext, { channelCount: 1 });
+    const track = destination.stream.getAudioTracks()[0] as MediaStreamTrack;
+    this.#connections.set(connectionId, { connection, destination, isSupplying: false });
+    this.setFrameSupply(connectionId, true);
     connection.onconnectionstatechange = () => {
       // "disconnected" is ignored: a working connection flickers to it under heavy loss.
       if (connection.connectionState === "connected") {
@@ -80,13 +98,13 @@ export class Carrier {
     };
 
     // Chromium delivers nothing unless the transforms are set in the same task as addTransceiver.
-    const { sender, receiver } = connection.addTransceiver(this.#track, { direction: "sendrecv" });
+    const { sender, receiver } = connection.addTransceiver(track, { direction: "sendrecv" });
     this.#attachTransform(sender, { connectionId, direction: "send" });
     this.#attachTransform(receiver, { connectionId, direction: "receive" });
     // A bundled video section raises Chromium's UDP receive buffer, which a keyframe would overflow.
     connection.addTransceiver("video", { direction: "inactive" });
     for (let index = 1; index < laneCount; index++) {
-      const lane = connection.addTransceiver(this.#track, { direction: "sendonly" });
+      const lane = connection.addTransceiver(track, { direction: "sendonly" });
       this.#attachTransform(lane.sender, { connectionId, direction: "send" });
     }
 

@@ -206,6 +206,9 @@ export class Session {
         if (report.ticket !== "") this.#admission.credentials = { ticket: report.ticket, password: report.password };
         for (const relay of report.relays) this.#admission.endpoints.set(relay.node, relay);
         return;
+      case "setFrameSupply":
+        this.#carrier.setFrameSupply(report.connectionId, report.isSupplying);
+        return;
       case "closeConnection":
         this.#carrier.close(report.connectionId);
         return;

@@ -40,7 +40,7 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
     });
     await checkResponse(response);
     const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url).href;
-    await connection.setRemoteDescription({ type: "answer", sdp: await response.text() });
+    const sdp = await response.text();
 
     const events = new EventSource(`${resourceUrl}/events`);
     const close = () => {
@@ -68,6 +68,11 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
       if (connection.iceConnectionState === "connected") handleEvent({ type: "connected" });
       else if (connection.iceConnectionState === "failed") disconnect();
     };
+    // ICE can connect before this resolves, so the handlers are set first.
+    await connection.setRemoteDescription({ type: "answer", sdp }).catch((error) => {
+      close();
+      throw error;
+    });
     return { teacherStream, speakerStreams, close };
   } catch (error) {
     connection.close();

@@ -86,6 +86,7 @@ export type Report =
   | SessionEvent
   | Renewal
   | { type: "dial"; connectionId: number; node: number }
+  | { type: "setFrameSupply"; connectionId: number; isSupplying: boolean }
   | { type: "closeConnection"; connectionId: number }
   | { type: "submitted"; callId: number; sequence: number }
   | { type: "submitError"; callId: number; message: string };

@@ -6,8 +6,12 @@ import { DatagramSender } from "./sender";
 export class Channel {
   /** Whether the participant has been told that the connection is open. */
   isOpen = false;
-  readonly sender = new DatagramSender();
+  readonly sender: DatagramSender;
   readonly #readers: ReadableStreamDefaultReader<RTCEncodedAudioFrame>[] = [];
+
+  constructor(setFrameSupply?: (isSupplying: boolean) => void) {
+    this.sender = new DatagramSender(setFrameSupply);
+  }
 
   /** Adds a lane to the sender. */
   attachSender(transformer: ReadableWritablePair): void {

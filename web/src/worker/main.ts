@@ -30,7 +30,9 @@ function closeChannel(connectionId: number): void {
 
 const host: Host = {
   dial(connectionId, node) {
-    channels.set(connectionId, new Channel());
+    const setFrameSupply = (isSupplying: boolean) =>
+      self.postMessage([{ type: "setFrameSupply", connectionId, isSupplying }] satisfies Report[]);
+    channels.set(connectionId, new Channel(setFrameSupply));
     reports.push({ type: "dial", connectionId, node });
   },
   send(connectionId, datagram) {

@@ -26,6 +26,13 @@ export class DatagramSender {
   readonly #spareFrames: ((datagram: ArrayBuffer) => void)[] = [];
   readonly #queue: ArrayBuffer[] = [];
   #laneCount = 0;
+  #needsFrames = true;
+  readonly #setFrameSupply: (isSupplying: boolean) => void;
+
+  /** `setFrameSupply` is told to stop the frames when the bucket is full, and to start them when it is half empty. */
+  constructor(setFrameSupply: (isSupplying: boolean) => void = () => {}) {
+    this.#setFrameSupply = setFrameSupply;
+  }
 
   /** Adds a lane, and returns the function that accepts its encoded frames. */
   addLane<Frame extends CarrierFrame>(writeFrame: (frame: Frame) => void): (frame: Frame) => void {
@@ -54,6 +61,13 @@ export class DatagramSender {
   #flush(): void {
     while (this.#queue.length > 0 && this.#spareFrames.length > 0) {
       this.#spareFrames.shift()?.(this.#queue.shift() as ArrayBuffer);
+    }
+    const capacity = MAX_SPARE_FRAME_COUNT * this.#laneCount;
+    if (
+      this.#needsFrames ? capacity > 0 && this.#spareFrames.length >= capacity : this.#spareFrames.length < capacity / 2
+    ) {
+      this.#needsFrames = !this.#needsFrames;
+      this.#setFrameSupply(this.#needsFrames);
     }
   }
 }

@@ -18,14 +18,15 @@ const REPORT_INTERVAL = 250 * SAMPLES_PER_MS;
 
 /** Mixes the slots' voices. */
 class Player extends AudioWorkletProcessor {
-  readonly #voices = Array.from({ length: SLOT_COUNT }, () => new Voice());
+  readonly #voices: Voice[];
   readonly #levels = new Array<number>(SLOT_COUNT).fill(0);
   #workerPort: MessagePort | undefined;
   #queueDelayMs = 0;
   #reportedFrame = currentFrame;
 
-  constructor() {
+  constructor({ processorOptions }: { processorOptions: { burstLength: number } }) {
     super();
+    this.#voices = Array.from({ length: SLOT_COUNT }, () => new Voice(processorOptions.burstLength));
     this.port.onmessage = ({ data: port }: MessageEvent<MessagePort>) => {
       this.#workerPort = port;
       port.onmessage = ({ data }: MessageEvent<DecodedAudio>) => this.#addFrame(data);

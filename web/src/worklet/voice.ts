@@ -20,13 +20,15 @@ export const FADE_LENGTH = 50 * SAMPLES_PER_MS;
 const TARGET_MARGIN = 10 * SAMPLES_PER_MS;
 /** The margin of the first frame, before anything is known about the jitter. */
 const INITIAL_MARGIN = 30 * SAMPLES_PER_MS;
+/** The most that the queue grows to cover jitter. After a longer pause of the output, the delay matters more. */
+const MAX_MEAN_MARGIN = 50 * SAMPLES_PER_MS;
 /** A longer queue means that the output was suspended, and is discarded. */
 const MAX_QUEUE_LENGTH = 400 * SAMPLES_PER_MS;
 /** An underrun this long ends a talk spurt: the next frame starts with INITIAL_MARGIN. */
 const IDLE_LENGTH = 250 * SAMPLES_PER_MS;
 /** The margin is the minimum over the last one or two windows of this many frames. */
 const WINDOW_FRAME_COUNT = 150;
-/** The largest correction of the margin in one frame: quick to grow, and 2% to shrink. */
+/** The largest correction of the margin in one frame: quick to grow, and 2% to shrink unless the surplus is large. */
 const MAX_GROWTH = 2 * SAMPLES_PER_MS;
 const MAX_SHRINKAGE = 0.4 * SAMPLES_PER_MS;
 /** Holds the longest queue, concealment before a frame, a frame of 120 ms and the history that a splice reads. */
@@ -47,6 +49,13 @@ export class Voice {
   #currentMinMargin = Infinity;
   #previousMinMargin = Infinity;
   #windowFrameCount = 0;
+  #meanMargin = 0;
+  readonly #maxMeanMargin: number;
+
+  /** `burstLength` is the number of samples that the output device takes at once. */
+  constructor(burstLength: number) {
+    this.#maxMeanMargin = MAX_MEAN_MARGIN + burstLength / 2;
+  }
 
   get queueLength(): number {
     return this.#writeIndex - this.#readIndex;
@@ -63,6 +72,7 @@ export class Voice {
     const correction = removedLength - getRemovedLength(rate);
     this.#currentMinMargin -= correction;
     this.#previousMinMargin -= correction;
+    this.#meanMargin -= correction;
     this.#excessLength += removedLength;
 
     const start = this.#writeIndex;
@@ -92,7 +102,7 @@ export class Voice {
     this.#buffer.fill(0);
     this.#writeIndex = this.#readIndex + INITIAL_MARGIN;
     this.#concealedLength = IDLE_LENGTH;
-    this.#excessLength = this.#windowFrameCount = 0;
+    this.#excessLength = this.#windowFrameCount = this.#meanMargin = 0;
     this.#currentMinMargin = Infinity;
     // The initial margin is kept until a whole window has shown that it is not needed.
     this.#previousMinMargin = TARGET_MARGIN;
@@ -105,9 +115,12 @@ export class Voice {
       this.#currentMinMargin = Infinity;
       this.#windowFrameCount = 0;
     }
-    this.#currentMinMargin = Math.min(this.#currentMinMargin, this.queueLength - this.#excessLength);
-    const surplus = Math.min(this.#currentMinMargin, this.#previousMinMargin) - TARGET_MARGIN;
-    return Math.min(Math.max(surplus, -MAX_GROWTH), MAX_SHRINKAGE);
+    const margin = this.queueLength - this.#excessLength;
+    this.#currentMinMargin = Math.min(this.#currentMinMargin, margin);
+    this.#meanMargin += (margin - this.#meanMargin) / 8;
+    const minMargin = Math.min(this.#currentMinMargin, this.#previousMinMargin);
+    const surplus = Math.max(minMargin - TARGET_MARGIN, this.#meanMargin - this.#maxMeanMargin);
+    return Math.min(Math.max(surplus, -MAX_GROWTH), Math.max(MAX_SHRINKAGE, surplus / 16));
   }
 
   #getSample(index: number): number {

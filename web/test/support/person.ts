@@ -40,10 +40,10 @@ export class Fixture {
     this.className = cluster.class;
   }
 
-  static async start(scope: Scope): Promise<Fixture> {
+  static async start(scope: Scope, clusterFlags?: string[]): Promise<Fixture> {
     const browser = await launchBrowser();
     scope.after(() => browser.close());
-    return new Fixture(scope, await startCluster(scope), browser);
+    return new Fixture(scope, await startCluster(scope, clusterFlags), browser);
   }
 
   /** Opens the lobby of `user`. */
