@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -33,6 +31,10 @@ type videoMarks struct {
 	// teacher is the connection that findTeacher last returned.
 	teacher      *person
 	teacherSince timeline.Instant
+	// mainTeacher is the last teacher that has not subscribed elsewhere since.
+	mainTeacher *person
+	// teacherPossibleAt is the last time at which any core may have had the teacher.
+	teacherPossibleAt timeline.Instant
 }
 
 type deferredReport struct {
@@ -81,13 +83,24 @@ func (h *hostedClass) updateMarks(now timeline.Instant) {
 		m.deferred = nil
 	}
 	if teacher := h.findTeacher(); teacher != m.teacher {
-		if m.teacher, m.teacherSince = teacher, now; teacher != nil {
-			// The teacher will confirm events that it lacked while it sent frames to another core.
-			m.ingestedThrough = max(m.ingestedThrough, classNow)
-			if first := max(teacher.Subscription.From.NextEvent, h.confirmedEvent+1, next-min(next, wire.MaxStampCount)); first < next {
-				h.core.floor.ReportStamps(now, h.route.ID, first, slices.Repeat([]timeline.ClassTime{classNow}, int(next-first)))
+		m.teacher, m.teacherSince = teacher, now
+	}
+	// A teacher who was only silent has sent nothing to another core.
+	if m.mainTeacher != nil && (!m.mainTeacher.Feed.IsActive() || m.mainTeacher.Subscription.IsBackup) {
+		m.mainTeacher = nil
+	}
+	if m.teacher != nil && m.teacher != m.mainTeacher {
+		m.mainTeacher, m.ingestedThrough = m.teacher, max(m.ingestedThrough, classNow)
+		// The teacher will confirm events that it lacked while it sent frames to another core. A grant keeps
+		// its stamp, which a speaker may have started at: only a core with the teacher can have made it.
+		for event := max(m.teacher.Subscription.From.NextEvent, h.confirmedEvent+1, next-min(next, wire.MaxStampCount)); event < next; event++ {
+			if h.findGrant(event) == nil {
+				h.core.floor.ReportStamps(now, h.route.ID, event, []timeline.ClassTime{classNow})
 			}
 		}
+	}
+	if m.teacher != nil || !h.hasEveryPeer(now) || h.findTeacherPeer(now) != nil {
+		m.teacherPossibleAt = now
 	}
 	for _, p := range h.people {
 		for ; p.heldVideo.Len() > 0; p.heldVideo.Pop() {

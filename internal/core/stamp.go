@@ -89,7 +89,7 @@ func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEven
 			return 0
 		}
 	case teacher == nil && len(h.peers) > 0:
-		timeout = time.Duration(h.rank+1) * peerStampTimeout
+		timeout = time.Duration(h.rank+1)*peerStampTimeout + max(h.marks.teacherPossibleAt.Sub(committed.receivedAt), 0)
 	case other != nil && now.Sub(h.marks.teacherSince) < foreignStampTimeout:
 		timeout = 2 * peerStampTimeout
 	}

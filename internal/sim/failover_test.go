@@ -42,13 +42,15 @@ func TestVideoTakesADetourAroundAPartition(t *testing.T) {
 
 func TestRandomNodeFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
-			t.Parallel()
-			loaded := loadPlan(t, "testdata/random-node-faults.yaml").Scenario
-			loaded.Seed = seed + 1
-			plan := scenario.Expand(loaded)
-			expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
-		})
+	for name, seeds := range map[string][]uint64{"random-node-faults": {1, 2, 16, 91}, "paused-teacher": {6, 38, 39}} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				loaded := loadPlan(t, "testdata/"+name+".yaml").Scenario
+				loaded.Seed = seed
+				plan := scenario.Expand(loaded)
+				expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+			})
+		}
 	}
 }
