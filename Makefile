@@ -11,7 +11,7 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 SYSTEM_PACKAGES := ./cmd/... ./internal/load/... ./internal/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
 
-.PHONY: build install dist run test test-unit test-system test-browser bench bench-clean lint clean
+.PHONY: build install dist run test test-unit test-system test-browser bench bench-clean bench-peers lint clean
 .NOTPARALLEL:
 
 build: web-build
@@ -48,6 +48,12 @@ bench: build
 # The same on clean links without a fault. Pass flags as in `make bench-clean ARGS=--no-gro`.
 bench-clean: build
 	bin/classroom-bench capacity scenarios/bench-clean.yaml $(ARGS)
+
+# Needs mediamtx and janus on the PATH. The network namespace has no route out, and an interface for Janus.
+bench-peers: build
+	unshare --net --map-root-user sh -ec 'ip link set lo up; ip link add peers type veth peer name peers-end; \
+		ip address add 192.0.2.1/24 dev peers; ip link set peers-end up; ip link set peers up; \
+		exec bin/classroom-bench peers scenarios/peers.yaml $(ARGS)'
 
 lint: $(GOLANGCI_LINT) web-lint
 	go vet ./...

@@ -22,6 +22,7 @@ type commandLine struct {
 	Run      runCommand      `cmd:"" help:"Run a scenario on real processes."`
 	Sim      simCommand      `cmd:"" help:"Run a scenario in virtual time."`
 	Capacity capacityCommand `cmd:"" help:"Find the largest audience per server core at which a scenario passes."`
+	Peers    peersCommand    `cmd:"" help:"Compare viewers per core with MediaMTX and Janus."`
 	Soak     soakCommand     `cmd:"" help:"Run classes with churn for a long time, and check that no node leaks."`
 	Generate generateCommand `cmd:"" help:"Run one share of a scenario's clients. The run command starts it." hidden:""`
 }

@@ -65,3 +65,17 @@ func setProcessAffinity(cpus []int) error {
 	}
 	return nil
 }
+
+// ReserveServerCPUs returns the CPUs that Run gives to servers when cluster.cpus is serverCount, and
+// confines this process to the others.
+func ReserveServerCPUs(serverCount int) ([]int, error) {
+	allowed, err := getAllowedCPUs()
+	if err != nil {
+		return nil, err
+	}
+	servers, generators, err := splitCPUs(allowed, serverCount)
+	if err != nil {
+		return nil, err
+	}
+	return servers, setProcessAffinity(generators)
+}

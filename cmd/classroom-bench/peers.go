@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"zuhra.academy/classroom/internal/load/peers"
+)
+
+type peersCommand struct {
+	Scenario  string        `arg:"" help:"Scenario file with one class." type:"existingfile"`
+	Servers   []string      `default:"mediamtx,janus,whep,stream" enum:"mediamtx,janus,whep,stream" help:"Servers to measure."`
+	Binary    string        `help:"The classroom executable. By default it is beside this one." placeholder:"FILE"`
+	TimeLimit time.Duration `default:"3m" help:"Start no trial of the stream that would end later than this."`
+}
+
+func (c *peersCommand) Run(ctx context.Context) error {
+	options, err := (&processFlags{Binary: c.Binary}).getOptions(&scenarioFlags{Scenario: c.Scenario}, true)
+	if err != nil {
+		return err
+	}
+	if options.Scenario.Cluster.CPUCount == 0 {
+		return fmt.Errorf("%s: cluster.cpus must be set, because the result is divided by it", c.Scenario)
+	}
+	results, err := peers.Compare(ctx, peers.Options{Options: options, Servers: c.Servers, TimeLimit: c.TimeLimit})
+	if err != nil {
+		return err
+	}
+	return peers.PrintResults(os.Stdout, results)
+}
