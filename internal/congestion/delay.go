@@ -31,12 +31,6 @@ func (f *minimumFilter) addSample(now timeline.Instant, sample time.Duration) {
 	}
 }
 
-// raise adds increase to the minimum, and restarts the windows.
-func (f *minimumFilter) raise(now timeline.Instant, increase time.Duration) {
-	minimum := f.getMinimum() + increase
-	*f = minimumFilter{minimum, minimum, now.Add(minimumWindow)}
-}
-
 func (f *minimumFilter) getMinimum() time.Duration { return min(f.current, f.previous) }
 
 // DelayMeter measures the round trip and the offset of the peer's clock. One-way delays are

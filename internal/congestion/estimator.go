@@ -27,7 +27,7 @@ const PacketOverhead = 20 + 8 + 12 + 16
 
 const (
 	initialCapacity = 500 * Kbps
-	minCapacity     = 80 * Kbps
+	minCapacity     = 56 * Kbps
 	maxCapacity     = 50_000 * Kbps
 	// maxQueueDelay bounds the modelled queue, as a real queue is bounded, so that data which is sent
 	// regardless of it cannot block the rest for long.
@@ -46,12 +46,12 @@ const (
 
 	cautiousShare = 0.88
 
+	// maxRandomLossRate keeps the loss at a full queue from being counted as capacity.
+	maxRandomLossRate = 0.45
 	// maxBusyPeriod restarts the capacity sample, so that it reflects the recent path.
 	maxBusyPeriod = 600 * time.Millisecond
-	// A capacity sample's duration is lengthened by timingGuard for timestamp resolution, and by
-	// baseUncertainty divided by the number of unqueued packets for the error of the base delay.
+	// timingGuard lengthens a capacity sample by the resolution of timestamps and scheduling.
 	timingGuard     = 2 * time.Millisecond
-	baseUncertainty = 30 * time.Millisecond
 	initialJitter   = 10 * time.Millisecond
 	maxJitterSample = 40 * time.Millisecond
 
@@ -62,13 +62,24 @@ const (
 	// One window lowers the capacity to no less than maxReduction of it, because a burst of loss or a
 	// pause of the media can make the delivered rate arbitrarily low.
 	minReduction, maxReduction = 0.95, 0.7
-	// One window raises it by at most maxGrowth, and not within growthHoldTime of a reduction.
-	maxGrowth      = 0.02
-	growthHoldTime = 500 * time.Millisecond
-	// An excess that survives externalStrikeCount pauses, each within externalStrikePeriod of the last,
-	// is a longer route or another flow's queue. It becomes part of the base delay.
-	externalStrikeCount  = 3
-	externalStrikePeriod = time.Second
+	// From recoveryDelay after a reduction, each window closes one part in recoveryDivisor of the gap to the peak.
+	recoveryDelay   = 400 * time.Millisecond
+	recoveryDivisor = 4
+	// After an overflow the capacity is overflowReduction of the delivered rate, the sender holds back for
+	// overflowHold, and the loss of the last one to two lossCheckpointInterval is forgotten.
+	overflowReduction      = 0.9
+	overflowHold           = 150 * time.Millisecond
+	lossCheckpointInterval = 1500 * time.Millisecond
+	// A queue above ownQueueDelay that outlasts competitionStrikeCount overloads and competitionOnset is another flow's, or
+	// a longer route. The sender then takes competingShare of the bottleneck, until it has seen no overload
+	// for competitionTimeout.
+	competitionStrikeCount = 2
+	ownQueueDelay          = 70 * time.Millisecond
+	competitionOnset       = 900 * time.Millisecond
+	competingShare         = 0.5
+	competitionTimeout     = 4 * time.Second
+	// dispersionTolerance keeps the noise of a few pairs from lowering the capacity.
+	dispersionTolerance = 0.75
 )
 
 // SendRecord is what the estimator needs to know about a packet when its outcome is reported.
@@ -88,6 +99,15 @@ type SendRecord struct {
 // GetQueueDelay returns how long the packet was predicted to take through the bottleneck.
 func (r *SendRecord) GetQueueDelay() time.Duration {
 	return time.Duration(r.queueMicroseconds) * time.Microsecond
+}
+
+// capacitySample follows the delivered packets of one busy period.
+type capacitySample struct {
+	start         timeline.Instant
+	deliveredSize uint32
+	// The first packet with a known arrival, and the sizes up to and including it.
+	firstArrival                      timeline.Instant
+	firstBusySize, firstDeliveredSize uint32
 }
 
 // window collects the packets that arrive in one windowDuration.
@@ -110,6 +130,8 @@ type Estimator struct {
 	AvoidsQueue bool
 
 	capacity Rate
+	// peak is the highest capacity that arrivals have proved and nothing has refuted.
+	peak Rate
 	// base is the one-way delay of an empty queue, and jitter the mean delay above it without a queue.
 	base   minimumFilter
 	jitter time.Duration
@@ -117,9 +139,8 @@ type Estimator struct {
 	baseSize        uint32
 	peerOffset      time.Duration
 	peerOffsetUntil timeline.Instant
-	// emptyAt is when a packet last found the queue empty.
-	emptyAt       timeline.Instant
-	unqueuedCount int
+	// emptyAt is when a packet last found no more of a queue than the sender allows itself.
+	emptyAt timeline.Instant
 
 	// The modelled queue empties at drainAt.
 	drainAt, busyStart       timeline.Instant
@@ -128,8 +149,7 @@ type Estimator struct {
 	// idleAt is when it was last empty or drained by a hold.
 	idleAt, holdUntil timeline.Instant
 
-	sampleStart         timeline.Instant
-	sampleDeliveredSize uint32
+	sample capacitySample
 
 	window       window
 	isOverloaded bool
@@ -138,10 +158,15 @@ type Estimator struct {
 	correctionMicroseconds uint32
 	reducedAt              timeline.Instant
 	strikeCount            int
-	// capacityBeforeStrikes is restored if the excess turns out not to be the sender's.
-	capacityBeforeStrikes Rate
+	competingUntil         timeline.Instant
 
-	policer policerDetector
+	dispersion dispersionMeter
+	overflow   overflowDetector
+	overflowAt timeline.Instant
+	ceiling    ceiling
+	// earlierLosses holds Loss as it was one to two, and zero to one, lossCheckpointInterval ago.
+	earlierLosses    [2]LossMeter
+	lossCheckpointAt timeline.Instant
 }
 
 // NewEstimator returns the estimator of a path about which nothing is known.
@@ -156,6 +181,7 @@ func (e *Estimator) SetProvisioned() { e.capacity = maxCapacity }
 // AssumeCapacity starts from the capacity that another connection over the same link has measured.
 func (e *Estimator) AssumeCapacity(capacity Rate) {
 	e.capacity = min(max(capacity*minReduction, minCapacity), maxCapacity)
+	e.peak = e.capacity
 }
 
 // AssumePeerOffset gives the peer's clock minus the local clock, as known from the class clock. A
@@ -172,6 +198,12 @@ func (e *Estimator) AddRoundTrip(now timeline.Instant, forward, backward, queueD
 		forward, queueDelay = bound, 0
 	}
 	e.DelayMeter.AddRoundTrip(now, forward, backward, queueDelay)
+}
+
+// CompareCapacity reports whether arrivals have proved a capacity of at least rate, and whether their
+// spacing has shown a lower one. A new connection knows neither.
+func (e *Estimator) CompareCapacity(rate Rate) (isAbove, isBelow bool) {
+	return e.peak >= rate, e.dispersion.limitRate(rate) < rate
 }
 
 // IsHolding reports whether only data that cannot wait should be sent, so that the real queue drains.
@@ -213,14 +245,15 @@ func (e *Estimator) RecordSend(now timeline.Instant, datagramSize int) SendRecor
 // RecordDelivery records that a packet arrived. arrivedAt is on the peer's clock, or 0 if unknown.
 func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant) {
 	e.deliveredSize += uint32(packet.size)
-	if start := packet.SentAt - timeline.Instant(packet.busyMicroseconds); start > e.sampleStart {
-		e.sampleStart, e.sampleDeliveredSize = start, 0
+	start := packet.SentAt - timeline.Instant(packet.busyMicroseconds)
+	if start > e.sample.start {
+		e.sample = capacitySample{start: start}
 	}
-	e.sampleDeliveredSize += uint32(packet.size)
+	e.sample.deliveredSize += uint32(packet.size)
 	if arrivedAt == 0 {
 		return
 	}
-	if drop := e.base.getMinimum() - arrivedAt.Sub(packet.SentAt); drop > minBaseDrop && e.unqueuedCount > 0 && packet.SentAt.Sub(e.holdUntil) < drainHold {
+	if drop := e.base.getMinimum() - arrivedAt.Sub(packet.SentAt); drop > minBaseDrop && e.window.start != 0 && packet.SentAt.Sub(e.holdUntil) < drainHold {
 		e.holdUntil = max(e.holdUntil, now.Add(2*drainHold))
 	}
 	e.base.addSample(now, arrivedAt.Sub(packet.SentAt))
@@ -228,29 +261,66 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 	if queueDelay == 0 {
 		e.baseSize = uint32(packet.size)
 	}
-	if queueDelay < excessThreshold+2*e.jitter {
-		e.emptyAt = now
+	if queueDelay < ownQueueDelay+2*e.jitter {
+		e.emptyAt, e.strikeCount = now, 0
+	} else if e.strikeCount >= competitionStrikeCount && now.Sub(e.emptyAt) > competitionOnset {
+		e.competingUntil, e.strikeCount, e.drainAt, e.ceiling.until = now.Add(competitionTimeout), 0, now, 0
+		e.limitCapacity(now)
+	}
+	e.overflow.recordDelay(queueDelay)
+	if e.dispersion.addPacket(packet, arrivedAt) {
+		e.limitCapacity(now)
 	}
 	correction := time.Duration(e.correctionMicroseconds-packet.correctionMicroseconds) * time.Microsecond
 	excess := queueDelay - packet.GetQueueDelay() - correction
 	e.addToWindow(now, packet, arrivedAt, excess)
-	if e.isOverloaded {
+	if e.isOverloaded || e.isCompeting(now) {
 		return
 	}
 	if packet.busySize == uint32(packet.size) && correction == 0 {
-		e.unqueuedCount++
 		e.jitter += (min(max(excess, 0), maxJitterSample) - e.jitter) / 32
 	}
-	if e.unqueuedCount > 0 && !e.policer.hasCeiling(now) {
-		guard := timingGuard + e.jitter/4 + baseUncertainty/time.Duration(e.unqueuedCount)
-		duration := time.Duration(packet.busyMicroseconds)*time.Microsecond + queueDelay + guard
-		e.capacity = min(max(e.capacity, getRate(e.getPassedSize(packet.busySize, e.sampleDeliveredSize)-float64(e.baseSize), duration)), maxCapacity)
+	if start == e.sample.start && !e.ceiling.isActive(now) {
+		e.raiseCapacity(now, packet, arrivedAt, queueDelay)
 	}
+}
+
+func (e *Estimator) isCompeting(now timeline.Instant) bool { return now < e.competingUntil }
+
+// limitCapacity applies the rate that dispersion shows. Beside a flow that keeps the queue full, delay
+// says nothing about this sender, so it takes a fixed share of that rate.
+func (e *Estimator) limitCapacity(now timeline.Instant) {
+	if e.isCompeting(now) && !e.ceiling.isActive(now) {
+		e.capacity = max(e.dispersion.limitRate(e.peak)*competingShare, minCapacity)
+	} else if limit := e.dispersion.limitRate(e.capacity); limit < e.capacity*dispersionTolerance {
+		e.reduceCapacity(now, limit)
+		e.peak = limit
+	}
+}
+
+// raiseCapacity takes the lower of two rates of packet's busy period. One counts from the first send,
+// and is too high if the base delay hides a queue. The other counts from the first arrival, and is too
+// high if jitter delayed that.
+func (e *Estimator) raiseCapacity(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant, queueDelay time.Duration) {
+	s := &e.sample
+	if s.firstArrival == 0 || packet.busySize <= s.firstBusySize {
+		s.firstArrival, s.firstBusySize, s.firstDeliveredSize = arrivedAt, packet.busySize, s.deliveredSize
+		return
+	}
+	guard := timingGuard + e.jitter/4
+	sinceSend := time.Duration(packet.busyMicroseconds)*time.Microsecond + queueDelay
+	rate := min(
+		getRate(e.getPassedSize(packet.busySize, s.deliveredSize)-float64(e.baseSize), sinceSend+guard),
+		getRate(e.getPassedSize(packet.busySize-s.firstBusySize, s.deliveredSize-s.firstDeliveredSize), max(arrivedAt.Sub(s.firstArrival), 0)+guard))
+	if rate > e.peak {
+		e.peak = max(e.peak, min(rate, e.ceiling.getLimit(now)))
+	}
+	e.capacity = max(e.capacity, min(rate, e.peak))
 }
 
 // getPassedSize estimates how much of sentSize passed the bottleneck, given what was delivered.
 func (e *Estimator) getPassedSize(sentSize, deliveredSize uint32) float64 {
-	return min(float64(sentSize), float64(deliveredSize)/(1-e.Loss.GetRate()))
+	return min(float64(sentSize), float64(deliveredSize)/(1-min(e.Loss.GetRate(), maxRandomLossRate)))
 }
 
 func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant, excess time.Duration) {
@@ -262,17 +332,21 @@ func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrive
 		if duration < windowDuration || w.sampleCount < 3 || int32(sentSize) <= 0 {
 			return
 		}
+		wasOverloaded := e.isOverloaded
 		if e.isOverloaded = w.minExcess > excessThreshold+2*e.jitter; e.isOverloaded {
 			// A burst of random loss inside the window says nothing about the bottleneck.
 			passedSize := e.getPassedSize(sentSize, e.deliveredSize-w.deliveredSize)
 			if e.Loss.IsLossy() {
 				passedSize = float64(sentSize)
 			}
+			if wasOverloaded && !e.isCompeting(now) {
+				// Not a spike. A capacity far above what was being sent would take many windows to come down.
+				e.capacity = max(min(e.capacity, getRate(float64(sentSize), duration)/maxReduction), minCapacity)
+			}
 			excess -= e.handleOverload(now, getRate(passedSize, duration))
-		} else if w.minExcess < -excessThreshold && !e.AvoidsQueue && !e.policer.hasCeiling(now) && now.Sub(e.reducedAt) > growthHoldTime {
-			// Under a backlog every batch is small, so its capacity sample proves little. A real queue
-			// that is shorter than the modelled one shows spare capacity all the same.
-			e.capacity = min(e.capacity*(1+Rate(min(-w.minExcess.Seconds(), maxGrowth))), maxCapacity)
+		} else if now.Sub(e.reducedAt) > recoveryDelay && !e.isCompeting(now) && !e.ceiling.isActive(now) {
+			// Jitter and other senders' bursts pass, and under a backlog no batch is large enough to show it.
+			e.capacity += max(e.dispersion.limitRate(e.peak)*minReduction-e.capacity, 0) / recoveryDivisor
 		}
 	}
 	*w = window{arrivedAt, packet.SentAt, packet.totalSize, e.deliveredSize, excess, 1}
@@ -281,17 +355,16 @@ func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrive
 // handleOverload lowers the capacity toward the delivered rate, and adds the window's excess to the
 // modelled queue so that the sender pauses until the real one has drained. It returns that excess.
 func (e *Estimator) handleOverload(now timeline.Instant, deliveredRate Rate) time.Duration {
+	if e.isCompeting(now) {
+		e.competingUntil = now.Add(competitionTimeout)
+		return 0
+	}
+	if e.strikeCount++; e.strikeCount > competitionStrikeCount {
+		e.peak *= minReduction
+	}
 	excess := e.window.minExcess - e.jitter/2
 	limit := e.capacity
 	if e.window.firstSentAt > e.reducedAt {
-		if now.Sub(e.reducedAt) > externalStrikePeriod {
-			e.strikeCount, e.capacityBeforeStrikes = 0, e.capacity
-		}
-		if e.strikeCount++; e.strikeCount >= externalStrikeCount && now.Sub(e.emptyAt) > externalStrikePeriod {
-			e.base.raise(now, excess)
-			e.capacity, e.strikeCount = max(e.capacity, e.capacityBeforeStrikes*maxReduction), 0
-			return excess
-		}
 		limit *= minReduction
 	}
 	e.reduceCapacity(now, min(max(deliveredRate, e.capacity*maxReduction), limit))
@@ -306,13 +379,23 @@ func (e *Estimator) reduceCapacity(now timeline.Instant, rate Rate) {
 
 // RecordOutcome records the final outcome of a packet. Calls are in send order.
 func (e *Estimator) RecordOutcome(now timeline.Instant, packet *SendRecord, isLost bool) {
-	if !e.isOverloaded && !e.policer.isSuspicious() {
-		e.Loss.AddSample(isLost)
+	if now >= e.lossCheckpointAt {
+		e.earlierLosses, e.lossCheckpointAt = [2]LossMeter{e.earlierLosses[1], e.Loss}, now.Add(lossCheckpointInterval)
 	}
-	if packet.SentAt <= e.reducedAt {
+	if packet.SentAt <= e.overflowAt {
 		return
 	}
-	if run, isDetected := e.policer.recordOutcome(now, packet, isLost, e.Loss.IsLossy()); isDetected {
-		e.reduceCapacity(now, getRate(e.getPassedSize(run.sentSize, run.deliveredSize), run.duration)*minReduction)
+	if !e.isOverloaded {
+		e.Loss.AddSample(now, isLost)
 	}
+	if !e.overflow.recordOutcome(packet, isLost) {
+		return
+	}
+	// The loss that led to the detection was not random.
+	e.Loss, e.earlierLosses[1], e.overflowAt = e.earlierLosses[0], e.earlierLosses[0], now
+	run := &e.overflow.run
+	e.reduceCapacity(now, getRate(e.getPassedSize(run.sentSize, run.deliveredSize), packet.SentAt.Sub(run.start))*overflowReduction)
+	e.peak = e.capacity
+	e.ceiling.start(now, e.capacity, run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter)
+	e.holdUntil = now.Add(overflowHold)
 }

@@ -58,7 +58,7 @@ func TestLossMeterFollowsTheLinkInBothDirections(t *testing.T) {
 	var meter LossMeter
 	for _, rate := range []float64{0.005, 0.4, 0.1, 0} {
 		for range 10_000 {
-			meter.AddSample(random.Float64() < rate)
+			meter.AddSample(0, random.Float64() < rate)
 		}
 		if math.Abs(meter.GetRate()-rate) > 0.05 || meter.IsLossy() != (rate >= 0.05) {
 			t.Errorf("loss %.3f: GetRate() = %.3f, IsLossy() = %t", rate, meter.GetRate(), meter.IsLossy())

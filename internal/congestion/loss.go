@@ -1,6 +1,11 @@
 package congestion
 
-import "math"
+import (
+	"math"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
 
 const (
 	// The slow average is steady enough to tell 1% from 5% loss in bursts. The fast one follows a
@@ -17,6 +22,10 @@ const (
 	lossyExitRate       = 0.015
 	// lossyHintRate is the least loss that is passed on from another connection.
 	lossyHintRate = 0.025
+	// The slow average is dropped when the fast one has stayed staleLossRatio times lower for
+	// staleLossTimeout, which is several times the mean gap between bursts at 5% loss.
+	staleLossRatio   = 3
+	staleLossTimeout = 6 * time.Second
 	// maxLossRate bounds the redundancy that loss can ask for.
 	maxLossRate = 0.6
 )
@@ -26,10 +35,12 @@ type LossMeter struct {
 	slow, fast  float32
 	sampleCount uint16
 	isLossy     bool
+	// confirmedAt is when the fast average was last near the slow one.
+	confirmedAt timeline.Instant
 }
 
 // AddSample records the outcome of one packet.
-func (m *LossMeter) AddSample(isLost bool) {
+func (m *LossMeter) AddSample(now timeline.Instant, isLost bool) {
 	sample := float32(0)
 	if isLost {
 		sample = 1
@@ -37,6 +48,11 @@ func (m *LossMeter) AddSample(isLost bool) {
 	m.sampleCount = min(m.sampleCount+1, slowLossWindow-priorSampleCount)
 	m.slow += (sample - m.slow) / float32(m.sampleCount+priorSampleCount)
 	m.fast += (sample - m.fast) * (1.0 / fastLossWindow)
+	if m.fast >= m.slow/staleLossRatio {
+		m.confirmedAt = now
+	} else if now.Sub(m.confirmedAt) > staleLossTimeout {
+		m.slow = m.fast
+	}
 	if m.isLossy {
 		m.isLossy = m.GetRate() > lossyExitRate
 	} else if isLost {

@@ -129,7 +129,7 @@ func (f *Feed) Update(now timeline.Instant) {
 		f.choice, f.sending, f.videoCursor = congestion.Choice{}, 0, f.buffer.video.End()
 	}
 	if f.sending == 0 && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {
-		f.session.ProbeCapacity(now, probeInterval)
+		f.session.ProbeCapacity(now)
 	}
 }
 

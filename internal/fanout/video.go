@@ -13,7 +13,6 @@ import (
 const (
 	// maxGroupedSize bounds a block of several frames, whose decoding cost grows with its square.
 	maxGroupedSize = 32 * wire.MaxShardSize
-	probeInterval  = time.Second
 	// stageCapacity is enough for the audio of a full stage under any loss.
 	stageCapacity = 1200 * congestion.Kbps
 	// Limits of upgradeTimer, and the share of the budget that an upgrade may use while it runs.
@@ -100,6 +99,9 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 	if f.mode == ModeNode {
 		return congestion.Choice{Tracks: f.allowed}
 	}
+	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.ProbeNewPath(now) {
+		return f.choice
+	}
 	choose := congestion.ChooseViewerVideo
 	if f.mode == ModePublisher {
 		choose = congestion.ChoosePublisherVideo
@@ -115,18 +117,19 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 		f.upgrade.recordDowngrade(now)
 	} else if next > current && !f.upgrade.isAllowed(now) {
 		held := budget
-		if held.Rate *= heldBudgetShare; choose(held, rates, f.allowed, f.choice).Tracks&upperLayers < next {
+		if held.Rate *= heldBudgetShare; f.upgrade.duration > 2*minUpgradeDelay || choose(held, rates, f.allowed, f.choice).Tracks&upperLayers < next {
 			choice = choose(budget, rates, f.allowed&^(next&^current), f.choice)
 		}
 	}
 	if live != 0 && (choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != live) {
-		f.session.ProbeCapacity(now, probeInterval)
+		f.session.ProbeCapacity(now)
 	}
 	return choice
 }
 
 // upgradeTimer prevents oscillation: after a step down of the teacher's layer, a step up needs a wide margin for a time
-// that doubles with each downgrade that follows soon.
+// that doubles with each step down that follows soon. After the third it waits whatever the margin,
+// because a shaper that passes short bursts makes the estimate far too high.
 type upgradeTimer struct {
 	until    timeline.Instant
 	duration time.Duration

@@ -16,8 +16,7 @@ const (
 	// returnTimeout bounds the time on the core after a release. The core stops serving soon after it.
 	returnTimeout = 4300 * time.Millisecond
 	// returnMargin is how close to the audience's delay playout must be before a relay takes over.
-	returnMargin        = 60 * time.Millisecond
-	uplinkProbeInterval = 300 * time.Millisecond
+	returnMargin = 60 * time.Millisecond
 	// acceptRetryInterval repeats an acceptance that floor control refused for want of a quorum.
 	acceptRetryInterval = 500 * time.Millisecond
 )
@@ -107,7 +106,7 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 // keyframe are sent with the redundancy that it allows.
 func (p *Participant) probeUplink(now timeline.Instant) {
 	if source := p.routes.current; p.routes.isOnCore() && source.Session != nil && source.Session.Path.GetCapacity() < stream.WideUplink {
-		if source.Session.ProbeCapacity(now, uplinkProbeInterval) {
+		if source.Session.ProbeCapacity(now) {
 			source.RequestFlush()
 		}
 	}

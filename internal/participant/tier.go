@@ -25,7 +25,8 @@ const (
 	// because abandoning handshakes would only add to the load of a busy relay.
 	dialTimeout = 2500 * time.Millisecond
 	// pathTimeout is the heartbeat age at which a parent that still answers is replaced.
-	pathTimeout = 2 * time.Second
+	pathTimeout   = 2 * time.Second
+	narrowLateAge = 600 * time.Millisecond
 	// moveTimeout bounds an attempt to move to a better parent.
 	moveTimeout = 4 * time.Second
 	// maxMoveShift bounds the doubling of the delay between moves.
@@ -105,7 +106,8 @@ func (t *tier) openSources() {
 		t.addSource(t.candidates[0].node)
 	}
 	t.isLate, t.successor, t.destination, t.takeoverAt, t.standbyAt, t.moveAt = false, nil, 0, 0, 0, 0
-	if len(t.sources) > 0 {
+	// Two handshakes at once would fill a narrow link before the first frame, so a relay's standby waits.
+	if len(t.sources) > 0 && t.timers == &coreTimers {
 		t.dialStandby()
 	}
 }
@@ -183,7 +185,12 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 		headStart = cleanCoreHeadStart
 	}
 	hasHeadStart := first.Session == nil && first != current && now.Sub(usedSince) < headStart
-	t.isLate = !hasHeadStart && first.GetHeartbeatAge(now) > t.timers.lateAge+getFirstHeartbeatAllowance(now, first)
+	lateAge := t.timers.lateAge
+	if capacity := t.upstream.GetCapacity(); capacity > 0 && capacity < stream.NarrowCapacity {
+		// A second copy of the audio would fill the link, and make the first source later still.
+		lateAge = narrowLateAge
+	}
+	t.isLate = !hasHeadStart && first.GetHeartbeatAge(now) > lateAge+getFirstHeartbeatAllowance(now, first)
 	t.planMove(now)
 	var next *stream.Source
 	for _, source := range t.sources[1:] {

@@ -60,7 +60,7 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 	for distance := min(lead, windowSize-lossLag) - 1; distance >= 0; distance-- {
 		// Numbers below 0 were never sent.
 		if settled := packetNumber - uint32(distance+lossLag); settled < packetNumber {
-			a.loss.AddSample(!a.received.contains(settled))
+			a.loss.AddSample(now, !a.received.contains(settled))
 		}
 	}
 	a.arrivals[a.arrivalCount%len(a.arrivals)] = arrival{packetNumber, uint32(now)}

@@ -32,7 +32,6 @@ const (
 	// RepairInterval is the period at which a session with unacknowledged data is flushed.
 	RepairInterval   = 20 * time.Millisecond
 	bulkShareDivisor = 3
-	probeDuration    = 60 * time.Millisecond
 	// minResumeDelay bounds the rate of flushes while video is held back.
 	minResumeDelay = 4 * time.Millisecond
 	// maxShardBatchSize leaves room in a batch for audio and messages after the video.
@@ -47,19 +46,6 @@ type Annotations struct {
 	Clock *timeline.Clock
 	// IsDraining is reported for this session, whatever the state of its host.
 	IsDraining bool
-}
-
-// QueuePing makes the next flush ask for an acknowledgement, with size bytes of padding as a probe.
-func (s *Session) QueuePing(size int) { s.pingSize = max(s.pingSize, size, 1) }
-
-// ProbeCapacity queues a batch of padding, at most once per interval. A path without video has no
-// other batches that could reveal its capacity.
-func (s *Session) ProbeCapacity(now timeline.Instant, interval time.Duration) (isQueued bool) {
-	if isQueued = now.Sub(s.probedAt) >= interval; isQueued {
-		s.QueuePing(int(float64(s.Path.GetCapacity()) * probeDuration.Seconds()))
-		s.probedAt = now
-	}
-	return isQueued
 }
 
 // GetDeadline returns when Flush is due if nothing more is queued.
@@ -125,9 +111,10 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 
 // batchWriter packs chunks into the host's batch and records them in the session.
 type batchWriter struct {
-	session *Session
-	plan    repairPlan
-	limits  *queueLimits
+	session    *Session
+	plan       repairPlan
+	limits     *queueLimits
+	shardCount int
 	// datagram and packet are the open datagram and its record, or nil.
 	datagram *[]byte
 	packet   *sentPacket
@@ -305,13 +292,14 @@ func (w *batchWriter) writeBlock(number uint32, sent *sentBlock) bool {
 	s, encoder := w.session, &sent.block.encoder
 	// A shard index is never reused: a duplicate would be counted as progress.
 	for range min(w.plan.getShardCount(sent), erasure.ShardIndexCount-int(sent.sentCount)) {
-		if len(s.host.batch) >= maxShardBatchSize || !w.fitsQueue(w.limits.video) {
+		if len(s.host.batch) >= maxShardBatchSize || !w.fitsQueue(w.limits.video) && !w.admitPair() {
 			return false
 		}
 		if !s.Policy.IsProvisioned && !s.parityLimit.admitShard(int(sent.sentCount) >= encoder.GetSourceCount()) {
 			s.host.Stats.RefusedRepairs++
 			return true
 		}
+		w.shardCount++
 		if !w.hasRoom(wire.ShardHeaderSize+encoder.GetShardSize()) || w.packet.hasShard {
 			w.startDatagram()
 		}
@@ -327,17 +315,6 @@ func (w *batchWriter) writeBlock(number uint32, sent *sentBlock) bool {
 		sent.inFlightCount++
 	}
 	return true
-}
-
-// writePing comes last, because a ping extends to the end of its datagram.
-func (w *batchWriter) writePing() {
-	s := w.session
-	for s.pingSize > 0 && (w.hasRoom(1) || w.startDatagram()) {
-		size := min(s.pingSize, link.MaxDatagramSize-len(*w.datagram))
-		*w.datagram = append(*w.datagram, make([]byte, size)...)
-		s.pingSize -= size
-	}
-	s.pingSize = 0
 }
 
 func (w *batchWriter) send() {

@@ -61,7 +61,8 @@ type Session struct {
 	lostVideo   wire.VideoSet
 	// audioRate measures the audio that is queued, and essentialRate all that is sent but video and padding.
 	audioRate, essentialRate rateMeter
-	probedAt                 timeline.Instant
+	probeAt, pairAt          timeline.Instant
+	startProbeCount          int
 	pingSize                 int
 
 	acknowledger acknowledger

@@ -1,0 +1,76 @@
+package stream
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// NarrowCapacity is the rate below which a few full datagrams delay audio by a round of repair.
+	NarrowCapacity = 250 * congestion.Kbps
+	// A probe is what the path is thought to carry in probeDuration.
+	probeDuration = 60 * time.Millisecond
+	probeInterval = 700 * time.Millisecond
+	// If every probe of a new path is lost, video starts without their evidence.
+	startProbeInterval = 200 * time.Millisecond
+	maxStartProbeCount = 5
+	pairInterval       = 200 * time.Millisecond
+)
+
+// QueuePing makes the next flush ask for an acknowledgement, with size bytes of padding as a probe.
+func (s *Session) QueuePing(size int) { s.pingSize = max(s.pingSize, size, 1) }
+
+// ProbeCapacity queues a batch of padding if one is due. A path without video has no other batches that
+// could reveal its capacity.
+func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
+	if isQueued = now >= s.probeAt && s.Path.GetQueueDelay(now) == 0; isQueued {
+		s.QueuePing(int(float64(s.Path.GetCapacity()) * probeDuration.Seconds()))
+		s.probeAt = now.Add(probeInterval)
+	}
+	return isQueued
+}
+
+// ProbeNewPath returns true, and sends small probes, while it is unknown whether the path is too narrow
+// for video. A connection that overfilled the queue from its start would never see the empty path.
+func (s *Session) ProbeNewPath(now timeline.Instant) (isUnknown bool) {
+	isAbove, isBelow := s.Path.CompareCapacity(NarrowCapacity)
+	if isAbove || isBelow || s.startProbeCount > maxStartProbeCount {
+		return false
+	}
+	if now >= s.probeAt {
+		s.QueuePing(wire.MaxChunkSize)
+		s.probeAt = now.Add(startProbeInterval)
+		s.startProbeCount++
+	}
+	return true
+}
+
+// admitPair lets a second shard follow the first now and then. An estimate so low that batches hold one
+// shard would otherwise never rise.
+func (w *batchWriter) admitPair() bool {
+	if w.shardCount != 1 || w.plan.now < w.session.pairAt || w.plan.isUpFront() {
+		return false
+	}
+	w.session.pairAt = w.plan.now.Add(pairInterval)
+	return true
+}
+
+// writePing comes last, because a ping extends to the end of its datagram.
+func (w *batchWriter) writePing() {
+	s := w.session
+	if s.pingSize > 1 && w.startDatagram() && len(s.host.batch) == 1 {
+		// A probe is measured from the arrival of a packet before it.
+		*w.datagram = append(*w.datagram, byte(wire.ChunkPing))
+		w.finishDatagram()
+	}
+	for s.pingSize > 0 && (w.hasRoom(1) || w.startDatagram()) {
+		size := min(s.pingSize, link.MaxDatagramSize-len(*w.datagram))
+		*w.datagram = append(*w.datagram, make([]byte, size)...)
+		s.pingSize -= size
+	}
+	s.pingSize = 0
+}
