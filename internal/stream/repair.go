@@ -63,6 +63,7 @@ type repairPlan struct {
 	redundancy Redundancy
 	// isRepairing is set on a lossy link, and on a clean one for a round trip after a loss.
 	isLossy, isRepairing bool
+	isBusy               bool
 	// hasSpareUplink is set if parity for a publisher, which every viewer waits for, displaces nothing.
 	hasSpareUplink bool
 	lossRate       float64
@@ -82,6 +83,7 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 	}
 	plan.isRepairing = plan.isLossy || now < s.promptUntil
 	plan.hasSpareUplink = plan.redundancy == RedundancyEarly && s.Path.GetCapacity() >= WideUplink
+	plan.isBusy = s.Path.GetQueueDelay(now) > 0
 	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
 	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
 	if s.Policy.IsDelayFixed {
@@ -139,7 +141,8 @@ func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
 // getShardCount returns how many shards of a block to send now.
 func (p *repairPlan) getShardCount(sent *sentBlock) int {
 	missingCount, inFlightCount := float64(sent.missingCount), int(sent.inFlightCount)
-	if !p.isLossy {
+	// On a busy link a surplus would delay shards that are certain to be needed.
+	if !p.isLossy || p.isBusy && !p.isUpFront() {
 		return int(missingCount) - inFlightCount
 	}
 	// Keep enough shards in flight for missingCount to arrive, with a margin in standard deviations of
