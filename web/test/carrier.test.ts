@@ -42,8 +42,7 @@ test("the carrier", browserTestOptions, async (t) => {
   t.after(() => httpServer.close());
   await once(httpServer, "listening");
 
-  const browser = await launchBrowser();
-  t.after(() => browser.close());
+  const browser = await launchBrowser(t);
   const page = await browser.newPage();
   await page.goto(`http://127.0.0.1:${(httpServer.address() as AddressInfo).port}/`);
   await page.click("button");

@@ -1,42 +1,18 @@
 /** F9 on a simulated loudspeaker: a sound server of the test's own feeds the browser's output back to its microphone. */
 
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { type TestContext, test } from "node:test";
+import { spawnSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
 import { Fixture } from "./support/person";
-import { waitUntil } from "./support/process";
 
 /** -34 dBFS, about 30 dB below the peaks of the teacher's speech. */
 const AUDIBLE_PEAK = 0.02;
 /** The canceller learns the room from the first second of speech. */
 const CONVERGENCE_MS = 2000;
 const MEASUREMENT_MS = 4000;
-
-/** Starts PulseAudio with one sink, whose monitor is the microphone, and returns its clients' environment. */
-async function startSoundServer(t: TestContext): Promise<Record<string, string>> {
-  const directory = mkdtempSync(join(tmpdir(), "classroom-sound-"));
-  const socketPath = join(directory, "socket");
-  const modules = [
-    "module-null-sink sink_name=room rate=48000 norewinds=1",
-    // Chromium does not list a monitor as a microphone.
-    "module-remap-source master=room.monitor source_name=microphone",
-    `module-native-protocol-unix socket=${socketPath} auth-anonymous=1`,
-  ];
-  const environment = { HOME: directory, XDG_RUNTIME_DIR: directory };
-  const args = ["-n", "--exit-idle-time=-1", "--use-pid-file=no", ...modules.map((module) => `--load=${module}`)];
-  const server = spawn("pulseaudio", args, { env: { PATH: process.env.PATH, ...environment }, stdio: "ignore" });
-  t.after(() => {
-    server.kill("SIGKILL");
-    rmSync(directory, { recursive: true, maxRetries: 3 });
-  });
-  await waitUntil("the sound server listens", () => existsSync(socketPath));
-  return { PULSE_SERVER: `unix:${socketPath}` };
-}
 
 const isMissing = spawnSync("pulseaudio", ["--version"]).error !== undefined && process.env.CI !== "true";
 const skip =
@@ -47,8 +23,7 @@ test("F9: a student on a loudspeaker sends no teacher speech back", { ...browser
   // The canceller cannot estimate the delay of the probe's periodic tones, so the teacher says real words.
   const recording = readFileSync("../internal/demo/sample/speech.ogg", "base64");
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", recording });
-  const browser = await launchBrowser(await startSoundServer(t));
-  t.after(() => browser.close());
+  const browser = await launchBrowser(t, { isAudible: true });
   const student = await new Fixture(t, fixture.cluster, browser).enterClass("student", "student");
   await student.page.context().grantPermissions(["microphone"]);
 

@@ -80,6 +80,7 @@ export class Session {
   #nextCallId = 1;
   #isClosed = false;
   #outputLatencyMs = 0;
+  #isAudioRunning = true;
   #stopCamera: (() => void) | undefined;
 
   constructor(handleEvent: (event: SessionEvent) => void, admission: Admission, worker: Worker, audio: AudioGraph) {
@@ -96,9 +97,6 @@ export class Session {
     });
     worker.onmessage = ({ data }: MessageEvent<Report[]>) => {
       for (const report of data) this.#handleReport(report);
-    };
-    audio.context.onstatechange = () => {
-      this.#handleReport({ type: "audioState", isRunning: audio.context.state === "running" });
     };
     this.#tabChannel = new BroadcastChannel(
       JSON.stringify([config.classId, config.startUnixSeconds, config.role, config.user]),
@@ -186,6 +184,17 @@ export class Session {
     this.#handleEvent({ type: "connectionFailure", reason });
   }
 
+  /** No event tells of a new output device's latency, or of an output that never starts. */
+  #pollAudioOutput(): void {
+    const latencyMs = this.#audio.getOutputLatencyMs();
+    if (latencyMs !== this.#outputLatencyMs) this.#postCommand({ type: "setOutputLatency", latencyMs });
+    this.#outputLatencyMs = latencyMs;
+    const isRunning = this.#audio.context.state === "running";
+    if (isRunning === this.#isAudioRunning) return;
+    this.#isAudioRunning = isRunning;
+    this.#handleReport({ type: "audioState", isRunning });
+  }
+
   #handleReport(report: Report): void {
     if (this.#isClosed) {
       if (report.type === "picture") report.frame.close();
@@ -226,10 +235,7 @@ export class Session {
         this.#requestsBySequence.delete(report.sequence);
         break;
       case "status":
-        // The latency changes with the output device.
-        if (this.#outputLatencyMs === this.#audio.getOutputLatencyMs()) break;
-        this.#outputLatencyMs = this.#audio.getOutputLatencyMs();
-        this.#postCommand({ type: "setOutputLatency", latencyMs: this.#outputLatencyMs });
+        this.#pollAudioOutput();
         break;
       case "ended":
       case "error":

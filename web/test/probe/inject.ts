@@ -66,6 +66,7 @@ async function observeNode(node: AudioNode, observations: Observation[]): Promis
 
 async function createMicrophone(voice: VoiceName): Promise<MediaStream> {
   const context = new AudioContext({ sampleRate: 48000 });
+  addEventListener("click", () => context.resume(), true);
   await context.audioWorklet.addModule(TAP_URL);
   let source: AudioWorkletNode | AudioBufferSourceNode;
   if (probeOptions.recording === undefined) {
@@ -79,7 +80,6 @@ async function createMicrophone(voice: VoiceName): Promise<MediaStream> {
   const destination = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
   source.connect(destination);
   await observeNode(source, probe.spoken);
-  addEventListener("click", () => context.resume(), true);
   return destination.stream;
 }
 

@@ -6,6 +6,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { delimiter, join } from "node:path";
 import { type Browser, type BrowserContext, chromium, firefox } from "playwright-core";
 import type { Scope } from "./cluster";
+import { startSoundServer } from "./sound";
 
 export const isFirefox = process.env.CLASSROOM_BROWSER === "firefox";
 const commandNames = isFirefox ? ["firefox-esr", "firefox"] : ["chromium", "chromium-browser", "google-chrome"];
@@ -24,16 +25,27 @@ export const browserTestOptions = {
 
 /**
  * Launches a headless browser that resolves no host name and sends no mDNS. Autoplay needs a gesture, as for users.
- * It is muted unless `audioEnvironment` names a sound server.
+ * `isAudible` gives it a sound server whose loudspeaker feeds its microphone. Firefox always gets one,
+ * because its AudioContext does not run without an output device.
  */
 export async function launchBrowser(
-  audioEnvironment?: Record<string, string>,
-  extraArgs: string[] = [],
+  scope: Scope,
+  { isAudible = isFirefox, extraArgs = [] as string[] } = {},
+): Promise<Browser> {
+  const browser = await startProcess(isAudible ? await startSoundServer(scope) : undefined, extraArgs);
+  scope.after(() => browser.close());
+  return browser;
+}
+
+async function startProcess(
+  audioEnvironment: Record<string, string> | undefined,
+  extraArgs: string[],
 ): Promise<Browser> {
   if (executablePath === undefined) throw new Error(missingMessage);
   if (isFirefox) {
     return firefox.launch({
       channel: "moz-firefox",
+      env: { ...process.env, ...audioEnvironment },
       executablePath,
       firefoxUserPrefs: {
         // Firefox gathers a loopback candidate only with both of these, and pairs no other with 127.0.0.1.
@@ -72,8 +84,7 @@ export async function launchTabbedProfile(scope: Scope): Promise<BrowserContext>
   await once(server, "listening");
   const { port } = server.address() as AddressInfo;
   await once(server.close(), "close");
-  const browser = await launchBrowser(undefined, [`--remote-debugging-port=${port}`]);
-  scope.after(() => browser.close());
+  await launchBrowser(scope, { extraArgs: [`--remote-debugging-port=${port}`] });
   const connection = await chromium.connectOverCDP(`http://127.0.0.1:${port}`, { noDefaults: true });
   return connection.contexts()[0] as BrowserContext;
 }

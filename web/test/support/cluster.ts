@@ -17,6 +17,7 @@ export interface Scope {
 /** The line that `classroom dev --json` prints. */
 interface ClusterDescription {
   gateway_url: string;
+  operator_url: string;
   class: string;
   config: string;
 }

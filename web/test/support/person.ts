@@ -41,8 +41,7 @@ export class Fixture {
   }
 
   static async start(scope: Scope, clusterFlags?: string[]): Promise<Fixture> {
-    const browser = await launchBrowser();
-    scope.after(() => browser.close());
+    const browser = await launchBrowser(scope);
     return new Fixture(scope, await startCluster(scope, clusterFlags), browser);
   }
 
