@@ -1,7 +1,7 @@
 # hand-raise-storm.yaml, with the floor leader killed in the middle of the storm. An election alone takes
 # most of T8's 500 ms, so T8 is reported and T11 enforced.
 seed: 1
-duration: 44s
+duration: 70s
 
 cluster:
   regions: [west, east]
@@ -17,9 +17,9 @@ classes:
     viewers: 12000
     data_saver_share: 1
     joins: [{at: 1s, over: 20s, share: 1}]
-    stage: {start: 23s, interval: 1500ms, stay: 4s..7s}
+    stage: {start: 23s, interval: 3s, stay: 3s..6s, bursts: [{at: 29s, count: 1}]}
     storms:
-      - {at: 28s, over: 2s, share: 1, hold: 6s, taps: 2, tap_interval: 150ms..400ms}
+      - {at: 28s, over: 2s, share: 1, hold: 36s, taps: 2, tap_interval: 150ms..400ms}
   - name: algebra
     viewers: 200
     stage: {start: 20s, interval: 1800ms, stay: 3s..6s}

@@ -1,10 +1,11 @@
-# 12,000 students of one class raise their hands within two seconds, and lower them six seconds later,
-# while that class and two neighbours go on with strokes and stage changes.
+# 12,000 students of one class raise their hands within two seconds, while that class and two neighbours
+# go on with strokes and stage changes. The hands stay up for the half minute that the teacher needs to
+# read the whole queue, whose pages shift if it changes.
 #
-# The 12,000 use the data saver (audio and board, no video), so that they and the servers fit on one
-# machine of 32 CPUs. With more, set data_saver_share to 0.
+# The 12,000 use the data saver (audio and board, no video), to save CPU. The run needs about 30 idle
+# CPUs even so. With many more, set data_saver_share to 0.
 seed: 1
-duration: 44s
+duration: 70s
 
 cluster:
   regions: [west, east]
@@ -20,9 +21,9 @@ classes:
     viewers: 12000
     data_saver_share: 1
     joins: [{at: 1s, over: 20s, share: 1}]
-    stage: {start: 23s, interval: 1500ms, stay: 4s..7s}
+    stage: {start: 23s, interval: 3s, stay: 3s..6s, bursts: [{at: 29s, count: 1}]}
     storms:
-      - {at: 28s, over: 2s, share: 1, hold: 6s, taps: 2, tap_interval: 150ms..400ms}
+      - {at: 28s, over: 2s, share: 1, hold: 36s, taps: 2, tap_interval: 150ms..400ms}
   - name: algebra
     viewers: 200
     stage: {start: 20s, interval: 1800ms, stay: 3s..6s}

@@ -1,0 +1,42 @@
+# The hand-raise storm
+
+## Is the request path slow on bad links?
+
+One early simulated run had a p99 of 0.5 to 2 s on bad links. That was a p99 of about 90 samples, so it was one sample. Pooled over
+24 seeds (120 viewers, three storms, 2,184 taps a link class; simulated):
+
+| Variant | Clean | Fair | Poor | Bad |
+|---|---|---|---|---|
+| As built | 139 ms | 400 ms | 450 ms | 481 ms |
+| Copies of small control chunks ignore the queue limit | 141 ms | 399 ms | 450 ms | 475 ms |
+| Also repeated until acknowledged on links that look clean | 139 ms | 403 ms | 461 ms | 474 ms |
+| As built, after the relay's lossy tick went from 20 to 40 ms | 148 ms | 399 ms | 456 ms | 471 ms |
+| Bound: a sender that never stops repeating, with 45 to 100 ms for floor control | | 341 to 396 ms | 406 to 459 ms | 462 to 518 ms |
+
+The bound is a Monte Carlo calculation: a round trip of 40 to 160 ms, plus in each direction the rest of a burst (mean 80 ms) if the
+packet meets one. The guess was that the answer's copies were too few or were held back. They are not: the tail is the link's own
+bursts, and neither change was kept. Bad links have about 25 ms of margin, so a small sample fails often. Only a nearer floor leader
+would widen it.
+
+## 12,000 real clients
+
+The load generator spends about 1.6 ms for each viewer-second even without video (measured at 4,100 clients), so the data saver
+saved little: 12,300 clients need about 20 cores, and the servers about 7 more (extrapolated). Two runs on a shared machine of 32 CPUs,
+at load averages of 45 to 170, were void. In the better one 36% of the generator's timers were late, the relays took the late
+acknowledgements for loss, traffic rose to 2.4 Gbit/s, and the p99 answer was 2.0 s on clean links. No hand was lost or doubled. A
+run with 4,100 was void too. `nice` did not help, because Linux's autogroup scheduling ranks processes only within a session.
+
+Between the two runs the large class's stage went from about four speakers to about two, to save CPU.
+
+## A false alarm in the queue
+
+The first simulated storm of 12,000 reported 4,794 errors in the teacher's listing of the queue. The listing takes about 27 s, and the
+scenario lowered the hands after 6 s, which shifts the pages under their offsets. With 800 viewers, a hold that ends during the listing
+gives 179 errors and a longer one gives none. The hold is now 36 s; the full size has not been run with it. A cursor in place of the
+offset would let a teacher read a changing queue.
+
+## The size at which floor control fails
+
+Clients cannot be generated that fast, so `BenchmarkStormSize` sends relays' batches straight to three replicas. Its figures are in
+`docs/floor.md`. At 720,000 hands some are never answered within 10 s; the benchmark does not repeat them as a relay would, and the
+cause was not traced.
