@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -91,7 +92,7 @@ func (l *lane) run(ctx context.Context) {
 func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	dialer := tls.Dialer{Config: l.mesh.newTLSConfig(auth.GetServerName(l.node))}
+	config := l.mesh.newTLSConfig(auth.GetServerName(l.node))
 	started := time.Now()
 	var warnOnce sync.Once
 	connections := make(chan *tls.Conn)
@@ -102,7 +103,7 @@ func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 		l.mesh.group.Go(func() {
 			dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 			defer cancelDial()
-			connection, err := dialer.DialContext(dialContext, "tcp", address)
+			connection, err := dialTLS(dialContext, address, config)
 			if err != nil {
 				if ctx.Err() == nil && time.Since(started) > dialTimeout {
 					warnOnce.Do(func() {
@@ -112,7 +113,7 @@ func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 				return
 			}
 			select {
-			case connections <- connection.(*tls.Conn):
+			case connections <- connection:
 			case <-ctx.Done():
 				connection.Close()
 			}
@@ -126,6 +127,19 @@ func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 			return nil
 		}
 	}
+}
+
+func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+	plain, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	connection := tls.Client(useRawIO(plain), config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		plain.Close()
+		return nil, err
+	}
+	return connection, nil
 }
 
 // useConnection sends until the connection fails or ctx is canceled, closes it, and returns the cause.

@@ -29,7 +29,7 @@ func (m *Mesh) acceptConnections(handler Handler) {
 		m.group.Go(func() {
 			defer connection.Close()
 			defer context.AfterFunc(m.ctx, func() { connection.Close() })()
-			err := m.serveConnection(tls.Server(connection, config), handler)
+			err := m.serveConnection(tls.Server(useRawIO(connection), config), handler)
 			m.config.Logger.Debug("accepted control connection ended", "address", connection.RemoteAddr(), "error", err)
 		})
 	}

@@ -1,0 +1,63 @@
+package mesh
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// rawConn reads and writes with raw system calls, and still waits in the runtime's poller. In an idle
+// process, each ordinary system call wakes the runtime's monitor thread (journal/wake-ups.md).
+type rawConn struct {
+	net.Conn
+	descriptor syscall.RawConn
+}
+
+func useRawIO(connection net.Conn) net.Conn {
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		if descriptor, err := tcp.SyscallConn(); err == nil {
+			return &rawConn{connection, descriptor}
+		}
+	}
+	return connection
+}
+
+func (c *rawConn) Read(buffer []byte) (int, error) {
+	size, err := transferBytes(c.descriptor.Read, unix.SYS_READ, buffer)
+	if size == 0 && err == nil && len(buffer) > 0 {
+		err = io.EOF
+	}
+	return size, err
+}
+
+func (c *rawConn) Write(buffer []byte) (writtenSize int, err error) {
+	for size := 0; writtenSize < len(buffer) && err == nil; writtenSize += size {
+		size, err = transferBytes(c.descriptor.Write, unix.SYS_WRITE, buffer[writtenSize:])
+	}
+	return writtenSize, err
+}
+
+// transferBytes makes the system call trap, and lets wait repeat it while it would block.
+func transferBytes(wait func(func(fd uintptr) bool) error, trap uintptr, buffer []byte) (int, error) {
+	var (
+		size  uintptr
+		errno unix.Errno
+	)
+	err := wait(func(fd uintptr) bool {
+		for errno = unix.EINTR; errno == unix.EINTR; {
+			size, _, errno = unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+		}
+		return errno != unix.EAGAIN
+	})
+	if err != nil {
+		return 0, err
+	}
+	if errno != 0 {
+		return 0, os.NewSyscallError("transfer on control connection", errno)
+	}
+	return int(size), nil
+}

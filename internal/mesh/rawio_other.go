@@ -1,0 +1,7 @@
+//go:build !linux
+
+package mesh
+
+import "net"
+
+func useRawIO(connection net.Conn) net.Conn { return connection }
