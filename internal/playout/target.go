@@ -20,7 +20,7 @@ const (
 	maxAudienceTarget = 900 * time.Millisecond
 	// minAudienceTarget covers the uplink of a speaker at 40% loss, so that a clean viewer's delay does
 	// not move with every change of the stage.
-	minAudienceTarget = 460 * time.Millisecond
+	minAudienceTarget = 475 * time.Millisecond
 
 	// cleanRepairAllowance is a clean publisher's uplink, a clean viewer's two ticks, one to send a frame
 	// and one to repair it, and the transmission of a keyframe. A round trip is added to it.

@@ -31,7 +31,7 @@ func TestLongLessonHasNoCreep(t *testing.T) {
 	}})
 	expectChecksPass(t, plan, result)
 	t.Logf("heap after each quarter of %v: %v KiB", *lessonDuration, heapSizes)
-	// The checker's record of the class grows by about 1.5 KiB each second.
+	// The checker's record of the class grows by about 2 KiB each second.
 	allowance := heapSizes[1]/5 + 2*uint64(lessonDuration.Seconds()/2)
 	if last := heapSizes[len(heapSizes)-1]; last > heapSizes[1]+allowance {
 		t.Errorf("the heap grew from %d KiB at half time to %d KiB, expected at most %d KiB more", heapSizes[1], last, allowance)

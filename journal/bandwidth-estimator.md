@@ -1,0 +1,97 @@
+# Bandwidth estimator
+
+## Problem
+
+The sender must find a phone's cap while 5 to 40% of packets are lost for no reason of its own, choose a layer
+three times larger than the current one without flooding the link to test it, and keep the queue short, because
+every millisecond in it is missing from repair. It runs for every viewer of a relay, so it must cost almost nothing.
+
+All figures are simulated unless marked.
+
+## The estimators compared
+
+The method and links are those of [repair](repair.md): 30% loss, a cap of 700 kbit/s or none. Cells are the
+teacher's audio on time, video frozen (both in percent), and IP bytes per media byte played.
+
+| Estimator | Independent | Bursts | Independent, capped | Bursts, capped |
+|---|---|---|---|---|
+| None: always the best layer | 100, 0, 1.74 | 99.98, 0.5, 2.15 | 96.97, 74, 34 | 95.33, 79, 38 |
+| Loss-based: lower above 10% loss, raise below 2% | 99.50, 89, 2.87 | 98.50, 90, 3.14 | 99.29, 91, 3.06 | 98.20, 90, 3.21 |
+| **Queue model with arrival times (chosen)** | 100, 0, 1.72 | 99.98, 0.3, 2.14 | 99.998, 0.4, 2.12 | 99.97, 8.7, 2.73 |
+
+## How it got there
+
+**1. Open loop (commit 1f82ed0).** The sender models one queue that drains at the estimate. The bytes of a busy
+period, divided by the time until its last packet arrived, are a lower bound of the capacity that jitter can only
+lower. So keyframes are probes, and no padding is needed. The estimate fell when delay grew.
+
+Video was frozen 5.7, 17 and 33% of the time on fair, poor and bad links. An estimate 6% too high kept the real
+queue full without any *growth* of delay, and the model knew nothing of it.
+
+**2. Closed loop (d6caf5c).** When every packet of 100 ms is later than predicted, the excess is added to the
+modelled queue, so the sender pauses until the real one has drained. Together with shorter queue limits and
+repeated arrival times in acknowledgements, freezes fell to 0.8, 2.6 and 3.6%.
+
+**3. The base delay of a new connection.** At a handoff the core's connection starts behind the relay's queue,
+takes that queue for distance, and keeps it full: one clean listener had 135 ms of it for as long as it was on
+stage. Tried:
+
+| Attempt | Result |
+|---|---|
+| Start with 100 ms in the modelled queue | Fixed clean links. On lossy ones the fictitious queue read as spare capacity |
+| Pace at 95% so that any queue drains | Too slow, and undone by the next sample |
+| Hold video for 120 ms | Works, but students' video then fell behind during the catch-up |
+| **Bound the base delay by the acknowledgements' delay, using the class clock** | Kept. The client already knows class time from its relay, so both one-way delays are measurable at once |
+| **Pause for 50 ms after 1.5 s of saturation** | Kept, for connections without that knowledge |
+
+**4. Loss at a full queue (2a96a3a).** `scenarios/hard-links.yaml` showed what the reference links had hidden.
+On a cap of 100 kbit/s, only 41% of the teacher's audio was on time. The handshakes filled the queue, its drops
+were learned as 60% random loss, redundancy rose, and dividing the delivered rate by 1 - loss *raised* the estimate.
+
+| Change, in order | Audio on time at 100 kbit/s |
+|---|---|
+| Before | 41% |
+| Forget the loss that preceded a detected overflow; detect batches that lose most but not all packets | 83% |
+| Start at 150 kbit/s, and require the spacing of arrivals to confirm a sample | 78% |
+| Bound the estimate by the spacing of neighbours in a batch, and drop the growth rule below | 95% |
+| Dial the standby relay a few seconds after the first, not together | 99.46% |
+| Start at 96 kbit/s; no video below 100 kbit/s of budget; a later failover on narrow links | 99.83% |
+| Start at 500 kbit/s again, but hold video until a probe has shown the path (kept) | 99.53% |
+
+The last step gave back some of the gain. A start at 96 kbit/s slowed every publisher and every lossy path, and
+failed the tests of delivery under 40% loss. The remaining losses are mostly in the first seconds, so the
+target of 99.9% is missed in a run of 45 s.
+
+## Wrong guesses
+
+- **Growing by 2 to 4% while the real queue is shorter than the modelled one.** It was meant to escape a low
+  estimate under a backlog. It gained nothing on the reference links (frozen 3.3% against 3.2% without), and fed
+  the collapse above. Returning toward the highest proved rate, and letting two shards leave together every
+  200 ms, do the job.
+- **Integrating the share of bytes lost above 68% over time** as the test for overflow. Bursts triggered it, and
+  speakers' audio on bad links fell from 99.4% to 98.6%.
+- **Calling any queue that lasts a second another flow's.** The sender's own 35 ms counted, halved its rate and
+  doubled the freezes on fair links. The threshold is now 70 ms.
+- **Treating 3% loss in the first packets as a lossy link.** One clean viewer in about a hundred went to the longest
+  delay. The threshold is now five standard deviations above 1%.
+
+## Policers, deep queues and other flows
+
+`scenarios/hard-links.yaml`, 12 seeds, at 2a96a3a:
+
+| Link | Audio on time | Video frozen | Best layer served |
+|---|---|---|---|
+| 800 kbit/s with a queue of 3 s | 100% | 0% | 98% |
+| Policer of 800 kbit/s | 100% | 0.6% | 86% |
+| The same, at 15 to 25% loss | 99.99% | 5.0% | 97% |
+| 400 kbit/s for 10 s, otherwise wide | 100% | 3.4% | 97%, back up within 4.5 s |
+| 3 Mbit/s beside one Reno flow | 99.996% | 4.2% | 76% |
+
+A policer causes no delay. It shows as batches whose first packet arrives and whose last does not, which random
+loss produces as often as the reverse. Beside a loss-based flow, a delay-based sender starves: it fell to 56 kbit/s.
+Once a queue outlasts its pauses, it takes half of the rate that the spacing of arrivals shows.
+
+Measured behind a real kernel token bucket, before the last changes: its bursts inflated the estimate, and the viewer
+kept trying a layer that did not fit. After the third step down, a step up now waits whatever the estimate says.
+That has not been measured again. No real cellular or Wi-Fi link has been measured; both deliver in aggregates, which is
+why the spacing of arrivals only ever lowers the estimate.
