@@ -33,13 +33,13 @@ modelled queue, so the sender pauses until the real one has drained. Together wi
 repeated arrival times in acknowledgements, freezes fell to 0.8, 2.6 and 3.6%.
 
 **3. The base delay of a new connection.** At a handoff the core's connection starts behind the relay's queue,
-takes that queue for distance, and keeps it full: one clean listener had 135 ms of it for as long as it was on
-stage. Tried:
+takes that queue for distance, and keeps it full: one clean listener had 135 ms of it for
+seconds. Tried:
 
 | Attempt | Result |
 |---|---|
 | Start with 100 ms in the modelled queue | Fixed clean links. On lossy ones the fictitious queue read as spare capacity |
-| Pace at 95% so that any queue drains | Too slow, and undone by the next sample |
+| Pace at 95% so that any queue drains | Built together with that, and not measured alone. Only the stage keeps it, at 88% |
 | Hold video for 120 ms | Works, but students' video then fell behind during the catch-up |
 | **Bound the base delay by the acknowledgements' delay, using the class clock** | Kept. The client already knows class time from its relay, so both one-way delays are measurable at once |
 | **Pause for 50 ms after 1.5 s of saturation** | Kept, for connections without that knowledge |
@@ -72,7 +72,7 @@ target of 99.9% is missed in a run of 45 s.
   speakers' audio on bad links fell from 99.4% to 98.6%.
 - **Calling any queue that lasts a second another flow's.** The sender's own 35 ms counted, halved its rate and
   doubled the freezes on fair links. The threshold is now 70 ms.
-- **Treating 3% loss in the first packets as a lossy link.** One clean viewer in about a hundred went to the longest
+- **Treating 3% loss in the first packets as a lossy link.** Three early losses sent a clean viewer to the longest
   delay. The threshold is now five standard deviations above 1%.
 
 ## Policers, deep queues and other flows

@@ -38,12 +38,12 @@ lose 16% of frames (computed). Feedback fits, and needs the time.
 | Queue drops at each handoff | Both parents sent video for a round trip, each at the link's full rate | Video moves at once, from a position. Only audio overlaps |
 | Students' video lost in the catch-up | One resume position for all tracks, set by the latest student, resent the teacher's frames | Separate positions for the teacher and the students |
 | A gap just after a demotion | The return ended at once, having compared the delay with the stage's target | Compare with the audience's target |
-| A speaker drifting 130 ms from the others | Its class clock followed samples taken behind its own uplink queue | Ignore samples more than 40 ms less certain than the best. With no allowance, clients kept their relay's bias and 12 of 144 seeds failed |
+| A speaker drifting 130 ms from the others | Its class clock followed samples taken behind its own uplink queue | Ignore samples more than 40 ms less certain than the best. With no allowance, clients kept their relay's bias and 10 of 144 seeds failed |
 | A demoted speaker's frame played by a lossy client | The core without the teacher forwarded it before hearing of the release | That core holds a student's frame until its peer's heartbeat has passed it |
 | A bad speaker's video frozen 35% of the time | The uplink's estimate was still the initial one | Probe while invited: 16% |
 | Constant failovers on bursty links | A burst silences the standby too, and its backlog of all voices then flooded the link | The first step asks only for the teacher |
 
-On a stress scenario of about 25 promotions per run, seeds with any miss on clean links fell from 13 of 144 to 0 of 100.
+On a stress scenario of about 25 promotions per run, seeds with any miss on clean links fell from 12 of 144 to 0 of 100.
 
 ## What remains
 

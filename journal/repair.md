@@ -68,9 +68,9 @@ as NACK alone, because its audio takes more of the cap. That is the intended ord
 | The teacher's window of repeats grows with loss, from 350 ms to about 750 ms | Bad links: 99.957% to 99.990% on time, for 2.7% more bytes. 550 ms gave 99.981% |
 | Parity margins of 0.7, 0, -0.5, -1 standard deviations by remaining rounds, instead of 1.5, 0.5, -0.3, -1 | Bad links: frozen 6.2% to 5.6%, bytes 2.36 to 2.27. Higher margins (2.2, 1, 0, -0.5) gave 7.3% and 2.50. The product uses 1, 0, -0.5, -1 |
 | No surplus parity while the modelled queue is not empty | Capped with bursts: frozen 9.4% to 7.5%. No effect without a cap |
-| Students' frames in blocks of their own, behind the teacher's, instead of switching tracks off | Fair, poor, bad: frozen 1.9, 4.0, 9.0% to 1.0, 2.5, 6.5% |
+| Students' frames in blocks of their own, behind the teacher's, instead of switching tracks off (with the budget taken from the slow loss average) | Fair, poor, bad: frozen 1.9, 4.0, 9.0% to 1.0, 2.5, 6.5% |
 | A repair on a clean link is sent twice, and a gap is reported twice | Removed the speakers' frames that clean viewers lost to a second loss, about one in 40 runs |
-| Three copies instead of two on a clean stage link | Two lose one frame in 10,000 per hop at 1% loss (computed), which showed as skipped speech in 7 of 144 seeds |
+| Three copies instead of two on a clean stage link | Two lose one frame in 10,000 per hop at 1% loss (computed), which showed as skipped speech in 4 of 144 seeds |
 
 ## The stage
 
@@ -93,7 +93,7 @@ the audio that it was meant to protect. Copies now have a budget of 80% of the e
 
 ## What remains
 
-- A viewer on a bad link who is on stage loses about 1 to 3% of the teacher's frames, because a burst longer
+- A viewer on a bad link who is on stage loses 2 to 3% of the teacher's frames beyond those that are excused, because a burst longer
   than the window cannot be repaired within 300 ms. Waiting for them would put the next 25 frames over the limit.
 - A speaker below 750 kbit/s on a bad link has little room for video after its audio.
 - A sliding-window code across audio frames would need about 3 units instead of 6 copies under independent
