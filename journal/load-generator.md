@@ -26,6 +26,10 @@ misses: each viewer has 130 to 180 timers a second and about as many packets, an
 | 1 ms, `GOGC=100`, in a second series | 90, 82, 87 | |
 | The same with the heap on huge pages (`madvise` on a freed 2 GB allocation) | 77, 81, 75 | Rejected for now: 10%, but it relies on how the Go runtime reuses addresses |
 
+Later, on a quiet machine: loops that wake every 1 ms saved 13% ([wake-ups.md](wake-ups.md)), and `GOGC=300` again saved
+nothing (149 to 161 CPU seconds against 147 to 152). A viewer of the reference mix now costs 2.2 ms a second, so 400,000 need
+about 900 cores, and twice that to keep their timers (extrapolated).
+
 Not tried: fewer visits per viewer (playing a tick's frames in one call), and shared wildcard sockets.
 
 ## A loop for the stage

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func TestRefusedSegmentationFallsBack(t *testing.T) {
@@ -107,5 +109,41 @@ func TestSharedPortSpreadsFlows(t *testing.T) {
 	}
 	if counts[first] == 0 || counts[second] == 0 {
 		t.Errorf("packets per socket are %v, expected some on each", counts)
+	}
+}
+
+func TestModeratedPollerDeliversAfterIdleAndKeepsItsInterval(t *testing.T) {
+	const interval, pollCount = 2 * time.Millisecond, 10
+	poller := newTestPoller(t, Options{WakeInterval: interval})
+	checkSegmentedExchange(t, poller, loopbackAny, func(SocketID) {})
+	time.Sleep(2 * idleIntervalCount * interval)
+	checkSegmentedExchange(t, poller, loopbackAny, func(SocketID) {})
+
+	// A stall of the test only lengthens the time, but may let single polls return at once.
+	start := Now()
+	for range pollCount {
+		poller.Wake()
+		if err := poller.Poll(timeline.Never, func(*Packet) {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if elapsed := Now().Sub(start); elapsed < pollCount/2*interval {
+		t.Fatalf("%d polls took %v, expected about one per %v", pollCount, elapsed, interval)
+	}
+}
+
+func TestOnePollReadsManyBatchesOfASocket(t *testing.T) {
+	const expectedCount = 4*receiveBatchSize + 1
+	poller := newTestPoller(t, Options{DisableGRO: true})
+	_, address := openTestSocket(t, poller, SocketConfig{Local: loopbackAny, BufferSize: 1 << 20})
+	client, _ := openTestSocket(t, poller, SocketConfig{Remote: address})
+	for range expectedCount {
+		poller.Send([]Message{{Socket: client, Payload: []byte{1}}})
+	}
+	// The kernel may defer the delivery to a thread of its own.
+	time.Sleep(100 * time.Millisecond)
+	packetCount := 0
+	if err := poller.Poll(Now().Add(testTimeout), func(*Packet) { packetCount++ }); err != nil || packetCount != expectedCount {
+		t.Fatalf("one poll delivered %d packets with error %v, expected %d", packetCount, err, expectedCount)
 	}
 }
