@@ -141,7 +141,11 @@ func (c *showStudentCommand) Run(ctx context.Context, parent *studentCommand) er
 			rows = append(rows, "", "NODE\tSTATE\tDELAY\tROUND TRIP\tLOSS\tKBIT/S\tLAYER\tLAST PACKET")
 		}
 		for _, c := range person.Connections {
-			rows = append(rows, fmt.Sprintf("%s\t%s\t%d ms\t%d ms\t%d%%\t%d\t%d\t%d ms ago", c.Node, c.State, c.DelayMs, c.RoundTripMs, c.LossPercent, c.CapacityKbps, c.Layer, c.SilenceMs))
+			stream := "-\t-\t-\t-\t-"
+			if c.State == status.StateActive {
+				stream = fmt.Sprintf("%d ms\t%d ms\t%d%%\t%d\t%d", c.DelayMs, c.RoundTripMs, c.LossPercent, c.CapacityKbps, c.Layer)
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d ms ago", c.Node, c.State, stream, c.SilenceMs))
 		}
 		return printTable(rows)
 	})

@@ -116,9 +116,13 @@ func FuzzDecode(f *testing.F) {
 		f.Add(AppendRequest(nil, &sampleRequests[i]))
 	}
 	f.Add(AppendAnswer(nil, &sampleAnswers[1]))
+	f.Add(AppendMutes(nil, &Mutes{}))
+	state.Apply(&Event{Index: state.Index + 1, Kind: EventBan, User: "a"})
+	f.Add(AppendState(nil, &state))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkReencoding(t, data, AppendRequest, DecodeRequest)
 		checkReencoding(t, data, AppendAnswer, DecodeAnswer)
+		checkReencoding(t, data, AppendMutes, DecodeMutes)
 		state, _ := checkReencoding(t, data, AppendState, DecodeState)
 		if event, isValid := checkReencoding(t, data, AppendEvent, DecodeEvent); isValid {
 			state.Apply(&event)

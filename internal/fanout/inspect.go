@@ -105,13 +105,14 @@ func (s *Subscriber) describeConnection(now timeline.Instant) status.Connection 
 	connection := status.Connection{
 		Session: s.Identity.Session, State: status.StateStandby, IsOnStagePath: s.channel.ingest != nil,
 		IsTeacher: s.Identity.Role == link.RoleTeacher,
-		SilenceMs: s.Session.GetSilence(now).Milliseconds(), RoundTripMs: path.GetRoundTripTime().Milliseconds(),
-		LossPercent: int(100 * path.Loss.GetRate()), Layer: s.getTeacherLayer(),
+		SilenceMs: s.Session.GetSilence(now).Milliseconds(),
+		Layer:     s.getTeacherLayer(),
 	}
 	if s.isDismissed {
 		connection.State = status.StateDismissed
 	} else if s.Feed.IsActive() {
 		connection.State, connection.IsOnTime = status.StateActive, s.audience.OnTimeCount > 0
+		connection.RoundTripMs, connection.LossPercent = path.GetRoundTripTime().Milliseconds(), int(100*path.Loss.GetRate())
 		connection.DelayMs, connection.CapacityKbps = s.Subscription.Delay.Milliseconds(), int(path.GetCapacity()/congestion.Kbps)
 	}
 	return connection

@@ -109,10 +109,21 @@ func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 			return nil, err
 		}
 	}
+	for i := range state.recent {
+		if index, expected := state.recent[i].Index, int64(state.final.Index)-int64(len(state.recent)-1-i); index == 0 || int64(index) != expected {
+			return nil, fmt.Errorf("recent event %d has index %d, expected %d", i, index, expected)
+		}
+	}
 	for i := range state.unstamped {
+		if index := state.unstamped[i].Event.Index; index == 0 || index != state.head.Index+1 {
+			return nil, fmt.Errorf("unstamped event %d has index %d, expected %d", i, index, state.head.Index+1)
+		}
 		state.head.Apply(&state.unstamped[i].Event.Event)
 	}
 	for i, restored := range snapshot.Members {
+		if restored == nil {
+			return nil, fmt.Errorf("member %d is null", i)
+		}
 		state.members[restored.User] = restored
 		if i < snapshot.HandCount {
 			restored.hand = state.hands.PushBack(restored)

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -237,8 +238,14 @@ func TestBadRequestsGetJSONErrors(t *testing.T) {
 
 func BenchmarkJoin(b *testing.B) {
 	f := newFixture(b)
-	body := string(requireValue(json.Marshal(join.Request{Token: f.signToken("physics", auth.RoleStudent), Fingerprint: clientFingerprint})))
-	for b.Loop() {
+	// Each join is of another user, because one user's joins are limited.
+	bodies := make([]string, b.N)
+	for index := range bodies {
+		claims := auth.Claims{Class: "physics", Role: auth.RoleStudent, User: class.UserID(strconv.Itoa(index)), Expiry: time.Now().Add(time.Hour)}
+		bodies[index] = string(requireValue(json.Marshal(join.Request{Token: requireValue(auth.SignToken(f.signingKey, claims)), Fingerprint: clientFingerprint})))
+	}
+	b.ResetTimer()
+	for _, body := range bodies {
 		response := httptest.NewRecorder()
 		if f.ServeHTTP(response, httptest.NewRequest(http.MethodPost, join.JoinPath, strings.NewReader(body))); response.Code != http.StatusOK {
 			b.Fatal(response.Body)

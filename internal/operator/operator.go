@@ -5,6 +5,8 @@ package operator
 import (
 	"embed"
 	"net/http"
+	"path"
+	"strings"
 )
 
 // Path is where a gateway serves the page.
@@ -19,6 +21,6 @@ func NewHandler() http.Handler {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-cache")
-		http.ServeFileFS(w, request, files, "page/"+request.URL.Path[len(Path):])
+		http.ServeFileFS(w, request, files, path.Join("page", strings.TrimPrefix(request.URL.Path, Path)))
 	})
 }

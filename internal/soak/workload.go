@@ -69,7 +69,7 @@ func (w *workload) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return w.runClass(ctx, "long", w.options.ViewerCount-shortSeatCount) })
 	group.Go(func() error {
-		for number := 1; ; number++ {
+		for number := 1; ctx.Err() == nil; number++ {
 			name := fmt.Sprint("short-", number)
 			classContext, cancel := context.WithTimeout(ctx, w.options.ClassDuration)
 			err := w.runClass(classContext, name, shortSeatCount)
@@ -77,14 +77,13 @@ func (w *workload) run(ctx context.Context) error {
 			if err == nil {
 				err = w.cluster.GetAdminClient().EndClass(ctx, name)
 			}
-			if ctx.Err() != nil {
-				return nil
-			}
-			if err != nil {
+			if err == nil {
+				w.incrementCounter(&w.activity.EndedClasses)
+			} else if ctx.Err() == nil {
 				return err
 			}
-			w.incrementCounter(&w.activity.EndedClasses)
 		}
+		return nil
 	})
 	return group.Wait()
 }
@@ -100,7 +99,9 @@ func (w *workload) runClass(ctx context.Context, name string, seatCount int) err
 	}
 	defer teacher.Close()
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return demo.PublishMedia(groupContext, teacher, media.Audio, media.TeacherVideo, synth.Origin{}) })
+	group.Go(func() error {
+		return demo.PublishMedia(groupContext, teacher, media.Audio, media.TeacherVideo, synth.Origin{})
+	})
 	group.Go(func() error { return w.drawStrokes(groupContext, teacher) })
 	group.Go(func() error { return w.rotateSpeakers(groupContext, teacher) })
 	for seat := range seatCount {

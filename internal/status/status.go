@@ -74,7 +74,8 @@ type Connection struct {
 	IsOnStagePath bool `json:"is_on_stage_path"`
 	IsOnTime      bool `json:"is_on_time"`
 	IsTeacher     bool `json:"is_teacher"`
-	// SilenceMs is the time since the client's last packet, and DelayMs its playout delay.
+	// SilenceMs is the time since the client's last packet, and DelayMs its playout delay. All but
+	// SilenceMs are measured only on an active connection.
 	SilenceMs    int64 `json:"silence_ms"`
 	DelayMs      int64 `json:"delay_ms"`
 	RoundTripMs  int64 `json:"round_trip_ms"`

@@ -129,7 +129,7 @@ function showPerson(diagnosis, connections) {
   getElement("diagnosis").textContent = diagnosis;
   fillTable(getElement("connections"), ["Node", "State", "Delay", "Round trip", "Loss", "Capacity", "Video", "Last packet"], connections.map((c) => {
     const stream = (text) => (c.state === "active" ? text : "–");
-    return [c.node, c.state, stream(`${c.delay_ms} ms`), `${c.round_trip_ms} ms`, `${c.loss_percent}%`, stream(`${formatCount(c.capacity_kbps)} kbit/s`), stream(layerNames[c.layer + 1]), `${c.silence_ms} ms ago`];
+    return [c.node, c.state, stream(`${c.delay_ms} ms`), stream(`${c.round_trip_ms} ms`), stream(`${c.loss_percent}%`), stream(`${formatCount(c.capacity_kbps)} kbit/s`), stream(layerNames[c.layer + 1]), `${c.silence_ms} ms ago`];
   }));
 }
 

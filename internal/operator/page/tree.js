@@ -1,6 +1,6 @@
 import { createElement, formatCount, formatShare, isOnTime } from "./dom.js";
 
-const box = { width: 220, height: 44, columnStep: 340, rowStep: 54, top: 24 };
+const box = { width: 264, height: 44, columnStep: 400, rowStep: 54, top: 24 };
 const columnTitles = ["Cores", "Hubs", "Edges"];
 
 /** Returns the drawing of the nodes that carry a class, from its cores on the left to its edges. */
