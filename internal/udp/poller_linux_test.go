@@ -115,11 +115,10 @@ func TestSharedPortSpreadsFlows(t *testing.T) {
 func TestModeratedPollerDeliversAfterIdleAndKeepsItsInterval(t *testing.T) {
 	const interval, pollCount = 2 * time.Millisecond, 10
 	poller := newTestPoller(t, Options{WakeInterval: interval})
-	checkSegmentedExchange(t, poller, loopbackAny, func(SocketID) {})
-	time.Sleep(2 * idleIntervalCount * interval)
+	// A new poller is idle until the first packet.
 	checkSegmentedExchange(t, poller, loopbackAny, func(SocketID) {})
 
-	// A stall of the test only lengthens the time, but may let single polls return at once.
+	// A poll returns at once only after a stall, which counts toward the time.
 	start := Now()
 	for range pollCount {
 		poller.Wake()
