@@ -3,6 +3,8 @@
 import { SAMPLE_RATE } from "../shared/audio";
 import { getAssetUrl } from "./assets";
 
+const ASSUMED_OUTPUT_LATENCY_MS = 30;
+
 /** Safari's Audio Session API. */
 const audioSession = (globalThis.navigator as { audioSession?: { type: string } } | undefined)?.audioSession;
 
@@ -60,6 +62,8 @@ export class AudioGraph {
   }
 
   getOutputLatencyMs(): number {
+    // Reading outputLatency can deadlock Firefox, whose baseLatency is 0 (journal/browser-playout.md).
+    if (this.context.baseLatency === 0) return ASSUMED_OUTPUT_LATENCY_MS;
     // Safari has outputLatency from version 18.4.
     return Math.round((this.context.baseLatency + (this.context.outputLatency ?? 0)) * 1000);
   }

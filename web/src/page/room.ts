@@ -75,7 +75,8 @@ export class Room {
       this.#quality,
       leaveButton,
     );
-    const main = createElement("main", {}, this.content, this.side, this.#announcer);
+    // It can scroll, so the keyboard must reach it.
+    const main = createElement("main", { tabindex: "0" }, this.content, this.side, this.#announcer);
     const footer = createElement("footer", {}, this.#notices, this.controls);
     this.element = createElement("div", { class: `room ${role}` }, header, main, footer);
     showScreen(this.element);
