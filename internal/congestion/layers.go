@@ -10,8 +10,10 @@ const (
 	upgradeMargin = 1.12
 	// A track that the sender cannot hold back alone needs headroom for keyframes and repairs. A lossy
 	// link's demand varies more.
-	cleanHeadroom   = 1.1
-	headroomPerLoss = 0.5
+	cleanHeadroom      = 1.1
+	headroomPerLoss    = 0.5
+	closeFitShare      = 1.45
+	closeFitHysteresis = 0.03
 	// baseLayerShare is the share of a track's bytes without its discardable frames.
 	baseLayerShare = 0.65
 	// A track that only gets what is left over harms no other, and stopping it freezes it until a
@@ -78,7 +80,20 @@ func getLeftoverShare(isCurrent bool) Rate {
 // as many students as fit in the rest. Below the teacher's lowest layer it halves the frame rate,
 // then returns no video.
 func ChooseViewerVideo(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) Choice {
-	var choice Choice
+	choice, hasAllStudents := fillBudget(budget, rates, allowed, current)
+	// A top layer that only just fits is not worth the speakers' pictures.
+	top, topRate := wire.GetVideoBit(class.TeacherSlot, wire.LayerCount-1), rates[class.TeacherSlot][wire.LayerCount-1]
+	share := Rate(closeFitShare)
+	if current.Tracks&top == 0 {
+		share += closeFitHysteresis
+	}
+	if !hasAllStudents && choice.Tracks&top != 0 && budget.Rate < topRate*GetVideoCost(budget.LossRate)*share {
+		choice, _ = fillBudget(budget, rates, allowed&^top, current)
+	}
+	return choice
+}
+
+func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) (choice Choice, hasAllStudents bool) {
 	teacherRates := &rates[class.TeacherSlot]
 	lowestLayer := -1
 	budget.Rate -= budget.Backlog
@@ -100,21 +115,26 @@ func ChooseViewerVideo(budget Budget, rates *TrackRates, allowed wire.VideoSet, 
 	if choice.Tracks == 0 && lowestLayer >= 0 {
 		budget.Rate += budget.Backlog
 		if budget.Rate >= minVideoBudget && budget.take(teacherRates[lowestLayer]*baseLayerShare, getLeftoverShare(current.Tracks != 0)) {
-			return Choice{Tracks: wire.GetVideoBit(class.TeacherSlot, lowestLayer), IsBaseOnly: true}
+			return Choice{Tracks: wire.GetVideoBit(class.TeacherSlot, lowestLayer), IsBaseOnly: true}, false
 		}
-		return Choice{}
+		return Choice{}, false
 	}
+	hasAllStudents = true
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
 		bit := wire.GetVideoBit(slot, 0)
 		share := budget.getHeadroomShare(current.Tracks&bit != 0)
 		if budget.SeparatesStudents {
 			share = getLeftoverShare(current.Tracks&bit != 0)
 		}
-		if allowed&bit != 0 && budget.take(rates[slot][0], share) {
+		switch {
+		case allowed&bit == 0 || rates[slot][0] == 0:
+		case budget.take(rates[slot][0], share):
 			choice.Tracks |= bit
+		default:
+			hasAllStudents = false
 		}
 	}
-	return choice
+	return choice, hasAllStudents
 }
 
 // ChoosePublisherVideo returns the layers from allowed that fit together, lowest first.
