@@ -35,10 +35,14 @@ func (c *rawConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *rawConn) Write(buffer []byte) (writtenSize int, err error) {
-	for size := 0; writtenSize < len(buffer) && err == nil; writtenSize += size {
-		size, err = transferBytes(c.descriptor.Write, unix.SYS_WRITE, buffer[writtenSize:])
+	for writtenSize < len(buffer) {
+		size, err := transferBytes(c.descriptor.Write, unix.SYS_WRITE, buffer[writtenSize:])
+		if err != nil {
+			return writtenSize, err
+		}
+		writtenSize += size
 	}
-	return writtenSize, err
+	return writtenSize, nil
 }
 
 // transferBytes makes the system call trap, and lets wait repeat it while it would block.
