@@ -5,7 +5,7 @@ duration: 42s
 cluster:
   regions: [west, east]
   relays: {west: 5, east: 5}
-  workers_per_relay: 4
+  workers_per_relay: 6
 
 links: {clean: 6, fair: 1, poor: 1, bad: 1}
 

@@ -1,7 +1,7 @@
 # Hubs, cores, a link between regions and a whole region fail, during promotions and a storm. Then all
 # gateways and floor nodes are down for a minute, in which a relay and the teacher's core fail too.
 seed: 1
-duration: 120s
+duration: 133s
 
 cluster:
   regions: [west, east, north]

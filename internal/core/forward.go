@@ -80,6 +80,8 @@ func (h *hostedClass) forwardStudentFrame(now timeline.Instant, frame *wire.Fram
 	// A frame from the peer may be ahead of its grant, so an unknown grant passes. Clients check it.
 	if g := h.findGrant(frame.Stream.Grant); g == nil || frame.Capture < g.until && !h.isMuted(g, frame) {
 		h.nextStamp = max(h.nextStamp, frame.Capture+1)
+		timers := &h.slots[frame.Stream.Slot]
+		timers.forwardedThrough = max(timers.forwardedThrough, frame.Capture)
 		h.channel.AddFrame(now, frame, isLocal)
 	}
 }

@@ -50,7 +50,9 @@ type grant struct {
 type slotTimers struct {
 	// heardAt is when the slot's holder was last heard from, through either core.
 	heardAt, releasedAt timeline.Instant
-	limit               publishLimit
+	// forwardedThrough is the newest capture time that this core has forwarded.
+	forwardedThrough timeline.ClassTime
+	limit            publishLimit
 }
 
 // updateGrants makes grants agree with the stage, which changed at stamp.

@@ -114,7 +114,16 @@ func (h *hostedClass) confirmStamps(now timeline.Instant) {
 func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	h.nextStamp, h.lastStamp = max(h.nextStamp, event.Stamp), max(h.lastStamp, event.Stamp)
 	h.channel.AddEvent(now, event)
-	h.reportStamp(now, event.Index, event.Stamp)
+	switch event.Kind {
+	case class.EventGrant:
+		// The speaker starts at this stamp, and a later final one would disown frames that were played.
+		h.core.floor.ReportStamps(now, h.route.ID, event.Index, []timeline.ClassTime{event.Stamp})
+	case class.EventRelease:
+		// So would an earlier one here, if this core forwarded frames while the stamping core was cut off.
+		h.reportStamp(now, event.Index, max(event.Stamp, h.slots[event.Slot].forwardedThrough+1))
+	default:
+		h.reportStamp(now, event.Index, event.Stamp)
+	}
 	if event.Kind == class.EventEnd {
 		h.endedAt = now
 	}

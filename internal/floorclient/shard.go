@@ -19,8 +19,8 @@ const (
 	// retryInterval repeats a proposal that was lost although the leader did not change.
 	retryInterval = 500 * time.Millisecond
 	// promotionTimeout is the time within which a promotion is answered, if only as pending. It leaves
-	// 150 ms of the promised 500 for the round trip of an author in another region.
-	promotionTimeout = 330 * time.Millisecond
+	// 200 ms of the promised 500 for the round trip of an author in another region, and one repeat.
+	promotionTimeout = 280 * time.Millisecond
 	// callLifetime is how long a person's request is retried after its author last repeated it.
 	callLifetime = 10 * class.RepeatInterval
 	// sweepInterval is the resolution of the three timers above.

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// socketsPerClient covers the active and the standby connection, with slack for the stage's
-	// connections and for one that is being replaced.
-	socketsPerClient    = 2.5
+	// socketsPerClient covers the active and the standby connection, and two more that a cold
+	// reconnect dials while it keeps those.
+	socketsPerClient    = 4
 	reservedDescriptors = 500
 	// clientsPerLoop is the number of clients below which another loop is not worth its wake-ups.
 	clientsPerLoop = 100

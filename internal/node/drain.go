@@ -16,7 +16,7 @@ const (
 	drainLinger = 300 * time.Millisecond
 )
 
-// ErrSkipDrain, as the cause of the cancellation of Run's context, stops a node without a drain.
+// ErrSkipDrain stops a node without a drain if it is the cause of the cancellation of Run's context.
 var ErrSkipDrain = errors.New("stop without a drain")
 
 // startDrain asks the children of every worker to move, and reports whether all of them have.
