@@ -29,6 +29,10 @@ Only the chosen option was built. Figures are in `docs/floor.md`.
   and the fragment headers are not. That costs a copy of 1 KB for each fragment.
 - **Background pages must not count as essential traffic.** The video budget is the capacity less audio and messages. With pages
   in that sum, the background would take the place of a layer. They now have their own lane, outside it.
+- **The shown page starves the video that was started beside it,** which then waited for one or two keyframes. Over 12 joiners at
+  400 kbit/s and 25% loss (simulated), the median from page to picture was 1.95 s. Resetting the upgrade timer, restarting the video when
+  the last fragment was queued, and slowing the other pages did not help. Restarting from the cached keyframe once the page is
+  *acknowledged* gives 0.4 s; the worst of the 12 is still 3.8 s.
 - **The list of bans outgrows a datagram too.** It travels as page 256, instead of through a second mechanism.
 - **A core can take its header from its peer and then lose the peer.** Floor control's snapshot is then behind the core's
   events and was ignored. The core now takes the missing pages from it.

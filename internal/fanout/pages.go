@@ -135,9 +135,11 @@ type pageSender struct {
 	fragmentIndex int
 	transfer      uint32
 	pacer         timeline.Bucket
+	// isShownInFlight is set from the last fragment of a shown page until all are acknowledged.
+	isShownInFlight bool
 }
 
-func (s *pageSender) isBusy() bool { return !s.request.Pages.IsEmpty() }
+func (s *pageSender) isBusy() bool { return !s.request.Pages.IsEmpty() || s.isShownInFlight }
 
 // RequestPages replaces the pages to send, if request is the newest.
 func (f *Feed) RequestPages(request *wire.PageRequest) {
@@ -153,6 +155,13 @@ func (f *Feed) RequestPages(request *wire.PageRequest) {
 func (f *Feed) queuePages(now timeline.Instant) {
 	s := f.pages
 	f.buffer.updateState(now)
+	if s.isShownInFlight {
+		if f.session.GetLaneLength(stream.LaneBulk) > 0 {
+			return
+		}
+		s.isShownInFlight = false
+		f.restartLostVideo()
+	}
 	for range min(maxFragmentBurst, pageWindow-f.session.GetLaneLength(stream.LaneBulk)) {
 		isShown := f.choosePage(now)
 		if s.image == nil {
@@ -176,8 +185,18 @@ func (f *Feed) queuePages(now timeline.Instant) {
 		if s.fragmentIndex++; isLast {
 			s.request.Pages.Remove(s.image.Page)
 			s.image = nil
+			if s.isShownInFlight = isShown && f.mode == ModeViewer; s.isShownInFlight {
+				return
+			}
 		}
 	}
+}
+
+// restartLostVideo starts the tracks that a page has starved from their cached keyframes, instead of
+// their next ones.
+func (f *Feed) restartLostVideo() {
+	f.sending &^= f.session.TakeLostVideo()
+	f.choice.Tracks &= f.sending
 }
 
 // choosePage sets the page in transfer, and reports whether the teacher shows it. Such a page
