@@ -1,0 +1,53 @@
+# Deployment, status and the soak
+
+## Configuration changes
+
+Nodes read their files again on SIGHUP, and keep the old ones if anything is invalid. Polling was considered and dropped: it can read a
+half-copied set of files, and the operator no longer decides when a step of a rotation starts. Keeping the list of nodes in the directory group
+would spare the copying, but a node could not start without quorum. The price of files is that machines can disagree, so each node reports a digest
+and `classroom status` compares them.
+
+Status is pulled over the control mesh when somebody asks. Pushing it would make every gateway hear from every node all the time.
+
+## On separate machines
+
+`docs/operations.md` was followed on seven virtual machines of two cores with an MTU of 1,500: five servers in three regions, one added later, and a
+workstation. They had no systemd, so nodes were started and signalled as the document says for that case. The unit has only passed `systemd-analyze verify`,
+and the container file has not been built. NAT was not on the path, and IPv6 is tested on loopback only.
+
+Measured, with a teacher and 30 viewers connected throughout:
+
+| Step | Longest interval between two audio frames at any viewer (normal: 23 ms) |
+|---|---|
+| New HTTPS certificate, added machine, rotation of both keys | 26 ms |
+| Drain of a relay, then a rolling restart of all 17 nodes | 43 ms |
+| Replacement of a floor node's machine | 29 ms |
+
+Drains took 0.1 to 1.1 s. The viewers' tokens had expired and their ticket key was retired before the restarts. The upgrade changed only the version
+string, so it does not show that two different versions interoperate. A restore of all five replicas from one backup kept a ban from before it and,
+as documented, lost one from after it.
+
+## Power loss
+
+`experiments/power-loss` uses only the public client. In each round `write` keeps four requests in flight (strokes, and every 50th a ban) and records each
+acknowledgement. Then all machines lose power at once, with every write that was not synced; the writer's goes too, but keeps its record. After the restart,
+`verify` joins anew and looks for each record in the snapshot.
+
+| Round | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Acknowledged in the round | 2,856 | 400 | 1,160 | 5,100 | 168 | 720 |
+| Lost, of this and earlier rounds of the class | 0 | 0 | 0 | 0 | 0 | 0 |
+
+The cluster was healthy 1.2 to 1.7 s after the restart, without an operator. As a control, a build with `pebble.NoSync` lost the whole class and its 368
+acknowledged requests, so the fault does drop data.
+
+## Soak
+
+Three runs, each ended by what it found. All were measured on twelve cores that builds kept overloaded.
+
+1. **Disk grew for as long as the run lasted.** Pebble's write-ahead logs follow the memtable's size: at 32 MiB, 250 MB were preallocated, and filling them would have
+   taken most of the hour. At 4 MiB the store levels off within minutes. The sampler now counts blocks, since file lengths hid the preallocation.
+2. **Every ended class stayed on its four hubs and both cores**: after 14 minutes, 9 classes on a core with 2 running, and one more descriptor each. A hub whose heartbeat is
+   150 ms late dials a hub of another region, which recreates or keeps the class there, and that hub does the same. On an idle machine this dies out, which is why no test saw it.
+   Hubs now dial no fallback for a class that has ended. A test that pauses a core every 4 s reproduces it.
+3. The third run is described below.
