@@ -55,8 +55,8 @@ it. Firefox received 104 to 131 with it. So a burst to one viewer should stay un
 
 With one idle connection, Chromium's processes used 3 to 4% of a core once the browser had run for a minute (11 to 13%
 before that), and Firefox's used 11 to 12% in its first minute. The packet time made no visible difference. Every
-connection, a standby too, runs an Opus encoder whose output is discarded. Pausing the track while the bucket is full
-has not been tried.
+connection, a standby too, runs an Opus encoder whose output is discarded. The track is now paused while the bucket is
+full ([browser-playout.md](browser-playout.md)).
 
 ## Size of the module
 
@@ -67,7 +67,7 @@ has not been tried.
 | With `encoding/json` linked | 3,822,187 | 853,590 |
 | With `klauspost/reedsolomon` replaced by empty functions | 2,721,116 | 595,922 |
 
-The payload check costs 0.5 KB, so the page uses the Go implementation and TypeScript has none. A small JSON writer saves
+The payload check cost 0.5 KB, and left the module when the page began to play real media. A small JSON writer saves
 66 KB. The erasure library, with its tables and its imports of `fmt`, `flag` and `os`, costs 192 KB, and is the first
 thing to remove when the download matters more.
 

@@ -136,6 +136,7 @@ async function measureCrowd(scope: Scope): Promise<void> {
       {
         name: "crowd",
         viewers: CROWD_SIZE,
+        stage: { interval: "0s" },
         joins: [{ at: "1s", over: "15s", share: 1 }],
         storms: [{ at: "20s", over: "2s", share: 1, hold: "6s" }],
       },
@@ -174,6 +175,7 @@ async function measureCrowd(scope: Scope): Promise<void> {
     `scrolling ${await teacher.readText("#hand-count")} hands: frame interval p50 ${getPercentile(intervals, 0.5)} ms, p99 ${getPercentile(intervals, 0.99)} ms`,
   );
   await teacher.clickButton("Lower all");
+  await teacher.clickButton("Clear page");
   const student = await fixture.enterClass("student", "browser-student", {
     voice: "student",
     link: { lossRate: 0, roundTripTimeMs: 40 },

@@ -28,12 +28,14 @@ export async function runLesson({ fixture, teacher, student, syllableCount }: Le
   await student.waitUntilHeard("teacher", 12);
 
   const audienceMs = Date.now();
+  const readSavedTimes = async () =>
+    (await teacher.readProbe("acknowledgedMs")).filter((timeMs) => timeMs > audienceMs);
   for (let index = 1; index <= STROKE_COUNT; index++) {
     // A dot on the middle row is one request, so its acknowledgement bounds its stamp.
     await teacher.drawStroke([index / (STROKE_COUNT + 1), 0.5]);
-    await waitUntil("the stroke is saved", async () => (await teacher.readProbe("acknowledgedMs")).length === index);
+    await waitUntil("the stroke is saved", async () => (await readSavedTimes()).length === index);
   }
-  const savedTimesMs = await teacher.readProbe("acknowledgedMs");
+  const savedTimesMs = await readSavedTimes();
   await student.waitUntilStrokeCount(STROKE_COUNT);
   await student.waitUntilHeard("teacher", syllableCount);
 
