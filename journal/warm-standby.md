@@ -45,7 +45,7 @@ Chosen: warm standby, with the cold reconnect behind it.
 
 Measured on a working tree at `fc04519`, by single trials of `scenarios/bench.yaml` on a shared machine, not by the whole search. 500 viewers
 passed on two server CPUs, of which 1.28 were busy: at least 250 viewers per server core, and 520 MB per viewer-hour. 600 viewers gave a void run
-that also missed T3 on one lossy class.
+that also missed T3 on one lossy class, and 800 a void run that missed T2, T3, T5, T6 and T8.
 
 Runs of `relay-loss.yaml` with 3,300 and 8,800 viewers were void, with generator stalls of 0.2 to 1.9 s while other work held the CPUs. In the worst,
 under a third of the audio was on time. The relays' own lag stayed under 64 ms in the one that was inspected at 3,300; at 8,800 they were starved of
