@@ -66,7 +66,7 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	if f.separatesStudents() {
 		studentBlocks = &blockBuilder{feed: f, now: now}
 	}
-	if choice := f.chooseVideo(now); choice != f.choice {
+	if choice := f.chooseVideo(now); choice != f.choice || f.isBehindOnHigherLayer(now, choice) {
 		f.queueCachedFrames(&blocks, f.changeChoice(now, choice))
 	}
 	for ; f.videoCursor != video.End(); f.videoCursor++ {
@@ -158,6 +158,12 @@ func (b *Buffer) getLiveVideo() (live wire.VideoSet) {
 	return live
 }
 
+// isBehindOnHigherLayer reports whether a viewer cannot wait for the keyframe of a lower layer.
+func (f *Feed) isBehindOnHigherLayer(now timeline.Instant, choice congestion.Choice) bool {
+	target := choice.Tracks & teacherVideo
+	return f.mode == ModeViewer && target != 0 && target < f.sending&teacherVideo && f.session.HasVideoBacklog(now)
+}
+
 // changeChoice sets the target, and returns the tracks to start from their cached keyframes. A viewer
 // keeps its teacher layer until the new one has a keyframe, unless the old one is falling behind or
 // no longer subscribed to, in which case this node may stop receiving it.
@@ -166,8 +172,9 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	f.choice = choice
 	kept := choice.Tracks
 	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current&f.allowed != 0 && target != 0 {
-		if target < current && f.session.HasVideoBacklog(now) {
+		if f.isBehindOnHigherLayer(now, choice) {
 			f.session.CancelBlocks(false)
+			started |= target
 		} else {
 			kept, started = kept|current, started&^teacherVideo
 		}

@@ -16,7 +16,8 @@ const (
 	// frame is not shown, but the frames that depend on it are.
 	blockGracePeriod       = 600 * time.Millisecond
 	discardableGracePeriod = 60 * time.Millisecond
-	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe.
+	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe. A
+	// short playout delay lowers it.
 	backlogAge = 300 * time.Millisecond
 )
 
@@ -104,7 +105,7 @@ func (s *Session) QueueBlock(now timeline.Instant, block *Block, deadline timeli
 
 // getBacklogSize returns the bytes of the teacher's reference frames that have waited too long to be sent.
 func (s *Session) getBacklogSize(now timeline.Instant) (size int) {
-	for index := s.blocks.Start(); index != s.blocks.End() && now.Sub(s.blocks.At(index).queuedAt) > backlogAge; index++ {
+	for index := s.blocks.Start(); index != s.blocks.End() && now.Sub(s.blocks.At(index).queuedAt) > min(backlogAge, s.Policy.Delay*2/3); index++ {
 		if sent := s.blocks.At(index); sent.block != nil && sent.priority == priorityTeacherReference {
 			size += max(sent.block.encoder.GetSourceCount()-int(sent.sentCount), 0) * sent.block.encoder.GetShardSize()
 		}
