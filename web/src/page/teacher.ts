@@ -14,6 +14,7 @@ const LOW_ON_TIME_SHARE = 0.95;
 
 /** Adds the teacher's controls to `room`, and returns their event handler. */
 export function startTeacher(session: Session, room: Room, devices: CaptureDevices): (event: SessionEvent) => void {
+  session.setVideoPreference({ layerCount: 0, students: true });
   const moderation = new Moderation(session, room);
   const editor = new BoardEditor(session, room, moderation.log);
   room.content.prepend(editor.toolbar);

@@ -63,7 +63,7 @@ export async function startWatching(
     } catch (error) {
       if (attempt !== generation) return;
       room.showNotice("unreachable", describeJoinError(error));
-      if (!(error instanceof JoinError) || error.code === "unavailable") retry();
+      if (!(error instanceof JoinError) || ["unavailable", "rate_limited"].includes(error.code)) retry();
       return;
     }
     room.teacherTile.showStream(watch.teacherStream);
