@@ -2,10 +2,8 @@ package sim_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
-	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/scenario"
 	"zuhra.academy/classroom/internal/sim"
 )
@@ -13,21 +11,11 @@ import (
 // The committed failover scenarios, with few viewers and only clean links.
 func TestFailoverScenariosOnCleanLinks(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		viewerCount int
-		// reportedTargets are missed on some seeds; docs/failover.md has their figures.
-		reportedTargets []string
-	}{
-		"relay-loss":      {viewerCount: 33},
-		"cold-reconnect":  {viewerCount: 33},
-		"rolling-restart": {viewerCount: 16, reportedTargets: []string{"T2"}},
-		"node-faults":     {viewerCount: 14, reportedTargets: []string{"T6", "T12"}},
-	} {
+	for name, viewerCount := range map[string]int{"relay-loss": 33, "cold-reconnect": 33, "rolling-restart": 16, "node-faults": 14} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			loaded := loadPlan(t, "../../scenarios/"+name+".yaml").Scenario.WithViewerCount(test.viewerCount)
+			loaded := loadPlan(t, "../../scenarios/"+name+".yaml").Scenario.WithViewerCount(viewerCount)
 			loaded.Links = map[string]float64{"clean": 1}
-			loaded.Checks.Enforce = slices.DeleteFunc(loaded.Checks.Enforce, func(rule check.Rule) bool { return slices.Contains(test.reportedTargets, rule.Target) })
 			plan := scenario.Expand(loaded)
 			expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
 		})
