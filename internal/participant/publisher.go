@@ -45,7 +45,10 @@ type publisher struct {
 	tracks   [1 + wire.LayerCount]publishedTrack
 	feeds    map[*stream.Source]*coreFeed
 	hasFrame bool
-	backupAt timeline.Instant
+	// The newest capture instant of video, and its class time.
+	pictureCapture timeline.Instant
+	pictureTime    timeline.ClassTime
+	backupAt       timeline.Instant
 	// videoFeed is the feed that carries the video.
 	videoFeed *coreFeed
 }
@@ -90,7 +93,7 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 		return false
 	}
 	// The grant arrived before this capture, so a class time before its stamp is an error of the clock.
-	frame.Capture = max(p.upstream.Clock.GetClassTime(now).Add(capture.Sub(now)), holder.Since, track.lastCapture+1)
+	frame.Capture = max(p.publisher.convertCapture(now, capture, frame.IsAudio()), holder.Since, track.lastCapture+1)
 	frame.Sequence = track.next
 	track.next++
 	track.lastCapture = frame.Capture
@@ -108,6 +111,19 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 	p.publisher.buffer.AddFrame(now, frame, true)
 	p.publisher.hasFrame = true
 	return true
+}
+
+// convertCapture gives all layers of one picture the same class time although the clock slews between
+// their calls. A viewer that changes layers would otherwise show the picture twice.
+func (b *publisher) convertCapture(now, capture timeline.Instant, isAudio bool) timeline.ClassTime {
+	classTime := b.clock.GetClassTime(now).Add(capture.Sub(now))
+	if isAudio {
+		return classTime
+	}
+	if capture != b.pictureCapture {
+		b.pictureCapture, b.pictureTime = capture, classTime
+	}
+	return b.pictureTime
 }
 
 func (b *publisher) feedCores(now timeline.Instant, r *routes) {
