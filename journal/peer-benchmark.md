@@ -1,0 +1,21 @@
+# Comparing with MediaMTX and Janus
+
+**Problem.** On loopback a sender also pays for delivering to its receivers and for waking them, so the kind of receiver
+changes a server's figure as much as its code does.
+
+| Choice | Reason | Rejected |
+|---|---|---|
+| Every receiver has one socket without `UDP_GRO`, on a poller that wakes every 1 ms | The same for all four servers | Stock sockets for the standard viewers only, which would charge those servers for more wake-ups |
+| Standard viewers are stock pion without interceptors | Janus and MediaMTX get no feedback to process, which favours them | This project's dialer: it answers no connectivity check and refuses payloads over 1,172 bytes |
+| A frame counts if it is whole within 1 s | Servers cut frames into packets differently | Counting packets or bytes in a window: one keyframe at its edge is 5% |
+| One CPU, which this product's four processes share | MediaMTX does not scale past 1.2 cores on one port (design research, not reproduced) | Counting only the relay |
+| Delivery is judged from 2 s after the last join | A joiner's video starts at a keyframe. Over the whole run the stream showed 98.9% of its frames on ideal links (simulated), and 100% in that window | |
+| A network namespace with a veth interface | Janus ignores loopback interfaces, and nothing can leave the namespace | The machine's own address |
+
+Wrong guess: that the peers would serve about 200 viewers per core, as in the design research. With these receivers they serve
+twice that, so the target of four times the faster peer is 1,800 rather than 800.
+
+Without GRO the kernel cuts a segmented send and queues each datagram, at 1.8 µs each, which no sender can avoid on loopback.
+That and the cipher's share of it bound the stream near 2,900 viewers per core ([performance.md](../docs/performance.md#roofline)), so
+ten times the faster peer, 4,500, is out of reach with such receivers. What ends the search earlier is video, which overload control sheds;
+the likely trigger is the backlog after a keyframe. Not tried: lengthening the tick before shedding, and spreading a keyframe over two ticks.
