@@ -18,6 +18,7 @@ import (
 	"zuhra.academy/classroom/internal/bitstream"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/playout"
 	"zuhra.academy/classroom/internal/view"
 )
 
@@ -140,7 +141,8 @@ func (f *feed) updateModel(stamp client.ClassTime, update func()) {
 	update()
 	if !f.isReady && !f.model.State.Board.IsPageMissing(class.ExclusionsPage) {
 		f.isReady = true
-		close(f.ready)
+		// A snapshot is older than the newest bans, which playout applies within MaxDelay.
+		time.AfterFunc(playout.MaxDelay, func() { close(f.ready) })
 	}
 	if len(f.model.State.Exclusions) > 0 {
 		for v := range f.viewers {
