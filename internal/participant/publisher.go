@@ -15,6 +15,7 @@ const (
 	backupInterval = 50 * time.Millisecond
 	// forwardingAllowance is the time from a capture until a core has the frame and has passed it on.
 	forwardingAllowance = 60 * time.Millisecond
+	maxOffsetError      = 2 * time.Millisecond
 	// incarnationCount keeps the incarnation to one byte on the wire.
 	incarnationCount = 127
 	// A track's sequence numbers start at the class time in units of 10 ms, which outruns any frame rate
@@ -45,10 +46,9 @@ type publisher struct {
 	tracks   [1 + wire.LayerCount]publishedTrack
 	feeds    map[*stream.Source]*coreFeed
 	hasFrame bool
-	// The newest capture instant of video, and its class time.
-	pictureCapture timeline.Instant
-	pictureTime    timeline.ClassTime
-	backupAt       timeline.Instant
+	// offset converts capture instants to class time.
+	offset   time.Duration
+	backupAt timeline.Instant
 	// videoFeed is the feed that carries the video.
 	videoFeed *coreFeed
 }
@@ -57,7 +57,8 @@ type publisher struct {
 // stage, is muted, or the payload is too large.
 func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire.StreamID, uint32, bool) {
 	frame := wire.Frame{Silent: input.Silent, Payload: input.Payload}
-	isSent := len(input.Payload) <= wire.MaxAudioPayloadSize && !p.isMuted() && p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true)
+	isSent := len(input.Payload) <= wire.MaxAudioPayloadSize && !p.isMuted() &&
+		(p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true) || p.publishLastFrame(now, &frame, input.Capture))
 	return frame.Stream, frame.Sequence, isSent
 }
 
@@ -68,6 +69,22 @@ func (p *Participant) PublishVideo(now timeline.Instant, input VideoInput) (wire
 	isValid := len(input.Payload) <= wire.MaxVideoPayloadSize && (input.Layer == 0 || p.isTeacher() && input.Layer > 0 && input.Layer < wire.LayerCount)
 	isSent := isValid && p.publishFrame(now, &frame, wire.GetVideoTrack(input.Layer), input.Capture, input.Keyframe)
 	return frame.Stream, frame.Sequence, isSent
+}
+
+// publishLastFrame sends an audio frame that was captured before the speaker's release but complete
+// only after it arrived. It must continue the track, so that a muted speaker stays silent.
+func (p *Participant) publishLastFrame(now timeline.Instant, frame *wire.Frame, capture timeline.Instant) bool {
+	if p.isClosed || p.publisher == nil {
+		return false
+	}
+	track := &p.publisher.tracks[wire.TrackAudio]
+	frame.Capture = p.publisher.convertCapture(now, capture, wire.TrackAudio)
+	if gap := frame.Capture.Sub(track.lastCapture); frame.Capture >= p.handoff.releaseStamp || gap <= 0 || gap > wire.AudioFrameDuration*3/2 {
+		return false
+	}
+	frame.Stream = track.stream
+	p.publisher.addFrame(now, frame, track)
+	return true
 }
 
 // publishFrame completes frame and buffers it. isIndependent is set for audio and keyframes.
@@ -93,37 +110,38 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 		return false
 	}
 	// The grant arrived before this capture, so a class time before its stamp is an error of the clock.
-	frame.Capture = max(p.publisher.convertCapture(now, capture, frame.IsAudio()), holder.Since, track.lastCapture+1)
-	frame.Sequence = track.next
-	track.next++
-	track.lastCapture = frame.Capture
+	frame.Capture = max(p.publisher.convertCapture(now, capture, trackID), holder.Since, track.lastCapture+1)
 	if !frame.IsAudio() {
 		if !isIndependent {
-			frame.ReferenceDistance = uint16(frame.Sequence - track.reference)
+			frame.ReferenceDistance = uint16(track.next - track.reference)
 		}
 		if !frame.Discardable {
-			track.reference, track.hasReference = frame.Sequence, true
+			track.reference, track.hasReference = track.next, true
 		}
 		if p.isTeacher() {
 			frame.EventIndex = max(p.upstream.Merger.GetNextEvent(), 1) - 1
 		}
 	}
-	p.publisher.buffer.AddFrame(now, frame, true)
-	p.publisher.hasFrame = true
+	p.publisher.addFrame(now, frame, track)
 	return true
 }
 
-// convertCapture gives all layers of one picture the same class time although the clock slews between
-// their calls. A viewer that changes layers would otherwise show the picture twice.
-func (b *publisher) convertCapture(now, capture timeline.Instant, isAudio bool) timeline.ClassTime {
-	classTime := b.clock.GetClassTime(now).Add(capture.Sub(now))
-	if isAudio {
-		return classTime
+// addFrame numbers frame as the next of track, and buffers it.
+func (b *publisher) addFrame(now timeline.Instant, frame *wire.Frame, track *publishedTrack) {
+	frame.Sequence, track.lastCapture = track.next, frame.Capture
+	track.next++
+	b.buffer.AddFrame(now, frame, true)
+	b.hasFrame = true
+}
+
+// convertCapture returns the class time of a capture. It ignores small corrections of the clock, so that
+// frames keep their spacing. An upper layer never corrects it: a viewer that changed layers would show a
+// picture twice if its layers had different times.
+func (b *publisher) convertCapture(now, capture timeline.Instant, track wire.Track) timeline.ClassTime {
+	if offset := b.clock.GetOffset(now); (offset-b.offset).Abs() > maxOffsetError && (track <= wire.GetVideoTrack(0) || b.offset == 0) {
+		b.offset = offset
 	}
-	if capture != b.pictureCapture {
-		b.pictureCapture, b.pictureTime = capture, classTime
-	}
-	return b.pictureTime
+	return timeline.ClassTime(capture.Add(b.offset))
 }
 
 func (b *publisher) feedCores(now timeline.Instant, r *routes) {

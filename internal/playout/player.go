@@ -136,7 +136,11 @@ func (p *Player) movePosition(now timeline.Instant, classNow timeline.ClassTime,
 			continue
 		}
 		expected, isMissing := voice.findMissingFrame(next)
-		if isMissing && classNow.Sub(expected) < limit && (slot == class.TeacherSlot || expected >= p.position && p.pace.mayWaitForSpeaker(now, goal.IsFailingOver)) {
+		if !isMissing || classNow.Sub(expected) >= limit {
+			continue
+		}
+		// Beyond goal.Limit, waits for a lossy speaker would cancel the catching up.
+		if slot == class.TeacherSlot || expected >= p.position && classNow.Sub(expected) < goal.Limit && p.pace.mayWaitForSpeaker(now, goal.IsFailingOver) {
 			next, p.pace.isStalled = expected, true
 		}
 	}
