@@ -198,25 +198,25 @@ func (c *Client) PublishVideo(input VideoInput) (sent bool, err error) {
 // WaitForPhase returns once the client is in phase. It can miss a phase that lasts only an instant;
 // Options.OnPhase reports every change.
 func (c *Client) WaitForPhase(ctx context.Context, phase Phase) error {
-	reached, err := c.waitUntilPhase(ctx, func(current Phase) bool { return current == phase || current == PhaseEnded })
-	if err == nil && reached != phase {
-		err = ErrClassEnded
-	}
-	return err
-}
-
-func (c *Client) waitUntilPhase(ctx context.Context, matches func(Phase) bool) (Phase, error) {
 	for {
-		c.mutex.Lock()
-		phase, changed := c.phase, c.phaseChanged
-		c.mutex.Unlock()
-		if matches(phase) {
-			return phase, nil
+		current, changed := c.watchPhase()
+		switch current {
+		case phase:
+			return nil
+		case PhaseEnded:
+			return ErrClassEnded
 		}
 		if _, err := receiveValue(ctx, c, changed); err != nil {
-			return phase, err
+			return err
 		}
 	}
+}
+
+// watchPhase returns the phase, and a channel that closes at its next change.
+func (c *Client) watchPhase() (Phase, <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.phase, c.phaseChanged
 }
 
 // callParticipant runs call on the event loop and waits for it.

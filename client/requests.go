@@ -84,15 +84,27 @@ func (c *Client) LowerHand(ctx context.Context) error {
 }
 
 // AcceptInvitation consents to the invitation of PhaseInvited, and returns once the student is on stage.
+// It returns ErrNotInvited if that invitation ends first, even if another one follows at once.
 func (c *Client) AcceptInvitation(ctx context.Context) error {
-	if err := c.callParticipant(ctx, c.participant.Accept); err != nil {
+	var phase Phase
+	var changed <-chan struct{}
+	err := c.callParticipant(ctx, func(now Instant) {
+		c.participant.Accept(now)
+		phase, changed = c.watchPhase()
+	})
+	if err != nil {
 		return err
 	}
-	phase, err := c.waitUntilPhase(ctx, func(phase Phase) bool { return phase != PhaseInvited })
-	if err == nil && phase != PhaseOnStage {
-		err = ErrNotInvited
+	if phase == PhaseInvited {
+		if _, err := receiveValue(ctx, c, changed); err != nil {
+			return err
+		}
+		phase, _ = c.watchPhase()
 	}
-	return err
+	if phase != PhaseOnStage {
+		return ErrNotInvited
+	}
+	return nil
 }
 
 // LeaveStage declines the student's invitation or gives up the slot.

@@ -28,6 +28,7 @@ type person struct {
 	// A video frame follows every second audio frame. Payloads are filled with the low byte of the session.
 	layerCount, keyframeInterval, videoSize int
 	publishAt                               timeline.Instant
+	invitationCount                         int
 	tickCount                               int
 
 	phase         participant.Phase
@@ -147,7 +148,12 @@ func (p *person) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 	p.answers[answer.Sequence] = stored
 }
 
-func (p *person) HandlePhase(_ timeline.Instant, phase participant.Phase) { p.phase = phase }
+func (p *person) HandlePhase(_ timeline.Instant, phase participant.Phase) {
+	p.phase = phase
+	if phase == participant.PhaseInvited {
+		p.invitationCount++
+	}
+}
 
 func (p *person) waitUntilPlaying() {
 	p.cluster.t.Helper()

@@ -36,6 +36,26 @@ func TestSeventhInvitationIsRefusedUntilASlotIsFree(t *testing.T) {
 	speakers[0].checkHears(teacher, seventh)
 }
 
+func TestInvitationThatReplacesAnotherAtOnceIsReported(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	teacher.inviteStudent(student)
+	student.host.Call(student.Accept)
+	teacher.host.Call(func(now timeline.Instant) {
+		for _, kind := range []class.RequestKind{class.RequestDemote, class.RequestInvite} {
+			if _, err := teacher.Submit(now, class.Request{Kind: kind, User: student.identity.User}); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	c.RunFor(3 * time.Second)
+	if student.invitationCount != 2 || student.phase != participant.PhaseInvited {
+		t.Fatalf("invitationCount = %d in phase %v, expected 2 and no grant without new consent", student.invitationCount, student.phase)
+	}
+	student.host.Call(student.Accept)
+	student.waitUntilPhase(participant.PhaseOnStage)
+}
+
 func TestAbandonedSlotsAreFreedAndOthersKept(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	students := c.joinStudents(3, cleanLink)

@@ -60,8 +60,11 @@ func (c *Channel) SetSnapshot(snapshot []byte) error {
 	return err
 }
 
+// reloadExclusions keeps the known exclusions while a new snapshot's list is still on its way.
 func (c *Channel) reloadExclusions() {
-	c.roster.exclusions = maps.Clone(c.events.state.Exclusions)
+	if !c.events.state.Board.IsPageMissing(class.ExclusionsPage) {
+		c.roster.exclusions = maps.Clone(c.events.state.Exclusions)
+	}
 	for unapplied, index := &c.events.unapplied, c.events.unapplied.Start(); index != unapplied.End(); index++ {
 		c.roster.exclusions.Apply(*unapplied.At(index))
 	}

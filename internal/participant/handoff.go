@@ -39,6 +39,8 @@ type handoff struct {
 	consentedInvitation class.EventIndex
 	acceptSequence      uint32
 	acceptAt            timeline.Instant
+	// reportedInvitation is the invitation that the last reported phase refers to.
+	reportedInvitation class.EventIndex
 }
 
 func (h *handoff) hasSlot() bool { return h.slot != class.TeacherSlot }
@@ -96,6 +98,16 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 	case h.isReturning || p.routes.isOnCore():
 		phase = PhaseReturning
 	}
+	// A release and a new invitation can arrive together. The new one needs its own consent, so the
+	// output must see the old one end.
+	if phase == PhaseInvited && p.phase == PhaseInvited && h.reportedInvitation != h.holder.Invitation {
+		p.setPhase(now, PhaseReturning)
+	}
+	h.reportedInvitation = h.holder.Invitation
+	p.setPhase(now, phase)
+}
+
+func (p *Participant) setPhase(now timeline.Instant, phase Phase) {
 	if phase != p.phase {
 		p.phase = phase
 		p.output.HandlePhase(now, phase)
