@@ -46,8 +46,8 @@ All were found by seeded schedules in the simulator.
 | Video frozen for 1.6 s at every change of core | The new connection started with a low estimate and without the upper layers | It takes over the estimate and resumes the tracks |
 | Drains ran into the 8 s limit | A lost close alert left an active subscription behind | A client closes only after its release is acknowledged, and a drain ignores silent children |
 
-The stamping model's rules and the fence on speakers conflict: the first wants final stamps raised, the second does not. The code
-resolves that by argument and seeds, not by the model; see `docs/floor.md`.
+The stamping model's rules and the fence on speakers conflict: the first wants final stamps raised, the second does not. The first
+resolution, by exceptions to the rules, had holes that seeds did not find; see `stamping.md`.
 
 Waiting for a speaker's frames during a failover trades skipped speech for a gap. Over 6 seeds of `node-faults.yaml` on clean links, seeds
 with skipped speech in a handoff fell from 6 to 1 (together with a shorter hold of students' frames), and 3 had a gap of up to 298 ms.

@@ -30,6 +30,8 @@ type person struct {
 	publishAt                               timeline.Instant
 	invitationCount                         int
 	tickCount                               int
+	// allowsEarlyStamps is for partitions, in which only an event's final stamp orders it with the video.
+	allowsEarlyStamps bool
 
 	phase         participant.Phase
 	state         class.State
@@ -130,7 +132,7 @@ func (p *person) ApplySnapshot(_ timeline.Instant, snapshot []byte) {
 
 func (p *person) ApplyEvent(_ timeline.Instant, event *class.Event) {
 	p.failIf(event.Index != p.state.Index+1, "event out of order", event)
-	p.failIf(p.lastCaptures[class.TeacherSlot][1] >= event.Stamp, "event applied after a later frame", event)
+	p.failIf(!p.allowsEarlyStamps && p.lastCaptures[class.TeacherSlot][1] >= event.Stamp, "event applied after a later frame", event)
 	p.state.Apply(event)
 	p.events = append(p.events, *event)
 }

@@ -90,6 +90,9 @@ func (h *hostedClass) forwardTeacherFrame(now timeline.Instant, frame *wire.Fram
 	if !frame.IsAudio() {
 		frame.EventIndex = max(frame.EventIndex, h.channel.GetEventIndexAt(frame.Capture))
 		h.nextStamp = max(h.nextStamp, frame.Capture+1)
+		if frame.EventIndex < h.upstream.Merger.GetNextEvent() {
+			h.marks.unmarkedThrough = max(h.marks.unmarkedThrough, frame.Capture)
+		}
 	}
 	h.channel.AddFrame(now, frame, h.isIngesting)
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -16,14 +17,14 @@ const maxHeldVideoCount = 512
 
 // videoMarks is what a core must remember about the teacher's video that it has ingested.
 type videoMarks struct {
-	// ingestedThrough is at or after the capture of every frame that this core, or the teacher's previous
-	// core, may have forwarded without the mark of an event that comes now.
+	// ingestedThrough is at or after the capture of every frame that this core, an earlier process of it, or
+	// the teacher's previous core may have forwarded without the mark of an event that comes now.
 	ingestedThrough timeline.ClassTime
-	// An earlier process of this core may have forwarded frames through startedAt. That matters only if
-	// no peer has the teacher, so reports wait in deferred until the peers have had time to say.
-	startedAt timeline.ClassTime
-	isSettled bool
-	deferred  []deferredReport
+	// deferred holds the reports until the class clock is set, which initializes ingestedThrough.
+	deferred []deferredReport
+	// unmarkedThrough is the newest capture that this core has forwarded without the mark of the next
+	// event, whose final stamp is therefore later.
+	unmarkedThrough timeline.ClassTime
 	// minMark covers the events that an earlier process of this core may have reported. isStale is set
 	// from a snapshot until minMark includes the events that came with it.
 	minMark class.EventIndex
@@ -31,8 +32,6 @@ type videoMarks struct {
 	// teacher is the connection that findTeacher last returned.
 	teacher      *person
 	teacherSince timeline.Instant
-	// mainTeacher is the last teacher that has not subscribed elsewhere since.
-	mainTeacher *person
 	// teacherPossibleAt is the last time at which any core may have had the teacher.
 	teacherPossibleAt timeline.Instant
 }
@@ -59,7 +58,7 @@ func (p *person) getHandedStamp(event class.EventIndex) timeline.ClassTime {
 
 // updateMarks runs once the class clock is set, before events are stamped or confirmed.
 func (h *hostedClass) updateMarks(now timeline.Instant) {
-	m, next, classNow := &h.marks, h.upstream.Merger.GetNextEvent(), h.upstream.Clock.GetClassTime(now)
+	m, next := &h.marks, h.upstream.Merger.GetNextEvent()
 	if m.isStale && next != 0 {
 		m.isStale, m.minMark = false, max(m.minMark, next-1)
 		if h.unstamped.Len() > 0 {
@@ -69,34 +68,17 @@ func (h *hostedClass) updateMarks(now timeline.Instant) {
 			m.minMark = max(m.minMark, p.GetHeartbeat().EventIndex)
 		}
 	}
-	if m.startedAt == 0 {
-		m.startedAt = classNow
-	}
-	if !m.isSettled && (h.getTeacherCore(now) != 0 || classNow.Sub(m.startedAt) > peerTimeout) {
-		// A peer that has taken the teacher over has made its own reports late enough.
-		if m.isSettled = true; h.findTeacherPeer(now) == nil {
-			m.ingestedThrough = max(m.ingestedThrough, m.startedAt)
-		}
+	if m.ingestedThrough == 0 {
+		m.ingestedThrough = h.upstream.Clock.GetClassTime(now)
 		for _, report := range m.deferred {
 			h.reportStamp(now, report.event, report.stamp)
 		}
 		m.deferred = nil
 	}
 	if teacher := h.findTeacher(); teacher != m.teacher {
-		m.teacher, m.teacherSince = teacher, now
-	}
-	// A teacher who was only silent has sent nothing to another core.
-	if m.mainTeacher != nil && (!m.mainTeacher.Feed.IsActive() || m.mainTeacher.Subscription.IsBackup) {
-		m.mainTeacher = nil
-	}
-	if m.teacher != nil && m.teacher != m.mainTeacher {
-		m.mainTeacher, m.ingestedThrough = m.teacher, max(m.ingestedThrough, classNow)
-		// The teacher will confirm events that it lacked while it sent frames to another core. A grant keeps
-		// its stamp, which a speaker may have started at: only a core with the teacher can have made it.
-		for event := max(m.teacher.Subscription.From.NextEvent, h.confirmedEvent+1, next-min(next, wire.MaxStampCount)); event < next; event++ {
-			if h.findGrant(event) == nil {
-				h.core.floor.ReportStamps(now, h.route.ID, event, []timeline.ClassTime{classNow})
-			}
+		if m.teacher, m.teacherSince = teacher, now; teacher != nil {
+			// Until now, also while it was only silent, the teacher may have sent frames to another core.
+			h.raiseUnconfirmedReports(now)
 		}
 	}
 	if m.teacher != nil || !h.hasEveryPeer(now) || h.findTeacherPeer(now) != nil {
@@ -110,6 +92,15 @@ func (h *hostedClass) updateMarks(now timeline.Instant) {
 				break
 			}
 		}
+	}
+}
+
+// raiseUnconfirmedReports moves the report of every event that the teacher has yet to confirm past now.
+func (h *hostedClass) raiseUnconfirmedReports(now timeline.Instant) {
+	h.marks.ingestedThrough = max(h.marks.ingestedThrough, h.upstream.Clock.GetClassTime(now))
+	next := h.upstream.Merger.GetNextEvent()
+	for event := max(h.confirmedEvent+1, next-min(next, floor.MaxUnstampedCount)); event < next; event++ {
+		h.reportStamp(now, event, 0)
 	}
 }
 
@@ -139,16 +130,12 @@ func (h *hostedClass) ingestTeacherVideo(now timeline.Instant, teacher *person, 
 	h.ingestFrame(now, frame)
 }
 
-// reportStamp reports a later stamp than the event's own if this core has ingested frames past it. A
-// stamp that the teacher handed over has marked those frames.
+// reportStamp reports a later stamp than the event's own if this core has ingested frames past it.
 func (h *hostedClass) reportStamp(now timeline.Instant, event class.EventIndex, stamp timeline.ClassTime) {
 	m := &h.marks
-	if !m.isSettled {
+	if m.ingestedThrough == 0 {
 		m.deferred = append(m.deferred, deferredReport{event, stamp})
 		return
 	}
-	if m.teacher == nil || event >= m.teacher.Subscription.From.NextEvent {
-		stamp = max(stamp, m.ingestedThrough+1)
-	}
-	h.core.floor.ReportStamps(now, h.route.ID, event, []timeline.ClassTime{stamp})
+	h.core.floor.ReportStamps(now, h.route.ID, event, []timeline.ClassTime{max(stamp, m.ingestedThrough+1)})
 }

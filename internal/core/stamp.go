@@ -69,8 +69,8 @@ func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEven
 	if teacher != nil {
 		// The teacher's previous core may have committed this stamp. Floor control supplies the event, so a
 		// client cannot invent one.
-		if stamp := teacher.getHandedStamp(committed.event.Index); stamp != 0 {
-			return max(min(stamp, classNow), classNow.Add(-maxFrameAge), h.lastStamp, 1)
+		if stamp := teacher.getHandedStamp(committed.event.Index); stamp != 0 && classNow.Sub(stamp) <= maxFrameAge {
+			return max(min(stamp, classNow), h.lastStamp, 1)
 		}
 	}
 	isStamped := slices.ContainsFunc(h.peers, func(p peer) bool {
@@ -84,8 +84,7 @@ func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEven
 			h.watchAt = now.Add(watchInterval)
 			h.core.floor.Watch(now, h.route, h.upstream.Merger.GetNextEvent())
 		}
-		// A speaker starts at its grant's stamp, so a later final stamp would disown frames that were played.
-		if teacher == nil && (other != nil || committed.event.Kind == class.EventGrant) {
+		if teacher == nil && other != nil {
 			return 0
 		}
 	case teacher == nil && len(h.peers) > 0:
@@ -96,6 +95,13 @@ func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEven
 	if now.Sub(committed.receivedAt) < timeout {
 		return 0
 	}
+	isKnownToTeacher := teacher != nil && committed.event.Index < teacher.Subscription.From.NextEvent
+	if timeout == foreignStampTimeout || isKnownToTeacher || committed.event.Index <= h.marks.minMark {
+		// A stamp of another core, or of an earlier process of this one, may be final. So viewers get a lower
+		// bound of it, and floor control gets the current time.
+		h.marks.ingestedThrough = max(h.marks.ingestedThrough, classNow)
+		return max(h.lastStamp, h.marks.unmarkedThrough+1)
+	}
 	return max(classNow, h.nextStamp)
 }
 
@@ -104,6 +110,10 @@ func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEven
 func (h *hostedClass) confirmStamps(now timeline.Instant) {
 	if teacher := h.findTeacher(); teacher != nil {
 		if confirmed := teacher.Feed.GetConfirmedEvent(); confirmed > h.confirmedEvent {
+			if teacher.Session.HasRecentGap(now) && (!h.hasEveryPeer(now) || h.findTeacherPeer(now) != nil) {
+				// The missing datagram may be the subscription with which the teacher left for that peer.
+				h.raiseUnconfirmedReports(now)
+			}
 			h.confirmedEvent = confirmed
 			h.core.floor.ConfirmStamps(now, h.route.ID, confirmed)
 		}
@@ -114,16 +124,12 @@ func (h *hostedClass) confirmStamps(now timeline.Instant) {
 func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	h.nextStamp, h.lastStamp = max(h.nextStamp, event.Stamp), max(h.lastStamp, event.Stamp)
 	h.channel.AddEvent(now, event)
-	switch event.Kind {
-	case class.EventGrant:
-		// The speaker starts at this stamp, and a later final one would disown frames that were played.
-		h.core.floor.ReportStamps(now, h.route.ID, event.Index, []timeline.ClassTime{event.Stamp})
-	case class.EventRelease:
-		// So would an earlier one here, if this core forwarded frames while the stamping core was cut off.
-		h.reportStamp(now, event.Index, max(event.Stamp, h.slots[event.Slot].forwardedThrough+1))
-	default:
-		h.reportStamp(now, event.Index, event.Stamp)
+	reported := event.Stamp
+	if event.Kind == class.EventRelease {
+		// This core may have forwarded the speaker's frames while the stamping core was unreachable.
+		reported = max(reported, h.slots[event.Slot].forwardedThrough+1)
 	}
+	h.reportStamp(now, event.Index, reported)
 	if event.Kind == class.EventEnd {
 		h.endedAt = now
 	}

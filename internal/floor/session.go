@@ -113,7 +113,7 @@ func (c *classState) applyOrderedCommand(author *member, call *routedCommand, ou
 	} else {
 		current.holdCommand(call, window)
 	}
-	for len(current.Held) > 0 && current.isPredecessorSettled(&current.Held[0].Command.Request) && len(c.unstamped) < maxUnstampedCount {
+	for len(current.Held) > 0 && current.isPredecessorSettled(&current.Held[0].Command.Request) && len(c.unstamped) < MaxUnstampedCount {
 		next := current.Held[0]
 		current.Held = current.Held[1:]
 		answer := c.executeRequest(&next, output)

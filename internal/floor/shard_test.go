@@ -343,14 +343,14 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for sequence := uint32(1); sequence <= maxUnstampedCount+1; sequence++ {
+	for sequence := uint32(1); sequence <= MaxUnstampedCount+1; sequence++ {
 		applyDraw(sequence)
 	}
 	state := shard.classes[testRoute.ID]
-	if state.head.Index != maxUnstampedCount {
-		t.Fatalf("%d events without stamps, expected %d", state.head.Index, maxUnstampedCount)
+	if state.head.Index != MaxUnstampedCount {
+		t.Fatalf("%d events without stamps, expected %d", state.head.Index, MaxUnstampedCount)
 	}
-	for sequence := uint32(maxUnstampedCount + 1); sequence < 50_000; sequence++ {
+	for sequence := uint32(MaxUnstampedCount + 1); sequence < 50_000; sequence++ {
 		for state.final.Index < state.head.Index {
 			state.recordStamp(11, StampReport{Index: state.final.Index + 1, Stamp: 1, IsConfirmed: true}, output)
 		}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxUnstampedCount is the number of events without a final stamp at which ordered requests wait.
-	maxUnstampedCount = 4096
+	// MaxUnstampedCount is the number of events without a final stamp at which ordered requests wait.
+	MaxUnstampedCount = 4096
 	// maxRecentCount is the number of finally stamped events that a watcher can read without a snapshot.
 	maxRecentCount = 1024
 )

@@ -35,12 +35,15 @@ type handoff struct {
 	releaseStamp timeline.ClassTime
 
 	// consentedInvitation is the invitation that the person accepted. acceptSequence is the
-	// unanswered RequestAccept for it, or 0.
+	// RequestAccept for it that was not refused, or 0.
 	consentedInvitation class.EventIndex
 	acceptSequence      uint32
 	acceptAt            timeline.Instant
 	// reportedInvitation is the invitation that the last reported phase refers to.
 	reportedInvitation class.EventIndex
+	// finalSequence is the last RequestAccept that was accepted, and grantStamp its final stamp.
+	finalSequence uint32
+	grantStamp    timeline.ClassTime
 }
 
 func (h *handoff) hasSlot() bool { return h.slot != class.TeacherSlot }
@@ -58,14 +61,27 @@ func (h *handoff) findSlot(now timeline.Instant, identity *link.Identity, stamp 
 		if h.isReturning = slot == class.TeacherSlot; h.isReturning {
 			h.releaseStamp = stamp
 		}
-		h.slot, h.holder, h.changedAt, h.acceptSequence = slot, holder, now, 0
+		if holder.Invitation != h.holder.Invitation {
+			h.acceptSequence = 0
+		}
+		h.slot, h.holder, h.changedAt = slot, holder, now
 	}
 }
 
 func (h *handoff) handleAnswer(now timeline.Instant, answer *class.Answer) {
-	if answer.Sequence == h.acceptSequence && answer.Outcome == class.OutcomeRefused {
+	switch {
+	case answer.Sequence != h.acceptSequence:
+	case answer.Outcome == class.OutcomeRefused:
 		h.acceptSequence, h.acceptAt = 0, now.Add(acceptRetryInterval)
+	case answer.Outcome == class.OutcomeAccepted:
+		h.finalSequence, h.grantStamp = answer.Sequence, answer.Stamp
 	}
+}
+
+// hasFinalGrant is false until RequestAccept is answered. The final stamp can be later than the event's,
+// and would then put frames that were played outside their grant.
+func (h *handoff) hasFinalGrant() bool {
+	return h.holder.Grant != 0 && (h.acceptSequence == 0 || h.acceptSequence == h.finalSequence)
 }
 
 // Accept gives the person's consent to the current invitation. The participant asks for the grant
@@ -89,7 +105,7 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 		phase = PhaseEnded
 	case p.player.GetPosition() == 0:
 		phase = PhaseConnecting
-	case p.isTeacher() || h.holder.Grant != 0 && h.hasConsent():
+	case p.isTeacher() || h.hasFinalGrant() && h.hasConsent():
 		phase = PhaseOnStage
 	case h.hasSlot():
 		phase = PhaseInvited

@@ -73,7 +73,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	deadline := now.Add(wire.HeartbeatInterval)
 	if p.upstream.TakeRewind(now) {
 		p.player.Rewind()
-		p.publisher, p.handoff.releaseStamp = nil, 0
+		p.publisher, p.handoff.releaseStamp, p.handoff.grantStamp = nil, 0, 0
 	}
 	p.applyMutes(now)
 	p.width.Update(now, p.upstream.GetCapacity())

@@ -110,7 +110,7 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 		return false
 	}
 	// The grant arrived before this capture, so a class time before its stamp is an error of the clock.
-	frame.Capture = max(p.publisher.convertCapture(now, capture, trackID), holder.Since, track.lastCapture+1)
+	frame.Capture = max(p.publisher.convertCapture(now, capture, trackID), holder.Since, p.handoff.grantStamp, track.lastCapture+1)
 	if !frame.IsAudio() {
 		if !isIndependent {
 			frame.ReferenceDistance = uint16(track.next - track.reference)
