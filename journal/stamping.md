@@ -34,6 +34,9 @@ A confirmation that names the subscription's version would close the case withou
 Every enforced check passes in all of those seeds. Skipped speech between clean links under node faults, which is not enforced, rose
 from 16 frames in 2 seeds to 35 in 4, with all the changes together.
 
+The marks depend on the promise about stamps: if any core may stamp by its clock, the teacher can hand over a stamp after the final
+one, and the large model finds an unmarked frame.
+
 **Limits.** A teacher's reload onto a partitioned core, and a speaker on one (129 frames played after the release in 3 s), were
 reproduced on the real code. Closing them means that a partitioned core stops its media. The restart from a peer's state is a
 counterexample of the model only. `docs/floor.md` lists them.
