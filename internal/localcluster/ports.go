@@ -6,10 +6,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 )
 
-// Ports come from below Linux's ephemeral range, so no outgoing connection takes the port of a node
-// that has not started yet or is restarting.
+// Ports come from outside the machine's ephemeral range if possible, so no outgoing connection takes
+// the port of a node that has not started yet or is restarting.
 const (
 	firstPort      = 12000
 	portBlockSize  = 64
@@ -46,8 +47,7 @@ func (a *portAllocator) allocateAddress() netip.AddrPort {
 }
 
 func (a *portAllocator) reserveBlock() {
-	for _, block := range rand.Perm(portBlockCount) {
-		start := firstPort + block*portBlockSize
+	for _, start := range listBlockStarts(readEphemeralRange()) {
 		if listener, err := net.Listen("tcp", getLoopbackAddress(start).String()); err == nil {
 			a.reservations = append(a.reservations, listener)
 			a.next, a.end = start+1, start+portBlockSize
@@ -55,6 +55,29 @@ func (a *portAllocator) reserveBlock() {
 		}
 	}
 	a.err = fmt.Errorf("no free block of loopback ports from %d to %d", firstPort, firstPort+portBlockCount*portBlockSize-1)
+}
+
+// readEphemeralRange returns zeros if the kernel does not tell.
+func readEphemeralRange() (first, last int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &first, &last); err != nil {
+		return 0, 0
+	}
+	return first, last
+}
+
+// listBlockStarts returns the first port of each block in random order, with the blocks that overlap
+// the ephemeral range last.
+func listBlockStarts(firstEphemeral, lastEphemeral int) []int {
+	var outside, overlapping []int
+	for _, block := range rand.Perm(portBlockCount) {
+		if start := firstPort + block*portBlockSize; start+portBlockSize <= firstEphemeral || start > lastEphemeral {
+			outside = append(outside, start)
+		} else {
+			overlapping = append(overlapping, start)
+		}
+	}
+	return append(outside, overlapping...)
 }
 
 func isAddressFree(address netip.AddrPort) bool {
