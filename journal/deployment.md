@@ -51,17 +51,17 @@ Two runs were ended by what they found. All runs were measured on twelve cores t
    150 ms late dials a hub of another region, which recreates or keeps the class there, and that hub does the same. On an idle machine this dies out, which is why no test saw it.
    Hubs now dial no fallback for a class that has ended. A test that pauses a core every 4 s reproduces it.
 
-The table has the first 39 minutes of the third run, which is not yet the hour that the command judges: 15,036 visits, none silent, 61,953 strokes, 2,335 promotions
-and 19 ended classes. Values are medians of the sum over the 13 nodes.
+The third run passed the command's rule on all 65 series after one hour: 23,210 visits, none silent, 100,932 strokes, 3,622 promotions and 29 ended classes.
+Values are medians of the sum over the 13 nodes, and the last column is the last sample.
 
-| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 | 30-35 | 35-39 |
-|---|---|---|---|---|---|---|---|---|
-| Live heap, MiB | 169 | 268 | 316 | 326 | 334 | 326 | 327 | 324 |
-| Resident, MiB | 769 | 967 | 1,090 | 1,123 | 1,153 | 1,147 | 1,180 | 1,191 |
-| Goroutines | 633 | 634 | 633 | 648 | 661 | 650 | 647 | 649 |
-| Descriptors | 485 | 490 | 487 | 498 | 519 | 496 | 504 | 500 |
-| Disk, MiB | 59 | 73 | 87 | 95 | 103 | 96 | 101 | 107 |
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 | 30-35 | 35-39 | 60 |
+|---|---|---|---|---|---|---|---|---|---|
+| Live heap, MiB | 169 | 268 | 316 | 326 | 334 | 326 | 327 | 324 | 341 |
+| Resident, MiB | 769 | 967 | 1,090 | 1,123 | 1,153 | 1,147 | 1,180 | 1,191 | 1,213 |
+| Goroutines | 633 | 634 | 633 | 648 | 661 | 650 | 647 | 649 | 645 |
+| Descriptors | 485 | 490 | 487 | 498 | 519 | 496 | 504 | 500 | 494 |
+| Disk, MiB | 59 | 73 | 87 | 95 | 103 | 96 | 101 | 107 | 97 |
 
-The first 15 minutes fill the event logs, and floor control keeps an ended class for that long. After them the heap, goroutines and descriptors are level. Resident memory and disk
-still rose by 3 to 4% from minutes 20-25 to 35-39. With the command's rule applied to the two halves of minutes 20 to 39, 64 of 65 series are flat; one floor node's resident memory
-went from 171 to 198 MiB. Pebble's cache, which is outside the Go heap, is a guess at the cause and has not been checked.
+The first 15 minutes fill the event logs, and floor control keeps an ended class for that long. After them the heap, goroutines, descriptors and disk are level.
+The floor nodes' peak resident memory is the least flat series: by thirds of the hour it was 180, 193 and 205 MiB; 159, 198 and 200; and 163, 175 and 199, with a live
+heap of 57 to 59 MiB throughout. One hour does not show whether it stops at about 200 MiB. Pebble's cache was a wrong guess at the cause, since it holds only 8 MiB.

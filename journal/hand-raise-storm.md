@@ -26,6 +26,9 @@ at load averages of 45 to 170, were void. In the better one 36% of the generator
 acknowledgements for loss, traffic rose to 2.4 Gbit/s, and the p99 answer was 2.0 s on clean links. No hand was lost or doubled. A
 run with 4,100 was void too. `nice` did not help, because Linux's autogroup scheduling ranks processes only within a session.
 
+On 32 idle CPUs the generator took 14.9 cores and the servers 5.5. The answers met T8 in every link class, but 0.315% of the timers were late,
+so that run is void too.
+
 Between the two runs the large class's stage went from about four speakers to about two, to save CPU.
 
 ## A false alarm in the queue

@@ -42,6 +42,9 @@ lose 16% of frames (computed). Feedback fits, and needs the time.
 | A demoted speaker's frame played by a lossy client | The core without the teacher forwarded it before hearing of the release | That core holds a student's frame until its peer's heartbeat has passed it |
 | A bad speaker's video frozen 35% of the time | The uplink's estimate was still the initial one | Probe while invited: 16% |
 | Constant failovers on bursty links | A burst silences the standby too, and its backlog of all voices then flooded the link | The first step asks only for the teacher |
+| One or two frames skipped at a demotion | A frame captured before the release's stamp was complete only after the release had arrived. Clock corrections also moved captures across the stamp | Send that frame, and ignore corrections under 2 ms |
+| The stage's delay stuck at 300 ms | Waits for a lossy speaker cancelled the catching up | No such wait beyond the stage's limit. One of 60 stress seeds still shows it, cause unknown |
+| `AcceptInvitation` never returned (9 of 14 attempts of an independent check) | A release and a new invitation arrived together, so the phase did not change | Report the end of the old invitation first |
 
 On a stress scenario of about 25 promotions per run, seeds with any miss on clean links fell from 12 of 144 to 0 of 100.
 

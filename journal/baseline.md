@@ -1,0 +1,34 @@
+# The baseline
+
+The tag `baseline` is commit `41219e16ae4cd554eda0b110fc51acbd2a6eaac1`, against which later versions are measured. `scenarios/bench-clean.yaml` has not changed
+since. That commit does not pass `.ci/run`: it has lint errors in the soak command and a flaky stamp test.
+
+## `make bench-clean`
+
+Measured on an idle virtual machine with 32 CPUs of an AMD EPYC (family 25), alternately, with `capacity scenarios/bench-clean.yaml --time-limit 4m30s`. The servers
+share two CPUs, and receivers use GRO. Each search had its own seed, and each commit its own load generator and checks.
+
+| Commit | Viewers per server core | Median |
+|---|---|---|
+| `41219e1`, the baseline | 522, 738, 676 | **676** |
+| `5b56de0`, after [wake-ups.md](wake-ups.md) | 1,240, 707, 1,090 | 1,090 |
+
+The ratio of the medians is 1.61, but the ranges overlap. The searches that gave 522, 676 and 707 ended at skipped speech (T6) alone, and not at a lack of CPU.
+One cause was found afterwards: a speaker's last frame was captured before the release's stamp, but complete only after the release had arrived, so it was
+never sent ([handoff.md](handoff.md)). The search has not been repeated since that fix.
+
+## `make bench`
+
+It first ran at `089de28`, where one trial of 500 viewers passed, or 250 per server core. Three searches at `91dbf71`, on machines of 8 CPUs:
+
+| Seed | Viewers per server core | What failed above that |
+|---|---|---|
+| 1 | 522 | T8 at 1,090 viewers. Runs of 1,414 and more were void |
+| 2 | 154 | A speaker's video frozen at 321 viewers, T8 at 352, the teacher's video frozen at 501 |
+| 3 | none | T3 at 62, 125 and 501 viewers, T8 at 250 |
+
+Bisection assumes that a smaller audience passes whenever a larger one does. That is wrong here: the fewer the viewers, the more one bad link weighs in its link class.
+A search that judged each size by pooling several seeds would not have this defect.
+
+The teacher's video also freezes for about one keyframe interval on clean links in some real runs, for many viewers at once (2.9% of the time in one run of
+`lossy-phones.yaml`). None of 200 simulated seeds shows it. A late process that makes a hop drop a reference frame is a guess, and has not been checked.
