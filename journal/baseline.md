@@ -30,5 +30,11 @@ It first ran at `089de28`, where one trial of 500 viewers passed, or 250 per ser
 Bisection assumes that a smaller audience passes whenever a larger one does. That is wrong here: the fewer the viewers, the more one bad link weighs in its link class.
 A search that judged each size by pooling several seeds would not have this defect.
 
-The teacher's video also freezes for about one keyframe interval on clean links in some real runs, for many viewers at once (2.9% of the time in one run of
-`lossy-phones.yaml`). None of 200 simulated seeds shows it. A late process that makes a hop drop a reference frame is a guess, and has not been checked.
+## A freeze of the whole class
+
+In about one real class in ten, the teacher's video froze for 1.9 to 3.5 s for most viewers on clean links. None of 200 simulated seeds showed it. Pauses of a relay, a core,
+the teacher or the viewers for 20 to 200 ms were a wrong guess: simulated, they froze nothing. The durations gave it away. A relay offered a layer until 1.5 s after
+its last frame, and a viewer then waited up to 2 s for the lower layer's keyframe. So a teacher who stops sending the top layer freezes everyone on it.
+
+A layer now ends when the lowest layer is 300 ms ahead of it, and its viewers start the next one from the cached keyframe. With the teacher's uplink at 1.2 Mbit/s for 6 s,
+clean viewers' video was frozen 4.56% of the time before and 0.003% after (simulated, 24 seeds). Why a real teacher's estimate dips on a clean link has not been found.

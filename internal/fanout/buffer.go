@@ -28,6 +28,9 @@ const (
 	// liveTimeout is the time without a frame after which a track is not offered to viewers. It
 	// outlasts a burst of loss on a student's uplink.
 	liveTimeout = 1500 * time.Millisecond
+	// maxLayerLag ends an upper layer sooner, once the lowest layer's captures are this far ahead: its
+	// publisher has dropped it. Viewers then move down before their playout buffers run empty.
+	maxLayerLag = 300 * time.Millisecond
 )
 
 // entry is a frame, encoded once for all subscribers.
@@ -136,7 +139,8 @@ func (b *Buffer) Trim(now timeline.Instant) {
 	}
 	for slot := range b.tracks {
 		for layer := range b.tracks[slot] {
-			if now.Sub(b.tracks[slot][layer].arrivedAt) > liveTimeout {
+			track := &b.tracks[slot][layer]
+			if now.Sub(track.arrivedAt) > liveTimeout || b.tracks[slot][0].newestCapture.Sub(track.newestCapture) > maxLayerLag {
 				b.rates[slot][layer] = 0
 			}
 		}

@@ -165,13 +165,13 @@ func (f *Feed) isBehindOnHigherLayer(now timeline.Instant, choice congestion.Cho
 }
 
 // changeChoice sets the target, and returns the tracks to start from their cached keyframes. A viewer
-// keeps its teacher layer until the new one has a keyframe, unless the old one is falling behind or
-// no longer subscribed to, in which case this node may stop receiving it.
+// keeps its teacher layer until the new one has a keyframe, unless the old one is falling behind, has
+// ended, or is no longer subscribed to, in which case this node may stop receiving it.
 func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (started wire.VideoSet) {
 	started = choice.Tracks &^ f.choice.Tracks &^ f.sending
 	f.choice = choice
 	kept := choice.Tracks
-	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current&f.allowed != 0 && target != 0 {
+	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current&f.allowed&f.buffer.getLiveVideo() != 0 && target != 0 {
 		if f.isBehindOnHigherLayer(now, choice) {
 			f.session.CancelBlocks(false)
 			started |= target

@@ -28,6 +28,12 @@ func TestVideoTakesADetourAroundAPartition(t *testing.T) {
 	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
 }
 
+func TestViewersMoveDownAtOnceWhenTheTeacherDropsALayer(t *testing.T) {
+	t.Parallel()
+	plan := loadPlan(t, "testdata/teacher-drops-layer.yaml")
+	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+}
+
 func TestRandomNodeFaults(t *testing.T) {
 	t.Parallel()
 	for name, seeds := range map[string][]uint64{"random-node-faults": {1, 16, 35, 91}, "paused-teacher": {6, 38, 39}} {
