@@ -27,6 +27,9 @@ It first ran at `089de28`, where one trial of 500 viewers passed, or 250 per ser
 | 2 | 154 | A speaker's video frozen at 321 viewers, T8 at 352, the teacher's video frozen at 501 |
 | 3 | none | T3 at 62, 125 and 501 viewers, T8 at 250 |
 
+After the fix of the freeze below, at `7b3c31d`, the same seeds gave 385, none and none. No trial failed on the teacher's video, and every failed one missed T3 or T8. The
+fix is not the cause of the lower values: ten simulated seeds of 125 viewers fail the same targets before and after it, seven of them T3.
+
 Bisection assumes that a smaller audience passes whenever a larger one does. That is wrong here: the fewer the viewers, the more one bad link weighs in its link class.
 A search that judged each size by pooling several seeds would not have this defect.
 
