@@ -66,9 +66,11 @@ test("a lesson", browserTestOptions, async (t) => {
     await second.joinClass();
     await listener.waitUntilText("h1", "You joined somewhere else");
     await second.waitUntilHeard("teacher", 6);
-    const heardCount = (await listener.readProbe("heard")).length;
+    // Observations reach the page in batches, so their own times count and not their arrival.
+    const startMs = Date.now();
     await second.waitUntilHeard("teacher", 6);
-    assert.equal((await listener.readProbe("heard")).length, heardCount, "the first tab's audio output still runs");
+    const audible = (await listener.readProbe("heard")).filter(({ timeMs, peak }) => timeMs > startMs && peak > 0);
+    assert.deepEqual(audible, [], "the first tab still plays sound");
     await listener.page.close();
     await second.waitUntilHeard("teacher", 12);
     assert.deepEqual(fixture.errors, []);
