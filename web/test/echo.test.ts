@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
-import { availableParallelism } from "node:os";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
@@ -14,15 +13,10 @@ const AUDIBLE_PEAK = 0.02;
 /** The canceller learns the room from the first second of speech. */
 const CONVERGENCE_MS = 2000;
 const MEASUREMENT_MS = 4000;
-/** On two CPUs, two browsers and the sound server miss their real-time deadlines. */
-const MIN_CPU_COUNT = 4;
 
 const isMissing = spawnSync("pulseaudio", ["--version"]).error !== undefined && process.env.CI !== "true";
 const skip =
-  browserTestOptions.skip ||
-  (isMissing && "pulseaudio is not on PATH") ||
-  (isFirefox && "it is written for Chromium") ||
-  (availableParallelism() < MIN_CPU_COUNT && `it needs ${MIN_CPU_COUNT} CPUs`);
+  browserTestOptions.skip || (isMissing && "pulseaudio is not on PATH") || (isFirefox && "it is written for Chromium");
 
 test("F9: a student on a loudspeaker sends no teacher speech back", { ...browserTestOptions, skip }, async (t) => {
   const fixture = await Fixture.start(t);

@@ -71,6 +71,9 @@ test("a lesson", browserTestOptions, async (t) => {
     await second.waitUntilHeard("teacher", 6);
     const audible = (await listener.readProbe("heard")).filter(({ timeMs, peak }) => timeMs > startMs && peak > 0);
     assert.deepEqual(audible, [], "the first tab still plays sound");
+    const heardCount = (await listener.readProbe("heard")).length;
+    await second.waitUntilHeard("teacher", 6);
+    assert.equal((await listener.readProbe("heard")).length, heardCount, "the first tab's audio output still runs");
     await listener.page.close();
     await second.waitUntilHeard("teacher", 12);
     assert.deepEqual(fixture.errors, []);
