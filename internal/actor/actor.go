@@ -82,6 +82,9 @@ func (a *Actor) GetClient() *scenario.Client { return a.client }
 // the group's goroutine. Its times count from the start of the scenario.
 func (a *Actor) GetLink() *netem.Link { return a.link }
 
+// CanBatch reports whether the actor uses its link only through the Network's methods, as impair.Batcher requires.
+func (a *Actor) CanBatch() bool { return len(a.client.Steps) == 0 && len(a.competitions) == 0 }
+
 // GetStatus returns the participant's status, if the actor has joined and not left.
 func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPresent bool) {
 	if a.participant == nil || a.hasLeft {

@@ -209,10 +209,14 @@ func finishPopulation(population *actor.Population, encoder *json.Encoder, other
 // getLoop keeps the teachers and the volunteers on the last loop, so that the audience's bursts of
 // work do not count against the stage's short deadlines.
 func (g *generator) getLoop(client *scenario.Client) *clientLoop {
-	if client.Role == link.RoleTeacher || client.IsVolunteer {
+	if isOnStageLoop(client) {
 		return g.loops[g.options.LoopCount]
 	}
 	return g.loops[client.Index/g.options.ShareCount%g.options.LoopCount]
+}
+
+func isOnStageLoop(client *scenario.Client) bool {
+	return client.Role == link.RoleTeacher || client.IsVolunteer
 }
 
 // startActor joins through a gateway and attaches a to its loop.
@@ -236,8 +240,15 @@ func (g *generator) startActor(ctx context.Context, a *actor.Actor) {
 	loop, participantConfig := g.getLoop(client), reply.GetParticipantConfig(participant.VideoPreference{})
 	endpoint := loop.NewEndpoint(dialConfig)
 	loop.Post(func(now timeline.Instant) {
-		a.Start(now, participantConfig.Identity, participantConfig.Relays, endpoint)
-		endpoint.Attach(coarseActor{a})
+		if isOnStageLoop(client) || !a.CanBatch() {
+			a.Start(now, participantConfig.Identity, participantConfig.Relays, endpoint)
+			endpoint.Attach(coarseActor{a})
+			return
+		}
+		batcher := loop.poller.NewBatcher(access, a.GetLink(), endpoint)
+		a.Start(now, participantConfig.Identity, participantConfig.Relays, batcher)
+		batcher.SetMachine(now, coarseActor{a})
+		endpoint.Attach(batcher)
 	})
 }
 

@@ -76,6 +76,15 @@ func (p *Path) SetParams(from time.Duration, params Params) {
 // GetParams returns the parameters in force at the time at, with defaults filled in.
 func (p *Path) GetParams(at time.Duration) Params { return p.periods[p.findPeriod(at)].params }
 
+// GetLeastDelay returns a delay that no packet undercuts under any parameters set so far.
+func (p *Path) GetLeastDelay() time.Duration {
+	least := time.Duration(math.MaxInt64)
+	for index := range p.periods {
+		least = min(least, p.periods[index].params.GetMinDelay())
+	}
+	return least
+}
+
 // GetStats returns the counters.
 func (p *Path) GetStats() Stats { return p.stats }
 

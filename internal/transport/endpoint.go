@@ -100,6 +100,9 @@ func (e *Endpoint) Schedule() {
 	}
 }
 
+// Flush passes what the loop's machines have sent to the Poller now, instead of after Advance.
+func (e *Endpoint) Flush() { e.loop.flushBatch() }
+
 // Close implements link.Network.
 func (e *Endpoint) Close(conn link.ConnID) {
 	if c := e.findConnection(conn); c != nil {

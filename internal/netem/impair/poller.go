@@ -12,9 +12,6 @@ import (
 	"zuhra.academy/classroom/internal/udp"
 )
 
-// maxHeldPacketCount bounds the memory of one Poller to about 400 MB.
-const maxHeldPacketCount = 1 << 18
-
 // Direction decides the outcome of packets. *netem.Path and *SharedPath implement it.
 type Direction interface {
 	Send(now time.Duration, payloadSize int) netem.Delivery
@@ -26,10 +23,20 @@ type Access struct {
 	Up, Down Direction
 	// GetBackboneDelay, if set, returns an additional one-way delay to and from remote.
 	GetBackboneDelay func(remote netip.AddrPort) time.Duration
+
+	// batcher is set by NewBatcher.
+	batcher *Batcher
 }
 
 // NewAccess returns the Access of a client's link. Only the Poller's goroutine may then use link.
 func NewAccess(link *netem.Link) *Access { return &Access{Up: &link.Up, Down: &link.Down} }
+
+func (a *Access) getBackboneDelay(remote netip.AddrPort) time.Duration {
+	if a.GetBackboneDelay == nil {
+		return 0
+	}
+	return a.GetBackboneDelay(remote)
+}
 
 // socket is the state of an impaired socket.
 type socket struct {
@@ -37,10 +44,14 @@ type socket struct {
 	access *Access
 	// remote is valid on a connected socket.
 	remote netip.AddrPort
+	// backboneDelay is that to remote.
+	backboneDelay time.Duration
 	// outboundCount is the number of sent packets still held. They outlive CloseSocket, as packets on
 	// a network do, so the inner socket closes after the last one.
 	outboundCount int
 	isClosed      bool
+	// hasKeys is set once the transport has passed a datagram of the socket to a Batcher.
+	hasKeys bool
 }
 
 // Poller is a udp.Poller that delays and drops the packets of sockets whose tag is an *Access, with a
@@ -50,6 +61,9 @@ type Poller struct {
 	origin  timeline.Instant
 	sockets map[udp.SocketID]*socket
 	wheel   timerWheel
+	buffers bufferPool
+	// readClock is udp.Now, except in tests.
+	readClock func() timeline.Instant
 	// cuts holds the remote addresses that are partitioned from the impaired sockets.
 	cuts map[cut]bool
 
@@ -57,11 +71,18 @@ type Poller struct {
 	receive       func(*udp.Packet)
 	batchTime     timeline.Instant
 	handleInner   func(*udp.Packet)
-	duePackets    []*heldPacket
+	duePackets    []heldPacket
 	messages      []udp.Message
 	packet        udp.Packet
+	delivering    inboundPacket
 	overflowDrops atomic.Uint64
 	maxLateness   atomic.Int64
+}
+
+// inboundPacket describes the packet that a Poller is passing to its callback.
+type inboundPacket struct {
+	socket  *socket
+	arrival timeline.Instant
 }
 
 type cut struct {
@@ -80,7 +101,7 @@ func (p *Poller) SetCut(remote netip.AddrPort, dropsSent, dropsReceived bool) {
 
 // NewPoller decorates inner. origin is the reading of udp.Now at netem's time 0.
 func NewPoller(inner udp.Poller, origin timeline.Instant) *Poller {
-	p := &Poller{Poller: inner, origin: origin, sockets: map[udp.SocketID]*socket{}}
+	p := &Poller{Poller: inner, origin: origin, sockets: map[udp.SocketID]*socket{}, readClock: udp.Now}
 	p.wheel.nextTick = int64(udp.Now() / tickDuration)
 	p.handleInner = p.handlePacket
 	return p
@@ -94,7 +115,11 @@ func (p *Poller) SetOrigin(origin timeline.Instant) { p.origin = origin }
 func (p *Poller) Open(config udp.SocketConfig) (udp.SocketID, netip.AddrPort, error) {
 	id, address, err := p.Poller.Open(config)
 	if access, isImpaired := config.Tag.(*Access); isImpaired && err == nil {
-		p.sockets[id] = &socket{id: id, access: access, remote: config.Remote}
+		s := &socket{id: id, access: access, remote: config.Remote}
+		if s.remote.IsValid() {
+			s.backboneDelay = access.getBackboneDelay(s.remote)
+		}
+		p.sockets[id] = s
 	}
 	return id, address, err
 }
@@ -112,7 +137,7 @@ func (p *Poller) CloseSocket(id udp.SocketID) {
 
 // Send implements udp.Poller.
 func (p *Poller) Send(messages []udp.Message) {
-	now := udp.Now()
+	now := p.readClock()
 	for index := range messages {
 		message := &messages[index]
 		s := p.sockets[message.Socket]
@@ -120,13 +145,20 @@ func (p *Poller) Send(messages []udp.Message) {
 			p.Poller.Send(messages[index : index+1])
 			continue
 		}
-		packet := udp.Packet{Socket: s.id, Remote: message.Remote, Local: message.Local}
+		packet := heldPacket{remote: message.Remote, local: message.Local}
 		if s.remote.IsValid() {
-			packet.Remote = s.remote
+			packet.remote = s.remote
 		}
 		for segment := range message.CountSegments() {
-			packet.Payload = message.GetSegment(segment)
-			p.holdPacket(now, s, &packet, true)
+			switch packet.payload = message.GetSegment(segment); {
+			case s.isClosed:
+			case s.access.batcher == nil:
+				p.holdOutbound(now, s, packet)
+			case s.access.batcher.isRunning:
+				p.holdOutbound(s.access.batcher.clock, s, packet)
+			default:
+				s.access.batcher.queueSend(now, s, packet.payload)
+			}
 		}
 	}
 }
@@ -137,7 +169,7 @@ func (p *Poller) Poll(deadline timeline.Instant, receive func(*udp.Packet)) erro
 	if err := p.Poller.Poll(p.wheel.findDeadline(deadline), p.handleInner); err != nil {
 		return err
 	}
-	p.releaseDuePackets(udp.Now())
+	p.releaseDuePackets(p.readClock())
 	return nil
 }
 
@@ -159,34 +191,83 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 		return
 	}
 	if p.batchTime == 0 {
-		p.batchTime = udp.Now()
+		p.batchTime = p.readClock()
 	}
-	p.holdPacket(p.batchTime, s, packet, false)
-}
-
-func (p *Poller) holdPacket(now timeline.Instant, s *socket, packet *udp.Packet, isOutbound bool) {
-	if s.isClosed || p.cuts != nil && p.cuts[cut{packet.Remote, isOutbound}] {
+	if s.isClosed {
 		return
 	}
-	direction, origin := s.access.Down, p.origin
-	if isOutbound {
+	held := heldPacket{socket: s, remote: packet.Remote, local: packet.Local, payload: packet.Payload}
+	arrivals, count := p.passLink(p.batchTime, &held)
+	for _, arrival := range arrivals[:count] {
+		switch b := s.access.batcher; {
+		case b == nil:
+			p.holdPacket(arrival, held)
+		case s.hasKeys && isSRTP(packet.Payload):
+			// The packet is decrypted while it is cached, and the Batcher holds the datagram until it arrives.
+			p.delivering = inboundPacket{s, arrival}
+			p.receive(packet)
+		default:
+			p.holdPacket(arrival-b.lead, held)
+		}
+	}
+}
+
+// isSRTP tells SRTP from STUN and DTLS by its version bits (RFC 7983).
+func isSRTP(packet []byte) bool { return len(packet) > 0 && packet[0]&0xc0 == 0x80 }
+
+// passLink returns the ticks at which a packet that enters the link at now leaves it.
+func (p *Poller) passLink(now timeline.Instant, packet *heldPacket) (arrivals [2]timeline.Instant, count int) {
+	if p.cuts != nil && p.cuts[cut{packet.remote, packet.isOutbound}] {
+		return arrivals, 0
+	}
+	s := packet.socket
+	direction, backboneDelay := s.access.Down, s.backboneDelay
+	if packet.isOutbound {
 		direction = s.access.Up
 	}
-	delivery := direction.Send(now.Sub(origin), len(packet.Payload))
-	if s.access.GetBackboneDelay != nil {
-		origin = origin.Add(s.access.GetBackboneDelay(packet.Remote))
+	if !s.remote.IsValid() {
+		backboneDelay = s.access.getBackboneDelay(packet.remote)
 	}
-	for _, arrival := range delivery.Arrivals[:delivery.Count] {
-		if p.wheel.count == maxHeldPacketCount {
-			p.overflowDrops.Add(1)
-			return
-		}
-		held := p.wheel.addPacket(origin.Add(arrival), packet.Payload)
-		held.socket, held.remote, held.local, held.isOutbound = s, packet.Remote, packet.Local, isOutbound
-		if isOutbound {
+	delivery := direction.Send(now.Sub(p.origin), len(packet.payload))
+	for index, arrival := range delivery.Arrivals[:delivery.Count] {
+		arrivals[index] = roundToTick(p.origin.Add(arrival + backboneDelay))
+	}
+	return arrivals, delivery.Count
+}
+
+// holdOutbound passes a packet that s sends at now through the uplink.
+func (p *Poller) holdOutbound(now timeline.Instant, s *socket, packet heldPacket) {
+	packet.socket, packet.isOutbound = s, true
+	arrivals, count := p.passLink(now, &packet)
+	for _, arrival := range arrivals[:count] {
+		if p.holdPacket(arrival, packet) {
 			s.outboundCount++
 		}
 	}
+}
+
+// finishOutbound ends the hold of one packet that s has sent.
+func (p *Poller) finishOutbound(s *socket) {
+	if s.outboundCount--; s.isClosed {
+		p.CloseSocket(s.id)
+	}
+}
+
+// holdPacket holds a copy of packet until due, and returns false if there is no room.
+func (p *Poller) holdPacket(due timeline.Instant, packet heldPacket) bool {
+	if packet.payload = p.copyPayload(packet.payload); packet.payload != nil {
+		p.wheel.addPacket(due, packet)
+	}
+	return packet.payload != nil
+}
+
+// copyPayload counts a drop and returns nil if there is no room.
+func (p *Poller) copyPayload(payload []byte) []byte {
+	buffer := p.buffers.copyPayload(payload)
+	if buffer == nil {
+		p.overflowDrops.Add(1)
+	}
+	return buffer
 }
 
 func (p *Poller) releaseDuePackets(now timeline.Instant) {
@@ -198,22 +279,24 @@ func (p *Poller) releaseDuePackets(now timeline.Instant) {
 		p.maxLateness.Store(int64(lateness))
 	}
 	p.messages = p.messages[:0]
-	for _, held := range p.duePackets {
-		if held.isOutbound {
+	for index := range p.duePackets {
+		if held := &p.duePackets[index]; held.isOutbound {
 			p.messages = append(p.messages, udp.Message{Socket: held.socket.id, Remote: held.remote, Local: held.local, Payload: held.payload})
 		}
 	}
 	p.Poller.Send(p.messages)
-	for _, held := range p.duePackets {
+	for index := range p.duePackets {
+		held := &p.duePackets[index]
 		switch s := held.socket; {
 		case held.isOutbound:
-			if s.outboundCount--; s.isClosed {
-				p.CloseSocket(s.id)
-			}
+			p.finishOutbound(s)
 		case !s.isClosed:
+			if b := s.access.batcher; b != nil {
+				p.delivering = inboundPacket{s, b.getHorizon(now)}
+			}
 			p.packet = udp.Packet{Socket: s.id, Remote: held.remote, Local: held.local, Payload: held.payload}
 			p.receive(&p.packet)
 		}
-		p.wheel.recyclePacket(held)
+		p.buffers.releaseBuffer(held.payload)
 	}
 }
