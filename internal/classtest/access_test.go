@@ -145,6 +145,20 @@ func TestSecondSessionReplacesTheFirst(t *testing.T) {
 	}
 	teacher.waitUntilDismissed(wire.DismissalReplaced)
 	speaker.waitUntilDismissed(wire.DismissalReplaced)
+	// A client that ignores the dismissal can neither draw nor publish.
+	observer, eventIndex := c.addObserver(), secondTeacher.state.Index
+	for _, node := range []link.NodeID{firstCore, secondCore} {
+		raw, stroke := connectRaw(teacher.client, node), makeDraw(1, 0, 1)
+		stroke.Sequence, stroke.Oldest = 1000, 1000
+		raw.host.Call(func(timeline.Instant) {
+			raw.source.Session.QueueChunk(stream.LaneMessages, wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &stroke)), stream.OriginControl)
+		})
+		raw.publishAs(wire.StreamID{Incarnation: 999}, forbiddenMarker)
+		raw.process.Kill()
+	}
+	if secondTeacher.state.Index != eventIndex || observer.countFrames(forbiddenMarker) > 0 {
+		t.Errorf("the replaced teacher added %d events and %d frames", secondTeacher.state.Index-eventIndex, observer.countFrames(forbiddenMarker))
+	}
 	secondSpeaker.host.Call(secondSpeaker.Accept)
 	secondSpeaker.waitUntilPhase(participant.PhaseOnStage)
 	c.RunFor(2 * time.Second)

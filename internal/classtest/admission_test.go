@@ -1,11 +1,13 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/netem"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/presence"
 	"zuhra.academy/classroom/internal/timeline"
@@ -149,4 +151,32 @@ func TestRenewedRelayListReachesARelayThatTheJoinDidNotList(t *testing.T) {
 	c.waitUntil("the student uses the second relay", 30*time.Second, func() bool { return c.relays[1].GetStats().ViewerCount == 1 })
 	c.RunFor(3 * time.Second)
 	student.checkHears(teacher)
+}
+
+func TestNodeThatHasJustJoinedTheClassSendsABannedStudentNothing(t *testing.T) {
+	// A recent ban follows the snapshot as an event, and an older one is in a page of its own.
+	for _, banAge := range []time.Duration{0, 5 * time.Second} {
+		t.Run(fmt.Sprint(banAge), func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{})
+			c.joinAt("aziz", firstRelay).waitUntilPlaying()
+			// More events precede the ban than a parent sends at once.
+			teacher.host.Call(func(now timeline.Instant) {
+				for strokeID := range uint64(600) {
+					_, err := teacher.Submit(now, makeDraw(strokeID+1, 0, 2))
+					teacher.failIf(err != nil, "Submit failed", err)
+				}
+			})
+			teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "zuhra"})
+			c.RunFor(banAge)
+			for _, core := range []link.NodeID{firstCore, secondCore} {
+				c.GetNodePath(core, secondRelay).SetParams(c.GetTime(), netem.Params{Delay: 30 * time.Millisecond})
+			}
+			classmate := c.joinAt("lola", secondRelay)
+			raw := connectRaw(c.addClient(link.RoleStudent, "zuhra", cleanLink), secondRelay)
+			if c.RunFor(2 * time.Second); len(raw.frames) > 0 {
+				t.Errorf("the relay sent %d frames", len(raw.frames))
+			}
+			classmate.checkHears(teacher)
+		})
+	}
 }

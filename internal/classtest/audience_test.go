@@ -44,6 +44,26 @@ func TestTeacherSeesEveryViewerOnce(t *testing.T) {
 	}
 }
 
+func TestAudienceCountIsExactWhileViewersFailOver(t *testing.T) {
+	for name, failNode := range map[string]func(c *cluster){
+		"relay dies":          func(c *cluster) { c.processes[firstRelay].Kill() },
+		"relay hears nobody":  func(c *cluster) { c.processes[firstRelay].SetClientCut(false, true) },
+		"teacher's core dies": func(c *cluster) { c.processes[firstCore].Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{})
+			c.joinStudents(4, cleanLink)
+			c.RunFor(5 * time.Second)
+			failNode(c)
+			for range 400 {
+				if c.RunFor(20 * time.Millisecond); teacher.readStatus().ViewerCount != 4 {
+					t.Fatalf("at %v the teacher counts %d of 4 viewers", c.GetTime(), teacher.readStatus().ViewerCount)
+				}
+			}
+		})
+	}
+}
+
 func TestF3ClassWideChangesCauseNoReconnect(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	speaker, _ := startSpeaker(c, teacher)

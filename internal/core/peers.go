@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -36,9 +37,11 @@ func (h *hostedClass) updatePeers(now timeline.Instant) {
 	if h.subscriberCount > 0 {
 		h.idleSince = now
 	}
+	var newestEvent class.EventIndex
 	for index := range h.peers {
 		p := &h.peers[index]
 		if heartbeat := p.GetHeartbeat(); p.isAlive(now) {
+			newestEvent = max(newestEvent, heartbeat.EventIndex)
 			if heartbeat.EventIndex < h.upstream.Merger.GetNextEvent() {
 				p.completeThrough = heartbeat.Time
 			}
@@ -47,6 +50,7 @@ func (h *hostedClass) updatePeers(now timeline.Instant) {
 			}
 		}
 	}
+	h.channel.ConfirmEvents(now, newestEvent)
 	if now.Sub(h.idleSince) > idleTimeout/2 {
 		h.upstream.Close()
 		h.peers = nil

@@ -206,6 +206,10 @@ func (f *Feed) choosePage(now timeline.Instant) (isShown bool) {
 	if s.image != nil && s.image.Data == nil {
 		s.image = nil
 	}
+	// A node starts no student's media before it has the exclusions.
+	if f.mode == ModeNode && (s.image != nil && s.image.Page == class.ExclusionsPage || f.startTransfer(now, class.ExclusionsPage)) {
+		return false
+	}
 	shown := [...]uint16{l.state.Board.CurrentPage, l.pages.newestShown}
 	if s.image != nil && slices.Contains(shown[:], s.image.Page) || f.startTransfer(now, shown[0]) || f.startTransfer(now, shown[1]) {
 		return true

@@ -19,6 +19,8 @@ const (
 	renewalSpread   = 2 * time.Second
 	// announceDelay gathers the announcements of a wave of joins into few messages.
 	announceDelay = 50 * time.Millisecond
+	// confirmationLifetime is how long after ConfirmEvents a student's media may start.
+	confirmationLifetime = 200 * time.Millisecond
 )
 
 // Admission connects a Server's people to the rest of the cluster. Both fields are optional.
@@ -35,6 +37,10 @@ type roster struct {
 	exclusions class.Exclusions
 	// unenforced holds the students whose exclusion has changed since the last updateRoster.
 	unenforced []class.UserID
+	// unverified holds the students whose media starts once exclusions is known to be complete and current.
+	unverified []*Subscriber
+	// confirmedAt is when the channel last had every event of the class, or 0.
+	confirmedAt timeline.Instant
 	// announcement is sent to cores at announceAt, if it is not empty.
 	announcement []byte
 	announceAt   timeline.Instant
@@ -58,6 +64,27 @@ func (c *Channel) SetSnapshot(snapshot []byte) error {
 		c.reloadExclusions()
 	}
 	return err
+}
+
+// ConfirmEvents reports that index is the class's newest event at now, according to a live node.
+func (c *Channel) ConfirmEvents(now timeline.Instant, index class.EventIndex) {
+	if index < c.events.getEnd() {
+		c.roster.confirmedAt = now
+	}
+}
+
+// hasCurrentExclusions is false until the channel has a snapshot, its exclusions and the events after it.
+func (c *Channel) hasCurrentExclusions(now timeline.Instant) bool {
+	return c.roster.confirmedAt != 0 && now.Sub(c.roster.confirmedAt) < confirmationLifetime && c.clock.IsSet() &&
+		!c.events.state.Board.IsPageMissing(class.ExclusionsPage) && !c.events.pages.hasNewExclusions
+}
+
+// requireVerification withholds the media of a student who has just activated a subscription.
+func (s *Subscriber) requireVerification(previous *wire.Subscription) {
+	if s.Identity.Role == link.RoleStudent && s.Subscription.Active && !previous.Active && !s.isUnverified {
+		s.isUnverified = true
+		s.channel.roster.unverified = append(s.channel.roster.unverified, s)
+	}
 }
 
 // reloadExclusions keeps the known exclusions while a new snapshot's list is still on its way.
@@ -91,6 +118,9 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 }
 
 func (s *Server) removePerson(subscriber *Subscriber) {
+	if r := &subscriber.channel.roster; subscriber.isUnverified {
+		r.unverified = slices.DeleteFunc(r.unverified, func(other *Subscriber) bool { return other == subscriber })
+	}
 	person := presence.GetPerson(&subscriber.Identity)
 	if rest := slices.DeleteFunc(s.people[person], func(other *Subscriber) bool { return other == subscriber }); len(rest) > 0 {
 		s.people[person] = rest
@@ -194,6 +224,14 @@ func (s *Server) updateRoster(now timeline.Instant, channel *Channel) {
 	// A removal is judged on the class clock, which a new relay can learn after its snapshot.
 	if channel.clock.IsSet() {
 		r.unenforced = nil
+	}
+	if len(r.unverified) > 0 && channel.hasCurrentExclusions(now) {
+		for _, subscriber := range r.unverified {
+			subscriber.isUnverified = false
+			subscriber.applySubscription(now)
+			s.Wake(now, subscriber)
+		}
+		r.unverified = nil
 	}
 	if len(r.announcement) > 0 && now >= r.announceAt {
 		for _, core := range r.cores {

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -10,17 +11,32 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// audienceInterval is the least time between two changes of the counts that a node reports.
-const audienceInterval = 500 * time.Millisecond
+const (
+	// audienceInterval is the least time between two changes of the counts that a node reports.
+	audienceInterval = 100 * time.Millisecond
+	// The teacher gets the median of a core's last audienceSampleCount sums. While viewers or relays change
+	// parents, their old and new reports overlap or leave a gap, for less than half of that time.
+	audienceSampleCount = 21
+)
 
 // audienceSums adds up what a channel's subscribers report. Each viewer and each relay reports to one
 // parent, so nobody counts twice.
 type audienceSums struct {
 	// below covers the children but the peer cores, and peer the children of those.
 	below, peer wire.Audience
-	// reported is below, and total the sum of both, as of refreshedAt.
+	// reported is below as of refreshedAt, and total the median of the samples.
 	reported, total wire.Audience
 	refreshedAt     timeline.Instant
+	// viewerSamples and onTimeSamples hold the newest sums of below and peer. Only a core takes them.
+	viewerSamples, onTimeSamples []uint32
+}
+
+// updateMedian appends sample to samples, and returns the median of the newest audienceSampleCount.
+func updateMedian(samples *[]uint32, sample uint32) uint32 {
+	*samples = append(slices.Delete(*samples, 0, len(*samples)/audienceSampleCount), sample)
+	sorted := append(make([]uint32, 0, audienceSampleCount), *samples...)
+	slices.Sort(sorted)
+	return sorted[len(sorted)/2]
 }
 
 // ExchangeState passes upstream's mutes to the subscribers, and reports their audience and the missing
@@ -39,7 +55,10 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 	}
 	if sums := &c.audience; now.Sub(sums.refreshedAt) >= audienceInterval {
 		sums.reported, sums.refreshedAt = sums.below, now
-		sums.total = wire.Audience{ViewerCount: sums.below.ViewerCount + sums.peer.ViewerCount, OnTimeCount: sums.below.OnTimeCount + sums.peer.OnTimeCount}
+		if c.ingest != nil {
+			sums.total.ViewerCount = updateMedian(&sums.viewerSamples, sums.below.ViewerCount+sums.peer.ViewerCount)
+			sums.total.OnTimeCount = updateMedian(&sums.onTimeSamples, sums.below.OnTimeCount+sums.peer.OnTimeCount)
+		}
 		c.events.pages.releaseImages(now)
 	}
 	// Each core adds up the class for itself, so each peer gets this core's part.
@@ -51,14 +70,29 @@ func (s *Subscriber) setAudience(audience wire.Audience) {
 	if s.Identity.Role != link.RoleNode {
 		audience.ViewerCount, audience.OnTimeCount = min(audience.ViewerCount, 1), min(audience.OnTimeCount, 1)
 	}
+	if s.Identity.Role != link.RoleTeacher {
+		s.replaceInSums(s.isUncounted, audience)
+	}
+}
+
+// setUncounted takes a silent child out of its channel's sums, because its viewers report to other parents
+// long before its connection times out. It puts the child back when isUncounted is false.
+func (s *Subscriber) setUncounted(isUncounted bool) {
+	if s.Identity.Role != link.RoleTeacher {
+		s.replaceInSums(isUncounted, s.audience)
+	}
+}
+
+func (s *Subscriber) replaceInSums(isUncounted bool, audience wire.Audience) {
 	sum := &s.channel.audience.below
 	if s.Feed.IsLocalOnly {
 		sum = &s.channel.audience.peer
 	}
-	if s.Identity.Role != link.RoleTeacher {
-		sum.ViewerCount += audience.ViewerCount - s.audience.ViewerCount
-		sum.OnTimeCount += audience.OnTimeCount - s.audience.OnTimeCount
-		s.audience = audience
+	if !s.isUncounted {
+		sum.ViewerCount, sum.OnTimeCount = sum.ViewerCount-s.audience.ViewerCount, sum.OnTimeCount-s.audience.OnTimeCount
+	}
+	if s.isUncounted, s.audience = isUncounted, audience; !isUncounted {
+		sum.ViewerCount, sum.OnTimeCount = sum.ViewerCount+audience.ViewerCount, sum.OnTimeCount+audience.OnTimeCount
 	}
 }
 

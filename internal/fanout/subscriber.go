@@ -44,6 +44,8 @@ type Subscriber struct {
 	// reviewAt is when a person is next announced and renewed, or disconnected if isDismissed is set.
 	reviewAt    timeline.Instant
 	isDismissed bool
+	// isUnverified is set while the subscriber is in roster.unverified, and isUncounted while audience is not in its channel's sums.
+	isUnverified, isUncounted bool
 	// videoLimit is the video that overload control allows a viewer. It is 0 until the video is admitted.
 	videoLimit   wire.VideoSet
 	group        uint8
@@ -70,7 +72,7 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
-	subscription.Active = subscription.Active && !s.isSuspended && !s.isDismissed
+	subscription.Active = subscription.Active && !s.isSuspended && !s.isDismissed && !s.isUnverified
 	if !s.isImmediate() {
 		if !subscription.Active || subscription.Video == 0 {
 			s.videoLimit = 0
@@ -127,6 +129,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 				return
 			}
 			s.Subscription, s.subscribedAt = chunk.Subscription, now
+			s.requireVerification(&previous)
 			s.applySubscription(now)
 			s.channel.owner.HandleSubscription(now, s, &previous)
 		}
@@ -165,7 +168,11 @@ func (s *Subscriber) flush(now timeline.Instant) {
 	}
 	annotations := stream.Annotations{IsDraining: s.channel.IsIsolated, Clock: s.channel.clock}
 	// Without heartbeats, a child fails over from a path that works in one direction only.
-	if s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !s.Session.HasLostUplink(now) {
+	hasLostUplink := s.Session.HasLostUplink(now)
+	if hasLostUplink != s.isUncounted {
+		s.setUncounted(hasLostUplink)
+	}
+	if s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !hasLostUplink {
 		annotations.Heartbeat, s.heartbeatCount = s.channel.heartbeat, s.channel.heartbeatCount
 	}
 	s.Session.Flush(now, annotations)

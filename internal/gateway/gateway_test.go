@@ -153,7 +153,7 @@ func TestJoinAvoidsRelayWithoutReports(t *testing.T) {
 	f := newFixture(t)
 	reporter := f.config.Cluster.GetNodes(config.RoleRelay)[1].ID
 	f.HandleLoadReports(reporter, placement.Report{Relay: reporter})
-	if relays := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "north")).Relays; len(relays) != 2 || relays[0].Region != "south" {
+	if relays := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "north")).Relays; len(relays) != 2 || relays[0].Node != reporter || relays[1].Region != "north" {
 		t.Errorf("relays = %+v, expected the one in south to be active, and the silent one as a last resort", relays)
 	}
 }

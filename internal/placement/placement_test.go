@@ -147,6 +147,20 @@ func TestSilentRelaysGetNoViewers(t *testing.T) {
 	}
 }
 
+func TestSilentRelaysAreNotListedWhileLiveOnesFillTheList(t *testing.T) {
+	topology, nodes := newTopology(2, maxRelayCount)
+	balancer := NewBalancer(topology)
+	for _, relay := range topology.Relays[maxRelayCount:] {
+		balancer.HandleReport(1, relay.ID, Load{})
+	}
+	for session := range uint64(100) {
+		relays := balancer.AssignRelays(1, 1, "r0", session)
+		if len(relays) != maxRelayCount || slices.ContainsFunc(relays, func(id link.NodeID) bool { return nodes[id].Region == "r0" }) {
+			t.Fatalf("relays = %v, expected only the live relays of r1", relays)
+		}
+	}
+}
+
 func TestFullRelaysSpillOverAndKeepTheirReserve(t *testing.T) {
 	for name, test := range map[string]struct {
 		local, remote  Load

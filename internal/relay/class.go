@@ -132,7 +132,8 @@ func (c *relayedClass) HandlePage(now timeline.Instant, page *class.PageImage) {
 }
 
 // HandleHeartbeat implements stream.UpstreamOwner.
-func (c *relayedClass) HandleHeartbeat(_ timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
+func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
+	c.channel.ConfirmEvents(now, heartbeat.EventIndex)
 	forwarded := *heartbeat
 	c.parents.describePath(&forwarded)
 	c.channel.SetHeartbeat(&forwarded)

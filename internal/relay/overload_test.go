@@ -72,6 +72,7 @@ func (c *busyCluster) addPeer(conn link.ConnID, policy stream.Policy) *peerSessi
 func (c *busyCluster) Dial(link.Address, link.ClassRoute) link.ConnID {
 	conn := parentConn + link.ConnID(len(c.parents))
 	c.parents = append(c.parents, c.addPeer(conn, stream.Policy{Delay: time.Second, IsProvisioned: true}))
+	queueEmptySnapshot(&c.parents[len(c.parents)-1].Session)
 	c.pending = append(c.pending, func() { c.worker.HandleOpen(c.now, conn, nil) })
 	return conn
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
@@ -60,6 +61,10 @@ func (h *harness) Send(conn link.ConnID, datagrams [][]byte) {
 	}
 }
 
+func queueEmptySnapshot(parent *stream.Session) {
+	parent.QueueChunk(stream.LaneMessages, wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, &class.State{})), stream.OriginControl)
+}
+
 func newHarness(viewerCount int) *harness {
 	h := &harness{
 		now: 100e6, viewers: make([]scriptedViewer, viewerCount), payload: make([]byte, 30_000),
@@ -68,6 +73,7 @@ func newHarness(viewerCount int) *harness {
 	h.clock.Adjust(h.now, 0)
 	h.worker = NewWorker(Config{WorkerCount: 1, GetParents: func(link.ClassRoute) []link.NodeID { return []link.NodeID{1} }}, h, nil)
 	h.parent = stream.NewSession(h.now, stream.NewHost(parentNetwork{h}), 1, stream.Policy{Delay: time.Second, IsProvisioned: true})
+	queueEmptySnapshot(&h.parent)
 	subscription := wire.Subscription{Version: 1, Active: true, Video: wire.AllVideo, Delay: 400 * time.Millisecond, CapacityKbps: 10_000}
 	for index := range h.viewers {
 		h.worker.HandleOpen(h.now, link.ConnID(index+1), &link.Identity{Class: link.ClassRoute{ID: 1}, Role: link.RoleStudent})
