@@ -90,6 +90,22 @@ func TestDrainedNodesHaveNoActiveChildWithinTwoSeconds(t *testing.T) {
 	viewer.checkNoTeacherAudioLost()
 }
 
+func TestOtherCoresGetTheVideoOfATeacherWhoMovesWithoutAKeyframe(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	teacher.keyframeInterval = 1000
+	childNode := c.addClient(link.RoleNode, "", cleanLink)
+	childNode.identity.Node = secondRelay + 1
+	child := connectRaw(childNode, firstCore)
+	c.RunFor(time.Second)
+	c.cores[0].StartDrain(0)
+	c.waitUntil("the teacher has moved", time.Second, func() bool { return teacher.getNode() == secondCore })
+	child.frames = nil
+	c.RunFor(time.Second)
+	if videoCount := len(slices.DeleteFunc(child.frames, func(frame wire.Frame) bool { return frame.IsAudio() })); videoCount < 23 {
+		t.Errorf("the previous core forwarded %d of 25 video frames", videoCount)
+	}
+}
+
 func TestStageSurvivesTheTeachersCoreWithoutFloorControl(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	speaker, id := startSpeaker(c, teacher)

@@ -72,6 +72,10 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	for ; f.videoCursor != video.End(); f.videoCursor++ {
 		frame := video.At(f.videoCursor)
 		if f.excludes(frame) {
+			if f.IsLocalOnly {
+				// The peer has this frame from another core, so the track needs no keyframe if its publisher moves here.
+				f.sending |= frame.track
+			}
 			continue
 		}
 		if frame.isKeyframe && f.choice.Tracks&frame.track != 0 {
