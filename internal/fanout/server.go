@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/prefetch"
 	"zuhra.academy/classroom/internal/presence"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -145,6 +146,8 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	if subscriber == nil {
 		return false
 	}
+	prefetch.LoadValue(subscriber)
+	subscriber.Session.PrefetchForAck()
 	version := subscriber.Subscription.Version
 	subscriber.Session.Receive(now, datagram, subscriber)
 	switch {

@@ -3,6 +3,7 @@ package fanout
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -41,7 +42,8 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 		slot := w.next
 		w.next++
 		due := &w.slots[slot%wheelSlotCount]
-		for _, subscriber := range *due {
+		for index, subscriber := range *due {
+			prefetchAhead((*due)[index+1:])
 			if subscriber.dueSlot == slot {
 				subscriber.dueSlot = 0
 				serve(subscriber)
@@ -60,6 +62,17 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 		slot++
 	}
 	return timeline.Instant(slot * wheelSlotMicroseconds)
+}
+
+// prefetchAhead prepares the visits to the next two subscribers. The first one's fields, which locate its
+// queues, were prefetched by the previous call.
+func prefetchAhead(subscribers []*Subscriber) {
+	if len(subscribers) > 1 {
+		prefetch.LoadValue(subscribers[1])
+	}
+	if len(subscribers) > 0 {
+		subscribers[0].Session.PrefetchForFlush()
+	}
 }
 
 // getLag returns how late the slot that serveDue is serving is.

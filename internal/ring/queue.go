@@ -1,6 +1,8 @@
 // Package ring provides a FIFO queue whose elements keep an absolute index.
 package ring
 
+import "zuhra.academy/classroom/internal/prefetch"
+
 // Queue is a growable ring buffer. Elements are numbered from 0 in push order, and the numbers wrap
 // at 2^32. Its owner bounds its length. The zero value is an empty queue.
 type Queue[T any] struct {
@@ -54,4 +56,16 @@ func (q *Queue[T]) Pop() {
 	var zero T
 	*q.Front() = zero
 	q.start++
+}
+
+// maxPrefetchCount bounds one Prefetch. The CPU detects a longer scan by itself.
+const maxPrefetchCount = 48
+
+// Prefetch prefetches the storage of count elements from index on, whether or not they are in the queue.
+func (q *Queue[T]) Prefetch(index uint32, count int) {
+	if count = min(count, len(q.elements), maxPrefetchCount); count > 0 {
+		tail := q.elements[index&uint32(len(q.elements)-1):]
+		prefetch.LoadSlice(tail[:min(count, len(tail))])
+		prefetch.LoadSlice(q.elements[:max(count-len(tail), 0)])
+	}
 }

@@ -73,6 +73,7 @@ func (l *Loop) receiveSRTP(c *connection, packet *udp.Packet) (reason DropReason
 	if c.state != stateOpen {
 		return DropNotOpen, false
 	}
+	c.receiver.prefetchKeys()
 	hadSSRC := c.receiver.hasSSRC
 	payload, verdict := c.receiver.openPacket(l.plaintext[:], packet.Payload, &l.nonce)
 	switch verdict {

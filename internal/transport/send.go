@@ -13,6 +13,7 @@ func (e *Endpoint) Send(conn link.ConnID, datagrams [][]byte) {
 		l.counters.drops[DropNotOpen].Add(uint64(len(datagrams)))
 		return
 	}
+	c.sender.prefetchKeys()
 	for len(datagrams) > 0 {
 		count := 1
 		switch {

@@ -5,7 +5,9 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"fmt"
+	"reflect"
 
+	"zuhra.academy/classroom/internal/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -32,6 +34,13 @@ const (
 type srtpCipher struct {
 	aead cipher.AEAD
 	salt [srtpSaltSize]byte
+}
+
+// prefetchKeys prefetches the round keys and the hash table, to which aead points.
+func (c *srtpCipher) prefetchKeys() {
+	if state := reflect.ValueOf(c.aead); state.Kind() == reflect.Pointer {
+		prefetch.LoadRange(state.UnsafePointer(), state.Type().Elem().Size())
+	}
 }
 
 func newSRTPCipher(masterKey, masterSalt []byte) (srtpCipher, error) {

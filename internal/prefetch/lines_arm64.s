@@ -1,0 +1,13 @@
+#include "textflag.h"
+
+// func loadLines(start, end uintptr)
+TEXT ·loadLines(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD end+8(FP), R1
+
+loop:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  loop
+	RET

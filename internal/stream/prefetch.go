@@ -1,0 +1,29 @@
+package stream
+
+// The numbers of elements that one flush typically adds to a session's queues.
+const (
+	flushPacketCount = 10
+	flushItemCount   = 4
+	flushBlockCount  = 1
+)
+
+// PrefetchForFlush prefetches the queue elements that queueing a tick's media and flushing it touch.
+func (s *Session) PrefetchForFlush() {
+	s.sent.Prefetch(s.sent.ClampIndex(s.timeoutCursor), 1)
+	s.sent.Prefetch(s.sent.End(), flushPacketCount)
+	s.prefetchQueues(flushItemCount, flushBlockCount)
+}
+
+// PrefetchForAck prefetches the queue elements that an acknowledgement touches.
+func (s *Session) PrefetchForAck() {
+	s.sent.Prefetch(s.sent.Start(), s.sent.Len())
+	s.prefetchQueues(0, 0)
+}
+
+func (s *Session) prefetchQueues(addedItemCount, addedBlockCount int) {
+	for index := range s.lanes {
+		items := &s.lanes[index].items
+		items.Prefetch(items.Start(), items.Len()+addedItemCount)
+	}
+	s.blocks.Prefetch(s.blocks.Start(), s.blocks.Len()+addedBlockCount)
+}
