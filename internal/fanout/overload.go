@@ -12,11 +12,15 @@ import (
 
 // journal/overload.md has the measurements behind these values.
 const (
-	// The server is overloaded if it served every subscriber of a controlPeriod at least overloadLag
-	// late. Taking the minimum ignores a single stall, and the burst of a keyframe.
-	controlPeriod = 100 * time.Millisecond
-	overloadLag   = 40 * time.Millisecond
-	// Below relaxedLag, and below relaxedEgressShare of the egress limit, video returns.
+	// The server is overloaded if it served every subscriber of a controlPeriod at least severeLag late, or
+	// every one for overloadTimeout at least overloadLag late. Taking the minimum ignores a single stall, and
+	// the timeout outlasts the backlog of a keyframe. severeLag plus a tick makes viewers start their standbys.
+	controlPeriod   = 100 * time.Millisecond
+	severeLag       = 120 * time.Millisecond
+	overloadLag     = 40 * time.Millisecond
+	overloadTimeout = time.Second
+	// Below relaxedLag, and below relaxedEgressShare of the egress limit, video returns. Any further lag
+	// lengthens the tick.
 	relaxedLag         = 10 * time.Millisecond
 	relaxedEgressShare = 0.85
 	// egressTimeConstant spans half of a keyframe interval.
@@ -57,6 +61,10 @@ type channelLoad struct {
 type governor struct {
 	startedAt timeline.Instant
 	minLag    time.Duration
+	// timelyAt is the end of the last period with a lag below overloadLag, or below admissionLag if a
+	// viewer waited for its video, which hasDeferredStart records.
+	timelyAt         timeline.Instant
+	hasDeferredStart bool
 	// loads holds the classes with a cost in this period.
 	loads       []*channelLoad
 	sentBytes   uint64
@@ -78,13 +86,15 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 			subscriber.setVideoLimit(now, limit)
 		} else {
 			s.host.Stats.DeferredVideoStarts++
+			g.hasDeferredStart = true
 		}
 	}
 	if load.cost == 0 {
 		g.loads = append(g.loads, load)
 	}
 	sentBytes := s.host.Stats.SentBytes
-	s.serveSubscriber(now, subscriber)
+	subscriber.flush(now)
+	s.wheel.schedule(now, subscriber.getDeadline(now, lag), subscriber)
 	load.cost += sendCost + s.host.Stats.SentBytes - sentBytes
 }
 
@@ -106,9 +116,12 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	}
 	rate := congestion.Rate(float64(s.host.Stats.SentBytes-g.sentBytes) / elapsed.Seconds())
 	g.egress += (rate - g.egress) * congestion.Rate(min(elapsed.Seconds()/egressTimeConstant.Seconds(), 1))
+	if g.minLag < admissionLag || g.minLag < overloadLag && !g.hasDeferredStart || len(g.loads) == 0 {
+		g.timelyAt = now
+	}
 	step := 0
 	switch {
-	case g.minLag >= overloadLag:
+	case g.minLag >= severeLag || now.Sub(g.timelyAt) >= overloadTimeout:
 		step = int(min(g.minLag/lagPerStep, groupCount))
 	case s.EgressLimit > 0 && g.egress > s.EgressLimit:
 		step = 1
@@ -130,5 +143,5 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	}
 	s.host.State.IsOverloaded = g.maxPressure > 0
 	g.loads = slices.Delete(g.loads, 0, len(g.loads))
-	g.startedAt, g.minLag, g.sentBytes = now, math.MaxInt64, s.host.Stats.SentBytes
+	g.startedAt, g.minLag, g.sentBytes, g.hasDeferredStart = now, math.MaxInt64, s.host.Stats.SentBytes, false
 }

@@ -239,5 +239,5 @@ func (s *Server) Advance(now timeline.Instant) timeline.Instant {
 
 func (s *Server) serveSubscriber(now timeline.Instant, subscriber *Subscriber) {
 	subscriber.flush(now)
-	s.wheel.schedule(now, subscriber.getDeadline(now), subscriber)
+	s.wheel.schedule(now, subscriber.getDeadline(now, 0), subscriber)
 }

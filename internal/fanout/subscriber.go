@@ -178,7 +178,8 @@ func (s *Subscriber) flush(now timeline.Instant) {
 	s.Session.Flush(now, annotations)
 }
 
-func (s *Subscriber) getDeadline(now timeline.Instant) timeline.Instant {
+// getDeadline returns when the subscriber is next served, after a visit that was late by lag.
+func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeline.Instant {
 	switch {
 	case !s.Feed.IsActive():
 		return min(s.Session.GetDeadline(), now.Add(idleTick))
@@ -191,6 +192,10 @@ func (s *Subscriber) getDeadline(now timeline.Instant) timeline.Instant {
 	tick := CleanTick
 	if s.Session.IsLossy() {
 		tick = lossyTick
+	}
+	if lag > relaxedLag {
+		// Returning to the phase would add sends while the server lacks the time for them.
+		return now.Add(tick - relaxedLag)
 	}
 	return now.Add(tick - (time.Duration(now)*time.Microsecond+s.phase)%tick)
 }

@@ -17,9 +17,11 @@ const (
 // rescheduled leaves a stale element behind, which its dueSlot identifies.
 type wheel struct {
 	slots [wheelSlotCount][]*Subscriber
-	// next is the first slot that has not been served.
-	next  int64
-	count int
+	// next is the first slot that has not been started, and unserved the remainder of the one before it.
+	// schedule never appends to that one.
+	next     int64
+	unserved []*Subscriber
+	count    int
 }
 
 // schedule makes subscriber due at deadline, rounded up, unless it is already due earlier.
@@ -35,24 +37,30 @@ func (w *wheel) schedule(now, deadline timeline.Instant, subscriber *Subscriber)
 	}
 }
 
-// serveDue calls serve for the subscribers that are due, and returns the next deadline. It stops at
-// the end of the slot in which it reaches maxCount, so that the driver receives between batches.
+// serveDue calls serve for at most maxCount of the subscribers that are due, so that the driver receives
+// between batches, and returns the next deadline.
 func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscriber)) timeline.Instant {
-	for servedCount := 0; w.count > 0 && servedCount < maxCount && w.next*wheelSlotMicroseconds <= int64(now); {
-		slot := w.next
-		w.next++
-		due := &w.slots[slot%wheelSlotCount]
-		for index, subscriber := range *due {
-			prefetchAhead((*due)[index+1:])
-			if subscriber.dueSlot == slot {
-				subscriber.dueSlot = 0
-				serve(subscriber)
-				servedCount++
+	for servedCount := 0; w.count > 0; {
+		if len(w.unserved) == 0 {
+			if w.next*wheelSlotMicroseconds > int64(now) {
+				break
 			}
+			due := &w.slots[w.next%wheelSlotCount]
+			w.unserved, *due = *due, (*due)[:0]
+			w.next++
+			continue
 		}
-		w.count -= len(*due)
-		clear(*due)
-		*due = (*due)[:0]
+		if servedCount == maxCount {
+			return now
+		}
+		subscriber := w.unserved[0]
+		w.unserved[0], w.unserved = nil, w.unserved[1:]
+		if prefetchAhead(w.unserved); subscriber.dueSlot == w.next-1 {
+			subscriber.dueSlot = 0
+			serve(subscriber)
+			servedCount++
+		}
+		w.count--
 	}
 	if w.count == 0 {
 		return timeline.Never

@@ -26,7 +26,9 @@ type busyCluster struct {
 	worker         *Worker
 	now, busyUntil timeline.Instant
 	hasCPUCost     bool
-	clock          timeline.Clock
+	// keyframeRatio is the size of a keyframe in other frames.
+	keyframeRatio int
+	clock         timeline.Clock
 	// A parent's connection is parentConn plus its index, and a viewer's is its index plus 1.
 	parents []*peerSession
 	viewers []*peerSession
@@ -109,7 +111,7 @@ func (c *busyCluster) runFor(duration time.Duration) {
 	for _, viewer := range c.viewers {
 		viewer.maxAudioAge, viewer.audioCount, viewer.videoCount = 0, 0, 0
 	}
-	payload := make([]byte, 6000)
+	payload := make([]byte, 6000*c.keyframeRatio)
 	for range duration / time.Millisecond {
 		c.now = c.now.Add(time.Millisecond)
 		for _, parent := range c.parents {
@@ -119,6 +121,9 @@ func (c *busyCluster) runFor(duration time.Duration) {
 				for layer, size := range []int{750, 2250, 6000} {
 					frame.Stream.Track, frame.Sequence, frame.Payload = wire.GetVideoTrack(layer), tick/40, payload[:size]
 					if frame.ReferenceDistance = uint16(min(frame.Sequence%50, 1)); tick%40 == 0 {
+						if frame.IsKeyframe() {
+							frame.Payload = payload[:size*c.keyframeRatio]
+						}
 						track := wire.GetVideoBit(0, layer)
 						parent.QueueBlock(c.now, stream.NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, stream.BlockContent{Tracks: track, References: track}), c.now.Add(time.Second))
 					}
@@ -141,7 +146,7 @@ func (c *busyCluster) runFor(duration time.Duration) {
 }
 
 func newBusyCluster(hasCPUCost bool, egressLimit congestion.Rate) *busyCluster {
-	c := &busyCluster{now: 100e6, hasCPUCost: hasCPUCost}
+	c := &busyCluster{now: 100e6, hasCPUCost: hasCPUCost, keyframeRatio: 1}
 	c.clock.Adjust(c.now, 0)
 	c.worker = NewWorker(Config{WorkerCount: 1, EgressLimit: egressLimit, GetParents: func(link.ClassRoute) []link.NodeID { return []link.NodeID{1} }}, c, nil)
 	return c
@@ -174,9 +179,37 @@ func TestOverloadedWorkerShedsTheVideoOfTheLargeClassAndKeepsAudioOnTime(t *test
 			t.Fatalf("an added viewer got %d of 250 audio frames", viewer.audioCount)
 		}
 	}
+	c.runFor(2 * time.Second)
+	for index, viewer := range large {
+		if viewer.videoCount == 0 {
+			t.Fatalf("added viewer %d has no video after 7 s", index)
+		}
+	}
 	c.hasCPUCost = false
 	if c.runFor(7 * time.Second); c.worker.GetStats().ShedLevel != 0 {
 		t.Errorf("shed level = %d after the overload", c.worker.GetStats().ShedLevel)
+	}
+}
+
+func TestBusyWorkerKeepsEveryLayerThroughTheBacklogOfAKeyframe(t *testing.T) {
+	c := newBusyCluster(true, 0)
+	c.keyframeRatio = 6
+	// These take 95% of the worker's time.
+	for range 12 {
+		c.addViewers(20, link.ClassRoute{ID: 1})
+		c.runFor(500 * time.Millisecond)
+	}
+	c.runFor(4 * time.Second)
+	for range 60 {
+		c.runFor(100 * time.Millisecond)
+		if level := c.worker.GetStats().ShedLevel; level != 0 {
+			t.Fatalf("shed level = %d at %v", level, c.now)
+		}
+		for _, viewer := range c.viewers {
+			if viewer.maxAudioAge > 460*time.Millisecond {
+				t.Fatalf("audio was %v old, expected at most a clean viewer's delay", viewer.maxAudioAge)
+			}
+		}
 	}
 }
 
