@@ -13,11 +13,12 @@ type peersCommand struct {
 	Scenario  string        `arg:"" help:"Scenario file with one class." type:"existingfile"`
 	Servers   []string      `default:"mediamtx,janus,whep,stream" enum:"mediamtx,janus,whep,stream" help:"Servers to measure."`
 	Binary    string        `help:"The classroom executable. By default it is beside this one." placeholder:"FILE"`
+	GRO       bool          `help:"Receive from every server with UDP_GRO, which leaves segmentation to the receiver." name:"gro"`
 	TimeLimit time.Duration `default:"3m" help:"Start no trial of the stream that would end later than this."`
 }
 
 func (c *peersCommand) Run(ctx context.Context) error {
-	options, err := (&processFlags{Binary: c.Binary}).getOptions(&scenarioFlags{Scenario: c.Scenario}, true)
+	options, err := (&processFlags{Binary: c.Binary, NoGRO: !c.GRO}).getOptions(&scenarioFlags{Scenario: c.Scenario}, true)
 	if err != nil {
 		return err
 	}

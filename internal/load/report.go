@@ -39,6 +39,8 @@ type ProcessReport struct {
 	GeneratorCPUs []int   `json:"generator_cpus"`
 	Servers       []Usage `json:"servers"`
 	Generators    []Usage `json:"generators"`
+	// PeakUtilization is the largest share of 4 s in which one of ServerCPUs was not idle.
+	PeakUtilization float64 `json:"peak_utilization"`
 	// Receivers says whether the clients' sockets used UDP_GRO, which lowers the sender's cost on loopback.
 	Receivers string         `json:"receivers"`
 	Health    Health         `json:"generator_health"`

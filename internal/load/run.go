@@ -56,6 +56,14 @@ type Options struct {
 	Progress       io.Writer
 }
 
+// DescribeReceivers names the kind of the clients' sockets.
+func (o *Options) DescribeReceivers() string {
+	if o.DisableGRO {
+		return "without GRO"
+	}
+	return "with GRO"
+}
+
 type coordinator struct {
 	*Options
 	plan    *scenario.Plan
@@ -72,10 +80,7 @@ type coordinator struct {
 // Run runs the scenario once. A failed check or a void run is no error, and is in the report.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	plan := scenario.Expand(options.Scenario.WithViewerCount(options.ViewerCount))
-	c := &coordinator{Options: &options, plan: plan, processes: ProcessReport{Receivers: "with GRO"}}
-	if options.DisableGRO {
-		c.processes.Receivers = "without GRO"
-	}
+	c := &coordinator{Options: &options, plan: plan, processes: ProcessReport{Receivers: options.DescribeReceivers()}}
 	if options.OutputDirectory != "" {
 		if err := os.MkdirAll(options.OutputDirectory, 0o755); err != nil {
 			return nil, err
@@ -129,7 +134,9 @@ func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result
 		return nil, err
 	}
 	c.cluster = c.owned.Config
+	getPeakUtilization := watchUtilization(ctx, c.processes.ServerCPUs)
 	result, err = c.runLesson(ctx, c.owned.ConfigPath)
+	c.processes.PeakUtilization = getPeakUtilization()
 	stopErr := c.owned.stop()
 	if err != nil {
 		return nil, errors.Join(err, stopErr)

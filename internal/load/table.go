@@ -31,8 +31,9 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 			fmt.Fprintln(table, &p.Faults[index])
 		}
 		r.printUsage(table, slices.Concat(p.Servers, p.Generators))
-		fmt.Fprintf(table, "servers: %.2f cores busy of %d; generators: %.2f of %d; receivers %s\n",
-			sumCPUSeconds(p.Servers)/r.Seconds, len(p.ServerCPUs), sumCPUSeconds(p.Generators)/r.Seconds, len(p.GeneratorCPUs), p.Receivers)
+		fmt.Fprintf(table, "servers: %.2f cores busy of %d, one at most %.0f%% busy; generators: %.2f of %d; receivers %s\n",
+			sumCPUSeconds(p.Servers)/r.Seconds, len(p.ServerCPUs), 100*p.PeakUtilization,
+			sumCPUSeconds(p.Generators)/r.Seconds, len(p.GeneratorCPUs), p.Receivers)
 		fmt.Fprintf(table, "join requests: %d admitted, the slowest in %.0f ms; %d failed attempts %s\n",
 			p.Joins.JoinedCount, p.Joins.MaxSeconds*1000, p.Joins.FailedAttemptCount, p.Joins.FirstError)
 		if p.NodeFailure != "" {

@@ -82,7 +82,7 @@ type Cluster struct {
 	ConfigPath string
 
 	options    Options
-	ports      *portAllocator
+	ports      *PortAllocator
 	signingKey ed25519.PrivateKey
 	adminToken string
 
@@ -113,11 +113,11 @@ func Create(options Options) (*Cluster, error) {
 	c := &Cluster{
 		ConfigPath: filepath.Join(options.Directory, config.FileName),
 		options:    options,
-		ports:      &portAllocator{host: options.Address},
+		ports:      &PortAllocator{host: options.Address},
 		processes:  make(map[link.NodeID]*process),
 	}
 	if err := c.writeFiles(); err != nil {
-		c.ports.release()
+		c.ports.Release()
 		return nil, err
 	}
 	return c, nil
@@ -133,7 +133,7 @@ func (c *Cluster) writeFiles() (err error) {
 			ID: link.NodeID(index + 1), Name: name, Role: spec.Role,
 			Region: spec.Region, Machine: cmp.Or(spec.Machine, name), WorkerCount: spec.WorkerCount,
 		}
-		node.AssignAddresses(c.ports.allocateAddress)
+		node.AssignAddresses(c.ports.AllocateAddress)
 		if spec.HTTPPort != 0 {
 			node.HTTPAddress = getLoopbackAddress(int(spec.HTTPPort))
 		}
@@ -213,7 +213,7 @@ func (c *Cluster) Stop() error {
 		group.Go(func() { failures[index] = c.stopNode(node.ID, syscall.SIGINT) })
 	}
 	group.Wait()
-	c.ports.release()
+	c.ports.Release()
 	return errors.Join(failures...)
 }
 

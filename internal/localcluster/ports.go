@@ -17,9 +17,9 @@ const (
 	portBlockCount = 320
 )
 
-// portAllocator hands out free loopback ports from blocks. A listener on a block's first port
-// reserves the block against the allocators of other clusters on the machine.
-type portAllocator struct {
+// PortAllocator hands out free loopback ports from blocks. A listener on a block's first port
+// reserves the block against the allocators of other clusters on the machine. The zero value is ready to use.
+type PortAllocator struct {
 	host         netip.Addr
 	reservations []net.Listener
 	next, end    int
@@ -31,7 +31,8 @@ func getLoopbackAddress(port int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port))
 }
 
-func (a *portAllocator) allocateAddress() netip.AddrPort {
+// AllocateAddress returns an address that is free for TCP and UDP, or the zero value if GetError has an error.
+func (a *PortAllocator) AllocateAddress() netip.AddrPort {
 	for a.err == nil {
 		if a.next == a.end {
 			a.reserveBlock()
@@ -46,7 +47,7 @@ func (a *portAllocator) allocateAddress() netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-func (a *portAllocator) reserveBlock() {
+func (a *PortAllocator) reserveBlock() {
 	for _, start := range listBlockStarts(readEphemeralRange()) {
 		if listener, err := net.Listen("tcp", getLoopbackAddress(start).String()); err == nil {
 			a.reservations = append(a.reservations, listener)
@@ -90,7 +91,11 @@ func isAddressFree(address netip.AddrPort) bool {
 	return err == nil && socket.Close() == nil
 }
 
-func (a *portAllocator) release() {
+// GetError returns an error once no port is left.
+func (a *PortAllocator) GetError() error { return a.err }
+
+// Release ends the reservation of the allocated ports.
+func (a *PortAllocator) Release() {
 	for _, listener := range a.reservations {
 		listener.Close()
 	}

@@ -45,8 +45,8 @@ type audience struct {
 	stopped    chan struct{}
 }
 
-func newAudience(ctx context.Context, server *server, frames *frameLog) (*audience, error) {
-	poller, err := udp.NewPoller(udp.Options{DisableGRO: true, WakeInterval: time.Millisecond})
+func newAudience(ctx context.Context, server *server, frames *frameLog, disableGRO bool) (*audience, error) {
+	poller, err := udp.NewPoller(udp.Options{DisableGRO: disableGRO, WakeInterval: time.Millisecond})
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,8 @@ import (
 
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
+
+	"zuhra.academy/classroom/internal/localcluster"
 )
 
 // Janus ignores loopback interfaces, so it takes its candidate from janusInterface, which
@@ -34,14 +36,12 @@ nat: { ice_lite = true; ice_enforce_list = "` + janusInterface + `"; ignore_mdns
   { type = "video"; mid = "v"; iface = "127.0.0.1"; port = %[5]d; pt = 96; codec = "vp8" } ) }`,
 }
 
-func startJanus(ctx context.Context, directory string, cpus []int) (*server, error) {
+func startJanus(ctx context.Context, directory string, cpus []int, ports *localcluster.PortAllocator) (*server, error) {
 	if _, err := net.InterfaceByName(janusInterface); err != nil {
 		return nil, fmt.Errorf("find the interface %q, which `make bench-peers` creates: %w", janusInterface, err)
 	}
-	httpPort, httpErr := findFreePort()
-	audioPort, audioErr := findFreePort()
-	videoPort, videoErr := findFreePort()
-	err := errors.Join(httpErr, audioErr, videoErr,
+	httpPort, audioPort, videoPort := int(ports.AllocateAddress().Port()), int(ports.AllocateAddress().Port()), int(ports.AllocateAddress().Port())
+	err := errors.Join(ports.GetError(),
 		linkJanusModule(directory, "plugins", "libjanus_streaming.so"), linkJanusModule(directory, "transports", "libjanus_http.so"))
 	for name, text := range janusFiles {
 		text = fmt.Sprintf(text, directory, len(cpus), httpPort, audioPort, videoPort)

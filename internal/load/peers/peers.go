@@ -1,5 +1,5 @@
 // Package peers measures the viewers per core of MediaMTX, Janus, this product's WHEP output and its own
-// stream, with the same frames, the same CPUs, and one socket without UDP_GRO for each receiver.
+// stream, with the same frames, the same CPUs, and one socket of the same kind for each receiver.
 package peers
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/load"
+	"zuhra.academy/classroom/internal/localcluster"
 	"zuhra.academy/classroom/internal/scenario"
 )
 
@@ -57,6 +58,7 @@ type Result struct {
 	Server      string `json:"server"`
 	ViewerCount int    `json:"viewers"`
 	CPUCount    int    `json:"cpus"`
+	Receivers   string `json:"receivers"`
 	// BytesPerViewer is the growth of resident memory from the smallest audience to the largest.
 	BytesPerViewer float64 `json:"bytes_per_viewer"`
 	JoinsPerSecond float64 `json:"joins_per_second"`
@@ -70,10 +72,9 @@ func Compare(ctx context.Context, options Options) ([]Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.DisableGRO = true
 	var results []Result
 	for _, name := range options.Servers {
-		result := Result{Server: name, CPUCount: len(cpus)}
+		result := Result{Server: name, CPUCount: len(cpus), Receivers: options.DescribeReceivers()}
 		if name == Stream {
 			err = measureStream(ctx, options, &result)
 		} else {
@@ -102,12 +103,7 @@ func measureStream(ctx context.Context, options Options, result *Result) error {
 	if err != nil {
 		return err
 	}
-	if result.Limit = "the time limit"; capacity.Limit != nil && capacity.Limit.Void {
-		result.Limit = fmt.Sprintf("the load generator at %d viewers", capacity.Limit.ViewerCount)
-	} else if capacity.Limit != nil {
-		result.Limit = fmt.Sprintf("%d viewers failed", capacity.Limit.ViewerCount)
-	}
-	if capacity.Best == nil {
+	if result.Limit = capacity.DescribeLimit(); capacity.Best == nil {
 		return nil
 	}
 	result.ViewerCount = capacity.Best.ViewerCount
@@ -140,7 +136,7 @@ func measureStream(ctx context.Context, options Options, result *Result) error {
 // scenario's fault.
 func judgeDelivery(report *load.Report) {
 	for _, metric := range []string{"teacher_audio_on_time", "teacher_video_on_time"} {
-		judged := check.Check{Target: "T17", Metric: metric, Unit: "%", Comparison: ">=", Limit: 100 * minDelivery}
+		judged := check.Check{Target: "T17", Metric: metric, Scope: "after the joins", Unit: "%", Comparison: ">=", Limit: 100 * minDelivery}
 		for _, row := range report.Reported {
 			if row.Metric == metric && row.Window != "" && row.SampleCount > judged.SampleCount {
 				judged.Value, judged.SampleCount = row.ValueWithoutExcuses, row.SampleCount
@@ -166,13 +162,15 @@ func measureStandardServer(ctx context.Context, options *Options, cpus []int, re
 	defer os.RemoveAll(directory)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	server, err := startServer(ctx, result.Server, options.ServerBinary, directory, cpus)
+	var ports localcluster.PortAllocator
+	defer ports.Release()
+	server, err := startServer(ctx, result.Server, options.ServerBinary, directory, cpus, &ports)
 	if err != nil {
 		return err
 	}
 	defer server.stop()
 	frames := new(frameLog)
-	audience, err := newAudience(ctx, server, frames)
+	audience, err := newAudience(ctx, server, frames, options.DisableGRO)
 	if err != nil {
 		return err
 	}
@@ -281,8 +279,8 @@ func PrintResults(output io.Writer, results []Result) error {
 		}
 	}
 	if stream.Server != "" && faster.ViewerCount > 0 {
-		fmt.Fprintf(table, "%d against %d viewers of %s, receivers without GRO; ratio to the faster peer: %.1f\n",
-			stream.ViewerCount, faster.ViewerCount, faster.Server, float64(stream.ViewerCount)/float64(faster.ViewerCount))
+		fmt.Fprintf(table, "%d against %d viewers of %s, receivers %s; ratio to the faster peer: %.1f\n",
+			stream.ViewerCount, faster.ViewerCount, faster.Server, stream.Receivers, float64(stream.ViewerCount)/float64(faster.ViewerCount))
 	}
 	return table.Flush()
 }

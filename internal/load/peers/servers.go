@@ -43,26 +43,17 @@ type server struct {
 	stop      func()
 }
 
-func startServer(ctx context.Context, name, classroomBinary, directory string, cpus []int) (*server, error) {
+func startServer(ctx context.Context, name, classroomBinary, directory string, cpus []int, ports *localcluster.PortAllocator) (*server, error) {
 	switch name {
 	case MediaMTX:
-		return startMediaMTX(ctx, directory, cpus)
+		return startMediaMTX(ctx, directory, cpus, ports)
 	case Janus:
-		return startJanus(ctx, directory, cpus)
+		return startJanus(ctx, directory, cpus, ports)
 	case WHEP:
 		return startClassroom(ctx, classroomBinary, directory, cpus)
 	default:
 		return nil, fmt.Errorf("server is %q, expected %s, %s, %s or %s", name, MediaMTX, Janus, WHEP, Stream)
 	}
-}
-
-// findFreePort returns a TCP port that was free a moment ago.
-func findFreePort() (int, error) {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(loopback, 0)))
-	if err != nil {
-		return 0, err
-	}
-	return listener.Addr().(*net.TCPAddr).Port, listener.Close()
 }
 
 // startProcess runs a program on cpus and waits until it accepts connections on port.
@@ -110,8 +101,9 @@ paths:
   all_others:
 `
 
-func startMediaMTX(ctx context.Context, directory string, cpus []int) (*server, error) {
-	port, err := findFreePort()
+func startMediaMTX(ctx context.Context, directory string, cpus []int, ports *localcluster.PortAllocator) (*server, error) {
+	port := int(ports.AllocateAddress().Port())
+	err := ports.GetError()
 	if err == nil {
 		err = os.WriteFile(filepath.Join(directory, "mediamtx.yml"), fmt.Appendf(nil, mediaMTXConfig, port), 0o600)
 	}
