@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ var errNotPassed = errors.New("the scenario did not pass")
 type commandLine struct {
 	Run      runCommand      `cmd:"" help:"Run a scenario on real processes."`
 	Sim      simCommand      `cmd:"" help:"Run a scenario in virtual time."`
+	Prepare  prepareCommand  `cmd:"" help:"Create the secrets that the machines of one run share."`
+	Share    shareCommand    `cmd:"" help:"Run this machine's share of a scenario on several machines."`
+	Merge    mergeCommand    `cmd:"" help:"Make one report from the summaries of several machines."`
 	Capacity capacityCommand `cmd:"" help:"Find the largest audience per server core at which a scenario passes."`
 	Peers    peersCommand    `cmd:"" help:"Compare viewers per core with MediaMTX and Janus."`
 	Soak     soakCommand     `cmd:"" help:"Run classes with churn for a long time, and check that no node leaks."`
@@ -29,12 +33,13 @@ type commandLine struct {
 
 // scenarioFlags selects the workload.
 type scenarioFlags struct {
-	Scenario string  `arg:"" help:"Scenario file." type:"existingfile"`
-	Seed     *uint64 `help:"Replace the file's seed."`
-	Viewers  int     `help:"Scale the classes to this many viewers in total." placeholder:"COUNT"`
+	Scenario        string  `arg:"" help:"Scenario file." type:"existingfile"`
+	Seed            *uint64 `help:"Replace the file's seed."`
+	Viewers         int     `help:"Scale the classes to this many viewers in total." placeholder:"COUNT"`
+	RelaysPerRegion int     `help:"Replace the file's cluster.relays_per_region." placeholder:"COUNT"`
 }
 
-// loadScenario applies Seed. The caller applies Viewers.
+// loadScenario applies Seed and RelaysPerRegion. The caller applies Viewers.
 func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
 	s, err := scenario.Load(f.Scenario)
 	if err != nil {
@@ -46,6 +51,10 @@ func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
 	if f.Viewers < 0 || f.Viewers > scenario.MaxViewerCount {
 		return nil, fmt.Errorf("--viewers is %d, expected 1 to %d", f.Viewers, scenario.MaxViewerCount)
 	}
+	if f.RelaysPerRegion < 0 || f.RelaysPerRegion > scenario.MaxNodeCount {
+		return nil, fmt.Errorf("--relays-per-region is %d, expected 1 to %d", f.RelaysPerRegion, scenario.MaxNodeCount)
+	}
+	s.Cluster.RelaysPerRegion = cmp.Or(f.RelaysPerRegion, s.Cluster.RelaysPerRegion)
 	return s, nil
 }
 

@@ -46,9 +46,11 @@ type reportFlags struct {
 }
 
 // Validate is called by kong, so that a mistyped directory is found before the run instead of after it.
-func (f *reportFlags) Validate() error {
-	if _, err := os.Stat(filepath.Dir(f.Report)); err != nil {
-		return fmt.Errorf("--report %s: %w", f.Report, err)
+func (f *reportFlags) Validate() error { return validateOutputPath("--report", f.Report) }
+
+func validateOutputPath(flag, path string) error {
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("%s %s: %w", flag, path, err)
 	}
 	return nil
 }
@@ -64,29 +66,54 @@ func (f *reportFlags) finishCommand(report any, hasPassed bool) (err error) {
 	return err
 }
 
-type runCommand struct {
-	scenarioFlags
-	processFlags
-	reportFlags
-	Cluster         string `help:"Use the running cluster that this cluster file describes." placeholder:"FILE" type:"existingfile"`
+// htmlFlag applies to the commands that report one run.
+type htmlFlag struct {
+	HTML string `help:"Write the report with plots to this HTML file." placeholder:"FILE"`
+}
+
+func (f *htmlFlag) validatePath() error { return validateOutputPath("--html", f.HTML) }
+
+func (f *htmlFlag) writeHTML(report *load.Report) error {
+	if f.HTML == "" {
+		return nil
+	}
+	return report.WriteHTML(f.HTML)
+}
+
+// outputFlags selects what a run keeps besides its results.
+type outputFlags struct {
 	OutputDirectory string `help:"Keep the nodes' files, logs and final metrics here." placeholder:"DIRECTORY"`
 	Profile         bool   `help:"Write a CPU profile of each process to the output directory."`
 }
 
-func (c *runCommand) Run(ctx context.Context) error {
-	if c.Profile && c.OutputDirectory == "" {
+func (f *outputFlags) applyTo(options *load.Options) error {
+	if f.Profile && f.OutputDirectory == "" {
 		return errors.New("--profile requires --output-directory")
 	}
+	options.OutputDirectory, options.Profile = f.OutputDirectory, f.Profile
+	return nil
+}
+
+type runCommand struct {
+	scenarioFlags
+	processFlags
+	reportFlags
+	htmlFlag
+	outputFlags
+	Cluster string `help:"Use the running cluster that this cluster file describes." placeholder:"FILE" type:"existingfile"`
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
 	options, err := c.getOptions(&c.scenarioFlags, c.Cluster == "")
-	if err != nil {
+	if err = errors.Join(err, c.applyTo(&options), c.validatePath()); err != nil {
 		return err
 	}
-	options.ClusterPath, options.OutputDirectory, options.Profile = c.Cluster, c.OutputDirectory, c.Profile
+	options.ClusterPath = c.Cluster
 	report, err := load.Run(ctx, options)
 	if err != nil {
 		return err
 	}
-	return errors.Join(report.PrintTable(os.Stdout, c.Details), c.finishCommand(report, report.Passed))
+	return errors.Join(report.PrintTable(os.Stdout, c.Details), c.writeHTML(report), c.finishCommand(report, report.Passed))
 }
 
 type capacityCommand struct {

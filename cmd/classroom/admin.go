@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"time"
 
@@ -17,9 +15,7 @@ import (
 
 const (
 	// gatewayTimeout exceeds the time for which a gateway waits for floor control.
-	gatewayTimeout = 10 * time.Second
-	// dialTimeout moves on from a gateway whose machine is down.
-	dialTimeout        = 2 * time.Second
+	gatewayTimeout     = 10 * time.Second
 	adminTokenLifetime = time.Hour
 )
 
@@ -68,11 +64,7 @@ func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*join.Client
 	if err != nil {
 		return nil, err
 	}
-	authority, err := cluster.LoadAuthorityPool()
-	transport := &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: auth.GetServerName(gateway.ID)},
-	}
+	transport, err := cluster.NewGatewayTransport()
 	return &join.Client{GatewayURL: gateway.GetURL(), AdminToken: token, HTTPClient: &http.Client{Timeout: gatewayTimeout, Transport: transport}}, err
 }
 

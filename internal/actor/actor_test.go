@@ -75,9 +75,12 @@ func TestRefusedViewersFailInEveryPopulation(t *testing.T) {
 		teacher.recorder.RecordPublished(audio.GenerateFrame(), wire.StreamID{}, true)
 	}
 
-	firstRecords, secondRecords := copyThroughJSON(t, first.Leave()), copyThroughJSON(t, second.Leave())
-	result := first.Finish(secondRecords)
-	result.Merge(copyThroughJSON(t, second.Finish(firstRecords)))
+	merged := copyThroughJSON(t, first.Leave()[0])
+	merged.Merge(copyThroughJSON(t, second.Leave()[0]))
+	first.AdoptRecord(0, merged)
+	second.AdoptRecord(0, copyThroughJSON(t, merged))
+	result := first.Finish()
+	result.Merge(copyThroughJSON(t, second.Finish()))
 	checks := result.Evaluate(plan)
 	for metric, sampleCount := range map[string]uint64{"viewers_on_time": 2, "promotions": 0} {
 		c := checks[slices.IndexFunc(checks, func(c check.Check) bool { return c.Metric == metric })]

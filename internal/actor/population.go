@@ -20,6 +20,7 @@ type Population struct {
 	groups  []*Group
 	// actorCounts is indexed like records.
 	actorCounts []int
+	clockError  time.Duration
 }
 
 // NewPopulation returns a population without actors.
@@ -30,6 +31,10 @@ func NewPopulation(plan *scenario.Plan) *Population {
 	}
 	return p
 }
+
+// SetClockError makes every output count as that much later, to allow for the error between the clocks of
+// the machines that run the plan. It precedes NewActor.
+func (p *Population) SetClockError(d time.Duration) { p.clockError = d }
 
 // holdsWholeClass reports whether the class's record is complete while the run lasts.
 func (p *Population) holdsWholeClass(classIndex int) bool {
@@ -83,7 +88,10 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 			Class: client.LinkName, Base: client.LinkClass.String(), Uplink: pathTrace{&a.link.Up}, Downlink: pathTrace{&a.link.Down},
 			CapLifts: findCapLifts(client, a.link),
 		},
-		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt), GetTrueTime: a.clock.toTrue,
+		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt),
+		GetTrueTime: func(local timeline.Instant) timeline.Instant {
+			return a.clock.toTrue(local).Add(g.population.clockError)
+		},
 	})
 	if client.Role == link.RoleTeacher {
 		a.behavior = newTeacher(a)
@@ -95,24 +103,29 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 	return a
 }
 
-// Leave ends the presence of every actor, and returns the class records that the plan's other
-// populations need for Finish. The drivers must have run to the scenario's Duration and stopped.
-func (p *Population) Leave() []*check.ClassRecord {
+// Leave ends the presence of every actor, and returns the records of their classes by the index in
+// Plan.Classes. The drivers must have run to the scenario's Duration and stopped.
+func (p *Population) Leave() map[int]*check.ClassRecord {
+	records := make(map[int]*check.ClassRecord)
 	for _, g := range p.groups {
 		for _, a := range g.actors {
 			a.leave()
+			records[a.client.ClassIndex] = p.records[a.client.ClassIndex]
 		}
 	}
-	return p.records
+	return records
 }
 
-// Finish judges what remains, given what Leave returned in each of the plan's other populations.
-func (p *Population) Finish(otherRecords ...[]*check.ClassRecord) *Result {
-	for index, record := range p.Leave() {
-		for _, records := range otherRecords {
-			record.Merge(records[index])
-		}
+// AdoptRecord passes the merge of what Leave returned for one class in all of the plan's populations.
+func (p *Population) AdoptRecord(classIndex int, merged *check.ClassRecord) {
+	if !p.holdsWholeClass(classIndex) {
+		p.records[classIndex].Replace(merged)
 	}
+}
+
+// Finish judges what remains. Each class that is split over populations needs AdoptRecord first.
+func (p *Population) Finish() *Result {
+	p.Leave()
 	result := &Result{Summary: new(check.Summary), Records: p.records}
 	for _, g := range p.groups {
 		for _, a := range g.actors {

@@ -55,8 +55,8 @@ func (c *Counters) add(other *Counters) {
 // Result is what a population recorded. It can be encoded as JSON.
 type Result struct {
 	Summary *check.Summary `json:"summary"`
-	// Records has one element per class of the plan, and covers all populations.
-	Records  []*check.ClassRecord `json:"records"`
+	// Records holds the classes whose audit Summary still lacks. It is not encoded.
+	Records  []*check.ClassRecord `json:"-"`
 	Counters Counters             `json:"counters"`
 }
 

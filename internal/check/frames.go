@@ -170,6 +170,7 @@ func (j *frameJudge) judgeAudioFrame(p *publication, t *track, frame publishedFr
 			if w := &j.windows[index]; w.containsTime(at) {
 				w.frameCounts[live]++
 				w.group.Measures[metricTeacherAudio].addVerdict(live, j.makeSample(at, 0))
+				w.group.addToSeries(at, live, m.getDelay())
 			}
 		}
 	} else if carried.speakerAudio {

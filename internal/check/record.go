@@ -179,6 +179,14 @@ func (c *ClassRecord) Merge(other *ClassRecord) {
 	c.updateData(func(data *classData) { data.mergeData(&other.data) })
 }
 
+// Replace adopts merged, which includes c and the records of all other clients of the class. Call it after
+// they have left, and only if no recorder of c has called Flush.
+func (c *ClassRecord) Replace(merged *ClassRecord) {
+	merged.mutex.RLock()
+	defer merged.mutex.RUnlock()
+	c.updateData(func(data *classData) { *data = merged.data })
+}
+
 func (d *classData) mergeData(other *classData) {
 	d.Publications = append(d.Publications, other.Publications...)
 	for key, played := range other.Played {

@@ -41,18 +41,12 @@ func (h *Histogram) addDuration(d time.Duration) {
 		h.OverflowCount++
 		return
 	}
-	h.growCounts(index + 1)
+	h.Counts = growSlice(h.Counts, index+1)
 	h.Counts[index]++
 }
 
-func (h *Histogram) growCounts(size int) {
-	if size > len(h.Counts) {
-		h.Counts = append(h.Counts, make([]uint64, size-len(h.Counts))...)
-	}
-}
-
 func (h *Histogram) mergeHistogram(other *Histogram) {
-	h.growCounts(len(other.Counts))
+	h.Counts = growSlice(h.Counts, len(other.Counts))
 	for index, count := range other.Counts {
 		h.Counts[index] += count
 	}
@@ -183,6 +177,8 @@ type Scope struct {
 type Group struct {
 	Scope    Scope                `json:"scope"`
 	Measures [metricCount]Measure `json:"measures"`
+	// Seconds is indexed by the second of capture.
+	Seconds []secondCounts `json:"seconds,omitempty"`
 
 	// speakerGroups caches the groups that differ only in SpeakerLink.
 	speakerGroups []*Group
@@ -247,4 +243,5 @@ func (g *Group) mergeGroup(other *Group) {
 	for id := range g.Measures {
 		g.Measures[id].mergeMeasure(&other.Measures[id])
 	}
+	g.mergeSeries(other)
 }

@@ -79,7 +79,7 @@ func (c *fakeCluster) SetPath(from, to link.NodeID, params netem.Params) {
 
 func startInjector(t *testing.T, faults ...string) (*Injector, *fakeCluster) {
 	t.Helper()
-	s, err := scenario.Parse([]byte("cluster: {relays_per_region: 3, machines_per_region: 4}\nclasses: [{viewers: 1}]\nfaults: [" + strings.Join(faults, ", ") + "]"))
+	s, err := scenario.Parse([]byte("cluster: {relays_per_region: 3, machines_per_region: 4}\nclasses: [{viewers: 200}]\nfaults: [" + strings.Join(faults, ", ") + "]"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -101,6 +101,10 @@ func TestTargetSelectsNodes(t *testing.T) {
 		"{role: relay, select: busiest, count: 2}":           {8, 10},
 		"{role: relay, select: busiest, standbys: also}":     {8, 11},
 		"{serves: viewers, select: all, standbys: only}":     {11, 13},
+		"{role: relay, select: busiest, viewer_share: 0.45}": {8},
+		"{role: relay, select: busiest, viewer_share: 0.5}":  {8, 10},
+		"{role: relay, viewer_share: 0.8}":                   nil,
+		"{name: relay-3}":                                    {10},
 		"{serves: teacher}":                                  {7},
 		"{tier: primary_core}":                               {6},
 		"{tier: primary_core, whole_machine: true}":          {6},

@@ -63,7 +63,7 @@ func (in *Injector) selectTarget(t scenario.Target, isCandidate func(*node) bool
 	})
 	if t.Select != scenario.SelectAll {
 		nodes = in.rankNodes(nodes, t.Select, int(route.Shard))
-		if count := max(t.Count, 1); len(nodes) >= count {
+		if count := in.countTargets(&t, nodes); len(nodes) >= count {
 			nodes = nodes[:count]
 		} else {
 			nodes = nil
@@ -88,6 +88,20 @@ func (in *Injector) selectTarget(t scenario.Target, isCandidate func(*node) bool
 		return nil, fmt.Errorf("%w %+v", errNoTarget, t)
 	}
 	return nodes, nil
+}
+
+// countTargets returns how many of the ranked nodes t takes. It exceeds their number if they do not suffice.
+func (in *Injector) countTargets(t *scenario.Target, ranked []*node) int {
+	if t.ViewerShare == 0 {
+		return max(t.Count, 1)
+	}
+	missingCount := t.ViewerShare * float64(in.plan.Scenario.GetViewerCount())
+	for index, n := range ranked {
+		if missingCount -= float64(in.readStatus(n).ViewerCount); missingCount <= 0 {
+			return index + 1
+		}
+	}
+	return len(ranked) + 1
 }
 
 // rankNodes orders nodes from the best match of selection, with ties in random order.

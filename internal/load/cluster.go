@@ -37,19 +37,11 @@ type ownedCluster struct {
 // absenceDelay exceeds the silence after which gateways assign no viewer to a relay.
 const absenceDelay = 2 * time.Second
 
-func startCluster(ctx context.Context, plan *scenario.Plan, options *Options, directory string, cpus []int) (*ownedCluster, error) {
-	proxy, err := impair.NewProxy()
-	if err != nil {
-		return nil, err
-	}
-	c := &ownedCluster{
-		plan: plan, proxy: proxy, forwardedNodes: make(map[[2]link.NodeID]config.Node),
-		paths: make(map[[2]link.NodeID]*impair.SharedPath), tracers: make(map[link.NodeID]*exec.Cmd),
-	}
-	var specs []localcluster.NodeSpec
+// getNodeSpecs confines the nodes to cpus, unless that is empty.
+func getNodeSpecs(plan *scenario.Plan, cpus []int) (specs []localcluster.NodeSpec) {
 	assignedCount := 0
 	for _, node := range plan.Nodes {
-		spec := localcluster.NodeSpec{Role: config.Role(node.Role), Region: node.Region, Machine: node.Machine, CPUs: cpus}
+		spec := localcluster.NodeSpec{Role: config.Role(node.Role), Name: node.Name, Region: node.Region, Machine: node.Machine, CPUs: cpus}
 		if count := min(plan.Scenario.Cluster.NodeCPUs[node.Role], len(cpus)); count > 0 {
 			first := assignedCount % len(cpus)
 			spec.CPUs, assignedCount = slices.Concat(cpus, cpus)[first:first+count], assignedCount+count
@@ -59,12 +51,38 @@ func startCluster(ctx context.Context, plan *scenario.Plan, options *Options, di
 		}
 		specs = append(specs, spec)
 	}
-	c.Cluster, err = localcluster.Create(localcluster.Options{
-		Directory: directory, Binary: options.ServerBinary, Nodes: specs, RewriteConfig: c.routeThroughProxy,
-	})
+	return specs
+}
+
+// startCluster starts this machine's nodes.
+func (c *coordinator) startCluster(ctx context.Context, directory string) (*ownedCluster, error) {
+	proxy, err := impair.NewProxy()
 	if err != nil {
+		return nil, err
+	}
+	owned := &ownedCluster{
+		plan: c.plan, proxy: proxy, forwardedNodes: make(map[[2]link.NodeID]config.Node),
+		paths: make(map[[2]link.NodeID]*impair.SharedPath), tracers: make(map[link.NodeID]*exec.Cmd),
+	}
+	options := localcluster.Options{
+		Directory: directory, Binary: c.ServerBinary, Nodes: getNodeSpecs(c.plan, c.processes.ServerCPUs),
+		ShardCount: c.plan.Scenario.Cluster.ShardCount, Prepared: c.cluster,
+	}
+	for index := range options.Nodes {
+		options.Nodes[index].IsRemote = !c.isOwnNode(c.plan.Nodes[index].ID)
+	}
+	if !c.layout.hasRegions() {
+		options.RewriteConfig = owned.routeThroughProxy
+	}
+	if owned.Cluster, err = localcluster.Create(options); err != nil {
 		return nil, errors.Join(err, proxy.Close())
 	}
+	c.printProgress("starting %d nodes in %s", len(owned.GetOwnNodes()), directory)
+	return owned, owned.startNodes(ctx, func() error { return c.waitForMachines(ctx, "nodes") })
+}
+
+// startNodes stops the cluster if it fails.
+func (c *ownedCluster) startNodes(ctx context.Context, waitForOthers func() error) (err error) {
 	for _, node := range c.Config.Nodes {
 		c.usages = append(c.usages, Usage{Name: node.Name})
 	}
@@ -72,19 +90,22 @@ func startCluster(ctx context.Context, plan *scenario.Plan, options *Options, di
 		err = c.Start(ctx)
 	}
 	if err == nil {
+		err = waitForOthers()
+	}
+	if err == nil {
 		err = c.stopAddedNodes(ctx)
 	}
 	if err != nil {
-		return nil, errors.Join(err, c.stop())
+		return errors.Join(err, c.stop())
 	}
-	return c, nil
+	return nil
 }
 
 // stopAddedNodes leaves the cluster as if the nodes that a fault adds had never run.
 func (c *ownedCluster) stopAddedNodes(ctx context.Context) error {
 	deadline := time.Now()
-	for _, node := range c.plan.Nodes {
-		if node.AddedBy != 0 {
+	for _, node := range c.GetOwnNodes() {
+		if c.plan.Nodes[node.ID-1].AddedBy != 0 {
 			if err := c.KillNode(node.ID); err != nil {
 				return err
 			}
@@ -109,9 +130,7 @@ func (c *ownedCluster) getPath(from, to link.NodeID) *impair.SharedPath {
 // fault of paths, each pair of nodes has forwarders of its own, also within a region.
 func (c *ownedCluster) routeThroughProxy(self link.NodeID, nodeConfig *config.Cluster) error {
 	region := c.plan.Nodes[self-1].Region
-	hasPathFault := hasRealFault(c.plan, func(f *scenario.Fault) bool {
-		return f.Action == scenario.ActionImpair || f.Action == scenario.ActionPartition && f.Cut != scenario.CutClients
-	})
+	hasPathFault := hasRealFault(c.plan, isPathFault)
 	from := self
 	if !hasPathFault {
 		from = c.plan.Nodes[slices.IndexFunc(c.plan.Nodes, func(node scenario.Node) bool { return node.Region == region })].ID
@@ -153,7 +172,7 @@ func (c *ownedCluster) addUsage(id link.NodeID, sign float64) {
 
 // addAllUsage with a sign of -1 at the start and 1 at the end leaves the usage in between.
 func (c *ownedCluster) addAllUsage(sign float64) {
-	for _, node := range c.plan.Nodes {
+	for _, node := range c.GetOwnNodes() {
 		c.addUsage(node.ID, sign)
 	}
 }

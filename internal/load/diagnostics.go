@@ -30,10 +30,10 @@ func fetchDebugPage(ctx context.Context, node *config.Node, path string) ([]byte
 
 // saveDebugPages writes the page at path of every node to directory/NAME+extension. A node that does
 // not answer, as after a fault, gets a warning.
-func saveDebugPages(ctx context.Context, cluster *config.Cluster, path, directory, extension string, warn func(string, ...any)) {
+func saveDebugPages(ctx context.Context, nodes []config.Node, path, directory, extension string, warn func(string, ...any)) {
 	var group sync.WaitGroup
-	for index := range cluster.Nodes {
-		node := &cluster.Nodes[index]
+	for index := range nodes {
+		node := &nodes[index]
 		group.Go(func() {
 			body, err := fetchDebugPage(ctx, node, path)
 			if err == nil {

@@ -42,8 +42,11 @@ func (c *ownedCluster) prepareDisks() error {
 	if !hasRealFault(c.plan, func(f *scenario.Fault) bool { return f.Action == scenario.ActionFullDisk }) {
 		return nil
 	}
-	for _, node := range c.Config.GetNodes(config.RoleFloor) {
-		directory := c.Config.GetDataDirectory(node)
+	for _, node := range c.GetOwnNodes() {
+		if node.Role != config.RoleFloor {
+			continue
+		}
+		directory := c.Config.GetDataDirectory(&node)
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return err
 		}

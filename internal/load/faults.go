@@ -19,71 +19,37 @@ import (
 // statusTimeout bounds the delay that reading one node adds to a fault.
 const statusTimeout = 500 * time.Millisecond
 
-// faultCluster is the fault.Cluster of real processes. It acts with signals, proxies and files, so the
-// servers contain no code for faults. Only runFaults's goroutine calls it.
+// faultCluster acts on this machine's processes, with signals, proxies and files, so the servers contain no
+// code for faults. A faultShare decides which of its methods to call, and when.
 type faultCluster struct {
 	*coordinator
-	ctx   context.Context
-	start time.Time
-	// steps is ordered by time. posted receives the actions of other goroutines.
-	steps  []faultStep
+	ctx context.Context
+	// posted passes the actions of other goroutines to that of the injector.
 	posted chan func() error
 }
 
-type faultStep struct {
-	at     time.Duration
-	action func() error
-}
+var errClockStep = errors.New("clock_step cannot be injected into real processes, which share the machine's clock: " +
+	"set simulated_only on the fault, or use the simulator")
 
-// validateFaults rejects, before the run, what cannot be injected into real processes.
-func validateFaults(plan *scenario.Plan) error {
-	if hasRealFault(plan, func(f *scenario.Fault) bool { return f.Action == scenario.ActionClockStep }) {
-		return errors.New("clock_step cannot be injected into real processes, which share the machine's clock: " +
-			"set simulated_only on the fault, or use the simulator")
+// validateFaults rejects, before the run, what cannot be injected.
+func (c *coordinator) validateFaults() error {
+	switch {
+	case hasRealFault(c.plan, func(f *scenario.Fault) bool { return f.Action == scenario.ActionClockStep }):
+		return errClockStep
+	case len(c.Machines) > 0 && hasRealFault(c.plan, func(f *scenario.Fault) bool { return f.After != nil || f.Action == scenario.ActionDrain }):
+		return errors.New("a fault with the key after or the action drain requires the run command, because only one machine would know its time")
+	case c.layout.hasRegions() && !c.ExternalFaults && hasRealFault(c.plan, isPathFault):
+		return errors.New("machines with regions have no proxies between their nodes: inject partition and impair from outside, with --external-faults")
 	}
 	return nil
 }
 
+func isPathFault(f *scenario.Fault) bool {
+	return f.Action == scenario.ActionImpair || f.Action == scenario.ActionPartition && f.Cut != scenario.CutClients
+}
+
 func hasRealFault(plan *scenario.Plan, matches func(*scenario.Fault) bool) bool {
 	return slices.ContainsFunc(plan.Faults, func(f scenario.Fault) bool { return !f.SimulatedOnly && matches(&f) })
-}
-
-// runFaults injects the plan's faults until ctx ends.
-func (c *coordinator) runFaults(ctx context.Context, start time.Time) ([]fault.Record, error) {
-	f := &faultCluster{coordinator: c, ctx: ctx, start: start, posted: make(chan func() error)}
-	injector := fault.Start(c.plan, fault.Layout{Topology: c.cluster.GetTopology(), Shards: c.cluster.Floor.Shards, Routes: c.routes}, f)
-	for {
-		var timeout <-chan time.Time
-		if len(f.steps) > 0 {
-			timeout = time.After(f.steps[0].at - f.GetTime())
-		}
-		var err error
-		select {
-		case <-ctx.Done():
-			return injector.Finish()
-		case trigger := <-c.triggers:
-			injector.HandleTrigger(trigger.FaultIndex, trigger.At)
-		case action := <-f.posted:
-			err = action()
-		case <-timeout:
-			step := f.steps[0]
-			f.steps = f.steps[1:]
-			err = step.action()
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-}
-
-func (f *faultCluster) GetTime() time.Duration { return time.Since(f.start) }
-
-func (f *faultCluster) Schedule(at time.Duration, action func() error) {
-	index := slices.IndexFunc(f.steps, func(step faultStep) bool { return step.at > at })
-	if index < 0 {
-		index = len(f.steps)
-	}
-	f.steps = slices.Insert(f.steps, index, faultStep{at, action})
 }
 
 func (f *faultCluster) ReadNode(id link.NodeID) (fault.NodeStatus, error) {
@@ -167,7 +133,7 @@ func (f *faultCluster) SetClientCut(id link.NodeID, isOutboundCut, isInboundCut 
 	return f.sendToGenerators(coordinatorMessage{Cut: &clientCut{Address: address, ToClients: isOutboundCut, FromClients: isInboundCut}})
 }
 
-func (f *faultCluster) StepClock(link.NodeID, time.Duration) error { return validateFaults(f.plan) }
+func (f *faultCluster) StepClock(link.NodeID, time.Duration) error { return errClockStep }
 
 // sleepUntil returns false if ctx ends before deadline.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {

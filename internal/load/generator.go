@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zuhra.academy/classroom/internal/actor"
-	"zuhra.academy/classroom/internal/check"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/netem/impair"
@@ -43,8 +42,7 @@ const (
 type GeneratorOptions struct {
 	Cluster      string `help:"Cluster file, with the token signing key beside it." required:"" type:"existingfile"`
 	RunID        string `help:"Suffix of the class names." required:""`
-	ShareIndex   int    `help:"This process runs the clients whose index modulo share-count is share-index."`
-	ShareCount   int    `help:"Number of generator processes." default:"1"`
+	Name         string `help:"Name of this process in the report." required:""`
 	LoopCount    int    `help:"Number of event loops for the audience." default:"1"`
 	RegionDelays bool   `help:"Add the scenario's delay between regions to the clients' links."`
 	DisableGRO   bool   `help:"Receive without UDP_GRO." name:"no-gro"`
@@ -69,14 +67,24 @@ func (a coarseActor) Advance(now timeline.Instant) timeline.Instant {
 	return (deadline + timerResolution - 1) / timerResolution * timerResolution
 }
 
+// loopActor is an actor before it joins.
+type loopActor struct {
+	*actor.Actor
+	loop   *clientLoop
+	relays []link.NodeID
+}
+
 type generator struct {
 	plan     *scenario.Plan
 	options  GeneratorOptions
+	cluster  *config.Cluster
+	clients  []assignedClient
 	gateways *gatewayClient
 	// backboneDelays gives, for each region of the plan, the one-way delay to every media node.
 	backboneDelays []map[netip.AddrPort]time.Duration
 	loops          []*clientLoop
 	start          time.Time
+	clockError     time.Duration
 	// outputMutex serializes the messages that are sent while the clients run.
 	outputMutex sync.Mutex
 }
@@ -84,29 +92,33 @@ type generator struct {
 // RunGenerator runs one share of the plan's clients under a coordinator, which writes to input and
 // reads output. It stops early if input ends.
 func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOptions, input io.Reader, output io.Writer) error {
-	if options.ShareIndex < 0 || options.ShareIndex >= options.ShareCount || options.LoopCount < 1 {
-		return fmt.Errorf("share %d of %d with %d loops is invalid", options.ShareIndex, options.ShareCount, options.LoopCount)
+	if options.LoopCount < 1 {
+		return fmt.Errorf("--loop-count is %d, expected at least 1", options.LoopCount)
 	}
-	if err := growDescriptorTable(len(plan.Clients) / options.ShareCount); err != nil {
+	decoder, encoder := json.NewDecoder(input), json.NewEncoder(output)
+	var message coordinatorMessage
+	if err := decoder.Decode(&message); err != nil {
+		return fmt.Errorf("read the list of clients: %w", err)
+	}
+	if err := growDescriptorTable(len(message.Clients)); err != nil {
 		return err
 	}
 	cluster, err := config.Load(options.Cluster)
 	if err != nil {
 		return err
 	}
-	g := &generator{plan: plan, options: options, backboneDelays: getBackboneDelays(plan, cluster)}
+	g := &generator{plan: plan, options: options, cluster: cluster, clients: message.Clients, backboneDelays: getBackboneDelays(plan, cluster)}
 	if g.gateways, err = newGatewayClient(plan, cluster, options.RunID); err != nil {
 		return err
 	}
-	decoder, encoder := json.NewDecoder(input), json.NewEncoder(output)
 	if err := encoder.Encode(generatorMessage{Ready: true}); err != nil {
 		return err
 	}
-	var message coordinatorMessage
 	if err := decoder.Decode(&message); err != nil {
 		return fmt.Errorf("read the start time: %w", err)
 	}
 	g.start = time.Now().Add(time.Until(message.Start)) // from here on, only the monotonic clock counts
+	g.clockError = message.ClockError
 	outcome, err := g.runClients(ctx, decoder, encoder)
 	if err != nil {
 		return err
@@ -129,6 +141,7 @@ func getBackboneDelays(plan *scenario.Plan, cluster *config.Cluster) []map[netip
 
 func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encoder *json.Encoder) (*generatorOutcome, error) {
 	population := actor.NewPopulation(g.plan)
+	population.SetClockError(g.clockError)
 	origin := udp.Now().Add(time.Until(g.start))
 	for range g.options.LoopCount + 1 {
 		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO, WakeInterval: timerResolution.Sub(0)})
@@ -142,22 +155,23 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	for _, loop := range g.loops {
 		loop.group.ObserveTriggers(func(index int, at time.Duration) { triggers <- trigger{index, at} })
 	}
-	var actors []*actor.Actor
-	for index := g.options.ShareIndex; index < len(g.plan.Clients); index += g.options.ShareCount {
-		client := &g.plan.Clients[index]
-		actors = append(actors, g.getLoop(client).group.NewActor(client))
+	var actors []loopActor
+	for position, assigned := range g.clients {
+		client := &g.plan.Clients[assigned.Index]
+		loop := g.getLoop(client, position)
+		actors = append(actors, loopActor{loop.group.NewActor(client), loop, assigned.Relays})
 	}
-	slices.SortStableFunc(actors, func(a, b *actor.Actor) int { return cmp.Compare(a.GetClient().JoinAt, b.GetClient().JoinAt) })
+	slices.SortStableFunc(actors, func(a, b loopActor) int { return cmp.Compare(a.GetClient().JoinAt, b.GetClient().JoinAt) })
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	otherRecords := make(chan []json.RawMessage, 1)
+	mergedRecords := make(chan classRecords, 1)
 	go func() {
-		defer close(otherRecords)
-		if encodings, err := g.forwardFaults(decoder); err != nil {
+		defer close(mergedRecords)
+		if records, err := g.forwardFaults(decoder); err != nil {
 			cancel(err)
 		} else {
-			otherRecords <- encodings
+			mergedRecords <- records
 		}
 	}()
 	runContext, stop := context.WithDeadline(ctx, g.start.Add(g.plan.Scenario.Duration+shutdownDelay))
@@ -183,36 +197,28 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	}
 	var err error
 	outcome.Joins = g.gateways.getStats()
-	outcome.Result, err = finishPopulation(population, encoder, otherRecords)
+	outcome.Result, err = finishPopulation(population, encoder, mergedRecords)
 	return outcome, errors.Join(err, context.Cause(ctx))
 }
 
 // finishPopulation exchanges class records with the other generators, then judges the viewers.
-func finishPopulation(population *actor.Population, encoder *json.Encoder, otherRecords <-chan []json.RawMessage) (*actor.Result, error) {
-	encoding, err := json.Marshal(population.Leave())
-	if err != nil {
+func finishPopulation(population *actor.Population, encoder *json.Encoder, mergedRecords <-chan classRecords) (*actor.Result, error) {
+	if err := encoder.Encode(generatorMessage{Records: population.Leave()}); err != nil {
 		return nil, err
 	}
-	if err := encoder.Encode(generatorMessage{Records: encoding}); err != nil {
-		return nil, err
+	for classIndex, record := range <-mergedRecords {
+		population.AdoptRecord(classIndex, record)
 	}
-	encodings := <-otherRecords
-	records := make([][]*check.ClassRecord, len(encodings))
-	for index, encoding := range encodings {
-		if err := json.Unmarshal(encoding, &records[index]); err != nil {
-			return nil, fmt.Errorf("decode the class records of another generator: %w", err)
-		}
-	}
-	return population.Finish(records...), nil
+	return population.Finish(), nil
 }
 
 // getLoop keeps the teachers and the volunteers on the last loop, so that the audience's bursts of
 // work do not count against the stage's short deadlines.
-func (g *generator) getLoop(client *scenario.Client) *clientLoop {
+func (g *generator) getLoop(client *scenario.Client, position int) *clientLoop {
 	if isOnStageLoop(client) {
 		return g.loops[g.options.LoopCount]
 	}
-	return g.loops[client.Index/g.options.ShareCount%g.options.LoopCount]
+	return g.loops[position%g.options.LoopCount]
 }
 
 func isOnStageLoop(client *scenario.Client) bool {
@@ -220,11 +226,14 @@ func isOnStageLoop(client *scenario.Client) bool {
 }
 
 // startActor joins through a gateway and attaches a to its loop.
-func (g *generator) startActor(ctx context.Context, a *actor.Actor) {
+func (g *generator) startActor(ctx context.Context, a loopActor) {
 	client := a.GetClient()
 	reply, certificate := g.gateways.joinClass(ctx, client)
 	if reply == nil {
 		return
+	}
+	if a.relays != nil {
+		replaceRelays(reply, g.cluster, a.relays)
 	}
 	access := impair.NewAccess(a.GetLink())
 	if g.options.RegionDelays {
@@ -237,30 +246,30 @@ func (g *generator) startActor(ctx context.Context, a *actor.Actor) {
 		// An address for each client lifts the limit of about 28,000 ephemeral ports.
 		dialConfig.LocalAddress = netip.AddrFrom4([4]byte{127, byte(1 + client.Index>>16), byte(client.Index >> 8), byte(client.Index)})
 	}
-	loop, participantConfig := g.getLoop(client), reply.GetParticipantConfig(participant.VideoPreference{})
+	loop, participantConfig := a.loop, reply.GetParticipantConfig(participant.VideoPreference{})
 	endpoint := loop.NewEndpoint(dialConfig)
 	loop.Post(func(now timeline.Instant) {
 		if isOnStageLoop(client) || !a.CanBatch() {
 			a.Start(now, participantConfig.Identity, participantConfig.Relays, endpoint)
-			endpoint.Attach(coarseActor{a})
+			endpoint.Attach(coarseActor{a.Actor})
 			return
 		}
 		batcher := loop.poller.NewBatcher(access, a.GetLink(), endpoint)
 		a.Start(now, participantConfig.Identity, participantConfig.Relays, batcher)
-		batcher.SetMachine(now, coarseActor{a})
+		batcher.SetMachine(now, coarseActor{a.Actor})
 		endpoint.Attach(batcher)
 	})
 }
 
-// forwardFaults passes faults to the loops until the other generators' records arrive.
-func (g *generator) forwardFaults(decoder *json.Decoder) ([]json.RawMessage, error) {
+// forwardFaults passes faults to the loops until the merged class records arrive.
+func (g *generator) forwardFaults(decoder *json.Decoder) (classRecords, error) {
 	for {
 		var message coordinatorMessage
 		if err := decoder.Decode(&message); err != nil {
 			return nil, fmt.Errorf("read from the coordinator: %w", err)
 		}
-		if message.OtherRecords != nil {
-			return message.OtherRecords, nil
+		if message.MergedRecords != nil {
+			return message.MergedRecords, nil
 		}
 		if fault := message.Fault; fault != nil {
 			for _, loop := range g.loops {
@@ -340,7 +349,7 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 		outcome.Health.add(health)
 	}
 	outcome.Usage, err = readUsage(os.Getpid())
-	outcome.Usage.Name = fmt.Sprintf("generator-%d", g.options.ShareIndex+1)
+	outcome.Usage.Name = g.options.Name
 	return err
 }
 

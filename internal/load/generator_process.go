@@ -55,8 +55,8 @@ func startGenerator(ctx context.Context, options *Options, share GeneratorOption
 	command := exec.CommandContext(ctx, options.GeneratorBinary, "generate",
 		"--seed", strconv.FormatUint(options.Scenario.Seed, 10), "--viewers", strconv.Itoa(options.ViewerCount),
 		"--cluster", share.Cluster, "--run-id", share.RunID, "--cpu-profile", share.CPUProfile,
-		"--share-index", strconv.Itoa(share.ShareIndex), "--share-count", strconv.Itoa(share.ShareCount),
-		"--loop-count", strconv.Itoa(share.LoopCount),
+		"--relays-per-region", strconv.Itoa(options.Scenario.Cluster.RelaysPerRegion),
+		"--name", share.Name, "--loop-count", strconv.Itoa(share.LoopCount),
 		"--region-delays="+strconv.FormatBool(share.RegionDelays), "--no-gro="+strconv.FormatBool(share.DisableGRO),
 		"--", options.ScenarioPath)
 	// Only the coordinator handles the terminal's Ctrl-C.
@@ -71,7 +71,7 @@ func startGenerator(ctx context.Context, options *Options, share GeneratorOption
 		return nil, err
 	}
 	if err := command.Start(); err != nil {
-		return nil, fmt.Errorf("start generator %d: %w", share.ShareIndex+1, err)
+		return nil, fmt.Errorf("start %s: %w", share.Name, err)
 	}
 	p := &generatorProcess{command: command, encoder: json.NewEncoder(input), decoder: json.NewDecoder(output)}
 	p.progress.Store(new(generatorProgress))
@@ -85,8 +85,15 @@ func (p *generatorProcess) readMessage() (message generatorMessage, err error) {
 	return message, nil
 }
 
+func (p *generatorProcess) writeMessage(message coordinatorMessage) error {
+	if err := p.encoder.Encode(message); err != nil {
+		return fmt.Errorf("write to generator process %d: %w", p.command.Process.Pid, err)
+	}
+	return nil
+}
+
 // readRecords stores progress and passes on triggers until the generator sends its class records.
-func (p *generatorProcess) readRecords(triggers chan<- trigger) (json.RawMessage, error) {
+func (p *generatorProcess) readRecords(triggers chan<- trigger) (classRecords, error) {
 	for {
 		message, err := p.readMessage()
 		if message.Trigger != nil {
@@ -103,10 +110,10 @@ func (p *generatorProcess) readRecords(triggers chan<- trigger) (json.RawMessage
 	}
 }
 
-// readOutcome lets the generator finish with the other generators' records.
-func (p *generatorProcess) readOutcome(otherRecords []json.RawMessage) (*generatorOutcome, error) {
-	if err := p.encoder.Encode(coordinatorMessage{OtherRecords: otherRecords}); err != nil {
-		return nil, fmt.Errorf("write to a generator: %w", err)
+// readOutcome lets the generator finish with the merged records of its classes.
+func (p *generatorProcess) readOutcome(merged classRecords) (*generatorOutcome, error) {
+	if err := p.writeMessage(coordinatorMessage{MergedRecords: merged}); err != nil {
+		return nil, err
 	}
 	message, err := p.readMessage()
 	if err != nil {

@@ -31,6 +31,8 @@ type Health struct {
 	MaxLag         time.Duration `json:"max_lag_nanoseconds"`
 	// MaxStageLag is that of the teachers and volunteers. It shows whether an audio gap can be the generator's.
 	MaxStageLag time.Duration `json:"max_stage_lag_nanoseconds"`
+	// MaxFaultLag is the time by which one of several machines was late in injecting or announcing a fault.
+	MaxFaultLag time.Duration `json:"max_fault_lag_nanoseconds"`
 	// DropCounts counts the packets, dials and tasks that were lost outside the link model, by reason.
 	DropCounts map[string]uint64 `json:"drop_counts"`
 }
@@ -40,6 +42,7 @@ func (h *Health) add(other Health) {
 	h.LateTimerCount += other.LateTimerCount
 	h.MaxLag = max(h.MaxLag, other.MaxLag)
 	h.MaxStageLag = max(h.MaxStageLag, other.MaxStageLag)
+	h.MaxFaultLag = max(h.MaxFaultLag, other.MaxFaultLag)
 	for reason, count := range other.DropCounts {
 		h.addDrops(reason, count)
 	}

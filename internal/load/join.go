@@ -59,9 +59,12 @@ func newGatewayClient(plan *scenario.Plan, cluster *config.Cluster, runID string
 	if err != nil {
 		return nil, err
 	}
-	c := &gatewayClient{plan: plan, runID: runID, signingKey: signingKey, httpClient: &http.Client{
-		Transport: &http.Transport{MaxConnsPerHost: gatewayConnectionCount, MaxIdleConnsPerHost: gatewayConnectionCount},
-	}}
+	transport, err := cluster.NewGatewayTransport()
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = gatewayConnectionCount, gatewayConnectionCount
+	c := &gatewayClient{plan: plan, runID: runID, signingKey: signingKey, httpClient: &http.Client{Transport: transport}}
 	all := cluster.GetNodes(config.RoleGateway)
 	for index, region := range plan.Scenario.Cluster.Regions {
 		// The regions of a running cluster may have other names than the scenario's.

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"encoding/json"
 	"net/netip"
 	"time"
 
@@ -9,17 +8,20 @@ import (
 )
 
 // A coordinator and a generator exchange JSON objects over the generator's standard input and output.
-// The generator sends Ready, and gets Start. During the run it sends Progress and Triggers, and gets Faults and Cuts. Then
-// it sends its Records, gets OtherRecords, which say what its viewers should have played, and sends
+// The generator gets its Clients, sends Ready, and gets Start. During the run it sends Progress and Triggers, and gets Faults and Cuts. Then
+// it sends its Records, gets MergedRecords, which say what its viewers should have played, and sends
 // its Outcome.
 
 type coordinatorMessage struct {
+	Clients []assignedClient `json:"clients,omitempty"`
+	// ClockError accompanies Start. It is added to every delay.
+	ClockError time.Duration `json:"clock_error,omitempty"`
 	// Start is the wall-clock time at which the scenario starts.
 	Start time.Time    `json:"start,omitzero"`
 	Fault *actor.Fault `json:"fault,omitempty"`
 	Cut   *clientCut   `json:"cut,omitempty"`
-	// OtherRecords holds the Records of every other generator.
-	OtherRecords []json.RawMessage `json:"other_records,omitzero"`
+	// MergedRecords includes the Records of all generators, for the classes of this one.
+	MergedRecords classRecords `json:"merged_records,omitzero"`
 }
 
 // clientCut partitions the clients from the node at Address, or ends the partition.
@@ -39,9 +41,8 @@ type generatorMessage struct {
 	Trigger  *trigger           `json:"trigger,omitempty"`
 	Ready    bool               `json:"ready,omitempty"`
 	Progress *generatorProgress `json:"progress,omitempty"`
-	// Records is the encoding of a []*check.ClassRecord.
-	Records json.RawMessage   `json:"records,omitempty"`
-	Outcome *generatorOutcome `json:"outcome,omitempty"`
+	Records  classRecords       `json:"records,omitempty"`
+	Outcome  *generatorOutcome  `json:"outcome,omitempty"`
 }
 
 type generatorProgress struct {

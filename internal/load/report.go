@@ -1,12 +1,14 @@
 package load
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"zuhra.academy/classroom/internal/actor"
 	"zuhra.academy/classroom/internal/check"
@@ -28,13 +30,24 @@ type Report struct {
 	Reported                 []check.Check  `json:"reported"`
 	Workload                 actor.Counters `json:"workload"`
 	EgressBytesPerViewerHour float64        `json:"egress_bytes_per_viewer_hour"`
+	Series                   []check.Series `json:"series"`
 	// Processes is nil for a simulated run.
 	Processes *ProcessReport `json:"processes,omitempty"`
 }
 
 // ProcessReport describes the processes of a real run.
 type ProcessReport struct {
-	// ServerCPUs and Servers are empty on a cluster that the run did not start.
+	// Start is the scenario's time 0 on the first machine's clock. ClockError is added to every delay.
+	Start      time.Time       `json:"start"`
+	ClockError time.Duration   `json:"clock_error_nanoseconds"`
+	Machines   []MachineReport `json:"machines"`
+	// LostMachines lists the indexes of the machines without a summary.
+	LostMachines   []int  `json:"lost_machines,omitempty"`
+	LocalRelays    bool   `json:"local_relays,omitempty"`
+	ExternalFaults bool   `json:"external_faults,omitempty"`
+	Marks          []Mark `json:"marks,omitempty"`
+	// ServerCPUs and GeneratorCPUs are those of the first machine. ServerCPUs and Servers are empty on a cluster that
+	// the run did not start.
 	ServerCPUs    []int   `json:"server_cpus"`
 	GeneratorCPUs []int   `json:"generator_cpus"`
 	Servers       []Usage `json:"servers"`
@@ -52,7 +65,28 @@ type ProcessReport struct {
 
 // NewReport judges result, which covers all of the plan's clients. processes is nil for a simulated run.
 func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessReport) *Report {
-	return newReport(plan.Scenario, result.Evaluate(plan), result.Counters, processes)
+	r := newReport(plan.Scenario, result.Evaluate(plan), result.Counters, processes)
+	r.Series = result.Summary.GetSeries()
+	return r
+}
+
+// onsetMetrics are measured from the instant of a fault. The run does not know that of a fault from outside, and
+// would count the service before it as a recovery.
+var onsetMetrics = []string{
+	"writes_resumed_max", "promotion_answer_max", "promotions_not_refused", "acknowledged_without_quorum",
+	"video_back_p99", "viewers_refused_audio", "hearing_again_p99", "speaker_heard_again_max",
+}
+
+// getMachineChecks verifies what a run on several machines assumes.
+func (p *ProcessReport) getMachineChecks() []check.Check {
+	if p.ClockError == 0 {
+		return nil
+	}
+	worst := slices.MaxFunc(p.Machines, func(a, b MachineReport) int { return cmp.Compare(a.ClockError, b.ClockError) })
+	return []check.Check{
+		newUpperBoundCheck(generatorTarget, "clock_error", "ms", 2*worst.ClockError.Seconds()*1000, p.ClockError.Seconds()*1000),
+		newUpperBoundCheck(generatorTarget, "fault_lag", "ms", p.Health.MaxFaultLag.Seconds()*1000, maxLag.Seconds()*1000),
+	}
 }
 
 func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counters, processes *ProcessReport) *Report {
@@ -65,7 +99,10 @@ func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counte
 		if processes.NodeFailure != "" {
 			failureCount = 1
 		}
-		checks = slices.Concat(checks, processes.Health.getChecks(),
+		if processes.ExternalFaults {
+			checks = slices.DeleteFunc(checks, func(c check.Check) bool { return slices.Contains(onsetMetrics, c.Metric) })
+		}
+		checks = slices.Concat(checks, processes.Health.getChecks(), processes.getMachineChecks(),
 			[]check.Check{newUpperBoundCheck("cluster", "node_failure", "", failureCount, 0)})
 	}
 	for _, c := range checks {

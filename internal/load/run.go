@@ -1,11 +1,11 @@
-// Package load runs a scenario on real processes. A coordinator starts the cluster, the proxies between
-// its regions and one or more generator processes, injects faults, and merges the generators' records
-// into a report. Each generator runs its share of the actors on a few event loops. It requires Linux.
+// Package load runs a scenario on real processes, on one machine or several. On each, a coordinator starts
+// the machine's nodes, the proxies between regions and its generator processes, injects the faults that
+// fall on those, and reduces the generators' records to a summary. The summaries merge into a report. Each
+// generator runs its share of the actors on a few event loops. It requires Linux.
 package load
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +32,10 @@ const (
 	printInterval      = 5 * time.Second
 	// outcomeTimeout bounds the time that generators take to close their records.
 	outcomeTimeout = 2 * time.Minute
+	// setupTimeout bounds the time until all machines, nodes and generators are ready.
+	setupTimeout = 5 * time.Minute
+	// lingerTime keeps a machine's nodes running while the clients of other machines leave.
+	lingerTime     = time.Second
 	cleanupTimeout = 5 * time.Second
 )
 
@@ -54,6 +58,7 @@ type Options struct {
 	GeneratorCount int
 	DisableGRO     bool
 	Progress       io.Writer
+	Share
 }
 
 // DescribeReceivers names the kind of the clients' sockets.
@@ -66,8 +71,10 @@ func (o *Options) DescribeReceivers() string {
 
 type coordinator struct {
 	*Options
-	plan    *scenario.Plan
-	cluster *config.Cluster
+	plan     *scenario.Plan
+	layout   *layout
+	exchange *exchange
+	cluster  *config.Cluster
 	// owned is nil on a running cluster.
 	owned      *ownedCluster
 	generators []*generatorProcess
@@ -77,10 +84,21 @@ type coordinator struct {
 	triggers chan trigger
 }
 
-// Run runs the scenario once. A failed check or a void run is no error, and is in the report.
+// Run runs the scenario once on this machine. A failed check or a void run is no error, and is in the report.
 func Run(ctx context.Context, options Options) (*Report, error) {
+	summary, err := RunShare(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return MergeSummaries(scenario.Expand(options.Scenario.WithViewerCount(options.ViewerCount)), []*Summary{summary})
+}
+
+// RunShare runs this machine's share of the scenario.
+func RunShare(ctx context.Context, options Options) (*Summary, error) {
 	plan := scenario.Expand(options.Scenario.WithViewerCount(options.ViewerCount))
-	c := &coordinator{Options: &options, plan: plan, processes: ProcessReport{Receivers: options.DescribeReceivers()}}
+	c := &coordinator{Options: &options, plan: plan, processes: ProcessReport{
+		Receivers: options.DescribeReceivers(), LocalRelays: options.LocalRelays, ExternalFaults: options.ExternalFaults,
+	}}
 	if options.OutputDirectory != "" {
 		if err := os.MkdirAll(options.OutputDirectory, 0o755); err != nil {
 			return nil, err
@@ -90,15 +108,38 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.joinMachines(ctx); err != nil {
+		return nil, err
+	}
+	defer c.exchange.close()
+	c.processes.Machines = []MachineReport{{
+		Machine: c.layout.machines[c.MachineIndex], Index: c.MachineIndex, ClientCount: len(c.layout.clients[c.MachineIndex]), CPUCount: len(allowedCPUs),
+	}}
 	runOnCluster := c.runOnOwnedCluster
 	if options.ClusterPath != "" {
 		runOnCluster = c.runOnRunningCluster
 	}
-	result, err := runOnCluster(ctx, allowedCPUs)
-	if err != nil {
+	summary := &Summary{MachineCount: len(c.layout.machines)}
+	if summary.Result, err = runOnCluster(ctx, allowedCPUs); err != nil {
 		return nil, err
 	}
-	return NewReport(c.plan, result, &c.processes), nil
+	c.getMachine().MaxLag = c.processes.Health.MaxLag
+	summary.Processes = c.processes
+	summary.Workload, err = computeDigest(plan.Scenario)
+	return summary, err
+}
+
+func (c *coordinator) getMachine() *MachineReport { return &c.processes.Machines[0] }
+
+func (c *coordinator) isOwnNode(id link.NodeID) bool {
+	return c.layout.nodeMachines[id-1] == c.MachineIndex
+}
+
+// waitForMachines returns once every machine has reached the step with the given name.
+func (c *coordinator) waitForMachines(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	return c.exchange.waitForMachines(ctx, name, len(c.layout.machines))
 }
 
 func (c *coordinator) runOnRunningCluster(ctx context.Context, cpus []int) (result *actor.Result, err error) {
@@ -113,10 +154,14 @@ func (c *coordinator) runOnRunningCluster(ctx context.Context, cpus []int) (resu
 }
 
 func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result *actor.Result, err error) {
-	if err := validateFaults(c.plan); err != nil {
+	if err := c.validateFaults(); err != nil {
 		return nil, err
 	}
-	if c.processes.ServerCPUs, c.processes.GeneratorCPUs, err = splitCPUs(cpus, c.plan.Scenario.Cluster.CPUCount); err != nil {
+	serverCPUCount := c.plan.Scenario.Cluster.CPUCount
+	if c.getMachine().ClientCount == 0 || !slices.Contains(c.layout.nodeMachines, c.MachineIndex) {
+		serverCPUCount = 0
+	}
+	if c.processes.ServerCPUs, c.processes.GeneratorCPUs, err = splitCPUs(cpus, serverCPUCount); err != nil {
 		return nil, err
 	}
 	if err := setProcessAffinity(c.processes.GeneratorCPUs); err != nil {
@@ -129,11 +174,13 @@ func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result
 	if c.OutputDirectory == "" {
 		defer os.RemoveAll(directory)
 	}
-	c.printProgress("starting %d nodes in %s", len(c.plan.Nodes), directory)
-	if c.owned, err = startCluster(ctx, c.plan, c.Options, directory, c.processes.ServerCPUs); err != nil {
+	if err := c.waitForMachines(ctx, "launch"); err != nil {
 		return nil, err
 	}
-	c.cluster = c.owned.Config
+	if c.owned, err = c.startCluster(ctx, directory); err != nil {
+		return nil, err
+	}
+	c.cluster, c.getMachine().NodeCount = c.owned.Config, len(c.owned.GetOwnNodes())
 	getPeakUtilization := watchUtilization(ctx, c.processes.ServerCPUs)
 	result, err = c.runLesson(ctx, c.owned.ConfigPath)
 	c.processes.PeakUtilization = getPeakUtilization()
@@ -144,20 +191,36 @@ func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result
 	if stopErr != nil {
 		c.processes.NodeFailure = stopErr.Error()
 	}
-	c.processes.Servers = c.owned.usages
+	for _, node := range c.owned.GetOwnNodes() {
+		c.processes.Servers = append(c.processes.Servers, c.owned.usages[node.ID-1])
+	}
 	return result, nil
 }
 
+// createdClasses is what the first machine created.
+type createdClasses struct {
+	RunID  string            `json:"run_id"`
+	Routes []link.ClassRoute `json:"routes"`
+}
+
 func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor.Result, error) {
-	runID := strconv.FormatInt(time.Now().UnixMilli(), 36)
-	gateways, err := newGatewayClient(c.plan, c.cluster, runID)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := time.AfterFunc(setupTimeout, func() { cancel(fmt.Errorf("the run was not ready within %v", setupTimeout)) })
+	defer timeout.Stop()
+	gateways, err := newGatewayClient(c.plan, c.cluster, strconv.FormatInt(time.Now().UnixMilli(), 36))
 	if err != nil {
 		return nil, err
 	}
 	defer gateways.httpClient.CloseIdleConnections()
-	if c.routes, err = gateways.createClasses(ctx); err != nil {
+	classes, err := combineValues(ctx, c.exchange, round{name: "classes", machineCount: len(c.layout.machines)}, true, func([]bool) (createdClasses, error) {
+		routes, err := gateways.createClasses(ctx)
+		return createdClasses{gateways.runID, routes}, err
+	})
+	if err != nil {
 		return nil, err
 	}
+	c.routes = classes.Routes
 	if c.owned == nil {
 		defer func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
@@ -167,28 +230,29 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 			}
 		}()
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.plan.Scenario.Duration+outcomeTimeout)
-	defer cancel()
 	defer func() {
 		for _, generator := range c.generators {
 			generator.stop()
 		}
 	}()
 	start, err := c.startGenerators(ctx, GeneratorOptions{
-		Cluster: clusterPath, RunID: runID, RegionDelays: c.owned != nil, DisableGRO: c.DisableGRO,
+		Cluster: clusterPath, RunID: classes.RunID, RegionDelays: c.owned != nil && !c.layout.hasRegions(), DisableGRO: c.DisableGRO,
 	})
 	if err != nil {
 		return nil, err
 	}
+	end := start.Add(c.plan.Scenario.Duration)
+	timeout.Stop()
+	defer time.AfterFunc(time.Until(end.Add(outcomeTimeout)), func() { cancel(fmt.Errorf("the records were not complete within %v", outcomeTimeout)) }).Stop()
 	group, groupContext := errgroup.WithContext(ctx)
 	// After a failure, cancel kills the generators, which ends the reads of their records.
 	detachCancel := context.AfterFunc(groupContext, func() {
 		if !errors.Is(context.Cause(groupContext), context.Canceled) {
-			cancel()
+			cancel(nil)
 		}
 	})
 	defer detachCancel()
-	records := make([]json.RawMessage, len(c.generators))
+	records := make([]classRecords, len(c.generators))
 	c.triggers = make(chan trigger, len(c.generators)*len(c.plan.Faults))
 	for index, generator := range c.generators {
 		group.Go(func() (err error) {
@@ -199,10 +263,18 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	group.Go(func() error { return c.superviseCluster(groupContext, start) })
 	group.Go(func() error { c.saveDiagnostics(groupContext, start); return nil })
 	group.Go(func() error { c.reportProgress(groupContext, start); return nil })
+	group.Go(func() error { return c.getMachine().measureLoad(groupContext, start, end) })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return c.collectOutcomes(records)
+	result, err := c.collectOutcomes(ctx, records)
+	if err == nil {
+		err = c.measureClockError(ctx)
+	}
+	if len(c.layout.machines) > 1 {
+		sleepUntil(ctx, end.Add(lingerTime))
+	}
+	return result, errors.Join(err, context.Cause(ctx))
 }
 
 // startGenerators returns the time at which the scenario starts.
@@ -211,31 +283,48 @@ func (c *coordinator) startGenerators(ctx context.Context, share GeneratorOption
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return time.Time{}, fmt.Errorf("read the limit of open files: %w", err)
 	}
-	share.ShareCount, share.LoopCount = planGenerators(len(c.plan.Clients), len(c.processes.GeneratorCPUs), limit.Max, c.GeneratorCount)
-	for share.ShareIndex = 0; share.ShareIndex < share.ShareCount; share.ShareIndex++ {
+	clients := c.layout.clients[c.MachineIndex]
+	var processCount int
+	processCount, share.LoopCount = planGenerators(len(clients), len(c.processes.GeneratorCPUs), limit.Max, max(c.GeneratorCount, 1))
+	processCount = min(processCount, len(clients))
+	for processIndex := range processCount {
+		if share.Name = fmt.Sprintf("generator-%d", processIndex+1); len(c.layout.machines) > 1 {
+			share.Name = fmt.Sprintf("generator-%d.%d", c.MachineIndex, processIndex+1)
+		}
 		if c.Profile {
-			share.CPUProfile = filepath.Join(c.OutputDirectory, fmt.Sprintf("generator-%d.pprof", share.ShareIndex+1))
+			share.CPUProfile = filepath.Join(c.OutputDirectory, share.Name+".pprof")
+		}
+		var assigned []assignedClient
+		for position := processIndex; position < len(clients); position += processCount {
+			assigned = append(assigned, clients[position])
 		}
 		generator, err := startGenerator(ctx, c.Options, share)
 		if err != nil {
 			return time.Time{}, err
 		}
 		c.generators = append(c.generators, generator)
+		if err := generator.writeMessage(coordinatorMessage{Clients: assigned}); err != nil {
+			return time.Time{}, err
+		}
 	}
 	for _, generator := range c.generators {
 		if _, err := generator.readMessage(); err != nil {
 			return time.Time{}, err
 		}
 	}
-	c.printProgress("running %d clients in %d processes of %d audience loops", len(c.plan.Clients), share.ShareCount, share.LoopCount)
-	start := time.Now().Add(startDelay + setupTimePerClient*time.Duration(len(c.plan.Clients)/share.ShareCount))
-	return start, c.sendToGenerators(coordinatorMessage{Start: start})
+	start, err := c.agreeOnStart(ctx, startDelay+setupTimePerClient*time.Duration(len(clients)/max(processCount, 1)))
+	if err != nil {
+		return start, err
+	}
+	c.printProgress("running %d clients in %d processes of %d audience loops, from %s", len(clients), processCount, share.LoopCount,
+		c.processes.Start.Format(time.RFC3339Nano))
+	return start, c.sendToGenerators(coordinatorMessage{Start: start, ClockError: c.processes.ClockError})
 }
 
 func (c *coordinator) sendToGenerators(message coordinatorMessage) error {
 	for _, generator := range c.generators {
-		if err := generator.encoder.Encode(message); err != nil {
-			return fmt.Errorf("write to a generator: %w", err)
+		if err := generator.writeMessage(message); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -268,14 +357,18 @@ func (c *coordinator) saveDiagnostics(ctx context.Context, start time.Time) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(duration+time.Second))
 	defer cancel()
+	nodes := c.cluster.Nodes
+	if c.owned != nil {
+		nodes = c.owned.GetOwnNodes()
+	}
 	var profiling sync.WaitGroup
 	defer profiling.Wait()
 	if c.Profile {
 		path := fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(1, int(duration.Seconds()/2)))
-		profiling.Go(func() { saveDebugPages(ctx, c.cluster, path, c.OutputDirectory, ".pprof", c.printProgress) })
+		profiling.Go(func() { saveDebugPages(ctx, nodes, path, c.OutputDirectory, ".pprof", c.printProgress) })
 	}
 	if sleepUntil(ctx, start.Add(duration-time.Second)) {
-		saveDebugPages(ctx, c.cluster, "/metrics", c.OutputDirectory, ".metrics", c.printProgress)
+		saveDebugPages(ctx, nodes, "/metrics", c.OutputDirectory, ".metrics", c.printProgress)
 	}
 }
 
@@ -283,7 +376,7 @@ func (c *coordinator) reportProgress(ctx context.Context, start time.Time) {
 	var previousBytes uint64
 	duration := c.plan.Scenario.Duration
 	// The offset reads the generators' progress of each full second after it has arrived.
-	for elapsed := printInterval; elapsed < duration && sleepUntil(ctx, start.Add(elapsed+progressInterval/4)); elapsed += printInterval {
+	for elapsed := printInterval; len(c.generators) > 0 && elapsed < duration && sleepUntil(ctx, start.Add(elapsed+progressInterval/4)); elapsed += printInterval {
 		var total generatorProgress
 		for _, generator := range c.generators {
 			progress := generator.progress.Load()
@@ -291,35 +384,11 @@ func (c *coordinator) reportProgress(ctx context.Context, start time.Time) {
 			total.ReceivedBytes += progress.ReceivedBytes
 		}
 		c.printProgress("%v of %v: %d of %d clients joined, receiving %.0f Mbit/s", elapsed, duration,
-			total.JoinedCount, len(c.plan.Clients), float64(total.ReceivedBytes-previousBytes)*8/1e6/printInterval.Seconds())
+			total.JoinedCount, c.getMachine().ClientCount, float64(total.ReceivedBytes-previousBytes)*8/1e6/printInterval.Seconds())
 		previousBytes = total.ReceivedBytes
 	}
 }
 
 func (c *coordinator) printProgress(format string, arguments ...any) {
 	fmt.Fprintf(c.Progress, format+"\n", arguments...)
-}
-
-func (c *coordinator) collectOutcomes(records []json.RawMessage) (*actor.Result, error) {
-	var group errgroup.Group
-	outcomes := make([]*generatorOutcome, len(c.generators))
-	for index, generator := range c.generators {
-		group.Go(func() (err error) {
-			outcomes[index], err = generator.readOutcome(slices.Delete(slices.Clone(records), index, index+1))
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	result := outcomes[0].Result
-	for index, outcome := range outcomes {
-		if index > 0 {
-			result.Merge(outcome.Result)
-		}
-		c.processes.Health.add(outcome.Health)
-		c.processes.Joins.add(outcome.Joins)
-		c.processes.Generators = append(c.processes.Generators, outcome.Usage)
-	}
-	return result, nil
 }

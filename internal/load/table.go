@@ -1,14 +1,18 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"zuhra.academy/classroom/internal/check"
+	"zuhra.academy/classroom/internal/fault"
 	"zuhra.academy/classroom/internal/netem"
 )
 
@@ -27,13 +31,17 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 	}))
 	fmt.Fprintln(table)
 	if p := r.Processes; p != nil {
-		for index := range p.Faults {
-			fmt.Fprintln(table, &p.Faults[index])
-		}
+		p.printFaults(table)
 		r.printUsage(table, slices.Concat(p.Servers, p.Generators))
-		fmt.Fprintf(table, "servers: %.2f cores busy of %d, one at most %.0f%% busy; generators: %.2f of %d; receivers %s\n",
-			sumCPUSeconds(p.Servers)/r.Seconds, len(p.ServerCPUs), 100*p.PeakUtilization,
-			sumCPUSeconds(p.Generators)/r.Seconds, len(p.GeneratorCPUs), p.Receivers)
+		if len(p.Machines) > 1 {
+			p.printMachines(table)
+			fmt.Fprintf(table, "servers: %.2f cores busy; generators: %.2f; receivers %s\n%s\n",
+				sumCPUSeconds(p.Servers)/r.Seconds, sumCPUSeconds(p.Generators)/r.Seconds, p.Receivers, p.describeMachines())
+		} else {
+			fmt.Fprintf(table, "servers: %.2f cores busy of %d, one at most %.0f%% busy; generators: %.2f of %d; receivers %s\n",
+				sumCPUSeconds(p.Servers)/r.Seconds, len(p.ServerCPUs), 100*p.PeakUtilization,
+				sumCPUSeconds(p.Generators)/r.Seconds, len(p.GeneratorCPUs), p.Receivers)
+		}
 		fmt.Fprintf(table, "join requests: %d admitted, the slowest in %.0f ms; %d failed attempts %s\n",
 			p.Joins.JoinedCount, p.Joins.MaxSeconds*1000, p.Joins.FailedAttemptCount, p.Joins.FirstError)
 		if p.NodeFailure != "" {
@@ -129,9 +137,91 @@ func formatValue(value float64, unit string) string {
 	return strings.TrimSpace(text + " " + unit)
 }
 
+// maxListedCount bounds the rows of processes and of a fault's siblings, which the JSON report has in full.
+const maxListedCount = 24
+
+func (p *ProcessReport) printFaults(table io.Writer) {
+	for _, record := range p.Faults {
+		if len(record.Siblings) > maxListedCount {
+			byGain := func(a, b fault.Sibling) int { return cmp.Compare(b.AddedViewers, a.AddedViewers) }
+			record.Siblings = slices.SortedStableFunc(slices.Values(record.Siblings), byGain)[:maxListedCount/4]
+		}
+		fmt.Fprintln(table, &record)
+	}
+	for _, mark := range p.Marks {
+		fmt.Fprintf(table, "from outside: %s at %.2fs\n", mark.Name, mark.Seconds)
+	}
+}
+
+// printUsage lists each process or, of many, each role with its busiest process.
 func (r *Report) printUsage(table io.Writer, usages []Usage) {
-	fmt.Fprintln(table, "PROCESS\tCPU SECONDS\tCORES\tPEAK MEMORY")
-	for _, usage := range usages {
+	printRow := func(usage Usage) {
 		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f MB\n", usage.Name, usage.CPUSeconds, usage.CPUSeconds/r.Seconds, float64(usage.PeakMemoryBytes)/1e6)
 	}
+	fmt.Fprintln(table, "PROCESS\tCPU SECONDS\tCORES\tPEAK MEMORY")
+	roles := make(map[string][]Usage)
+	for _, usage := range usages {
+		if role, _, _ := strings.Cut(usage.Name, "-"); len(usages) > maxListedCount {
+			roles[role] = append(roles[role], usage)
+		} else {
+			printRow(usage)
+		}
+	}
+	for _, role := range slices.Sorted(maps.Keys(roles)) {
+		total := Usage{Name: fmt.Sprintf("%d of role %s", len(roles[role]), role), CPUSeconds: sumCPUSeconds(roles[role])}
+		for _, usage := range roles[role] {
+			total.PeakMemoryBytes += usage.PeakMemoryBytes
+		}
+		printRow(total)
+		busiest := slices.MaxFunc(roles[role], func(a, b Usage) int { return cmp.Compare(a.CPUSeconds, b.CPUSeconds) })
+		busiest.Name = "  busiest: " + busiest.Name
+		printRow(busiest)
+	}
+}
+
+// machineGroup describes the machines with the same roles, by the largest value of each field.
+type machineGroup struct {
+	MachineReport
+	Count int
+}
+
+func (p *ProcessReport) groupMachines() (groups []machineGroup) {
+	for _, machine := range p.Machines {
+		index := slices.IndexFunc(groups, func(g machineGroup) bool { return slices.Equal(g.Roles, machine.Roles) })
+		if index < 0 {
+			index, groups = len(groups), append(groups, machineGroup{MachineReport: machine})
+		}
+		g := &groups[index]
+		g.Count++
+		g.CPUCount, g.NodeCount, g.ClientCount = max(g.CPUCount, machine.CPUCount), max(g.NodeCount, machine.NodeCount), max(g.ClientCount, machine.ClientCount)
+		g.MaxLag = max(g.MaxLag, machine.MaxLag)
+		g.Mean.keepLargest(machine.Mean)
+		g.Peak.keepLargest(machine.Peak)
+	}
+	return groups
+}
+
+func (p *ProcessReport) printMachines(table io.Writer) {
+	fmt.Fprintln(table, "\nThe largest value among the machines, as the mean / the busiest second:")
+	fmt.Fprintln(table, "MACHINES\tROLES\tCPUS\tNODES\tCLIENTS\tBUSY CORES\tSTOLEN CORES\tMBIT/S OUT\tMBIT/S IN\tLAG")
+	for _, g := range p.groupMachines() {
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%.1f / %.1f\t%.1f / %.1f\t%.0f / %.0f\t%.0f / %.0f\t%v\n",
+			g.Count, strings.Join(g.Roles, "+"), g.CPUCount, g.NodeCount, g.ClientCount, g.Mean.BusyCores, g.Peak.BusyCores, g.Mean.StolenCores, g.Peak.StolenCores,
+			g.Mean.SentMbps, g.Peak.SentMbps, g.Mean.ReceivedMbps, g.Peak.ReceivedMbps, g.MaxLag.Round(time.Millisecond))
+	}
+}
+
+// describeMachines states what a reader must know to interpret a run on several machines.
+func (p *ProcessReport) describeMachines() string {
+	text := fmt.Sprintf("Every delay includes %v for the error between the clocks.", p.ClockError.Round(100*time.Microsecond))
+	if p.LocalRelays {
+		text += " Viewers used the relays on their own machine, not those that the gateways chose."
+	}
+	if p.ExternalFaults {
+		text += " Faults came from outside, so the times from a fault to its recovery are left out."
+	}
+	if len(p.LostMachines) > 0 {
+		text += fmt.Sprintf(" The machines %v, which had no clients, left no summary.", p.LostMachines)
+	}
+	return text
 }

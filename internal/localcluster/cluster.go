@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -38,6 +39,8 @@ type NodeSpec struct {
 	CPUs []int
 	// HTTPPort applies to gateways and defaults to a free port.
 	HTTPPort uint16
+	// IsRemote marks a node of Options.Prepared that another machine runs.
+	IsRemote bool
 }
 
 // Options describes a cluster.
@@ -51,6 +54,9 @@ type Options struct {
 	ShardCount int
 	// Address is the loopback address of every node, by default 127.0.0.1.
 	Address netip.Addr
+	// Prepared, if set, supplies the nodes' addresses, the floor's groups and the secrets. Only the data is
+	// then in Directory.
+	Prepared *config.Cluster
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string
 	// RewriteConfig, if set, edits the copy of the cluster file that node self reads. To route the link
@@ -123,7 +129,15 @@ func Create(options Options) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) writeFiles() (err error) {
+// initializeConfig sets c.Config, and writes it to c.ConfigPath.
+func (c *Cluster) initializeConfig() (err error) {
+	if c.options.Prepared != nil {
+		c.Config = c.options.Prepared.Clone()
+		if c.Config.DataDirectory, err = filepath.Abs(filepath.Join(c.options.Directory, "data")); err != nil {
+			return err
+		}
+		return c.Config.Save(c.ConfigPath)
+	}
 	roleCounts := make(map[config.Role]int)
 	var nodes []config.Node
 	for index, spec := range c.options.Nodes {
@@ -143,7 +157,11 @@ func (c *Cluster) writeFiles() (err error) {
 		return c.ports.err
 	}
 	c.Config, err = config.Initialize(c.options.Directory, nodes, config.LayOutFloor(nodes, cmp.Or(c.options.ShardCount, 2)))
-	if err != nil {
+	return err
+}
+
+func (c *Cluster) writeFiles() (err error) {
+	if err := c.initializeConfig(); err != nil {
 		return err
 	}
 	if c.signingKey, err = c.Config.LoadTokenSigningKey(); err != nil {
@@ -175,21 +193,35 @@ func (c *Cluster) writeNodeConfig(node *config.Node) (string, error) {
 	return path, nodeConfig.Save(path)
 }
 
-// Start starts every node, and returns once all are ready and every gateway has heard from the
+// GetOwnNodes returns the nodes that are not remote.
+func (c *Cluster) GetOwnNodes() []config.Node {
+	return slices.DeleteFunc(slices.Clone(c.Config.Nodes), func(node config.Node) bool { return c.options.Nodes[node.ID-1].IsRemote })
+}
+
+// Start starts every own node, and returns once all are ready and every gateway has heard from the
 // directory and from every relay. It calls Options.RewriteConfig once per node, in order.
 func (c *Cluster) Start(ctx context.Context) error {
-	for _, node := range c.Config.Nodes {
+	nodes := c.GetOwnNodes()
+	for _, node := range nodes {
 		if err := c.StartNode(node.ID); err != nil {
 			return err
 		}
 	}
-	for _, node := range c.Config.Nodes {
+	for _, node := range nodes {
 		if err := c.WaitUntilReady(ctx, node.ID); err != nil {
 			return err
 		}
 	}
-	for _, gateway := range c.Config.GetNodes(config.RoleGateway) {
-		api := join.Client{GatewayURL: gateway.GetURL()}
+	transport, err := c.Config.NewGatewayTransport()
+	if err != nil {
+		return err
+	}
+	defer transport.CloseIdleConnections()
+	for _, gateway := range nodes {
+		if gateway.Role != config.RoleGateway {
+			continue
+		}
+		api := join.Client{GatewayURL: gateway.GetURL(), HTTPClient: &http.Client{Transport: transport}}
 		err := c.pollNode(ctx, gateway.ID, func(ctx context.Context) error {
 			health, err := api.GetHealth(ctx)
 			if err == nil && (!health.DirectoryReachable || health.LiveRelayCount < health.RelayCount) {

@@ -197,6 +197,8 @@ type RandomFaults struct {
 
 // Target describes the nodes that a fault hits. An empty field matches any node.
 type Target struct {
+	// Name is that of one node, such as "relay-3".
+	Name   string   `yaml:"name"`
 	Role   NodeRole `yaml:"role"`
 	Region string   `yaml:"region"`
 	// Class is the class to which Tier, Serves and the leader refer, by default the first. If it is
@@ -206,15 +208,19 @@ type Target struct {
 	Serves ClientKind `yaml:"serves"`
 	Select Selection  `yaml:"select"`
 	// Count is the number of nodes, by default 1.
-	Count    int      `yaml:"count"`
-	Standbys Standbys `yaml:"standbys"`
+	Count int `yaml:"count"`
+	// ViewerShare replaces Count: relays are taken until they serve that share of the scenario's viewers.
+	ViewerShare float64  `yaml:"viewer_share"`
+	Standbys    Standbys `yaml:"standbys"`
 	// WholeMachine adds the nodes that share a machine with a selected one.
 	WholeMachine bool `yaml:"whole_machine"`
 }
 
 // Node is one server process of a plan.
 type Node struct {
-	ID     link.NodeID
+	ID link.NodeID
+	// Name is the role and the node's number among those of the role, such as "relay-3".
+	Name   string
 	Role   NodeRole
 	Region string
 	// Machine is shared by the nodes that fail together. Placement keeps a node's backup off it.
@@ -223,9 +229,9 @@ type Node struct {
 	AddedBy int
 }
 
-// MatchesNode applies Role and Region.
+// MatchesNode applies Name, Role and Region.
 func (t *Target) MatchesNode(node Node) bool {
-	return (t.Role == "" || node.Role == t.Role) && (t.Region == "" || node.Region == t.Region)
+	return (t.Name == "" || node.Name == t.Name) && (t.Role == "" || node.Role == t.Role) && (t.Region == "" || node.Region == t.Region)
 }
 
 // drawFaults returns the file's faults followed by the random ones, each with a constant Duration.

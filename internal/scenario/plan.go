@@ -171,9 +171,11 @@ func layOutNodes(c *Cluster) []Node {
 			}
 		}
 	}
-	nodeCounts := map[string]int{}
+	nodeCounts, roleCounts := map[string]int{}, map[NodeRole]int{}
 	for index := range nodes {
 		node := &nodes[index]
+		roleCounts[node.Role]++
+		node.Name = fmt.Sprintf("%s-%d", node.Role, roleCounts[node.Role])
 		node.Machine = fmt.Sprintf("%s-%d", node.Region, 1+nodeCounts[node.Region]%cmp.Or(c.MachinesPerRegion, len(nodes)))
 		nodeCounts[node.Region]++
 	}

@@ -34,6 +34,8 @@ type Cluster struct {
 	// FloorCount and CoreCount are totals, which are spread over the regions.
 	FloorCount int `yaml:"floors"`
 	CoreCount  int `yaml:"cores"`
+	// ShardCount is the number of Raft groups over which floor control spreads the classes.
+	ShardCount int `yaml:"shards"`
 	// RelaysPerRegion includes the hubs: placement makes two of a region's relays the hubs of each class.
 	RelaysPerRegion   int `yaml:"relays_per_region"`
 	GatewaysPerRegion int `yaml:"gateways_per_region"`
@@ -169,7 +171,7 @@ func getDefaultScenario() Scenario {
 		Cluster: Cluster{
 			Regions:    []string{"west", "east"},
 			RoundTrip:  DurationRange{20 * time.Millisecond, 70 * time.Millisecond},
-			FloorCount: 3, CoreCount: 2, RelaysPerRegion: 4, GatewaysPerRegion: 1, WorkersPerRelay: 1,
+			FloorCount: 3, CoreCount: 2, ShardCount: 2, RelaysPerRegion: 4, GatewaysPerRegion: 1, WorkersPerRelay: 1,
 		},
 		Clocks: Clocks{MaxOffset: 10 * time.Second, MaxDriftPPM: 100},
 	}

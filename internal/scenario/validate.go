@@ -15,7 +15,8 @@ import (
 const (
 	maxDuration    = 6 * time.Hour
 	MaxViewerCount = 1_000_000
-	maxNodeCount   = 1000
+	MaxNodeCount   = 1000
+	maxShardCount  = 128
 )
 
 type violation struct{ path, message string }
@@ -102,19 +103,20 @@ func (v *validator) validateCluster(c *Cluster) {
 		}
 		requireRange(v, path+".time", pair.Time, 0, 10*time.Second)
 	}
-	requireRange(v, "cluster.floors", c.FloorCount, 1, maxNodeCount)
-	requireRange(v, "cluster.cores", c.CoreCount, 1, maxNodeCount)
-	requireRange(v, "cluster.relays_per_region", c.RelaysPerRegion, 1, maxNodeCount)
+	requireRange(v, "cluster.floors", c.FloorCount, 1, MaxNodeCount)
+	requireRange(v, "cluster.cores", c.CoreCount, 1, MaxNodeCount)
+	requireRange(v, "cluster.shards", c.ShardCount, 1, maxShardCount)
+	requireRange(v, "cluster.relays_per_region", c.RelaysPerRegion, 1, MaxNodeCount)
 	for _, region := range slices.Sorted(maps.Keys(c.Relays)) {
 		requireOneOf(v, "cluster.relays", region, c.Regions...)
-		requireRange(v, "cluster.relays."+region, c.Relays[region], 1, maxNodeCount)
+		requireRange(v, "cluster.relays."+region, c.Relays[region], 1, MaxNodeCount)
 	}
-	requireRange(v, "cluster.machines_per_region", c.MachinesPerRegion, 0, maxNodeCount)
+	requireRange(v, "cluster.machines_per_region", c.MachinesPerRegion, 0, MaxNodeCount)
 	for _, role := range slices.Sorted(maps.Keys(c.NodeCPUs)) {
 		requireOneOf(v, "cluster.node_cpus", role, RoleFloor, RoleCore, RoleRelay, RoleGateway)
 		requireRange(v, "cluster.node_cpus."+string(role), c.NodeCPUs[role], 1, 1024)
 	}
-	requireRange(v, "cluster.gateways_per_region", c.GatewaysPerRegion, 1, maxNodeCount)
+	requireRange(v, "cluster.gateways_per_region", c.GatewaysPerRegion, 1, MaxNodeCount)
 	requireRange(v, "cluster.workers_per_relay", c.WorkersPerRelay, 1, 64)
 	requireRange(v, "cluster.cpus", c.CPUCount, 0, 1024)
 }

@@ -115,6 +115,9 @@ func (v *validator) validateFault(path string, f *Fault) {
 }
 
 func (v *validator) validateTarget(path string, t *Target) {
+	if t.Name != "" && len(v.violations) == 0 && !slices.ContainsFunc(layOutNodes(&v.scenario.Cluster), t.MatchesNode) {
+		v.reject(path+".name", "no node of the target's role and region is named %q", t.Name)
+	}
 	requireOptional(v, path+".role", t.Role, RoleFloor, RoleCore, RoleRelay, RoleGateway)
 	requireOptional(v, path+".region", t.Region, v.scenario.Cluster.Regions...)
 	v.requireClassName(path+".class", t.Class)
@@ -122,8 +125,11 @@ func (v *validator) validateTarget(path string, t *Target) {
 	requireOptional(v, path+".serves", t.Serves, KindTeacher, KindSpeakers, KindViewers)
 	requireOptional(v, path+".select", t.Select, SelectRandom, SelectBusiest, SelectGainedMost, SelectLeader, SelectFollower, SelectAll)
 	requireOptional(v, path+".standbys", t.Standbys, StandbysAlso, StandbysOnly)
-	if requireRange(v, path+".count", t.Count, 0, maxNodeCount); t.Count != 0 && t.Select == SelectAll {
+	if requireRange(v, path+".count", t.Count, 0, MaxNodeCount); t.Count != 0 && t.Select == SelectAll {
 		v.reject(path+".count", "%d has no meaning with select %q", t.Count, SelectAll)
+	}
+	if requireRange(v, path+".viewer_share", t.ViewerShare, 0, 1); t.ViewerShare != 0 && (t.Role != RoleRelay || t.Count != 0 || t.Select == SelectAll) {
+		v.reject(path+".viewer_share", "%v requires the role %q, and excludes count and select %q", t.ViewerShare, RoleRelay, SelectAll)
 	}
 	if (t.Select == SelectLeader || t.Select == SelectFollower) && t.Role != RoleFloor {
 		v.reject(path+".select", "%q requires the role %q, not %q", t.Select, RoleFloor, t.Role)

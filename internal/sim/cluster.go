@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// shardCount equals the default of a local cluster of real processes.
-	shardCount = 2
 	// diskSyncLatency is the fsync time of a cloud SSD.
 	diskSyncLatency = 2 * time.Millisecond
 	// startUnixSeconds is the true wall-clock time at the scenario's time 0.
@@ -74,7 +72,7 @@ func startCluster(k *kernel.Kernel, plan *scenario.Plan) (*cluster, error) {
 		process := k.AddNode(state.ID, slices.Index(plan.Scenario.Cluster.Regions, state.Region), c.drawClock())
 		c.nodes = append(c.nodes, &node{Node: state, process: process})
 	}
-	configuration.Floor = config.LayOutFloor(configuration.Nodes, shardCount)
+	configuration.Floor = config.LayOutFloor(configuration.Nodes, plan.Scenario.Cluster.ShardCount)
 	c.topology = configuration.GetTopology()
 	c.floor = floorclient.Config{Shards: configuration.Floor.Shards, Directory: configuration.Floor.Directory}
 	for _, n := range c.nodes {

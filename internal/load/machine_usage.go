@@ -1,0 +1,89 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// MachineReport describes one machine as a whole, whatever else ran on it.
+type MachineReport struct {
+	Machine
+	Index       int `json:"index"`
+	NodeCount   int `json:"node_count"`
+	ClientCount int `json:"client_count"`
+	CPUCount    int `json:"cpu_count"`
+	// Mean covers the run, and Peak holds the largest values of any second.
+	Mean MachineLoad `json:"mean"`
+	Peak MachineLoad `json:"peak"`
+	// MaxLag is that of the machine's generators and proxy.
+	MaxLag time.Duration `json:"max_lag_nanoseconds"`
+	Clock  ClockReading  `json:"clock"`
+	// ClockError bounds the error of Clock.Offset over the whole run. It is 0 on a machine without clients.
+	ClockError time.Duration `json:"clock_error_nanoseconds"`
+}
+
+// MachineLoad holds rates. The traffic is that of the busiest interface other than loopback.
+type MachineLoad struct {
+	BusyCores    float64 `json:"busy_cores"`
+	StolenCores  float64 `json:"stolen_cores"`
+	SentMbps     float64 `json:"sent_mbps"`
+	ReceivedMbps float64 `json:"received_mbps"`
+}
+
+type machineCounters struct {
+	at         time.Time
+	cpu        procfs.CPUStat
+	interfaces procfs.NetDev
+}
+
+func readMachineCounters() (machineCounters, error) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return machineCounters{}, err
+	}
+	stat, statErr := files.Stat()
+	interfaces, err := files.NetDev()
+	delete(interfaces, "lo")
+	return machineCounters{time.Now(), stat.CPUTotal, interfaces}, errors.Join(statErr, err)
+}
+
+func (c machineCounters) getLoadSince(earlier machineCounters) MachineLoad {
+	seconds := c.at.Sub(earlier.at).Seconds()
+	sumBusy := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
+	load := MachineLoad{BusyCores: (sumBusy(c.cpu) - sumBusy(earlier.cpu)) / seconds, StolenCores: (c.cpu.Steal - earlier.cpu.Steal) / seconds}
+	for name, line := range c.interfaces {
+		if before, found := earlier.interfaces[name]; found {
+			load.SentMbps = max(load.SentMbps, float64(line.TxBytes-before.TxBytes)*8/1e6/seconds)
+			load.ReceivedMbps = max(load.ReceivedMbps, float64(line.RxBytes-before.RxBytes)*8/1e6/seconds)
+		}
+	}
+	return load
+}
+
+func (l *MachineLoad) keepLargest(other MachineLoad) {
+	l.BusyCores, l.StolenCores = max(l.BusyCores, other.BusyCores), max(l.StolenCores, other.StolenCores)
+	l.SentMbps, l.ReceivedMbps = max(l.SentMbps, other.SentMbps), max(l.ReceivedMbps, other.ReceivedMbps)
+}
+
+// measureLoad fills in Mean and Peak from start until end.
+func (m *MachineReport) measureLoad(ctx context.Context, start, end time.Time) error {
+	var first, previous machineCounters
+	for next := start; !next.After(end) && sleepUntil(ctx, next); next = time.Now().Add(progressInterval) {
+		current, err := readMachineCounters()
+		if err != nil {
+			return fmt.Errorf("read the machine's counters: %w", err)
+		}
+		if next.Equal(start) {
+			first = current
+		} else {
+			m.Mean = current.getLoadSince(first)
+			m.Peak.keepLargest(current.getLoadSince(previous))
+		}
+		previous = current
+	}
+	return nil
+}
