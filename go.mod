@@ -2,7 +2,11 @@ module zuhra.academy/classroom
 
 go 1.26.8
 
-require github.com/prometheus/common v0.72.0
+require (
+	github.com/disintegration/imaging v1.6.2
+	github.com/prometheus/common v0.72.0
+	golang.org/x/image v0.48.0
+)
 
 require (
 	github.com/getkin/kin-openapi v0.153.0

@@ -59,6 +59,9 @@ type Options struct {
 	OnSnapshot func(state *State)
 	OnEvent    func(event *Event)
 	OnPage     func(page *PageImage)
+	// OnSlide supplies each slide's image once, usually before its page is shown, so keep it. It is a JPEG,
+	// PNG or WebP file. Without this callback no image is fetched.
+	OnSlide func(id SlideID, image []byte)
 	// OnMutes reports a change of the muted slots. Discard their audio that is not yet audible.
 	OnMutes func(muted [SlotCount]bool)
 	OnPhase func(phase Phase)
@@ -67,6 +70,9 @@ type Options struct {
 // Client is one person's session in one class. It is safe for concurrent use.
 type Client struct {
 	identity  Identity
+	className string
+	// gateway has the person's token, and is nil after Connect.
+	gateway   *join.Client
 	options   Options
 	endpoint  *transport.Endpoint
 	callbacks chan func()
@@ -91,7 +97,9 @@ type Client struct {
 // request. If the gateway refuses, the error is a *GatewayError. The caller must call Close.
 func Join(ctx context.Context, gatewayURL, token string, options Options) (*Client, error) {
 	api := join.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient}
-	return Connect(options, func(fingerprint Fingerprint) (*JoinReply, error) {
+	uploader := api
+	uploader.AdminToken = token
+	return connectClient(options, &uploader, func(fingerprint Fingerprint) (*JoinReply, error) {
 		return api.Join(ctx, join.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
 	})
 }
@@ -99,6 +107,10 @@ func Join(ctx context.Context, gatewayURL, token string, options Options) (*Clie
 // Connect is Join for a caller that reaches the gateway by its own means. requestJoin returns the reply
 // to a join request with fingerprint. Options.Region and Options.HTTPClient are not used.
 func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
+	return connectClient(options, nil, requestJoin)
+}
+
+func connectClient(options Options, gateway *join.Client, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
 	certificate, err := auth.NewClientCertificate(time.Now())
 	if err != nil {
 		return nil, err
@@ -114,6 +126,8 @@ func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinRe
 	loop := transport.NewLoop(icetcp.NewFallbackPoller(poller, reply.FindTCPAddress))
 	c := &Client{
 		identity:     reply.Identity,
+		className:    reply.Class.Name,
+		gateway:      gateway,
 		options:      options,
 		endpoint:     loop.NewEndpoint(reply.GetDialConfig(certificate)),
 		callbacks:    make(chan func(), callbackQueueLength),
@@ -124,7 +138,11 @@ func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinRe
 	}
 	c.session, c.endSession = context.WithCancelCause(context.Background())
 	video := cmp.Or(options.Video, &VideoPreference{LayerCount: LayerCount, Students: true})
-	c.participant = participant.New(reply.GetParticipantConfig(*video), c.endpoint, output{c})
+	config := reply.GetParticipantConfig(*video)
+	if options.OnSlide != nil {
+		config.HandleSlide = output{c}.handleSlide
+	}
+	c.participant = participant.New(config, c.endpoint, output{c})
 	c.endpoint.Attach(c.participant)
 	go func() {
 		defer close(c.loopDone)

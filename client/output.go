@@ -69,6 +69,10 @@ func (o output) ApplyPage(_ Instant, page *PageImage) {
 	}
 }
 
+func (o output) handleSlide(_ Instant, id SlideID, image []byte) {
+	o.queueCallback(func() { o.client.options.OnSlide(id, image) })
+}
+
 func (o output) HandleMutes(_ Instant, muted [SlotCount]bool) {
 	if callback := o.client.options.OnMutes; callback != nil {
 		o.queueCallback(func() { callback(muted) })

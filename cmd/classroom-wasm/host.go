@@ -22,7 +22,7 @@ func closeConnection(conn uint32)
 //go:wasmimport classroom emit
 func emit(json *byte, size uint32)
 
-// emitFrame passes an "audio" or "video" event, and its payload apart from the JSON.
+// emitFrame passes an "audio", "video" or "slide" event, and its payload apart from the JSON.
 //
 //go:wasmimport classroom emitFrame
 func emitFrame(json *byte, size uint32, payload *byte, payloadSize uint32)

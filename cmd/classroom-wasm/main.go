@@ -88,6 +88,9 @@ func addRelay(node uint32) { config.Relays = append(config.Relays, link.NodeID(n
 func start(layerCount int32, students bool) {
 	config.Video = participant.VideoPreference{LayerCount: int(layerCount), Students: students}
 	config.HandleRenewal, config.OutputDelay = emitRenewal, outputDelay
+	config.HandleSlide = func(_ timeline.Instant, id class.SlideID, image []byte) {
+		emitFrameEvent(view.EncodeSlideEvent(id), image)
+	}
 	machine = participant.New(config, &network{}, &output{model: view.Model{Emit: emitEvent}})
 }
 

@@ -32,6 +32,7 @@ type person struct {
 	events                   []client.Event
 	state                    client.State
 	muted                    [client.SlotCount]bool
+	slides                   map[client.SlideID][]byte
 }
 
 func joinClass(t *testing.T, cluster *localcluster.Cluster, region string, role auth.Role, user client.UserID) *person {
@@ -46,7 +47,7 @@ func joinClassWithClient(t *testing.T, cluster *localcluster.Cluster, region str
 
 func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http.Client) *person {
 	t.Helper()
-	p := &person{audioCounts: make(map[uint32]int), videoCounts: make(map[uint32]int)}
+	p := &person{audioCounts: make(map[uint32]int), videoCounts: make(map[uint32]int), slides: make(map[client.SlideID][]byte)}
 	countFrame := func(counts map[uint32]int, frame *client.Frame) {
 		header, err := synth.VerifyPayload(frame.Payload)
 		if err != nil {
@@ -61,6 +62,7 @@ func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http
 		OnVideo:    func(frame *client.Frame, _ bool) { countFrame(p.videoCounts, frame) },
 		OnSnapshot: func(state *client.State) { p.updateRecord(func() { p.state = *state }) },
 		OnMutes:    func(muted [client.SlotCount]bool) { p.updateRecord(func() { p.muted = muted }) },
+		OnSlide:    func(id client.SlideID, image []byte) { p.updateRecord(func() { p.slides[id] = image }) },
 		OnPage: func(page *client.PageImage) {
 			p.updateRecord(func() {
 				if err := p.state.ApplyPage(page); err != nil {

@@ -53,9 +53,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 
 func (s *Server) newMux() *http.ServeMux {
 	handlers := map[string]handlerFunc{
-		"POST " + join.WHIPPath:                 s.newOfferHandler(true, s.startPublisher),
-		"POST " + join.WHEPPath:                 s.newOfferHandler(false, s.startViewer),
-		"GET " + join.WHEPPath + "/{id}/events": s.streamEvents,
+		"POST " + join.WHIPPath:                         s.newOfferHandler(true, s.startPublisher),
+		"POST " + join.WHEPPath:                         s.newOfferHandler(false, s.startViewer),
+		"GET " + join.WHEPPath + "/{id}/events":         s.streamEvents,
+		"GET " + join.WHEPPath + "/{id}/slides/{slide}": s.serveSlide,
 	}
 	for _, path := range []string{join.WHIPPath, join.WHEPPath} {
 		handlers["OPTIONS "+path], handlers["OPTIONS "+path+"/{id}"] = describeEndpoint, describeEndpoint
@@ -217,15 +218,23 @@ func (s *Server) acceptCandidates(w http.ResponseWriter, request *http.Request) 
 }
 
 // streamEvents sends the stage and the board as server-sent events, starting with their whole state.
-func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) error {
+func (s *Server) findViewer(request *http.Request) (*viewer, error) {
 	found, err := s.findSession(request)
+	if err != nil {
+		return nil, err
+	}
+	if found.viewer == nil {
+		return nil, newError(http.StatusNotFound, join.CodeNotFound, "a WHIP session has no events or slides")
+	}
+	return found.viewer, nil
+}
+
+func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) error {
+	v, err := s.findViewer(request)
 	if err != nil {
 		return err
 	}
-	if found.viewer == nil {
-		return newError(http.StatusNotFound, join.CodeNotFound, "a WHIP session has no events")
-	}
-	events := found.viewer.feed.subscribeEvents(found.viewer)
+	events := v.feed.subscribeEvents(v)
 	if events == nil {
 		return newError(http.StatusTooManyRequests, join.CodeRateLimited, "the session opens an event stream more than once in %v", subscriptionCost)
 	}

@@ -54,6 +54,7 @@ type undoRecord struct {
 
 type page struct {
 	current *layer
+	slide   Slide
 	// history is ordered from oldest to newest.
 	history []undoRecord
 	// deferred holds the operations on a missing page, in order.
@@ -138,6 +139,8 @@ func (b *Board) Apply(operation *BoardOperation) {
 		}
 	case BoardShowPage:
 		b.CurrentPage = operation.Page
+	case BoardSetSlide:
+		target.slide = operation.Slide
 	}
 }
 
@@ -210,7 +213,7 @@ func (b *Board) revertRecord(target *page) {
 	case BoardClear:
 		b.size -= target.current.size
 		target.current = record.layer
-	case BoardUndo, BoardShowPage:
+	case BoardUndo, BoardShowPage, BoardSetSlide:
 	}
 }
 

@@ -184,6 +184,9 @@ func appendOperation(dst []byte, operation *BoardOperation) []byte {
 	if operation.Kind == BoardErase {
 		dst = codec.AppendUint(dst, operation.StrokeID)
 	}
+	if operation.Kind == BoardSetSlide {
+		dst = appendSlide(dst, operation.Slide)
+	}
 	if operation.Kind == BoardDraw {
 		dst = appendStroke(dst, &Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width, Points: operation.Points})
 	}
@@ -194,6 +197,9 @@ func readOperation(reader *codec.Reader) BoardOperation {
 	operation := BoardOperation{Kind: BoardOperationKind(reader.ReadByteValue()), Page: uint16(reader.ReadUint(math.MaxUint16))}
 	if operation.Kind == BoardErase {
 		operation.StrokeID = reader.ReadUint(math.MaxUint64)
+	}
+	if operation.Kind == BoardSetSlide {
+		operation.Slide = readSlide(reader)
 	}
 	if operation.Kind == BoardDraw {
 		stroke := readStroke(reader)

@@ -10,6 +10,9 @@ import (
 // stateVersion is the first byte of an encoded State. Version 1 has no mutes, and always has its pages.
 const stateVersion = 2
 
+// hasSlideFlag is added to the undo count of an encoded page if the page's slide follows that count.
+const hasSlideFlag = 0x80
+
 // minEncodedStrokeSize covers a stroke's five fixed fields and one point, and maxStrokeHeaderSize the
 // longest encoding of those fields.
 const (
@@ -110,7 +113,11 @@ func readStateHeader(reader *codec.Reader) (state State, pageCount uint16) {
 // by the layer that it replaced, which is also the layer of the older records up to the next clear.
 func appendPage(dst []byte, source *page) []byte {
 	dst = appendLayer(dst, source.current)
-	dst = codec.AppendUint(dst, len(source.history))
+	if source.slide.ID == 0 {
+		dst = append(dst, byte(len(source.history)))
+	} else {
+		dst = appendSlide(append(dst, byte(len(source.history))|hasSlideFlag), source.slide)
+	}
 	for i := len(source.history) - 1; i >= 0; i-- {
 		record := source.history[i]
 		dst = append(dst, byte(record.kind))
@@ -125,7 +132,14 @@ func appendPage(dst []byte, source *page) []byte {
 
 func (b *Board) readPage(reader *codec.Reader) {
 	recordLayer := b.readLayer(reader)
-	result := page{current: recordLayer, history: make([]undoRecord, reader.ReadUint(MaxUndoDepth))}
+	header := reader.ReadByteValue()
+	result := page{current: recordLayer, history: make([]undoRecord, header&^hasSlideFlag)}
+	if header&hasSlideFlag != 0 {
+		result.slide = readSlide(reader)
+	}
+	if len(result.history) > MaxUndoDepth {
+		reader.Fail()
+	}
 	for i := len(result.history) - 1; i >= 0; i-- {
 		record := undoRecord{kind: BoardOperationKind(reader.ReadByteValue())}
 		switch record.kind {

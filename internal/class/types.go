@@ -104,6 +104,8 @@ const (
 	BoardClear
 	// BoardShowPage makes Page the current page.
 	BoardShowPage
+	// BoardSetSlide replaces the slide of Page. Floor control emits it after an upload; no request has it.
+	BoardSetSlide
 )
 
 // Point is a pen sample. X and Y span the page from 0 to 65535.
@@ -120,6 +122,7 @@ type BoardOperation struct {
 	// Color is 0xRRGGBB.
 	Color  uint32
 	Width  uint8
+	Slide  Slide
 	Points []Point
 }
 

@@ -11,6 +11,7 @@ var (
 	ErrRelease     = errors.New("release request needs a Slot from 1 to 6 and a known Reason")
 	ErrMute        = errors.New("mute request needs a Slot from 1 to 6 and an Invitation")
 	ErrBoardKind   = errors.New("board operation kind is unknown")
+	ErrSetSlide    = errors.New("a request cannot have the board operation kind BoardSetSlide; upload the image instead")
 	ErrPage        = errors.New("board operation field Page must be below 256")
 	ErrColor       = errors.New("board operation field Color must be at most 0xFFFFFF")
 	ErrPointCount  = errors.New("board draw operation must have 1 to 180 Points")
@@ -41,6 +42,9 @@ func (r *Request) Validate() error {
 			return ErrMute
 		}
 	case RequestBoard:
+		if r.Board.Kind == BoardSetSlide {
+			return ErrSetSlide
+		}
 		return r.Board.validate()
 	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestListHands, RequestLowerAllHands, RequestEnd:
 	default:
@@ -51,7 +55,7 @@ func (r *Request) Validate() error {
 
 func (o *BoardOperation) validate() error {
 	switch {
-	case o.Kind < BoardDraw || o.Kind > BoardShowPage:
+	case o.Kind < BoardDraw || o.Kind > BoardSetSlide:
 		return ErrBoardKind
 	case o.Page >= MaxPageCount:
 		return ErrPage

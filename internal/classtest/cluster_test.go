@@ -52,6 +52,7 @@ type cluster struct {
 	t         *testing.T
 	clock     kernel.Clock
 	route     link.ClassRoute
+	floorNode *replica.Node
 	cores     []*core.Core
 	relays    []*relay.Worker
 	processes map[link.NodeID]*kernel.Process
@@ -87,6 +88,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		t.Fatal(err)
 	}
 	host.Start(node)
+	c.floorNode = node
 	origin := host.GetInstant()
 	getUnixTime := func(now timeline.Instant) time.Time {
 		return time.Unix(0, 0).Add(options.age + c.wallClockStep + now.Sub(origin))

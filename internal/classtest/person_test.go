@@ -39,6 +39,7 @@ type person struct {
 	events        []class.Event
 	answers       map[uint32]class.Answer
 	played, shown []wire.Frame
+	slides        map[class.SlideID][]byte
 	seen          map[frameID]bool
 	lastCaptures  [class.SlotCount][2]timeline.ClassTime
 }
@@ -51,9 +52,10 @@ func (c *cluster) join(role link.Role, user class.UserID, params netem.Params) *
 func (c *cluster) joinWithConfig(role link.Role, user class.UserID, params netem.Params, config participant.Config) *person {
 	p := &person{
 		client: c.addClient(role, user, params), layerCount: 1, keyframeInterval: 50, videoSize: 200,
-		answers: map[uint32]class.Answer{}, seen: map[frameID]bool{},
+		answers: map[uint32]class.Answer{}, seen: map[frameID]bool{}, slides: map[class.SlideID][]byte{},
 	}
 	config.Identity, config.Video = p.identity, participant.VideoPreference{LayerCount: wire.LayerCount, Students: true}
+	config.HandleSlide = p.handleSlide
 	p.network.Network = p.host.GetNetwork()
 	p.Participant = participant.New(config, &p.network, p)
 	p.host.Start(p)

@@ -66,6 +66,7 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 	h.upstream = stream.NewUpstream(core.host, route, h)
 	h.upstream.OwnsClock = h.rank == 0
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
+	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.dialPeers()
 	core.floor.Watch(now, route, 0)
 	return h
@@ -117,6 +118,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
 	h.releaseAbandonedSlots(now, classNow)
 	h.recordMutes(now)
 	h.reloadMissingPages(now)
+	h.core.floor.ReadSlide(now, h.route.ID, h.channel.FindMissingSlide(), &h.upstream.Slides)
 	h.nextStamp = max(h.nextStamp, classNow+1)
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),

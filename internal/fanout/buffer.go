@@ -73,6 +73,7 @@ type Buffer struct {
 	tracks      [class.SlotCount][wire.LayerCount]trackState
 	rates       congestion.TrackRates
 	events      eventLog
+	slides      slideCache
 	heartbeat   []byte
 	// mutes is the encoded chunk of mutesVersion.
 	mutes        []byte

@@ -53,6 +53,7 @@ func (b *Buffer) SetSnapshot(snapshot []byte) error {
 	state, err := class.DecodeState(snapshot)
 	if err == nil {
 		b.events = eventLog{first: state.Index + 1, state: state, pages: pageCache{newestShown: state.Board.CurrentPage}}
+		b.updateSlideWindow()
 		b.version++
 	}
 	return err
@@ -71,6 +72,9 @@ func (b *Buffer) AddEvent(now timeline.Instant, event *class.Event) {
 		l.pages.newestShown = event.Board.Page
 	}
 	b.applyOldEvents(now)
+	if event.Kind == class.EventBoard && (event.Board.Kind == class.BoardShowPage || event.Board.Kind == class.BoardSetSlide) {
+		b.updateSlideWindow()
+	}
 	if l.events.Len() > maxEventCount {
 		l.events.Pop()
 		l.first++

@@ -51,6 +51,8 @@ type Feed struct {
 	mutesVersion uint32
 	// pages is nil until the subscriber requests some.
 	pages *pageSender
+	// slides is nil until the subscriber requests them.
+	slides *slideSender
 
 	videoCursor uint32
 	// choice is the target. sending holds the tracks whose dependency chain the subscriber has; it
@@ -119,6 +121,9 @@ func (f *Feed) Update(now timeline.Instant) {
 	f.queueEvents(now)
 	if f.pages != nil && f.pages.isBusy() {
 		f.queuePages(now)
+	}
+	if f.hasSlidesToQueue() {
+		f.queueSlides(now)
 	}
 	switch {
 	case f.allowed == 0:

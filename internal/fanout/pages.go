@@ -96,6 +96,7 @@ func (b *Buffer) updateState(now timeline.Instant) {
 		}
 		// A page that does not decode stays missing, so it is not passed on.
 		_ = l.state.ApplyPage(page)
+		b.updateSlideWindow()
 		l.pages.hasNewExclusions = l.pages.hasNewExclusions || page.Page == class.ExclusionsPage
 		return true
 	})

@@ -98,7 +98,7 @@ func (s *Subscriber) replaceInSums(isUncounted bool, audience wire.Audience) {
 
 func (s *Subscriber) acceptsStateChunk(kind wire.ChunkKind) bool {
 	isMutesAccepted := s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil && !s.isSuspended
-	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkMutes && isMutesAccepted
+	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest || kind == wire.ChunkMutes && isMutesAccepted
 }
 
 func (s *Subscriber) handleStateChunk(chunk *wire.Chunk) {
@@ -109,6 +109,12 @@ func (s *Subscriber) handleStateChunk(chunk *wire.Chunk) {
 		}
 	case wire.ChunkPageRequest:
 		s.Feed.RequestPages(&chunk.PageRequest)
+	case wire.ChunkSlideRequest:
+		if request, err := wire.DecodeSlideRequest(chunk.Body); err == nil {
+			s.Feed.RequestSlides(&request)
+		} else {
+			s.Session.CountMalformed()
+		}
 	case wire.ChunkMutes:
 		if mutes, err := class.DecodeMutes(chunk.Body); err == nil {
 			s.channel.ingest.HandleMutes(&mutes)

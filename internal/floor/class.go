@@ -25,6 +25,7 @@ type classState struct {
 	recent    []Event
 	unstamped []unstampedEvent
 
+	slides  []slideRecord
 	members map[class.UserID]*member
 	// hands holds the *member of each raised hand, in the order of their log entries.
 	hands list.List

@@ -34,6 +34,8 @@ const (
 	// MessagePartRequest and MessageParts transfer a snapshot between replicas.
 	MessagePartRequest
 	MessageParts
+	// MessageSlideRead carries a SlideRead.
+	MessageSlideRead MessageKind = 20
 )
 
 // Key identifies a request in a shard.
@@ -116,6 +118,8 @@ type Batch struct {
 	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
 	// Deletions names ended classes whose content is to be discarded. The leader proposes them.
 	Deletions []class.ID `cbor:"3,keyasint,omitempty"`
+	// Slide comes from a gateway, in a batch of its own.
+	Slide *SlideWrite `cbor:"8,keyasint,omitempty"`
 }
 
 // Result ends the retries of a command.
@@ -123,6 +127,8 @@ type Result struct {
 	Key Key `cbor:"1,keyasint"`
 	// Answer is nil for a late copy of a request whose answer has been discarded.
 	Answer *Answer `cbor:"2,keyasint,omitempty"`
+	// Slide replaces Answer for a SlideWrite that was not refused.
+	Slide *SlideProgress `cbor:"8,keyasint,omitempty"`
 }
 
 // Watch subscribes the sender of a Probe to a class's events for a limited time.
@@ -163,4 +169,5 @@ type Reply struct {
 	Updates   []Update          `cbor:"4,keyasint,omitempty"`
 	Results   []Result          `cbor:"5,keyasint,omitempty"`
 	Directory []DirectoryResult `cbor:"6,keyasint,omitempty"`
+	Slides    []SlideChunk      `cbor:"8,keyasint,omitempty"`
 }

@@ -35,10 +35,22 @@ type StateMachine interface {
 // Shard holds the classes of one group. A class comes into existence with its first command.
 type Shard struct {
 	classes map[class.ID]*classState
+	slides  map[class.ID]map[class.SlideID]slidePart
+	// hasDeletedSlides is not replicated state.
+	hasDeletedSlides bool
 }
 
 // NewShard returns a shard without classes.
-func NewShard() *Shard { return &Shard{classes: make(map[class.ID]*classState)} }
+func NewShard() *Shard {
+	return &Shard{classes: make(map[class.ID]*classState), slides: make(map[class.ID]map[class.SlideID]slidePart)}
+}
+
+func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
+	if s.classes[id] == nil {
+		s.classes[id] = newClassState(id, cores)
+	}
+	return s.classes[id]
+}
 
 // Apply implements StateMachine for an encoded Batch: its stamps, commands and deletions, in that order.
 func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
@@ -57,18 +69,18 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 			call.sendAnswer(output, newRefusal(refusal))
 			continue
 		}
-		state := s.classes[call.Command.Class]
-		if state == nil {
-			state = newClassState(call.Command.Class, call.Command.Cores)
-			s.classes[state.id] = state
-		}
-		if state.version.admitEntry(index) {
+		if state := s.getOrCreateClass(call.Command.Class, call.Command.Cores); state.version.admitEntry(index) {
 			state.applyCommand(&call, output)
 		}
+	}
+	if batch.Slide != nil {
+		s.applySlideWrite(index, origin, batch.Slide, output)
 	}
 	for _, id := range batch.Deletions {
 		if state := s.classes[id]; state != nil && state.head.Ended && state.version.admitEntry(index) {
 			state.deleteContent()
+			s.hasDeletedSlides = s.hasDeletedSlides || s.slides[id] != nil
+			delete(s.slides, id)
 			output.NotifyEvent(id)
 		}
 	}

@@ -3,20 +3,27 @@ package floor
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// PartID names a part of a StateMachine: a class's ID in a shard, and 0 in the directory.
-type PartID uint32
+// PartID names a part of a StateMachine: a class's ID in a shard, and 0 in the directory. The part of
+// a slide has the slide's ID above the 32 bits of its class's.
+type PartID uint64
+
+// GetOwner returns the part with which this one is deleted: its class's for a slide, and otherwise itself.
+func (id PartID) GetOwner() PartID { return id & math.MaxUint32 }
 
 // Part is the state of one part after the log entry at Index, which is the last that changed it.
 type Part struct {
 	ID    PartID `cbor:"1,keyasint"`
 	Index uint64 `cbor:"2,keyasint"`
 	Data  []byte `cbor:"3,keyasint"`
+	// IsTombstone reports that the parts that this one owns are deleted.
+	IsTombstone bool `cbor:"4,keyasint,omitempty"`
 }
 
 // partVersion is the position of a part in the log.
@@ -44,6 +51,8 @@ type classSnapshot struct {
 	Members   []*member `cbor:"6,keyasint,omitempty"`
 	HandCount int       `cbor:"7,keyasint,omitempty"`
 	IsDeleted bool      `cbor:"8,keyasint,omitempty"`
+
+	Slides []slideRecord `cbor:"20,keyasint,omitempty"`
 }
 
 // ListParts implements StateMachine.
@@ -54,18 +63,25 @@ func (s *Shard) ListParts(afterIndex uint64) []PartID {
 			ids = append(ids, PartID(id))
 		}
 	}
+	ids = s.appendSlideParts(ids, afterIndex)
 	slices.Sort(ids)
 	return ids
 }
 
 // EncodePart implements StateMachine.
 func (s *Shard) EncodePart(id PartID) Part {
+	if id != id.GetOwner() {
+		return s.encodeSlidePart(id)
+	}
 	state := s.classes[class.ID(id)]
-	return Part{ID: id, Index: state.version.changedIndex, Data: class.AppendState(EncodeBody(state.takeSnapshot()), &state.final)}
+	return Part{ID: id, Index: state.version.changedIndex, Data: class.AppendState(EncodeBody(state.takeSnapshot()), &state.final), IsTombstone: state.isDeleted}
 }
 
 // RestorePart implements StateMachine.
 func (s *Shard) RestorePart(part *Part) (bool, error) {
+	if part.ID != part.ID.GetOwner() {
+		return s.restoreSlidePart(part), nil
+	}
 	if current := s.classes[class.ID(part.ID)]; current != nil && current.version.changedIndex > part.Index {
 		return false, nil
 	}
@@ -79,13 +95,16 @@ func (s *Shard) RestorePart(part *Part) (bool, error) {
 		return false, fmt.Errorf("restore class %d: %w", part.ID, err)
 	}
 	state.version = partVersion{changedIndex: part.Index, restoredIndex: part.Index}
+	if state.isDeleted {
+		delete(s.slides, class.ID(part.ID))
+	}
 	s.classes[class.ID(part.ID)] = state
 	return true, nil
 }
 
 func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
-		ID: c.id, Cores: c.cores,
+		ID: c.id, Cores: c.cores, Slides: c.slides,
 		Recent: c.recent, Unstamped: c.unstamped, HandCount: c.hands.Len(), IsDeleted: c.isDeleted,
 	}
 	for element := c.hands.Front(); element != nil; element = element.Next() {
@@ -101,6 +120,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 
 func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 	state := newClassState(snapshot.ID, snapshot.Cores)
+	state.slides = snapshot.Slides
 	state.recent, state.unstamped, state.isDeleted = snapshot.Recent, snapshot.Unstamped, snapshot.IsDeleted
 	// Each state is decoded by itself, because the two must not share a board.
 	for _, target := range []*class.State{&state.final, &state.head} {

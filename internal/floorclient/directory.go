@@ -46,6 +46,8 @@ type directoryCall struct {
 	proposal        any
 	retryAt, expiry timeline.Instant
 	done            func(now timeline.Instant, result *floor.DirectoryResult, err error)
+	// shardResult is set before done is called with a shard's answer.
+	shardResult floor.Result
 }
 
 // NewDirectory returns a client whose idempotency keys count from incarnation, which the caller draws
@@ -173,6 +175,11 @@ func (d *Directory) HandleMessage(now timeline.Instant, from link.Address, messa
 		d.finishCall(now, &reply.Directory[i], nil)
 	}
 	for _, result := range reply.Results {
+		for _, answered := range d.calls {
+			if answered.token == result.Key.Session {
+				answered.shardResult = result
+			}
+		}
 		isRefused := result.Answer != nil && result.Answer.Outcome == class.OutcomeRefused
 		d.finishCall(now, &floor.DirectoryResult{Token: result.Key.Session, IsConflict: isRefused}, nil)
 	}

@@ -128,6 +128,11 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 			watched.handleUpdate(now, &reply.Updates[i])
 		}
 	}
+	for i := range reply.Slides {
+		if watched := s.client.watches[reply.Slides[i].Read.Class]; watched != nil {
+			watched.handleSlideChunk(now, &reply.Slides[i])
+		}
+	}
 	for _, result := range reply.Results {
 		answered := s.calls[result.Key]
 		if answered == nil {

@@ -25,6 +25,8 @@ type watch struct {
 	confirmedThrough class.EventIndex
 	// reportAt is the earliest sendAt of reports.
 	reportAt timeline.Instant
+
+	slides slideReader
 }
 
 type stampReport struct {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -38,6 +39,8 @@ type Directory interface {
 	EndClass(ctx context.Context, name string) (found bool, err error)
 	// SubmitRequest commits a removal, a ban or its end in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
+	// WriteSlide commits a chunk of a slide in the class's shard. A refusal is a floorclient.RefusedError.
+	WriteSlide(ctx context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error)
 }
 
 // directorySnapshot is the result of the latest refresh. It is never modified.

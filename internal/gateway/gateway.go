@@ -54,6 +54,7 @@ type Gateway struct {
 	// creation admits one CreateClass at a time, so that each placement accounts for the previous one.
 	creation    chan struct{}
 	statusCalls singleflight.Group
+	uploads     *uploadLimits
 
 	mutex           sync.Mutex
 	balancer        *placement.Balancer
@@ -71,6 +72,7 @@ func New(gatewayConfig Config) *Gateway {
 		startedAt: time.Now(),
 		balancer:  placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
 		creation:  make(chan struct{}, 1),
+		uploads:   newUploadLimits(),
 	}
 	g.joinLimiter.seed = maphash.MakeSeed()
 	g.SetCluster(gatewayConfig.Cluster)

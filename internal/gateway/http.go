@@ -10,11 +10,13 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/operator"
+	"zuhra.academy/classroom/internal/slideimage"
 )
 
 // maxBodySize is many times the size of a join request with a long token.
@@ -46,13 +48,16 @@ func (g *Gateway) newMux() *http.ServeMux {
 		// Writing fails only if the client has gone.
 		_, _ = w.Write(openAPIDescription)
 	})
-	// An academy embeds the client in its own pages. The credential is the token in the body, never a cookie.
-	mux.HandleFunc("OPTIONS "+join.JoinPath, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
-		w.Header().Set("Access-Control-Max-Age", "7200")
-		w.WriteHeader(http.StatusNoContent)
-	})
+	// An academy embeds the client in its own pages. The credential is a token, never a cookie.
+	for _, path := range []string{join.JoinPath, slidePath} {
+		mux.HandleFunc("OPTIONS "+path, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			w.Header().Set("Access-Control-Allow-Methods", "POST, PUT, DELETE")
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+			w.Header().Set("Access-Control-Max-Age", "7200")
+			w.WriteHeader(http.StatusNoContent)
+		})
+	}
 	mux.Handle("/v1/", g.encodeReply(func(_ context.Context, request *http.Request) (any, error) {
 		return nil, newError(http.StatusNotFound, join.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
 	}))
@@ -84,6 +89,9 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"DELETE " + personPath:          g.requireAdmin(g.newExclusionHandler(class.RequestRemove)),
 		"PUT " + personPath + "/ban":    g.requireAdmin(g.newExclusionHandler(class.RequestBan)),
 		"DELETE " + personPath + "/ban": g.requireAdmin(g.newExclusionHandler(class.RequestUnban)),
+
+		"PUT " + slidePath:    g.requireTeacher(g.putSlide),
+		"DELETE " + slidePath: g.requireTeacher(g.deleteSlide),
 	}
 }
 
@@ -98,16 +106,24 @@ func (g *Gateway) getHealth() join.Health {
 	}
 }
 
+func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Duration) {
+	if request.Pattern == "PUT "+slidePath {
+		return slideimage.MaxFileSize, uploadTimeout
+	}
+	return maxBodySize, directoryTimeout
+}
+
 func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
-		request.Body = http.MaxBytesReader(w, request.Body, maxBodySize)
-		ctx, cancel := context.WithTimeout(request.Context(), directoryTimeout)
+		sizeLimit, timeout := getRequestLimits(request)
+		request.Body = http.MaxBytesReader(w, request.Body, sizeLimit)
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()
 		reply, err := handler(ctx, request)
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		if request.URL.Path == join.JoinPath {
+		if request.URL.Path == join.JoinPath || strings.HasSuffix(request.Pattern, slidePath) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
 		if err != nil {
@@ -144,13 +160,17 @@ func decodeBody[Body, Reply any](handle func(context.Context, Body) (Reply, erro
 	}
 }
 
+func (g *Gateway) verifyBearer(ctx context.Context, request *http.Request) (auth.Claims, error) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return auth.Claims{}, newError(http.StatusUnauthorized, join.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
+	}
+	return g.verifyToken(ctx, token)
+}
+
 func (g *Gateway) requireAdmin(handler apiHandler) apiHandler {
 	return func(ctx context.Context, request *http.Request) (any, error) {
-		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		if !strings.EqualFold(scheme, "Bearer") {
-			return nil, newError(http.StatusUnauthorized, join.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
-		}
-		claims, err := g.verifyToken(ctx, token)
+		claims, err := g.verifyBearer(ctx, request)
 		if err != nil {
 			return nil, err
 		}

@@ -76,6 +76,21 @@ paths:
       operationId: unbanStudent
       summary: End a ban or a removal
       responses: *done
+  /v1/classes/{name}/pages/{page}/slide:
+    parameters: [$ref: "#/components/parameters/Name", {name: page, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 1023}}]
+    put:
+      operationId: setSlide
+      summary: Store a JPEG, PNG or WebP image of at most 25 MiB under the strokes of a page. The class's teacher may call it too
+      security: [admin: [], person: []]
+      requestBody: {required: true, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+      responses:
+        "200": {description: Durable, content: {application/json: {schema: {$ref: "#/components/schemas/Slide"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeSlide
+      summary: Remove the slide of a page. The class's teacher may call it too
+      security: [admin: [], person: []]
+      responses: *done
   /v1/status:
     get:
       operationId: getStatus
@@ -127,6 +142,14 @@ components:
       properties:
         code: {type: string, enum: [invalid_request, invalid_token, forbidden, not_found, refused, too_large, rate_limited, unavailable, internal]}
         message: {type: string}
+    Slide:
+      type: object
+      description: The image as it is stored, which can be scaled down and turned upright
+      properties:
+        id: {type: integer, description: Equal images of one class have the same ID}
+        width: {type: integer}
+        height: {type: integer}
+        size: {type: integer, description: Bytes that each student receives}
     JoinRequest:
       type: object
       required: [token, fingerprint]

@@ -46,7 +46,7 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 	}
 	types := map[string]any{
 		"Error": join.Error{}, "JoinRequest": join.Request{}, "JoinReply": join.Reply{}, "Identity": join.Identity{}, "Endpoint": join.Endpoint{},
-		"Health": join.Health{}, "TokenRequest": join.TokenRequest{}, "TokenReply": join.TokenReply{}, "CreateClassRequest": join.CreateClassRequest{},
+		"Slide": join.Slide{}, "Health": join.Health{}, "TokenRequest": join.TokenRequest{}, "TokenReply": join.TokenReply{}, "CreateClassRequest": join.CreateClassRequest{},
 		"Class": join.Class{}, "ClassList": join.ClassList{}, "ClusterStatus": join.ClusterStatus{}, "ClassStatus": join.ClassStatus{},
 		"GroupStatus": join.GroupStatus{}, "NodeStatus": join.NodeStatus{}, "PersonStatus": join.PersonStatus{},
 		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},

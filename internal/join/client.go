@@ -65,11 +65,15 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body, rep
 			return err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.GatewayURL, "/")+path, &encoded)
+	return c.sendBytes(ctx, method, path, "application/json", encoded.Bytes(), reply)
+}
+
+func (c *Client) sendBytes(ctx context.Context, method, path, contentType string, body []byte, reply any) error {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.GatewayURL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", contentType)
 	if c.AdminToken != "" {
 		request.Header.Set("Authorization", "Bearer "+c.AdminToken)
 	}

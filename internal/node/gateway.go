@@ -166,3 +166,9 @@ func (d *directoryDriver) SubmitRequest(ctx context.Context, route link.ClassRou
 	}
 	return err
 }
+
+func (d *directoryDriver) WriteSlide(ctx context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.SlideProgress, error)) {
+		d.client.WriteSlide(now, route, write, done)
+	})
+}

@@ -45,7 +45,7 @@ type Participant struct {
 func New(config Config, network link.Network, output Output) *Participant {
 	p := &Participant{config: config, output: output, player: playout.NewPlayer(output, config.Identity.User)}
 	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, upstreamOwner{p})
-	p.upstream.HandleNotice = p.handleNotice
+	p.upstream.HandleNotice, p.upstream.Slides.HandleSlide = p.handleNotice, config.HandleSlide
 	p.routes = newRoutes(p.upstream, &config)
 	return p
 }

@@ -182,6 +182,8 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 		return true
 	case floor.MessageProbe:
 		return g.service.handleProbe(now, from, message.Body)
+	case floor.MessageSlideRead:
+		return g.service.handleSlideRead(from, message.Body)
 	default:
 		return false
 	}

@@ -30,7 +30,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Stats counts the messages that a Node has discarded.
+// Stats counts the messages that a Node has discarded, and reads.
 type Stats struct {
 	// MalformedMessages could not be decoded, or name a group or sender that does not belong here.
 	MalformedMessages uint64
@@ -38,6 +38,8 @@ type Stats struct {
 	DroppedProposals uint64
 	// StalledMessages arrived while the disk was full or stalled.
 	StalledMessages uint64
+	// SlideReads counts the chunks of slides that cores have asked for.
+	SlideReads uint64
 }
 
 // Node is a floor node's logic. It implements link.Timer and link.MessageHandler, and serves all of its

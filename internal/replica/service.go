@@ -25,6 +25,8 @@ const (
 type shardReader interface {
 	ReadUpdate(id class.ID, next class.EventIndex) floor.Update
 	ListEndedClasses() []class.ID
+	TakeSlideDeletion() bool
+	ReadSlide(read floor.SlideRead) (floor.SlideChunk, bool)
 }
 
 // service is a replica's side of the client protocol. It implements floor.Output, and gathers what one
@@ -117,6 +119,21 @@ func (s *service) handleProbe(now timeline.Instant, from link.Address, body []by
 	}
 	if s.group.election.isLeader {
 		s.getReply(from)
+	}
+	return true
+}
+
+// handleSlideRead reports whether body was well-formed. A slide never changes, so a follower answers too.
+func (s *service) handleSlideRead(from link.Address, body []byte) bool {
+	var read floor.SlideRead
+	shard, isShard := s.group.machine.(shardReader)
+	if !isShard || floor.DecodeBody(body, &read) != nil {
+		return false
+	}
+	s.group.node.stats.SlideReads++
+	if chunk, isFound := shard.ReadSlide(read); isFound {
+		reply := s.getReply(from)
+		reply.Slides = append(reply.Slides, chunk)
 	}
 	return true
 }

@@ -24,6 +24,9 @@ const (
 type partRequest struct {
 	SnapshotIndex uint64       `cbor:"1,keyasint"`
 	First         floor.PartID `cbor:"2,keyasint,omitempty"`
+	// StoredIndex is the index of the requester's own snapshot. It needs no part that has not changed since,
+	// which spares it most slides.
+	StoredIndex uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 type partResponse struct {
@@ -63,7 +66,10 @@ func (s *snapshots) compactLog(now timeline.Instant) timeline.Instant {
 	g := s.group
 	if s.targetIndex == 0 {
 		// A snapshot waits for as many log bytes as the last one wrote, so its amortized cost is constant.
-		if s.appliedSize < max(g.node.config.SnapshotLogSize, s.writtenSize) || g.appliedIndex <= s.metadata.GetIndex() {
+		// Deleted slides do not wait, because only a snapshot removes them from the disk.
+		shard, isShard := g.machine.(shardReader)
+		isDue := isShard && shard.TakeSlideDeletion() || s.appliedSize >= max(g.node.config.SnapshotLogSize, s.writtenSize)
+		if !isDue || g.appliedIndex <= s.metadata.GetIndex() {
 			return timeline.Never
 		}
 		s.targetIndex, s.dirtyParts = g.appliedIndex, g.machine.ListParts(s.metadata.GetIndex())
@@ -125,7 +131,7 @@ func (s *snapshots) adoptMetadata(metadata *raftpb.SnapshotMetadata) {
 // handleOffer starts a transfer. The leader repeats its offer while a long one is in progress.
 func (s *snapshots) handleOffer(now timeline.Instant, offer *raftpb.Message) {
 	if s.offer == nil || offer.GetTerm() > s.offer.GetTerm() {
-		s.offer, s.request = offer, partRequest{SnapshotIndex: offer.GetSnapshot().GetMetadata().GetIndex()}
+		s.offer, s.request = offer, partRequest{SnapshotIndex: offer.GetSnapshot().GetMetadata().GetIndex(), StoredIndex: s.metadata.GetIndex()}
 		s.nextRequest, s.timeout = now, partTimeout
 	}
 }
@@ -150,7 +156,7 @@ func (s *snapshots) handleRequest(_ timeline.Instant, peer link.NodeID, request 
 	if g.appliedIndex < request.SnapshotIndex {
 		return
 	}
-	ids := g.machine.ListParts(0)
+	ids := g.machine.ListParts(request.StoredIndex)
 	start, _ := slices.BinarySearch(ids, request.First)
 	parts, _ := s.encodeParts(ids[start:])
 	g.sendMessage(peer, floor.MessageParts, &partResponse{Request: *request, Parts: parts, HasMore: start+len(parts) < len(ids)})
@@ -158,7 +164,7 @@ func (s *snapshots) handleRequest(_ timeline.Instant, peer link.NodeID, request 
 
 func (s *snapshots) handleResponse(now timeline.Instant, _ link.NodeID, response *partResponse) {
 	g := s.group
-	if s.offer == nil || response.Request != s.request {
+	if s.offer == nil || response.Request.SnapshotIndex != s.request.SnapshotIndex || response.Request.First != s.request.First || response.Request.StoredIndex > s.request.StoredIndex {
 		return
 	}
 	for i := range response.Parts {

@@ -120,8 +120,11 @@ func loadPair(logs map[floor.Group]*storedLog, key, value []byte) error {
 		return errors.New("group has no snapshot")
 	case key[0] == keyHardState:
 		return proto.Unmarshal(value, log.hardState)
-	case key[0] == keyPart && len(key) == 6 && len(value) >= 8:
+	case key[0] == keyPart && (len(key) == 6 || len(key) == 10) && len(value) >= 8:
 		id := floor.PartID(binary.BigEndian.Uint32(key[2:]))
+		if len(key) == 10 {
+			id |= floor.PartID(binary.BigEndian.Uint32(key[6:])) << 32
+		}
 		data, index := value[:len(value)-8], binary.BigEndian.Uint64(value[len(value)-8:])
 		log.parts = append(log.parts, floor.Part{ID: id, Index: index, Data: slices.Clone(data)})
 		return nil
@@ -183,12 +186,24 @@ func (s *storage) deleteLossFlag(id floor.Group) {
 	s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
 }
 
-// putPart takes ownership of part.Data.
+// newPartKey makes the key of a part's owner a prefix of the part's, so that one range deletes all that it owns.
+func newPartKey(id floor.Group, part floor.PartID) []byte {
+	key := binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part.GetOwner()))
+	if part != part.GetOwner() {
+		key = binary.BigEndian.AppendUint32(key, uint32(part>>32))
+	}
+	return key
+}
+
+// putPart takes ownership of part.Data. A part without data was deleted after it was listed.
 func (s *storage) putPart(id floor.Group, part *floor.Part) {
-	s.mutations = append(s.mutations, Mutation{
-		Key:   binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part.ID)),
-		Value: binary.BigEndian.AppendUint64(part.Data, part.Index),
-	})
+	key := newPartKey(id, part.ID)
+	if len(part.Data) > 0 {
+		s.mutations = append(s.mutations, Mutation{Key: key, Value: binary.BigEndian.AppendUint64(part.Data, part.Index)})
+	}
+	if part.IsTombstone {
+		s.mutations = append(s.mutations, Mutation{Key: slices.Concat(key, []byte{0}), End: slices.Concat(key, []byte{0xFF})})
+	}
 }
 
 func (s *storage) putSnapshot(id floor.Group, snapshot *raftpb.Snapshot) {

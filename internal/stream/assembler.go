@@ -3,6 +3,7 @@ package stream
 import (
 	"slices"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/erasure"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -78,8 +79,8 @@ func (a *pageAssembler) addFragment(fragment *wire.PageFragment) []byte {
 		if page != nil {
 			a.partialSize -= len(page.data)
 		}
-		// An honest parent's incomplete pages are those of one board, so only another's are discarded.
-		if a.pages == nil || a.partialSize > wire.MaxPageSize {
+		// An honest parent's incomplete pages are those of one board and its slides, so only another's are discarded.
+		if a.pages == nil || a.partialSize > wire.MaxPageSize+class.MaxTotalSlideSize {
 			*a = pageAssembler{pages: map[uint16]*partialPage{}}
 		}
 		count := max((fragment.TotalSize+wire.MaxBodySize-1)/wire.MaxBodySize, 1)

@@ -13,6 +13,9 @@ type sourceState struct {
 	// pageRequest is the last one sent. Its Pages are those that were missing then.
 	pageRequest      wire.PageRequest
 	sentMutesVersion uint32
+	// requestsSlides is IsActive of the slide request with slideRequestVersion.
+	slideRequestVersion uint32
+	requestsSlides      bool
 }
 
 // AddMutes merges mutes.
@@ -40,7 +43,7 @@ func (m *Merger) AddPage(now timeline.Instant, page *class.PageImage) {
 func (s *Source) GetAudience() wire.Audience { return s.replicated.receivedAudience }
 
 // ReportState makes primary, which may be nil, the one parent that counts audience and sends the
-// missing pages. With isReportedToAll, every parent gets audience. It sends only changes.
+// missing pages and slides. With isReportedToAll, every parent gets audience. It sends only changes.
 func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReportedToAll bool) {
 	for _, source := range u.sources {
 		if source.Session == nil {
@@ -56,6 +59,7 @@ func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReport
 		} else if !source.replicated.pageRequest.Pages.IsEmpty() {
 			source.sendPageRequest(class.PageSet{}, 0)
 		}
+		source.requestSlides(&u.Slides, source == primary)
 	}
 }
 
@@ -118,7 +122,11 @@ func (u *Upstream) handleStateChunk(now timeline.Instant, source *Source, chunk 
 			*received = chunk.Audience
 		}
 	default:
-		u.Merger.AddPage(now, &class.PageImage{Page: chunk.Fragment.Page, Index: chunk.Fragment.EventIndex, Data: chunk.Body})
+		if id := chunk.Fragment.GetSlideID(); id != 0 {
+			u.Slides.AddSlide(now, id, chunk.Body)
+		} else {
+			u.Merger.AddPage(now, &class.PageImage{Page: chunk.Fragment.Page, Index: chunk.Fragment.EventIndex, Data: chunk.Body})
+		}
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ type UpstreamOwner interface {
 // Handoff and failover are the same operation on it: activate a source, then deactivate another.
 type Upstream struct {
 	Merger Merger
+	Slides SlideReceiver
 	Clock  timeline.Clock
 	// OwnsClock keeps a clock that is set from following the parents. The primary core sets it.
 	OwnsClock bool

@@ -54,6 +54,7 @@ func (m *Model) EmitState() {
 // ApplyEvent applies the event that follows State, and emits what it changes.
 func (m *Model) ApplyEvent(event *class.Event) {
 	operation, previousPage := &event.Board, m.State.Board.CurrentPage
+	previousPageCount := m.State.Board.GetPageCount()
 	fits := m.State.Board.HasCapacity(operation)
 	m.State.Apply(event)
 
@@ -70,9 +71,9 @@ func (m *Model) ApplyEvent(event *class.Event) {
 	switch {
 	case event.Kind != class.EventBoard:
 		m.emitStage()
-	case !fits || (operation.Page != previousPage && operation.Kind != class.BoardShowPage):
-		// The shown page is unchanged.
-	case operation.Kind == class.BoardDraw:
+	case !fits || (operation.Page != previousPage && operation.Kind != class.BoardShowPage && m.State.Board.GetPageCount() == previousPageCount):
+		// The shown page and the page count are unchanged.
+	case operation.Kind == class.BoardDraw && operation.Page == previousPage:
 		m.emitDraw(operation)
 	default:
 		m.emitBoard()
@@ -105,12 +106,26 @@ func (m *Model) emitBoard() {
 	w.WriteInt("page", int64(board.CurrentPage))
 	w.WriteInt("pageCount", int64(board.GetPageCount()))
 	w.WriteBool("isLoading", board.IsPageMissing(board.CurrentPage))
+	if slide := board.GetSlide(board.CurrentPage); slide.ID != 0 {
+		w.BeginObject("slide")
+		w.WriteInt("id", int64(slide.ID))
+		w.WriteInt("width", int64(slide.Width))
+		w.WriteInt("height", int64(slide.Height))
+		w.EndObject()
+	}
 	w.BeginArray("strokes")
 	for stroke := range board.GetStrokes(board.CurrentPage) {
 		writeStroke(w, "", stroke, stroke.Points)
 	}
 	w.EndArray()
 	m.Emit(w.EndEvent())
+}
+
+// EncodeSlideEvent returns the event that announces the image of a slide.
+func EncodeSlideEvent(id class.SlideID) []byte {
+	var w Writer
+	w.BeginEvent("slide").WriteInt("id", int64(id))
+	return w.EndEvent()
 }
 
 func writeStroke(w *Writer, key string, stroke *class.Stroke, points []class.Point) {

@@ -113,7 +113,7 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Subscription = readSubscription(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
-	case ChunkEvent, ChunkRequest, ChunkAnswer, ChunkSnapshot, ChunkMutes, ChunkNotice:
+	case ChunkEvent, ChunkRequest, ChunkAnswer, ChunkSnapshot, ChunkMutes, ChunkNotice, ChunkSlideRequest:
 		chunk.Body = r.ReadBytes(MaxBodySize)
 	case ChunkAudience:
 		chunk.Audience = readAudience(r)

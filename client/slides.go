@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// Slide is the image under the strokes of a page. State.Board.GetSlide returns it.
+type Slide = class.Slide
+
+// SlideID names an image in one class. Options.OnSlide supplies its content.
+type SlideID = class.SlideID
+
+// BoardSetSlide is the BoardOperationKind of the event that SetSlide and RemoveSlide cause.
+const BoardSetSlide = class.BoardSetSlide
+
+// ErrNoGateway is the error of SetSlide and RemoveSlide on a client that Connect has created.
+var ErrNoGateway = errors.New("the client has no gateway URL and token, because it was not created by Join")
+
+// SetSlide uploads file, a JPEG, PNG or WebP image, as the slide of page, and returns once that is durable.
+// The page keeps its strokes. Only the teacher may call it, while the token is valid. A refusal is a
+// *GatewayError, and repeating the call is safe.
+func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide, error) {
+	if c.gateway == nil {
+		return Slide{}, ErrNoGateway
+	}
+	stored, err := c.gateway.SetSlide(ctx, c.className, page, file)
+	return Slide{ID: stored.ID, Width: stored.Width, Height: stored.Height}, err
+}
+
+// RemoveSlide is SetSlide with no image.
+func (c *Client) RemoveSlide(ctx context.Context, page uint16) error {
+	if c.gateway == nil {
+		return ErrNoGateway
+	}
+	return c.gateway.RemoveSlide(ctx, c.className, page)
+}

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floorclient"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/slideimage"
+)
+
+const (
+	slidePath = join.ClassesPath + "/{name}/pages/{page}/slide"
+	// uploadTimeout covers the body, the wait for other uploads, the conversion and the chunks.
+	uploadTimeout = 90 * time.Second
+	// maxBufferedUploadSize bounds the bodies in memory, and maxConversionCount the decoded images.
+	maxBufferedUploadSize = 256 << 20
+	maxConversionCount    = 2
+	// maxShardChunkCount bounds the chunks that a gateway has in one shard's log at a time, and so what a
+	// stroke of another class can wait behind.
+	maxShardChunkCount = 2
+)
+
+// uploadLimits is safe for concurrent use.
+type uploadLimits struct {
+	bufferedSize, conversions *semaphore.Weighted
+	shardChunks               [math.MaxUint8 + 1]*semaphore.Weighted
+}
+
+func newUploadLimits() *uploadLimits {
+	limits := &uploadLimits{bufferedSize: semaphore.NewWeighted(maxBufferedUploadSize), conversions: semaphore.NewWeighted(maxConversionCount)}
+	for shard := range limits.shardChunks {
+		limits.shardChunks[shard] = semaphore.NewWeighted(maxShardChunkCount)
+	}
+	return limits
+}
+
+// runLimited calls run while it holds weight of limit.
+func runLimited[T any](ctx context.Context, limit *semaphore.Weighted, weight int64, run func() (T, error)) (result T, err error) {
+	if limit.Acquire(ctx, weight) != nil {
+		return result, newError(http.StatusServiceUnavailable, join.CodeUnavailable, "the gateway was busy with other uploads for %v; repeat the request", uploadTimeout)
+	}
+	defer limit.Release(weight)
+	return run()
+}
+
+// requireTeacher admits an admin, and the teacher of the class that the path names.
+func (g *Gateway) requireTeacher(handler apiHandler) apiHandler {
+	return func(ctx context.Context, request *http.Request) (any, error) {
+		claims, err := g.verifyBearer(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin && (claims.Role != auth.RoleTeacher || claims.Class != name) {
+			return nil, newError(http.StatusForbidden, join.CodeForbidden, "token has role %s in class %q, expected %s or the %s of class %q", claims.Role, claims.Class, auth.RoleAdmin, auth.RoleTeacher, name)
+		}
+		return handler(ctx, request)
+	}
+}
+
+// parsePage returns the class and the page that the request's path names.
+func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (join.Class, uint16, error) {
+	page, err := strconv.ParseUint(request.PathValue("page"), 10, 16)
+	if err != nil || page >= class.MaxPageCount {
+		return join.Class{}, 0, newError(http.StatusBadRequest, join.CodeInvalidRequest, "page is %q, expected an integer from 0 to %d", request.PathValue("page"), class.MaxPageCount-1)
+	}
+	running, err := g.classes.findClass(ctx, request.PathValue("name"))
+	return running, uint16(page), err
+}
+
+func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, error) {
+	running, page, err := g.parsePage(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	errTooLarge := newError(http.StatusRequestEntityTooLarge, join.CodeTooLarge, "file exceeds the limit of %d MiB for one image", slideimage.MaxFileSize>>20)
+	size := request.ContentLength
+	if size > slideimage.MaxFileSize {
+		return nil, errTooLarge
+	} else if size < 0 {
+		size = slideimage.MaxFileSize
+	}
+	image, err := runLimited(ctx, g.uploads.bufferedSize, size, func() (slideimage.Image, error) {
+		file, err := io.ReadAll(request.Body)
+		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+			return slideimage.Image{}, errTooLarge
+		} else if err != nil {
+			return slideimage.Image{}, newError(http.StatusBadRequest, join.CodeInvalidRequest, "cannot read the request body: %s", err)
+		}
+		return runLimited(ctx, g.uploads.conversions, 1, func() (slideimage.Image, error) { return convertImage(file) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	id, err := g.storeSlide(ctx, running, page, image)
+	return join.Slide{ID: id, Width: image.Width, Height: image.Height, Size: len(image.Data)}, err
+}
+
+func convertImage(file []byte) (slideimage.Image, error) {
+	image, err := slideimage.Convert(file)
+	if errors.Is(err, slideimage.ErrTooLarge) {
+		err = newError(http.StatusRequestEntityTooLarge, join.CodeTooLarge, "%s", err)
+	} else if err != nil {
+		err = newError(http.StatusBadRequest, join.CodeInvalidRequest, "%s", err)
+	}
+	return image, err
+}
+
+func (g *Gateway) deleteSlide(ctx context.Context, request *http.Request) (any, error) {
+	running, page, err := g.parsePage(ctx, request)
+	if err == nil {
+		_, err = g.storeSlide(ctx, running, page, slideimage.Image{})
+	}
+	return struct{}{}, err
+}
+
+// storeSlide commits image one chunk at a time, and skips the chunks that an earlier upload has stored.
+func (g *Gateway) storeSlide(ctx context.Context, running join.Class, page uint16, image slideimage.Image) (class.SlideID, error) {
+	write := floor.SlideWrite{Page: page}
+	if len(image.Data) > 0 {
+		write.Image = floor.SlideImage{Digest: sha256.Sum256(image.Data), Size: len(image.Data), Width: image.Width, Height: image.Height}
+	}
+	for {
+		write.Data = image.Data[write.Offset:min(write.Offset+floor.SlideChunkSize, len(image.Data))]
+		progress, err := runLimited(ctx, g.uploads.shardChunks[running.Shard], 1, func() (floor.SlideProgress, error) {
+			progress, err := g.config.Directory.WriteSlide(ctx, running.GetRoute(), write)
+			return progress, describeWriteError(running.Name, err)
+		})
+		if err != nil || progress.StoredSize >= len(image.Data) {
+			return progress.ID, err
+		}
+		write.Offset = progress.StoredSize
+	}
+}
+
+func describeWriteError(className string, err error) error {
+	refused, isRefused := errors.AsType[floorclient.RefusedError](err)
+	switch {
+	case err == nil:
+		return nil
+	case !isRefused:
+		return newUnavailableError(err)
+	case refused.Refusal == class.RefusalClassEnded:
+		return newClassNotFoundError(className)
+	case refused.Refusal == class.RefusalBoardFull:
+		return newError(http.StatusConflict, join.CodeRefused, "class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount, class.MaxTotalSlideSize>>20)
+	case refused.Refusal == class.RefusalRateLimited:
+		return newError(http.StatusTooManyRequests, join.CodeRateLimited, "class %q has %d changes that no core has stamped; repeat the request after somebody has joined it", className, floor.MaxUnstampedCount)
+	default:
+		return err
+	}
+}

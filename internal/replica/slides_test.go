@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const slideMarker = "secret slide "
+
+func newSlideImage(page uint16) []byte {
+	return bytes.Repeat(append([]byte(slideMarker), byte(page)), 7000)
+}
+
+// uploadSlide calls between before each chunk.
+func (g *testGateway) uploadSlide(route link.ClassRoute, page uint16, between func()) {
+	image := newSlideImage(page)
+	write := floor.SlideWrite{Page: page, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}}
+	for write.Offset < len(image) {
+		between()
+		write.Data = image[write.Offset:min(write.Offset+floor.SlideChunkSize, len(image))]
+		progress, err := runOperation(g, func(now timeline.Instant, done func(floor.SlideProgress, error)) {
+			g.WriteSlide(now, route, write, done)
+		})
+		if err != nil {
+			g.cluster.t.Fatalf("page %d at offset %d: %v", page, write.Offset, err)
+		}
+		write.Offset = progress.StoredSize
+	}
+}
+
+func (d *MemoryDisk) containsSlide() (isFound bool) {
+	for _, value := range d.pairs {
+		isFound = isFound || bytes.Contains(value, []byte(slideMarker))
+	}
+	return isFound
+}
+
+func TestAcknowledgedSlidesSurviveTheLossOfEachDiskAndAreDeletedWithTheirClass(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 7, 3, 1)
+	gateway, chunkCount := c.addGateway(100), 0
+	const pageCount = 6
+	for page := range uint16(pageCount) {
+		gateway.uploadSlide(testRoute, page, func() {
+			// The period is coprime to the three chunks of an image, so the leader dies at each point of an upload.
+			if chunkCount++; chunkCount%4 == 0 {
+				leader := c.findLeader()
+				c.killNode(leader)
+				c.disks[leader].Wipe()
+				c.startNode(leader)
+				c.requireEqualReplicas()
+			}
+		})
+	}
+	for id := range link.NodeID(3) {
+		c.killNode(id + 1)
+		c.disks[id+1].Wipe()
+		c.startNode(id + 1)
+		c.requireEqualReplicas()
+	}
+	for id := range link.NodeID(3) {
+		c.killNode(id + 1)
+		c.startNode(id + 1)
+	}
+	c.requireEqualReplicas()
+	machine := c.nodes[1].groups[0].machine
+	for page := range uint16(pageCount) {
+		if stored := machine.EncodePart(floor.PartID(page+1)<<32 | floor.PartID(testRoute.ID)).Data; !bytes.Equal(stored, newSlideImage(page)) {
+			t.Errorf("page %d has %d bytes that differ from the upload", page, len(stored))
+		}
+	}
+
+	c.cores[0].host.Call(func(now timeline.Instant) {
+		c.cores[0].Submit(now, 0, &link.Identity{Class: testRoute, Role: link.RoleNode}, class.Request{Kind: class.RequestEnd})
+	})
+	c.kernel.RunFor(EndedClassLifetime + 3*deletionCheckInterval)
+	for id, disk := range c.disks {
+		if parts := c.nodes[id].groups[0].machine.ListParts(0); len(parts) != 1 || disk.containsSlide() {
+			t.Errorf("after the deletion node %d has the parts %x, and on its disk a slide=%t", id, parts, disk.containsSlide())
+		}
+	}
+}
+
+func TestFollowerThatIsBehindFetchesOnlyNewSlides(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 8, 3, 1)
+	gateway := c.addGateway(100)
+	follower := c.findLeader()%3 + 1
+	const oldCount, pageCount = 20, 26
+	for page := range uint16(pageCount) {
+		if page == oldCount {
+			c.killNode(follower)
+		}
+		gateway.uploadSlide(testRoute, page, func() {})
+	}
+	writtenSize := 0
+	c.wrapDisk = func(disk *MemoryDisk) Disk { return sizeCountingDisk{disk, &writtenSize} }
+	c.startNode(follower)
+	c.requireEqualReplicas()
+	if count := writtenSize / len(newSlideImage(0)); count < pageCount-oldCount || count >= oldCount {
+		t.Errorf("the follower wrote %d slides, of which %d were new", count, pageCount-oldCount)
+	}
+}
+
+type sizeCountingDisk struct {
+	*MemoryDisk
+	writtenSize *int
+}
+
+func (d sizeCountingDisk) StartWrite(now timeline.Instant, mutations []Mutation) {
+	for mutation := range slices.Values(mutations) {
+		*d.writtenSize += len(mutation.Value)
+	}
+	d.MemoryDisk.StartWrite(now, mutations)
+}

@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"math"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
+)
+
+// ChunkSlideRequest carries a SlideRequest from a child.
+const ChunkSlideRequest ChunkKind = 26
+
+// slidePageBase plus a slide's ID is the PageFragment.Page under which its image travels.
+const slidePageBase = 4096
+
+// SlideSet is a set of slides: bit id%8 of byte id/8. The zero value is empty.
+type SlideSet []byte
+
+// Contains reports whether id is in the set.
+func (s SlideSet) Contains(id class.SlideID) bool {
+	return int(id/8) < len(s) && s[id/8]&(1<<(id%8)) != 0
+}
+
+// Add adds id.
+func (s *SlideSet) Add(id class.SlideID) {
+	*s = append(*s, make([]byte, max(int(id/8)+1-len(*s), 0))...)
+	(*s)[id/8] |= 1 << (id % 8)
+}
+
+// SlideRequest asks a parent, while IsActive is set, for the slides of the shown page and its neighbours,
+// except those in Present. It replaces every request with a lower Version.
+type SlideRequest struct {
+	Version  uint32
+	IsActive bool
+	Present  SlideSet
+}
+
+// AppendSlideRequest appends a ChunkSlideRequest.
+func AppendSlideRequest(dst []byte, request *SlideRequest) []byte {
+	body := append(codec.AppendUint(nil, request.Version), packFlags(request.IsActive))
+	return AppendBody(dst, ChunkSlideRequest, codec.AppendBytes(body, request.Present))
+}
+
+// DecodeSlideRequest decodes the body of a ChunkSlideRequest. The result does not alias body.
+func DecodeSlideRequest(body []byte) (SlideRequest, error) {
+	r := codec.NewReader(body)
+	request := SlideRequest{Version: uint32(r.ReadUint(math.MaxUint32)), IsActive: r.ReadUint(1) == 1, Present: slices.Clone(r.ReadBytes(class.MaxSlideCount/8 + 1))}
+	return request, r.Err()
+}
+
+// EncodeSlide returns the chunks of a slide's image. They are the same on every connection.
+func EncodeSlide(id class.SlideID, image []byte) (chunks [][]byte) {
+	for data := range slices.Chunk(image, MaxBodySize) {
+		fragment := PageFragment{Transfer: 1, Page: slidePageBase + uint16(id), TotalSize: len(image), Index: len(chunks), Data: data}
+		chunks = append(chunks, AppendPageFragment(nil, &fragment))
+	}
+	return chunks
+}
+
+// GetSlideID returns the slide whose image the fragment belongs to, or 0 if it belongs to a page.
+func (f *PageFragment) GetSlideID() class.SlideID {
+	return class.SlideID(max(f.Page, slidePageBase) - slidePageBase)
+}
