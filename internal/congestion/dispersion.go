@@ -1,17 +1,22 @@
 package congestion
 
 import (
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 const (
-	pairCount = 7
 	// minPairSize excludes packets whose transmission time is below the resolution of arrival times.
 	minPairSize = 300
 	minPairGap  = 200 * time.Microsecond
+	// Jitter stretches or compresses all the pairs of a batch alike, so the mean covers gaps that total
+	// dispersionSpan, and at least minPairCount and at most maxPairCount pairs.
+	dispersionSpan = 200 * time.Millisecond
+	minPairCount   = 6
+	maxPairCount   = 64
+	// maxGapRatio bounds a gap by the mean, so that a pause of the receiver counts as one slow pair.
+	maxGapRatio = 3
 )
 
 // dispersionMeter measures the bottleneck from the spacing at which neighbours in a batch arrive.
@@ -21,9 +26,8 @@ type dispersionMeter struct {
 	sentAt, arrivedAt timeline.Instant
 	totalSize         uint32
 
-	// A ring of the newest pairs. An unused element has no size.
-	pairs [pairCount]struct{ size, microseconds uint32 }
-	next  uint8
+	// size and seconds are decaying sums over the pairs.
+	size, seconds float32
 }
 
 // addPacket returns true if packet forms a pair with the previous one.
@@ -31,30 +35,26 @@ func (m *dispersionMeter) addPacket(packet *SendRecord, arrivedAt timeline.Insta
 	size := uint32(packet.size)
 	isPair = packet.SentAt == m.sentAt && packet.totalSize-size == m.totalSize && size >= minPairSize && arrivedAt >= m.arrivedAt
 	if isPair {
-		m.pairs[m.next].size, m.pairs[m.next].microseconds = size, uint32(max(min(arrivedAt.Sub(m.arrivedAt), time.Second), minPairGap).Microseconds())
-		m.next = (m.next + 1) % pairCount
+		gap := min(arrivedAt.Sub(m.arrivedAt), time.Second)
+		if m.size > 0 {
+			expected := m.getRate().GetTransmissionTime(int(size))
+			gap = min(gap, maxGapRatio*expected+timingGuard)
+			decay := 1 - min(max(float32(expected)/float32(dispersionSpan), 1.0/maxPairCount), 1.0/minPairCount)
+			m.size, m.seconds = m.size*decay, m.seconds*decay
+		}
+		m.size += float32(size)
+		m.seconds += float32(max(gap, minPairGap).Seconds())
 	}
 	m.sentAt, m.arrivedAt, m.totalSize = packet.SentAt, arrivedAt, packet.totalSize
 	return isPair
 }
 
-// limitRate returns the lower of rate and the bottleneck's rate. That is the higher of the pairs' mean,
-// which a pause of the receiver lowers, and their median, which a coarse clock lowers.
+func (m *dispersionMeter) getRate() Rate { return Rate(m.size / m.seconds) }
+
+// limitRate returns the lower of rate and the bottleneck's rate.
 func (m *dispersionMeter) limitRate(rate Rate) Rate {
-	var size, microseconds uint32
-	for _, pair := range &m.pairs {
-		size, microseconds = size+pair.size, microseconds+pair.microseconds
-	}
-	mean := Rate(size) * 1e6 / Rate(max(microseconds, 1))
-	if size == 0 || mean >= rate {
+	if m.size == 0 {
 		return rate
 	}
-	rates := make([]Rate, 0, pairCount)
-	for _, pair := range &m.pairs {
-		if pair.size > 0 {
-			rates = append(rates, Rate(pair.size)*1e6/Rate(pair.microseconds))
-		}
-	}
-	slices.Sort(rates)
-	return min(rate, max(mean, rates[len(rates)/2]))
+	return min(rate, m.getRate())
 }

@@ -72,7 +72,7 @@ const (
 	lossCheckpointInterval = 1500 * time.Millisecond
 	// A queue above ownQueueDelay that outlasts competitionStrikeCount overloads and competitionOnset is another flow's, or
 	// a longer route. The sender then takes competingShare of the bottleneck, until it has seen no overload
-	// for competitionTimeout.
+	// for as long as the queue has lasted, or for competitionTimeout.
 	competitionStrikeCount = 2
 	ownQueueDelay          = 70 * time.Millisecond
 	competitionOnset       = 900 * time.Millisecond
@@ -139,8 +139,9 @@ type Estimator struct {
 	baseSize        uint32
 	peerOffset      time.Duration
 	peerOffsetUntil timeline.Instant
-	// emptyAt is when a packet last found no more of a queue than the sender allows itself.
-	emptyAt timeline.Instant
+	// queuedSince is when the first of the packets left that all found more of a queue than the sender
+	// allows itself, or 0.
+	queuedSince timeline.Instant
 
 	// The modelled queue empties at drainAt.
 	drainAt, busyStart       timeline.Instant
@@ -155,10 +156,10 @@ type Estimator struct {
 	isOverloaded bool
 	// correctionMicroseconds totals the corrections of the modelled queue. The last overload was at
 	// reducedAt.
-	correctionMicroseconds uint32
-	reducedAt              timeline.Instant
-	strikeCount            int
-	competingUntil         timeline.Instant
+	correctionMicroseconds         uint32
+	reducedAt                      timeline.Instant
+	strikeCount                    int
+	competingSince, competingUntil timeline.Instant
 
 	dispersion dispersionMeter
 	overflow   overflowDetector
@@ -262,9 +263,14 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 		e.baseSize = uint32(packet.size)
 	}
 	if queueDelay < ownQueueDelay+2*e.jitter {
-		e.emptyAt, e.strikeCount = now, 0
-	} else if e.strikeCount >= competitionStrikeCount && now.Sub(e.emptyAt) > competitionOnset {
-		e.competingUntil, e.strikeCount, e.drainAt, e.ceiling.until = now.Add(competitionTimeout), 0, now, 0
+		e.queuedSince, e.strikeCount = 0, 0
+	} else if e.queuedSince == 0 {
+		e.queuedSince = packet.SentAt
+	} else if e.strikeCount >= competitionStrikeCount && packet.SentAt.Sub(e.queuedSince) > competitionOnset {
+		if !e.isCompeting(now) {
+			e.competingSince = e.queuedSince
+		}
+		e.competingUntil, e.strikeCount, e.drainAt, e.ceiling.until = e.getCompetitionEnd(now), 0, now, 0
 		e.limitCapacity(now)
 	}
 	e.overflow.recordDelay(queueDelay)
@@ -356,7 +362,7 @@ func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrive
 // modelled queue so that the sender pauses until the real one has drained. It returns that excess.
 func (e *Estimator) handleOverload(now timeline.Instant, deliveredRate Rate) time.Duration {
 	if e.isCompeting(now) {
-		e.competingUntil = now.Add(competitionTimeout)
+		e.competingUntil = e.getCompetitionEnd(now)
 		return 0
 	}
 	if e.strikeCount++; e.strikeCount > competitionStrikeCount {
@@ -398,4 +404,9 @@ func (e *Estimator) RecordOutcome(now timeline.Instant, packet *SendRecord, isLo
 	e.peak = e.capacity
 	e.ceiling.start(now, e.capacity, run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter)
 	e.holdUntil = now.Add(overflowHold)
+}
+
+// getCompetitionEnd expects another flow to last as long again, so that a short burst costs little.
+func (e *Estimator) getCompetitionEnd(now timeline.Instant) timeline.Instant {
+	return now.Add(min(now.Sub(e.competingSince), competitionTimeout))
 }

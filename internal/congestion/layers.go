@@ -1,6 +1,8 @@
 package congestion
 
 import (
+	"math/bits"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -32,6 +34,8 @@ type Choice struct {
 	Tracks wire.VideoSet
 	// IsBaseOnly omits the discardable frames.
 	IsBaseOnly bool
+	// IsCrowded is set if the students' video does not fit in full.
+	IsCrowded bool
 }
 
 // Budget is the part of a path that video may use.
@@ -80,20 +84,25 @@ func getLeftoverShare(isCurrent bool) Rate {
 // as many students as fit in the rest. Below the teacher's lowest layer it halves the frame rate,
 // then returns no video.
 func ChooseViewerVideo(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) Choice {
-	choice, hasAllStudents := fillBudget(budget, rates, allowed, current)
-	// A top layer that only just fits is not worth the speakers' pictures.
-	top, topRate := wire.GetVideoBit(class.TeacherSlot, wire.LayerCount-1), rates[class.TeacherSlot][wire.LayerCount-1]
-	share := Rate(closeFitShare)
-	if current.Tracks&top == 0 {
-		share += closeFitHysteresis
+	for {
+		choice := fillBudget(budget, rates, allowed, current)
+		layer := bits.Len32(uint32(choice.Tracks&wire.GetSlotVideo(class.TeacherSlot))) - 1
+		if layer <= 0 || !choice.IsCrowded {
+			return choice
+		}
+		// An upper layer that only just fits is not worth the speakers' pictures.
+		bit, share := wire.GetVideoBit(class.TeacherSlot, layer), Rate(closeFitShare)
+		if current.Tracks&bit == 0 {
+			share += closeFitHysteresis
+		}
+		if budget.Rate >= rates[class.TeacherSlot][layer]*GetVideoCost(budget.LossRate)*share {
+			return choice
+		}
+		allowed &^= bit
 	}
-	if !hasAllStudents && choice.Tracks&top != 0 && budget.Rate < topRate*GetVideoCost(budget.LossRate)*share {
-		choice, _ = fillBudget(budget, rates, allowed&^top, current)
-	}
-	return choice
 }
 
-func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) (choice Choice, hasAllStudents bool) {
+func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) (choice Choice) {
 	teacherRates := &rates[class.TeacherSlot]
 	lowestLayer := -1
 	budget.Rate -= budget.Backlog
@@ -115,26 +124,29 @@ func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current
 	if choice.Tracks == 0 && lowestLayer >= 0 {
 		budget.Rate += budget.Backlog
 		if budget.Rate >= minVideoBudget && budget.take(teacherRates[lowestLayer]*baseLayerShare, getLeftoverShare(current.Tracks != 0)) {
-			return Choice{Tracks: wire.GetVideoBit(class.TeacherSlot, lowestLayer), IsBaseOnly: true}, false
+			return Choice{Tracks: wire.GetVideoBit(class.TeacherSlot, lowestLayer), IsBaseOnly: true}
 		}
-		return Choice{}, false
+		return Choice{}
 	}
-	hasAllStudents = true
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
 		bit := wire.GetVideoBit(slot, 0)
 		share := budget.getHeadroomShare(current.Tracks&bit != 0)
 		if budget.SeparatesStudents {
 			share = getLeftoverShare(current.Tracks&bit != 0)
 		}
-		switch {
-		case allowed&bit == 0 || rates[slot][0] == 0:
-		case budget.take(rates[slot][0], share):
+		if allowed&bit == 0 || rates[slot][0] == 0 {
+			continue
+		}
+		if budget.Rate < rates[slot][0]*GetVideoCost(budget.LossRate)*getPlainShare(!current.IsCrowded) {
+			choice.IsCrowded = true
+		}
+		if budget.take(rates[slot][0], share) {
 			choice.Tracks |= bit
-		default:
-			hasAllStudents = false
+		} else {
+			choice.IsCrowded = true
 		}
 	}
-	return choice, hasAllStudents
+	return choice
 }
 
 // ChoosePublisherVideo returns the layers from allowed that fit together, lowest first.

@@ -101,7 +101,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 		f.resumeVideo(from.Decoding&allowed, from)
 	} else if f.allowed != 0 && allowed == 0 {
 		// The subscriber's next parent resumes from what has arrived.
-		f.session.CancelBlocks(true)
+		f.session.CancelBlocks(wire.AllVideo, true)
 		f.session.TakeLostVideo()
 	}
 	f.isActive, f.isTeacherOnly, f.allowed = subscription.Active, subscription.TeacherOnly, allowed

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxGroupedSize bounds a block of several frames, whose decoding cost grows with its square.
-	maxGroupedSize = 32 * wire.MaxShardSize
 	// stageCapacity is enough for the audio of a full stage under any loss.
 	stageCapacity = 1200 * congestion.Kbps
 	// Limits of upgradeTimer, and the share of the budget that an upgrade may use while it runs.
@@ -60,15 +58,10 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	f.videoCursor = video.ClampIndex(f.videoCursor)
 	// A track that lost a reference frame waits for its next keyframe.
 	f.sending &^= f.session.TakeLostVideo()
-	// Frames in one block share their fate, and cost one segmented send.
-	blocks := blockBuilder{feed: f, now: now}
-	studentBlocks := &blocks
-	if f.separatesStudents() {
-		studentBlocks = &blockBuilder{feed: f, now: now}
-	}
 	if choice := f.chooseVideo(now); choice != f.choice || f.isBehindOnHigherLayer(now, choice) {
-		f.queueCachedFrames(&blocks, f.changeChoice(now, choice))
+		f.queueCachedFrames(now, f.changeChoice(now, choice))
 	}
+	blocks := f.newBlockBuilder(now)
 	for ; f.videoCursor != video.End(); f.videoCursor++ {
 		frame := video.At(f.videoCursor)
 		if f.excludes(frame) {
@@ -83,16 +76,11 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 		}
 		// A keyframe that the subscriber has from its previous parent starts the track too: this node may
 		// have begun to pull the track only for this subscriber.
-		switch {
-		case f.sending&frame.track == 0 || f.isResumedAfter(frame) || frame.isDiscardable && f.choice.IsBaseOnly:
-		case frame.slot == class.TeacherSlot:
+		if f.sending&frame.track != 0 && !f.isResumedAfter(frame) && (!frame.isDiscardable || !f.choice.IsBaseOnly) {
 			blocks.addFrame(f.videoCursor)
-		default:
-			studentBlocks.addFrame(f.videoCursor)
 		}
 	}
-	blocks.finishBlock()
-	studentBlocks.finishBlock()
+	blocks.finishBlocks()
 }
 
 // separatesStudents reports whether students' frames get blocks of their own, which can yield to the
@@ -177,7 +165,7 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	kept := choice.Tracks
 	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current&f.allowed&f.buffer.getLiveVideo() != 0 && target != 0 {
 		if f.isBehindOnHigherLayer(now, choice) {
-			f.session.CancelBlocks(false)
+			f.session.CancelBlocks(upperLayers, false)
 			started |= target
 		} else {
 			kept, started = kept|current, started&^teacherVideo
@@ -192,8 +180,8 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 
 // queueCachedFrames sends tracks from their newest keyframes up to the cursor. A viewer does not get
 // the discardable frames that it would no longer show.
-func (f *Feed) queueCachedFrames(blocks *blockBuilder, tracks wire.VideoSet) {
-	video := &f.buffer.video
+func (f *Feed) queueCachedFrames(now timeline.Instant, tracks wire.VideoSet) {
+	video, blocks := &f.buffer.video, f.newBlockBuilder(now)
 	for rest := uint32(tracks); rest != 0; rest &= rest - 1 {
 		bit := bits.TrailingZeros32(rest)
 		track := &f.buffer.tracks[bit/wire.LayerCount][bit%wire.LayerCount]
@@ -207,43 +195,11 @@ func (f *Feed) queueCachedFrames(blocks *blockBuilder, tracks wire.VideoSet) {
 			if frame.track != 1<<bit || f.excludes(frame) {
 				continue
 			}
-			isLate := blocks.now.Sub(f.buffer.getLocalTime(blocks.now, frame.capture)) > f.session.Policy.Delay/2
+			isLate := now.Sub(f.buffer.getLocalTime(now, frame.capture)) > f.session.Policy.Delay/2
 			if !frame.isDiscardable || f.mode == ModeNode || !isLate && !f.choice.IsBaseOnly {
 				blocks.addFrame(index)
 			}
 		}
-		blocks.finishBlock()
+		blocks.finishBlocks()
 	}
-}
-
-// blockBuilder groups the frames that one update selects into blocks.
-type blockBuilder struct {
-	feed    *Feed
-	now     timeline.Instant
-	first   uint32
-	members uint64
-	size    int
-}
-
-func (b *blockBuilder) addFrame(index uint32) {
-	size := len(b.feed.buffer.video.At(index).encoded)
-	if index-b.first >= 64 || b.size+size > maxGroupedSize {
-		b.finishBlock()
-	}
-	if b.members == 0 {
-		b.first = index
-	}
-	b.members |= 1 << (index - b.first)
-	b.size += size
-}
-
-func (b *blockBuilder) finishBlock() {
-	if b.members == 0 {
-		return
-	}
-	buffer, session := b.feed.buffer, b.feed.session
-	// Cached frames are past their own deadline, but the frames that depend on them are not.
-	origin := max(buffer.getLocalTime(b.now, buffer.video.At(b.first).capture), b.now.Add(-session.Policy.Delay/2))
-	session.QueueBlock(b.now, buffer.getBlock(b.first, b.members), origin.Add(session.Policy.Delay))
-	b.members, b.size = 0, 0
 }

@@ -23,7 +23,9 @@ type packetState uint8
 
 const (
 	packetInFlight packetState = iota
-	// packetMissing has been reported missing or has timed out. A late acknowledgement still counts.
+	// packetOverdue has timed out, and packetMissing has been reported missing. A late acknowledgement
+	// still counts.
+	packetOverdue
 	packetMissing
 	packetDelivered
 )
@@ -78,7 +80,7 @@ func (s *Session) handleAck(now timeline.Instant, ack *wire.Ack) bool {
 	for number := s.sent.Start(); number != ack.Largest+1; number++ {
 		packet, distance := s.sent.At(number), ack.Largest-number
 		if _, hasArrived := ack.GetStatus(distance); !hasArrived {
-			s.markMissing(now, packet)
+			s.markUndelivered(now, packet, packetMissing)
 		} else if packet.state != packetDelivered {
 			s.Path.RecordDelivery(now, &packet.SendRecord, arrivals[distance])
 			s.setPacketState(packet, packetDelivered)
@@ -111,7 +113,7 @@ func (s *Session) retirePackets(now timeline.Instant, ack *wire.Ack) {
 // sooner; this covers the last packets before a pause, and an outage.
 func (s *Session) detectTimeouts(now timeline.Instant) {
 	for s.sent.Len() > maxSentCount-maxBatchSize {
-		s.markMissing(now, s.sent.Front())
+		s.markUndelivered(now, s.sent.Front(), packetMissing)
 		s.sent.Pop()
 	}
 	timeout := s.Path.GetRoundTripTime() + 2*s.Path.GetVariation() + lostAckAllowance
@@ -124,15 +126,15 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 		if packet.SentAt.Add(packet.GetQueueDelay()) > sentBefore {
 			return
 		}
-		s.markMissing(now, packet)
+		s.markUndelivered(now, packet, packetOverdue)
 	}
 }
 
-func (s *Session) markMissing(now timeline.Instant, packet *sentPacket) {
-	if packet.state != packetInFlight {
+func (s *Session) markUndelivered(now timeline.Instant, packet *sentPacket, state packetState) {
+	if packet.state >= state {
 		return
 	}
-	s.setPacketState(packet, packetMissing)
+	s.setPacketState(packet, state)
 	if packet.hasShard || packet.itemMasks != [laneCount]uint64{} {
 		s.requestPromptAcks(now)
 	}
@@ -149,13 +151,13 @@ func (s *Session) requestPromptAcks(now timeline.Instant) {
 
 func (s *Session) setPacketState(packet *sentPacket, state packetState) {
 	wasInFlight, isDelivered := packet.state == packetInFlight, state == packetDelivered
-	packet.state = state
 	for index, mask := range packet.itemMasks {
 		if mask != 0 {
 			s.lanes[index].recordOutcome(packet.itemBases[index], mask, wasInFlight, isDelivered)
 		}
 	}
 	if packet.hasShard && s.blocks.Contains(packet.block) {
-		s.blocks.At(packet.block).recordOutcome(wasInFlight, isDelivered)
+		s.blocks.At(packet.block).recordOutcome(packet.state, state)
 	}
+	packet.state = state
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/congestion"
-	"zuhra.academy/classroom/internal/erasure"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -15,17 +14,20 @@ import (
 // unless a copy is in flight.
 type queueLimits struct {
 	stageAudio, speculation, bulk, video time.Duration
+	// essentialSpeculation is for copies of the teacher's audio and of messages. In the audience it exceeds
+	// stageAudio, so that speakers cannot starve them when the estimate is too low for all voices.
+	essentialSpeculation time.Duration
 	// Data with a limit below minHeld also waits while the estimator lets the queue drain.
 	minHeld time.Duration
 }
 
 var (
 	// A clean viewer's limits cover its longer tick.
-	cleanLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 80 * time.Millisecond, video: 70 * time.Millisecond, minHeld: 200 * time.Millisecond}
+	cleanLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 80 * time.Millisecond, video: 70 * time.Millisecond, essentialSpeculation: 270 * time.Millisecond, minHeld: 200 * time.Millisecond}
 	// A lossy viewer's queue lengthens every round of repair.
-	lossyLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 70 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond, minHeld: 100 * time.Millisecond}
+	lossyLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 70 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond, essentialSpeculation: 130 * time.Millisecond, minHeld: 100 * time.Millisecond}
 	// On the stage path, nothing may delay the audio behind it.
-	urgentLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 50 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond, minHeld: 40 * time.Millisecond}
+	urgentLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 50 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond, essentialSpeculation: 50 * time.Millisecond, minHeld: 40 * time.Millisecond}
 )
 
 const (
@@ -196,13 +198,16 @@ func (w *batchWriter) writeLanes() {
 		if laneIndex != LaneMessages && !w.plan.isSpeculative() {
 			continue
 		}
-		items := &s.lanes[laneIndex].items
+		items, limit := &s.lanes[laneIndex].items, w.limits.speculation
+		if laneIndex < LaneStageAudio {
+			limit = w.limits.essentialSpeculation
+		}
 		for index := items.Start(); index != items.End(); index++ {
 			item := items.At(index)
 			if item.chunk == nil || item.inFlightCount == 0 || !w.plan.needsRepeat(laneIndex, item) {
 				continue
 			}
-			if !w.fitsQueue(w.limits.speculation) || !w.writeItem(laneIndex, index) {
+			if !w.fitsQueue(limit) || !w.writeItem(laneIndex, index) {
 				break
 			}
 		}
@@ -266,55 +271,6 @@ func (w *batchWriter) writeAnnotations(annotations Annotations) {
 		w.writeChunk(chunks)
 	}
 	s.host.scratch = chunks
-}
-
-// writeShards serves blocks by priority, then by deadline.
-func (w *batchWriter) writeShards() {
-	s := w.session
-	for priority := blockPriority(0); priority < priorityCount; {
-		next := priorityCount
-		for number := s.blocks.Start(); number != s.blocks.End(); number++ {
-			switch sent := s.blocks.At(number); {
-			case sent.block == nil:
-			case sent.priority > priority:
-				next = min(next, sent.priority)
-			case sent.priority == priority && !w.writeBlock(number, sent):
-				s.resumeAt = w.plan.now.Add(max(s.Path.GetQueueDelay(w.plan.now)-w.limits.video/2, minResumeDelay))
-				return
-			}
-		}
-		priority = next
-	}
-}
-
-// writeBlock returns false if the queue or the batch is full.
-func (w *batchWriter) writeBlock(number uint32, sent *sentBlock) bool {
-	s, encoder := w.session, &sent.block.encoder
-	// A shard index is never reused: a duplicate would be counted as progress.
-	for range min(w.plan.getShardCount(sent), erasure.ShardIndexCount-int(sent.sentCount)) {
-		if len(s.host.batch) >= maxShardBatchSize || !w.fitsQueue(w.limits.video) && !w.admitPair() {
-			return false
-		}
-		if !s.Policy.IsProvisioned && !s.parityLimit.admitShard(int(sent.sentCount) >= encoder.GetSourceCount()) {
-			s.host.Stats.RefusedRepairs++
-			return true
-		}
-		w.shardCount++
-		if !w.hasRoom(wire.ShardHeaderSize+encoder.GetShardSize()) || w.packet.hasShard {
-			w.startDatagram()
-		}
-		*w.datagram = wire.AppendShard(*w.datagram, wire.Shard{
-			Block: uint16(number), Index: uint8(sent.sentCount), SourceCount: uint8(encoder.GetSourceCount()),
-			Data: encoder.GetShard(int(sent.sentCount)),
-		})
-		w.packet.block, w.packet.hasShard = number, true
-		if int(sent.sentCount) >= encoder.GetSourceCount() {
-			s.host.Stats.RepairShards++
-		}
-		sent.sentCount++
-		sent.inFlightCount++
-	}
-	return true
 }
 
 func (w *batchWriter) send() {

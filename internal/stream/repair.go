@@ -63,7 +63,6 @@ type repairPlan struct {
 	redundancy Redundancy
 	// isRepairing is set on a lossy link, and on a clean one for a round trip after a loss.
 	isLossy, isRepairing bool
-	isBusy               bool
 	// hasSpareUplink is set if parity for a publisher, which every viewer waits for, displaces nothing.
 	hasSpareUplink bool
 	lossRate       float64
@@ -83,7 +82,6 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 	}
 	plan.isRepairing = plan.isLossy || now < s.promptUntil
 	plan.hasSpareUplink = plan.redundancy == RedundancyEarly && s.Path.GetCapacity() >= WideUplink
-	plan.isBusy = s.Path.GetQueueDelay(now) > 0
 	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
 	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
 	if s.Policy.IsDelayFixed {
@@ -137,34 +135,3 @@ func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
 	}
 	return (timeLeft >= 0 || lane == LaneMessages) && timeLeft < lateWindow && elapsed*lateDivisor >= timeLeft.Abs()
 }
-
-// getShardCount returns how many shards of a block to send now.
-func (p *repairPlan) getShardCount(sent *sentBlock) int {
-	missingCount, inFlightCount := float64(sent.missingCount), int(sent.inFlightCount)
-	// On a busy link a surplus would delay shards that are certain to be needed.
-	if !p.isLossy || p.isBusy && !p.isUpFront() {
-		return int(missingCount) - inFlightCount
-	}
-	// Keep enough shards in flight for missingCount to arrive, with a margin in standard deviations of
-	// the binomial distribution. It is negative while rounds remain, so that little is wasted.
-	margins := &referenceMargins
-	if sent.block.content.References == 0 {
-		margins = &discardableMargins
-	}
-	if p.hasSpareUplink {
-		margins = &uplinkMargins
-	}
-	roundCount := (sent.deadline.Sub(p.now) - p.oneWay) / p.round
-	margin := margins[min(max(int(roundCount), 0), len(margins)-1)]
-	expected := missingCount + margin*math.Sqrt(missingCount*p.lossRate) + max(margin, 0)*p.lossRate
-	count := int(max(expected/(1-p.lossRate)+0.5, missingCount)) - inFlightCount
-	// One burst erases a whole flush, so the surplus is spread over several.
-	return min(count, int(missingCount))
-}
-
-// Margins by the number of further repair rounds that fit before the deadline.
-var (
-	referenceMargins   = [...]float64{1, 0, -0.5, -1}
-	uplinkMargins      = [...]float64{2, 1.5, 1, 0}
-	discardableMargins = [...]float64{0.5, 0, -0.5, -1}
-)

@@ -1,0 +1,79 @@
+package fanout
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// maxGroupedSize bounds a block of several frames, whose decoding cost grows with its square.
+const maxGroupedSize = 32 * wire.MaxShardSize
+
+// openBlock is the video entries first+i for each bit i of members, and the highest of their priorities.
+type openBlock struct {
+	members  uint64
+	first    uint32
+	size     int32
+	priority stream.Priority
+}
+
+// blockBuilder groups the frames that one update selects into blocks. Frames in one block share their
+// fate and cost one segmented send, so it separates priorities only if isSeparating is set.
+type blockBuilder struct {
+	feed         *Feed
+	now          timeline.Instant
+	isSeparating bool
+	open         [stream.PriorityStudentDiscardable + 1]openBlock
+}
+
+func (f *Feed) newBlockBuilder(now timeline.Instant) blockBuilder {
+	return blockBuilder{feed: f, now: now, isSeparating: f.separatesStudents()}
+}
+
+func (f *Feed) getPriority(frame *entry) stream.Priority {
+	switch isTeacher := frame.slot == class.TeacherSlot; {
+	case isTeacher && frame.isDiscardable:
+		return stream.PriorityTeacherDiscardable
+	case isTeacher:
+		return stream.PriorityTeacherReference
+	case frame.isDiscardable:
+		return stream.PriorityStudentDiscardable
+	case f.choice.IsCrowded:
+		return stream.PrioritySpareReference
+	default:
+		return stream.PriorityStudentReference
+	}
+}
+
+func (b *blockBuilder) addFrame(index uint32) {
+	frame := b.feed.buffer.video.At(index)
+	block, priority, size := &b.open[0], b.feed.getPriority(frame), int32(len(frame.encoded))
+	if b.isSeparating {
+		block = &b.open[priority]
+	}
+	if block.members != 0 && (index-block.first >= 64 || block.size+size > maxGroupedSize) || frame.isKeyframe && b.isSeparating {
+		b.finishBlocks()
+	}
+	if block.members == 0 {
+		block.first, block.priority = index, priority
+	}
+	block.members |= 1 << (index - block.first)
+	block.size += size
+	block.priority = min(block.priority, priority)
+}
+
+// finishBlocks queues the open blocks, those with reference frames before those that depend on them.
+func (b *blockBuilder) finishBlocks() {
+	buffer, session := b.feed.buffer, b.feed.session
+	for index := range b.open {
+		block := &b.open[index]
+		if block.members == 0 {
+			continue
+		}
+		// Cached frames are past their own deadline, but the frames that depend on them are not.
+		origin := max(buffer.getLocalTime(b.now, buffer.video.At(block.first).capture), b.now.Add(-session.Policy.Delay/2))
+		session.QueueBlock(b.now, buffer.getBlock(block.first, block.members), block.priority, origin.Add(session.Policy.Delay))
+		*block = openBlock{}
+	}
+}

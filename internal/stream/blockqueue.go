@@ -1,0 +1,160 @@
+package stream
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// maxBlockCount bounds a session's unacknowledged blocks, within the receiver's window.
+	maxBlockCount = windowSize - 32
+	// referenceGracePeriod is how long after its deadline a reference frame waits for the next frame
+	// that depends on it. A late reference frame is not shown, but the frames that depend on it are.
+	referenceGracePeriod = 600 * time.Millisecond
+	// displayGracePeriod is how long after its deadline a frame is still shown.
+	displayGracePeriod = 60 * time.Millisecond
+	// audienceGracePeriod is added for a publisher, whose lossy viewers play later than its deadline assumes.
+	audienceGracePeriod = 300 * time.Millisecond
+	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe. A
+	// short playout delay lowers it.
+	backlogAge = 300 * time.Millisecond
+)
+
+// Priority orders blocks on a full path. The lowest value goes first.
+type Priority uint8
+
+// Priorities.
+const (
+	PriorityTeacherReference Priority = iota
+	PriorityStudentReference
+	PriorityTeacherDiscardable
+	// PrioritySpareReference is for students whose video gets only the capacity that the teacher's leaves.
+	PrioritySpareReference
+	PriorityStudentDiscardable
+	priorityCount
+)
+
+// sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
+type sentBlock struct {
+	// block is nil once the block is delivered or cancelled.
+	block              *Block
+	queuedAt, deadline timeline.Instant
+	// lastDeadline is the latest deadline of this block and of those that depend on it.
+	lastDeadline timeline.Instant
+	// openTracks holds the tracks whose next frame will depend on this block.
+	openTracks wire.VideoSet
+	// missingCount is the number of further shards that the receiver is not known to have. Of the shards
+	// that are not in flight, overdueCount have only timed out, and may have arrived.
+	missingCount, inFlightCount, overdueCount, sentCount int16
+	priority                                             Priority
+}
+
+func (b *sentBlock) recordOutcome(previous, next packetState) {
+	switch previous {
+	case packetInFlight:
+		b.inFlightCount--
+	case packetOverdue:
+		b.overdueCount--
+	default:
+	}
+	switch next {
+	case packetOverdue:
+		b.overdueCount++
+	case packetDelivered:
+		if b.missingCount--; b.missingCount <= 0 {
+			b.block = nil
+		}
+	default:
+	}
+}
+
+// QueueBlock queues block, which should arrive by deadline.
+func (s *Session) QueueBlock(now timeline.Instant, block *Block, priority Priority, deadline timeline.Instant) {
+	if s.blocks.Len() >= maxBlockCount {
+		s.expireBlock(s.blocks.Front())
+		s.blocks.Pop()
+	}
+	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
+		sent := s.blocks.At(index)
+		if sent.openTracks &^= block.content.Keyframes; sent.openTracks&block.content.Tracks != 0 {
+			sent.lastDeadline = max(sent.lastDeadline, deadline)
+		}
+	}
+	s.blocks.Push(sentBlock{
+		block: block, openTracks: block.content.References, priority: priority,
+		queuedAt: now, deadline: deadline, lastDeadline: deadline, missingCount: int16(block.encoder.GetSourceCount()),
+	})
+}
+
+// trimBlocks drops the blocks that can no longer make any frame appear in time.
+func (s *Session) trimBlocks(now timeline.Instant) {
+	grace := displayGracePeriod - s.Path.GetRoundTripTime()/2
+	if s.Policy.Redundancy == RedundancyEarly {
+		grace += audienceGracePeriod
+	}
+	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
+		sent := s.blocks.At(index)
+		if age := now.Sub(sent.lastDeadline); age > referenceGracePeriod || age > grace && sent.openTracks == 0 {
+			s.expireBlock(sent)
+		}
+	}
+	for s.blocks.Len() > 0 && s.blocks.Front().block == nil {
+		s.blocks.Pop()
+	}
+}
+
+func (s *Session) expireBlock(sent *sentBlock) {
+	if sent.block == nil {
+		return
+	}
+	s.host.Stats.ExpiredBlocks++
+	// Shards in flight may have completed the block.
+	if sent.inFlightCount < sent.missingCount {
+		s.lostVideo |= sent.openTracks
+	}
+	sent.block = nil
+}
+
+// getBacklogSize returns the bytes of the teacher's reference frames that have waited too long to be sent.
+func (s *Session) getBacklogSize(now timeline.Instant) (size int) {
+	for index := s.blocks.Start(); index != s.blocks.End() && now.Sub(s.blocks.At(index).queuedAt) > min(backlogAge, s.Policy.Delay*2/3); index++ {
+		if sent := s.blocks.At(index); sent.block != nil && sent.priority == PriorityTeacherReference {
+			size += max(sent.block.encoder.GetSourceCount()-int(sent.sentCount), 0) * sent.block.encoder.GetShardSize()
+		}
+	}
+	return size
+}
+
+// HasVideoBacklog reports whether video is queued faster than the path takes it.
+func (s *Session) HasVideoBacklog(now timeline.Instant) bool { return s.getBacklogSize(now) > 0 }
+
+// CancelBlocks drops the blocks of tracks that are not wholly sent, or all of them if includeSent is set.
+// TakeLostVideo reports the tracks that this breaks.
+func (s *Session) CancelBlocks(tracks wire.VideoSet, includeSent bool) {
+	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
+		sent := s.blocks.At(index)
+		if sent.block != nil && sent.block.content.Tracks&tracks != 0 && (includeSent || int(sent.sentCount) < sent.block.encoder.GetSourceCount()) {
+			s.lostVideo |= sent.openTracks
+			sent.block = nil
+		}
+	}
+}
+
+// TakeLostVideo returns the tracks that lost a reference frame since the last call.
+func (s *Session) TakeLostVideo() wire.VideoSet {
+	lost := s.lostVideo
+	s.lostVideo = 0
+	return lost
+}
+
+// GetUndeliveredAge returns the time since the oldest block that is not acknowledged was queued.
+func (s *Session) GetUndeliveredAge(now timeline.Instant) time.Duration {
+	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
+		if sent := s.blocks.At(index); sent.block != nil {
+			return now.Sub(sent.queuedAt)
+		}
+	}
+	return 0
+}
