@@ -47,7 +47,7 @@ func (r *rawClient) sendFrame(frame wire.Frame, marker byte, size int) {
 		if encoded := wire.AppendFrame(nil, &frame); frame.IsAudio() {
 			r.source.Session.QueueChunk(stream.LaneStageAudio, encoded, now)
 		} else {
-			r.source.Session.QueueBlock(now, stream.NewBlock([][]byte{encoded}, stream.BlockContent{}), now.Add(time.Second))
+			r.source.Session.QueueBlock(now, stream.NewBlock([][]byte{encoded}, stream.BlockContent{}), 0, now.Add(time.Second))
 		}
 		r.source.RequestFlush()
 	})

@@ -17,6 +17,9 @@ const (
 	maxPairCount   = 64
 	// maxGapRatio bounds a gap by the mean, so that a pause of the receiver counts as one slow pair.
 	maxGapRatio = 3
+	// slowRunLength consecutive gaps of slowGapRatio times the mean show a lower cap, and replace the mean.
+	slowGapRatio  = 2
+	slowRunLength = 4
 )
 
 // dispersionMeter measures the bottleneck from the spacing at which neighbours in a batch arrive.
@@ -26,35 +29,55 @@ type dispersionMeter struct {
 	sentAt, arrivedAt timeline.Instant
 	totalSize         uint32
 
-	// size and seconds are decaying sums over the pairs.
-	size, seconds float32
+	// mean decays, and slowRun holds the newest slowCount pairs, which were all slow.
+	mean, slowRun pairSum
+	slowCount     uint8
 }
+
+// pairSum totals the sizes of pairs' second packets, and the gaps before them.
+type pairSum struct{ size, seconds float32 }
+
+func (s *pairSum) addPair(size uint32, gap time.Duration) {
+	s.size += float32(size)
+	s.seconds += float32(max(gap, minPairGap).Seconds())
+}
+
+func (s *pairSum) getRate() Rate { return Rate(s.size / s.seconds) }
 
 // addPacket returns true if packet forms a pair with the previous one.
 func (m *dispersionMeter) addPacket(packet *SendRecord, arrivedAt timeline.Instant) (isPair bool) {
 	size := uint32(packet.size)
 	isPair = packet.SentAt == m.sentAt && packet.totalSize-size == m.totalSize && size >= minPairSize && arrivedAt >= m.arrivedAt
 	if isPair {
-		gap := min(arrivedAt.Sub(m.arrivedAt), time.Second)
-		if m.size > 0 {
-			expected := m.getRate().GetTransmissionTime(int(size))
-			gap = min(gap, maxGapRatio*expected+timingGuard)
-			decay := 1 - min(max(float32(expected)/float32(dispersionSpan), 1.0/maxPairCount), 1.0/minPairCount)
-			m.size, m.seconds = m.size*decay, m.seconds*decay
-		}
-		m.size += float32(size)
-		m.seconds += float32(max(gap, minPairGap).Seconds())
+		m.addPair(size, min(arrivedAt.Sub(m.arrivedAt), time.Second))
 	}
 	m.sentAt, m.arrivedAt, m.totalSize = packet.SentAt, arrivedAt, packet.totalSize
 	return isPair
 }
 
-func (m *dispersionMeter) getRate() Rate { return Rate(m.size / m.seconds) }
+func (m *dispersionMeter) addPair(size uint32, gap time.Duration) {
+	if m.mean.size == 0 {
+		m.mean.addPair(size, gap)
+		return
+	}
+	expected := m.mean.getRate().GetTransmissionTime(int(size))
+	if gap < slowGapRatio*expected {
+		m.slowRun, m.slowCount = pairSum{}, 0
+	} else if m.slowRun.addPair(size, gap); m.slowCount < slowRunLength-1 {
+		m.slowCount++
+	} else {
+		m.mean, m.slowRun, m.slowCount = m.slowRun, pairSum{}, 0
+		return
+	}
+	decay := 1 - min(max(float32(expected)/float32(dispersionSpan), 1.0/maxPairCount), 1.0/minPairCount)
+	m.mean = pairSum{m.mean.size * decay, m.mean.seconds * decay}
+	m.mean.addPair(size, min(gap, maxGapRatio*expected+timingGuard))
+}
 
 // limitRate returns the lower of rate and the bottleneck's rate.
 func (m *dispersionMeter) limitRate(rate Rate) Rate {
-	if m.size == 0 {
+	if m.mean.size == 0 {
 		return rate
 	}
-	return min(rate, m.getRate())
+	return min(rate, m.mean.getRate())
 }

@@ -1,6 +1,8 @@
 package fanout
 
 import (
+	"math/bits"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -9,6 +11,17 @@ import (
 
 // maxGroupedSize bounds a block of several frames, whose decoding cost grows with its square.
 const maxGroupedSize = 32 * wire.MaxShardSize
+
+// The priorities of a viewer's frames. A lost reference frame freezes a picture, and a lost discardable
+// frame only halves its frame rate.
+const (
+	priorityTeacherReference stream.Priority = iota
+	priorityStudentReference
+	priorityTeacherDiscardable
+	// prioritySpareReference is for students whose video does not fit in full after the teacher's.
+	prioritySpareReference
+	priorityStudentDiscardable
+)
 
 // openBlock is the video entries first+i for each bit i of members, and the highest of their priorities.
 type openBlock struct {
@@ -24,7 +37,7 @@ type blockBuilder struct {
 	feed         *Feed
 	now          timeline.Instant
 	isSeparating bool
-	open         [stream.PriorityStudentDiscardable + 1]openBlock
+	open         [stream.PriorityCount]openBlock
 }
 
 func (f *Feed) newBlockBuilder(now timeline.Instant) blockBuilder {
@@ -32,17 +45,25 @@ func (f *Feed) newBlockBuilder(now timeline.Instant) blockBuilder {
 }
 
 func (f *Feed) getPriority(frame *entry) stream.Priority {
+	if f.mode == ModePublisher {
+		// Every viewer can fall back to a lower layer.
+		priority := 2 * stream.Priority(bits.TrailingZeros32(uint32(frame.track))%wire.LayerCount)
+		if frame.isDiscardable {
+			priority++
+		}
+		return priority
+	}
 	switch isTeacher := frame.slot == class.TeacherSlot; {
 	case isTeacher && frame.isDiscardable:
-		return stream.PriorityTeacherDiscardable
+		return priorityTeacherDiscardable
 	case isTeacher:
-		return stream.PriorityTeacherReference
+		return priorityTeacherReference
 	case frame.isDiscardable:
-		return stream.PriorityStudentDiscardable
+		return priorityStudentDiscardable
 	case f.choice.IsCrowded:
-		return stream.PrioritySpareReference
+		return prioritySpareReference
 	default:
-		return stream.PriorityStudentReference
+		return priorityStudentReference
 	}
 }
 

@@ -174,6 +174,9 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	if f.mode == ModePublisher && f.sending != 0 {
 		started = 0
 	}
+	if dropped := f.sending & upperLayers &^ kept; f.mode == ModePublisher && dropped != 0 {
+		f.session.CancelBlocks(dropped, true)
+	}
 	f.sending &= kept &^ f.session.TakeLostVideo()
 	return started
 }

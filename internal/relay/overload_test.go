@@ -125,7 +125,7 @@ func (c *busyCluster) runFor(duration time.Duration) {
 							frame.Payload = payload[:size*c.keyframeRatio]
 						}
 						track := wire.GetVideoBit(0, layer)
-						parent.QueueBlock(c.now, stream.NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, stream.BlockContent{Tracks: track, References: track}), c.now.Add(time.Second))
+						parent.QueueBlock(c.now, stream.NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, stream.BlockContent{Tracks: track, References: track}), 0, c.now.Add(time.Second))
 					}
 				}
 				parent.Flush(c.now, stream.Annotations{Heartbeat: wire.AppendHeartbeat(nil, &wire.Heartbeat{Time: frame.Capture}), Clock: &c.clock})

@@ -3,6 +3,7 @@ package stream
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -25,16 +26,8 @@ const (
 // Priority orders blocks on a full path. The lowest value goes first.
 type Priority uint8
 
-// Priorities.
-const (
-	PriorityTeacherReference Priority = iota
-	PriorityStudentReference
-	PriorityTeacherDiscardable
-	// PrioritySpareReference is for students whose video gets only the capacity that the teacher's leaves.
-	PrioritySpareReference
-	PriorityStudentDiscardable
-	priorityCount
-)
+// PriorityCount bounds Priority.
+const PriorityCount = 2 * wire.LayerCount
 
 // sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
 type sentBlock struct {
@@ -110,17 +103,14 @@ func (s *Session) expireBlock(sent *sentBlock) {
 		return
 	}
 	s.host.Stats.ExpiredBlocks++
-	// Shards in flight may have completed the block.
-	if sent.inFlightCount < sent.missingCount {
-		s.lostVideo |= sent.openTracks
-	}
+	s.lostVideo |= sent.openTracks
 	sent.block = nil
 }
 
 // getBacklogSize returns the bytes of the teacher's reference frames that have waited too long to be sent.
 func (s *Session) getBacklogSize(now timeline.Instant) (size int) {
 	for index := s.blocks.Start(); index != s.blocks.End() && now.Sub(s.blocks.At(index).queuedAt) > min(backlogAge, s.Policy.Delay*2/3); index++ {
-		if sent := s.blocks.At(index); sent.block != nil && sent.priority == PriorityTeacherReference {
+		if sent := s.blocks.At(index); sent.block != nil && sent.block.content.References&wire.GetSlotVideo(class.TeacherSlot) != 0 {
 			size += max(sent.block.encoder.GetSourceCount()-int(sent.sentCount), 0) * sent.block.encoder.GetShardSize()
 		}
 	}

@@ -103,5 +103,5 @@ func makePayload(sequence uint32, size int) []byte {
 func (p *pair) queueVideo(sequence uint32, size int) {
 	frame := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Sequence: sequence, Payload: makePayload(sequence, size)}
 	block := NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, BlockContent{Tracks: wire.GetVideoBit(0, 0), References: wire.GetVideoBit(0, 0)})
-	p.sender.session.QueueBlock(p.sender.getNow(), block, p.sender.getNow().Add(p.sender.session.Policy.Delay))
+	p.sender.session.QueueBlock(p.sender.getNow(), block, 0, p.sender.getNow().Add(p.sender.session.Policy.Delay))
 }

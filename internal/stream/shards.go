@@ -26,8 +26,8 @@ func (w *batchWriter) writeShards() {
 // writeShardPass returns false if the queue or the batch is full.
 func (w *batchWriter) writeShardPass(isSpeculative bool) bool {
 	blocks := &w.session.blocks
-	for priority := Priority(0); priority < priorityCount; {
-		next := priorityCount
+	for priority := Priority(0); priority < PriorityCount; {
+		next := Priority(PriorityCount)
 		for number := blocks.Start(); number != blocks.End(); number++ {
 			switch sent := blocks.At(number); {
 			case sent.block == nil:
