@@ -160,12 +160,9 @@ func TestNodeThatHasJustJoinedTheClassSendsABannedStudentNothing(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{})
 			c.joinAt("aziz", firstRelay).waitUntilPlaying()
 			// More events precede the ban than a parent sends at once.
-			teacher.host.Call(func(now timeline.Instant) {
-				for strokeID := range uint64(600) {
-					_, err := teacher.Submit(now, makeDraw(strokeID+1, 0, 2))
-					teacher.failIf(err != nil, "Submit failed", err)
-				}
-			})
+			for strokeID := range uint64(600) {
+				teacher.submitRequest(makeDraw(strokeID+1, 0, 2))
+			}
 			teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "zuhra"})
 			c.RunFor(banAge)
 			for _, core := range []link.NodeID{firstCore, secondCore} {

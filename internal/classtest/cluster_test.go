@@ -30,6 +30,9 @@ const (
 	secondRelay
 )
 
+// thirdCore runs only with clusterOptions.hasThirdCore.
+const thirdCore link.NodeID = 20
+
 const className = "test"
 
 var (
@@ -44,7 +47,8 @@ type clusterOptions struct {
 	// mtu applies between nodes.
 	mtu int
 	// hasDetours makes each relay the other's fallback parent, as the hubs of two regions are.
-	hasDetours bool
+	hasDetours   bool
+	hasThirdCore bool
 }
 
 type cluster struct {
@@ -93,7 +97,11 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	getUnixTime := func(now timeline.Instant) time.Time {
 		return time.Unix(0, 0).Add(options.age + c.wallClockStep + now.Sub(origin))
 	}
-	for _, id := range []link.NodeID{firstCore, secondCore} {
+	cores := link.Cores{firstCore, secondCore}
+	if options.hasThirdCore {
+		cores[2] = thirdCore
+	}
+	for _, id := range cores.GetNodes() {
 		c.starters[id] = func() {
 			host := addHost(id)
 			machine := core.New(core.Config{Self: id, Floor: floorConfig, GetUnixTime: getUnixTime}, host.GetNetwork(), host.GetMesh())
@@ -126,7 +134,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	c.directory = floorclient.NewDirectory(floorConfig, c.gateway.GetMesh(), 1)
 	c.gateway.Start(c.directory)
 	c.gateway.Call(func(now timeline.Instant) {
-		c.directory.CreateClass(now, className, link.ClassRoute{Cores: link.Cores{firstCore, secondCore}}, func(record floor.ClassRecord, _ error) {
+		c.directory.CreateClass(now, className, link.ClassRoute{Cores: cores}, func(record floor.ClassRecord, _ error) {
 			c.route = record.Route
 		})
 	})

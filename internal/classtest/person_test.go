@@ -174,12 +174,7 @@ func (p *person) waitUntilPhase(phase participant.Phase) {
 // sendRequest returns the final answer to request.
 func (p *person) sendRequest(request class.Request) class.Answer {
 	p.cluster.t.Helper()
-	var sequence uint32
-	p.host.Call(func(now timeline.Instant) {
-		var err error
-		sequence, err = p.Submit(now, request)
-		p.failIf(err != nil, "Submit failed", err)
-	})
+	sequence := p.submitRequest(request)
 	p.cluster.waitUntil("the request is answered", 5*time.Second, func() bool {
 		return p.answers[sequence].Outcome != 0 && p.answers[sequence].Outcome != class.OutcomePending
 	})

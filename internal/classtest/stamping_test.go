@@ -22,11 +22,13 @@ func (c *cluster) setPartition(isBlocked bool, process *kernel.Process, nodes ..
 	}
 }
 
-func (p *person) submitRequest(request class.Request) {
+func (p *person) submitRequest(request class.Request) (sequence uint32) {
 	p.host.Call(func(now timeline.Instant) {
-		_, err := p.Submit(now, request)
+		var err error
+		sequence, err = p.Submit(now, request)
 		p.failIf(err != nil, "Submit failed", err)
 	})
+	return sequence
 }
 
 // waitForFinalStamp returns the stamp with which p's request for event was acknowledged.

@@ -29,6 +29,12 @@ type hostedClass struct {
 	createdAt timeline.Instant
 	// connectedAt is when another node was last in contact.
 	connectedAt timeline.Instant
+	// teacherCore is that of the last heartbeat. Idle people get heartbeats until announceUntil.
+	teacherCore   link.NodeID
+	announceUntil timeline.Instant
+	// hasSeenTeacher is set once this core or a peer has had the teacher, and so the teacher's mutes.
+	hasSeenTeacher bool
+	quorumReportAt timeline.Instant
 	// childClock is the most advanced class clock of a trusted child.
 	childClock    timeline.Clock
 	hasHeardChild bool
@@ -117,12 +123,17 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
 	h.updateAccess(now)
 	h.releaseAbandonedSlots(now, classNow)
 	h.recordMutes(now)
+	h.reportLostQuorum(now)
 	h.reloadMissingPages(now)
 	h.core.floor.ReadSlide(now, h.route.ID, h.channel.FindMissingSlide(), &h.upstream.Slides)
 	h.nextStamp = max(h.nextStamp, classNow+1)
+	if h.hasLostInput(now) {
+		return
+	}
+	h.announceLostPeer(now, h.getTeacherCore(now))
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),
-		TeacherCore: h.getTeacherCore(now), HasChildren: h.subscriberCount > 0,
+		TeacherCore: h.teacherCore, HasChildren: h.subscriberCount > 0,
 	})
 }
 

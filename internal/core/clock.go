@@ -13,6 +13,9 @@ const (
 	// clockAdoptionTimeout is how long the primary core waits for a peer's clock before it starts one.
 	// Each later core waits that much longer, so that a new class has only one.
 	clockAdoptionTimeout = time.Second
+	// childClockTimeout replaces it once a child has reported the class clock. It leaves a live peer time to
+	// supply a more exact one.
+	childClockTimeout = 400 * time.Millisecond
 	// clockOrigin is well above 0, which stands for an unknown position.
 	clockOrigin = timeline.ClassTime(10 * time.Second / time.Microsecond)
 	// teacherClockPeriod is the time in which a teacher reconnects to a restarted core, and may correct its clock.
@@ -53,7 +56,11 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	}
 	// A peer that has acknowledged a packet without reporting a clock has none.
 	mayHavePeerClock := h.rank > 0 || slices.ContainsFunc(h.peers, func(p peer) bool { return p.Session == nil || !p.Session.Path.HasSample() })
-	if (mayHavePeerClock || !h.hasHeardChild) && now.Sub(h.createdAt) < time.Duration(h.rank+1)*clockAdoptionTimeout {
+	timeout := time.Duration(h.rank+1) * clockAdoptionTimeout
+	if h.childClock.IsSet() {
+		timeout = childClockTimeout
+	}
+	if (mayHavePeerClock || !h.hasHeardChild) && now.Sub(h.createdAt) < timeout {
 		return
 	}
 	start := h.estimateClassTime(now)

@@ -1,14 +1,20 @@
 package core
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// muteSequenceFlag keeps the sequences of mute requests apart from those of releases, which are event indexes.
-const muteSequenceFlag = 1 << 31
+const (
+	// muteSequenceFlag keeps the sequences of mute requests apart from those of releases, which are event indexes.
+	muteSequenceFlag = 1 << 31
+	// mutesTimeout covers a handshake on a bad link. After it, speakers go on without the teacher.
+	mutesTimeout = 3 * time.Second
+)
 
 // muteRecorder holds the mutes that a core has asked floor control to record.
 type muteRecorder struct {
@@ -18,6 +24,12 @@ type muteRecorder struct {
 
 // HandleMutes implements fanout.Ingest.
 func (h *hostedClass) HandleMutes(mutes *class.Mutes) { h.upstream.Merger.AddMutes(mutes) }
+
+// isAwaitingMutes is true on a core that has just started until the teacher has reconnected, because a
+// mute from the time without any core exists only in the teacher's client.
+func (h *hostedClass) isAwaitingMutes(now timeline.Instant) bool {
+	return !h.hasSeenTeacher && now.Sub(h.createdAt) < mutesTimeout
+}
 
 func (h *hostedClass) isMuted(g *grant, frame *wire.Frame) bool {
 	mutes, _ := h.upstream.Merger.GetMutes()

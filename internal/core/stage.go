@@ -98,7 +98,7 @@ func (h *hostedClass) updateAccess(now timeline.Instant) {
 			h.slots[slot].heardAt = max(h.slots[slot].heardAt, now.Add(-p.Session.GetSilence(now)))
 		}
 		// Any student can connect, so only those with access cost a search.
-		isSuspended := h.hasEnded(now) || !isTeacher && now >= p.accessUntil || slices.ContainsFunc(h.people, func(other *person) bool {
+		isSuspended := h.hasEnded(now) || !isTeacher && (now >= p.accessUntil || h.isAwaitingMutes(now)) || slices.ContainsFunc(h.people, func(other *person) bool {
 			isSamePublisher := other.Identity.Role == p.Identity.Role && (isTeacher || other.Identity.User == p.Identity.User)
 			return isSamePublisher && other.Identity.Session > p.Identity.Session
 		})

@@ -81,6 +81,11 @@ func (c *Channel) HasLiveNode(now timeline.Instant) bool {
 	})
 }
 
+// HasHeardChild reports whether a node or a person on the stage path has sent a datagram within maxSilence.
+func (c *Channel) HasHeardChild(now timeline.Instant, maxSilence time.Duration) bool {
+	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool { return s.Session.GetSilence(now) <= maxSilence })
+}
+
 // Server serves the children of one relay worker or core.
 type Server struct {
 	// Admission is set before the first subscriber is added.
@@ -197,6 +202,14 @@ func (s *Server) CloseChannel(now timeline.Instant, channel *Channel) {
 // Wake serves subscriber without waiting for its tick.
 func (s *Server) Wake(now timeline.Instant, subscriber *Subscriber) {
 	s.wheel.schedule(now, now, subscriber)
+}
+
+// PushHeartbeat sends subscriber the next heartbeat even if its subscription is inactive.
+func (s *Server) PushHeartbeat(now timeline.Instant, subscriber *Subscriber) {
+	if !subscriber.Feed.IsActive() && !subscriber.isDismissed && !subscriber.isUnverified {
+		subscriber.needsHeartbeat = true
+		s.Wake(now, subscriber)
+	}
 }
 
 // SendAnswer sends answer on conn, if it is still open.

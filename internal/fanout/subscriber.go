@@ -52,6 +52,7 @@ type Subscriber struct {
 	subscribedAt timeline.Instant
 	// isSuspended overrides Subscription.Active.
 	isSuspended    bool
+	needsHeartbeat bool
 	heartbeatCount uint32
 	// settledAt is when playout has reached the delay of the subscription.
 	settledAt timeline.Instant
@@ -172,8 +173,8 @@ func (s *Subscriber) flush(now timeline.Instant) {
 	if hasLostUplink != s.isUncounted {
 		s.setUncounted(hasLostUplink)
 	}
-	if s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !hasLostUplink {
-		annotations.Heartbeat, s.heartbeatCount = s.channel.heartbeat, s.channel.heartbeatCount
+	if s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !hasLostUplink {
+		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = s.channel.heartbeat, s.channel.heartbeatCount, false
 	}
 	s.Session.Flush(now, annotations)
 }

@@ -86,6 +86,11 @@ func New(config Config, mesh link.Mesh, sink Sink) *Client {
 // GetStats returns the counters.
 func (c *Client) GetStats() Stats { return c.stats }
 
+// HasLostQuorum reports whether the shard of a watched class has had no quorum for longer than an election takes.
+func (c *Client) HasLostQuorum(now timeline.Instant, route link.ClassRoute) bool {
+	return int(route.Shard) < len(c.shards) && c.shards[route.Shard].tracker.hasLostQuorum(now)
+}
+
 // Submit forwards a request that arrived on the connection origin, and takes ownership of its points.
 // It retries until floor control answers, or until the author stops repeating the request. A node's
 // own requests have RoleNode and origin 0. A refusal or a cached answer reaches the Sink at once.

@@ -28,6 +28,8 @@ type Participant struct {
 	handoff  handoff
 	outbox   class.Outbox
 	hearing  hearingMeter
+	// noQuorumUntil is the end of the last class.NoQuorumReport's lifetime.
+	noQuorumUntil timeline.Instant
 	// mutesVersion is that of the mutes that the player has.
 	mutesVersion uint32
 	// publisher is nil until the first frame.
@@ -117,6 +119,12 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 		return
 	}
 	for _, request := range p.outbox.TakeDue(now) {
+		if request.Kind.IsPromotion() && request.Attempt == 0 && now < p.noQuorumUntil {
+			refusal := class.NoQuorumReport
+			refusal.Sequence = request.Sequence
+			upstreamOwner{p}.HandleAnswer(now, &refusal)
+			continue
+		}
 		chunk := wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &request))
 		source.Session.QueueChunk(stream.LaneMessages, chunk, stream.OriginControl)
 		source.RequestFlush()
@@ -215,6 +223,11 @@ func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, source *stream.Sour
 }
 
 func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) {
+	if answer.Sequence == class.NoQuorumReport.Sequence {
+		o.noQuorumUntil = now.Add(class.NoQuorumReportLifetime)
+	} else if answer.Outcome == class.OutcomeAccepted {
+		o.noQuorumUntil = 0
+	}
 	if o.outbox.HandleAnswer(answer) {
 		o.handoff.handleAnswer(now, answer)
 		o.output.HandleAnswer(now, answer)

@@ -153,7 +153,7 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 	}
 	b.hasFrame = false
 	for index, source := range r.cores.sources {
-		if source.Session == nil {
+		if source.Session == nil || !source.HasClassClock() || index > 0 && source != r.cores.standby {
 			continue
 		}
 		if b.feeds[source] == nil || b.feeds[source].session != source.Session {

@@ -96,9 +96,11 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		return false
 	}
 	// Until the handoff is complete, the tier that is being left must fail over too.
+	var previous *stream.Source
 	if slices.Contains(idle.sources, r.current) {
-		if idle.chooseSource(now, r.changedAt, r.current); idle.sources[0].IsDelivering(now, idle.timers.lateAge) {
-			r.current = idle.sources[0]
+		idle.chooseSource(now, r.changedAt, r.current)
+		if previous = idle.sources[0]; previous.IsDelivering(now, idle.timers.lateAge) {
+			r.current = previous
 		}
 	} else if len(idle.sources) > 0 {
 		idle.idleSources(now)
@@ -107,9 +109,12 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	next := used.sources[0]
 	if next != r.current && next.IsDelivering(now, used.timers.lateAge) {
 		hasFailedOver = r.current != nil && (slices.Contains(used.sources, r.current) || !isUsable(now, r.current))
-		if r.current = next; hasFailedOver {
-			r.failedOverAt = now
+		if hasFailedOver {
+			if r.failedOverAt = now; r.current.Session != nil {
+				r.current.Session.CancelRequests()
+			}
 		}
+		r.current = next
 	}
 	// Two parents must not both fill the link, so video moves as soon as the next is known to be alive.
 	if r.current == nil || next == r.current || next.Session != nil && next.Session.GetSilence(now) < recentSilence {
@@ -131,7 +136,9 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: next == r.current}
 			case source == r.current:
 				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: true}
-			case t == used && needsCores && hasRoom && !source.GetState().IsDraining:
+			case source == previous && !slices.Contains(used.sources, r.current):
+				demand = stream.Demand{Active: true, IsBackup: true, Delay: r.delay}
+			case t.hasCores() && hasRoom && (source == t.standby || source == t.successor):
 				// The stage's delay leaves no time to notice a dead core and ask another.
 				demand = stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge}
 			case t.isOnTrial(source):

@@ -45,7 +45,7 @@ type tierTimers struct {
 var (
 	// Thousands of viewers lose the same relay, so their handshakes and moves are spread out.
 	relayTimers = tierTimers{lateAge: 200 * time.Millisecond, standbyDelay: 1500 * time.Millisecond, moveDelay: 15 * time.Second}
-	coreTimers  = tierTimers{lateAge: 120 * time.Millisecond, standbyDelay: 50 * time.Millisecond, moveDelay: 500 * time.Millisecond}
+	coreTimers  = tierTimers{lateAge: 120 * time.Millisecond, standbyDelay: 400 * time.Millisecond, moveDelay: 500 * time.Millisecond}
 )
 
 type candidate struct {
@@ -71,6 +71,8 @@ type tier struct {
 	isLate                        bool
 	// successor is the source that is about to replace a first source that still works, or nil.
 	successor *stream.Source
+	// standby is the result of findStandby in the last update.
+	standby *stream.Source
 	// seed differs between sessions, and drawCount numbers the values drawn from it.
 	seed, drawCount uint64
 }
@@ -107,7 +109,7 @@ func (t *tier) openSources() {
 	}
 	t.isLate, t.successor, t.destination, t.takeoverAt, t.standbyAt, t.moveAt = false, nil, 0, 0, 0, 0
 	// Two handshakes at once would fill a narrow link before the first frame, so a relay's standby waits.
-	if len(t.sources) > 0 && t.timers == &coreTimers {
+	if len(t.sources) > 0 && t.hasCores() {
 		t.dialStandby()
 	}
 }
@@ -116,7 +118,7 @@ func (t *tier) closeSources() {
 	for _, source := range t.sources {
 		t.upstream.RemoveSource(source)
 	}
-	t.sources = nil
+	t.sources, t.standby = nil, nil
 }
 
 // drawDelay returns a duration from base to three times base, which differs between sessions.
@@ -148,6 +150,9 @@ func (t *tier) isIndependent(node link.NodeID) bool {
 
 // findStandby returns the best usable source after the first, or nil.
 func (t *tier) findStandby(now timeline.Instant) (standby *stream.Source) {
+	if t.hasCores() {
+		return t.findCoreStandby(now)
+	}
 	for _, source := range t.sources[1:] {
 		if isUsable(now, source) && (standby == nil || !t.isIndependent(standby.GetTarget().Node)) {
 			standby = source
@@ -181,7 +186,7 @@ func (t *tier) promoteSource(source *stream.Source) {
 func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Source) {
 	first := t.sources[0]
 	headStart := dialHeadStart
-	if t.timers == &coreTimers && t.upstream.GetLossRate() < cleanLossRate {
+	if t.hasCores() && t.upstream.GetLossRate() < cleanLossRate {
 		headStart = cleanCoreHeadStart
 	}
 	hasHeadStart := first.Session == nil && first != current && now.Sub(usedSince) < headStart
@@ -191,6 +196,11 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 		lateAge = narrowLateAge
 	}
 	t.isLate = !hasHeadStart && first.GetHeartbeatAge(now) > lateAge+getFirstHeartbeatAllowance(now, first)
+	t.standby = t.findStandby(now)
+	if witness := t.findWitness(now); witness != nil && !hasHeadStart {
+		t.promoteSource(witness)
+		return
+	}
 	t.planMove(now)
 	var next *stream.Source
 	for _, source := range t.sources[1:] {
@@ -201,7 +211,7 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 	switch {
 	case next == nil:
 		t.takeoverAt = 0
-	case t.takeoverAt == 0 && next.Session.IsLossy():
+	case t.takeoverAt == 0 && next.Session.IsLossy() && next != t.successor:
 		t.takeoverAt = now.Add(lossyTakeoverDelay)
 	case t.takeoverAt == 0:
 		t.takeoverAt = now.Add(cleanTakeoverDelay)
@@ -214,20 +224,22 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 }
 
 // isOnTrial reports whether source, which is not the first, must send the teacher's audio.
-func (t *tier) isOnTrial(source *stream.Source) bool { return t.isLate || source == t.successor }
+func (t *tier) isOnTrial(source *stream.Source) bool {
+	return t.isLate && (!t.hasCores() || t.standby == nil || source == t.standby) || source == t.successor
+}
 
 // planMove sets successor and destination.
 func (t *tier) planMove(now timeline.Instant) {
 	first := t.sources[0]
 	t.successor = nil
 	home := t.home
-	if home == first.GetTarget().Node && first.GetState().IsOverloaded && t.timers == &relayTimers {
+	if home == first.GetTarget().Node && first.GetState().IsOverloaded && !t.hasCores() {
 		// Renewals add the relays that have joined since, so these get their share.
 		home = t.candidates[t.getRandom(0)%uint64(len(t.candidates))].node
 	}
 	switch {
 	case first.GetState().IsDraining:
-		t.successor, t.destination, t.moveAt = t.findStandby(now), 0, 0
+		t.successor, t.destination, t.moveAt = t.standby, 0, 0
 	case home == 0 || home == first.GetTarget().Node:
 		t.destination, t.moveAt = 0, 0
 	case t.moveAt == 0 || t.destination != 0 && now >= t.moveAt:
@@ -241,9 +253,8 @@ func (t *tier) planMove(now timeline.Instant) {
 	case now >= t.moveAt:
 		t.destination, t.moveAt = home, now.Add(moveTimeout)
 		// A standby in the viewer's region is home enough for now, and needs no handshake.
-		standby := t.findStandby(now)
-		if t.timers == &relayTimers && t.findCandidate(first.GetTarget().Node)%2 == 1 && standby != nil && t.isIndependent(standby.GetTarget().Node) {
-			t.destination = standby.GetTarget().Node
+		if !t.hasCores() && t.findCandidate(first.GetTarget().Node)%2 == 1 && t.standby != nil && t.isIndependent(t.standby.GetTarget().Node) {
+			t.destination = t.standby.GetTarget().Node
 		} else if t.findSource(home) == nil {
 			t.addSource(home)
 		}
@@ -260,7 +271,11 @@ func (t *tier) idleSources(now timeline.Instant) {
 
 // maintainStandby dials a standby if none is usable, and closes surplus sources other than current.
 func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
-	first, standby := t.sources[0], t.findStandby(now)
+	if t.standby = t.findStandby(now); t.hasCores() {
+		t.connectCores(now)
+		return
+	}
+	first, standby := t.sources[0], t.standby
 	if len(t.sources) == 2 && standby != nil {
 		t.standbyAt = 0
 		return
@@ -302,6 +317,10 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 func getFirstHeartbeatAllowance(now timeline.Instant, source *stream.Source) time.Duration {
 	if source.Session == nil || source.IsDelivering(now, stream.SilenceTimeout) {
 		return 0
+	}
+	if source.HasClassClock() && source.GetAge(now) > dialTimeout {
+		// The parent has long had the class.
+		return source.Session.Path.GetRoundTripTime()
 	}
 	return firstHeartbeatTimeout + source.Session.Path.GetRoundTripTime()
 }

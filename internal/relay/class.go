@@ -45,9 +45,9 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 	for _, node := range w.config.GetParents(route) {
 		candidates = append(candidates, link.Address{Node: node})
 	}
-	maxHopCount := uint8(2)
+	maxHopCount := uint8(edgeHopCount)
 	if isHub := len(candidates) > 0 && slices.Contains(route.Cores[:], candidates[0].Node); isHub {
-		maxHopCount = 1
+		maxHopCount = hubHopCount
 	}
 	c.parents = newParentSet(c.upstream, candidates, maxHopCount, 1)
 	return c

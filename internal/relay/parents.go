@@ -23,6 +23,8 @@ const (
 	stablePeriod = 3 * time.Second
 	// retryInterval separates two dials of one fallback.
 	retryInterval = 2 * time.Second
+	// hubHopCount and edgeHopCount are the values of parentSet.maxHopCount.
+	hubHopCount, edgeHopCount = 1, 2
 	// reviewInterval is the resolution of these timers.
 	reviewInterval = 10 * time.Millisecond
 )
@@ -125,10 +127,18 @@ func (s *parentSet) reviewParents(now timeline.Instant) {
 	}
 	stableCount, usableCount := 0, 0
 	var spare *parent
+	pinnedCount := parentCount
+	if s.maxHopCount == hubHopCount && !s.video.isWorking() && !s.hasEnded {
+		// Any of the cores may be the first to restart.
+		pinnedCount = link.MaxCoreCount
+	}
 	for index := range s.candidates {
 		p := &s.candidates[index]
+		if p.Source == nil && index < pinnedCount {
+			s.dialParent(p)
+		}
 		isUsable := p.isHealthy() || p.isStarting(now)
-		if p.Source != nil && index >= parentCount && p != s.video && (!isUsable || stableCount >= parentCount) {
+		if p.Source != nil && index >= pinnedCount && p != s.video && (!isUsable || stableCount >= parentCount) {
 			s.upstream.RemoveSource(p.Source)
 			*p, isUsable = parent{address: p.address, retryAt: now.Add(retryInterval)}, false
 		}

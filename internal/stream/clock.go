@@ -54,7 +54,7 @@ func (u *Upstream) TakeRewind(now timeline.Instant) bool {
 	for _, source := range u.sources {
 		if source.Session != nil {
 			u.host.Network.Close(source.conn)
-			source.handleClose(now)
+			source.handleClose(now, source.conn)
 		}
 	}
 	return true

@@ -21,8 +21,7 @@ const (
 	// SilenceTimeout is the time without a datagram after which either end gives up a connection.
 	// Failover does not wait for it.
 	SilenceTimeout = 6 * time.Second
-	// An idle connection is unresponsive after idleResponseTimeout, in which eleven pings are lost. A node or a
-	// publisher then dials again, because its parent may have restarted.
+	// An idle connection is unresponsive after idleResponseTimeout, in which eleven pings are lost.
 	idleResponseTimeout = 2500 * time.Millisecond
 	// An active connection is pinged from activeOverdueSilence on, and is unresponsive after a round trip
 	// more than the timeout for its kind of link.
@@ -50,9 +49,12 @@ type Source struct {
 	target   link.Address
 	conn     link.ConnID
 	dialAt   timeline.Instant
+	// spareConn is a second dial while conn is unresponsive, or 0. It replaces conn if it opens first.
+	spareConn link.ConnID
 	// addedAt is the first Advance, or 0 before it.
 	addedAt     timeline.Instant
 	parentState wire.ParentState
+	hasReport   bool
 
 	demand       Demand
 	subscription wire.Subscription
@@ -82,6 +84,10 @@ func (s *Source) GetAge(now timeline.Instant) time.Duration {
 // GetState returns what the parent last reported on this connection.
 func (s *Source) GetState() wire.ParentState { return s.parentState }
 
+// HasClassClock reports whether the parent has shown on this connection that it has the class clock. A core
+// discards the frames that arrive earlier.
+func (s *Source) HasClassClock() bool { return s.hasReport || s.heartbeat.Time != 0 }
+
 // GetHeartbeat returns the newest heartbeat of this connection.
 func (s *Source) GetHeartbeat() *wire.Heartbeat { return &s.heartbeat }
 
@@ -93,7 +99,7 @@ func (s *Source) IsReleased(now timeline.Instant) bool {
 
 // IsResponsive reports whether the parent answers, whether or not it has a path to a core.
 func (s *Source) IsResponsive(now timeline.Instant) bool {
-	if s.Session == nil {
+	if s.Session == nil || s.spareConn != 0 {
 		return false
 	}
 	silence, timeout := s.Session.GetSilence(now), cleanResponseTimeout
@@ -149,13 +155,13 @@ func (s *Source) advance(now timeline.Instant) timeline.Instant {
 	if s.addedAt == 0 {
 		s.addedAt = now
 	}
-	timeout := SilenceTimeout
-	if s.policy.IsProvisioned || s.policy.IsUrgent {
-		timeout = idleResponseTimeout
-	}
-	if s.Session != nil && s.Session.GetSilence(now) > timeout {
+	if s.Session != nil && s.Session.GetSilence(now) > SilenceTimeout {
 		host.Network.Close(s.conn)
-		s.handleClose(now)
+		s.handleClose(now, s.conn)
+	}
+	// A parent that has restarted ignores the old connection. Viewers are too many to ask, and have standbys.
+	if (s.policy.IsProvisioned || s.policy.IsUrgent) && s.Session != nil && s.spareConn == 0 && now >= s.dialAt && !s.IsResponsive(now) {
+		s.spareConn = host.Network.Dial(s.target, s.upstream.route)
 	}
 	if s.conn == 0 {
 		if now < s.dialAt {
@@ -221,14 +227,29 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 	*sent, s.needsFlush, s.isBehind = next, true, false
 }
 
-func (s *Source) handleOpen(now timeline.Instant) {
+func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
+	if conn == s.spareConn {
+		s.upstream.host.Network.Close(s.conn)
+		s.handleClose(now, s.conn)
+	}
 	session := NewSession(now, s.upstream.host, s.conn, s.policy)
 	s.Session, s.activeSince = &session, now
 }
 
-// handleClose schedules the next dial.
-func (s *Source) handleClose(now timeline.Instant) {
-	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, demand: s.demand, addedAt: s.addedAt, dialAt: now.Add(redialDelay)}
+// handleClose continues with the spare connection if there is one, and otherwise schedules the next dial.
+func (s *Source) handleClose(now timeline.Instant, conn link.ConnID) {
+	if conn == s.spareConn {
+		s.spareConn, s.dialAt = 0, now.Add(redialDelay)
+		return
+	}
+	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, conn: s.spareConn, demand: s.demand, addedAt: s.addedAt, dialAt: now.Add(redialDelay)}
+}
+
+func (s *Source) closeSpare() {
+	if s.spareConn != 0 {
+		s.upstream.host.Network.Close(s.spareConn)
+		s.spareConn = 0
+	}
 }
 
 // getKeepaliveInterval returns the longest time for which an active child sends nothing.

@@ -65,6 +65,7 @@ func (u *Upstream) RemoveSource(source *Source) {
 	if source.conn != 0 {
 		u.host.Network.Close(source.conn)
 	}
+	source.closeSpare()
 	source.Session = nil
 	u.sources = slices.DeleteFunc(u.sources, func(s *Source) bool { return s == source })
 }
@@ -78,7 +79,7 @@ func (u *Upstream) Close() {
 
 func (u *Upstream) findSource(conn link.ConnID) *Source {
 	for _, source := range u.sources {
-		if source.conn == conn {
+		if source.conn == conn || source.spareConn == conn {
 			return source
 		}
 	}
@@ -89,7 +90,7 @@ func (u *Upstream) findSource(conn link.ConnID) *Source {
 func (u *Upstream) HandleOpen(now timeline.Instant, conn link.ConnID) bool {
 	source := u.findSource(conn)
 	if source != nil {
-		source.handleOpen(now)
+		source.handleOpen(now, conn)
 	}
 	return source != nil
 }
@@ -98,7 +99,7 @@ func (u *Upstream) HandleOpen(now timeline.Instant, conn link.ConnID) bool {
 func (u *Upstream) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 	source := u.findSource(conn)
 	if source != nil {
-		source.handleClose(now)
+		source.handleClose(now, conn)
 	}
 	return source != nil
 }
@@ -107,6 +108,7 @@ func (u *Upstream) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 func (u *Upstream) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) bool {
 	source := u.findSource(conn)
 	if source != nil && source.Session != nil {
+		source.closeSpare()
 		source.Session.Receive(now, datagram, source)
 	}
 	return source != nil
@@ -170,7 +172,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.owner.HandleHeartbeat(now, source, &chunk.Heartbeat)
 		}
 	case wire.ChunkReport:
-		source.parentState = chunk.Report.ParentState
+		source.parentState, source.hasReport = chunk.Report.ParentState, true
 		u.followClock(now, source, chunk.Report.ClockOffset)
 		if source.demand.Active && source.demand.IsPrimary {
 			u.capacityKbps = chunk.Report.CapacityKbps
