@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/logging"
 
 	"zuhra.academy/classroom/internal/link"
@@ -43,6 +44,8 @@ func runHandshake(pipe *handshakePipe, certificate tls.Certificate, verifyPeer f
 		dtls.WithCertificates(certificate),
 		// WebRTC's mandatory suite (RFC 8827), and the only one that alertKeys implements.
 		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256),
+		// The mandatory curve too. Its assembly code makes it faster than X25519.
+		dtls.WithEllipticCurves(elliptic.P256),
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
 		dtls.WithExtendedMasterSecret(dtls.RequireExtendedMasterSecret),
 		// verifyPeer replaces the check against system roots and a host name.
