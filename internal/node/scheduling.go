@@ -12,6 +12,12 @@ import (
 // the default 3 ms. Its share of CPU time does not change.
 const coreTimeSlice = 500 * time.Microsecond
 
+// A relay asks for huge pages for this much of its heap. A worker's share holds about 4,000 viewers.
+const (
+	workerHeapSize     = 128 << 20
+	maxAdvisedHeapSize = 512 << 20
+)
+
 // configureScheduling fits the process to a machine that it shares. journal/wake-ups.md has the measurements.
 func (p *process) configureScheduling() {
 	switch p.self.Role {
@@ -24,6 +30,10 @@ func (p *process) configureScheduling() {
 		// finds no work, which costs more than the mesh and the store gain from it.
 		if runtime.GOMAXPROCS(0) == 2 && os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(1)
+		}
+	case config.RoleRelay:
+		if err := adviseHugePages(min(p.self.GetWorkerCount()*workerHeapSize, maxAdvisedHeapSize)); err != nil {
+			p.logger.Debug("the kernel refused huge pages", "error", err)
 		}
 	default:
 	}

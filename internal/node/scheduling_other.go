@@ -8,3 +8,5 @@ import (
 )
 
 func setTimeSlice(time.Duration) error { return errors.ErrUnsupported }
+
+func adviseHugePages(int) error { return errors.ErrUnsupported }
