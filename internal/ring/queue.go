@@ -61,11 +61,25 @@ func (q *Queue[T]) Pop() {
 // maxPrefetchCount bounds one Prefetch. The CPU detects a longer scan by itself.
 const maxPrefetchCount = 48
 
-// Prefetch prefetches the storage of count elements from index on, whether or not they are in the queue.
-func (q *Queue[T]) Prefetch(index uint32, count int) {
-	if count = min(count, len(q.elements), maxPrefetchCount); count > 0 {
-		tail := q.elements[index&uint32(len(q.elements)-1):]
-		prefetch.LoadSlice(tail[:min(count, len(tail))])
-		prefetch.LoadSlice(q.elements[:max(count-len(tail), 0)])
+// getStorage returns the storage of count elements from index on, whether or not they are in the queue.
+func (q *Queue[T]) getStorage(index uint32, count int) (first, wrapped []T) {
+	if count = min(count, len(q.elements), maxPrefetchCount); count == 0 {
+		return nil, nil
 	}
+	tail := q.elements[index&uint32(len(q.elements)-1):]
+	return tail[:min(count, len(tail))], q.elements[:max(count-len(tail), 0)]
+}
+
+// Prefetch prefetches the storage of count elements from index on.
+func (q *Queue[T]) Prefetch(index uint32, count int) {
+	first, wrapped := q.getStorage(index, count)
+	prefetch.LoadSlice(first)
+	prefetch.LoadSlice(wrapped)
+}
+
+// ListStorage adds the storage of count elements from index on to list.
+func (q *Queue[T]) ListStorage(list *prefetch.List, index uint32, count int) {
+	first, wrapped := q.getStorage(index, count)
+	prefetch.AddSlice(list, first)
+	prefetch.AddSlice(list, wrapped)
 }

@@ -6,11 +6,15 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // MaxSkew bounds how far a batched machine's clock is ahead of the real one, and how far behind it.
 const MaxSkew = 40 * time.Millisecond
+
+// maxIdleDuration keeps the times of a client without a deadline from overflowing.
+const maxIdleDuration = time.Hour
 
 // Endpoint is the part of a transport.Endpoint that a Batcher uses.
 type Endpoint interface {
@@ -19,6 +23,13 @@ type Endpoint interface {
 	Flush()
 	// Schedule causes a call of Advance before the loop next waits.
 	Schedule()
+}
+
+// Machine is a client that a Batcher can run.
+type Machine interface {
+	link.Machine
+	// ListHotMemory adds the memory that the calls within duration from now are likely to touch.
+	ListHotMemory(list *prefetch.List, duration time.Duration)
 }
 
 type eventKind uint8
@@ -54,7 +65,7 @@ type event struct {
 type Batcher struct {
 	poller   *Poller
 	endpoint Endpoint
-	machine  link.Machine
+	machine  Machine
 	// A batch runs until lead after the real time, and starts at most slack after its first call is due.
 	lead, slack timeline.Instant
 	// clock is the time of the last call into machine, and deadline the result of its last Advance.
@@ -63,7 +74,8 @@ type Batcher struct {
 	batchAt   timeline.Instant
 	isRunning bool
 	// events is sorted by time, then by insertion.
-	events []event
+	events    []event
+	hotMemory prefetch.List
 }
 
 // NewBatcher makes the Poller batch the client whose sockets have the tag access, which must be NewAccess of
@@ -78,7 +90,7 @@ func (p *Poller) NewBatcher(access *Access, clientLink *netem.Link, endpoint End
 }
 
 // SetMachine sets the client, whose first Advance has the time start.
-func (b *Batcher) SetMachine(start timeline.Instant, machine link.Machine) {
+func (b *Batcher) SetMachine(start timeline.Instant, machine Machine) {
 	b.machine, b.clock, b.deadline, b.batchAt = machine, start, start, start
 }
 
@@ -154,6 +166,11 @@ func (b *Batcher) queueSend(now timeline.Instant, s *socket, packet []byte) {
 }
 
 func (b *Batcher) runBatch(horizon timeline.Instant) {
+	prefetch.LoadSlice(b.events)
+	b.hotMemory.Load()
+	for index := 0; index < len(b.events) && b.events[index].at <= horizon; index++ {
+		prefetch.LoadSlice(b.events[index].payload)
+	}
 	b.endpoint.Flush()
 	b.isRunning = true
 	doneCount := 0
@@ -163,7 +180,7 @@ func (b *Batcher) runBatch(horizon timeline.Instant) {
 			next = min(next, b.events[doneCount].at)
 		}
 		if next > horizon {
-			b.batchAt = min(next, timeline.Never-b.slack) + b.slack
+			b.batchAt = min(next, horizon.Add(maxIdleDuration)) + b.slack
 			break
 		}
 		b.clock = next
@@ -177,6 +194,8 @@ func (b *Batcher) runBatch(horizon timeline.Instant) {
 		}
 	}
 	b.events, b.isRunning = slices.Delete(b.events, 0, doneCount), false
+	b.hotMemory.Reset()
+	b.machine.ListHotMemory(&b.hotMemory, b.getHorizon(b.batchAt).Sub(horizon))
 }
 
 // dispatchEvent reports whether it called the machine.

@@ -10,6 +10,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/udp"
 )
@@ -79,6 +80,8 @@ type loggingMachine struct {
 }
 
 func (*loggingMachine) HandleOpen(timeline.Instant, link.ConnID, *link.Identity) {}
+
+func (*loggingMachine) ListHotMemory(*prefetch.List, time.Duration) {}
 
 func (m *loggingMachine) HandleClose(now timeline.Instant, _ link.ConnID) {
 	m.log = append(m.log, fmt.Sprintf("%d: close", now))

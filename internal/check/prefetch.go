@@ -1,0 +1,15 @@
+package check
+
+import "zuhra.academy/classroom/internal/prefetch"
+
+// ListHotMemory adds what recording the next frames touches.
+func (r *Recorder) ListHotMemory(list *prefetch.List) {
+	prefetch.AddValue(list, r)
+	prefetch.AddSlice(list, r.windows)
+	prefetch.AddSlice(list, r.drift.samples[:min(8, cap(r.drift.samples))])
+	prefetch.AddSlice(list, r.tracks)
+	for _, t := range r.tracks {
+		prefetch.AddValue(list, t)
+		prefetch.AddTail(list, t.marks, 1)
+	}
+}

@@ -1,0 +1,15 @@
+package participant
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/prefetch"
+)
+
+// ListHotMemory adds what a viewer touches in the next duration, for a driver that runs thousands of participants.
+func (p *Participant) ListHotMemory(list *prefetch.List, duration time.Duration) {
+	prefetch.AddValue(list, p)
+	prefetch.AddSlice(list, p.routes.relays.sources)
+	p.upstream.ListHotMemory(list)
+	p.player.ListHotMemory(list, duration)
+}
