@@ -103,6 +103,7 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 	if err := growDescriptorTable(len(message.Clients)); err != nil {
 		return err
 	}
+	reserveHeap(ctx, len(message.Clients))
 	cluster, err := config.Load(options.Cluster)
 	if err != nil {
 		return err
