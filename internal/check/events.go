@@ -19,6 +19,7 @@ type eventState struct {
 	currentPage   uint16
 	// displayed is the latest capture time of a teacher's frame that the client has displayed.
 	displayed timeline.ClassTime
+	cache     *eventCache
 }
 
 // reportDisplayed records what the client displayed before it applied the event after e.index.
@@ -40,17 +41,14 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 		r.addVerdict(metricEventOrder, now, verdictFailed)
 		return
 	}
-	agrees := false
-	r.config.Class.updateData(func(data *classData) {
-		e.reportDisplayed(data)
-		agrees = data.addEvent(event)
-		if event.Kind == class.EventInvite && event.User == r.config.User {
-			data.SpeakerLinks[event.User] = r.config.Link.Class
-			// The invitation may have been ordered after a hand that was raised later.
-			data.Hands[event.User] = handRecord{Requested: now, Changed: now}
-		}
-	})
 	skippedCount := uint64(event.Index - e.index - 1)
+	isCacheable := event.Kind == class.EventBoard && skippedCount == 0
+	agrees := isCacheable && e.cache.coversEvent(event, e.displayed)
+	if !agrees {
+		if agrees = r.reportEvent(now, event); agrees && isCacheable {
+			e.cache.addEvent(event, e.displayed)
+		}
+	}
 	r.addVerdict(metricEventOrder, now, failIf(!agrees || skippedCount > 0))
 	r.addVerdict(metricLostEvents, now, verdictPassed)
 	for range skippedCount {
@@ -66,6 +64,20 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 		e.ended = e.ended || event.Kind == class.EventEnd
 		r.observeOwnSlot(now)
 	}
+}
+
+// reportEvent adds an applied event to the class's record, and reports whether it agrees with the earlier versions.
+func (r *Recorder) reportEvent(now timeline.Instant, event *class.Event) (agrees bool) {
+	r.config.Class.updateData(func(data *classData) {
+		r.events.reportDisplayed(data)
+		agrees = data.addEvent(event)
+		if event.Kind == class.EventInvite && event.User == r.config.User {
+			data.SpeakerLinks[event.User] = r.config.Link.Class
+			// The invitation may have been ordered after a hand that was raised later.
+			data.Hands[event.User] = handRecord{Requested: now, Changed: now}
+		}
+	})
+	return agrees
 }
 
 // ApplySnapshot implements participant.Output.

@@ -251,8 +251,12 @@ func (d *classData) addEvent(event *class.Event) bool {
 			d.StageEvents = slices.Insert(d.StageEvents, position, event.Index)
 		}
 	}
-	known := record.Event
-	known.Stamp = max(known.Stamp, event.Stamp)
+	record.Event.Stamp = max(record.Event.Stamp, event.Stamp)
+	return areEventsEqual(record.Event, event)
+}
+
+// areEventsEqual ignores the stamps, which may be provisional.
+func areEventsEqual(known, event *class.Event) bool {
 	return known.Kind == event.Kind && known.Slot == event.Slot && known.User == event.User && known.Name == event.Name &&
 		known.Reason == event.Reason && known.Mute == event.Mute && known.DiscardsHistories == event.DiscardsHistories && areOperationsEqual(&known.Board, &event.Board)
 }

@@ -99,6 +99,7 @@ func NewRecorder(config RecorderConfig) *Recorder {
 		config: config, end: timeline.Never, ticketTime: timeline.Never, firstAudioTime: timeline.Never,
 		audioStart: expectedStart, videoStart: expectedStart, judgedUntil: math.MinInt64,
 	}
+	r.events.cache = config.Summary.getEventCache(config.Class)
 	r.AddWindow(Window{Start: math.MinInt64, End: timeline.Never})
 	if config.Teacher {
 		r.handoff.stageIntervals = []interval{r.windows[0].interval}

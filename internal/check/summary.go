@@ -189,6 +189,8 @@ type Group struct {
 // and the recorders that write to it.
 type Summary struct {
 	Groups []*Group `json:"groups"`
+
+	eventCaches map[*ClassRecord]*eventCache
 }
 
 func (s *Summary) getGroup(scope Scope) *Group {
