@@ -1,7 +1,6 @@
 package playout
 
 import (
-	"bytes"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -20,6 +19,21 @@ const (
 	startTimeout = 400 * time.Millisecond
 )
 
+// arenaChunkSize holds about half a second of one voice.
+const arenaChunkSize = 2048
+
+// payloadArena allocates for many audio frames at once, and keeps them in the order in which they play.
+type payloadArena struct{ chunk []byte }
+
+func (a *payloadArena) copyPayload(payload []byte) []byte {
+	if len(payload) > cap(a.chunk)-len(a.chunk) {
+		a.chunk = make([]byte, 0, arenaChunkSize)
+	}
+	start := len(a.chunk)
+	a.chunk = append(a.chunk, payload...)
+	return a.chunk[start:len(a.chunk):len(a.chunk)]
+}
+
 // voice is the audio of one slot.
 type voice struct {
 	frames ring.Queue[wire.Frame]
@@ -32,10 +46,10 @@ type voice struct {
 	firstDueAt  timeline.ClassTime
 }
 
-func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime) {
+func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime, payloads *payloadArena) {
 	if frame.Capture > v.lastCapture && position.Sub(frame.Capture) <= maxAudioLateness && v.frames.Len() < maxQueueLength {
 		stored := *frame
-		stored.Payload = bytes.Clone(frame.Payload)
+		stored.Payload = payloads.copyPayload(frame.Payload)
 		insertFrame(&v.frames, &stored)
 	}
 }

@@ -50,6 +50,7 @@ type Player struct {
 
 	voices   [class.SlotCount]voice
 	pictures [class.SlotCount]picture
+	payloads payloadArena
 	events   ring.Queue[queuedEvent]
 	// stage and appliedEvent are as of position.
 	stage        class.Stage
@@ -82,7 +83,7 @@ func (p *Player) HasEnded() bool { return p.hasEnded }
 // HandleFrame queues frame.
 func (p *Player) HandleFrame(_ timeline.Instant, frame *wire.Frame) {
 	if frame.IsAudio() {
-		p.voices[frame.Stream.Slot].addFrame(frame, p.position)
+		p.voices[frame.Stream.Slot].addFrame(frame, p.position, &p.payloads)
 	} else {
 		p.pictures[frame.Stream.Slot].addFrame(frame)
 	}
@@ -107,9 +108,9 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 		p.position, p.updatedAt = max(classNow.Add(-goal.Target), 1), now
 	}
 	p.movePosition(now, classNow, goal)
-	p.presentDue(now, classNow)
+	next, hasNext := p.presentDue(now, classNow)
 	if p.pace.mayTrim && classNow.Sub(p.position)-goal.Target > trimThreshold && p.trimSilence() {
-		p.presentDue(now, classNow)
+		next, hasNext = p.presentDue(now, classNow)
 	}
 	p.pace.adjustRate(classNow.Sub(p.position) - goal.Target)
 
@@ -117,7 +118,7 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 	if p.pace.isStalled {
 		wait = stallPollInterval
 	}
-	if next, kind, _ := p.findNext(); kind != dueNothing && !p.pace.isStalled {
+	if hasNext && !p.pace.isStalled {
 		wait = min(wait, time.Duration(float64(next.Sub(p.position))/p.pace.rate)+time.Microsecond)
 	}
 	return now.Add(wait)
@@ -175,11 +176,12 @@ func (p *Player) findNext() (next timeline.ClassTime, kind dueKind, slot class.S
 	return next, kind, slot
 }
 
-func (p *Player) presentDue(now timeline.Instant, classNow timeline.ClassTime) {
+// presentDue returns the position at which the next item is due.
+func (p *Player) presentDue(now timeline.Instant, classNow timeline.ClassTime) (next timeline.ClassTime, hasNext bool) {
 	for {
 		next, kind, slot := p.findNext()
 		if kind == dueNothing || next > p.position {
-			return
+			return next, kind != dueNothing
 		}
 		switch kind {
 		case dueEvent:

@@ -12,6 +12,7 @@ import (
 const (
 	// arrivingFrameCount is the number of a track's frames in one tick of a relay.
 	arrivingFrameCount = 4
+	typicalAudioSize   = 128
 	// maxListedPayloadSize bounds what is prefetched of a frame. The CPU detects a longer scan by itself.
 	maxListedPayloadSize = 4096
 )
@@ -19,11 +20,14 @@ const (
 // ListHotMemory adds what playing for duration touches.
 func (p *Player) ListHotMemory(list *prefetch.List, duration time.Duration) {
 	prefetch.AddValue(list, p)
+	prefetch.AddTail(list, p.payloads.chunk, arrivingFrameCount*typicalAudioSize)
 	p.events.ListStorage(list, p.events.Start(), 2)
 	if p.events.Len() > 0 && p.events.Front().stamp <= p.position.Add(duration) {
 		prefetch.AddValue(list, p.events.Front().event)
 	}
+	prefetch.AddString(list, p.self)
 	for slot := range p.voices {
+		prefetch.AddString(list, p.stage[slot].User)
 		listFrames(list, &p.voices[slot].frames, p.position.Add(duration))
 		listFrames(list, &p.pictures[slot].frames, p.position.Add(duration))
 	}

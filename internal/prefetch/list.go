@@ -43,6 +43,11 @@ func AddSlice[T any](list *List, elements []T) {
 	}
 }
 
+// AddString adds the bytes of text to list.
+func AddString[T ~string](list *List, text T) {
+	AddSlice(list, unsafe.Slice(unsafe.StringData(string(text)), len(text)))
+}
+
 // AddTail adds to list the storage of the next count elements that are appended to elements.
 func AddTail[T any](list *List, elements []T, count int) {
 	AddSlice(list, elements[len(elements):min(len(elements)+count, cap(elements))])
