@@ -79,7 +79,7 @@ type Batcher struct {
 }
 
 // NewBatcher makes the Poller batch the client whose sockets have the tag access, which must be NewAccess of
-// clientLink. Call SetMachine before attaching the result to endpoint.
+// clientLink. It precedes the first of those sockets. Call SetMachine before attaching the result to endpoint.
 func (p *Poller) NewBatcher(access *Access, clientLink *netem.Link, endpoint Endpoint) *Batcher {
 	// One tick covers the rounding of an arrival, and the Poll that releases a sent packet.
 	getSkew := func(path *netem.Path) timeline.Instant {
@@ -137,6 +137,12 @@ func (b *Batcher) Advance(now timeline.Instant) timeline.Instant {
 
 // getHorizon returns the client's time at the real time now. The transport's own packets are delivered and sent at that time.
 func (b *Batcher) getHorizon(now timeline.Instant) timeline.Instant { return floorToTick(now) + b.lead }
+
+// prefetchForInsert prefetches the end of events, which decrypting the packet leaves time for.
+func (b *Batcher) prefetchForInsert() {
+	const typicalBurstSize = 8
+	prefetch.LoadSlice(b.events[max(len(b.events)-1, 0):min(len(b.events)+typicalBurstSize, cap(b.events))])
+}
 
 func (b *Batcher) insertEvent(e event) {
 	e.at = max(e.at, b.clock)

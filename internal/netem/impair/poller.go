@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/udp"
 )
@@ -41,7 +42,7 @@ func (a *Access) getBackboneDelay(remote netip.AddrPort) time.Duration {
 // socket is the state of an impaired socket.
 type socket struct {
 	id     udp.SocketID
-	access *Access
+	access Access
 	// remote is valid on a connected socket.
 	remote netip.AddrPort
 	// backboneDelay is that to remote.
@@ -115,7 +116,7 @@ func (p *Poller) SetOrigin(origin timeline.Instant) { p.origin = origin }
 func (p *Poller) Open(config udp.SocketConfig) (udp.SocketID, netip.AddrPort, error) {
 	id, address, err := p.Poller.Open(config)
 	if access, isImpaired := config.Tag.(*Access); isImpaired && err == nil {
-		s := &socket{id: id, access: access, remote: config.Remote}
+		s := &socket{id: id, access: *access, remote: config.Remote}
 		if s.remote.IsValid() {
 			s.backboneDelay = access.getBackboneDelay(s.remote)
 		}
@@ -185,10 +186,16 @@ func (p *Poller) GetStats() udp.Stats {
 func (p *Poller) GetMaxLateness() time.Duration { return time.Duration(p.maxLateness.Load()) }
 
 func (p *Poller) handlePacket(packet *udp.Packet) {
-	s := p.sockets[packet.Socket]
-	if s == nil {
-		p.receive(packet)
-		return
+	s := p.delivering.socket
+	isNewBurst := s == nil || s.id != packet.Socket
+	if isNewBurst {
+		if s = p.sockets[packet.Socket]; s == nil {
+			p.receive(packet)
+			return
+		}
+		if s.access.batcher != nil {
+			prefetch.LoadValue(s.access.batcher)
+		}
 	}
 	if p.batchTime == 0 {
 		p.batchTime = p.readClock()
@@ -204,7 +211,9 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 			p.holdPacket(arrival, held)
 		case s.hasKeys && isSRTP(packet.Payload):
 			// The packet is decrypted while it is cached, and the Batcher holds the datagram until it arrives.
-			p.delivering = inboundPacket{s, arrival}
+			if p.delivering = (inboundPacket{s, arrival}); isNewBurst {
+				b.prefetchForInsert()
+			}
 			p.receive(packet)
 		default:
 			p.holdPacket(arrival-b.lead, held)
