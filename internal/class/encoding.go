@@ -14,6 +14,12 @@ const maxAnswerHeaderSize = 40
 // discardsHistoriesFlag is added to the kind of an encoded EventBoard.
 const discardsHistoriesFlag = 0x80
 
+// These flags are added to the outcome of an encoded answer that ends with Quiz or with Questions.
+const (
+	hasQuizFlag      = 0x40
+	hasQuestionsFlag = 0x80
+)
+
 // MaxHandPageSize bounds the sum of GetEncodedSize over the hands of one answer.
 const MaxHandPageSize = MaxEncodedSize - maxAnswerHeaderSize
 
@@ -43,7 +49,8 @@ func AppendEvent(dst []byte, event *Event) []byte {
 		dst = appendOperation(dst, &event.Board)
 	case EventRemove, EventBan, EventUnban:
 		dst = codec.AppendBytes(dst, event.User)
-	case EventEnd:
+	default:
+		dst = appendPromptEvent(dst, event)
 	}
 	return dst
 }
@@ -76,6 +83,8 @@ func DecodeEvent(data []byte) (Event, error) {
 		isValid = event.User != ""
 	case EventEnd:
 		isValid = true
+	default:
+		isValid = readPromptEvent(&reader, &event)
 	}
 	if !isValid || event.Index == 0 || !isExhausted(&reader) {
 		return Event{}, codec.ErrMalformed
@@ -100,11 +109,12 @@ func AppendRequest(dst []byte, request *Request) []byte {
 		dst = append(dst, byte(request.Slot), byte(request.Reason))
 	case RequestBoard:
 		dst = appendOperation(dst, &request.Board)
-	case RequestListHands:
+	case RequestListHands, RequestReadAttendance:
 		dst = codec.AppendUint(dst, request.Offset)
 	case RequestMute:
 		dst = appendMute(append(dst, byte(request.Slot)), request.Mute)
-	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestLowerAllHands, RequestEnd:
+	default:
+		dst = appendPromptRequest(dst, request)
 	}
 	return dst
 }
@@ -128,11 +138,12 @@ func DecodeRequest(data []byte) (Request, error) {
 		request.Reason = ReleaseReason(reader.ReadByteValue())
 	case RequestBoard:
 		request.Board = readOperation(&reader)
-	case RequestListHands:
+	case RequestListHands, RequestReadAttendance:
 		request.Offset = readUint32(&reader)
 	case RequestMute:
 		request.Slot, request.Mute = Slot(reader.ReadByteValue()), readMute(&reader)
-	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestLowerAllHands, RequestEnd:
+	default:
+		readPromptRequest(&reader, &request)
 	}
 	if !isExhausted(&reader) {
 		return Request{}, codec.ErrMalformed
@@ -146,6 +157,7 @@ func DecodeRequest(data []byte) (Request, error) {
 // AppendAnswer appends the encoding of answer.
 func AppendAnswer(dst []byte, answer *Answer) []byte {
 	dst = codec.AppendUint(dst, answer.Sequence)
+	outcomeIndex := len(dst)
 	dst = append(dst, byte(answer.Outcome), byte(answer.Refusal))
 	dst = codec.AppendUint(dst, answer.Attempt)
 	dst = codec.AppendUint(dst, answer.Index)
@@ -155,6 +167,14 @@ func AppendAnswer(dst []byte, answer *Answer) []byte {
 	for _, hand := range answer.Hands {
 		dst = codec.AppendBytes(dst, hand.User)
 		dst = codec.AppendBytes(dst, hand.Name)
+	}
+	if answer.Quiz != nil {
+		dst[outcomeIndex] |= hasQuizFlag
+		dst = appendQuizResults(codec.AppendUint(dst, answer.Quiz.Choice), &answer.Quiz.Results)
+	}
+	if answer.Questions != nil {
+		dst[outcomeIndex] |= hasQuestionsFlag
+		dst = appendQuestionPage(dst, answer.Questions)
 	}
 	return dst
 }
@@ -170,8 +190,15 @@ func DecodeAnswer(data []byte) (Answer, error) {
 		user, name := readPerson(&reader)
 		answer.Hands = append(answer.Hands, Hand{User: user, Name: name})
 	}
+	if answer.Outcome&hasQuizFlag != 0 {
+		answer.Quiz = &QuizStatus{Choice: readChoice(&reader), Results: readQuizResults(&reader)}
+	}
+	if answer.Outcome&hasQuestionsFlag != 0 {
+		answer.Questions = readQuestionPage(&reader)
+	}
+	answer.Outcome &^= hasQuizFlag | hasQuestionsFlag
 	isValid := answer.Outcome >= OutcomeAccepted && answer.Outcome <= OutcomeRefused &&
-		answer.Refusal <= RefusalBoardFull && (answer.Outcome == OutcomeRefused) == (answer.Refusal != 0)
+		answer.Refusal < refusalEnd && (answer.Outcome == OutcomeRefused) == (answer.Refusal != 0)
 	if !isValid || !isExhausted(&reader) {
 		return Answer{}, codec.ErrMalformed
 	}

@@ -4,14 +4,19 @@ import (
 	"errors"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 var (
 	longestUser = UserID(strings.Repeat("u", MaxUserIDSize))
 	longestName = strings.Repeat("n", MaxNameSize)
 	largestDraw = newDraw(MaxPageCount-1, math.MaxUint64, MaxOperationPointCount)
+	// Each of its seven texts has a length of two bytes.
+	largestQuiz     = &Quiz{Text: strings.Repeat("q", MaxQuizSize-6*128), Options: slices.Repeat([]string{strings.Repeat("o", 128)}, 6), Duration: MaxQuizDuration}
+	largestQuestion = Question{ID: math.MaxUint32, User: longestUser, Name: longestName, Text: strings.Repeat("क", MaxQuestionSize/3)}
 
 	sampleEvents = []Event{
 		{Index: 1, Kind: EventInvite, Slot: 1, User: longestUser, Name: longestName},
@@ -21,6 +26,11 @@ var (
 		{Index: math.MaxUint32, Stamp: MaxStamp, Kind: EventBoard, Board: largestDraw},
 		{Index: 5, Kind: EventBoard, Board: BoardOperation{Kind: BoardClear, Page: MaxPageCount - 1}},
 		{Index: 6, Kind: EventEnd},
+		{Index: math.MaxUint32, Stamp: MaxStamp, Kind: EventQuizOpen, Quiz: largestQuiz},
+		{Index: 8, Stamp: 9, Kind: EventQuizClose},
+		{Index: 9, Kind: EventQuizReveal, Results: &QuizResults{Correct: 6, Counts: [MaxOptionCount]uint32{1, 0, 30_000}}},
+		{Index: math.MaxUint32, Stamp: MaxStamp, Kind: EventQuestionPublish, Question: &largestQuestion},
+		{Index: 10, Kind: EventQuestionHide},
 	}
 	sampleRequests = []Request{
 		{Sequence: 1, Kind: RequestRaiseHand},
@@ -29,11 +39,21 @@ var (
 		{Kind: RequestRelease, Slot: 2, Fence: 9, Reason: ReleaseDisconnected},
 		{Sequence: 3, Kind: RequestListHands, Offset: 11_999},
 		{Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestBoard, Board: largestDraw},
+		{Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestOpenQuiz, Quiz: largestQuiz, Choice: 6},
+		{Sequence: 1, Kind: RequestAnswerQuiz, Fence: 7, Choice: 2, Time: MaxStamp},
+		{Sequence: 1, Kind: RequestReadQuiz, Fence: 7},
+		{Sequence: 1, Kind: RequestAskQuestion, Text: largestQuestion.Text, Time: MaxStamp},
+		{Sequence: 1, Kind: RequestDismissQuestions, Question: 4},
+		{Kind: RequestReadAttendance, Offset: 3},
 	}
 	sampleAnswers = []Answer{
 		{Sequence: 1, Outcome: OutcomePending},
 		{Sequence: 2, Outcome: OutcomeRefused, Refusal: RefusalNoQuorum, Attempt: 1},
 		newLargestAnswer(),
+		{Sequence: 3, Outcome: OutcomeRefused, Refusal: RefusalAlreadyAnswered, Quiz: &QuizStatus{Choice: 2}},
+		{Sequence: math.MaxUint32, Outcome: OutcomeAccepted, HandCount: math.MaxUint32, Questions: &QuestionPage{
+			WaitingCount: math.MaxUint32, LastID: math.MaxUint32, Questions: []Question{largestQuestion},
+		}},
 	}
 )
 
@@ -85,6 +105,19 @@ func TestValidateNamesTheCause(t *testing.T) {
 		{Request{Kind: RequestBoard, Board: newDraw(MaxPageCount, 1, 1)}, ErrPage},
 		{Request{Kind: RequestBoard, Board: BoardOperation{Kind: BoardDraw, Color: 1 << 24}}, ErrColor},
 		{Request{Kind: RequestBoard, Board: newDraw(0, 1, MaxOperationPointCount+1)}, ErrPointCount},
+		{Request{Kind: RequestOpenQuiz, Choice: 1}, ErrQuizOptions},
+		{Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: "q", Options: []string{"a"}}}, ErrQuizOptions},
+		{Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: "q", Options: []string{"a", " "}}}, ErrText},
+		{Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: largestQuiz.Text + "q", Options: largestQuiz.Options}}, ErrQuizSize},
+		{Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: "q", Options: []string{"a", "b"}, Duration: time.Second}}, ErrQuizDuration},
+		{Request{Kind: RequestOpenQuiz, Choice: 3, Quiz: &Quiz{Text: "q", Options: []string{"a", "b"}}}, ErrChoice},
+		{Request{Kind: RequestAnswerQuiz, Choice: 1}, ErrFence},
+		{Request{Kind: RequestAnswerQuiz, Fence: 1}, ErrChoice},
+		{Request{Kind: RequestAskQuestion, Text: largestQuestion.Text + "?"}, ErrQuestionSize},
+		{Request{Kind: RequestAskQuestion, Text: "\n "}, ErrText},
+		{Request{Kind: RequestAskQuestion, Text: "\x1b[2J"}, ErrText},
+		{Request{Kind: RequestAskQuestion, Text: "\xff"}, ErrText},
+		{Request{Kind: RequestPublishQuestion}, ErrQuestionID},
 	} {
 		if err := test.request.Validate(); !errors.Is(err, test.expected) {
 			t.Errorf("request of kind %d: error is %v, expected %v", test.request.Kind, err, test.expected)

@@ -38,7 +38,7 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	if len(o.entries) > 0 && request.Sequence-o.entries[0].request.Sequence >= MaxRequestWindow {
 		return 0, ErrOutboxFull
 	}
-	request.Board.Points = slices.Clone(request.Board.Points)
+	request.Board.Points, request.Quiz = slices.Clone(request.Board.Points), request.Quiz.Clone()
 	o.lastSequence = request.Sequence
 	o.entries = append(o.entries, outboxEntry{request: request, due: now})
 	return request.Sequence, nil

@@ -11,22 +11,40 @@ import (
 // ErrUnexpectedPage reports a page image that State.ApplyPage cannot use.
 var ErrUnexpectedPage = errors.New("page image is for a page that is not missing, or its Index is ahead of the state's")
 
-// ExclusionsPage is the page number under which State.Exclusions travels, because it too can outgrow
-// a datagram.
-const ExclusionsPage = MaxPageCount
+// The extra pages follow the board's. They carry the other parts of a State that do not fit in its header.
+const (
+	// ExclusionsPage carries State.Exclusions.
+	ExclusionsPage = MaxPageCount + iota
+	// PromptsPage carries State.Prompts.
+	PromptsPage
+	// LastPage is the highest page number.
+	LastPage = PromptsPage
+)
 
-// PageSet is a set of pages up to ExclusionsPage: bit page%8 of byte page/8.
-type PageSet [ExclusionsPage/8 + 1]byte
+// GetExtraPage returns the extra page that an event of this kind changes, if there is one.
+func (k EventKind) GetExtraPage() (page uint16, hasPage bool) {
+	switch {
+	case k.IsExclusion():
+		return ExclusionsPage, true
+	case k.IsPrompt():
+		return PromptsPage, true
+	default:
+		return 0, false
+	}
+}
+
+// PageSet is a set of pages up to LastPage: bit page%8 of byte page/8.
+type PageSet [LastPage/8 + 1]byte
 
 // Contains reports whether page is in the set.
 func (s *PageSet) Contains(page uint16) bool {
-	return page <= ExclusionsPage && s[page/8]&(1<<(page%8)) != 0
+	return page <= LastPage && s[page/8]&(1<<(page%8)) != 0
 }
 
-// Add adds page, which is at most ExclusionsPage.
+// Add adds page, which is at most LastPage.
 func (s *PageSet) Add(page uint16) { s[page/8] |= 1 << (page % 8) }
 
-// Remove removes page, which is at most ExclusionsPage.
+// Remove removes page, which is at most LastPage.
 func (s *PageSet) Remove(page uint16) { s[page/8] &^= 1 << (page % 8) }
 
 // IsEmpty reports whether the set has no page.
@@ -67,6 +85,9 @@ func (s *State) AppendPage(dst []byte, pageIndex uint16) []byte {
 	if pageIndex == ExclusionsPage {
 		return appendExclusions(dst, s.Exclusions)
 	}
+	if pageIndex == PromptsPage {
+		return appendPrompts(dst, &s.Prompts)
+	}
 	if int(pageIndex) >= len(b.pages) {
 		return appendPage(dst, &page{current: &layer{}})
 	}
@@ -100,8 +121,8 @@ func (s *State) ApplyPage(image *PageImage) error {
 	if !b.IsPageMissing(image.Page) || image.Index > s.Index {
 		return ErrUnexpectedPage
 	}
-	if image.Page == ExclusionsPage {
-		return s.loadExclusions(image)
+	if image.Page >= ExclusionsPage {
+		return s.loadExtraPage(image)
 	}
 	if int(image.Page) >= len(b.pages) {
 		return ErrUnexpectedPage
@@ -127,18 +148,26 @@ func (s *State) ApplyPage(image *PageImage) error {
 	return nil
 }
 
-func (s *State) loadExclusions(image *PageImage) error {
+func (s *State) loadExtraPage(image *PageImage) error {
 	reader := codec.NewReader(image.Data)
-	exclusions := readExclusions(&reader)
-	if err := reader.Err(); err != nil {
-		return err
+	exclusions, prompts := s.Exclusions, s.Prompts
+	if image.Page == ExclusionsPage {
+		exclusions = readExclusions(&reader)
+	} else {
+		prompts = readPrompts(&reader)
 	}
-	for i := range s.deferredExclusions {
-		if event := &s.deferredExclusions[i]; event.Index > image.Index {
-			exclusions.Apply(event)
+	if !isExhausted(&reader) {
+		return codec.ErrMalformed
+	}
+	s.Exclusions, s.Prompts = exclusions, prompts
+	s.deferredEvents = slices.DeleteFunc(s.deferredEvents, func(event Event) bool {
+		page, _ := event.Kind.GetExtraPage()
+		if page == image.Page && event.Index > image.Index {
+			s.Exclusions.Apply(&event)
+			s.Prompts.Apply(&event)
 		}
-	}
-	s.Exclusions, s.deferredExclusions = exclusions, nil
-	s.Board.missing.Remove(ExclusionsPage)
+		return page == image.Page
+	})
+	s.Board.missing.Remove(image.Page)
 	return nil
 }

@@ -13,6 +13,13 @@ const stateVersion = 2
 // hasSlideFlag is added to the undo count of an encoded page if the page's slide follows that count.
 const hasSlideFlag = 0x80
 
+// Flags of the extra pages. A header without pages has them for those that it lacks. An encoding with pages has
+// hasPromptsFlag if the prompts follow the board.
+const (
+	hasExclusionsFlag = 1 << iota
+	hasPromptsFlag
+)
+
 // minEncodedStrokeSize covers a stroke's five fixed fields and one point, and maxStrokeHeaderSize the
 // longest encoding of those fields.
 const (
@@ -32,6 +39,9 @@ func AppendState(dst []byte, state *State) []byte {
 	for i := range state.Board.pages {
 		dst = appendPage(dst, &state.Board.pages[i])
 	}
+	if !state.Prompts.isEmpty() {
+		dst = appendPrompts(dst, &state.Prompts)
+	}
 	return appendExclusions(dst, state.Exclusions)
 }
 
@@ -50,16 +60,22 @@ func appendHeaderFields(dst []byte, state *State, hasPages bool) []byte {
 		dst = codec.AppendUint(dst, slot.Since)
 	}
 	dst = appendBool(AppendMutes(dst, &state.Mutes), hasPages)
-	dst = appendBool(dst, !hasPages && (len(state.Exclusions) > 0 || state.Board.IsPageMissing(ExclusionsPage)))
-	dst = codec.AppendUint(dst, state.Board.CurrentPage)
+	var flags byte
+	if !hasPages && (len(state.Exclusions) > 0 || state.Board.IsPageMissing(ExclusionsPage)) {
+		flags |= hasExclusionsFlag
+	}
+	if !state.Prompts.isEmpty() || state.Board.IsPageMissing(PromptsPage) {
+		flags |= hasPromptsFlag
+	}
+	dst = codec.AppendUint(append(dst, flags), state.Board.CurrentPage)
 	return codec.AppendUint(dst, len(state.Board.pages))
 }
 
-// DecodeStateHeader decodes an encoded State in constant time. It omits Exclusions, and all of
+// DecodeStateHeader decodes an encoded State in constant time. It omits Exclusions, Prompts, and all of
 // Board but CurrentPage and the missing pages.
 func DecodeStateHeader(data []byte) (State, error) {
 	reader := codec.NewReader(data)
-	state, _ := readStateHeader(&reader)
+	state, _, _ := readStateHeader(&reader)
 	if err := reader.Err(); err != nil {
 		return State{}, err
 	}
@@ -69,13 +85,16 @@ func DecodeStateHeader(data []byte) (State, error) {
 // DecodeState decodes exactly one State, with or without its pages. The result does not alias data.
 func DecodeState(data []byte) (State, error) {
 	reader := codec.NewReader(data)
-	state, pageCount := readStateHeader(&reader)
+	state, pageCount, hasPrompts := readStateHeader(&reader)
 	for pageIndex := range pageCount {
 		if state.Board.IsPageMissing(pageIndex) {
 			state.Board.pages = append(state.Board.pages, page{current: &layer{}})
 		} else {
 			state.Board.readPage(&reader)
 		}
+	}
+	if hasPrompts {
+		state.Prompts = readPrompts(&reader)
 	}
 	state.Exclusions = readExclusions(&reader)
 	if state.Board.size > MaxBoardSize || !isExhausted(&reader) {
@@ -84,7 +103,8 @@ func DecodeState(data []byte) (State, error) {
 	return state, nil
 }
 
-func readStateHeader(reader *codec.Reader) (state State, pageCount uint16) {
+// readStateHeader sets hasPrompts if the prompts follow the board's pages.
+func readStateHeader(reader *codec.Reader) (state State, pageCount uint16, hasPrompts bool) {
 	version := reader.ReadByteValue()
 	if version == 0 || version > stateVersion {
 		reader.Fail()
@@ -98,15 +118,19 @@ func readStateHeader(reader *codec.Reader) (state State, pageCount uint16) {
 	hasPages := true
 	if version > 1 {
 		state.Mutes, hasPages = readMutes(reader), readBool(reader)
-		if readBool(reader) {
+		flags := reader.ReadUint(hasExclusionsFlag | hasPromptsFlag)
+		if flags&hasExclusionsFlag != 0 {
 			state.Board.missing.Add(ExclusionsPage)
+		}
+		if hasPrompts = flags&hasPromptsFlag != 0; hasPrompts && !hasPages {
+			state.Board.missing.Add(PromptsPage)
 		}
 	}
 	state.Board.CurrentPage, pageCount = uint16(reader.ReadUint(MaxPageCount-1)), uint16(reader.ReadUint(MaxPageCount))
 	for pageIndex := uint16(0); !hasPages && pageIndex < pageCount; pageIndex++ {
 		state.Board.missing.Add(pageIndex)
 	}
-	return state, pageCount
+	return state, pageCount, hasPrompts && hasPages
 }
 
 // appendPage appends the current layer, then the history from newest to oldest. A clear is followed

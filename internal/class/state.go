@@ -14,19 +14,22 @@ type State struct {
 	Board Board
 	// Exclusions is part of every snapshot, so that a node also refuses a student who was banned while offline.
 	Exclusions Exclusions
-	// deferredExclusions holds the events that changed Exclusions while ExclusionsPage is missing.
-	deferredExclusions []Event
+	Prompts    Prompts
+	// deferredEvents holds the events that changed a missing ExclusionsPage or PromptsPage.
+	deferredEvents []Event
 }
 
-// Apply applies event, which the caller has checked to follow s.Index. It does not retain event.
+// Apply applies event, which the caller has checked to follow s.Index. It retains only
+// those parts of event that nobody modifies.
 func (s *State) Apply(event *Event) {
 	s.Index = event.Index
 	s.Stamp = max(s.Stamp, event.Stamp)
 	s.Stage.Apply(event)
 	s.Mutes.Apply(event)
 	s.Exclusions.Apply(event)
-	if event.Kind.IsExclusion() && s.Board.IsPageMissing(ExclusionsPage) {
-		s.deferredExclusions = append(s.deferredExclusions, *event)
+	s.Prompts.Apply(event)
+	if page, hasPage := event.Kind.GetExtraPage(); hasPage && s.Board.IsPageMissing(page) {
+		s.deferredEvents = append(s.deferredEvents, *event)
 	}
 	if event.Kind == EventBoard {
 		s.Board.applyEvent(event)

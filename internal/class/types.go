@@ -87,6 +87,10 @@ type Event struct {
 	// with missing pages cannot tell that by itself.
 	DiscardsHistories bool
 	Mute              Mute
+	// Quiz, Results and Question belong to the kinds that change Prompts. Nobody modifies their values.
+	Quiz     *Quiz
+	Results  *QuizResults
+	Question *Question
 }
 
 // BoardOperationKind discriminates BoardOperation.
@@ -164,6 +168,16 @@ const (
 	RequestUnban
 )
 
+// Request kinds of nodes that concern a class's attendance report.
+const (
+	// RequestRecordAttendance, from a relay or core, records the visits that its command carries.
+	RequestRecordAttendance RequestKind = iota + 60
+	// RequestReadAttendance, from a gateway, reads the report's page with index Offset.
+	RequestReadAttendance
+	// RequestDeleteAttendance, from a gateway, discards the report of an ended class.
+	RequestDeleteAttendance
+)
+
 // Request asks floor control for a change. The author's session and Sequence form its idempotency key.
 type Request struct {
 	// Sequence numbers a session's requests from 1.
@@ -184,6 +198,12 @@ type Request struct {
 	Board  BoardOperation
 	Offset uint32
 	Mute   Mute
+
+	Quiz     *Quiz
+	Choice   Choice
+	Question QuestionID
+	Text     string
+	Time     timeline.ClassTime
 }
 
 // Outcome is the result of a request.
@@ -211,6 +231,18 @@ const (
 	RefusalRateLimited
 	// RefusalBoardFull refuses a draw that would exceed MaxBoardSize.
 	RefusalBoardFull
+	// RefusalQuizInProgress refuses a quiz while the previous one is not revealed.
+	RefusalQuizInProgress
+	// RefusalQuizClosed refuses an answer that was chosen after the close, or that arrived after the reveal.
+	RefusalQuizClosed
+	// RefusalAlreadyAnswered refuses an answer that differs from the student's recorded one.
+	RefusalAlreadyAnswered
+	// RefusalTooManyQuestions refuses a question beyond the student's rate or number of waiting questions.
+	RefusalTooManyQuestions
+	// RefusalLimitReached refuses a quiz or a question beyond the number that a class can hold.
+	RefusalLimitReached
+	// refusalEnd is above every refusal.
+	refusalEnd
 )
 
 // Hand is one entry of the hand queue.
@@ -233,6 +265,9 @@ type Answer struct {
 	// HandCount is the length of the hand queue, and Hands the page that RequestListHands read.
 	HandCount uint32
 	Hands     []Hand
+	// Quiz answers RequestAnswerQuiz and RequestReadQuiz, and Questions answers RequestListQuestions.
+	Quiz      *QuizStatus
+	Questions *QuestionPage
 }
 
 // SlotState is the occupant of one student slot. The zero value is a free slot.

@@ -46,9 +46,10 @@ func (r *Request) Validate() error {
 			return ErrSetSlide
 		}
 		return r.Board.validate()
-	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestListHands, RequestLowerAllHands, RequestEnd:
+	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestListHands, RequestLowerAllHands, RequestEnd,
+		RequestRecordAttendance, RequestReadAttendance, RequestDeleteAttendance:
 	default:
-		return ErrRequestKind
+		return r.validatePrompt()
 	}
 	return nil
 }
@@ -70,9 +71,26 @@ func (o *BoardOperation) validate() error {
 func (r ReleaseReason) isKnown() bool { return r >= ReleaseDemoted && r <= ReleaseDisconnected }
 
 // IsOrdered reports whether a session's requests of this kind take effect in sequence order. The
-// other kinds are idempotent in any order: a hand by its counter, a release by its fence, a mute by its version.
+// other kinds are idempotent in any order: a hand by its counter, a release by its fence, a mute by its version,
+// a quiz's answer because only the first counts, and a read because it changes nothing.
 func (k RequestKind) IsOrdered() bool {
-	return k != RequestRaiseHand && k != RequestLowerHand && k != RequestRelease && k != RequestEnd && k != RequestMute
+	switch k {
+	case RequestRaiseHand, RequestLowerHand, RequestRelease, RequestEnd, RequestMute, RequestAnswerQuiz, RequestReadQuiz, RequestListQuestions:
+		return false
+	default:
+		return true
+	}
+}
+
+// IsBatched reports whether a whole audience can send this kind at once, so that nodes gather it for a
+// few milliseconds.
+func (k RequestKind) IsBatched() bool {
+	switch k {
+	case RequestRaiseHand, RequestLowerHand, RequestAnswerQuiz, RequestReadQuiz, RequestAskQuestion, RequestRecordAttendance:
+		return true
+	default:
+		return false
+	}
 }
 
 // IsPromotion reports whether a request of this kind is refused while floor control has no quorum.

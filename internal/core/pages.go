@@ -35,7 +35,7 @@ func (h *hostedClass) handleFloorSnapshot(now timeline.Instant, snapshot []byte)
 		return err
 	}
 	state, err := class.DecodeState(snapshot)
-	for page := uint16(0); err == nil && page <= class.ExclusionsPage; page++ {
+	for page := uint16(0); err == nil && page <= class.LastPage; page++ {
 		if merger.GetMissingPages().Contains(page) {
 			merger.AddPage(now, &class.PageImage{Page: page, Index: state.Index, Data: state.AppendPage(nil, page)})
 		}

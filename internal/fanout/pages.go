@@ -44,7 +44,7 @@ type pageCache struct {
 	// encoded is in order of encoding.
 	encoded []*encodedPage
 	// changedAt is the index of the last applied event that changed each page.
-	changedAt [class.ExclusionsPage + 1]class.EventIndex
+	changedAt [class.LastPage + 1]class.EventIndex
 	// newestShown is the current page after the events that are not applied yet.
 	newestShown uint16
 	// hasNewExclusions is set when the state has got class.ExclusionsPage.
@@ -55,8 +55,8 @@ func (c *pageCache) recordChange(event *class.Event) {
 	if event.Kind == class.EventBoard && event.Board.Kind != class.BoardShowPage {
 		c.changedAt[event.Board.Page] = event.Index
 	}
-	if event.Kind.IsExclusion() {
-		c.changedAt[class.ExclusionsPage] = event.Index
+	if page, hasPage := event.Kind.GetExtraPage(); hasPage {
+		c.changedAt[page] = event.Index
 	}
 	for page := 0; event.DiscardsHistories && page < len(c.changedAt); page++ {
 		c.changedAt[page] = event.Index
@@ -215,8 +215,8 @@ func (f *Feed) choosePage(now timeline.Instant) (isShown bool) {
 	if s.image != nil && slices.Contains(shown[:], s.image.Page) || f.startTransfer(now, shown[0]) || f.startTransfer(now, shown[1]) {
 		return true
 	}
-	// The exclusions come next, then the recent pages, to which a teacher most likely returns.
-	for page := class.ExclusionsPage; s.image == nil && page >= 0; page-- {
+	// The extra pages come next, then the recent pages, to which a teacher most likely returns.
+	for page := class.LastPage; s.image == nil && page >= 0; page-- {
 		f.startTransfer(now, uint16(page))
 	}
 	return false

@@ -1,0 +1,180 @@
+package class
+
+import "zuhra.academy/classroom/internal/codec"
+
+// Prompts is the text that a class shows beside the board: the newest quiz and the published question.
+// It travels as PromptsPage.
+type Prompts struct {
+	Quiz QuizState
+	// Question is zero while none is published.
+	Question Question
+}
+
+// Event kinds that change Prompts.
+const (
+	// EventQuizOpen shows Quiz. The event's index is the quiz's ID.
+	EventQuizOpen EventKind = iota + 32
+	// EventQuizClose closes the quiz at its stamp, unless the quiz's Duration has done so.
+	EventQuizClose
+	// EventQuizReveal carries Results. Floor control takes no answer after it.
+	EventQuizReveal
+	// EventQuestionPublish shows Question, until the next one or EventQuestionHide.
+	EventQuestionPublish
+	EventQuestionHide
+)
+
+// Request kinds of quizzes and written questions. Fence is the ID of the quiz.
+const (
+	// RequestOpenQuiz, from the teacher, opens Quiz, whose correct option is Choice.
+	RequestOpenQuiz RequestKind = iota + 48
+	// RequestCloseQuiz, from the teacher, a moderator or a core, closes the quiz if it is open.
+	RequestCloseQuiz
+	// RequestRevealQuiz, from a core, reveals the quiz if it is closed.
+	RequestRevealQuiz
+	// RequestAnswerQuiz, from a student, records Choice. Time is the playout position at which it was chosen.
+	RequestAnswerQuiz
+	// RequestReadQuiz reads a student's own answer or, for the teacher and moderators, the results so far.
+	RequestReadQuiz
+	// RequestAskQuestion, from a student, adds Text to the waiting questions. The receiving node sets Time.
+	RequestAskQuestion
+	// RequestListQuestions reads the waiting questions whose ID is above Question. It and the
+	// following kinds come from the teacher or a moderator.
+	RequestListQuestions
+	// RequestPublishQuestion shows the waiting Question to the class.
+	RequestPublishQuestion
+	// RequestHideQuestion removes the published question from the class's view.
+	RequestHideQuestion
+	// RequestDismissQuestion discards the waiting Question, and RequestDismissQuestions also all earlier ones.
+	RequestDismissQuestion
+	RequestDismissQuestions
+)
+
+// IsPrompt reports whether an event of this kind changes Prompts.
+func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventQuestionHide }
+
+// IsQuiz reports whether a request of this kind concerns a quiz.
+func (k RequestKind) IsQuiz() bool { return k >= RequestOpenQuiz && k <= RequestReadQuiz }
+
+// IsQuestion reports whether a request of this kind concerns written questions.
+func (k RequestKind) IsQuestion() bool {
+	return k >= RequestAskQuestion && k <= RequestDismissQuestions
+}
+
+// Apply applies event if it changes the prompts.
+func (p *Prompts) Apply(event *Event) {
+	p.Quiz.Apply(event)
+	p.Question.Apply(event)
+}
+
+func (p *Prompts) isEmpty() bool { return p.Quiz.ID == 0 && p.Question.ID == 0 }
+
+func appendPrompts(dst []byte, prompts *Prompts) []byte {
+	return appendQuestion(appendQuizState(dst, &prompts.Quiz), &prompts.Question)
+}
+
+func readPrompts(reader *codec.Reader) Prompts {
+	prompts := Prompts{Quiz: readQuizState(reader), Question: readQuestion(reader)}
+	if prompts.Quiz.ID != 0 && prompts.Quiz.Quiz.validate() != nil {
+		reader.Fail()
+	}
+	return prompts
+}
+
+// appendPromptEvent appends the fields of an event that changes Prompts, and nothing for any other.
+func appendPromptEvent(dst []byte, event *Event) []byte {
+	switch event.Kind {
+	case EventQuizOpen:
+		return appendQuiz(dst, event.Quiz)
+	case EventQuizReveal:
+		return appendQuizResults(dst, event.Results)
+	case EventQuestionPublish:
+		return appendQuestion(dst, event.Question)
+	default:
+		return dst
+	}
+}
+
+// readPromptEvent reads the fields of event, and reports whether it is a valid change of Prompts.
+func readPromptEvent(reader *codec.Reader, event *Event) (isValid bool) {
+	switch event.Kind {
+	case EventQuizOpen:
+		event.Quiz = readQuiz(reader)
+		return event.Quiz.validate() == nil
+	case EventQuizReveal:
+		event.Results = new(readQuizResults(reader))
+		return event.Results.Correct != 0
+	case EventQuestionPublish:
+		event.Question = new(readQuestion(reader))
+		return event.Question.ID != 0 && event.Question.User != "" && isPlainText(event.Question.Text)
+	default:
+		return event.Kind.IsPrompt()
+	}
+}
+
+// appendPromptRequest appends the fields of a request about a quiz or a question, and nothing for any other.
+func appendPromptRequest(dst []byte, request *Request) []byte {
+	switch request.Kind {
+	case RequestOpenQuiz:
+		return appendQuiz(codec.AppendUint(dst, request.Choice), request.Quiz)
+	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz:
+		return codec.AppendUint(dst, request.Fence)
+	case RequestAnswerQuiz:
+		return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, request.Fence), request.Choice), request.Time)
+	case RequestAskQuestion:
+		return codec.AppendBytes(codec.AppendUint(dst, request.Time), request.Text)
+	case RequestListQuestions, RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
+		return codec.AppendUint(dst, request.Question)
+	default:
+		return dst
+	}
+}
+
+func readPromptRequest(reader *codec.Reader, request *Request) {
+	switch request.Kind {
+	case RequestOpenQuiz:
+		request.Choice, request.Quiz = readChoice(reader), readQuiz(reader)
+	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz:
+		request.Fence = readIndex(reader)
+	case RequestAnswerQuiz:
+		request.Fence, request.Choice, request.Time = readIndex(reader), readChoice(reader), readStamp(reader)
+	case RequestAskQuestion:
+		request.Time, request.Text = readStamp(reader), string(reader.ReadBytes(MaxQuestionSize))
+	case RequestListQuestions, RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
+		request.Question = QuestionID(readUint32(reader))
+	}
+}
+
+// validatePrompt returns ErrRequestKind for a request that concerns neither a quiz nor a question.
+func (r *Request) validatePrompt() error {
+	switch r.Kind {
+	case RequestOpenQuiz:
+		if err := r.Quiz.validate(); err != nil {
+			return err
+		}
+		if r.Choice == 0 || int(r.Choice) > len(r.Quiz.Options) {
+			return ErrChoice
+		}
+	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestAnswerQuiz:
+		if r.Fence == 0 {
+			return ErrFence
+		}
+		if r.Kind == RequestAnswerQuiz && (r.Choice == 0 || r.Choice > MaxOptionCount) {
+			return ErrChoice
+		}
+	case RequestAskQuestion:
+		if len(r.Text) > MaxQuestionSize {
+			return ErrQuestionSize
+		}
+		if !isPlainText(r.Text) {
+			return ErrText
+		}
+	case RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
+		if r.Question == 0 {
+			return ErrQuestionID
+		}
+	case RequestListQuestions, RequestHideQuestion:
+	default:
+		return ErrRequestKind
+	}
+	return nil
+}
