@@ -57,8 +57,7 @@ func (o output) ApplySnapshot(_ Instant, snapshot []byte) {
 
 func (o output) ApplyEvent(_ Instant, event *Event) {
 	if callback := o.client.options.OnEvent; callback != nil {
-		clone := *event
-		clone.Board.Points = slices.Clone(event.Board.Points)
+		clone := event.Clone()
 		o.queueCallback(func() { callback(&clone) })
 	}
 }

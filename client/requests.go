@@ -26,6 +26,13 @@ var refusalDescriptions = map[Refusal]string{
 	RefusalNoQuorum:       "floor control has no quorum",
 	RefusalClassEnded:     "the class has ended",
 	RefusalRateLimited:    "the client exceeded its request rate",
+	RefusalBoardFull:      "the whiteboard is full",
+
+	RefusalQuizInProgress:   "the previous quiz is not revealed yet",
+	RefusalQuizClosed:       "the quiz has closed",
+	RefusalAlreadyAnswered:  "the student has already chosen another option",
+	RefusalTooManyQuestions: "the student asked less than 10 s ago, or has 10 questions waiting",
+	RefusalLimitReached:     "the class has 200 quizzes, or 10,000 waiting questions",
 }
 
 func (e *RefusedError) Error() string {

@@ -86,6 +86,12 @@ const (
 	EventBoard   = class.EventBoard
 	EventEnd     = class.EventEnd
 	EventMute    = class.EventMute
+
+	EventQuizOpen        = class.EventQuizOpen
+	EventQuizClose       = class.EventQuizClose
+	EventQuizReveal      = class.EventQuizReveal
+	EventQuestionPublish = class.EventQuestionPublish
+	EventQuestionHide    = class.EventQuestionHide
 )
 
 // Values of ReleaseReason.
@@ -115,6 +121,13 @@ const (
 	RefusalNoQuorum       = class.RefusalNoQuorum
 	RefusalClassEnded     = class.RefusalClassEnded
 	RefusalRateLimited    = class.RefusalRateLimited
+	RefusalBoardFull      = class.RefusalBoardFull
+
+	RefusalQuizInProgress   = class.RefusalQuizInProgress
+	RefusalQuizClosed       = class.RefusalQuizClosed
+	RefusalAlreadyAnswered  = class.RefusalAlreadyAnswered
+	RefusalTooManyQuestions = class.RefusalTooManyQuestions
+	RefusalLimitReached     = class.RefusalLimitReached
 )
 
 // ReadClock returns the current time on the clock of AudioInput.Capture and VideoInput.Capture.

@@ -95,7 +95,8 @@ func (s *Server) acquireFeed(ctx context.Context, key feedKey) (*feed, error) {
 }
 
 func (f *feed) runClient() {
-	claims := auth.Claims{Class: f.key.className, Role: auth.RoleStudent, User: class.UserID("whep-" + rand.Text())}
+	// A moderator watches as a student does, and is not in the attendance report.
+	claims := auth.Claims{Class: f.key.className, Role: auth.RoleModerator, User: class.UserID("whep-" + rand.Text())}
 	ctx, cancel := context.WithTimeout(f.ctx, requestTimeout)
 	defer cancel()
 	joined, err := f.server.connectClient(ctx, claims, client.Options{

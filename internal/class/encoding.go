@@ -62,7 +62,7 @@ func DecodeEvent(data []byte) (Event, error) {
 	if event.Kind == EventBoard|discardsHistoriesFlag {
 		event.Kind, event.DiscardsHistories = EventBoard, true
 	}
-	isValid := false
+	var isValid bool
 	switch event.Kind {
 	case EventInvite, EventGrant, EventRelease, EventMute:
 		event.Slot = Slot(reader.ReadByteValue())

@@ -1,6 +1,10 @@
 package class
 
-import "zuhra.academy/classroom/internal/codec"
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/codec"
+)
 
 // Prompts is the text that a class shows beside the board: the newest quiz and the published question.
 // It travels as PromptsPage.
@@ -60,6 +64,19 @@ func (k RequestKind) IsQuestion() bool {
 	return k >= RequestAskQuestion && k <= RequestDismissQuestions
 }
 
+// Clone returns a copy that shares no memory with e.
+func (e *Event) Clone() Event {
+	clone := *e
+	clone.Board.Points, clone.Quiz = slices.Clone(e.Board.Points), e.Quiz.Clone()
+	if e.Results != nil {
+		clone.Results = new(*e.Results)
+	}
+	if e.Question != nil {
+		clone.Question = new(*e.Question)
+	}
+	return clone
+}
+
 // Apply applies event if it changes the prompts.
 func (p *Prompts) Apply(event *Event) {
 	p.Quiz.Apply(event)
@@ -70,6 +87,16 @@ func (p *Prompts) isEmpty() bool { return p.Quiz.ID == 0 && p.Question.ID == 0 }
 
 func appendPrompts(dst []byte, prompts *Prompts) []byte {
 	return appendQuestion(appendQuizState(dst, &prompts.Quiz), &prompts.Question)
+}
+
+// DecodePrompts decodes exactly one image of PromptsPage.
+func DecodePrompts(data []byte) (Prompts, error) {
+	reader := codec.NewReader(data)
+	prompts := readPrompts(&reader)
+	if !isExhausted(&reader) {
+		return Prompts{}, codec.ErrMalformed
+	}
+	return prompts, nil
 }
 
 func readPrompts(reader *codec.Reader) Prompts {

@@ -47,6 +47,7 @@ type hostedClass struct {
 	grants       []grant
 	slots        [class.SlotCount]slotTimers
 	muteRecorder muteRecorder
+	quizTimer    quizTimer
 	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
 	pagesReloadAt timeline.Instant
 	// unstamped holds committed events that no core has stamped.
@@ -124,6 +125,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
 	h.releaseAbandonedSlots(now, classNow)
 	h.recordMutes(now)
 	h.reportLostQuorum(now)
+	h.advanceQuiz(now, classNow)
 	h.reloadMissingPages(now)
 	h.core.floor.ReadSlide(now, h.route.ID, h.channel.FindMissingSlide(), &h.upstream.Slides)
 	h.nextStamp = max(h.nextStamp, classNow+1)

@@ -16,8 +16,6 @@ const (
 	// childClockTimeout replaces it once a child has reported the class clock. It leaves a live peer time to
 	// supply a more exact one.
 	childClockTimeout = 400 * time.Millisecond
-	// clockOrigin is well above 0, which stands for an unknown position.
-	clockOrigin = timeline.ClassTime(10 * time.Second / time.Microsecond)
 	// teacherClockPeriod is the time in which a teacher reconnects to a restarted core, and may correct its clock.
 	teacherClockPeriod = 10 * time.Second
 	// maxTeacherClockLead bounds how far a teacher's client can put the clock ahead of the class's age.
@@ -45,7 +43,7 @@ func (h *hostedClass) recordChildClock(now timeline.Instant, subscriber *fanout.
 // estimateClassTime derives the class time from the class's age, and so depends on wall clocks.
 func (h *hostedClass) estimateClassTime(now timeline.Instant) timeline.ClassTime {
 	age := h.core.config.GetUnixTime(now).Sub(time.Unix(int64(h.route.StartUnixSeconds), 0))
-	return clockOrigin.Add(max(age, 0))
+	return timeline.ClassOrigin.Add(max(age, 0))
 }
 
 // startClockIfDue starts the class clock if no peer has one: from a child's, or else at the class's age.

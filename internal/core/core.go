@@ -56,6 +56,7 @@ func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c.server = fanout.NewServer(c.host)
 	c.mesh, c.server.Admission.Renew = mesh, config.Renew
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
+	c.server.Admission.Visits = c.floor
 	return c
 }
 

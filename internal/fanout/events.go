@@ -92,6 +92,12 @@ func (b *Buffer) applyOldEvents(now timeline.Instant) {
 	}
 }
 
+// GetQuiz returns the class's newest quiz as of snapshotLag ago.
+func (b *Buffer) GetQuiz(now timeline.Instant) *class.QuizState {
+	b.applyOldEvents(now)
+	return &b.events.state.Prompts.Quiz
+}
+
 // GetEventIndexAt returns the index of the last event stamped at or before classTime.
 func (b *Buffer) GetEventIndexAt(classTime timeline.ClassTime) class.EventIndex {
 	l := &b.events

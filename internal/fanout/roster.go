@@ -23,12 +23,14 @@ const (
 	confirmationLifetime = 200 * time.Millisecond
 )
 
-// Admission connects a Server's people to the rest of the cluster. Both fields are optional.
+// Admission connects a Server's people to the rest of the cluster. Every field is optional.
 type Admission struct {
 	// Mesh carries announcements to the cores. A core has none, since every student also uses a relay.
 	Mesh link.Mesh
 	// Renew returns a fresh ticket and relay list for a person.
 	Renew func(identity *link.Identity) []wire.Notice
+	// Visits records the students' attendance.
+	Visits VisitRecorder
 }
 
 // roster is a channel's share of admission.
@@ -46,6 +48,7 @@ type roster struct {
 	announceAt   timeline.Instant
 	cores        link.Cores
 	id           class.ID
+	visits       VisitRecorder
 }
 
 // AddEvent is Buffer.AddEvent that also notes removals and bans.
@@ -105,7 +108,7 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 		return
 	}
 	person, route := presence.GetPerson(&subscriber.Identity), &subscriber.Identity.Class
-	subscriber.channel.roster.id, subscriber.channel.roster.cores = route.ID, route.Cores
+	subscriber.channel.roster.id, subscriber.channel.roster.cores, subscriber.channel.roster.visits = route.ID, route.Cores, s.Admission.Visits
 	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
 	s.people[person] = append(s.people[person], subscriber)
 	s.enforceExclusion(now, subscriber)

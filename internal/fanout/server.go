@@ -175,6 +175,7 @@ func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 	}
 	delete(s.subscribers, conn)
 	s.removePerson(subscriber)
+	subscriber.setAttending(now, false)
 	// No slot is negative, so the wheel skips the subscriber and never schedules it again.
 	subscriber.dueSlot = -1
 	channel := subscriber.channel

@@ -44,6 +44,8 @@ type Subscriber struct {
 	// reviewAt is when a person is next announced and renewed, or disconnected if isDismissed is set.
 	reviewAt    timeline.Instant
 	isDismissed bool
+	// isAttending is set while a visit of the subscriber is recorded.
+	isAttending bool
 	// isUnverified is set while the subscriber is in roster.unverified, and isUncounted while audience is not in its channel's sums.
 	isUnverified, isUncounted bool
 	// videoLimit is the video that overload control allows a viewer. It is 0 until the video is admitted.
@@ -74,6 +76,7 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
 	subscription.Active = subscription.Active && !s.isSuspended && !s.isDismissed && !s.isUnverified
+	s.setAttending(now, subscription.Active && !subscription.IsBackup)
 	if !s.isImmediate() {
 		if !subscription.Active || subscription.Video == 0 {
 			s.videoLimit = 0
@@ -136,7 +139,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 		}
 	case wire.ChunkRequest:
 		if request, err := class.DecodeRequest(chunk.Body); err == nil {
-			s.channel.owner.HandleRequest(now, s, request)
+			s.handleRequest(now, request)
 		} else {
 			s.Session.CountMalformed()
 		}
@@ -145,6 +148,17 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 	default:
 		s.handleStateChunk(chunk)
 	}
+}
+
+// handleRequest gives a question the node's class time, by which floor control limits their rate.
+func (s *Subscriber) handleRequest(now timeline.Instant, request class.Request) {
+	if request.Kind == class.RequestAskQuestion {
+		if !s.channel.clock.IsSet() {
+			return // The client repeats it.
+		}
+		request.Time = s.channel.clock.GetClassTime(now)
+	}
+	s.channel.owner.HandleRequest(now, s, request)
 }
 
 func (s *Subscriber) isImmediate() bool {

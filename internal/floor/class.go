@@ -5,9 +5,10 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
-// MaxMemberCount bounds the students of one class who have made a request.
+// MaxMemberCount bounds the students of one class who have attended or have made a request.
 const MaxMemberCount = 200_000
 
 // classState is the state machine of one class.
@@ -29,9 +30,19 @@ type classState struct {
 	members map[class.UserID]*member
 	// hands holds the *member of each raised hand, in the order of their log entries.
 	hands list.List
+
+	quizzes []QuizRecord
+	// questions is in ascending order of ID.
+	questions      []waitingQuestion
+	lastQuestionID class.QuestionID
+	// students holds the members who are in the attendance report, in order of Row.
+	students  []*member
+	recorders []recorder
+	// archive holds the encoded pages of the attendance report of a deleted class.
+	archive [][]byte
 }
 
-// member is what a class remembers about a person who has made a request.
+// member is what a class remembers about a person who has attended or has made a request.
 type member struct {
 	User class.UserID `cbor:"1,keyasint"`
 	Name string       `cbor:"2,keyasint,omitempty"`
@@ -40,6 +51,16 @@ type member struct {
 	HandSequence uint32 `cbor:"4,keyasint,omitempty"`
 	// Sessions is in ascending order of ID.
 	Sessions []*session `cbor:"5,keyasint,omitempty"`
+
+	// Row is the member's position in classState.students, from 1, or 0.
+	Row    int          `cbor:"6,keyasint,omitempty"`
+	Visits visitHistory `cbor:"7,keyasint,omitzero"`
+	// Choices is in the order of classState.quizzes, and ends with the last answer.
+	Choices []class.Choice `cbor:"8,keyasint,omitempty"`
+	// AskedAt is the time of the newest of QuestionCount questions.
+	AskedAt              timeline.ClassTime `cbor:"9,keyasint,omitempty"`
+	QuestionCount        uint32             `cbor:"10,keyasint,omitempty"`
+	WaitingQuestionCount uint32             `cbor:"11,keyasint,omitempty"`
 
 	// hand is the member's element of classState.hands, or nil.
 	hand *list.Element
@@ -85,27 +106,38 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		}
 		return
 	}
-	author := c.members[command.User]
-	if author == nil {
-		if command.Role == link.RoleStudent && len(c.members) >= MaxMemberCount {
-			call.sendAnswer(output, newRefusal(class.RefusalForbidden))
-			return
-		}
-		author = &member{User: command.User}
-		c.members[author.User] = author
-	}
-	author.Name = command.Name
-	if command.Request.Kind.IsOrdered() {
+	switch author, kind := c.admitMember(command.User, command.Name, command.Role), command.Request.Kind; {
+	case author == nil:
+		call.sendAnswer(output, newRefusal(class.RefusalForbidden))
+	case kind.IsOrdered():
 		c.applyOrderedCommand(author, call, output)
-	} else {
+	case kind.IsQuiz():
+		call.sendAnswer(output, c.applyQuizRequest(author, command))
+	case kind == class.RequestListQuestions:
+		call.sendAnswer(output, c.readQuestionPage(command.Request.Question))
+	default:
 		call.sendAnswer(output, c.applyHandRequest(author, command))
 	}
 }
 
-// deleteContent discards the board, the events and the names of an ended class.
+// admitMember returns the member user with name as the current name, or nil for a student beyond MaxMemberCount.
+func (c *classState) admitMember(user class.UserID, name string, role link.Role) *member {
+	admitted := c.members[user]
+	if admitted == nil {
+		if role == link.RoleStudent && len(c.members) >= MaxMemberCount {
+			return nil
+		}
+		admitted = &member{User: user}
+		c.members[user] = admitted
+	}
+	admitted.Name = name
+	return admitted
+}
+
+// deleteContent discards all of an ended class but its attendance report.
 func (c *classState) deleteContent() {
 	ended := class.State{Index: c.head.Index, Stamp: c.final.Stamp, Ended: true}
-	*c = classState{id: c.id, cores: c.cores, version: c.version, isDeleted: true, final: ended, head: ended}
+	*c = classState{id: c.id, cores: c.cores, version: c.version, isDeleted: true, final: ended, head: ended, archive: c.encodeArchive()}
 }
 
 // applyNodeRequest ensures the request's postcondition, so a repetition has nothing left to do.
@@ -115,6 +147,10 @@ func (c *classState) applyNodeRequest(request *class.Request, output Output) {
 	case request.Kind == class.RequestEnd:
 		c.lowerAllHands()
 		c.appendEvent(class.Event{Kind: class.EventEnd}, nil, output)
+	case request.Kind.IsQuiz():
+		if event := c.decideQuizPhase(request); event.Kind != 0 {
+			c.appendEvent(event, nil, output)
+		}
 	case request.Kind == class.RequestMute:
 		holder := &c.head.Stage[request.Slot]
 		if holder.Invitation == request.Mute.Invitation && request.Mute.IsNewerThan(c.head.Mutes[request.Slot]) {
@@ -131,8 +167,13 @@ func (c *classState) executeRequest(call *routedCommand, output Output) class.An
 		return newRefusal(class.RefusalClassEnded)
 	}
 	event, refusal := c.decideEvent(&call.Command)
-	if call.Command.Request.Kind.IsExclusion() {
-		event, refusal = c.startExclusion(&call.Command.Request.Request, output)
+	switch request := &call.Command.Request.Request; {
+	case request.Kind.IsExclusion():
+		event, refusal = c.startExclusion(request, output)
+	case request.Kind == class.RequestOpenQuiz:
+		event, refusal = c.startQuiz(request)
+	case request.Kind.IsQuestion():
+		event, refusal = c.executeQuestionRequest(&call.Command)
 	}
 	if refusal != 0 {
 		return newRefusal(refusal)
@@ -169,6 +210,8 @@ func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) 
 		return c.decideRelease(command.User, class.ReleaseLeft)
 	case class.RequestDemote:
 		return c.decideRelease(request.User, class.ReleaseDemoted)
+	case class.RequestCloseQuiz:
+		return c.decideQuizPhase(&request.Request), 0
 	case class.RequestBoard:
 		if !c.head.Board.HasCapacity(&request.Board) {
 			return class.Event{}, class.RefusalBoardFull

@@ -24,7 +24,7 @@ type DirectoryOperation uint8
 const (
 	// DirectoryCreate assigns an ID to Route and binds Name to it, unless a live class has that name.
 	DirectoryCreate DirectoryOperation = iota + 1
-	// DirectoryLookup reads the newest class with Name.
+	// DirectoryLookup reads the class with Name and Route.ID or, if that is 0, the newest class with Name.
 	DirectoryLookup
 	// DirectoryList reads the newest class of every name, in order of creation.
 	DirectoryList
@@ -90,7 +90,12 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 		created := d.createClass(&command)
 		result.Records, result.IsConflict = []ClassRecord{created.Record}, created.CreateToken != command.Token
 	case DirectoryLookup:
-		if index, isFound := d.indexByName[command.Name]; isFound {
+		index, isFound := d.indexByName[command.Name]
+		if command.Route.ID != 0 {
+			index = int(command.Route.ID) - 1
+			isFound = index < len(d.entries) && d.entries[index].Record.Name == command.Name
+		}
+		if isFound {
 			result.Records = []ClassRecord{d.entries[index].Record}
 		}
 	case DirectoryList:

@@ -6,8 +6,8 @@ var exclusionEvents = map[class.RequestKind]class.EventKind{
 	class.RequestRemove: class.EventRemove, class.RequestBan: class.EventBan, class.RequestUnban: class.EventUnban,
 }
 
-// startExclusion frees the student's slot and lowers the hand, and returns the event that must follow.
-// That event is zero if the request's postcondition already holds.
+// startExclusion frees the student's slot and lowers the hand, discards a banned student's questions, and
+// returns the event that must follow. That event is zero if the request's postcondition already holds.
 func (c *classState) startExclusion(request *class.Request, output Output) (class.Event, class.Refusal) {
 	event := class.Event{Kind: exclusionEvents[request.Kind], User: request.User}
 	current, isListed := c.head.Exclusions[request.User]
@@ -24,6 +24,9 @@ func (c *classState) startExclusion(request *class.Request, output Output) (clas
 	}
 	if student := c.members[request.User]; student != nil {
 		c.lowerHand(student)
+	}
+	if request.Kind == class.RequestBan {
+		c.removeQuestions(func(waiting waitingQuestion) bool { return waiting.User == request.User })
 	}
 	return event, 0
 }

@@ -55,6 +55,8 @@ type Command struct {
 	Name    string       `cbor:"5,keyasint,omitempty"`
 	Session uint64       `cbor:"6,keyasint,omitempty"`
 	Request Request      `cbor:"7,keyasint"`
+	// Visits belongs to class.RequestRecordAttendance. Session is then the ID of the recorder.
+	Visits *VisitReport `cbor:"8,keyasint,omitempty"`
 }
 
 // NewCommand returns the command for a request of author.
@@ -90,13 +92,17 @@ func (c *Command) Check() class.Refusal {
 
 func isPermitted(role link.Role, kind class.RequestKind) bool {
 	switch kind {
-	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave:
+	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave, class.RequestAnswerQuiz, class.RequestAskQuestion:
 		return role == link.RoleStudent
-	case class.RequestRelease, class.RequestEnd, class.RequestMute:
+	case class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz,
+		class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance:
 		return role == link.RoleNode
-	case class.RequestRemove, class.RequestBan, class.RequestUnban:
+	case class.RequestReadQuiz:
+		return role != link.RoleNode
+	case class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz:
 		return role == link.RoleTeacher || role == link.RoleModerator || role == link.RoleNode
-	case class.RequestInvite, class.RequestDemote, class.RequestListHands, class.RequestLowerAllHands:
+	case class.RequestInvite, class.RequestDemote, class.RequestListHands, class.RequestLowerAllHands, class.RequestListQuestions,
+		class.RequestPublishQuestion, class.RequestHideQuestion, class.RequestDismissQuestion, class.RequestDismissQuestions:
 		return role == link.RoleTeacher || role == link.RoleModerator
 	default:
 		return role == link.RoleTeacher
@@ -118,6 +124,8 @@ type Batch struct {
 	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
 	// Deletions names ended classes whose content is to be discarded. The leader proposes them.
 	Deletions []class.ID `cbor:"3,keyasint,omitempty"`
+	// ArchiveDeletions names deleted classes whose attendance report is to be discarded too.
+	ArchiveDeletions []class.ID `cbor:"4,keyasint,omitempty"`
 	// Slide comes from a gateway, in a batch of its own.
 	Slide *SlideWrite `cbor:"8,keyasint,omitempty"`
 }
@@ -127,6 +135,8 @@ type Result struct {
 	Key Key `cbor:"1,keyasint"`
 	// Answer is nil for a late copy of a request whose answer has been discarded.
 	Answer *Answer `cbor:"2,keyasint,omitempty"`
+	// Attendance is the encoded AttendancePage that class.RequestReadAttendance read, if the page exists.
+	Attendance []byte `cbor:"3,keyasint,omitempty"`
 	// Slide replaces Answer for a SlideWrite that was not refused.
 	Slide *SlideProgress `cbor:"8,keyasint,omitempty"`
 }

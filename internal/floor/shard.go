@@ -69,7 +69,7 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 			call.sendAnswer(output, newRefusal(refusal))
 			continue
 		}
-		if state := s.getOrCreateClass(call.Command.Class, call.Command.Cores); state.version.admitEntry(index) {
+		if state := s.getOrCreateClass(call.Command.Class, call.Command.Cores); state.version.admitEntry(index) && !s.applyAttendanceRequest(state, &call, output) {
 			state.applyCommand(&call, output)
 		}
 	}
@@ -78,13 +78,22 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 	}
 	for _, id := range batch.Deletions {
 		if state := s.classes[id]; state != nil && state.head.Ended && state.version.admitEntry(index) {
-			state.deleteContent()
-			s.hasDeletedSlides = s.hasDeletedSlides || s.slides[id] != nil
-			delete(s.slides, id)
-			output.NotifyEvent(id)
+			s.deleteClassContent(state, output)
+		}
+	}
+	for _, id := range batch.ArchiveDeletions {
+		if state := s.classes[id]; state != nil && state.version.admitEntry(index) {
+			state.archive = nil
 		}
 	}
 	return nil
+}
+
+func (s *Shard) deleteClassContent(state *classState, output Output) {
+	state.deleteContent()
+	s.hasDeletedSlides = s.hasDeletedSlides || s.slides[state.id] != nil
+	delete(s.slides, state.id)
+	output.NotifyEvent(state.id)
 }
 
 // ListEndedClasses returns, in ascending order, the classes that have ended and are not deleted yet.

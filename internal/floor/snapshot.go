@@ -52,6 +52,12 @@ type classSnapshot struct {
 	HandCount int       `cbor:"7,keyasint,omitempty"`
 	IsDeleted bool      `cbor:"8,keyasint,omitempty"`
 
+	Quizzes        []QuizRecord      `cbor:"9,keyasint,omitempty"`
+	Questions      []waitingQuestion `cbor:"10,keyasint,omitempty"`
+	LastQuestionID class.QuestionID  `cbor:"11,keyasint,omitempty"`
+	Recorders      []recorder        `cbor:"12,keyasint,omitempty"`
+	Archive        [][]byte          `cbor:"13,keyasint,omitempty"`
+
 	Slides []slideRecord `cbor:"20,keyasint,omitempty"`
 }
 
@@ -106,6 +112,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
 		ID: c.id, Cores: c.cores, Slides: c.slides,
 		Recent: c.recent, Unstamped: c.unstamped, HandCount: c.hands.Len(), IsDeleted: c.isDeleted,
+		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders, Archive: c.archive,
 	}
 	for element := c.hands.Front(); element != nil; element = element.Next() {
 		snapshot.Members = append(snapshot.Members, getMember(element))
@@ -121,6 +128,8 @@ func (c *classState) takeSnapshot() classSnapshot {
 func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 	state := newClassState(snapshot.ID, snapshot.Cores)
 	state.slides = snapshot.Slides
+	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
+	state.recorders, state.archive = snapshot.Recorders, snapshot.Archive
 	state.recent, state.unstamped, state.isDeleted = snapshot.Recent, snapshot.Unstamped, snapshot.IsDeleted
 	// Each state is decoded by itself, because the two must not share a board.
 	for _, target := range []*class.State{&state.final, &state.head} {
@@ -149,5 +158,5 @@ func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 			restored.hand = state.hands.PushBack(restored)
 		}
 	}
-	return state, nil
+	return state, state.restoreReferences()
 }

@@ -57,6 +57,7 @@ type Client struct {
 	shards  []*shardClient
 	watches map[class.ID]*watch
 	limits  connectionLimits
+	visits  visitRecorders
 	stats   Stats
 
 	answers map[floor.Key]*cachedAnswer
@@ -186,7 +187,7 @@ func (c *Client) Advance(now timeline.Instant) timeline.Instant {
 	for _, shard := range c.shards {
 		shard.runTimers(now)
 	}
-	deadline := timeline.Never
+	deadline := c.reportVisits(now)
 	for _, shard := range c.shards {
 		deadline = min(deadline, shard.sendDue(now))
 	}

@@ -98,7 +98,7 @@ func (d *Directory) EndClass(now timeline.Instant, name string, done func(floor.
 }
 
 func (d *Directory) endInShard(now timeline.Instant, record floor.ClassRecord, done func(floor.ClassRecord, error)) {
-	d.submitRequest(now, record.Route, class.Request{Kind: class.RequestEnd}, func(now timeline.Instant, err error) {
+	d.submitRequest(now, record.Route, class.Request{Kind: class.RequestEnd}, func(now timeline.Instant, _ *floor.Result, err error) {
 		if err != nil {
 			done(record, err)
 			return

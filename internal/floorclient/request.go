@@ -18,20 +18,19 @@ func (d *Directory) SubmitRequest(now timeline.Instant, route link.ClassRoute, r
 		done(ErrShard)
 		return
 	}
-	d.submitRequest(now, route, request, func(_ timeline.Instant, err error) { done(err) })
+	d.submitRequest(now, route, request, func(_ timeline.Instant, _ *floor.Result, err error) { done(err) })
 }
 
-func (d *Directory) submitRequest(now timeline.Instant, route link.ClassRoute, request class.Request, done func(timeline.Instant, error)) {
+func (d *Directory) submitRequest(now timeline.Instant, route link.ClassRoute, request class.Request, done func(timeline.Instant, *floor.Result, error)) {
 	d.lastToken++
 	command := floor.NewCommand(&link.Identity{Class: route, Role: link.RoleNode}, &request)
 	command.Session = d.lastToken
-	d.startCall(now, &directoryCall{
-		tracker: d.trackers[route.Shard], token: d.lastToken, proposal: &floor.Batch{Commands: []floor.Command{command}},
-		done: func(now timeline.Instant, result *floor.DirectoryResult, err error) {
-			if err == nil && result.IsConflict {
-				err = ErrRefused
-			}
-			done(now, err)
-		},
-	})
+	call := &directoryCall{tracker: d.trackers[route.Shard], token: d.lastToken, proposal: &floor.Batch{Commands: []floor.Command{command}}}
+	call.done = func(now timeline.Instant, result *floor.DirectoryResult, err error) {
+		if err == nil && result.IsConflict {
+			err = ErrRefused
+		}
+		done(now, &call.shardResult, err)
+	}
+	d.startCall(now, call)
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// handBatchInterval is the least time between two batches that hold only hands. The first hand
-	// after a pause, and every other request, leaves at once.
+	// handBatchInterval is the least time between two batches that hold only hands and other batched kinds.
+	// The first after a pause, and every other request, leaves at once.
 	handBatchInterval = 5 * time.Millisecond
 	// maxBatchCommandCount keeps a log entry below about 300 KB.
 	maxBatchCommandCount = 256
@@ -50,7 +50,7 @@ type shardClient struct {
 	calls map[floor.Key]*call
 	// order holds the calls in order of arrival. The sweep removes the finished ones.
 	order []*call
-	// queue holds the calls to send, and hasUrgentCall reports that one of them is not a hand.
+	// queue holds the calls to send, and hasUrgentCall reports that one of them is not of a batched kind.
 	queue                []*call
 	hasUrgentCall        bool
 	nextBatch, nextSweep timeline.Instant
@@ -104,8 +104,7 @@ func (s *shardClient) enqueueCall(queued *call) {
 	}
 	queued.retryAt = timeline.Never
 	s.queue = append(s.queue, queued)
-	kind := queued.command.Request.Kind
-	s.hasUrgentCall = s.hasUrgentCall || (kind != class.RequestRaiseHand && kind != class.RequestLowerHand)
+	s.hasUrgentCall = s.hasUrgentCall || !queued.command.Request.Kind.IsBatched()
 }
 
 func (s *shardClient) finishCall(finished *call) {

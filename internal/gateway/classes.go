@@ -37,8 +37,13 @@ type Directory interface {
 	CreateClass(ctx context.Context, name string, route link.ClassRoute) (join.Class, error)
 	ListClasses(ctx context.Context) ([]join.Class, error)
 	EndClass(ctx context.Context, name string) (found bool, err error)
-	// SubmitRequest commits a removal, a ban or its end in the class's shard.
+	// SubmitRequest commits a removal, a ban, its end, or the deletion of the attendance in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
+	// LookupClass returns the class with name and id, which may have ended, or floorclient.ErrClassNotFound. An id
+	// of 0 selects the newest.
+	LookupClass(ctx context.Context, name string, id class.ID) (floor.ClassRecord, error)
+	// ReadAttendance returns one page of a class's report, or floorclient.ErrNoAttendance.
+	ReadAttendance(ctx context.Context, route link.ClassRoute, pageIndex uint32) (floor.AttendancePage, error)
 	// WriteSlide commits a chunk of a slide in the class's shard. A refusal is a floorclient.RefusedError.
 	WriteSlide(ctx context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error)
 }

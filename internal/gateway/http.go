@@ -49,7 +49,7 @@ func (g *Gateway) newMux() *http.ServeMux {
 		_, _ = w.Write(openAPIDescription)
 	})
 	// An academy embeds the client in its own pages. The credential is a token, never a cookie.
-	for _, path := range []string{join.JoinPath, slidePath} {
+	for _, path := range []string{join.JoinPath, slidePath, attendancePath, attendanceCSVPath} {
 		mux.HandleFunc("OPTIONS "+path, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Access-Control-Allow-Methods", "POST, PUT, DELETE")
@@ -90,8 +90,12 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"PUT " + personPath + "/ban":    g.requireAdmin(g.newExclusionHandler(class.RequestBan)),
 		"DELETE " + personPath + "/ban": g.requireAdmin(g.newExclusionHandler(class.RequestUnban)),
 
-		"PUT " + slidePath:    g.requireTeacher(g.putSlide),
-		"DELETE " + slidePath: g.requireTeacher(g.deleteSlide),
+		"PUT " + slidePath:    g.requireClassRole(g.putSlide, auth.RoleTeacher),
+		"DELETE " + slidePath: g.requireClassRole(g.deleteSlide, auth.RoleTeacher),
+
+		"GET " + attendancePath:    g.requireClassRole(g.getAttendance, auth.RoleTeacher, auth.RoleModerator),
+		"GET " + attendanceCSVPath: g.requireClassRole(g.getAttendanceCSV, auth.RoleTeacher, auth.RoleModerator),
+		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
 	}
 }
 
@@ -110,6 +114,9 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	if request.Pattern == "PUT "+slidePath {
 		return slideimage.MaxFileSize, uploadTimeout
 	}
+	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) {
+		return maxBodySize, attendanceTimeout
+	}
 	return maxBodySize, directoryTimeout
 }
 
@@ -123,7 +130,7 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		if request.URL.Path == join.JoinPath || strings.HasSuffix(request.Pattern, slidePath) {
+		if request.URL.Path == join.JoinPath || strings.HasSuffix(request.Pattern, slidePath) || strings.Contains(request.Pattern, attendancePath) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
 		if err != nil {
@@ -132,6 +139,10 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 			errors.As(err, &refusal)
 			w.WriteHeader(refusal.Status)
 			reply = refusal
+		}
+		if file, isFile := reply.(csvReply); isFile {
+			file.writeReply(w)
+			return
 		}
 		// Writing fails only if the client has gone.
 		_ = json.NewEncoder(w).Encode(reply)

@@ -91,6 +91,31 @@ paths:
       summary: Remove the slide of a page. The class's teacher may call it too
       security: [admin: [], person: []]
       responses: *done
+  /v1/classes/{name}/attendance:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getAttendance
+      summary: Read each student's time attended and score, also after the end. The class's teacher and moderators may call it too
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The report, content: {application/json: {schema: {$ref: "#/components/schemas/Attendance"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteAttendance
+      summary: Discard the report, and all other content, of an ended class
+      responses: *done
+  /v1/classes/{name}/attendance.csv:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/ClassID"
+      - {name: separator, in: query, schema: {type: string, enum: [comma, semicolon], default: comma}}
+    get:
+      operationId: getAttendanceCSV
+      summary: Read the same report as a file for a spreadsheet
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: UTF-8 with a byte order mark, content: {text/csv: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus
@@ -125,6 +150,7 @@ components:
     person: {type: http, scheme: bearer, bearerFormat: JWT, description: A token for a class}
   parameters:
     Name: {name: name, in: path, required: true, schema: {type: string}}
+    ClassID: {name: id, in: query, description: Selects an earlier class with the same name, schema: {type: integer}}
     User: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/User"}}
   responses:
     Done: {description: Done, content: {application/json: {schema: {type: object}}}}
@@ -150,6 +176,32 @@ components:
         width: {type: integer}
         height: {type: integer}
         size: {type: integer, description: Bytes that each student receives}
+    Attendance:
+      type: object
+      properties:
+        class: {$ref: "#/components/schemas/Class"}
+        has_ended: {type: boolean}
+        quizzes: {type: array, items: {$ref: "#/components/schemas/QuizSummary"}, description: "In order of opening, without one that can still be answered"}
+        students: {type: array, items: {$ref: "#/components/schemas/StudentAttendance"}, description: In order of user ID}
+    QuizSummary:
+      type: object
+      properties:
+        id: {type: integer}
+        text: {type: string}
+        options: {type: array, items: {type: string}}
+        correct: {type: integer, description: "The number of an option, from 1"}
+        counts: {type: array, items: {type: integer}, description: The students who chose each option}
+    StudentAttendance:
+      type: object
+      properties:
+        user: {$ref: "#/components/schemas/User"}
+        name: {type: string}
+        first_joined: {type: string, format: date-time}
+        last_seen: {type: string, format: date-time}
+        attended_seconds: {type: integer}
+        answers: {type: array, items: {type: integer}, description: "The option chosen in each quiz, or 0"}
+        score: {type: integer, description: The number of correct answers}
+        question_count: {type: integer}
     JoinRequest:
       type: object
       required: [token, fingerprint]

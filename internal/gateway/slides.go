@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -55,15 +56,15 @@ func runLimited[T any](ctx context.Context, limit *semaphore.Weighted, weight in
 	return run()
 }
 
-// requireTeacher admits an admin, and the teacher of the class that the path names.
-func (g *Gateway) requireTeacher(handler apiHandler) apiHandler {
+// requireClassRole admits an admin, and whoever has one of roles in the class that the path names.
+func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHandler {
 	return func(ctx context.Context, request *http.Request) (any, error) {
 		claims, err := g.verifyBearer(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin && (claims.Role != auth.RoleTeacher || claims.Class != name) {
-			return nil, newError(http.StatusForbidden, join.CodeForbidden, "token has role %s in class %q, expected %s or the %s of class %q", claims.Role, claims.Class, auth.RoleAdmin, auth.RoleTeacher, name)
+		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin && (!slices.Contains(roles, claims.Role) || claims.Class != name) {
+			return nil, newError(http.StatusForbidden, join.CodeForbidden, "token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class, auth.RoleAdmin, roles, name)
 		}
 		return handler(ctx, request)
 	}

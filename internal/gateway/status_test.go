@@ -49,6 +49,7 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 		"Slide": join.Slide{}, "Health": join.Health{}, "TokenRequest": join.TokenRequest{}, "TokenReply": join.TokenReply{}, "CreateClassRequest": join.CreateClassRequest{},
 		"Class": join.Class{}, "ClassList": join.ClassList{}, "ClusterStatus": join.ClusterStatus{}, "ClassStatus": join.ClassStatus{},
 		"GroupStatus": join.GroupStatus{}, "NodeStatus": join.NodeStatus{}, "PersonStatus": join.PersonStatus{},
+		"Attendance": join.Attendance{}, "QuizSummary": join.QuizSummary{}, "StudentAttendance": join.StudentAttendance{},
 		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},
 	}
 	for name, value := range types {

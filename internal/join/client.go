@@ -12,8 +12,8 @@ import (
 	"strings"
 )
 
-// maxReplySize bounds the memory that a gateway can make a client allocate.
-const maxReplySize = 16 << 20
+// maxReplySize bounds the memory that a gateway can make a client allocate. It holds the attendance of the largest class.
+const maxReplySize = 256 << 20
 
 // Client calls one gateway. It is safe for concurrent use. A refusal is returned as an *Error.
 type Client struct {

@@ -172,3 +172,15 @@ func (d *directoryDriver) WriteSlide(ctx context.Context, route link.ClassRoute,
 		d.client.WriteSlide(now, route, write, done)
 	})
 }
+
+func (d *directoryDriver) LookupClass(ctx context.Context, name string, id class.ID) (floor.ClassRecord, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+		d.client.LookupClassByID(now, name, id, done)
+	})
+}
+
+func (d *directoryDriver) ReadAttendance(ctx context.Context, route link.ClassRoute, pageIndex uint32) (floor.AttendancePage, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.AttendancePage, error)) {
+		d.client.ReadAttendance(now, route, pageIndex, done)
+	})
+}

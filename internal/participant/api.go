@@ -86,6 +86,8 @@ type Status struct {
 	Dismissal wire.Dismissal
 	// Delay is the time from capture to playout.
 	Delay time.Duration
+	// Position is the class time being played, or 0 before playout has started.
+	Position timeline.ClassTime
 	// RoundTripTime and LossRate describe the connection that carries the teacher's audio, and Node
 	// is its far end.
 	RoundTripTime time.Duration

@@ -108,8 +108,11 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 }
 
 // Submit sends request to floor control, repeats it until Output.HandleAnswer reports its outcome, and
-// returns the sequence number that the answer will have.
+// returns the sequence number that the answer will have. An answer to a quiz gets the playout position as its Time.
 func (p *Participant) Submit(now timeline.Instant, request class.Request) (sequence uint32, err error) {
+	if request.Kind == class.RequestAnswerQuiz {
+		request.Time = p.player.GetPosition()
+	}
 	return p.outbox.Add(now, request)
 }
 
@@ -142,6 +145,7 @@ func (p *Participant) GetStatus(now timeline.Instant) Status {
 	if source := p.routes.current; source != nil && source.Session != nil {
 		status.RoundTripTime, status.Node = source.Session.Path.GetRoundTripTime(), source.GetTarget().Node
 	}
+	status.Position = p.player.GetPosition()
 	p.addStateStatus(&status)
 	return status
 }

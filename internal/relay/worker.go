@@ -60,6 +60,7 @@ func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew}
 	w.server.EgressLimit = config.EgressLimit
 	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
+	w.server.Admission.Visits = w.floor
 	return w
 }
 

@@ -34,9 +34,13 @@ func (s *Server) WriteBackup(output io.Writer) error {
 			return fmt.Errorf("the replica of group %d may lack data: %s", status.Group, status.DescribeState())
 		}
 	}
+	return writeBackup(output, s.disk)
+}
+
+func writeBackup(output io.Writer, disk Disk) error {
 	compressor := gzip.NewWriter(output)
 	encoder := cbor.NewEncoder(compressor)
-	if err := s.disk.Load(func(key, value []byte) error { return encoder.Encode(backupPair{Key: key, Value: value}) }); err != nil {
+	if err := disk.Load(func(key, value []byte) error { return encoder.Encode(backupPair{Key: key, Value: value}) }); err != nil {
 		return err
 	}
 	return compressor.Close()

@@ -2,17 +2,22 @@ package replica
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 var writeSample = flag.Bool("write-sample", false, "write the disk sample of the current format version, which must not exist yet")
@@ -20,10 +25,12 @@ var writeSample = flag.Bool("write-sample", false, "write the disk sample of the
 func getSamplePath(version int) string { return fmt.Sprintf("testdata/disk-version-%d.txt", version) }
 
 // writeDiskSample stores the keys and values of a single replica whose snapshots and log hold every
-// kind of state: a board, a speaker, hands, an unstamped event, a held command and a directory entry.
+// kind of state: a board, a speaker, hands, an unstamped event, a held command, a directory entry and,
+// from version 2, that of addVersion2State.
 func writeDiskSample(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 1)
-	if _, err := c.addGateway(50).createClass("algebra"); err != nil {
+	gateway := c.addGateway(50)
+	if _, err := gateway.createClass("algebra"); err != nil {
 		t.Fatal(err)
 	}
 	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
@@ -31,6 +38,7 @@ func writeDiskSample(t *testing.T) {
 	teacher.requireAccepted(newInvite("speaker"))
 	c.addPerson(link.RoleStudent, "speaker", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestAccept, Fence: 2})
 	c.addPerson(link.RoleStudent, "first", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+	quizID := addVersion2State(c, gateway)
 	c.cores[1].isStamping = false
 	teacher.submitRequest(newDraw(2))
 	held := newDraw(4)
@@ -40,7 +48,11 @@ func writeDiskSample(t *testing.T) {
 	c.nodes[1].groups[0].snapshots.appliedSize = defaultSnapshotLogSize
 	c.kernel.RunFor(100 * time.Millisecond)
 	c.nodes[1].config.SnapshotLogSize = defaultSnapshotLogSize
-	c.addPerson(link.RoleStudent, "second", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+	second := c.addPerson(link.RoleStudent, "second", c.cores[0])
+	second.requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+	second.requireAccepted(class.Request{Kind: class.RequestAnswerQuiz, Fence: quizID, Choice: 1})
+	second.requireAccepted(class.Request{Kind: class.RequestAskQuestion, Text: "In the log?"})
+	recordVisit(c, &second.identity, 2*time.Second)
 
 	file, err := os.OpenFile(getSamplePath(formatVersion), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
@@ -53,6 +65,62 @@ func writeDiskSample(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// archivedRoute is a class of the sample that has ended and whose content is deleted.
+var archivedRoute = link.ClassRoute{ID: 9, Cores: testRoute.Cores}
+
+func recordVisit(c *testCluster, student *link.Identity, duration time.Duration) {
+	var clock timeline.Clock
+	clock.Adjust(0, 0)
+	relay := c.cores[0]
+	relay.host.Call(func(now timeline.Instant) { relay.StartVisit(now, 1, student, &clock) })
+	c.kernel.RunFor(duration)
+	relay.host.Call(func(now timeline.Instant) { relay.EndVisit(now, 1, student, now) })
+	c.kernel.RunFor(2 * time.Second)
+}
+
+// addVersion2State adds an archived report, a slide, a visit, a published and a waiting question, and an open
+// quiz with one answer. It returns the quiz's ID.
+func addVersion2State(c *testCluster, gateway *testGateway) class.EventIndex {
+	recordVisit(c, &link.Identity{Class: archivedRoute, User: "graduate", Name: "Name of graduate"}, 7*time.Second)
+	gateway.host.Call(func(now timeline.Instant) {
+		gateway.SubmitRequest(now, archivedRoute, class.Request{Kind: class.RequestEnd}, func(error) {})
+	})
+	c.kernel.RunFor(EndedClassLifetime + time.Minute)
+	image := []byte(slideMarker)
+	write := floor.SlideWrite{Page: 1, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}, Data: image}
+	gateway.host.Call(func(now timeline.Instant) {
+		gateway.WriteSlide(now, testRoute, write, func(floor.SlideProgress, error) {})
+	})
+
+	examiner, student := c.addPerson(link.RoleTeacher, "examiner", c.cores[0]), c.addPerson(link.RoleStudent, "student", c.cores[0])
+	recordVisit(c, &student.identity, 5*time.Second)
+	student.requireAccepted(class.Request{Kind: class.RequestAskQuestion, Text: "Published?"})
+	student.requireAccepted(class.Request{Kind: class.RequestAskQuestion, Text: "In the snapshot?", Time: timeline.ClassOrigin})
+	examiner.requireAccepted(class.Request{Kind: class.RequestPublishQuestion, Question: 1})
+	quiz := &class.Quiz{Text: "2 + 2?", Options: []string{"3", "4"}}
+	id := examiner.requireAccepted(class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: 2}).answer.Index
+	student.requireAccepted(class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: 2})
+	return id
+}
+
+// describeVersion2State returns what addVersion2State and the log after it have stored, given the class's state.
+func describeVersion2State(gateway *testGateway, teacher *person, state *class.State) string {
+	quiz := &state.Prompts.Quiz
+	results := teacher.requireAccepted(class.Request{Kind: class.RequestReadQuiz, Fence: quiz.ID}).answer.Quiz.Results
+	questions := teacher.requireAccepted(class.Request{Kind: class.RequestListQuestions}).answer.Questions.Questions
+	description := fmt.Sprint(quiz.Quiz, results, state.Prompts.Question, questions)
+	for _, route := range []link.ClassRoute{testRoute, archivedRoute} {
+		page, _ := runOperation(gateway, func(now timeline.Instant, done func(floor.AttendancePage, error)) {
+			gateway.ReadAttendance(now, route, 0, done)
+		})
+		for _, student := range page.Students {
+			description += fmt.Sprintf(" %s:%v", student.Name, student.Attended)
+		}
+	}
+	chunk, _ := gateway.cluster.nodes[1].groups[0].machine.(shardReader).ReadSlide(floor.SlideRead{Class: testRoute.ID, Slide: 1})
+	return description + " " + string(chunk.Data)
 }
 
 func readDiskSample(t *testing.T, version int) *MemoryDisk {
@@ -101,12 +169,38 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 		if len(late.events) != 0 || len(strokes) != 4 || strokes[3].ID != 4 || late.state.Stage[1].User != "speaker" || late.state.Stage[1].Grant != 3 {
 			t.Errorf("version %d: %d unstamped events, %d strokes, slot 1 is %+v", version, len(late.events), len(strokes), late.state.Stage[1])
 		}
+		if stored := binary.BigEndian.Uint16(c.disks[1].pairs[string(keyHeader)]); stored != formatVersion {
+			t.Errorf("version %d: the header has version %d after the start", version, stored)
+		}
+		if version < 2 {
+			continue
+		}
+		const expected = "{2 + 2? [3 4] 0s} {2 [1 1 0 0 0 0]} {1 student Name of student Published?} " +
+			"[{2 student Name of student In the snapshot?} {3 second Name of second In the log?}] " +
+			"Name of student:5s Name of second:2s Name of graduate:7s " + slideMarker
+		if described := describeVersion2State(gateway, teacher, &late.state); described != expected {
+			t.Errorf("version %d: the state is %q, expected %q", version, described, expected)
+		}
+	}
+}
+
+func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
+	for version := 1; version <= formatVersion; version++ {
+		disk := readDiskSample(t, version)
+		var backup bytes.Buffer
+		if err := writeBackup(&backup, disk); err != nil {
+			t.Fatal(err)
+		}
+		restored, err := readBackup(&backup)
+		if stored, _ := loadLogs(disk.Load, 1); err != nil || len(restored) != 3 || !reflect.DeepEqual(restored, stored) {
+			t.Errorf("version %d: the backup's %d groups differ from the store's: %v", version, len(restored), err)
+		}
 	}
 }
 
 func TestForeignStoreIsRefused(t *testing.T) {
 	for expected, damage := range map[string]func(pairs map[string][]byte){
-		"format version 2 is not": func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = 2 },
+		"format version 3 is not": func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = 3 },
 		"no floor header":         func(pairs map[string][]byte) { delete(pairs, string(keyHeader)) },
 	} {
 		disk := readDiskSample(t, 1)

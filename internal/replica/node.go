@@ -102,9 +102,8 @@ func (c *Config) listGroups() iter.Seq2[floor.Group, []link.NodeID] {
 }
 
 func (n *Node) addGroups(logs map[floor.Group]*storedLog, hasLostData bool) error {
-	if len(logs) == 0 {
-		n.storage.putHeader(n.config.Self)
-	}
+	// This also upgrades an older store, before any entry that an older program would misread.
+	n.storage.putHeader(n.config.Self)
 	for id, replicas := range n.config.listGroups() {
 		stored := logs[id]
 		if stored == nil {

@@ -25,6 +25,7 @@ const (
 type shardReader interface {
 	ReadUpdate(id class.ID, next class.EventIndex) floor.Update
 	ListEndedClasses() []class.ID
+	ListExcessArchives(maxSize int) []class.ID
 	TakeSlideDeletion() bool
 	ReadSlide(read floor.SlideRead) (floor.SlideChunk, bool)
 }
@@ -183,14 +184,14 @@ func (s *service) proposeDeletions(now timeline.Instant) {
 		return
 	}
 	s.nextDeletionCheck = now.Add(deletionCheckInterval)
-	var batch floor.Batch
+	batch := floor.Batch{ArchiveDeletions: shard.ListExcessArchives(floor.MaxArchiveSize)}
 	deletionTimes := make(map[class.ID]timeline.Instant)
 	for _, id := range shard.ListEndedClasses() {
 		if deletionTimes[id] = cmp.Or(s.deletionTimes[id], now.Add(EndedClassLifetime)); now >= deletionTimes[id] {
 			batch.Deletions = append(batch.Deletions, id)
 		}
 	}
-	if s.deletionTimes = deletionTimes; len(batch.Deletions) > 0 {
+	if s.deletionTimes = deletionTimes; len(batch.Deletions)+len(batch.ArchiveDeletions) > 0 {
 		s.group.queueProposal(link.Address{Node: s.group.node.config.Self}, floor.EncodeBody(&batch))
 	}
 }

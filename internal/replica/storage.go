@@ -16,8 +16,9 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// formatVersion covers the keys below, the layout of entries and the snapshots of package floor.
-const formatVersion = 1
+// formatVersion covers the keys below, the layout of entries and the snapshots of package floor. Each version
+// only adds to the previous one, so an older store is opened by rewriting its header.
+const formatVersion = 2
 
 // stallTimeout is the duration of a write after which a node leaves its groups to the other replicas.
 const stallTimeout = time.Second
@@ -95,8 +96,8 @@ func checkHeader(key, value []byte, self link.NodeID) error {
 	if len(key) != 1 || key[0] != keyHeader || len(value) < 4 {
 		return errors.New("the store has no floor header")
 	}
-	if version := binary.BigEndian.Uint16(value); version != formatVersion {
-		return fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
+	if version := binary.BigEndian.Uint16(value); version < 1 || version > formatVersion {
+		return fmt.Errorf("format version %d is not one of the supported versions 1 to %d", version, formatVersion)
 	}
 	if owner := link.NodeID(binary.BigEndian.Uint16(value[2:])); owner != self && self != anyNode {
 		return fmt.Errorf("the data belongs to node %d, not to node %d", owner, self)

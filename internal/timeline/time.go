@@ -26,6 +26,9 @@ func (t Instant) Sub(earlier Instant) time.Duration {
 // stamps use it.
 type ClassTime int64
 
+// ClassOrigin is the class time at a class's creation. It is well above 0, which stands for an unknown position.
+const ClassOrigin = ClassTime(10 * time.Second / time.Microsecond)
+
 // Add returns the position d after t.
 func (t ClassTime) Add(d time.Duration) ClassTime { return t + ClassTime(d/time.Microsecond) }
 

@@ -17,6 +17,12 @@ var (
 		class.EventBoard:   "board",
 		class.EventMute:    "mute",
 		class.EventEnd:     "end",
+
+		class.EventQuizOpen:        "quizOpen",
+		class.EventQuizClose:       "quizClose",
+		class.EventQuizReveal:      "quizReveal",
+		class.EventQuestionPublish: "questionPublish",
+		class.EventQuestionHide:    "questionHide",
 	}
 	releaseReasonNames = []string{
 		class.ReleaseDemoted:      "demoted",
@@ -42,13 +48,14 @@ type Model struct {
 	writer Writer
 }
 
-// EmitState emits everything that a new page needs: "snapshot", "stage" and "board".
+// EmitState emits everything that a new page needs: "snapshot", "stage", "board", and the prompts.
 func (m *Model) EmitState() {
 	w := m.writer.BeginEvent("snapshot")
 	w.WriteInt("index", int64(m.State.Index))
 	m.Emit(w.EndEvent())
 	m.emitStage()
 	m.emitBoard()
+	m.emitPrompts()
 }
 
 // ApplyEvent applies the event that follows State, and emits what it changes.
@@ -69,6 +76,8 @@ func (m *Model) ApplyEvent(event *class.Event) {
 	m.Emit(w.EndEvent())
 
 	switch {
+	case event.Kind.IsPrompt():
+		m.emitPromptChange(event.Kind)
 	case event.Kind != class.EventBoard:
 		m.emitStage()
 	case !fits || (operation.Page != previousPage && operation.Kind != class.BoardShowPage && m.State.Board.GetPageCount() == previousPageCount):
@@ -85,6 +94,9 @@ func (m *Model) ApplyPage(page *class.PageImage) error {
 	err := m.State.ApplyPage(page)
 	if err == nil && page.Page == m.State.Board.CurrentPage {
 		m.emitBoard()
+	}
+	if err == nil && page.Page == class.PromptsPage {
+		m.emitPrompts()
 	}
 	return err
 }

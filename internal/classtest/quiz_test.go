@@ -1,0 +1,138 @@
+package classtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const correctChoice = 2
+
+func (p *person) openQuiz(duration time.Duration) class.EventIndex {
+	p.cluster.t.Helper()
+	quiz := &class.Quiz{Text: "2 + 2?", Options: []string{"3", "4", "5"}, Duration: duration}
+	return p.commitRequest(class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: correctChoice}).Index
+}
+
+func (p *person) waitUntilQuizPhase(phase class.QuizPhase) {
+	p.cluster.t.Helper()
+	p.cluster.waitUntil(string(p.identity.User)+" sees the quiz's phase", 15*time.Second, func() bool { return p.state.Prompts.Quiz.Phase >= phase })
+}
+
+// tapOption submits an answer and does not wait for its outcome.
+func (p *person) tapOption(choice class.Choice) (sequence uint32) {
+	p.host.Call(func(now timeline.Instant) {
+		var err error
+		sequence, err = p.Submit(now, class.Request{Kind: class.RequestAnswerQuiz, Fence: p.state.Prompts.Quiz.ID, Choice: choice})
+		p.failIf(err != nil, "Submit failed", err)
+	})
+	return sequence
+}
+
+func (p *person) getTimeUntilQuizClose() time.Duration {
+	return p.state.Prompts.Quiz.ClosesAt.Sub(p.GetStatus(p.host.GetInstant()).Position)
+}
+
+func TestEveryDelayGetsTheSameTimeToAnswer(t *testing.T) {
+	const duration = 5 * time.Second
+	c, teacher := startClass(t, clusterOptions{})
+	students := slices.Concat(c.joinStudents(2, cleanLink), c.joinStudents(2, badLink))
+	teacher.promoteStudent(students[0])
+	c.RunFor(5 * time.Second)
+	if near, far := students[0].GetStatus(students[0].host.GetInstant()).Delay, students[2].GetStatus(students[2].host.GetInstant()).Delay; far-near < 600*time.Millisecond {
+		t.Fatalf("the delays are %v and %v, expected a difference of 600 ms", near, far)
+	}
+	teacher.openQuiz(duration)
+	// The last student taps just after the close, and the others just before it.
+	openedAt, sequences := make([]time.Duration, len(students)), make([]uint32, len(students))
+	c.waitUntil("everyone has tapped", 2*duration, func() bool {
+		for index, student := range students {
+			if openedAt[index] == 0 && student.state.Prompts.Quiz.ID != 0 {
+				openedAt[index] = c.GetTime()
+			}
+			if margin := student.getTimeUntilQuizClose(); openedAt[index] != 0 && sequences[index] == 0 && (margin <= 0 || index < 3 && margin < 40*time.Millisecond) {
+				sequences[index] = student.tapOption(correctChoice)
+				student.failIf((c.GetTime()-openedAt[index]-duration).Abs() > 150*time.Millisecond, "the time to answer differs from 5 s", c.GetTime()-openedAt[index])
+			}
+		}
+		return !slices.Contains(sequences, 0)
+	})
+	students[3].waitUntilQuizPhase(class.QuizRevealed)
+	for index, expected := range []class.Refusal{0, 0, 0, class.RefusalQuizClosed} {
+		answer := students[index].answers[sequences[index]]
+		students[index].failIf(answer.Outcome == 0 || answer.Refusal != expected, "unexpected answer", answer)
+	}
+	results := students[3].state.Prompts.Quiz.Results
+	students[3].failIf(results != class.QuizResults{Correct: correctChoice, Counts: [class.MaxOptionCount]uint32{0, 3}}, "unexpected results", results)
+}
+
+func TestLateJoinerAndSecondDeviceSeeTheQuizWithoutItsResults(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	id := teacher.openQuiz(0)
+	c.RunFor(4 * time.Second)
+	phone := c.join(link.RoleStudent, "student", badLink)
+	phone.waitUntilQuizPhase(class.QuizOpen)
+	phone.commitRequest(class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: 3})
+	teacher.commitRequest(class.Request{Kind: class.RequestCloseQuiz, Fence: id})
+	laptop := c.joinWithConfig(link.RoleStudent, "student", cleanLink, participant.Config{Relays: []link.NodeID{secondRelay}})
+	laptop.waitUntilQuizPhase(class.QuizClosed)
+	quiz := laptop.state.Prompts.Quiz
+	laptop.failIf(quiz.Quiz.Text != "2 + 2?" || quiz.Results != class.QuizResults{}, "unexpected quiz before the reveal", quiz)
+	answer := laptop.sendRequest(class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: correctChoice})
+	laptop.failIf(answer.Refusal != class.RefusalAlreadyAnswered || *answer.Quiz != class.QuizStatus{Choice: 3}, "unexpected answer", answer)
+
+	// Cores that have never seen the close must reveal the quiz.
+	c.restartNodes(firstCore, secondCore)
+	laptop.waitUntilQuizPhase(class.QuizRevealed)
+	results := laptop.state.Prompts.Quiz.Results
+	laptop.failIf(results != class.QuizResults{Correct: correctChoice, Counts: [class.MaxOptionCount]uint32{0, 0, 1}}, "unexpected results", results)
+}
+
+func TestRevealWaitsForAnswersThatWaitedForFloorControl(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, badLink)[0]
+	c.RunFor(3 * time.Second)
+	id := teacher.openQuiz(0)
+	student.waitUntilQuizPhase(class.QuizOpen)
+	teacher.commitRequest(class.Request{Kind: class.RequestCloseQuiz, Fence: id})
+	setBlocked := func(isBlocked bool, nodes ...link.NodeID) {
+		for _, node := range nodes {
+			c.SetBlocked(c.processes[node], c.processes[floorNode], isBlocked)
+		}
+	}
+	setBlocked(true, firstCore, secondCore, firstRelay, secondRelay)
+	sequence := student.tapOption(correctChoice)
+	c.RunFor(6 * time.Second)
+	setBlocked(false, firstCore, secondCore)
+	c.RunFor(time.Second)
+	setBlocked(false, firstRelay, secondRelay)
+	student.waitUntilQuizPhase(class.QuizRevealed)
+	student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "an answer from before the close is not accepted", student.answers[sequence])
+}
+
+func TestQuestionReachesStudentsOnlyWhenPublished(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	students := c.joinStudents(2, cleanLink)
+	author, other := students[0], students[1]
+	author.commitRequest(class.Request{Kind: class.RequestAskQuestion, Text: "Почему?"})
+	// The node's clock counts, whatever time the client names and whichever relay it uses.
+	author = c.joinWithConfig(link.RoleStudent, author.identity.User, cleanLink, participant.Config{Relays: []link.NodeID{secondRelay}})
+	answer := author.sendRequest(class.Request{Kind: class.RequestAskQuestion, Text: "Again?", Time: class.MaxStamp})
+	author.failIf(answer.Refusal != class.RefusalTooManyQuestions, "unexpected answer to a second question", answer)
+	c.RunFor(2 * time.Second)
+	other.failIf(len(other.events) > 0, "a question caused events", other.events)
+
+	questions := teacher.commitRequest(class.Request{Kind: class.RequestListQuestions}).Questions.Questions
+	teacher.failIf(len(questions) != 1 || questions[0].Text != "Почему?", "unexpected questions", questions)
+	teacher.commitRequest(class.Request{Kind: class.RequestPublishQuestion, Question: questions[0].ID})
+	c.RunFor(4 * time.Second)
+	joiner := c.joinStudents(1, badLink)[0]
+	c.waitUntil("the question is shown", 5*time.Second, func() bool {
+		return other.state.Prompts.Question == questions[0] && joiner.state.Prompts.Question == questions[0]
+	})
+}

@@ -1,0 +1,45 @@
+package core
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// RevealDelay is the class time from a quiz's close to its reveal. It covers the longest playout delay, one
+	// repetition of an answer, and an election.
+	RevealDelay = 3 * time.Second
+	// revealQuorumDuration lets the answers that waited for a quorum reach the log before the reveal.
+	revealQuorumDuration = 2 * class.RepeatInterval
+)
+
+// quizTimer asks floor control, which has no clock, to close and to reveal a quiz. Every core does so.
+type quizTimer struct {
+	submittedID   class.EventIndex
+	submittedKind class.RequestKind
+	// withoutQuorumAt is when floor control last lacked a quorum.
+	withoutQuorumAt timeline.Instant
+}
+
+func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassTime) {
+	timer, quiz := &h.quizTimer, h.channel.GetQuiz(now)
+	if !quiz.IsInProgress() {
+		return
+	}
+	if h.core.floor.HasLostQuorum(now, h.route) {
+		timer.withoutQuorumAt = now
+	}
+	kind, isDue := class.RequestCloseQuiz, quiz.IsLate(classNow)
+	if quiz.Phase == class.QuizClosed {
+		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-RevealDelay)) && now.Sub(timer.withoutQuorumAt) >= revealQuorumDuration
+	}
+	// The floor client repeats a node's request until it is answered.
+	if isDue && (timer.submittedID != quiz.ID || timer.submittedKind != kind) {
+		timer.submittedID, timer.submittedKind = quiz.ID, kind
+		request := class.Request{Kind: kind, Sequence: uint32(kind), Fence: quiz.ID}
+		h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
+	}
+}

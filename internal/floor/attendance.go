@@ -1,0 +1,156 @@
+package floor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// attendancePageLength keeps the work of one read, on the goroutine of all groups, near a millisecond.
+	attendancePageLength = 1000
+	// MaxArchiveSize bounds the attendance reports that a shard keeps of classes whose other content is deleted.
+	MaxArchiveSize = 256 << 20
+)
+
+// StudentRecord is one student's row of an attendance report.
+type StudentRecord struct {
+	_    struct{} `cbor:",toarray"`
+	User class.UserID
+	Name string
+	// JoinedAt and LeftAt enclose the visits. They are 0 if none is recorded.
+	JoinedAt, LeftAt timeline.ClassTime
+	Attended         time.Duration
+	// Choices is in the order of the quizzes. It can be shorter than their list.
+	Choices       []class.Choice
+	QuestionCount uint32
+}
+
+// AttendancePage is a part of a class's attendance report. Students keep their position in the report, so
+// pages that are read at different times hold each student once.
+type AttendancePage struct {
+	PageCount uint32 `cbor:"1,keyasint"`
+	// Quizzes, in the first page, omits a quiz that can still be answered.
+	Quizzes  []QuizRecord    `cbor:"2,keyasint,omitempty"`
+	Students []StudentRecord `cbor:"3,keyasint,omitempty"`
+	// IsEndUnstamped is set from the commit of the class's end to its final stamp, at which the visits end.
+	IsEndUnstamped bool `cbor:"4,keyasint,omitempty"`
+}
+
+// enrollStudent gives student a row in the attendance report.
+func (c *classState) enrollStudent(student *member) {
+	if student.Row == 0 {
+		c.students = append(c.students, student)
+		student.Row = len(c.students)
+	}
+}
+
+// applyAttendanceRequest carries out a node's request, and reports whether it was one about attendance.
+func (s *Shard) applyAttendanceRequest(c *classState, call *routedCommand, output Output) bool {
+	result := Result{Key: call.Command.GetKey(), Answer: &Answer{class.Answer{Outcome: class.OutcomeAccepted}}}
+	switch request := &call.Command.Request; request.Kind {
+	case class.RequestRecordAttendance:
+		if !c.isDeleted && call.Command.Visits != nil {
+			c.recordVisits(call)
+		}
+	case class.RequestReadAttendance:
+		result.Attendance = c.readAttendancePage(int(request.Offset))
+	case class.RequestDeleteAttendance:
+		if !c.head.Ended {
+			result.Answer.Answer = newRefusal(class.RefusalInvalid)
+			break
+		}
+		s.deleteClassContent(c, output)
+		c.archive = nil
+	default:
+		return false
+	}
+	output.SendResult(call.Origin, result)
+	return true
+}
+
+func (c *classState) getAttendancePageCount() int { return len(c.students)/attendancePageLength + 1 }
+
+// readAttendancePage returns an encoded AttendancePage, or nil if there is none with pageIndex.
+func (c *classState) readAttendancePage(pageIndex int) []byte {
+	if pageIndex < len(c.archive) {
+		return c.archive[pageIndex]
+	}
+	if c.isDeleted || pageIndex >= c.getAttendancePageCount() {
+		return nil
+	}
+	quizzes := c.quizzes
+	if c.head.Prompts.Quiz.IsInProgress() && !c.head.Ended {
+		quizzes = quizzes[:len(quizzes)-1]
+	}
+	page := AttendancePage{PageCount: uint32(c.getAttendancePageCount()), IsEndUnstamped: c.head.Ended && !c.final.Ended}
+	if pageIndex == 0 {
+		page.Quizzes = quizzes
+	}
+	first := pageIndex * attendancePageLength
+	for _, student := range c.students[first:min(first+attendancePageLength, len(c.students))] {
+		record := StudentRecord{
+			User: student.User, Name: student.Name, QuestionCount: student.QuestionCount,
+			Choices: student.Choices[:min(len(student.Choices), len(quizzes))],
+		}
+		c.summarizeVisits(&student.Visits, &record)
+		page.Students = append(page.Students, record)
+	}
+	return EncodeBody(&page)
+}
+
+// encodeArchive returns every page of the report, or nil if no student has attended.
+func (c *classState) encodeArchive() [][]byte {
+	if c.isDeleted || len(c.students) == 0 {
+		return c.archive
+	}
+	pages := make([][]byte, c.getAttendancePageCount())
+	for index := range pages {
+		pages[index] = c.readAttendancePage(index)
+	}
+	return pages
+}
+
+// restoreReferences rebuilds students, and checks what the quizzes, questions and visits refer to.
+func (c *classState) restoreReferences() error {
+	for _, restored := range c.members {
+		if restored.Row != 0 {
+			c.students = append(c.students, restored)
+		}
+	}
+	slices.SortFunc(c.students, func(a, b *member) int { return cmp.Compare(a.Row, b.Row) })
+	for index, student := range c.students {
+		hasUnknownRecorder := slices.ContainsFunc(student.Visits.Open, func(v openVisit) bool { return uint(v.RecorderIndex) >= uint(len(c.recorders)) })
+		if student.Row != index+1 || len(student.Choices) > len(c.quizzes) || hasUnknownRecorder {
+			return fmt.Errorf("student %q has an invalid row, answer or visit", student.User)
+		}
+	}
+	if slices.ContainsFunc(c.questions, func(waiting waitingQuestion) bool { return c.members[waiting.User] == nil }) {
+		return errors.New("the author of a question is not a member")
+	}
+	if id := c.head.Prompts.Quiz.ID; id != 0 && (len(c.quizzes) == 0 || c.quizzes[len(c.quizzes)-1].ID != id) {
+		return fmt.Errorf("quiz %d has no record", id)
+	}
+	return nil
+}
+
+// ListExcessArchives returns the oldest classes whose attendance reports take the shard beyond maxSize bytes.
+func (s *Shard) ListExcessArchives(maxSize int) (ids []class.ID) {
+	size := 0
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.classes))) {
+		archive := s.classes[id].archive
+		for _, page := range archive {
+			size += len(page)
+		}
+		if size > maxSize && archive != nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,101 @@
+package floor
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// MaxQuizCount bounds the quizzes of one class.
+const MaxQuizCount = 200
+
+// QuizRecord is a quiz with its results. Only floor control has the results before EventQuizReveal.
+type QuizRecord struct {
+	ID      class.EventIndex             `cbor:"1,keyasint"`
+	Text    string                       `cbor:"2,keyasint"`
+	Options []string                     `cbor:"3,keyasint"`
+	Correct class.Choice                 `cbor:"4,keyasint"`
+	Counts  [class.MaxOptionCount]uint32 `cbor:"5,keyasint"`
+}
+
+func (r *QuizRecord) getResults() class.QuizResults {
+	return class.QuizResults{Correct: r.Correct, Counts: r.Counts}
+}
+
+// startQuiz records the quiz of request, and returns the event that must be appended next.
+func (c *classState) startQuiz(request *class.Request) (class.Event, class.Refusal) {
+	if c.head.Prompts.Quiz.IsInProgress() {
+		return class.Event{}, class.RefusalQuizInProgress
+	}
+	if len(c.quizzes) >= MaxQuizCount {
+		return class.Event{}, class.RefusalLimitReached
+	}
+	c.quizzes = append(c.quizzes, QuizRecord{ID: c.head.Index + 1, Text: request.Quiz.Text, Options: request.Quiz.Options, Correct: request.Choice})
+	return class.Event{Kind: class.EventQuizOpen, Quiz: request.Quiz}, 0
+}
+
+// decideQuizPhase returns the event that closes or reveals the quiz of request, which is zero if the
+// quiz is not in the phase before that.
+func (c *classState) decideQuizPhase(request *class.Request) class.Event {
+	switch quiz := &c.head.Prompts.Quiz; {
+	case quiz.ID != request.Fence:
+	case request.Kind == class.RequestCloseQuiz && quiz.Phase == class.QuizOpen:
+		return class.Event{Kind: class.EventQuizClose}
+	case request.Kind == class.RequestRevealQuiz && quiz.Phase == class.QuizClosed:
+		return class.Event{Kind: class.EventQuizReveal, Results: new(c.quizzes[len(c.quizzes)-1].getResults())}
+	}
+	return class.Event{}
+}
+
+// applyQuizRequest applies RequestAnswerQuiz or RequestReadQuiz.
+func (c *classState) applyQuizRequest(author *member, command *Command) class.Answer {
+	request := &command.Request.Request
+	quizIndex := slices.IndexFunc(c.quizzes, func(quiz QuizRecord) bool { return quiz.ID == request.Fence })
+	if quizIndex < 0 || int(request.Choice) > len(c.quizzes[quizIndex].Options) {
+		return newRefusal(class.RefusalInvalid)
+	}
+	answer := class.Answer{Outcome: class.OutcomeAccepted}
+	if command.Role != link.RoleStudent {
+		answer.Quiz = &class.QuizStatus{Results: c.quizzes[quizIndex].getResults()}
+		return answer
+	}
+	if request.Kind == class.RequestAnswerQuiz {
+		if refusal := c.recordChoice(author, quizIndex, request); refusal != 0 {
+			answer = newRefusal(refusal)
+		}
+	}
+	answer.Quiz = &class.QuizStatus{Choice: author.getChoice(quizIndex)}
+	return answer
+}
+
+// recordChoice keeps a student's first answer. A copy of it is accepted at any later time, from any
+// session, so its outcome does not depend on which transmission is answered.
+func (c *classState) recordChoice(student *member, quizIndex int, request *class.Request) class.Refusal {
+	// Only final has stamps. While it lacks the close, the close is later than any position so far.
+	current, stamped := &c.head.Prompts.Quiz, &c.final.Prompts.Quiz
+	switch recorded := student.getChoice(quizIndex); {
+	case recorded == request.Choice:
+		return 0
+	case recorded != 0:
+		return class.RefusalAlreadyAnswered
+	case c.head.Ended:
+		return class.RefusalClassEnded
+	case c.head.Exclusions[student.User].IsBan:
+		return class.RefusalForbidden
+	case current.ID != request.Fence || !current.IsInProgress() || stamped.ID == request.Fence && stamped.IsLate(request.Time):
+		return class.RefusalQuizClosed
+	}
+	c.enrollStudent(student)
+	student.Choices = append(student.Choices, make([]class.Choice, quizIndex+1-len(student.Choices))...)
+	student.Choices[quizIndex] = request.Choice
+	c.quizzes[quizIndex].Counts[request.Choice-1]++
+	return 0
+}
+
+func (m *member) getChoice(quizIndex int) class.Choice {
+	if quizIndex >= len(m.Choices) {
+		return 0
+	}
+	return m.Choices[quizIndex]
+}

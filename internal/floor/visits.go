@@ -1,0 +1,176 @@
+package floor
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// VisitCheckpointInterval is the longest time between two reports of a recorder that has visits.
+	VisitCheckpointInterval = 10 * time.Second
+	// maxCheckpointAge is the age of its last report up to which a recorder counts as alive at the end of the class.
+	maxCheckpointAge = VisitCheckpointInterval + 2*time.Second
+	// maxFailoverGap bounds the time from a recorder's last report to a visit of the same session elsewhere
+	// that counts as attended.
+	maxFailoverGap = time.Minute
+	// maxIntervalCount bounds the memory of a student who reconnects often.
+	maxIntervalCount = 64
+)
+
+// VisitChange is the start or the end of a visit: the time for which one connection of a student takes
+// the class's media from one node.
+type VisitChange struct {
+	_ struct{} `cbor:",toarray"`
+	// Visit is unique among the visits of one recorder.
+	Visit uint64
+	User  class.UserID
+	Time  timeline.ClassTime
+	IsEnd bool
+	// Name and Session are zero in an end.
+	Name    string
+	Session uint64
+}
+
+// VisitReport continues the visits that one relay worker or core records for one class. The recorder sends a
+// report only after the previous one is committed.
+type VisitReport struct {
+	Changes []VisitChange `cbor:"1,keyasint,omitempty"`
+	// Through is the time up to which the recorder has reported every change.
+	Through timeline.ClassTime `cbor:"2,keyasint"`
+}
+
+// recorder is the position of one sender of VisitReports.
+type recorder struct {
+	_        struct{} `cbor:",toarray"`
+	Origin   link.Address
+	ID       uint64
+	Sequence uint32
+	Through  timeline.ClassTime
+}
+
+// openVisit is a visit whose end has not been reported, and never will be if its recorder has died.
+type openVisit struct {
+	_              struct{} `cbor:",toarray"`
+	RecorderIndex  int
+	Visit, Session uint64
+	Start          timeline.ClassTime
+	// ResumedAt is the start of the session's next visit after the recorder's Through, or an earlier time.
+	ResumedAt timeline.ClassTime
+}
+
+type interval struct {
+	_          struct{} `cbor:",toarray"`
+	Start, End timeline.ClassTime
+}
+
+// visitHistory is one student's visits. Overlapping ones count once.
+type visitHistory struct {
+	Open []openVisit `cbor:"1,keyasint,omitempty"`
+	// Intervals is the union of the ended visits, in ascending order.
+	Intervals []interval `cbor:"2,keyasint,omitempty"`
+	// Absence is the sum of the gaps that were closed to keep Intervals within maxIntervalCount.
+	Absence time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// recordVisits applies a report once.
+func (c *classState) recordVisits(call *routedCommand) {
+	command := &call.Command
+	index := slices.IndexFunc(c.recorders, func(r recorder) bool { return r.Origin == call.Origin && r.ID == command.Session })
+	if index < 0 {
+		index, c.recorders = len(c.recorders), append(c.recorders, recorder{Origin: call.Origin, ID: command.Session})
+	}
+	if command.Request.Sequence <= c.recorders[index].Sequence {
+		return
+	}
+	c.recorders[index].Sequence, c.recorders[index].Through = command.Request.Sequence, command.Visits.Through
+	for i := range command.Visits.Changes {
+		change := &command.Visits.Changes[i]
+		if !change.IsEnd {
+			c.startVisit(index, change)
+		} else if student := c.members[change.User]; student != nil {
+			student.Visits.endVisit(index, change)
+		}
+	}
+}
+
+func (c *classState) startVisit(recorderIndex int, change *VisitChange) {
+	student := c.admitMember(change.User, change.Name, link.RoleStudent)
+	if student == nil {
+		return
+	}
+	c.enrollStudent(student)
+	for i := range student.Visits.Open {
+		if earlier := &student.Visits.Open[i]; earlier.Session == change.Session && earlier.ResumedAt <= c.recorders[earlier.RecorderIndex].Through {
+			earlier.ResumedAt = change.Time
+		}
+	}
+	student.Visits.Open = append(student.Visits.Open, openVisit{RecorderIndex: recorderIndex, Visit: change.Visit, Session: change.Session, Start: change.Time})
+}
+
+func (h *visitHistory) endVisit(recorderIndex int, change *VisitChange) {
+	index := slices.IndexFunc(h.Open, func(v openVisit) bool { return v.RecorderIndex == recorderIndex && v.Visit == change.Visit })
+	if index < 0 {
+		return
+	}
+	h.Intervals = addInterval(h.Intervals, interval{Start: h.Open[index].Start, End: change.Time})
+	h.Open = slices.Delete(h.Open, index, index+1)
+	if len(h.Intervals) > maxIntervalCount {
+		h.closeShortestGap()
+	}
+}
+
+func (h *visitHistory) closeShortestGap() {
+	getGap := func(index int) time.Duration { return h.Intervals[index].Start.Sub(h.Intervals[index-1].End) }
+	shortest := 1
+	for index := 2; index < len(h.Intervals); index++ {
+		if getGap(index) < getGap(shortest) {
+			shortest = index
+		}
+	}
+	h.Absence += getGap(shortest)
+	h.Intervals[shortest-1].End = h.Intervals[shortest].End
+	h.Intervals = slices.Delete(h.Intervals, shortest, shortest+1)
+}
+
+// addInterval adds to a union of intervals in ascending order.
+func addInterval(union []interval, added interval) []interval {
+	added.End = max(added.Start, added.End)
+	first := 0
+	for first < len(union) && union[first].End < added.Start {
+		first++
+	}
+	end := first
+	for ; end < len(union) && union[end].Start <= added.End; end++ {
+		added.Start, added.End = min(added.Start, union[end].Start), max(added.End, union[end].End)
+	}
+	return slices.Replace(union, first, end, added)
+}
+
+// summarizeVisits fills in the times of record from history. An open visit lasts to its recorder's last report or, if
+// the session failed over or the class ended soon after that, until then.
+func (c *classState) summarizeVisits(history *visitHistory, record *StudentRecord) {
+	union, classEnd := slices.Clone(history.Intervals), class.MaxStamp
+	if c.final.Ended {
+		classEnd = c.final.Stamp
+	}
+	for _, visit := range history.Open {
+		end := c.recorders[visit.RecorderIndex].Through
+		if visit.ResumedAt > end && visit.ResumedAt.Sub(end) <= maxFailoverGap {
+			end = visit.ResumedAt
+		} else if classEnd.Sub(end) <= maxCheckpointAge {
+			end = classEnd
+		}
+		union = addInterval(union, interval{Start: visit.Start, End: end})
+	}
+	for _, attended := range union {
+		if attended.Start < classEnd {
+			record.JoinedAt, record.LeftAt = union[0].Start, min(attended.End, classEnd)
+			record.Attended += record.LeftAt.Sub(attended.Start)
+		}
+	}
+	record.Attended = max(record.Attended-history.Absence, 0)
+}

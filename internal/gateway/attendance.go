@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"mime"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floorclient"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	attendancePath    = join.ClassesPath + "/{name}/attendance"
+	attendanceCSVPath = attendancePath + ".csv"
+	// attendanceTimeout covers the 200 pages of the largest class at a round trip of 140 ms.
+	attendanceTimeout = 30 * time.Second
+	// A read right after the end of a class waits this often and this long for the end's stamp, which a class
+	// without a core never gets.
+	endStampAttemptCount = 5
+	endStampInterval     = 200 * time.Millisecond
+)
+
+var csvSeparators = map[string]rune{"": ',', "comma": ',', "semicolon": ';'}
+
+// csvReply is a reply that is sent as a file to save, not as JSON.
+type csvReply struct {
+	report    *join.Attendance
+	separator rune
+}
+
+func (r csvReply) writeReply(w http.ResponseWriter) {
+	date := time.Unix(int64(r.report.Class.StartUnixSeconds), 0).UTC().Format(time.DateOnly)
+	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": r.report.Class.Name + " " + date + ".csv"}))
+	// Writing fails only if the client has gone.
+	_ = r.report.WriteCSV(w, r.separator)
+}
+
+// findReportedClass returns the class that the request's path and its parameter "id" name. It may have ended.
+func (g *Gateway) findReportedClass(ctx context.Context, request *http.Request) (floor.ClassRecord, error) {
+	name, idText := request.PathValue("name"), request.URL.Query().Get("id")
+	id, err := strconv.ParseUint(cmp.Or(idText, "0"), 10, 32)
+	if err != nil {
+		return floor.ClassRecord{}, newError(http.StatusBadRequest, join.CodeInvalidRequest, `parameter "id" is %q, expected the ID of a class`, idText)
+	}
+	record, err := g.config.Directory.LookupClass(ctx, name, class.ID(id))
+	switch {
+	case errors.Is(err, floorclient.ErrClassNotFound) && id != 0:
+		err = newError(http.StatusNotFound, join.CodeNotFound, "no class has the name %q and the ID %d", name, id)
+	case errors.Is(err, floorclient.ErrClassNotFound) || errors.Is(err, floorclient.ErrClassName):
+		err = newError(http.StatusNotFound, join.CodeNotFound, "no class has had the name %q", name)
+	case err != nil:
+		err = newUnavailableError(err)
+	}
+	return record, err
+}
+
+func (g *Gateway) getAttendanceCSV(ctx context.Context, request *http.Request) (any, error) {
+	name := request.URL.Query().Get("separator")
+	separator, isKnown := csvSeparators[name]
+	if !isKnown {
+		return nil, newError(http.StatusBadRequest, join.CodeInvalidRequest, `parameter "separator" is %q, expected "comma" or "semicolon"`, name)
+	}
+	report, err := g.readAttendance(ctx, request)
+	return csvReply{report, separator}, err
+}
+
+func (g *Gateway) getAttendance(ctx context.Context, request *http.Request) (any, error) {
+	return g.readAttendance(ctx, request)
+}
+
+func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*join.Attendance, error) {
+	record, err := g.findReportedClass(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	page, err := g.config.Directory.ReadAttendance(ctx, record.Route, 0)
+	for attempt := 1; err == nil && page.IsEndUnstamped && attempt < endStampAttemptCount; attempt++ {
+		time.Sleep(endStampInterval)
+		page, err = g.config.Directory.ReadAttendance(ctx, record.Route, 0)
+	}
+	quizzes, students := page.Quizzes, page.Students
+	for index := uint32(1); err == nil && index < page.PageCount; index++ {
+		page, err = g.config.Directory.ReadAttendance(ctx, record.Route, index)
+		students = append(students, page.Students...)
+	}
+	if errors.Is(err, floorclient.ErrNoAttendance) {
+		return nil, newError(http.StatusNotFound, join.CodeNotFound, "the attendance of class %q with ID %d has been deleted", record.Name, record.Route.ID)
+	} else if err != nil {
+		return nil, newUnavailableError(err)
+	}
+	return newAttendance(record, quizzes, students), nil
+}
+
+func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, students []floor.StudentRecord) *join.Attendance {
+	report := &join.Attendance{
+		Class: join.NewClass(record.Name, record.Route), HasEnded: record.Ended,
+		Quizzes: make([]join.QuizSummary, len(quizzes)), Students: make([]join.StudentAttendance, len(students)),
+	}
+	for index, quiz := range quizzes {
+		report.Quizzes[index] = join.QuizSummary{ID: quiz.ID, Text: quiz.Text, Options: quiz.Options, Correct: int(quiz.Correct), Counts: quiz.Counts[:len(quiz.Options)]}
+	}
+	getWallTime := func(classTime timeline.ClassTime) time.Time {
+		if classTime == 0 {
+			return time.Time{}
+		}
+		return time.Unix(int64(record.Route.StartUnixSeconds), 0).Add(classTime.Sub(timeline.ClassOrigin)).Round(time.Second).UTC()
+	}
+	for index, student := range students {
+		row := join.StudentAttendance{
+			User: student.User, Name: student.Name, FirstJoined: getWallTime(student.JoinedAt), LastSeen: getWallTime(student.LeftAt),
+			AttendedSeconds: int(student.Attended.Round(time.Second).Seconds()), Answers: make([]int, len(quizzes)), QuestionCount: int(student.QuestionCount),
+		}
+		// A later page can have the answers to a quiz that was revealed after the first page was read.
+		for quizIndex, choice := range student.Choices[:min(len(student.Choices), len(quizzes))] {
+			if row.Answers[quizIndex] = int(choice); choice == quizzes[quizIndex].Correct {
+				row.Score++
+			}
+		}
+		report.Students[index] = row
+	}
+	slices.SortFunc(report.Students, func(a, b join.StudentAttendance) int { return cmp.Compare(a.User, b.User) })
+	return report
+}
+
+func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (any, error) {
+	record, err := g.findReportedClass(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	err = g.config.Directory.SubmitRequest(ctx, record.Route, class.Request{Kind: class.RequestDeleteAttendance})
+	if errors.Is(err, ErrRefused) {
+		return nil, newError(http.StatusConflict, join.CodeRefused, "class %q is running; end it before deleting its attendance", record.Name)
+	} else if err != nil {
+		return nil, newUnavailableError(err)
+	}
+	return struct{}{}, nil
+}

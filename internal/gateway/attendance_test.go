@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floorclient"
+	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// 2027-01-06 11:00:00 UTC.
+const attendedStartUnixSeconds = 1799233200
+
+// LookupClass knows two ended classes named "physics". The older one's report is deleted.
+func (d *fakeDirectory) LookupClass(_ context.Context, name string, id class.ID) (floor.ClassRecord, error) {
+	if name != "physics" || id > 2 {
+		return floor.ClassRecord{}, floorclient.ErrClassNotFound
+	}
+	if id == 0 {
+		id = 2
+	}
+	return floor.ClassRecord{Name: name, Route: link.ClassRoute{ID: id, StartUnixSeconds: attendedStartUnixSeconds}, Ended: true}, nil
+}
+
+// ReadAttendance reveals a second quiz between its two pages.
+func (d *fakeDirectory) ReadAttendance(_ context.Context, route link.ClassRoute, pageIndex uint32) (floor.AttendancePage, error) {
+	if route.ID == 1 {
+		return floor.AttendancePage{}, floorclient.ErrNoAttendance
+	}
+	return []floor.AttendancePage{
+		{
+			PageCount: 2, Quizzes: []floor.QuizRecord{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1}}},
+			Students: []floor.StudentRecord{{User: "b", Name: "Бобур", QuestionCount: 1}},
+		},
+		{PageCount: 2, Students: []floor.StudentRecord{{
+			User: "a", Name: "=1+1", JoinedAt: timeline.ClassOrigin.Add(time.Minute), LeftAt: timeline.ClassOrigin.Add(time.Hour),
+			Attended: 1999600 * time.Millisecond, Choices: []class.Choice{2, 1},
+		}}},
+	}[pageIndex], nil
+}
+
+func TestAttendanceJoinsPagesAndScores(t *testing.T) {
+	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()
+	expected := []join.StudentAttendance{
+		{User: "a", Name: "=1+1", FirstJoined: start.Add(time.Minute), LastSeen: start.Add(time.Hour), AttendedSeconds: 2000, Answers: []int{2}, Score: 1},
+		{User: "b", Name: "Бобур", Answers: []int{0}, QuestionCount: 1},
+	}
+	quizzes := []join.QuizSummary{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: []uint32{0, 1}}}
+	if !reflect.DeepEqual(report.Students, expected) || !reflect.DeepEqual(report.Quizzes, quizzes) || !report.HasEnded {
+		t.Errorf("report = %+v, expected the students %+v", report, expected)
+	}
+}
+
+func TestAttendanceIsAuthorizedAndValidated(t *testing.T) {
+	f := newFixture(t)
+	admin := f.api.AdminToken
+	for _, test := range []struct {
+		token, path string
+		status      int
+		text        string
+	}{
+		{f.signToken("physics", auth.RoleTeacher), "physics/attendance.csv", http.StatusOK, "\r\na,'=1+1,2027-01-06 11:01:00,2027-01-06 12:00:00,2000,0,1,1,B\r\n"},
+		{f.signToken("physics", auth.RoleModerator), "physics/attendance.csv?id=2&separator=semicolon", http.StatusOK, "\r\nb;Бобур;;;0;1;0;1;\r\n"},
+		{f.signToken("physics", auth.RoleStudent), "physics/attendance", http.StatusForbidden, "role student"},
+		{f.signToken("physics", auth.RoleStudent), "physics/attendance.csv", http.StatusForbidden, "role student"},
+		{f.signToken("chemistry", auth.RoleTeacher), "physics/attendance", http.StatusForbidden, "chemistry"},
+		{"", "physics/attendance.csv", http.StatusUnauthorized, "invalid_token"},
+		{admin, "chemistry/attendance.csv", http.StatusNotFound, "no class has had the name"},
+		{admin, "physics/attendance?id=3", http.StatusNotFound, "the ID 3"},
+		{admin, "physics/attendance?id=1", http.StatusNotFound, "has been deleted"},
+		{admin, "physics/attendance?id=x", http.StatusBadRequest, "the ID of a class"},
+		{admin, "physics/attendance.csv?separator=tab", http.StatusBadRequest, "semicolon"},
+	} {
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, join.ClassesPath+"/"+test.path, nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+test.token)
+		f.ServeHTTP(response, request)
+		isFile := response.Header().Get("Content-Disposition") == `attachment; filename="physics 2027-01-06.csv"`
+		if response.Code != test.status || !strings.Contains(response.Body.String(), test.text) || isFile != (test.status == http.StatusOK) {
+			t.Errorf("%s: status %d, headers %v and body %q, expected %d and %q", test.path, response.Code, response.Header(), response.Body, test.status, test.text)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package view
+
+import "zuhra.academy/classroom/internal/class"
+
+var quizPhaseNames = []string{class.QuizOpen: "open", class.QuizClosed: "closed", class.QuizRevealed: "revealed"}
+
+// emitPrompts emits "quiz" and "question" for those of the two that exist.
+func (m *Model) emitPrompts() {
+	m.emitQuiz()
+	if m.State.Prompts.Question.ID != 0 {
+		m.emitQuestion()
+	}
+}
+
+// emitPromptChange emits what an event of kind has changed.
+func (m *Model) emitPromptChange(kind class.EventKind) {
+	if kind == class.EventQuestionPublish || kind == class.EventQuestionHide {
+		m.emitQuestion()
+	} else {
+		m.emitQuiz()
+	}
+}
+
+func (m *Model) emitQuiz() {
+	state := &m.State.Prompts.Quiz
+	if state.ID == 0 {
+		return
+	}
+	w := m.writer.BeginEvent("quiz")
+	w.WriteInt("id", int64(state.ID))
+	w.WriteString("phase", GetName(quizPhaseNames, state.Phase))
+	w.WriteString("text", state.Quiz.Text)
+	w.BeginArray("options")
+	for _, option := range state.Quiz.Options {
+		w.WriteString("", option)
+	}
+	w.EndArray()
+	w.WriteInt("durationMs", state.Quiz.Duration.Milliseconds())
+	w.WriteInt("closesAtUs", int64(state.ClosesAt))
+	writeQuizResults(w, &state.Results)
+	m.Emit(w.EndEvent())
+}
+
+func (m *Model) emitQuestion() {
+	w := m.writer.BeginEvent("question")
+	if question := &m.State.Prompts.Question; question.ID != 0 {
+		writeQuestion(w, "question", question)
+	}
+	m.Emit(w.EndEvent())
+}
+
+// writeQuizResults writes nothing for results that are withheld.
+func writeQuizResults(w *Writer, results *class.QuizResults) {
+	if results.Correct == 0 {
+		return
+	}
+	w.BeginObject("results")
+	w.WriteInt("correct", int64(results.Correct))
+	w.BeginArray("counts")
+	for _, count := range results.Counts {
+		w.WriteInt("", int64(count))
+	}
+	w.EndArray()
+	w.EndObject()
+}
+
+func writeQuestion(w *Writer, key string, question *class.Question) {
+	w.BeginObject(key)
+	w.WriteInt("id", int64(question.ID))
+	w.WriteString("user", string(question.User))
+	w.WriteString("name", question.Name)
+	w.WriteString("text", question.Text)
+	w.EndObject()
+}
+
+// WritePromptFields writes the members of an "answer" event that concern a quiz or questions.
+func WritePromptFields(w *Writer, answer *class.Answer) {
+	if status := answer.Quiz; status != nil {
+		w.WriteInt("choice", int64(status.Choice))
+		writeQuizResults(w, &status.Results)
+	}
+	if page := answer.Questions; page != nil {
+		w.BeginObject("questionPage")
+		w.WriteInt("waitingCount", int64(page.WaitingCount))
+		w.WriteInt("lastId", int64(page.LastID))
+		w.BeginArray("questions")
+		for i := range page.Questions {
+			writeQuestion(w, "", &page.Questions[i])
+		}
+		w.EndArray()
+		w.EndObject()
+	}
+}
