@@ -282,6 +282,14 @@ func (o *output) ApplyEvent(local timeline.Instant, event *class.Event) {
 	}
 }
 
+func (o *output) ApplyPage(local timeline.Instant, page *class.PageImage) {
+	o.Recorder.ApplyPage(local, page)
+	if s, isStudent := o.actor.behavior.(*student); isStudent && page.Page == class.PromptsPage {
+		s.quizzes.handlePromptsPage(page)
+		o.actor.actionAt = 0
+	}
+}
+
 func (o *output) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 	o.Recorder.HandleAnswer(local, answer)
 	o.actor.observeAnswer(o.actor.clock.toTrue(local), answer)

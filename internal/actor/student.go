@@ -16,7 +16,8 @@ const acceptRepeatInterval = 500 * time.Millisecond
 // leaves the stage before the teacher demotes it.
 type student struct {
 	*Actor
-	hands []scenario.HandChange
+	hands   []scenario.HandChange
+	quizzes quizTaker
 	// acceptAt and leaveStageAt are timeline.Never when nothing is planned.
 	acceptAt, leaveStageAt timeline.Instant
 	// lastGrantAt starts the rotation of turns. All speakers see a grant at about the same time.
@@ -24,7 +25,7 @@ type student struct {
 }
 
 func newStudent(a *Actor) *student {
-	return &student{Actor: a, hands: a.client.Hands, acceptAt: timeline.Never, leaveStageAt: timeline.Never}
+	return &student{Actor: a, hands: a.client.Hands, quizzes: quizTaker{Actor: a}, acceptAt: timeline.Never, leaveStageAt: timeline.Never}
 }
 
 func (s *student) performActions(now timeline.Instant) timeline.Instant {
@@ -44,7 +45,7 @@ func (s *student) performActions(now timeline.Instant) timeline.Instant {
 		turn := int(now.Sub(s.lastGrantAt) / s.classPlan.Talk.Turn)
 		s.publisher.audio.SetQuiet(!hasTurn(&s.stage, s.client.User, turn, s.classPlan.Talk.MaxVoices-1))
 	}
-	return min(s.changeHand(now), s.acceptAt, s.leaveStageAt)
+	return min(s.changeHand(now), s.quizzes.performActions(now), s.acceptAt, s.leaveStageAt)
 }
 
 func (s *student) changeHand(now timeline.Instant) timeline.Instant {
@@ -97,6 +98,7 @@ func (s *student) handleStageEvent(now timeline.Instant, event *class.Event) {
 	if event.Kind == class.EventGrant {
 		s.lastGrantAt = now
 	}
+	s.quizzes.handleEvent(now, event)
 }
 
 func (*student) handleAnswer(timeline.Instant, *class.Answer) {}

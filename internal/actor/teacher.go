@@ -15,6 +15,7 @@ import (
 type teacher struct {
 	*Actor
 	moderator *moderator
+	quizzes   quizHost
 	// strokes is nil until the teacher is on stage.
 	strokes *synth.StrokeSource
 	bursts  []scenario.StrokeBurst
@@ -25,14 +26,14 @@ type teacher struct {
 func newTeacher(a *Actor) *teacher {
 	bursts := slices.SortedStableFunc(slices.Values(a.classPlan.StrokeBursts),
 		func(a, b scenario.StrokeBurst) int { return cmp.Compare(a.At, b.At) })
-	return &teacher{Actor: a, moderator: newModerator(a.classPlan, a.submitRequest, a.recordHandQueue), bursts: bursts}
+	return &teacher{Actor: a, moderator: newModerator(a.classPlan, a.submitRequest, a.recordHandQueue), quizzes: quizHost{Actor: a}, bursts: bursts}
 }
 
 func (t *teacher) performActions(now timeline.Instant) timeline.Instant {
 	if t.strokes == nil {
 		return timeline.Never
 	}
-	return min(t.drawStrokes(now), t.moderator.performActions(now))
+	return min(t.drawStrokes(now), t.moderator.performActions(now), t.quizzes.performActions(now))
 }
 
 func (t *teacher) drawStrokes(now timeline.Instant) timeline.Instant {
@@ -64,6 +65,7 @@ func (t *teacher) handlePhase(now timeline.Instant, phase participant.Phase) {
 		t.strokeAt = t.strokes.GetDeadline()
 		if t.client.Session > 0 {
 			t.moderator.resumeLesson(now, &t.stage, t.classPlan.Stage.Stay.Min)
+			t.quizzes.resumeLesson(now)
 			t.bursts = slices.DeleteFunc(t.bursts, func(burst scenario.StrokeBurst) bool { return toTrueTime(burst.At) < now })
 		}
 	}
@@ -82,8 +84,10 @@ func (t *teacher) handleStageEvent(now timeline.Instant, event *class.Event) {
 		}
 	}
 	t.moderator.handleStageEvent(now, event.Kind, user)
+	t.quizzes.handleEvent(event)
 }
 
 func (t *teacher) handleAnswer(now timeline.Instant, answer *class.Answer) {
 	t.moderator.handleAnswer(now, answer)
+	t.quizzes.handleAnswer(answer)
 }

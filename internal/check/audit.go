@@ -19,6 +19,7 @@ func (s *Summary) AddAudit(record *ClassRecord) {
 	a.auditReplay()
 	a.auditSpeakers()
 	a.auditHeard()
+	a.auditQuizzes()
 }
 
 type audit struct {
@@ -103,7 +104,7 @@ func (a *audit) auditReplay() {
 		if event == nil {
 			break
 		}
-		if event.Kind != class.EventBoard || state.Ended {
+		if event.Kind != class.EventBoard && !event.Kind.IsPrompt() || state.Ended {
 			a.judgeEvent(metricStageOccupancy, event.Index, state.Ended || !isValidStageChange(&state.Stage, event))
 		}
 		state.Apply(event)

@@ -69,7 +69,7 @@ func (p *Policy) Validate() error {
 	var failures []error
 	for _, rule := range p.Enforce {
 		if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.target == rule.Target }) {
-			failures = append(failures, fmt.Errorf("checks: target %q has no checker; expected T1 to T16, or T18", rule.Target))
+			failures = append(failures, fmt.Errorf("checks: target %q has no checker; expected T1 to T16, T18 or quiz", rule.Target))
 		}
 	}
 	for _, key := range append(slices.Sorted(maps.Keys(p.Limits)), p.Optional...) {

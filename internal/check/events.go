@@ -12,6 +12,8 @@ type eventState struct {
 	index class.EventIndex
 	stage class.Stage
 	ended bool
+	// revealIndex is that of the last applied class.EventQuizReveal, or 0.
+	revealIndex class.EventIndex
 	// The last snapshot had snapshotIndex. It or one of its pages was applied at loadedAt.
 	snapshotIndex class.EventIndex
 	loadedAt      timeline.Instant
@@ -54,7 +56,9 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 	for range skippedCount {
 		r.addVerdict(metricLostEvents, now, verdictFailed)
 	}
-	e.index = event.Index
+	if e.index = event.Index; event.Kind == class.EventQuizReveal {
+		e.revealIndex = event.Index
+	}
 	if event.Kind == class.EventBoard && event.Board.Kind == class.BoardShowPage {
 		e.currentPage = event.Board.Page
 	}
@@ -127,7 +131,7 @@ func (c *ClassRecord) addSnapshot(index class.EventIndex, snapshot []byte) {
 
 // computeStateDigest ignores the stamps, which may be provisional.
 func computeStateDigest(state class.State) uint64 {
-	state.Stamp = 0
+	state.Stamp, state.Prompts.Quiz.ClosesAt = 0, 0
 	for slot := range state.Stage {
 		state.Stage[slot].Since = 0
 	}

@@ -54,7 +54,9 @@ func (s *Scope) hasTarget(target string) bool { return strings.Contains(s.Target
 
 func (w *window) hasTarget(target string) bool { return w.group.Scope.hasTarget(target) }
 
-func isWrite(kind class.RequestKind) bool { return kind != class.RequestListHands }
+func isWrite(kind class.RequestKind) bool {
+	return kind != class.RequestListHands && kind != class.RequestReadQuiz
+}
 
 func (r *Recorder) observeFaultRequest(now timeline.Instant, kind class.RequestKind) {
 	for index := range r.windows[1:] {

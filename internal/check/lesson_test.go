@@ -351,7 +351,11 @@ func (l *lesson) computeSummary() *Summary {
 	return summary
 }
 
-func (l *lesson) evaluateChecks() []Check { return Evaluate(l.computeSummary(), getStrictPolicy()) }
+// evaluateChecks enforces every target but that of quizzes, which the lesson does not have.
+func (l *lesson) evaluateChecks() []Check {
+	rules := slices.DeleteFunc(getStrictPolicy().Enforce, func(rule Rule) bool { return rule.Target == quizTarget })
+	return Evaluate(l.computeSummary(), Policy{Enforce: rules})
+}
 
 // outageTrace delivers every packet after 20 ms, except during outage.
 type outageTrace struct {

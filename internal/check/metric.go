@@ -79,6 +79,11 @@ const (
 	metricJoin
 	metricJoinRequest
 	metricOverhead
+	metricQuizAnswer
+	metricQuizAnswerFailover
+	metricQuizAnswerErrors
+	metricQuizHistogram
+	metricQuizLeaks
 	metricCount
 )
 
@@ -195,4 +200,10 @@ var metrics = [metricCount]metric{
 	metricJoinRequest: {target: "T16", name: "join_request_p99", reduction: reduceQuantile, quantile: 0.99, limit: linkLimits{1000, 3000, 3000, 3000}, reportOnly: true},
 
 	metricOverhead: {target: "T18", name: "bytes_per_media_byte", reduction: reduceRatio, limit: linkLimits{1.25, 3, 3, 3}, goal: linkLimits{1.1, 2.2, 2.2, 2.2}},
+
+	metricQuizAnswer:         {target: quizTarget, name: "quiz_answer_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(500)},
+	metricQuizAnswerFailover: {target: quizTarget, name: "quiz_answer_failover_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(3000), mayLackSamples: true},
+	metricQuizAnswerErrors:   {target: quizTarget, name: "quiz_answer_errors", classWide: true},
+	metricQuizHistogram:      {target: quizTarget, name: "quiz_histogram_errors", classWide: true},
+	metricQuizLeaks:          {target: quizTarget, name: "quiz_leaks", classWide: true},
 }

@@ -23,7 +23,7 @@ func (r *Recorder) ApplyPage(local timeline.Instant, page *class.PageImage) {
 	}
 	e.missingPages.Remove(page.Page)
 	e.loadedAt = now
-	record, classRecord := snapshotRecord{Index: page.Index, Digest: computeDigest(page.Data), Page: page.Page, IsPage: true}, r.config.Class
+	record, classRecord := snapshotRecord{Index: page.Index, Digest: computePageDigest(page.Page, page.Data), Page: page.Page, IsPage: true}, r.config.Class
 	classRecord.updateData(func(data *classData) {
 		// The snapshot that this page completes has created the map.
 		if !classRecord.seenSnapshots[record] {
@@ -39,7 +39,7 @@ func (r *Recorder) HandleMutes(timeline.Instant, [class.SlotCount]bool) {}
 // matchesState reports whether the record is of a page of state, of its header, or of all of it.
 func (s *snapshotRecord) matchesState(state *class.State) bool {
 	if s.IsPage {
-		return s.Digest == computeDigest(state.AppendPage(nil, s.Page))
+		return s.Digest == computePageDigest(s.Page, state.AppendPage(nil, s.Page))
 	}
 	header, err := class.DecodeState(class.AppendStateHeader(nil, state))
 	return err == nil && s.Digest == computeStateDigest(header) || s.Digest == computeStateDigest(*state)

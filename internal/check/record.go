@@ -43,6 +43,8 @@ type classData struct {
 	Hands map[class.UserID]handRecord
 	// HandsLowered is the last time at which a request to lower all hands could have taken effect.
 	HandsLowered timeline.Instant
+
+	QuizCalls []quizCall
 }
 
 // publication is the audio or the video of one synth.Origin, from its first sent frame.
@@ -213,6 +215,7 @@ func (d *classData) mergeData(other *classData) {
 		}
 	}
 	d.HandsLowered = max(d.HandsLowered, other.HandsLowered)
+	d.QuizCalls = append(d.QuizCalls, other.QuizCalls...)
 }
 
 func (d *classData) addPlayedRange(key uint64, played playedRange) {
@@ -243,10 +246,8 @@ func (d *classData) getEvent(index class.EventIndex) *eventRecord {
 func (d *classData) addEvent(event *class.Event) bool {
 	record := d.getEvent(event.Index)
 	if record.Event == nil {
-		clone := *event
-		clone.Board.Points = slices.Clone(event.Board.Points)
-		record.Event = &clone
-		if event.Kind != class.EventBoard {
+		record.Event = new(event.Clone())
+		if event.Kind != class.EventBoard && !event.Kind.IsPrompt() {
 			position, _ := slices.BinarySearch(d.StageEvents, event.Index)
 			d.StageEvents = slices.Insert(d.StageEvents, position, event.Index)
 		}
@@ -258,7 +259,8 @@ func (d *classData) addEvent(event *class.Event) bool {
 // areEventsEqual ignores the stamps, which may be provisional.
 func areEventsEqual(known, event *class.Event) bool {
 	return known.Kind == event.Kind && known.Slot == event.Slot && known.User == event.User && known.Name == event.Name &&
-		known.Reason == event.Reason && known.Mute == event.Mute && known.DiscardsHistories == event.DiscardsHistories && areOperationsEqual(&known.Board, &event.Board)
+		known.Reason == event.Reason && known.Mute == event.Mute && known.DiscardsHistories == event.DiscardsHistories && areOperationsEqual(&known.Board, &event.Board) &&
+		arePromptsEqual(known, event)
 }
 
 func areOperationsEqual(a, b *class.BoardOperation) bool {

@@ -24,6 +24,8 @@ type pendingRequest struct {
 	// hasAnswer is also set by OutcomePending.
 	hasAnswer   bool
 	isForbidden bool
+	// quiz is nil unless the request concerns a quiz.
+	quiz *quizCall
 }
 
 // handRecord is what a student's hand must be.
@@ -40,6 +42,7 @@ func (r *Recorder) RecordRequest(now timeline.Instant, sequence uint32, request 
 	pending := pendingRequest{sequence: sequence, kind: request.Kind, time: now, expected: r.predictEvent(request), answered: timeline.Never}
 	pending.isFirstTap = request.Kind == class.RequestRaiseHand &&
 		!slices.ContainsFunc(r.requests, func(p pendingRequest) bool { return p.isFirstTap })
+	pending.quiz = r.newQuizCall(now, request)
 	r.requests = append(r.requests, pending)
 	r.observeFaultRequest(now, request.Kind)
 	r.config.Class.updateData(func(data *classData) {
@@ -117,6 +120,8 @@ func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 		switch {
 		case request.isForbidden:
 			r.addVerdict(metricForbiddenRequests, request.time, failIf(accepted))
+		case request.quiz != nil:
+			r.finishQuizCall(now, request.quiz, answer)
 		case isHandRequest(request.kind):
 			r.judgeHandAnswer(now, index, accepted)
 		case request.kind == class.RequestLowerAllHands:
@@ -172,6 +177,9 @@ func (r *Recorder) judgeUnansweredRequests(now timeline.Instant) {
 		request := &r.requests[index]
 		age := now.Sub(request.time)
 		r.judgeUnansweredPromotion(request)
+		if request.quiz != nil && request.answered == timeline.Never {
+			r.finishQuizCall(now, request.quiz, nil)
+		}
 		if request.isFirstTap && age > deliveryTimeout {
 			r.addVerdict(metricHandErrors, request.time, excuseIf(r.config.Link.lacksChancesEitherWay(request.time, age)))
 		}

@@ -269,7 +269,8 @@ func TestEveryMetricHasAViolation(t *testing.T) {
 		}
 	}
 	for id := range metricCount {
-		if !covered[id] && !metrics[id].isFaultMetric { // See TestFaultViolationFailsItsChecks.
+		// See TestFaultViolationFailsItsChecks, and quiz_test.go.
+		if !covered[id] && !metrics[id].isFaultMetric && metrics[id].target != quizTarget {
 			t.Errorf("no element of violations makes %s fail", metrics[id].name)
 		}
 	}

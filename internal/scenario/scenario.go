@@ -81,6 +81,7 @@ type Class struct {
 	StrokeBursts   []StrokeBurst `yaml:"stroke_bursts"`
 	Stage          Stage         `yaml:"stage"`
 	Storms         []Storm       `yaml:"storms"`
+	Quizzes        []Quiz        `yaml:"quizzes"`
 	// Joins spreads the viewers' joins over waves. The shares are relative.
 	Joins         []Wave         `yaml:"joins"`
 	Leaves        []Wave         `yaml:"leaves"`

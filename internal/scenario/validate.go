@@ -139,6 +139,7 @@ func (v *validator) validateClass(path string, c *Class) {
 		requireRange(v, fmt.Sprintf("%s.stroke_bursts[%d].count", path, index), burst.Count, 1, 1000)
 	}
 	v.validateStage(path+".stage", &c.Stage)
+	v.validateQuizzes(path, c.Quizzes)
 	for index, storm := range c.Storms {
 		stormPath := fmt.Sprintf("%s.storms[%d]", path, index)
 		v.validateWave(stormPath, Wave{storm.At, storm.Over, storm.Share}, 1)

@@ -1,0 +1,235 @@
+package check
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// quizTarget is the target of the checks of quizzes.
+const quizTarget = "quiz"
+
+// quizCall is one request about a quiz, and its outcome.
+type quizCall struct {
+	User class.UserID
+	Kind class.RequestKind
+	// Quiz is the quiz's ID, which is 0 for an opening that was not accepted.
+	Quiz     class.EventIndex
+	Choice   class.Choice       `json:",omitempty"`
+	Position timeline.ClassTime `json:",omitempty"`
+	// Answered is timeline.Never for a request without a final answer.
+	Sent, Answered timeline.Instant
+	Refusal        class.Refusal     `json:",omitempty"`
+	Status         *class.QuizStatus `json:",omitempty"`
+	// HadResults is set if the client had applied the quiz's reveal when it sent the request.
+	HadResults bool `json:",omitempty"`
+	// IsOverdue is set if the request took longer than writeDeadline, and IsExcused if the link gave it too few
+	// chances to arrive before the reveal.
+	IsOverdue bool `json:",omitempty"`
+	IsExcused bool `json:",omitempty"`
+}
+
+func (c *quizCall) isAccepted() bool { return c.Answered != timeline.Never && c.Refusal == 0 }
+
+func (r *Recorder) newQuizCall(now timeline.Instant, request *class.Request) *quizCall {
+	if !request.Kind.IsQuiz() {
+		return nil
+	}
+	return &quizCall{
+		User: r.config.User, Kind: request.Kind, Quiz: request.Fence, Choice: request.Choice, Position: request.Time,
+		Sent: now, Answered: timeline.Never, HadResults: request.Fence < r.events.revealIndex,
+	}
+}
+
+// finishQuizCall records the final answer to call, which is nil if the client leaves without one.
+func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *class.Answer) {
+	if call.Answered != timeline.Never {
+		r.addVerdict(metricQuizAnswerErrors, call.Sent, verdictFailed)
+		return
+	}
+	d := now.Sub(call.Sent)
+	if answer != nil {
+		call.Answered, call.Refusal, call.Status, call.Quiz = now, answer.Refusal, answer.Quiz, max(call.Quiz, answer.Index)
+	}
+	if call.Kind == class.RequestAnswerQuiz {
+		call.IsOverdue = d > writeDeadline
+		call.IsExcused = d > deliveryTimeout && r.config.Link.lacksChancesEitherWay(call.Sent, deliveryTimeout)
+		r.judgeQuizDelay(now, call)
+	}
+	r.config.Class.updateData(func(data *classData) { data.QuizCalls = append(data.QuizCalls, *call) })
+}
+
+// judgeQuizDelay holds an answer to the limit of T8 or, if it overlaps the failure of a floor leader, to that of T11.
+func (r *Recorder) judgeQuizDelay(now timeline.Instant, call *quizCall) {
+	id, deadline := metricQuizAnswer, answerDeadline
+	if slices.ContainsFunc(r.windows[1:], func(w window) bool { return w.hasTarget("T11") && w.start <= now && call.Sent < w.end }) {
+		id, deadline = metricQuizAnswerFailover, writeDeadline
+	}
+	d, v := now.Sub(call.Sent), verdictPassed
+	if call.Answered == timeline.Never {
+		if d <= deadline {
+			return
+		}
+		d = neverDuration
+	}
+	if d > deadline {
+		v = excuseIf(r.config.Link.lacksChancesEitherWay(call.Sent, deadline))
+	}
+	r.addDuration(id, call.Sent, d, v)
+}
+
+// computePageDigest ignores the close of a quiz, which comes from a stamp that may be provisional.
+func computePageDigest(page uint16, data []byte) uint64 {
+	if page != class.PromptsPage {
+		return computeDigest(data)
+	}
+	prompts, err := class.DecodePrompts(data)
+	if err != nil {
+		return 0
+	}
+	prompts.Quiz.ClosesAt = 0
+	return computeDigest((&class.State{Prompts: prompts}).AppendPage(nil, page))
+}
+
+func arePromptsEqual(a, b *class.Event) bool {
+	encodeFields := func(event *class.Event) []byte {
+		return class.AppendEvent(nil, &class.Event{Kind: event.Kind, Quiz: event.Quiz, Results: event.Results, Question: event.Question})
+	}
+	return !a.Kind.IsPrompt() || bytes.Equal(encodeFields(a), encodeFields(b))
+}
+
+// auditQuizzes compares the calls with the quizzes that the class's events describe.
+func (a *audit) auditQuizzes() {
+	quizzes := map[class.EventIndex]class.QuizState{}
+	var current class.QuizState
+	for index := range a.Events {
+		if a.Events[index].Event == nil {
+			continue
+		}
+		event := *a.Events[index].Event
+		event.Stamp = a.Events[index].getStamp()
+		if event.Kind == class.EventQuizReveal {
+			a.judgeEvent(metricQuizLeaks, event.Index, current.Phase != class.QuizClosed || !current.IsLate(event.Stamp))
+		}
+		current.Apply(&event)
+		quizzes[current.ID] = current
+	}
+	calls := map[class.EventIndex][]*quizCall{}
+	for index := range a.QuizCalls {
+		call := &a.QuizCalls[index]
+		calls[call.Quiz] = append(calls[call.Quiz], call)
+	}
+	delete(calls, 0)
+	for _, id := range slices.Sorted(maps.Keys(calls)) {
+		a.auditQuiz(id, new(quizzes[id]), calls[id])
+	}
+}
+
+// choiceEvidence bounds when floor control recorded one student's choice of one option.
+type choiceEvidence struct {
+	// sent is the first tap that was not refused, and acknowledged the first answer that named the choice, or Never.
+	sent, acknowledged timeline.Instant
+}
+
+type studentChoice struct {
+	user   class.UserID
+	choice class.Choice
+}
+
+func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*quizCall) {
+	evidence, recorded := map[studentChoice]choiceEvidence{}, map[class.UserID]class.Choice{}
+	for _, call := range calls {
+		if call.Kind != class.RequestAnswerQuiz {
+			continue
+		}
+		key := studentChoice{call.User, call.Choice}
+		if call.Refusal == class.RefusalAlreadyAnswered && call.Status != nil {
+			key.choice = call.Status.Choice
+		}
+		known, isKnown := evidence[key]
+		if !isKnown {
+			known = choiceEvidence{timeline.Never, timeline.Never}
+		}
+		if call.Refusal == 0 {
+			known.sent = min(known.sent, call.Sent)
+		}
+		if call.isAccepted() || key.choice != call.Choice {
+			known.acknowledged = min(known.acknowledged, call.Answered)
+			if recorded[call.User] == 0 {
+				recorded[call.User] = key.choice
+			}
+		}
+		evidence[key] = known
+	}
+	var correct class.Choice
+	for _, call := range calls {
+		switch call.Kind {
+		case class.RequestOpenQuiz:
+			correct = call.Choice
+		case class.RequestAnswerQuiz:
+			a.auditQuizAnswer(quiz, call, recorded[call.User], evidence[studentChoice{call.User, call.Choice}].sent)
+		}
+	}
+	judgeResults := func(results *class.QuizResults, from, until timeline.Instant) {
+		a.judgeEvent(metricQuizHistogram, id, correct != 0 && results.Correct != correct || !matchesEvidence(results, evidence, from, until))
+	}
+	for _, call := range calls {
+		if call.Kind == class.RequestReadQuiz && call.Status != nil {
+			judgeResults(&call.Status.Results, call.Sent, call.Answered)
+		}
+	}
+	if quiz.Phase == class.QuizRevealed {
+		judgeResults(&quiz.Results, timeline.Never, timeline.Never)
+	} else if quiz.ID == 0 || quiz.IsLate(a.End.Add(-2*writeDeadline)) {
+		a.judgeEvent(metricQuizHistogram, id, true)
+	}
+}
+
+// auditQuizAnswer judges one tap. recorded is the choice that the student's answers first named, and firstSent the
+// student's first tap of this option.
+func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded class.Choice, firstSent timeline.Instant) {
+	if call.Answered == timeline.Never {
+		if call.IsOverdue {
+			a.measures[metricQuizAnswerErrors].addVerdict(excuseIf(call.IsExcused), Sample{User: call.User, Time: call.Sent})
+		}
+		return
+	}
+	sample, isRepetition, isLate := Sample{User: call.User, Time: call.Sent}, firstSent < call.Sent, quiz.IsLate(call.Position)
+	hasLeaked := call.Status != nil && call.Status.Results != class.QuizResults{} || call.HadResults && call.isAccepted() && !isRepetition
+	a.measures[metricQuizLeaks].addVerdict(failIf(hasLeaked), sample)
+	v := verdictFailed
+	switch call.Refusal {
+	case 0:
+		v = failIf(recorded != call.Choice || isLate && !isRepetition)
+	case class.RefusalAlreadyAnswered:
+		v = failIf(call.Status == nil || call.Status.Choice != recorded || recorded == call.Choice)
+	case class.RefusalQuizClosed:
+		if v = verdictPassed; !isLate {
+			v = excuseIf(call.IsExcused)
+		}
+	}
+	a.measures[metricQuizAnswerErrors].addVerdict(v, sample)
+}
+
+// matchesEvidence reports whether results count every choice acknowledged before from, and none that was first sent
+// after until. Once every tap is answered, both bounds are equal.
+func matchesEvidence(results *class.QuizResults, evidence map[studentChoice]choiceEvidence, from, until timeline.Instant) bool {
+	var least, most [class.MaxOptionCount + 1]uint32
+	for key, known := range evidence {
+		if known.acknowledged < from {
+			least[key.choice]++
+		}
+		if known.sent != timeline.Never && known.sent <= until {
+			most[key.choice]++
+		}
+	}
+	for index, count := range results.Counts {
+		if count < least[index+1] || count > most[index+1] {
+			return false
+		}
+	}
+	return true
+}
