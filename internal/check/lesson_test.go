@@ -351,11 +351,12 @@ func (l *lesson) computeSummary() *Summary {
 	return summary
 }
 
-// evaluateChecks enforces every target but that of quizzes, which the lesson does not have.
-func (l *lesson) evaluateChecks() []Check {
-	rules := slices.DeleteFunc(getStrictPolicy().Enforce, func(rule Rule) bool { return rule.Target == quizTarget })
-	return Evaluate(l.computeSummary(), Policy{Enforce: rules})
+// getLessonPolicy enforces every target but that of quizzes, which a lesson does not have.
+func getLessonPolicy() Policy {
+	return Policy{Enforce: slices.DeleteFunc(getStrictPolicy().Enforce, func(rule Rule) bool { return rule.Target == quizTarget })}
 }
+
+func (l *lesson) evaluateChecks() []Check { return Evaluate(l.computeSummary(), getLessonPolicy()) }
 
 // outageTrace delivers every packet after 20 ms, except during outage.
 type outageTrace struct {

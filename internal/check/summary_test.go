@@ -47,7 +47,7 @@ func TestSeparateProcessesGiveTheSameChecks(t *testing.T) {
 	}
 	merged.AddAudit(recorders[0].config.Class)
 
-	actual, expected := Evaluate(merged, getStrictPolicy()), l.evaluateChecks()
+	actual, expected := Evaluate(merged, getLessonPolicy()), l.evaluateChecks()
 	if len(actual) != len(expected) {
 		t.Fatalf("%d checks, expected %d", len(actual), len(expected))
 	}
