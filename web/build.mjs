@@ -2,7 +2,7 @@
 
 import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
-import { existsSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename } from "node:path";
 import { brotliCompressSync, gzipSync } from "node:zlib";
 import { build } from "esbuild";
@@ -55,6 +55,8 @@ async function bundle(entryPoints) {
 }
 
 await bundle({ worker: "src/worker/main.ts", worklet: "src/worklet/main.ts", opus: "src/worker/opus.ts" });
+await bundle({ "pdf-worker": "node_modules/pdfjs-dist/legacy/build/pdf.worker.mjs" });
+await bundle({ pdf: "src/page/pdf.ts" });
 await bundle([
   { in: "src/lib/index.ts", out: "classroom" },
   { in: "src/page/main.ts", out: "page" },
@@ -64,7 +66,12 @@ const html = readFileSync("src/page/index.html", "utf8");
 assets.set("index.html", Buffer.from(html.replace(/page\.(css|js)/g, (name) => `${name}?v=${getVersion(name)}`)));
 
 for (const name of readdirSync("dist")) {
-  if (name !== ".gitignore" && !assets.has(name.replace(/\.(br|gz)$/, ""))) rmSync(`dist/${name}`);
+  if (name !== ".gitignore" && !assets.has(name.replace(/\.(br|gz)$/, ""))) rmSync(`dist/${name}`, { recursive: true });
+}
+// PDF.js fetches these fonts, character maps and image decoders when a file needs them. They include their licences.
+for (const name of ["cmaps", "iccs", "standard_fonts", "wasm"]) {
+  const filter = (path) => !path.endsWith(".js");
+  cpSync(`node_modules/pdfjs-dist/${name}`, `dist/pdf/${name}`, { recursive: true, filter });
 }
 for (const [name, content] of assets) {
   const path = `dist/${name}`;

@@ -20,7 +20,7 @@ import (
 var embedded embed.FS
 
 // contentSecurityPolicy keeps the page to its own origin. It does not restrict WebRTC.
-const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src 'self' data:; base-uri 'none'"
+const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src 'self' data: blob:; base-uri 'none'"
 
 // contentTypes lists the extensions that are served. It is explicit because the host's MIME table
 // varies, and browsers refuse scripts and WebAssembly of another type.
@@ -29,6 +29,11 @@ var contentTypes = map[string]string{
 	".css":  "text/css; charset=utf-8",
 	".js":   "text/javascript; charset=utf-8",
 	".wasm": "application/wasm",
+	// The data files of PDF.js.
+	".bcmap": "application/octet-stream",
+	".icc":   "application/vnd.iccprofile",
+	".pfb":   "application/octet-stream",
+	".ttf":   "font/ttf",
 }
 
 // encodings lists the precompressed variants, smallest first. Browsers accept br only over HTTPS and
@@ -55,12 +60,14 @@ func NewHandler() http.Handler { return loadAssets(embedded) }
 func loadAssets(files fs.FS) handler {
 	assets := handler{}
 	// An embedded file system cannot fail to read what it lists.
-	entries, _ := fs.ReadDir(files, "dist")
-	for _, entry := range entries {
-		content, _ := fs.ReadFile(files, "dist/"+entry.Name())
-		digest := sha256.Sum256(content)
-		assets["/"+entry.Name()] = asset{content: content, etag: `"` + hex.EncodeToString(digest[:12]) + `"`}
-	}
+	_ = fs.WalkDir(files, "dist", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			content, _ := fs.ReadFile(files, name)
+			digest := sha256.Sum256(content)
+			assets[strings.TrimPrefix(name, "dist")] = asset{content: content, etag: `"` + hex.EncodeToString(digest[:12]) + `"`}
+		}
+		return err
+	})
 	return assets
 }
 

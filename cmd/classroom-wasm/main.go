@@ -191,8 +191,12 @@ func publishAudio(now, capture float64, silent bool, size uint32) bool {
 // publishVideo publishes the first size bytes of the input, and reports whether they were sent.
 //
 //go:wasmexport publishVideo
-func publishVideo(now, capture float64, layer int32, keyframe, discardable bool, size uint32) bool {
-	_, _, sent := machine.PublishVideo(timeline.Instant(now), participant.VideoInput{
+func publishVideo(now, capture float64, layer int32, keyframe, discardable, isScreen bool, size uint32) bool {
+	publish := machine.PublishVideo
+	if isScreen {
+		publish = machine.PublishScreen
+	}
+	_, _, sent := publish(timeline.Instant(now), participant.VideoInput{
 		Capture: timeline.Instant(capture), Layer: int(layer), Keyframe: keyframe, Discardable: discardable, Payload: input[:size],
 	})
 	return sent

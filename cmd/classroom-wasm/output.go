@@ -13,10 +13,14 @@ import (
 // output implements participant.Output with events to the host. It keeps the class's state, so that
 // the host draws what it is told and needs no stage or whiteboard logic.
 type output struct {
-	model view.Model
+	model  view.Model
+	screen view.Screen
 }
 
 func (o *output) PlayAudio(_ timeline.Instant, frame *wire.Frame, rate float64) {
+	if o.screen.RecordAudio(frame) {
+		emitEvent(o.screen.EncodeEvent())
+	}
 	w := o.beginFrame("audio", frame)
 	w.WriteDecimal("rate", rate)
 	emitFrameEvent(w.EndEvent(), frame.Payload)
@@ -27,6 +31,7 @@ func (o *output) PlayVideo(_ timeline.Instant, frame *wire.Frame, display bool) 
 	w.WriteInt("layer", int64(frame.Stream.Track.GetLayer()))
 	w.WriteBool("isKeyframe", frame.IsKeyframe())
 	w.WriteBool("isDisplayed", display)
+	w.WriteBool("isScreen", frame.IsScreen)
 	emitFrameEvent(w.EndEvent(), frame.Payload)
 }
 

@@ -27,6 +27,8 @@ const (
 	maxRTPPayloadSize = 1172
 	// eventQueueLength is half a minute of drawing. A page that falls further behind reconnects.
 	eventQueueLength = 1024
+	// stillKeyframeInterval repeats the picture of a still screen, which a new viewer waits for.
+	stillKeyframeInterval = 2 * time.Second
 	// A new event stream encodes the board while the feed's media waits, so their rate is limited.
 	subscriptionCost, subscriptionBurst = time.Second, 3 * time.Second
 )
@@ -59,6 +61,9 @@ type feed struct {
 	videoStream client.StreamID
 	videoCodec  string
 	vp8         codecs.VP8Payloader
+	screen      view.Screen
+	// stillKeyframe is the last picture that was forwarded if it is a keyframe, and otherwise nil.
+	stillKeyframe *client.Frame
 }
 
 // acquireFeed returns the feed of key, which lasts at least until ctx is canceled or its class ends.
@@ -233,12 +238,16 @@ func (f *feed) subscribeEvents(v *viewer) <-chan []byte {
 	}
 	reader := view.Model{State: f.model.State, Emit: func(event []byte) { v.queueEvent(encodeEvent(event)) }}
 	reader.EmitState()
+	reader.Emit(f.screen.EncodeEvent())
 	return events
 }
 
 func (f *feed) forwardAudio(frame *client.Frame) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.screen.RecordAudio(frame) {
+		f.broadcastEvent(f.screen.EncodeEvent())
+	}
 	f.broadcastFrame(&packetizedFrame{
 		codec: webrtc.MimeTypeOpus, slot: frame.Stream.Slot, capture: frame.Capture, isSilent: frame.Silent, payloads: [][]byte{frame.Payload},
 	})
@@ -248,6 +257,9 @@ func (f *feed) forwardAudio(frame *client.Frame) {
 func (f *feed) forwardVideo(frame *client.Frame) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if still := f.stillKeyframe; frame.IsScreen && len(frame.Payload) == 0 && still != nil && still.Stream == frame.Stream && frame.Capture.Sub(still.Capture) >= stillKeyframeInterval {
+		still.Capture, frame = frame.Capture, still
+	}
 	if frame.Stream.Slot != client.TeacherSlot || len(frame.Payload) == 0 {
 		return
 	}
@@ -259,6 +271,9 @@ func (f *feed) forwardVideo(frame *client.Frame) {
 	}
 	if frame.Stream != f.videoStream {
 		return
+	}
+	if f.stillKeyframe = nil; frame.IsKeyframe() {
+		f.stillKeyframe = frame
 	}
 	var payloader rtp.Payloader = &f.vp8
 	if f.videoCodec == webrtc.MimeTypeH264 {

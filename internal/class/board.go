@@ -9,7 +9,7 @@ import (
 // Limits of the whiteboard.
 const (
 	// MaxPageCount bounds BoardOperation.Page, which counts from 0.
-	MaxPageCount = 256
+	MaxPageCount = 1024
 	// MaxOperationPointCount lets a draw fit in MaxEncodedSize. A longer stroke takes several draws.
 	MaxOperationPointCount = 180
 	// MaxUndoDepth is the number of operations that each page can revert.

@@ -33,19 +33,58 @@ func (k EventKind) GetExtraPage() (page uint16, hasPage bool) {
 	}
 }
 
-// PageSet is a set of pages up to LastPage: bit page%8 of byte page/8.
-type PageSet [LastPage/8 + 1]byte
+// In transfers, the numbers from firstExtraNumber belong to the extra pages, and the board's pages skip them.
+const firstExtraNumber, extraNumberCount = 256, 8
+
+// GetTransferNumber returns the number by which page requests and fragments name page.
+func GetTransferNumber(page uint16) uint16 {
+	switch {
+	case page < firstExtraNumber || page > LastPage:
+		return page
+	case page < MaxPageCount:
+		return page + extraNumberCount
+	default:
+		return page - MaxPageCount + firstExtraNumber
+	}
+}
+
+// GetTransferredPage is the inverse of GetTransferNumber. A number that no page has gives one above LastPage.
+func GetTransferredPage(number uint16) uint16 {
+	switch {
+	case number < firstExtraNumber || number >= MaxPageCount+extraNumberCount:
+		return number
+	case number < firstExtraNumber+extraNumberCount:
+		return number - firstExtraNumber + MaxPageCount
+	default:
+		return number - extraNumberCount
+	}
+}
+
+// PageSet is a set of pages up to LastPage: bit n%8 of byte n/8, where n is the page's transfer number.
+type PageSet [(MaxPageCount + extraNumberCount) / 8]byte
+
+func getPageBit(page uint16) (index uint16, mask byte) {
+	number := GetTransferNumber(page)
+	return number / 8, 1 << (number % 8)
+}
 
 // Contains reports whether page is in the set.
 func (s *PageSet) Contains(page uint16) bool {
-	return page <= LastPage && s[page/8]&(1<<(page%8)) != 0
+	index, mask := getPageBit(page)
+	return page <= LastPage && s[index]&mask != 0
 }
 
 // Add adds page, which is at most LastPage.
-func (s *PageSet) Add(page uint16) { s[page/8] |= 1 << (page % 8) }
+func (s *PageSet) Add(page uint16) {
+	index, mask := getPageBit(page)
+	s[index] |= mask
+}
 
 // Remove removes page, which is at most LastPage.
-func (s *PageSet) Remove(page uint16) { s[page/8] &^= 1 << (page % 8) }
+func (s *PageSet) Remove(page uint16) {
+	index, mask := getPageBit(page)
+	s[index] &^= mask
+}
 
 // IsEmpty reports whether the set has no page.
 func (s *PageSet) IsEmpty() bool { return *s == PageSet{} }

@@ -120,3 +120,15 @@ func FuzzApplyPage(f *testing.F) {
 		}
 	})
 }
+
+func TestTransferNumbersAreDistinctAndKeepTheExclusionsAt256(t *testing.T) {
+	var all PageSet
+	for page := range uint16(LastPage + 1) {
+		if all.Add(page); GetTransferredPage(GetTransferNumber(page)) != page {
+			t.Errorf("page %d has the number %d of another page", page, GetTransferNumber(page))
+		}
+	}
+	if all.Len() != LastPage+1 || GetTransferNumber(ExclusionsPage) != 256 {
+		t.Errorf("the set has %d pages, and the exclusions have the number %d", all.Len(), GetTransferNumber(ExclusionsPage))
+	}
+}

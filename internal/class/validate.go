@@ -12,7 +12,7 @@ var (
 	ErrMute        = errors.New("mute request needs a Slot from 1 to 6 and an Invitation")
 	ErrBoardKind   = errors.New("board operation kind is unknown")
 	ErrSetSlide    = errors.New("a request cannot have the board operation kind BoardSetSlide; upload the image instead")
-	ErrPage        = errors.New("board operation field Page must be below 256")
+	ErrPage        = errors.New("board operation field Page must be below 1024")
 	ErrColor       = errors.New("board operation field Color must be at most 0xFFFFFF")
 	ErrPointCount  = errors.New("board draw operation must have 1 to 180 Points")
 )

@@ -30,6 +30,9 @@ type person struct {
 	publishAt                               timeline.Instant
 	invitationCount                         int
 	tickCount                               int
+	// screen, if set, is published in place of the camera.
+	screen     *screen
+	screenView screenView
 	// allowsEarlyStamps is for partitions, in which only an event's final stamp orders it with the video.
 	allowsEarlyStamps bool
 
@@ -75,7 +78,10 @@ func (p *person) Advance(now timeline.Instant) timeline.Instant {
 func (p *person) publishFrames(now timeline.Instant) {
 	fill := []byte{byte(p.identity.Session)}
 	p.PublishAudio(now, participant.AudioInput{Capture: now.Add(-wire.AudioFrameDuration), Payload: bytes.Repeat(fill, 40)})
-	for layer := 0; layer < p.layerCount && p.tickCount%2 == 0; layer++ {
+	if p.screen != nil {
+		p.screen.publishFrames(now, p.Participant)
+	}
+	for layer := 0; p.screen == nil && layer < p.layerCount && p.tickCount%2 == 0; layer++ {
 		index := p.tickCount / 2 % p.keyframeInterval
 		p.PublishVideo(now, participant.VideoInput{
 			Capture: now, Layer: layer, Keyframe: index == 0, Discardable: index%2 == 1, Payload: bytes.Repeat(fill, p.videoSize*(layer+1)),
@@ -116,6 +122,10 @@ func (p *person) PlayAudio(_ timeline.Instant, frame *wire.Frame, rate float64) 
 }
 
 func (p *person) PlayVideo(_ timeline.Instant, frame *wire.Frame, display bool) {
+	if frame.IsScreen {
+		p.playScreen(frame, display)
+		return
+	}
 	brief := p.checkFrame(frame)
 	p.failIf(!p.seen[frameID{frame.Stream, frame.Sequence - uint32(frame.ReferenceDistance)}], "frame without its reference", &brief)
 	if display {

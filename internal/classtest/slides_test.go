@@ -167,3 +167,17 @@ func TestBannedStudentGetsNoSlide(t *testing.T) {
 		t.Errorf("an admitted student has %d slides and a banned one %d, expected 1 and 0", len(admitted.slides), len(banned.slides))
 	}
 }
+
+func TestJoinerGetsTheLastOf1024Pages(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	for _, page := range []uint16{256, class.MaxPageCount - 1} {
+		teacher.commitRequest(makeDraw(uint64(page), page, 3))
+		teacher.commitRequest(makeShowPage(page))
+	}
+	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
+	c.RunFor(4 * time.Second)
+	joiner := c.joinStudents(1, cleanLink)[0]
+	c.waitUntil("the teacher is seen", time.Second, func() bool { return containsFrameOf(joiner.shown, true) })
+	joiner.waitUntilBoardOf(teacher, 10*time.Second)
+	joiner.failIf(!joiner.state.Exclusions["banned"].IsBan, "the ban is missing", joiner.state.Exclusions)
+}

@@ -43,6 +43,7 @@ type entry struct {
 	track                              wire.VideoSet
 	slot                               class.Slot
 	isKeyframe, isDiscardable, isLocal bool
+	repeat                             repeatRole
 	// blocks holds the blocks that start with this frame.
 	blocks []sharedBlock
 }
@@ -72,6 +73,7 @@ type Buffer struct {
 	blockCursor uint32
 	tracks      [class.SlotCount][wire.LayerCount]trackState
 	rates       congestion.TrackRates
+	screens     [wire.LayerCount]screenTrack
 	events      eventLog
 	slides      slideCache
 	heartbeat   []byte
@@ -101,11 +103,12 @@ func (b *Buffer) AddFrame(now timeline.Instant, frame *wire.Frame, isLocal bool)
 	}
 	slot, layer := frame.Stream.Slot, frame.Stream.Track.GetLayer()
 	added.track = wire.GetVideoBit(slot, layer)
+	added.repeat = b.addEmptyRepeat(now, frame, &added)
 	track := &b.tracks[slot][layer]
 	if added.isKeyframe && frame.Capture > track.keyframeCapture {
 		track.keyframe, track.keyframeCapture = b.video.End(), frame.Capture
 	}
-	b.rates[slot][layer] = track.addFrame(now, frame.Capture, len(added.encoded))
+	b.rates[slot][layer] = max(track.addFrame(now, frame.Capture, len(added.encoded)), b.getMinRate(frame))
 	b.video.Push(added)
 }
 

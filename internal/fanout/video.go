@@ -71,6 +71,9 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 			}
 			continue
 		}
+		if frame.repeat != 0 && !f.selectRepeat(frame) {
+			continue
+		}
 		if frame.isKeyframe && f.choice.Tracks&frame.track != 0 {
 			f.sending = f.sending&^(getSiblings(frame.track)&^f.choice.Tracks) | frame.track
 		}

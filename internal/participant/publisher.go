@@ -51,12 +51,14 @@ type publisher struct {
 	backupAt timeline.Instant
 	// videoFeed is the feed that carries the video.
 	videoFeed *coreFeed
+	// screenUntil is the end of a shared screen unless it gets another frame, or 0.
+	screenUntil timeline.Instant
 }
 
 // PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
 // stage, is muted, or the payload is too large.
 func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire.StreamID, uint32, bool) {
-	frame := wire.Frame{Silent: input.Silent, Payload: input.Payload}
+	frame := wire.Frame{Silent: input.Silent, IsScreen: p.isSharingScreen(now), Payload: input.Payload}
 	isSent := len(input.Payload) <= wire.MaxAudioPayloadSize && !p.isMuted() &&
 		(p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true) || p.publishLastFrame(now, &frame, input.Capture))
 	return frame.Stream, frame.Sequence, isSent
@@ -65,9 +67,16 @@ func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire
 // PublishVideo is PublishAudio for video. It also returns false until the layer's first keyframe.
 // Students publish only layer 0.
 func (p *Participant) PublishVideo(now timeline.Instant, input VideoInput) (wire.StreamID, uint32, bool) {
-	frame := wire.Frame{Discardable: input.Discardable && !input.Keyframe, Payload: input.Payload}
+	return p.publishPicture(now, input, false)
+}
+
+func (p *Participant) publishPicture(now timeline.Instant, input VideoInput, isScreen bool) (wire.StreamID, uint32, bool) {
+	frame := wire.Frame{Discardable: input.Discardable && !input.Keyframe, IsScreen: isScreen, Payload: input.Payload}
 	isValid := len(input.Payload) <= wire.MaxVideoPayloadSize && (input.Layer == 0 || p.isTeacher() && input.Layer > 0 && input.Layer < wire.LayerCount)
 	isSent := isValid && p.publishFrame(now, &frame, wire.GetVideoTrack(input.Layer), input.Capture, input.Keyframe)
+	if isSent {
+		p.publisher.recordPicture(now, isScreen)
+	}
 	return frame.Stream, frame.Sequence, isSent
 }
 

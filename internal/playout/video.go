@@ -75,7 +75,8 @@ func (p *Player) playNextVideo(now timeline.Instant, classNow timeline.ClassTime
 	if p.isAudible(frame) && picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
 		hasEvents := slot != class.TeacherSlot || frame.EventIndex <= p.appliedEvent && p.board.hasCurrentPage()
 		isOnTime := p.position.Sub(frame.Capture) <= maxVideoLateness && classNow.Sub(frame.Capture) <= maxVideoAge
-		display := hasEvents && isOnTime && frame.Capture > picture.shownCapture
+		// A late picture of a screen is still better than the one before it.
+		display := hasEvents && (isOnTime || frame.IsScreen) && frame.Capture > picture.shownCapture
 		if display {
 			picture.shownCapture = frame.Capture
 		}

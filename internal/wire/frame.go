@@ -46,8 +46,11 @@ type Frame struct {
 	// Discardable marks video of the upper temporal layer, on which no frame depends.
 	Discardable bool
 	// Silent marks audio without speech, which playout may trim.
-	Silent  bool
-	Payload []byte
+	Silent bool
+	// IsScreen marks the teacher's video of a shared screen, in which an empty Payload repeats the last
+	// picture, and the teacher's audio while a screen is shared.
+	IsScreen bool
+	Payload  []byte
 }
 
 // IsAudio reports whether f belongs to an audio track.
@@ -56,15 +59,15 @@ func (f *Frame) IsAudio() bool { return f.Stream.Track == TrackAudio }
 // IsKeyframe reports whether f is video that depends on no other frame.
 func (f *Frame) IsKeyframe() bool { return !f.IsAudio() && f.ReferenceDistance == 0 }
 
-// A frame's first byte is 1, a flag (Silent or Discardable), a reserved 0, the track (2 bits) and the
+// A frame's first byte is 1, a flag (Silent or Discardable), IsScreen, the track (2 bits) and the
 // slot (3 bits). The leading 1 distinguishes it from a chunk type, so an audio frame is also a chunk.
 const (
-	frameMarker  = 0x80
-	frameFlag    = 0x40
-	frameReserve = 0x20
-	trackShift   = 3
-	trackMask    = 0x03
-	slotMask     = 0x07
+	frameMarker = 0x80
+	frameFlag   = 0x40
+	frameScreen = 0x20
+	trackShift  = 3
+	trackMask   = 0x03
+	slotMask    = 0x07
 )
 
 // AppendFrame appends the encoding of f.
@@ -72,6 +75,9 @@ func AppendFrame(dst []byte, f *Frame) []byte {
 	first := frameMarker | byte(f.Stream.Track)<<trackShift | byte(f.Stream.Slot)
 	if f.Silent || f.Discardable {
 		first |= frameFlag
+	}
+	if f.IsScreen {
+		first |= frameScreen
 	}
 	dst = append(dst, first)
 	if f.Stream.Slot != class.TeacherSlot {
@@ -92,7 +98,8 @@ func ReadFrame(r *codec.Reader) Frame { return readFrameAfter(r.ReadByteValue(),
 
 func readFrameAfter(first byte, r *codec.Reader) Frame {
 	f := Frame{Stream: StreamID{Slot: class.Slot(first & slotMask), Track: Track(first >> trackShift & trackMask)}}
-	if first&(frameMarker|frameReserve) != frameMarker || f.Stream.Slot >= class.SlotCount {
+	f.IsScreen = first&frameScreen != 0
+	if first&frameMarker == 0 || f.Stream.Slot >= class.SlotCount || f.IsScreen && f.Stream.Slot != class.TeacherSlot {
 		r.Fail()
 	}
 	if f.Stream.Slot != class.TeacherSlot {

@@ -66,7 +66,7 @@ type PageFragment struct {
 // AppendPageFragment appends a ChunkPageFragment.
 func AppendPageFragment(dst []byte, fragment *PageFragment) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkPageFragment)), fragment.Transfer)
-	dst = codec.AppendUint(dst, fragment.Page)
+	dst = codec.AppendUint(dst, class.GetTransferNumber(fragment.Page))
 	dst = codec.AppendUint(dst, fragment.EventIndex)
 	dst = codec.AppendUint(dst, fragment.TotalSize)
 	dst = codec.AppendUint(dst, fragment.Index)
@@ -76,7 +76,7 @@ func AppendPageFragment(dst []byte, fragment *PageFragment) []byte {
 func readPageFragment(r *codec.Reader) PageFragment {
 	fragment := PageFragment{
 		Transfer:   uint32(r.ReadUint(math.MaxUint32)),
-		Page:       uint16(r.ReadUint(slidePageBase + class.MaxSlideCount)),
+		Page:       class.GetTransferredPage(uint16(r.ReadUint(slidePageBase + class.MaxSlideCount))),
 		EventIndex: readEventIndex(r),
 		TotalSize:  int(r.ReadUint(MaxPageSize)),
 		Index:      int(r.ReadUint(MaxPageSize / MaxBodySize)),

@@ -38,7 +38,7 @@ var (
 		{Kind: ChunkSnapshot, Body: []byte{3}},
 		{Kind: ChunkMutes, Body: []byte{4}},
 		{Kind: ChunkAudience, Audience: Audience{Version: math.MaxUint32, ViewerCount: 30_000, OnTimeCount: 29_000}},
-		{Kind: ChunkPageRequest, PageRequest: PageRequest{Version: 1, Since: 2, Pages: [33]byte{1, 0, 0x80}}},
+		{Kind: ChunkPageRequest, PageRequest: PageRequest{Version: 1, Since: 2, Pages: class.PageSet{1, 0, 0x80}}},
 		{Kind: ChunkPageFragment, Fragment: PageFragment{Transfer: math.MaxUint32, Page: 255, EventIndex: math.MaxUint32, TotalSize: MaxPageSize, Index: 5, Data: make([]byte, MaxBodySize)}},
 		{Kind: ChunkPageFragment, Fragment: PageFragment{Transfer: 1, TotalSize: MaxBodySize + 1, Index: 1, Data: []byte{9}}},
 	}

@@ -1,6 +1,6 @@
 /** Locates and loads the library's other files. */
 
-type AssetName = "classroom.wasm" | "worker.js" | "worklet.js" | "opus.js";
+type AssetName = "classroom.wasm" | "worker.js" | "worklet.js" | "opus.js" | "pdf.js" | "pdf-worker.js";
 
 /** Each file's content hash, which build.mjs defines. A URL with it is cached without revalidation. */
 declare const ASSET_VERSIONS: Record<AssetName, string>;

@@ -1,4 +1,4 @@
-/** Passes a camera's frames to the worker. */
+/** Passes the frames of a camera or a screen to the worker. */
 
 import type { Command } from "../shared/messages";
 
@@ -20,10 +20,12 @@ declare const MediaStreamTrackProcessor:
 /** Starts the flow of frames, and returns the function that stops it. */
 export function startCamera(
   { track, preview }: CameraSource,
+  isScreen: boolean,
   postCommand: (command: Command, transfer: Transferable[]) => void,
 ): () => void {
   let callbackId = 0;
   if (typeof MediaStreamTrackProcessor === "undefined") {
+    postCommand({ type: "setCamera", frames: undefined, isScreen }, []);
     callbackId = preview.requestVideoFrameCallback(function postFrame(nowMs) {
       callbackId = preview.requestVideoFrameCallback(postFrame);
       try {
@@ -36,10 +38,10 @@ export function startCamera(
     });
   } else {
     const frames = new MediaStreamTrackProcessor({ track }).readable;
-    postCommand({ type: "setCamera", frames }, [frames]);
+    postCommand({ type: "setCamera", frames, isScreen }, [frames]);
   }
   return () => {
     if (callbackId !== 0) preview.cancelVideoFrameCallback(callbackId);
-    postCommand({ type: "setCamera", frames: undefined }, []);
+    postCommand({ type: "setCamera", frames: undefined, isScreen: false }, []);
   };
 }

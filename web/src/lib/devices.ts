@@ -11,6 +11,7 @@ export interface Support {
   canWatch: boolean;
   canSpeak: boolean;
   canSendVideo: boolean;
+  canShareScreen: boolean;
 }
 
 export function getSupport(): Support {
@@ -21,6 +22,7 @@ export function getSupport(): Support {
     canWatch: hasAll("RTCPeerConnection", "EventSource"),
     canSpeak: canJoin && hasAll("AudioEncoder"),
     canSendVideo: canJoin && hasAll("VideoEncoder"),
+    canShareScreen: canJoin && hasAll("VideoEncoder") && "getDisplayMedia" in (navigator.mediaDevices ?? {}),
   };
 }
 
@@ -44,4 +46,12 @@ export async function openCamera(role: Role, deviceId?: string): Promise<MediaSt
     video: { ...format, facingMode: "user", ...selectDevice(deviceId) },
   });
   return stream.getVideoTracks()[0] as MediaStreamTrack;
+}
+
+/** Asks the person for a screen, a window or a tab. Call it from a user gesture. */
+export async function openScreen(): Promise<MediaStreamTrack> {
+  const stream = await navigator.mediaDevices.getDisplayMedia({ video: { frameRate: { max: 10 } }, audio: false });
+  const track = stream.getVideoTracks()[0] as MediaStreamTrack;
+  track.contentHint = "text";
+  return track;
 }

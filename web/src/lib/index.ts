@@ -3,7 +3,8 @@
 export type * from "../shared/types";
 export { loadModule } from "./assets";
 export type { CameraSource } from "./camera";
-export { getSupport, openCamera, openMicrophone, type Support } from "./devices";
+export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";
 export { type JoinOptions, joinClass, type Session } from "./session";
+export type { SlideStore } from "./slides";
 export { type Watch, type WatchOptions, watchClass } from "./watch";

@@ -23,7 +23,7 @@ export interface Admission {
   config: Omit<ParticipantConfig, "video">;
 }
 
-/** The gateway's refusal of a join request. */
+/** The gateway's refusal of a join request or an upload. */
 export class JoinError extends Error {
   override readonly name = "JoinError";
   /** The API's error code, such as "invalid_token". */

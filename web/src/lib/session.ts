@@ -8,6 +8,7 @@ import { type CameraSource, startCamera } from "./camera";
 import { Carrier } from "./carrier";
 import { getSupport } from "./devices";
 import { type Admission, JoinError, requestAdmission } from "./join";
+import { SlideStore } from "./slides";
 
 export interface JoinOptions {
   /** The JWT that the academy signed for this person and class. */
@@ -48,7 +49,7 @@ export async function joinClass(options: JoinOptions): Promise<Session> {
     const config = { ...admission.config, video };
     const command: Command = { type: "start", module, config, playerPort, opusUrl: getAssetUrl("opus.js").href };
     worker.postMessage(command, [playerPort]);
-    return new Session(options.handleEvent, admission, worker, audio);
+    return new Session(options, admission, worker, audio);
   } catch (error) {
     worker.terminate();
     audio.close();
@@ -67,6 +68,7 @@ export class Session {
   readonly name: string;
   readonly role: Role;
   readonly className: string;
+  readonly slides: SlideStore;
   readonly #handleEvent: (event: SessionEvent) => void;
   readonly #admission: Admission;
   readonly #worker: Worker;
@@ -81,12 +83,20 @@ export class Session {
   #isClosed = false;
   #outputLatencyMs = 0;
   #isAudioRunning = true;
+  #camera: CameraSource | undefined;
+  #screen: CameraSource | undefined;
   #stopCamera: (() => void) | undefined;
 
-  constructor(handleEvent: (event: SessionEvent) => void, admission: Admission, worker: Worker, audio: AudioGraph) {
+  constructor(
+    { handleEvent, gatewayUrl, token }: JoinOptions,
+    admission: Admission,
+    worker: Worker,
+    audio: AudioGraph,
+  ) {
     const { config } = admission;
     ({ user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
+    this.slides = new SlideStore(gatewayUrl, token, this.className);
     this.#handleEvent = handleEvent;
     this.#admission = admission;
     this.#worker = worker;
@@ -139,8 +149,23 @@ export class Session {
 
   /** Sets the camera, which is published while the phase is "onStage". The caller owns its track. */
   setCamera(source: CameraSource | undefined): void {
+    this.#camera = source;
+    if (this.#screen === undefined) this.#restartVideo();
+  }
+
+  /** Sets the teacher's shared screen, which is published in place of the camera. `openScreen` returns a track. */
+  setScreen(source: CameraSource | undefined): void {
+    if (source === undefined && this.#screen === undefined) return;
+    this.#screen = source;
+    this.#restartVideo();
+  }
+
+  #restartVideo(): void {
+    const source = this.#screen ?? this.#camera;
     this.#stopCamera?.();
-    this.#stopCamera = source && startCamera(source, (command, transfer) => this.#postCommand(command, transfer));
+    this.#stopCamera =
+      source &&
+      startCamera(source, source === this.#screen, (command, transfer) => this.#postCommand(command, transfer));
   }
 
   /** Lets the teacher mute a speaker. A "mutes" event follows if `user` holds a slot. */
@@ -162,6 +187,7 @@ export class Session {
     if (this.#isClosed) return;
     this.#isClosed = true;
     this.setCamera(undefined);
+    this.setScreen(undefined);
     this.#tabChannel.close();
     this.#postCommand({ type: "close" });
     for (const request of [...this.#requestsByCallId.values(), ...this.#requestsBySequence.values()]) {

@@ -54,8 +54,25 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
       close();
       handleEvent({ type: "disconnected" });
     };
+    /** Whether each slide has arrived, or is still being fetched. */
+    const slideStates = new Map<number, Promise<boolean>>();
+    const fetchSlide = (id: number) => {
+      const loadImage = async () => {
+        const slideResponse = await fetch(`${resourceUrl}/slides/${id}`);
+        if (slideResponse.ok) handleEvent({ type: "slide", id, image: await slideResponse.blob() });
+        return slideResponse.ok;
+      };
+      const previous = slideStates.get(id) ?? Promise.resolve(false);
+      slideStates.set(
+        id,
+        previous.then((hasArrived) => hasArrived || loadImage()).catch(() => false),
+      );
+    };
     events.onmessage = ({ data }) => {
       const event: ClassEvent | { type: "end"; reason: EndReason | "disconnected" } = JSON.parse(data);
+      // The gateway announces a slide without its image, and only to the sessions that it has by then.
+      if (event.type === "slide") return fetchSlide(event.id);
+      if (event.type === "board" && event.slide !== undefined) fetchSlide(event.slide.id);
       if (event.type !== "end") return handleEvent(event);
       if (event.reason === "disconnected") return disconnect();
       close();

@@ -2,7 +2,7 @@
 
 import type { BoardOperation, Point, Session, SessionEvent, Stroke } from "../lib";
 import type { ActionLog } from "./action-log";
-import { BoardView, formatColor, MAX_COORDINATE } from "./board-view";
+import { BOARD_ASPECT, BoardView, formatColor, MAX_COORDINATE } from "./board-view";
 import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
 import type { Room } from "./room";
 import { describeRefusal, getString } from "./strings";
@@ -15,7 +15,11 @@ const ERASER_RADIUS = 14;
 const SEND_INTERVAL_MS = 60;
 /** class.MaxOperationPointCount and class.MaxPageCount. */
 const MAX_POINT_COUNT = 180;
-const MAX_PAGE_COUNT = 256;
+export const MAX_PAGE_COUNT = 1024;
+/** A board with at least this many pages has a field for the number of a page. */
+const MIN_NUMBERED_PAGE_COUNT = 6;
+/** Presentation remotes send these keys too. */
+const PAGE_STEPS: Record<string, number> = { PageUp: -1, ArrowLeft: -1, PageDown: 1, ArrowRight: 1 };
 /** Shorter saves are not shown, so that the indicator does not flicker while the teacher writes. */
 const SLOW_SAVE_MS = 600;
 
@@ -40,9 +44,10 @@ export class BoardEditor {
   readonly #saveState = createElement("span", { id: "save-state", class: "state" });
   readonly #pageLabel = createElement("span", { class: "page-label" });
   readonly #previousButton = createIconButton("previous", getString("board.previous"), () =>
-    this.#showPage(this.#page - 1),
+    this.showPage(this.#page - 1),
   );
-  readonly #nextButton = createIconButton("next", getString("board.next"), () => this.#showPage(this.#page + 1));
+  readonly #nextButton = createIconButton("next", getString("board.next"), () => this.showPage(this.#page + 1));
+  readonly #pageInput = createElement("input", { id: "page-number", type: "number", min: "1", placeholder: "#" });
   /** For each finished stroke on the overlay, the index of its last event. */
   readonly #lastEventIndexes = new Map<string, number>();
   /** The start times of the unanswered requests, oldest first. */
@@ -54,6 +59,11 @@ export class BoardEditor {
   #shownPage = 0;
   #pageCount = 1;
   #pageChangeCount = 0;
+  /** The page after those that an upload is filling, or 0. */
+  #reservedEnd = 0;
+  /** The page after the last one that an upload has filled, which runs ahead of `#pageCount`. */
+  #filledEnd = 0;
+  #isShownPageBlank = false;
   #color = COLORS.black;
   #width = THIN_WIDTH;
   #isErasing = false;
@@ -62,20 +72,51 @@ export class BoardEditor {
 
   constructor(session: Session, room: Room, log: ActionLog) {
     this.#session = session;
-    this.#board = room.board;
+    this.#board = room.boardArea.board;
     this.#log = log;
     this.#buildToolbar();
     const { canvas } = this.#overlay;
     canvas.className = "overlay";
-    room.board.canvas.after(canvas);
+    this.#board.canvas.after(canvas);
     canvas.onpointerdown = (event) => this.#startGesture(event);
     canvas.onpointermove = (event) => this.#continueGesture(event);
     canvas.onlostpointercapture = (event) => this.#endGesture(event);
-    document.onkeydown = (event) => {
-      if (!(event.ctrlKey || event.metaKey) || event.shiftKey || event.code !== "KeyZ") return;
+    document.onkeydown = (event) => this.#handleKey(event);
+  }
+
+  /** Returns the first of `count` pages after all others, or from a blank last page on. "New page" skips them. */
+  reservePages(count: number): number {
+    const end = Math.max(this.#getPageCount(), this.#reservedEnd);
+    const isReused =
+      this.#reservedEnd === 0 && this.#isShownPageBlank && this.#shownPage === end - 1 && this.#filledEnd < end;
+    const first = isReused ? end - 1 : end;
+    this.#reservedEnd = first + count;
+    return first;
+  }
+
+  recordFilledPage(page: number): void {
+    this.#filledEnd = Math.max(this.#filledEnd, page + 1);
+  }
+
+  releasePages(): void {
+    this.#reservedEnd = 0;
+  }
+
+  #getPageCount(): number {
+    return Math.max(this.#pageCount, this.#page + 1, this.#filledEnd);
+  }
+
+  #handleKey(event: KeyboardEvent): void {
+    if ((event.target as Element).closest("input, textarea, select, dialog")) return;
+    const hasModifier = event.ctrlKey || event.metaKey;
+    const step = hasModifier || event.altKey ? undefined : PAGE_STEPS[event.key];
+    if (step !== undefined) {
+      event.preventDefault();
+      (step < 0 ? this.#previousButton : this.#nextButton).click();
+    } else if (hasModifier && !event.shiftKey && event.code === "KeyZ") {
       event.preventDefault();
       void this.#submit({ kind: "undo", page: this.#page });
-    };
+    }
   }
 
   handleEvent(event: SessionEvent): void {
@@ -85,30 +126,40 @@ export class BoardEditor {
     } else if (event.type === "board") {
       this.#shownPage = event.page;
       this.#pageCount = event.pageCount;
+      this.#isShownPageBlank = !event.isLoading && event.slide === undefined && event.strokes.length === 0;
+      this.#overlay.setAspect(event.slide ? event.slide.width / event.slide.height : BOARD_ASPECT);
       if (this.#pageChangeCount === 0) this.#page = event.page;
       this.#renderPages();
+    } else if (event.type === "draw") {
+      this.#isShownPageBlank = false;
     } else if (event.type === "status") {
       this.#renderSaveState();
     }
   }
 
+  /** Adds `groups` of controls to the toolbar. */
+  addTools(...groups: HTMLElement[]): void {
+    this.#saveState.before(...groups);
+  }
+
   #buildToolbar(): void {
-    const selectTool = (isErasing: boolean, color = this.#color) => {
-      this.#isErasing = isErasing;
+    const selectTool = (tool: "pen" | "eraser" | "scroll", color = this.#color) => {
+      this.#isErasing = tool === "eraser";
       this.#color = color;
-      setPressed(pen, !isErasing);
-      setPressed(eraser, isErasing);
-      this.#overlay.canvas.dataset.tool = isErasing ? "eraser" : "pen";
+      for (const [name, button] of Object.entries({ pen, eraser, scroll })) setPressed(button, name === tool);
+      this.#overlay.canvas.dataset.tool = tool;
       for (const [button, value] of swatches) setPressed(button, value === color);
     };
-    const pen = createIconButton("pen", getString("board.pen"), () => selectTool(false));
-    const eraser = createIconButton("eraser", getString("board.eraser"), () => selectTool(true));
+    const pen = createIconButton("pen", getString("board.pen"), () => selectTool("pen"));
+    const eraser = createIconButton("eraser", getString("board.eraser"), () => selectTool("eraser"));
+    const scroll = createIconButton("hand", getString("board.scroll"), () => selectTool("scroll"));
+    scroll.id = "scroll-tool";
     const swatches = new Map<HTMLElement, number>();
     for (const [name, color] of Object.entries(COLORS)) {
       const button = createElement("button", { type: "button", class: "swatch" });
       setLabel(button, getString(`color.${name as keyof typeof COLORS}`));
       button.style.setProperty("--color", formatColor(color));
-      button.onclick = () => selectTool(false, color);
+      button.onclick = () => selectTool("pen", color);
       swatches.set(button, color);
     }
     const thick = createIconButton("thick", getString("board.thick"), () => {
@@ -116,7 +167,7 @@ export class BoardEditor {
       setPressed(thick, this.#width === THICK_WIDTH);
     });
     setPressed(thick, false);
-    selectTool(false);
+    selectTool("pen");
     const undo = createIconButton("undo", getString("board.undo"), () =>
       this.#submit({ kind: "undo", page: this.#page }),
     );
@@ -124,20 +175,29 @@ export class BoardEditor {
       this.#submit({ kind: "clear", page: this.#page }),
     );
     const add = createIconButton("plus", getString("board.new"), () =>
-      this.#showPage(Math.max(this.#pageCount, this.#page + 1)),
+      this.showPage(Math.max(this.#getPageCount(), this.#reservedEnd)),
     );
+    setLabel(this.#pageInput, getString("board.goTo"));
+    this.#pageInput.onkeydown = ({ key }) => {
+      const number = this.#pageInput.valueAsNumber;
+      if (key !== "Enter" || !Number.isInteger(number)) return;
+      this.#pageInput.value = "";
+      this.#pageInput.blur();
+      void this.showPage(Math.min(Math.max(number, 1), this.#getPageCount()) - 1);
+    };
     const groups = [
-      [pen, eraser, thick],
+      [pen, eraser, scroll, thick],
       [...swatches.keys()],
       [undo, clear],
-      [this.#previousButton, this.#pageLabel, this.#nextButton, add],
+      [this.#previousButton, this.#pageLabel, this.#nextButton, this.#pageInput, add],
     ];
     this.toolbar.append(...groups.map((group) => createElement("div", { class: "group" }, ...group)), this.#saveState);
     this.#renderPages();
   }
 
   #renderPages(): void {
-    const count = Math.max(this.#pageCount, this.#page + 1);
+    const count = this.#getPageCount();
+    this.#pageInput.hidden = count < MIN_NUMBERED_PAGE_COUNT;
     setText(this.#pageLabel, getString("board.page", { page: this.#page + 1, count }));
     this.#previousButton.disabled = this.#page === 0;
     this.#nextButton.disabled = this.#page + 1 === count;
@@ -153,7 +213,7 @@ export class BoardEditor {
     );
   }
 
-  async #showPage(page: number): Promise<void> {
+  async showPage(page: number): Promise<void> {
     if (page >= MAX_PAGE_COUNT) return;
     this.#page = page;
     this.#pageChangeCount++;

@@ -4,26 +4,26 @@ import type { Point, Stroke } from "../lib";
 import { createElement } from "./dom";
 
 export const MAX_COORDINATE = 65535;
-/** The page's size in the unit of a stroke's width. */
+/** The width of a page without a slide, divided by its height. */
+export const BOARD_ASPECT = 16 / 9;
+/** The page's width in the unit of a stroke's width. */
 const PAGE_WIDTH = 1600;
-const PAGE_HEIGHT = 900;
 /** Lets a phone zoom in on small writing, and bounds the memory on a large screen. */
 const MIN_CANVAS_WIDTH = 960;
-const MAX_CANVAS_WIDTH = 2560;
+const MAX_CANVAS_PIXEL_COUNT = 2560 * 1440;
 
 export function formatColor(color: number): string {
   return `#${color.toString(16).padStart(6, "0")}`;
 }
 
-function convertToPage([x, y]: Point): [x: number, y: number] {
-  return [(x * PAGE_WIDTH) / MAX_COORDINATE, (y * PAGE_HEIGHT) / MAX_COORDINATE];
+type Position = [x: number, y: number];
+
+function convertToPage([x, y]: Point, aspect: number): Position {
+  return [(x * PAGE_WIDTH) / MAX_COORDINATE, (y * PAGE_WIDTH) / aspect / MAX_COORDINATE];
 }
 
-/** Returns the distance in page units from `point` to the segment from `start` to `end`. */
-function getDistance(point: Point, start: Point, end: Point): number {
-  const [x, y] = convertToPage(point);
-  const [startX, startY] = convertToPage(start);
-  const [endX, endY] = convertToPage(end);
+/** Returns the distance from the first position to the segment between the other two. */
+function getDistance([x, y]: Position, [startX, startY]: Position, [endX, endY]: Position): number {
   const [lengthX, lengthY] = [endX - startX, endY - startY];
   const projection = ((x - startX) * lengthX + (y - startY) * lengthY) / (lengthX ** 2 + lengthY ** 2 || 1);
   const fraction = Math.min(Math.max(projection, 0), 1);
@@ -36,9 +36,21 @@ export class BoardView {
   /** In drawing order. */
   readonly #strokes = new Map<string, Stroke>();
 
+  #aspect = BOARD_ASPECT;
+  #screenWidth = 0;
+
   constructor() {
-    this.#resize(MIN_CANVAS_WIDTH);
-    new ResizeObserver(() => this.#resize(this.canvas.clientWidth * devicePixelRatio)).observe(this.canvas);
+    this.#resize();
+    new ResizeObserver(() => {
+      this.#screenWidth = this.canvas.clientWidth * devicePixelRatio;
+      this.#resize();
+    }).observe(this.canvas);
+  }
+
+  /** Sets the page's width divided by its height. */
+  setAspect(aspect: number): void {
+    this.#aspect = aspect;
+    this.#resize();
   }
 
   replaceStrokes(strokes: Stroke[]): void {
@@ -60,23 +72,29 @@ export class BoardView {
 
   /** Returns the IDs of the strokes that pass within `radius` page units of `point`. */
   findStrokes(point: Point, radius: number): string[] {
+    const convert = (converted: Point) => convertToPage(converted, this.#aspect);
     const isNear = ({ points, width }: Stroke) =>
-      points.some((end, index) => getDistance(point, points[index - 1] ?? end, end) <= radius + width / 2);
+      points.some(
+        (end, index) =>
+          getDistance(convert(point), convert(points[index - 1] ?? end), convert(end)) <= radius + width / 2,
+      );
     return [...this.#strokes.values()].filter(isNear).map(({ id }) => id);
   }
 
-  #resize(screenWidth: number): void {
-    const width = Math.round(Math.min(Math.max(screenWidth, MIN_CANVAS_WIDTH), MAX_CANVAS_WIDTH));
-    if (width === this.canvas.width) return;
+  #resize(): void {
+    const maxWidth = Math.sqrt(MAX_CANVAS_PIXEL_COUNT * this.#aspect);
+    const width = Math.round(Math.min(Math.max(this.#screenWidth, MIN_CANVAS_WIDTH), maxWidth));
+    const height = Math.max(Math.round(width / this.#aspect), 1);
+    if (width === this.canvas.width && height === this.canvas.height) return;
     this.canvas.width = width;
-    this.canvas.height = Math.round((width * PAGE_HEIGHT) / PAGE_WIDTH);
+    this.canvas.height = height;
     this.#context.scale(width / PAGE_WIDTH, width / PAGE_WIDTH);
     this.#context.lineCap = "round";
     this.#redraw();
   }
 
   #redraw(): void {
-    this.#context.clearRect(0, 0, PAGE_WIDTH, PAGE_HEIGHT + 1);
+    this.#context.clearRect(0, 0, PAGE_WIDTH, PAGE_WIDTH / this.#aspect + 2);
     for (const stroke of this.#strokes.values()) this.#drawStroke(stroke, 0);
   }
 
@@ -89,9 +107,9 @@ export class BoardView {
       const pressure = (points[index] as Point)[2];
       context.lineWidth = Math.max(1.5, width * (0.3 + (1.4 * pressure) / 255));
       context.beginPath();
-      context.moveTo(...convertToPage(points[Math.max(index - 1, 0)] as Point));
+      context.moveTo(...convertToPage(points[Math.max(index - 1, 0)] as Point, this.#aspect));
       for (; points[index]?.[2] === pressure; index++) {
-        const [x, y] = convertToPage(points[index] as Point);
+        const [x, y] = convertToPage(points[index] as Point, this.#aspect);
         // A path of zero length is not drawn, so the offset makes a single point a dot.
         context.lineTo(x + 0.01, y);
       }

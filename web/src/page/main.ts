@@ -71,6 +71,7 @@ async function enterClass(token: string, devices: CaptureDevices, isSavingData: 
 
   function leaveClass(...cause: Parameters<typeof showEnd>): void {
     for (const device of Object.values(devices)) device.close();
+    room.handleScreenEnd();
     session.close();
     showEnd(...cause);
   }
@@ -83,7 +84,8 @@ async function enterClass(token: string, devices: CaptureDevices, isSavingData: 
     } else if (event.type === "error") {
       leaveClass("error", event.message);
     } else if (event.type === "encoderFailure") {
-      devices[event.device].reportFailure(event.message);
+      if (event.device === "screen") room.handleScreenEnd(event.message);
+      else devices[event.device].reportFailure(event.message);
     } else if (event.type === "audioState") {
       const action = { label: getString("notice.resumeAudio"), handleClick: () => session.resumeAudio() };
       if (event.isRunning) room.hideNotice("audio");

@@ -11,8 +11,12 @@ const MAX_ENLARGEMENT = 1.35;
 /** A denser screen gains little from more pixels of a face, and they cost data. */
 const MAX_PIXEL_RATIO = 2;
 
-export function getVideoPreference(isSavingData: boolean, pictureWidth: number): VideoPreference {
+/** Every layer of a screen is legible, and the highest is for a window wider than this, in CSS pixels. */
+const WIDE_SCREEN_WIDTH = 900;
+
+export function getVideoPreference(isSavingData: boolean, pictureWidth: number, isScreen = false): VideoPreference {
   if (isSavingData || document.hidden) return { layerCount: 0, students: false };
+  if (isScreen) return { layerCount: pictureWidth > WIDE_SCREEN_WIDTH ? 3 : 2, students: true };
   const width = pictureWidth * Math.min(devicePixelRatio, MAX_PIXEL_RATIO);
   return {
     layerCount: 1 + LAYER_WIDTHS.filter((layerWidth) => layerWidth * MAX_ENLARGEMENT < width).length,
@@ -31,8 +35,17 @@ export function manageReception(
   const update = () => {
     setPressed(button, isSavingData);
     room.element.classList.toggle("is-saving-data", isSavingData);
-    tile.setPerson(getString("teacher"), getString(isSavingData ? "video.saver" : "video.none"));
-    const preference = getVideoPreference(isSavingData, tile.element.clientWidth);
+    const { isScreenShared, boardArea } = room;
+    tile.setPerson(
+      getString("teacher"),
+      getString(isScreenShared ? "screen.shared" : isSavingData ? "video.saver" : "video.none"),
+    );
+    boardArea.screenTile.setPerson("", getString(isSavingData ? "screen.saver" : "screen.loading"));
+    const preference = getVideoPreference(
+      isSavingData,
+      (isScreenShared ? boardArea : tile).element.clientWidth,
+      isScreenShared,
+    );
     if (JSON.stringify(preference) === applied || !room.element.isConnected) return;
     applied = JSON.stringify(preference);
     applyPreference(preference);
@@ -45,6 +58,7 @@ export function manageReception(
   button.id = "data-saver";
   button.title = getString("dataSaver.hint");
   new ResizeObserver(update).observe(tile.element);
+  room.handleScreenChange = update;
   document.addEventListener("visibilitychange", update);
   update();
   return button;

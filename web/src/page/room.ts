@@ -1,7 +1,7 @@
 /** The part of the class's screen that every role has: the header, the whiteboard, the teacher and the stage. */
 
 import type { Phase, Role, SessionEvent, StageSlot, Status } from "../lib";
-import { BoardView } from "./board-view";
+import { BoardArea } from "./board-area";
 import { createButton, createElement, createIconButton, setText, showScreen } from "./dom";
 import { formatShare, getString } from "./strings";
 import { Tile } from "./tile";
@@ -24,7 +24,7 @@ function getQuality({ datagramAgeMs, lossRate, roundTripTimeMs }: Status) {
 }
 
 export class Room {
-  readonly board = new BoardView();
+  readonly boardArea: BoardArea;
   /** By slot. The first is the teacher's. */
   readonly tiles = Array.from({ length: 1 + STUDENT_SLOT_COUNT }, () => new Tile());
   readonly teacherTile = this.tiles[0] as Tile;
@@ -35,6 +35,11 @@ export class Room {
   readonly side = createElement("div", { class: "side" }, this.teacherTile.element);
   readonly element: HTMLElement;
   slots: StageSlot[] = [];
+  /** Whether this viewer's teacher shares a screen. `handleScreenChange` is called at each change. */
+  isScreenShared = false;
+  handleScreenChange: () => void = () => {};
+  /** Ends the teacher's own capture of a screen. */
+  handleScreenEnd: (errorMessage?: string) => void = () => {};
   readonly #user: string;
   readonly #phase = createElement("span", { id: "phase", class: "pill", role: "status" });
   readonly #qualityText = createElement("span");
@@ -47,7 +52,6 @@ export class Room {
     this.#qualityText,
   );
   readonly #notices = createElement("div", { class: "notices", role: "alert" });
-  readonly #pageLabel = createElement("span", { id: "page", class: "page-badge", "aria-hidden": "true" });
   readonly #announcer = createElement("div", { class: "visually-hidden", "aria-live": "polite" });
   readonly #stage = createElement("section", { id: "stage", class: "stage", "aria-label": getString("stage.label") });
 
@@ -55,14 +59,11 @@ export class Room {
     this.#user = user;
     this.teacherTile.element.id = "teacher";
     this.teacherTile.setPerson(getString("teacher"), getString("video.none"));
-    this.board.canvas.id = "board";
-    this.board.canvas.setAttribute("role", "img");
-    this.#showPage(0, 1, false);
+    this.boardArea = new BoardArea(role !== "teacher");
     this.#stage.append(...this.tiles.slice(1).map(({ element }) => element));
     this.#showStage([]);
     this.showPhase("connecting");
-    const boardElement = createElement("div", { class: "board" }, this.board.canvas, this.#pageLabel);
-    this.content.append(createElement("div", { class: "board-area" }, boardElement));
+    this.content.append(this.boardArea.element);
     (role === "student" ? this.side : this.content).append(this.#stage);
     const title = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, className));
     const leaveButton = createIconButton("leave", getString("leave"), leave);
@@ -87,7 +88,8 @@ export class Room {
     switch (event.type) {
       case "picture":
         // Pictures trail the stage's events by the delay of the audio output.
-        if (event.slot === 0 || this.slots.some(({ slot }) => slot === event.slot))
+        if (event.isScreen) this.boardArea.showScreenFrame(event.frame);
+        else if (event.slot === 0 || this.slots.some(({ slot }) => slot === event.slot))
           this.tiles[event.slot]?.showFrame(event.frame);
         else event.frame.close();
         break;
@@ -101,11 +103,20 @@ export class Room {
         this.#showStage(event.slots);
         break;
       case "board":
-        this.board.replaceStrokes(event.strokes);
-        this.#showPage(event.page, event.pageCount, event.isLoading);
+        this.boardArea.showPage(event);
         break;
       case "draw":
-        this.board.appendPoints(event.stroke);
+        this.boardArea.appendPoints(event.stroke);
+        break;
+      case "slide":
+        this.boardArea.addSlide(event.id, event.image);
+        break;
+      case "screen":
+        this.isScreenShared = event.isShared;
+        this.element.classList.toggle("is-screen-shared", event.isShared);
+        this.boardArea.setScreenShared(event.isShared);
+        setText(this.#announcer, event.isShared ? getString("screen.shared") : "");
+        this.handleScreenChange();
         break;
       case "phase":
         this.showPhase(event.phase);
@@ -135,13 +146,6 @@ export class Room {
 
   hideNotice(key: string): void {
     this.#notices.querySelector(`[data-key="${key}"]`)?.remove();
-  }
-
-  #showPage(pageIndex: number, count: number, isLoading: boolean): void {
-    const values = { page: pageIndex + 1, count };
-    this.board.canvas.setAttribute("aria-label", getString("board.label", values));
-    setText(this.#pageLabel, getString(isLoading ? "board.loading" : "board.page", values));
-    this.#pageLabel.classList.toggle("is-loading", isLoading);
   }
 
   #showQuality(status: Status): void {

@@ -7,6 +7,8 @@ import { createElement, createIcon, setText } from "./dom";
 import { Moderation } from "./moderation";
 import { connectDevices } from "./publisher";
 import type { Room } from "./room";
+import { createScreenShareButton } from "./screen-share";
+import { SlideUpload } from "./slide-upload";
 import { formatShare, getString } from "./strings";
 
 /** Below this share of students who hear on time, the figure is highlighted. */
@@ -17,6 +19,10 @@ export function startTeacher(session: Session, room: Room, devices: CaptureDevic
   session.setVideoPreference({ layerCount: 0, students: true });
   const moderation = new Moderation(session, room);
   const editor = new BoardEditor(session, room, moderation.log);
+  const screenButton = createScreenShareButton(session, room);
+  const upload = new SlideUpload(session, room, editor);
+  upload.element.append(screenButton);
+  editor.addTools(upload.element);
   room.content.prepend(editor.toolbar);
 
   const tile = room.teacherTile;

@@ -37,7 +37,11 @@ export class Tile {
   #closeRenderer: (() => void) | undefined;
   #lastFrameMs = 0;
 
-  constructor() {
+  readonly #keepsFrames: boolean;
+
+  /** `keepsFrames` suits a still screen, whose only frame a video element could miss while it starts. */
+  constructor(keepsFrames = false) {
+    this.#keepsFrames = keepsFrames;
     this.video.muted = true;
   }
 
@@ -77,7 +81,7 @@ export class Tile {
   }
 
   #openRenderer(): (frame: VideoFrame) => void {
-    if (typeof MediaStreamTrackGenerator !== "undefined") {
+    if (!this.#keepsFrames && typeof MediaStreamTrackGenerator !== "undefined") {
       const track = new MediaStreamTrackGenerator({ kind: "video" });
       const writer = track.writable.getWriter();
       this.showStream(new MediaStream([track]));

@@ -41,6 +41,12 @@ export async function startWatching(
     });
   }
 
+  /** One track carries the camera or the screen. */
+  function showVideo(): void {
+    room.teacherTile.showStream(room.isScreenShared ? undefined : watch?.teacherStream);
+    room.boardArea.screenTile.showStream(room.isScreenShared ? watch?.teacherStream : undefined);
+  }
+
   async function connect(): Promise<void> {
     const attempt = ++generation;
     const retry = () => setTimeout(() => attempt === generation && connect(), RETRY_DELAY_MS * (0.5 + Math.random()));
@@ -56,6 +62,7 @@ export async function startWatching(
           else if (event.type === "disconnected") retry();
           else if (event.type === "ended") stop(event.reason);
           else room.handleEvent(event);
+          if (event.type === "screen") showVideo();
         },
       });
       if (attempt !== generation) return opened.close();
@@ -66,7 +73,7 @@ export async function startWatching(
       if (!(error instanceof JoinError) || ["unavailable", "rate_limited"].includes(error.code)) retry();
       return;
     }
-    room.teacherTile.showStream(watch.teacherStream);
+    showVideo();
     for (const [index, stream] of [watch.teacherStream, ...watch.speakerStreams].entries()) {
       players[index] ??= room.element.appendChild(createElement("audio"));
       players[index].srcObject = new MediaStream(stream.getAudioTracks());

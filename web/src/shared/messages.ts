@@ -61,10 +61,16 @@ export interface DueVideo extends DueFrame {
   isKeyframe: boolean;
   /** False if the frame is only decoded, as a reference of later frames. */
   isDisplayed: boolean;
+  isScreen: boolean;
 }
 
 /** What the module emits. */
-export type ModuleEvent = SessionEvent | Renewal | ({ type: "audio" } & DueAudio) | ({ type: "video" } & DueVideo);
+export type ModuleEvent =
+  | Exclude<SessionEvent, { type: "slide" }>
+  | { type: "slide"; id: number; payload: Uint8Array<ArrayBuffer> }
+  | Renewal
+  | ({ type: "audio" } & DueAudio)
+  | ({ type: "video" } & DueVideo);
 
 /** A message to the worker. */
 export type Command =
@@ -75,7 +81,7 @@ export type Command =
   | { type: "accept" }
   | { type: "setMuted"; user: string; isMuted: boolean }
   | { type: "attachRecorder"; port: MessagePort }
-  | { type: "setCamera"; frames: ReadableStream<VideoFrame> | undefined }
+  | { type: "setCamera"; frames: ReadableStream<VideoFrame> | undefined; isScreen: boolean }
   | { type: "encodeCameraFrame"; frame: VideoFrame }
   | { type: "setOutputLatency"; latencyMs: number }
   | { type: "setVideoPreference"; preference: VideoPreference }

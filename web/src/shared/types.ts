@@ -20,9 +20,17 @@ export interface Stroke {
   id: string;
   /** 0xRRGGBB. */
   color: number;
-  /** In units of 1/1600 of the width of the page, whose aspect ratio is 16:9. */
+  /** In units of 1/1600 of the width of the page, whose aspect ratio is that of its slide, or else 16:9. */
   width: number;
   points: Point[];
+}
+
+/** The image under the strokes of a page. A "slide" event with the same `id` brings its content. */
+export interface Slide {
+  id: number;
+  /** In pixels. */
+  width: number;
+  height: number;
 }
 
 export type BoardOperation =
@@ -99,6 +107,8 @@ export interface Picture {
   /** 0 is the teacher. */
   slot: number;
   layer: number;
+  /** Set for the teacher's shared screen. A still screen has no further picture. */
+  isScreen: boolean;
   frame: VideoFrame;
 }
 
@@ -121,7 +131,11 @@ export type ClassEvent =
     }
   | { type: "stage"; slots: StageSlot[] }
   /** Replaces the shown page. While `isLoading` is set, another "board" event will bring its strokes. */
-  | { type: "board"; page: number; pageCount: number; isLoading: boolean; strokes: Stroke[] }
+  | { type: "board"; page: number; pageCount: number; isLoading: boolean; slide?: Slide; strokes: Stroke[] }
+  /** The content of a slide. It comes once, usually before its page is shown, so keep it. */
+  | { type: "slide"; id: number; image: Blob }
+  /** The teacher has started or stopped sharing a screen. A viewer without video is told too. */
+  | { type: "screen"; isShared: boolean }
   /** Appends points to a stroke of the shown page, and creates the stroke if necessary. */
   | { type: "draw"; stroke: Stroke };
 
@@ -141,7 +155,7 @@ export type SessionEvent =
   /** A connection failed. The session goes on, and tries it or another node again. */
   | { type: "connectionFailure"; reason: string }
   /** The session goes on without sending from `device`. */
-  | { type: "encoderFailure"; device: "microphone" | "camera"; message: string }
+  | { type: "encoderFailure"; device: "microphone" | "camera" | "screen"; message: string }
   /** The session has closed. */
   | { type: "ended"; reason: EndReason }
   | { type: "error"; message: string };

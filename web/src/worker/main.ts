@@ -48,6 +48,10 @@ const host: Host = {
         return media.playAudio(event);
       case "video":
         return media.playVideo(event);
+      case "slide":
+        // An image element reads the format from the content.
+        reports.push({ type: "slide", id: event.id, image: new Blob([event.payload]) });
+        return;
       case "phase":
         media.setOnStage(event.phase === "onStage");
         break;
@@ -142,7 +146,7 @@ function executeCommand(command: Command): void {
       media.attachRecorder(command.port);
       break;
     case "setCamera":
-      void media.setCamera(command.frames);
+      void media.setCamera(command.frames, command.isScreen);
       break;
     case "encodeCameraFrame":
       media.encodeCameraFrame(command.frame);

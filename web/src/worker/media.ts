@@ -6,6 +6,7 @@ import type { SessionEvent } from "../shared/types";
 import { AudioDecoders, loadDecoderFactory } from "./audio-decoder";
 import { MicrophoneEncoder } from "./audio-encoder";
 import type { AudioInput, VideoInput } from "./participant";
+import { ScreenEncoder } from "./screen-encoder";
 import { VideoDecoders } from "./video-decoder";
 import { CameraEncoder } from "./video-encoder";
 
@@ -30,6 +31,8 @@ export class Media {
   /** Undefined while opus.js is loading. */
   #audioDecoders: AudioDecoders | undefined;
   #microphoneEncoder: MicrophoneEncoder | undefined;
+  /** Replaces the camera's encoder while a screen is shared. */
+  #screenEncoder: ScreenEncoder | undefined;
   #cameraReader: ReadableStreamDefaultReader<VideoFrame> | undefined;
   #isOnStage = false;
 
@@ -79,16 +82,20 @@ export class Media {
     };
   }
 
-  /** Replaces the camera. Without `frames`, the main thread passes each frame to `encodeCameraFrame`. */
-  async setCamera(frames: ReadableStream<VideoFrame> | undefined): Promise<void> {
+  /** Replaces the source of video. Without `frames`, the main thread passes each frame to `encodeCameraFrame`. */
+  async setCamera(frames: ReadableStream<VideoFrame> | undefined, isScreen: boolean): Promise<void> {
     this.#cameraReader?.cancel().catch(() => {});
     this.#cameraEncoder.close();
+    this.#screenEncoder?.close();
+    const handleError = (error: unknown) =>
+      this.#listener.emit({ type: "encoderFailure", device: "screen", message: String(error) });
+    this.#screenEncoder = isScreen ? new ScreenEncoder(this.#listener.publishVideo, handleError) : undefined;
     const reader = frames?.getReader();
     this.#cameraReader = reader;
     for (;;) {
       // A read fails only when the track has ended.
       const frame = (await reader?.read().catch(() => undefined))?.value;
-      if (frame === undefined) return;
+      if (frame === undefined || reader !== this.#cameraReader) return frame?.close();
       this.encodeCameraFrame(frame);
     }
   }
@@ -96,7 +103,8 @@ export class Media {
   /** Encodes and closes `frame`. */
   encodeCameraFrame(frame: VideoFrame): void {
     try {
-      if (this.#isOnStage) this.#cameraEncoder.encodeFrame(frame);
+      if (this.#screenEncoder !== undefined) this.#screenEncoder.encodeFrame(frame);
+      else if (this.#isOnStage) this.#cameraEncoder.encodeFrame(frame);
     } catch (error) {
       this.#listener.emit({ type: "encoderFailure", device: "camera", message: String(error) });
     }

@@ -27,6 +27,8 @@ export interface VideoInput {
   layer: number;
   isKeyframe: boolean;
   isDiscardable: boolean;
+  /** Marks a shared screen, whose payload is empty if the picture has not changed. */
+  isScreen: boolean;
   payload: Uint8Array;
 }
 
@@ -66,6 +68,7 @@ interface Exports {
     layer: number,
     isKeyframe: boolean,
     isDiscardable: boolean,
+    isScreen: boolean,
     size: number,
   ): number;
   setVideoPreference(now: number, layerCount: number, students: boolean): void;
@@ -203,10 +206,10 @@ export class Participant {
   }
 
   /** Returns false if the frame was not sent. */
-  publishVideo({ captureMs, layer, isKeyframe, isDiscardable, payload }: VideoInput): boolean {
+  publishVideo({ captureMs, layer, isKeyframe, isDiscardable, isScreen, payload }: VideoInput): boolean {
     const capture = convertToInstant(captureMs);
     const size = this.#writeBytes(payload)[1];
-    return this.#exports.publishVideo(getNow(), capture, layer, isKeyframe, isDiscardable, size) !== 0;
+    return this.#exports.publishVideo(getNow(), capture, layer, isKeyframe, isDiscardable, isScreen, size) !== 0;
   }
 
   setVideoPreference({ layerCount, students }: VideoPreference): void {

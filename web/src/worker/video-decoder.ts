@@ -11,9 +11,13 @@ const IDLE_TIMEOUT_MS = 10_000;
 interface Stream {
   decoder: VideoDecoder;
   codec: string;
-  /** The frames inside the decoder that are to be shown, by capture time. */
+  /** The frames inside the decoder that are to be shown or are of a screen, by capture time. */
   displayed: Map<number, DueVideo>;
   lastFrameMs: number;
+  /** The capture time of the newest frame that the decoder was given. */
+  newestCaptureUs: number;
+  /** The newest picture of a screen if it was not shown. An empty frame can still show it. */
+  hidden: VideoFrame | undefined;
 }
 
 /** Returns the codec of a keyframe: H.264 if it starts with an Annex B start code and its SPS, otherwise VP8. */
@@ -36,8 +40,9 @@ export class VideoDecoders {
   }
 
   playFrame(frame: DueVideo): void {
-    // An empty frame carries only an event index.
-    if (frame.payload.length > 0) this.#queue.push({ frame, dueMs: performance.now() + this.delayMs });
+    // An empty frame carries only an event index, or repeats the picture of a screen.
+    if (frame.payload.length > 0 || frame.isScreen)
+      this.#queue.push({ frame, dueMs: performance.now() + this.delayMs });
   }
 
   /** Decodes the frames whose delay has passed, and returns the time in milliseconds until the next. */
@@ -60,6 +65,10 @@ export class VideoDecoders {
   #decodeFrame(frame: DueVideo, nowMs: number): void {
     const key = `${frame.slot}/${frame.grant}/${frame.incarnation}/${frame.layer}`;
     let stream = this.#streams.get(key);
+    if (frame.payload.length === 0) {
+      if (stream !== undefined) this.#repeatPicture(stream, frame, nowMs);
+      return;
+    }
     const codec = frame.isKeyframe ? detectCodec(frame.payload) : stream?.codec;
     if (
       stream?.decoder.state !== "configured" ||
@@ -71,7 +80,10 @@ export class VideoDecoders {
       stream = this.#openStream(key, codec as string);
     }
     stream.lastFrameMs = nowMs;
-    if (frame.isDisplayed) stream.displayed.set(frame.captureUs, frame);
+    stream.newestCaptureUs = frame.captureUs;
+    stream.hidden?.close();
+    stream.hidden = undefined;
+    if (frame.isDisplayed || frame.isScreen) stream.displayed.set(frame.captureUs, frame);
     try {
       const type = frame.isKeyframe ? "key" : "delta";
       stream.decoder.decode(new EncodedVideoChunk({ type, timestamp: frame.captureUs, data: frame.payload }));
@@ -81,28 +93,46 @@ export class VideoDecoders {
     }
   }
 
+  #repeatPicture(stream: Stream, frame: DueVideo, nowMs: number): void {
+    const { hidden } = stream;
+    stream.lastFrameMs = nowMs;
+    if (hidden === undefined || !frame.isDisplayed) return;
+    stream.hidden = undefined;
+    this.#showPicture(frame, hidden);
+  }
+
+  #showPicture({ slot, layer, isScreen, captureUs }: DueVideo, frame: VideoFrame): void {
+    // The decoders of two layers finish in any order.
+    if (captureUs <= (this.#shownCaptures.get(slot) ?? 0)) {
+      frame.close();
+      return;
+    }
+    this.#shownCaptures.set(slot, captureUs);
+    this.#handlePicture({ slot, layer, isScreen, frame });
+  }
+
   #openStream(key: string, codec: string): Stream {
     const displayed = new Map<number, DueVideo>();
     const decoder = new VideoDecoder({
       output: (frame) => {
         const due = displayed.get(frame.timestamp);
         for (const captureUs of displayed.keys()) if (captureUs <= frame.timestamp) displayed.delete(captureUs);
-        // The decoders of two layers finish in any order.
-        if (due === undefined || due.captureUs <= (this.#shownCaptures.get(due.slot) ?? 0)) return frame.close();
-        this.#shownCaptures.set(due.slot, due.captureUs);
-        this.#handlePicture({ slot: due.slot, layer: due.layer, frame });
+        if (due?.isDisplayed) this.#showPicture(due, frame);
+        else if (due?.captureUs === stream.newestCaptureUs) stream.hidden = frame;
+        else frame.close();
       },
       // An invalid frame closes the decoder, and the next keyframe replaces it.
       error() {},
     });
     decoder.configure({ codec, optimizeForLatency: true });
-    const stream = { decoder, codec, displayed, lastFrameMs: 0 };
+    const stream: Stream = { decoder, codec, displayed, lastFrameMs: 0, newestCaptureUs: 0, hidden: undefined };
     this.#streams.set(key, stream);
     return stream;
   }
 
   #closeStream(key: string): void {
-    const decoder = this.#streams.get(key)?.decoder;
+    const { decoder, hidden } = this.#streams.get(key) ?? {};
+    hidden?.close();
     if (decoder !== undefined && decoder.state !== "closed") decoder.close();
     this.#streams.delete(key);
   }

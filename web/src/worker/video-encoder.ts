@@ -3,7 +3,7 @@
 import { CaptureClock } from "./capture-clock";
 import type { VideoInput } from "./participant";
 
-interface LayerSettings {
+export interface LayerSettings {
   pixelCount: number;
   framerate: number;
   bitrate: number;
@@ -24,6 +24,13 @@ interface Layer {
   encoder: VideoEncoder;
   lastCaptureMs: number;
   needsKeyframe: boolean;
+}
+
+/** Returns even lengths of the same aspect ratio with at most `pixelCount` pixels. */
+export function scaleSize(width: number, height: number, pixelCount: number): { width: number; height: number } {
+  const scale = Math.min(Math.sqrt(pixelCount / (width * height)), 1);
+  const scaleLength = (length: number) => Math.max(2 * Math.round((length * scale) / 2), 2);
+  return { width: scaleLength(width), height: scaleLength(height) };
 }
 
 export class CameraEncoder {
@@ -85,7 +92,6 @@ export class CameraEncoder {
     for (const [index, { pixelCount, framerate, bitrate }] of this.#settings.entries()) {
       const scale = Math.sqrt(pixelCount / (sourceWidth * sourceHeight));
       if (index > 0 && scale > 1.4) return;
-      const scaleLength = (length: number) => Math.max(2 * Math.round((length * Math.min(scale, 1)) / 2), 2);
       const encoder = new VideoEncoder({
         output: (chunk, metadata?: EncodedVideoChunkMetadata & { svc?: { temporalLayerId?: number } }) => {
           const payload = new Uint8Array(chunk.byteLength);
@@ -93,15 +99,14 @@ export class CameraEncoder {
           const isKeyframe = chunk.type === "key";
           const isDiscardable = (metadata?.svc?.temporalLayerId ?? 0) > 0;
           const captureMs = chunk.timestamp / 1000;
-          if (!this.#publishFrame({ captureMs, layer: index, isKeyframe, isDiscardable, payload }))
+          if (!this.#publishFrame({ captureMs, layer: index, isKeyframe, isDiscardable, isScreen: false, payload }))
             layer.needsKeyframe = true;
         },
         error: this.#handleError,
       });
       encoder.configure({
         codec: "vp8",
-        width: scaleLength(sourceWidth),
-        height: scaleLength(sourceHeight),
+        ...scaleSize(sourceWidth, sourceHeight, pixelCount),
         framerate,
         bitrate,
         bitrateMode: "constant",

@@ -126,6 +126,7 @@ globalThis.Worker = class extends Worker {
   constructor(url: string | URL, options?: WorkerOptions) {
     // The test's server prefixes the script with the deletion of these globals.
     super(`${url}&missing=${probeOptions.missingApis ?? ""}`, options);
+    if (String(url).includes("pdf-worker")) return;
     this.addEventListener("message", ({ data }: MessageEvent<SessionEvent[]>) => {
       for (const event of data) {
         if (event.type === "status") probe.status = event;

@@ -1,0 +1,33 @@
+/** The requests that store and remove slides (docs/api.md). */
+
+import type { Slide } from "../shared/types";
+import { checkResponse } from "./join";
+
+export class SlideStore {
+  readonly #classUrl: URL;
+  readonly #token: string;
+
+  constructor(gatewayUrl: string | URL, token: string, className: string) {
+    this.#classUrl = new URL(`/v1/classes/${encodeURIComponent(className)}/`, gatewayUrl);
+    this.#token = token;
+  }
+
+  /**
+   * Uploads `image`, a JPEG, PNG or WebP file, as the slide of `page`, and resolves once that is durable.
+   * Only the teacher may call it. A refusal is a JoinError, and repeating the call is safe.
+   */
+  async setSlide(page: number, image: Blob, signal?: AbortSignal): Promise<Slide> {
+    return (await this.#sendRequest(page, { method: "PUT", body: image, signal: signal ?? null })).json();
+  }
+
+  async removeSlide(page: number): Promise<void> {
+    await this.#sendRequest(page, { method: "DELETE" });
+  }
+
+  async #sendRequest(page: number, options: RequestInit): Promise<Response> {
+    const headers = { Authorization: `Bearer ${this.#token}` };
+    const response = await fetch(new URL(`pages/${page}/slide`, this.#classUrl), { ...options, headers });
+    await checkResponse(response);
+    return response;
+  }
+}

@@ -1,0 +1,117 @@
+/** The large area of the class's screen: a page with its slide and strokes, or the teacher's shared screen. */
+
+import type { Slide, Stroke } from "../lib";
+import { BOARD_ASPECT, BoardView, MAX_COORDINATE } from "./board-view";
+import { createElement, setText } from "./dom";
+import { getString } from "./strings";
+import { Tile } from "./tile";
+import { Zoom } from "./zoom";
+
+/** A page narrower than this is not shrunk to the height of a wide window, where it would be illegible. */
+const TALL_ASPECT = 1.2;
+
+interface Page {
+  page: number;
+  pageCount: number;
+  isLoading: boolean;
+  slide?: Slide;
+  strokes: Stroke[];
+}
+
+export class BoardArea {
+  readonly board = new BoardView();
+  readonly screenTile = new Tile(true);
+  readonly element: HTMLElement;
+  readonly #slideHolder = createElement("div", { id: "slide", class: "slide" });
+  readonly #pageLabel = createElement("span", { id: "page", class: "page-badge", "aria-hidden": "true" });
+  readonly #viewport: HTMLElement;
+  readonly #zoom: Zoom;
+  /** By slide ID. The browser keeps the files, and only some of them decoded. */
+  readonly #images = new Map<number, HTMLImageElement>();
+  readonly #followsPen: boolean;
+  #page: Page = { page: 0, pageCount: 1, isLoading: false, strokes: [] };
+  #isScreenShared = false;
+  #screenAspect = BOARD_ASPECT;
+
+  /** `followsPen` scrolls a magnified page to where the teacher writes. */
+  constructor(followsPen: boolean) {
+    this.#followsPen = followsPen;
+    this.board.canvas.id = "board";
+    this.board.canvas.setAttribute("role", "img");
+    const { element: screen, video } = this.screenTile;
+    screen.id = "screen";
+    video.onresize = () => this.#setScreenSize(video.videoWidth, video.videoHeight);
+    const content = createElement("div", { class: "board" }, this.#slideHolder, this.board.canvas, screen);
+    this.#viewport = createElement(
+      "div",
+      { class: "board-viewport", tabindex: "0", role: "group", "aria-label": getString("board.view") },
+      content,
+    );
+    this.#zoom = new Zoom(this.#viewport, content);
+    this.element = createElement("div", { class: "board-area" }, this.#viewport, this.#zoom.controls);
+    this.#render();
+  }
+
+  addSlide(id: number, file: Blob): void {
+    if (this.#images.has(id)) return;
+    // A synchronous decode keeps the slide from appearing after its strokes.
+    this.#images.set(id, createElement("img", { alt: "", decoding: "sync", src: URL.createObjectURL(file) }));
+    this.#render();
+  }
+
+  showPage(page: Page): void {
+    const isTurn = page.page !== this.#page.page;
+    this.#page = page;
+    this.#render();
+    this.board.replaceStrokes(page.strokes);
+    if (isTurn && !this.#isScreenShared) this.#viewport.scrollTo(0, 0);
+  }
+
+  appendPoints(stroke: Stroke): void {
+    this.board.appendPoints(stroke);
+    const [x, y] = stroke.points[stroke.points.length - 1] ?? [0, 0];
+    if (this.#followsPen && !this.#isScreenShared) this.#zoom.followPoint(x / MAX_COORDINATE, y / MAX_COORDINATE);
+  }
+
+  setScreenShared(isShared: boolean): void {
+    this.#isScreenShared = isShared;
+    if (!isShared) this.screenTile.showStream(undefined);
+    this.#zoom.setEnabled(false);
+    this.#render();
+  }
+
+  showScreenFrame(frame: VideoFrame): void {
+    this.#setScreenSize(frame.displayWidth, frame.displayHeight);
+    this.screenTile.showFrame(frame);
+  }
+
+  #setScreenSize(width: number, height: number): void {
+    // The layers round the same ratio differently.
+    if (height === 0 || Math.abs(width / height - this.#screenAspect) < 0.01) return;
+    this.#screenAspect = width / height;
+    this.#render();
+  }
+
+  #render(): void {
+    const { page, pageCount, isLoading, slide } = this.#page;
+    const image = slide && this.#images.get(slide.id);
+    if (this.#slideHolder.firstChild !== image) this.#slideHolder.replaceChildren(...(image ? [image] : []));
+    const pageAspect = slide ? slide.width / slide.height : BOARD_ASPECT;
+    const aspect = this.#isScreenShared ? this.#screenAspect : pageAspect;
+    this.element.style.setProperty("--aspect", String(aspect));
+    this.element.classList.toggle("is-tall", aspect < TALL_ASPECT);
+    this.element.classList.toggle("is-screen", this.#isScreenShared);
+    this.board.setAspect(pageAspect);
+    this.#zoom.setEnabled(this.#isScreenShared || slide !== undefined);
+    const values = { page: page + 1, count: pageCount };
+    const isSlideLoading = slide !== undefined && image === undefined;
+    this.board.canvas.setAttribute("aria-label", getString(slide ? "slides.label" : "board.label", values));
+    setText(
+      this.#pageLabel,
+      getString(isLoading ? "board.loading" : isSlideLoading ? "slides.loading" : "board.page", values),
+    );
+    this.#pageLabel.classList.toggle("is-loading", isLoading || isSlideLoading);
+    // The corner of a slide can have content, or be out of view.
+    (image === undefined ? this.#slideHolder.parentElement : this.element)?.append(this.#pageLabel);
+  }
+}

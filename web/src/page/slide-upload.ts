@@ -1,0 +1,130 @@
+/** The teacher's button that adds the pages of PDFs and images to the board, one at a time. */
+
+import { JoinError, type Session } from "../lib";
+import { type BoardEditor, MAX_PAGE_COUNT } from "./board-editor";
+import { createButton, createElement, createIconButton, setText } from "./dom";
+import type { Room } from "./room";
+import { openSlideSource, renderSlide, SlideError } from "./slide-source";
+import { getErrorMessage, getString, language } from "./strings";
+
+/** The waits before each repetition of an upload that the network or floor control did not answer. */
+const RETRY_DELAYS_MS = [1000, 3000, 6000];
+
+function sleep(durationMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+export class SlideUpload {
+  readonly element = createElement("div", { class: "group slide-upload" });
+  readonly #session: Session;
+  readonly #room: Room;
+  readonly #editor: BoardEditor;
+  readonly #input = createElement("input", {
+    id: "slide-files",
+    type: "file",
+    accept: "application/pdf,image/*",
+    multiple: "",
+    hidden: "",
+  });
+  readonly #openButton = createButton("tool", getString("slides.open"), () => this.#input.click(), "slides");
+  readonly #progress = createElement("span", { id: "slide-progress", hidden: "" });
+  readonly #cancelButton = createIconButton("close", getString("slides.cancel"), () => this.#controller?.abort());
+  /** Undefined while nothing is uploaded. */
+  #controller: AbortController | undefined;
+
+  constructor(session: Session, room: Room, editor: BoardEditor) {
+    this.#session = session;
+    this.#room = room;
+    this.#editor = editor;
+    this.#cancelButton.hidden = true;
+    this.#openButton.title = getString("slides.hint");
+    this.element.append(this.#input, this.#openButton, this.#progress, this.#cancelButton);
+    this.#input.onchange = () => {
+      void this.#addFiles(Array.from(this.#input.files ?? []));
+      this.#input.value = "";
+    };
+    // A file that is dropped anywhere would otherwise replace the page, and end the lesson.
+    room.element.ondragover = (event) => event.preventDefault();
+    room.element.ondrop = (event) => {
+      event.preventDefault();
+      void this.#addFiles(Array.from(event.dataTransfer?.files ?? []));
+    };
+  }
+
+  #setController(controller: AbortController | undefined): void {
+    const hadFocus = this.element.contains(document.activeElement);
+    this.#controller = controller;
+    this.#openButton.hidden = controller !== undefined;
+    this.#progress.hidden = this.#cancelButton.hidden = controller === undefined;
+    if (hadFocus) (controller ? this.#cancelButton : this.#openButton).focus();
+  }
+
+  /** Adds `files` in the order of their names. It stops at the first failure, and keeps the pages before it. */
+  async #addFiles(files: File[]): Promise<void> {
+    if (this.#controller !== undefined || files.length === 0) return;
+    const controller = new AbortController();
+    this.#setController(controller);
+    this.#room.hideNotice("slides");
+    files.sort((a, b) => a.name.localeCompare(b.name, language, { numeric: true }));
+    for (const [index, file] of files.entries()) {
+      try {
+        await this.#addFile(file, index === 0, controller.signal);
+      } catch (error) {
+        if (!controller.signal.aborted) this.#showFailure(file.name, error, files.length - index - 1);
+        break;
+      }
+    }
+    this.#editor.releasePages();
+    this.#setController(undefined);
+  }
+
+  #showFailure(name: string, error: unknown, skippedCount: number): void {
+    const key = error instanceof JoinError && error.code === "invalid_token" ? "slides.expired" : "slides.failed";
+    const text = error instanceof SlideError ? error.message : getString(key, { name, detail: getErrorMessage(error) });
+    const skipped = skippedCount > 0 ? ` ${getString("slides.skipped", { count: skippedCount })}` : "";
+    const action = { label: getString("notice.dismiss"), handleClick: () => this.#room.hideNotice("slides") };
+    this.#room.showNotice("slides", text + skipped, action);
+  }
+
+  async #addFile(file: File, showsFirstPage: boolean, signal: AbortSignal): Promise<void> {
+    setText(this.#progress, getString("slides.opening"));
+    const { name } = file;
+    const source = await openSlideSource(file);
+    try {
+      const count = source.pageCount;
+      const firstPage = this.#editor.reservePages(count);
+      if (firstPage + count > MAX_PAGE_COUNT)
+        throw new SlideError(getString("slides.tooManyPages", { name, count, free: MAX_PAGE_COUNT - firstPage }));
+      for (let index = 0; index < count; index++) {
+        setText(this.#progress, getString("slides.progress", { page: index + 1, count }));
+        const image = await renderSlide(source, index).catch((error) => {
+          throw new SlideError(
+            getString("slides.damagedPage", { name, page: index + 1, detail: getErrorMessage(error) }),
+          );
+        });
+        const startMs = performance.now();
+        await this.#uploadImage(firstPage + index, image, signal);
+        this.#editor.recordFilledPage(firstPage + index);
+        if (showsFirstPage && index === 0) void this.#editor.showPage(firstPage);
+        // The upload shares the teacher's uplink with the sound, so it leaves that idle for half of the time.
+        await sleep(Math.min(performance.now() - startMs, RETRY_DELAYS_MS[0] as number));
+      }
+    } finally {
+      source.close();
+    }
+  }
+
+  async #uploadImage(page: number, image: Blob, signal: AbortSignal): Promise<void> {
+    for (let attempt = 0; ; attempt++) {
+      try {
+        const { id } = await this.#session.slides.setSlide(page, image, signal);
+        return this.#room.boardArea.addSlide(id, image);
+      } catch (error) {
+        const delayMs = RETRY_DELAYS_MS[attempt];
+        if (signal.aborted || delayMs === undefined || (error instanceof JoinError && error.code !== "unavailable"))
+          throw error;
+        await sleep(delayMs);
+      }
+    }
+  }
+}
