@@ -61,10 +61,10 @@ type Channel struct {
 	load       channelLoad
 	owner      Owner
 	ingest     Ingest
-	// immediate holds the subscribers that are never held for a tick: nodes and the stage.
-	immediate     []*Subscriber
-	servedVersion uint32
-	audience      audienceSums
+	// immediate holds the subscribers that are not held for a viewer's tick: nodes and the stage.
+	immediate                           []*Subscriber
+	servedVersion, servedHeartbeatCount uint32
+	audience                            audienceSums
 }
 
 // NewChannel returns the channel of owner's class. ingest is nil on a relay. A channel with an ingest
@@ -116,6 +116,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	mode := ModeViewer
 	if isNode {
 		mode = ModeNode
+		subscriber.isPacedByHeartbeat = channel.ingest != nil && !slices.Contains(identity.Class.Cores[:], identity.Node)
 	}
 	subscriber.Feed = NewFeed(mode, channel.Buffer, &subscriber.Session)
 	if subscriber.isImmediate() {
@@ -161,7 +162,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 		s.Disconnect(now, subscriber)
 	case subscriber.Subscription.Version != version:
 		s.Wake(now, subscriber)
-	case subscriber.isImmediate() || !subscriber.Feed.IsActive():
+	case subscriber.isImmediate() && !subscriber.isPacedByHeartbeat || !subscriber.Feed.IsActive():
 		s.wheel.schedule(now, min(subscriber.Session.GetDeadline(), now.Add(idleTick)), subscriber)
 	}
 	return true
@@ -225,12 +226,18 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 // ServeChannel sends what channel has gained to the subscribers that are not held for a tick.
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	s.updateRoster(now, channel)
-	if channel.servedVersion == channel.version {
+	hasChanged, hasHeartbeat := channel.servedVersion != channel.version, channel.servedHeartbeatCount != channel.heartbeatCount
+	if !hasChanged && !hasHeartbeat {
 		return
 	}
-	channel.servedVersion = channel.version
+	channel.servedVersion, channel.servedHeartbeatCount = channel.version, channel.heartbeatCount
 	for _, subscriber := range channel.immediate {
-		if subscriber.Feed.IsActive() && !subscriber.isCatchingUp() {
+		switch {
+		case !subscriber.Feed.IsActive() || subscriber.isCatchingUp():
+		case subscriber.isPacedByHeartbeat && hasHeartbeat:
+			s.wheel.cancel(subscriber)
+			s.serveSubscriber(now, subscriber)
+		case !subscriber.isPacedByHeartbeat && hasChanged:
 			s.serveSubscriber(now, subscriber)
 		}
 	}

@@ -52,6 +52,9 @@ type Subscriber struct {
 	videoLimit   wire.VideoSet
 	group        uint8
 	subscribedAt timeline.Instant
+	// isPacedByHeartbeat marks a core's hub, which gets one send per heartbeat. No frame reaches the stage
+	// through it, and the tree below forwards those batches at once (journal/node-link-pacing.md).
+	isPacedByHeartbeat bool
 	// isSuspended overrides Subscription.Active.
 	isSuspended    bool
 	needsHeartbeat bool
@@ -200,6 +203,8 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 		return min(s.Session.GetDeadline(), now.Add(idleTick))
 	case s.isCatchingUp():
 		return now.Add(stream.RepairInterval)
+	case s.isPacedByHeartbeat:
+		return now.Add(wire.HeartbeatInterval * 3 / 2)
 	case s.isImmediate():
 		return min(s.Session.GetDeadline(), now.Add(2*wire.HeartbeatInterval))
 	}

@@ -37,6 +37,9 @@ func (w *wheel) schedule(now, deadline timeline.Instant, subscriber *Subscriber)
 	}
 }
 
+// cancel drops the visit that subscriber is due for.
+func (w *wheel) cancel(subscriber *Subscriber) { subscriber.dueSlot = 0 }
+
 // serveDue calls serve for at most maxCount of the subscribers that are due, so that the driver receives
 // between batches, and returns the next deadline.
 func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscriber)) timeline.Instant {
