@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	// lengthens the tick.
 	relaxedLag         = 10 * time.Millisecond
 	relaxedEgressShare = 0.85
+	// Above relaxedLag, a send carries at most laggingVideoSpan of the mean rate. That is the longest tick
+	// which sheds nothing, and a margin to catch up after a keyframe.
+	laggingVideoSpan = CleanTick + overloadLag + 15*time.Millisecond
 	// egressTimeConstant spans half of a keyframe interval.
 	egressTimeConstant = time.Second
 
@@ -92,10 +96,26 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	if load.cost == 0 {
 		g.loads = append(g.loads, load)
 	}
+	subscriber.Session.Policy.MaxShardCount = subscriber.getMaxShardCount(lag)
 	sentBytes := s.host.Stats.SentBytes
 	subscriber.flush(now)
 	s.wheel.schedule(now, subscriber.getDeadline(now, lag), subscriber)
 	load.cost += sendCost + s.host.Stats.SentBytes - sentBytes
+}
+
+// getMaxShardCount spreads a keyframe over several ticks while the server lags. Every viewer of a class gets
+// it in the same tick, so audio and heartbeats would otherwise wait for all of those sends. A lossy viewer's
+// sends are small already.
+func (s *Subscriber) getMaxShardCount(lag time.Duration) int {
+	if lag <= relaxedLag || s.Session.IsLossy() {
+		return 0
+	}
+	var rate congestion.Rate
+	for rest := uint32(s.Feed.GetSendingVideo()); rest != 0; rest &= rest - 1 {
+		bit := bits.TrailingZeros32(rest)
+		rate += s.channel.rates[bit/wire.LayerCount][bit%wire.LayerCount]
+	}
+	return int(float64(rate)*laggingVideoSpan.Seconds()/wire.MaxShardSize) + 1
 }
 
 func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {
@@ -122,6 +142,9 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	step := 0
 	switch {
 	case g.minLag >= severeLag || now.Sub(g.timelyAt) >= overloadTimeout:
+		step = int(min(g.minLag/lagPerStep, groupCount))
+	case g.timelyAt != now && g.hasDeferredStart && g.maxPressure > 0:
+		// The overload is known, and some viewers have no video at all.
 		step = int(min(g.minLag/lagPerStep, groupCount))
 	case s.EgressLimit > 0 && g.egress > s.EgressLimit:
 		step = 1

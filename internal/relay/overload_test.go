@@ -200,16 +200,21 @@ func TestBusyWorkerKeepsEveryLayerThroughTheBacklogOfAKeyframe(t *testing.T) {
 		c.runFor(500 * time.Millisecond)
 	}
 	c.runFor(4 * time.Second)
+	videoCount := 0
 	for range 60 {
 		c.runFor(100 * time.Millisecond)
+		videoCount += c.viewers[len(c.viewers)-1].videoCount
 		if level := c.worker.GetStats().ShedLevel; level != 0 {
 			t.Fatalf("shed level = %d at %v", level, c.now)
 		}
 		for _, viewer := range c.viewers {
-			if viewer.maxAudioAge > 460*time.Millisecond {
-				t.Fatalf("audio was %v old, expected at most a clean viewer's delay", viewer.maxAudioAge)
+			if viewer.maxAudioAge > 200*time.Millisecond {
+				t.Fatalf("audio was %v old, at which a viewer starts its standby", viewer.maxAudioAge)
 			}
 		}
+	}
+	if videoCount < 145 {
+		t.Errorf("the last viewer got %d of 150 video frames", videoCount)
 	}
 }
 

@@ -18,6 +18,8 @@ type Policy struct {
 	Redundancy Redundancy
 	// IsDelayFixed is set if the receiver cannot wait beyond Delay, so that later repairs are waste.
 	IsDelayFixed bool
+	// MaxShardCount, if positive, limits the video of one flush.
+	MaxShardCount int
 	// IsUrgent marks a connection between a person and a core.
 	IsUrgent bool
 	// IsProvisioned marks a link between nodes, which is not paced.

@@ -81,6 +81,9 @@ func (w *batchWriter) writeBlock(number uint32, sent *sentBlock, shardCount int)
 		if len(s.host.batch) >= maxShardBatchSize || !w.fitsQueue(w.limits.video) && !w.admitPair() {
 			return false
 		}
+		if limit := s.Policy.MaxShardCount; limit > 0 && w.shardCount >= limit {
+			return false
+		}
 		if !s.Policy.IsProvisioned && !s.parityLimit.admitShard(int(sent.sentCount) >= encoder.GetSourceCount()) {
 			s.host.Stats.RefusedRepairs++
 			return true
