@@ -39,10 +39,11 @@ const (
 	sendCost = 12_000
 
 	// A video starts with up to a keyframe interval of cached frames. Each class may start 2,000 a
-	// second after a burst of 100, and none while the server lags by admissionLag.
-	videoStartCost  = 500 * time.Microsecond
-	videoStartBurst = 100 * videoStartCost
-	admissionLag    = 20 * time.Millisecond
+	// second after a burst of 100, and a tenth of that while the server lags by admissionLag.
+	lateVideoStartCost = 10 * videoStartCost
+	videoStartCost     = 500 * time.Microsecond
+	videoStartBurst    = 100 * videoStartCost
+	admissionLag       = 20 * time.Millisecond
 	// maxResumeAge is the wait after which starting from a keyframe is cheaper than resuming.
 	maxResumeAge = 400 * time.Millisecond
 )
@@ -63,8 +64,8 @@ type channelLoad struct {
 // governor sheds viewers' video when the server lacks CPU time or bandwidth, so that audio stays on
 // time. It never limits nodes or the stage.
 type governor struct {
-	startedAt timeline.Instant
-	minLag    time.Duration
+	startedAt              timeline.Instant
+	minLag, previousMinLag time.Duration
 	// timelyAt is the end of the last period with a lag below overloadLag, or below admissionLag if a
 	// viewer waited for its video, which hasDeferredStart records.
 	timelyAt         timeline.Instant
@@ -86,7 +87,7 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	g, load := &s.governor, &subscriber.channel.load
 	g.minLag = min(g.minLag, lag)
 	if limit := videoLevels[(load.pressure+int(subscriber.group))/groupCount]; limit != subscriber.videoLimit && subscriber.Subscription.Video != 0 {
-		if subscriber.videoLimit != 0 || lag < admissionLag && load.videoStarts.Take(now, videoStartCost, videoStartBurst) {
+		if subscriber.videoLimit != 0 || g.admitVideoStart(now, lag, load) {
 			subscriber.setVideoLimit(now, limit)
 		} else {
 			s.host.Stats.DeferredVideoStarts++
@@ -101,6 +102,16 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	subscriber.flush(now)
 	s.wheel.schedule(now, subscriber.getDeadline(now, lag), subscriber)
 	load.cost += sendCost + s.host.Stats.SentBytes - sentBytes
+}
+
+// admitVideoStart reports whether a viewer that is served lag late may start its video. A busy worker keeps
+// its order of viewers, so the last ones of a round are always late. They start at a lower rate, provided that
+// the worker caught up once in the previous period.
+func (g *governor) admitVideoStart(now timeline.Instant, lag time.Duration, load *channelLoad) bool {
+	if lag < admissionLag {
+		return load.videoStarts.Take(now, videoStartCost, videoStartBurst)
+	}
+	return g.previousMinLag < admissionLag && load.videoStarts.Take(now, lateVideoStartCost, videoStartBurst)
 }
 
 // getMaxShardCount spreads a keyframe over several ticks while the server lags. Every viewer of a class gets
@@ -166,5 +177,6 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	}
 	s.host.State.IsOverloaded = g.maxPressure > 0
 	g.loads = slices.Delete(g.loads, 0, len(g.loads))
+	g.previousMinLag = g.minLag
 	g.startedAt, g.minLag, g.sentBytes, g.hasDeferredStart = now, math.MaxInt64, s.host.Stats.SentBytes, false
 }
