@@ -83,6 +83,18 @@ func (r *Recorder) getTrack(origin synth.Origin, isVideo bool) *track {
 	return r.tracks[len(r.tracks)-1]
 }
 
+// getSlotTrack is getTrack for a frame of slot, and usually needs no search.
+func (r *Recorder) getSlotTrack(slot class.Slot, origin synth.Origin, isVideo bool) *track {
+	recent := &r.recentTracks[slot%class.SlotCount][0]
+	if isVideo {
+		recent = &r.recentTracks[slot%class.SlotCount][1]
+	}
+	if *recent == nil || (*recent).origin != origin {
+		*recent = r.getTrack(origin, isVideo)
+	}
+	return *recent
+}
+
 // setMark requires that counter increases between calls.
 func (t *track) setMark(counter uint32, m mark) {
 	if len(t.marks) == 0 {
@@ -120,6 +132,7 @@ func (r *Recorder) dropIdleTracks() {
 		if t.judged || t.hasOutput && t.outputCapture >= r.judgedUntil.Add(-judgmentLag) {
 			return false
 		}
+		clear(r.recentTracks[:])
 		r.endFreeze(t, t.video.pendingDuration)
 		r.config.Class.updateData(t.reportPlayedRange)
 		return true
@@ -134,7 +147,7 @@ func (r *Recorder) verifyFrame(now timeline.Instant, frame *wire.Frame, isVideo 
 	if corrupt {
 		return header, nil
 	}
-	t := r.getTrack(header.Origin, isVideo)
+	t := r.getSlotTrack(frame.Stream.Slot, header.Origin, isVideo)
 	if !t.hasOutput {
 		t.hasOutput, t.played.First, t.played.Last = true, frame.Capture, frame.Capture
 	}

@@ -7,9 +7,12 @@ func (r *Recorder) ListHotMemory(list *prefetch.List) {
 	prefetch.AddValue(list, r)
 	prefetch.AddSlice(list, r.windows)
 	prefetch.AddSlice(list, r.drift.samples[:min(8, cap(r.drift.samples))])
-	prefetch.AddSlice(list, r.tracks)
-	for _, t := range r.tracks {
-		prefetch.AddValue(list, t)
-		prefetch.AddTail(list, t.marks, 1)
+	for slot := range r.recentTracks {
+		for _, t := range r.recentTracks[slot] {
+			if t != nil {
+				prefetch.AddValue(list, t)
+				prefetch.AddTail(list, t.marks, 1)
+			}
+		}
 	}
 }

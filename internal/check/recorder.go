@@ -49,6 +49,8 @@ type Recorder struct {
 	// judgedUntil is the capture time before which all frames have been judged.
 	judgedUntil timeline.Instant
 	tracks      []*track
+	// recentTracks caches the element of tracks that each slot last put out, audio then video.
+	recentTracks [class.SlotCount][2]*track
 	// clockOffset is the class time minus the true time in the last frame played, if hasClockOffset.
 	clockOffset    timeline.ClassTime
 	hasClockOffset bool
