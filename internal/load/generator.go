@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -104,6 +105,8 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 		return err
 	}
 	reserveHeap(ctx, len(message.Clients))
+	// Each loop raises this by two. More processors would only let the collector take CPUs from other processes.
+	runtime.GOMAXPROCS(1)
 	cluster, err := config.Load(options.Cluster)
 	if err != nil {
 		return err
@@ -332,6 +335,9 @@ func (g *generator) collectAttachments(ctx context.Context) (attachments []actor
 func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, outcome *generatorOutcome) (err error) {
 	end := g.start.Add(g.plan.Scenario.Duration - healthMargin)
 	for next := g.start; next.Before(end) && sleepUntil(ctx, next); next = next.Add(progressInterval) {
+		if next.After(g.start) {
+			outcome.Health.closeSecond(g.loops)
+		}
 		progress := generatorProgress{JoinedCount: g.gateways.getStats().JoinedCount}
 		for _, loop := range g.loops {
 			progress.ReceivedBytes += loop.poller.GetStats().ReceivedBytes
@@ -342,6 +348,7 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 		}
 	}
 	sleepUntil(ctx, end)
+	outcome.Health.closeSecond(g.loops)
 	for index, loop := range g.loops {
 		health := loop.getHealth()
 		if index == g.options.LoopCount {

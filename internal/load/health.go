@@ -29,6 +29,8 @@ type Health struct {
 	TimerCount     uint64        `json:"timer_count"`
 	LateTimerCount uint64        `json:"late_timer_count"`
 	MaxLag         time.Duration `json:"max_lag_nanoseconds"`
+	// LateCountsBySecond divides LateTimerCount by the second of the run.
+	LateCountsBySecond []uint64 `json:"late_counts_by_second"`
 	// MaxStageLag is that of the teachers and volunteers. It shows whether an audio gap can be the generator's.
 	MaxStageLag time.Duration `json:"max_stage_lag_nanoseconds"`
 	// MaxFaultLag is the time by which one of several machines was late in injecting or announcing a fault.
@@ -43,6 +45,12 @@ func (h *Health) add(other Health) {
 	h.MaxLag = max(h.MaxLag, other.MaxLag)
 	h.MaxStageLag = max(h.MaxStageLag, other.MaxStageLag)
 	h.MaxFaultLag = max(h.MaxFaultLag, other.MaxFaultLag)
+	for second, count := range other.LateCountsBySecond {
+		if second == len(h.LateCountsBySecond) {
+			h.LateCountsBySecond = append(h.LateCountsBySecond, 0)
+		}
+		h.LateCountsBySecond[second] += count
+	}
 	for reason, count := range other.DropCounts {
 		h.addDrops(reason, count)
 	}
@@ -71,13 +79,32 @@ func (l *clientLoop) getHealth() Health {
 	for _, reason := range []transport.DropReason{transport.DropInboxFull, transport.DropHandshakeLimit} {
 		health.addDrops(reason.String(), stats.Drops[reason])
 	}
+	health.TimerCount, health.LateTimerCount = countTimers(&stats)
+	return health
+}
+
+func countTimers(stats *transport.Stats) (totalCount, lateCount uint64) {
 	for index, count := range stats.LagCounts {
-		health.TimerCount += count
+		totalCount += count
 		if transport.GetLagBound(index) > lateTimerLag {
-			health.LateTimerCount += count
+			lateCount += count
 		}
 	}
-	return health
+	return totalCount, lateCount
+}
+
+// closeSecond appends the late timers of loops since the previous call to LateCountsBySecond.
+func (h *Health) closeSecond(loops []*clientLoop) {
+	var total transport.Stats
+	for _, loop := range loops {
+		stats := loop.GetStats()
+		total.Add(&stats)
+	}
+	_, lateCount := countTimers(&total)
+	for _, count := range h.LateCountsBySecond {
+		lateCount -= count
+	}
+	h.LateCountsBySecond = append(h.LateCountsBySecond, lateCount)
 }
 
 func (h *Health) getChecks() []check.Check {
@@ -91,8 +118,12 @@ func (h *Health) getChecks() []check.Check {
 	lag.Note = fmt.Sprintf("%v for teachers and volunteers", h.MaxStageLag)
 	drops := newUpperBoundCheck(generatorTarget, "own_drops", "", float64(dropCount), 0)
 	drops.Note = strings.Join(reasons, ", ")
+	late := newUpperBoundCheck(generatorTarget, "late_timers", "%", 100*float64(h.LateTimerCount)/float64(max(1, h.TimerCount)), maxLateTimerPercent)
+	if counts := h.LateCountsBySecond; len(counts) > 0 && h.LateTimerCount > 0 {
+		late.Note = fmt.Sprintf("%d of %d in second %d", slices.Max(counts), h.LateTimerCount, slices.Index(counts, slices.Max(counts)))
+	}
 	return []check.Check{
-		newUpperBoundCheck(generatorTarget, "late_timers", "%", 100*float64(h.LateTimerCount)/float64(max(1, h.TimerCount)), maxLateTimerPercent),
+		late,
 		lag,
 		drops,
 	}

@@ -83,7 +83,7 @@ type Batcher struct {
 func (p *Poller) NewBatcher(access *Access, clientLink *netem.Link, endpoint Endpoint) *Batcher {
 	// One tick covers the rounding of an arrival, and the Poll that releases a sent packet.
 	getSkew := func(path *netem.Path) timeline.Instant {
-		return max(floorToTick(timeline.Instant(0).Add(min(path.GetLeastDelay(), MaxSkew)))-tickDuration, 0)
+		return max(roundToTick(timeline.Instant(0).Add(min(path.GetLeastDelay()-time.Microsecond, MaxSkew)))-tickDuration, 0)
 	}
 	access.batcher = &Batcher{poller: p, endpoint: endpoint, lead: getSkew(&clientLink.Down), slack: getSkew(&clientLink.Up)}
 	return access.batcher
