@@ -50,6 +50,9 @@ type Cluster struct {
 	// CPUCount confines all server processes together to that many CPUs, and the load generator to
 	// the others. With 0 they share every CPU.
 	CPUCount int `yaml:"cpus"`
+	// RelaySlowdown, if positive, makes a simulated relay's work take that many times as long as a real one's.
+	// With 0 it takes no time. Real processes ignore it.
+	RelaySlowdown int `yaml:"relay_slowdown"`
 }
 
 // RegionRoundTrip sets the round-trip time between two regions.

@@ -28,6 +28,10 @@ const (
 	randomStream = 1 << 32
 )
 
+// workerCost adds up to the 0.5 ms a second that a viewer of the reference mix costs a real worker. A handshake
+// takes 1.5 ms, on one goroutine for two workers.
+var workerCost = kernel.CPUCost{Receive: 4 * time.Microsecond, Send: 14 * time.Microsecond, Datagram: 1500 * time.Nanosecond, Handshake: 3 * time.Millisecond}
+
 // node is one server process. The fields of other roles stay zero.
 type node struct {
 	scenario.Node
@@ -141,6 +145,10 @@ func (c *cluster) startRelay(n *node) {
 			Self: link.Address{Node: n.ID, Port: uint8(index)}, WorkerCount: len(n.workers), Floor: c.floor,
 			GetParents: func(route link.ClassRoute) []link.NodeID { return c.topology.GetParents(n.ID, route) },
 		}, host.GetNetwork(), host.GetMesh())
+		if slowdown := time.Duration(c.plan.Scenario.Cluster.RelaySlowdown); slowdown > 0 {
+			cost := workerCost
+			host.SetCPUCost(kernel.CPUCost{Receive: slowdown * cost.Receive, Send: slowdown * cost.Send, Datagram: slowdown * cost.Datagram, Handshake: slowdown * cost.Handshake})
+		}
 		host.Start(n.workers[index])
 	}
 }

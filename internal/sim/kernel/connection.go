@@ -62,6 +62,9 @@ func (n *hostNetwork) Dial(target link.Address, classRoute link.ClassRoute) link
 // Send panics on a datagram that the real transport could not carry.
 func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 	sender := (*Host)(n).findEndpoint(conn)
+	if n.cpu != nil {
+		(*Host)(n).chargeTime(n.cpu.cost.Send + time.Duration(len(datagrams))*n.cpu.cost.Datagram)
+	}
 	for _, datagram := range datagrams {
 		if len(datagram) > link.MaxDatagramSize {
 			panic(fmt.Sprintf("kernel: %T sent a datagram of %d bytes, above link.MaxDatagramSize (%d)", n.timer, len(datagram), link.MaxDatagramSize))

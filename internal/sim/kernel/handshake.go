@@ -122,7 +122,7 @@ func (e *endpoint) receiveFlight(f flight) {
 		e.sendFlight(flightCheckResponse)
 	case f == flightClientHello && h.current == flightCheck:
 		h.end = now + DialTimeout
-		e.beginFlight(flightServerHello)
+		e.answerHello()
 	case f == flightClientFinished && e.state == stateOpen:
 		e.sendFlight(flightServerFinished)
 	case f == flightClientFinished:

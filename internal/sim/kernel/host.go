@@ -28,6 +28,9 @@ type Host struct {
 	deadline, timerAt   time.Duration
 	overdueAdvanceCount int
 
+	// cpu is nil if the host's work takes no time.
+	cpu *cpu
+
 	// endpoints is indexed by ConnID - 1. A closed connection's element is nil.
 	endpoints []*endpoint
 }
@@ -117,6 +120,9 @@ func (h *Host) beginCall(kind eventKind, payload []byte) timeline.Instant {
 func (h *Host) handleEvent(e *event) {
 	if (e.kind == eventDatagram || e.kind == eventFlight) && !e.endpoint.acceptAddress(e.address) {
 		return
+	}
+	if h.cpu != nil && (e.kind == eventDatagram || e.kind == eventFlight) {
+		h.chargeTime(h.cpu.cost.Receive)
 	}
 	switch e.kind {
 	case eventTimer:

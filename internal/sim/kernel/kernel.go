@@ -23,7 +23,7 @@ import (
 // Stats counts the kernel's work and its drops outside netem's paths.
 type Stats struct {
 	EventCount, AdvanceCount, DatagramCount, MessageCount uint64
-	// PartitionDrops met a partition, and BacklogDrops the full socket buffer of a paused process.
+	// PartitionDrops met a partition, and BacklogDrops the full socket buffer of a paused or busy process.
 	PartitionDrops, BacklogDrops uint64
 }
 
@@ -88,7 +88,9 @@ func (k *Kernel) RunUntil(end time.Duration) {
 		}
 		k.now = at
 		k.stats.EventCount++
-		k.dispatchEvent(k.queue.removeEarliest())
+		if e := k.queue.removeEarliest(); e.host == nil || e.host.cpu == nil || !e.host.deferIfBusy(e) {
+			k.dispatchEvent(e)
+		}
 	}
 }
 

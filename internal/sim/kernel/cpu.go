@@ -1,0 +1,76 @@
+package kernel
+
+import "time"
+
+const (
+	// maxBatchCount events are handled between two calls of Advance on a busy host.
+	maxBatchCount = 1024
+	// maxWaitingCount is the socket buffer of a busy host.
+	maxWaitingCount = 16384
+)
+
+// CPUCost is the time that a host's work takes. Packets leave at the start of the call that sends them.
+type CPUCost struct {
+	// Receive is for each packet, Send for each call of Network.Send, and Datagram for each datagram in it.
+	Receive, Send, Datagram time.Duration
+	// Handshake delays the answer to a ClientHello. Handshakes queue behind each other, but not behind the machine.
+	Handshake time.Duration
+}
+
+// cpu is the state of a host whose work takes time.
+type cpu struct {
+	cost                           CPUCost
+	busyUntil, handshakesBusyUntil time.Duration
+	// waiting holds the events that became due while the host was busy.
+	waiting []*event
+}
+
+// SetCPUCost makes the host's work take time, during which its events wait.
+func (h *Host) SetCPUCost(cost CPUCost) { h.cpu = &cpu{cost: cost} }
+
+func (h *Host) chargeTime(duration time.Duration) {
+	h.cpu.busyUntil = max(h.cpu.busyUntil, h.kernel.now) + duration
+}
+
+// deferIfBusy reports whether the host has kept e for later.
+func (h *Host) deferIfBusy(e *event) bool {
+	c := h.cpu
+	if len(c.waiting) == 0 && h.kernel.now >= c.busyUntil {
+		return false
+	}
+	if len(c.waiting) == 0 {
+		h.kernel.Schedule(c.busyUntil+time.Microsecond, h.handleWaitingEvents)
+	}
+	if e.kind == eventDatagram && len(c.waiting) >= maxWaitingCount {
+		h.kernel.stats.BacklogDrops++
+	} else {
+		c.waiting = append(c.waiting, e)
+	}
+	return true
+}
+
+func (h *Host) handleWaitingEvents() {
+	c := h.cpu
+	if h.kernel.now >= c.busyUntil {
+		count := min(len(c.waiting), maxBatchCount)
+		for _, e := range c.waiting[:count] {
+			h.kernel.dispatchEvent(e)
+		}
+		c.waiting = c.waiting[count:]
+	}
+	if len(c.waiting) > 0 {
+		h.kernel.Schedule(c.busyUntil+time.Microsecond, h.handleWaitingEvents)
+	}
+}
+
+// answerHello sends the acceptor's first flight once the handshakes before it are computed.
+func (e *endpoint) answerHello() {
+	k, c := e.host.kernel, e.host.cpu
+	if c == nil {
+		e.beginFlight(flightServerHello)
+		return
+	}
+	c.handshakesBusyUntil = max(c.handshakesBusyUntil, k.now) + c.cost.Handshake
+	e.handshake.current = flightServerHello
+	e.scheduleEvent(c.handshakesBusyUntil, eventRetransmit).flight = flightServerHello
+}
