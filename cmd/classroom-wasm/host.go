@@ -11,6 +11,9 @@ import (
 //go:wasmimport classroom dial
 func dial(conn, node uint32)
 
+//go:wasmimport classroom isAnswered
+func isAnswered(conn uint32) bool
+
 //go:wasmimport classroom send
 func send(conn uint32, datagram *byte, size uint32)
 
@@ -43,6 +46,8 @@ func (n *network) Dial(target link.Address, _ link.ClassRoute) link.ConnID {
 	dial(n.lastConn, uint32(target.Node))
 	return link.ConnID(n.lastConn)
 }
+
+func (n *network) IsAnswered(conn link.ConnID) bool { return isAnswered(uint32(conn)) }
 
 func (n *network) Send(conn link.ConnID, datagrams [][]byte) {
 	for _, datagram := range datagrams {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/core"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floorclient"
@@ -49,6 +50,7 @@ type clusterOptions struct {
 	// hasDetours makes each relay the other's fallback parent, as the hubs of two regions are.
 	hasDetours   bool
 	hasThirdCore bool
+	egressLimit  congestion.Rate
 }
 
 type cluster struct {
@@ -114,7 +116,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		c.starters[id] = func() {
 			host := addHost(id)
 			worker := relay.NewWorker(relay.Config{
-				Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig,
+				Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig, EgressLimit: options.egressLimit,
 				Renew: func(identity *link.Identity) []wire.Notice {
 					return []wire.Notice{{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}}}
 				},

@@ -36,6 +36,8 @@ func (n *nullNetwork) Dial(link.Address, link.ClassRoute) link.ConnID {
 
 func (*nullNetwork) Close(link.ConnID) {}
 
+func (*nullNetwork) IsAnswered(link.ConnID) bool { return true }
+
 func (*nullNetwork) Send(_ link.ConnID, datagrams [][]byte) {
 	for _, datagram := range datagrams {
 		if len(datagram) > link.MaxDatagramSize {

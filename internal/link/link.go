@@ -84,6 +84,9 @@ type Network interface {
 	// Dial opens a connection for the class route and is followed by HandleOpen or HandleClose.
 	// target.Port is used only when target.Node is the caller's node, and then selects a worker.
 	Dial(target Address, route ClassRoute) ConnID
+	// IsAnswered reports whether the target of a dial that is not open yet has sent anything. It tells a node
+	// with a queue of handshakes from a dead one.
+	IsAnswered(conn ConnID) bool
 	// Send transmits datagrams in order and does not retain them. A run of equal sizes, optionally
 	// ended by a shorter datagram, costs one segmented send. It ignores a connection that is not open.
 	Send(conn ConnID, datagrams [][]byte)

@@ -37,7 +37,7 @@ func (t *tier) findCoreStandby(now timeline.Instant) *stream.Source {
 // client's link works, so the silence is no burst of loss.
 func (t *tier) findWitness(now timeline.Instant) *stream.Source {
 	first := t.sources[0]
-	lateness := first.GetHeartbeatAge(now) - t.timers.lateAge - getFirstHeartbeatAllowance(now, first)
+	lateness := first.GetHeartbeatAge(now) - t.timers.lateAge - t.stallAllowance - getFirstHeartbeatAllowance(now, first)
 	if !t.hasCores() || lateness <= 0 || !t.upstream.Clock.IsSet() {
 		return nil
 	}
@@ -64,6 +64,6 @@ func (t *tier) connectCores(now timeline.Instant) {
 		t.standbyAt = now.Add(t.drawDelay(t.timers.standbyDelay))
 	case now >= t.standbyAt || t.isLate || t.sources[0].GetState().IsDraining:
 		t.standbyAt = 0
-		t.dialStandby()
+		t.dialStandby(false)
 	}
 }

@@ -41,6 +41,7 @@ type routes struct {
 	changedAt timeline.Instant
 	// failedOverAt is when current last changed within its tier, or 0.
 	failedOverAt timeline.Instant
+	updatedAt    timeline.Instant
 	delay        time.Duration
 }
 
@@ -84,6 +85,7 @@ func (r *routes) followTeacher(core link.NodeID) {
 // update sets every source's demand. It returns true if another source of the same tier took over from
 // the current one, which may have lost requests.
 func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, delay time.Duration) (hasFailedOver bool) {
+	r.measureStall(now)
 	r.updateCoreConnections(now, needsCores)
 	if (delay - r.delay).Abs() > delay/delayResolutionDivisor {
 		r.delay = delay
@@ -153,6 +155,15 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		}
 	}
 	return hasFailedOver
+}
+
+// measureStall relies on an update at least every wire.HeartbeatInterval while the client runs.
+func (r *routes) measureStall(now timeline.Instant) {
+	if elapsed := now.Sub(r.updatedAt); r.updatedAt != 0 {
+		r.relays.stallAllowance = min(max(elapsed-2*wire.HeartbeatInterval, r.relays.stallAllowance-elapsed, 0), maxStallAllowance)
+		r.cores.stallAllowance = r.relays.stallAllowance
+	}
+	r.updatedAt = now
 }
 
 func (r *routes) updateCoreConnections(now timeline.Instant, needsCores bool) {

@@ -21,12 +21,19 @@ const (
 	// A core has few handshakes to serve, so below cleanLossRate it gets a shorter one.
 	cleanCoreHeadStart = 600 * time.Millisecond
 	cleanLossRate      = 0.03
-	// dialTimeout is how long a dial counts as a standby. It goes on while no other source works,
-	// because abandoning handshakes would only add to the load of a busy relay.
-	dialTimeout = 2500 * time.Millisecond
+	// A dial counts as a standby for dialTimeout, and for handshakeTimeout once the node has answered, because
+	// further handshakes would only add to the load of busy relays. It goes on while no other source works.
+	dialTimeout      = 2500 * time.Millisecond
+	handshakeTimeout = 6 * time.Second
+	// While no source works, the next candidate is dialed if the previous one has not answered within answerTimeout.
+	answerTimeout = 350 * time.Millisecond
 	// pathTimeout is the heartbeat age at which a parent that still answers is replaced.
-	pathTimeout   = 2 * time.Second
-	narrowLateAge = 600 * time.Millisecond
+	pathTimeout = 2 * time.Second
+	// slowLateAge applies where a mistaken trial would make the first source later still: on a narrow link,
+	// and on an overloaded relay, whose ticks are longer than lateAge.
+	slowLateAge = 600 * time.Millisecond
+	// maxStallAllowance bounds how much a stall of the client itself delays the detection of a failure.
+	maxStallAllowance = 400 * time.Millisecond
 	// moveTimeout bounds an attempt to move to a better parent.
 	moveTimeout = 4 * time.Second
 	// maxMoveShift bounds the doubling of the delay between moves.
@@ -71,6 +78,8 @@ type tier struct {
 	isLate                        bool
 	// successor is the source that is about to replace a first source that still works, or nil.
 	successor *stream.Source
+	// stallAllowance is the recent time for which the client itself did not run, and so read no heartbeat.
+	stallAllowance time.Duration
 	// standby is the result of findStandby in the last update.
 	standby *stream.Source
 	// seed differs between sessions, and drawCount numbers the values drawn from it.
@@ -110,7 +119,7 @@ func (t *tier) openSources() {
 	t.isLate, t.successor, t.destination, t.takeoverAt, t.standbyAt, t.moveAt = false, nil, 0, 0, 0, 0
 	// Two handshakes at once would fill a narrow link before the first frame, so a relay's standby waits.
 	if len(t.sources) > 0 && t.hasCores() {
-		t.dialStandby()
+		t.dialStandby(false)
 	}
 }
 
@@ -140,7 +149,8 @@ func isUsable(now timeline.Instant, source *stream.Source) bool {
 }
 
 func isDialing(now timeline.Instant, source *stream.Source) bool {
-	return source.Session == nil && source.GetAge(now) < dialTimeout
+	age := source.GetAge(now)
+	return source.Session == nil && (age < dialTimeout || age < handshakeTimeout && source.IsAnswered())
 }
 
 // isIndependent reports whether node is unlikely to fail together with the first source.
@@ -161,12 +171,14 @@ func (t *tier) findStandby(now timeline.Instant) (standby *stream.Source) {
 	return standby
 }
 
-// dialStandby dials the unused candidate that was given up longest ago, if possible an independent one.
-func (t *tier) dialStandby() {
+// dialStandby dials the unused candidate that was given up longest ago. If possible it is independent of
+// the first source or, with prefersSameSide, not independent.
+func (t *tier) dialStandby(prefersSameSide bool) {
+	isPreferred := func(c *candidate) bool { return t.isIndependent(c.node) != prefersSameSide }
 	var best *candidate
 	for index := range t.candidates {
 		if c := &t.candidates[index]; t.findSource(c.node) == nil &&
-			(best == nil || c.droppedAt < best.droppedAt || c.droppedAt == best.droppedAt && t.isIndependent(c.node) && !t.isIndependent(best.node)) {
+			(best == nil || c.droppedAt < best.droppedAt || c.droppedAt == best.droppedAt && isPreferred(c) && !isPreferred(best)) {
 			best = c
 		}
 	}
@@ -191,12 +203,15 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 	}
 	hasHeadStart := first.Session == nil && first != current && now.Sub(usedSince) < headStart
 	lateAge := t.timers.lateAge
-	if capacity := t.upstream.GetCapacity(); capacity > 0 && capacity < stream.NarrowCapacity {
-		// A second copy of the audio would fill the link, and make the first source later still.
-		lateAge = narrowLateAge
+	t.standby = t.findStandby(now)
+	isOverloaded := first.GetState().IsOverloaded && !t.hasCores()
+	if capacity := t.upstream.GetCapacity(); capacity > 0 && capacity < stream.NarrowCapacity || isOverloaded {
+		lateAge = slowLateAge
+	}
+	if !t.isLate {
+		lateAge += t.stallAllowance
 	}
 	t.isLate = !hasHeadStart && first.GetHeartbeatAge(now) > lateAge+getFirstHeartbeatAllowance(now, first)
-	t.standby = t.findStandby(now)
 	if witness := t.findWitness(now); witness != nil && !hasHeadStart {
 		t.promoteSource(witness)
 		return
@@ -283,15 +298,16 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 	// While the first source is in doubt the fault may be the client's own link, after which the
 	// existing connections recover soonest.
 	mayClose := !t.isLate && first.IsResponsive(now)
-	hasDial := false
+	// hasLiveDial excludes the dials of nodes that are probably dead.
+	hasDial, hasLiveDial := false, false
 	for index := len(t.sources) - 1; index > 0; index-- {
 		source := t.sources[index]
 		node := source.GetTarget().Node
 		switch {
-		case isDialing(now, source):
-			hasDial = true
+		case isDialing(now, source) && (!mayClose || standby == nil):
+			hasDial, hasLiveDial = true, hasLiveDial || source.GetAge(now) < answerTimeout || source.IsAnswered()
 		case mayClose && source != standby && source != current && node != t.destination && source.IsReleased(now):
-			if !isUsable(now, source) {
+			if !isUsable(now, source) && !isDialing(now, source) {
 				t.candidates[t.findCandidate(node)].droppedAt = now
 			}
 			t.upstream.RemoveSource(source)
@@ -303,11 +319,12 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 	isUrgent := first.GetState().IsDraining ||
 		isFirstLost && !slices.ContainsFunc(t.sources[1:], func(s *stream.Source) bool { return s.IsResponsive(now) })
 	switch {
-	case standby != nil || hasDial:
+	case standby != nil || hasLiveDial || hasDial && !isUrgent:
 		t.standbyAt = 0
 	case isUrgent || t.standbyAt != 0 && now >= t.standbyAt:
 		t.standbyAt = 0
-		t.dialStandby()
+		// Once both sides have failed neither is safer, and the handshakes of a wave are spread over both.
+		t.dialStandby(len(t.sources) > 1 && isUrgent && t.getRandom(uint64(len(t.sources)))%2 == 0)
 	case t.standbyAt == 0:
 		t.standbyAt = now.Add(t.drawDelay(t.timers.standbyDelay))
 	}

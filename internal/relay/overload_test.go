@@ -79,7 +79,8 @@ func (c *busyCluster) Dial(link.Address, link.ClassRoute) link.ConnID {
 	return conn
 }
 
-func (c *busyCluster) Close(link.ConnID) {}
+func (c *busyCluster) Close(link.ConnID)           {}
+func (c *busyCluster) IsAnswered(link.ConnID) bool { return true }
 
 func (c *busyCluster) Send(conn link.ConnID, datagrams [][]byte) {
 	peers, index := c.viewers, conn-1

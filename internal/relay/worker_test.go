@@ -46,6 +46,7 @@ func (n parentNetwork) Send(_ link.ConnID, datagrams [][]byte) {
 }
 
 func (h *harness) Dial(link.Address, link.ClassRoute) link.ConnID { return parentConn }
+func (h *harness) IsAnswered(link.ConnID) bool                    { return true }
 func (h *harness) Close(link.ConnID)                              {}
 func (h *harness) AcceptsChunk(wire.ChunkKind) bool               { return true }
 func (h *harness) HandleChunk(timeline.Instant, *wire.Chunk)      {}

@@ -25,9 +25,10 @@ const (
 	idleResponseTimeout = 2500 * time.Millisecond
 	// An active connection is pinged from activeOverdueSilence on, and is unresponsive after a round trip
 	// more than the timeout for its kind of link.
-	activeOverdueSilence = 200 * time.Millisecond
-	cleanResponseTimeout = 400 * time.Millisecond
-	lossyResponseTimeout = 700 * time.Millisecond
+	activeOverdueSilence      = 200 * time.Millisecond
+	cleanResponseTimeout      = 400 * time.Millisecond
+	lossyResponseTimeout      = 700 * time.Millisecond
+	overloadedResponseTimeout = 1200 * time.Millisecond
 )
 
 // Demand is what the owner of a Source wants from it. See wire.Subscription.
@@ -81,6 +82,9 @@ func (s *Source) GetAge(now timeline.Instant) time.Duration {
 	return now.Sub(s.addedAt)
 }
 
+// IsAnswered reports whether the parent has answered the dial in progress.
+func (s *Source) IsAnswered() bool { return s.conn != 0 && s.upstream.host.Network.IsAnswered(s.conn) }
+
 // GetState returns what the parent last reported on this connection.
 func (s *Source) GetState() wire.ParentState { return s.parentState }
 
@@ -103,7 +107,10 @@ func (s *Source) IsResponsive(now timeline.Instant) bool {
 		return false
 	}
 	silence, timeout := s.Session.GetSilence(now), cleanResponseTimeout
-	if s.Session.IsLossy() || s.Session.Path.GetRoundTripTime() > cleanResponseTimeout/2 {
+	switch {
+	case s.parentState.IsOverloaded:
+		timeout = overloadedResponseTimeout
+	case s.Session.IsLossy() || s.Session.Path.GetRoundTripTime() > cleanResponseTimeout/2:
 		timeout = lossyResponseTimeout
 	}
 	isOverdue := s.subscription.Active && min(silence, now.Sub(s.activeSince)) > timeout+s.Session.Path.GetRoundTripTime()
@@ -189,7 +196,9 @@ func (s *Source) advance(now timeline.Instant) timeline.Instant {
 
 func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 	isNew := s.demand.Active && (s.pingCount < fastPingCount || !s.upstream.Clock.IsSet())
-	if silence := s.Session.GetSilence(now); isNew || silence > overdueSilence || s.demand.Active && silence > activeOverdueSilence {
+	silence := s.Session.GetSilence(now)
+	// An overloaded parent is slow to answer, and reading more pings would leave it no time to send.
+	if (isNew || silence > overdueSilence || s.demand.Active && silence > activeOverdueSilence) && (!s.parentState.IsOverloaded || !s.upstream.Clock.IsSet()) {
 		return s.pingedAt.Add(fastPingInterval)
 	}
 	if s.demand.Active {

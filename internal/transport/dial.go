@@ -74,6 +74,12 @@ func (e *Endpoint) Dial(target link.Address, route link.ClassRoute) link.ConnID 
 	return c.id
 }
 
+// IsAnswered implements link.Network.
+func (e *Endpoint) IsAnswered(conn link.ConnID) bool {
+	c := e.findConnection(conn)
+	return c != nil && (c.setup == nil || c.setup.isCheckAnswered)
+}
+
 func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassRoute) error {
 	config := &c.endpoint.config
 	if config.Resolve == nil {

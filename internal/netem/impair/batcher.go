@@ -99,6 +99,9 @@ func (b *Batcher) Dial(target link.Address, route link.ClassRoute) link.ConnID {
 	return b.endpoint.Dial(target, route)
 }
 
+// IsAnswered implements link.Network.
+func (b *Batcher) IsAnswered(conn link.ConnID) bool { return b.endpoint.IsAnswered(conn) }
+
 // Send implements link.Network.
 func (b *Batcher) Send(conn link.ConnID, datagrams [][]byte) { b.endpoint.Send(conn, datagrams) }
 

@@ -58,6 +58,7 @@ func (d *testDriver) Poll(_ timeline.Instant, receive func(*udp.Packet)) error {
 type testEndpoint struct{ *testDriver }
 
 func (testEndpoint) Dial(link.Address, link.ClassRoute) link.ConnID { return testConn }
+func (testEndpoint) IsAnswered(link.ConnID) bool                    { return true }
 func (e testEndpoint) Close(link.ConnID)                            { e.isClosed = true }
 func (e testEndpoint) Schedule()                                    { e.deadline = 0 }
 

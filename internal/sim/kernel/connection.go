@@ -59,6 +59,12 @@ func (n *hostNetwork) Dial(target link.Address, classRoute link.ClassRoute) link
 	return dialer.id
 }
 
+// IsAnswered implements link.Network.
+func (n *hostNetwork) IsAnswered(conn link.ConnID) bool {
+	dialer := (*Host)(n).findEndpoint(conn)
+	return dialer != nil && dialer.handshake.current != flightCheck
+}
+
 // Send panics on a datagram that the real transport could not carry.
 func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 	sender := (*Host)(n).findEndpoint(conn)

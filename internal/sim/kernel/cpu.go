@@ -7,6 +7,8 @@ const (
 	maxBatchCount = 1024
 	// maxWaitingCount is the socket buffer of a busy host.
 	maxWaitingCount = 16384
+	// maxHandshakeWait stands for the transport's limit on running handshakes. Further dialers retransmit.
+	maxHandshakeWait = 1500 * time.Millisecond
 )
 
 // CPUCost is the time that a host's work takes. Packets leave at the start of the call that sends them.
@@ -68,6 +70,9 @@ func (e *endpoint) answerHello() {
 	k, c := e.host.kernel, e.host.cpu
 	if c == nil {
 		e.beginFlight(flightServerHello)
+		return
+	}
+	if c.handshakesBusyUntil-k.now > maxHandshakeWait {
 		return
 	}
 	c.handshakesBusyUntil = max(c.handshakesBusyUntil, k.now) + c.cost.Handshake

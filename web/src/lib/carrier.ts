@@ -17,6 +17,8 @@ export function hasEncodedTransforms(): boolean {
 
 /** Receives the state changes of connections. */
 export interface CarrierListener {
+  /** The node has answered a connectivity check. */
+  handleAnswer?(connectionId: number): void;
   handleOpen(connectionId: number): void;
   handleClose(connectionId: number, reason: string): void;
 }
@@ -88,6 +90,9 @@ export class Carrier {
     const track = destination.stream.getAudioTracks()[0] as MediaStreamTrack;
     this.#connections.set(connectionId, { connection, destination, isSupplying: false });
     this.setFrameSupply(connectionId, true);
+    connection.oniceconnectionstatechange = () => {
+      if (connection.iceConnectionState === "connected") this.#listener.handleAnswer?.(connectionId);
+    };
     connection.onconnectionstatechange = () => {
       // "disconnected" is ignored: a working connection flickers to it under heavy loss.
       if (connection.connectionState === "connected") {

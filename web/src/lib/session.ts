@@ -102,6 +102,7 @@ export class Session {
     this.#worker = worker;
     this.#audio = audio;
     this.#carrier = new Carrier(worker, admission.certificate, audio.context, {
+      handleAnswer: (connectionId) => this.#postCommand({ type: "handleAnswer", connectionId }),
       handleOpen: (connectionId) => this.#postCommand({ type: "handleOpen", connectionId }),
       handleClose: (connectionId, reason) => this.#failConnection(connectionId, reason),
     });

@@ -75,7 +75,7 @@ export type ModuleEvent =
 /** A message to the worker. */
 export type Command =
   | { type: "start"; module: WebAssembly.Module; config: ParticipantConfig; playerPort: MessagePort; opusUrl: string }
-  | { type: "handleOpen" | "handleClose"; connectionId: number }
+  | { type: "handleAnswer" | "handleOpen" | "handleClose"; connectionId: number }
   | ({ type: "attachStreams"; options: TransformOptions } & ReadableWritablePair)
   | { type: "submit"; callId: number; request: FloorRequest }
   | { type: "accept" }

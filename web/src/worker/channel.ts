@@ -6,6 +6,8 @@ import { DatagramSender } from "./sender";
 export class Channel {
   /** Whether the participant has been told that the connection is open. */
   isOpen = false;
+  /** Whether ICE has connected, which precedes the DTLS handshake. */
+  isAnswered = false;
   readonly sender: DatagramSender;
   readonly #readers: ReadableStreamDefaultReader<RTCEncodedAudioFrame>[] = [];
 

@@ -35,6 +35,9 @@ const host: Host = {
     channels.set(connectionId, new Channel(setFrameSupply));
     reports.push({ type: "dial", connectionId, node });
   },
+  isAnswered(connectionId) {
+    return channels.get(connectionId)?.isAnswered ?? false;
+  },
   send(connectionId, datagram) {
     channels.get(connectionId)?.sender.send(datagram);
   },
@@ -111,6 +114,11 @@ function executeCommand(command: Command): void {
   if (command.type === "start") startParticipant(command);
   if (participant === undefined) return;
   switch (command.type) {
+    case "handleAnswer": {
+      const channel = channels.get(command.connectionId);
+      if (channel !== undefined) channel.isAnswered = true;
+      break;
+    }
     case "handleOpen":
       openChannel(command.connectionId);
       break;

@@ -7,6 +7,8 @@ import { createWasiImports } from "./wasi";
 /** What the module calls. Implementations must not call back into the Participant. */
 export interface Host {
   dial(connectionId: number, node: number): void;
+  /** Whether the node of a dial has answered a connectivity check. */
+  isAnswered(connectionId: number): boolean;
   /** Takes ownership of `datagram`. */
   send(connectionId: number, datagram: ArrayBuffer): void;
   close(connectionId: number): void;
@@ -116,6 +118,7 @@ export class Participant {
       wasi_snapshot_preview1: createWasiImports(getBuffer),
       classroom: {
         dial: (connectionId: number, node: number) => host.dial(connectionId, node),
+        isAnswered: (connectionId: number) => host.isAnswered(connectionId),
         send: (connectionId: number, ...datagram: Span) => host.send(connectionId, copyBytes(...datagram)),
         close: (connectionId: number) => host.close(connectionId),
         emit: (...json: Span) => host.emit(JSON.parse(readText(...json))),
