@@ -64,6 +64,7 @@ type cluster struct {
 	processes map[link.NodeID]*kernel.Process
 	// starters start a core or relay again after its process was killed.
 	starters     map[link.NodeID]func()
+	addRelay     func(link.NodeID)
 	gateway      *kernel.Host
 	directory    *floorclient.Directory
 	sessionCount uint64
@@ -112,7 +113,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		}
 		c.starters[id]()
 	}
-	for _, id := range []link.NodeID{firstRelay, secondRelay} {
+	c.addRelay = func(id link.NodeID) {
 		c.starters[id] = func() {
 			host := addHost(id)
 			worker := relay.NewWorker(relay.Config{
@@ -132,6 +133,8 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		}
 		c.starters[id]()
 	}
+	c.addRelay(firstRelay)
+	c.addRelay(secondRelay)
 	c.gateway = addHost(gatewayNode)
 	c.directory = floorclient.NewDirectory(floorConfig, c.gateway.GetMesh(), 1)
 	c.gateway.Start(c.directory)

@@ -63,3 +63,17 @@ func TestClientsOwnStallStartsNoTrial(t *testing.T) {
 		}
 	}
 }
+
+func TestViewerReplacesAStandbyInItsOwnRegion(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	const localRelay = thirdCore + 1
+	c.addRelay(localRelay)
+	c.processes[secondRelay].Kill()
+	viewer := c.joinWithConfig(link.RoleStudent, "zuhra", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay, secondRelay, localRelay}})
+	c.waitUntil("the standby is local", 15*time.Second, func() bool { return c.relays[2].GetStats().ConnectionCount == 1 })
+	c.starters[secondRelay]()
+	c.waitUntil("the standby is remote", 30*time.Second, func() bool {
+		return c.relays[2].GetStats().ConnectionCount == 0 && c.relays[3].GetStats().ConnectionCount == 1
+	})
+	viewer.checkNoTeacherAudioLost()
+}

@@ -25,8 +25,9 @@ const (
 	// further handshakes would only add to the load of busy relays. It goes on while no other source works.
 	dialTimeout      = 2500 * time.Millisecond
 	handshakeTimeout = 6 * time.Second
-	// While no source works, the next candidate is dialed if the previous one has not answered within answerTimeout.
-	answerTimeout = 350 * time.Millisecond
+	// While no source works, the next candidate is dialed if the previous one has not answered in this time.
+	cleanAnswerTimeout = 200 * time.Millisecond
+	lossyAnswerTimeout = 350 * time.Millisecond
 	// pathTimeout is the heartbeat age at which a parent that still answers is replaced.
 	pathTimeout = 2 * time.Second
 	// slowLateAge applies where a mistaken trial would make the first source later still: on a narrow link,
@@ -74,8 +75,8 @@ type tier struct {
 	home, destination link.NodeID
 	moveShift         uint8
 	// Each of these is 0 unless it is pending. moveAt starts a move, or abandons the one in progress.
-	takeoverAt, standbyAt, moveAt timeline.Instant
-	isLate                        bool
+	takeoverAt, standbyAt, replaceAt, moveAt timeline.Instant
+	isLate                                   bool
 	// successor is the source that is about to replace a first source that still works, or nil.
 	successor *stream.Source
 	// stallAllowance is the recent time for which the client itself did not run, and so read no heartbeat.
@@ -171,19 +172,28 @@ func (t *tier) findStandby(now timeline.Instant) (standby *stream.Source) {
 	return standby
 }
 
-// dialStandby dials the unused candidate that was given up longest ago. If possible it is independent of
-// the first source or, with prefersSameSide, not independent.
-func (t *tier) dialStandby(prefersSameSide bool) {
-	isPreferred := func(c *candidate) bool { return t.isIndependent(c.node) != prefersSameSide }
-	var best *candidate
-	for index := range t.candidates {
-		if c := &t.candidates[index]; t.findSource(c.node) == nil &&
-			(best == nil || c.droppedAt < best.droppedAt || c.droppedAt == best.droppedAt && isPreferred(c) && !isPreferred(best)) {
+// findUnusedCandidate returns the matching candidate without a source that was given up longest ago, or 0.
+func (t *tier) findUnusedCandidate(matches func(link.NodeID) bool) link.NodeID {
+	var best candidate
+	for _, c := range t.candidates {
+		if t.findSource(c.node) == nil && matches(c.node) && (best.node == 0 || c.droppedAt < best.droppedAt) {
 			best = c
 		}
 	}
-	if best != nil {
-		t.addSource(best.node)
+	return best.node
+}
+
+// dialStandby dials the unused candidate that was given up longest ago. Among those never given up, it prefers
+// one that is independent of the first source or, with prefersSameSide, one that is not.
+func (t *tier) dialStandby(prefersSameSide bool) {
+	node := t.findUnusedCandidate(func(node link.NodeID) bool {
+		return t.isIndependent(node) != prefersSameSide && t.candidates[t.findCandidate(node)].droppedAt == 0
+	})
+	if node == 0 {
+		node = t.findUnusedCandidate(func(link.NodeID) bool { return true })
+	}
+	if node != 0 {
+		t.addSource(node)
 	}
 }
 
@@ -291,9 +301,14 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 		return
 	}
 	first, standby := t.sources[0], t.standby
-	if len(t.sources) == 2 && standby != nil {
+	hasIndependentStandby := standby != nil && t.isIndependent(standby.GetTarget().Node)
+	if len(t.sources) == 2 && hasIndependentStandby {
 		t.standbyAt = 0
 		return
+	}
+	answerTimeout := lossyAnswerTimeout
+	if t.upstream.GetLossRate() < cleanLossRate {
+		answerTimeout = cleanAnswerTimeout
 	}
 	// While the first source is in doubt the fault may be the client's own link, after which the
 	// existing connections recover soonest.
@@ -304,7 +319,7 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 		source := t.sources[index]
 		node := source.GetTarget().Node
 		switch {
-		case isDialing(now, source) && (!mayClose || standby == nil):
+		case isDialing(now, source) && (!mayClose || standby == nil || !hasIndependentStandby && t.isIndependent(node)):
 			hasDial, hasLiveDial = true, hasLiveDial || source.GetAge(now) < answerTimeout || source.IsAnswered()
 		case mayClose && source != standby && source != current && node != t.destination && source.IsReleased(now):
 			if !isUsable(now, source) && !isDialing(now, source) {
@@ -319,14 +334,28 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 	isUrgent := first.GetState().IsDraining ||
 		isFirstLost && !slices.ContainsFunc(t.sources[1:], func(s *stream.Source) bool { return s.IsResponsive(now) })
 	switch {
-	case standby != nil || hasLiveDial || hasDial && !isUrgent:
+	case hasIndependentStandby || hasLiveDial || hasDial && (standby != nil || !isUrgent):
 		t.standbyAt = 0
+	case standby != nil:
+		t.replaceDependentStandby(now)
 	case isUrgent || t.standbyAt != 0 && now >= t.standbyAt:
 		t.standbyAt = 0
 		// Once both sides have failed neither is safer, and the handshakes of a wave are spread over both.
 		t.dialStandby(len(t.sources) > 1 && isUrgent && t.getRandom(uint64(len(t.sources)))%2 == 0)
 	case t.standbyAt == 0:
 		t.standbyAt = now.Add(t.drawDelay(t.timers.standbyDelay))
+	}
+}
+
+// replaceDependentStandby slowly looks for a standby that would survive the loss of the first source's region.
+func (t *tier) replaceDependentStandby(now timeline.Instant) {
+	if t.replaceAt != 0 && now >= t.replaceAt {
+		if node := t.findUnusedCandidate(t.isIndependent); node != 0 {
+			t.addSource(node)
+		}
+	}
+	if now >= t.replaceAt {
+		t.replaceAt = now.Add(t.drawDelay(t.timers.moveDelay / 2))
 	}
 }
 

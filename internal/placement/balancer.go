@@ -34,7 +34,7 @@ const (
 	// relay move to this many relays.
 	standbyPoolSize = 16
 	// maxRelayCount is the length of a viewer's list: active, standby and further candidates.
-	maxRelayCount = 5
+	maxRelayCount = 9
 	// maxRankingCount bounds the cache of rankings, which is not told when a class ends.
 	maxRankingCount = 1024
 )
@@ -144,29 +144,31 @@ func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string
 	hasRoom := func(n *Node) bool { return !b.isFull(n) }
 	active := b.chooseActiveRelay(preferNodes(preferNodes(ranked, hasRoom), func(n *Node) bool { return n.Region == region }))
 	b.loads[active.ID].assignments[0]++
-	local := filterNodes(ranked, func(n *Node) bool { return n.Region == active.Region })
-	independent := getIndependentNodes(ranked, active)
 
 	relays := []link.NodeID{active.ID}
-	// appendRelays adds up to count new relays from the start of pool, beginning at an index that
-	// differs between viewers.
-	appendRelays := func(pool []*Node, count int) {
+	// appendRelay adds a new relay from the start of pool, searching from an index that differs between viewers.
+	appendRelay := func(pool []*Node) (isAdded bool) {
 		pool = pool[:min(len(pool), standbyPoolSize)]
 		start := int(hashPair(session, uint64(len(relays))) % uint64(max(1, len(pool))))
-		limit := min(len(relays)+count, maxRelayCount)
 		for offset := range pool {
-			if relay := pool[(start+offset)%len(pool)].ID; len(relays) < limit && !slices.Contains(relays, relay) {
+			if relay := pool[(start+offset)%len(pool)].ID; !slices.Contains(relays, relay) {
 				relays = append(relays, relay)
+				return true
 			}
 		}
+		return false
 	}
-	appendRelays(preferNodes(independent, hasRoom), 1)
-	appendRelays(local, 1)
-	appendRelays(independent, 1)
-	appendRelays(local, 1)
-	appendRelays(ranked, maxRelayCount)
-	// A relay that is down now may be the only one left later.
-	appendRelays(b.rankRelays(id), maxRelayCount)
+	// A relay that is down now may be the only one left later, so the second pass lists those too.
+	for _, pool := range [][]*Node{ranked, b.rankRelays(id)} {
+		if len(relays) == maxRelayCount {
+			break
+		}
+		sides := [2][]*Node{filterNodes(pool, func(n *Node) bool { return n.Region == active.Region }), getIndependentNodes(pool, active)}
+		hasMore := len(relays) > 1 || appendRelay(preferNodes(sides[1], hasRoom))
+		for hasMore && len(relays) < maxRelayCount {
+			hasMore = appendRelay(sides[len(relays)%2]) || appendRelay(pool)
+		}
+	}
 	return relays
 }
 

@@ -145,9 +145,8 @@ func (c *cluster) startRelay(n *node) {
 			Self: link.Address{Node: n.ID, Port: uint8(index)}, WorkerCount: len(n.workers), Floor: c.floor,
 			GetParents: func(route link.ClassRoute) []link.NodeID { return c.topology.GetParents(n.ID, route) },
 		}, host.GetNetwork(), host.GetMesh())
-		if slowdown := time.Duration(c.plan.Scenario.Cluster.RelaySlowdown); slowdown > 0 {
-			cost := workerCost
-			host.SetCPUCost(kernel.CPUCost{Receive: slowdown * cost.Receive, Send: slowdown * cost.Send, Datagram: slowdown * cost.Datagram, Handshake: slowdown * cost.Handshake})
+		if slowdown := c.plan.Scenario.Cluster.RelaySlowdown; slowdown > 0 {
+			host.SetCPUCost(workerCost.Multiply(slowdown))
 		}
 		host.Start(n.workers[index])
 	}

@@ -19,6 +19,14 @@ type CPUCost struct {
 	Handshake time.Duration
 }
 
+// Multiply returns the cost on a CPU that is factor times slower.
+func (c CPUCost) Multiply(factor int) CPUCost {
+	for _, duration := range []*time.Duration{&c.Receive, &c.Send, &c.Datagram, &c.Handshake} {
+		*duration *= time.Duration(factor)
+	}
+	return c
+}
+
 // cpu is the state of a host whose work takes time.
 type cpu struct {
 	cost                           CPUCost
