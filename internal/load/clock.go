@@ -12,8 +12,8 @@ const (
 	clockProbeCount    = 24
 	clockProbeInterval = 5 * time.Millisecond
 	// clockDriftAllowance is added to the uncertainty of a clock at the start. A run in which a clock
-	// drifts further is void.
-	clockDriftAllowance = 2 * time.Millisecond
+	// drifts further is void, so the machines need a service such as chrony that corrects their clocks' rates.
+	clockDriftAllowance = time.Millisecond
 )
 
 var clockOrigin = time.Now()
