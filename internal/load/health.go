@@ -33,6 +33,8 @@ type Health struct {
 	LateCountsBySecond []uint64 `json:"late_counts_by_second"`
 	// MaxStageLag is that of the teachers and volunteers. It shows whether an audio gap can be the generator's.
 	MaxStageLag time.Duration `json:"max_stage_lag_nanoseconds"`
+	// MaxProxyLag is that of the proxies between the nodes.
+	MaxProxyLag time.Duration `json:"max_proxy_lag_nanoseconds"`
 	// MaxFaultLag is the time by which one of several machines was late in injecting or announcing a fault.
 	MaxFaultLag time.Duration `json:"max_fault_lag_nanoseconds"`
 	// DropCounts counts the packets, dials and tasks that were lost outside the link model, by reason.
@@ -44,6 +46,7 @@ func (h *Health) add(other Health) {
 	h.LateTimerCount += other.LateTimerCount
 	h.MaxLag = max(h.MaxLag, other.MaxLag)
 	h.MaxStageLag = max(h.MaxStageLag, other.MaxStageLag)
+	h.MaxProxyLag = max(h.MaxProxyLag, other.MaxProxyLag)
 	h.MaxFaultLag = max(h.MaxFaultLag, other.MaxFaultLag)
 	for second, count := range other.LateCountsBySecond {
 		if second == len(h.LateCountsBySecond) {
@@ -115,7 +118,7 @@ func (h *Health) getChecks() []check.Check {
 		reasons = append(reasons, fmt.Sprint(h.DropCounts[reason], " ", reason))
 	}
 	lag := newUpperBoundCheck(generatorTarget, "max_lag", "ms", h.MaxLag.Seconds()*1000, maxLag.Seconds()*1000)
-	lag.Note = fmt.Sprintf("%v for teachers and volunteers", h.MaxStageLag)
+	lag.Note = fmt.Sprintf("%v for teachers and volunteers, %v for proxies", h.MaxStageLag, h.MaxProxyLag)
 	drops := newUpperBoundCheck(generatorTarget, "own_drops", "", float64(dropCount), 0)
 	drops.Note = strings.Join(reasons, ", ")
 	late := newUpperBoundCheck(generatorTarget, "late_timers", "%", 100*float64(h.LateTimerCount)/float64(max(1, h.TimerCount)), maxLateTimerPercent)

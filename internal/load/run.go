@@ -343,7 +343,8 @@ func (c *coordinator) superviseCluster(ctx context.Context, start time.Time) err
 		return err
 	}
 	c.owned.addAllUsage(1)
-	c.processes.Health.MaxLag = c.owned.proxy.GetMaxLateness()
+	c.processes.Health.MaxProxyLag = c.owned.proxy.GetMaxLateness()
+	c.processes.Health.MaxLag = c.processes.Health.MaxProxyLag
 	c.processes.Health.addSocketDrops("proxy", c.owned.proxy.GetStats())
 	return nil
 }
