@@ -31,6 +31,9 @@ func (e Exclusion) IsActive(classTime timeline.ClassTime) bool {
 // Exclusions holds the students whom relays and cores refuse. The zero value is empty.
 type Exclusions map[UserID]Exclusion
 
+// EndsGrant reports whether an event of this kind can take a speaker off the stage.
+func (k EventKind) EndsGrant() bool { return k == EventRelease || k == EventEnd }
+
 // IsExclusion reports whether an event of this kind changes Exclusions.
 func (k EventKind) IsExclusion() bool { return k == EventRemove || k == EventBan || k == EventUnban }
 

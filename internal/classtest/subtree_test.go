@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/sim/kernel"
@@ -61,4 +62,5 @@ type discardingSink struct{}
 func (discardingSink) HandleAnswer(timeline.Instant, link.ConnID, *class.Answer) {}
 func (discardingSink) HandleEvent(timeline.Instant, class.ID, *class.Event)      {}
 func (discardingSink) HandleSnapshot(timeline.Instant, class.ID, []byte)         {}
+func (discardingSink) HandleBarrierResult(class.ID, *floor.BarrierResult)        {}
 func (discardingSink) HandleHandCount(timeline.Instant, class.ID, uint32)        {}

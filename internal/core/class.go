@@ -55,11 +55,12 @@ type hostedClass struct {
 	// nextStamp is after every stamp so far and every forwarded frame that an event can affect.
 	nextStamp, lastStamp timeline.ClassTime
 	// watchAt is when floor control may next be asked for final stamps.
-	watchAt        timeline.Instant
-	confirmedEvent class.EventIndex
+	watchAt timeline.Instant
 	// Each slot has its own queue, so that one speaker cannot delay another.
 	heldFrames [class.SlotCount]ring.Queue[heldFrame]
 	marks      videoMarks
+	sharing    leaseSharing
+	barriers   barriers
 	// isIngesting is set while the merger handles a frame straight from its publisher.
 	isIngesting bool
 
@@ -82,6 +83,10 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 func (h *hostedClass) addSubscriber(now timeline.Instant, subscriber *fanout.Subscriber) {
 	if isPeer(&subscriber.Identity) {
 		subscriber.Feed.IsLocalOnly = true
+		if p := h.findPeer(subscriber.Identity.Node); p != nil {
+			// The peer may have restarted, and so lost its events and its record of what it forwarded.
+			p.lease = wire.Lease{PreviousUntil: max(p.lease.PreviousUntil, p.sharedUntil)}
+		}
 		if h.peers == nil {
 			// Only a peer with children, or one that has just had them, dials.
 			h.idleSince = now
@@ -100,9 +105,11 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 	h.updatePeers(now)
 	h.startClockIfDue(now)
 	if h.upstream.Clock.IsSet() {
+		h.updateLeases(now)
 		h.updateMarks(now)
 		h.stampDueEvents(now)
 		h.confirmStamps(now)
+		h.sendBarrier(now)
 	}
 	h.releaseHeldFrames(now)
 	if now >= h.heartbeatAt {
@@ -154,6 +161,9 @@ func (h *hostedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Sub
 	if subscriber.Identity.Role == link.RoleTeacher && subscriber.IsSuspended() && h.endedAt == 0 {
 		// A newer session has replaced this teacher.
 		h.core.server.SendAnswer(now, subscriber.Session.GetConn(), &class.Answer{Sequence: request.Sequence, Outcome: class.OutcomeRefused, Refusal: class.RefusalForbidden})
+		return
+	}
+	if h.refuseRepeatedAccept(now, subscriber, &request) {
 		return
 	}
 	h.core.floor.Submit(now, subscriber.Session.GetConn(), &subscriber.Identity, request)

@@ -9,6 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/presence"
@@ -143,6 +144,12 @@ func (s floorSink) HandleSnapshot(now timeline.Instant, id class.ID, state []byt
 		if hosted.handleFloorSnapshot(now, state) != nil {
 			s.core.host.Stats.MalformedDatagrams++
 		}
+	}
+}
+
+func (s floorSink) HandleBarrierResult(id class.ID, result *floor.BarrierResult) {
+	if hosted := s.core.findClass(id); hosted != nil {
+		hosted.handleBarrierResult(result)
 	}
 }
 

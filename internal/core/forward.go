@@ -2,7 +2,6 @@ package core
 
 import (
 	"bytes"
-	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/stream"
@@ -10,13 +9,8 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-const (
-	// holdTimeout is the heartbeat age at which frames stop waiting for a peer. It is three heartbeats,
-	// because the stage must not notice that the teacher's core has died.
-	holdTimeout = 3 * wire.HeartbeatInterval
-	// maxHeldFrameCount exceeds what a speaker may send while frames wait.
-	maxHeldFrameCount = 64
-)
+// maxHeldFrameCount exceeds what a speaker may send in the time for which a frame is useful.
+const maxHeldFrameCount = 128
 
 // heldFrame is a student's frame whose grant the peer may have ended without this core knowing yet.
 type heldFrame struct {
@@ -31,34 +25,20 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 		return
 	}
 	h.slots[frame.Stream.Slot].heardAt = now
+	if g := h.findGrant(frame.Stream.Grant); g != nil {
+		g.hasFrame = true
+	}
 	if h.isIngesting && !h.slots[frame.Stream.Slot].limit.admitFrame(now, frame) {
 		h.core.refusedFrames++
 		return
 	}
 	queue := &h.heldFrames[frame.Stream.Slot]
-	if queue.Len() == 0 && h.knowsEventsThrough(now, frame.Capture) {
+	if queue.Len() == 0 && h.canForwardStudentFrame(now, frame.Capture) {
 		h.forwardStudentFrame(now, frame, h.isIngesting)
 		return
 	}
 	held := queue.Push(heldFrame{*frame, h.isIngesting})
 	held.frame.Payload = bytes.Clone(frame.Payload)
-}
-
-// knowsEventsThrough reports whether no event can still arrive with a stamp at or before classTime.
-// The core with the teacher stamps first. The others learn it from its heartbeats, for as long as they
-// come. A frame from the future waits for its time, so that it does not delay the stamps.
-func (h *hostedClass) knowsEventsThrough(now timeline.Instant, classTime timeline.ClassTime) bool {
-	if classTime > h.upstream.Clock.GetClassTime(now) {
-		return !h.upstream.Clock.IsSet()
-	}
-	if h.findTeacher() != nil {
-		return true
-	}
-	isPending := func(p peer) bool { return p.IsDelivering(now, holdTimeout) && classTime > p.completeThrough }
-	if p := h.findTeacherPeer(now); p != nil {
-		return !isPending(*p)
-	}
-	return !slices.ContainsFunc(h.peers, isPending)
 }
 
 // HandleHeartbeat implements stream.UpstreamOwner. Each core sends its children its own heartbeats.
@@ -67,11 +47,13 @@ func (h *hostedClass) HandleHeartbeat(timeline.Instant, *stream.Source, *wire.He
 func (h *hostedClass) releaseHeldFrames(now timeline.Instant) {
 	for slot := range h.heldFrames {
 		for queue := &h.heldFrames[slot]; queue.Len() > 0; queue.Pop() {
-			held := queue.Front()
-			if queue.Len() < maxHeldFrameCount && !h.knowsEventsThrough(now, held.frame.Capture) {
+			if held := queue.Front(); h.canForwardStudentFrame(now, held.frame.Capture) {
+				h.forwardStudentFrame(now, &held.frame, held.isLocal)
+			} else if queue.Len() < maxHeldFrameCount {
 				break
+			} else {
+				h.core.refusedFrames++
 			}
-			h.forwardStudentFrame(now, &held.frame, held.isLocal)
 		}
 	}
 }

@@ -32,8 +32,13 @@ type videoMarks struct {
 	// teacher is the connection that findTeacher last returned.
 	teacher      *person
 	teacherSince timeline.Instant
-	// teacherPossibleAt is the last time at which any core may have had the teacher.
-	teacherPossibleAt timeline.Instant
+	// confirmedEvent is the last event that teacher has confirmed. The reports of the later ones are
+	// after raisedThrough.
+	confirmedEvent class.EventIndex
+	raisedThrough  timeline.ClassTime
+	// teacherPossibleAt is the last time at which a core had the teacher, and peerMissingAt the last at
+	// which a peer's heartbeat was late.
+	teacherPossibleAt, peerMissingAt timeline.Instant
 }
 
 type deferredReport struct {
@@ -76,17 +81,17 @@ func (h *hostedClass) updateMarks(now timeline.Instant) {
 		m.deferred = nil
 	}
 	if teacher := h.findTeacher(); teacher != m.teacher {
-		if m.teacher, m.teacherSince = teacher, now; teacher != nil {
-			// Until now, also while it was only silent, the teacher may have sent frames to another core.
-			h.raiseUnconfirmedReports(now)
-		}
+		m.teacher, m.teacherSince, m.confirmedEvent, m.raisedThrough = teacher, now, 0, 0
 	}
-	if m.teacher != nil || !h.hasEveryPeer(now) || h.findTeacherPeer(now) != nil {
+	if !h.hasEveryPeer(now) {
+		m.peerMissingAt = now
+	}
+	if m.teacher != nil || h.findTeacherPeer(now) != nil {
 		m.teacherPossibleAt = now
 	}
 	for _, p := range h.people {
 		for ; p.heldVideo.Len() > 0; p.heldVideo.Pop() {
-			if held := p.heldVideo.Front(); h.canMarkVideo(p) {
+			if held := p.heldVideo.Front(); h.canMarkVideo(p, held.frame.Capture) {
 				h.ingestTeacherVideo(now, p, &held.frame)
 			} else if now.Sub(held.receivedAt) < stream.MaxAudioAge/2 && p.heldVideo.Len() < maxHeldVideoCount {
 				break
@@ -95,22 +100,27 @@ func (h *hostedClass) updateMarks(now timeline.Instant) {
 	}
 }
 
-// raiseUnconfirmedReports moves the report of every event that the teacher has yet to confirm past now.
-func (h *hostedClass) raiseUnconfirmedReports(now timeline.Instant) {
-	h.marks.ingestedThrough = max(h.marks.ingestedThrough, h.upstream.Clock.GetClassTime(now))
+// raiseUnconfirmedReports moves the report of every event that the teacher has yet to confirm past classTime.
+func (h *hostedClass) raiseUnconfirmedReports(now timeline.Instant, classTime timeline.ClassTime) {
+	h.marks.raisedThrough = classTime
 	next := h.upstream.Merger.GetNextEvent()
-	for event := max(h.confirmedEvent+1, next-min(next, floor.MaxUnstampedCount)); event < next; event++ {
-		h.reportStamp(now, event, 0)
+	for event := max(h.marks.confirmedEvent+1, next-min(next, floor.MaxUnstampedCount)); event < next; event++ {
+		h.core.floor.ReportStamps(now, h.route.ID, event, []timeline.ClassTime{classTime + 1})
 	}
 }
 
-func (h *hostedClass) canMarkVideo(teacher *person) bool {
-	return teacher == h.marks.teacher && !h.marks.isStale && h.upstream.Merger.GetNextEvent() != 0
+func (h *hostedClass) canMarkVideo(teacher *person, capture timeline.ClassTime) bool {
+	if teacher != h.marks.teacher || h.marks.isStale || h.upstream.Merger.GetNextEvent() == 0 {
+		return false
+	}
+	hasEvents := h.hasLease(teacher, capture) || h.hasEventsThrough(capture)
+	h.barriers.isNeeded = h.barriers.isNeeded || !hasEvents
+	return hasEvents
 }
 
 // handleTeacherVideo ingests or holds an authorized frame.
 func (h *hostedClass) handleTeacherVideo(now timeline.Instant, teacher *person, frame *wire.Frame) {
-	if teacher.heldVideo.Len() == 0 && h.canMarkVideo(teacher) {
+	if teacher.heldVideo.Len() == 0 && h.canMarkVideo(teacher, frame.Capture) {
 		h.ingestTeacherVideo(now, teacher, frame)
 	} else {
 		teacher.heldVideo.Push(heldVideo{*frame, now})
@@ -137,5 +147,5 @@ func (h *hostedClass) reportStamp(now timeline.Instant, event class.EventIndex, 
 		m.deferred = append(m.deferred, deferredReport{event, stamp})
 		return
 	}
-	h.core.floor.ReportStamps(now, h.route.ID, event, []timeline.ClassTime{max(stamp, m.ingestedThrough+1)})
+	h.core.floor.ReportStamps(now, h.route.ID, event, []timeline.ClassTime{max(stamp, m.ingestedThrough+1, m.raisedThrough+1)})
 }

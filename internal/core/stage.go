@@ -36,6 +36,8 @@ type person struct {
 	heldVideo   ring.Queue[heldVideo]
 	isSilent    bool
 	uplink      uplinkMeter
+	// lease is the teacher's newest whose subscription has arrived.
+	lease, newestLease wire.Lease
 }
 
 // grant is the interval of capture times in which user may publish in slot. It outlives its release,
@@ -45,6 +47,8 @@ type grant struct {
 	slot              class.Slot
 	user              class.UserID
 	from, until       timeline.ClassTime
+	// hasFrame shows that the stamp is final, because a speaker starts only then.
+	hasFrame bool
 }
 
 type slotTimers struct {
@@ -77,6 +81,19 @@ func (h *hostedClass) findGrant(index class.EventIndex) *grant {
 		return &h.grants[found]
 	}
 	return nil
+}
+
+// refuseRepeatedAccept lets a speaker who has rejoined continue without floor control. It reports whether it answered.
+func (h *hostedClass) refuseRepeatedAccept(now timeline.Instant, subscriber *fanout.Subscriber, request *class.Request) bool {
+	isSpeaking := request.Kind == class.RequestAccept && h.upstream.Clock.IsSet() && slices.ContainsFunc(h.grants, func(g grant) bool {
+		return g.hasFrame && g.user == subscriber.Identity.User && g.invitation == request.Fence && g.until == math.MaxInt64
+	})
+	if isSpeaking {
+		h.core.server.SendAnswer(now, subscriber.Session.GetConn(), &class.Answer{
+			Sequence: request.Sequence, Outcome: class.OutcomeRefused, Refusal: class.RefusalAlreadyOnStage, Stamp: h.upstream.Clock.GetClassTime(now),
+		})
+	}
+	return isSpeaking
 }
 
 // hasEnded leaves clients time to receive the last event.

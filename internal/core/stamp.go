@@ -66,19 +66,26 @@ func (h *hostedClass) stampDueEvents(now timeline.Instant) {
 func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEvent) timeline.ClassTime {
 	classNow := h.upstream.Clock.GetClassTime(now)
 	teacher, other := h.findTeacher(), h.findTeacherPeer(now)
+	// The final stamp is after every frame that this core has forwarded without the event.
+	lowerBound := max(h.lastStamp, h.marks.unmarkedThrough+1, h.getReleaseBound(&committed.event))
 	if teacher != nil {
 		// The teacher's previous core may have committed this stamp. Floor control supplies the event, so a
 		// client cannot invent one.
 		if stamp := teacher.getHandedStamp(committed.event.Index); stamp != 0 && classNow.Sub(stamp) <= maxFrameAge {
-			return max(min(stamp, classNow), h.lastStamp, 1)
+			// Peers have relied on this core's heartbeats, so the report is after those.
+			h.marks.ingestedThrough = max(h.marks.ingestedThrough, classNow)
+			return max(min(stamp, classNow), lowerBound)
 		}
 	}
 	isStamped := slices.ContainsFunc(h.peers, func(p peer) bool {
 		return p.isAlive(now) && p.GetHeartbeat().EventIndex >= committed.event.Index
 	})
+	// A peer that was missing may have confirmed a stamp and then restarted. After a pause, old heartbeats
+	// arrive as if they were new, so their class time counts too.
+	isPeerMissing := h.marks.peerMissingAt >= committed.receivedAt || !h.hasPeersStampsThrough(classNow.Add(-peerStampTimeout))
 	var timeout time.Duration
 	switch {
-	case isStamped || teacher == nil && (other != nil || !h.hasEveryPeer(now)):
+	case isStamped || committed.event.Index <= h.barriers.finalIndex || !h.hasLease(teacher, classNow) && (other != nil || isPeerMissing):
 		timeout = foreignStampTimeout
 		if now >= h.watchAt && now.Sub(committed.receivedAt) > peerStampTimeout {
 			h.watchAt = now.Add(watchInterval)
@@ -95,41 +102,62 @@ func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEven
 	if now.Sub(committed.receivedAt) < timeout {
 		return 0
 	}
-	isKnownToTeacher := teacher != nil && committed.event.Index < teacher.Subscription.From.NextEvent
+	isKnownToTeacher := teacher != nil && committed.event.Index < max(teacher.Subscription.From.NextEvent, teacher.lease.NextEvent)
 	if timeout == foreignStampTimeout || isKnownToTeacher || committed.event.Index <= h.marks.minMark {
 		// A stamp of another core, or of an earlier process of this one, may be final. So viewers get a lower
 		// bound of it, and floor control gets the current time.
 		h.marks.ingestedThrough = max(h.marks.ingestedThrough, classNow)
-		return max(h.lastStamp, h.marks.unmarkedThrough+1)
+		return lowerBound
 	}
 	return max(classNow, h.nextStamp)
+}
+
+// getReleaseBound returns a time after every frame that this core has forwarded of the speakers whom
+// event releases, or 0.
+func (h *hostedClass) getReleaseBound(event *class.Event) (bound timeline.ClassTime) {
+	for slot := range h.slots {
+		if event.Kind == class.EventEnd || event.Kind == class.EventRelease && class.Slot(slot) == event.Slot {
+			bound = max(bound, h.slots[slot].forwardedThrough+1)
+		}
+	}
+	return bound
 }
 
 // confirmStamps tells floor control which events the teacher's client has. The client marks its video
 // with them, so they gate its frames on whichever core it uses next.
 func (h *hostedClass) confirmStamps(now timeline.Instant) {
-	if teacher := h.findTeacher(); teacher != nil {
-		if confirmed := teacher.Feed.GetConfirmedEvent(); confirmed > h.confirmedEvent {
-			if teacher.Session.HasRecentGap(now) && (!h.hasEveryPeer(now) || h.findTeacherPeer(now) != nil) {
-				// The missing datagram may be the subscription with which the teacher left for that peer.
-				h.raiseUnconfirmedReports(now)
-			}
-			h.confirmedEvent = confirmed
-			h.core.floor.ConfirmStamps(now, h.route.ID, confirmed)
-		}
+	m := &h.marks
+	// A core that has not heard of the teacher's arrival can stamp by its clock for peerStampTimeout.
+	if m.teacher == nil || m.teacher.lease.NextEvent == 0 || now.Sub(m.teacherSince) < peerStampTimeout {
+		return
 	}
+	lease, classNow := &m.teacher.lease, h.upstream.Clock.GetClassTime(now)
+	if m.raisedThrough <= lease.PreviousUntil {
+		if classNow <= lease.PreviousUntil {
+			return
+		}
+		// Until now another core may have stamped, and forwarded frames without the events.
+		h.raiseUnconfirmedReports(now, classNow)
+	}
+	next, forwardedThrough := h.limitConfirmation(classNow, min(lease.NextEvent, h.upstream.Merger.GetNextEvent()))
+	if next <= m.confirmedEvent+1 {
+		return
+	}
+	if forwardedThrough > m.raisedThrough {
+		h.raiseUnconfirmedReports(now, forwardedThrough)
+	}
+	m.confirmedEvent = next - 1
+	h.core.floor.ConfirmStamps(now, h.route.ID, m.confirmedEvent, m.teacher.Identity.Session)
 }
 
 // HandleEvent implements stream.Sink. It receives this core's stamps and its peer's, whichever is first.
 func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	h.nextStamp, h.lastStamp = max(h.nextStamp, event.Stamp), max(h.lastStamp, event.Stamp)
 	h.channel.AddEvent(now, event)
-	reported := event.Stamp
-	if event.Kind == class.EventRelease {
-		// This core may have forwarded the speaker's frames while the stamping core was unreachable.
-		reported = max(reported, h.slots[event.Slot].forwardedThrough+1)
+	h.reportStamp(now, event.Index, max(event.Stamp, h.getReleaseBound(event)))
+	if event.Kind.EndsGrant() {
+		h.sharing.lastRelease, h.sharing.sendAt = event.Index, now
 	}
-	h.reportStamp(now, event.Index, reported)
 	if event.Kind == class.EventEnd {
 		h.endedAt = now
 	}
@@ -146,5 +174,6 @@ func (h *hostedClass) HandleSnapshot(now timeline.Instant, header *class.State, 
 	}
 	h.stage, h.nextStamp = header.Stage, max(h.nextStamp, header.Stamp)
 	h.lastStamp, h.marks.isStale = max(h.lastStamp, header.Stamp), true
+	h.sharing.lastRelease = header.Index
 	h.updateGrants(now, header.Stamp)
 }

@@ -131,7 +131,6 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 			var snapshot []byte
 			snapshot, f.nextEvent = f.buffer.getSnapshot(now)
 			f.session.QueueChunk(stream.LaneMessages, snapshot, stream.OriginControl)
-			f.snapshotNext = f.nextEvent
 			continue
 		}
 		event := l.getEvent(f.nextEvent)
@@ -142,15 +141,4 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 		f.session.QueueChunk(stream.LaneMessages, event.chunk, origin)
 		f.nextEvent++
 	}
-}
-
-// GetConfirmedEvent returns an index through which the subscriber is known to have every event.
-func (f *Feed) GetConfirmedEvent() class.EventIndex {
-	// Events enter the lane in order, so the unacknowledged ones are among the newest that it can hold.
-	unconfirmedCount := class.EventIndex(f.session.GetLaneLength(stream.LaneMessages)) + 1
-	// An unacknowledged snapshot stands for all the events before it.
-	if f.nextEvent < f.snapshotNext+unconfirmedCount-1 || f.nextEvent < unconfirmedCount {
-		return 0
-	}
-	return f.nextEvent - unconfirmedCount
 }

@@ -46,9 +46,7 @@ type Feed struct {
 	teacherAudio, stageAudio audioCursor
 	isTeacherOnly            bool
 	nextEvent                class.EventIndex
-	// snapshotNext is the event after the last snapshot sent, or 0.
-	snapshotNext class.EventIndex
-	mutesVersion uint32
+	mutesVersion             uint32
 	// pages is nil until the subscriber requests some.
 	pages *pageSender
 	// slides is nil until the subscriber requests them.

@@ -50,6 +50,8 @@ type Ingest interface {
 	HandlePublishedFrame(now timeline.Instant, subscriber *Subscriber, frame *wire.Frame)
 	// HandleMutes receives the mutes of the current teacher.
 	HandleMutes(mutes *class.Mutes)
+	// HandleLease receives a lease from a teacher or from another core.
+	HandleLease(subscriber *Subscriber, lease *wire.Lease)
 }
 
 // Channel is one class on a Server.

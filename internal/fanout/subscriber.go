@@ -121,6 +121,8 @@ func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
 		return isPerson
 	case wire.ChunkFrame, wire.ChunkShard:
 		return isPerson && s.channel.ingest != nil && !s.isSuspended
+	case wire.ChunkLease:
+		return s.channel.ingest != nil && (s.Identity.Role == link.RoleTeacher || s.Feed.IsLocalOnly)
 	default:
 		return s.acceptsStateChunk(kind)
 	}
@@ -146,6 +148,8 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 		} else {
 			s.Session.CountMalformed()
 		}
+	case wire.ChunkLease:
+		s.channel.ingest.HandleLease(s, &chunk.Lease)
 	case wire.ChunkFrame:
 		s.channel.ingest.HandlePublishedFrame(now, s, &chunk.Frame)
 	default:

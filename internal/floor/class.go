@@ -25,6 +25,8 @@ type classState struct {
 	// recent holds the newest events of final, for watchers that are slightly behind.
 	recent    []Event
 	unstamped []unstampedEvent
+	// teacherSession is the newest that a Barrier has named.
+	teacherSession uint64
 
 	slides  []slideRecord
 	members map[class.UserID]*member

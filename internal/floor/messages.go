@@ -116,12 +116,15 @@ type StampReport struct {
 	Stamp timeline.ClassTime `cbor:"3,keyasint"`
 	// IsConfirmed is set once the teacher's client has confirmed the event to this core.
 	IsConfirmed bool `cbor:"4,keyasint,omitempty"`
+	// TeacherSession is the session that confirmed it. A Barrier with a newer one voids the confirmation.
+	TeacherSession uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Batch is what one relay worker or core proposes at a time. It becomes one log entry.
 type Batch struct {
 	Commands []Command     `cbor:"1,keyasint,omitempty"`
 	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
+	Barriers []Barrier     `cbor:"12,keyasint,omitempty"`
 	// Deletions names ended classes whose content is to be discarded. The leader proposes them.
 	Deletions []class.ID `cbor:"3,keyasint,omitempty"`
 	// ArchiveDeletions names deleted classes whose attendance report is to be discarded too.
@@ -133,6 +136,8 @@ type Batch struct {
 // Result ends the retries of a command.
 type Result struct {
 	Key Key `cbor:"1,keyasint"`
+	// Barrier answers a Barrier, for which Key holds only the class.
+	Barrier *BarrierResult `cbor:"12,keyasint,omitempty"`
 	// Answer is nil for a late copy of a request whose answer has been discarded.
 	Answer *Answer `cbor:"2,keyasint,omitempty"`
 	// Attendance is the encoded AttendancePage that class.RequestReadAttendance read, if the page exists.

@@ -52,11 +52,21 @@ func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
 	return s.classes[id]
 }
 
-// Apply implements StateMachine for an encoded Batch: its stamps, commands and deletions, in that order.
+func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
+	if s.classes[id] == nil {
+		s.classes[id] = newClassState(id, cores)
+	}
+	return s.classes[id]
+}
+
+// Apply implements StateMachine for an encoded Batch: its barriers, stamps, commands and deletions, in that order.
 func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
 	var batch Batch
 	if err := DecodeBody(proposal, &batch); err != nil {
 		return err
+	}
+	for i := range batch.Barriers {
+		s.applyBarrier(index, origin, &batch.Barriers[i], output)
 	}
 	for _, report := range batch.Stamps {
 		if state := s.classes[report.Class]; state != nil && state.version.admitEntry(index) {

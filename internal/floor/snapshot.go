@@ -47,6 +47,8 @@ type classSnapshot struct {
 	Cores     link.Cores       `cbor:"2,keyasint"`
 	Recent    []Event          `cbor:"4,keyasint,omitempty"`
 	Unstamped []unstampedEvent `cbor:"5,keyasint,omitempty"`
+	// TeacherSession is classState.teacherSession.
+	TeacherSession uint64 `cbor:"12,keyasint,omitempty"`
 	// Members starts with the HandCount members whose hands are raised, in queue order.
 	Members   []*member `cbor:"6,keyasint,omitempty"`
 	HandCount int       `cbor:"7,keyasint,omitempty"`
@@ -114,6 +116,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 		Recent: c.recent, Unstamped: c.unstamped, HandCount: c.hands.Len(), IsDeleted: c.isDeleted,
 		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders, Archive: c.archive,
 	}
+	snapshot.TeacherSession = c.teacherSession
 	for element := c.hands.Front(); element != nil; element = element.Next() {
 		snapshot.Members = append(snapshot.Members, getMember(element))
 	}
@@ -131,6 +134,7 @@ func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
 	state.recorders, state.archive = snapshot.Recorders, snapshot.Archive
 	state.recent, state.unstamped, state.isDeleted = snapshot.Recent, snapshot.Unstamped, snapshot.IsDeleted
+	state.teacherSession = snapshot.TeacherSession
 	// Each state is decoded by itself, because the two must not share a board.
 	for _, target := range []*class.State{&state.final, &state.head} {
 		var err error

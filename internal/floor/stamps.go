@@ -49,7 +49,7 @@ func (c *classState) recordStamp(core link.NodeID, report StampReport, output Ou
 	reported := &c.unstamped[report.Index-c.final.Index-1]
 	// A stamp of 0 means "none", so the lowest final stamp is 1.
 	reported.Reports[coreIndex] = max(reported.Reports[coreIndex], report.Stamp, 1)
-	reported.IsConfirmed = reported.IsConfirmed || report.IsConfirmed
+	reported.IsConfirmed = reported.IsConfirmed || report.IsConfirmed && report.TeacherSession >= c.teacherSession
 	for len(c.unstamped) > 0 && c.canFinalize(&c.unstamped[0]) {
 		c.finalizeOldestEvent(output)
 	}

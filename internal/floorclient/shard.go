@@ -133,6 +133,10 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 		}
 	}
 	for _, result := range reply.Results {
+		if result.Barrier != nil {
+			s.client.sink.HandleBarrierResult(result.Key.Class, result.Barrier)
+			continue
+		}
 		answered := s.calls[result.Key]
 		if answered == nil {
 			continue

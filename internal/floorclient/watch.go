@@ -23,6 +23,8 @@ type watch struct {
 	// reports is in index order and starts after finalIndex.
 	reports          []stampReport
 	confirmedThrough class.EventIndex
+	// teacherSession has confirmed the events through confirmedThrough.
+	teacherSession uint64
 	// reportAt is the earliest sendAt of reports.
 	reportAt timeline.Instant
 
@@ -71,19 +73,30 @@ func (c *Client) ReportStamps(now timeline.Instant, id class.ID, first class.Eve
 	}
 }
 
-// ConfirmStamps reports that the teacher's client has confirmed the events up to index through to
+// ConfirmStamps reports that a session of the teacher has confirmed the events up to index through to
 // this core. It applies to the stamps that ReportStamps reports, before or afterwards.
-func (c *Client) ConfirmStamps(now timeline.Instant, id class.ID, through class.EventIndex) {
+func (c *Client) ConfirmStamps(now timeline.Instant, id class.ID, through class.EventIndex, teacherSession uint64) {
 	watched := c.watches[id]
-	if watched == nil || through <= watched.confirmedThrough {
+	if watched == nil || through <= watched.confirmedThrough && teacherSession == watched.teacherSession {
 		return
 	}
-	watched.confirmedThrough = through
+	watched.confirmedThrough, watched.teacherSession = through, teacherSession
 	for i := range watched.reports {
-		if report := &watched.reports[i]; report.Index <= through && !report.IsConfirmed {
-			report.IsConfirmed, report.sendAt, watched.reportAt = true, now, now
+		if report := &watched.reports[i]; report.Index <= through && (!report.IsConfirmed || report.TeacherSession != teacherSession) {
+			report.IsConfirmed, report.TeacherSession, report.sendAt, watched.reportAt = true, teacherSession, now, now
 		}
 	}
+}
+
+// SendBarrier proposes a floor.Barrier for a watched class, once. It returns false while no leader has a quorum.
+func (c *Client) SendBarrier(now timeline.Instant, route link.ClassRoute, teacherSession uint64, sentAt timeline.ClassTime) bool {
+	watched := c.watches[route.ID]
+	if watched == nil || !watched.shard.tracker.hasQuorum(now) {
+		return false
+	}
+	barrier := floor.Barrier{Class: route.ID, Cores: route.Cores, TeacherSession: teacherSession, SentAt: sentAt}
+	watched.shard.tracker.sendProposal(&floor.Batch{Barriers: []floor.Barrier{barrier}})
+	return true
 }
 
 func (s *shardClient) getWatches() []floor.Watch {
@@ -144,7 +157,10 @@ func (w *watch) addReport(now timeline.Instant, index class.EventIndex, stamp ti
 	if !isFound {
 		w.reports = slices.Insert(w.reports, position, stampReport{})
 	}
-	report := floor.StampReport{Class: w.position.Class, Index: index, Stamp: stamp, IsConfirmed: index <= w.confirmedThrough}
+	report := floor.StampReport{Class: w.position.Class, Index: index, Stamp: stamp}
+	if index <= w.confirmedThrough {
+		report.IsConfirmed, report.TeacherSession = true, w.teacherSession
+	}
 	w.reports[position], w.reportAt = stampReport{StampReport: report, sendAt: now}, now
 }
 

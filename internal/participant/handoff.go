@@ -71,17 +71,18 @@ func (h *handoff) findSlot(now timeline.Instant, identity *link.Identity, stamp 
 func (h *handoff) handleAnswer(now timeline.Instant, answer *class.Answer) {
 	switch {
 	case answer.Sequence != h.acceptSequence:
+	case answer.Stamp != 0:
+		// A refusal has a stamp if an earlier session got the grant, and that is final.
+		h.finalSequence, h.grantStamp = answer.Sequence, answer.Stamp
 	case answer.Outcome == class.OutcomeRefused:
 		h.acceptSequence, h.acceptAt = 0, now.Add(acceptRetryInterval)
-	case answer.Outcome == class.OutcomeAccepted:
-		h.finalSequence, h.grantStamp = answer.Sequence, answer.Stamp
 	}
 }
 
 // hasFinalGrant is false until RequestAccept is answered. The final stamp can be later than the event's,
 // and would then put frames that were played outside their grant.
 func (h *handoff) hasFinalGrant() bool {
-	return h.holder.Grant != 0 && (h.acceptSequence == 0 || h.acceptSequence == h.finalSequence)
+	return h.holder.Grant != 0 && h.acceptSequence != 0 && h.acceptSequence == h.finalSequence
 }
 
 // Accept gives the person's consent to the current invitation. The participant asks for the grant
@@ -142,7 +143,7 @@ func (p *Participant) probeUplink(now timeline.Instant) {
 
 func (p *Participant) requestGrantIfReady(now timeline.Instant, goal playout.Goal) {
 	h := &p.handoff
-	isReady := p.routes.isOnCore() && (p.getDelay(now) <= max(goal.Target, playout.StageLimit) || now.Sub(h.changedAt) > catchUpTimeout)
+	isReady := p.routes.isOnCore() && (h.holder.Grant != 0 || p.getDelay(now) <= max(goal.Target, playout.StageLimit) || now.Sub(h.changedAt) > catchUpTimeout)
 	if !isReady || !h.hasConsent() || h.acceptSequence != 0 || now < h.acceptAt {
 		return
 	}

@@ -26,6 +26,7 @@ type Participant struct {
 	player   *playout.Player
 	routes   routes
 	handoff  handoff
+	lessor   lessor
 	outbox   class.Outbox
 	hearing  hearingMeter
 	// noQuorumUntil is the end of the last class.NoQuorumReport's lifetime.
@@ -75,6 +76,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	deadline := now.Add(wire.HeartbeatInterval)
 	if p.upstream.TakeRewind(now) {
 		p.player.Rewind()
+		p.lessor.forgetTimes()
 		p.publisher, p.handoff.releaseStamp, p.handoff.grantStamp = nil, 0, 0
 	}
 	p.applyMutes(now)
@@ -98,6 +100,9 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	}
 	if p.routes.update(now, p.needsCores(), video, max(goal.Target, p.getDelay(now)-catchUpLead)) {
 		p.outbox.RepeatAll(now)
+	}
+	if p.isTeacher() {
+		p.lessor.renewLease(now, &p.routes)
 	}
 	p.sendRequests(now)
 	p.reportState(now)
@@ -189,6 +194,7 @@ func (o upstreamOwner) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 	o.player.HandleEvent(now, event)
 	if o.isTeacher() {
+		o.lessor.recordEvent(event)
 		stamps := &o.upstream.Stamps
 		*stamps = append(*stamps, event.Stamp)
 		for len(*stamps) > wire.MaxStampCount || event.Stamp.Sub((*stamps)[0]) > stampRetention {
@@ -203,7 +209,7 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 
 func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
 	o.player.HandleSnapshot(now, header, snapshot)
-	o.handoff.stage, o.upstream.Stamps = header.Stage, nil
+	o.handoff.stage, o.upstream.Stamps, o.lessor.lease.LastRelease = header.Stage, nil, header.Index
 	o.handoff.findSlot(now, &o.config.Identity, header.Stamp)
 }
 

@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
@@ -131,6 +132,7 @@ func (s answerSink) HandleAnswer(now timeline.Instant, origin link.ConnID, answe
 
 func (answerSink) HandleEvent(timeline.Instant, class.ID, *class.Event) {}
 func (answerSink) HandleSnapshot(timeline.Instant, class.ID, []byte)    {}
+func (answerSink) HandleBarrierResult(class.ID, *floor.BarrierResult)   {}
 func (answerSink) HandleHandCount(timeline.Instant, class.ID, uint32)   {}
 
 // StartDrain asks every child to move to another parent. The worker serves each until it has.

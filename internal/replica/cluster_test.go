@@ -345,6 +345,8 @@ func (f *frontend) HandleSnapshot(_ timeline.Instant, _ class.ID, data []byte) {
 	f.snapshotCount++
 }
 
+func (*frontend) HandleBarrierResult(class.ID, *floor.BarrierResult) {}
+
 func (f *frontend) HandleHandCount(_ timeline.Instant, _ class.ID, count uint32) {
 	f.handCounts = append(f.handCounts, count)
 }

@@ -38,7 +38,7 @@ func TestAnswerWaitsForBothCoresOrConfirmation(t *testing.T) {
 	if stroke.isCompleted || len(core.events) != 1 {
 		t.Fatalf("with one unconfirmed report: completed=%t, event count=%d", stroke.isCompleted, len(core.events))
 	}
-	core.host.Call(func(now timeline.Instant) { core.ConfirmStamps(now, testRoute.ID, 1) })
+	core.host.Call(func(now timeline.Instant) { core.ConfirmStamps(now, testRoute.ID, 1, 0) })
 	c.waitUntil(2*raftRound, "answer after confirmation", func() bool { return stroke.isCompleted })
 }
 

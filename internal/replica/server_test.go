@@ -158,6 +158,7 @@ func (c *serverCluster) HandleSnapshot(_ timeline.Instant, _ class.ID, data []by
 	}
 }
 
+func (*serverCluster) HandleBarrierResult(class.ID, *floor.BarrierResult) {}
 func (*serverCluster) HandleHandCount(timeline.Instant, class.ID, uint32) {}
 
 func TestAcknowledgedStrokesSurviveRestartsOnPebble(t *testing.T) {

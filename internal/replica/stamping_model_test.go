@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -16,37 +17,29 @@ type stampingModel struct {
 	// isRelease makes the event end a speaker's grant. Otherwise it starts one, which covers strokes too.
 	isRelease bool
 
-	// The faults that break a promise. docs/floor.md states each as a limit.
-	//
-	// hasStaleSubscriptions lets a core miss that the teacher has left it. It then stamps by its clock, takes
-	// a confirmation, or ingests frames after the teacher's return without the handed stamps.
-	hasStaleSubscriptions bool
-	// reloadsTeacher starts a session without the event, on a core that may lack it too.
-	reloadsTeacher bool
-	// restartsFromPeer lets a restarted core forward video with only the events that its peers have.
-	restartsFromPeer bool
-	// partitionsSpeaker lets a core forward a speaker's frames without waiting for its peers' stamps.
-	partitionsSpeaker bool
+	// The faults. A search has one of them, because both together are a limit in docs/floor.md.
+	reloadsTeacher, restartsCore bool
 
 	// The mutations, each of which must break a promise.
 	//
 	// reportsAdoptedStamp reports the peer's stamp even if this core has forwarded a later frame.
 	reportsAdoptedStamp bool
-	// erasesMark replaces the teacher's mark with the core's own if the core has the event. That matters
-	// only where the core's stamp is after the final one.
-	erasesMark bool
-	// confirmsOriginalStamp does not raise a report when the teacher arrives.
-	confirmsOriginalStamp bool
+	// confirmsEarly confirms a stamp while another core has a lease, and confirmsOriginalStamp does not
+	// raise the report afterwards.
+	confirmsEarly, confirmsOriginalStamp bool
+	// ignoresLeaseEnd lets a core use a lease that has ended, and ignoresRegistration one of a session
+	// that it has not registered.
+	ignoresLeaseEnd, ignoresRegistration bool
+	// ignoresSharedLease confirms a release while a peer can forward the speaker.
+	ignoresSharedLease bool
 	// forgetsFrames lets a restarted core report a stamp from before its start.
 	forgetsFrames bool
-	// forgetsReport lets a restarted core forward frames without the mark of an event that it may have reported.
-	forgetsReport bool
 	// finalizesOneReport needs neither a second report nor a confirmation.
 	finalizesOneReport bool
 	// speaksBeforeFinalStamp starts the speaker at a core's stamp of the grant.
 	speaksBeforeFinalStamp bool
-	// usesClockAfterTimeout and usesClockAfterRestart stamp by the clock where the code uses a lower bound.
-	usesClockAfterTimeout, usesClockAfterRestart bool
+	// usesClockAfterTimeout stamps by the clock where the code uses a lower bound.
+	usesClockAfterTimeout bool
 }
 
 type stampingSize struct {
@@ -56,27 +49,34 @@ type stampingSize struct {
 
 var smallStampingSize = stampingSize{maxTime: 2, frameCount: 1, coreCount: 2}
 
-// modelSubscription is the teacher's. stamp is 0 if the teacher lacked the event when it subscribed.
-type modelSubscription struct {
-	isMain bool
-	stamp  uint8
+// modelLease is a wire.Lease and the subscription that it names. until is 0 for no lease.
+type modelLease struct {
+	until, previousUntil uint8
+	// handedStamp is 0 if the teacher lacked the event when it subscribed.
+	handedStamp          uint8
+	hasEvent, isReloaded bool
 }
 
 type modelCore struct {
-	// stamp is 0 while the core lacks the event. The next two are the fields of core.videoMarks.
-	stamp, ingestedThrough, unmarkedThrough uint8
+	// stamp is 0 while the core lacks the event. The next three are the fields of core.videoMarks.
+	stamp, ingestedThrough, unmarkedThrough, raisedThrough uint8
 	// report is the newest report that the core has sent. It outlives a restart.
-	report                    uint8
-	isConfirmed, hasDelivered bool
-	marksAllFrames            bool
-	// isCurrent is set while subscription is the newest that the teacher has sent.
-	subscription modelSubscription
-	isCurrent    bool
+	report                   uint8
+	isConfirmed, isRestarted bool
+	// lateLease is a confirmation that was on its way when the teacher left this core.
+	lease, lateLease modelLease
+	// heartbeatTime is that of the last heartbeat without the event. The peers get it at once, which
+	// allows them the most.
+	heartbeatTime uint8
+	// sharedUntil is the field of core.peer, by peer. receivedUntil is the end of the lease that a peer has
+	// shared with this core.
+	sharedUntil                     [link.MaxCoreCount]uint8
+	receivedUntil, forwardedThrough uint8
 }
 
 type modelFrame struct {
-	capture  uint8
-	isMarked bool
+	capture              uint8
+	isMarked, isReloaded bool
 	// isSent is set for each core that the teacher has sent the frame to. A move sends it again.
 	isSent [link.MaxCoreCount]bool
 }
@@ -86,9 +86,11 @@ type stampingState struct {
 	cores  [link.MaxCoreCount]modelCore
 	frames [2]modelFrame
 
-	// teacherStamp is 0 while the teacher lacks the event. handedStamp is its value at the last move.
-	teacherCore, teacherStamp, handedStamp uint8
-	hasRestarted, hasReloaded              bool
+	// teacherStamp is 0 while the teacher lacks the event. teacherLease is the last that it has sent,
+	// with the fields that a move changes.
+	teacherCore, teacherStamp uint8
+	teacherLease              modelLease
+	hasRestarted              bool
 
 	reports    [link.MaxCoreCount]uint8
 	finalStamp uint8
@@ -100,13 +102,6 @@ type stampingState struct {
 }
 
 type applyFunc func(action string, first, second int, change func(*stampingState))
-
-func (s *stampingState) getSubscription(c int) modelSubscription {
-	if int(s.teacherCore) != c {
-		return modelSubscription{}
-	}
-	return modelSubscription{isMain: true, stamp: s.handedStamp}
-}
 
 func (m *stampingModel) expandState(state stampingState, emit func(modelStep, stampingState)) {
 	var next stampingState
@@ -121,37 +116,59 @@ func (m *stampingModel) expandState(state stampingState, emit func(modelStep, st
 	if state.now < m.maxTime {
 		apply("tick", int(state.now)+1, 0, func(s *stampingState) { s.now++ })
 	}
-	if m.reloadsTeacher && !state.hasReloaded {
-		apply("reloadTeacher", 0, 0, func(s *stampingState) {
-			s.teacherStamp, s.handedStamp, s.hasReloaded, s.cores[s.teacherCore].isCurrent = 0, 0, true, false
-		})
+	// The last session's leases end before the next session connects.
+	if m.reloadsTeacher && !state.teacherLease.isReloaded && state.now > state.teacherLease.until {
+		apply("reloadTeacher", 0, 0, func(s *stampingState) { s.teacherStamp, s.teacherLease = 0, modelLease{isReloaded: true} })
 	}
+	// A lease lasts for one time step, so one that arrives later can only confirm.
+	apply("renewLease", int(state.teacherCore), 0, func(s *stampingState) {
+		s.teacherLease.until, s.teacherLease.hasEvent = s.now, s.teacherStamp != 0
+		m.applyLease(s, &s.cores[s.teacherCore], s.teacherLease)
+	})
+	m.expandFrames(&state, apply)
+	for c := range m.coreCount {
+		m.expandTeacher(&state, c, apply)
+		m.expandPeers(&state, c, apply)
+		m.expandStamps(&state, c, apply)
+		m.expandSpeaker(&state, c, apply)
+		m.expandConfirmation(&state, c, apply)
+		m.expandReports(&state, c, apply)
+	}
+}
+
+// applyLease sets raisedThrough to the earliest time at which the core can raise its reports.
+func (m *stampingModel) applyLease(s *stampingState, c *modelCore, lease modelLease) {
+	if c.lease.isReloaded != lease.isReloaded || c.raisedThrough == 0 {
+		c.raisedThrough = s.now
+	}
+	if !m.confirmsEarly {
+		c.raisedThrough = max(c.raisedThrough, lease.previousUntil+1)
+	}
+	lease.previousUntil = 0
+	c.lease, c.lateLease = lease, modelLease{}
+}
+
+func (m *stampingModel) expandFrames(state *stampingState, apply applyFunc) {
 	for i, frame := range state.frames[:m.frameCount] {
-		// The teacher's clock can lead the cores' by one tick.
-		for capture := state.now; frame.capture == 0 && capture <= state.now+1 && (i == 0 || state.frames[i-1].capture != 0); capture++ {
-			apply("captureFrame", i, int(capture), func(s *stampingState) {
-				s.frames[i] = modelFrame{capture: capture, isMarked: s.teacherStamp != 0}
+		if frame.capture == 0 && (i == 0 || state.frames[i-1].capture != 0) {
+			apply("captureFrame", i, int(state.now), func(s *stampingState) {
+				s.frames[i] = modelFrame{capture: s.now, isMarked: s.teacherStamp != 0, isReloaded: s.teacherLease.isReloaded}
 				s.frames[i].isSent[s.teacherCore] = true
 			})
 		}
 		for c := range m.coreCount {
-			if frame.isSent[c] && state.cores[c].subscription.isMain {
+			hasLease := m.hasLease(&state.cores[c], frame.capture) && state.cores[c].lease.isReloaded == frame.isReloaded
+			hasSubscription := state.cores[c].lease.until != 0 || state.cores[c].stamp != 0
+			if frame.isSent[c] && hasSubscription && (hasLease || m.hasEventsThrough(state, c, frame.capture)) {
 				apply("ingestFrame", c, i, func(s *stampingState) { m.ingestFrame(s, &s.cores[c], frame) })
 			}
 		}
-	}
-	for c := range m.coreCount {
-		m.expandTeacher(&state, c, apply)
-		m.expandStamps(&state, c, apply)
-		m.expandSpeaker(&state, c, apply)
-		m.expandReports(&state, c, apply)
 	}
 }
 
 func (m *stampingModel) ingestFrame(s *stampingState, core *modelCore, frame modelFrame) {
 	covers := func(stamp uint8) bool { return stamp != 0 && stamp <= frame.capture }
-	keepsMark := (frame.isMarked || covers(core.subscription.stamp)) && (core.stamp == 0 || !m.erasesMark)
-	if !keepsMark && !core.marksAllFrames && !covers(core.stamp) {
+	if !frame.isMarked && !covers(core.lease.handedStamp) && !covers(core.stamp) {
 		if s.newestUnmarked = max(s.newestUnmarked, frame.capture); core.stamp == 0 {
 			core.unmarkedThrough = max(core.unmarkedThrough, frame.capture)
 		}
@@ -159,46 +176,62 @@ func (m *stampingModel) ingestFrame(s *stampingState, core *modelCore, frame mod
 	core.ingestedThrough = max(core.ingestedThrough, frame.capture)
 }
 
-// mayRelyOnSubscription reports whether core c acts as the teacher's core.
-func (m *stampingModel) mayRelyOnSubscription(s *stampingState, c int) bool {
-	return s.cores[c].subscription.isMain && (m.hasStaleSubscriptions || s.cores[c].isCurrent)
+// hasLease follows core.hasLease. The first session is registered before the event commits. Any later
+// barrier applies only once the core has the event, which hasEventsThrough covers.
+func (m *stampingModel) hasLease(core *modelCore, time uint8) bool {
+	isRegistered := m.ignoresRegistration || !core.lease.isReloaded && !core.isRestarted
+	return isRegistered && core.lease.until != 0 && (time <= core.lease.until || m.ignoresLeaseEnd)
+}
+
+func (m *stampingModel) hasEventsThrough(s *stampingState, c int, time uint8) bool {
+	for peer := range m.coreCount {
+		if peer != c && time > s.cores[peer].heartbeatTime {
+			return s.cores[c].stamp != 0
+		}
+	}
+	return true
 }
 
 func (m *stampingModel) expandTeacher(state *stampingState, c int, apply applyFunc) {
 	core := state.cores[c]
 	if int(state.teacherCore) != c {
 		apply("moveTeacher", c, 0, func(s *stampingState) {
-			s.cores[c].isCurrent, s.cores[s.teacherCore].isCurrent = false, false
-			if !m.hasStaleSubscriptions {
-				s.cores[c].subscription = modelSubscription{}
+			if s.teacherStamp != 0 && !s.cores[s.teacherCore].lease.hasEvent && s.teacherLease.until == s.now {
+				s.teacherLease.hasEvent = true
+				s.cores[s.teacherCore].lateLease = s.teacherLease
 			}
-			s.teacherCore, s.handedStamp = uint8(c), s.teacherStamp
+			s.teacherCore, s.teacherLease.handedStamp, s.teacherLease.previousUntil = uint8(c), s.teacherStamp, s.teacherLease.until
 			for i := range s.frames {
-				s.frames[i].isSent[c] = s.frames[i].capture != 0
+				s.frames[i].isSent[c] = s.frames[i].capture != 0 && s.frames[i].isReloaded == s.teacherLease.isReloaded
 			}
 		})
 	}
-	// A subscription takes longer to arrive than the teacher's clock can lead.
-	if !core.isCurrent && !slices.ContainsFunc(state.frames[:], func(f modelFrame) bool { return f.capture > state.now }) {
-		apply("receiveSubscription", c, 0, func(s *stampingState) {
-			core := &s.cores[c]
-			if core.subscription, core.isCurrent = s.getSubscription(c), true; core.subscription.isMain && !m.confirmsOriginalStamp {
-				if core.ingestedThrough = max(core.ingestedThrough, s.now); core.stamp != 0 && !core.isConfirmed {
-					core.report = max(core.report, core.ingestedThrough+1)
-				}
-			}
-		})
+	if core.lateLease.until != 0 {
+		apply("receiveLateLease", c, 0, func(s *stampingState) { m.applyLease(s, &s.cores[c], core.lateLease) })
+	}
+	// A core without the teacher can do less, except to let a peer stamp by its clock.
+	if m.promise == promiseStamps {
+		apply("loseTeacher", c, 0, func(s *stampingState) { s.cores[c].lease, s.cores[c].raisedThrough = modelLease{}, 0 })
 	}
 	// A standby core sends the teacher events too.
-	if core.stamp != 0 {
-		apply("deliverToTeacher", c, 0, func(s *stampingState) {
-			if s.cores[c].hasDelivered = true; s.teacherStamp == 0 {
-				s.teacherStamp = core.stamp
-			}
-		})
+	if core.stamp != 0 && state.teacherStamp == 0 {
+		apply("deliverToTeacher", c, 0, func(s *stampingState) { s.teacherStamp = core.stamp })
 	}
-	if core.stamp != 0 && (core.hasDelivered || core.subscription.stamp != 0) && m.mayRelyOnSubscription(state, c) {
-		apply("receiveConfirmation", c, 0, func(s *stampingState) { s.cores[c].isConfirmed = true })
+}
+
+// expandPeers delivers the shared lease of core c, while that lacks the event.
+func (m *stampingModel) expandPeers(state *stampingState, c int, apply applyFunc) {
+	core := state.cores[c]
+	for peer := range m.coreCount {
+		if peer == c || core.stamp != 0 {
+			continue
+		}
+		if m.isRelease && m.hasLease(&core, 0) && !core.lease.hasEvent {
+			apply("shareLease", c, peer, func(s *stampingState) {
+				s.cores[c].sharedUntil[peer] = max(core.sharedUntil[peer], core.lease.until)
+				s.cores[peer].receivedUntil = max(s.cores[peer].receivedUntil, core.lease.until)
+			})
+		}
 	}
 }
 
@@ -214,19 +247,24 @@ func (m *stampingModel) expandStamps(state *stampingState, c int, apply applyFun
 			s.cores[c].unmarkedThrough, s.newestStamp = 0, max(s.newestStamp, stamp)
 		})
 	}
-	minReport := core.ingestedThrough + 1
-	if m.isRelease {
-		minReport = max(minReport, state.speakerCapture+1)
+	minReport := max(core.ingestedThrough, core.forwardedThrough) + 1
+	// Without a lease, every peer must have been alive since the commit, without the teacher and the event.
+	hasIdlePeers := !state.hasRestarted
+	for peer, other := range state.cores[:m.coreCount] {
+		hasIdlePeers = hasIdlePeers && (peer == c || other.lease.until == 0 && other.stamp == 0)
 	}
-	isTeachersCore := m.mayRelyOnSubscription(state, c) && core.subscription.stamp == 0
-	if (isTeachersCore || m.usesClockAfterTimeout) && (!core.marksAllFrames || m.usesClockAfterRestart) {
-		useStamp("stampByClock", max(state.now, minReport), 0)
+	if (m.hasLease(&core, state.now) || hasIdlePeers) && !core.lease.hasEvent || m.usesClockAfterTimeout {
+		useStamp("stampByClock", max(state.now, core.ingestedThrough+1, core.forwardedThrough+1), minReport)
 	}
-	useStamp("stampByLowerBound", core.unmarkedThrough+1, max(minReport, state.now+1))
+	lowerBound := max(core.unmarkedThrough, core.forwardedThrough) + 1
+	useStamp("stampByLowerBound", lowerBound, max(minReport, state.now+1))
+	if core.lease.handedStamp != 0 {
+		useStamp("adoptHandedStamp", max(core.lease.handedStamp, lowerBound), max(minReport, state.now+1))
+	}
 	if m.reportsAdoptedStamp {
 		minReport = 0
 	}
-	for _, stamp := range [...]uint8{state.cores[0].stamp, state.cores[1].stamp, state.cores[2].stamp, core.subscription.stamp, state.finalStamp} {
+	for _, stamp := range [...]uint8{state.cores[0].stamp, state.cores[1].stamp, state.cores[2].stamp, state.finalStamp} {
 		if stamp != 0 {
 			useStamp("adoptStamp", stamp, minReport)
 		}
@@ -234,18 +272,45 @@ func (m *stampingModel) expandStamps(state *stampingState, c int, apply applyFun
 }
 
 func (m *stampingModel) expandSpeaker(state *stampingState, c int, apply applyFunc) {
-	if m.isRelease {
-		isReleased := func(core modelCore) bool { return core.report != 0 }
-		// A viewer plays the frame if it lacks the release, or has a later stamp for it.
-		isHeld := !m.partitionsSpeaker && (state.finalStamp != 0 || slices.ContainsFunc(state.cores[:], isReleased))
-		if core := state.cores[c]; core.stamp > state.now || core.stamp == 0 && !isHeld && !core.marksAllFrames {
-			apply("forwardSpeakerFrame", c, int(state.now), func(s *stampingState) { s.speakerCapture = s.now })
+	core := state.cores[c]
+	if !m.isRelease {
+		if core.stamp != 0 && state.speakerCapture == 0 && (state.finalStamp != 0 || m.speaksBeforeFinalStamp) {
+			apply("startSpeaker", c, 0, func(s *stampingState) { s.speakerCapture = max(core.stamp, s.finalStamp) })
 		}
 		return
 	}
-	if start := state.cores[c].stamp; start != 0 && state.speakerCapture == 0 && (state.finalStamp != 0 || m.speaksBeforeFinalStamp) {
-		apply("startSpeaker", c, 0, func(s *stampingState) { s.speakerCapture = max(start, s.finalStamp) })
+	for capture := uint8(1); capture <= state.now; capture++ {
+		hasProof := m.hasLease(&core, capture) || capture <= core.receivedUntil && (!core.isRestarted || m.ignoresRegistration) || m.hasEventsThrough(state, c, capture)
+		if core.stamp > capture || core.stamp == 0 && hasProof && !core.lease.hasEvent {
+			apply("forwardSpeakerFrame", c, int(capture), func(s *stampingState) {
+				s.speakerCapture, s.cores[c].forwardedThrough = max(s.speakerCapture, capture), max(core.forwardedThrough, capture)
+			})
+		}
 	}
+}
+
+// expandConfirmation follows core.confirmStamps.
+func (m *stampingModel) expandConfirmation(state *stampingState, c int, apply applyFunc) {
+	core := state.cores[c]
+	if core.stamp == 0 || !core.lease.hasEvent || core.isConfirmed || state.now < core.raisedThrough {
+		return
+	}
+	report := core.report
+	if !m.confirmsOriginalStamp {
+		report = max(report, core.raisedThrough+1)
+	}
+	for peer, other := range state.cores[:m.coreCount] {
+		switch {
+		case peer == c || m.ignoresSharedLease:
+		case other.stamp != 0 && !other.isRestarted:
+			report = max(report, min(other.forwardedThrough, other.receivedUntil)+1)
+		case state.now > core.sharedUntil[peer]:
+			report = max(report, core.sharedUntil[peer]+1)
+		default:
+			return
+		}
+	}
+	apply("confirmStamp", c, int(report), func(s *stampingState) { s.cores[c].report, s.cores[c].isConfirmed = report, true })
 }
 
 func (m *stampingModel) expandReports(state *stampingState, c int, apply applyFunc) {
@@ -258,14 +323,15 @@ func (m *stampingModel) expandReports(state *stampingState, c int, apply applyFu
 			}
 		})
 	}
-	// A restart takes as long as the teacher's clock can lead.
-	if !state.hasRestarted && state.now < m.maxTime {
+	if m.restartsCore && !state.hasRestarted && state.now < m.maxTime {
 		apply("restartCore", c, 0, func(s *stampingState) {
 			s.now, s.hasRestarted = s.now+1, true
-			s.cores[c] = modelCore{report: core.report, isConfirmed: core.isConfirmed}
-			isKnownToPeer := slices.ContainsFunc(s.cores[:], func(peer modelCore) bool { return peer.stamp != 0 })
-			if s.cores[c].marksAllFrames = !m.forgetsReport && (isKnownToPeer || !m.restartsFromPeer); !m.forgetsFrames {
+			if s.cores[c] = (modelCore{heartbeatTime: core.heartbeatTime, report: core.report, isConfirmed: core.isConfirmed, isRestarted: true}); !m.forgetsFrames {
 				s.cores[c].ingestedThrough = s.now
+			}
+			// The teacher's next connection to the core counts as a move.
+			if int(s.teacherCore) == c {
+				s.teacherLease.handedStamp, s.teacherLease.previousUntil = s.teacherStamp, s.teacherLease.until
 			}
 		})
 	}
@@ -299,13 +365,33 @@ func (m *stampingModel) clearUnusedFields(s *stampingState) {
 	if m.promise != promiseGrant {
 		s.speakerCapture = 0
 	}
+	s.teacherLease.hasEvent = false
+	if s.finalStamp != 0 {
+		// The teacher's leases now matter only to the cores that lack the event.
+		s.teacherLease.previousUntil = 0
+	}
 	for c := range m.coreCount {
 		core := &s.cores[c]
 		if s.finalStamp != 0 {
-			core.report, core.isConfirmed = 0, false
+			core.report, core.isConfirmed, core.raisedThrough, core.sharedUntil = 0, false, 0, [link.MaxCoreCount]uint8{}
 		}
-		core.hasDelivered = core.hasDelivered && !core.isConfirmed && s.finalStamp == 0
-		core.isCurrent = core.isCurrent && core.subscription.isMain
+		if core.stamp != 0 {
+			// The core now uses its lease only to confirm, and for the stamps of frames.
+			if core.lease.until, core.lateLease.until = min(core.lease.until, 1), min(core.lateLease.until, 1); m.frameCount == 0 {
+				core.lease.handedStamp, core.lateLease.handedStamp = 0, 0
+			}
+			if core.isConfirmed || s.finalStamp != 0 {
+				core.lease, core.lateLease, core.raisedThrough = modelLease{handedStamp: core.lease.handedStamp}, modelLease{}, 0
+			}
+			for i := range s.frames {
+				// A frame from the stamp on gets the mark.
+				s.frames[i].isSent[c] = s.frames[i].isSent[c] && !s.frames[i].isMarked && (s.frames[i].capture < core.stamp || m.restartsCore && !s.hasRestarted)
+			}
+			core.ingestedThrough = 0
+		}
+		if core.stamp == 0 && (m.frameCount > 0 || m.isRelease) {
+			core.heartbeatTime = s.now - 1
+		}
 	}
 }
 
@@ -317,47 +403,56 @@ func TestStampingModel(t *testing.T) {
 		"grant":   {promise: promiseGrant},
 		"release": {promise: promiseGrant, isRelease: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			sizes := []stampingSize{smallStampingSize}
-			if *largeModels {
-				sizes = []stampingSize{{maxTime: 3, frameCount: 1, coreCount: 2}, {maxTime: 2, frameCount: 2, coreCount: 2}, {maxTime: 1, frameCount: 1, coreCount: 3}}
+		for _, fault := range []string{"reload", "restart"} {
+			model := model
+			model.reloadsTeacher, model.restartsCore = fault == "reload", fault == "restart"
+			var sizes []stampingSize
+			// A reload doubles the states, and those of marks and releases are the most.
+			if model.restartsCore || model.promise != promiseMarks && !model.isRelease || *largeModels {
+				sizes = append(sizes, smallStampingSize)
+			}
+			if *largeModels && model.restartsCore {
+				sizes = append(sizes, stampingSize{maxTime: 3, frameCount: 1, coreCount: 2}, stampingSize{maxTime: 1, frameCount: 1, coreCount: 3})
 			}
 			for _, size := range sizes {
-				checkStampingModel(t, model, size, false)
+				t.Run(fmt.Sprintf("%s with a %s, %+v", name, fault, size), func(t *testing.T) {
+					t.Parallel()
+					checkStampingModel(t, model, size, false)
+				})
 			}
-		})
+		}
 	}
 }
 
 func TestStampingModelCounterexamples(t *testing.T) {
 	t.Parallel()
 	for name, model := range map[string]stampingModel{
-		"limit: stale confirmation":  {promise: promiseMarks, hasStaleSubscriptions: true},
-		"limit: stale subscriptions": {promise: promiseStamps, hasStaleSubscriptions: true},
-		"limit: teacher reloads":     {promise: promiseMarks, reloadsTeacher: true},
-		"limit: restart from peer":   {promise: promiseMarks, restartsFromPeer: true},
-		"limit: partitioned speaker": {promise: promiseGrant, isRelease: true, partitionsSpeaker: true},
-		"reports adopted stamp":      {promise: promiseMarks, reportsAdoptedStamp: true},
-		"erases mark":                {promise: promiseMarks, erasesMark: true, usesClockAfterTimeout: true},
-		"confirms original stamp":    {promise: promiseMarks, confirmsOriginalStamp: true},
-		"finalizes one report":       {promise: promiseMarks, finalizesOneReport: true},
-		"forgets frames":             {promise: promiseMarks, forgetsFrames: true},
-		"forgets report":             {promise: promiseMarks, forgetsReport: true},
-		"speaks before final stamp":  {promise: promiseGrant, speaksBeforeFinalStamp: true},
-		"uses clock after timeout":   {promise: promiseStamps, usesClockAfterTimeout: true},
-		"uses clock after restart":   {promise: promiseStamps, usesClockAfterRestart: true},
+		"reports adopted stamp":     {promise: promiseMarks, reportsAdoptedStamp: true},
+		"confirms early":            {promise: promiseGrant, isRelease: true, confirmsEarly: true},
+		"confirms original stamp":   {promise: promiseMarks, confirmsOriginalStamp: true},
+		"ignores lease end":         {promise: promiseGrant, isRelease: true, ignoresLeaseEnd: true},
+		"ignores reload":            {promise: promiseMarks, ignoresRegistration: true, reloadsTeacher: true},
+		"ignores restart":           {promise: promiseMarks, ignoresRegistration: true, restartsCore: true},
+		"ignores shared lease":      {promise: promiseGrant, isRelease: true, ignoresSharedLease: true},
+		"finalizes one report":      {promise: promiseMarks, finalizesOneReport: true},
+		"forgets frames":            {promise: promiseMarks, forgetsFrames: true, restartsCore: true},
+		"speaks before final stamp": {promise: promiseGrant, speaksBeforeFinalStamp: true},
+		"uses clock after timeout":  {promise: promiseStamps, usesClockAfterTimeout: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkStampingModel(t, model, smallStampingSize, true)
+			size := smallStampingSize
+			if model.ignoresLeaseEnd || model.usesClockAfterTimeout {
+				size.maxTime++
+			}
+			checkStampingModel(t, model, size, true)
 		})
 	}
 }
 
 func checkStampingModel(t *testing.T, model stampingModel, size stampingSize, expectsCounterexample bool) {
 	t.Helper()
-	if model.stampingSize = size; model.promise == promiseGrant && size == smallStampingSize {
+	if model.stampingSize = size; model.promise != promiseMarks && size.frameCount == 1 {
 		model.frameCount = 0
 	}
 	stateCount, trace := searchStates(stampingState{now: 1}, model.expandState, model.breaksPromise)

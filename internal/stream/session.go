@@ -99,9 +99,6 @@ func (s *Session) AssumeLoss(rate float64) {
 // IsLossy reports whether either direction is lossy. Both matter, because repair needs feedback.
 func (s *Session) IsLossy() bool { return s.Path.Loss.IsLossy() || s.acknowledger.loss.IsLossy() }
 
-// HasRecentGap reports whether a datagram overtook another, lost or delayed, within gapReportPeriod.
-func (s *Session) HasRecentGap(now timeline.Instant) bool { return now < s.acknowledger.promptUntil }
-
 // CountMalformed counts a chunk whose body the handler could not decode.
 func (s *Session) CountMalformed() { s.host.Stats.MalformedDatagrams++ }
 

@@ -146,7 +146,7 @@ func (s *Source) IsDelivering(now timeline.Instant, maxAge time.Duration) bool {
 
 // AcceptsChunk implements Handler.
 func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
-	return kind != wire.ChunkSubscription && kind != wire.ChunkRequest
+	return kind != wire.ChunkSubscription && kind != wire.ChunkRequest && kind != wire.ChunkLease
 }
 
 // HandleChunk implements Handler.

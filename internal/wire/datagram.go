@@ -92,6 +92,7 @@ type Chunk struct {
 	PageRequest  PageRequest
 	Audience     Audience
 	Report       Report
+	Lease        Lease
 	// Body is the encoding of an event, a request, an answer, a snapshot or the mutes.
 	Body []byte
 }
@@ -111,6 +112,8 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Heartbeat = readHeartbeat(r)
 	case ChunkSubscription:
 		chunk.Subscription = readSubscription(r)
+	case ChunkLease:
+		chunk.Lease = readLease(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
 	case ChunkEvent, ChunkRequest, ChunkAnswer, ChunkSnapshot, ChunkMutes, ChunkNotice, ChunkSlideRequest:
