@@ -124,7 +124,7 @@ type StampReport struct {
 type Batch struct {
 	Commands []Command     `cbor:"1,keyasint,omitempty"`
 	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
-	Barriers []Barrier     `cbor:"12,keyasint,omitempty"`
+	Barriers []Barrier     `cbor:"30,keyasint,omitempty"`
 	// Deletions names ended classes whose content is to be discarded. The leader proposes them.
 	Deletions []class.ID `cbor:"3,keyasint,omitempty"`
 	// ArchiveDeletions names deleted classes whose attendance report is to be discarded too.
@@ -137,7 +137,7 @@ type Batch struct {
 type Result struct {
 	Key Key `cbor:"1,keyasint"`
 	// Barrier answers a Barrier, for which Key holds only the class.
-	Barrier *BarrierResult `cbor:"12,keyasint,omitempty"`
+	Barrier *BarrierResult `cbor:"30,keyasint,omitempty"`
 	// Answer is nil for a late copy of a request whose answer has been discarded.
 	Answer *Answer `cbor:"2,keyasint,omitempty"`
 	// Attendance is the encoded AttendancePage that class.RequestReadAttendance read, if the page exists.

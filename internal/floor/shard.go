@@ -52,13 +52,6 @@ func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
 	return s.classes[id]
 }
 
-func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
-	if s.classes[id] == nil {
-		s.classes[id] = newClassState(id, cores)
-	}
-	return s.classes[id]
-}
-
 // Apply implements StateMachine for an encoded Batch: its barriers, stamps, commands and deletions, in that order.
 func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
 	var batch Batch

@@ -381,3 +381,24 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+func TestBarrierVoidsTheConfirmationsOfOlderTeacherSessions(t *testing.T) {
+	s := newTestShard(t)
+	sendBarrier := func(session uint64) BarrierResult {
+		return *s.applyBatch(12, Batch{Barriers: []Barrier{{Class: testRoute.ID, Cores: testRoute.Cores, TeacherSession: session, SentAt: 50}}})[0].Barrier
+	}
+	confirmStamp := func(session uint64) []Result {
+		return s.applyBatch(11, Batch{Stamps: []StampReport{{Class: testRoute.ID, Index: 1, Stamp: 100, IsConfirmed: true, TeacherSession: session}}})
+	}
+	sendBarrier(8)
+	s.applyRequest(teacher, class.Request{Kind: class.RequestInvite, User: "student"})
+	if result, expected := sendBarrier(7), (BarrierResult{TeacherSession: 8, SentAt: 50, HeadIndex: 1}); result != expected {
+		t.Errorf("result is %+v, expected %+v", result, expected)
+	}
+	if results := confirmStamp(7); len(results) != 0 {
+		t.Errorf("results of the older session's confirmation are %+v, expected none", results)
+	}
+	if results := confirmStamp(8); len(results) != 1 || sendBarrier(0).FinalIndex != 1 {
+		t.Errorf("results of the newest session's confirmation are %+v, expected the answer", results)
+	}
+}

@@ -48,7 +48,7 @@ type classSnapshot struct {
 	Recent    []Event          `cbor:"4,keyasint,omitempty"`
 	Unstamped []unstampedEvent `cbor:"5,keyasint,omitempty"`
 	// TeacherSession is classState.teacherSession.
-	TeacherSession uint64 `cbor:"12,keyasint,omitempty"`
+	TeacherSession uint64 `cbor:"30,keyasint,omitempty"`
 	// Members starts with the HandCount members whose hands are raised, in queue order.
 	Members   []*member `cbor:"6,keyasint,omitempty"`
 	HandCount int       `cbor:"7,keyasint,omitempty"`

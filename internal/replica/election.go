@@ -31,6 +31,9 @@ const (
 	// maxCampaignBackoff bounds the doublings of the timeout after undecided elections, which let a
 	// group with slow disks elect a leader.
 	maxCampaignBackoff = 4
+	// maxUnansweredTicks is the number of heartbeats that a leader sends without a majority's response.
+	// Each carries their count, so a leader that sends but cannot receive is replaced as soon as a dead one.
+	maxUnansweredTicks = uint64(campaignTimeout / tickInterval)
 	// snapshotTimeout is the time after which a leader checks whether a follower got its snapshot.
 	snapshotTimeout = 3 * time.Second
 )
@@ -61,6 +64,8 @@ type followerState struct {
 	// activeUntil is quorumTimeout after the last response, and snapshotCheck 0 without a snapshot in flight.
 	activeUntil, snapshotCheck timeline.Instant
 	healthyCount               int
+	// unansweredTicks counts the heartbeats since the last response. It starts below 0, to allow for a long round trip.
+	unansweredTicks int
 }
 
 func (e *election) getDeadline() timeline.Instant {
@@ -133,6 +138,7 @@ func (e *election) runLeaderTimers(now timeline.Instant) {
 	e.nextTick = now.Add(tickInterval)
 	for _, peer := range g.peers {
 		id := uint64(peer)
+		e.followers[id].unansweredTicks++
 		if follower := e.followers[id]; follower.snapshotCheck != 0 && now >= follower.snapshotCheck {
 			follower.snapshotCheck = 0
 			// Raft then probes the follower, and sends the snapshot again if it was lost.
@@ -154,7 +160,7 @@ func (e *election) observeRole(now timeline.Instant, state *raft.SoftState) {
 	e.isLeader, e.nextTick, e.followers = isLeader, now.Add(tickInterval), make(map[uint64]*followerState)
 	for _, peer := range e.group.peers {
 		// The election was a response of a majority.
-		e.followers[uint64(peer)] = &followerState{activeUntil: now.Add(tickInterval)}
+		e.followers[uint64(peer)] = &followerState{activeUntil: now.Add(tickInterval), unansweredTicks: -checkQuorumTicks}
 	}
 	e.restartTimeout(now)
 	e.group.service.announceRole(now)
@@ -166,17 +172,38 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() == e.group.raft.BasicStatus().GetTerm() {
-			e.restartTimeout(now)
+			unansweredTicks := min(max(message.GetRejectHint(), 1), maxUnansweredTicks)
+			e.restartTimeout(now.Add(-time.Duration(unansweredTicks-1) * tickInterval))
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if e.isLeader && message.GetTerm() == e.group.hardState.GetTerm() {
-			e.followers[message.GetFrom()].activeUntil = now.Add(quorumTimeout)
+			follower := e.followers[message.GetFrom()]
+			follower.activeUntil, follower.unansweredTicks = now.Add(quorumTimeout), 0
 			if message.GetReject() {
 				e.observeRejection(now, message)
 			}
 		}
 	default:
 	}
+}
+
+// addUnansweredTicks writes their count into a field that Raft does not use in a leader's messages. It
+// returns false if the message must not be sent.
+func (e *election) addUnansweredTicks(message *raftpb.Message) bool {
+	if kind := message.GetType(); !e.isLeader || kind != raftpb.MsgHeartbeat && kind != raftpb.MsgApp {
+		return true
+	}
+	counts := make([]int, 0, 4)
+	for _, follower := range e.followers {
+		counts = append(counts, follower.unansweredTicks)
+	}
+	slices.Sort(counts)
+	// The leader and this many followers are a majority.
+	count := uint64(max(counts[len(e.group.replicas)/2-1], 0))
+	if count > 1 {
+		message.RejectHint = &count
+	}
+	return count <= maxUnansweredTicks
 }
 
 func (e *election) observeOffer(now timeline.Instant, follower uint64) {

@@ -313,6 +313,9 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 		case uint64(g.node.config.Self):
 			g.requireSuccess(g.raft.Step(message))
 		default:
+			if !g.election.addUnansweredTicks(message) {
+				continue
+			}
 			g.prepareSend(now, message)
 			data, err := proto.MarshalOptions{}.MarshalAppend(floor.NewMessageHeader(floor.MessageRaft, g.id), message)
 			g.requireSuccess(err)

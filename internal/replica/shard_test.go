@@ -78,6 +78,22 @@ func TestWritesResumeAcrossRegions(t *testing.T) {
 	}
 }
 
+func TestLeaderThatCannotReceiveIsReplacedAsSoonAsADeadOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		var latencies [2]time.Duration
+		for index := range latencies {
+			c := newTestCluster(t, seed, 5, 0)
+			c.kernel.RunFor(time.Duration(c.random.Int64N(int64(200 * time.Millisecond))))
+			c.setIsolated(c.findLeader(), true, index == 0)
+			latencies[index] = c.addPerson(link.RoleTeacher, "teacher", c.cores[0]).requireAccepted(newDraw(1)).latency
+		}
+		if latencies[1] > latencies[0]+2*tickInterval {
+			t.Errorf("seed %d: a stroke took %v, and %v with a silent leader", seed, latencies[1], latencies[0])
+		}
+	}
+}
+
 func TestShortPausesCauseNoElection(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2, 5, 0)
