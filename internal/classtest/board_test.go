@@ -87,6 +87,14 @@ func TestF10JoinerAtMinute80HasEveryPageOf50000Strokes(t *testing.T) {
 	t.Logf("without a cap or loss, the other pages are there after %v", c.GetTime()-start)
 }
 
+func TestEveryAnswerOfABurstArrivesWithoutARepetition(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	for index := range uint64(400) {
+		teacher.submitRequest(makeDraw(index, 0, 30))
+	}
+	c.waitUntil("every stroke is answered", class.RepeatInterval/2, func() bool { return len(teacher.answers) == 400 })
+}
+
 func TestPagesArriveThroughFailures(t *testing.T) {
 	for name, fail := range map[string]func(c *cluster, joiner *person){
 		"relay dies":      func(c *cluster, _ *person) { c.processes[firstRelay].Kill() },

@@ -219,8 +219,11 @@ func (s *Server) PushHeartbeat(now timeline.Instant, subscriber *Subscriber) {
 // SendAnswer sends answer on conn, if it is still open.
 func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *class.Answer) {
 	if subscriber := s.subscribers[conn]; subscriber != nil {
-		chunk := wire.AppendBody(nil, wire.ChunkAnswer, class.AppendAnswer(nil, answer))
-		subscriber.Session.QueueChunk(stream.LaneMessages, chunk, stream.OriginControl)
+		// The author repeats a request whose answer does not fit.
+		if len(subscriber.answers) < class.MaxRequestWindow {
+			subscriber.answers = append(subscriber.answers, wire.AppendBody(nil, wire.ChunkAnswer, class.AppendAnswer(nil, answer)))
+		}
+		subscriber.queueAnswers()
 		s.Wake(now, subscriber)
 	}
 }

@@ -36,6 +36,8 @@ type Subscriber struct {
 	Identity     link.Identity
 
 	channel *Channel
+	// answers holds the chunks that wait for room in the session's lane.
+	answers [][]byte
 	// audience is what the child has reported or, for the teacher, what it has been sent.
 	audience wire.Audience
 	// isOverLimit is set once subscriptionLimit has refused a subscription.
@@ -182,7 +184,16 @@ func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
 	return s.Session.GetSilence(now) > stream.SilenceTimeout && (s.Feed.IsActive() || s.Session.GetDeadline() != timeline.Never)
 }
 
+func (s *Subscriber) queueAnswers() {
+	for len(s.answers) > 0 && s.Session.QueueChunk(stream.LaneMessages, s.answers[0], stream.OriginControl) {
+		if s.answers = s.answers[1:]; len(s.answers) == 0 {
+			s.answers = nil
+		}
+	}
+}
+
 func (s *Subscriber) flush(now timeline.Instant) {
+	s.queueAnswers()
 	s.Session.Policy.IsDelayFixed = s.Session.Policy.Redundancy == stream.RedundancySpread && s.Session.IsLossy() && now >= s.settledAt
 	s.Feed.Update(now)
 	if s.Identity.Role == link.RoleTeacher && s.Feed.IsActive() {
