@@ -69,8 +69,8 @@ type Options struct {
 
 // Client is one person's session in one class. It is safe for concurrent use.
 type Client struct {
-	identity  Identity
-	className string
+	identity Identity
+	class    Class
 	// gateway has the person's token, and is nil after Connect.
 	gateway   *join.Client
 	options   Options
@@ -126,7 +126,7 @@ func connectClient(options Options, gateway *join.Client, requestJoin func(finge
 	loop := transport.NewLoop(icetcp.NewFallbackPoller(poller, reply.FindTCPAddress))
 	c := &Client{
 		identity:     reply.Identity,
-		className:    reply.Class.Name,
+		class:        reply.Class,
 		gateway:      gateway,
 		options:      options,
 		endpoint:     loop.NewEndpoint(reply.GetDialConfig(certificate)),
@@ -179,6 +179,9 @@ func (c *Client) Err() error { return context.Cause(c.session) }
 
 // GetIdentity returns the person that the token named.
 func (c *Client) GetIdentity() Identity { return c.identity }
+
+// GetClass returns the class's name and ID.
+func (c *Client) GetClass() Class { return c.class }
 
 // GetStatus returns the phase, the delay and the quality of the connection.
 func (c *Client) GetStatus() (Status, error) {

@@ -26,7 +26,7 @@ func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide,
 	if c.gateway == nil {
 		return Slide{}, ErrNoGateway
 	}
-	stored, err := c.gateway.SetSlide(ctx, c.className, page, file)
+	stored, err := c.gateway.SetSlide(ctx, c.class.Name, page, file)
 	return Slide{ID: stored.ID, Width: stored.Width, Height: stored.Height}, err
 }
 
@@ -35,5 +35,5 @@ func (c *Client) RemoveSlide(ctx context.Context, page uint16) error {
 	if c.gateway == nil {
 		return ErrNoGateway
 	}
-	return c.gateway.RemoveSlide(ctx, c.className, page)
+	return c.gateway.RemoveSlide(ctx, c.class.Name, page)
 }

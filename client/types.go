@@ -41,6 +41,8 @@ type (
 	Hand               = class.Hand
 	Refusal            = class.Refusal
 
+	// Class is the directory's record of a class.
+	Class = join.Class
 	// Identity is the person that a token names.
 	Identity = join.Identity
 	// Fingerprint identifies a client's certificate, and JoinReply admits its holder.

@@ -288,6 +288,12 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	requireSuccess(t, cluster.GetAdminClient().EndClass(ctx, className))
 	second.waitForCount(t, `"reason":"classEnded"`, 1)
 	waitUntil(t, "the gateway has no feed", func() bool { return readMetric(t, gateway, "classroom_bridge_feed_count") == 0 })
+	waitUntil(t, "the players, and no feed, have attended", func() bool {
+		students := requireValue(cluster.GetAdminClient().GetAttendance(ctx, className, 0)).Students
+		return slices.EqualFunc(students, []client.UserID{"banned", "best", "lowest", "speaker"}, func(student join.StudentAttendance, user client.UserID) bool {
+			return student.User == user && student.AttendedSeconds > 0 && student.LastSeen.Sub(student.FirstJoined) < 3*testTimeout
+		})
+	})
 }
 
 // publishSimulcast sends the demo recording by WHIP, with the highest layer first in the offer.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtp"
@@ -46,6 +47,8 @@ type feed struct {
 	cancel context.CancelCauseFunc
 	// ready is closed once the feed knows who is excluded.
 	ready chan struct{}
+	// source is set before ready is closed.
+	source atomic.Pointer[client.Client]
 	// referenceCount is guarded by Server.mutex.
 	referenceCount int
 
@@ -127,6 +130,7 @@ func (f *feed) runClient() {
 		f.cancel(err)
 		return
 	}
+	f.source.Store(joined)
 	defer joined.Close()
 	select {
 	case <-joined.Done():

@@ -54,6 +54,7 @@ type Config struct {
 	// ListenAddress is bound for UDP and TCP. Peers reach it at Address.
 	Address, ListenAddress netip.AddrPort
 	Gateway                Gateway
+	Visits                 VisitRecorder
 	Logger                 *slog.Logger
 }
 

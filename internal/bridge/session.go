@@ -39,6 +39,8 @@ type session struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	hasConnected atomic.Bool
+	// stateChanged holds a value after a change of the peer's connection state.
+	stateChanged chan struct{}
 	// viewer is nil for a publisher.
 	viewer *viewer
 }
@@ -49,7 +51,7 @@ func (s *Server) openSession(api *webrtc.API, claims auth.Claims, isPublisher bo
 	if err != nil {
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
-	opened := &session{id: rand.Text(), owner: owner{claims.Class, claims.User, isPublisher}, peer: peer}
+	opened := &session{id: rand.Text(), owner: owner{claims.Class, claims.User, isPublisher}, peer: peer, stateChanged: make(chan struct{}, 1)}
 	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
 	peer.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		switch state {
@@ -57,6 +59,10 @@ func (s *Server) openSession(api *webrtc.API, claims auth.Claims, isPublisher bo
 			opened.hasConnected.Store(true)
 		case webrtc.PeerConnectionStateFailed, webrtc.PeerConnectionStateClosed:
 			opened.cancel(fmt.Errorf("the peer connection is %s", state))
+		default:
+		}
+		select {
+		case opened.stateChanged <- struct{}{}:
 		default:
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -74,7 +75,13 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 		return "", err
 	}
 	go v.writeFrames()
-	return answer, v.feed.addViewer(ctx, v)
+	if err := v.feed.addViewer(ctx, v); err != nil {
+		return "", err
+	}
+	if source := v.feed.source.Load(); v.isStudent && source != nil {
+		go v.recordVisits(link.Identity{Class: source.GetClass().GetRoute(), Role: link.RoleStudent, User: received.claims.User, Name: received.claims.Name}, source)
+	}
+	return answer, nil
 }
 
 func (v *viewer) addTracks(audioCount int, hasVideo bool) error {

@@ -96,7 +96,7 @@ func (v *visitRecorders) addChange(now timeline.Instant, recorder *visitRecorder
 	v.reportAt = min(v.reportAt, recorder.reportAt)
 }
 
-// detectPause relies on the heartbeats that advance a node while it has visits.
+// detectPause relies on the heartbeats, or a gateway's reads of the directory, that advance a node every second.
 func (v *visitRecorders) detectPause(now timeline.Instant) {
 	if now.Sub(v.runningAt) > minPause && slices.ContainsFunc(v.recorders, func(r *visitRecorder) bool { return r.openCount > 0 && r.changedAt <= v.runningAt }) {
 		v.pausedAt, v.resumedAt = v.runningAt, now

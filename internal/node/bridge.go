@@ -10,12 +10,13 @@ import (
 )
 
 // startBridge adds WHIP and WHEP to a gateway that has a WebRTC address.
-func (p *process) startBridge(ctx context.Context, server *gateway.Gateway) (getStats func() bridge.Stats, err error) {
+func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, directory *directoryDriver) (getStats func() bridge.Stats, err error) {
 	if !p.self.WebRTCAddress.IsValid() {
 		return func() bridge.Stats { return bridge.Stats{} }, nil
 	}
 	endpoints, err := bridge.Listen(bridge.Config{
 		Address: p.self.WebRTCAddress, ListenAddress: cmp.Or(p.self.WebRTCListenAddress, p.self.WebRTCAddress), Gateway: server, Logger: p.logger,
+		Visits: &gatewayVisits{ctx: ctx, driver: directory},
 	})
 	if err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ import (
 const (
 	directoryPort  = 0
 	loadReportPort = 1
+	visitPort      = 2
 )
 
 const directoryQueueLength = 256
@@ -34,6 +35,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	}
 	directory := &directoryDriver{
 		client: floorclient.NewDirectory(p.getFloorConfig(), p.mesh.GetPort(directoryPort), rand.Uint64()),
+		visits: floorclient.New(p.getFloorConfig(), p.mesh.GetPort(visitPort), discardingSink{}),
 		calls:  make(chan func(timeline.Instant), directoryQueueLength),
 	}
 	server := gateway.New(gateway.Config{
@@ -45,14 +47,17 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		QueryNode: p.queryNode,
 		Web:       web.NewHandler(),
 	})
-	getBridgeStats, err := p.startBridge(ctx, server)
+	getBridgeStats, err := p.startBridge(ctx, server, directory)
 	if err != nil {
 		return role{}, err
 	}
 	p.handleReload = server.SetCluster
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
-		if port == directoryPort {
-			return directory.deliverMessage(from, message)
+		switch port {
+		case directoryPort:
+			return directory.deliverMessage(directory.client, from, message)
+		case visitPort:
+			return directory.deliverMessage(directory.visits, from, message)
 		}
 		reports, err := placement.DecodeReports(message)
 		if port != loadReportPort || err != nil {
@@ -79,13 +84,15 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 // directoryDriver runs the directory client on one goroutine and implements gateway.Directory on it.
 type directoryDriver struct {
 	client *floorclient.Directory
+	// visits records the attendance of WHEP viewers.
+	visits *floorclient.Client
 	calls  chan func(now timeline.Instant)
 }
 
 func (d *directoryDriver) run(ctx context.Context) error {
 	for {
 		var timeout <-chan time.Time
-		if deadline := d.client.Advance(udp.Now()); deadline != timeline.Never {
+		if deadline := min(d.client.Advance(udp.Now()), d.visits.Advance(udp.Now())); deadline != timeline.Never {
 			timeout = time.After(deadline.Sub(udp.Now()))
 		}
 		select {
@@ -98,9 +105,9 @@ func (d *directoryDriver) run(ctx context.Context) error {
 	}
 }
 
-func (d *directoryDriver) deliverMessage(from link.Address, message []byte) bool {
+func (d *directoryDriver) deliverMessage(handler link.MessageHandler, from link.Address, message []byte) bool {
 	select {
-	case d.calls <- func(now timeline.Instant) { d.client.HandleMessage(now, from, message) }:
+	case d.calls <- func(now timeline.Instant) { handler.HandleMessage(now, from, message) }:
 		return true
 	default:
 		return false
