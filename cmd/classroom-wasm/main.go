@@ -148,11 +148,9 @@ func addPoint(x, y, pressure uint32) {
 //
 //go:wasmexport submit
 func submit(now float64, offset uint32, kind, user string) uint32 {
-	request := class.Request{
-		Kind:   findValue[class.RequestKind](requestNames, kind),
-		User:   class.UserID(strings.Clone(user)),
-		Offset: offset,
-	}
+	request := promptFields
+	promptFields = class.Request{}
+	request.Kind, request.User, request.Offset = findValue[class.RequestKind](requestNames, kind), class.UserID(strings.Clone(user)), offset
 	if request.Kind == class.RequestBoard {
 		request.Board = boardOperation
 	}

@@ -40,6 +40,17 @@ var (
 		class.RequestRemove:        "remove",
 		class.RequestBan:           "ban",
 		class.RequestUnban:         "unban",
+
+		class.RequestOpenQuiz:         "openQuiz",
+		class.RequestCloseQuiz:        "closeQuiz",
+		class.RequestAnswerQuiz:       "answerQuiz",
+		class.RequestReadQuiz:         "readQuiz",
+		class.RequestAskQuestion:      "askQuestion",
+		class.RequestListQuestions:    "listQuestions",
+		class.RequestPublishQuestion:  "publishQuestion",
+		class.RequestHideQuestion:     "hideQuestion",
+		class.RequestDismissQuestion:  "dismissQuestion",
+		class.RequestDismissQuestions: "dismissQuestions",
 	}
 	boardOperationNames = []string{
 		class.BoardDraw:     "draw",
@@ -63,6 +74,12 @@ var (
 		class.RefusalClassEnded:     "classEnded",
 		class.RefusalRateLimited:    "rateLimited",
 		class.RefusalBoardFull:      "boardFull",
+
+		class.RefusalQuizInProgress:   "quizInProgress",
+		class.RefusalQuizClosed:       "quizClosed",
+		class.RefusalAlreadyAnswered:  "alreadyAnswered",
+		class.RefusalTooManyQuestions: "tooManyQuestions",
+		class.RefusalLimitReached:     "limitReached",
 	}
 )
 

@@ -87,6 +87,7 @@ func (o *output) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 	w.WriteInt("index", int64(answer.Index))
 	w.WriteInt("stampUs", int64(answer.Stamp))
 	w.WriteInt("handCount", int64(answer.HandCount))
+	view.WritePromptFields(w, answer)
 	w.BeginArray("hands")
 	for _, hand := range answer.Hands {
 		w.BeginObject("")
@@ -108,6 +109,7 @@ func writeStatus(status participant.Status) {
 	w := beginEvent("status")
 	w.WriteString("phase", view.GetName(phaseNames, status.Phase))
 	w.WriteDecimal("delayMs", status.Delay.Seconds()*1000)
+	w.WriteInt("positionUs", int64(status.Position))
 	w.WriteInt("node", int64(status.Node))
 	w.WriteDecimal("roundTripTimeMs", status.RoundTripTime.Seconds()*1000)
 	w.WriteDecimal("lossRate", status.LossRate)

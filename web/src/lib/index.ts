@@ -1,7 +1,9 @@
 /** The browser client library. It creates no DOM node and reads no document, so any page or framework can embed it. */
 
+export type * from "../shared/prompts";
 export type * from "../shared/types";
 export { loadModule } from "./assets";
+export { type AttendanceOptions, fetchAttendance } from "./attendance";
 export type { CameraSource } from "./camera";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";

@@ -68,6 +68,7 @@ export class Session {
   readonly name: string;
   readonly role: Role;
   readonly className: string;
+  readonly classId: number;
   readonly slides: SlideStore;
   readonly #handleEvent: (event: SessionEvent) => void;
   readonly #admission: Admission;
@@ -96,6 +97,7 @@ export class Session {
     const { config } = admission;
     ({ user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
+    this.classId = config.classId;
     this.slides = new SlideStore(gatewayUrl, token, this.className);
     this.#handleEvent = handleEvent;
     this.#admission = admission;

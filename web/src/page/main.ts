@@ -1,8 +1,9 @@
 /** The page's entry point: it leads from the link over the lobby into the class, and out of it. */
 
 import { type EndReason, getSupport, joinClass, loadModule, type Session, type SessionEvent } from "../lib";
+import { createAttendanceButton } from "./attendance";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
-import { createButton, createElement } from "./dom";
+import { createButton, createElement, setText } from "./dom";
 import { type Claims, showLobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { getVideoPreference, manageReception } from "./reception";
@@ -27,11 +28,11 @@ function readClaims(token: string): Claims {
   }
 }
 
-function showEnd(reason: EndReason | "left" | "error", errorMessage = ""): void {
+function showEnd(reason: EndReason | "left" | "error", errorMessage = "", ...extras: HTMLElement[]): void {
   const hint = reason === "error" ? errorMessage : getString(`ended.${reason}Hint`);
   const canRejoin = reason !== "classEnded" && reason !== "banned";
   const buttons = canRejoin ? [createButton("primary", getString("ended.rejoin"), () => location.reload())] : [];
-  showMessage(getString(`ended.${reason}`), hint, ...buttons);
+  showMessage(getString(`ended.${reason}`), hint, ...buttons, ...extras);
 }
 
 /** Adds the controls of the session's role to `room`, and returns their event handler. */
@@ -68,12 +69,26 @@ async function enterClass(token: string, devices: CaptureDevices, isSavingData: 
   });
   const handleRoleEvent = startRole(session, room, devices, isSavingData);
   addEventListener("pagehide", () => leaveClass("left"));
+  const attendance = { gatewayUrl: location.origin, token, className: session.className, classId: session.classId };
+  const endElements: HTMLElement[] = [];
+  if (session.role !== "student") {
+    room.facts.append(
+      createAttendanceButton("quiet", attendance, (text) =>
+        text ? room.showNotice("attendance", text) : room.hideNotice("attendance"),
+      ),
+    );
+    const errorText = createElement("p", { class: "error", role: "alert" });
+    endElements.push(
+      createAttendanceButton("secondary", attendance, (text) => setText(errorText, text)),
+      errorText,
+    );
+  }
 
-  function leaveClass(...cause: Parameters<typeof showEnd>): void {
+  function leaveClass(reason: Parameters<typeof showEnd>[0], errorMessage?: string): void {
     for (const device of Object.values(devices)) device.close();
     room.handleScreenEnd();
     session.close();
-    showEnd(...cause);
+    showEnd(reason, errorMessage, ...endElements);
   }
 
   function handleEvent(event: SessionEvent): void {

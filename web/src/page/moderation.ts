@@ -1,17 +1,23 @@
-/** The controls that the teacher and moderators share: the hand queue and the buttons on the stage tiles. */
+/** The controls that the teacher and moderators share: hands, questions, the quiz, and the buttons on the stage tiles. */
 
 import type { FloorRequest, Person, Session, SessionEvent, StageSlot } from "../lib";
 import { ActionLog, type StateSetter } from "./action-log";
 import { createButton, createElement, createIconButton, setLabel } from "./dom";
 import { HandQueue } from "./hand-queue";
+import { QuestionPanel } from "./question-panel";
+import { QuizPanel } from "./quiz-panel";
 import type { Room } from "./room";
 import { getString } from "./strings";
+import { Tabs } from "./tabs";
 
 export class Moderation {
   readonly log = new ActionLog();
   readonly #session: Session;
   readonly #room: Room;
   readonly #queue: HandQueue;
+  readonly #questions: QuestionPanel;
+  readonly #quiz: QuizPanel;
+  readonly #tabs = new Tabs<"hands" | "questions" | "quiz">();
   /** By slot. */
   readonly #tileControls = new Map<number, { user: string; element: HTMLElement; muteButton: HTMLElement }>();
   readonly #pendingMutes = new Map<number, StateSetter>();
@@ -20,19 +26,32 @@ export class Moderation {
   constructor(session: Session, room: Room) {
     this.#session = session;
     this.#room = room;
+    const invite = ({ user, name }: Person) =>
+      this.#submit(getString("hands.inviteName", { name }), { kind: "invite", user });
+    const showOptions = (person: Person) => this.#showOptions(person);
     this.#queue = new HandQueue({
       listHands: (offset) => session.submitRequest({ kind: "listHands", offset }),
-      invite: ({ user, name }) => this.#submit(getString("hands.inviteName", { name }), { kind: "invite", user }),
+      invite,
       lowerAll: () => this.#submit(getString("action.lowerAll"), { kind: "lowerAllHands" }),
-      showOptions: (person) => this.#showOptions(person),
+      showOptions,
     });
-    room.side.append(this.#queue.element, this.log.element);
+    const showCount = (count: number) => this.#tabs.showCount("questions", count);
+    this.#questions = new QuestionPanel(session, { log: this.log, invite, showOptions, showCount });
+    this.#quiz = new QuizPanel(session, this.log, room.element);
+    const panels = { hands: this.#queue.element, questions: this.#questions.element, quiz: this.#quiz.element };
+    for (const key of ["hands", "questions", "quiz"] as const)
+      this.#tabs.addTab(key, getString(`tab.${key}`), panels[key]);
+    room.side.append(this.#tabs.element, ...Object.values(panels), this.log.element);
   }
 
   /** Call it after the room has handled `event`. */
   handleEvent(event: SessionEvent): void {
+    this.#questions.handleEvent(event);
+    this.#quiz.handleEvent(event);
     if (event.type === "status") {
-      this.#queue.setReportedCount(event.handCount);
+      // A hidden queue has no rows in view, so it is read when it is shown.
+      if (!this.#queue.element.hidden) this.#queue.setReportedCount(event.handCount);
+      this.#tabs.showCount("hands", event.handCount);
     } else if (
       event.type === "event" &&
       (event.reason === "left" || event.reason === "expired" || event.reason === "disconnected")

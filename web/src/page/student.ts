@@ -3,7 +3,9 @@
 import { getSupport, type Phase, type Session, type SessionEvent } from "../lib";
 import type { CaptureDevices } from "./capture";
 import { createButton, createElement, setButtonText, setText } from "./dom";
+import { showPrompts } from "./prompts";
 import { connectDevices } from "./publisher";
+import { QuestionEditor } from "./question-editor";
 import type { Room } from "./room";
 import { describeRefusal, getString } from "./strings";
 
@@ -18,6 +20,8 @@ export class StudentControls {
   readonly #handButton = createButton("primary", "", () => this.#toggleHand(), "hand");
   readonly #acceptButton = createButton("primary", "", () => this.#acceptInvitation(), "microphone");
   readonly #invitationTitle = createElement("h2", { id: "invitation-title" }, getString("invitation.title"));
+  readonly #questionEditor: QuestionEditor;
+  readonly #handlePromptEvent: (event: SessionEvent) => void;
   /** Exactly one of these is shown. */
   readonly #panels: Record<"audience" | "invited" | "onStage", HTMLElement>;
   #phase: Phase = "connecting";
@@ -31,6 +35,8 @@ export class StudentControls {
     this.#session = session;
     this.#room = room;
     this.#devices = devices;
+    this.#questionEditor = new QuestionEditor(session, room);
+    this.#handlePromptEvent = showPrompts(room, session);
     this.#handButton.id = "hand";
     this.#acceptButton.id = "accept";
     const createRow = (...buttons: HTMLElement[]) => createElement("div", { class: "buttons" }, ...buttons);
@@ -42,7 +48,7 @@ export class StudentControls {
     );
     this.#acceptButton.hidden = !getSupport().canSpeak;
     this.#panels = {
-      audience: createRow(dataSaverButton, this.#handButton),
+      audience: createRow(dataSaverButton, this.#handButton, this.#questionEditor.button),
       invited: createElement(
         "div",
         {
@@ -65,6 +71,8 @@ export class StudentControls {
   }
 
   handleEvent(event: SessionEvent): void {
+    this.#questionEditor.handleEvent(event);
+    this.#handlePromptEvent(event);
     if (event.type === "phase") {
       this.#changePhase(event.phase);
     } else if (event.type === "mutes") {

@@ -3,6 +3,7 @@
 import { type EndReason, JoinError, type Watch, watchClass } from "../lib";
 import { createElement } from "./dom";
 import { type Claims, describeJoinError } from "./lobby";
+import { showPrompts } from "./prompts";
 import { manageReception } from "./reception";
 import { Room } from "./room";
 import { getString } from "./strings";
@@ -22,6 +23,7 @@ export async function startWatching(
   let generation = 0;
   const room = new Room({ className: claims.className, role: "student", user: "", leave: () => stop("left") });
   room.showNotice("watchOnly", getString("notice.watchOnly"));
+  const handlePromptEvent = showPrompts(room);
   const players: HTMLAudioElement[] = [];
 
   function stop(reason: EndReason | "left"): void {
@@ -61,7 +63,7 @@ export async function startWatching(
           if (event.type === "connected") room.showPhase("audience");
           else if (event.type === "disconnected") retry();
           else if (event.type === "ended") stop(event.reason);
-          else room.handleEvent(event);
+          else for (const handle of [room.handleEvent.bind(room), handlePromptEvent]) handle(event);
           if (event.type === "screen") showVideo();
         },
       });

@@ -1,5 +1,7 @@
 /** The library's public data types. cmd/classroom-wasm writes the notifications as JSON in these shapes. */
 
+import type { PromptAnswer, PromptEvent, PromptRefusal, PromptRequest } from "./prompts";
+
 export type Role = "student" | "teacher" | "moderator";
 
 export type Phase = "connecting" | "audience" | "invited" | "onStage" | "returning" | "ended";
@@ -43,7 +45,8 @@ export type FloorRequest =
   | { kind: "raiseHand" | "lowerHand" | "leave" | "lowerAllHands" }
   | { kind: "invite" | "demote" | "remove" | "ban" | "unban"; user: string }
   | { kind: "listHands"; offset: number }
-  | { kind: "board"; operation: BoardOperation };
+  | { kind: "board"; operation: BoardOperation }
+  | PromptRequest;
 
 export interface Person {
   user: string;
@@ -51,7 +54,7 @@ export interface Person {
 }
 
 /** Floor control's reply to the request with the same `sequence`. */
-export interface Answer {
+export interface Answer extends PromptAnswer {
   sequence: number;
   /** Only "pending" is followed by another answer. */
   outcome: "accepted" | "pending" | "refused";
@@ -67,6 +70,7 @@ export interface Answer {
     | "classEnded"
     | "rateLimited"
     | "boardFull"
+    | PromptRefusal
     | "unknown";
   /** The index and final stamp of the event that the request caused, or 0. */
   index: number;
@@ -88,6 +92,8 @@ export interface Status {
   /** The time from capture to playout, and the further time in the audio queue and the output device. */
   delayMs: number;
   outputDelayMs: number;
+  /** The time being played on the class's timeline, or 0 before playout has started. */
+  positionUs: number;
   /** The far end, round-trip time and loss rate of the connection that carries the teacher's audio. */
   node: number;
   roundTripTimeMs: number;
@@ -115,8 +121,9 @@ export interface Picture {
 /** "replaced" means that the same person has joined again, in another tab or on another device. */
 export type EndReason = "classEnded" | "replaced" | "removed" | "banned";
 
-/** A change of the stage or the whiteboard. */
+/** A change of the stage, the whiteboard, the quiz or the published question. */
 export type ClassEvent =
+  | PromptEvent
   /** The class's state was replaced by that after event `index`. "stage" and "board" follow. */
   | { type: "snapshot"; index: number }
   /** The event `index` was applied. "stage", "board" or "draw" follows if it changed what is shown. */
@@ -124,7 +131,19 @@ export type ClassEvent =
       type: "event";
       index: number;
       stampUs: number;
-      kind: "invite" | "grant" | "release" | "board" | "mute" | "end" | "unknown";
+      kind:
+        | "invite"
+        | "grant"
+        | "release"
+        | "board"
+        | "mute"
+        | "end"
+        | "quizOpen"
+        | "quizClose"
+        | "quizReveal"
+        | "questionPublish"
+        | "questionHide"
+        | "unknown";
       /** Set for "release". */
       user?: string;
       reason?: "demoted" | "left" | "expired" | "disconnected" | "unknown";

@@ -60,6 +60,8 @@ interface Exports {
   handleClose(now: number, connectionId: number): void;
   setBoardOperation(page: number, strokeId: bigint, color: number, width: number, ...kind: Span): void;
   addPoint(x: number, y: number, pressure: number): void;
+  setPromptFields(quiz: number, choice: number, question: number, durationMs: number, ...text: Span): void;
+  addQuizOption(...text: Span): void;
   submit(now: number, offset: number, ...kindAndUser: [...Span, ...Span]): number;
   accept(now: number): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
@@ -186,6 +188,7 @@ export class Participant {
         );
       }
     }
+    if (request.kind !== "board") this.#setPromptFields(request);
     const offset = checkRange("offset", "offset" in request ? request.offset : 0, 0xffffffff);
     const user = "user" in request ? request.user : "";
     const sequence = this.#exports.submit(getNow(), offset, ...this.#writeTextPair(request.kind, user));
@@ -226,6 +229,18 @@ export class Participant {
 
   close(): void {
     this.#exports.close(getNow());
+  }
+
+  #setPromptFields(request: FloorRequest): void {
+    const quiz = request.kind === "openQuiz" ? request : undefined;
+    this.#exports.setPromptFields(
+      checkRange("quiz", "quiz" in request ? request.quiz : 0, 0xffffffff),
+      checkRange("choice", "choice" in request ? request.choice : (quiz?.correct ?? 0), 0xff),
+      checkRange("question", "question" in request ? request.question : 0, 0xffffffff),
+      checkRange("durationMs", quiz?.durationMs ?? 0, 0xffffffff),
+      ...this.#writeBytes(encoder.encode("text" in request ? request.text : "")),
+    );
+    for (const option of quiz?.options ?? []) this.#exports.addQuizOption(...this.#writeBytes(encoder.encode(option)));
   }
 
   /** Copies `bytes` into the module's input buffer, where they stay until the next write. */

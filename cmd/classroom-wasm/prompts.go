@@ -1,0 +1,34 @@
+//go:build wasip1
+
+package main
+
+import (
+	"strings"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// promptFields holds those fields of the next submit that concern a quiz or a question.
+var promptFields class.Request
+
+// The unused linter does not treat go:wasmexport as a use.
+var _ = []any{setPromptFields, addQuizOption}
+
+// setPromptFields begins the fields of the next submit. text is that of a quiz or of a question.
+//
+//go:wasmexport setPromptFields
+func setPromptFields(quiz, choice, question, durationMs uint32, text string) {
+	text = strings.Clone(text)
+	promptFields = class.Request{
+		Fence: class.EventIndex(quiz), Choice: class.Choice(choice), Question: class.QuestionID(question), Text: text,
+		Quiz: &class.Quiz{Text: text, Duration: time.Duration(durationMs) * time.Millisecond},
+	}
+}
+
+// addQuizOption appends an option to the quiz of setPromptFields.
+//
+//go:wasmexport addQuizOption
+func addQuizOption(text string) {
+	promptFields.Quiz.Options = append(promptFields.Quiz.Options, strings.Clone(text))
+}

@@ -1,0 +1,18 @@
+/** The part of a student's screen that holds the quiz and the published question. */
+
+import type { Session, SessionEvent } from "../lib";
+import { createElement } from "./dom";
+import { showPublishedQuestion } from "./question-view";
+import { showQuizzes } from "./quiz-card";
+import type { Room } from "./room";
+
+/** Returns the event handler. A browser that only watches has no `session`. */
+export function showPrompts(room: Room, session?: Session): (event: SessionEvent) => void {
+  // The countdown, whose role is "timer", is not announced.
+  const container = createElement("div", { class: "prompts", "aria-live": "polite" });
+  room.side.prepend(container);
+  const handlers = [showQuizzes(container, session), showPublishedQuestion(container, session?.user ?? "")];
+  return (event) => {
+    for (const handleEvent of handlers) handleEvent(event);
+  };
+}

@@ -1,0 +1,117 @@
+/** The student's quiz: choose an option, send it once, and see the result. */
+
+import type { Answer, Quiz, Session, SessionEvent } from "../lib";
+import { createButton, createElement, createIconButton, setButtonText, setText } from "./dom";
+import { getOptionLetter, QuizView } from "./quiz-view";
+import { describeRefusal, getString } from "./strings";
+
+/** After this time the result gives its space back to the teacher's picture. */
+const RESULT_DURATION_MS = 30_000;
+
+class QuizCard {
+  readonly element: HTMLElement;
+  readonly view: QuizView;
+  readonly #session: Session | undefined;
+  readonly #statusText = createElement("p", { class: "quiz-state", role: "status" });
+  readonly #sendButton = createButton("primary", "", () => this.#sendAnswer());
+  readonly #closeButton = createIconButton("close", getString("close"), () => this.element.remove());
+  /** The answer that floor control has recorded, or 0. */
+  #recordedChoice = 0;
+  #isSending = false;
+  #refusal: string | undefined;
+
+  constructor(quiz: Quiz, session: Session | undefined) {
+    this.#session = session;
+    this.view = new QuizView(quiz);
+    this.view.element.onchange = () => this.render();
+    const title = createElement("h2", { id: "quiz-title" }, getString("quiz.title"));
+    this.element = createElement(
+      "section",
+      { id: "quiz", class: "prompt", "aria-labelledby": title.id },
+      createElement("header", {}, title, this.view.timer, this.#closeButton),
+      this.view.element,
+      this.#sendButton,
+      this.#statusText,
+    );
+  }
+
+  /** Reads the answer that an earlier session of the student may have given. */
+  loadAnswer(): void {
+    // Without it the student can still answer, and then learns the recorded choice.
+    this.#session?.submitRequest({ kind: "readQuiz", quiz: this.view.quiz.id }).then(this.#showRecorded, () => {});
+  }
+
+  readonly #showRecorded = (answer: Answer): Answer => {
+    if (answer.choice) this.view.choice = this.#recordedChoice = answer.choice;
+    this.render();
+    return answer;
+  };
+
+  async #sendAnswer(): Promise<void> {
+    if (this.#session === undefined || this.#isSending) return;
+    this.#isSending = true;
+    this.render();
+    const request = { kind: "answerQuiz", quiz: this.view.quiz.id, choice: this.view.choice } as const;
+    this.#refusal = await describeRefusal(this.#session.submitRequest(request).then(this.#showRecorded));
+    this.#isSending = false;
+    this.render();
+  }
+
+  render(positionUs?: number): void {
+    const { view } = this;
+    const { results } = view.quiz;
+    view.showTime(positionUs);
+    const canAnswer = this.#session !== undefined && view.isOpen() && this.#recordedChoice === 0;
+    if (!canAnswer && !this.#isSending) view.choice = this.#recordedChoice;
+    if (results !== undefined) view.showResults(results, "share");
+    view.element.disabled = !canAnswer || this.#isSending;
+    this.#closeButton.hidden = results === undefined;
+    this.#sendButton.hidden = !canAnswer && (!this.#isSending || this.#recordedChoice !== 0);
+    this.#sendButton.disabled = view.choice === 0;
+    this.#sendButton.setAttribute("aria-busy", String(this.#isSending));
+    setButtonText(this.#sendButton, getString(this.#isSending ? "quiz.sending" : "quiz.send"));
+    const [state, text] = this.#describeState();
+    this.#statusText.dataset.state = state;
+    setText(this.#statusText, text);
+  }
+
+  #describeState(): [state: string, text: string] {
+    const { results } = this.view.quiz;
+    const letter = getOptionLetter(this.#recordedChoice - 1);
+    if (this.#isSending && letter === "") return ["pending", ""];
+    if (results !== undefined) {
+      const state = letter === "" ? "unanswered" : results.correct === this.#recordedChoice ? "right" : "wrong";
+      return [state, getString(`quiz.${state}`, { letter, correct: getOptionLetter(results.correct - 1) })];
+    }
+    if (letter !== "") return ["saved", getString("quiz.saved", { letter })];
+    if (this.#refusal !== undefined) return ["wrong", this.#refusal];
+    if (!this.view.isOpen()) return ["closed", getString("quiz.closed")];
+    return ["open", getString(this.#session === undefined ? "quiz.watchOnly" : "quiz.once")];
+  }
+}
+
+/** Shows each quiz in `container`, and returns the event handler. Without `session` it cannot be answered. */
+export function showQuizzes(container: HTMLElement, session?: Session): (event: SessionEvent) => void {
+  let card: QuizCard | undefined;
+  /** The newest quiz that opened during this session. */
+  let openedId = 0;
+  return (event) => {
+    if (event.type === "status") card?.render(event.positionUs);
+    if (event.type === "event" && event.kind === "quizOpen") openedId = event.index;
+    if (event.type !== "quiz") return;
+    if (event.id !== card?.view.quiz.id) {
+      card?.element.remove();
+      // A student who joins after the result has no use for it.
+      card = event.phase === "revealed" ? undefined : new QuizCard(event, session);
+      if (card === undefined) return;
+      container.prepend(card.element);
+      card.render();
+      card.element.scrollIntoView({ block: "nearest" });
+      if (event.id !== openedId) card.loadAnswer();
+    }
+    const { element } = card;
+    card.view.quiz = event;
+    card.render();
+    if (event.phase === "revealed") setTimeout(() => element.remove(), RESULT_DURATION_MS);
+  };
+}

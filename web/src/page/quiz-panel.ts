@@ -1,0 +1,87 @@
+/** The quiz as the teacher and moderators see it, with the live histogram. */
+
+import type { Quiz, QuizResults, Session, SessionEvent } from "../lib";
+import type { ActionLog } from "./action-log";
+import { createButton, createElement, setText } from "./dom";
+import { QuizEditor } from "./quiz-editor";
+import { countAnswers, QuizView } from "./quiz-view";
+import { formatShare, getString } from "./strings";
+
+/** Each read is an entry in floor control's log. */
+const READ_INTERVAL_MS = 500;
+
+export class QuizPanel {
+  readonly element: HTMLElement;
+  readonly #session: Session;
+  readonly #title = createElement("h2", {}, getString("quiz.title"));
+  readonly #summary = createElement("p", { id: "quiz-summary", class: "quiz-state" });
+  readonly #body = createElement("div", { class: "viewport", tabindex: "0" });
+  readonly #newButton: HTMLButtonElement;
+  readonly #closeButton: HTMLButtonElement;
+  #view: QuizView | undefined;
+  #readAtMs = 0;
+  #isReading = false;
+
+  constructor(session: Session, log: ActionLog, dialogParent: HTMLElement) {
+    this.#session = session;
+    const editor = new QuizEditor(session);
+    if (session.role === "teacher") dialogParent.append(editor.dialog);
+    this.#newButton = createButton("small", getString("quiz.new"), () => editor.dialog.showModal(), "plus");
+    this.#closeButton = createButton("small", getString("quiz.close"), () => {
+      const request = { kind: "closeQuiz", quiz: this.#view?.quiz.id ?? 0 } as const;
+      void log.trackRequest(getString("quiz.close"), session.submitRequest(request));
+    });
+    this.#body.append(createElement("p", { class: "empty" }, getString("quiz.empty")));
+    const header = createElement("header", {}, this.#title, this.#newButton, this.#closeButton);
+    this.element = createElement("section", { id: "quiz", class: "panel" }, header, this.#summary, this.#body);
+    this.#render();
+  }
+
+  handleEvent(event: SessionEvent): void {
+    if (event.type === "quiz") this.#showQuiz(event);
+    if (event.type !== "status") return;
+    this.#render(event.positionUs);
+    if (!this.#isReading && performance.now() - this.#readAtMs >= READ_INTERVAL_MS) void this.#readResults();
+  }
+
+  #showQuiz(quiz: Quiz): void {
+    if (quiz.id !== this.#view?.quiz.id) {
+      this.#view?.timer.remove();
+      this.#view = new QuizView(quiz);
+      this.#title.after(this.#view.timer);
+      this.#body.replaceChildren(this.#view.element);
+      setText(this.#summary, "");
+    }
+    this.#view.quiz = quiz;
+    this.#render();
+    if (quiz.results !== undefined) this.#showResults(this.#view, quiz.results);
+  }
+
+  #render(positionUs?: number): void {
+    const view = this.#view;
+    view?.showTime(positionUs);
+    const isInProgress = view !== undefined && view.quiz.phase !== "revealed";
+    this.#newButton.hidden = isInProgress || this.#session.role !== "teacher";
+    this.#closeButton.hidden = !view?.isOpen();
+    const phase = view === undefined ? "title" : view.isOpen() ? "isOpen" : isInProgress ? "isClosing" : "result";
+    setText(this.#title, getString(`quiz.${phase}`));
+  }
+
+  async #readResults(): Promise<void> {
+    const view = this.#view;
+    if (view === undefined || view.quiz.results !== undefined) return;
+    this.#isReading = true;
+    this.#readAtMs = performance.now();
+    // After a failure the figures stay, and the next status tries again.
+    const answer = await this.#session.submitRequest({ kind: "readQuiz", quiz: view.quiz.id }).catch(() => undefined);
+    this.#isReading = false;
+    if (answer?.results && view === this.#view) this.#showResults(view, view.quiz.results ?? answer.results);
+  }
+
+  #showResults(view: QuizView, results: QuizResults): void {
+    const count = countAnswers(results);
+    const share = formatShare((results.counts[results.correct - 1] ?? 0) / (count || 1));
+    view.showResults(results, "count");
+    setText(this.#summary, getString(count === 0 ? "quiz.noAnswers" : "quiz.summary", { count, share }));
+  }
+}

@@ -1,0 +1,61 @@
+/** The data types of quizzes and written questions. Options are numbered from 1. */
+
+export interface QuizResults {
+  correct: number;
+  /** The number of students who chose each option. Elements beyond the quiz's options are 0. */
+  counts: number[];
+}
+
+export interface Quiz {
+  /** The index of the event that opened it. */
+  id: number;
+  phase: "open" | "closed" | "revealed";
+  text: string;
+  options: string[];
+  /** 0 if only a request closes the quiz. */
+  durationMs: number;
+  /** The `positionUs` of a status from which an answer is late, or 0 while that is not known. */
+  closesAtUs: number;
+  /** Present once `phase` is "revealed". */
+  results?: QuizResults;
+}
+
+export interface Question {
+  id: number;
+  user: string;
+  name: string;
+  text: string;
+}
+
+export interface QuestionPage {
+  /** While both `waitingCount` and `lastId` are unchanged, so is the list. */
+  waitingCount: number;
+  lastId: number;
+  questions: Question[];
+}
+
+export type PromptRequest =
+  | { kind: "openQuiz"; text: string; options: string[]; correct: number; durationMs: number }
+  | { kind: "closeQuiz" | "readQuiz"; quiz: number }
+  | { kind: "answerQuiz"; quiz: number; choice: number }
+  | { kind: "askQuestion"; text: string }
+  /** "listQuestions" reads those after `question`, and "dismissQuestions" discards those up to it. */
+  | { kind: "listQuestions" | "publishQuestion" | "dismissQuestion" | "dismissQuestions"; question: number }
+  | { kind: "hideQuestion" };
+
+export type PromptRefusal = "quizInProgress" | "quizClosed" | "alreadyAnswered" | "tooManyQuestions" | "limitReached";
+
+export interface PromptAnswer {
+  /** After "answerQuiz" and "readQuiz", the student's recorded answer, or 0. */
+  choice?: number;
+  /** After "readQuiz" of the teacher or a moderator, the results so far. */
+  results?: QuizResults;
+  /** After "listQuestions". */
+  questionPage?: QuestionPage;
+}
+
+export type PromptEvent =
+  /** The class's newest quiz, at each change and after a snapshot. */
+  | ({ type: "quiz" } & Quiz)
+  /** Publishes `question`, or hides the published one. A "snapshot" hides it too. */
+  | { type: "question"; question?: Question };
