@@ -198,7 +198,8 @@ func (s *shardClient) sendDue(now timeline.Instant) timeline.Instant {
 }
 
 func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
-	var batch floor.Batch
+	// Visits, which are large and not urgent, follow in a batch of their own.
+	var batch, visits floor.Batch
 	for _, watched := range s.watches {
 		batch.Stamps = watched.appendDueReports(now, batch.Stamps)
 	}
@@ -214,8 +215,12 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 			withheld = append(withheld, queued)
 		default:
 			queued.isRefusable, queued.retryAt = false, now.Add(retryInterval)
-			if batch.Commands = append(batch.Commands, queued.command); len(batch.Commands) == maxBatchCommandCount {
-				s.sendBatch(now, &batch)
+			target := &batch
+			if queued.command.Visits != nil {
+				target = &visits
+			}
+			if target.Commands = append(target.Commands, queued.command); len(target.Commands) == maxBatchCommandCount {
+				s.sendBatch(now, target)
 			}
 		}
 	}
@@ -223,6 +228,9 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	s.queue, s.hasUrgentCall = withheld, len(withheld) > 0
 	if len(batch.Commands) > 0 || len(batch.Stamps) > 0 {
 		s.sendBatch(now, &batch)
+	}
+	if len(visits.Commands) > 0 {
+		s.sendBatch(now, &visits)
 	}
 	return timeline.Never
 }
