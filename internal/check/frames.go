@@ -189,11 +189,7 @@ func (j *frameJudge) judgeAudioFrame(p *publication, t *track, frame publishedFr
 	if isSpeech && isInAnyInterval(j.handoff.handoffIntervals, at) && (p.Teacher || carried.speakerAudio) {
 		v := verdictPassed
 		if m&markPlayed == 0 {
-			deadline := liveDeadline
-			if t.judgedDelay > 0 {
-				deadline = clampDeadline(t.judgedDelay)
-			}
-			v = j.judgeDeadline(p, frame, m, deadline)
+			v = j.judgeDeadline(p, frame, m, clampDeadline(t.getPlayoutDelay()))
 		}
 		j.addSpeakerVerdict(metricSkippedSpeech, at, p.SpeakerLink, v)
 	}

@@ -113,6 +113,18 @@ func (t *track) getMark(counter uint32) mark {
 	return 0
 }
 
+// getPlayoutDelay returns the delay of the last played frame that was judged, or before that of the first
+// one played. It returns neverDuration for a voice that was never played.
+func (t *track) getPlayoutDelay() time.Duration {
+	if t.judgedDelay > 0 {
+		return t.judgedDelay
+	}
+	if index := slices.IndexFunc(t.marks, func(m mark) bool { return m&markPlayed != 0 }); index >= 0 {
+		return t.marks[index].getDelay()
+	}
+	return neverDuration
+}
+
 func (t *track) dropMarksBefore(counter uint32) {
 	if counter > t.firstCounter {
 		t.marks = slices.Delete(t.marks, 0, min(int(counter-t.firstCounter), len(t.marks)))

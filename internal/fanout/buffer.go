@@ -39,6 +39,7 @@ type entry struct {
 	capture   timeline.ClassTime
 	arrivedAt timeline.Instant
 	grant     class.EventIndex
+	sequence  uint32
 	// track is the frame's bit, or 0 for audio.
 	track                              wire.VideoSet
 	slot                               class.Slot
@@ -94,7 +95,7 @@ func (b *Buffer) AddFrame(now timeline.Instant, frame *wire.Frame, isLocal bool)
 	b.version++
 	added := entry{
 		encoded: wire.AppendFrame(make([]byte, 0, len(frame.Payload)+32), frame), capture: frame.Capture, arrivedAt: now,
-		grant: frame.Stream.Grant, slot: frame.Stream.Slot,
+		grant: frame.Stream.Grant, sequence: frame.Sequence, slot: frame.Stream.Slot,
 		isKeyframe: frame.IsKeyframe(), isDiscardable: frame.Discardable, isLocal: isLocal,
 	}
 	if frame.IsAudio() {

@@ -1,6 +1,8 @@
 package fanout
 
 import (
+	"slices"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/stream"
@@ -47,6 +49,8 @@ type Feed struct {
 	isTeacherOnly            bool
 	nextEvent                class.EventIndex
 	mutesVersion             uint32
+	// held applies to the audio that the buffer has when a subscription turns on.
+	held []wire.HeldAudio
 	// pages is nil until the subscriber requests some.
 	pages *pageSender
 	// slides is nil until the subscriber requests them.
@@ -77,7 +81,7 @@ func (f *Feed) GetAllowedVideo() wire.VideoSet { return f.allowed }
 // GetSendingVideo returns the tracks that are being sent.
 func (f *Feed) GetSendingVideo() wire.VideoSet { return f.sending }
 
-// Subscribe applies a subscription. Audio and events that are already queued are still delivered.
+// Subscribe applies a subscription. Events that are already queued are still delivered.
 func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) {
 	from, allowed := &subscription.From, subscription.Video
 	start := audioCursor{f.buffer.audio.Start(), from.Audio}
@@ -87,8 +91,14 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 	if !f.isActive || f.isTeacherOnly {
 		f.stageAudio = start
 	}
+	if !f.isActive || f.isTeacherOnly && !subscription.TeacherOnly {
+		f.held = from.Held
+	}
 	if !subscription.Active {
 		allowed = 0
+		if f.mode == ModeViewer {
+			f.session.CancelAudio()
+		}
 	} else if !f.isActive {
 		f.teacherAudio = start
 		if from.NextEvent > f.nextEvent {
@@ -116,6 +126,7 @@ func (f *Feed) Update(now timeline.Instant) {
 	if !f.isTeacherOnly && !isAbsent {
 		f.queueAudio(now, &f.stageAudio, stream.LaneStageAudio)
 	}
+	f.held = nil
 	f.queueEvents(now)
 	if f.pages != nil && f.pages.isBusy() {
 		f.queuePages(now)
@@ -131,7 +142,7 @@ func (f *Feed) Update(now timeline.Instant) {
 		// If it returns, it starts from a keyframe.
 		f.choice, f.sending, f.videoCursor = congestion.Choice{}, 0, f.buffer.video.End()
 	}
-	if f.sending == 0 && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {
+	if f.sending == 0 && !f.isTeacherOnly && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {
 		f.session.ProbeCapacity(now)
 	}
 }
@@ -140,11 +151,17 @@ func (f *Feed) excludes(frame *entry) bool {
 	return f.IsLocalOnly && !frame.isLocal && frame.track != 0 || f.IsPublisher && frame.grant == f.OwnGrant
 }
 
+func (f *Feed) isHeld(frame *entry) bool {
+	return slices.ContainsFunc(f.held, func(held wire.HeldAudio) bool {
+		return held.Slot == frame.slot && held.Mask>>(held.Largest-frame.sequence)&1 != 0
+	})
+}
+
 func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, lane stream.Lane) {
 	audio := &f.buffer.audio
 	for cursor.index = audio.ClampIndex(cursor.index); cursor.index != audio.End(); cursor.index++ {
 		frame := audio.At(cursor.index)
-		if isTeacher := frame.slot == class.TeacherSlot; isTeacher == (lane == stream.LaneTeacherAudio) && frame.capture >= cursor.from && !f.excludes(frame) {
+		if isTeacher := frame.slot == class.TeacherSlot; isTeacher == (lane == stream.LaneTeacherAudio) && frame.capture >= cursor.from && !f.excludes(frame) && !f.isHeld(frame) {
 			f.session.QueueChunk(lane, frame.encoded, f.buffer.getLocalTime(now, frame.capture))
 		}
 	}

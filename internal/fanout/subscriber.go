@@ -14,8 +14,6 @@ import (
 const (
 	// minDelay keeps a subscriber from asking for deadlines that no path meets.
 	minDelay = 60 * time.Millisecond
-	// settlingTime is how long a listener takes to catch up to the delay that it has announced.
-	settlingTime = time.Second
 	// maxSpreadDelay is the playout delay up to which a listener on stage has no time for feedback.
 	maxSpreadDelay = 500 * time.Millisecond
 )
@@ -61,10 +59,8 @@ type Subscriber struct {
 	isSuspended    bool
 	needsHeartbeat bool
 	heartbeatCount uint32
-	// settledAt is when playout has reached the delay of the subscription.
-	settledAt timeline.Instant
-	phase     time.Duration
-	dueSlot   int64
+	phase          time.Duration
+	dueSlot        int64
 }
 
 // IsSuspended returns the last value passed to SetSuspended.
@@ -89,7 +85,7 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 		subscription.Video &= s.videoLimit
 	}
 	if subscription.Active {
-		s.settledAt = now.Add(settlingTime)
+		s.Session.SetDelayFixed(subscription.IsDelayFixed)
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
 		s.Session.Policy.Redundancy = stream.RedundancyLate
 		if s.Session.Policy.IsUrgent && subscription.Delay <= maxSpreadDelay {
@@ -194,7 +190,6 @@ func (s *Subscriber) queueAnswers() {
 
 func (s *Subscriber) flush(now timeline.Instant) {
 	s.queueAnswers()
-	s.Session.Policy.IsDelayFixed = s.Session.Policy.Redundancy == stream.RedundancySpread && s.Session.IsLossy() && now >= s.settledAt
 	s.Feed.Update(now)
 	if s.Identity.Role == link.RoleTeacher && s.Feed.IsActive() {
 		s.Session.QueueAudience(&s.audience, s.channel.audience.total)

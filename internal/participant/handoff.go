@@ -91,6 +91,12 @@ func (p *Participant) Accept(timeline.Instant) {
 	p.handoff.consentedInvitation = p.handoff.holder.Invitation
 }
 
+// isConversing reports whether the person speaks, or is about to, so that the stage's limit applies.
+func (p *Participant) isConversing() bool {
+	h := &p.handoff
+	return p.isTeacher() || h.hasSlot() && (h.acceptSequence != 0 || h.holder.Grant != 0) || p.player.GetPosition() < h.releaseStamp
+}
+
 func (p *Participant) needsCores() bool {
 	return p.isTeacher() || p.handoff.hasSlot() || p.handoff.isReturning
 }

@@ -27,6 +27,7 @@ type Participant struct {
 	routes   routes
 	handoff  handoff
 	lessor   lessor
+	hand     handPosition
 	outbox   class.Outbox
 	hearing  hearingMeter
 	// noQuorumUntil is the end of the last class.NoQuorumReport's lifetime.
@@ -40,7 +41,7 @@ type Participant struct {
 	dismissal               wire.Dismissal
 	isClosed                bool
 	audiencePath, stagePath playout.Path
-	width                   playout.WidthFilter
+	linkFilter              playout.LinkFilter
 	handCount               uint32
 }
 
@@ -80,11 +81,15 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.publisher, p.handoff.releaseStamp, p.handoff.grantStamp = nil, 0, 0
 	}
 	p.applyMutes(now)
-	p.width.Update(now, p.upstream.GetCapacity())
+	if session := p.routes.getSession(); session != nil {
+		p.linkFilter.Update(now, p.upstream.GetCapacity(), session.GetReceiveLoss().IsLossy())
+	}
 	goal := p.getGoal()
 	if p.routes.isFailingOver(now) {
 		// On stage too, a late word is better than a lost one.
-		goal.Limit, goal.IsFailingOver = playout.MaxDelay, true
+		goal.Limit, goal.MaxLag = playout.MaxDelay, playout.MaxDelay
+	} else if !p.isConversing() {
+		goal = goal.AllowWaits()
 	}
 	if p.upstream.Clock.IsSet() {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)
@@ -98,7 +103,8 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	if p.isTeacher() {
 		video &^= wire.GetSlotVideo(class.TeacherSlot)
 	}
-	if p.routes.update(now, p.needsCores(), video, max(goal.Target, p.getDelay(now)-catchUpLead)) {
+	p.routes.expectsCores = p.hand.isNearHead()
+	if p.routes.update(now, p.needsCores(), video, p.getDeadline(now, goal)) {
 		p.outbox.RepeatAll(now)
 	}
 	if p.isTeacher() {
@@ -118,7 +124,10 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 	if request.Kind == class.RequestAnswerQuiz {
 		request.Time = p.player.GetPosition()
 	}
-	return p.outbox.Add(now, request)
+	if sequence, err = p.outbox.Add(now, request); err == nil {
+		p.hand.handleRequest(request.Kind, sequence)
+	}
+	return sequence, err
 }
 
 func (p *Participant) sendRequests(now timeline.Instant) {
@@ -170,14 +179,28 @@ func (p *Participant) getDelay(now timeline.Instant) time.Duration {
 
 // getGoal returns the stage's delay only while a core delivers, because a relay's frames come too late for it.
 func (p *Participant) getGoal() playout.Goal {
-	var link playout.Link
-	if source := p.routes.current; source != nil && source.Session != nil {
-		link = playout.Link{RoundTripTime: source.Session.Path.GetRoundTripTime(), IsLossy: source.Session.GetReceiveLoss().IsLossy(), IsNarrow: p.width.IsNarrow()}
+	var roundTripTime time.Duration
+	if session := p.routes.getSession(); session != nil {
+		roundTripTime = session.Path.GetRoundTripTime()
 	}
+	link := p.linkFilter.GetLink(roundTripTime)
 	if p.isTeacher() || p.routes.isOnCore() && (p.handoff.hasSlot() || p.player.GetPosition() < p.handoff.releaseStamp) {
 		return p.stagePath.GetStageGoal(link).ReserveDelay(p.config.OutputDelay)
 	}
 	return p.audiencePath.GetAudienceGoal(link).ReserveDelay(p.config.OutputDelay)
+}
+
+// getDeadline returns the age by which a frame must arrive. While playout stretches, that is less than
+// the goal's target.
+func (p *Participant) getDeadline(now timeline.Instant, goal playout.Goal) frameDeadline {
+	delay := p.getDelay(now)
+	if delay == 0 {
+		return frameDeadline{delay: goal.Target}
+	}
+	if max(goal.Limit+goal.MaxPause, delay-wire.AudioFrameDuration) <= playout.StageLimit {
+		return frameDeadline{delay: goal.Limit, isFixed: true}
+	}
+	return frameDeadline{delay: max(min(goal.Target, delay), delay-catchUpLead)}
 }
 
 func (p *Participant) isTeacher() bool { return p.config.Identity.Role == link.RoleTeacher }
@@ -201,6 +224,9 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 			*stamps = (*stamps)[1:]
 		}
 	}
+	if event.Kind == class.EventInvite {
+		o.hand.handleInvitation(event.User == o.config.Identity.User)
+	}
 	if event.Kind != class.EventBoard {
 		o.handoff.stage.Apply(event)
 		o.handoff.findSlot(now, &o.config.Identity, event.Stamp)
@@ -219,6 +245,7 @@ func (o upstreamOwner) HandlePage(now timeline.Instant, page *class.PageImage) {
 
 func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, source *stream.Source, heartbeat *wire.Heartbeat) {
 	o.handCount = heartbeat.HandCount
+	o.hand.handleCount(now, heartbeat.HandCount)
 	if !o.isTeacher() {
 		o.routes.followTeacher(heartbeat.TeacherCore)
 	}
@@ -240,6 +267,7 @@ func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) 
 	}
 	if o.outbox.HandleAnswer(answer) {
 		o.handoff.handleAnswer(now, answer)
+		o.hand.handleAnswer(now, answer)
 		o.output.HandleAnswer(now, answer)
 	}
 }

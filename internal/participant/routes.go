@@ -14,17 +14,26 @@ import (
 const (
 	// uplinkDeadline is the age by which published frames must reach the core to be on time for most viewers.
 	uplinkDeadline = 350 * time.Millisecond
-	// lossyLateAge is longer than nearly all bursts of loss. From it a standby sends the speakers' audio too.
-	lossyLateAge = 350 * time.Millisecond
+	// lossyTrialTime is how long a standby on a lossy link must be the only source that delivers before it
+	// sends the speakers' audio too. A burst of loss ends for both sources within a tick or two.
+	lossyTrialTime = 60 * time.Millisecond
 	// hotStandbyCapacity leaves room for a second copy of every voice.
 	hotStandbyCapacity = 1000 * congestion.Kbps
 	// recentSilence is the silence up to which a source that does not deliver yet counts as alive.
 	recentSilence = 100 * time.Millisecond
+	// handoverTimeout, plus a round trip, is how long the current source stays inactive for the next to deliver.
+	handoverTimeout = 300 * time.Millisecond
 	// coreLinger keeps the connections to the cores for a student who is invited again.
 	coreLinger = 5 * time.Second
 	// delayResolutionDivisor keeps changes of the playout delay below 4% from causing subscriptions.
 	delayResolutionDivisor = 25
 )
+
+// frameDeadline is the playout delay that parents are told. isFixed is set if playout does not wait beyond it.
+type frameDeadline struct {
+	delay   time.Duration
+	isFixed bool
+}
 
 // routes decides which sources send what. Handoff and failover are the same steps: activate the next
 // source, merge both, and deactivate the current one once the next delivers.
@@ -34,15 +43,18 @@ type routes struct {
 	// current carries the audio and the requests. It is nil until a source delivers.
 	current *stream.Source
 	// video is current, or the source that is about to become it.
-	video *stream.Source
+	video        *stream.Source
+	videoMovedAt timeline.Instant
 
-	needsCores bool
+	// expectsCores is set by the owner, and opens idle connections to the cores.
+	needsCores, expectsCores bool
 	// changedAt is when needsCores last changed.
 	changedAt timeline.Instant
 	// failedOverAt is when current last changed within its tier, or 0.
 	failedOverAt timeline.Instant
 	updatedAt    timeline.Instant
 	delay        time.Duration
+	isDelayFixed bool
 }
 
 func newRoutes(upstream *stream.Upstream, config *Config) routes {
@@ -67,6 +79,14 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 
 func (r *routes) isCore(source *stream.Source) bool { return slices.Contains(r.cores.sources, source) }
 
+// getSession returns the session of the current source, or nil.
+func (r *routes) getSession() *stream.Session {
+	if r.current == nil {
+		return nil
+	}
+	return r.current.Session
+}
+
 func (r *routes) isOnCore() bool { return r.isCore(r.current) }
 
 // isFailingOver reports whether missing frames are more likely a dead node's than a burst's.
@@ -84,12 +104,13 @@ func (r *routes) followTeacher(core link.NodeID) {
 
 // update sets every source's demand. It returns true if another source of the same tier took over from
 // the current one, which may have lost requests.
-func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, delay time.Duration) (hasFailedOver bool) {
+func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, deadline frameDeadline) (hasFailedOver bool) {
 	r.measureStall(now)
 	r.updateCoreConnections(now, needsCores)
-	if (delay - r.delay).Abs() > delay/delayResolutionDivisor {
-		r.delay = delay
+	if (deadline.delay-r.delay).Abs() > deadline.delay/delayResolutionDivisor || deadline.isFixed && !r.isDelayFixed {
+		r.delay = deadline.delay
 	}
+	r.isDelayFixed = deadline.isFixed
 	used, idle := &r.relays, &r.cores
 	if needsCores {
 		used, idle = idle, used
@@ -120,6 +141,9 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	}
 	// Two parents must not both fill the link, so video moves as soon as the next is known to be alive.
 	if r.current == nil || next == r.current || next.Session != nil && next.Session.GetSilence(now) < recentSilence {
+		if r.video != next {
+			r.videoMovedAt = now
+		}
 		r.video = next
 	} else if r.video != next {
 		r.video = r.current
@@ -135,7 +159,9 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 			var demand stream.Demand
 			switch {
 			case source == next:
-				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: next == r.current}
+				demand = stream.Demand{Active: true, Delay: r.delay, IsDelayFixed: r.isDelayFixed, IsPrimary: next == r.current}
+			case source == r.current && isLossy && r.video == next && now.Sub(r.videoMovedAt) < source.Session.Path.GetRoundTripTime()+handoverTimeout:
+				// A lossy link has no room for every voice twice, and its playout buffer covers the change.
 			case source == r.current:
 				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: true}
 			case source == previous && !slices.Contains(used.sources, r.current):
@@ -145,7 +171,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 				demand = stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge}
 			case t.isOnTrial(source):
 				// On a lossy link most trials are mistaken, and must be cheap.
-				isTeacherOnly := !t.isLate || isLossy && t.sources[0].GetHeartbeatAge(now) < lossyLateAge
+				isTeacherOnly := !t.isLate || isLossy && t.getTrialTime(now) < lossyTrialTime
 				demand = stream.Demand{Active: true, IsBackup: true, TeacherOnly: isTeacherOnly, Delay: r.delay}
 			}
 			if source == r.video {
@@ -174,9 +200,9 @@ func (r *routes) updateCoreConnections(now timeline.Instant, needsCores bool) {
 		}
 	}
 	switch {
-	case needsCores && len(r.cores.sources) == 0:
+	case (needsCores || r.expectsCores) && len(r.cores.sources) == 0:
 		r.cores.openSources()
-	case !needsCores && len(r.cores.sources) > 0 && !r.isOnCore() && now.Sub(r.changedAt) > coreLinger:
+	case !needsCores && !r.expectsCores && len(r.cores.sources) > 0 && !r.isOnCore() && now.Sub(r.changedAt) > coreLinger:
 		r.cores.closeSources()
 	}
 }

@@ -248,6 +248,14 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 	}
 }
 
+// getTrialTime returns for how long a standby on a lossy link has delivered in place of the first source.
+func (t *tier) getTrialTime(now timeline.Instant) time.Duration {
+	if t.takeoverAt == 0 {
+		return 0
+	}
+	return lossyTakeoverDelay - t.takeoverAt.Sub(now)
+}
+
 // isOnTrial reports whether source, which is not the first, must send the teacher's audio.
 func (t *tier) isOnTrial(source *stream.Source) bool {
 	return t.isLate && (!t.hasCores() || t.standby == nil || source == t.standby) || source == t.successor

@@ -44,10 +44,13 @@ type voice struct {
 	// missedCount counts the sequence numbers that were passed over.
 	missedCount uint32
 	firstDueAt  timeline.ClassTime
+	// lag is how far the last frame played behind the position. The next one may start at lagEnd.
+	lag    time.Duration
+	lagEnd timeline.ClassTime
 }
 
-func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime, payloads *payloadArena) {
-	if frame.Capture > v.lastCapture && position.Sub(frame.Capture) <= maxAudioLateness && v.frames.Len() < maxQueueLength {
+func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime, maxLag time.Duration, payloads *payloadArena) {
+	if frame.Capture > v.lastCapture && position.Sub(frame.Capture) <= maxLag && v.frames.Len() < maxQueueLength {
 		stored := *frame
 		stored.Payload = payloads.copyPayload(frame.Payload)
 		insertFrame(&v.frames, &stored)
@@ -107,11 +110,26 @@ func (p *Player) playNextAudio(now timeline.Instant, classNow timeline.ClassTime
 		voice.frames.Pop()
 		return
 	}
-	if frame := voice.frames.Front(); frame.Capture > voice.lastCapture && p.isAudible(frame) && !p.muted[slot] && p.position.Sub(frame.Capture) <= maxStep+maxAudioLateness+wire.AudioFrameDuration {
-		p.output.PlayAudio(now, frame, p.pace.rate)
-		p.pace.mayTrim = frame.Silent && (p.pace.mayTrim || slot == class.TeacherSlot)
+	frame := voice.frames.Front()
+	lag := p.position.Sub(frame.Capture)
+	isPlayed := frame.Capture > voice.lastCapture && p.isAudible(frame) && !p.muted[slot] && lag <= p.getMaxLag(slot)+maxStep+wire.AudioFrameDuration
+	if !isPlayed {
+		voice.popFrame()
+		return
 	}
+	isLagging, isSilent, rate := slot != class.TeacherSlot && lag > maxAudioLateness, frame.Silent, p.pace.rate
+	if isLagging {
+		rate = fastRate
+	}
+	p.output.PlayAudio(now, frame, rate)
+	if slot == class.TeacherSlot {
+		p.pace.teacherDelay = classNow.Sub(p.position)
+	}
+	p.pace.mayTrim = isSilent && (p.pace.mayTrim || slot == class.TeacherSlot)
 	voice.popFrame()
+	if voice.lag, voice.lagEnd = 0, 0; isLagging {
+		voice.continueLag(p.position, lag, p.pace.rate, isSilent)
+	}
 }
 
 // trimSilence skips one frame of every voice if all of them are silent. At most every second frame is
@@ -136,7 +154,9 @@ func (p *Player) trimSilence() bool {
 	}
 	for slot, isTrimmed := range trimmed {
 		if isTrimmed {
-			p.voices[slot].popFrame()
+			voice := &p.voices[slot]
+			voice.popFrame()
+			voice.lagEnd = voice.lagEnd.Add(wire.AudioFrameDuration)
 		}
 	}
 	p.position = end

@@ -1,10 +1,6 @@
 package playout
 
-import (
-	"time"
-
-	"zuhra.academy/classroom/internal/timeline"
-)
+import "time"
 
 const (
 	// MaxDelay is the longest delay at which anything plays. It leaves the rest of one second for the
@@ -17,24 +13,18 @@ const (
 	largeError                     = 40 * time.Millisecond
 	// A correction starts at startError and runs until the error changes sign, so that playout is at
 	// the natural rate most of the time.
-	startError = 12 * time.Millisecond
-	// A wait for a speaker interrupts the teacher, so it is too short and too rare to be noticed. It
-	// covers one more copy of a frame than the target does.
-	speakerWait         = 22 * time.Millisecond
-	speakerWaitInterval = 200 * time.Millisecond
-	failoverWait        = 300 * time.Millisecond
-	stallPollInterval   = 5 * time.Millisecond
+	startError        = 12 * time.Millisecond
+	stallPollInterval = 5 * time.Millisecond
 	// trimThreshold is the excess delay from which silence is trimmed.
 	trimThreshold = 30 * time.Millisecond
 )
 
-// Goal is the delay that playout aims for, and the Limit up to which it waits for the teacher's audio.
+// Goal is the delay that playout aims for, and how long it waits for a missing frame.
 type Goal struct {
-	Target, Limit time.Duration
-	// WaitsForSpeakers allows a short wait for a speaker's audio too.
-	WaitsForSpeakers bool
-	// IsFailingOver lengthens that wait, because the missing frames are on their way through another node.
-	IsFailingOver bool
+	// The position waits for the teacher until the delay is Limit, or has grown by MaxPause if that is later.
+	Target, Limit, MaxPause time.Duration
+	// MaxLag is how far a speaker may trail the position.
+	MaxLag time.Duration
 }
 
 // pace controls the speed of the position.
@@ -43,22 +33,8 @@ type pace struct {
 	isStalled bool
 	// mayTrim is set by a silent frame of the teacher, and cleared by speech and by a trim.
 	mayTrim bool
-	// speakerWaitStart is the start of the last wait for a speaker.
-	speakerWaitStart timeline.Instant
-}
-
-// mayWaitForSpeaker starts or continues a wait, if one is allowed.
-func (p *pace) mayWaitForSpeaker(now timeline.Instant, isFailingOver bool) bool {
-	if isFailingOver {
-		if now.Sub(p.speakerWaitStart) > MaxDelay {
-			p.speakerWaitStart = now
-		}
-		return now.Sub(p.speakerWaitStart) < failoverWait
-	}
-	if now.Sub(p.speakerWaitStart) > speakerWaitInterval {
-		p.speakerWaitStart = now
-	}
-	return now.Sub(p.speakerWaitStart) < speakerWait
+	// teacherDelay is the delay of the teacher's last frame.
+	teacherDelay time.Duration
 }
 
 // adjustRate sets the rate for a delay that exceeds its target by excess.

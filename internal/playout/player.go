@@ -1,9 +1,10 @@
 // Package playout schedules a merged stream for presentation. One position on the class timeline
-// drives every voice, picture and event, so they cannot drift apart. The position only moves forward;
-// the delay changes by trimming silence and by playing slightly faster or slower.
+// drives every voice, picture and event, and only a speaker whose frames are late trails it for a moment.
+// The position only moves forward; the delay changes by trimming silence and by playing slightly faster or slower.
 package playout
 
 import (
+	"math"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -47,6 +48,9 @@ type Player struct {
 	position  timeline.ClassTime
 	updatedAt timeline.Instant
 	pace      pace
+	// startPosition is the first position, and lagLimit the goal's MaxLag within MaxDelay.
+	startPosition timeline.ClassTime
+	lagLimit      time.Duration
 
 	voices   [class.SlotCount]voice
 	pictures [class.SlotCount]picture
@@ -83,7 +87,7 @@ func (p *Player) HasEnded() bool { return p.hasEnded }
 // HandleFrame queues frame.
 func (p *Player) HandleFrame(_ timeline.Instant, frame *wire.Frame) {
 	if frame.IsAudio() {
-		p.voices[frame.Stream.Slot].addFrame(frame, p.position, &p.payloads)
+		p.voices[frame.Stream.Slot].addFrame(frame, p.position, p.getMaxLag(frame.Stream.Slot), &p.payloads)
 	} else {
 		p.pictures[frame.Stream.Slot].addFrame(frame)
 	}
@@ -106,6 +110,7 @@ func (p *Player) HandleSnapshot(_ timeline.Instant, header *class.State, snapsho
 func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal Goal) timeline.Instant {
 	if p.position == 0 {
 		p.position, p.updatedAt = max(classNow.Add(-goal.Target), 1), now
+		p.startPosition = p.position
 	}
 	p.movePosition(now, classNow, goal)
 	next, hasNext := p.presentDue(now, classNow)
@@ -127,25 +132,18 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 func (p *Player) movePosition(now timeline.Instant, classNow timeline.ClassTime, goal Goal) {
 	elapsed := now.Sub(p.updatedAt)
 	// A limit below the present delay is reached by catching up, never by skipping.
-	limit := min(max(goal.Limit, classNow.Sub(p.position)-elapsed), MaxDelay)
+	limit := min(max(goal.Limit, classNow.Sub(p.position)-elapsed, p.pace.teacherDelay+goal.MaxPause), MaxDelay)
 	next := p.position.Add(time.Duration(float64(min(elapsed, maxStep)) * p.pace.rate))
 	// Waiting for a missing frame of the teacher costs a pause, whereas going on costs words.
-	p.pace.isStalled = false
-	for slot := range class.Slot(class.SlotCount) {
-		voice := &p.voices[slot]
-		if slot != class.TeacherSlot && (!goal.WaitsForSpeakers || p.stage[slot].Grant != voice.lastStream.Grant) {
-			continue
-		}
-		expected, isMissing := voice.findMissingFrame(next)
-		if !isMissing || classNow.Sub(expected) >= limit {
-			continue
-		}
-		// Beyond goal.Limit, waits for a lossy speaker would cancel the catching up.
-		if slot == class.TeacherSlot || expected >= p.position && classNow.Sub(expected) < goal.Limit && p.pace.mayWaitForSpeaker(now, goal.IsFailingOver) {
-			next, p.pace.isStalled = expected, true
-		}
+	expected, isMissing := p.voices[class.TeacherSlot].findMissingFrame(next)
+	if p.pace.isStalled = isMissing && classNow.Sub(expected) < limit; p.pace.isStalled {
+		next = expected
 	}
 	p.position, p.updatedAt = max(p.position, next, classNow.Add(-limit)), now
+	if goal.MaxPause > 0 {
+		goal.Limit = MaxDelay
+	}
+	p.lagLimit = min(goal.MaxLag, goal.Limit+maxAudioLateness-classNow.Sub(p.position))
 }
 
 type dueKind uint8
@@ -160,14 +158,21 @@ const (
 // findNext returns the earliest queued item that waits only for the position. An event precedes frames
 // with the same time.
 func (p *Player) findNext() (next timeline.ClassTime, kind dueKind, slot class.Slot) {
+	// A student's frame from stageEnd on may depend on the first event, even if that is applied late.
+	stageEnd := timeline.ClassTime(math.MaxInt64)
 	if p.events.Len() > 0 {
-		next, kind = p.events.Front().stamp, dueEvent
+		next, kind, stageEnd = p.getEventDueTime(p.events.Front()), dueEvent, p.events.Front().stamp
+	}
+	isReady := func(index class.Slot, frames *ring.Queue[wire.Frame]) bool {
+		return frames.Len() > 0 && (index == class.TeacherSlot || frames.Front().Capture < stageEnd)
 	}
 	for index := range class.Slot(class.SlotCount) {
-		if frames := &p.voices[index].frames; frames.Len() > 0 && (kind == dueNothing || frames.Front().Capture < next) {
-			next, kind, slot = frames.Front().Capture, dueAudio, index
+		if isReady(index, &p.voices[index].frames) {
+			if due := p.getAudioDueTime(index); kind == dueNothing || due < next {
+				next, kind, slot = due, dueAudio, index
+			}
 		}
-		if frames := &p.pictures[index].frames; frames.Len() > 0 {
+		if frames := &p.pictures[index].frames; isReady(index, frames) {
 			if due := p.getVideoDueTime(frames.Front()); kind == dueNothing || due < next {
 				next, kind, slot = due, dueVideo, index
 			}

@@ -29,6 +29,7 @@ type checker struct {
 	t            *testing.T
 	state        class.State
 	heard, shown [class.SlotCount][]wire.Frame
+	delays       [class.SlotCount][]time.Duration
 	decoded      map[wire.StreamID]uint32
 }
 
@@ -51,6 +52,7 @@ func (c *checker) PlayAudio(now timeline.Instant, frame *wire.Frame, rate float6
 	if rate < 0.8 || rate > 1.25 {
 		c.t.Fatalf("rate = %v", rate)
 	}
+	c.delays[frame.Stream.Slot] = append(c.delays[frame.Stream.Slot], timeline.ClassTime(now).Sub(frame.Capture))
 	c.heard[frame.Stream.Slot] = append(c.heard[frame.Stream.Slot], *frame)
 }
 
@@ -164,7 +166,7 @@ func TestInvariantsHoldUnderRandomArrivals(t *testing.T) {
 			}
 		}
 		output, _ := playArrivals(t, arrivals, getCapture(frameCount+100), func(now timeline.ClassTime) Goal {
-			return Goal{Target: time.Duration(300+now/3e6%2*500) * time.Millisecond, Limit: MaxDelay}
+			return Goal{Target: time.Duration(300+now/3e6%2*500) * time.Millisecond, Limit: MaxDelay, MaxLag: maxVoiceLag}
 		})
 		if len(output.heard[0]) < frameCount/2 || len(output.shown[0]) < frameCount/2 || len(output.heard[1]) < frameCount/6 || output.state.Index != lastEvent {
 			t.Errorf("seed %d: %d teacher, %d video and %d student frames, and %d of %d events played",

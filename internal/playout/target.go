@@ -10,8 +10,9 @@ import (
 
 const (
 	// StageLimit is the longest delay on stage: 300 ms less the error of two class clocks.
-	StageLimit     = 290 * time.Millisecond
-	maxStageTarget = StageLimit - 3*time.Millisecond
+	StageLimit = 290 * time.Millisecond
+	// At maxStageTarget nearly all frames are well within 300 ms, and a late one can still be waited for.
+	maxStageTarget = StageLimit - 15*time.Millisecond
 	minStageTarget = 120 * time.Millisecond
 	// narrowStageTarget applies to a lossy link too narrow for redundancy. It leaves time for feedback,
 	// because a speaker who hears late is better off than one who misses words.
@@ -21,6 +22,10 @@ const (
 	// minAudienceTarget covers the uplink of a speaker at 40% loss, so that a clean viewer's delay does
 	// not move with every change of the stage.
 	minAudienceTarget = 475 * time.Millisecond
+
+	// maxVoiceLag keeps voices within the 125 ms that listeners do not notice, with the error of their clocks.
+	maxVoiceLag       = 100 * time.Millisecond
+	maxUnnoticedPause = 35 * time.Millisecond
 
 	// cleanRepairAllowance is a clean publisher's uplink, a clean viewer's two ticks, one to send a frame
 	// and one to repair it, and the transmission of a keyframe. A round trip is added to it.
@@ -45,22 +50,33 @@ const (
 	narrowCapacity = 750 * congestion.Kbps
 	// narrowTimeout outlasts the dip of an estimate after an overload.
 	narrowTimeout = 6 * time.Second
+	// lossyTimeout outlasts the intervals between bursts at 5% loss, and a new connection's first samples.
+	lossyTimeout = 10 * time.Second
 )
 
-// WidthFilter decides whether a link is narrow. The zero value says that it is.
-type WidthFilter struct {
-	wideAt, now timeline.Instant
+// LinkFilter classifies a link. It is slow to leave the classes with the longer and the shorter delay
+// that it has entered, because each change takes seconds of faster or slower speech.
+type LinkFilter struct {
+	wideAt, lossyAt, now timeline.Instant
 }
 
-// Update records the current estimate of the link's capacity.
-func (f *WidthFilter) Update(now timeline.Instant, capacity congestion.Rate) {
+// Update records the current measurements of the link.
+func (f *LinkFilter) Update(now timeline.Instant, capacity congestion.Rate, isLossy bool) {
 	if f.now = now; capacity >= narrowCapacity {
 		f.wideAt = now
 	}
+	if isLossy {
+		f.lossyAt = now
+	}
 }
 
-// IsNarrow reports whether no recent estimate was wide.
-func (f *WidthFilter) IsNarrow() bool { return f.wideAt == 0 || f.now.Sub(f.wideAt) > narrowTimeout }
+// GetLink returns the description of a link with this round trip. It is narrow until an estimate is wide.
+func (f *LinkFilter) GetLink(roundTripTime time.Duration) Link {
+	return Link{
+		RoundTripTime: roundTripTime, IsLossy: f.lossyAt != 0 && f.now.Sub(f.lossyAt) < lossyTimeout,
+		IsNarrow: f.wideAt == 0 || f.now.Sub(f.wideAt) > narrowTimeout,
+	}
+}
 
 // Path estimates how late frames arrive on one kind of path, the stage's or the audience's.
 type Path struct {
@@ -87,19 +103,25 @@ func (p *Path) GetAudienceGoal(link Link) Goal {
 	if !link.IsLossy {
 		target = min(max(p.transit+cleanRepairAllowance+link.RoundTripTime, minAudienceTarget), target)
 	}
-	return Goal{Target: target, Limit: MaxDelay}
+	return Goal{Target: target, Limit: MaxDelay, MaxLag: maxVoiceLag}
 }
 
 // GetStageGoal returns the goal of the teacher or a speaker. A clean link needs time for one repeat.
 func (p *Path) GetStageGoal(link Link) Goal {
 	if link.IsLossy && link.IsNarrow {
-		return Goal{Target: narrowStageTarget, Limit: MaxDelay}
+		return Goal{Target: narrowStageTarget, Limit: MaxDelay, MaxLag: maxVoiceLag}
 	}
 	target := maxStageTarget
 	if !link.IsLossy && p.updatedAt != 0 {
 		target = p.uplinkDelay + p.transit + wire.AudioFrameDuration
 	}
-	return Goal{Target: min(max(target, minStageTarget), maxStageTarget), Limit: StageLimit, WaitsForSpeakers: true}
+	return Goal{Target: min(max(target, minStageTarget), maxStageTarget), Limit: StageLimit, MaxLag: maxVoiceLag}
+}
+
+// AllowWaits returns the goal of a listener who does not converse yet, and may exceed the limit for a moment.
+func (g Goal) AllowWaits() Goal {
+	g.MaxPause = maxUnnoticedPause
+	return g
 }
 
 // ReserveDelay returns the goal of an output that sounds a frame outputDelay after it is due. A target

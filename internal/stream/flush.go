@@ -27,7 +27,7 @@ var (
 	// A lossy viewer's queue lengthens every round of repair.
 	lossyLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 70 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond, essentialSpeculation: 130 * time.Millisecond, minHeld: 100 * time.Millisecond}
 	// On the stage path, nothing may delay the audio behind it.
-	urgentLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 50 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond, essentialSpeculation: 50 * time.Millisecond, minHeld: 40 * time.Millisecond}
+	urgentLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 20 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond, essentialSpeculation: 30 * time.Millisecond, minHeld: 40 * time.Millisecond}
 )
 
 const (
@@ -185,7 +185,7 @@ func (w *batchWriter) writeLanes() {
 		lane := &s.lanes[laneIndex]
 		for ; lane.scanFrom != lane.items.End(); lane.scanFrom++ {
 			item := lane.items.At(lane.scanFrom)
-			if item.chunk == nil || item.inFlightCount > 0 || laneIndex != LaneMessages && item.origin < w.plan.expiredBefore {
+			if item.chunk == nil || item.inFlightCount > 0 || laneIndex != LaneMessages && item.origin < w.plan.uselessBefore {
 				continue
 			}
 			isBlocked := laneIndex == LaneStageAudio && !w.fitsQueue(w.limits.stageAudio) || item.origin == OriginBulk && !w.admitBulk(len(item.chunk))
@@ -205,6 +205,10 @@ func (w *batchWriter) writeLanes() {
 		for index := items.Start(); index != items.End(); index++ {
 			item := items.At(index)
 			if item.chunk == nil || item.inFlightCount == 0 || !w.plan.needsRepeat(laneIndex, item) {
+				continue
+			}
+			// Only the teacher's second copy precedes the speakers' first.
+			if laneIndex == LaneTeacherAudio && item.inFlightCount > 1 && !w.fitsQueue(w.limits.speculation) {
 				continue
 			}
 			if !w.fitsQueue(limit) || !w.writeItem(laneIndex, index) {

@@ -96,6 +96,22 @@ func (s *Session) QueueChunk(lane Lane, chunk []byte, origin timeline.Instant) b
 	return true
 }
 
+// SetDelayFixed sets Policy.IsDelayFixed. A receiver that starts to wait needs the frames that were withheld.
+func (s *Session) SetDelayFixed(isFixed bool) {
+	if s.Policy.IsDelayFixed && !isFixed {
+		for index := range s.lanes {
+			s.lanes[index].scanFrom = s.lanes[index].items.Start()
+		}
+	}
+	s.Policy.IsDelayFixed = isFixed
+}
+
+// CancelAudio gives up the queued audio, which the peer gets from another parent.
+func (s *Session) CancelAudio() {
+	s.lanes[LaneTeacherAudio].trim(OriginBulk)
+	s.lanes[LaneStageAudio].trim(OriginBulk)
+}
+
 // GetLaneLength returns the number of chunks from the oldest unacknowledged one on.
 func (s *Session) GetLaneLength(lane Lane) int {
 	s.lanes[lane].trim(OriginControl)

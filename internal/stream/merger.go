@@ -171,6 +171,7 @@ func (m *Merger) GetPosition(oldestNeeded timeline.ClassTime) wire.Position {
 			if end := audio.getContiguousEnd(oldestNeeded); slot == class.TeacherSlot || end < position.Audio {
 				position.Audio = end
 			}
+			position.Held = append(position.Held, wire.HeldAudio{Slot: slot, Largest: audio.accepted.largest, Mask: audio.accepted.bits[0]})
 		}
 		var newest [wire.LayerCount]timeline.ClassTime
 		for layer := range newest {

@@ -12,9 +12,10 @@ const meterPeriod = 250 * time.Millisecond
 // rateMeter follows a rate quickly upward and slowly downward, so that what fits beside speech is not
 // decided in its pauses.
 type rateMeter struct {
-	rate  congestion.Rate
-	size  int
-	since timeline.Instant
+	// latest is the rate of the last period alone.
+	rate, latest congestion.Rate
+	size         int
+	since        timeline.Instant
 }
 
 func (m *rateMeter) update(now timeline.Instant) {
@@ -23,7 +24,8 @@ func (m *rateMeter) update(now timeline.Instant) {
 		return
 	}
 	if m.since != 0 {
-		difference := congestion.Rate(float64(m.size)/elapsed.Seconds()) - m.rate
+		m.latest = congestion.Rate(float64(m.size) / elapsed.Seconds())
+		difference := m.latest - m.rate
 		m.rate += max(difference/5, difference/10)
 	}
 	m.size, m.since = 0, now

@@ -42,6 +42,22 @@ const (
 	// teacherStallAllowance is how much longer than its delay a viewer waits for the teacher's audio.
 	teacherStallAllowance = 50 * time.Millisecond
 
+	// The last copy on stage leaves within lastCopyMargin of the last useful moment, which jitter blurs as much.
+	lastCopyMargin = 12 * time.Millisecond
+	// burstSpacing, every second flush, puts a copy into any three consecutive slots between two bursts.
+	burstSpacing = minRepeatSpacing + RepairInterval
+	// A listener who can wait gets copies of an overdue frame for maxOvertime. That covers the lead with
+	// which it announces a falling delay, and a speaker's lag.
+	maxOvertime = 300 * time.Millisecond
+	// stageDeadline is the age after which a publisher's frame serves only the audience.
+	stageDeadline = 300 * time.Millisecond
+
+	// Without a bound, late acknowledgements cause copies, whose queue delays the acknowledgements further.
+	// In one round, a frame of the audience gets these shares of the copies of all audio that the link
+	// affords. The teacher's frames and events get at least essentialCopyCount.
+	teacherLateShare, speakerLateShare = 1.5, 0.5
+	essentialCopyCount                 = 3
+
 	// cleanCopyCount is the number of copies of stage audio and control messages on a clean link. Two
 	// would lose a frame every few minutes at 1% loss.
 	cleanCopyCount = 3
@@ -68,8 +84,13 @@ type repairPlan struct {
 	lossRate       float64
 	// oneWay is the time for a packet to arrive, and round the time until its repair can be sent.
 	oneWay, round time.Duration
-	// Audio with the origin lastOrigin arrives just in time to play, and before expiredBefore not at all.
-	lastOrigin, expiredBefore timeline.Instant
+	// overtime is how long after its deadline a frame is still repeated.
+	overtime time.Duration
+	// minSpacings bounds the copies of RedundancyLate and of events by what the link affords.
+	minSpacings [laneCount]time.Duration
+	// Audio with the origin lastOrigin arrives just in time to play, and before uselessBefore not at all.
+	// It is kept until expiredBefore, in case the listener starts to wait.
+	lastOrigin, expiredBefore, uselessBefore timeline.Instant
 	// copyCount is the number of copies of RedundancySpread, and the most in flight of RedundancyEarly.
 	copyCount uint16
 }
@@ -84,8 +105,19 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 	plan.hasSpareUplink = plan.redundancy == RedundancyEarly && s.Path.GetCapacity() >= WideUplink
 	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
 	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
-	if s.Policy.IsDelayFixed {
-		plan.expiredBefore = now.Add(roundTrip/2 - s.Policy.Delay - 2*RepairInterval)
+	plan.uselessBefore = plan.expiredBefore
+	if s.Policy.IsDelayFixed && plan.isLossy {
+		plan.uselessBefore = now.Add(roundTrip/2 - s.Policy.Delay - 2*RepairInterval)
+	} else {
+		plan.overtime = maxOvertime
+	}
+	affordable := float64(s.Path.GetCapacity() / max(s.audioRate.rate, s.audioRate.latest, 1))
+	if plan.isLossy {
+		plan.minSpacings = [laneCount]time.Duration{
+			LaneTeacherAudio: time.Duration(float64(plan.round) / max(teacherLateShare*affordable, essentialCopyCount)),
+			LaneMessages:     plan.round / essentialCopyCount,
+			LaneStageAudio:   time.Duration(float64(plan.round) / max(speakerLateShare*affordable, 1)),
+		}
 	}
 	if plan.isLossy && plan.isUpFront() {
 		needed := max(math.Ceil(math.Log(spreadResidualLoss)/math.Log(plan.lossRate+0.02)), minSpreadCopyCount)
@@ -93,8 +125,7 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 		if plan.redundancy == RedundancyEarly {
 			needed, share = needed+earlyExtraCopyCount, audioShare/2
 		}
-		affordable := share * float64(s.Path.GetCapacity()/max(s.audioRate.rate, 1))
-		plan.copyCount = uint16(max(min(needed, affordable), 1))
+		plan.copyCount = uint16(max(min(needed, share*affordable), 1))
 	}
 	return plan
 }
@@ -119,19 +150,25 @@ func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
 		return item.inFlightCount < cleanCopyCount && (item.origin == OriginControl || p.isUpFront() || item.sentCount == 2)
 	case item.origin == OriginControl:
 		return true
+	case p.redundancy == RedundancyNone:
+		return false
+	case (lane == LaneMessages || p.redundancy == RedundancyLate) && elapsed < p.minSpacings[lane]:
+		return false
 	case p.redundancy == RedundancyEarly:
-		return item.sentCount < p.copyCount/2 || elapsed*time.Duration(p.copyCount) >= p.round
+		isFresh := p.now.Sub(item.origin)+p.oneWay < stageDeadline
+		return item.sentCount < p.copyCount/2 || elapsed*time.Duration(p.copyCount) >= p.round || isFresh && elapsed >= burstSpacing
+	case timeLeft < -lastCopyMargin && lane != LaneMessages && (lane != LaneTeacherAudio || p.isUpFront()):
+		return timeLeft > -p.overtime && elapsed >= burstSpacing
 	case p.redundancy == RedundancySpread:
-		// The last copy leaves in the last flush that is in time.
 		remainingCount := int(p.copyCount) - int(item.sentCount)
 		if lane == LaneTeacherAudio {
 			remainingCount++
 		}
-		return remainingCount > 0 && timeLeft >= 0 && elapsed*time.Duration(remainingCount) >= elapsed+timeLeft-RepairInterval
+		return timeLeft < lastCopyMargin || remainingCount > 0 && elapsed*time.Duration(remainingCount) >= elapsed+timeLeft-lastCopyMargin
 	}
 	if lane == LaneTeacherAudio {
 		timeLeft += teacherStallAllowance
-		return timeLeft >= 0 && timeLeft < lateWindow+time.Duration(p.lossRate*float64(teacherWindowPerLoss)) && elapsed*teacherLateDivisor >= timeLeft
+		return timeLeft >= -p.overtime && timeLeft < lateWindow+time.Duration(p.lossRate*float64(teacherWindowPerLoss)) && elapsed*teacherLateDivisor >= timeLeft.Abs()
 	}
-	return (timeLeft >= 0 || lane == LaneMessages) && timeLeft < lateWindow && elapsed*lateDivisor >= timeLeft.Abs()
+	return timeLeft < lateWindow && elapsed*lateDivisor >= timeLeft.Abs()
 }

@@ -33,9 +33,9 @@ const (
 
 // Demand is what the owner of a Source wants from it. See wire.Subscription.
 type Demand struct {
-	Active, TeacherOnly, IsBackup bool
-	Video                         wire.VideoSet
-	Delay                         time.Duration
+	Active, TeacherOnly, IsBackup, IsDelayFixed bool
+	Video                                       wire.VideoSet
+	Delay                                       time.Duration
 	// IsPrimary marks the source whose measurements of the link are passed on to new sources.
 	IsPrimary bool
 }
@@ -210,14 +210,14 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 
 func (s *Source) updateSubscription(now timeline.Instant) {
 	sent := &s.subscription
-	if (Demand{sent.Active, sent.TeacherOnly, sent.IsBackup, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand && !s.isBehind {
+	if (Demand{sent.Active, sent.TeacherOnly, sent.IsBackup, sent.IsDelayFixed, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand && !s.isBehind {
 		return
 	}
 	lossRate := s.upstream.GetLossRate()
 	s.Session.AssumeLoss(lossRate)
 	next := wire.Subscription{
 		Version: sent.Version + 1, Active: s.demand.Active, TeacherOnly: s.demand.TeacherOnly, IsBackup: s.demand.IsBackup,
-		Video: s.demand.Video, Delay: s.demand.Delay,
+		Video: s.demand.Video, Delay: s.demand.Delay, IsDelayFixed: s.demand.IsDelayFixed,
 		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.capacityKbps,
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
 	}

@@ -37,12 +37,22 @@ func GetVideoSet(layerCount int, hasStudents bool) VideoSet {
 type Position struct {
 	// Audio is the capture time from which audio is needed.
 	Audio timeline.ClassTime
+	// Held lists later frames that have arrived, at most once for each slot.
+	Held []HeldAudio
 	// NextEvent is the first missing event, or 0 to ask for a snapshot.
 	NextEvent class.EventIndex
 	// Decoding holds the tracks that need no keyframe. The teacher's are complete through capture time
 	// Video, and the students' through StudentVideo.
 	Decoding            VideoSet
 	Video, StudentVideo timeline.ClassTime
+}
+
+// HeldAudio describes the frames of one voice that a subscriber has. Bit i of Mask stands for the sequence
+// number Largest-i.
+type HeldAudio struct {
+	Slot    class.Slot
+	Largest uint32
+	Mask    uint64
 }
 
 // Subscription is the whole of what a child asks of its parent. The highest Version applies.
@@ -54,6 +64,8 @@ type Subscription struct {
 	TeacherOnly bool
 	// IsBackup marks a subscription beside the one that carries the media. It does not move the teacher.
 	IsBackup bool
+	// IsDelayFixed is set if playout does not wait for a frame beyond Delay, so that later repairs are waste.
+	IsDelayFixed bool
 	// Video holds the acceptable tracks. A node receives all of them, a person one layer per slot.
 	Video VideoSet
 	// Delay is the subscriber's playout delay, which sets the deadlines of repairs.
@@ -78,12 +90,14 @@ const (
 	activeFlag = 1 << iota
 	teacherOnlyFlag
 	backupFlag
+	fixedDelayFlag
+	heldAudioFlag
 )
 
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup)), s.Video)
+	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup, s.IsDelayFixed, len(s.From.Held) > 0)), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(dst, s.CapacityKbps)
 	dst = codec.AppendUint(dst, max(s.From.Audio, 0))
@@ -97,16 +111,23 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 	for _, stamp := range s.Stamps {
 		dst = codec.AppendUint(dst, stamp)
 	}
+	if len(s.From.Held) > 0 {
+		dst = codec.AppendUint(dst, len(s.From.Held))
+	}
+	for _, held := range s.From.Held {
+		dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, held.Slot), held.Largest), held.Mask)
+	}
 	return dst
 }
 
 func readSubscription(r *codec.Reader) Subscription {
-	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag)
-	return Subscription{
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag|fixedDelayFlag|heldAudioFlag)
+	subscription := Subscription{
 		Version:      version,
 		Active:       flags&activeFlag != 0,
 		TeacherOnly:  flags&teacherOnlyFlag != 0,
 		IsBackup:     flags&backupFlag != 0,
+		IsDelayFixed: flags&fixedDelayFlag != 0,
 		Video:        VideoSet(r.ReadUint(uint64(AllVideo))),
 		Delay:        readMilliseconds(r),
 		LossPercent:  uint8(r.ReadUint(100)),
@@ -122,6 +143,14 @@ func readSubscription(r *codec.Reader) Subscription {
 		SentAt: readInstant(r),
 		Stamps: readStamps(r),
 	}
+	if flags&heldAudioFlag != 0 {
+		for range r.ReadUint(class.SlotCount) {
+			subscription.From.Held = append(subscription.From.Held, HeldAudio{
+				Slot: class.Slot(r.ReadUint(class.SlotCount - 1)), Largest: uint32(r.ReadUint(math.MaxUint32)), Mask: r.ReadUint(math.MaxUint64),
+			})
+		}
+	}
+	return subscription
 }
 
 func readStamps(r *codec.Reader) (stamps []timeline.ClassTime) {
