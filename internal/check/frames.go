@@ -97,7 +97,7 @@ func (j *frameJudge) judgePublication(p *publication, start, end timeline.Instan
 // limitToGrant removes the capture times at which p's publisher was not a speaker. It converts the stamps
 // with the publisher's own clock error where a frame has revealed it.
 func (j *frameJudge) limitToGrant(expected interval, p *publication, t *track) interval {
-	start, end, found := j.data.findGrantInterval(p.User, p.Grant)
+	start, release, found := j.data.findRelease(p.User, p.Grant)
 	if !found || !j.hasClockOffset {
 		return expected
 	}
@@ -106,8 +106,9 @@ func (j *frameJudge) limitToGrant(expected interval, p *publication, t *track) i
 		offset = t.clockOffset
 	}
 	expected.start = max(expected.start, timeline.Instant(start-offset))
-	if end != endlessClassTime {
-		expected.end = min(expected.end, timeline.Instant(end-offset))
+	if release != nil {
+		// No client may play a frame after the stamp at which it applies the release, even if the final one is later.
+		expected.end = min(expected.end, timeline.Instant(release.Event.Stamp-offset))
 	}
 	return expected
 }

@@ -273,18 +273,27 @@ const endlessClassTime = timeline.ClassTime(timeline.Never)
 
 // findGrantInterval returns the class times from which and before which user may be heard under grant.
 func (d *classData) findGrantInterval(user class.UserID, grant class.EventIndex) (start, end timeline.ClassTime, found bool) {
+	start, release, found := d.findRelease(user, grant)
+	if release == nil {
+		return start, endlessClassTime, found
+	}
+	return start, release.getStamp(), found
+}
+
+// findRelease returns the start of grant, and the event that ends it or nil.
+func (d *classData) findRelease(user class.UserID, grant class.EventIndex) (start timeline.ClassTime, release *eventRecord, found bool) {
 	position, found := slices.BinarySearch(d.StageEvents, grant)
 	if !found {
-		return 0, 0, false
+		return 0, nil, false
 	}
 	record := &d.Events[grant]
 	if record.Event.Kind != class.EventGrant || record.Event.User != user {
-		return 0, 0, false
+		return 0, nil, false
 	}
 	for _, index := range d.StageEvents[position+1:] {
 		if later := &d.Events[index]; later.Event.Slot == record.Event.Slot || later.Event.Kind == class.EventEnd {
-			return record.getStamp(), later.getStamp(), true
+			return record.getStamp(), later, true
 		}
 	}
-	return record.getStamp(), endlessClassTime, true
+	return record.getStamp(), nil, true
 }
