@@ -47,8 +47,8 @@ func (p *Player) getEventDueTime(queued *queuedEvent) timeline.ClassTime {
 // expectsFrameBefore reports whether frames that directly precede next have yet to arrive. A longer
 // interval than those frames fill is a mute, whose frames never come.
 func (v *voice) expectsFrameBefore(next *wire.Frame) bool {
-	distance := time.Duration(next.Sequence - v.lastSequence)
-	return v.lastCapture != 0 && next.Stream == v.lastStream && distance > 1 && next.Capture.Sub(v.lastCapture) < (distance+1)*wire.AudioFrameDuration
+	distance := int64(next.Sequence - v.lastSequence)
+	return v.lastCapture != 0 && next.Stream == v.lastStream && distance > 1 && next.Capture.Sub(v.lastCapture) < time.Duration(distance+1)*wire.AudioFrameDuration
 }
 
 // continueLag records a frame that started at position, lag late and at fastRate, while the position moves
