@@ -11,6 +11,7 @@ import (
 	"zuhra.academy/classroom/internal/actor"
 	"zuhra.academy/classroom/internal/fault"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/localcluster"
 	"zuhra.academy/classroom/internal/netem"
 	"zuhra.academy/classroom/internal/replica"
 	"zuhra.academy/classroom/internal/scenario"
@@ -55,7 +56,7 @@ func hasRealFault(plan *scenario.Plan, matches func(*scenario.Fault) bool) bool 
 func (f *faultCluster) ReadNode(id link.NodeID) (fault.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(f.ctx, statusTimeout)
 	defer cancel()
-	body, err := fetchDebugPage(ctx, f.cluster.GetNode(id), "/status")
+	body, err := localcluster.FetchDebugPage(ctx, f.cluster.GetNode(id), "/status")
 	if err != nil {
 		return fault.NodeStatus{}, err
 	}

@@ -335,6 +335,7 @@ func (c *coordinator) superviseCluster(ctx context.Context, start time.Time) err
 	if c.owned == nil || !sleepUntil(ctx, start) {
 		return nil
 	}
+	defer c.owned.watchControl(ctx)()
 	ctx, cancel := context.WithDeadline(ctx, start.Add(c.plan.Scenario.Duration))
 	defer cancel()
 	c.owned.addAllUsage(-1)

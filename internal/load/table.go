@@ -32,6 +32,7 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 	fmt.Fprintln(table)
 	if p := r.Processes; p != nil {
 		p.printFaults(table)
+		r.printControl(table)
 		r.printUsage(table, slices.Concat(p.Servers, p.Generators))
 		if len(p.Machines) > 1 {
 			p.printMachines(table)

@@ -12,6 +12,8 @@ type Usage struct {
 	// CPUSeconds includes kernel time.
 	CPUSeconds      float64 `json:"cpu_seconds"`
 	PeakMemoryBytes uint64  `json:"peak_memory_bytes"`
+	// Control is set for a node that ran throughout.
+	Control *ControlUsage `json:"control,omitempty"`
 }
 
 // readUsage returns the consumption of a process since it started.

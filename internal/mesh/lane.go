@@ -103,7 +103,7 @@ func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 		l.mesh.group.Go(func() {
 			dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 			defer cancelDial()
-			connection, err := dialTLS(dialContext, address, config)
+			connection, err := l.mesh.dialTLS(dialContext, address, config)
 			if err != nil {
 				if ctx.Err() == nil && time.Since(started) > dialTimeout {
 					warnOnce.Do(func() {
@@ -129,12 +129,13 @@ func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 	}
 }
 
-func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+func (m *Mesh) dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
 	plain, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	connection := tls.Client(useRawIO(plain), config)
+	plain = m.wrapConnection(plain)
+	connection := tls.Client(plain, config)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		plain.Close()
 		return nil, err

@@ -76,6 +76,9 @@ type Handler func(from link.Address, port uint8, message []byte) bool
 // Stats counts messages, and drops by reason.
 type Stats struct {
 	SentMessages, ReceivedMessages uint64
+	// SentBytes and ReceivedBytes are TCP payload, and ConnectionCount covers both directions.
+	SentBytes, ReceivedBytes uint64
+	ConnectionCount          int
 	// InvalidDrops counts messages that were empty, too large or for an unknown node.
 	InvalidDrops, QueueFullDrops, ExpiredDrops, HandlerDrops uint64
 	// Disconnections counts dialed connections that failed, and RejectedConnections accepted ones that
@@ -103,6 +106,8 @@ type Mesh struct {
 	peers atomic.Pointer[map[link.NodeID]netip.AddrPort]
 
 	sentMessages, receivedMessages                           atomic.Uint64
+	sentBytes, receivedBytes                                 atomic.Uint64
+	connectionCount                                          atomic.Int64
 	invalidDrops, queueFullDrops, expiredDrops, handlerDrops atomic.Uint64
 	disconnections, rejectedConnections                      atomic.Uint64
 }
@@ -204,6 +209,7 @@ func (m *Mesh) getLane(key laneKey) *lane {
 func (m *Mesh) GetStats() Stats {
 	return Stats{
 		SentMessages: m.sentMessages.Load(), ReceivedMessages: m.receivedMessages.Load(),
+		SentBytes: m.sentBytes.Load(), ReceivedBytes: m.receivedBytes.Load(), ConnectionCount: int(m.connectionCount.Load()),
 		InvalidDrops: m.invalidDrops.Load(), QueueFullDrops: m.queueFullDrops.Load(),
 		ExpiredDrops: m.expiredDrops.Load(), HandlerDrops: m.handlerDrops.Load(),
 		Disconnections: m.disconnections.Load(), RejectedConnections: m.rejectedConnections.Load(),

@@ -26,10 +26,11 @@ func (m *Mesh) acceptConnections(handler Handler) {
 			time.Sleep(dialInterval)
 			continue
 		}
+		connection = m.wrapConnection(connection)
 		m.group.Go(func() {
 			defer connection.Close()
 			defer context.AfterFunc(m.ctx, func() { connection.Close() })()
-			err := m.serveConnection(tls.Server(useRawIO(connection), config), handler)
+			err := m.serveConnection(tls.Server(connection, config), handler)
 			m.config.Logger.Debug("accepted control connection ended", "address", connection.RemoteAddr(), "error", err)
 		})
 	}

@@ -6,14 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/localcluster"
@@ -106,53 +102,28 @@ func (r *recorder) readResources(ctx context.Context, node *config.Node) ([]floa
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	// The collection that this request forces leaves only live objects on the heap.
-	if err := fetchDebugPath(ctx, node, "/debug/pprof/heap?gc=1", func(body io.Reader) error {
-		_, err := io.Copy(io.Discard, body)
-		return err
-	}); err != nil {
+	if _, err := localcluster.FetchDebugPage(ctx, node, "/debug/pprof/heap?gc=1"); err != nil {
 		return nil, err
 	}
 	diskSize, err := measureDirectory(r.cluster.Config.GetDataDirectory(node))
 	if err != nil {
 		return nil, err
 	}
+	metrics, err := localcluster.ReadMetrics(ctx, node)
+	if err != nil {
+		return nil, err
+	}
 	var values []float64
-	err = fetchDebugPath(ctx, node, "/metrics", func(body io.Reader) error {
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(body)
-		if err != nil {
-			return err
+	for _, resource := range resources {
+		value, isFound := metrics[resource.metric]
+		if resource.metric == "" {
+			value = float64(diskSize)
+		} else if !isFound {
+			return nil, fmt.Errorf("metric %s is missing", resource.metric)
 		}
-		for _, resource := range resources {
-			value := float64(diskSize)
-			if resource.metric != "" {
-				metrics := families[resource.metric].GetMetric()
-				if len(metrics) == 0 {
-					return fmt.Errorf("metric %s is missing", resource.metric)
-				}
-				value = metrics[0].GetGauge().GetValue()
-			}
-			values = append(values, value/resource.unit)
-		}
-		return nil
-	})
-	return values, err
-}
-
-func fetchDebugPath(ctx context.Context, node *config.Node, path string, readBody func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.DebugAddress.String()+path, nil)
-	if err != nil {
-		return err
+		values = append(values, value/resource.unit)
 	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", path, response.Status)
-	}
-	return readBody(response.Body)
+	return values, nil
 }
 
 // measureDirectory skips files that are deleted while it runs, and returns 0 for a missing directory.
