@@ -13,6 +13,8 @@ import (
 const (
 	// retransmissionTimeout is the delay that each loss adds to a TCP stream: Linux's minimum.
 	retransmissionTimeout = 200 * time.Millisecond
+	// halfCloseTimeout frees the descriptors of a connection to a stopped process, which never closes its end.
+	halfCloseTimeout = time.Second
 	// maxChunkCount reads of up to chunkSize bytes are in flight in each direction. Beyond that the
 	// sender blocks, as on a full TCP window.
 	maxChunkCount = 1024
@@ -89,6 +91,7 @@ func copyDelayed(ctx context.Context, destination, source *net.TCPConn, path *Sh
 		case !path.waitForArrival(ctx, c.readAt):
 		case len(c.data) == 0:
 			_ = destination.CloseWrite()
+			_ = destination.SetReadDeadline(time.Now().Add(halfCloseTimeout))
 		default:
 			_, _ = destination.Write(c.data)
 		}
