@@ -56,7 +56,7 @@ func (m *dispersionMeter) addPacket(packet *SendRecord, arrivedAt timeline.Insta
 }
 
 func (m *dispersionMeter) addPair(size uint32, gap time.Duration) {
-	if m.mean.size == 0 {
+	if !m.hasSample() {
 		m.mean.addPair(size, gap)
 		return
 	}
@@ -74,9 +74,11 @@ func (m *dispersionMeter) addPair(size uint32, gap time.Duration) {
 	m.mean.addPair(size, min(gap, maxGapRatio*expected+timingGuard))
 }
 
+func (m *dispersionMeter) hasSample() bool { return m.mean.size > 0 }
+
 // limitRate returns the lower of rate and the bottleneck's rate.
 func (m *dispersionMeter) limitRate(rate Rate) Rate {
-	if m.mean.size == 0 {
+	if !m.hasSample() {
 		return rate
 	}
 	return min(rate, m.mean.getRate())

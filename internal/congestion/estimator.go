@@ -62,6 +62,12 @@ const (
 	// One window lowers the capacity to no less than maxReduction of it, because a burst of loss or a
 	// pause of the media can make the delivered rate arbitrarily low.
 	minReduction, maxReduction = 0.95, 0.7
+	// The first burstStrikeCount overloads may be another sender's burst, which a pause drains. They leave
+	// burstReduction of the rate that the spacing of arrivals confirms.
+	burstStrikeCount = 4
+	burstReduction   = 0.8
+	// maxGrowth bounds the rise in one window of a capacity that holds data back while the path is idle.
+	maxGrowth = 1.1
 	// From recoveryDelay after a reduction, each window closes one part in recoveryDivisor of the gap to the peak.
 	recoveryDelay   = 400 * time.Millisecond
 	recoveryDivisor = 4
@@ -75,7 +81,7 @@ const (
 	// for as long as the queue has lasted, or for competitionTimeout.
 	competitionStrikeCount = 2
 	ownQueueDelay          = 70 * time.Millisecond
-	competitionOnset       = 900 * time.Millisecond
+	competitionOnset       = 1500 * time.Millisecond
 	competingShare         = 0.5
 	competitionTimeout     = 4 * time.Second
 	// dispersionTolerance keeps the noise of a few pairs from lowering the capacity.
@@ -128,6 +134,8 @@ type Estimator struct {
 	Loss LossMeter
 	// AvoidsQueue gives up some throughput so that the real queue stays empty.
 	AvoidsQueue bool
+	// IsLimiting is set while data that is known to be needed waits for the estimate.
+	IsLimiting bool
 
 	capacity Rate
 	// peak is the highest capacity that arrivals have proved and nothing has refuted.
@@ -175,6 +183,14 @@ func NewEstimator() Estimator { return Estimator{capacity: initialCapacity, jitt
 
 // GetCapacity returns the rate that the bottleneck passes, packets lost after it included.
 func (e *Estimator) GetCapacity() Rate { return e.capacity }
+
+// GetLinkCapacity is GetCapacity without the reductions that other senders have just caused.
+func (e *Estimator) GetLinkCapacity(now timeline.Instant) Rate {
+	if e.isCompeting(now) && now.Sub(e.competingSince) > competitionTimeout {
+		return e.capacity
+	}
+	return max(e.capacity, e.getConfirmedCapacity())
+}
 
 // SetProvisioned gives the path the highest capacity.
 func (e *Estimator) SetProvisioned() { e.capacity = maxCapacity }
@@ -274,8 +290,12 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 		e.limitCapacity(now)
 	}
 	e.overflow.recordDelay(queueDelay)
-	if e.dispersion.addPacket(packet, arrivedAt) {
-		e.limitCapacity(now)
+	if previous := e.capacity; e.dispersion.addPacket(packet, arrivedAt) {
+		if e.limitCapacity(now); e.capacity < previous*dispersionTolerance && !e.isCompeting(now) {
+			// What was sent since packet is in a queue that drains more slowly than the model assumed.
+			drainAt := packet.SentAt.Add(queueDelay + e.capacity.GetTransmissionTime(int(e.totalSize-packet.totalSize)))
+			e.correctQueue(now, max(drainAt.Sub(max(e.drainAt, now)), 0))
+		}
 	}
 	correction := time.Duration(e.correctionMicroseconds-packet.correctionMicroseconds) * time.Microsecond
 	excess := queueDelay - packet.GetQueueDelay() - correction
@@ -345,18 +365,30 @@ func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrive
 			if e.Loss.IsLossy() {
 				passedSize = float64(sentSize)
 			}
-			if wasOverloaded && !e.isCompeting(now) {
+			if wasOverloaded && !e.isCompeting(now) && e.strikeCount >= burstStrikeCount {
 				// Not a spike. A capacity far above what was being sent would take many windows to come down.
 				e.capacity = max(min(e.capacity, getRate(float64(sentSize), duration)/maxReduction), minCapacity)
 			}
 			excess -= e.handleOverload(now, getRate(passedSize, duration))
 		} else if now.Sub(e.reducedAt) > recoveryDelay && !e.isCompeting(now) && !e.ceiling.isActive(now) {
-			// Jitter and other senders' bursts pass, and under a backlog no batch is large enough to show it.
-			e.capacity += max(e.dispersion.limitRate(e.peak)*minReduction-e.capacity, 0) / recoveryDivisor
+			e.recoverCapacity(now)
 		}
 	}
 	*w = window{arrivedAt, packet.SentAt, packet.totalSize, e.deliveredSize, excess, 1}
 }
+
+// recoverCapacity follows a window without overload. Jitter and other senders' bursts pass, and under a
+// backlog no batch is large enough to show it.
+func (e *Estimator) recoverCapacity(now timeline.Instant) {
+	if e.IsLimiting && e.window.minExcess < e.jitter && e.dispersion.hasSample() {
+		e.peak = max(e.peak, min(e.dispersion.limitRate(e.capacity*maxGrowth/minReduction), e.ceiling.getLimit(now)))
+		e.capacity = max(e.capacity, e.getConfirmedCapacity())
+	}
+	e.capacity += max(e.getConfirmedCapacity()-e.capacity, 0) / recoveryDivisor
+}
+
+// getConfirmedCapacity returns a rate just below what both the peak and the spacing of arrivals allow.
+func (e *Estimator) getConfirmedCapacity() Rate { return e.dispersion.limitRate(e.peak) * minReduction }
 
 // handleOverload lowers the capacity toward the delivered rate, and adds the window's excess to the
 // modelled queue so that the sender pauses until the real one has drained. It returns that excess.
@@ -373,10 +405,18 @@ func (e *Estimator) handleOverload(now timeline.Instant, deliveredRate Rate) tim
 	if e.window.firstSentAt > e.reducedAt {
 		limit *= minReduction
 	}
-	e.reduceCapacity(now, min(max(deliveredRate, e.capacity*maxReduction), limit))
+	floor := e.capacity * maxReduction
+	if e.strikeCount <= burstStrikeCount {
+		floor = max(floor, e.dispersion.limitRate(e.peak)*burstReduction)
+	}
+	e.reduceCapacity(now, min(max(deliveredRate, floor), limit))
+	e.correctQueue(now, excess)
+	return excess
+}
+
+func (e *Estimator) correctQueue(now timeline.Instant, excess time.Duration) {
 	e.extendQueue(now, excess)
 	e.correctionMicroseconds += uint32(excess.Microseconds())
-	return excess
 }
 
 func (e *Estimator) reduceCapacity(now timeline.Instant, rate Rate) {
@@ -400,9 +440,16 @@ func (e *Estimator) RecordOutcome(now timeline.Instant, packet *SendRecord, isLo
 	// The loss that led to the detection was not random.
 	e.Loss, e.earlierLosses[1], e.overflowAt = e.earlierLosses[0], e.earlierLosses[0], now
 	run := &e.overflow.run
-	e.reduceCapacity(now, getRate(e.getPassedSize(run.sentSize, run.deliveredSize), packet.SentAt.Sub(run.start))*overflowReduction)
-	e.peak = e.capacity
-	e.ceiling.start(now, e.capacity, run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter)
+	rate := getRate(e.getPassedSize(run.sentSize, run.deliveredSize), packet.SentAt.Sub(run.start)) * overflowReduction
+	isPolicer := run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter
+	if e.peak = e.dispersion.limitRate(e.peak); isPolicer {
+		e.reduceCapacity(now, rate)
+		e.peak = e.capacity
+	} else {
+		// Bursts of loss and other senders can make the delivered rate arbitrarily low.
+		e.reduceCapacity(now, max(rate, e.peak*competingShare))
+	}
+	e.ceiling.start(now, e.capacity, isPolicer)
 	e.holdUntil = now.Add(overflowHold)
 }
 

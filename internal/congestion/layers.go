@@ -12,9 +12,12 @@ const (
 	upgradeMargin = 1.12
 	// A track that the sender cannot hold back alone needs headroom for keyframes and repairs. A lossy
 	// link's demand varies more.
-	cleanHeadroom      = 1.1
-	headroomPerLoss    = 0.5
+	cleanHeadroom   = 1.1
+	headroomPerLoss = 0.5
+	// An upper layer yields to the students' video unless closeFitShare times its cost fits. A lossy link
+	// has no capacity to count on, and takes one layer less rather than freeze the speakers.
 	closeFitShare      = 1.45
+	lossyCloseFitShare = 3
 	closeFitHysteresis = 0.03
 	// baseLayerShare is the share of a track's bytes without its discardable frames.
 	baseLayerShare = 0.65
@@ -84,22 +87,22 @@ func getLeftoverShare(isCurrent bool) Rate {
 // as many students as fit in the rest. Below the teacher's lowest layer it halves the frame rate,
 // then returns no video.
 func ChooseViewerVideo(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) Choice {
-	for {
-		choice := fillBudget(budget, rates, allowed, current)
-		layer := bits.Len32(uint32(choice.Tracks&wire.GetSlotVideo(class.TeacherSlot))) - 1
-		if layer <= 0 || !choice.IsCrowded {
-			return choice
-		}
-		// An upper layer that only just fits is not worth the speakers' pictures.
-		bit, share := wire.GetVideoBit(class.TeacherSlot, layer), Rate(closeFitShare)
-		if current.Tracks&bit == 0 {
-			share += closeFitHysteresis
-		}
-		if budget.Rate >= rates[class.TeacherSlot][layer]*GetVideoCost(budget.LossRate)*share {
-			return choice
-		}
-		allowed &^= bit
+	choice := fillBudget(budget, rates, allowed, current)
+	layer := bits.Len32(uint32(choice.Tracks&wire.GetSlotVideo(class.TeacherSlot))) - 1
+	if layer <= 0 || !choice.IsCrowded {
+		return choice
 	}
+	bit, share := wire.GetVideoBit(class.TeacherSlot, layer), Rate(closeFitShare)
+	if budget.LossRate > lossyHintRate {
+		share = lossyCloseFitShare
+	}
+	if current.Tracks&bit == 0 {
+		share += closeFitHysteresis
+	}
+	if budget.Rate >= rates[class.TeacherSlot][layer]*GetVideoCost(budget.LossRate)*share {
+		return choice
+	}
+	return fillBudget(budget, rates, allowed&^bit, current)
 }
 
 func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) (choice Choice) {

@@ -13,6 +13,9 @@ const (
 	slowLossWindow = 1024
 	fastLossWindow = 128
 	fastLossMargin = 0.06
+	// Bursts last a time, not a number of packets, so at a high packet rate the windows are these seconds.
+	slowLossSeconds = 12
+	fastLossSeconds = 2
 	// priorSampleCount keeps one early loss from classifying a link as lossy.
 	priorSampleCount = 40
 	// A link is lossy once its loss exceeds cleanLossRate by lossyDeviationCount standard deviations,
@@ -33,8 +36,11 @@ const (
 // LossMeter averages the outcomes of packets. The zero value reports no loss.
 type LossMeter struct {
 	slow, fast  float32
-	sampleCount uint16
-	isLossy     bool
+	sampleCount uint32
+	// packetRate is the number of samples in the last second, and periodCount that until periodEnd.
+	packetRate, periodCount uint32
+	periodEnd               timeline.Instant
+	isLossy                 bool
 	// confirmedAt is when the fast average was last near the slow one.
 	confirmedAt timeline.Instant
 }
@@ -45,9 +51,12 @@ func (m *LossMeter) AddSample(now timeline.Instant, isLost bool) {
 	if isLost {
 		sample = 1
 	}
-	m.sampleCount = min(m.sampleCount+1, slowLossWindow-priorSampleCount)
+	if m.periodCount++; now >= m.periodEnd {
+		m.packetRate, m.periodCount, m.periodEnd = m.periodCount, 0, now.Add(time.Second)
+	}
+	m.sampleCount = min(m.sampleCount+1, max(slowLossWindow, slowLossSeconds*m.packetRate)-priorSampleCount)
 	m.slow += (sample - m.slow) / float32(m.sampleCount+priorSampleCount)
-	m.fast += (sample - m.fast) * (1.0 / fastLossWindow)
+	m.fast += (sample - m.fast) / float32(max(fastLossWindow, fastLossSeconds*m.packetRate))
 	if m.fast >= m.slow/staleLossRatio {
 		m.confirmedAt = now
 	} else if now.Sub(m.confirmedAt) > staleLossTimeout {

@@ -19,10 +19,7 @@ const (
 	heldBudgetShare = 0.75
 )
 
-var (
-	teacherVideo = wire.GetSlotVideo(class.TeacherSlot)
-	upperLayers  = teacherVideo &^ wire.GetVideoBit(class.TeacherSlot, 0)
-)
+var teacherVideo = wire.GetSlotVideo(class.TeacherSlot)
 
 // getSiblings returns every layer of the slot of the single track in set.
 func getSiblings(set wire.VideoSet) wire.VideoSet {
@@ -108,11 +105,11 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 		return choice
 	}
 	live := f.buffer.getLiveVideo() & f.allowed
-	if current, next := f.choice.Tracks&live&upperLayers, choice.Tracks&upperLayers; next < current {
+	if current, next := f.choice.Tracks&live&wire.UpperLayers, choice.Tracks&wire.UpperLayers; next < current {
 		f.upgrade.recordDowngrade(now)
 	} else if next > current && !f.upgrade.isAllowed(now) {
 		held := budget
-		if held.Rate *= heldBudgetShare; f.upgrade.duration > 2*minUpgradeDelay || choose(held, rates, f.allowed, f.choice).Tracks&upperLayers < next {
+		if held.Rate *= heldBudgetShare; f.upgrade.duration > 2*minUpgradeDelay || choose(held, rates, f.allowed, f.choice).Tracks&wire.UpperLayers < next {
 			choice = choose(budget, rates, f.allowed&^(next&^current), f.choice)
 		}
 	}
@@ -168,7 +165,7 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	kept := choice.Tracks
 	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current&f.allowed&f.buffer.getLiveVideo() != 0 && target != 0 {
 		if f.isBehindOnHigherLayer(now, choice) {
-			f.session.CancelBlocks(upperLayers, false)
+			f.session.CancelBlocks(wire.UpperLayers, false)
 			started |= target
 		} else {
 			kept, started = kept|current, started&^teacherVideo
@@ -177,7 +174,7 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	if f.mode == ModePublisher && f.sending != 0 {
 		started = 0
 	}
-	if dropped := f.sending & upperLayers &^ kept; f.mode == ModePublisher && dropped != 0 {
+	if dropped := f.sending & wire.UpperLayers &^ kept; f.mode == ModePublisher && dropped != 0 {
 		f.session.CancelBlocks(dropped, true)
 	}
 	f.sending &= kept &^ f.session.TakeLostVideo()

@@ -12,6 +12,8 @@ import (
 const (
 	// maxVideoLateness is how far a picture may trail its voice. A later frame is only decoded.
 	maxVideoLateness = 110 * time.Millisecond
+	// maxStillTime is how long a picture may stand still before a later frame is shown all the same.
+	maxStillTime = 300 * time.Millisecond
 	// maxVideoAge is the age beyond which no frame is shown.
 	maxVideoAge = 985 * time.Millisecond
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
@@ -45,9 +47,10 @@ func (d *decoder) accept(frame *wire.Frame) bool {
 
 // picture is the video of one slot.
 type picture struct {
-	frames       ring.Queue[wire.Frame]
-	decoders     [wire.LayerCount]decoder
-	shownCapture timeline.ClassTime
+	frames   ring.Queue[wire.Frame]
+	decoders [wire.LayerCount]decoder
+	// The last frame shown had shownCapture, and was shown at the position shownAt.
+	shownCapture, shownAt timeline.ClassTime
 }
 
 func (v *picture) addFrame(frame *wire.Frame) {
@@ -74,11 +77,12 @@ func (p *Player) playNextVideo(now timeline.Instant, classNow timeline.ClassTime
 	frame := picture.frames.Front()
 	if p.isAudible(frame) && picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
 		hasEvents := slot != class.TeacherSlot || frame.EventIndex <= p.appliedEvent && p.board.hasCurrentPage()
-		isOnTime := p.position.Sub(frame.Capture) <= maxVideoLateness && classNow.Sub(frame.Capture) <= maxVideoAge
+		isInStep := p.position.Sub(frame.Capture) <= maxVideoLateness || p.position.Sub(picture.shownAt) >= maxStillTime
+		isOnTime := isInStep && classNow.Sub(frame.Capture) <= maxVideoAge
 		// A late picture of a screen is still better than the one before it.
 		display := hasEvents && (isOnTime || frame.IsScreen) && frame.Capture > picture.shownCapture
 		if display {
-			picture.shownCapture = frame.Capture
+			picture.shownCapture, picture.shownAt = frame.Capture, p.position
 		}
 		p.output.PlayVideo(now, frame, display)
 	}

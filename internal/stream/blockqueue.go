@@ -32,8 +32,8 @@ const PriorityCount = 2 * wire.LayerCount
 // sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
 type sentBlock struct {
 	// block is nil once the block is delivered or cancelled.
-	block              *Block
-	queuedAt, deadline timeline.Instant
+	block                      *Block
+	queuedAt, sentAt, deadline timeline.Instant
 	// lastDeadline is the latest deadline of this block and of those that depend on it.
 	lastDeadline timeline.Instant
 	// openTracks holds the tracks whose next frame will depend on this block.

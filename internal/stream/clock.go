@@ -35,6 +35,11 @@ func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffse
 		u.Clock = timeline.Clock{}
 	}
 	u.Clock.AddMeasurement(now, offset, uncertainty)
+	if !isNode && offset-uncertainty > u.Clock.GetOffset(now) {
+		// A first report that waited in a narrow link's queue set the clock too early, and playout
+		// would be late by as much until slewing has caught up.
+		u.Clock.FinishSlewing(now)
+	}
 }
 
 // rewindStream forgets every time of the abandoned timeline. Events keep their indexes.

@@ -32,8 +32,15 @@ var (
 
 const (
 	// RepairInterval is the period at which a session with unacknowledged data is flushed.
-	RepairInterval   = 20 * time.Millisecond
-	bulkShareDivisor = 3
+	RepairInterval = 20 * time.Millisecond
+	// Bulk data gets one part in bulkShareDivisor of a path that video fills, and pages one part in
+	// crowdedBulkShareDivisor of a path that audio fills.
+	bulkShareDivisor        = 3
+	crowdedBulkShareDivisor = 20
+	// minEssentialRate is the teacher's audio and the events, which a new session has not measured yet.
+	minEssentialRate = 64 * congestion.Kbps
+	// minCautiousCapacity is the capacity from which the stage path gives up throughput for an empty queue.
+	minCautiousCapacity = 800 * congestion.Kbps
 	// minResumeDelay bounds the rate of flushes while video is held back.
 	minResumeDelay = 4 * time.Millisecond
 	// maxShardBatchSize leaves room in a batch for audio and messages after the video.
@@ -69,7 +76,7 @@ func (s *Session) GetDeadline() timeline.Instant {
 func (s *Session) GetVideoBudget(now timeline.Instant) congestion.Budget {
 	lossRate := s.Path.Loss.GetSteadyRate()
 	return congestion.Budget{
-		Rate: s.Path.GetCapacity() - s.essentialRate.rate, LossRate: lossRate,
+		Rate: s.Path.GetLinkCapacity(now) - max(s.essentialRate.rate, minEssentialRate), LossRate: lossRate,
 		Backlog: congestion.Rate(s.getBacklogSize(now)) * congestion.GetVideoCost(lossRate),
 	}
 }
@@ -79,7 +86,8 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.flushedAt, s.resumeAt = now, 0
 	s.detectTimeouts(now)
 	w := batchWriter{session: s, plan: s.planRepair(now), limits: &cleanLimits}
-	if s.Path.AvoidsQueue = w.plan.isUpFront(); s.Path.AvoidsQueue {
+	s.Path.AvoidsQueue = w.plan.isUpFront() && s.Path.GetCapacity() >= minCautiousCapacity
+	if w.plan.isUpFront() {
 		w.limits = &urgentLimits
 	} else if w.plan.isLossy {
 		w.limits = &lossyLimits
@@ -188,7 +196,7 @@ func (w *batchWriter) writeLanes() {
 			if item.chunk == nil || item.inFlightCount > 0 || laneIndex != LaneMessages && item.origin < w.plan.uselessBefore {
 				continue
 			}
-			isBlocked := laneIndex == LaneStageAudio && !w.fitsQueue(w.limits.stageAudio) || item.origin == OriginBulk && !w.admitBulk(len(item.chunk))
+			isBlocked := laneIndex == LaneStageAudio && !w.fitsQueue(w.limits.stageAudio) || item.origin == OriginBulk && !w.admitBulk(laneIndex, len(item.chunk))
 			if isBlocked || !w.writeItem(laneIndex, lane.scanFrom) {
 				break
 			}
@@ -218,17 +226,27 @@ func (w *batchWriter) writeLanes() {
 	}
 }
 
-// admitBulk gives bulk data what the path has spare, and at least one part in bulkShareDivisor.
-func (w *batchWriter) admitBulk(size int) bool {
+// admitBulk gives bulk data what the path has spare, and at least a fixed share. On a new path it waits
+// for the first measurement, because the first audio alone fills a narrow link's queue.
+func (w *batchWriter) admitBulk(lane Lane, size int) bool {
 	s, now := w.session, w.plan.now
+	if s.startProbeCount > 0 && s.isPathUnknown() {
+		return false
+	}
 	if w.fitsQueue(w.limits.bulk) {
 		return true
 	}
 	if now < s.bulkAt {
 		return false
 	}
-	s.bulkAt = max(s.bulkAt, now.Add(-RepairInterval)).Add(bulkShareDivisor * s.Path.GetCapacity().GetTransmissionTime(size))
-	return true
+	divisor := bulkShareDivisor
+	if lane == LaneBulk && !w.fitsQueue(w.limits.speculation) {
+		divisor = crowdedBulkShareDivisor
+	}
+	// The first call only starts the share.
+	isDue := s.bulkAt != 0
+	s.bulkAt = max(s.bulkAt, now.Add(-RepairInterval)).Add(s.Path.GetCapacity().GetTransmissionTime(divisor * size))
+	return isDue
 }
 
 func (w *batchWriter) writeItem(lane Lane, index uint32) bool {
@@ -266,7 +284,7 @@ func (w *batchWriter) writeAnnotations(annotations Annotations) {
 		chunks = wire.AppendAck(chunks, s.acknowledger.takeAck(now, s.host))
 		if annotations.Clock != nil && annotations.Clock.IsSet() {
 			chunks = wire.AppendReport(chunks, wire.Report{
-				ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetCapacity() / congestion.Kbps),
+				ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
 				ParentState: wire.ParentState{IsDraining: s.host.State.IsDraining || annotations.IsDraining, IsOverloaded: s.host.State.IsOverloaded},
 			})
 		}

@@ -37,8 +37,7 @@ func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
 // ProbeNewPath returns true, and sends small probes, while it is unknown whether the path is too narrow
 // for video. A connection that overfilled the queue from its start would never see the empty path.
 func (s *Session) ProbeNewPath(now timeline.Instant) (isUnknown bool) {
-	isAbove, isBelow := s.Path.CompareCapacity(NarrowCapacity)
-	if isAbove || isBelow || s.startProbeCount > maxStartProbeCount {
+	if !s.isPathUnknown() {
 		return false
 	}
 	if now >= s.probeAt {
@@ -62,6 +61,12 @@ func (w *batchWriter) admitPair() bool {
 // writePing comes last, because a ping extends to the end of its datagram.
 func (w *batchWriter) writePing() {
 	s := w.session
+	if s.pingSize > 1 && len(s.host.batch) > 1 {
+		// Data behind the batch's first datagram measures the path as well as padding does.
+		for _, datagram := range s.host.batch[1:] {
+			s.pingSize = max(s.pingSize-len(datagram), 1)
+		}
+	}
 	if s.pingSize > 1 && w.startDatagram() && len(s.host.batch) == 1 {
 		// A probe is measured from the arrival of a packet before it.
 		*w.datagram = append(*w.datagram, byte(wire.ChunkPing))
@@ -73,4 +78,9 @@ func (w *batchWriter) writePing() {
 		s.pingSize -= size
 	}
 	s.pingSize = 0
+}
+
+func (s *Session) isPathUnknown() bool {
+	isAbove, isBelow := s.Path.CompareCapacity(NarrowCapacity)
+	return !isAbove && !isBelow && s.startProbeCount <= maxStartProbeCount
 }

@@ -2,9 +2,17 @@ package stream
 
 import (
 	"math"
+	"time"
 
 	"zuhra.academy/classroom/internal/erasure"
 	"zuhra.academy/classroom/internal/wire"
+)
+
+// A publisher repeats an unacknowledged block every uplinkRepeatInterval, until it would arrive
+// uplinkRepeatOvertime after its deadline.
+const (
+	uplinkRepeatInterval = 50 * time.Millisecond
+	uplinkRepeatOvertime = 100 * time.Millisecond
 )
 
 // Margins of surplus parity, by the number of further repair rounds that fit before the deadline.
@@ -18,7 +26,8 @@ var (
 // need, then with those that they may need.
 func (w *batchWriter) writeShards() {
 	s := w.session
-	if !w.writeShardPass(false) || w.plan.isRepairing && !w.writeShardPass(true) {
+	s.Path.IsLimiting = !w.writeShardPass(false)
+	if s.Path.IsLimiting || w.plan.isRepairing && !w.writeShardPass(true) {
 		s.resumeAt = w.plan.now.Add(max(s.Path.GetQueueDelay(w.plan.now)-w.limits.video/2, minResumeDelay))
 	}
 }
@@ -54,6 +63,12 @@ func (p *repairPlan) getShardCount(sent *sentBlock, isSpeculative bool) int {
 		}
 		return int(missingCount) - inFlightCount - int(sent.overdueCount)
 	}
+	// A burst erases every shard of a flush, and every viewer waits for a publisher. So its lowest layer is
+	// sent again and again, as far as the uplink is idle.
+	if p.isLossy && p.redundancy == RedundancyEarly && sent.block.content.Tracks&wire.UpperLayers == 0 &&
+		p.now.Sub(sent.sentAt) >= uplinkRepeatInterval && sent.deadline.Sub(p.now)+uplinkRepeatOvertime > p.oneWay {
+		return int(missingCount)
+	}
 	if !p.isLossy {
 		return int(missingCount) - inFlightCount
 	}
@@ -84,7 +99,8 @@ func (w *batchWriter) writeBlock(number uint32, sent *sentBlock, shardCount int)
 		if limit := s.Policy.MaxShardCount; limit > 0 && w.shardCount >= limit {
 			return false
 		}
-		if !s.Policy.IsProvisioned && !s.parityLimit.admitShard(int(sent.sentCount) >= encoder.GetSourceCount()) {
+		isTrusted := s.Policy.IsProvisioned || w.plan.redundancy == RedundancyEarly
+		if !isTrusted && !s.parityLimit.admitShard(int(sent.sentCount) >= encoder.GetSourceCount()) {
 			s.host.Stats.RefusedRepairs++
 			return true
 		}
@@ -101,6 +117,7 @@ func (w *batchWriter) writeBlock(number uint32, sent *sentBlock, shardCount int)
 			s.host.Stats.RepairShards++
 		}
 		sent.sentCount++
+		sent.sentAt = w.plan.now
 		sent.inFlightCount++
 	}
 	return true

@@ -48,6 +48,9 @@ func (c *Clock) AddMeasurement(now Instant, offset, uncertainty time.Duration) {
 	c.Adjust(now, offset)
 }
 
+// FinishSlewing steps to the offset that the clock is converging to.
+func (c *Clock) FinishSlewing(now Instant) { c.offset, c.adjustedAt = c.target, now }
+
 // GetOffset returns class time minus local time at now.
 func (c *Clock) GetOffset(now Instant) time.Duration {
 	limit := max(0, now.Sub(c.adjustedAt)) / slewDivisor

@@ -16,6 +16,9 @@ type VideoSet uint32
 // AllVideo holds every layer of every slot.
 const AllVideo VideoSet = 1<<(class.SlotCount*LayerCount) - 1
 
+// UpperLayers holds the teacher's layers above the lowest. Students have none.
+const UpperLayers VideoSet = 1<<LayerCount - 2
+
 // GetVideoBit returns the set of one layer of one slot.
 func GetVideoBit(slot class.Slot, layer int) VideoSet { return 1 << (int(slot)*LayerCount + layer) }
 
