@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"math/bits"
 	"time"
 
 	"zuhra.academy/classroom/internal/congestion"
@@ -33,26 +32,12 @@ const (
 // sentPacket records what one datagram carried.
 type sentPacket struct {
 	congestion.SendRecord
-	// Bit i of itemMasks[lane] stands for the item itemBases[lane]+i.
-	itemMasks [laneCount]uint64
-	itemBases [laneCount]uint32
-	block     uint32
-	hasShard  bool
-	state     packetState
-}
-
-// canAddItem reports whether the lane's mask can span its items and index.
-func (p *sentPacket) canAddItem(lane Lane, index uint32) bool {
-	offset := int(int32(index - p.itemBases[lane]))
-	return p.itemMasks[lane] == 0 || offset < 64 && -offset <= bits.LeadingZeros64(p.itemMasks[lane])
-}
-
-func (p *sentPacket) addItem(lane Lane, index uint32) {
-	if offset := int32(index - p.itemBases[lane]); p.itemMasks[lane] == 0 || offset < 0 {
-		p.itemMasks[lane] <<= uint32(-offset)
-		p.itemBases[lane] = index
-	}
-	p.itemMasks[lane] |= 1 << (index - p.itemBases[lane])
+	block uint32
+	// The packet's items are runCount elements of Session.itemRuns from firstRun on.
+	firstRun uint32
+	runCount uint16
+	hasShard bool
+	state    packetState
 }
 
 // handleAck returns false if ack reports a packet that was never sent.
@@ -105,7 +90,7 @@ func (s *Session) retirePackets(now timeline.Instant, ack *wire.Ack) {
 		if isCovered, _ := ack.GetStatus(ack.Largest - s.sent.Start()); isCovered || !isLost {
 			s.Path.RecordOutcome(now, &packet.SendRecord, isLost)
 		}
-		s.sent.Pop()
+		s.popPacket()
 	}
 }
 
@@ -114,7 +99,7 @@ func (s *Session) retirePackets(now timeline.Instant, ack *wire.Ack) {
 func (s *Session) detectTimeouts(now timeline.Instant) {
 	for s.sent.Len() > maxSentCount-maxBatchSize {
 		s.markUndelivered(now, s.sent.Front(), packetMissing)
-		s.sent.Pop()
+		s.popPacket()
 	}
 	timeout := s.Path.GetRoundTripTime() + 2*s.Path.GetVariation() + lostAckAllowance
 	sentBefore := now.Add(-timeout - wire.LazyAckDelay)
@@ -135,7 +120,7 @@ func (s *Session) markUndelivered(now timeline.Instant, packet *sentPacket, stat
 		return
 	}
 	s.setPacketState(packet, state)
-	if packet.hasShard || packet.itemMasks != [laneCount]uint64{} {
+	if packet.hasShard || packet.runCount > 0 {
 		s.requestPromptAcks(now)
 	}
 }
@@ -150,12 +135,7 @@ func (s *Session) requestPromptAcks(now timeline.Instant) {
 }
 
 func (s *Session) setPacketState(packet *sentPacket, state packetState) {
-	wasInFlight, isDelivered := packet.state == packetInFlight, state == packetDelivered
-	for index, mask := range packet.itemMasks {
-		if mask != 0 {
-			s.lanes[index].recordOutcome(packet.itemBases[index], mask, wasInFlight, isDelivered)
-		}
-	}
+	s.recordItemOutcomes(packet, packet.state == packetInFlight, state == packetDelivered)
 	if packet.hasShard && s.blocks.Contains(packet.block) {
 		s.blocks.At(packet.block).recordOutcome(packet.state, state)
 	}

@@ -255,9 +255,6 @@ func (w *batchWriter) writeItem(lane Lane, index uint32) bool {
 	if item.origin == OriginControl {
 		s.requestPromptAcks(w.plan.now)
 	}
-	if w.packet != nil && !w.packet.canAddItem(lane, index) {
-		w.finishDatagram()
-	}
 	if !w.writeChunk(item.chunk) {
 		return false
 	}
@@ -265,7 +262,7 @@ func (w *batchWriter) writeItem(lane Lane, index uint32) bool {
 		// Pages take what video leaves, so they must not lower its budget.
 		s.essentialRate.size -= len(item.chunk)
 	}
-	w.packet.addItem(lane, index)
+	s.addItem(w.packet, lane, index)
 	if item.sentAt != 0 {
 		s.host.Stats.RepairedChunks++
 	}

@@ -13,12 +13,14 @@ const (
 func (s *Session) PrefetchForFlush() {
 	s.sent.Prefetch(s.sent.ClampIndex(s.timeoutCursor), 1)
 	s.sent.Prefetch(s.sent.End(), flushPacketCount)
+	s.itemRuns.Prefetch(s.itemRuns.End(), 1)
 	s.prefetchQueues(flushItemCount, flushBlockCount)
 }
 
 // PrefetchForAck prefetches the queue elements that an acknowledgement touches.
 func (s *Session) PrefetchForAck() {
 	s.sent.Prefetch(s.sent.Start(), s.sent.Len())
+	s.itemRuns.Prefetch(s.itemRuns.Start(), s.itemRuns.Len())
 	s.prefetchQueues(0, 0)
 }
 

@@ -53,6 +53,7 @@ type Session struct {
 
 	// sent holds packets whose outcome is not final. Those before timeoutCursor are not in flight.
 	sent          ring.Queue[sentPacket]
+	itemRuns      ring.Queue[itemRun]
 	timeoutCursor uint32
 	// Packets ask for prompt acknowledgements from promptSince to promptUntil.
 	promptSince, promptUntil timeline.Instant

@@ -1,0 +1,37 @@
+package stream
+
+// itemRun names up to 16 items of one lane that a packet carried: bit i of mask stands for the item base+i.
+// Most packets carry only a shard, so the runs have a queue of their own, in the order of Session.sent.
+type itemRun struct {
+	base uint32
+	mask uint16
+	lane Lane
+}
+
+// addItem records that packet, which is the newest, carries the item at index of lane.
+func (s *Session) addItem(packet *sentPacket, lane Lane, index uint32) {
+	if packet.runCount == 0 {
+		packet.firstRun = s.itemRuns.End()
+	} else if last := s.itemRuns.At(s.itemRuns.End() - 1); last.lane == lane && index-last.base < 16 {
+		last.mask |= 1 << (index - last.base)
+		return
+	}
+	s.itemRuns.Push(itemRun{base: index, mask: 1, lane: lane})
+	packet.runCount++
+}
+
+// recordItemOutcomes tells the lanes what became of the items of packet.
+func (s *Session) recordItemOutcomes(packet *sentPacket, wasInFlight, isDelivered bool) {
+	for offset := range uint32(packet.runCount) {
+		run := s.itemRuns.At(packet.firstRun + offset)
+		s.lanes[run.lane].recordOutcome(run.base, uint64(run.mask), wasInFlight, isDelivered)
+	}
+}
+
+// popPacket removes the oldest packet and its runs.
+func (s *Session) popPacket() {
+	for range s.sent.Front().runCount {
+		s.itemRuns.Pop()
+	}
+	s.sent.Pop()
+}
