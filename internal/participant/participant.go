@@ -34,6 +34,9 @@ type Participant struct {
 	noQuorumUntil timeline.Instant
 	// mutesVersion is that of the mutes that the player has.
 	mutesVersion uint32
+	// Until networkDueAt, a viewer's Advance may only play. Any input resets it to 0. networkPolledAt is the
+	// last Advance that did more.
+	networkDueAt, networkPolledAt timeline.Instant
 	// publisher is nil until the first frame.
 	publisher *publisher
 
@@ -56,16 +59,19 @@ func New(config Config, network link.Network, output Output) *Participant {
 
 // HandleOpen implements link.Machine.
 func (p *Participant) HandleOpen(now timeline.Instant, conn link.ConnID, _ *link.Identity) {
+	p.networkDueAt = 0
 	p.upstream.HandleOpen(now, conn)
 }
 
 // HandleDatagram implements link.Machine.
 func (p *Participant) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	p.networkDueAt = 0
 	p.upstream.HandleDatagram(now, conn, datagram)
 }
 
 // HandleClose implements link.Machine.
 func (p *Participant) HandleClose(now timeline.Instant, conn link.ConnID) {
+	p.networkDueAt = 0
 	p.upstream.HandleClose(now, conn)
 }
 
@@ -99,6 +105,15 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.Close(now)
 		return timeline.Never
 	}
+	// With several speakers, most calls are for one frame. The routes' timeouts need a poll only once per heartbeat.
+	if p.phase != PhaseAudience || now >= p.networkDueAt || deadline.Sub(p.networkPolledAt) > wire.HeartbeatInterval {
+		p.networkDueAt, p.networkPolledAt = p.advanceNetwork(now, goal), now
+	}
+	return min(deadline, p.networkDueAt)
+}
+
+// advanceNetwork chooses the sources, sends what is due, and returns the next deadline.
+func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) timeline.Instant {
 	video := wire.GetVideoSet(p.config.Video.LayerCount, p.config.Video.Students)
 	if p.isTeacher() {
 		video &^= wire.GetSlotVideo(class.TeacherSlot)
@@ -115,7 +130,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	if p.publisher != nil {
 		p.publisher.feedCores(now, &p.routes)
 	}
-	return min(deadline, p.upstream.Advance(now))
+	return p.upstream.Advance(now)
 }
 
 // Submit sends request to floor control, repeats it until Output.HandleAnswer reports its outcome, and
@@ -124,6 +139,7 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 	if request.Kind == class.RequestAnswerQuiz {
 		request.Time = p.player.GetPosition()
 	}
+	p.networkDueAt = 0
 	if sequence, err = p.outbox.Add(now, request); err == nil {
 		p.hand.handleRequest(request.Kind, sequence)
 	}
@@ -150,7 +166,7 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 
 // SetVideoPreference changes the video that the participant asks for.
 func (p *Participant) SetVideoPreference(_ timeline.Instant, preference VideoPreference) {
-	p.config.Video = preference
+	p.config.Video, p.networkDueAt = preference, 0
 }
 
 // GetStatus describes the participant.
