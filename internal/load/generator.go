@@ -41,13 +41,14 @@ const (
 
 // GeneratorOptions is a generator's share of a run. The tags describe its command line.
 type GeneratorOptions struct {
-	Cluster      string `help:"Cluster file, with the token signing key beside it." required:"" type:"existingfile"`
-	RunID        string `help:"Suffix of the class names." required:""`
-	Name         string `help:"Name of this process in the report." required:""`
-	LoopCount    int    `help:"Number of event loops for the audience." default:"1"`
-	RegionDelays bool   `help:"Add the scenario's delay between regions to the clients' links."`
-	DisableGRO   bool   `help:"Receive without UDP_GRO." name:"no-gro"`
-	CPUProfile   string `help:"Write a CPU profile of the second half of the run to this file."`
+	Cluster       string `help:"Cluster file, with the token signing key beside it." required:"" type:"existingfile"`
+	RunID         string `help:"Suffix of the class names." required:""`
+	Name          string `help:"Name of this process in the report." required:""`
+	LoopCount     int    `help:"Number of event loops for the audience." default:"1"`
+	RegionDelays  bool   `help:"Add the scenario's delay between regions to the clients' links."`
+	DisableGRO    bool   `help:"Receive without UDP_GRO." name:"no-gro"`
+	SharedSockets bool   `help:"Give the clients of each loop one socket."`
+	CPUProfile    string `help:"Write a CPU profile of the second half of the run to this file."`
 }
 
 // clientLoop is one goroutine's clients.
@@ -149,6 +150,9 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	origin := udp.Now().Add(time.Until(g.start))
 	for range g.options.LoopCount + 1 {
 		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO, WakeInterval: timerResolution.Sub(0)})
+		if err == nil && g.options.SharedSockets {
+			inner, err = impair.NewSharedPoller(inner)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -58,6 +58,7 @@ func startGenerator(ctx context.Context, options *Options, share GeneratorOption
 		"--relays-per-region", strconv.Itoa(options.Scenario.Cluster.RelaysPerRegion),
 		"--name", share.Name, "--loop-count", strconv.Itoa(share.LoopCount),
 		"--region-delays="+strconv.FormatBool(share.RegionDelays), "--no-gro="+strconv.FormatBool(share.DisableGRO),
+		"--shared-sockets="+strconv.FormatBool(share.SharedSockets),
 		"--", options.ScenarioPath)
 	// Only the coordinator handles the terminal's Ctrl-C.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

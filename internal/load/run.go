@@ -57,16 +57,24 @@ type Options struct {
 	// GeneratorCount is the least number of generator processes.
 	GeneratorCount int
 	DisableGRO     bool
-	Progress       io.Writer
+	// SharedSockets saves CPU time of the generators, and needs servers on loopback. It is off because it also makes
+	// the servers' sends cheaper than those to the sockets of a packaged peer's viewers. Set it for a run that would
+	// otherwise be void (journal/load-generator.md).
+	SharedSockets bool
+	Progress      io.Writer
 	Share
 }
 
 // DescribeReceivers names the kind of the clients' sockets.
 func (o *Options) DescribeReceivers() string {
+	description := "with GRO"
 	if o.DisableGRO {
-		return "without GRO"
+		description = "without GRO"
 	}
-	return "with GRO"
+	if o.SharedSockets {
+		description += ", on shared sockets"
+	}
+	return description
 }
 
 type coordinator struct {
@@ -237,6 +245,7 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	}()
 	start, err := c.startGenerators(ctx, GeneratorOptions{
 		Cluster: clusterPath, RunID: classes.RunID, RegionDelays: c.owned != nil && !c.layout.hasRegions(), DisableGRO: c.DisableGRO,
+		SharedSockets: c.SharedSockets,
 	})
 	if err != nil {
 		return nil, err

@@ -243,3 +243,50 @@ func BenchmarkPollerReceive(b *testing.B) {
 	}
 	b.ReportMetric(float64(packetCount)/b.Elapsed().Seconds(), "packets/s")
 }
+
+func TestSharedPollerKeepsItsSocketsApart(t *testing.T) {
+	inner, err := udp.NewPoller(udp.Options{})
+	requireNoError(t, err)
+	closeOnCleanup(t, inner)
+	poller, err := impair.NewSharedPoller(inner)
+	requireNoError(t, err)
+	listen := func() (*net.UDPConn, netip.AddrPort) {
+		conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(loopback))
+		requireNoError(t, err)
+		closeOnCleanup(t, conn)
+		requireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+		return conn, netip.MustParseAddrPort(conn.LocalAddr().String())
+	}
+	server, serverAddress := listen()
+	otherServer, _ := listen()
+	var ids [3]udp.SocketID
+	var addresses [3]netip.AddrPort
+	for index := range ids {
+		ids[index], addresses[index], err = poller.Open(udp.SocketConfig{Remote: serverAddress})
+		requireNoError(t, err)
+		poller.Send([]udp.Message{{Socket: ids[index], Payload: []byte{byte(index)}}})
+		_, source, err := server.ReadFromUDPAddrPort(make([]byte, 1))
+		if err != nil || source != addresses[index] || index > 0 && source == addresses[index-1] {
+			t.Fatalf("socket %d sent from %v (%v), expected its own address %v", index, source, err, addresses[index])
+		}
+	}
+	// Only the last packet is from the peer of an open socket.
+	poller.CloseSocket(ids[0])
+	for index, sender := range []*net.UDPConn{server, otherServer, server} {
+		_, err := sender.WriteToUDPAddrPort([]byte{byte(index)}, addresses[index])
+		requireNoError(t, err)
+	}
+	for isReceived, deadline := false, udp.Now().Add(testTimeout); !isReceived; {
+		if udp.Now() > deadline {
+			t.Fatalf("no packet arrived within %v", testTimeout)
+		}
+		requireNoError(t, poller.Poll(deadline, func(packet *udp.Packet) {
+			if isReceived = true; packet.Socket != ids[2] || packet.Payload[0] != 2 {
+				t.Errorf("socket %d received packet %d, expected only packet 2 on socket %d", packet.Socket, packet.Payload[0], ids[2])
+			}
+		}))
+	}
+	if _, _, err := poller.Open(udp.SocketConfig{Local: loopback}); err == nil {
+		t.Error("a socket without a remote address was opened")
+	}
+}
