@@ -21,6 +21,8 @@ const (
 	reservedDescriptors = 500
 	// clientsPerLoop is the number of clients below which another loop is not worth its wake-ups.
 	clientsPerLoop = 100
+	// maxLoopsPerProcess bounds the loops that one garbage collection stops, and the CPUs that it takes at once.
+	maxLoopsPerProcess = 7
 )
 
 // generatorProcess is the coordinator's handle of a generator.
@@ -31,12 +33,13 @@ type generatorProcess struct {
 	progress atomic.Pointer[generatorProgress]
 }
 
-// planGenerators returns the fewest processes that can open the clients' sockets, but at least
+// planGenerators returns the fewest processes that can open the clients' sockets and run their loops, but at least
 // minProcessCount, and the loops of each. One CPU is left for the stage's loop, the proxies and the handshakes.
 func planGenerators(clientCount, cpuCount int, descriptorLimit uint64, minProcessCount int) (processCount, loopCount int) {
 	clientsPerProcess := max(1, int((float64(min(descriptorLimit, 1<<20))-reservedDescriptors)/socketsPerClient))
-	processCount = max(minProcessCount, (clientCount+clientsPerProcess-1)/clientsPerProcess)
-	return processCount, max(1, min(cpuCount-1, clientCount/clientsPerLoop)/processCount)
+	totalLoopCount := max(1, min(cpuCount-1, clientCount/clientsPerLoop))
+	processCount = max(minProcessCount, (clientCount+clientsPerProcess-1)/clientsPerProcess, (totalLoopCount+maxLoopsPerProcess-1)/maxLoopsPerProcess)
+	return processCount, max(1, (totalLoopCount+processCount/2)/processCount)
 }
 
 // growDescriptorTable makes room for the sockets of clientCount clients. Otherwise the kernel doubles

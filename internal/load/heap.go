@@ -2,12 +2,12 @@ package load
 
 import (
 	"context"
-	"runtime"
+	"math/rand/v2"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"zuhra.academy/classroom/internal/hugepage"
 )
 
 const (
@@ -17,26 +17,24 @@ const (
 	baseHeapSize      = 64 << 20
 )
 
-// reserveHeap maps the heap that clientCount clients need, on huge pages if the kernel has them, and lets the
-// collector run only when it is full. Page faults then precede the run, and the clients' cache misses rarely
-// miss the TLB too (journal/load-generator.md). Until ctx ends, the limit stays above twice the live heap.
+// reserveHeap maps the heap that clientCount clients need before the run, and lets the collector run only when
+// that is full. Until ctx ends, the limit stays above twice the live heap.
 func reserveHeap(ctx context.Context, clientCount int) {
-	limit := int64(baseHeapSize + heapSizePerClient*clientCount)
+	// With equal sizes, all generators of a machine would collect at once.
+	size := baseHeapSize + int(heapSizePerClient*float64(clientCount)*(0.75+rand.Float64()/2)) //nolint:gosec // No secret.
 	debug.SetGCPercent(-1)
-	// The runtime allocates from the lowest free address, so the clients reuse this range. If it did not, or if
-	// the kernel refuses an advice, the generator would only be slower.
-	reserved := make([]byte, limit)
-	_ = unix.Madvise(reserved, unix.MADV_HUGEPAGE)
-	_ = unix.Madvise(reserved, unix.MADV_POPULATE_WRITE)
-	runtime.GC()
-	// The limit includes the runtime's own memory, and what exceeds it is returned to the kernel.
-	limit += limit / 4
+	_ = hugepage.PopulateHeap(size) // Without it the generator is only slower.
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	readLiveSize := func() int64 {
+		metrics.Read(liveHeap)
+		return int64(liveHeap[0].Value.Uint64()) //nolint:gosec // A heap is smaller than 2^63 bytes.
+	}
+	// The limit includes the runtime's own memory.
+	limit := readLiveSize() + int64(size+size/8)
 	debug.SetMemoryLimit(limit)
 	go func() {
-		liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		for sleepUntil(ctx, time.Now().Add(progressInterval)) {
-			metrics.Read(liveHeap)
-			debug.SetMemoryLimit(max(limit, 2*int64(liveHeap[0].Value.Uint64())))
+			debug.SetMemoryLimit(max(limit, 2*readLiveSize()))
 		}
 	}()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/hugepage"
 )
 
 // coreTimeSlice lets a core that wakes preempt the relays and floor nodes on its CPU, whose slices are
@@ -32,7 +33,7 @@ func (p *process) configureScheduling() {
 			runtime.GOMAXPROCS(1)
 		}
 	case config.RoleRelay:
-		if err := adviseHugePages(min(p.self.GetWorkerCount()*workerHeapSize, maxAdvisedHeapSize)); err != nil {
+		if err := hugepage.AdviseHeap(min(p.self.GetWorkerCount()*workerHeapSize, maxAdvisedHeapSize)); err != nil {
 			p.logger.Debug("the kernel refused huge pages", "error", err)
 		}
 	default:

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -26,13 +25,4 @@ func setTimeSlice(slice time.Duration) error {
 		return fmt.Errorf("set a time slice of %v: %w", slice, err)
 	}
 	return nil
-}
-
-// adviseHugePages marks the next size bytes of the heap's address range for transparent huge pages, which
-// saves a relay a TLB miss for each queue of each viewer (journal/relay-hot-path.md). The runtime has no
-// such option, but it reuses the lowest free addresses first. The memory is not touched.
-func adviseHugePages(size int) error {
-	err := unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
-	debug.FreeOSMemory()
-	return err
 }

@@ -8,5 +8,3 @@ import (
 )
 
 func setTimeSlice(time.Duration) error { return errors.ErrUnsupported }
-
-func adviseHugePages(int) error { return errors.ErrUnsupported }
