@@ -129,17 +129,22 @@ func emitRenewal(notice *wire.Notice) {
 	w := beginEvent("renewal")
 	w.WriteString("ticket", notice.Ticket)
 	w.WriteString("password", notice.Password)
-	w.BeginArray("relays")
-	for _, relay := range notice.Relays {
+	writeEndpoints(w, "relays", notice.Relays)
+	writeEndpoints(w, "cores", notice.Cores)
+	emitEvent(w.EndEvent())
+}
+
+func writeEndpoints(w *view.Writer, name string, endpoints []wire.Endpoint) {
+	w.BeginArray(name)
+	for _, endpoint := range endpoints {
 		w.BeginObject("")
-		w.WriteInt("node", int64(relay.Node))
-		w.WriteString("address", relay.Address)
-		w.WriteString("tcp_address", relay.TCPAddress)
-		w.WriteString("fingerprint", formatFingerprint(relay.Fingerprint[:]))
+		w.WriteInt("node", int64(endpoint.Node))
+		w.WriteString("address", endpoint.Address)
+		w.WriteString("tcp_address", endpoint.TCPAddress)
+		w.WriteString("fingerprint", formatFingerprint(endpoint.Fingerprint[:]))
 		w.EndObject()
 	}
 	w.EndArray()
-	emitEvent(w.EndEvent())
 }
 
 // formatFingerprint returns digest as SDP writes it. encoding/hex would link fmt.

@@ -94,9 +94,9 @@ func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPr
 }
 
 // Start hands the actor its join reply and its network. The driver calls Advance next.
-func (a *Actor) Start(now timeline.Instant, identity link.Identity, relays []link.NodeID, network link.Network) {
-	config := participant.Config{Identity: identity, Relays: relays, Video: getVideoPreference(a.client)}
-	a.network, a.route = observedNetwork{Network: network}, identity.Class
+func (a *Actor) Start(now timeline.Instant, config participant.Config, network link.Network) {
+	config.Video = getVideoPreference(a.client)
+	a.network, a.route = observedNetwork{Network: network}, config.Identity.Class
 	a.participant = participant.New(config, &a.network, &output{Recorder: a.recorder, actor: a})
 	a.recorder.RecordTicket(a.group.toTrue(now))
 	// The random phase spreads the flushes of a join wave.

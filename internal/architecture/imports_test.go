@@ -19,7 +19,7 @@ var (
 	// logicPackages run in the simulator, so they have no goroutine, socket, file or global randomness.
 	logicPackages = []string{
 		"class", "codec", "congestion", "core", "erasure", "fanout", "floor", "floorclient", "link", "participant",
-		"placement", "playout", "presence", "relay", "status", "stream", "timeline", "wire",
+		"placement", "playout", "presence", "relay", "reroute", "status", "stream", "timeline", "wire",
 	}
 	ioPackages = []string{"net", "os", "sync", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/net", "golang.org/x/sync"}
 	// driverPackages do I/O on behalf of logic.

@@ -191,6 +191,14 @@ func (c *Cluster) GetDataDirectory(node *Node) string {
 	return filepath.Join(c.DataDirectory, node.Name)
 }
 
+// GetNodeIDs returns the IDs of the nodes with role.
+func (c *Cluster) GetNodeIDs(role Role) (ids []link.NodeID) {
+	for _, node := range c.GetNodes(role) {
+		ids = append(ids, node.ID)
+	}
+	return ids
+}
+
 // GetTopology returns the cores, relays and shard count.
 func (c *Cluster) GetTopology() *placement.Topology {
 	convertNodes := func(role Role) (nodes []placement.Node) {

@@ -150,10 +150,14 @@ func (h *hostedClass) closeIfIdle(now timeline.Instant) bool {
 	if h.subscriberCount > 0 || now.Sub(h.idleSince) < idleTimeout {
 		return false
 	}
+	h.closeClass(now)
+	return true
+}
+
+func (h *hostedClass) closeClass(now timeline.Instant) {
 	h.upstream.Close()
 	h.core.server.CloseChannel(now, h.channel)
 	h.core.floor.Unwatch(h.route.ID)
-	return true
 }
 
 // HandleRequest implements fanout.Owner.

@@ -13,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/presence"
+	"zuhra.academy/classroom/internal/reroute"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -25,8 +26,11 @@ type Config struct {
 	// GetUnixTime converts a local instant to wall-clock time. It only seeds a class clock that no
 	// core is running.
 	GetUnixTime func(timeline.Instant) time.Time
-	// Renew is optional. See fanout.Admission.
-	Renew func(*link.Identity) []wire.Notice
+	// Renew and GetEndpoint are optional. See fanout.Admission.
+	Renew       func(*link.Identity) []wire.Notice
+	GetEndpoint func(link.NodeID) wire.Endpoint
+	// GetGateways, if set, returns the gateways, which replace a core that they do not hear.
+	GetGateways func() []link.NodeID
 }
 
 // Stats describes a core.
@@ -40,13 +44,15 @@ type Stats struct {
 
 // Core hosts any number of classes. It implements link.Machine and link.MessageHandler.
 type Core struct {
-	config   Config
-	host     *stream.Host
-	server   *fanout.Server
-	floor    *floorclient.Client
-	classes  []*hostedClass
-	mesh     link.Mesh
-	sessions presence.Registry
+	config      Config
+	host        *stream.Host
+	server      *fanout.Server
+	floor       *floorclient.Client
+	classes     []*hostedClass
+	mesh        link.Mesh
+	sessions    presence.Registry
+	coreChanges reroute.Table
+	aliveAt     timeline.Instant
 
 	stampedEvents, refusedFrames uint64
 }
@@ -55,7 +61,7 @@ type Core struct {
 func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c := &Core{config: config, host: stream.NewHost(network)}
 	c.server = fanout.NewServer(c.host)
-	c.mesh, c.server.Admission.Renew = mesh, config.Renew
+	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
 	c.server.Admission.Visits = c.floor
 	return c
@@ -81,7 +87,7 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 		_ = slices.ContainsFunc(c.classes, func(h *hostedClass) bool { return h.upstream.HandleOpen(now, conn) })
 		return
 	}
-	if !slices.Contains(peer.Class.Cores[:], c.config.Self) {
+	if peer = c.coreChanges.UpdateIdentity(peer); !slices.Contains(peer.Class.Cores[:], c.config.Self) {
 		c.host.Network.Close(conn)
 		return
 	}
@@ -89,6 +95,7 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 	if hosted == nil {
 		hosted = newHostedClass(now, c, peer.Class)
 		c.classes = append(c.classes, hosted)
+		c.changeCores(now, c.coreChanges.GetChange(peer.Class.ID))
 	}
 	hosted.addSubscriber(now, c.server.AddSubscriber(now, conn, peer, hosted.channel))
 }
@@ -109,7 +116,7 @@ func (c *Core) HandleClose(now timeline.Instant, conn link.ConnID) {
 
 // HandleMessage implements link.MessageHandler.
 func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	if !c.sessions.HandleMessage(now, from, message, c.mesh) {
+	if !c.sessions.HandleMessage(now, from, message, c.mesh) && !c.coreChanges.HandleMessage(now, message, c.changeCores) {
 		c.floor.HandleMessage(now, from, message)
 	}
 }
@@ -117,7 +124,7 @@ func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []
 // Advance implements link.Machine.
 func (c *Core) Advance(now timeline.Instant) timeline.Instant {
 	c.sessions.Advance(now)
-	deadline := timeline.Never
+	deadline := c.sendAliveMessages(now)
 	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h.closeIfIdle(now) })
 	for _, hosted := range c.classes {
 		deadline = min(deadline, hosted.advance(now))

@@ -29,6 +29,8 @@ type Admission struct {
 	Mesh link.Mesh
 	// Renew returns a fresh ticket and relay list for a person.
 	Renew func(identity *link.Identity) []wire.Notice
+	// GetEndpoint returns a core's addresses.
+	GetEndpoint func(link.NodeID) wire.Endpoint
 	// Visits records the students' attendance.
 	Visits VisitRecorder
 }
@@ -48,7 +50,9 @@ type roster struct {
 	announceAt   timeline.Instant
 	cores        link.Cores
 	id           class.ID
-	visits       VisitRecorder
+	// coresNotice is the chunk that names cores, or nil if they are the class's first.
+	coresNotice []byte
+	visits      VisitRecorder
 }
 
 // AddEvent is Buffer.AddEvent that also notes removals and bans.
@@ -118,6 +122,7 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 	}
 	s.dismissOlderSessions(now, person, newest)
 	s.announceSession(now, subscriber)
+	subscriber.queueCoresNotice()
 }
 
 func (s *Server) removePerson(subscriber *Subscriber) {
@@ -192,11 +197,15 @@ func (s *Server) Renew(subscriber *Subscriber) {
 
 // RenewAll renews every person within renewalSpread and a tick, after a change of keys or relays.
 func (s *Server) RenewAll(now timeline.Instant) {
-	// Each deadline is independent of the order of the map.
-	for conn, subscriber := range s.subscribers {
-		if subscriber.Identity.Role != link.RoleNode && !subscriber.isDismissed {
-			subscriber.reviewAt = min(subscriber.reviewAt, now.Add(time.Duration(uint32(conn))*time.Millisecond%renewalSpread))
-		}
+	for _, subscriber := range s.subscribers {
+		subscriber.scheduleRenewal(now)
+	}
+}
+
+// scheduleRenewal picks a time that is independent of the order of the calls.
+func (s *Subscriber) scheduleRenewal(now timeline.Instant) {
+	if s.Identity.Role != link.RoleNode && !s.isDismissed {
+		s.reviewAt = min(s.reviewAt, now.Add(time.Duration(uint32(s.Session.GetConn()))*time.Millisecond%renewalSpread))
 	}
 }
 

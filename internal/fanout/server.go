@@ -196,7 +196,7 @@ func (s *Server) Disconnect(now timeline.Instant, subscriber *Subscriber) {
 	s.HandleClose(now, subscriber.Session.GetConn())
 }
 
-// CloseChannel disconnects the nodes that still subscribe to a channel without viewers.
+// CloseChannel disconnects the nodes and the people on stage that still subscribe to a channel without viewers.
 func (s *Server) CloseChannel(now timeline.Instant, channel *Channel) {
 	for len(channel.immediate) > 0 {
 		s.Disconnect(now, channel.immediate[0])

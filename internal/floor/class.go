@@ -16,6 +16,10 @@ type classState struct {
 	id      class.ID
 	cores   link.Cores
 	version partVersion
+	// generation is that of cores. needsConfirmation is set from a change until the teacher confirms an event to a
+	// current core, because a replaced one may be cut off and still carry the teacher's video.
+	generation        uint32
+	needsConfirmation bool
 	// isDeleted marks the tombstone of an ended class, which keeps late requests from recreating it.
 	isDeleted bool
 

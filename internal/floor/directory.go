@@ -15,6 +15,8 @@ type ClassRecord struct {
 	Name  string          `cbor:"1,keyasint"`
 	Route link.ClassRoute `cbor:"2,keyasint"`
 	Ended bool            `cbor:"3,keyasint,omitempty"`
+	// Generation counts the changes of Route.Cores.
+	Generation uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // DirectoryOperation discriminates DirectoryCommand.
@@ -30,16 +32,19 @@ const (
 	DirectoryList
 	// DirectoryEnd marks the class Route.ID as ended.
 	DirectoryEnd
+	// DirectoryChangeCores gives the class Route.ID the cores of Route, if it still has Generation.
+	DirectoryChangeCores
 )
 
 // DirectoryCommand is one log entry of the directory. Reads are entries too, which makes them
 // linearizable.
 type DirectoryCommand struct {
 	// Token is the idempotency key. The client makes it unique across clients and restarts.
-	Token     uint64             `cbor:"1,keyasint"`
-	Operation DirectoryOperation `cbor:"2,keyasint"`
-	Name      string             `cbor:"3,keyasint,omitempty"`
-	Route     link.ClassRoute    `cbor:"4,keyasint"`
+	Token      uint64             `cbor:"1,keyasint"`
+	Operation  DirectoryOperation `cbor:"2,keyasint"`
+	Name       string             `cbor:"3,keyasint,omitempty"`
+	Route      link.ClassRoute    `cbor:"4,keyasint"`
+	Generation uint32             `cbor:"5,keyasint,omitempty"`
 }
 
 // DirectoryResult answers the DirectoryCommand with the same Token.
@@ -104,10 +109,15 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 				result.Records = append(result.Records, entry.Record)
 			}
 		}
-	case DirectoryEnd:
+	case DirectoryEnd, DirectoryChangeCores:
 		if id := int(command.Route.ID); id >= 1 && id <= len(d.entries) {
-			d.entries[id-1].Record.Ended = true
-			result.Records = []ClassRecord{d.entries[id-1].Record}
+			record := &d.entries[id-1].Record
+			if command.Operation == DirectoryEnd {
+				record.Ended = true
+			} else if record.Generation == command.Generation {
+				record.Route.Cores, record.Generation = command.Route.Cores, record.Generation+1
+			}
+			result.Records = []ClassRecord{*record}
 		}
 	default:
 		return fmt.Errorf("directory operation %d is unknown", command.Operation)

@@ -122,9 +122,10 @@ type StampReport struct {
 
 // Batch is what one relay worker or core proposes at a time. It becomes one log entry.
 type Batch struct {
-	Commands []Command     `cbor:"1,keyasint,omitempty"`
-	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
-	Barriers []Barrier     `cbor:"30,keyasint,omitempty"`
+	Commands    []Command     `cbor:"1,keyasint,omitempty"`
+	Stamps      []StampReport `cbor:"2,keyasint,omitempty"`
+	Barriers    []Barrier     `cbor:"30,keyasint,omitempty"`
+	CoreChanges []CoreChange  `cbor:"40,keyasint,omitempty"`
 	// Deletions names ended classes whose content is to be discarded. The leader proposes them.
 	Deletions []class.ID `cbor:"3,keyasint,omitempty"`
 	// ArchiveDeletions names deleted classes whose attendance report is to be discarded too.

@@ -52,11 +52,16 @@ func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
 	return s.classes[id]
 }
 
-// Apply implements StateMachine for an encoded Batch: its barriers, stamps, commands and deletions, in that order.
+// Apply implements StateMachine for an encoded Batch: its core changes, barriers, stamps, commands and deletions, in that order.
 func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
 	var batch Batch
 	if err := DecodeBody(proposal, &batch); err != nil {
 		return err
+	}
+	for i := range batch.CoreChanges {
+		if state := s.classes[batch.CoreChanges[i].Class]; state != nil && state.version.admitEntry(index) {
+			state.changeCores(&batch.CoreChanges[i])
+		}
 	}
 	for i := range batch.Barriers {
 		s.applyBarrier(index, origin, &batch.Barriers[i], output)

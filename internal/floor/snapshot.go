@@ -54,6 +54,9 @@ type classSnapshot struct {
 	HandCount int       `cbor:"7,keyasint,omitempty"`
 	IsDeleted bool      `cbor:"8,keyasint,omitempty"`
 
+	Generation        uint32 `cbor:"40,keyasint,omitempty"`
+	NeedsConfirmation bool   `cbor:"41,keyasint,omitempty"`
+
 	Quizzes        []QuizRecord      `cbor:"9,keyasint,omitempty"`
 	Questions      []waitingQuestion `cbor:"10,keyasint,omitempty"`
 	LastQuestionID class.QuestionID  `cbor:"11,keyasint,omitempty"`
@@ -112,7 +115,7 @@ func (s *Shard) RestorePart(part *Part) (bool, error) {
 
 func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
-		ID: c.id, Cores: c.cores, Slides: c.slides,
+		ID: c.id, Cores: c.cores, Generation: c.generation, NeedsConfirmation: c.needsConfirmation, Slides: c.slides,
 		Recent: c.recent, Unstamped: c.unstamped, HandCount: c.hands.Len(), IsDeleted: c.isDeleted,
 		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders, Archive: c.archive,
 	}
@@ -138,6 +141,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 
 func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 	state := newClassState(snapshot.ID, snapshot.Cores)
+	state.generation, state.needsConfirmation = snapshot.Generation, snapshot.NeedsConfirmation
 	state.slides = snapshot.Slides
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
 	state.recorders, state.archive = snapshot.Recorders, snapshot.Archive

@@ -50,6 +50,7 @@ func (c *classState) recordStamp(core link.NodeID, report StampReport, output Ou
 	// A stamp of 0 means "none", so the lowest final stamp is 1.
 	reported.Reports[coreIndex] = max(reported.Reports[coreIndex], report.Stamp, 1)
 	reported.IsConfirmed = reported.IsConfirmed || report.IsConfirmed && report.TeacherSession >= c.teacherSession
+	c.needsConfirmation = c.needsConfirmation && !report.IsConfirmed
 	for len(c.unstamped) > 0 && c.canFinalize(&c.unstamped[0]) {
 		c.finalizeOldestEvent(output)
 	}
@@ -63,7 +64,7 @@ func (c *classState) canFinalize(candidate *unstampedEvent) bool {
 			return candidate.IsConfirmed
 		}
 	}
-	return true
+	return candidate.IsConfirmed || !c.needsConfirmation
 }
 
 func (c *classState) finalizeOldestEvent(output Output) {

@@ -97,6 +97,14 @@ func (d *Directory) EndClass(now timeline.Instant, name string, done func(floor.
 	})
 }
 
+// ChangeCores gives the class of record other cores, unless they have changed since record was read. done gets
+// the newest record in either case.
+func (d *Directory) ChangeCores(now timeline.Instant, record floor.ClassRecord, cores link.Cores, done func(floor.ClassRecord, error)) {
+	record.Route.Cores = cores
+	command := floor.DirectoryCommand{Operation: floor.DirectoryChangeCores, Name: record.Name, Route: record.Route, Generation: record.Generation}
+	d.proposeForClass(now, command, omitTime(done))
+}
+
 func (d *Directory) endInShard(now timeline.Instant, record floor.ClassRecord, done func(floor.ClassRecord, error)) {
 	d.submitRequest(now, record.Route, class.Request{Kind: class.RequestEnd}, func(now timeline.Instant, _ *floor.Result, err error) {
 		if err != nil {

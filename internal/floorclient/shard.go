@@ -201,7 +201,10 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	// Visits, which are large and not urgent, follow in a batch of their own.
 	var batch, visits floor.Batch
 	for _, watched := range s.watches {
-		batch.Stamps = watched.appendDueReports(now, batch.Stamps)
+		stampCount := len(batch.Stamps)
+		if batch.Stamps = watched.appendDueReports(now, batch.Stamps); len(batch.Stamps) > stampCount && watched.coreChange.Generation > 0 {
+			batch.CoreChanges = append(batch.CoreChanges, watched.coreChange)
+		}
 	}
 	if len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < s.nextBatch {
 		return s.nextBatch
@@ -241,5 +244,5 @@ func (s *shardClient) sendBatch(now timeline.Instant, batch *floor.Batch) {
 	s.client.stats.SentBatches++
 	s.client.stats.SentCommands += uint64(len(batch.Commands))
 	s.nextBatch = now.Add(handBatchInterval)
-	batch.Commands, batch.Stamps = batch.Commands[:0], nil
+	batch.Commands, batch.Stamps, batch.CoreChanges = batch.Commands[:0], nil, nil
 }

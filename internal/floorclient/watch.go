@@ -16,6 +16,8 @@ type watch struct {
 	// position.Next is the next event to pass to the Sink.
 	position   floor.Watch
 	finalIndex class.EventIndex
+	// coreChange accompanies the reports unless its Generation is 0.
+	coreChange floor.CoreChange
 	handCount  uint32
 	// nextHandCount coalesces the counts that arrive with a burst of events.
 	nextHandCount timeline.Instant
@@ -51,6 +53,14 @@ func (c *Client) Watch(now timeline.Instant, route link.ClassRoute, next class.E
 	}
 	watched.position.Next = next
 	watched.restartUpdates(now)
+}
+
+// ReportCores makes the shard of a watched class count the stamps of the cores in change.
+func (c *Client) ReportCores(change floor.CoreChange) {
+	if watched := c.watches[change.Class]; watched != nil {
+		watched.coreChange = change
+		watched.repeatReports()
+	}
 }
 
 // Unwatch ends a Watch and abandons its stamp reports.

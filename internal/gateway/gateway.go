@@ -130,6 +130,13 @@ func (g *Gateway) GetLoadSummary() []placement.Report {
 	return g.balancer.GetSummary(g.readClock())
 }
 
+// GetLayout returns the topology, and the relays that report to this gateway.
+func (g *Gateway) GetLayout() (*placement.Topology, []placement.Node) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.balancer.GetLayout(g.readClock())
+}
+
 // GetStats returns the counters since New.
 func (g *Gateway) GetStats() Stats {
 	g.mutex.Lock()
@@ -174,7 +181,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request j
 		return nil, err
 	}
 
-	session, relays := g.assignSession(joined, claims.Role, cmp.Or(request.Region, g.config.Self.Region))
+	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
 	reply := &join.Reply{
 		Class:    joined,
 		Identity: join.Identity{Role: claims.Role, User: claims.User, Name: claims.Name, Session: session},
@@ -194,17 +201,14 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request j
 	return reply, nil
 }
 
-// assignSession returns a new session number and, for a student, the relays. Session numbers of
+// assignSession returns a new session number and the relays. Session numbers of
 // different gateways are ordered as far as their wall clocks agree.
-func (g *Gateway) assignSession(joined join.Class, role auth.Role, region string) (session uint64, relays []link.NodeID) {
+func (g *Gateway) assignSession(joined join.Class, region string) (session uint64, relays []link.NodeID) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.lastSessionTick = max(g.lastSessionTick+1, time.Now().UnixNano()/int64(sessionResolution))
 	session = uint64(g.lastSessionTick)<<16 | uint64(g.config.Self.ID)
-	if role != auth.RoleTeacher {
-		relays = g.balancer.AssignRelays(g.readClock(), joined.ID, region, session)
-	}
-	return session, relays
+	return session, g.balancer.AssignRelays(g.readClock(), joined.ID, region, session)
 }
 
 func (g *Gateway) getEndpoints(nodes []link.NodeID) []join.Endpoint {

@@ -144,8 +144,8 @@ func TestJoinReturnsTicketAndNodes(t *testing.T) {
 		}
 	}
 	reply := requireValue(f.joinAs(t.Context(), "physics", auth.RoleTeacher, ""))
-	if len(reply.Relays) != 0 || len(reply.Cores) != 2 || reply.Cores[0].Region != "south" {
-		t.Errorf("teacher: relays = %+v, cores = %+v, expected only two cores, the first in south", reply.Relays, reply.Cores)
+	if len(reply.Relays) != 2 || len(reply.Cores) != 2 || reply.Cores[0].Region != "south" {
+		t.Errorf("teacher: relays = %+v, cores = %+v, expected two relays and two cores, the first in south", reply.Relays, reply.Cores)
 	}
 }
 

@@ -39,7 +39,8 @@ type Reply struct {
 	// Ticket is the node's ICE username fragment, and ICEPassword its ICE password.
 	Ticket      string `json:"ticket"`
 	ICEPassword string `json:"ice_password"`
-	// Relays lists the active relay, the standby, then further candidates. It is empty for a teacher.
+	// Relays lists the active relay, the standby, then further candidates. A teacher uses them only to
+	// learn the replacements of cores that are all lost.
 	Relays []Endpoint `json:"relays"`
 	// Cores lists the primary core first.
 	Cores []Endpoint `json:"cores"`
@@ -104,24 +105,29 @@ func (r *Reply) GetParticipantConfig(video participant.VideoPreference) particip
 	return config
 }
 
-// applyRenewal replaces the ticket, and adds or updates relays.
+// applyRenewal replaces the ticket, and adds or updates relays and cores.
 func (r *Reply) applyRenewal(notice *wire.Notice) {
 	if notice.Ticket != "" {
 		r.Ticket, r.ICEPassword = notice.Ticket, notice.Password
 	}
-	for _, relay := range notice.Relays {
-		address, err := netip.ParseAddrPort(relay.Address)
+	r.Relays, r.Cores = mergeEndpoints(r.Relays, notice.Relays), mergeEndpoints(r.Cores, notice.Cores)
+}
+
+func mergeEndpoints(endpoints []Endpoint, renewed []wire.Endpoint) []Endpoint {
+	for _, endpoint := range renewed {
+		address, err := netip.ParseAddrPort(endpoint.Address)
 		if err != nil {
 			continue
 		}
-		index := slices.IndexFunc(r.Relays, func(known Endpoint) bool { return known.Node == relay.Node })
+		index := slices.IndexFunc(endpoints, func(known Endpoint) bool { return known.Node == endpoint.Node })
 		if index < 0 {
-			index, r.Relays = len(r.Relays), append(r.Relays, Endpoint{Node: relay.Node})
+			index, endpoints = len(endpoints), append(endpoints, Endpoint{Node: endpoint.Node})
 		}
-		r.Relays[index].Address, r.Relays[index].Fingerprint = address, relay.Fingerprint
+		endpoints[index].Address, endpoints[index].Fingerprint = address, endpoint.Fingerprint
 		// An empty TCPAddress does not parse, and gives the zero value.
-		r.Relays[index].TCPAddress, _ = netip.ParseAddrPort(relay.TCPAddress)
+		endpoints[index].TCPAddress, _ = netip.ParseAddrPort(endpoint.TCPAddress)
 	}
+	return endpoints
 }
 
 // FindEndpoint returns the listed relay or core with the ID.

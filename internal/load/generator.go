@@ -258,12 +258,12 @@ func (g *generator) startActor(ctx context.Context, a loopActor) {
 	endpoint := loop.NewEndpoint(dialConfig)
 	loop.Post(func(now timeline.Instant) {
 		if isOnStageLoop(client) || !a.CanBatch() {
-			a.Start(now, participantConfig.Identity, participantConfig.Relays, endpoint)
+			a.Start(now, participantConfig, endpoint)
 			endpoint.Attach(coarseActor{a.Actor})
 			return
 		}
 		batcher := loop.poller.NewBatcher(access, a.GetLink(), endpoint)
-		a.Start(now, participantConfig.Identity, participantConfig.Relays, batcher)
+		a.Start(now, participantConfig, batcher)
 		batcher.SetMachine(now, coarseActor{a.Actor})
 		endpoint.Attach(batcher)
 	})

@@ -13,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/reroute"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/udp"
 	"zuhra.academy/classroom/web"
@@ -34,7 +35,6 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		return role{}, err
 	}
 	directory := &directoryDriver{
-		client: floorclient.NewDirectory(p.getFloorConfig(), p.mesh.GetPort(directoryPort), rand.Uint64()),
 		visits: floorclient.New(p.getFloorConfig(), p.mesh.GetPort(visitPort), discardingSink{}),
 		calls:  make(chan func(timeline.Instant), directoryQueueLength),
 	}
@@ -47,6 +47,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		QueryNode: p.queryNode,
 		Web:       web.NewHandler(),
 	})
+	port := p.mesh.GetPort(directoryPort)
+	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)
 	getBridgeStats, err := p.startBridge(ctx, server, directory)
 	if err != nil {
 		return role{}, err
@@ -83,7 +85,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 
 // directoryDriver runs the directory client on one goroutine and implements gateway.Directory on it.
 type directoryDriver struct {
-	client *floorclient.Directory
+	client *reroute.Monitor
 	// visits records the attendance of WHEP viewers.
 	visits *floorclient.Client
 	calls  chan func(now timeline.Instant)

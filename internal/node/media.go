@@ -46,7 +46,10 @@ type mediaServer[Stats any] struct {
 
 func (p *process) startCore(ctx context.Context) (role, error) {
 	media, err := startMediaServer(ctx, p, coreWakeInterval, func(_ link.Address, network link.Network, mesh link.Mesh) mediaMachine[core.Stats] {
-		return core.New(core.Config{Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission}, network, mesh)
+		return core.New(core.Config{
+			Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
+			GetGateways: func() []link.NodeID { return p.getCluster().GetNodeIDs(config.RoleGateway) },
+		}, network, mesh)
 	})
 	if err != nil {
 		return role{}, err
@@ -59,6 +62,7 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 		return relay.NewWorker(relay.Config{
 			Self:        self,
 			Renew:       p.renewAdmission,
+			GetEndpoint: p.getEndpoint,
 			WorkerCount: p.self.GetWorkerCount(),
 			EgressLimit: p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
 			Floor:       p.getFloorConfig(),

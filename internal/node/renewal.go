@@ -23,9 +23,17 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 	current := p.settings.Load()
 	var relays []wire.Endpoint
 	for _, id := range current.topology.SampleRelays(p.self.Region, identity.Session, wire.MaxNoticeRelayCount) {
-		relay := current.nodes[id]
-		address := relay.GetPublicMediaAddress().String()
-		relays = append(relays, wire.Endpoint{Node: id, Address: address, TCPAddress: address, Fingerprint: relay.Fingerprint})
+		relays = append(relays, p.getEndpoint(id))
 	}
 	return append(notices, wire.Notice{Relays: relays})
+}
+
+// getEndpoint has no address for a node that the cluster file lacks.
+func (p *process) getEndpoint(id link.NodeID) wire.Endpoint {
+	node := p.settings.Load().nodes[id]
+	if node == nil {
+		return wire.Endpoint{Node: id}
+	}
+	address := node.GetPublicMediaAddress().String()
+	return wire.Endpoint{Node: id, Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
 }

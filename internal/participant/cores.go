@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // This file holds what distinguishes the tier of cores. It connects to all of a class's cores, so that
@@ -19,6 +21,8 @@ const (
 	// witnessHeadStart is how long the standby may take to confirm a failure before the third core is used.
 	// It lets the teacher and the speakers choose the same core.
 	witnessHeadStart = 100 * time.Millisecond
+	// coreOutageTimeout is how long a teacher has no core before it asks a relay for their replacements.
+	coreOutageTimeout = 2 * time.Second
 )
 
 func (t *tier) hasCores() bool { return t.timers == &coreTimers }
@@ -65,5 +69,29 @@ func (t *tier) connectCores(now timeline.Instant) {
 	case now >= t.standbyAt || t.isLate || t.sources[0].GetState().IsDraining:
 		t.standbyAt = 0
 		t.dialStandby(false)
+	}
+}
+
+// changeCores moves the connections of replaced cores to their successors.
+func (r *routes) changeCores(now timeline.Instant, notice *wire.Notice) {
+	var cores link.Cores
+	for index := range cores {
+		cores[index] = notice.Cores[index].Node
+	}
+	mapNode := r.upstream.ChangeCores(now, cores)
+	for index := range r.cores.candidates {
+		r.cores.candidates[index].node = mapNode(r.cores.candidates[index].node)
+	}
+	r.generation, r.cores.home, r.cores.destination = notice.Generation, 0, 0
+}
+
+// updateTeacherRelays keeps a teacher connected to relays, without media, for as long as it reaches no core.
+func (r *routes) updateTeacherRelays(now timeline.Instant) {
+	switch {
+	case r.coreUsableAt == 0 || slices.ContainsFunc(r.cores.sources, func(source *stream.Source) bool { return source.IsResponsive(now) }):
+		r.coreUsableAt = now
+		r.relays.closeSources()
+	case len(r.relays.sources) == 0 && now.Sub(r.coreUsableAt) > coreOutageTimeout:
+		r.relays.openSources()
 	}
 }

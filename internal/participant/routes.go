@@ -46,6 +46,11 @@ type routes struct {
 	video        *stream.Source
 	videoMovedAt timeline.Instant
 
+	isTeacher bool
+	// generation is that of the cores. coreUsableAt is when a teacher last had a usable one.
+	generation   uint32
+	coreUsableAt timeline.Instant
+
 	// expectsCores is set by the owner, and opens idle connections to the cores.
 	needsCores, expectsCores bool
 	// changedAt is when needsCores last changed.
@@ -67,10 +72,10 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 	for _, node := range config.Identity.Class.Cores.GetNodes() {
 		r.cores.addCandidate(node)
 	}
-	if config.Identity.Role != link.RoleTeacher && len(config.Relays) > 0 {
-		for _, node := range config.Relays {
-			r.relays.addCandidate(node)
-		}
+	for _, node := range config.Relays {
+		r.relays.addCandidate(node)
+	}
+	if r.isTeacher = config.Identity.Role == link.RoleTeacher; !r.isTeacher && len(config.Relays) > 0 {
 		r.relays.home = config.Relays[0]
 		r.relays.openSources()
 	}
@@ -107,6 +112,9 @@ func (r *routes) followTeacher(core link.NodeID) {
 func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, deadline frameDeadline) (hasFailedOver bool) {
 	r.measureStall(now)
 	r.updateCoreConnections(now, needsCores)
+	if r.isTeacher {
+		r.updateTeacherRelays(now)
+	}
 	if (deadline.delay-r.delay).Abs() > deadline.delay/delayResolutionDivisor || deadline.isFixed && !r.isDelayFixed {
 		r.delay = deadline.delay
 	}

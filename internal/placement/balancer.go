@@ -104,6 +104,11 @@ func (b *Balancer) GetSummary(now timeline.Instant) (summary []Report) {
 	return summary
 }
 
+// GetLayout returns the topology, and the relays whose recent reports came straight from them.
+func (b *Balancer) GetLayout(now timeline.Instant) (*Topology, []Node) {
+	return b.topology, slices.DeleteFunc(slices.Clone(b.topology.Relays), func(relay Node) bool { return !b.loads[relay.ID].isHeard(now) })
+}
+
 func (l *relayLoad) isHeard(now timeline.Instant) bool {
 	return l.heardAt != 0 && now.Sub(l.heardAt) < 2*ReportInterval
 }

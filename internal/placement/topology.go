@@ -67,6 +67,26 @@ func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (
 	return shard, cores
 }
 
+// ReplaceCores returns cores with a live core in the position of each of lost, as long as one is left. It is
+// as independent of the others as the cluster allows, and hosts the fewest of the running classes.
+func (t *Topology) ReplaceCores(cores link.Cores, lost []link.NodeID, isLive func(link.NodeID) bool, running []link.ClassRoute) link.Cores {
+	classCounts := map[link.NodeID]int{}
+	for _, route := range running {
+		for _, core := range route.Cores {
+			classCounts[core]++
+		}
+	}
+	live := filterNodes(getPointers(t.Cores), func(n *Node) bool { return isLive(n.ID) })
+	for _, core := range lost {
+		kept := filterNodes(live, func(n *Node) bool { return slices.Contains(cores[:], n.ID) })
+		if others := getIndependentNodes(live, kept...); len(others) > 0 {
+			best := slices.MinFunc(others, func(a, b *Node) int { return cmp.Compare(classCounts[a.ID], classCounts[b.ID]) })
+			cores[slices.Index(cores[:], core)] = best.ID
+		}
+	}
+	return cores
+}
+
 // GetParents returns the candidate parents of relay for a class, in order of preference: an edge's two
 // hubs, the cores, then the hubs of other regions, which are detours around a partition. Only hubs list
 // each other, and package relay keeps those from forming a loop.

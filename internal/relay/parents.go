@@ -85,6 +85,12 @@ func newParentSet(upstream *stream.Upstream, candidates []link.Address, maxHopCo
 	return s
 }
 
+func (s *parentSet) mapCandidates(mapNode func(link.NodeID) link.NodeID) {
+	for index := range s.candidates {
+		s.candidates[index].address.Node = mapNode(s.candidates[index].address.Node)
+	}
+}
+
 func (s *parentSet) dialParent(p *parent) {
 	p.Source = s.upstream.AddSource(p.address, stream.Policy{IsProvisioned: true})
 }

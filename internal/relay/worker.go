@@ -13,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/reroute"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -28,8 +29,9 @@ type Config struct {
 	GetParents func(link.ClassRoute) []link.NodeID
 	// EgressLimit is this worker's share of the relay's bandwidth, or 0 if it is unlimited.
 	EgressLimit congestion.Rate
-	// Renew is optional. See fanout.Admission.
-	Renew func(*link.Identity) []wire.Notice
+	// Renew and GetEndpoint are optional. See fanout.Admission.
+	Renew       func(*link.Identity) []wire.Notice
+	GetEndpoint func(link.NodeID) wire.Endpoint
 }
 
 // Stats describes a worker.
@@ -52,13 +54,14 @@ type Worker struct {
 	floor       *floorclient.Client
 	classes     []*relayedClass
 	viewerCount int
+	coreChanges reroute.Table
 }
 
 // NewWorker returns a worker without classes. It joins a class's tree when the first child connects.
 func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 	w := &Worker{config: config, host: stream.NewHost(network)}
 	w.server = fanout.NewServer(w.host)
-	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew}
+	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew, GetEndpoint: config.GetEndpoint}
 	w.server.EgressLimit = config.EgressLimit
 	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
 	w.server.Admission.Visits = w.floor
@@ -83,10 +86,12 @@ func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.I
 		_ = slices.ContainsFunc(w.classes, func(c *relayedClass) bool { return c.upstream.HandleOpen(now, conn) })
 		return
 	}
+	peer = w.coreChanges.UpdateIdentity(peer)
 	index := slices.IndexFunc(w.classes, func(c *relayedClass) bool { return c.id == peer.Class.ID })
 	if index < 0 {
 		index = len(w.classes)
 		w.classes = append(w.classes, newRelayedClass(w, peer.Class))
+		w.changeCores(now, w.coreChanges.GetChange(peer.Class.ID))
 	}
 	w.classes[index].subscriberCount++
 	w.server.AddSubscriber(now, conn, peer, w.classes[index].channel)
@@ -108,8 +113,17 @@ func (w *Worker) HandleClose(now timeline.Instant, conn link.ConnID) {
 
 // HandleMessage implements link.MessageHandler.
 func (w *Worker) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	if !w.server.HandleMessage(now, message) {
+	if !w.server.HandleMessage(now, message) && !w.coreChanges.HandleMessage(now, message, w.changeCores) {
 		w.floor.HandleMessage(now, from, message)
+	}
+}
+
+func (w *Worker) changeCores(now timeline.Instant, change reroute.Change) {
+	for _, c := range w.classes {
+		if c.id == change.Class && change.Generation > 0 {
+			c.parents.mapCandidates(c.upstream.ChangeCores(now, change.Cores))
+			w.server.ChangeCores(now, c.channel, change)
+		}
 	}
 }
 

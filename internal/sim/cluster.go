@@ -56,6 +56,7 @@ type cluster struct {
 	random   *rand.Rand
 	topology *placement.Topology
 	floor    floorclient.Config
+	gateways []link.NodeID
 	// nodes is indexed by ID - 1.
 	nodes []*node
 }
@@ -77,7 +78,7 @@ func startCluster(k *kernel.Kernel, plan *scenario.Plan) (*cluster, error) {
 		c.nodes = append(c.nodes, &node{Node: state, process: process})
 	}
 	configuration.Floor = config.LayOutFloor(configuration.Nodes, plan.Scenario.Cluster.ShardCount)
-	c.topology = configuration.GetTopology()
+	c.topology, c.gateways = configuration.GetTopology(), configuration.GetNodeIDs(config.RoleGateway)
 	c.floor = floorclient.Config{Shards: configuration.Floor.Shards, Directory: configuration.Floor.Directory}
 	for _, n := range c.nodes {
 		if n.AddedBy != 0 {
@@ -112,7 +113,9 @@ func (c *cluster) startNode(n *node) error {
 		return c.startFloor(n)
 	case scenario.RoleCore:
 		host := n.process.AddHost(0)
-		n.core = core.New(core.Config{Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime}, host.GetNetwork(), host.GetMesh())
+		n.core = core.New(core.Config{
+			Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
+		}, host.GetNetwork(), host.GetMesh())
 		host.Start(n.core)
 	case scenario.RoleRelay:
 		c.startRelay(n)

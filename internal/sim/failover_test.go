@@ -11,7 +11,7 @@ import (
 // The committed failover scenarios, with few viewers and only clean links.
 func TestFailoverScenariosOnCleanLinks(t *testing.T) {
 	t.Parallel()
-	for name, viewerCount := range map[string]int{"relay-loss": 33, "cold-reconnect": 33, "rolling-restart": 16, "node-faults": 14} {
+	for name, viewerCount := range map[string]int{"relay-loss": 33, "cold-reconnect": 33, "rolling-restart": 16, "node-faults": 14, "core-replacement": 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			loaded := loadPlan(t, "../../scenarios/"+name+".yaml").Scenario.WithViewerCount(viewerCount)
@@ -20,6 +20,12 @@ func TestFailoverScenariosOnCleanLinks(t *testing.T) {
 			expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
 		})
 	}
+}
+
+func TestClassResumesOnOtherCoresAfterLosingAllOfItsOwn(t *testing.T) {
+	t.Parallel()
+	plan := loadPlan(t, "testdata/all-cores-lost.yaml")
+	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
 }
 
 func TestVideoTakesADetourAroundAPartition(t *testing.T) {

@@ -3,12 +3,14 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floorclient"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/relay"
+	"zuhra.academy/classroom/internal/reroute"
 	"zuhra.academy/classroom/internal/sim/kernel"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -16,16 +18,23 @@ import (
 // gateway holds the state machines of a gateway. HTTP, tokens and tickets are not simulated.
 type gateway struct {
 	host      *kernel.Host
-	directory *floorclient.Directory
+	directory *reroute.Monitor
 	balancer  *placement.Balancer
 }
 
 func (c *cluster) startGateway(host *kernel.Host) *gateway {
-	g := &gateway{
-		host: host, directory: floorclient.NewDirectory(c.floor, host.GetMesh(), c.random.Uint64()),
-		balancer: placement.NewBalancer(c.topology),
-	}
+	g := &gateway{host: host, balancer: placement.NewBalancer(c.topology)}
+	g.directory = reroute.NewMonitor(floorclient.NewDirectory(c.floor, host.GetMesh(), c.random.Uint64()), host.GetMesh(),
+		func() (*placement.Topology, []placement.Node) { return g.balancer.GetLayout(host.GetInstant()) })
 	host.Start(g.directory)
+	var listClasses func()
+	listClasses = func() {
+		if host.GetMachine() != nil {
+			host.Call(func(now timeline.Instant) { g.directory.ListClasses(now, func([]floor.ClassRecord, error) {}) })
+			c.kernel.Schedule(c.kernel.GetTime()+time.Second, listClasses)
+		}
+	}
+	listClasses()
 	return g
 }
 

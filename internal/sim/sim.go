@@ -15,6 +15,7 @@ import (
 	"zuhra.academy/classroom/internal/actor"
 	"zuhra.academy/classroom/internal/fault"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/scenario"
 	"zuhra.academy/classroom/internal/sim/kernel"
 )
@@ -132,13 +133,10 @@ func (s *simulation) joinClass(a *actor.Actor) {
 		Class: s.routes[client.ClassIndex], Role: client.Role, User: client.User, Name: string(client.User),
 		Session: uint64(client.Index) + 1,
 	}
-	var relays []link.NodeID
-	if client.Role != link.RoleTeacher {
-		relays = g.balancer.AssignRelays(g.host.GetInstant(), identity.Class.ID, region, identity.Session)
-	}
+	relays := g.balancer.AssignRelays(g.host.GetInstant(), identity.Class.ID, region, identity.Session)
 	// The actor skews its own clock.
 	host := s.kernel.AddClient(client.RegionIndex, kernel.Clock{}, a.GetLink(), identity).AddHost(0)
-	a.Start(host.GetInstant(), identity, relays, host.GetNetwork())
+	a.Start(host.GetInstant(), participant.Config{Identity: identity, Relays: relays}, host.GetNetwork())
 	host.Start(a)
 }
 

@@ -254,6 +254,13 @@ func (s *Source) handleClose(now timeline.Instant, conn link.ConnID) {
 	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, conn: s.spareConn, demand: s.demand, addedAt: s.addedAt, dialAt: now.Add(redialDelay)}
 }
 
+func (s *Source) closeConnections() {
+	if s.conn != 0 {
+		s.upstream.host.Network.Close(s.conn)
+	}
+	s.closeSpare()
+}
+
 func (s *Source) closeSpare() {
 	if s.spareConn != 0 {
 		s.upstream.host.Network.Close(s.spareConn)

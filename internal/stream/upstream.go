@@ -62,12 +62,29 @@ func (u *Upstream) GetSources() []*Source { return u.sources }
 
 // RemoveSource closes source.
 func (u *Upstream) RemoveSource(source *Source) {
-	if source.conn != 0 {
-		u.host.Network.Close(source.conn)
-	}
-	source.closeSpare()
+	source.closeConnections()
 	source.Session = nil
 	u.sources = slices.DeleteFunc(u.sources, func(s *Source) bool { return s == source })
+}
+
+// ChangeCores points each source of a replaced core at the core in its position, as if the former had restarted.
+// It returns a function that maps any node in the same way.
+func (u *Upstream) ChangeCores(now timeline.Instant, cores link.Cores) (mapNode func(link.NodeID) link.NodeID) {
+	previous := u.route.Cores
+	u.route.Cores = cores
+	mapNode = func(node link.NodeID) link.NodeID {
+		if index := slices.Index(previous[:], node); index >= 0 {
+			return cores[index]
+		}
+		return node
+	}
+	for _, source := range u.sources {
+		if node := mapNode(source.target.Node); node != source.target.Node {
+			source.closeConnections()
+			*source = Source{upstream: u, policy: source.policy, target: link.Address{Node: node}, demand: source.demand, dialAt: now}
+		}
+	}
+	return mapNode
 }
 
 // Close closes every source.

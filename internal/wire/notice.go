@@ -32,9 +32,12 @@ type Notice struct {
 	Ticket, Password string
 	// Relays lists current relays that the person can connect to.
 	Relays []Endpoint
+	// Cores replaces the class's link.Cores, position by position, if Generation is higher than any before.
+	Generation uint32
+	Cores      []Endpoint
 }
 
-// Endpoint is a relay as clients reach it. Addresses have the form "IP:port", and TCPAddress can be empty.
+// Endpoint is a relay or a core as clients reach it. Addresses have the form "IP:port", and TCPAddress can be empty.
 type Endpoint struct {
 	Node                link.NodeID
 	Address, TCPAddress string
@@ -44,12 +47,31 @@ type Endpoint struct {
 // AppendNotice appends a ChunkNotice.
 func AppendNotice(dst []byte, notice *Notice) []byte {
 	body := codec.AppendBytes(codec.AppendBytes([]byte{byte(notice.Dismissal)}, notice.Ticket), notice.Password)
-	body = codec.AppendUint(body, len(notice.Relays))
-	for _, relay := range notice.Relays {
-		body = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(body, relay.Node), relay.Address), relay.TCPAddress)
-		body = append(body, relay.Fingerprint[:]...)
+	if body = appendEndpoints(body, notice.Relays); notice.Generation > 0 {
+		body = appendEndpoints(codec.AppendUint(body, notice.Generation), notice.Cores)
 	}
 	return AppendBody(dst, ChunkNotice, body)
+}
+
+func appendEndpoints(dst []byte, endpoints []Endpoint) []byte {
+	dst = codec.AppendUint(dst, len(endpoints))
+	for _, endpoint := range endpoints {
+		dst = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(dst, endpoint.Node), endpoint.Address), endpoint.TCPAddress)
+		dst = append(dst, endpoint.Fingerprint[:]...)
+	}
+	return dst
+}
+
+func readEndpoints(r *codec.Reader, maxCount uint64) (endpoints []Endpoint) {
+	for range r.ReadUint(maxCount) {
+		endpoint := Endpoint{
+			Node:    link.NodeID(r.ReadUint(math.MaxUint16)),
+			Address: string(r.ReadBytes(maxAddressSize)), TCPAddress: string(r.ReadBytes(maxAddressSize)),
+		}
+		copy(endpoint.Fingerprint[:], r.ReadFixed(len(endpoint.Fingerprint)))
+		endpoints = append(endpoints, endpoint)
+	}
+	return endpoints
 }
 
 // DecodeNotice decodes the body of a ChunkNotice. The result does not alias body.
@@ -59,13 +81,11 @@ func DecodeNotice(body []byte) (Notice, error) {
 		Dismissal: Dismissal(r.ReadUint(uint64(DismissalBanned))),
 		Ticket:    string(r.ReadBytes(maxCredentialSize)), Password: string(r.ReadBytes(maxCredentialSize)),
 	}
-	for range r.ReadUint(MaxNoticeRelayCount) {
-		relay := Endpoint{
-			Node:    link.NodeID(r.ReadUint(math.MaxUint16)),
-			Address: string(r.ReadBytes(maxAddressSize)), TCPAddress: string(r.ReadBytes(maxAddressSize)),
+	if notice.Relays = readEndpoints(&r, MaxNoticeRelayCount); r.Len() > 0 {
+		notice.Generation, notice.Cores = uint32(r.ReadUint(math.MaxUint32)), readEndpoints(&r, link.MaxCoreCount)
+		if notice.Generation == 0 || len(notice.Cores) != link.MaxCoreCount {
+			r.Fail()
 		}
-		copy(relay.Fingerprint[:], r.ReadFixed(len(relay.Fingerprint)))
-		notice.Relays = append(notice.Relays, relay)
 	}
 	if r.Err() != nil || r.Len() > 0 {
 		return Notice{}, codec.ErrMalformed

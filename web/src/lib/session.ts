@@ -242,7 +242,10 @@ export class Session {
       }
       case "renewal":
         if (report.ticket !== "") this.#admission.credentials = { ticket: report.ticket, password: report.password };
-        for (const relay of report.relays) this.#admission.endpoints.set(relay.node, relay);
+        for (const endpoint of [...report.relays, ...report.cores]) {
+          this.#admission.endpoints.set(endpoint.node, endpoint);
+        }
+        if (report.cores.length > 0) this.#admission.config.cores = report.cores.map((endpoint) => endpoint.node);
         return;
       case "setFrameSupply":
         this.#carrier.setFrameSupply(report.connectionId, report.isSupplying);

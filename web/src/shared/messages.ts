@@ -37,6 +37,8 @@ interface Renewal {
   ticket: string;
   password: string;
   relays: NodeEndpoint[];
+  /** The class's cores, if some have been replaced. */
+  cores: NodeEndpoint[];
 }
 
 /** An encoded frame whose playout time has come. */

@@ -1,0 +1,38 @@
+package fanout
+
+import (
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/reroute"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// ChangeCores tells the people of channel its new cores, and soon gives them tickets that name those.
+func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change reroute.Change) {
+	notice := wire.Notice{Generation: change.Generation}
+	for _, core := range change.Cores {
+		endpoint := wire.Endpoint{Node: core}
+		if core != 0 && s.Admission.GetEndpoint != nil {
+			endpoint = s.Admission.GetEndpoint(core)
+		}
+		notice.Cores = append(notice.Cores, endpoint)
+	}
+	channel.roster.cores, channel.roster.coresNotice = change.Cores, wire.AppendNotice(nil, &notice)
+	for _, subscriber := range s.subscribers {
+		if subscriber.channel == channel && subscriber.Identity.Role != link.RoleNode {
+			subscriber.Identity.Class.Cores = change.Cores
+			subscriber.queueCoresNotice()
+			if subscriber.scheduleRenewal(now); subscriber.Identity.Role == link.RoleTeacher {
+				s.Wake(now, subscriber)
+			}
+		}
+	}
+}
+
+// queueCoresNotice does nothing in a class that has its first cores.
+func (s *Subscriber) queueCoresNotice() {
+	if notice := s.channel.roster.coresNotice; notice != nil && !s.isDismissed {
+		s.Session.QueueChunk(stream.LaneMessages, notice, stream.OriginBulk)
+	}
+}

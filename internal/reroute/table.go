@@ -1,0 +1,87 @@
+// Package reroute replaces the cores of a class that are lost for good. A gateway's Monitor commits the
+// change in the directory and repeats it to the nodes, whose Table then overrides the cores in tickets.
+package reroute
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// The first byte of a message. Floor control's and presence's, on the same mesh ports, have others.
+	changesMarker, aliveMarker = 0xA2, 0xA3
+	// entryLifetime is how long a node keeps a change that gateways no longer repeat.
+	entryLifetime = time.Hour
+)
+
+// Change is the newest cores of a class. Generation counts its changes, so it is 0 for a class without one.
+type Change struct {
+	Class      class.ID
+	Generation uint32
+	Cores      link.Cores
+}
+
+func appendChange(message []byte, change Change) []byte {
+	if len(message) == 0 {
+		message = append(message, changesMarker)
+	}
+	message = codec.AppendUint(codec.AppendUint(message, change.Class), change.Generation)
+	for _, core := range change.Cores {
+		message = codec.AppendUint(message, core)
+	}
+	return message
+}
+
+type tableEntry struct {
+	Change
+	heardAt timeline.Instant
+}
+
+// Table holds the changes that a core or a relay worker has heard. The zero value is empty.
+type Table struct {
+	entries map[class.ID]tableEntry
+}
+
+// HandleMessage reports whether message is a list of changes, and if so calls applyChange for each new one.
+func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange func(timeline.Instant, Change)) bool {
+	reader := codec.NewReader(message)
+	if reader.ReadByteValue() != changesMarker {
+		return false
+	}
+	if t.entries == nil {
+		t.entries = map[class.ID]tableEntry{}
+	}
+	maps.DeleteFunc(t.entries, func(_ class.ID, entry tableEntry) bool { return now.Sub(entry.heardAt) > entryLifetime })
+	for reader.Len() > 0 {
+		change := Change{Class: class.ID(reader.ReadUint(math.MaxUint32)), Generation: uint32(reader.ReadUint(math.MaxUint32))}
+		for index := range change.Cores {
+			change.Cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
+		}
+		if known := t.entries[change.Class]; reader.Err() == nil && change.Generation >= known.Generation {
+			if t.entries[change.Class] = (tableEntry{change, now}); change.Generation > known.Generation {
+				applyChange(now, change)
+			}
+		}
+	}
+	return true
+}
+
+// GetChange returns the newest change of a class, or the zero value.
+func (t *Table) GetChange(id class.ID) Change { return t.entries[id].Change }
+
+// UpdateIdentity returns identity with the newest cores of its class.
+func (t *Table) UpdateIdentity(identity *link.Identity) *link.Identity {
+	change := t.GetChange(identity.Class.ID)
+	if change.Generation == 0 {
+		return identity
+	}
+	updated := *identity
+	updated.Class.Cores = change.Cores
+	return &updated
+}
