@@ -123,11 +123,11 @@ func (g *Gateway) HandleLoadReports(sender link.NodeID, reports ...placement.Rep
 	}
 }
 
-// GetLoadSummary returns the loads of the relays that report to this gateway.
-func (g *Gateway) GetLoadSummary() []placement.Report {
+// TakeLoadSummary returns the new loads of the relays that report to this gateway.
+func (g *Gateway) TakeLoadSummary() []placement.Report {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.balancer.GetSummary(g.readClock())
+	return g.balancer.TakeSummary(g.readClock())
 }
 
 // GetLayout returns the topology, and the relays that report to this gateway.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zuhra.academy/classroom/internal/auth"
@@ -22,11 +23,16 @@ type message struct {
 
 // lane is a bounded queue of messages to one node and the goroutine that keeps a connection for it.
 type lane struct {
-	mesh     *Mesh
-	node     link.NodeID
-	capacity int
-	wake     chan struct{}
-	stop     context.CancelFunc
+	mesh         *Mesh
+	node         link.NodeID
+	capacity     int
+	wake, redial chan struct{}
+	stop         context.CancelFunc
+	// usedAt is guarded by the mesh's mutex.
+	usedAt time.Time
+	// isPermanent is set by Connect, and heldUntil by KeepConnected.
+	isPermanent atomic.Bool
+	heldUntil   atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	queue      []message
@@ -42,10 +48,21 @@ func (l *lane) enqueue(m message) {
 		return
 	}
 	l.queue, l.queuedSize = append(l.queue, m), l.queuedSize+size
+	notify(l.wake)
+}
+
+func notify(channel chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
+}
+
+func (l *lane) newKeepalive() message {
+	if heldUntil := l.heldUntil.Load(); l.isPermanent.Load() || heldUntil != nil && time.Now().Before(*heldUntil) {
+		return message{destinationPort: holdPort}
+	}
+	return message{}
 }
 
 // takeQueue returns the queued messages and continues with the storage of spare.
@@ -94,11 +111,17 @@ func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 	defer cancel()
 	config := l.mesh.newTLSConfig(auth.GetServerName(l.node))
 	started := time.Now()
+	select {
+	case <-l.redial:
+	default:
+	}
 	var warnOnce sync.Once
 	connections := make(chan *tls.Conn)
-	ticker := time.NewTicker(dialInterval)
-	defer ticker.Stop()
 	for {
+		interval := dialInterval
+		if !l.isPermanent.Load() {
+			interval = min(max(time.Since(started)/dialBackoffDivisor, dialInterval), maxDialInterval)
+		}
 		address := l.mesh.getPeerAddress(l.node).String()
 		l.mesh.group.Go(func() {
 			dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
@@ -121,11 +144,12 @@ func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
 		select {
 		case connection := <-connections:
 			return connection
-		case <-ticker.C:
-			l.dropExpiredMessages()
+		case <-time.After(interval):
+		case <-l.redial:
 		case <-ctx.Done():
 			return nil
 		}
+		l.dropExpiredMessages()
 	}
 }
 
@@ -148,7 +172,7 @@ func (l *lane) useConnection(ctx context.Context, connection *tls.Conn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	// Closing the TCP connection interrupts a blocked write; closing the TLS one would write an alert.
 	context.AfterFunc(ctx, func() { connection.NetConn().Close() })
-	monitor := &progressMonitor{connection: connection, keepalive: time.NewTimer(keepaliveInterval)}
+	monitor := &progressMonitor{connection: connection, keepalive: time.NewTimer(0)}
 	defer monitor.keepalive.Stop()
 	l.mesh.group.Go(func() { cancel(monitor.readReports()) })
 	cancel(l.writeMessages(ctx, connection, monitor))
@@ -194,6 +218,8 @@ func (m *progressMonitor) requestReport() {
 
 func (l *lane) writeMessages(ctx context.Context, connection *tls.Conn, monitor *progressMonitor) error {
 	writer := bufio.NewWriterSize(connection, bufferSize)
+	// The first keepalive makes the peer dial back at once. A bufio.Writer keeps its first error for Flush.
+	writeMessage(writer, l.newKeepalive())
 	var batch []message
 	for {
 		batch = l.takeQueue(batch)
@@ -203,20 +229,23 @@ func (l *lane) writeMessages(ctx context.Context, connection *tls.Conn, monitor 
 			case <-l.wake:
 				continue
 			case <-monitor.keepalive.C:
-				batch = append(batch, message{})
+				batch = append(batch, l.newKeepalive())
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
 		monitor.requestReport()
 		for _, m := range batch {
-			header := binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(m.payload)))
-			// A bufio.Writer keeps its first error for Flush.
-			_, _ = writer.Write(append(header, m.sourcePort, m.destinationPort))
-			_, _ = writer.Write(m.payload)
+			writeMessage(writer, m)
 		}
 		if err := writer.Flush(); err != nil {
 			return err
 		}
 	}
+}
+
+func writeMessage(writer *bufio.Writer, m message) {
+	header := binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(m.payload)))
+	_, _ = writer.Write(append(header, m.sourcePort, m.destinationPort))
+	_, _ = writer.Write(m.payload)
 }

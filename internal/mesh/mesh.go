@@ -1,12 +1,14 @@
 // Package mesh implements link.Mesh over TCP with mutual TLS.
 //
 // A node sends only on connections that it dialed. Each message is a header (payload size as 32 bits
-// big-endian, source port, destination port) and a payload; an empty payload is a keepalive. The
+// big-endian, source port, destination port) and a payload; an empty payload is a keepalive,
+// whose destination port is 1 if the receiver is to keep its connection to the sender open too. The
 // receiver writes back a byte whenever it has made progress, and a sender that misses those bytes
 // redials instead of waiting for TCP's exponential backoff.
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -35,7 +37,9 @@ const (
 	// messageOverhead is charged per queued message, so that the byte limit also bounds their number.
 	messageOverhead = 64
 	headerSize      = 6
-	bufferSize      = 16 << 10
+	// holdPort marks a keepalive from a sender that expects answers without a handshake.
+	holdPort   = 1
+	bufferSize = 16 << 10
 )
 
 const (
@@ -51,6 +55,13 @@ const (
 	// partition then takes one interval, and a slow handshake still has dialTimeout to complete.
 	dialInterval = 150 * time.Millisecond
 	dialTimeout  = 2 * time.Second
+	// A node that has been unreachable for some time is dialed at that time divided by dialBackoffDivisor, so
+	// that hundreds of nodes do not flood it. That does not apply after Connect.
+	dialBackoffDivisor = 4
+	maxDialInterval    = time.Second
+	// defaultIdleTimeout exceeds the period of a relay's announcements to a core.
+	defaultIdleTimeout = 90 * time.Second
+	idleCheckCount     = 8
 	// queueTimeout is how long a message waits for a connection. By then its sender has repeated it.
 	queueTimeout = time.Second
 	// receiveTimeout frees the connection of a sender that has gone.
@@ -67,6 +78,8 @@ type Config struct {
 	// VerifyMember, if set, further checks a peer's certificate once it has chained to Authority.
 	VerifyMember func(node link.NodeID, der []byte) error
 	Logger       *slog.Logger
+	// IdleTimeout closes a connection without messages. 0 selects 90 s.
+	IdleTimeout time.Duration
 }
 
 // Handler receives a message for a port of this node and takes ownership of it. It is called on one
@@ -118,6 +131,7 @@ func Listen(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bind control address: %w", err)
 	}
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	m := &Mesh{config: config, listener: listener, lanes: make(map[laneKey]*lane)}
 	m.peers.Store(&config.Peers)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -128,7 +142,10 @@ func Listen(config Config) (*Mesh, error) {
 func (m *Mesh) HandlePort(port uint8, handler Handler) { m.portHandlers[port] = handler }
 
 // Start passes received messages to handler until Close.
-func (m *Mesh) Start(handler Handler) { m.group.Go(func() { m.acceptConnections(handler) }) }
+func (m *Mesh) Start(handler Handler) {
+	m.group.Go(func() { m.acceptConnections(handler) })
+	m.group.Go(m.closeIdleLanes)
+}
 
 // Close drops queued messages, and returns once every goroutine of the mesh has ended.
 func (m *Mesh) Close() {
@@ -142,8 +159,19 @@ func (m *Mesh) Close() {
 // GetAddress returns the bound address.
 func (m *Mesh) GetAddress() netip.AddrPort { return m.listener.Addr().(*net.TCPAddr).AddrPort() }
 
-// Connect dials node ahead of the first message, which then needs no handshake. The peer dials back.
-func (m *Mesh) Connect(node link.NodeID) { m.getLane(laneKey{node: node}) }
+// Connect keeps the connections to and from node open for good, so that no message waits for a handshake.
+func (m *Mesh) Connect(node link.NodeID) {
+	if l := m.getLane(laneKey{node: node}); l != nil {
+		l.isPermanent.Store(true)
+	}
+}
+
+// KeepConnected is Connect for the next IdleTimeout.
+func (m *Mesh) KeepConnected(node link.NodeID) {
+	if l := m.getLane(laneKey{node: node}); l != nil {
+		l.heldUntil.Store(new(time.Now().Add(m.config.IdleTimeout)))
+	}
+}
 
 // SetPeers replaces Config.Peers and retains peers. A new address applies to later dials, and the
 // connections of a node that is no longer listed end.
@@ -189,12 +217,13 @@ func (m *Mesh) getLane(key laneKey) *lane {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if l := m.lanes[key]; l != nil {
+		l.usedAt = time.Now()
 		return l
 	}
 	if !m.isPeer(key.node) || m.ctx.Err() != nil {
 		return nil
 	}
-	l := &lane{mesh: m, node: key.node, capacity: orderedQueueSize, wake: make(chan struct{}, 1)}
+	l := &lane{mesh: m, node: key.node, capacity: orderedQueueSize, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1), usedAt: time.Now()}
 	if key.bulk {
 		l.capacity = bulkQueueSize
 	}
@@ -203,6 +232,36 @@ func (m *Mesh) getLane(key laneKey) *lane {
 	l.stop = stop
 	m.group.Go(func() { l.run(ctx) })
 	return l
+}
+
+// closeIdleLanes bounds a node's connections by the peers that it has work for, whatever the size of the cluster.
+func (m *Mesh) closeIdleLanes() {
+	ticker := time.NewTicker(m.config.IdleTimeout / idleCheckCount)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-m.ctx.Done():
+			return
+		}
+		m.mutex.Lock()
+		for key, l := range m.lanes {
+			if !l.isPermanent.Load() && time.Since(l.usedAt) > m.config.IdleTimeout {
+				l.stop()
+				delete(m.lanes, key)
+			}
+		}
+		m.mutex.Unlock()
+	}
+}
+
+// redialNow ends the backoff of the dials to node, which has just connected.
+func (m *Mesh) redialNow(node link.NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if l := m.lanes[laneKey{node: node}]; l != nil {
+		notify(l.redial)
+	}
 }
 
 // GetStats returns the counters since Listen.

@@ -52,9 +52,10 @@ type testNode struct {
 
 // testCluster has nodes 1 and 2, of which only node 1 sends. Node 2 dials back to a listener that never accepts.
 type testCluster struct {
-	t         *testing.T
-	authority tls.Certificate
-	blackHole netip.AddrPort
+	t           *testing.T
+	authority   tls.Certificate
+	blackHole   netip.AddrPort
+	idleTimeout time.Duration
 }
 
 func newTestCluster(t *testing.T) *testCluster {
@@ -75,6 +76,7 @@ func (c *testCluster) startNode(id link.NodeID, issuer tls.Certificate, listen, 
 		ListenAddress: listen,
 		Peers:         map[link.NodeID]netip.AddrPort{1: c.blackHole, 2: receiver},
 		Authority:     pool,
+		IdleTimeout:   c.idleTimeout,
 		Certificate:   requireValue(auth.NewNodeCertificate(issuer, id, time.Now())),
 		Logger:        slog.New(slog.DiscardHandler),
 	}))
@@ -251,4 +253,48 @@ func TestReadMessageRefusesOversizedAndTruncatedInput(t *testing.T) {
 	if _, err := readMessage(bytes.NewReader([]byte{0, 0, 0, 2, 0, 0, 1})); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("truncated: error = %v", err)
 	}
+}
+
+func TestConnectionsLastOnlyWhileTheyAreUsedOrHeld(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.idleTimeout = 300 * time.Millisecond
+	receiver := c.startReceiver(anyPort)
+	sender := c.startSender(receiver.GetAddress())
+	receiver.SetPeers(map[link.NodeID]netip.AddrPort{1: sender.GetAddress()})
+	hasConnections := func(count int) bool {
+		return sender.GetStats().ConnectionCount == count && receiver.GetStats().ConnectionCount == count
+	}
+	sendUntilDelivered(t, sender, receiver, "first")
+	if stats := receiver.GetStats(); stats.ConnectionCount > 1 || stats.ReceivedBytes == 0 {
+		t.Errorf("after a message without an answer the receiver has %+v, expected one connection", stats)
+	}
+	waitUntil(t, "the idle connection is closed", func() bool { return hasConnections(0) })
+	waitUntil(t, "the receiver dials back for a held connection", func() bool {
+		sender.KeepConnected(2)
+		return hasConnections(2)
+	})
+	waitUntil(t, "both are closed after the hold", func() bool { return hasConnections(0) })
+	sendUntilDelivered(t, sender, receiver, "second")
+}
+
+func TestDialsToAnUnreachableNodeBackOffUnlessItIsPermanent(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	var dialCounts [2]atomic.Int32
+	for index := range dialCounts {
+		listener := listenTCP(t)
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				dialCounts[index].Add(1)
+				connection.Close()
+			}
+		}()
+		if sender := c.startSender(listener.Addr().(*net.TCPAddr).AddrPort()); index == 0 {
+			sender.Connect(2)
+		} else {
+			sender.KeepConnected(2)
+		}
+	}
+	waitUntil(t, "the permanent peer has had many more dials", func() bool { return dialCounts[1].Load() > 0 && dialCounts[0].Load() > dialCounts[1].Load()+8 })
 }

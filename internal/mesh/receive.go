@@ -42,8 +42,7 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 		m.rejectedConnections.Add(1)
 		return err
 	}
-	// Most messages are answered, and the answer should not wait for a handshake.
-	m.Connect(peer)
+	m.redialNow(peer)
 	if err := connection.SetDeadline(time.Now().Add(receiveTimeout)); err != nil {
 		return err
 	}
@@ -57,6 +56,9 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 			return fmt.Errorf("node %d has left the cluster file", peer)
 		}
 		if len(received.payload) == 0 {
+			if received.destinationPort == holdPort {
+				m.getLane(laneKey{node: peer})
+			}
 			continue
 		}
 		m.receivedMessages.Add(1)

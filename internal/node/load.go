@@ -16,14 +16,11 @@ import (
 // utilizationWeight averages a relay's utilization over about two seconds, one keyframe interval.
 const utilizationWeight = 0.125
 
-// repeatUntilDone calls action at once, and then every interval until ctx is canceled.
-func repeatUntilDone(ctx context.Context, interval time.Duration, action func()) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
+// repeatUntilDone calls action at once, and again after the interval that it returns, until ctx is canceled.
+func repeatUntilDone(ctx context.Context, action func() time.Duration) error {
 	for {
-		action()
 		select {
-		case <-ticker.C:
+		case <-time.After(action()):
 		case <-ctx.Done():
 			return nil
 		}
@@ -42,10 +39,10 @@ func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats
 		timeShare, egressShare      float64
 	)
 	port, sampledAt := p.mesh.GetPort(0), time.Now()
-	return repeatUntilDone(ctx, placement.ReportInterval, func() {
+	return repeatUntilDone(ctx, func() time.Duration {
 		workers, err := media.getMachineStats(ctx)
 		if err != nil {
-			return
+			return placement.ReportInterval
 		}
 		busyTotal, sentTotal := media.server.GetStats().BusyMicroseconds, uint64(0)
 		for index := range workers {
@@ -59,9 +56,17 @@ func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats
 		busyMicroseconds, sentBytes, sampledAt = busyTotal, sentTotal, time.Now()
 		report := placement.Report{Relay: p.self.ID, Load: relay.GetLoad(workers)}
 		report.Utilization = max(timeShare, egressShare)
-		for _, target := range selectReportTargets(p.getCluster().GetNodes(config.RoleGateway), p.self.Region) {
+		current := p.settings.Load()
+		for _, target := range selectReportTargets(current.gateways, p.self.Region) {
 			port.Send(link.Address{Node: target, Port: loadReportPort}, placement.AppendReports(nil, report))
 		}
+		if report.ViewerCount+report.StandbyCount == 0 {
+			return placement.IdleReportInterval
+		}
+		for _, floor := range current.floors {
+			p.mesh.KeepConnected(floor.ID)
+		}
+		return placement.ReportInterval
 	})
 }
 
@@ -80,12 +85,13 @@ func selectReportTargets(gateways []*config.Node, region string) (targets []link
 // sendLoadSummaries tells the other gateways what this one hears from relays.
 func (p *process) sendLoadSummaries(ctx context.Context, server *gateway.Gateway) error {
 	port := p.mesh.GetPort(loadReportPort)
-	return repeatUntilDone(ctx, placement.ReportInterval, func() {
-		summary := placement.AppendReports(nil, server.GetLoadSummary()...)
-		for _, other := range p.getCluster().GetNodes(config.RoleGateway) {
+	return repeatUntilDone(ctx, func() time.Duration {
+		summary := placement.AppendReports(nil, server.TakeLoadSummary()...)
+		for _, other := range p.settings.Load().gateways {
 			if other.ID != p.self.ID && len(summary) > 0 {
 				port.Send(link.Address{Node: other.ID, Port: loadReportPort}, slices.Clone(summary))
 			}
 		}
+		return placement.ReportInterval
 	})
 }

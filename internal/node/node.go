@@ -129,9 +129,9 @@ func (p *process) startRole(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Every role talks to floor control, and its first request should not wait for a handshake.
+	// A first request to floor control should not wait for a handshake. A relay connects once it has a viewer.
 	for _, floor := range p.getCluster().GetNodes(config.RoleFloor) {
-		if floor.ID != p.self.ID {
+		if floor.ID != p.self.ID && p.self.Role != config.RoleRelay {
 			p.mesh.Connect(floor.ID)
 		}
 	}

@@ -20,6 +20,8 @@ type settings struct {
 	cluster  *config.Cluster
 	topology *placement.Topology
 	nodes    map[link.NodeID]*config.Node
+	// gateways and floors spare the periodic tasks a search of all nodes.
+	gateways, floors []*config.Node
 	// digest covers what all copies of the cluster file share about the nodes.
 	digest string
 	// publicCertificate is nil unless the node is a gateway with one.
@@ -37,6 +39,7 @@ type configStats struct {
 
 func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
 	s := &settings{cluster: cluster, topology: cluster.GetTopology(), nodes: make(map[link.NodeID]*config.Node), publicCertificate: secrets.PublicCertificate}
+	s.gateways, s.floors = cluster.GetNodes(config.RoleGateway), cluster.GetNodes(config.RoleFloor)
 	digest := crc32.NewIEEE()
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]

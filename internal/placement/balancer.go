@@ -12,6 +12,8 @@ import (
 const (
 	// ReportInterval is how often a relay reports its load.
 	ReportInterval = 250 * time.Millisecond
+	// IdleReportInterval applies to a relay without connections.
+	IdleReportInterval = 3 * ReportInterval
 	// reportTimeout is the silence after which a relay gets no new viewers.
 	reportTimeout = 6 * ReportInterval
 	// assignmentReportCount is the number of reports for which an assignment counts as load, because
@@ -43,6 +45,8 @@ type relayLoad struct {
 	Load
 	// reportedAt is the time of any report, and heardAt of one from the relay itself.
 	reportedAt, heardAt timeline.Instant
+	// isSummarized is set once a summary has held the relay's last report.
+	isSummarized bool
 	// assignments counts new viewers per report interval, the current interval first.
 	assignments [assignmentReportCount]int
 }
@@ -80,12 +84,12 @@ func (b *Balancer) WithTopology(topology *Topology) *Balancer {
 // HandleReport records the load that relay has reported. It ignores other nodes.
 func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, reported Load) {
 	if load := b.loads[relay]; load != nil {
-		load.heardAt = now
+		load.heardAt, load.isSummarized = now, false
 		load.update(now, reported)
 	}
 }
 
-// HandleSummary records another gateway's GetSummary, for the relays that do not report to this one.
+// HandleSummary records another gateway's TakeSummary, for the relays that do not report to this one.
 func (b *Balancer) HandleSummary(now timeline.Instant, summary []Report) {
 	for _, report := range summary {
 		if load := b.loads[report.Relay]; load != nil && !load.isHeard(now) && (load.reportedAt == 0 || now.Sub(load.reportedAt) > ReportInterval/2) {
@@ -94,10 +98,11 @@ func (b *Balancer) HandleSummary(now timeline.Instant, summary []Report) {
 	}
 }
 
-// GetSummary returns the recent reports that came straight from their relays.
-func (b *Balancer) GetSummary(now timeline.Instant) (summary []Report) {
+// TakeSummary returns the reports that have come straight from their relays since the last call.
+func (b *Balancer) TakeSummary(now timeline.Instant) (summary []Report) {
 	for _, relay := range b.topology.Relays {
-		if load := b.loads[relay.ID]; load.isHeard(now) {
+		if load := b.loads[relay.ID]; load.isHeard(now) && !load.isSummarized {
+			load.isSummarized = true
 			summary = append(summary, Report{relay.ID, load.Load})
 		}
 	}

@@ -189,14 +189,14 @@ func TestSummariesPassOnlyFirstHandReports(t *testing.T) {
 	first, second := NewBalancer(topology), NewBalancer(topology)
 	report := Report{100, Load{ViewerCount: 7, StandbyCount: 9, Utilization: 0.25, IsDraining: true}}
 	first.HandleReport(1, report.Relay, report.Load)
-	summary, err := DecodeReports(AppendReports(nil, first.GetSummary(1)...))
+	summary, err := DecodeReports(AppendReports(nil, first.TakeSummary(1)...))
 	if err != nil || !slices.Equal(summary, []Report{report}) {
 		t.Fatalf("summary = %v, %v", summary, err)
 	}
-	if second.HandleSummary(1, summary); second.GetLiveRelayCount(1) != 1 || len(second.GetSummary(1)) != 0 {
-		t.Errorf("the second gateway has %d live relays and the summary %v", second.GetLiveRelayCount(1), second.GetSummary(1))
+	if second.HandleSummary(1, summary); second.GetLiveRelayCount(1) != 1 || len(second.TakeSummary(1)) != 0 {
+		t.Errorf("the second gateway has %d live relays and the summary %v", second.GetLiveRelayCount(1), second.TakeSummary(1))
 	}
-	if late := first.GetSummary(timeline.Instant(1).Add(reportTimeout)); len(late) != 0 {
+	if late := first.TakeSummary(timeline.Instant(1).Add(reportTimeout)); len(late) != 0 {
 		t.Errorf("the summary keeps a silent relay: %v", late)
 	}
 }
@@ -216,5 +216,14 @@ func BenchmarkAssignRelays(b *testing.B) {
 	balancer := NewBalancer(topology)
 	for session := uint64(0); b.Loop(); session++ {
 		balancer.AssignRelays(1, class.ID(session%40), "r2", session)
+	}
+}
+
+func TestSummaryHoldsEachReportOnce(t *testing.T) {
+	topology, _ := newTopology(2, 3)
+	balancer := NewBalancer(topology)
+	balancer.HandleReport(1, topology.Relays[0].ID, Load{})
+	if first, second := balancer.TakeSummary(1), balancer.TakeSummary(2); len(first) != 1 || len(second) != 0 {
+		t.Errorf("summaries are %v and %v, expected one report in the first only", first, second)
 	}
 }

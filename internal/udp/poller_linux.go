@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -43,6 +44,9 @@ type epollPoller struct {
 	hasBacklog bool
 	// polledAt is the end of the last wait, and activeAt of the last one that found an event.
 	polledAt, activeAt timeline.Instant
+	// receivedAt is the end of the last wait that found a packet. parkFile is set while the Poller is idle.
+	receivedAt timeline.Instant
+	parkFile   *os.File
 
 	events  [maxEventCount]unix.EpollEvent
 	inbound headerBatch
@@ -68,7 +72,7 @@ func NewPoller(options Options) (Poller, error) {
 		return nil, errors.Join(fmt.Errorf("udp: create eventfd: %w", err), unix.Close(epollFD))
 	}
 	p := &epollPoller{
-		options: options, epollFD: epollFD, wakeFD: wakeFD, sockets: map[SocketID]*socket{},
+		receivedAt: Now(), options: options, epollFD: epollFD, wakeFD: wakeFD, sockets: map[SocketID]*socket{},
 		inbound: newHeaderBatch(receiveBatchSize), outbound: newHeaderBatch(MaxSegmentCount),
 		buffers: make([]byte, receiveBatchSize*receiveBufferSize),
 	}
@@ -126,10 +130,18 @@ func (p *epollPoller) countDrops(s *socket, dropCount uint32) {
 
 // Poll implements Poller.
 func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) error {
-	if p.options.WakeInterval > 0 {
-		deadline = p.moderateWakeUp(deadline)
+	var (
+		eventCount int
+		err        error
+	)
+	if p.isIdle() {
+		eventCount, err = p.parkUntilEvents(deadline)
+	} else {
+		if p.stopParking(); p.options.WakeInterval > 0 {
+			deadline = p.moderateWakeUp(deadline)
+		}
+		eventCount, err = p.waitForEvents(getTimeout(deadline))
 	}
-	eventCount, err := p.waitForEvents(getTimeout(deadline))
 	if p.polledAt, p.hasBacklog = Now(), eventCount == maxEventCount; eventCount > 0 {
 		p.activeAt = p.polledAt
 	}
@@ -144,6 +156,7 @@ func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) err
 		if id == wakeSocket {
 			p.isWakePending.Store(false)
 		} else if s := p.sockets[id]; s != nil {
+			p.receivedAt = p.polledAt
 			p.readSocket(id, s, receive)
 		}
 	}
@@ -313,6 +326,7 @@ func (p *epollPoller) Close() error {
 	if wakeFD < 0 {
 		return nil
 	}
+	p.stopParking()
 	for id := range p.sockets {
 		p.CloseSocket(id)
 	}

@@ -146,3 +146,21 @@ func TestOnePollReadsManyBatchesOfASocket(t *testing.T) {
 		t.Fatalf("one poll delivered %d packets with error %v, expected %d", packetCount, err, expectedCount)
 	}
 }
+
+func TestIdlePollerWaitsForItsDeadlineAndThenReceives(t *testing.T) {
+	poller := newTestPoller(t, Options{WakeInterval: time.Millisecond})
+	poller.(*epollPoller).receivedAt = Now().Add(-2 * parkDelay)
+	// A raw wait returns after maxRawWait at the latest.
+	deadline := Now().Add(2 * maxRawWait)
+	if err := poller.Poll(deadline, nil); err != nil || Now() < deadline {
+		t.Fatalf("Poll returned %v, %v before its deadline", err, deadline.Sub(Now()))
+	}
+	go poller.Wake()
+	if err := poller.Poll(timeline.Never, nil); err != nil {
+		t.Fatal(err)
+	}
+	checkSegmentedExchange(t, poller, loopbackAny, func(SocketID) {})
+	if err := poller.Poll(Now(), nil); err != nil || poller.(*epollPoller).parkFile != nil {
+		t.Errorf("Poll returned %v, and the runtime still watches a Poller that receives: %t", err, poller.(*epollPoller).parkFile != nil)
+	}
+}
