@@ -15,7 +15,7 @@ func AdviseHeap(size int) error {
 }
 
 // PopulateHeap also takes the page faults of that range now. The runtime returns the memory to the kernel
-// over time, unless garbage collection is driven by a memory limit alone.
+// over time, unless automatic garbage collection is off.
 func PopulateHeap(size int) error {
 	defer runtime.GC()
 	memory := make([]byte, size)
