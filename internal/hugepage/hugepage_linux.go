@@ -9,9 +9,16 @@ import (
 )
 
 // AdviseHeap marks the next size bytes of the heap's address range. The memory is not touched.
-func AdviseHeap(size int) error {
+func AdviseHeap(size int) (err error) {
 	defer debug.FreeOSMemory()
-	return unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
+	// The runtime clears a whole allocation if it starts in memory that was used before, so each is small.
+	const partSize = 4 << 20
+	var parts [][]byte
+	for err == nil && len(parts)*partSize < size {
+		parts = append(parts, make([]byte, partSize))
+		err = unix.Madvise(parts[len(parts)-1], unix.MADV_HUGEPAGE)
+	}
+	return err
 }
 
 // PopulateHeap also takes the page faults of that range now. The runtime returns the memory to the kernel
