@@ -118,7 +118,8 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	mode := ModeViewer
 	if isNode {
 		mode = ModeNode
-		subscriber.isPacedByHeartbeat = channel.ingest != nil && !slices.Contains(identity.Class.Cores[:], identity.Node)
+		isRelay := !slices.Contains(identity.Class.Cores[:], identity.Node)
+		subscriber.isPacedByHeartbeat, subscriber.Session.Policy.HasLazyAcks = isRelay && channel.ingest != nil, isRelay
 	}
 	subscriber.Feed = NewFeed(mode, channel.Buffer, &subscriber.Session)
 	if subscriber.isImmediate() {

@@ -97,7 +97,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.lanes[LaneMessages].trim(OriginControl)
 	s.lanes[LaneBulk].trim(OriginControl)
 	s.trimBlocks(now)
-	if w.plan.isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned || s.pingSize > 0 {
+	if w.plan.isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned && !s.Policy.HasLazyAcks || s.pingSize > 0 {
 		s.requestPromptAcks(now)
 	}
 

@@ -22,6 +22,9 @@ type Policy struct {
 	MaxShardCount int
 	// IsUrgent marks a connection between a person and a core.
 	IsUrgent bool
+	// HasLazyAcks marks a provisioned link to a relay, which has a second parent and most of a second for a
+	// repair. Its keepalives carry the acknowledgements until it sees a gap (journal/node-link-pacing.md).
+	HasLazyAcks bool
 	// IsProvisioned marks a link between nodes, which is not paced.
 	IsProvisioned bool
 }
