@@ -123,7 +123,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 	for element := c.hands.Front(); element != nil; element = element.Next() {
 		snapshot.Members = append(snapshot.Members, getMember(element))
 	}
-	// Sorting only those without a row halves the time for a large class.
+	// Sorting the students too would take a third of the time for a large class.
 	var others []*member
 	for _, listed := range c.members {
 		if listed.Row == 0 {

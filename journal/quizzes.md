@@ -1,0 +1,56 @@
+# Closing a quiz fairly, and keeping its answer secret
+
+## The problem
+
+Students are 120 to 960 ms behind the teacher, and an answer needs up to another second on a bad link. Floor control has no clock. The correct option must
+not reach any client while any answer can still be accepted.
+
+| Option | Why not |
+|---|---|
+| Refuse answers after the close's log entry | The student at 900 ms loses 900 ms plus the uplink, and sees an open quiz that refuses. A stage speaker loses a fifth of that |
+| Accept for a fixed time after the close, by the relay's clock | Equal only if that time is each student's own delay, which the relay knows only from the student |
+| Put the correct option in the close event | A near student has it while a far student may still answer, and can pass it on. So can a relay's buffer, which is ahead of playout |
+| Send it encrypted with the opening, and the key later | The same later event is needed for the key, so it gains nothing |
+| **The answer carries its playout position; a third event reveals** | Chosen |
+
+The position is the client's word. That is acceptable because the log, not the position, keeps the secret: the reveal is an entry, and every later answer is
+refused. Backdating buys at most the 3 s before the reveal. Bounding the position by the relay's clock was considered and dropped: an honest repetition
+after a failover is as old as a dishonest answer, and the attempt counter is the client's too.
+
+`TestEveryDelayGetsTheSameTimeToAnswer` has a speaker, a clean viewer and two at 40% loss, over 600 ms apart. Each has 5 s within 150 ms, taps 40 ms before the
+close are accepted, and a tap just after it is refused.
+
+## Who times the reveal
+
+The leader already times deletions, and starts the period again after an election. For a quiz of a minute that would be a minute late. Cores have the class
+clock and already expire invitations, so they ask for the close and the reveal. All three ask; the requests are idempotent by the quiz's phase. They read the quiz from
+the state that they keep for snapshots, which is a second old. That needs no state of their own, survives their restart, and is why a duration is at least 5 s.
+
+A fixed 3 s is wrong after a loss of quorum: the waiting reveal and the waiting answers race for the new leader. So a core also waits for 2 s of quorum
+(`TestRevealWaitsForAnswersThatWaitedForFloorControl`). A relay that alone is cut off from floor control for longer still gets its answers refused.
+
+One trap: the state machine's `head` has no stamps until a snapshot is restored, after which it has some. A decision from `head`'s close time would differ between
+replicas. Only `final` is read for times. While the close has no final stamp, every position is accepted, which is right because the stamp will be later.
+
+## First answer, not last
+
+With the last answer counting, the histogram that a teacher reads is not what was acknowledged, and each student needs a session and a sequence, as a hand has. With
+the first, the state is one byte per student and quiz, and the request needs no order or key: a copy of the recorded option is accepted for ever, so an acknowledgement that
+died with a leader is repeated after the reveal too. The page asks for a second tap to send, since the first cannot be undone.
+
+## Late joiners
+
+A snapshot's header is one datagram, of which a full stage takes about 880 bytes. The quiz and the published question go in a second extra page, beside the exclusions.
+The header's flag byte gained a bit, so a class without them is encoded as before and the state's version did not change.
+
+## The histogram and the questions are polled
+
+Pushing them would need a path to moderators, who are ordinary viewers of some relay. The heartbeat reaches them, but it reaches students too, and the histogram is half of
+the secret. Polling is three log entries a second for each open page, and reads are linearizable, so the checker can bound each histogram by the answers that were acknowledged before the
+read and those that were sent before its reply. Questions are listed by ID, not by offset, which avoids the false alarm in [the storm](hand-raise-storm.md#a-false-alarm-in-the-queue).
+
+The rate of questions is limited in the state machine, because a relay's bucket is per worker and a student can reconnect. The receiving node writes its class time into the request.
+
+## Load
+
+LOAD
