@@ -3,6 +3,7 @@
 One file for each key decision, with its options, numbers and failures. `experiments/` has the programs behind some of the numbers.
 
 - [Bans, newest sessions and renewal](admission.md)
+- [Attendance without a record per viewer and second](attendance.md)
 - [Bandwidth estimator](bandwidth-estimator.md)
 - [The baseline](baseline.md)
 - [Carrying datagrams to and from a browser](browser-carrier.md)
@@ -27,6 +28,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Overload control](overload.md)
 - [Comparing with MediaMTX and Janus](peer-benchmark.md)
 - [Placement](placement.md)
+- [Closing a quiz fairly, and keeping its answer secret](quizzes.md)
 - [Repair against a deadline](repair.md)
 - [Simulator](simulator.md)
 - [Stamping: the model against the code](stamping.md)

@@ -53,4 +53,3 @@ The rate of questions is limited in the state machine, because a relay's bucket 
 
 ## Load
 
-LOAD
