@@ -13,6 +13,11 @@ const AUDIBLE_PEAK = 0.02;
 /** The canceller learns the room from the first second of speech. */
 const CONVERGENCE_MS = 2000;
 const MEASUREMENT_MS = 4000;
+/**
+ * In samples. The simulated loudspeaker runs on the CPUs of both browsers and the cluster. With the default of 10 ms
+ * it drops buffers when those are busy, and each drop changes the echo's delay (journal/browser-playout.md).
+ */
+const DEVICE_BUFFER_SIZE = 2048;
 
 const isMissing = spawnSync("pulseaudio", ["--version"]).error !== undefined && process.env.CI !== "true";
 const skip =
@@ -23,7 +28,7 @@ test("F9: a student on a loudspeaker sends no teacher speech back", { ...browser
   // The canceller cannot estimate the delay of the probe's periodic tones, so the teacher says real words.
   const recording = readFileSync("../internal/demo/sample/speech.ogg", "base64");
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", recording });
-  const browser = await launchBrowser(t, { isAudible: true });
+  const browser = await launchBrowser(t, { isAudible: true, extraArgs: [`--audio-buffer-size=${DEVICE_BUFFER_SIZE}`] });
   const student = await new Fixture(t, fixture.cluster, browser).enterClass("student", "student");
   await student.page.context().grantPermissions(["microphone"]);
 

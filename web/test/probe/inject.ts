@@ -26,6 +26,7 @@ export interface ShownFrame {
   strokeCount: number;
 }
 
+const SENTENCE_PAUSE_SECONDS = 0.4;
 const TAP_URL = "/test/tap.js";
 
 declare const probeOptions: ProbeOptions;
@@ -74,7 +75,11 @@ async function createMicrophone(voice: VoiceName): Promise<MediaStream> {
     source.port.postMessage(voice);
   } else {
     const { buffer } = Uint8Array.from(atob(probeOptions.recording), (char) => char.charCodeAt(0));
-    source = new AudioBufferSourceNode(context, { loop: true, buffer: await context.decodeAudioData(buffer) });
+    const recording = await context.decodeAudioData(buffer);
+    // Without the silence at its end, any few seconds of the loop hold speech.
+    const speechLength = recording.getChannelData(0).findLastIndex((sample) => Math.abs(sample) > 0.01);
+    const loopEnd = speechLength / recording.sampleRate + SENTENCE_PAUSE_SECONDS;
+    source = new AudioBufferSourceNode(context, { loop: true, loopEnd, buffer: recording });
     source.start();
   }
   const destination = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
