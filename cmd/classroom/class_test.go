@@ -33,6 +33,7 @@ type person struct {
 	state                    client.State
 	muted                    [client.SlotCount]bool
 	slides                   map[client.SlideID][]byte
+	screen                   screenRecord
 }
 
 func joinClass(t *testing.T, cluster *localcluster.Cluster, region string, role auth.Role, user client.UserID) *person {
@@ -59,7 +60,13 @@ func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http
 	p.Client, err = client.Join(t.Context(), gatewayURL, token, client.Options{
 		HTTPClient: httpClient,
 		OnAudio:    func(frame *client.Frame, _ float64) { countFrame(p.audioCounts, frame) },
-		OnVideo:    func(frame *client.Frame, _ bool) { countFrame(p.videoCounts, frame) },
+		OnVideo: func(frame *client.Frame, display bool) {
+			if frame.IsScreen {
+				p.updateRecord(func() { p.screen.recordFrame(frame, display) })
+			} else {
+				countFrame(p.videoCounts, frame)
+			}
+		},
 		OnSnapshot: func(state *client.State) { p.updateRecord(func() { p.state = *state }) },
 		OnMutes:    func(muted [client.SlotCount]bool) { p.updateRecord(func() { p.muted = muted }) },
 		OnSlide:    func(id client.SlideID, image []byte) { p.updateRecord(func() { p.slides[id] = image }) },

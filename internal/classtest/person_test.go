@@ -42,7 +42,7 @@ type person struct {
 	events        []class.Event
 	answers       map[uint32]class.Answer
 	played, shown []wire.Frame
-	slides        map[class.SlideID][]byte
+	slides        map[class.SlideID]bool
 	seen          map[frameID]bool
 	lastCaptures  [class.SlotCount][2]timeline.ClassTime
 }
@@ -55,7 +55,7 @@ func (c *cluster) join(role link.Role, user class.UserID, params netem.Params) *
 func (c *cluster) joinWithConfig(role link.Role, user class.UserID, params netem.Params, config participant.Config) *person {
 	p := &person{
 		client: c.addClient(role, user, params), layerCount: 1, keyframeInterval: 50, videoSize: 200,
-		answers: map[uint32]class.Answer{}, seen: map[frameID]bool{}, slides: map[class.SlideID][]byte{},
+		answers: map[uint32]class.Answer{}, seen: map[frameID]bool{}, slides: map[class.SlideID]bool{},
 	}
 	config.Identity, config.Video = p.identity, participant.VideoPreference{LayerCount: wire.LayerCount, Students: true}
 	config.HandleSlide = p.handleSlide

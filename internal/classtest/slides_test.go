@@ -3,8 +3,10 @@ package classtest
 import (
 	"bytes"
 	"crypto/sha256"
+	"flag"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+var slideViewerCount = flag.Int("slide-viewers", 300, "audience for which floor control's reads of slides are counted")
 
 // slideSize is a page of dense text, as the teacher's page encodes it.
 const slideSize = 100_000
@@ -30,11 +34,11 @@ func makeSlideImage(id class.SlideID) []byte {
 }
 
 func (p *person) handleSlide(_ timeline.Instant, id class.SlideID, image []byte) {
-	p.failIf(p.slides[id] != nil || !bytes.Equal(image, makeSlideImage(id)), "slide is repeated or corrupt", id)
-	p.slides[id] = image
+	p.failIf(p.slides[id] || !bytes.Equal(image, makeSlideImage(id)), "slide is repeated or corrupt", id)
+	p.slides[id] = true
 }
 
-func (p *person) hasSlideOf(page uint16) bool { return p.slides[class.SlideID(page+1)] != nil }
+func (p *person) hasSlideOf(page uint16) bool { return p.slides[class.SlideID(page+1)] }
 
 func (c *cluster) uploadSlides(pageCount uint16) {
 	for page := range pageCount {
@@ -112,18 +116,20 @@ func TestFloorControlSendsASlideOncePerCoreWhateverTheAudience(t *testing.T) {
 	t.Parallel()
 	countReads := func(studentCount int) uint64 {
 		c := startSerialCluster(t, clusterOptions{})
-		teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
-		teacher.layerCount = 0
 		c.uploadSlides(2)
-		students := c.joinStudents(studentCount, cleanLink)
+		students := make([]*person, studentCount)
+		for index := range students {
+			students[index] = c.join(link.RoleStudent, class.UserID(strconv.Itoa(index)), cleanLink)
+		}
 		c.waitUntil("everyone has both slides", 10*time.Second, func() bool {
 			return !slices.ContainsFunc(students, func(p *person) bool { return len(p.slides) < 2 })
 		})
+		t.Logf("%d students: floor control served %d chunks", studentCount, c.floorNode.GetStats().SlideReads)
 		return c.floorNode.GetStats().SlideReads
 	}
 	const maxReadCount = 2 * 2 * (slideSize/floor.SlideChunkSize + 1)
-	if few, many := countReads(1), countReads(250); few == 0 || few > maxReadCount || many != few {
-		t.Errorf("%d chunks are read for 1 student and %d for 250, expected the same and at most %d", few, many, maxReadCount)
+	if few, many := countReads(1), countReads(*slideViewerCount); few == 0 || few > maxReadCount || many != few {
+		t.Errorf("%d chunks are read for 1 student and %d for %d, expected the same and at most %d", few, many, *slideViewerCount, maxReadCount)
 	}
 }
 

@@ -51,10 +51,12 @@ type Feed struct {
 	mutesVersion             uint32
 	// held applies to the audio that the buffer has when a subscription turns on.
 	held []wire.HeldAudio
-	// pages is nil until the subscriber requests some.
-	pages *pageSender
-	// slides is nil until the subscriber requests them.
-	slides *slideSender
+	// pages and slides are nil until the subscriber requests some. A tick with nothing to send reads neither,
+	// but only hasPagesToQueue and slideVersion, the version of the slideCache of which nothing is left to queue.
+	pages           *pageSender
+	slides          *slideSender
+	slideVersion    uint32
+	hasPagesToQueue bool
 
 	videoCursor uint32
 	// choice is the target. sending holds the tracks whose dependency chain the subscriber has; it
@@ -128,10 +130,11 @@ func (f *Feed) Update(now timeline.Instant) {
 	}
 	f.held = nil
 	f.queueEvents(now)
-	if f.pages != nil && f.pages.isBusy() {
+	if f.hasPagesToQueue {
 		f.queuePages(now)
+		f.hasPagesToQueue = f.pages.isBusy()
 	}
-	if f.hasSlidesToQueue() {
+	if f.slides != nil && f.slideVersion != f.buffer.slides.version {
 		f.queueSlides(now)
 	}
 	switch {

@@ -149,6 +149,7 @@ func (f *Feed) RequestPages(request *wire.PageRequest) {
 	}
 	if request.Version > f.pages.request.Version {
 		f.pages.request, f.pages.image = *request, nil
+		f.hasPagesToQueue = f.pages.isBusy()
 	}
 }
 

@@ -89,25 +89,21 @@ type slideSender struct {
 	// nextFragments holds the position in each slide that is partly queued. An interrupted one resumes there.
 	nextFragments             map[class.SlideID]int
 	shownPacer, prefetchPacer timeline.Bucket
-	// finishedVersion is the version of the slideCache of which nothing is left to queue.
-	finishedVersion uint32
 }
 
 // RequestSlides replaces the subscriber's request, if request is the newest.
 func (f *Feed) RequestSlides(request *wire.SlideRequest) {
 	if f.slides == nil || request.Version > f.slides.request.Version {
-		f.slides = &slideSender{request: *request}
+		f.slides, f.slideVersion = &slideSender{request: *request}, 0
 	}
-}
-
-func (f *Feed) hasSlidesToQueue() bool {
-	return f.slides != nil && f.slides.finishedVersion != f.buffer.slides.version && f.slides.request.IsActive &&
-		(f.pages == nil || !f.pages.isShownInFlight)
 }
 
 // queueSlides sends the shown slide ahead of video, and its neighbours in the background.
 func (f *Feed) queueSlides(now timeline.Instant) {
 	s, cache := f.slides, &f.buffer.slides
+	if !s.request.IsActive || f.pages != nil && f.pages.isShownInFlight {
+		return
+	}
 	window := cache.window[:]
 	if f.mode != ModeNode {
 		window = window[:personWindowLength]
@@ -117,7 +113,7 @@ func (f *Feed) queueSlides(now timeline.Instant) {
 			return
 		}
 	}
-	s.finishedVersion = cache.version
+	f.slideVersion = cache.version
 }
 
 // queueSlide reports whether the slide's last fragment is queued.

@@ -195,6 +195,12 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
       "a ban ends the access to slides",
       async () => (await fetch(fixture.cluster.gateway_url + slidePath)).status === 404,
     );
+  });
+
+  await t.test("the teacher removes a slide", async () => {
+    teacher.page.once("dialog", (dialog) => dialog.accept());
+    await teacher.clickButton("Remove the slide");
+    await student.page.waitForSelector("#slide img", { state: "detached" });
     assert.deepEqual(fixture.errors, []);
   });
 });

@@ -5,7 +5,7 @@ import type { ActionLog } from "./action-log";
 import { BOARD_ASPECT, BoardView, formatColor, MAX_COORDINATE } from "./board-view";
 import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
 import type { Room } from "./room";
-import { describeRefusal, getString } from "./strings";
+import { describeRefusal, getErrorMessage, getString } from "./strings";
 
 const COLORS = { black: 0x1b2430, blue: 0x1d5fd6, red: 0xd62839, green: 0x14874e, orange: 0xe07b00 };
 const THIN_WIDTH = 4;
@@ -48,6 +48,7 @@ export class BoardEditor {
   );
   readonly #nextButton = createIconButton("next", getString("board.next"), () => this.showPage(this.#page + 1));
   readonly #pageInput = createElement("input", { id: "page-number", type: "number", min: "1", placeholder: "#" });
+  readonly #removeSlideButton = createIconButton("slides", getString("slides.remove"), () => this.#removeSlide());
   /** For each finished stroke on the overlay, the index of its last event. */
   readonly #lastEventIndexes = new Map<string, number>();
   /** The start times of the unanswered requests, oldest first. */
@@ -102,6 +103,18 @@ export class BoardEditor {
     this.#reservedEnd = 0;
   }
 
+  #removeSlide(): void {
+    const page = this.#shownPage;
+    // An undo does not bring it back.
+    if (!confirm(getString("slides.confirmRemoval", { page: page + 1 }))) return;
+    const setState = this.#log.addEntry(getString("slides.remove"));
+    setState("pending", getString("action.pending"));
+    this.#session.slides.removeSlide(page).then(
+      () => setState("saved", getString("action.saved")),
+      (error) => setState("refused", getString("action.refused", { reason: getErrorMessage(error) })),
+    );
+  }
+
   #getPageCount(): number {
     return Math.max(this.#pageCount, this.#page + 1, this.#filledEnd);
   }
@@ -126,6 +139,7 @@ export class BoardEditor {
     } else if (event.type === "board") {
       this.#shownPage = event.page;
       this.#pageCount = event.pageCount;
+      this.#removeSlideButton.hidden = event.slide === undefined;
       this.#isShownPageBlank = !event.isLoading && event.slide === undefined && event.strokes.length === 0;
       this.#overlay.setAspect(event.slide ? event.slide.width / event.slide.height : BOARD_ASPECT);
       if (this.#pageChangeCount === 0) this.#page = event.page;
@@ -177,6 +191,8 @@ export class BoardEditor {
     const add = createIconButton("plus", getString("board.new"), () =>
       this.showPage(Math.max(this.#getPageCount(), this.#reservedEnd)),
     );
+    this.#removeSlideButton.id = "remove-slide";
+    this.#removeSlideButton.hidden = true;
     setLabel(this.#pageInput, getString("board.goTo"));
     this.#pageInput.onkeydown = ({ key }) => {
       const number = this.#pageInput.valueAsNumber;
@@ -188,7 +204,7 @@ export class BoardEditor {
     const groups = [
       [pen, eraser, scroll, thick],
       [...swatches.keys()],
-      [undo, clear],
+      [undo, clear, this.#removeSlideButton],
       [this.#previousButton, this.#pageLabel, this.#nextButton, this.#pageInput, add],
     ];
     this.toolbar.append(...groups.map((group) => createElement("div", { class: "group" }, ...group)), this.#saveState);

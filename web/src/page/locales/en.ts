@@ -99,6 +99,8 @@ export const en = {
   "slides.opening": "Opening…",
   "slides.progress": "Adding {page} of {count}…",
   "slides.cancel": "Stop adding slides",
+  "slides.remove": "Remove the slide",
+  "slides.confirmRemoval": "Remove the slide from page {page}? What you wrote on it stays.",
   "slides.password": "{name} is protected by a password. Save a copy without one, and open that.",
   "slides.damaged": "{name} is damaged and cannot be opened. Download or export it again. ({detail})",
   "slides.damagedPage": "Page {page} of {name} is damaged. The pages before it were added. ({detail})",
