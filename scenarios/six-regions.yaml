@@ -36,9 +36,9 @@ classes:
   - {name: biology, viewers: 100, region: east, stage: *stage}
 
 faults:
-  - {at: 20s, action: kill, target: {name: relay-1}}
+  - {at: 20s, action: kill, target: {name: relay-13}}
   - {at: 31s, action: pause, duration: 3s, target: {name: core-2, whole_machine: true}}
-  - {at: 42s, action: partition, cut: all, duration: 5s, target: {name: relay-11}}
+  - {at: 42s, action: partition, cut: all, duration: 5s, target: {name: relay-5}}
   - {at: 53s, action: partition, duration: 5s, target: {region: east, select: all}, peers: {region: west}}
   - {at: 66s, action: kill, target: {region: coast, select: all}}
 

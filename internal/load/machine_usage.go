@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -19,6 +20,8 @@ type MachineReport struct {
 	// Mean covers the run, and Peak holds the largest values of any second.
 	Mean MachineLoad `json:"mean"`
 	Peak MachineLoad `json:"peak"`
+	// Seconds has one element for each second of the run.
+	Seconds []MachineLoad `json:"seconds"`
 	// MaxLag is that of the machine's generators and proxy.
 	MaxLag time.Duration `json:"max_lag_nanoseconds"`
 	Clock  ClockReading  `json:"clock"`
@@ -32,12 +35,15 @@ type MachineLoad struct {
 	StolenCores  float64 `json:"stolen_cores"`
 	SentMbps     float64 `json:"sent_mbps"`
 	ReceivedMbps float64 `json:"received_mbps"`
+	// ProxyCores is the part of BusyCores that the coordinator and its proxies take.
+	ProxyCores float64 `json:"proxy_cores"`
 }
 
 type machineCounters struct {
 	at         time.Time
 	cpu        procfs.CPUStat
 	interfaces procfs.NetDev
+	own        Usage
 }
 
 func readMachineCounters() (machineCounters, error) {
@@ -48,13 +54,15 @@ func readMachineCounters() (machineCounters, error) {
 	stat, statErr := files.Stat()
 	interfaces, err := files.NetDev()
 	delete(interfaces, "lo")
-	return machineCounters{time.Now(), stat.CPUTotal, interfaces}, errors.Join(statErr, err)
+	own, usageErr := readUsage(os.Getpid())
+	return machineCounters{time.Now(), stat.CPUTotal, interfaces, own}, errors.Join(statErr, err, usageErr)
 }
 
 func (c machineCounters) getLoadSince(earlier machineCounters) MachineLoad {
 	seconds := c.at.Sub(earlier.at).Seconds()
 	sumBusy := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
 	load := MachineLoad{BusyCores: (sumBusy(c.cpu) - sumBusy(earlier.cpu)) / seconds, StolenCores: (c.cpu.Steal - earlier.cpu.Steal) / seconds}
+	load.ProxyCores = (c.own.CPUSeconds - earlier.own.CPUSeconds) / seconds
 	for name, line := range c.interfaces {
 		if before, found := earlier.interfaces[name]; found {
 			load.SentMbps = max(load.SentMbps, float64(line.TxBytes-before.TxBytes)*8/1e6/seconds)
@@ -66,10 +74,11 @@ func (c machineCounters) getLoadSince(earlier machineCounters) MachineLoad {
 
 func (l *MachineLoad) keepLargest(other MachineLoad) {
 	l.BusyCores, l.StolenCores = max(l.BusyCores, other.BusyCores), max(l.StolenCores, other.StolenCores)
+	l.ProxyCores = max(l.ProxyCores, other.ProxyCores)
 	l.SentMbps, l.ReceivedMbps = max(l.SentMbps, other.SentMbps), max(l.ReceivedMbps, other.ReceivedMbps)
 }
 
-// measureLoad fills in Mean and Peak from start until end.
+// measureLoad fills in Mean, Peak and Seconds from start until end.
 func (m *MachineReport) measureLoad(ctx context.Context, start, end time.Time) error {
 	var first, previous machineCounters
 	for next := start; !next.After(end) && sleepUntil(ctx, next); next = time.Now().Add(progressInterval) {
@@ -81,7 +90,8 @@ func (m *MachineReport) measureLoad(ctx context.Context, start, end time.Time) e
 			first = current
 		} else {
 			m.Mean = current.getLoadSince(first)
-			m.Peak.keepLargest(current.getLoadSince(previous))
+			m.Seconds = append(m.Seconds, current.getLoadSince(previous))
+			m.Peak.keepLargest(m.Seconds[len(m.Seconds)-1])
 		}
 		previous = current
 	}
