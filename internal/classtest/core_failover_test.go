@@ -137,3 +137,15 @@ func TestTeacherDoesNotRedialADrainingCore(t *testing.T) {
 		t.Errorf("the teacher dialed %d times and is on node %d", teacher.network.dialCount-dialCount, teacher.getNode())
 	}
 }
+
+func TestSpeakerPassesAPartitionBetweenTwoCoresByWayOfTheThird(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{hasThirdCore: true})
+	speaker, _ := startSpeaker(c, teacher)
+	viewer := c.joinAt("aziz", secondRelay)
+	c.RunFor(2 * time.Second)
+	// The viewer's relay reaches only the second core, which reaches neither the teacher's core nor floor control.
+	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
+	c.setPartition(true, c.processes[secondRelay], firstCore, thirdCore)
+	c.RunFor(2 * time.Second)
+	viewer.checkHears(teacher, speaker)
+}

@@ -35,12 +35,14 @@ func TestColdViewerWaitsForARelayThatHasAnswered(t *testing.T) {
 func TestViewerAddsNoLoadWhileAnOverloadedRelayIsSlow(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{egressLimit: 1})
 	viewer := c.joinStudents(1, cleanLink)[0]
+	// The standby is overloaded too.
+	c.joinAt("aziz", secondRelay)
 	c.RunFor(6 * time.Second)
 	packetCount := viewer.link.Up.GetStats().SentPackets
 	c.processes[firstRelay].Pause()
 	c.RunFor(480 * time.Millisecond)
 	// Keepalives and an acknowledgement go to the relay, and a ping and a consent check to the standby.
-	if count := viewer.link.Up.GetStats().SentPackets - packetCount; count > 5 || c.relays[1].GetStats().ViewerCount > 0 {
+	if count := viewer.link.Up.GetStats().SentPackets - packetCount; count > 5 || c.relays[1].GetStats().ViewerCount > 1 {
 		t.Errorf("the viewer sent %d packets, and its standby has %d viewers", count, c.relays[1].GetStats().ViewerCount)
 	}
 	c.waitUntil("the viewer has moved", 500*time.Millisecond, func() bool { return viewer.getNode() == secondRelay })

@@ -72,7 +72,7 @@ type hostedClass struct {
 func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *hostedClass {
 	h := &hostedClass{core: core, route: route, rank: slices.Index(route.Cores[:], core.config.Self), createdAt: now, idleSince: now}
 	h.upstream = stream.NewUpstream(core.host, route, h)
-	h.upstream.OwnsClock = h.rank == 0
+	h.upstream.OwnsClock, h.upstream.ObserveFrame = h.rank == 0, h.observePeerFrame
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.dialPeers()

@@ -33,12 +33,24 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 		return
 	}
 	queue := &h.heldFrames[frame.Stream.Slot]
-	if queue.Len() == 0 && h.canForwardStudentFrame(now, frame.Capture) {
+	if queue.Len() == 0 && h.hasProof(now, frame) {
 		h.forwardStudentFrame(now, frame, h.isIngesting)
 		return
 	}
 	held := queue.Push(heldFrame{*frame, h.isIngesting})
 	held.frame.Payload = bytes.Clone(frame.Payload)
+}
+
+func (h *hostedClass) observePeerFrame(frame *wire.Frame) {
+	if g := h.findGrant(frame.Stream.Grant); g != nil {
+		g.provenThrough = max(g.provenThrough, frame.Capture)
+	}
+}
+
+// hasProof accepts a peer's proof too, so that speakers pass a broken link between two cores by way of the third.
+func (h *hostedClass) hasProof(now timeline.Instant, frame *wire.Frame) bool {
+	g := h.findGrant(frame.Stream.Grant)
+	return g != nil && frame.Capture <= g.provenThrough || h.canForwardStudentFrame(now, frame.Capture)
 }
 
 // HandleHeartbeat implements stream.UpstreamOwner. Each core sends its children its own heartbeats.
@@ -47,7 +59,7 @@ func (h *hostedClass) HandleHeartbeat(timeline.Instant, *stream.Source, *wire.He
 func (h *hostedClass) releaseHeldFrames(now timeline.Instant) {
 	for slot := range h.heldFrames {
 		for queue := &h.heldFrames[slot]; queue.Len() > 0; queue.Pop() {
-			if held := queue.Front(); h.canForwardStudentFrame(now, held.frame.Capture) {
+			if held := queue.Front(); h.hasProof(now, &held.frame) {
 				h.forwardStudentFrame(now, &held.frame, held.isLocal)
 			} else if queue.Len() < maxHeldFrameCount {
 				break

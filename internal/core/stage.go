@@ -47,6 +47,8 @@ type grant struct {
 	slot              class.Slot
 	user              class.UserID
 	from, until       timeline.ClassTime
+	// provenThrough is the newest capture that a peer has forwarded, and so precedes the release's final stamp.
+	provenThrough timeline.ClassTime
 	// hasFrame shows that the stamp is final, because a speaker starts only then.
 	hasFrame bool
 }

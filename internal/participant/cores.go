@@ -21,11 +21,20 @@ const (
 	// witnessHeadStart is how long the standby may take to confirm a failure before the third core is used.
 	// It lets the teacher and the speakers choose the same core.
 	witnessHeadStart = 100 * time.Millisecond
+	// suspectAge is two missed heartbeats, which a clean link hardly ever loses.
+	suspectAge = 50 * time.Millisecond
 	// coreOutageTimeout is how long a teacher has no core before it asks a relay for their replacements.
 	coreOutageTimeout = 2 * time.Second
 )
 
 func (t *tier) hasCores() bool { return t.timers == &coreTimers }
+
+// isFirstSuspect reports whether the standby's copies of audio may be the only ones on a clean link, so that
+// they need the redundancy of the first source's.
+func (t *tier) isFirstSuspect(now timeline.Instant) bool {
+	first := t.sources[0]
+	return first.Session != nil && !first.Session.IsLossy() && first.GetHeartbeatAge(now) > suspectAge+t.stallAllowance
+}
 
 // findCoreStandby returns the first usable core in the class's order that is not the first source, or nil.
 func (t *tier) findCoreStandby(now timeline.Instant) *stream.Source {

@@ -173,7 +173,10 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 		source.Session.Policy.Redundancy = stream.RedundancyEarly
 		if index > 0 {
 			// The other core's copy matters only if the first fails, so it is sent cheaply.
-			if subscription.Video, source.Session.Policy.Redundancy = 0, stream.RedundancyNone; now < b.backupAt || isNarrow(r.cores.sources[0].Session) {
+			if !r.cores.isFirstSuspect(now) {
+				source.Session.Policy.Redundancy = stream.RedundancyNone
+			}
+			if subscription.Video = 0; now < b.backupAt || isNarrow(r.cores.sources[0].Session) {
 				continue
 			}
 			if source.Session.IsLossy() {

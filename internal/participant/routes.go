@@ -176,7 +176,9 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 				demand = stream.Demand{Active: true, IsBackup: true, Delay: r.delay}
 			case t.hasCores() && hasRoom && (source == t.standby || source == t.successor):
 				// The stage's delay leaves no time to notice a dead core and ask another.
-				demand = stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge}
+				if demand = (stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge}); t.isFirstSuspect(now) {
+					demand.Delay = r.delay
+				}
 			case t.isOnTrial(source):
 				// On a lossy link most trials are mistaken, and must be cheap.
 				isTeacherOnly := !t.isLate || isLossy && t.getTrialTime(now) < lossyTrialTime

@@ -31,7 +31,7 @@ const (
 	// pathTimeout is the heartbeat age at which a parent that still answers is replaced.
 	pathTimeout = 2 * time.Second
 	// slowLateAge applies where a mistaken trial would make the first source later still: on a narrow link,
-	// and on an overloaded relay, whose ticks are longer than lateAge.
+	// and between overloaded relays, whose ticks are longer than lateAge.
 	slowLateAge = 600 * time.Millisecond
 	// maxStallAllowance bounds how much a stall of the client itself delays the detection of a failure.
 	maxStallAllowance = 400 * time.Millisecond
@@ -214,7 +214,7 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 	hasHeadStart := first.Session == nil && first != current && now.Sub(usedSince) < headStart
 	lateAge := t.timers.lateAge
 	t.standby = t.findStandby(now)
-	isOverloaded := first.GetState().IsOverloaded && !t.hasCores()
+	isOverloaded := first.GetState().IsOverloaded && !t.hasCores() && (t.standby == nil || t.standby.GetState().IsOverloaded)
 	if capacity := t.upstream.GetCapacity(); capacity > 0 && capacity < stream.NarrowCapacity || isOverloaded {
 		lateAge = slowLateAge
 	}

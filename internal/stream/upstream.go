@@ -31,6 +31,8 @@ type Upstream struct {
 	OwnsClock bool
 	// Stamps is passed to every parent that becomes the source of media. See wire.Subscription.
 	Stamps []timeline.ClassTime
+	// ObserveFrame, if set, receives every frame from a parent before it is merged, duplicates included.
+	ObserveFrame func(frame *wire.Frame)
 	// HandleNotice, if set, receives each notice, possibly more than once.
 	HandleNotice func(now timeline.Instant, notice *wire.Notice)
 
@@ -160,6 +162,9 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	var err error
 	switch chunk.Kind {
 	case wire.ChunkFrame:
+		if u.ObserveFrame != nil {
+			u.ObserveFrame(&chunk.Frame)
+		}
 		u.Merger.AddFrame(now, &chunk.Frame)
 	case wire.ChunkEvent:
 		var event class.Event
