@@ -23,6 +23,8 @@ const (
 	recentSilence = 100 * time.Millisecond
 	// handoverTimeout, plus a round trip, is how long the current source stays inactive for the next to deliver.
 	handoverTimeout = 300 * time.Millisecond
+	// On a lossy link a core is late after lateDelayShare of the playout delay, at the earliest.
+	lateDelayShare = 0.4
 	// coreLinger keeps the connections to the cores for a student who is invited again.
 	coreLinger = 5 * time.Second
 	// delayResolutionDivisor keeps changes of the playout delay below 4% from causing subscriptions.
@@ -43,8 +45,9 @@ type routes struct {
 	// current carries the audio and the requests. It is nil until a source delivers.
 	current *stream.Source
 	// video is current, or the source that is about to become it.
-	video        *stream.Source
-	videoMovedAt timeline.Instant
+	video *stream.Source
+	// handoverUntil ends the time for a usable next source to deliver, and is 0 without one.
+	handoverUntil timeline.Instant
 
 	isTeacher bool
 	// generation is that of the cores. coreUsableAt is when a teacher last had a usable one.
@@ -118,7 +121,10 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	if (deadline.delay-r.delay).Abs() > deadline.delay/delayResolutionDivisor || deadline.isFixed && !r.isDelayFixed {
 		r.delay = deadline.delay
 	}
-	r.isDelayFixed = deadline.isFixed
+	r.isDelayFixed, r.cores.minLateAge = deadline.isFixed, 0
+	if r.getSession() != nil && r.current.Session.IsLossy() {
+		r.cores.minLateAge = time.Duration(float64(r.delay) * lateDelayShare)
+	}
 	used, idle := &r.relays, &r.cores
 	if needsCores {
 		used, idle = idle, used
@@ -147,11 +153,10 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		}
 		r.current = next
 	}
+	isLossy := r.getSession() != nil && r.current.Session.IsLossy()
+	isHandingOver := r.updateHandover(now, next) && isLossy
 	// Two parents must not both fill the link, so video moves as soon as the next is known to be alive.
-	if r.current == nil || next == r.current || next.Session != nil && next.Session.GetSilence(now) < recentSilence {
-		if r.video != next {
-			r.videoMovedAt = now
-		}
+	if r.current == nil || next == r.current || isHandingOver || next.Session != nil && next.Session.GetSilence(now) < recentSilence {
 		r.video = next
 	} else if r.video != next {
 		r.video = r.current
@@ -160,7 +165,6 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	if len(idle.sources) > 0 {
 		idle.maintainStandby(now, r.current)
 	}
-	isLossy := r.current != nil && r.current.Session != nil && r.current.Session.IsLossy()
 	hasRoom := r.isOnCore() && !isLossy && r.upstream.GetCapacity() >= hotStandbyCapacity
 	for _, t := range [...]*tier{used, idle} {
 		for _, source := range t.sources {
@@ -168,7 +172,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 			switch {
 			case source == next:
 				demand = stream.Demand{Active: true, Delay: r.delay, IsDelayFixed: r.isDelayFixed, IsPrimary: next == r.current}
-			case source == r.current && isLossy && r.video == next && now.Sub(r.videoMovedAt) < source.Session.Path.GetRoundTripTime()+handoverTimeout:
+			case source == r.current && isHandingOver:
 				// A lossy link has no room for every voice twice, and its playout buffer covers the change.
 			case source == r.current:
 				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: true}
@@ -200,6 +204,16 @@ func (r *routes) measureStall(now timeline.Instant) {
 		r.cores.stallAllowance = r.relays.stallAllowance
 	}
 	r.updatedAt = now
+}
+
+// updateHandover reports whether next has just been asked to take over from the current source.
+func (r *routes) updateHandover(now timeline.Instant, next *stream.Source) bool {
+	if next == r.current || !isUsable(now, next) {
+		r.handoverUntil = 0
+	} else if r.handoverUntil == 0 {
+		r.handoverUntil = now.Add(next.Session.Path.GetRoundTripTime() + handoverTimeout)
+	}
+	return now < r.handoverUntil
 }
 
 func (r *routes) updateCoreConnections(now timeline.Instant, needsCores bool) {

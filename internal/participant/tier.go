@@ -18,9 +18,8 @@ const (
 	firstHeartbeatTimeout = 700 * time.Millisecond
 	// dialHeadStart is how long the first source may take to connect before the standby is used.
 	dialHeadStart = 1500 * time.Millisecond
-	// A core has few handshakes to serve, so below cleanLossRate it gets a shorter one.
+	// A core has few handshakes to serve, so on a clean link it gets a shorter one.
 	cleanCoreHeadStart = 600 * time.Millisecond
-	cleanLossRate      = 0.03
 	// A dial counts as a standby for dialTimeout, and for handshakeTimeout once the node has answered, because
 	// further handshakes would only add to the load of busy relays. It goes on while no other source works.
 	dialTimeout      = 2500 * time.Millisecond
@@ -79,6 +78,8 @@ type tier struct {
 	isLate                                   bool
 	// successor is the source that is about to replace a first source that still works, or nil.
 	successor *stream.Source
+	// minLateAge spares a lossy link the trials that its playout delay makes unnecessary.
+	minLateAge time.Duration
 	// stallAllowance is the recent time for which the client itself did not run, and so read no heartbeat.
 	stallAllowance time.Duration
 	// standby is the result of findStandby in the last update.
@@ -208,11 +209,11 @@ func (t *tier) promoteSource(source *stream.Source) {
 func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Source) {
 	first := t.sources[0]
 	headStart := dialHeadStart
-	if t.hasCores() && t.upstream.GetLossRate() < cleanLossRate {
+	if t.hasCores() && t.upstream.GetLossRate() < stream.CleanLossRate {
 		headStart = cleanCoreHeadStart
 	}
 	hasHeadStart := first.Session == nil && first != current && now.Sub(usedSince) < headStart
-	lateAge := t.timers.lateAge
+	lateAge := max(t.timers.lateAge, t.minLateAge)
 	t.standby = t.findStandby(now)
 	isOverloaded := first.GetState().IsOverloaded && !t.hasCores() && (t.standby == nil || t.standby.GetState().IsOverloaded)
 	if capacity := t.upstream.GetCapacity(); capacity > 0 && capacity < stream.NarrowCapacity || isOverloaded {
@@ -315,7 +316,7 @@ func (t *tier) maintainStandby(now timeline.Instant, current *stream.Source) {
 		return
 	}
 	answerTimeout := lossyAnswerTimeout
-	if t.upstream.GetLossRate() < cleanLossRate {
+	if t.upstream.GetLossRate() < stream.CleanLossRate {
 		answerTimeout = cleanAnswerTimeout
 	}
 	// While the first source is in doubt the fault may be the client's own link, after which the

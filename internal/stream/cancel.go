@@ -3,11 +3,19 @@ package stream
 import "zuhra.academy/classroom/internal/wire"
 
 // CancelRequests drops the unacknowledged requests. Repeating them to a dead parent would fill the uplink.
-func (s *Session) CancelRequests() {
+func (s *Session) CancelRequests() { s.cancelMessages(wire.ChunkRequest) }
+
+func (s *Session) cancelMessages(kind wire.ChunkKind) {
 	items := &s.lanes[LaneMessages].items
 	for index := items.Start(); index != items.End(); index++ {
-		if item := items.At(index); item.chunk != nil && wire.ChunkKind(item.chunk[0]) == wire.ChunkRequest {
+		if item := items.At(index); item.chunk != nil && wire.ChunkKind(item.chunk[0]) == kind {
 			item.chunk = nil
 		}
 	}
+}
+
+// CancelAudio gives up the queued audio, which the peer gets from another parent.
+func (s *Session) CancelAudio() {
+	s.lanes[LaneTeacherAudio].trim(OriginBulk)
+	s.lanes[LaneStageAudio].trim(OriginBulk)
 }

@@ -106,12 +106,6 @@ func (s *Session) SetDelayFixed(isFixed bool) {
 	s.Policy.IsDelayFixed = isFixed
 }
 
-// CancelAudio gives up the queued audio, which the peer gets from another parent.
-func (s *Session) CancelAudio() {
-	s.lanes[LaneTeacherAudio].trim(OriginBulk)
-	s.lanes[LaneStageAudio].trim(OriginBulk)
-}
-
 // GetLaneLength returns the number of chunks from the oldest unacknowledged one on.
 func (s *Session) GetLaneLength(lane Lane) int {
 	s.lanes[lane].trim(OriginControl)

@@ -67,8 +67,6 @@ const (
 	minSpreadCopyCount = 4
 	// RedundancyEarly sends more, because it carries one voice for every listener.
 	earlyExtraCopyCount = 2
-	// crowdedCopyCount applies while video waits on a narrow uplink, which the stage's deadline does not cover.
-	crowdedCopyCount = 2
 	// WideUplink carries one voice with all of its copies, a second core's copy, and video with ample parity.
 	WideUplink = 900 * congestion.Kbps
 	// audioShare is the part of the capacity that the copies of audio may fill. An uplink has one voice, and gets half.
@@ -127,10 +125,8 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 		if plan.redundancy == RedundancyEarly {
 			needed, share = needed+earlyExtraCopyCount, audioShare/2
 		}
-		if plan.redundancy == RedundancyEarly && !plan.hasSpareUplink && s.Path.IsLimiting {
-			needed = min(needed, crowdedCopyCount)
-		}
-		plan.copyCount = uint16(max(min(needed, share*affordable), 1))
+		// A wide link gets up to twice as many, within half of the share.
+		plan.copyCount = uint16(max(min(needed, share*affordable), min(2*needed, share*affordable/2), 1))
 	}
 	return plan
 }

@@ -3,6 +3,8 @@ package stream
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/congestion"
+
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -29,6 +31,11 @@ const (
 	cleanResponseTimeout      = 400 * time.Millisecond
 	lossyResponseTimeout      = 700 * time.Millisecond
 	overloadedResponseTimeout = 1200 * time.Millisecond
+	// CleanLossRate is the highest loss at which a new connection assumes a clean link.
+	CleanLossRate = 0.03
+	// initialLossyUplink applies until probes show more. It fits the narrowest phone beside its other
+	// connections, because a queue would delay the first words.
+	initialLossyUplink = 300 * congestion.Kbps
 )
 
 // Demand is what the owner of a Source wants from it. See wire.Subscription.
@@ -227,6 +234,7 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 	if next.Active && !next.IsBackup {
 		next.Stamps = s.upstream.Stamps
 	}
+	s.Session.cancelMessages(wire.ChunkSubscription)
 	if !s.Session.QueueChunk(LaneMessages, wire.AppendSubscription(nil, &next), OriginControl) {
 		return
 	}
@@ -243,6 +251,9 @@ func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
 	}
 	session := NewSession(now, s.upstream.host, s.conn, s.policy)
 	s.Session, s.activeSince = &session, now
+	if s.policy.IsUrgent && s.upstream.lossRate > CleanLossRate {
+		session.Path.AssumeCapacity(initialLossyUplink)
+	}
 }
 
 // handleClose continues with the spare connection if there is one, and otherwise schedules the next dial.
