@@ -27,14 +27,14 @@ const (
 // testDriver is a transport on a virtual clock: the socket below a Poller and the endpoint above it.
 type testDriver struct {
 	udp.Poller
-	now      timeline.Instant
-	poller   *Poller
-	inbound  [][]byte
-	unsent   []udp.Message
-	wireLog  []string
-	machine  link.Machine
-	deadline timeline.Instant
-	isClosed bool
+	now                  timeline.Instant
+	poller               *Poller
+	inbound              [][]byte
+	unsent               []udp.Message
+	wireLog              []string
+	machine              link.Machine
+	deadline             timeline.Instant
+	isAnswered, isClosed bool
 }
 
 func (*testDriver) Open(udp.SocketConfig) (udp.SocketID, netip.AddrPort, error) {
@@ -58,7 +58,7 @@ func (d *testDriver) Poll(_ timeline.Instant, receive func(*udp.Packet)) error {
 type testEndpoint struct{ *testDriver }
 
 func (testEndpoint) Dial(link.Address, link.ClassRoute) link.ConnID { return testConn }
-func (testEndpoint) IsAnswered(link.ConnID) bool                    { return true }
+func (e testEndpoint) IsAnswered(link.ConnID) bool                  { return e.isAnswered }
 func (e testEndpoint) Close(link.ConnID)                            { e.isClosed = true }
 func (e testEndpoint) Schedule()                                    { e.deadline = 0 }
 
@@ -95,6 +95,9 @@ func (m *loggingMachine) HandleDatagram(now timeline.Instant, _ link.ConnID, dat
 
 func (m *loggingMachine) Advance(now timeline.Instant) timeline.Instant {
 	m.log = append(m.log, fmt.Sprintf("%d: advance", now))
+	if !m.network.IsAnswered(testConn) {
+		m.log = append(m.log, "unanswered")
+	}
 	if now >= m.closeAt {
 		m.network.Close(testConn)
 		return timeline.Never
@@ -145,7 +148,7 @@ func runClient(t *testing.T, run clientRun) (machineLog, wireLog []string, visit
 		}
 		logLength := len(machine.log)
 		_ = d.poller.Poll(d.now, func(packet *udp.Packet) {
-			if d.isClosed {
+			if d.isAnswered = true; d.isClosed {
 				return
 			}
 			if d.deadline = 0; packet.Payload[0] == alertMarker {

@@ -296,7 +296,12 @@ func (p *Poller) releaseDuePackets(now timeline.Instant) {
 	p.Poller.Send(p.messages)
 	for index := range p.duePackets {
 		held := &p.duePackets[index]
-		switch s := held.socket; {
+		s := held.socket
+		if b := s.access.batcher; b != nil && !held.isOutbound && !s.hasKeys {
+			// The packet can change the result of IsAnswered, which the client's earlier calls must not see.
+			b.runBatch(b.getHorizon(now) - 1)
+		}
+		switch {
 		case held.isOutbound:
 			p.finishOutbound(s)
 		case !s.isClosed:
