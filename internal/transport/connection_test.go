@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/udp"
 )
 
@@ -245,5 +247,18 @@ func TestSecondServerCannotShareThePort(t *testing.T) {
 	config.Address = first.GetAddress()
 	if second, err := Listen(config); err == nil {
 		t.Errorf("a second server bound %v: %v", config.Address, second.Close())
+	}
+}
+
+func TestChecksOfADeadTargetSlowDown(t *testing.T) {
+	const start timeline.Instant = 1e6
+	l := &Loop{setupTimeout: defaultSetupTimeout}
+	c := &connection{kind: kindDialed, setup: &setup{deadline: start.Add(defaultSetupTimeout)}}
+	countsBySecond := make([]int, defaultSetupTimeout/time.Second)
+	for now := start; now < c.setup.deadline; now = now.Add(l.getCheckInterval(c, now)) {
+		countsBySecond[now.Sub(start)/time.Second]++
+	}
+	if countsBySecond[0] != 20 || slices.Max(countsBySecond[1:]) != 5 {
+		t.Errorf("requests in each second = %v, expected 20 and then 5", countsBySecond)
 	}
 }

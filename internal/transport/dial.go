@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/pion/stun/v4"
 
@@ -150,16 +151,21 @@ func (e *Endpoint) Rebind() error {
 	return result
 }
 
+// getCheckInterval returns the time from a binding request at now to the next.
+func (l *Loop) getCheckInterval(c *connection, now timeline.Instant) time.Duration {
+	switch {
+	case c.state == stateOpen:
+		return consentInterval
+	case c.setup.isCheckAnswered || l.setupTimeout-c.setup.deadline.Sub(now) >= fastCheckDuration:
+		return handshakeCheckInterval
+	default:
+		return firstCheckInterval
+	}
+}
+
 // sendCheck sends a binding request and schedules the next.
 func (l *Loop) sendCheck(c *connection) {
-	interval := consentInterval
-	if c.state != stateOpen {
-		interval = firstCheckInterval
-		if c.setup.isCheckAnswered {
-			interval = handshakeCheckInterval
-		}
-	}
-	c.nextCheck = l.now.Add(interval)
+	c.nextCheck = l.now.Add(l.getCheckInterval(c, l.now))
 	request := &l.stunReply
 	err := request.Build(stun.TransactionID, stun.BindingRequest, stun.NewUsername(c.username),
 		checkPriority, checkControlling, checkNomination, c.password, stun.Fingerprint)

@@ -16,7 +16,9 @@ const (
 	// setupTickInterval is the resolution of the set-up timers.
 	setupTickInterval = 25 * time.Millisecond
 	// A dialer repeats its STUN request at firstCheckInterval until it is answered, as Chromium does,
-	// then at handshakeCheckInterval, and at consentInterval once the connection is open.
+	// then at handshakeCheckInterval, and at consentInterval once the connection is open. After fastCheckDuration
+	// the target is probably dead: at 40% loss each way, 20 requests all fail once in 7,500 dials.
+	fastCheckDuration      = time.Second
 	firstCheckInterval     = 50 * time.Millisecond
 	handshakeCheckInterval = 200 * time.Millisecond
 	consentInterval        = 2500 * time.Millisecond

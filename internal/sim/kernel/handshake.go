@@ -14,6 +14,8 @@ const (
 	IdleTimeout = 30 * time.Second
 
 	consentInterval = 2500 * time.Millisecond
+	// A dialer that has had no answer for fastCheckDuration repeats its check at slowCheckInterval.
+	fastCheckDuration, slowCheckInterval = time.Second, 200 * time.Millisecond
 	// finalFlightDuration is how long the acceptor repeats its last flight unless a datagram arrives.
 	finalFlightDuration = 550 * time.Millisecond
 )
@@ -69,7 +71,11 @@ func (e *endpoint) beginFlight(f flight) {
 	}
 	e.handshake.current = f
 	e.sendFlight(f)
-	e.scheduleEvent(e.host.kernel.now+flightShapes[f].interval, eventRetransmit).flight = f
+	now, interval := e.host.kernel.now, flightShapes[f].interval
+	if f == flightCheck && DialTimeout-(e.handshake.end-now) >= fastCheckDuration {
+		interval = slowCheckInterval
+	}
+	e.scheduleEvent(now+interval, eventRetransmit).flight = f
 }
 
 // selectAcceptorHost picks a worker by the dialer's socket, as SO_REUSEPORT does.
