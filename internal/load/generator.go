@@ -105,7 +105,7 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 	if err := growDescriptorTable(len(message.Clients)); err != nil {
 		return err
 	}
-	manageHeap(ctx, len(message.Clients))
+	manageHeap(ctx, plan, message.Clients)
 	// Each loop raises this by two. More processors would only let the collector take CPUs from other processes.
 	runtime.GOMAXPROCS(1)
 	cluster, err := config.Load(options.Cluster)
