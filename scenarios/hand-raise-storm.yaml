@@ -21,7 +21,7 @@ classes:
     viewers: 12000
     data_saver_share: 1
     joins: [{at: 1s, over: 20s, share: 1}]
-    stage: {start: 23s, interval: 3s, stay: 3s..6s, bursts: [{at: 29s, count: 1}]}
+    stage: {start: 23s, interval: 1500ms, stay: 4s..7s, bursts: [{at: 29s, count: 1}]}
     storms:
       - {at: 28s, over: 2s, share: 1, hold: 36s, taps: 2, tap_interval: 150ms..400ms}
   - name: algebra
