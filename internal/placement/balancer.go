@@ -24,6 +24,9 @@ const (
 	// are, and maxImbalance bounds a relay's load relative to its region's mean above that.
 	packedViewersPerWorker = 100
 	maxImbalance           = 1.05
+	// The same for standbys, relative to the mean of all relays.
+	packedStandbysPerWorker = 500
+	maxStandbyImbalance     = 1.25
 
 	// maxUtilization is the projected utilization from which a relay is full.
 	maxUtilization = 0.85
@@ -56,15 +59,18 @@ type Balancer struct {
 	topology *Topology
 	regions  []string
 	loads    map[link.NodeID]*relayLoad
+	// standbyCount and workerCount are sums over the relays.
+	standbyCount, workerCount int
 	// rankings caches rankRelays, which depends only on the topology.
-	rankings map[class.ID][]*Node
+	rankings map[class.ID]*ranking
 }
 
 // NewBalancer returns a Balancer that has no reports. topology has at least one relay.
 func NewBalancer(topology *Topology) *Balancer {
-	b := &Balancer{topology: topology, loads: make(map[link.NodeID]*relayLoad), rankings: make(map[class.ID][]*Node)}
+	b := &Balancer{topology: topology, loads: make(map[link.NodeID]*relayLoad), rankings: make(map[class.ID]*ranking)}
 	for _, relay := range topology.Relays {
 		b.loads[relay.ID] = &relayLoad{}
+		b.workerCount += max(1, relay.WorkerCount)
 	}
 	b.regions = topology.GetRegions()
 	return b
@@ -76,6 +82,7 @@ func (b *Balancer) WithTopology(topology *Topology) *Balancer {
 	for _, relay := range topology.Relays {
 		if load := b.loads[relay.ID]; load != nil {
 			next.loads[relay.ID] = load
+			next.standbyCount += load.StandbyCount
 		}
 	}
 	return next
@@ -85,7 +92,7 @@ func (b *Balancer) WithTopology(topology *Topology) *Balancer {
 func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, reported Load) {
 	if load := b.loads[relay]; load != nil {
 		load.heardAt, load.isSummarized = now, false
-		load.update(now, reported)
+		b.updateLoad(now, load, reported)
 	}
 }
 
@@ -93,7 +100,7 @@ func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, reporte
 func (b *Balancer) HandleSummary(now timeline.Instant, summary []Report) {
 	for _, report := range summary {
 		if load := b.loads[report.Relay]; load != nil && !load.isHeard(now) && (load.reportedAt == 0 || now.Sub(load.reportedAt) > ReportInterval/2) {
-			load.update(now, report.Load)
+			b.updateLoad(now, load, report.Load)
 		}
 	}
 }
@@ -118,7 +125,8 @@ func (l *relayLoad) isHeard(now timeline.Instant) bool {
 	return l.heardAt != 0 && now.Sub(l.heardAt) < 2*ReportInterval
 }
 
-func (l *relayLoad) update(now timeline.Instant, reported Load) {
+func (b *Balancer) updateLoad(now timeline.Instant, l *relayLoad, reported Load) {
+	b.standbyCount += reported.StandbyCount - l.StandbyCount
 	l.reportedAt, l.Load = now, reported
 	copy(l.assignments[1:], l.assignments[:])
 	l.assignments[0] = 0
@@ -126,106 +134,16 @@ func (l *relayLoad) update(now timeline.Instant, reported Load) {
 
 // GetLiveRelayCount returns the number of relays with a recent report.
 func (b *Balancer) GetLiveRelayCount(now timeline.Instant) int {
-	return len(filterNodes(getPointers(b.topology.Relays), func(n *Node) bool { return b.isLive(now, n) }))
+	return len(filterNodes(getPointers(b.topology.Relays), func(n *Node) bool { return b.loads[n.ID].isLive(now) }))
 }
 
-func (b *Balancer) isLive(now timeline.Instant, relay *Node) bool {
-	reportedAt := b.loads[relay.ID].reportedAt
-	return reportedAt != 0 && now.Sub(reportedAt) < reportTimeout
+func (l *relayLoad) isLive(now timeline.Instant) bool {
+	return l.reportedAt != 0 && now.Sub(l.reportedAt) < reportTimeout
 }
 
-// isFull projects the relay's utilization with its recent assignments, and with the audio of the
-// standbys that the loss of one other region, or else of one other relay, would activate.
-func (b *Balancer) isFull(relay *Node) bool {
-	load, domainCount := b.loads[relay.ID], len(b.regions)
-	if domainCount == 1 {
-		domainCount = len(b.topology.Relays)
-	}
-	added := float64(b.estimateViewerCount(relay)-load.ViewerCount) + standbyCost*float64(load.StandbyCount)/float64(max(domainCount-1, 1))
-	return load.IsOverloaded || load.Utilization*(1+added/float64(max(load.ViewerCount, minSampleCount*max(1, relay.WorkerCount)))) >= maxUtilization
-}
-
-// AssignRelays returns the relays of a new viewer: active, standby, then further candidates, which
-// alternate between the active relay's region and others. The active relay is in region unless all of
-// its live relays are full and another is not. If no relay at all has reported, all count as live,
-// because the fault is then more likely the caller's.
-func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string, session uint64) []link.NodeID {
-	ranked := preferNodes(b.rankRelays(id), func(n *Node) bool { return b.isLive(now, n) && !b.loads[n.ID].IsDraining })
-	hasRoom := func(n *Node) bool { return !b.isFull(n) }
-	active := b.chooseActiveRelay(preferNodes(preferNodes(ranked, hasRoom), func(n *Node) bool { return n.Region == region }))
-	b.loads[active.ID].assignments[0]++
-
-	relays := []link.NodeID{active.ID}
-	// appendRelay adds a new relay from the start of pool, searching from an index that differs between viewers.
-	appendRelay := func(pool []*Node) (isAdded bool) {
-		pool = pool[:min(len(pool), standbyPoolSize)]
-		start := int(hashPair(session, uint64(len(relays))) % uint64(max(1, len(pool))))
-		for offset := range pool {
-			if relay := pool[(start+offset)%len(pool)].ID; !slices.Contains(relays, relay) {
-				relays = append(relays, relay)
-				return true
-			}
-		}
-		return false
-	}
-	// A relay that is down now may be the only one left later, so the second pass lists those too.
-	for _, pool := range [][]*Node{ranked, b.rankRelays(id)} {
-		if len(relays) == maxRelayCount {
-			break
-		}
-		sides := [2][]*Node{filterNodes(pool, func(n *Node) bool { return n.Region == active.Region }), getIndependentNodes(pool, active)}
-		hasMore := len(relays) > 1 || appendRelay(preferNodes(sides[1], hasRoom))
-		for hasMore && len(relays) < maxRelayCount {
-			hasMore = appendRelay(sides[len(relays)%2]) || appendRelay(pool)
-		}
-	}
-	return relays
-}
-
-// rankRelays orders each region's relays as a class's viewers fill them, and interleaves the regions.
-// Hubs come last, because an overloaded hub delays its whole region.
-func (b *Balancer) rankRelays(id class.ID) []*Node {
-	if ranked, isCached := b.rankings[id]; isCached {
-		return ranked
-	}
-	regions := make([][]*Node, len(b.regions))
-	for index, region := range b.regions {
-		hubs, edges := b.topology.splitRegion(id, region)
-		regions[index] = slices.Concat(edges, hubs)
-	}
-	ranked := make([]*Node, 0, len(b.topology.Relays))
-	for rank := 0; len(ranked) < cap(ranked); rank++ {
-		for _, relays := range regions {
-			if rank < len(relays) {
-				ranked = append(ranked, relays[rank])
-			}
-		}
-	}
-	if len(b.rankings) == maxRankingCount {
-		clear(b.rankings)
-	}
-	b.rankings[id] = ranked
-	return ranked
-}
-
-// chooseActiveRelay returns the first relay whose load per worker is within the bound. One exists,
-// because not every relay can be above the mean.
-func (b *Balancer) chooseActiveRelay(ranked []*Node) *Node {
-	var viewerCount, workerCount int
-	for _, relay := range ranked {
-		viewerCount += b.estimateViewerCount(relay)
-		workerCount += max(1, relay.WorkerCount)
-	}
-	bound := max(packedViewersPerWorker, maxImbalance*float64(viewerCount)/float64(workerCount))
-	return ranked[slices.IndexFunc(ranked, func(relay *Node) bool {
-		return float64(b.estimateViewerCount(relay)) < bound*float64(max(1, relay.WorkerCount))
-	})]
-}
-
-func (b *Balancer) estimateViewerCount(relay *Node) int {
-	load := b.loads[relay.ID]
-	count := load.ViewerCount
-	for _, assigned := range load.assignments {
+func (l *relayLoad) estimateViewerCount() int {
+	count := l.ViewerCount
+	for _, assigned := range l.assignments {
 		count += assigned
 	}
 	return count
