@@ -1,4 +1,4 @@
-# The workload of `make bench`: the reference mix of links, with a storm, through the silent death of the
+# The workload of `make bench`: the reference mix of links, with storms, through the silent death of the
 # busiest relay. The search scales the classes in proportion, starting at these sizes.
 seed: 1
 duration: 45s
@@ -21,15 +21,18 @@ classes:
     joins: &joins
       - {at: 1s, over: 19s, share: 1}
     stage: &stage {start: 8s, interval: 3s, stay: 6s..9s}
-    storms: [{at: 24s, over: 2s, share: 0.4, hold: 4s}]
+    # Two storms in every class give each lossy link class several hundred answers, which a p99 needs.
+    storms: &storms [{at: 21s, over: 2s, share: 0.8, hold: 3s}, {at: 27s, over: 2s, share: 0.8, hold: 3s}]
   - name: algebra
     viewers: 225
     joins: *joins
     stage: *stage
+    storms: *storms
   - name: biology
     viewers: 75
     joins: *joins
     stage: *stage
+    storms: *storms
 
 faults:
   - {at: 32s, action: kill, target: {role: relay, select: busiest}}

@@ -1,5 +1,4 @@
-# One relay with the reference mix of links. docs/performance.md varies --viewers, and sets
-# workers_per_relay, node_cpus and cpus for the rows with several workers.
+# One relay with the reference mix of links. docs/performance.md varies --viewers.
 seed: 7
 duration: 24s
 

@@ -13,6 +13,8 @@ import (
 type Rule struct {
 	Target string   `yaml:"target"`
 	Links  []string `yaml:"links"`
+	// Metrics, if not empty, limits the rule to these metrics of the target.
+	Metrics []string `yaml:"metrics"`
 }
 
 // Policy is a scenario's choice of the checks that decide a run.
@@ -71,6 +73,11 @@ func (p *Policy) Validate() error {
 		if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.target == rule.Target }) {
 			failures = append(failures, fmt.Errorf("checks: target %q has no checker; expected T1 to T16, T18 or quiz", rule.Target))
 		}
+		for _, name := range rule.Metrics {
+			if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.target == rule.Target && m.name == name }) {
+				failures = append(failures, fmt.Errorf("checks: target %q has no metric %q; docs/checks.md lists the metrics", rule.Target, name))
+			}
+		}
 	}
 	for _, key := range append(slices.Sorted(maps.Keys(p.Limits)), p.Optional...) {
 		name, _, _ := strings.Cut(key, "/")
@@ -81,10 +88,10 @@ func (p *Policy) Validate() error {
 	return errors.Join(failures...)
 }
 
-// getEnforcedLinks returns the link classes in which target is enforced, given those that occur.
-func (p *Policy) getEnforcedLinks(target string, allLinks []string) (links []string, enforced bool) {
+// getEnforcedLinks returns the link classes in which m is enforced, given those that occur.
+func (p *Policy) getEnforcedLinks(m *metric, allLinks []string) (links []string, enforced bool) {
 	for _, rule := range p.Enforce {
-		if rule.Target != target {
+		if rule.Target != m.target || len(rule.Metrics) > 0 && !slices.Contains(rule.Metrics, m.name) {
 			continue
 		}
 		enforced = true
@@ -130,7 +137,7 @@ func compareLinks(a, b string) int {
 }
 
 func (p *Policy) evaluateMetric(m *metric, groups []*Group, allLinks []string) []Check {
-	links, enforced := p.getEnforcedLinks(m.target, allLinks)
+	links, enforced := p.getEnforcedLinks(m, allLinks)
 	enforced = enforced && !m.reportOnly
 	isEnforcedLink := func(link string) bool { return link == "" || slices.Contains(links, link) }
 

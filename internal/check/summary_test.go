@@ -109,6 +109,9 @@ func TestPolicySelectsEnforcedChecks(t *testing.T) {
 		{"link class without samples", Policy{Enforce: t1("fair")}, false},
 		{"required metric without samples", Policy{Enforce: []Rule{{Target: "T8"}}}, false},
 		{"optional metric without samples", Policy{Enforce: []Rule{{Target: "T8"}}, Optional: []string{"hand_answer_p99", "hand_answer_errors"}}, true},
+		{"failing metric", Policy{Enforce: []Rule{{Target: "T1", Metrics: []string{"teacher_audio_on_time"}}}}, false},
+		{"other metric", Policy{Enforce: []Rule{{Target: "T1", Metrics: []string{"corrupt_frames"}}}}, true},
+		{"metric of another target", Policy{Enforce: []Rule{{Target: "T4", Metrics: []string{"corrupt_frames"}}}}, false},
 		{"unknown target", Policy{Enforce: []Rule{{Target: "T99"}}}, false},
 		{"unknown metric", Policy{Limits: map[string]float64{"teacher_audio": 1}}, false},
 	}
