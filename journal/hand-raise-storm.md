@@ -18,6 +18,16 @@ packet meets one. The guess was that the answer's copies were too few or were he
 bursts, and neither change was kept. Bad links have about 25 ms of margin, so a small sample fails often. Only a nearer floor leader
 would widen it.
 
+With six regions floor control takes about 85 ms, and that margin is gone. Simulated with 105 viewers, two storms and 24 seeds:
+
+| Variant | Poor: p50, p99 | Bad: p50, p99 | Bad, over 500 ms |
+|---|---|---|---|
+| As above | 211, 491 ms | 235, 508 ms | 1.21% |
+| A tick of 20 ms while an answer is unacknowledged | 211, 494 ms | 232, 512 ms | 1.21% |
+| **Also no video for 150 ms after a request** (kept without the tick) | 199, 444 ms | 217, 501 ms | 1.03% |
+
+The answer had waited behind the viewer's own video. The hold cost bad links no measurable freeze (2.15 to 2.19%).
+
 ## 12,000 real clients
 
 The load generator spends about 1.6 ms for each viewer-second even without video (measured at 4,100 clients), so the data saver

@@ -223,6 +223,9 @@ func (e *Estimator) CompareCapacity(rate Rate) (isAbove, isBelow bool) {
 	return e.peak >= rate, e.dispersion.limitRate(rate) < rate
 }
 
+// HoldUntil makes IsHolding true until at least end.
+func (e *Estimator) HoldUntil(end timeline.Instant) { e.holdUntil = max(e.holdUntil, end) }
+
 // IsHolding reports whether only data that cannot wait should be sent, so that the real queue drains.
 func (e *Estimator) IsHolding(now timeline.Instant) bool { return now < e.holdUntil }
 

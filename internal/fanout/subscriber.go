@@ -14,6 +14,8 @@ import (
 const (
 	// minDelay keeps a subscriber from asking for deadlines that no path meets.
 	minDelay = 60 * time.Millisecond
+	// A lossy viewer's video waits for answerHold after a request, so that the answer finds the queue empty.
+	answerHold = 150 * time.Millisecond
 	// maxSpreadDelay is the playout delay up to which a listener on stage has no time for feedback.
 	maxSpreadDelay = 500 * time.Millisecond
 )
@@ -41,6 +43,8 @@ type Subscriber struct {
 	// isOverLimit is set once subscriptionLimit has refused a subscription.
 	subscriptionLimit timeline.Bucket
 	isOverLimit       bool
+	// requestSequence is that of the last request that held the video.
+	requestSequence uint32
 	// reviewAt is when a person is next announced and renewed, or disconnected if isDismissed is set.
 	reviewAt    timeline.Instant
 	isDismissed bool
@@ -162,6 +166,10 @@ func (s *Subscriber) handleRequest(now timeline.Instant, request class.Request) 
 			return // The client repeats it.
 		}
 		request.Time = s.channel.clock.GetClassTime(now)
+	}
+	if request.Sequence > s.requestSequence && !s.isImmediate() && s.Session.IsLossy() {
+		s.requestSequence = request.Sequence
+		s.Session.Path.HoldUntil(now.Add(answerHold))
 	}
 	s.channel.owner.HandleRequest(now, s, request)
 }
