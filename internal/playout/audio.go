@@ -111,8 +111,9 @@ func (p *Player) playNextAudio(now timeline.Instant, classNow timeline.ClassTime
 		return
 	}
 	frame := voice.frames.Front()
-	lag := p.position.Sub(frame.Capture)
-	isPlayed := frame.Capture > voice.lastCapture && p.isAudible(frame) && !p.muted[slot] && lag <= p.getMaxLag(slot)+maxStep+wire.AudioFrameDuration
+	lag, maxLag := p.position.Sub(frame.Capture), p.getMaxLag(slot)
+	isOnTime := lag <= maxLag+maxStep+wire.AudioFrameDuration && (lag <= maxAudioLateness || classNow.Sub(frame.Capture) <= maxFrameAge)
+	isPlayed := frame.Capture > voice.lastCapture && p.isAudible(frame) && !p.muted[slot] && isOnTime
 	if !isPlayed {
 		voice.popFrame()
 		return
@@ -128,7 +129,7 @@ func (p *Player) playNextAudio(now timeline.Instant, classNow timeline.ClassTime
 	p.pace.mayTrim = isSilent && (p.pace.mayTrim || slot == class.TeacherSlot)
 	voice.popFrame()
 	if voice.lag, voice.lagEnd = 0, 0; isLagging {
-		voice.continueLag(p.position, lag, p.pace.rate, isSilent)
+		voice.continueLag(p.position, min(lag, maxLag), p.pace.rate, isSilent)
 	}
 }
 

@@ -19,7 +19,7 @@ func (p *Player) getMaxLag(slot class.Slot) time.Duration {
 	if slot == class.TeacherSlot || voice.lastCapture == 0 && p.stage[slot].Since < p.startPosition {
 		return maxAudioLateness
 	}
-	return max(p.lagLimit, voice.lag, maxAudioLateness)
+	return max(p.lagLimit, min(voice.lag, MaxDelay-p.delay), maxAudioLateness)
 }
 
 // getAudioDueTime returns the position at which the first queued frame of slot leaves its queue.

@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -49,5 +50,27 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A quarter of the speaker's frames never arrive, and stalls for the teacher add to the delay of a lagging voice.
+func TestLagStaysWithinTheLimitWhenFramesNeverArrive(t *testing.T) {
+	const frameCount = 3000
+	random := rand.New(rand.NewPCG(1, 1))
+	arrivals := []arrival{{at: classStart, event: &class.Event{Index: 1, Stamp: classStart, Kind: class.EventGrant, Slot: 1, User: "speaker"}}}
+	for index := range frameCount {
+		for slot := range class.Slot(2) {
+			frame := &wire.Frame{Stream: wire.StreamID{Slot: slot, Grant: class.EventIndex(slot)}, Sequence: uint32(index), Capture: getCapture(index)}
+			if random.IntN(100) >= []int{2, 25}[slot] {
+				arrivals = append(arrivals, arrival{at: frame.Capture.Add(100 * time.Millisecond), frame: frame})
+			}
+		}
+	}
+	// The checker fails the test at a frame that is over 1 s late.
+	output, _ := playArrivals(t, arrivals, getCapture(frameCount+100), func(timeline.ClassTime) Goal {
+		return Goal{Target: maxAudienceTarget, Limit: MaxDelay, MaxLag: maxVoiceLag}
+	})
+	if count := len(output.heard[1]); count < frameCount*73/100 {
+		t.Errorf("%d frames of the speaker played, expected about %d", count, frameCount*3/4)
 	}
 }

@@ -48,9 +48,9 @@ type Player struct {
 	position  timeline.ClassTime
 	updatedAt timeline.Instant
 	pace      pace
-	// startPosition is the first position, and lagLimit the goal's MaxLag within MaxDelay.
-	startPosition timeline.ClassTime
-	lagLimit      time.Duration
+	// startPosition is the first position. lagLimit is the goal's MaxLag within its limit, at the present delay.
+	startPosition   timeline.ClassTime
+	delay, lagLimit time.Duration
 
 	voices   [class.SlotCount]voice
 	pictures [class.SlotCount]picture
@@ -143,7 +143,8 @@ func (p *Player) movePosition(now timeline.Instant, classNow timeline.ClassTime,
 	if goal.MaxPause > 0 {
 		goal.Limit = MaxDelay
 	}
-	p.lagLimit = min(goal.MaxLag, goal.Limit+maxAudioLateness-classNow.Sub(p.position))
+	p.delay = classNow.Sub(p.position)
+	p.lagLimit = min(goal.MaxLag, goal.Limit+maxAudioLateness-p.delay)
 }
 
 type dueKind uint8

@@ -14,8 +14,8 @@ const (
 	maxVideoLateness = 110 * time.Millisecond
 	// maxStillTime is how long a picture may stand still before a later frame is shown all the same.
 	maxStillTime = 300 * time.Millisecond
-	// maxVideoAge is the age beyond which no frame is shown.
-	maxVideoAge = 985 * time.Millisecond
+	// maxFrameAge is the age beyond which no late frame is shown or played.
+	maxFrameAge = 985 * time.Millisecond
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
 	grantTimeout = time.Second
 )
@@ -78,7 +78,7 @@ func (p *Player) playNextVideo(now timeline.Instant, classNow timeline.ClassTime
 	if p.isAudible(frame) && picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
 		hasEvents := slot != class.TeacherSlot || frame.EventIndex <= p.appliedEvent && p.board.hasCurrentPage()
 		isInStep := p.position.Sub(frame.Capture) <= maxVideoLateness || p.position.Sub(picture.shownAt) >= maxStillTime
-		isOnTime := isInStep && classNow.Sub(frame.Capture) <= maxVideoAge
+		isOnTime := isInStep && classNow.Sub(frame.Capture) <= maxFrameAge
 		// A late picture of a screen is still better than the one before it.
 		display := hasEvents && (isOnTime || frame.IsScreen) && frame.Capture > picture.shownCapture
 		if display {
