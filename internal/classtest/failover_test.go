@@ -90,6 +90,14 @@ func TestDrainedNodesHaveNoActiveChildWithinTwoSeconds(t *testing.T) {
 	viewer.checkNoTeacherAudioLost()
 }
 
+func TestLossyViewersLeaveADrainingRelayWithinASecond(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	c.joinStudents(8, badLink)
+	c.RunFor(8 * time.Second)
+	c.relays[0].StartDrain(0)
+	c.waitUntil("the relay is drained", time.Second, c.relays[0].IsDrained)
+}
+
 func TestOtherCoresGetTheVideoOfATeacherWhoMovesWithoutAKeyframe(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	teacher.keyframeInterval = 1000

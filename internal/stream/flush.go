@@ -277,14 +277,17 @@ func (w *batchWriter) writeAnnotations(annotations Annotations) {
 	s.host.scratch = append(s.host.scratch[:0], annotations.Heartbeat...)
 	chunks := s.host.scratch
 	// An acknowledgement that is owed leaves early with any other data.
-	if dueAt := s.acknowledger.dueAt; dueAt != 0 && (now >= dueAt || len(s.host.batch) > 0 || s.pingSize > 0) {
+	dueAt := s.acknowledger.dueAt
+	hasAck := dueAt != 0 && (now >= dueAt || len(s.host.batch) > 0 || s.pingSize > 0)
+	if hasAck {
 		chunks = wire.AppendAck(chunks, s.acknowledger.takeAck(now, s.host))
-		if annotations.Clock != nil && annotations.Clock.IsSet() {
-			chunks = wire.AppendReport(chunks, wire.Report{
-				ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
-				ParentState: wire.ParentState{IsDraining: s.host.State.IsDraining || annotations.IsDraining, IsOverloaded: s.host.State.IsOverloaded},
-			})
-		}
+	}
+	// A child must learn of a drain or an overload sooner than its pings, one a second, are answered.
+	state := wire.ParentState{IsDraining: s.host.State.IsDraining || annotations.IsDraining, IsOverloaded: s.host.State.IsOverloaded}
+	if (hasAck || annotations.Heartbeat != nil && state != wire.ParentState{}) && annotations.Clock != nil && annotations.Clock.IsSet() {
+		chunks = wire.AppendReport(chunks, wire.Report{
+			ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps), ParentState: state,
+		})
 	}
 	if len(chunks) > 0 {
 		w.writeChunk(chunks)
