@@ -360,7 +360,7 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 		}
 		outcome.Health.add(health)
 	}
-	outcome.Usage, err = readUsage(os.Getpid())
+	outcome.Usage, err = readOwnUsage()
 	outcome.Usage.Name = g.options.Name
 	return err
 }

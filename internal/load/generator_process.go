@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	// socketsPerClient covers the active and the standby connection, and two more that a cold
-	// reconnect dials while it keeps those.
-	socketsPerClient    = 4
+	// socketsPerClient covers a cold reconnect, which can dial every relay of a join reply.
+	socketsPerClient    = 9
 	reservedDescriptors = 500
 	// clientsPerLoop is the number of clients below which another loop is not worth its wake-ups.
 	clientsPerLoop = 100

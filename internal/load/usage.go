@@ -2,8 +2,10 @@ package load
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // Usage is what a process consumed.
@@ -31,6 +33,16 @@ func readUsage(pid int) (Usage, error) {
 		return Usage{}, fmt.Errorf("read memory of process %d: %w", pid, err)
 	}
 	return Usage{CPUSeconds: stat.CPUTime(), PeakMemoryBytes: status.VmHWM}, nil
+}
+
+// readOwnUsage needs no file descriptor, of which an overloaded generator may have none left.
+func readOwnUsage() (Usage, error) {
+	var usage unix.Rusage
+	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+		return Usage{}, fmt.Errorf("read the process's own usage: %w", err)
+	}
+	cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return Usage{CPUSeconds: cpuTime.Seconds(), PeakMemoryBytes: uint64(usage.Maxrss) << 10}, nil //nolint:gosec // Maxrss is positive.
 }
 
 func sumCPUSeconds(usages []Usage) float64 {
