@@ -44,3 +44,19 @@ bytes needs no clock, bounds the replicas' memory, and keeps a small academy's r
 
 `encoding/csv` quotes, but a quoted `=1+1` is still a formula, so it gets an apostrophe. A name such as `a;=1+1` is one cell with commas, and two in a spreadsheet that splits at semicolons, so the apostrophe
 also follows separators inside the text. Excel's `sep=` line was not used, because other readers take it for a row. The page chooses the separator from the browser's language instead.
+
+LibreOffice Calc 7.4 imported a file with eleven such names, with formula evaluation on, in each of six combinations of written and assumed separators. It found no formula, and one in a control file. Arabic,
+Cyrillic, Chinese and Devanagari names were intact. With "detect special numbers", the names `TRUE` and `March 3` still became a boolean and a date; they were left alone, since a rule for month names would
+also hit real names. Excel was not available.
+
+## Accuracy
+
+Simulated with the failure scenarios, as the report minus the planned presence of each student. The rest is the handshake before the first visit.
+
+| Scenario | Students | Median | Range |
+|---|---|---|---|
+| `random-node-faults`, eight seeds | 96 | -0.15 to -0.23 s | -1.1 to 0 s |
+| `relay-loss`, `rolling-restart`, `floor-faults`, `node-faults` | 165 | -0.20 to -0.27 s | -1.5 to 0 s, except one student at -15.9 s |
+
+That student was not traced. `node-faults` kills a relay and two cores while all of floor control is down for a minute, and a visit that starts and loses its node in that time is never reported. Only the
+client knows of it, and the report does not take a client's word.

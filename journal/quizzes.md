@@ -53,3 +53,11 @@ The rate of questions is limited in the state machine, because a relay's bucket 
 
 ## Load
 
+Answers needed no change to the storm path other than being batched as hands are. The p99 on bad links is the link's own, as for hands: 460 ms at 30,700 simulated clients, and 464 to 479 ms in four
+valid real runs of 16,000 to 19,000. With 50 samples in a link class the p99 is one sample and fails at times (506 ms at 300 clients), so `make test` runs the scenario on clean links.
+
+The first plan was one quiz with the kill inside it, judged by T8. An election delays a tenth of a 5 s storm by up to 600 ms, so that p99 cannot be under 500 ms, as was already known for hands. The
+scenario therefore has two quizzes: the first, and the second up to the kill, must meet T8; the rest must meet T11.
+
+On one machine of 32 CPUs, 20,000 clients were void, and at 24,000 and 30,700 a generator process exited with an error near the end. Its message was not kept. Six runs at 30,700 were wasted because the
+script printed only table rows.

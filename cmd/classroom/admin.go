@@ -57,6 +57,8 @@ type classCommand struct {
 	Create createClassCommand `cmd:"" help:"Create a class, unless it is already running."`
 	List   listClassesCommand `cmd:"" help:"List the running classes."`
 	End    endClassCommand    `cmd:"" help:"End a class."`
+
+	Attendance attendanceCommand `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
 }
 
 func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*join.Client, error) {

@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,6 +75,11 @@ func TestQuizQuestionAndAttendance(t *testing.T) {
 	}
 	if other := report.Students[1]; len(report.Students) != 2 || !report.HasEnded || student.Score != 1 || other.Score != 0 || !slices.Equal(other.Answers, []int{3}) {
 		t.Errorf("report = %+v, expected one right and one wrong answer", report)
+	}
+
+	file, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "class attendance --semicolon "+className)
+	if err != nil || !strings.HasSuffix(file, ";1;0;1;C") {
+		t.Errorf("the command printed %q and returned %v, expected a last row with one question and the answer C", file, err)
 	}
 
 	requireValue(admin.CreateClass(ctx, join.CreateClassRequest{Name: className}))

@@ -17,7 +17,7 @@ var (
 	// line break within the text, if the file is opened with another separator than it was written with.
 	formulaStart = regexp.MustCompile(`(^|[,;\t\r\n])([\s\pZ"]*[=+\-@＝＋－＠])`)
 	// A spreadsheet converts numericText to a number, a date or a time. That preserves only a shortInteger.
-	numericText  = regexp.MustCompile(`^[\s$(.]*\d[\d\s.,:/%eE+\-)]*$`)
+	numericText  = regexp.MustCompile(`^[\s$(.]*\d[\d\s.,:/%eET+\-)]*$`)
 	shortInteger = regexp.MustCompile(`^[1-9]\d{0,10}$`)
 )
 

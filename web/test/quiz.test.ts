@@ -97,6 +97,17 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
 
   const other = await fixture.enterClass("student", "=other", { name: FORMULA_NAME, isUnobserved: true });
 
+  await t.test("a student who can only watch sees the quiz, and cannot answer", async () => {
+    const watcher = await fixture.enterClass("student", "watcher", {
+      missingApis: ["VideoDecoder"],
+      isUnobserved: true,
+    });
+    await watcher.waitUntilText("#quiz .quiz-state", "This browser cannot send an answer.");
+    await watcher.waitUntilText("#quiz legend", QUIZ_TEXT);
+    await checkScreen(watcher, "student-quiz-watch-only");
+    await watcher.page.close();
+  });
+
   await t.test("a reloaded page has its answer, and nobody has the result before the close", async () => {
     await student.page.reload();
     await student.joinClass();
@@ -177,9 +188,10 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     await teacher.waitUntilText("h1", "The class has ended");
     await checkScreen(teacher, "teacher-class-ended");
     const rows = (await downloadAttendance(teacher)).trimEnd().split("\r\n");
-    assert.equal(rows.length, 6);
+    assert.equal(rows.length, 7);
     assert.match(rows[1] as string, /^'=other,'=1\+1 زهرة,[\d :,-]+,0,0,2,A,$/);
     assert.match(rows[2] as string, /^student,Amina Sadiq,[\d :,-]+,[1-9]\d+,1,1,2,B,$/);
+    assert.match(rows[6] as string, /^watcher,watcher,/);
     await student.waitUntilText("h1", "The class has ended");
     assert.equal(await student.page.getByRole("button").count(), 0);
     assert.deepEqual(fixture.errors, []);
