@@ -34,6 +34,8 @@ const (
 	// MessagePartRequest and MessageParts transfer a snapshot between replicas.
 	MessagePartRequest
 	MessageParts
+	// MessageDetour carries a Detour.
+	MessageDetour
 	// MessageSlideRead carries a SlideRead.
 	MessageSlideRead MessageKind = 20
 )
@@ -175,11 +177,20 @@ type Update struct {
 	HandCount  uint32           `cbor:"7,keyasint,omitempty"`
 }
 
+// Detour is a probe, a proposal or a reply that passes through a follower, around a partition between
+// a client and the leader. The follower sets Client.
+type Detour struct {
+	Client  link.Address `cbor:"1,keyasint"`
+	Message []byte       `cbor:"2,keyasint"`
+}
+
 // Reply is every message from a replica to a client.
 type Reply struct {
 	Term uint64 `cbor:"1,keyasint"`
 	// IsLeader is unset in the reply to a proposal that a follower discarded.
 	IsLeader bool `cbor:"2,keyasint,omitempty"`
+	// Sender is set if the reply takes a Detour.
+	Sender link.NodeID `cbor:"30,keyasint,omitempty"`
 	// HasQuorum reports that the leader has recently heard from a majority.
 	HasQuorum bool              `cbor:"3,keyasint,omitempty"`
 	Updates   []Update          `cbor:"4,keyasint,omitempty"`

@@ -16,6 +16,10 @@ const (
 	searchInterval = 50 * time.Millisecond
 	// leaderTimeout is the silence after which a client searches for another leader.
 	leaderTimeout = 200 * time.Millisecond
+	// detourDelay is the silence after which a client also asks the followers to pass its probes on. It
+	// tests the direct path every pathTestInterval while it uses one of them.
+	detourDelay      = 2 * leaderTimeout
+	pathTestInterval = 500 * time.Millisecond
 	// quorumLifetime is how long a leader's report of a quorum lets promotions through. With the
 	// leader's own window, it keeps the refusal of promotions within 1 s of a loss of quorum.
 	quorumLifetime = 400 * time.Millisecond
@@ -30,6 +34,9 @@ type leaderTracker struct {
 	// leader is 0 while no leader is known.
 	leader link.NodeID
 	term   uint64
+	// detour is the follower that carries the messages to and from the leader, or 0.
+	detour       link.NodeID
+	nextPathTest timeline.Instant
 	// searchAt is the instant from which the leader counts as silent.
 	searchAt    timeline.Instant
 	quorumUntil timeline.Instant
@@ -41,6 +48,10 @@ type leaderTracker struct {
 
 // handleReply reports whether the reply reveals a new leader, which lacks all unanswered proposals.
 func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, reply *floor.Reply) (isNewLeader bool) {
+	var detour link.NodeID
+	if reply.Sender != 0 {
+		from, detour = reply.Sender, from
+	}
 	if !reply.IsLeader {
 		if from == t.leader && reply.Term >= t.term {
 			t.leader, t.quorumUntil, t.nextProbe = 0, 0, now
@@ -50,7 +61,12 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 	if reply.Term < t.term && t.leader != 0 && now < t.searchAt {
 		return false
 	}
-	isNewLeader = from != t.leader || reply.Term != t.term
+	// A late reply through a follower does not end the use of a direct path that works.
+	startsDetour := detour != 0 && t.detour == 0 && (from != t.leader || now >= t.searchAt)
+	if startsDetour || t.detour != 0 {
+		t.detour = detour
+	}
+	isNewLeader = from != t.leader || reply.Term != t.term || startsDetour
 	if isNewLeader && t.isActive && t.leader != 0 {
 		// The new leader may have announced itself without having this client's watches.
 		t.nextProbe = now
@@ -96,21 +112,39 @@ func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floo
 	if now < t.nextProbe {
 		return t.nextProbe
 	}
-	targets, interval := []link.NodeID{t.leader}, probeInterval
-	if t.leader == 0 || now >= t.searchAt {
-		targets, interval = t.replicas, searchInterval
-	}
 	message := floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{Watches: getWatches()})
-	for _, target := range targets {
-		t.mesh.Send(link.Address{Node: target}, slices.Clone(message))
+	if t.leader != 0 && now < t.searchAt {
+		t.sendMessage(t.detour, message)
+		if t.detour != 0 && now >= t.nextPathTest {
+			t.nextPathTest = now.Add(pathTestInterval)
+			t.sendMessage(0, floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{}))
+		}
+		t.nextProbe = now.Add(probeInterval)
+		return t.nextProbe
 	}
-	t.nextProbe = now.Add(interval)
+	triesDetours := t.detour != 0 || now.Sub(max(t.activeSince, t.searchAt.Add(-leaderTimeout))) >= detourDelay
+	for _, replica := range t.replicas {
+		t.mesh.Send(link.Address{Node: replica}, slices.Clone(message))
+		if triesDetours && replica != t.leader {
+			t.sendMessage(replica, message)
+		}
+	}
+	t.nextProbe = now.Add(searchInterval)
 	return t.nextProbe
+}
+
+// sendMessage sends to the leader, through the follower detour unless that is 0.
+func (t *leaderTracker) sendMessage(detour link.NodeID, message []byte) {
+	if detour == 0 {
+		t.mesh.Send(link.Address{Node: t.leader}, message)
+	} else {
+		t.mesh.Send(link.Address{Node: detour}, floor.EncodeMessage(floor.MessageDetour, t.group, &floor.Detour{Message: message}))
+	}
 }
 
 // sendProposal requires a known leader.
 func (t *leaderTracker) sendProposal(body any) {
-	t.mesh.Send(link.Address{Node: t.leader}, floor.EncodeMessage(floor.MessageProposal, t.group, body))
+	t.sendMessage(t.detour, floor.EncodeMessage(floor.MessageProposal, t.group, body))
 }
 
 // IsFloorMessage reports whether a mesh message belongs to the floor protocol.

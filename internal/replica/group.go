@@ -176,17 +176,26 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 		return isPeer && dispatchBody(now, from.Node, message.Body, g.snapshots.handleRequest)
 	case floor.MessageParts:
 		return isPeer && dispatchBody(now, from.Node, message.Body, g.snapshots.handleResponse)
-	case floor.MessageProposal:
-		g.service.recordClient(now, from)
-		g.handleProposal(from, message.Body)
-		return true
-	case floor.MessageProbe:
-		return g.service.handleProbe(now, from, message.Body)
+	case floor.MessageProposal, floor.MessageProbe:
+		g.service.observeDirectMessage(now, from)
+		return g.handleClientMessage(now, from, message)
+	case floor.MessageDetour:
+		return g.handleDetour(now, from, isPeer, message.Body)
 	case floor.MessageSlideRead:
 		return g.service.handleSlideRead(from, message.Body)
 	default:
 		return false
 	}
+}
+
+// handleClientMessage reports whether a proposal or a probe was well-formed.
+func (g *group) handleClientMessage(now timeline.Instant, client link.Address, message floor.Message) bool {
+	if message.Kind == floor.MessageProbe {
+		return g.service.handleProbe(now, client, message.Body)
+	}
+	g.service.recordClient(now, client)
+	g.handleProposal(client, message.Body)
+	return true
 }
 
 func dispatchBody[T any](now timeline.Instant, peer link.NodeID, body []byte, handle func(timeline.Instant, link.NodeID, *T)) bool {

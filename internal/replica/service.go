@@ -46,6 +46,7 @@ type service struct {
 	isCurrent bool
 	// clients holds the expiry of each recent sender of a probe or proposal. They are told of a change of role.
 	clients map[link.Address]timeline.Instant
+	detours map[link.Address]detour
 
 	// deletionTimes holds the instant at which this leader deletes each ended class.
 	deletionTimes     map[class.ID]timeline.Instant
@@ -67,7 +68,7 @@ type watcher struct {
 func newService(g *group) service {
 	return service{
 		group: g, watchers: make(map[class.ID][]*watcher), clients: make(map[link.Address]timeline.Instant),
-		replies: make(map[link.Address]*floor.Reply),
+		detours: make(map[link.Address]detour), replies: make(map[link.Address]*floor.Reply),
 	}
 }
 
@@ -204,6 +205,7 @@ func (s *service) sendReplies(now timeline.Instant) {
 		}
 		maps.DeleteFunc(s.watchers, func(_ class.ID, watchers []*watcher) bool { return len(watchers) == 0 })
 		maps.DeleteFunc(s.clients, func(_ link.Address, expiry timeline.Instant) bool { return now >= expiry })
+		maps.DeleteFunc(s.detours, func(_ link.Address, route detour) bool { return now.Sub(route.usedAt) >= watchLifetime })
 	}
 	g := s.group
 	if !s.isCurrent && g.election.isLeader && g.appliedTerm == g.hardState.GetTerm() {
@@ -215,9 +217,7 @@ func (s *service) sendReplies(now timeline.Instant) {
 		}
 	}
 	for _, to := range s.recipients {
-		reply := s.replies[to]
-		reply.Term, reply.IsLeader, reply.HasQuorum = g.hardState.GetTerm(), g.election.isLeader, g.election.hasQuorum(now)
-		g.node.mesh.Send(to, floor.EncodeMessage(floor.MessageReply, g.id, reply))
+		g.node.mesh.Send(s.addressReply(now, to, s.replies[to])())
 		delete(s.replies, to)
 	}
 	s.changedClasses, s.recipients = s.changedClasses[:0], s.recipients[:0]

@@ -94,6 +94,32 @@ func TestLeaderThatCannotReceiveIsReplacedAsSoonAsADeadOne(t *testing.T) {
 	}
 }
 
+func TestClientsReachTheLeaderThroughAFollower(t *testing.T) {
+	t.Parallel()
+	for _, blocked := range []struct{ isToLeader, isFromLeader bool }{{true, true}, {true, false}, {false, true}} {
+		c := newTestCluster(t, 3, 5, 0)
+		teacher, leader := c.addPerson(link.RoleTeacher, "teacher", c.cores[0]), c.findLeader()
+		directLatency := teacher.requireAccepted(newDraw(1)).latency
+		setBlocked := func(isBlocked bool) {
+			for _, core := range testRoute.Cores.GetNodes() {
+				c.kernel.SetBlocked(c.kernel.GetNode(core), c.kernel.GetNode(leader), isBlocked && blocked.isToLeader)
+				c.kernel.SetBlocked(c.kernel.GetNode(leader), c.kernel.GetNode(core), isBlocked && blocked.isFromLeader)
+			}
+		}
+		setBlocked(true)
+		for stroke, limit := range slices.Concat([]time.Duration{time.Second}, slices.Repeat([]time.Duration{8 * raftRound}, 20)) {
+			if latency := teacher.requireAccepted(newDraw(uint64(2 + stroke))).latency; latency > limit {
+				t.Errorf("%+v: stroke %d took %v, expected at most %v", blocked, stroke, latency, limit)
+			}
+		}
+		setBlocked(false)
+		c.kernel.RunFor(time.Second)
+		if latency := teacher.requireAccepted(newDraw(100)).latency; latency > directLatency+raftRound/4 || c.findLeader() != leader {
+			t.Errorf("%+v: after the partition a stroke took %v, expected %v and the same leader", blocked, latency, directLatency)
+		}
+	}
+}
+
 func TestShortPausesCauseNoElection(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2, 5, 0)
