@@ -72,6 +72,9 @@ type Board struct {
 	size int
 }
 
+// GetSize returns the size that MaxBoardSize bounds.
+func (b *Board) GetSize() int { return b.size }
+
 // GetPageCount returns one more than the highest page that an operation has named.
 func (b *Board) GetPageCount() int { return max(len(b.pages), 1) }
 

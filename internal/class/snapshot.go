@@ -34,15 +34,26 @@ func AppendState(dst []byte, state *State) []byte {
 	if !state.Board.missing.IsEmpty() {
 		return AppendStateHeader(dst, state)
 	}
-	// The board's size bounds the encoding of its strokes.
-	dst = appendHeaderFields(slices.Grow(dst, state.Board.size), state, true)
-	for i := range state.Board.pages {
-		dst = appendPage(dst, &state.Board.pages[i])
-	}
+	return PrepareState(state)(dst)
+}
+
+// PrepareState splits AppendState, for a state with all pages. The returned function reads only
+// state.Board, so it can run on another goroutine while any event but an EventBoard is applied.
+func PrepareState(state *State) (appendState func(dst []byte) []byte) {
+	header, pages, boardSize := appendHeaderFields(nil, state, true), state.Board.pages, state.Board.size
+	var trailer []byte
 	if !state.Prompts.isEmpty() {
-		dst = appendPrompts(dst, &state.Prompts)
+		trailer = appendPrompts(trailer, &state.Prompts)
 	}
-	return appendExclusions(dst, state.Exclusions)
+	trailer = appendExclusions(trailer, state.Exclusions)
+	return func(dst []byte) []byte {
+		// The board's size bounds the encoding of its strokes.
+		dst = append(slices.Grow(dst, len(header)+boardSize+len(trailer)), header...)
+		for i := range pages {
+			dst = appendPage(dst, &pages[i])
+		}
+		return append(dst, trailer...)
+	}
 }
 
 // AppendStateHeader appends at most MaxEncodedSize bytes that decode to state with every page missing.

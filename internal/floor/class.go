@@ -26,6 +26,9 @@ type classState struct {
 	// final is the result of the events with final stamps, and head that of unstamped as well.
 	// Decisions use head. Snapshots for watchers use final.
 	final, head class.State
+	// While isFrozen is set, another goroutine reads the board of final, which lacks frozenEvents.
+	isFrozen     bool
+	frozenEvents []class.Event
 	// recent holds the newest events of final, for watchers that are slightly behind.
 	recent    []Event
 	unstamped []unstampedEvent

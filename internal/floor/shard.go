@@ -116,17 +116,23 @@ func (s *Shard) ListEndedClasses() []class.ID {
 	return ids
 }
 
-// ReadUpdate returns every committed event of a class from index next. The events follow a snapshot
-// if next is 0 or is no longer retained.
-func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
-	state := s.classes[id]
-	if state == nil {
-		state = newClassState(id, link.Cores{})
+// PrepareSnapshot returns the Encoding of the Snapshot that ReadUpdate leaves out.
+func (s *Shard) PrepareSnapshot(id class.ID) Encoding { return s.readClass(id).freezeFinalState(nil) }
+
+func (s *Shard) readClass(id class.ID) *classState {
+	if state := s.classes[id]; state != nil {
+		return state
 	}
+	return newClassState(id, link.Cores{})
+}
+
+// ReadUpdate returns every committed event of a class from index next. If next is 0 or is no longer
+// retained, First is higher, and the update needs a Snapshot.
+func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
+	state := s.readClass(id)
 	update := Update{Class: id, First: next, FinalIndex: state.final.Index, HandCount: state.getHandCount()}
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))
 	if next < firstRetained {
-		update.Snapshot = class.AppendState(nil, &state.final)
 		update.First = state.final.Index + 1
 	}
 	for index := update.First; index <= state.head.Index; index++ {

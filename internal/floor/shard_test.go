@@ -287,9 +287,37 @@ func TestFinalStamps(t *testing.T) {
 
 	s.applyRequest(teacher, newDraw(4, 0, 4))
 	update := s.ReadUpdate(testRoute.ID, 0)
-	state, err := class.DecodeState(update.Snapshot)
+	state, err := class.DecodeState(s.PrepareSnapshot(testRoute.ID).Encode())
 	if err != nil || state.Index != 3 || state.Stamp != 700 || update.First != 4 || len(update.Events) != 1 || update.Events[0].Stamp != 0 {
 		t.Errorf("snapshot at %d is followed by %+v: %v", state.Index, update.Events, err)
+	}
+}
+
+func TestEncodingIgnoresTheEntriesAfterItsPreparation(t *testing.T) {
+	frozen, other := newTestShard(t), newTestShard(t)
+	applyRequest := func(s *testShard, index uint64, request class.Request) {
+		request.Sequence, request.After, request.Oldest = uint32(index), uint32(index-1), 1
+		batch := Batch{Commands: []Command{NewCommand(&teacher, &request)}}
+		report := Batch{Stamps: []StampReport{{Class: testRoute.ID, Index: class.EventIndex(index), Stamp: timeline.ClassTime(100 * index), IsConfirmed: true}}}
+		for offset, proposal := range []*Batch{&batch, &report} {
+			if err := s.Apply(2*index+uint64(offset), link.Address{Node: 11}, EncodeBody(proposal), &recordedOutput{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	applyRequest(frozen, 1, newDraw(1, 0, 4))
+	applyRequest(other, 1, newDraw(1, 0, 4))
+	_, encoding := frozen.PreparePart(PartID(testRoute.ID))
+	expected := other.EncodePart(PartID(testRoute.ID)).Data
+	for _, s := range []*testShard{frozen, other} {
+		applyRequest(s, 2, newDraw(1, 0, 4))
+		applyRequest(s, 3, newInvite("a"))
+	}
+	if !bytes.Equal(encoding.Encode(), expected) {
+		t.Error("the encoding includes a later entry")
+	}
+	if encoding.Release(); !bytes.Equal(EncodeBody(encodeParts(frozen)), EncodeBody(encodeParts(other))) {
+		t.Error("after its release the shard differs from one that was never frozen")
 	}
 }
 

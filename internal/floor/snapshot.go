@@ -81,36 +81,53 @@ func (s *Shard) ListParts(afterIndex uint64) []PartID {
 
 // EncodePart implements StateMachine.
 func (s *Shard) EncodePart(id PartID) Part {
+	part, encoding := s.PreparePart(id)
+	defer encoding.Release()
+	part.Data = encoding.Encode()
+	return part
+}
+
+// PreparePart is EncodePart in steps. The Encoding yields the part's Data.
+func (s *Shard) PreparePart(id PartID) (Part, Encoding) {
 	if id != id.GetOwner() {
-		return s.encodeSlidePart(id)
+		part := s.encodeSlidePart(id)
+		return part, NewFinishedEncoding(part.Data)
 	}
 	state := s.classes[class.ID(id)]
-	return Part{ID: id, Index: state.version.changedIndex, Data: class.AppendState(EncodeBody(state.takeSnapshot()), &state.final), IsTombstone: state.isDeleted}
+	return Part{ID: id, Index: state.version.changedIndex, IsTombstone: state.isDeleted}, state.freezeFinalState(EncodeBody(state.takeSnapshot()))
 }
 
 // RestorePart implements StateMachine.
 func (s *Shard) RestorePart(part *Part) (bool, error) {
+	install, err := s.DecodePart(part)
+	return err == nil && install(), err
+}
+
+// DecodePart is the step of RestorePart that may run on any goroutine. install is the rest.
+func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err error) {
 	if part.ID != part.ID.GetOwner() {
-		return s.restoreSlidePart(part), nil
-	}
-	if current := s.classes[class.ID(part.ID)]; current != nil && current.version.changedIndex > part.Index {
-		return false, nil
+		return func() bool { return s.restoreSlidePart(part) }, nil
 	}
 	var snapshot classSnapshot
 	final, err := decodeMode.UnmarshalFirst(part.Data, &snapshot)
 	if err != nil {
-		return false, fmt.Errorf("decode class %d: %w", part.ID, err)
+		return nil, fmt.Errorf("decode class %d: %w", part.ID, err)
 	}
 	state, err := restoreClass(&snapshot, final)
 	if err != nil {
-		return false, fmt.Errorf("restore class %d: %w", part.ID, err)
+		return nil, fmt.Errorf("restore class %d: %w", part.ID, err)
 	}
 	state.version = partVersion{changedIndex: part.Index, restoredIndex: part.Index}
-	if state.isDeleted {
-		delete(s.slides, class.ID(part.ID))
-	}
-	s.classes[class.ID(part.ID)] = state
-	return true, nil
+	return func() bool {
+		if current := s.classes[class.ID(part.ID)]; current != nil && current.version.changedIndex > part.Index {
+			return false
+		}
+		if state.isDeleted {
+			delete(s.slides, class.ID(part.ID))
+		}
+		s.classes[class.ID(part.ID)] = state
+		return true
+	}, nil
 }
 
 func (c *classState) takeSnapshot() classSnapshot {

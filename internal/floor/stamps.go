@@ -72,7 +72,7 @@ func (c *classState) finalizeOldestEvent(output Output) {
 	c.unstamped = c.unstamped[1:]
 	event := oldest.Event
 	event.Stamp = max(slices.Max(oldest.Reports[:]), c.final.Stamp)
-	c.final.Apply(&event.Event)
+	c.applyFinalEvent(&event.Event)
 	c.recent = append(c.recent, event)
 	c.recent = c.recent[max(0, len(c.recent)-maxRecentCount):]
 	if oldest.Waiter == nil {

@@ -57,6 +57,8 @@ type testCluster struct {
 	// events holds every event that a core has received, and reports each core's stamps for it.
 	events  map[class.EventIndex]class.Event
 	reports map[class.EventIndex][]stampReport
+	// jobDuration is the least time that a node's background job takes.
+	jobDuration time.Duration
 	// releases holds the requests of cores, by sequence.
 	releases []*trackedRequest
 }
@@ -114,6 +116,24 @@ func (c *testCluster) startNode(id link.NodeID) {
 	host := c.kernel.GetNode(id).AddHost(0)
 	config := c.config
 	config.Self = id
+	var node *Node
+	config.RunJob = func(work func(), finish func(timeline.Instant)) {
+		// The work sees the entries that were applied meanwhile, as it would on another goroutine.
+		var finishJob func()
+		finishJob = func() {
+			isPending := c.nodes[id] == node
+			host.Call(func(now timeline.Instant) {
+				isPending = false
+				work()
+				finish(now)
+			})
+			if isPending {
+				// The node is paused.
+				c.kernel.Schedule(c.kernel.GetTime()+tickInterval, finishJob)
+			}
+		}
+		c.kernel.Schedule(c.kernel.GetTime()+c.jobDuration+time.Duration(c.random.Int64N(int64(syncLatency))), finishJob)
+	}
 	var disk Disk = c.disks[id]
 	if c.wrapDisk != nil {
 		disk = c.wrapDisk(c.disks[id])

@@ -175,7 +175,10 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 	case floor.MessagePartRequest:
 		return isPeer && dispatchBody(now, from.Node, message.Body, g.snapshots.handleRequest)
 	case floor.MessageParts:
-		return isPeer && dispatchBody(now, from.Node, message.Body, g.snapshots.handleResponse)
+		if isPeer {
+			g.snapshots.queueResponse(message.Body)
+		}
+		return isPeer
 	case floor.MessageProposal, floor.MessageProbe:
 		g.service.observeDirectMessage(now, from)
 		return g.handleClientMessage(now, from, message)

@@ -26,6 +26,9 @@ type Config struct {
 	Directory []link.NodeID
 	// SnapshotLogSize is the least number of log bytes between two snapshots of a group. 0 selects 8 MiB.
 	SnapshotLogSize int
+	// RunJob runs work in the background, then calls finish and Advance on the node's goroutine. If it is nil,
+	// the node runs both itself.
+	RunJob func(work func(), finish func(now timeline.Instant))
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -50,6 +53,7 @@ type Node struct {
 	random  *rand.Rand
 	storage *storage
 	groups  []*group
+	jobs    jobQueue
 	stats   Stats
 	// incarnation tells this run of the node from all others. It is random, because the disk may be old.
 	incarnation uint64
@@ -167,12 +171,16 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 			deadline = min(deadline, g.recovery.runTimers(now), g.snapshots.runTimers(now))
 			hasWork = g.processReady(now) || hasWork
 		}
+		hasWork = n.startJobs(now) || hasWork
 		hasWork = n.storage.runCompletions(now) || hasWork
 	}
 	deadline = min(deadline, n.storage.flushWrites(now))
 	for _, g := range n.groups {
 		g.service.sendReplies(now)
 		deadline = min(deadline, g.election.getDeadline())
+	}
+	if len(n.jobs.waiting) > 0 && !n.jobs.isRunning {
+		return now
 	}
 	return deadline
 }

@@ -25,6 +25,8 @@ type Server struct {
 	disk          *pebbleDisk
 	inbox         chan inboundMessage
 	forceRequests chan struct{}
+	// finishedJobs has room for the one job that runs at a time.
+	finishedJobs chan func(timeline.Instant)
 	// diskMutex keeps the disk open during a backup.
 	diskMutex sync.RWMutex
 	isClosed  bool
@@ -61,11 +63,21 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	if err != nil {
 		return nil, err
 	}
+	finishedJobs := make(chan func(timeline.Instant), 1)
+	config.RunJob = func(work func(), finish func(timeline.Instant)) {
+		go func() {
+			work()
+			finishedJobs <- finish
+		}()
+	}
 	node, err := NewNode(config, disk, mesh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("floor data directory %s: %w", dataDirectory, err), disk.closeDatabase())
 	}
-	return &Server{node: node, disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1), status: node.GetStatus()}, nil
+	return &Server{
+		node: node, disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1),
+		finishedJobs: finishedJobs, status: node.GetStatus(),
+	}, nil
 }
 
 // Deliver queues a mesh message and takes ownership of it. It never blocks, and is safe for concurrent use.
@@ -106,6 +118,8 @@ func (s *Server) runLoop(ctx context.Context) error {
 		case <-timer.C:
 		case <-s.forceRequests:
 			s.node.ForceRecovery(getNow())
+		case finish := <-s.finishedJobs:
+			finish(getNow())
 		case message := <-s.inbox:
 			s.node.HandleMessage(getNow(), message.from, message.data)
 		case err := <-s.disk.completions:

@@ -19,11 +19,16 @@ const (
 	// starts the period again.
 	EndedClassLifetime    = 15 * time.Minute
 	deletionCheckInterval = 10 * time.Second
+	// minTransferRate, in bytes per second, sets the time after which a large snapshot counts as lost.
+	minTransferRate = 4 << 20
 )
 
 // shardReader is the part of *floor.Shard that the directory lacks.
 type shardReader interface {
 	ReadUpdate(id class.ID, next class.EventIndex) floor.Update
+	PrepareSnapshot(id class.ID) floor.Encoding
+	PreparePart(id floor.PartID) (floor.Part, floor.Encoding)
+	DecodePart(part *floor.Part) (install func() bool, err error)
 	ListEndedClasses() []class.ID
 	ListExcessArchives(maxSize int) []class.ID
 	TakeSlideDeletion() bool
@@ -63,6 +68,9 @@ type watcher struct {
 	// next is the first event that has not been sent.
 	next   class.EventIndex
 	expiry timeline.Instant
+	// No update is sent before pausedUntil, which is Never while a snapshot is encoded. An update that
+	// overtook a large snapshot would make the watcher ask for another.
+	pausedUntil timeline.Instant
 }
 
 func newService(g *group) service {
@@ -114,7 +122,7 @@ func (s *service) handleProbe(now timeline.Instant, from link.Address, body []by
 	// A follower keeps the watches too, so that it can serve them as soon as it is elected.
 	for _, watch := range probe.Watches {
 		if renewed := s.renewWatcher(now, from, watch); s.isCurrent {
-			s.addUpdate(watch.Class, renewed)
+			s.addUpdate(now, watch.Class, renewed)
 		} else {
 			renewed.next = watch.Next
 		}
@@ -155,17 +163,63 @@ func (s *service) renewWatcher(now timeline.Instant, from link.Address, watch fl
 	if renewed.generation != watch.Generation {
 		renewed.generation, renewed.next = watch.Generation, watch.Next
 	}
+	if renewed.pausedUntil != timeline.Never && watch.Next >= renewed.next {
+		renewed.pausedUntil = 0
+	}
 	renewed.expiry = now.Add(watchLifetime)
 	return renewed
 }
 
-func (s *service) addUpdate(id class.ID, target *watcher) {
+func (s *service) addUpdate(now timeline.Instant, id class.ID, target *watcher) {
+	if now < target.pausedUntil {
+		return
+	}
+	if update := s.readUpdate(id, target); update.First == target.next {
+		target.next += class.EventIndex(len(update.Events))
+		reply := s.getReply(target.address)
+		reply.Updates = append(reply.Updates, update)
+		return
+	}
+	target.pausedUntil = timeline.Never
+	s.group.queueJob(func(now timeline.Instant) (work func(), finish func(timeline.Instant)) {
+		return s.startSnapshot(now, id, target)
+	})
+}
+
+func (s *service) readUpdate(id class.ID, target *watcher) floor.Update {
 	shard, _ := s.group.machine.(shardReader)
 	update := shard.ReadUpdate(id, target.next)
 	update.Generation = target.generation
+	return update
+}
+
+// startSnapshot is the job that sends a watcher an update with a snapshot.
+func (s *service) startSnapshot(now timeline.Instant, id class.ID, target *watcher) (work func(), finish func(timeline.Instant)) {
+	reply := &floor.Reply{Updates: []floor.Update{s.readUpdate(id, target)}}
+	update := &reply.Updates[0]
+	if !s.isCurrent || update.First == target.next {
+		target.pausedUntil = 0
+		return nil, nil
+	}
+	shard, _ := s.group.machine.(shardReader)
+	encoding, encodeReply := shard.PrepareSnapshot(id), s.addressReply(now, target.address, reply)
 	target.next = update.First + class.EventIndex(len(update.Events))
-	reply := s.getReply(target.address)
-	reply.Updates = append(reply.Updates, update)
+	var (
+		to      link.Address
+		message []byte
+	)
+	work = func() {
+		update.Snapshot = encoding.Encode()
+		to, message = encodeReply()
+	}
+	return work, func(now timeline.Instant) {
+		encoding.Release()
+		s.group.node.mesh.Send(to, message)
+		if target.pausedUntil = 0; len(message) > maxAppendSize {
+			target.pausedUntil = now.Add(time.Duration(len(message)) * time.Second / minTransferRate)
+		}
+		s.NotifyEvent(id)
+	}
 }
 
 // announceRole spares the clients the wait for their next probe.
@@ -213,7 +267,7 @@ func (s *service) sendReplies(now timeline.Instant) {
 	}
 	for _, id := range s.changedClasses {
 		for _, target := range s.watchers[id] {
-			s.addUpdate(id, target)
+			s.addUpdate(now, id, target)
 		}
 	}
 	for _, to := range s.recipients {

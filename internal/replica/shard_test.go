@@ -120,6 +120,37 @@ func TestClientsReachTheLeaderThroughAFollower(t *testing.T) {
 	}
 }
 
+func TestSlowEncodingOfABoardDelaysNoStroke(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4, 3, 4096)
+	c.jobDuration = 5 * campaignTimeout
+	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	// Snapshots are written, a third node watches the class, and a wiped follower fetches its part.
+	for stroke := range uint64(300) {
+		switch stroke {
+		case 100:
+			c.addFrontend(90).watchClass(0)
+			c.killNode(3)
+		case 200:
+			c.disks[3] = NewMemoryDisk(syncLatency)
+			c.startNode(3)
+		}
+		if latency := teacher.requireAccepted(newDraw(1 + stroke)).latency; latency > campaignTimeout {
+			t.Fatalf("stroke %d took %v", stroke, latency)
+		}
+	}
+	if status := c.getShardStatus(1); status.SnapshotIndex == initialPosition.Index {
+		t.Errorf("status is %+v, expected a snapshot", status)
+	}
+	c.jobDuration = 0
+	c.kernel.RunFor(5 * time.Second)
+	c.requireEqualReplicas()
+	c.killNode(2)
+	c.startNode(2)
+	c.kernel.RunFor(2 * time.Second)
+	c.requireEqualReplicas()
+}
+
 func TestShortPausesCauseNoElection(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2, 5, 0)

@@ -14,6 +14,7 @@ import (
 const (
 	// partBatchSize is the size at which no further part joins one write or one message.
 	partBatchSize = 256 << 10
+	partIndexSize = 8
 	// snapshotBytesPerSecond paces a snapshot, so that it takes a small share of the loop and the disk.
 	snapshotBytesPerSecond = 64 << 20
 	// A request for parts is repeated after partTimeout, which doubles up to maxPartTimeout.
@@ -78,33 +79,72 @@ func (s *snapshots) compactLog(now timeline.Instant) timeline.Instant {
 	if now < s.nextWrite {
 		return s.nextWrite
 	}
-	parts, size := s.encodeParts(s.dirtyParts)
-	for i := range parts {
-		g.node.storage.putPart(g.id, &parts[i])
-	}
-	s.dirtyParts, s.writtenSize = s.dirtyParts[len(parts):], s.writtenSize+size
-	if len(s.dirtyParts) == 0 {
-		s.finishSnapshot()
-	}
 	s.nextWrite = timeline.Never
-	g.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextWrite = now.Add(getPacingDelay(size)) })
+	g.queueJob(s.startWrite)
 	return timeline.Never
+}
+
+// startWrite is the job that stores the next of dirtyParts.
+func (s *snapshots) startWrite(timeline.Instant) (work func(), finish func(timeline.Instant)) {
+	g, batch, targetIndex := s.group, s.prepareParts(s.dirtyParts), s.targetIndex
+	return batch.encodeParts, func(now timeline.Instant) {
+		// A transfer may have ended this snapshot meanwhile.
+		if batch.releaseParts(); targetIndex == 0 || targetIndex != s.targetIndex {
+			s.nextWrite = now
+			return
+		}
+		size := 0
+		for i := range batch.parts {
+			size += len(batch.parts[i].Data)
+			g.node.storage.putPart(g.id, &batch.parts[i])
+		}
+		s.dirtyParts, s.writtenSize = s.dirtyParts[len(batch.parts):], s.writtenSize+size
+		if len(s.dirtyParts) == 0 {
+			s.finishSnapshot()
+		}
+		g.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextWrite = now.Add(getPacingDelay(size)) })
+	}
 }
 
 func getPacingDelay(size int) time.Duration {
 	return time.Duration(size) * time.Second / snapshotBytesPerSecond
 }
 
-// encodeParts encodes a prefix of ids, and returns it with its size.
-func (s *snapshots) encodeParts(ids []floor.PartID) (parts []floor.Part, size int) {
-	for _, id := range ids {
-		if size >= partBatchSize {
-			break
+// partBatch holds parts whose Data encodeParts sets.
+type partBatch struct {
+	parts     []floor.Part
+	encodings []floor.Encoding
+}
+
+// prepareParts takes a prefix of ids.
+func (s *snapshots) prepareParts(ids []floor.PartID) *partBatch {
+	batch := &partBatch{}
+	for size := 0; size < partBatchSize && len(batch.parts) < len(ids); {
+		var (
+			part     floor.Part
+			encoding floor.Encoding
+		)
+		if shard, isShard := s.group.machine.(shardReader); isShard {
+			part, encoding = shard.PreparePart(ids[len(batch.parts)])
+		} else {
+			part = s.group.machine.EncodePart(ids[len(batch.parts)])
+			encoding = floor.NewFinishedEncoding(part.Data)
 		}
-		part := s.group.machine.EncodePart(id)
-		parts, size = append(parts, part), size+len(part.Data)
+		batch.parts, batch.encodings, size = append(batch.parts, part), append(batch.encodings, encoding), size+encoding.SizeBound
 	}
-	return parts, size
+	return batch
+}
+
+func (b *partBatch) encodeParts() {
+	for i := range b.parts {
+		b.parts[i].Data = b.encodings[i].Encode()
+	}
+}
+
+func (b *partBatch) releaseParts() {
+	for _, encoding := range b.encodings {
+		encoding.Release()
+	}
 }
 
 // finishSnapshot deletes the covered entries from the disk. Memory keeps the entries since the previous
@@ -156,20 +196,69 @@ func (s *snapshots) handleRequest(_ timeline.Instant, peer link.NodeID, request 
 	if g.appliedIndex < request.SnapshotIndex {
 		return
 	}
-	ids := g.machine.ListParts(request.StoredIndex)
-	start, _ := slices.BinarySearch(ids, request.First)
-	parts, _ := s.encodeParts(ids[start:])
-	g.sendMessage(peer, floor.MessageParts, &partResponse{Request: *request, Parts: parts, HasMore: start+len(parts) < len(ids)})
+	g.queueJob(func(timeline.Instant) (work func(), finish func(timeline.Instant)) {
+		ids := g.machine.ListParts(request.StoredIndex)
+		start, _ := slices.BinarySearch(ids, request.First)
+		batch := s.prepareParts(ids[start:])
+		var message []byte
+		work = func() {
+			batch.encodeParts()
+			message = floor.EncodeMessage(floor.MessageParts, g.id, &partResponse{Request: *request, Parts: batch.parts, HasMore: start+len(batch.parts) < len(ids)})
+		}
+		return work, func(timeline.Instant) {
+			batch.releaseParts()
+			g.node.mesh.Send(link.Address{Node: peer}, message)
+		}
+	})
 }
 
-func (s *snapshots) handleResponse(now timeline.Instant, _ link.NodeID, response *partResponse) {
+// queueResponse decodes the body of a MessageParts in a job.
+func (s *snapshots) queueResponse(body []byte) {
+	g := s.group
+	g.queueJob(func(timeline.Instant) (work func(), finish func(timeline.Instant)) {
+		if s.offer == nil {
+			return nil, nil
+		}
+		var (
+			response partResponse
+			installs []func() (bool, error)
+			err      error
+		)
+		shard, isShard := g.machine.(shardReader)
+		work = func() {
+			err = floor.DecodeBody(body, &response)
+			for i := 0; err == nil && i < len(response.Parts); i++ {
+				part := &response.Parts[i]
+				// The storage appends the part's index.
+				part.Data = slices.Grow(part.Data, partIndexSize)
+				install := func() (bool, error) { return g.machine.RestorePart(part) }
+				if isShard {
+					var installDecoded func() bool
+					installDecoded, err = shard.DecodePart(part)
+					install = func() (bool, error) { return installDecoded(), nil }
+				}
+				installs = append(installs, install)
+			}
+		}
+		return work, func(now timeline.Instant) {
+			if err != nil {
+				g.node.stats.MalformedMessages++
+				return
+			}
+			s.handleResponse(now, &response, installs)
+		}
+	})
+}
+
+// handleResponse takes, for each part, the function that restores it.
+func (s *snapshots) handleResponse(now timeline.Instant, response *partResponse, installs []func() (bool, error)) {
 	g := s.group
 	if s.offer == nil || response.Request.SnapshotIndex != s.request.SnapshotIndex || response.Request.First != s.request.First || response.Request.StoredIndex > s.request.StoredIndex {
 		return
 	}
 	for i := range response.Parts {
 		part := &response.Parts[i]
-		isRestored, err := g.machine.RestorePart(part)
+		isRestored, err := installs[i]()
 		if err != nil {
 			g.node.stats.MalformedMessages++
 			return

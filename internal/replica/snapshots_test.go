@@ -10,20 +10,25 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// BenchmarkStrokesDuringSnapshot measures strokes while three replicas each write a snapshot of 30 boards
+// BenchmarkStrokesDuringSnapshot measures strokes while three replicas each write a snapshot of boards
 // of 50,000 strokes. Run it with -benchtime 1x.
 func BenchmarkStrokesDuringSnapshot(b *testing.B) {
-	const classCount, strokeCount = 30, 50_000
+	b.Run("30 boards of 8 MB", func(b *testing.B) { measureStrokesDuringSnapshot(b, 30, 30) })
+	b.Run("3 full boards", func(b *testing.B) { measureStrokesDuringSnapshot(b, 3, 175) })
+}
+
+func measureStrokesDuringSnapshot(b *testing.B, classCount floor.PartID, pointCount int) {
+	const strokeCount = 50_000
 	var state class.State
 	for id := range uint64(strokeCount) {
-		state.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, StrokeID: id + 1, Width: 2, Points: make([]class.Point, 30)})
+		state.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, StrokeID: id + 1, Width: 2, Points: make([]class.Point, pointCount)})
 	}
 	// A class's part is a CBOR map, which may be empty, and its state.
 	data := class.AppendState(floor.EncodeBody(struct{}{}), &state)
 	for b.Loop() {
 		c := newServerCluster(b, 0)
 		c.alterNode = func(node *Node) {
-			for id := range floor.PartID(classCount) {
+			for id := range classCount {
 				// A part from after the snapshot's index counts as changed.
 				if _, err := node.groups[0].machine.RestorePart(&floor.Part{ID: 100 + id, Index: initialPosition.Index + 1, Data: data}); err != nil {
 					b.Fatal(err)
