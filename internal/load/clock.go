@@ -13,7 +13,7 @@ const (
 	clockProbeInterval = 5 * time.Millisecond
 	// clockDriftAllowance is added to the uncertainty of a clock at the start. A run in which a clock
 	// drifts further is void, so the machines need a service such as chrony that corrects their clocks' rates.
-	clockDriftAllowance = time.Millisecond
+	clockDriftAllowance = 2 * time.Millisecond
 )
 
 var clockOrigin = time.Now()
