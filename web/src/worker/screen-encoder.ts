@@ -1,6 +1,7 @@
 /** Encodes a shared screen as VP8 simulcast for text: the lower layers give up frame rate, not legibility. */
 
 import type { VideoInput } from "./participant";
+import { type ScreenFrame, ScreenSchedule, TICK_MS } from "./screen-schedule";
 import { type LayerSettings, scaleSize } from "./video-encoder";
 
 const LAYERS: LayerSettings[] = [
@@ -8,26 +9,12 @@ const LAYERS: LayerSettings[] = [
   { pixelCount: 1600 * 900, framerate: 5, bitrate: 450_000 },
   { pixelCount: 1920 * 1080, framerate: 10, bitrate: 1_200_000 },
 ];
-const TICK_MS = 100;
-/** Relays keep a keyframe for 4.5 s. */
-const KEYFRAME_INTERVAL_MS = 3000;
-/** A layer without a new picture publishes an empty frame this often, so that relays go on offering it. */
-const EMPTY_FRAME_INTERVAL_MS = 180;
-/** A changed picture is encoded this many times, and each pass sharpens what the bit rate blurred. */
-const PASS_COUNT = 3;
 
 interface Layer {
   encoder: VideoEncoder;
-  settings: LayerSettings;
-  /** The output of the current tick. */
-  output: { payload: Uint8Array; isKeyframe: boolean } | undefined;
-  remainingPassCount: number;
-  encodedAtMs: number;
-  publishedAtMs: number;
-  /** -Infinity while the layer needs a keyframe. */
-  keyframeAtMs: number;
-  /** The last picture that was published if it is a keyframe. */
-  keyframe: Uint8Array | undefined;
+  schedule: ScreenSchedule;
+  /** The encoder's output in the current tick. */
+  output: ScreenFrame | undefined;
 }
 
 function areEqual(first: Uint32Array, second: Uint32Array): boolean {
@@ -74,7 +61,7 @@ export class ScreenEncoder {
           picture = this.#captured;
           this.#captured = undefined;
           this.#openLayers(picture);
-          if (await this.#hasChanged(picture)) for (const layer of this.#layers) layer.remainingPassCount = PASS_COUNT;
+          if (await this.#hasChanged(picture)) for (const layer of this.#layers) layer.schedule.recordChange();
         }
         if (picture !== undefined) await this.#encodeLayers(picture, startMs);
         await new Promise((resolve) => setTimeout(resolve, startMs + TICK_MS - performance.now()));
@@ -102,38 +89,20 @@ export class ScreenEncoder {
   async #encodeLayers(picture: VideoFrame, captureMs: number): Promise<void> {
     const frame = new VideoFrame(picture, { timestamp: Math.round(captureMs * 1000) });
     const flushes = this.#layers.map((layer) => {
-      const { encoder, settings, keyframeAtMs, remainingPassCount } = layer;
-      const keyFrame = captureMs - keyframeAtMs >= KEYFRAME_INTERVAL_MS;
-      if (keyFrame && layer.keyframe !== undefined && remainingPassCount === 0) {
-        // Relays recognize the same bytes, and spare them the viewers who have the picture.
-        layer.output = { payload: layer.keyframe, isKeyframe: true };
-        return undefined;
-      }
-      const isDue = captureMs - layer.encodedAtMs >= 1000 / settings.framerate - TICK_MS / 2;
-      if (!keyFrame && !(isDue && remainingPassCount > 0)) return undefined;
-      layer.encodedAtMs = captureMs;
-      encoder.encode(frame, { keyFrame });
-      return encoder.flush();
+      const type = layer.schedule.chooseEncoding(captureMs);
+      layer.output = undefined;
+      if (type === undefined) return undefined;
+      layer.encoder.encode(frame, { keyFrame: type === "key" });
+      return layer.encoder.flush();
     });
     frame.close();
     await Promise.all(flushes);
-    if (!this.#isClosed)
-      for (const [index, layer] of this.#layers.entries()) this.#publishLayer(index, layer, captureMs);
-  }
-
-  #publishLayer(index: number, layer: Layer, captureMs: number): void {
-    const { output } = layer;
-    if (output === undefined && captureMs - layer.publishedAtMs < EMPTY_FRAME_INTERVAL_MS) return;
-    const { payload, isKeyframe } = output ?? { payload: new Uint8Array(), isKeyframe: false };
-    if (output !== undefined) {
-      layer.output = undefined;
-      layer.keyframe = isKeyframe ? payload : undefined;
-      layer.remainingPassCount = isKeyframe ? 0 : layer.remainingPassCount - 1;
-      if (isKeyframe) layer.keyframeAtMs = captureMs;
+    if (this.#isClosed) return;
+    for (const [layer, { schedule, output }] of this.#layers.entries()) {
+      schedule.finishTick(captureMs, output, (published) =>
+        this.#publishFrame({ ...published, captureMs, layer, isDiscardable: false, isScreen: true }),
+      );
     }
-    layer.publishedAtMs = captureMs;
-    if (!this.#publishFrame({ captureMs, layer: index, isKeyframe, isDiscardable: false, isScreen: true, payload }))
-      layer.keyframeAtMs = -Infinity;
   }
 
   #closeLayers(): void {
@@ -165,13 +134,8 @@ export class ScreenEncoder {
       });
       const layer: Layer = {
         encoder,
-        settings,
+        schedule: new ScreenSchedule(settings.bitrate, settings.framerate),
         output: undefined,
-        remainingPassCount: 0,
-        encodedAtMs: -Infinity,
-        publishedAtMs: -Infinity,
-        keyframeAtMs: -Infinity,
-        keyframe: undefined,
       };
       return layer;
     });
