@@ -30,7 +30,9 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Placement](placement.md)
 - [Closing a quiz fairly, and keeping its answer secret](quizzes.md)
 - [Repair against a deadline](repair.md)
+- [Screen share, and a still screen](screen-share.md)
 - [Simulator](simulator.md)
+- [Storing and delivering slides](slides.md)
 - [Stamping: the model against the code](stamping.md)
 - [WHIP, WHEP and ICE-TCP](standard-endpoints.md)
 - [The length of a viewer's tick](tick-length.md)

@@ -73,6 +73,16 @@ peaks of -3 dBFS came back at -72 dBFS. The likely cause is that periodic tones 
 speech. Two findings stand: echo of up to -13 dBFS passes in the first second while the canceller converges, and on
 a starved machine (load average 286) a burst at -12 dBFS passed later too.
 
+On two CPUs the test failed in 6 of 9 runs. The first guess was that the teacher's speech did not get through, because one failure said that the
+loudspeaker had played under 1 s of it. Counting by the second showed two other causes:
+
+| Cause | Evidence | Change | Alone |
+|---|---|---|---|
+| The recording ends in 2.5 s of silence, and the start-up time decides where the window falls | The teacher's own microphone had 2 s of speech or less in the window | The loop omits that silence | 3 of 3 runs pass, but with echo at -20 to -33 dBFS |
+| Two browsers and the cluster use 175% of 200%, and the simulated loudspeaker drops 10 ms buffers. Each drop moves the echo's delay | The student's output rendered 77 to 99 blocks of 100 in many seconds | A device buffer of 2,048 samples | With both: no lost block, echo at -58 to -66 dBFS. With 1,024, -50 to -55 |
+
+The limits and the timing are unchanged. The test then passed 9 of 9 runs on two CPUs, three of them beside a busy loop. A real device that underruns will leak echo in the same way.
+
 Playing through a loopback peer connection, which by Chromium's source Android needs without a platform canceller, was
 not built. It cannot be tested here, and it would add a jitter buffer to the stage delay.
 

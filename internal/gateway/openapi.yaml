@@ -142,7 +142,7 @@ paths:
   /v1/whep:
     post:
       operationId: watchByWHEP
-      summary: Watch a class. Location + "/events" streams the stage and the board, and DELETE on it ends the session
+      summary: Watch a class. Location + "/events" streams the stage and the board, + "/slides/ID" is an image, and DELETE on it ends the session
       <<: *offer
 components:
   securitySchemes:

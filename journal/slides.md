@@ -1,0 +1,66 @@
+# Storing and delivering slides
+
+## Problem
+
+A past paper is 10 to 300 images of about 100 KB. An acknowledged upload must survive a minority of failures without stalling a Raft group,
+and 30,000 students need each image before the page turns, some at 40% loss.
+
+## Delivery
+
+| Option | Verdict |
+|---|---|
+| HTTP from gateways, with a cache | Not built. TCP stalls for seconds at 20% loss, nothing keeps it below audio, a gateway knows no bans, and one page is 3 GB through the gateways |
+| The image inside the board's page image | Not built. Every joiner and relay would load all slides, a page would be encoded again after each stroke, and the teacher's video waits for the shown page |
+| The child asks for each slide | Not built. The participant does not hold the board, and each turn would cause 30,000 requests |
+| **The parent pushes what the child lacks** | Chosen. One request for each connection, with a bitmap. It reuses the page fragments and the bulk lane, and the chunks are encoded once for all viewers |
+
+The first guess for the least prefetch rate was that of background pages. Simulated at 400 kbit/s and 40% loss, with only that constant changed
+(`go test -v ./internal/classtest -run SlidesArriveAhead`):
+
+| Least prefetch rate | Next slide | Pictures shown, of 25 a second |
+|---|---|---|
+| 16 kbit/s | over 30 s | not measured |
+| **32 kbit/s** | 23 s | 21.9 |
+| 64 kbit/s | 10.5 s | 20.5 |
+
+A teacher stays on a page of a paper for minutes, so the rate that costs less video won. Without prefetch every turn is a jump: 0.4 s without the slide on a
+clean link, and 4 s on that one. The caps of 1 Mbit/s and 250 kbit/s are calculated, not measured: a whole audience starts at the same instant, and the board's
+burst of 24 fragments a tick would triple a relay's sends. **No run has timed a page turn on a relay near its capacity.**
+
+In Chromium at 40% loss and a round trip of 80 ms, five turns showed the next slide 0.90 to 0.94 s after the key, which is the playout delay. Five jumps took
+1.0 to 1.9 s; the test file repeated its pages, so some of those slides may have been cached (measured, one run).
+
+## Storage
+
+| Option | Verdict |
+|---|---|
+| Files beside Raft, written to a majority by the gateway | Not built. It needs its own repair, backup and deletion: a second mechanism |
+| Bytes in the class's part | Not built. The part is encoded on the node's goroutine at every snapshot, and 48 MiB already exceeds the election timeout |
+| One entry for each image | Not built. Heartbeats share its TCP connection. From an initial window of 14 KB, 512 KiB take six round trips, 420 ms at 70 ms, against a timeout of 200 ms (calculated) |
+| **Entries of 32 KiB, and one part for each image** | Chosen. Between regions an upload is bound by the round trip, to about 300 KB/s (calculated), which is above what the page renders |
+
+What was not obvious:
+
+- **Parts of one snapshot have different ages.** So every decision reads only the class's table of images, and a chunk is appended whenever that table lists its
+  image, even if the class ignores the entry. A test that replays the log onto parts of random ages found that a slide restored before its class's tombstone
+  was never deleted.
+- **Deleted slides stayed on disk,** because the next snapshot waits for as many log bytes as the last one wrote. Their deletion now starts one.
+- **A follower that was behind fetched every part again.** It now names its own snapshot's index, and gets only newer parts.
+- **256 pages were too few.** The board has 1,024. Transfers keep 256 for the exclusions, so that the documented protocol still holds for a class without slides.
+
+The price is memory: every replica holds every slide of its shards. Keeping them only on disk needs reads in `replica.Disk`, and was left out.
+
+## Rendering
+
+PDF.js runs in the teacher's page, because Go has no maintained PDF renderer without cgo. It is 445 KB with Brotli, and no student loads it. Its image decoders
+must be served too: a scan in CCITT or JPEG 2000 loads them. Measured once in Chromium, on two CPUs shared with the cluster and a student:
+
+| File | Result |
+|---|---|
+| A manual of 324 pages | 194 s in all; median 120 KB, at most 149 KB |
+| Scans at 300 dpi as JPEG, CCITT and JPEG 2000 in one PDF | 55 to 68 KB each, 4.3 s in all |
+| An owner password only; a rotated page; a CMYK JPEG; a 16-bit PNG; a JPEG named `.PDF` | Shown correctly |
+| AES-256 with a user password; half of a PDF; an empty file; a TIFF | The right message within 1 s |
+
+An A4 page inside the board's 16:9 would be 146 pixels wide on a phone, so a page takes its slide's aspect ratio. The zoom buttons first lay over the page,
+and covered a formula on a phone held sideways. They now have their own row or column.
