@@ -82,6 +82,22 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
     );
   });
 
+  await t.test("a stroke stays straight when the board moves under the pen", async () => {
+    const { x, y, width, height } = (await teacher.page.locator("#board").boundingBox()) as DOMRect;
+    await teacher.page.mouse.move(x + 0.6 * width, y + 0.48 * height);
+    await teacher.page.mouse.down();
+    await teacher.page.locator(".toolbar").evaluate(({ style }) => style.setProperty("margin-block-end", "-80px"));
+    await teacher.page.mouse.move(x + 0.7 * width, y + 0.48 * height);
+    await teacher.page.mouse.up();
+    await teacher.page.locator(".toolbar").evaluate(({ style }) => style.removeProperty("margin-block-end"));
+    const readRow = (fraction: number) =>
+      student.page.locator("#board").evaluate((canvas: HTMLCanvasElement, fraction) => {
+        const row = canvas.getContext("2d")?.getImageData(0, canvas.height * fraction, canvas.width, 1).data;
+        return new Uint32Array(row?.buffer as ArrayBuffer).filter((pixel) => pixel !== 0).length / canvas.width;
+      }, fraction);
+    await waitUntil("a tenth of the stroke's row is drawn", async () => (await readRow(0.48)) > 0.09);
+  });
+
   await t.test("a phone zooms by buttons and by a pinch, and follows the pen", async () => {
     await student.clickButton("Zoom in");
     await student.clickButton("Zoom in");

@@ -29,6 +29,8 @@ interface Gesture {
   page: number;
   /** Holds the points that are not sent yet. Undefined for the eraser. */
   stroke: Stroke | undefined;
+  /** The board's position at the contact. A notice or a new page can move it, which must not bend the stroke. */
+  bounds: DOMRect;
   lastPoint: Point;
   erasedIds: Set<string>;
   /** The event index of each request, or 0 for a refusal. */
@@ -76,6 +78,8 @@ export class BoardEditor {
     this.#board = room.boardArea.board;
     this.#log = log;
     this.#buildToolbar();
+    // In the toolbar, its changing width could add a row and move the board under the pen.
+    room.facts.prepend(this.#saveState);
     const { canvas } = this.#overlay;
     canvas.className = "overlay";
     this.#board.canvas.after(canvas);
@@ -153,7 +157,7 @@ export class BoardEditor {
 
   /** Adds `groups` of controls to the toolbar. */
   addTools(...groups: HTMLElement[]): void {
-    this.#saveState.before(...groups);
+    this.toolbar.append(...groups);
   }
 
   #buildToolbar(): void {
@@ -207,7 +211,7 @@ export class BoardEditor {
       [undo, clear, this.#removeSlideButton],
       [this.#previousButton, this.#pageLabel, this.#nextButton, this.#pageInput, add],
     ];
-    this.toolbar.append(...groups.map((group) => createElement("div", { class: "group" }, ...group)), this.#saveState);
+    this.toolbar.append(...groups.map((group) => createElement("div", { class: "group" }, ...group)));
     this.#renderPages();
   }
 
@@ -252,8 +256,8 @@ export class BoardEditor {
     return refusal === undefined ? (await answerPromise).index : 0;
   }
 
-  #readPoint({ clientX, clientY, pressure, pointerType }: PointerEvent): Point {
-    const { left, top, width, height } = this.#overlay.canvas.getBoundingClientRect();
+  #readPoint({ clientX, clientY, pressure, pointerType }: PointerEvent, bounds: DOMRect): Point {
+    const { left, top, width, height } = bounds;
     const scale = (fraction: number, maximum: number) => Math.round(Math.min(Math.max(fraction, 0), 1) * maximum);
     return [
       scale((clientX - left) / width, MAX_COORDINATE),
@@ -267,12 +271,14 @@ export class BoardEditor {
     if (this.#gesture !== undefined || (event.button !== 0 && event.button !== 5)) return;
     this.#overlay.canvas.setPointerCapture(event.pointerId);
     const id = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
+    const bounds = this.#overlay.canvas.getBoundingClientRect();
     this.#gesture = {
+      bounds,
       pointerId: event.pointerId,
       page: this.#page,
       stroke:
         this.#isErasing || event.button === 5 ? undefined : { id, color: this.#color, width: this.#width, points: [] },
-      lastPoint: this.#readPoint(event),
+      lastPoint: this.#readPoint(event, bounds),
       erasedIds: new Set(),
       results: [],
     };
@@ -284,7 +290,7 @@ export class BoardEditor {
     if (this.#gesture?.pointerId !== event.pointerId) return;
     const coalesced = event.getCoalescedEvents?.() ?? [];
     for (const sample of coalesced.length > 0 ? coalesced : [event])
-      this.#addPoint(this.#gesture, this.#readPoint(sample));
+      this.#addPoint(this.#gesture, this.#readPoint(sample, this.#gesture.bounds));
   }
 
   #addPoint(gesture: Gesture, point: Point): void {

@@ -45,6 +45,7 @@ export function createScreenShareButton(session: Session, room: Room): HTMLEleme
 
   const button = createButton("tool", getString("screen.share"), toggleSharing, "screen");
   button.id = "share-screen";
+  button.title = getString("screen.share");
   button.hidden = !getSupport().canShareScreen;
   setPressed(button, false);
   room.handleScreenEnd = (errorMessage) => {
