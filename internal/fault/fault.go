@@ -87,7 +87,6 @@ const never = time.Duration(1<<63 - 1)
 // node is the injector's view of one node.
 type node struct {
 	scenario.Node
-	name string
 	// isDown is set while the process is absent or paused, and isHeld while any fault has selected it.
 	isDown, isHeld bool
 	// unavailableUntil is the time until which the node cannot vote.
@@ -115,10 +114,8 @@ type Injector struct {
 // Start schedules the plan's faults. The nodes that a fault adds must be down.
 func Start(plan *scenario.Plan, layout Layout, cluster Cluster) *Injector {
 	in := &Injector{plan: plan, layout: layout, cluster: cluster, random: plan.NewFaultRandom(), hasFired: make([]bool, len(plan.Faults))}
-	roleCounts := map[scenario.NodeRole]int{}
 	for _, planned := range plan.Nodes {
-		roleCounts[planned.Role]++
-		in.nodes = append(in.nodes, node{Node: planned, name: fmt.Sprintf("%s-%d", planned.Role, roleCounts[planned.Role]), isDown: planned.AddedBy != 0})
+		in.nodes = append(in.nodes, node{Node: planned, isDown: planned.AddedBy != 0})
 	}
 	for index := range plan.Faults {
 		f := &plan.Faults[index]
@@ -168,7 +165,7 @@ func (in *Injector) copyDisks(faultIndex int) error {
 	for index := range in.nodes {
 		if n := &in.nodes[index]; n.Role == scenario.RoleFloor {
 			if err := in.cluster.CopyDisk(n.ID, faultIndex); err != nil {
-				return fmt.Errorf("copy the disk of %s: %w", n.name, err)
+				return fmt.Errorf("copy the disk of %s: %w", n.Name, err)
 			}
 		}
 	}
@@ -267,7 +264,7 @@ func (in *Injector) applyAction(o *occurrence, n *node, finish func() error) err
 		c.Schedule(c.GetTime()+o.Duration.Min, func() error {
 			n.isDown = false
 			if err := undo(); err != nil {
-				return fmt.Errorf("end %s of %s: %w", o.Action, n.name, err)
+				return fmt.Errorf("end %s of %s: %w", o.Action, n.Name, err)
 			}
 			return finish()
 		})
@@ -312,7 +309,7 @@ const maxNamedNodeCount = 4
 func (in *Injector) describeOccurrence(o *occurrence) string {
 	words := []string{string(o.Action)}
 	for _, n := range o.targets[:min(len(o.targets), maxNamedNodeCount)] {
-		words = append(words, n.name)
+		words = append(words, n.Name)
 	}
 	if count := len(o.targets) - maxNamedNodeCount; count > 0 {
 		words = append(words, fmt.Sprintf("and %d more", count))

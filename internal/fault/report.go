@@ -75,7 +75,7 @@ func (in *Injector) measureSiblings(o *occurrence, record *Record) {
 	for _, n := range in.filterNodes(func(n *node) bool { return n.isRunningRelay() && !slices.Contains(o.targets, n) }) {
 		before := in.takeReading(n)
 		n.viewersAtLastFault = before.ViewerCount
-		sibling := Sibling{Name: n.name, ViewersBefore: before.ViewerCount}
+		sibling := Sibling{Name: n.Name, ViewersBefore: before.ViewerCount}
 		for _, baseline := range n.baselines {
 			if before.at-baseline.at >= baselineDuration/2 { // CPU time is counted in ticks of 10 ms.
 				sibling.CoresBefore = before.getCoresSince(baseline)
