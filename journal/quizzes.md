@@ -61,3 +61,9 @@ scenario therefore has two quizzes: the first, and the second up to the kill, mu
 
 On one machine of 32 CPUs, 20,000 clients were void, and at 24,000 and 30,700 a generator process exited with an error near the end. Its message was not kept. Six runs at 30,700 were wasted because the
 script printed only table rows.
+
+## What random faults found
+
+Two quizzes were added to three of the simulator's fault scenarios (`floor-random`, `random-node-faults`, `every-interruption`), for 100 seeds. Nothing was lost, doubled or leaked, but in three seeds an
+honest student's answer was refused as `RateLimited`. On a link with a round trip of 800 ms, or during a slow commit, the stream delivers dozens of copies of an earlier request, and each copy took a token of
+the student's 30. Hands had the same fault. Copies of a known request are now charged to the bucket of local replies, and the three seeds pass.

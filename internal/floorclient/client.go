@@ -100,7 +100,8 @@ func (c *Client) HasLostQuorum(now timeline.Instant, route link.ClassRoute) bool
 func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.Identity, request class.Request) {
 	command := floor.NewCommand(author, &request)
 	key := command.GetKey()
-	limit := c.limits.admitRequest(now, origin, author)
+	isCopy := c.answers[key] != nil || int(author.Class.Shard) < len(c.shards) && c.shards[author.Class.Shard].calls[key] != nil
+	limit := c.limits.admitRequest(now, origin, author, isCopy)
 	if limit != limitPassed {
 		c.stats.RateLimitedRequests++
 	}

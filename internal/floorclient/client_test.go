@@ -203,3 +203,25 @@ func TestForeignMessagesAreCounted(t *testing.T) {
 		t.Errorf("%d malformed messages, leader %d", count, s.shards[0].tracker.leader)
 	}
 }
+
+// On a link with a long round trip, the stream repeats a request dozens of times before its acknowledgement arrives.
+func TestCopiesOfARequestDoNotUseUpTheLimit(t *testing.T) {
+	s := newScriptedShard(t)
+	for range 10 * studentBurst {
+		s.submitRequest(student, class.Request{Sequence: 1, Kind: class.RequestRaiseHand})
+	}
+	s.submitRequest(student, class.Request{Sequence: 2, Kind: class.RequestAnswerQuiz, Fence: 1, Choice: 1})
+	if callCount := len(s.shards[0].calls); callCount != 2 || len(s.answers) > 0 {
+		t.Errorf("%d calls and the answers %+v, expected 2 calls and no refusal", callCount, s.answers)
+	}
+
+	s.runFor(limitLifetime / 2)
+	key := floor.Key{Class: testRoute.ID, User: student.User, Session: student.Session, Sequence: 1}
+	s.replyAsLeader(floor.Reply{Results: []floor.Result{{Key: key, Answer: &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeAccepted}}}}})
+	for range 10 * studentBurst {
+		s.submitRequest(student, class.Request{Sequence: 1, Kind: class.RequestRaiseHand})
+	}
+	if len(s.answers) != 1+studentBurst {
+		t.Errorf("%d answers, expected the first and %d repetitions", len(s.answers), studentBurst)
+	}
+}

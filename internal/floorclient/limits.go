@@ -46,7 +46,9 @@ type connectionLimits struct {
 	nextRotation      timeline.Instant
 }
 
-func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID, author *link.Identity) limitDecision {
+// admitRequest charges a student's copy of a known request as a refusal. A congested link causes many copies, which
+// must not get the student's next request refused.
+func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID, author *link.Identity, isCopy bool) limitDecision {
 	if author.Role == link.RoleNode {
 		return limitPassed
 	}
@@ -66,6 +68,11 @@ func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID
 		l.current[key] = limit
 	}
 	switch instant := time.UnixMicro(int64(now)); {
+	case isCopy && limit.refusals != nil:
+		if limit.refusals.AllowN(instant, 1) {
+			return limitPassed
+		}
+		return limitDrop
 	case limit.requests.AllowN(instant, 1):
 		return limitPassed
 	case limit.refusals != nil && limit.refusals.AllowN(instant, 1):
