@@ -383,7 +383,7 @@ func (e *Estimator) addToWindow(now timeline.Instant, packet *SendRecord, arrive
 // recoverCapacity follows a window without overload. Jitter and other senders' bursts pass, and under a
 // backlog no batch is large enough to show it.
 func (e *Estimator) recoverCapacity(now timeline.Instant) {
-	if e.IsLimiting && e.window.minExcess < e.jitter && e.dispersion.hasSample() {
+	if e.IsLimiting && e.window.minExcess < e.jitter {
 		e.peak = max(e.peak, min(e.dispersion.limitRate(e.capacity*maxGrowth/minReduction), e.ceiling.getLimit(now)))
 		e.capacity = max(e.capacity, e.getConfirmedCapacity())
 	}

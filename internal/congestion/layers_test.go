@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -62,6 +63,44 @@ func TestLossMeterFollowsTheLinkInBothDirections(t *testing.T) {
 		}
 		if math.Abs(meter.GetRate()-rate) > 0.05 || meter.IsLossy() != (rate >= 0.05) {
 			t.Errorf("loss %.3f: GetRate() = %.3f, IsLossy() = %t", rate, meter.GetRate(), meter.IsLossy())
+		}
+	}
+}
+
+func TestLossyViewerTakesOneLayerLessForTheSpeakers(t *testing.T) {
+	students := wire.GetVideoBit(1, 0) | wire.GetVideoBit(3, 0)
+	// The middle layer fits alone, and the lowest with both students.
+	budget := Budget{Rate: 750 * Kbps, LossRate: 0.1, SeparatesStudents: true}
+	for allowed, expected := range map[wire.VideoSet]wire.VideoSet{
+		wire.GetVideoSet(wire.LayerCount, false): wire.GetVideoBit(class.TeacherSlot, 1),
+		wire.GetVideoSet(wire.LayerCount, true):  wire.GetVideoBit(class.TeacherSlot, 0) | students,
+	} {
+		if choice := ChooseViewerVideo(budget, &referenceRates, allowed, Choice{}); choice != (Choice{Tracks: expected}) {
+			t.Errorf("allowed = %b: choice = %+v, expected the tracks %b", allowed, choice, expected)
+		}
+	}
+}
+
+func TestLossMeterIsSteadyUnderBurstsAtAHighPacketRate(t *testing.T) {
+	var meter LossMeter
+	// 500 packets a second, of which those in the last 200 ms of each second are lost.
+	for index := range 10_000 {
+		meter.AddSample(timeline.Instant(index*2000), index%500 >= 400)
+		if index > 5000 && math.Abs(meter.GetRate()-0.2) > 0.05 {
+			t.Fatalf("GetRate() = %.2f at packet %d, expected 0.2", meter.GetRate(), index)
+		}
+	}
+}
+
+func TestBurstsThatEndInsideBatchesAreNoOverflow(t *testing.T) {
+	var detector overflowDetector
+	for batch := range 20 {
+		// Bursts begin and end in alternate batches, and spare 2 of their 20 packets.
+		for index := range 20 {
+			packet := SendRecord{SentAt: timeline.Instant(batch * 40_000), IsFirst: index == 0, IsLast: index == 19}
+			if detector.recordOutcome(&packet, batch%2 == 0 && index >= 2 || batch%2 == 1 && index < 18) {
+				t.Fatalf("batch %d was reported as an overflow", batch)
+			}
 		}
 	}
 }

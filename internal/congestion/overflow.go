@@ -60,7 +60,12 @@ func (d *overflowDetector) recordOutcome(packet *SendRecord, isLost bool) bool {
 	if !packet.IsLast || d.deliveredCount == 0 {
 		return false
 	}
-	d.massScore = max(d.massScore+min(float32(d.lostCount)-massLossPenalty*float32(d.deliveredCount), maxMassLossIncrement), 0)
+	increment := min(float32(d.lostCount)-massLossPenalty*float32(d.deliveredCount), maxMassLossIncrement)
+	if d.isFirstLost && !isLost {
+		// A burst ended inside the batch.
+		increment = -max(increment, -increment)
+	}
+	d.massScore = max(d.massScore+increment, 0)
 	switch {
 	case isLost && !d.isFirstLost:
 		d.tailScore++

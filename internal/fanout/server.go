@@ -239,7 +239,7 @@ func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	channel.servedVersion, channel.servedHeartbeatCount = channel.version, channel.heartbeatCount
 	for _, subscriber := range channel.immediate {
 		switch {
-		case !subscriber.Feed.IsActive() || subscriber.isCatchingUp():
+		case !subscriber.Feed.IsActive() || subscriber.getGroupingInterval() > 0:
 		case subscriber.isPacedByHeartbeat && hasHeartbeat:
 			s.wheel.cancel(subscriber)
 			s.serveSubscriber(now, subscriber)

@@ -18,6 +18,10 @@ const (
 	answerHold = 150 * time.Millisecond
 	// maxSpreadDelay is the playout delay up to which a listener on stage has no time for feedback.
 	maxSpreadDelay = 500 * time.Millisecond
+	// A datagram for each frame of each voice costs up to 300 kbit/s in headers. So below minUngroupedCapacity
+	// a lossy listener on stage is served every stageGroupingInterval.
+	minUngroupedCapacity  = 1600 * congestion.Kbps
+	stageGroupingInterval = 10 * time.Millisecond
 )
 
 // A subscription can make the server queue seconds of video, so a person who exceeds 20 a second,
@@ -178,9 +182,19 @@ func (s *Subscriber) isImmediate() bool {
 	return s.Session.Policy.IsProvisioned || s.Session.Policy.IsUrgent
 }
 
-// isCatchingUp reports whether a core's listener plays at a long delay. Its voices then share datagrams.
-func (s *Subscriber) isCatchingUp() bool {
-	return s.Session.Policy.IsUrgent && s.Session.Policy.Redundancy == stream.RedundancyLate
+// getGroupingInterval returns the period at which a core's listener is served so that its voices share
+// datagrams, or 0 if every frame leaves at once.
+func (s *Subscriber) getGroupingInterval() time.Duration {
+	switch session := &s.Session; {
+	case !session.Policy.IsUrgent:
+		return 0
+	case session.Policy.Redundancy == stream.RedundancyLate:
+		return stream.RepairInterval
+	case session.Policy.Redundancy == stream.RedundancySpread && session.IsLossy() && session.Path.GetCapacity() < minUngroupedCapacity:
+		return stageGroupingInterval
+	default:
+		return 0
+	}
 }
 
 // hasTimedOut ends media to a silent peer. An idle standby costs nothing, and the transport expires it.
@@ -219,8 +233,8 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 	switch {
 	case !s.Feed.IsActive():
 		return min(s.Session.GetDeadline(), now.Add(idleTick))
-	case s.isCatchingUp():
-		return now.Add(stream.RepairInterval)
+	case s.getGroupingInterval() > 0:
+		return now.Add(s.getGroupingInterval())
 	case s.isPacedByHeartbeat:
 		return now.Add(wire.HeartbeatInterval * 3 / 2)
 	case s.isImmediate():

@@ -47,7 +47,7 @@ type Link struct {
 const (
 	// narrowCapacity is the estimate below which a downlink cannot carry the stage's redundancy. An
 	// estimate is a lower bound, so it is set below 1 Mbit/s.
-	narrowCapacity = 750 * congestion.Kbps
+	narrowCapacity = 850 * congestion.Kbps
 	// narrowTimeout outlasts the dip of an estimate after an overload.
 	narrowTimeout = 6 * time.Second
 	// lossyTimeout outlasts the intervals between bursts at 5% loss, and a new connection's first samples.

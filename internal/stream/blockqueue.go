@@ -17,7 +17,7 @@ const (
 	// displayGracePeriod is how long after its deadline a frame is still shown.
 	displayGracePeriod = 60 * time.Millisecond
 	// audienceGracePeriod is added for a publisher, whose lossy viewers play later than its deadline assumes.
-	audienceGracePeriod = 300 * time.Millisecond
+	audienceGracePeriod = 150 * time.Millisecond
 	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe. A
 	// short playout delay lowers it.
 	backlogAge = 300 * time.Millisecond

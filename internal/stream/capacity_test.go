@@ -64,3 +64,56 @@ func TestPolicerIsDetected(t *testing.T) {
 		t.Errorf("received %.0f kbit/s with drop share %.2f under a policer of 800 kbit/s", kbps, dropShare)
 	}
 }
+
+// getCapacityShare returns the sender's estimate as a share of its cap.
+func (p *pair) getCapacityShare() float64 {
+	return float64(p.sender.session.Path.GetCapacity()) * 8 / float64(p.sender.path.GetParams(p.now).BitsPerSecond)
+}
+
+// findLowestCapacityShare sends adaptive video for duration, and samples getCapacityShare.
+func findLowestCapacityShare(p *pair, duration time.Duration) float64 {
+	lowest := p.getCapacityShare()
+	for end := p.now + duration; p.now < end; {
+		sendAdaptiveVideo(p, 80*time.Millisecond)
+		lowest = min(lowest, p.getCapacityShare())
+	}
+	return lowest
+}
+
+func TestEstimateRecoversAfterAnotherSendersBurst(t *testing.T) {
+	for seed := range uint64(4) {
+		params := netem.Params{Delay: 50 * time.Millisecond, BurstLossRate: 0.2, BitsPerSecond: 700e3, QueueDepth: 300 * time.Millisecond}
+		p := newPair(params, audience, seed)
+		sendAdaptiveVideo(p, 8*time.Second)
+		// A standby relay sends 700 kbit/s for a second.
+		for range 25 {
+			for range 3 {
+				p.sender.path.Send(p.now, 1150)
+			}
+			sendAdaptiveVideo(p, 40*time.Millisecond)
+		}
+		if sendAdaptiveVideo(p, 2*time.Second); p.getCapacityShare() < 0.75 {
+			t.Errorf("seed %d: the estimate is %.2f of the cap 2 s after the burst", seed, p.getCapacityShare())
+		}
+	}
+}
+
+func TestJitterAndBurstsDoNotLowerTheEstimateOfAWideLink(t *testing.T) {
+	for seed := range uint64(4) {
+		params := netem.Params{Delay: 70 * time.Millisecond, Jitter: 26 * time.Millisecond, BurstLossRate: 0.2, BitsPerSecond: 4300e3}
+		p := newPair(params, audience, seed)
+		p.sender.session.Path.AssumeCapacity(4000 * congestion.Kbps)
+		if share := findLowestCapacityShare(p, 30*time.Second); share < 0.7 {
+			t.Errorf("seed %d: the estimate fell to %.2f of the cap", seed, share)
+		}
+	}
+}
+
+func TestEstimateRisesUnderABacklogOfSingleShards(t *testing.T) {
+	params := netem.Params{Delay: 50 * time.Millisecond, Jitter: 15 * time.Millisecond, BitsPerSecond: 1800e3}
+	p := newPair(params, Policy{Delay: audienceDelay, Redundancy: RedundancyEarly, IsUrgent: true}, 1)
+	p.sender.session.Path.AssumeCapacity(300 * congestion.Kbps)
+	if p.runFor(3*time.Second, func() { p.queueVideo(0, 4000) }); p.getCapacityShare() < 0.6 {
+		t.Errorf("the estimate is %.2f of the cap after 3 s", p.getCapacityShare())
+	}
+}

@@ -26,6 +26,9 @@ var (
 	cleanLimits = queueLimits{stageAudio: 250 * time.Millisecond, speculation: 120 * time.Millisecond, bulk: 80 * time.Millisecond, video: 70 * time.Millisecond, essentialSpeculation: 270 * time.Millisecond, minHeld: 200 * time.Millisecond}
 	// A lossy viewer's queue lengthens every round of repair.
 	lossyLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 70 * time.Millisecond, bulk: 45 * time.Millisecond, video: 35 * time.Millisecond, essentialSpeculation: 130 * time.Millisecond, minHeld: 100 * time.Millisecond}
+	// A narrow link to a core is flushed once for each audio frame, which saves headers. A
+	// queue in either direction would delay the other's acknowledgements.
+	narrowStageLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 35 * time.Millisecond, bulk: 25 * time.Millisecond, video: RepairInterval, essentialSpeculation: 130 * time.Millisecond, minHeld: 100 * time.Millisecond}
 	// On the stage path, nothing may delay the audio behind it.
 	urgentLimits = queueLimits{stageAudio: 110 * time.Millisecond, speculation: 20 * time.Millisecond, bulk: 12 * time.Millisecond, video: 8 * time.Millisecond, essentialSpeculation: 30 * time.Millisecond, minHeld: 40 * time.Millisecond}
 )
@@ -39,8 +42,6 @@ const (
 	crowdedBulkShareDivisor = 20
 	// minEssentialRate is the teacher's audio and the events, which a new session has not measured yet.
 	minEssentialRate = 64 * congestion.Kbps
-	// minCautiousCapacity is the capacity from which the stage path gives up throughput for an empty queue.
-	minCautiousCapacity = 800 * congestion.Kbps
 	// minResumeDelay bounds the rate of flushes while video is held back.
 	minResumeDelay = 4 * time.Millisecond
 	// maxShardBatchSize leaves room in a batch for audio and messages after the video.
@@ -86,10 +87,13 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.flushedAt, s.resumeAt = now, 0
 	s.detectTimeouts(now)
 	w := batchWriter{session: s, plan: s.planRepair(now), limits: &cleanLimits}
-	s.Path.AvoidsQueue = w.plan.isUpFront() && s.Path.GetCapacity() >= minCautiousCapacity
-	if w.plan.isUpFront() {
+	s.Path.AvoidsQueue = w.plan.isUpFront() && !w.plan.isNarrowStage
+	switch {
+	case w.plan.isNarrowStage:
+		w.limits = &narrowStageLimits
+	case w.plan.isUpFront():
 		w.limits = &urgentLimits
-	} else if w.plan.isLossy {
+	case w.plan.isLossy:
 		w.limits = &lossyLimits
 	}
 	s.host.batch = s.host.batch[:0]

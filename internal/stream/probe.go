@@ -15,6 +15,8 @@ const (
 	// A probe is what the path is thought to carry in probeDuration.
 	probeDuration = 60 * time.Millisecond
 	probeInterval = 700 * time.Millisecond
+	// An invited student's uplink is idle, and has a second or two in which a probe must survive the loss.
+	idleProbeInterval = 250 * time.Millisecond
 	// If every probe of a new path is lost, video starts without their evidence.
 	startProbeInterval = 200 * time.Millisecond
 	maxStartProbeCount = 5
@@ -29,7 +31,9 @@ func (s *Session) QueuePing(size int) { s.pingSize = max(s.pingSize, size, 1) }
 func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
 	if isQueued = now >= s.probeAt && s.Path.GetQueueDelay(now) == 0; isQueued {
 		s.QueuePing(int(float64(s.Path.GetCapacity()) * probeDuration.Seconds()))
-		s.probeAt = now.Add(probeInterval)
+		if s.probeAt = now.Add(probeInterval); s.Policy.IsUrgent && s.audioRate.rate == 0 {
+			s.probeAt = now.Add(idleProbeInterval)
+		}
 	}
 	return isQueued
 }

@@ -81,7 +81,9 @@ type repairPlan struct {
 	isLossy, isRepairing bool
 	// hasSpareUplink is set if parity for a publisher, which every viewer waits for, displaces nothing.
 	hasSpareUplink bool
-	lossRate       float64
+	// isNarrowStage marks a lossy link to or from a core that is too narrow for the stage's deadline.
+	isNarrowStage bool
+	lossRate      float64
 	// oneWay is the time for a packet to arrive, and round the time until its repair can be sent.
 	oneWay, round time.Duration
 	// overtime is how long after its deadline a frame is still repeated.
@@ -103,6 +105,7 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 	}
 	plan.isRepairing = plan.isLossy || now < s.promptUntil
 	plan.hasSpareUplink = plan.redundancy == RedundancyEarly && s.Path.GetCapacity() >= WideUplink
+	plan.isNarrowStage = s.Policy.IsUrgent && plan.isLossy && plan.redundancy != RedundancySpread && s.Path.GetCapacity() < WideUplink
 	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
 	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
 	plan.uselessBefore = plan.expiredBefore
@@ -157,7 +160,7 @@ func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
 		return false
 	case p.redundancy == RedundancyEarly:
 		isFresh := p.now.Sub(item.origin)+p.oneWay < stageDeadline
-		return item.sentCount < p.copyCount/2 || elapsed*time.Duration(p.copyCount) >= p.round || isFresh && elapsed >= burstSpacing
+		return item.sentCount < p.copyCount/2 && !p.isNarrowStage || elapsed*time.Duration(p.copyCount) >= p.round || isFresh && elapsed >= burstSpacing
 	case timeLeft < -lastCopyMargin && lane != LaneMessages && (lane != LaneTeacherAudio || p.isUpFront()):
 		return timeLeft > -p.overtime && elapsed >= burstSpacing
 	case p.redundancy == RedundancySpread:

@@ -27,7 +27,7 @@ var (
 func (w *batchWriter) writeShards() {
 	s := w.session
 	s.Path.IsLimiting = !w.writeShardPass(false)
-	if s.Path.IsLimiting || w.plan.isRepairing && !w.writeShardPass(true) {
+	if isFull := s.Path.IsLimiting || w.plan.isRepairing && !w.writeShardPass(true); isFull && !w.plan.isNarrowStage {
 		s.resumeAt = w.plan.now.Add(max(s.Path.GetQueueDelay(w.plan.now)-w.limits.video/2, minResumeDelay))
 	}
 }

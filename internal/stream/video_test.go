@@ -1,0 +1,72 @@
+package stream
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// setOutage drops every packet of e from start to end.
+func (e *endpoint) setOutage(start, end time.Duration) {
+	params := e.path.GetParams(start)
+	e.path.SetParams(end, params)
+	params.Outage = true
+	e.path.SetParams(start, params)
+}
+
+func TestLateReferenceIsRepairedWhileFramesDependOnIt(t *testing.T) {
+	p := newPair(cleanLink, audience, 1)
+	p.sender.setOutage(time.Second, 2700*time.Millisecond)
+	received, sequence := map[uint32]bool{}, uint32(0)
+	p.receiver.handle = func(chunk *wire.Chunk) { received[chunk.Frame.Sequence] = true }
+	p.runFor(4*time.Second, func() {
+		p.queueVideo(sequence, 100)
+		sequence++
+	})
+	p.runFor(time.Second, nil)
+	if lost := p.sender.session.TakeLostVideo(); len(received) != int(sequence) || lost != 0 {
+		t.Errorf("received %d of %d reference frames, lost tracks = %b", len(received), sequence, lost)
+	}
+}
+
+func TestPublisherRepeatsVideoBeforeFeedback(t *testing.T) {
+	const delay, burst = 80 * time.Millisecond, 70 * time.Millisecond
+	p := newPair(netem.Params{Delay: delay}, Policy{Delay: 350 * time.Millisecond, Redundancy: RedundancyEarly, IsUrgent: true}, 1)
+	p.sender.session.AssumeLoss(0.1)
+	p.sender.setOutage(0, burst)
+	hasArrived := false
+	p.receiver.handle = func(*wire.Chunk) { hasArrived = true }
+	p.queueVideo(0, 500)
+	if p.runFor(burst+uplinkRepeatInterval+delay, func() {}); !hasArrived {
+		t.Errorf("a frame that met a burst of %v had not arrived after %v", burst, p.now)
+	}
+}
+
+func TestEventsAreRepeatedWhileSpeakersFillTheEstimate(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	p := newPair(netem.Params{Delay: delay}, audience, 1)
+	session := &p.sender.session
+	session.AssumeLoss(0.3)
+	session.Path.AssumeCapacity(150 * congestion.Kbps)
+	// Without acknowledgements the estimate stays too low for the speakers.
+	p.receiver.setOutage(0, time.Minute)
+	queueSpeakers := func() {
+		for range 6 {
+			session.QueueChunk(LaneStageAudio, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
+		}
+	}
+	p.runFor(time.Second, queueSpeakers)
+	copyCount := 0
+	p.receiver.handle = func(chunk *wire.Chunk) {
+		if chunk.Kind == wire.ChunkEvent {
+			copyCount++
+		}
+	}
+	session.QueueChunk(LaneMessages, wire.AppendBody(nil, wire.ChunkEvent, []byte{1}), p.sender.getNow().Add(-audienceDelay))
+	if p.runFor(delay+300*time.Millisecond, queueSpeakers); copyCount < 2 {
+		t.Errorf("%d copies of an overdue event arrived, expected at least 2 before its timeout", copyCount)
+	}
+}
