@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -99,6 +100,10 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 		choose = congestion.ChoosePublisherVideo
 	}
 	budget, rates := f.session.GetVideoBudget(now), &f.buffer.rates
+	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.Path.GetLinkCapacity(now) < stream.NarrowCapacity {
+		// The first keyframe would delay the audio by most of a second.
+		budget.Rate = 0
+	}
 	budget.SeparatesStudents = f.separatesStudents()
 	choice := choose(budget, rates, f.allowed, f.choice)
 	if choice == f.choice && choice.Tracks != 0 && f.mode == ModeViewer {

@@ -17,7 +17,7 @@ func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 		video.Stream.Track = wire.GetVideoTrack(0)
 		arrivals = append(arrivals, arrival{at: audio.Capture, frame: &audio}, arrival{at: video.Capture.Add(delay + lateness), frame: &video})
 	}
-	output, _ := playArrivals(t, arrivals, getCapture(frameCount).Add(time.Second), func(timeline.ClassTime) Goal { return Goal{Target: delay, Limit: MaxDelay} })
+	output, _ := playArrivals(t, arrivals, getCapture(frameCount), func(timeline.ClassTime) Goal { return Goal{Target: delay, Limit: MaxDelay} })
 	shown := output.shown[0]
 	for index := 1; index < len(shown); index++ {
 		if interval := shown[index].Capture.Sub(shown[index-1].Capture); interval < maxStillTime-wire.AudioFrameDuration || interval > 500*time.Millisecond {
@@ -25,6 +25,6 @@ func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 		}
 	}
 	if len(shown) < 10 {
-		t.Errorf("%d late frames were shown in 4 s, expected at least 10", len(shown))
+		t.Errorf("%d late frames were shown in 3.4 s, expected at least 10", len(shown))
 	}
 }

@@ -20,7 +20,11 @@ const (
 	// If every probe of a new path is lost, video starts without their evidence.
 	startProbeInterval = 200 * time.Millisecond
 	maxStartProbeCount = 5
-	pairInterval       = 200 * time.Millisecond
+	// Until a probe has arrived, a viewer's path is paced at startCapacity. Probes after the first have
+	// repeatedProbeSize bytes, because a full queue may be what lost the first.
+	startCapacity     = 210 * congestion.Kbps
+	repeatedProbeSize = 400
+	pairInterval      = 200 * time.Millisecond
 )
 
 // QueuePing makes the next flush ask for an acknowledgement, with size bytes of padding as a probe.
@@ -45,7 +49,11 @@ func (s *Session) ProbeNewPath(now timeline.Instant) (isUnknown bool) {
 		return false
 	}
 	if now >= s.probeAt {
-		s.QueuePing(wire.MaxChunkSize)
+		if s.startProbeCount == 0 {
+			s.Path.AssumeCapacity(startCapacity)
+			s.QueuePing(wire.MaxChunkSize)
+		}
+		s.QueuePing(repeatedProbeSize)
 		s.probeAt = now.Add(startProbeInterval)
 		s.startProbeCount++
 	}

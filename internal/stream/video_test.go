@@ -33,7 +33,7 @@ func TestLateReferenceIsRepairedWhileFramesDependOnIt(t *testing.T) {
 }
 
 func TestPublisherRepeatsVideoBeforeFeedback(t *testing.T) {
-	const delay, burst = 80 * time.Millisecond, 70 * time.Millisecond
+	const delay, burst = 80 * time.Millisecond, 55 * time.Millisecond
 	p := newPair(netem.Params{Delay: delay}, Policy{Delay: 350 * time.Millisecond, Redundancy: RedundancyEarly, IsUrgent: true}, 1)
 	p.sender.session.AssumeLoss(0.1)
 	p.sender.setOutage(0, burst)

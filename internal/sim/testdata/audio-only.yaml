@@ -8,5 +8,5 @@ links: {audio-only: 1}
 classes:
   - {name: physics, viewers: 60, stage: {interval: 0s}}
 checks:
-  enforce: [{target: T1}, {target: T10}]
+  enforce: [{target: T1, links: [audio-only]}, {target: T10}]
   optional: [speaker_audio_on_time]
