@@ -149,3 +149,19 @@ func TestHubsWithLateHeartbeatsDoNotKeepAnEndedClassOnEachOther(t *testing.T) {
 		t.Errorf("%d relays still have the class a minute after its end", count)
 	}
 }
+
+// The relay's snapshot still shows the slot, and no core serves the student once it is released.
+func TestSpeakerWhoRejoinsWhileNoCoreServesItHearsTheRelay(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	for attempt := range 12 {
+		teacher.promoteStudent(student)
+		student.process.Kill()
+		c.RunFor(9 * time.Second)
+		student = c.join(link.RoleStudent, student.identity.User, badLink)
+		c.RunFor(time.Duration(attempt) * 50 * time.Millisecond)
+		teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: student.identity.User})
+		student.waitUntilPhase(participant.PhaseAudience)
+		student.waitUntilPlaying()
+	}
+}

@@ -132,9 +132,10 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	if len(used.sources) == 0 {
 		return false
 	}
-	// Until the handoff is complete, the tier that is being left must fail over too.
+	// Until the handoff is complete, the tier that is being left must fail over too. A joiner who finds
+	// itself on stage keeps its relay likewise, because its slot may be gone before a core serves it.
 	var previous *stream.Source
-	if slices.Contains(idle.sources, r.current) {
+	if slices.Contains(idle.sources, r.current) || r.current == nil && !r.isTeacher && len(idle.sources) > 0 {
 		idle.chooseSource(now, r.changedAt, r.current)
 		if previous = idle.sources[0]; previous.IsDelivering(now, idle.timers.lateAge) {
 			r.current = previous
