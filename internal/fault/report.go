@@ -72,6 +72,8 @@ func (in *Injector) measureSiblings(o *occurrence, record *Record) {
 	if !o.interruptsService() || !slices.ContainsFunc(o.targets, (*node).isRunningRelay) {
 		return
 	}
+	// One time for all, because a cluster of real processes reads every node for each time.
+	readAt := in.cluster.GetTime() + siblingDuration
 	for _, n := range in.filterNodes(func(n *node) bool { return n.isRunningRelay() && !slices.Contains(o.targets, n) }) {
 		before := in.takeReading(n)
 		n.viewersAtLastFault = before.ViewerCount
@@ -81,7 +83,7 @@ func (in *Injector) measureSiblings(o *occurrence, record *Record) {
 				sibling.CoresBefore = before.getCoresSince(baseline)
 			}
 		}
-		in.cluster.Schedule(before.at+siblingDuration, func() error {
+		in.cluster.Schedule(readAt, func() error {
 			if !n.isDown {
 				after := in.takeReading(n)
 				sibling.AddedViewers, sibling.CoresAfter = after.ViewerCount-before.ViewerCount, after.getCoresSince(before)

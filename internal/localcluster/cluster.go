@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"syscall"
@@ -94,6 +95,13 @@ type Cluster struct {
 
 	mutex     sync.Mutex
 	processes map[link.NodeID]*process
+	// lastCopies is indexed by region.
+	lastCopies map[string]configCopy
+}
+
+type configCopy struct {
+	path   string
+	config *config.Cluster
 }
 
 // BuildBinary compiles cmd/classroom into outputDirectory and returns the executable's path. The
@@ -121,6 +129,7 @@ func Create(options Options) (*Cluster, error) {
 		options:    options,
 		ports:      &PortAllocator{host: options.Address},
 		processes:  make(map[link.NodeID]*process),
+		lastCopies: make(map[string]configCopy),
 	}
 	if err := c.writeFiles(); err != nil {
 		c.ports.Release()
@@ -190,6 +199,13 @@ func (c *Cluster) writeNodeConfig(node *config.Node) (string, error) {
 	if err := c.options.RewriteConfig(node.ID, nodeConfig); err != nil {
 		return "", err
 	}
+	// The nodes of a region usually have the same copy, and encoding 1,000 nodes takes 0.2 s.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if last := c.lastCopies[node.Region]; reflect.DeepEqual(last.config, nodeConfig) {
+		return path, os.Link(last.path, path)
+	}
+	c.lastCopies[node.Region] = configCopy{path, nodeConfig}
 	return path, nodeConfig.Save(path)
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats
 		report := placement.Report{Relay: p.self.ID, Load: relay.GetLoad(workers)}
 		report.Utilization = max(timeShare, egressShare)
 		current := p.settings.Load()
-		for _, target := range selectReportTargets(current.gateways, p.self.Region) {
+		for _, target := range selectReportTargets(current.gateways, p.self) {
 			port.Send(link.Address{Node: target, Port: loadReportPort}, placement.AppendReports(nil, report))
 		}
 		if report.ViewerCount+report.StandbyCount == 0 {
@@ -70,13 +71,15 @@ func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats
 	})
 }
 
-// selectReportTargets returns the gateways of region, and the next gateway outside it, which passes on
-// the region's load when those are down.
-func selectReportTargets(gateways []*config.Node, region string) (targets []link.NodeID) {
-	first, hasOutsider := max(slices.IndexFunc(gateways, func(n *config.Node) bool { return n.Region == region }), 0), false
-	for offset := range gateways {
-		if node := gateways[(first+offset)%len(gateways)]; node.Region == region || !hasOutsider {
-			targets, hasOutsider = append(targets, node.ID), hasOutsider || node.Region != region
+// selectReportTargets returns two gateways of the relay's region, and one outside it, which passes on the
+// load when those are down. More gateways thus cost a relay nothing, and each hears fewer relays.
+func selectReportTargets(gateways []*config.Node, relay *config.Node) (targets []link.NodeID) {
+	for side, count := range []int{2, 1} {
+		candidates := slices.DeleteFunc(slices.Clone(gateways), func(n *config.Node) bool { return (n.Region == relay.Region) != (side == 0) })
+		// A region's IDs can share a factor with the number of candidates.
+		start := int(crc32.ChecksumIEEE([]byte(relay.Name)) >> 1)
+		for offset := range min(count, len(candidates)) {
+			targets = append(targets, candidates[(start+offset)%len(candidates)].ID)
 		}
 	}
 	return targets

@@ -329,6 +329,12 @@ func (m *stampingModel) expandReports(state *stampingState, c int, apply applyFu
 			if s.cores[c] = (modelCore{heartbeatTime: core.heartbeatTime, report: core.report, isConfirmed: core.isConfirmed, isRestarted: true}); !m.forgetsFrames {
 				s.cores[c].ingestedThrough = s.now
 			}
+			// The new process gets no heartbeat from before its start.
+			for peer := range s.cores {
+				if peer != c {
+					s.cores[peer].heartbeatTime = 0
+				}
+			}
 			// The teacher's next connection to the core counts as a move.
 			if int(s.teacherCore) == c {
 				s.teacherLease.handedStamp, s.teacherLease.previousUntil = s.teacherStamp, s.teacherLease.until
