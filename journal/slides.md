@@ -47,6 +47,8 @@ What was not obvious:
 - **Deleted slides stayed on disk,** because the next snapshot waits for as many log bytes as the last one wrote. Their deletion now starts one.
 - **A follower that was behind fetched every part again.** It now names its own snapshot's index, and gets only newer parts.
 - **256 pages were too few.** The board has 1,024. Transfers keep 256 for the exclusions, so that the documented protocol still holds for a class without slides.
+- **Choosing a joiner's next page was quadratic,** which did not matter with a few pages. For 300 it cost a relay 1.0 to 1.2 ms a joiner. Iterating over
+  the set's bits and indexing the encodings makes that 27 to 44 µs (measured: `go test -bench Deck ./internal/fanout`).
 
 The price is memory: every replica holds every slide of its shards. Keeping them only on disk needs reads in `replica.Disk`, and was left out.
 
@@ -63,4 +65,5 @@ must be served too: a scan in CCITT or JPEG 2000 loads them. Measured once in Ch
 | AES-256 with a user password; half of a PDF; an empty file; a TIFF | The right message within 1 s |
 
 An A4 page inside the board's 16:9 would be 146 pixels wide on a phone, so a page takes its slide's aspect ratio. The zoom buttons first lay over the page,
-and covered a formula on a phone held sideways. They now have their own row or column.
+and covered a formula on a phone held sideways. They now have their own row or column. The new buttons also filled the toolbar, so that "Saving…" wrapped it
+and moved the board in the middle of a stroke; only a screenshot showed the kink. The indicator is now in the header, and a stroke keeps the board's position at its start.

@@ -2,6 +2,7 @@ package class
 
 import (
 	"errors"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -84,6 +85,25 @@ func (s *PageSet) Add(page uint16) {
 func (s *PageSet) Remove(page uint16) {
 	index, mask := getPageBit(page)
 	s[index] &^= mask
+}
+
+// IterateBackward yields the pages in the set, from the highest to the lowest.
+func (s *PageSet) IterateBackward() iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		for page := uint16(LastPage); page >= MaxPageCount; page-- {
+			if s.Contains(page) && !yield(page) {
+				return
+			}
+		}
+		for index := len(s) - 1; index >= 0; index-- {
+			for rest := s[index]; rest != 0 && index != firstExtraNumber/8; {
+				bit := bits.Len8(rest) - 1
+				if rest &^= 1 << bit; !yield(GetTransferredPage(uint16(8*index + bit))) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // IsEmpty reports whether the set has no page.

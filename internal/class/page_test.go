@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -127,6 +128,10 @@ func TestTransferNumbersAreDistinctAndKeepTheExclusionsAt256(t *testing.T) {
 		if all.Add(page); GetTransferredPage(GetTransferNumber(page)) != page {
 			t.Errorf("page %d has the number %d of another page", page, GetTransferNumber(page))
 		}
+	}
+	pages := slices.Collect(all.IterateBackward())
+	if slices.Reverse(pages); len(pages) != LastPage+1 || !slices.IsSorted(pages) || pages[LastPage] != LastPage {
+		t.Errorf("the set yields, in reverse, %v", pages)
 	}
 	if all.Len() != LastPage+1 || GetTransferNumber(ExclusionsPage) != 256 {
 		t.Errorf("the set has %d pages, and the exclusions have the number %d", all.Len(), GetTransferNumber(ExclusionsPage))

@@ -41,8 +41,9 @@ type encodedPage struct {
 type pageCache struct {
 	// arrived holds images from a parent that are ahead of the state.
 	arrived []*class.PageImage
-	// encoded is in order of encoding.
+	// encoded is in order of encoding, and newest holds the last of each page, or nil.
 	encoded []*encodedPage
+	newest  [class.LastPage + 1]*encodedPage
 	// changedAt is the index of the last applied event that changed each page.
 	changedAt [class.LastPage + 1]class.EventIndex
 	// newestShown is the current page after the events that are not applied yet.
@@ -109,20 +110,16 @@ func (b *Buffer) getPage(now timeline.Instant, page uint16, since class.EventInd
 	if l.first == 0 || l.state.Index < since || l.state.Board.IsPageMissing(page) {
 		return nil
 	}
-	for _, image := range slices.Backward(cache.encoded) {
-		if image.Page != page {
-			continue
-		}
+	if image := cache.newest[page]; image != nil && image.Data != nil {
 		if image.Index >= min(since, cache.changedAt[page]) {
 			return image
 		}
 		if now.Sub(image.encodedAt) < minEncodeInterval {
 			return nil
 		}
-		break
 	}
 	image := &encodedPage{class.PageImage{Page: page, Index: l.state.Index, Data: l.state.AppendPage([]byte{}, page)}, now, now}
-	cache.encoded = append(cache.encoded, image)
+	cache.encoded, cache.newest[page] = append(cache.encoded, image), image
 	cache.releaseImages(now)
 	return image
 }
@@ -217,8 +214,12 @@ func (f *Feed) choosePage(now timeline.Instant) (isShown bool) {
 		return true
 	}
 	// The extra pages come next, then the recent pages, to which a teacher most likely returns.
-	for page := class.LastPage; s.image == nil && page >= 0; page-- {
-		f.startTransfer(now, uint16(page))
+	if s.image == nil {
+		for page := range s.request.Pages.IterateBackward() {
+			if f.startTransfer(now, page) {
+				break
+			}
+		}
 	}
 	return false
 }

@@ -99,3 +99,22 @@ func BenchmarkEncodePage(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkChoosePagesOfADeck measures the search for each of 300 pages that one joiner causes.
+func BenchmarkChoosePagesOfADeck(b *testing.B) {
+	const pageCount = 300
+	buffer := newBoardBuffer(b, pageCount)
+	var pages class.PageSet
+	for page := range uint16(pageCount) {
+		pages.Add(page)
+	}
+	for b.Loop() {
+		feed := NewFeed(ModeViewer, buffer, nil)
+		feed.RequestPages(&wire.PageRequest{Version: 1, Since: buffer.events.state.Index, Pages: pages})
+		for range pageCount {
+			feed.choosePage(1)
+			feed.pages.request.Pages.Remove(feed.pages.image.Page)
+			feed.pages.image = nil
+		}
+	}
+}
