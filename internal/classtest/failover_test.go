@@ -249,3 +249,24 @@ func TestCoresDropAnIdleClassForGood(t *testing.T) {
 		}
 	}
 }
+
+func TestCoreSendsASilentRelayNoVideo(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	teacher.videoSize = 4000
+	viewer := c.joinAt("zuhra", firstRelay)
+	c.RunFor(4 * time.Second)
+	measureSentSize := func() uint64 {
+		size := c.cores[0].GetStats().SentBytes
+		c.RunFor(time.Second)
+		return c.cores[0].GetStats().SentBytes - size
+	}
+	sizeBefore := measureSentSize()
+	c.processes[firstRelay].Pause()
+	c.RunFor(3 * time.Second)
+	if size := measureSentSize(); size > sizeBefore {
+		t.Errorf("the core sends %d bytes a second, and sent %d before the relay's pause", size, sizeBefore)
+	}
+	c.processes[firstRelay].Resume()
+	c.RunFor(2 * time.Second)
+	checkLesson(teacher, viewer)
+}

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/netem"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/sim/kernel"
 )
@@ -78,4 +80,13 @@ func TestViewerReplacesAStandbyInItsOwnRegion(t *testing.T) {
 		return c.relays[2].GetStats().ConnectionCount == 0 && c.relays[3].GetStats().ConnectionCount == 1
 	})
 	viewer.checkNoTeacherAudioLost()
+}
+
+func TestHandRaisedAsTheRelayDiesIsAnsweredWithin500Milliseconds(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.15})[0]
+	c.RunFor(8 * time.Second)
+	c.processes[firstRelay].Kill()
+	sequence := student.submitRequest(class.Request{Kind: class.RequestRaiseHand})
+	c.waitUntil("the hand is answered", 500*time.Millisecond, func() bool { return student.answers[sequence].Outcome == class.OutcomeAccepted })
 }

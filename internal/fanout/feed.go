@@ -139,11 +139,11 @@ func (f *Feed) Update(now timeline.Instant) {
 	}
 	switch {
 	case f.allowed == 0:
+	case f.mode != ModePublisher && f.session.GetSilence(now) > stream.MaxAudioAge:
+		// If the child returns, it starts from a keyframe.
+		f.choice, f.sending, f.videoCursor = congestion.Choice{}, 0, f.buffer.video.End()
 	case f.mode != ModeViewer || !f.session.HasLostUplink(now):
 		f.queueVideo(now)
-	case isAbsent:
-		// If it returns, it starts from a keyframe.
-		f.choice, f.sending, f.videoCursor = congestion.Choice{}, 0, f.buffer.video.End()
 	}
 	if f.sending == 0 && !f.isTeacherOnly && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {
 		f.session.ProbeCapacity(now)

@@ -147,7 +147,7 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 }
 
 func (p *Participant) sendRequests(now timeline.Instant) {
-	source := p.routes.current
+	source := p.routes.getRequestSource()
 	if source == nil || source.Session == nil || now < p.outbox.GetDeadline() {
 		return
 	}

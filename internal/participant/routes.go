@@ -18,7 +18,8 @@ const (
 	// sends the speakers' audio too. A burst of loss ends for both sources within a tick or two.
 	lossyTrialTime = 60 * time.Millisecond
 	// hotStandbyCapacity leaves room for a second copy of every voice.
-	hotStandbyCapacity = 1000 * congestion.Kbps
+	hotStandbyCapacity      = 1000 * congestion.Kbps
+	lossyHotStandbyCapacity = 2000 * congestion.Kbps
 	// recentSilence is the silence up to which a source that does not deliver yet counts as alive.
 	recentSilence = 100 * time.Millisecond
 	// handoverTimeout, plus a round trip, is how long the current source stays inactive for the next to deliver.
@@ -110,8 +111,17 @@ func (r *routes) followTeacher(core link.NodeID) {
 	}
 }
 
-// update sets every source's demand. It returns true if another source of the same tier took over from
-// the current one, which may have lost requests.
+// getRequestSource returns the current source, or the standby of a relay that is late. Any relay takes
+// requests, so they need not wait for the takeover.
+func (r *routes) getRequestSource() *stream.Source {
+	if t := &r.relays; t.isLate && t.standby != nil && r.current == t.sources[0] {
+		return t.standby
+	}
+	return r.current
+}
+
+// update sets every source's demand. It returns true if another source of the same tier has taken over the
+// requests from the current one, which may have lost some.
 func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, deadline frameDeadline) (hasFailedOver bool) {
 	r.measureStall(now)
 	r.updateCoreConnections(now, needsCores)
@@ -143,6 +153,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	} else if len(idle.sources) > 0 {
 		idle.idleSources(now)
 	}
+	wasLate := r.relays.isLate
 	used.chooseSource(now, r.changedAt, r.current)
 	next := used.sources[0]
 	if next != r.current && next.IsDelivering(now, used.timers.lateAge) {
@@ -166,13 +177,15 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	if len(idle.sources) > 0 {
 		idle.maintainStandby(now, r.current)
 	}
-	hasRoom := r.isOnCore() && !isLossy && r.upstream.GetCapacity() >= hotStandbyCapacity
+	hasRoom := r.isOnCore() && (!isLossy && r.upstream.GetCapacity() >= hotStandbyCapacity || r.upstream.GetCapacity() >= lossyHotStandbyCapacity)
+	// After a failover playout waits for the missed frames, so the next core must not discard them as late.
+	isDelayFixed := r.isDelayFixed && next == r.current && !r.isFailingOver(now)
 	for _, t := range [...]*tier{used, idle} {
 		for _, source := range t.sources {
 			var demand stream.Demand
 			switch {
 			case source == next:
-				demand = stream.Demand{Active: true, Delay: r.delay, IsDelayFixed: r.isDelayFixed, IsPrimary: next == r.current}
+				demand = stream.Demand{Active: true, Delay: r.delay, IsDelayFixed: isDelayFixed, IsPrimary: next == r.current}
 			case source == r.current && isHandingOver:
 				// A lossy link has no room for every voice twice, and its playout buffer covers the change.
 			case source == r.current:
@@ -195,7 +208,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 			source.SetDemand(demand)
 		}
 	}
-	return hasFailedOver
+	return hasFailedOver || !wasLate && r.getRequestSource() != r.current
 }
 
 // measureStall relies on an update at least every wire.HeartbeatInterval while the client runs.
