@@ -59,6 +59,7 @@ type cluster struct {
 	clock     kernel.Clock
 	route     link.ClassRoute
 	floorNode *replica.Node
+	floor     *replica.Node
 	cores     []*core.Core
 	relays    []*relay.Worker
 	processes map[link.NodeID]*kernel.Process
@@ -95,6 +96,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		t.Fatal(err)
 	}
 	host.Start(node)
+	c.floor = node
 	c.floorNode = node
 	origin := host.GetInstant()
 	getUnixTime := func(now timeline.Instant) time.Time {

@@ -171,3 +171,17 @@ func TestSpeakerRejoinsWithoutFloorControl(t *testing.T) {
 	c.RunFor(10 * wire.AudioFrameDuration)
 	teacher.checkHears(rejoined)
 }
+
+func TestConfirmedStrokeCostsTwoLogEntries(t *testing.T) {
+	const strokeCount = 20
+	c, teacher := startClass(t, clusterOptions{})
+	c.RunFor(time.Second)
+	first := c.floor.GetStatus()[0].AppliedIndex
+	for stroke := range uint64(strokeCount) {
+		teacher.commitRequest(makeDraw(stroke, 0, 4))
+		c.RunFor(100 * time.Millisecond)
+	}
+	if count := c.floor.GetStatus()[0].AppliedIndex - first; count > 2*strokeCount+2 {
+		t.Errorf("%d strokes cost %d entries, expected the request and the confirmation of each", strokeCount, count)
+	}
+}

@@ -121,6 +121,15 @@ func (h *hostedClass) hasLease(teacher *person, classTime timeline.ClassTime) bo
 	return teacher != nil && classTime <= teacher.lease.Until && h.isRegistered(teacher)
 }
 
+// expectsConfirmation reports whether this core or a live peer has the teacher's lease.
+func (h *hostedClass) expectsConfirmation(now timeline.Instant) bool {
+	if !h.upstream.Clock.IsSet() {
+		return false
+	}
+	classNow := h.upstream.Clock.GetClassTime(now)
+	return h.hasLease(h.findTeacher(), classNow) || slices.ContainsFunc(h.peers, func(p peer) bool { return p.isAlive(now) && classNow <= p.lease.Until })
+}
+
 // hasEventsThrough is the proof that needs no teacher.
 func (h *hostedClass) hasEventsThrough(classTime timeline.ClassTime) bool {
 	return classTime <= h.barriers.applied.SentAt || h.hasPeersStampsThrough(classTime)

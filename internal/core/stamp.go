@@ -19,6 +19,8 @@ const (
 	// another core, it asks floor control for the final stamps every watchInterval.
 	foreignStampTimeout = 2 * time.Second
 	watchInterval       = 100 * time.Millisecond
+	// confirmationTimeout is the time for the teacher's confirmation to commit and for a probe to show that.
+	confirmationTimeout = 300 * time.Millisecond
 )
 
 type committedEvent struct {
@@ -155,6 +157,9 @@ func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	h.nextStamp, h.lastStamp = max(h.nextStamp, event.Stamp), max(h.lastStamp, event.Stamp)
 	h.channel.AddEvent(now, event)
 	h.reportStamp(now, event.Index, max(event.Stamp, h.getReleaseBound(event)))
+	if event.Kind == class.EventBoard && h.expectsConfirmation(now) {
+		h.core.floor.DeferReport(h.route.ID, event.Index, now.Add(confirmationTimeout))
+	}
 	if event.Kind.EndsGrant() {
 		h.sharing.lastRelease, h.sharing.sendAt = event.Index, now
 	}

@@ -83,6 +83,16 @@ func (c *Client) ReportStamps(now timeline.Instant, id class.ID, first class.Eve
 	}
 }
 
+// DeferReport withholds the unconfirmed report of an event until sendAt. If the teacher's confirmation makes
+// the stamp final before that, the report costs no log entry.
+func (c *Client) DeferReport(id class.ID, index class.EventIndex, sendAt timeline.Instant) {
+	if watched := c.watches[id]; watched != nil {
+		if position, isFound := watched.findReport(index); isFound && !watched.reports[position].IsConfirmed {
+			watched.reports[position].sendAt = sendAt
+		}
+	}
+}
+
 // ConfirmStamps reports that a session of the teacher has confirmed the events up to index through to
 // this core. It applies to the stamps that ReportStamps reports, before or afterwards.
 func (c *Client) ConfirmStamps(now timeline.Instant, id class.ID, through class.EventIndex, teacherSession uint64) {

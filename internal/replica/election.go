@@ -66,6 +66,10 @@ type followerState struct {
 	healthyCount               int
 	// unansweredTicks counts the heartbeats since the last response. It starts below 0, to allow for a long round trip.
 	unansweredTicks int
+	// sentCommit is the commit index of the last append.
+	sentCommit uint64
+	// hasAccepted is set if the follower has accepted the last append that it answered.
+	hasAccepted bool
 }
 
 func (e *election) getDeadline() timeline.Instant {
@@ -179,12 +183,28 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 		if e.isLeader && message.GetTerm() == e.group.hardState.GetTerm() {
 			follower := e.followers[message.GetFrom()]
 			follower.activeUntil, follower.unansweredTicks = now.Add(quorumTimeout), 0
+			if message.GetType() == raftpb.MsgAppResp {
+				follower.hasAccepted = !message.GetReject()
+			}
 			if message.GetReject() {
 				e.observeRejection(now, message)
 			}
 		}
 	default:
 	}
+}
+
+// isCommitNotice reports whether message only announces a new commit index. The next append or heartbeat
+// does that too, and dropping it saves half of a group's messages. An empty append that probes a follower
+// is at worst repeated after the next heartbeat.
+func (e *election) isCommitNotice(message *raftpb.Message) bool {
+	if !e.isLeader || message.GetType() != raftpb.MsgApp {
+		return false
+	}
+	follower := e.followers[message.GetTo()]
+	isNew := message.GetCommit() > follower.sentCommit
+	follower.sentCommit = message.GetCommit()
+	return isNew && len(message.GetEntries()) == 0 && follower.hasAccepted
 }
 
 // addUnansweredTicks writes their count into a field that Raft does not use in a leader's messages. It

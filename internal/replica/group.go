@@ -325,7 +325,7 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 		case uint64(g.node.config.Self):
 			g.requireSuccess(g.raft.Step(message))
 		default:
-			if !g.election.addUnansweredTicks(message) {
+			if g.election.isCommitNotice(message) || !g.election.addUnansweredTicks(message) {
 				continue
 			}
 			g.prepareSend(now, message)

@@ -151,6 +151,27 @@ func TestSlowEncodingOfABoardDelaysNoStroke(t *testing.T) {
 	c.requireEqualReplicas()
 }
 
+func TestCommitOfAnEntryCostsNoMessageOfItsOwn(t *testing.T) {
+	t.Parallel()
+	const handCount, followerCount = 10, 4
+	c := newTestCluster(t, 5, 5, 0)
+	student := c.addPerson(link.RoleStudent, "student", c.cores[0])
+	var counts [2]int
+	for index := range counts {
+		first, end := c.messageCount, c.kernel.GetTime()+2*time.Second
+		for range index * handCount {
+			student.requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+			c.kernel.RunFor(100 * time.Millisecond)
+		}
+		c.kernel.RunUntil(end)
+		counts[index] = int(c.messageCount - first)
+	}
+	// Each follower gets the append, and another if it answers a heartbeat meanwhile. A notice would add two messages.
+	if perHand := (counts[1] - counts[0]) / handCount; perHand > 4*followerCount+2 {
+		t.Errorf("a hand cost %d messages, expected at most %d", perHand, 4*followerCount+2)
+	}
+}
+
 func TestShortPausesCauseNoElection(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2, 5, 0)
