@@ -16,9 +16,9 @@ const (
 	searchInterval = 50 * time.Millisecond
 	// leaderTimeout is the silence after which a client searches for another leader.
 	leaderTimeout = 200 * time.Millisecond
-	// detourDelay is the silence after which a client also asks the followers to pass its probes on. It
+	// detourDelay outlasts an election. After that silence a client also asks the followers to pass its probes on. It
 	// tests the direct path every pathTestInterval while it uses one of them.
-	detourDelay      = 2 * leaderTimeout
+	detourDelay      = 3 * leaderTimeout
 	pathTestInterval = 500 * time.Millisecond
 	// quorumLifetime is how long a leader's report of a quorum lets promotions through. With the
 	// leader's own window, it keeps the refusal of promotions within 1 s of a loss of quorum.

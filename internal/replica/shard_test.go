@@ -164,7 +164,7 @@ func TestCommitOfAnEntryCostsNoMessageOfItsOwn(t *testing.T) {
 			c.kernel.RunFor(100 * time.Millisecond)
 		}
 		c.kernel.RunUntil(end)
-		counts[index] = int(c.messageCount - first)
+		counts[index] = c.messageCount - first
 	}
 	// Each follower gets the append, and another if it answers a heartbeat meanwhile. A notice would add two messages.
 	if perHand := (counts[1] - counts[0]) / handCount; perHand > 4*followerCount+2 {
