@@ -15,7 +15,7 @@ const (
 	// that depends on it. A late reference frame is not shown, but the frames that depend on it are.
 	referenceGracePeriod = 600 * time.Millisecond
 	// displayGracePeriod is how long after its deadline a frame is still shown.
-	displayGracePeriod = 60 * time.Millisecond
+	displayGracePeriod = 100 * time.Millisecond
 	// audienceGracePeriod is added for a publisher, whose lossy viewers play later than its deadline assumes.
 	audienceGracePeriod = 150 * time.Millisecond
 	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe. A
