@@ -82,11 +82,15 @@ func TestViewerReplacesAStandbyInItsOwnRegion(t *testing.T) {
 	viewer.checkNoTeacherAudioLost()
 }
 
-func TestHandRaisedAsTheRelayDiesIsAnsweredWithin500Milliseconds(t *testing.T) {
+func TestLossyViewerHasAnAnswerAndANewRelayWithin500Milliseconds(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.15})[0]
 	c.RunFor(8 * time.Second)
+	killedAt := c.GetTime()
 	c.processes[firstRelay].Kill()
 	sequence := student.submitRequest(class.Request{Kind: class.RequestRaiseHand})
 	c.waitUntil("the hand is answered", 500*time.Millisecond, func() bool { return student.answers[sequence].Outcome == class.OutcomeAccepted })
+	if c.RunUntil(killedAt + 500*time.Millisecond); student.getNode() != secondRelay {
+		t.Error("the student has not moved to its standby")
+	}
 }

@@ -7,13 +7,14 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
 	// The standby takes over when it has delivered for this long while the first source stays late.
 	// A burst silences both, and at its end either may be heard first.
 	cleanTakeoverDelay = 60 * time.Millisecond
-	lossyTakeoverDelay = 350 * time.Millisecond
+	lossyTakeoverDelay = 120 * time.Millisecond
 	// firstHeartbeatTimeout, plus a round trip, is the time for a new subscription to deliver.
 	firstHeartbeatTimeout = 700 * time.Millisecond
 	// dialHeadStart is how long the first source may take to connect before the standby is used.
@@ -241,7 +242,10 @@ func (t *tier) chooseSource(now, usedSince timeline.Instant, current *stream.Sou
 		t.takeoverAt = now.Add(lossyTakeoverDelay)
 	case t.takeoverAt == 0:
 		t.takeoverAt = now.Add(cleanTakeoverDelay)
-	case now >= t.takeoverAt:
+	case now < t.takeoverAt:
+	case next.Session.IsLossy() && next != t.successor && !next.IsDelivering(now, now.Sub(t.takeoverAt)+wire.HeartbeatInterval):
+		// One heartbeat between two bursts is no evidence.
+	default:
 		if first.GetTarget().Node == t.home && next.GetTarget().Node == t.destination {
 			t.home = t.destination
 		}
