@@ -22,7 +22,7 @@ classes:
       - {at: 1s, over: 19s, share: 1}
     stage: &stage {start: 8s, interval: 3s, stay: 6s..9s}
     # Two storms in every class give each lossy link class several hundred answers, which a p99 needs.
-    storms: &storms [{at: 21s, over: 2s, share: 0.8, hold: 3s}, {at: 27s, over: 2s, share: 0.8, hold: 3s}]
+    storms: &storms [{at: 21s, over: 2s, share: 0.8, hold: 4s}, {at: 27s, over: 2s, share: 0.8, hold: 4s}]
   - name: algebra
     viewers: 225
     joins: *joins
@@ -37,20 +37,32 @@ classes:
 faults:
   - {at: 32s, action: kill, target: {role: relay, select: busiest}}
 
-# Lossy links miss parts of T1, T2, T4, T5, T6 and T13 at any size, so those are only reported for them.
+# A rule with `links` covers rows that lossy links miss at any size. Those are only reported for them.
 checks:
   enforce:
     - {target: T1, links: [clean]}
+    - {target: T1, metrics: [teacher_audio_on_time, viewers_on_time, corrupt_frames]}
     - {target: T2, links: [clean]}
+    - {target: T2, metrics: [broken_references]}
     - {target: T3}
-    - {target: T4, links: [clean]}
+    - {target: T4}
     - {target: T5, links: [clean]}
     - {target: T6, links: [clean]}
+    - target: T6
+      metrics: [doubled_frames, own_voice_frames, declared_rate_violations, observed_rate_violations, heard_by_teacher_max, settled_up_max, settled_down_max]
     - {target: T7}
     - {target: T8}
     - {target: T9}
     - {target: T10}
     - {target: T13, links: [clean]}
+    - target: T13
+      metrics:
+        - displaced_teacher_audio_on_time
+        - displaced_viewers_on_time
+        - bystander_teacher_audio_on_time
+        - bystander_viewers_on_time
+        - bystander_teacher_video_frozen
+        - bystander_teacher_video_on_time
     - {target: T16}
     - {target: T18}
   min_promotions: 15
