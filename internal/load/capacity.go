@@ -18,6 +18,8 @@ const (
 	minAudience = 50
 	// saturatedUtilization is the peak utilization from which a failure implies that larger audiences fail.
 	saturatedUtilization = 0.9
+	// Without an upper bound, the audience grows by a ratio between these.
+	minGrowth, maxGrowth = 1.2, 2
 	// maxDescribedCount bounds the failed checks that one line names.
 	maxDescribedCount = 3
 )
@@ -46,7 +48,7 @@ func (t *Trial) isUpperBound() bool {
 	return !t.Passed && (t.report.Void || t.report.Processes.PeakUtilization >= saturatedUtilization)
 }
 
-// FindCapacity searches for the largest audience at which runTrial passes. It doubles the audience from
+// FindCapacity searches for the largest audience at which runTrial passes. It raises the audience from
 // initialCount until it has an upper bound, then divides the widest interval between the audiences that it
 // has tried from the best one to that bound. No audience is tried twice, except that a void trial is
 // repeated once. After the first, no trial starts that would end after timeLimit.
@@ -106,7 +108,10 @@ func (c *Capacity) chooseNextCount() int {
 			return divideWidestInterval(counts)
 		}
 	}
-	return 2 * c.Trials[len(c.Trials)-1].ViewerCount
+	// Fixed costs and batching make the audience grow faster than the utilization.
+	last := &c.Trials[len(c.Trials)-1]
+	utilization := last.report.Processes.PeakUtilization
+	return int(float64(last.ViewerCount) * min(max(1/(utilization*utilization), minGrowth), maxGrowth))
 }
 
 // divideWidestInterval returns the geometric mean of the neighbours in counts with the highest ratio, the
