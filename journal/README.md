@@ -38,5 +38,6 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [The length of a viewer's tick](tick-length.md)
 - [Tickets and the gateway's class list](tickets.md)
 - [Transport: the send path, the event loop and handshakes](transport.md)
+- [Video on full and lossy links](video-scheduling.md)
 - [Wake-ups, and the collapse under overload](wake-ups.md)
 - [Warm standby against cold reconnect](warm-standby.md)

@@ -95,3 +95,46 @@ Measured behind a real kernel token bucket, before the last changes: its bursts 
 kept trying a layer that did not fit. After the third step down, a step up now waits whatever the estimate says.
 That has not been measured again. No real cellular or Wi-Fi link has been measured; both deliver in aggregates, which is
 why the spacing of arrivals only ever lowers the estimate.
+
+## Other senders' bursts
+
+After a burst of loss, a viewer asks its standby for audio, and two senders fill one queue. The first took that for a competing flow, halved its rate
+for 4 s or more, and passed the halved rate to the next connection, which halved it again. One viewer fell to 156 kbit/s and lacked events at the end of a run.
+
+| Change | Effect |
+|---|---|
+| The standby sends the speakers only once it alone is heard, and drops its queue when released | Teacher frozen on bad links 5.8% to 2.8%; queue drops per viewer 22 to 5 |
+| Copies of the teacher's audio and of events outrank the speakers' first copies, so a low estimate cannot starve them | Teacher audio lost on narrow bad links 0.053% to 0.036%, speakers' 0.60% to 0.74% |
+| Competition needs 1.5 s of observed queue and lasts as long again; the first overloads leave 80% | Time spent competing on reference links 3.2, 2.5, 3.7% to 1.5, 0.3, 2.1% |
+| An overflowing queue lowers the estimate by at most half, and the reported capacity leaves out passing reductions | Not measured alone |
+| The spacing of arrivals is averaged over 200 ms of gaps, not 7 pairs. Jitter stretches a whole batch, and had cut 4.3 Mbit/s to 2.6 | The lowest estimate in 30 s is over 0.7 of the cap, against 0.6. Alone it followed a falling cap too slowly, so four slow pairs now replace the mean |
+| Loss is averaged over at least 2 and 12 s. At 500 packets a second, one burst had read as 58% loss | Teacher and students frozen 8.8, 8.6% to 8.2, 7.9% on poor links, near the noise |
+| A batch whose start is lost and whose end arrives counts against an overflow | Removed a false policer (4.4 Mbit/s read as 227 kbit/s); no change behind real policers |
+| The estimate rises by 10% a window while it holds data back and no queue shows | An uplink of 1.8 Mbit/s had stayed at 500 kbit/s, because single shards form no batch |
+
+The last is the rule that failed before. It now needs a backlog, and the spacing of arrivals bounds it.
+
+Pacing the standby at a quarter of the link cut the remaining drops from 8.8 to 5.5 per viewer. It was not kept, because it would slow a real failover.
+Trials still cause about a third of the teacher's audio that bad links lose, 0.005% of the frames.
+
+## Joining on a cap that fits only audio
+
+Nearly all loss was in the first seconds. Teacher audio lost in 45 s, in percent, on 100 kbit/s clean and 160 kbit/s at 15 to 25% loss:
+
+| Change, in order | Clean | Lossy |
+|---|---|---|
+| Before | 0.59 | 0.31 |
+| The clock steps forward once a report proves it early. The first report had waited 250 ms in the queue, so playout was 125 ms later than it believed | 0.34 | 0.30 |
+| When the spacing of arrivals lowers the estimate, the modelled queue is recomputed at the new rate | 0.14 | 0.22 |
+| No pages until the path is measured, and data counts as probe padding | 0.056 | 0.14 |
+| Pages get a twentieth, not a third, of a link that audio fills | 0.030 | 0.098 |
+
+In runs of 14 s, which weigh the join three times as much:
+
+| Change, in order | Clean | Lossy |
+|---|---|---|
+| Repeated probes of 400 bytes, not 1,160 (alone, in 25 s: 0.147 to 0.028 clean) | 0.13 | 0.36 |
+| No video starts below 250 kbit/s | 0.13 | 0.26 |
+| Pace at 200 kbit/s until measured. 140 gave 0.004 and 0.18, but cost the reference's bad links 0.013 points | 0.004 | 0.21 |
+
+Delaying the standby's handshake on narrow links changed nothing.
