@@ -21,8 +21,9 @@ classes:
     joins: &joins
       - {at: 1s, over: 19s, share: 1}
     stage: &stage {start: 8s, interval: 3s, stay: 6s..9s}
-    # Two storms in every class give each lossy link class several hundred answers, which a p99 needs.
-    storms: &storms [{at: 21s, over: 2s, share: 0.8, hold: 4s}, {at: 27s, over: 2s, share: 0.8, hold: 4s}]
+    # Two storms in every class give each lossy link class the hundreds of answers that a p99 needs. The
+    # hands stay up until the teacher has read the whole queue.
+    storms: &storms [{at: 20s, over: 2s, share: 0.5, hold: 5500ms}, {at: 28s, over: 2s, share: 0.5, hold: 6s}]
   - name: algebra
     viewers: 225
     joins: *joins
