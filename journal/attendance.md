@@ -58,5 +58,5 @@ Simulated with the failure scenarios, as the report minus the planned presence o
 | `random-node-faults`, eight seeds | 96 | -0.15 to -0.23 s | -1.1 to 0 s |
 | `relay-loss`, `rolling-restart`, `floor-faults`, `node-faults` | 165 | -0.20 to -0.27 s | -1.5 to 0 s, except one student at -15.9 s |
 
-That student was not traced. `node-faults` kills a relay and two cores while all of floor control is down for a minute, and a visit that starts and loses its node in that time is never reported. Only the
-client knows of it, and the report does not take a client's word.
+In a later run of `node-faults` the same happened with -43.6 s, and was traced: the student moved to a core 0.7 s before all of floor control went down for a minute, and that core and the next were
+killed before it returned. Neither visit was ever reported. Only the client knows of them, and the report does not take a client's word.
