@@ -10,6 +10,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Playing and publishing real media in a browser](browser-playout.md)
 - [Getting a browser's video to the core](browser-video-upload.md)
 - [How viewers are judged in bounded memory](checker-design.md)
+- [Replacing lost cores](core-replacement.md)
 - [Real media for the demo teacher](demo-media.md)
 - [Deployment, status and the soak](deployment.md)
 - [Erasure code for video](erasure-code.md)

@@ -60,3 +60,9 @@ The guess was that deadlines bound repairs. Simulated, as bytes sent relative to
 
 A limit for each block was not tried, because a block of two shards honestly needs many copies in a burst. The session's limit left the trace
 hashes of four seeds of `lesson.yaml` (60 viewers, all link classes) unchanged.
+
+## A node that has just joined
+
+It served a banned student until its snapshot, the exclusions' page and the later events had arrived: 47 frames in the test, with the audio backlog.
+A student's media now starts only when the node has all three, by the event index of a recent heartbeat. Students who are already served are not held,
+so the teacher's audio still never waits for an event. The price is that a class whose state no running node has serves no student while floor control is down.

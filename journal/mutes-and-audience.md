@@ -23,6 +23,10 @@ Periodic reports from each viewer would cost a datagram a second, and would expi
 reliable chunk when its parent or its verdict changes, and nothing otherwise. Judging at the relay, from unacknowledged audio,
 would need no chunk, but mistakes lost acknowledgements for lost frames.
 
+A dead child stayed in its parent's sum for the 6 s of the connection's timeout, while its viewers had long reported elsewhere, so the count doubled.
+Leaving out silent children alone still gives a brief overlap or dip, because the old and new reports take different paths. Delaying increases
+at each hop would turn that into a dip of seconds. Chosen: reports every 100 ms, and the median of 2 s at the core, which hides both.
+
 Simulated (`go test -v ./internal/classtest -run F17`): while a class joins and raises all its hands, one viewer receives 29,035
 bytes among 300 and 29,166 among 30,000, and sends 5,680 in both. The difference is the hand count's extra byte in heartbeats.
 The other viewers in that test are one node that reports their count and submits their hands, not clients.

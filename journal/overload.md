@@ -35,3 +35,34 @@ The thresholds (10, 20 and 40 ms; 2,000 starts a second; 85%) are guesses that n
 
 Shedding lets a saturated relay keep audio and a low layer on time. A capacity search must therefore enforce T3, as `bench.yaml`
 does. `bench-clean.yaml` does not, but students' video is shed first, which fails its T2.
+
+## Viewers that made an overload permanent
+
+Real runs of `relay-loss.yaml` with 8,800 viewers had 15 to 24% of the audio on time, but were void. Most of that was the load generator. To see whether
+the product adds to it, the simulator got a model of a worker's CPU (`cluster.relay_slowdown`). It does, in two ways.
+
+**Pings and trials.** Under lag a tick exceeds 200 ms. Viewers took that for a failure: ten pings a second to each of two relays, and a second
+subscription. A worker reads before it sends, so reading took its time, and the ticks grew further. With one relay left there is no standby,
+and no collapse: 340 viewers on a worker for 100 had 99.5% or more. That misled at first.
+
+Simulated: `experiments/overloaded-siblings.yaml`, one seed. Three relays get 3.5 times the viewers that they can serve with video.
+
+| | Teacher audio on time, clean / fair / poor / bad | Sends and receives of a worker, per second, after 10 s |
+|---|---|---|
+| Before | 85.4 / 82.4 / 84.3 / 81.8%, and falling | 1,040 and 6,500 |
+| No extra pings to an overloaded relay, trials only at 600 ms, and the dials below | 99.999 / 99.93 / 99.56 / 99.24% | 2,300 and 2,700 |
+
+The longer timeout first applied to any overloaded relay. A relay that had been paused once reports an overload too, so a flapping one caused gaps.
+It now applies only if the standby is overloaded as well. On a later commit that gave 99.93 / 99.1 / 98.0 / 96.9%, against 99.95 / 99.4 / 98.9 / 96.9%.
+
+**Dials.** A cold viewer gave each candidate 2.5 s. That is too long for a dead relay and too short for one with a queue of handshakes.
+
+| When the next candidate is dialed | Hearing again, clean, p99 (600 viewers, one candidate dead) | The overload above |
+|---|---|---|
+| After 2.5 s | 3.7 s | |
+| After 0.5 s, then 1 s, then 2 s | 2.3 s | Collapse during the joins: each pending dial is 25 packets a second. 36 to 42% on time |
+| After 200 to 350 ms without an answer to STUN, or 6 s with one (chosen) | 2.1 s, of which 1.2 s is the queue of handshakes | None |
+
+The last needs `link.Network.IsAnswered` in the transport, the simulator and the browser.
+
+A client that is itself starved sees old heartbeats too, and would start the same trials. It now adds its own stall to the timeout.

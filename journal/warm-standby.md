@@ -49,4 +49,4 @@ that also missed T3 on one lossy class, and 800 a void run that missed T2, T3, T
 
 Runs of `relay-loss.yaml` with 3,300 and 8,800 viewers were void, with generator stalls of 0.2 to 1.9 s while other work held the CPUs. In the worst,
 under a third of the audio was on time. The relays' own lag stayed under 64 ms in the one that was inspected at 3,300; at 8,800 they were starved of
-CPU too, and viewers activated their standbys on top. Whether that feedback recovers by itself on a quiet machine is not known.
+CPU too, and viewers activated their standbys on top. That feedback was real: see [overload.md](overload.md#viewers-that-made-an-overload-permanent).
