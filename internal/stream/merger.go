@@ -164,8 +164,9 @@ func (m *Merger) releaseEvents(now timeline.Instant) {
 }
 
 // GetPosition returns where a new parent must start so that nothing from oldestNeeded on is missing.
+// Audio starts half a frame earlier, because the frame for which playout waits need not be exactly on time.
 func (m *Merger) GetPosition(oldestNeeded timeline.ClassTime) wire.Position {
-	position := wire.Position{NextEvent: m.nextEvent, Audio: oldestNeeded}
+	position := wire.Position{NextEvent: m.nextEvent, Audio: max(oldestNeeded.Add(-wire.AudioFrameDuration/2), 0)}
 	for slot := range class.Slot(class.SlotCount) {
 		if audio := m.getNewestStream(slot, wire.TrackAudio); audio != nil && audio.newestCapture >= oldestNeeded {
 			if end := audio.getContiguousEnd(oldestNeeded); slot == class.TeacherSlot || end < position.Audio {
