@@ -187,3 +187,30 @@ func TestJoinerGetsTheLastOf1024Pages(t *testing.T) {
 	joiner.waitUntilBoardOf(teacher, 10*time.Second)
 	joiner.failIf(!joiner.state.Exclusions["banned"].IsBan, "the ban is missing", joiner.state.Exclusions)
 }
+
+func TestJumpToADistantSlideDoesNotFreezeTheVideoOfNarrowLinks(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	teacher.videoSize, teacher.layerCount = 1000, wire.LayerCount
+	c.uploadSlides(21)
+	var students []*person
+	for index := range 8 {
+		params := narrowLink
+		params.BitsPerSecond += int64(index+1) * 100_000
+		students = append(students, c.joinStudents(1, params)...)
+	}
+	c.RunFor(30 * time.Second)
+	start := teacher.commitRequest(makeShowPage(20)).Stamp
+	c.RunFor(10 * time.Second)
+	var frozenTime time.Duration
+	for _, student := range students {
+		student.failIf(!student.hasSlideOf(20), "the shown slide is missing", student.slides)
+		for index, frame := range student.shown[1:] {
+			if gap := frame.Capture.Sub(student.shown[index].Capture); frame.Capture > start && gap > 500*time.Millisecond {
+				frozenTime += gap
+			}
+		}
+	}
+	if mean := frozenTime / time.Duration(len(students)); mean > 500*time.Millisecond {
+		t.Errorf("the video is frozen for %v on average, expected at most 500 ms", mean)
+	}
+}

@@ -47,7 +47,7 @@ func (f *Feed) newBlockBuilder(now timeline.Instant) blockBuilder {
 func (f *Feed) getPriority(frame *entry) stream.Priority {
 	if f.mode == ModePublisher {
 		// Every viewer can fall back to a lower layer, and does if an upper layer's reference frames lag.
-		priority := stream.Priority(bits.TrailingZeros32(uint32(frame.track))%wire.LayerCount)
+		priority := stream.Priority(bits.TrailingZeros32(uint32(frame.track)) % wire.LayerCount)
 		if frame.isDiscardable {
 			priority += wire.LayerCount
 		}

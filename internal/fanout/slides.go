@@ -14,10 +14,13 @@ import (
 // journal/slides.md has the measurements behind these values.
 const (
 	// A whole audience starts on a slide at the same instant, so the rates bound what that adds to a
-	// relay's load. An overloaded relay sends at a quarter of them.
-	shownSlideRate                   = 1000 * congestion.Kbps
-	minPrefetchRate, maxPrefetchRate = 32 * congestion.Kbps, 250 * congestion.Kbps
-	overloadedRateShare              = 0.25
+	// relay's load.
+	maxShownRate, overloadedShownRate = 1000 * congestion.Kbps, 250 * congestion.Kbps
+	minPrefetchRate, maxPrefetchRate  = 32 * congestion.Kbps, 250 * congestion.Kbps
+	overloadedPrefetchRate            = 8 * congestion.Kbps
+	// The shown slide takes what media leave of a path, and at least this share of what audio leaves. More
+	// would freeze the teacher's video.
+	shownSlideShare = 0.5
 	// slideWindowDuration bounds the unacknowledged fragments, behind which another slide has to wait, to
 	// this much of the path's capacity.
 	slideWindowDuration = time.Second
@@ -98,7 +101,7 @@ func (f *Feed) RequestSlides(request *wire.SlideRequest) {
 	}
 }
 
-// queueSlides sends the shown slide ahead of video, and its neighbours in the background.
+// queueSlides sends the shown slide, and then its neighbours in the background.
 func (f *Feed) queueSlides(now timeline.Instant) {
 	s, cache := f.slides, &f.buffer.slides
 	if !s.request.IsActive || f.pages != nil && f.pages.isShownInFlight {
@@ -116,22 +119,36 @@ func (f *Feed) queueSlides(now timeline.Instant) {
 	f.slideVersion = cache.version
 }
 
+func (f *Feed) getSlideRate(now timeline.Instant, isShown bool) congestion.Rate {
+	isOverloaded := f.session.IsHostOverloaded()
+	switch {
+	case !isShown && isOverloaded:
+		return overloadedPrefetchRate
+	case !isShown:
+		return min(max(f.getBackgroundRate(now), minPrefetchRate), maxPrefetchRate)
+	}
+	budget := f.session.GetVideoBudget(now)
+	rate := max(2*f.getBackgroundRate(now), shownSlideShare*budget.Rate*congestion.Rate(1-budget.LossRate), minPrefetchRate)
+	if isOverloaded {
+		return min(rate, overloadedShownRate)
+	}
+	return min(rate, maxShownRate)
+}
+
 // queueSlide reports whether the slide's last fragment is queued.
 func (f *Feed) queueSlide(now timeline.Instant, id class.SlideID, chunks [][]byte, isShown bool) bool {
 	s := f.slides
-	pacer, rate, window := &s.shownPacer, shownSlideRate, pageWindow
+	pacer, cost, window := &s.prefetchPacer, time.Duration(0), pageWindow
+	if isShown {
+		pacer = &s.shownPacer
+	}
 	if f.mode != ModeNode {
-		if !isShown {
-			pacer, rate = &s.prefetchPacer, min(max(f.getBackgroundRate(now), minPrefetchRate), maxPrefetchRate)
-		}
-		if f.session.IsHostOverloaded() {
-			rate *= overloadedRateShare
-		}
+		cost = f.getSlideRate(now, isShown).GetTransmissionTime(wire.MaxBodySize)
 		window = min(max(int(slideWindowDuration/max(f.session.Path.GetCapacity().GetTransmissionTime(wire.MaxBodySize), 1)), minSlideWindow), window)
 	}
 	next := s.nextFragments[id]
 	for ; next < len(chunks) && f.session.GetLaneLength(stream.LaneBulk) < window; next++ {
-		if cost := rate.GetTransmissionTime(wire.MaxBodySize); f.mode != ModeNode && !pacer.Take(now, cost, cost+CleanTick) {
+		if !pacer.Take(now, cost, cost+CleanTick) {
 			break
 		}
 		f.session.QueueChunk(stream.LaneBulk, chunks[next], stream.OriginBulk)
