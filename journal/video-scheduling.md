@@ -67,8 +67,8 @@ encoder that lowers its bitrate, would make room; neither is built.
 - **Parity for the uplink's keyframes ahead of discardable frames.** Within noise, because those links have no bytes left.
 - **A longer delay at clean listeners.** 900 ms instead of 475 raised frames on time only from 85.3 to 86.6%, and gives up T4's Goal.
 - **Strict priority by layer at the teacher.** After a pause of 150 ms on a 3 Mbit/s uplink, the top layer lagged the lowest by 300 ms, and relays moved
-  viewers down: T3 under 96.5% in 9 of 40 seeds. With every layer's references first it is 4 of 40. One block for all layers had none, but
-  then a dropped layer cannot be cancelled, and it froze viewers when the uplink narrowed.
+  viewers down: T3 under 96.5% in 9 of 40 seeds. With every layer's references first it was 4 of 40, and with equal priority (kept) none.
+  The layers still have separate blocks, because otherwise a dropped layer cannot be cancelled, which froze viewers when the uplink narrowed.
 
 ## The checker
 

@@ -37,22 +37,28 @@ type blockBuilder struct {
 	feed         *Feed
 	now          timeline.Instant
 	isSeparating bool
-	open         [stream.PriorityCount]openBlock
+	open         [2 * wire.LayerCount]openBlock
 }
 
 func (f *Feed) newBlockBuilder(now timeline.Instant) blockBuilder {
 	return blockBuilder{feed: f, now: now, isSeparating: f.separatesStudents()}
 }
 
-func (f *Feed) getPriority(frame *entry) stream.Priority {
-	if f.mode == ModePublisher {
-		// Every viewer can fall back to a lower layer, and does if an upper layer's reference frames lag.
-		priority := stream.Priority(bits.TrailingZeros32(uint32(frame.track)) % wire.LayerCount)
-		if frame.isDiscardable {
-			priority += wire.LayerCount
-		}
-		return priority
+// classifyFrame returns the index of the open block that frame joins if blocks are separate, and its priority.
+func (f *Feed) classifyFrame(frame *entry) (group int, priority stream.Priority) {
+	if f.mode != ModePublisher {
+		priority = f.getViewerPriority(frame)
+		return int(priority), priority
 	}
+	// Each layer has its own blocks, so that it can be cancelled. None goes first, because a relay takes a
+	// layer that lags the lowest for dropped.
+	if frame.isDiscardable {
+		priority = 1
+	}
+	return int(priority)*wire.LayerCount + bits.TrailingZeros32(uint32(frame.track))%wire.LayerCount, priority
+}
+
+func (f *Feed) getViewerPriority(frame *entry) stream.Priority {
 	switch isTeacher := frame.slot == class.TeacherSlot; {
 	case isTeacher && frame.isDiscardable:
 		return priorityTeacherDiscardable
@@ -69,9 +75,10 @@ func (f *Feed) getPriority(frame *entry) stream.Priority {
 
 func (b *blockBuilder) addFrame(index uint32) {
 	frame := b.feed.buffer.video.At(index)
-	block, priority, size := &b.open[0], b.feed.getPriority(frame), int32(len(frame.encoded))
+	group, priority := b.feed.classifyFrame(frame)
+	block, size := &b.open[0], int32(len(frame.encoded))
 	if b.isSeparating {
-		block = &b.open[priority]
+		block = &b.open[group]
 	}
 	if block.members != 0 && (index-block.first >= 64 || block.size+size > maxGroupedSize) || frame.isKeyframe && b.isSeparating {
 		b.finishBlocks()

@@ -8,7 +8,7 @@ import (
 
 func TestNarrowLinksMeetTheirChecks(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"audio-only", "crowded-phones"} {
+	for _, name := range []string{"audio-only", "crowded-phones", "short-teacher-pauses"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			plan := loadPlan(t, "testdata/"+name+".yaml")

@@ -27,7 +27,7 @@ const (
 type Priority uint8
 
 // PriorityCount bounds Priority.
-const PriorityCount = 2 * wire.LayerCount
+const PriorityCount = 5
 
 // sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
 type sentBlock struct {
