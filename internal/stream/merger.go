@@ -19,6 +19,9 @@ const (
 	// A track counts as being decoded if it reaches within decodingSlack of the playout position and
 	// of its slot's newest track.
 	decodingSlack = 150 * time.Millisecond
+	// audioSlack is how far behind the playout position a speaker's frame still plays. It also covers a frame of
+	// the teacher whose capture precedes the time at which playout stalls for it.
+	audioSlack = 100 * time.Millisecond
 )
 
 // Sink receives the merged stream of a class.
@@ -164,12 +167,12 @@ func (m *Merger) releaseEvents(now timeline.Instant) {
 }
 
 // GetPosition returns where a new parent must start so that nothing from oldestNeeded on is missing.
-// Audio starts half a frame earlier, because the frame for which playout waits need not be exactly on time.
 func (m *Merger) GetPosition(oldestNeeded timeline.ClassTime) wire.Position {
-	position := wire.Position{NextEvent: m.nextEvent, Audio: max(oldestNeeded.Add(-wire.AudioFrameDuration/2), 0)}
+	oldestAudio := max(oldestNeeded.Add(-audioSlack), 0)
+	position := wire.Position{NextEvent: m.nextEvent, Audio: oldestAudio}
 	for slot := range class.Slot(class.SlotCount) {
-		if audio := m.getNewestStream(slot, wire.TrackAudio); audio != nil && audio.newestCapture >= oldestNeeded {
-			if end := audio.getContiguousEnd(oldestNeeded); slot == class.TeacherSlot || end < position.Audio {
+		if audio := m.getNewestStream(slot, wire.TrackAudio); audio != nil && audio.newestCapture >= oldestAudio {
+			if end := audio.getContiguousEnd(min(oldestNeeded, audio.newestCapture)); slot == class.TeacherSlot || end < position.Audio {
 				position.Audio = end
 			}
 			position.Held = append(position.Held, wire.HeldAudio{Slot: slot, Largest: audio.accepted.largest, Mask: audio.accepted.bits[0]})

@@ -130,7 +130,9 @@ func TestPositionNeverSkipsAMissingAudioFrame(t *testing.T) {
 // Stalled playout stands at the expected capture time of the next frame, which a clock correction can precede.
 func TestPositionOfStalledPlayoutIncludesAnEarlyFrame(t *testing.T) {
 	merger := NewMerger(&recordingSink{})
-	merger.AddFrame(1, &wire.Frame{Sequence: 4, Capture: getCapture(4)})
+	for index := range 5 {
+		merger.AddFrame(1, &wire.Frame{Sequence: uint32(index), Capture: getCapture(index)})
+	}
 	if from, capture := merger.GetPosition(getCapture(5)).Audio, getCapture(5).Add(-3*time.Millisecond); from > capture {
 		t.Errorf("Audio = %d, expected at most %d", from, capture)
 	}
