@@ -11,6 +11,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Getting a browser's video to the core](browser-video-upload.md)
 - [How viewers are judged in bounded memory](checker-design.md)
 - [Replacing lost cores](core-replacement.md)
+- [The control plane at 1,000 nodes](control-plane-scale.md)
 - [Real media for the demo teacher](demo-media.md)
 - [Deployment, status and the soak](deployment.md)
 - [Erasure code for video](erasure-code.md)
@@ -34,7 +35,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Screen share, and a still screen](screen-share.md)
 - [Simulator](simulator.md)
 - [Storing and delivering slides](slides.md)
-- [Stamping: the model against the code](stamping.md)
+- [Stamping: the model against the code, and leases](stamping.md)
 - [WHIP, WHEP and ICE-TCP](standard-endpoints.md)
 - [The length of a viewer's tick](tick-length.md)
 - [Tickets and the gateway's class list](tickets.md)

@@ -89,3 +89,42 @@ delayed messages) passed. Eight bugs were then planted, one at a time, to test t
 | Overwritten log suffix not deleted | no | only after one was added |
 
 The last two need a restart within a few milliseconds of one message, which random timing does not find. Scripted peers cover them.
+
+## A leader that cannot receive
+
+It kept its followers' timers fresh until Raft's own check made it step down, so the next acknowledgement took 1,105 ms (measured). Stopping its
+heartbeats after 200 ms would still have added that time to the followers' 200 ms. Heartbeats now carry the number of unanswered ones, and followers
+backdate their timer by it: 527 ms (measured). It counts heartbeats and not time, because a leader's own pause of 190 ms would otherwise cause an election.
+
+The goal of 500 ms is still missed across regions. Two further steps were estimated and not built. Holding an early pre-vote until the lease ends
+gains one one-way delay, and holding proposals at the followers one round trip. Among 600 simulated kills the slowest stroke takes 1.1 s, before and after.
+
+## A partition between a client and the leader
+
+In a rehearsal with six regions, a cut between two of them stalled the strokes of some classes for all of its 6 s: the core was in one, the leader
+in the other, and the group had its quorum. Moving the leader would only move the problem to other classes, so a follower now carries such a client's
+messages. With 400 ms of silence before the first attempt, clients took the detour during ordinary elections, and the slowest hand rose from
+565 to 600 ms at round trips of 70 ms (simulated). With 600 ms it is 563 ms.
+
+## Messages for one stroke
+
+A stroke cost an entry for the request, one for each core's report and one for the confirmation, and each entry two appends for each follower.
+
+| Change, simulated | Before | After | Cost |
+|---|---|---|---|
+| No append that only announces the commit index | 24 messages an entry with five replicas | 16 | Followers apply up to 40 ms later |
+| Unconfirmed reports of strokes wait 300 ms | up to five entries a stroke with three cores | 2 | The answer's p99 in `lesson.yaml` rose from 88 to 103 ms (median of 16 seeds) |
+
+## Full boards
+
+The slowest stroke while three replicas each wrote three boards of 48 MiB took 450 ms. With the encoding on a second goroutine it took 123 ms (measured, one run each
+on a loaded machine). Copying the board for that goroutine would have been linear again. Instead the board of finally stamped events is frozen and its events
+are queued, which works because no decision reads it. The rest is the one write of the part; splitting it would change the disk format.
+
+Reading the code showed a second fault. A large snapshot travels on its own connection, so the next small update overtook it, and the core asked for
+another snapshot at each probe. Updates now wait until the core's probe shows the snapshot.
+
+## Memory in the soak
+
+Resident memory had risen from 160 to 200 MiB in an hour, and a leak was suspected. A heap profile after 65 minutes had 56 MB: 35 MB of Raft entries, which each
+snapshot trims, and 14 MB of classes. Ended classes are kept for 15 minutes, so the heap rises for that long, and the collector's target is twice the heap.

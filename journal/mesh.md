@@ -23,4 +23,5 @@ The threshold is above Raft's 1 MiB appends, so that they keep their order.
 
 Measured on loopback with the race detector on two cores (`TestSenderAbandonsSilentConnection`, 8 runs): the first
 message arrives 33 to 169 ms after a silent partition ends. Extrapolated: add two and a half round trips between
-regions. An idle connection costs ten small writes a second in each direction, and never closes.
+regions. An idle connection cost ten small writes a second in each direction and never closed, which
+[did not scale](control-plane-scale.md).

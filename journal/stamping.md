@@ -38,5 +38,60 @@ The marks depend on the promise about stamps: if any core may stamp by its clock
 one, and the large model finds an unmarked frame.
 
 **Limits.** A teacher's reload onto a partitioned core, and a speaker on one (129 frames played after the release in 3 s), were
-reproduced on the real code. Closing them means that a partitioned core stops its media. The restart from a peer's state is a
-counterexample of the model only. `docs/floor.md` lists them.
+reproduced on the real code. The first conclusion was that closing them stops a partitioned core's media, and so breaks T12. That was wrong, see below.
+
+## Leases
+
+Five cases remained. All had one cause: a core forwarded frames because it had heard of no event, not because it knew that there was none.
+T12 needs media without floor control only where the teacher is, and the teacher's client is the one party that sees every confirmation. So it
+can vouch for a core. `docs/floor.md` has the rules. Each case is now a test in `internal/classtest/lease_test.go`:
+
+| Case | Before | Closed by |
+|---|---|---|
+| The teacher reloads onto a partitioned core | A frame 281 ms after the final stamp, without the mark | A new session's lease counts only after a barrier |
+| A speaker on a partitioned core | Played until the partition ended | No proof, no forwarding |
+| A core restarts from a peer that lacks the event | A frame 18 ms after the final stamp, without the mark | Registration is per process |
+| A paused core misses the teacher's departure | A stamp 559 ms after the final one | The lease ends by the class clock |
+| A speaker rejoins before the grant is final | 100 frames published | It repeats its `Accept` |
+
+The confirmation used to be inferred from acknowledgements. It is now a field of the lease, which replaced the guard on gaps.
+
+### Options for speakers when the teacher's core dies
+
+| Option | Result in `random-node-faults.yaml`, 16 seeds |
+|---|---|
+| Hold frames until the teacher or a barrier arrives | Exact and simple. But 100 to 200 ms of speech were late on stage at each death, and seed 1 failed T1 (98.7% of the speakers' audio). Rejected |
+| Forward for a fixed time, and promise only a bound | Not built: it keeps the wrong answer |
+| Raise a release's final stamp by that time whenever a report is missing | Not built: with a core dead for good, every demotion would pay |
+| **Share the lease, and confirm a release only when the peers have it or their share has ended** | No enforced check fails. Chosen |
+
+Skipped speech between clean links there, which is not enforced, rose from a mean of 1.0 to 1.5 frames a result, because a release near a failover
+is raised.
+
+### What the model found
+
+The model was rewritten for leases. Its first form passed 10 GB with two time steps. Merging steps that only enable others (heartbeats, the
+lease's delivery, the raise) brought it to 0.1 to 2.8 million states a search. It then found three holes in the new code, each with a restart:
+
+- The restarted core forwarded a speaker on its peers' heartbeats, and then gave a lower bound from before those frames, which a peer adopted and reported.
+- It used a shared lease although its earlier process had reported the release. It now needs one barrier first.
+- A peer adopted a stamp from the teacher that was before its own heartbeats, on which the restarted core had relied.
+
+A fourth counterexample was the model's fault: the new process read a heartbeat from before its start. The model has no barriers after the
+commit, since those simply deliver the event, and no clock error.
+
+### Grants
+
+The teacher now confirms at once, not with its next acknowledgement. Longest time from the grant until the teacher hears the speaker:
+
+| `lesson.yaml`, 24 seeds | Clean | Fair | Poor | Bad |
+|---|---|---|---|---|
+| Before | 414 | 967 | 813 | 1,051 ms |
+| After | 383 | 956 | 767 | 619 ms |
+
+The guess was that waiting for the answer caused the lossy tail. The worst case had a queue of 100 to 190 ms on a narrow downlink instead. The median of
+357 ms on clean links is the stage's delay beside a lossy speaker (287 ms then) plus 70 ms for the second round, so the goal of 300 ms needs a shorter stage delay.
+
+A floor failure between a grant's commit and its final stamp still delays the speaker by the outage. Starting at the provisional stamp would put frames
+before the final one, which must be free to rise for the marks. Raising the final stamp until floor control returns would pass the check and change nothing for
+the speaker, so it was not done.
