@@ -81,7 +81,9 @@ message from floor control, and at most 24 students of a class are connected who
 
 - **Waiting for the teacher while catching up.** No word is lost, but a bad link has a long burst every three seconds, and 20
   of 48 seeds then missed the 5 s to settle. The wait is now 35 ms.
-- **An unbounded lag.** It put the drift between voices at 174 ms (p99) on bad links, so the bound is 100 ms.
+- **An unbounded lag.** It put the drift between voices at 174 ms (p99) on bad links, so the bound is 100 ms. For a clean audience,
+  whose delay is short, 100, 170 and 250 ms lost 787, 446 and 225 frames of narrow, bursty speakers in 32 seeds of 24 viewers. At 250 ms six seeds
+  missed T7, so it is 170 ms.
 - **More copies on stage.** A copy every 40 ms made links of 1.1 Mbit/s worse, from 99.19 to 98.82%: they were already full.
   Extra copies now take at most 40% of a link.
 - **A copy in every flush on the uplink** halved the late frames, and froze a bad speaker's video 18% of the time instead of 12%.

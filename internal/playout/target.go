@@ -24,7 +24,10 @@ const (
 	minAudienceTarget = 475 * time.Millisecond
 
 	// maxVoiceLag keeps voices within the 125 ms that listeners do not notice, with the error of their clocks.
-	maxVoiceLag       = 100 * time.Millisecond
+	maxVoiceLag = 100 * time.Millisecond
+	// A clean viewer's short delay does not cover a speaker's longest bursts of loss. They are rare enough
+	// that its words can trail by more, for a moment, instead of being lost.
+	maxCleanVoiceLag  = 170 * time.Millisecond
 	maxUnnoticedPause = 35 * time.Millisecond
 
 	// cleanRepairAllowance is a clean publisher's uplink, a clean viewer's two ticks, one to send a frame
@@ -99,11 +102,11 @@ func (p *Path) AddHeartbeat(now timeline.Instant, classNow timeline.ClassTime, h
 // GetAudienceGoal returns the goal of a viewer. A lossy link gets all the time there is, because time
 // is cheaper than redundancy.
 func (p *Path) GetAudienceGoal(link Link) Goal {
-	target := maxAudienceTarget
-	if !link.IsLossy {
-		target = min(max(p.transit+cleanRepairAllowance+link.RoundTripTime, minAudienceTarget), target)
+	if link.IsLossy {
+		return Goal{Target: maxAudienceTarget, Limit: MaxDelay, MaxLag: maxVoiceLag}
 	}
-	return Goal{Target: target, Limit: MaxDelay, MaxLag: maxVoiceLag}
+	target := min(max(p.transit+cleanRepairAllowance+link.RoundTripTime, minAudienceTarget), maxAudienceTarget)
+	return Goal{Target: target, Limit: MaxDelay, MaxLag: maxCleanVoiceLag}
 }
 
 // GetStageGoal returns the goal of the teacher or a speaker. A clean link needs time for one repeat.
