@@ -24,8 +24,31 @@ The first guess for the least prefetch rate was that of background pages. Simula
 | 64 kbit/s | 10.5 s | 20.5 |
 
 A teacher stays on a page of a paper for minutes, so the rate that costs less video won. Without prefetch every turn is a jump: 0.4 s without the slide on a
-clean link, and 4 s on that one. The caps of 1 Mbit/s and 250 kbit/s are calculated, not measured: a whole audience starts at the same instant, and the board's
-burst of 24 fragments a tick would triple a relay's sends. **No run has timed a page turn on a relay near its capacity.**
+clean link, and several on that one. The caps of 1 Mbit/s and 250 kbit/s are calculated: a whole audience starts at the same instant, and the board's
+burst of 24 fragments a tick would triple a relay's sends.
+
+The shown slide first went ahead of video at 1 Mbit/s, like the shown page, and an overloaded relay sent at a quarter of each rate. Real processes showed
+what that costs. `experiments/slide-load.sh N 1 0` sends one prefetch and one jump in 24 s to every viewer of one relay worker (measured, three alternating valid runs
+on 32 idle CPUs):
+
+| Viewers | Slides | Relay's CPU | Teacher audio on time, bad links | Video frozen, clean / fair / bad |
+|---|---|---|---|---|
+| 2,000 | none | 0.67 to 0.75 | 99.96 to 99.97% | 0 / 0.2 to 0.3 / 1.5 to 1.8% |
+| 2,000 | two | 0.73 to 0.75 | 99.95 to 99.96% | 0 / 4.3 to 5.4 / 8.6 to 10.9% |
+| 3,500, overloaded | none | 0.87 to 0.88 | 99.93 to 99.96% | 7 to 12 / 5 to 11 / 9 to 12% |
+| 3,500, overloaded | two | 0.86 to 0.89 | 99.91 to 99.93% | 27 to 38 / 24 to 38 / 30 to 42% |
+
+Audio held, but lossy viewers' video froze. In the simulator, with 60 links of 0.4 to 5 Mbit/s and 5 to 40% loss, a turn with its prefetch froze 0.01 s a viewer, so the cause was the jump:
+
+| The shown slide's least share of what audio leaves | Video frozen for each viewer | Page without its slide, median / p90 |
+|---|---|---|
+| All, up to 1 Mbit/s | 0.85 to 0.90 s | 0.4 / 2.0 s |
+| **Half** | 0.06 to 0.10 s | 1.0 / 4.1 s |
+| 0.35 | 0.01 to 0.03 s | 1.6 / 6.1 s |
+| 0.25 | 0.01 s | 2.3 / 8.8 s |
+
+An overloaded relay now also prefetches at only 8 kbit/s. After both changes, 300 viewers on a shared machine had 0 to 0.1% frozen on fair links and 3.9 to 5.3% on bad ones,
+against 0.1 to 0.2% and 1.6 to 2.2% without slides (two valid runs each, and one void). **The runs with 2,000 and 3,500 viewers were not repeated,** so the gain under overload is not measured.
 
 In Chromium at 40% loss and a round trip of 80 ms, five turns showed the next slide 0.90 to 0.94 s after the key, which is the playout delay. Five jumps took
 1.0 to 1.9 s; the test file repeated its pages, so some of those slides may have been cached (measured, one run).
