@@ -2,8 +2,8 @@
 # go on with strokes and stage changes. The hands stay up for the half minute that the teacher needs to
 # read the whole queue, whose pages shift if it changes.
 #
-# The 12,000 use the data saver (audio and board, no video), to save CPU. The run needs about 30 idle
-# CPUs even so. With many more, set data_saver_share to 0.
+# The 12,000 use the data saver (audio and board, no video), so that the run fits 32 idle CPUs. With
+# data_saver_share 0 it needs about 100, such as 14 machines of 8.
 seed: 1
 duration: 70s
 
