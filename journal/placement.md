@@ -25,3 +25,9 @@ joins at 4,000 a second, with reports one interval stale, leave every relay with
 - Ranking 300 relays on every join cost 164 µs and 182 KB, under the gateway's lock. Caching the ranking per class and
   filtering pointers, changed together, gave 22 µs and 13 KB (measured, `BenchmarkAssignRelays`, one run each on a
   shared machine). A whole join in a two-relay cluster is 96 µs (measured, `BenchmarkJoin`, without sockets).
+
+## A shard near the teacher
+
+A class got the emptiest shard, wherever its leader was, and an event crosses between core and leader four times. Preferring a shard that is led from the primary
+core's region, with three regions, five shards, three classes and clean links (simulated, median of 16 seeds): the answer's p99 fell from 290 to 193 ms, and
+the longest time from a grant until the teacher hears the speaker from 298 to 270 ms (worst seed 354 to 298 ms).

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 )
@@ -207,5 +208,9 @@ func (c *Cluster) GetTopology() *placement.Topology {
 		}
 		return nodes
 	}
-	return &placement.Topology{Cores: convertNodes(RoleCore), Relays: convertNodes(RoleRelay), ShardCount: len(c.Floor.Shards)}
+	topology := &placement.Topology{Cores: convertNodes(RoleCore), Relays: convertNodes(RoleRelay), ShardCount: len(c.Floor.Shards)}
+	for shard, replicas := range c.Floor.Shards {
+		topology.LeaderRegions = append(topology.LeaderRegions, c.GetNode(floor.RankReplicas(floor.Group(shard), replicas)[0]).Region)
+	}
+	return topology
 }

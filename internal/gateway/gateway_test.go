@@ -187,8 +187,8 @@ func TestJoinFollowsCreatedAndEndedClasses(t *testing.T) {
 	if _, err := f.joinAs(t.Context(), name, auth.RoleStudent, ""); getErrorCode(err) != join.CodeNotFound {
 		t.Errorf("ended class: error = %v, expected code not_found", err)
 	}
-	if second := requireValue(f.api.CreateClass(t.Context(), join.CreateClassRequest{Name: "algebra"})); second.Shard != 1 {
-		t.Errorf("second class = %+v, expected the unused shard 1", second)
+	if second := requireValue(f.api.CreateClass(t.Context(), join.CreateClassRequest{Name: "algebra"})); second.Shard != 0 {
+		t.Errorf("second class = %+v, expected the unused shard 0, because physics has the one that is led from the south", second)
 	}
 	if classes := requireValue(f.api.ListClasses(t.Context())); len(classes) != 2 || classes[0].Name != "algebra" || classes[1].Name != "physics" {
 		t.Errorf("classes = %+v, expected algebra and physics", classes)

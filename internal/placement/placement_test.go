@@ -227,3 +227,20 @@ func TestSummaryHoldsEachReportOnce(t *testing.T) {
 		t.Errorf("summaries are %v and %v, expected one report in the first only", first, second)
 	}
 }
+
+func TestClassPrefersAShardLedFromItsRegionWithinABound(t *testing.T) {
+	topology, _ := newTopology(3, 1)
+	topology.LeaderRegions = []string{"r0", "r1", "r2"}
+	var running []link.ClassRoute
+	var shardLoads [3]int
+	for index := range 35 {
+		shard, cores := topology.PlaceClass("r2", running)
+		if running = append(running, link.ClassRoute{Shard: shard, Cores: cores}); index == 0 && shard != 2 {
+			t.Errorf("class %d has shard %d, expected the one led from r2", index, shard)
+		}
+		shardLoads[shard]++
+	}
+	if shardLoads[2] != 15 {
+		t.Errorf("classes per shard = %v, expected about half as many more in shard 2", shardLoads)
+	}
+}

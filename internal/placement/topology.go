@@ -26,6 +26,8 @@ type Node struct {
 type Topology struct {
 	Cores, Relays []Node
 	ShardCount    int
+	// LeaderRegions holds the region of each shard's preferred leader. It may be empty.
+	LeaderRegions []string
 }
 
 // PlaceClass returns the shard and the cores of a new class, given the running classes. The primary
@@ -46,7 +48,6 @@ func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (
 			coreLoads[index][core]++
 		}
 	}
-	shard = uint8(slices.Index(shardLoads, slices.Min(shardLoads)))
 
 	chooseCore := func(candidates []*Node, position int) *Node {
 		same, other := coreLoads[position], coreLoads[1-min(position, 1)]
@@ -56,7 +57,7 @@ func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (
 	}
 	all := getPointers(t.Cores)
 	primary := chooseCore(preferNodes(all, func(n *Node) bool { return n.Region == teacherRegion }), 0)
-	cores[0] = primary.ID
+	shard, cores[0] = t.chooseShard(shardLoads, primary.Region), primary.ID
 	if others := getIndependentNodes(all, primary); len(others) > 0 {
 		second := chooseCore(others, 1)
 		cores[1] = second.ID
@@ -65,6 +66,19 @@ func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (
 		}
 	}
 	return shard, cores
+}
+
+// chooseShard prefers a leader in region, which saves each event two round trips between regions, while that
+// shard has at most half as many classes more than the emptiest.
+func (t *Topology) chooseShard(loads []int, region string) uint8 {
+	minLoad := slices.Min(loads)
+	best, isLocal := slices.Index(loads, minLoad), false
+	for shard, leaderRegion := range t.LeaderRegions {
+		if leaderRegion == region && loads[shard] <= minLoad*3/2 && (!isLocal || loads[shard] < loads[best]) {
+			best, isLocal = shard, true
+		}
+	}
+	return uint8(best)
 }
 
 // ReplaceCores returns cores with a live core in the position of each of lost, as long as one is left. It is

@@ -8,8 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -19,19 +17,6 @@ const (
 	// healthyCheckCount checks in a row make a follower fit to lead, so a flapping node gets no group.
 	healthyCheckCount = 20
 )
-
-// rankReplicas returns the order in which replicas should lead a group. Consecutive groups have
-// different first choices, and the groups of one node have different second choices.
-func rankReplicas(id floor.Group, replicas []link.NodeID) []link.NodeID {
-	others := slices.Sorted(slices.Values(replicas))
-	first := int(id) % len(others)
-	ranking := []link.NodeID{others[first]}
-	others = slices.Concat(others[first+1:], others[:first])
-	for offset := range others {
-		ranking = append(ranking, others[(int(id)/len(replicas)+offset)%len(others)])
-	}
-	return ranking
-}
 
 // balanceLeadership hands the group to the best-ranked healthy replica, if that is not this leader.
 func (e *election) balanceLeadership(now timeline.Instant) {

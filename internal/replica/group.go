@@ -39,7 +39,7 @@ var initialPosition = logPosition{Term: 1, Index: 1}
 type group struct {
 	node *Node
 	id   floor.Group
-	// replicas is in the order of rankReplicas, and peers is replicas without this one.
+	// replicas is in the order of floor.RankReplicas, and peers is replicas without this one.
 	replicas, peers []link.NodeID
 	logger          *slog.Logger
 
@@ -87,7 +87,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 		return nil, fmt.Errorf("configured replicas %v differ from the replicas %v on disk", voters, storedVoters)
 	}
 	g := &group{
-		node: node, id: id, replicas: rankReplicas(id, replicas), machine: floor.NewShard(), log: raft.NewMemoryStorage(),
+		node: node, id: id, replicas: floor.RankReplicas(id, replicas), machine: floor.NewShard(), log: raft.NewMemoryStorage(),
 		logger: node.config.Logger.With(slog.Int("group", int(id))),
 	}
 	if id == floor.DirectoryGroup {
