@@ -110,6 +110,8 @@ Simulated: a relay with 60 lossy viewers dies, 12 seeds. Below 350 ms the move a
 | A promotion was pending long after the loss of quorum | It had gone to a core that died, so the next core could not know that it was never proposed | Cores report the loss, and the client refuses without sending. The next core's own view would not do: it may be cut off while the first was not |
 | A gap of 795 ms on a clean link | The next core discarded a frame as beyond the stage's fixed delay, and playout waited for it | The delay is not fixed during a failover |
 | Speakers were 700 ms late during a partition | A core that was cut off from the teacher's held its own copies of their frames, and dropped the third core's as duplicates | A peer's copy counts as the proof |
+| A speaker who was released while offline never heard the class again | It listened only to cores, which serve no student without a slot | It falls back to its relay after 2 s |
+| Stalled playout lost the frame that it waited for | The next parent started at the expected capture time, a few milliseconds after the real one | It starts 100 ms earlier, less the frames that the client holds |
 | A silent relay got seven times its video | Repairs between nodes are not paced | No video after 1 s of silence |
 
 Not repaired: a frame that is lost on the standby's path in the 50 ms before anyone suspects the first core makes a gap of about 80 ms (1 of 32 seeds of

@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -182,4 +183,16 @@ func TestSpeakerAsksTheNextCoreForLateFramesToo(t *testing.T) {
 	if index < 0 || recorder.subscriptions[index].IsDelayFixed {
 		t.Errorf("subscriptions = %+v, expected the one of the takeover to have no fixed delay", recorder.subscriptions)
 	}
+}
+
+func TestSpeakerReleasedWhileOfflineReturnsToTheAudience(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	speaker, _ := startSpeaker(c, teacher)
+	c.Schedule(c.GetTime()+time.Second, func() {
+		teacher.submitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+	})
+	speaker.cutLink(12 * time.Second)
+	c.RunFor(3 * time.Second)
+	speaker.checkHears(teacher)
+	speaker.waitUntilPhase(participant.PhaseAudience)
 }

@@ -23,7 +23,7 @@ const (
 	witnessHeadStart = 100 * time.Millisecond
 	// suspectAge is two missed heartbeats, which a clean link hardly ever loses.
 	suspectAge = 50 * time.Millisecond
-	// coreOutageTimeout is how long a teacher has no core before it asks a relay for their replacements.
+	// coreOutageTimeout is how long a client on stage has no core before it turns to a relay.
 	coreOutageTimeout = 2 * time.Second
 )
 
@@ -102,5 +102,15 @@ func (r *routes) updateTeacherRelays(now timeline.Instant) {
 		r.relays.closeSources()
 	case len(r.relays.sources) == 0 && now.Sub(r.coreUsableAt) > coreOutageTimeout:
 		r.relays.openSources()
+	}
+}
+
+// leaveSilentCores makes a student take media from a relay until a core delivers again. Cores serve nobody who
+// was released while offline, so only a relay can tell such a student.
+func (r *routes) leaveSilentCores(now timeline.Instant) {
+	if !r.isOnCore() || r.current.IsDelivering(now, r.cores.timers.lateAge) {
+		r.coreUsableAt = now
+	} else if now.Sub(r.coreUsableAt) > coreOutageTimeout && len(r.relays.sources) > 0 {
+		r.current = nil
 	}
 }

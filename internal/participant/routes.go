@@ -51,7 +51,7 @@ type routes struct {
 	handoverUntil timeline.Instant
 
 	isTeacher bool
-	// generation is that of the cores. coreUsableAt is when a teacher last had a usable one.
+	// generation is that of the cores. coreUsableAt is when one last served this client.
 	generation   uint32
 	coreUsableAt timeline.Instant
 
@@ -127,6 +127,8 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	r.updateCoreConnections(now, needsCores)
 	if r.isTeacher {
 		r.updateTeacherRelays(now)
+	} else {
+		r.leaveSilentCores(now)
 	}
 	if (deadline.delay-r.delay).Abs() > deadline.delay/delayResolutionDivisor || deadline.isFixed && !r.isDelayFixed {
 		r.delay = deadline.delay
