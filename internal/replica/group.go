@@ -398,6 +398,7 @@ func (g *group) applyEntries(entries []*raftpb.Entry) {
 		data := entry.GetData()
 		g.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
 		g.snapshots.appliedSize += entryOverhead + len(data)
+		g.snapshots.windowSize += entryOverhead + len(data)
 		// A new leader's first entry is empty.
 		if len(data) < entryHeaderSize {
 			continue

@@ -17,6 +17,9 @@ const (
 	partIndexSize = 8
 	// snapshotBytesPerSecond paces a snapshot, so that it takes a small share of the loop and the disk.
 	snapshotBytesPerSecond = 64 << 20
+	// The log is in a burst while more than burstSize bytes are applied per burstWindow, which is about
+	// 2,000 requests a second.
+	burstWindow, burstSize = 250 * time.Millisecond, 32 << 10
 	// A request for parts is repeated after partTimeout, which doubles up to maxPartTimeout.
 	partTimeout, maxPartTimeout = 500 * time.Millisecond, 16 * time.Second
 )
@@ -45,6 +48,9 @@ type snapshots struct {
 	// appliedSize is the size of the entries applied since the last snapshot began, and writtenSize
 	// that of the parts that it has written.
 	appliedSize, writtenSize int
+	// windowSize is the size of the entries applied in the burstWindow that ends at windowEnd.
+	windowSize          int
+	windowEnd, burstEnd timeline.Instant
 
 	// targetIndex is the index of the snapshot in progress, or 0. It still has to write dirtyParts.
 	targetIndex uint64
@@ -65,13 +71,19 @@ func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 
 func (s *snapshots) compactLog(now timeline.Instant) timeline.Instant {
 	g := s.group
-	if s.targetIndex == 0 {
+	if s.detectBurst(now); s.targetIndex == 0 {
 		// A snapshot waits for as many log bytes as the last one wrote, so its amortized cost is constant.
 		// Deleted slides do not wait, because only a snapshot removes them from the disk.
 		shard, isShard := g.machine.(shardReader)
-		isDue := isShard && shard.TakeSlideDeletion() || s.appliedSize >= max(g.node.config.SnapshotLogSize, s.writtenSize)
-		if !isDue || g.appliedIndex <= s.metadata.GetIndex() {
+		hasDeletedSlides := isShard && shard.TakeSlideDeletion()
+		excessSize := s.appliedSize - max(g.node.config.SnapshotLogSize, s.writtenSize)
+		if !hasDeletedSlides && excessSize < 0 || g.appliedIndex <= s.metadata.GetIndex() {
 			return timeline.Never
+		}
+		// Every replica reaches the threshold at the same entry, most likely in a storm, and a large class
+		// takes the loop and the disk for long enough to delay its acknowledgements.
+		if !hasDeletedSlides && now < s.burstEnd && excessSize/2 < g.node.config.SnapshotLogSize {
+			return s.burstEnd
 		}
 		s.targetIndex, s.dirtyParts = g.appliedIndex, g.machine.ListParts(s.metadata.GetIndex())
 		s.appliedSize, s.writtenSize = 0, 0
@@ -82,6 +94,16 @@ func (s *snapshots) compactLog(now timeline.Instant) timeline.Instant {
 	s.nextWrite = timeline.Never
 	g.queueJob(s.startWrite)
 	return timeline.Never
+}
+
+// detectBurst keeps burstEnd ahead of now during a burst.
+func (s *snapshots) detectBurst(now timeline.Instant) {
+	if s.windowSize > burstSize {
+		s.burstEnd = now.Add(2 * burstWindow)
+	}
+	if now >= s.windowEnd {
+		s.windowSize, s.windowEnd = 0, now.Add(burstWindow)
+	}
 }
 
 // startWrite is the job that stores the next of dirtyParts.

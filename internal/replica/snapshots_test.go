@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,33 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 )
+
+func TestSnapshotWaitsForTheEndOfAStorm(t *testing.T) {
+	t.Parallel()
+	const snapshotLogSize, handInterval = 128 << 10, 200 * time.Microsecond
+	for _, test := range []struct {
+		name             string
+		logSize          int
+		expectsPostponed bool
+	}{
+		{"twice the threshold", 2 * snapshotLogSize, true},
+		{"four times the threshold", 4 * snapshotLogSize, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 3, snapshotLogSize)
+			leader := c.nodes[c.findLeader()].groups[0]
+			hasSnapshot := func() bool { return leader.snapshots.metadata.GetIndex() > initialPosition.Index }
+			for i := 0; leader.snapshots.appliedSize < test.logSize && !hasSnapshot(); i++ {
+				c.addPerson(link.RoleStudent, class.UserID(fmt.Sprint("student", i)), c.cores[0]).submitRequest(class.Request{Kind: class.RequestRaiseHand})
+				c.kernel.RunFor(handInterval)
+			}
+			if isPostponed := !hasSnapshot(); isPostponed != test.expectsPostponed {
+				t.Fatalf("isPostponed is %t during the storm, expected %t", isPostponed, test.expectsPostponed)
+			}
+			c.waitUntil(time.Second, "snapshot after the storm", hasSnapshot)
+		})
+	}
+}
 
 // BenchmarkStrokesDuringSnapshot measures strokes while three replicas each write a snapshot of boards
 // of 50,000 strokes. Run it with -benchtime 1x.
