@@ -62,6 +62,11 @@ scenario therefore has two quizzes: the first, and the second up to the kill, mu
 On one machine of 32 CPUs, 20,000 clients were void, and at 24,000 and 30,700 a generator process exited with an error near the end. Its message was not kept. Six runs at 30,700 were wasted because the
 script printed only table rows.
 
+On 25 VMs at 30,700 clients, one run passed, one failed (p99 of 520 and 544 ms on poor and bad links) and one was void. All three had their worst samples at 36.95 s. That is about when the log reaches
+the 8 MiB at which every replica encodes and writes the class (2.3 MB), and the simulator, which charges no CPU time, shows no such stall. A storm fills the log fastest, so the threshold is most likely
+to be reached in one. A due snapshot now waits for the storm's end, for at most 16 MiB more. Copying the members and encoding them off the loop was rejected, because it leaves the copy and the write in
+the storm. The cause is inferred from the timing, and the runs have not been repeated.
+
 ## What random faults found
 
 Two quizzes were added to three of the simulator's fault scenarios (`floor-random`, `random-node-faults`, `every-interruption`), for 100 seeds. Nothing was lost, doubled or leaked, but in three seeds an
