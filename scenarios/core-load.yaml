@@ -1,9 +1,9 @@
 # The stage of 40 classes on two cores, each of which hosts every class. The audiences are small, because
-# a core's load does not depend on them. docs/performance.md has the delays.
+# a core's load does not depend on them. Pass --generators 4, because one loop cannot play 40 teachers.
 seed: 1
 duration: 30s
 
-cluster: {regions: [west, east], round_trip: 40ms, floors: 3, cores: 2, relays_per_region: 2, workers_per_relay: 1, node_cpus: {core: 1}, cpus: 4}
+cluster: {regions: [west, east], round_trip: 40ms, floors: 3, cores: 2, relays_per_region: 2, workers_per_relay: 1, cpus: 8}
 
 links: {clean: 1}
 

@@ -1,0 +1,51 @@
+# The relay's hot path
+
+**Problem.** The stream served 1,353 viewers per core against MediaMTX's 359, a ratio of 3.8 where T17 needs 4. `perf` of the servers' CPU with 1,200
+viewers without GRO: 78% busy, of which 49 points were the kernel's sends, 10 the cipher and 16 the protocol logic. So the search ended with a tenth of the CPU
+idle, and the logic took three times as long as in its benchmark. With the reference mix the logic took 33 of 73 points, mostly on the first access to each queue.
+
+## Each change by itself
+
+Measured on virtual machines with an AMD EPYC (family 26). *A/B* is the final code with one change switched off: `relay-load.yaml` with 1,500 viewers, three
+alternating runs on an idle machine of 8 CPUs. Seven of those nine runs were void for late generator timers, so only their CPU time is used.
+
+| Change | Gain | Cost |
+|---|---|---|
+| Prefetch the next viewer's struct, queues and keys | A/B: 18.9, 18.6, 18.1 to 17.0, 16.9, 16.3 CPU seconds, or 10%. `BenchmarkViewerTick`: 3.9 to 2.1 µs | Ten lines of assembly for each of two processors |
+| Huge pages for the heap | A/B: 17.8, 17.4, 16.7 to the same, or 3%. The wait in prefetches fell from 5.4 to 1.8 points of a profile | About 4 MB |
+| Lengthen the tick under lag, and shed only after 1 s | The worker can run at 100%. 1,600 viewers kept all video on the machine on which 1,200 had taken 78%. Not measured apart from prefetching | Ticks up to 110 ms at saturation, so a burst of loss takes a larger send. Measured delay p99 is unchanged |
+| Spread a keyframe while lagging | Simulated at 95% utilization: the oldest audio falls from 230 to 177 ms, below the 200 ms that start a standby | The keyframe completes one tick later |
+| Lane masks in a queue of their own | A sent packet's record has 48 bytes instead of 88. Those records were 52% of the live heap. Resident memory went from 33 to 22 KB per viewer, together with the other changes | One more queue to prefetch |
+| Only P-256 for the key exchange | pion's handshake goroutine: 16.1 to 13.3 points of a profile at 250 joins a second, one run each | None: WebRTC requires that curve |
+
+None of them adds bytes. Together with [node-link-pacing.md](node-link-pacing.md) they give 3,244 against 564, or 5.8, on a faster machine than the first figure's.
+On a machine of 8 CPUs on which MediaMTX served 402, they gave 2,000, or 5.0.
+
+## What failed
+
+- **Prefetching does not hide TLB misses.** That is why huge pages, rejected in [wake-ups.md](wake-ups.md), were tried again. The first version advised one allocation of
+  128 MB, which the runtime cleared whenever it started in used memory, so some relays had a peak of 164 MB. It is now taken in parts.
+- **Wrong guess: lag lengthens the tick by itself.** A viewer returned to its phase, so a constant lag under 80 ms saved no send.
+- **Longer ticks starved the last viewers of video.** A busy worker keeps its order, so the same viewers were always over 20 ms late, at which no video started, while the
+  minimum lag showed no overload. Late viewers now start at a lower rate, and a waiting start counts toward shedding.
+- **A keyframe limit that grew with the lag** fed on itself, and the oldest audio still passed 200 ms. The limit is fixed.
+- **PGO**, from a profile of the reference mix: the logic took 0.74 and 0.68 of the time of kernel and cipher, against 0.70 and 0.75 without. It also compiles every dependency again. Rejected.
+
+## Why ten times is out of reach
+
+[performance.md](../docs/performance.md#roofline) has the final profile. Without GRO, the kernel's 62% of 308 µs already exceeds the 177 µs that ten times allows. About three quarters of that
+is in the receive softirq: `skb_segment`, an allocation and a queue lock per datagram, and the deferred frees of buffers that another CPU has read. A sender controls only the number of datagrams.
+With GRO, ten times would need logic that costs almost nothing.
+
+Considered and not built; the gains are estimates:
+
+| Option | Gain | Why not |
+|---|---|---|
+| AES-GCM with VAES | Up to a tenth without GRO | Go's library uses 128-bit instructions (0.5 µs for 1,350 bytes, also with warm caches), and no maintained Go library with wider ones was found. A cipher of our own is not worth the risk |
+| `MSG_ZEROCOPY`, io_uring | Under 3% | The copy into the kernel is 1% of the profile, a system call already carries about 12 viewers, and loopback copies such buffers anyway |
+| AF_XDP | Negative on loopback | It has no segmentation, and cost 5.7 µs a packet in the design research |
+| Encrypting straight from the shared block | 1 to 2% | The header differs per viewer, and `cipher.AEAD` takes one slice |
+| A clean tick of 120 ms | 18% below saturation | Failover would have to wait longer. Lag now lengthens the tick only when the CPU is short |
+| Audio in the last shard's datagram | 6% of the datagrams | It needs unequal shards, a change of the wire format |
+| Padding a lossy viewer's datagrams to one size | 19,000 to 7,500 messages a second with 300 lossy viewers, or 14% of the reference mix | Capped links pay for the bytes, and a message costs as much money as a few bytes of egress |
+| Audio last on lossy links too | 13% of the messages, 4% of the CPU time | Audio would wait behind up to 35 ms of video |
