@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"bytes"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -19,21 +20,6 @@ const (
 	startTimeout = 400 * time.Millisecond
 )
 
-// arenaChunkSize holds about half a second of one voice.
-const arenaChunkSize = 2048
-
-// payloadArena allocates for many audio frames at once, and keeps them in the order in which they play.
-type payloadArena struct{ chunk []byte }
-
-func (a *payloadArena) copyPayload(payload []byte) []byte {
-	if len(payload) > cap(a.chunk)-len(a.chunk) {
-		a.chunk = make([]byte, 0, arenaChunkSize)
-	}
-	start := len(a.chunk)
-	a.chunk = append(a.chunk, payload...)
-	return a.chunk[start:len(a.chunk):len(a.chunk)]
-}
-
 // voice is the audio of one slot.
 type voice struct {
 	frames ring.Queue[wire.Frame]
@@ -49,10 +35,10 @@ type voice struct {
 	lagEnd timeline.ClassTime
 }
 
-func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime, maxLag time.Duration, payloads *payloadArena) {
+func (v *voice) addFrame(frame *wire.Frame, position timeline.ClassTime, maxLag time.Duration) {
 	if frame.Capture > v.lastCapture && position.Sub(frame.Capture) <= maxLag && v.frames.Len() < maxQueueLength {
 		stored := *frame
-		stored.Payload = payloads.copyPayload(frame.Payload)
+		stored.Payload = bytes.Clone(frame.Payload)
 		insertFrame(&v.frames, &stored)
 	}
 }

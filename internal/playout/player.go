@@ -54,7 +54,6 @@ type Player struct {
 
 	voices   [class.SlotCount]voice
 	pictures [class.SlotCount]picture
-	payloads payloadArena
 	events   ring.Queue[queuedEvent]
 	// stage and appliedEvent are as of position.
 	stage        class.Stage
@@ -87,7 +86,7 @@ func (p *Player) HasEnded() bool { return p.hasEnded }
 // HandleFrame queues frame.
 func (p *Player) HandleFrame(_ timeline.Instant, frame *wire.Frame) {
 	if frame.IsAudio() {
-		p.voices[frame.Stream.Slot].addFrame(frame, p.position, p.getMaxLag(frame.Stream.Slot), &p.payloads)
+		p.voices[frame.Stream.Slot].addFrame(frame, p.position, p.getMaxLag(frame.Stream.Slot))
 	} else {
 		p.pictures[frame.Stream.Slot].addFrame(frame)
 	}

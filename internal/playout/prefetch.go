@@ -12,7 +12,6 @@ import (
 const (
 	// arrivingFrameCount is the number of a track's frames in one tick of a relay.
 	arrivingFrameCount = 4
-	typicalAudioSize   = 128
 	// maxListedPayloadSize bounds what is prefetched of a frame. The CPU detects a longer scan by itself.
 	maxListedPayloadSize = 4096
 )
@@ -20,7 +19,6 @@ const (
 // ListHotMemory adds what playing for duration touches.
 func (p *Player) ListHotMemory(list *prefetch.List, duration time.Duration) {
 	prefetch.AddValue(list, p)
-	prefetch.AddTail(list, p.payloads.chunk, arrivingFrameCount*typicalAudioSize)
 	p.events.ListStorage(list, p.events.Start(), 2)
 	if p.events.Len() > 0 && p.events.Front().stamp <= p.position.Add(duration) {
 		prefetch.AddValue(list, p.events.Front().event)
