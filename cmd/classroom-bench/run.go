@@ -17,16 +17,18 @@ import (
 
 // processFlags configures the processes of a run.
 type processFlags struct {
-	Binary        string `help:"The classroom executable. By default it is beside this one." placeholder:"FILE"`
-	Generators    int    `help:"Use at least this many generator processes." placeholder:"COUNT"`
-	NoGRO         bool   `help:"Receive without UDP_GRO, which raises the servers' cost on loopback." name:"no-gro"`
-	SharedSockets bool   `help:"Give the clients of each event loop one socket, which saves CPU time. The servers must be on 127.0.0.0/8."`
+	Binary               string `help:"The classroom executable. By default it is beside this one." placeholder:"FILE"`
+	Generators           int    `help:"Use at least this many generator processes." placeholder:"COUNT"`
+	NoGRO                bool   `help:"Receive without UDP_GRO, which raises the servers' cost on loopback." name:"no-gro"`
+	SharedSockets        bool   `help:"Give the clients of each event loop one socket, which saves CPU time. The servers must be on 127.0.0.0/8."`
+	PrioritizeGenerators bool   `help:"Schedule the generators ahead of the servers on shared CPUs. It needs CAP_SYS_NICE."`
 }
 
 func (f *processFlags) getOptions(workload *scenarioFlags, startsCluster bool) (options load.Options, err error) {
 	options = load.Options{
 		ScenarioPath: workload.Scenario, ViewerCount: workload.Viewers,
-		GeneratorCount: f.Generators, DisableGRO: f.NoGRO, SharedSockets: f.SharedSockets, Progress: os.Stderr,
+		GeneratorCount: f.Generators, DisableGRO: f.NoGRO, SharedSockets: f.SharedSockets,
+		PrioritizeGenerators: f.PrioritizeGenerators, Progress: os.Stderr,
 	}
 	if options.Scenario, err = workload.loadScenario(); err != nil {
 		return options, err

@@ -22,6 +22,8 @@ const (
 	clientsPerLoop = 100
 	// maxLoopsPerProcess bounds the loops that one garbage collection stops, and the CPUs that it takes at once.
 	maxLoopsPerProcess = 7
+	// prioritizedNiceness gives a thread nine times the default weight.
+	prioritizedNiceness = -10
 )
 
 // generatorProcess is the coordinator's handle of a generator.
@@ -78,6 +80,13 @@ func startGenerator(ctx context.Context, options *Options, share GeneratorOption
 	}
 	p := &generatorProcess{command: command, encoder: json.NewEncoder(input), decoder: json.NewDecoder(output)}
 	p.progress.Store(new(generatorProgress))
+	if options.PrioritizeGenerators {
+		// The process group covers every thread, and later threads inherit the value.
+		if err := unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, prioritizedNiceness); err != nil {
+			p.stop()
+			return nil, fmt.Errorf("set the niceness of %s to %d: %w", share.Name, prioritizedNiceness, err)
+		}
+	}
 	return p, nil
 }
 

@@ -61,7 +61,11 @@ type Options struct {
 	// the servers' sends cheaper than those to the sockets of a packaged peer's viewers. Set it for a run that would
 	// otherwise be void (journal/load-generator.md).
 	SharedSockets bool
-	Progress      io.Writer
+	// PrioritizeGenerators makes the servers wait in a burst that fills the CPUs, which cut the late timers to a sixth.
+	// It is off because it needs privileges and worsens the servers' results. Set it for a run that would otherwise
+	// be void (journal/load-generator.md).
+	PrioritizeGenerators bool
+	Progress             io.Writer
 	Share
 }
 
