@@ -147,12 +147,6 @@ func (t *leaderTracker) sendProposal(body any) {
 	t.sendMessage(t.detour, floor.EncodeMessage(floor.MessageProposal, t.group, body))
 }
 
-// IsFloorMessage reports whether a mesh message belongs to the floor protocol.
-func IsFloorMessage(message []byte) bool {
-	_, err := floor.ParseMessage(message)
-	return err == nil
-}
-
 func decodeReply(data []byte) (floor.Group, *floor.Reply, bool) {
 	message, err := floor.ParseMessage(data)
 	reply := &floor.Reply{}
