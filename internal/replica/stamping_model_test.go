@@ -19,6 +19,8 @@ type stampingModel struct {
 
 	// The faults. A search has one of them, because both together are a limit in docs/floor.md.
 	reloadsTeacher, restartsCore bool
+	// losesConfirmedRelease also restarts a core that has confirmed a release which no peer has. That is a limit too.
+	losesConfirmedRelease bool
 
 	// The mutations, each of which must break a promise.
 	//
@@ -323,7 +325,11 @@ func (m *stampingModel) expandReports(state *stampingState, c int, apply applyFu
 			}
 		})
 	}
-	if m.restartsCore && !state.hasRestarted && state.now < m.maxTime {
+	isOnlyCopy := m.isRelease && (core.isConfirmed || state.finalStamp != 0)
+	for peer, other := range state.cores {
+		isOnlyCopy = isOnlyCopy && (peer == c || other.stamp == 0)
+	}
+	if m.restartsCore && !state.hasRestarted && state.now < m.maxTime && (!isOnlyCopy || m.losesConfirmedRelease) {
 		apply("restartCore", c, 0, func(s *stampingState) {
 			s.now, s.hasRestarted = s.now+1, true
 			if s.cores[c] = (modelCore{heartbeatTime: core.heartbeatTime, report: core.report, isConfirmed: core.isConfirmed, isRestarted: true}); !m.forgetsFrames {
@@ -433,6 +439,7 @@ func TestStampingModel(t *testing.T) {
 func TestStampingModelCounterexamples(t *testing.T) {
 	t.Parallel()
 	for name, model := range map[string]stampingModel{
+		"limit: lost release":       {promise: promiseGrant, isRelease: true, restartsCore: true, losesConfirmedRelease: true},
 		"reports adopted stamp":     {promise: promiseMarks, reportsAdoptedStamp: true},
 		"confirms early":            {promise: promiseGrant, isRelease: true, confirmsEarly: true},
 		"confirms original stamp":   {promise: promiseMarks, confirmsOriginalStamp: true},
@@ -448,7 +455,7 @@ func TestStampingModelCounterexamples(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			size := smallStampingSize
-			if model.ignoresLeaseEnd || model.usesClockAfterTimeout {
+			if model.ignoresLeaseEnd || model.usesClockAfterTimeout || model.losesConfirmedRelease {
 				size.maxTime++
 			}
 			checkStampingModel(t, model, size, true)
