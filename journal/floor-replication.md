@@ -128,3 +128,5 @@ another snapshot at each probe. Updates now wait until the core's probe shows th
 
 Resident memory had risen from 160 to 200 MiB in an hour, and a leak was suspected. A heap profile after 65 minutes had 56 MB: 35 MB of Raft entries, which each
 snapshot trims, and 14 MB of classes. Ended classes are kept for 15 minutes, so the heap rises for that long, and the collector's target is twice the heap.
+In 100 minutes the live heap's peak stayed at 61 MiB. One node's resident memory had medians of 133, 165, 167, 173 and 173 MiB by fifths, and peaks from 168 to
+197 MiB. So the reported rise was a peak of the collector's cycle, not a leak. The run had 20 viewers, the full rate of strokes, and the code before the cheaper strokes.

@@ -77,7 +77,11 @@ lease's delivery, the raise) brought it to 0.1 to 2.8 million states a search. I
 - It used a shared lease although its earlier process had reported the release. It now needs one barrier first.
 - A peer adopted a stamp from the teacher that was before its own heartbeats, on which the restarted core had relied.
 
-A fourth counterexample was the model's fault: the new process read a heartbeat from before its start. The model has no barriers after the
+The large search then found one that stays. A core confirms a release that no peer has, restarts, and forwards the speaker on the peers' heartbeats. The teacher's
+lease stops that on its own core only, and floor control on all. Closing it means that a restarted core forwards no speaker while there is no quorum and no teacher. It could
+be narrowed by passing the lease's last release to every core, which was not built. The model's search excludes that restart, and a second search requires its counterexample.
+
+A fifth counterexample was the model's fault: the new process read a heartbeat from before its start. The model has no barriers after the
 commit, since those simply deliver the event, and no clock error.
 
 ### Grants
