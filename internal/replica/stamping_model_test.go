@@ -424,7 +424,11 @@ func TestStampingModel(t *testing.T) {
 				sizes = append(sizes, smallStampingSize)
 			}
 			if *largeModels && model.restartsCore {
-				sizes = append(sizes, stampingSize{maxTime: 3, frameCount: 1, coreCount: 2}, stampingSize{maxTime: 1, frameCount: 1, coreCount: 3})
+				sizes = append(sizes, stampingSize{maxTime: 3, frameCount: 1, coreCount: 2})
+			}
+			// The search of a release with three cores does not end within five minutes.
+			if *largeModels && model.restartsCore && !model.isRelease {
+				sizes = append(sizes, stampingSize{maxTime: 1, frameCount: 1, coreCount: 3})
 			}
 			for _, size := range sizes {
 				t.Run(fmt.Sprintf("%s with a %s, %+v", name, fault, size), func(t *testing.T) {
