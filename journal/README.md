@@ -29,7 +29,9 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Mutes and audience counts](mutes-and-audience.md)
 - [Overload control](overload.md)
 - [Comparing with MediaMTX and Janus](peer-benchmark.md)
+- [Fewer sends between nodes](node-link-pacing.md)
 - [Placement](placement.md)
+- [The relay's hot path](relay-hot-path.md)
 - [Closing a quiz fairly, and keeping its answer secret](quizzes.md)
 - [Repair against a deadline](repair.md)
 - [Screen share, and a still screen](screen-share.md)

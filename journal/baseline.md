@@ -42,3 +42,24 @@ its last frame, and a viewer then waited up to 2 s for the lower layer's keyfram
 A layer now ends when the lowest layer is 300 ms ahead of it, and its viewers start the next one from the cached keyframe. With the teacher's uplink at 1.2 Mbit/s for 6 s,
 clean viewers' video was frozen 4.56% of the time before and 0.003% after (simulated, 24 seeds). On real processes, 4 of 36 classes froze before
 and none of 36 after. Why a real teacher's estimate dips on a clean link has not been found.
+
+## After the work on the hot path
+
+Idle machine with 32 CPUs (family 26). For each seed, the two commits searched at the same time on 16 CPUs each, for about three minutes, and swapped CPUs for the second seed.
+Each used its own load generator and checks. Viewers per server core:
+
+| Command | Older commit | Its results | Newer commit | Its results |
+|---|---|---|---|---|
+| `make bench-clean`, seeds 303 to 305 | `41219e1` | 700, 700, 700; the next trial, 832, failed | `538930a` | 1,668, 1,440, 1,484 |
+| `make bench`, seeds 403 to 405 | `089de28` | 250, none, 594 | `88dd770` | none, 635, none |
+
+An earlier series ran the commits alternately on six machines of 8 CPUs, whose speeds differed widely, and void runs ended most searches. `make bench-clean` gave 500, 500 and none
+against 1,131, 733 and 335. `make bench` gave 125 and 500 (the third search was cut off) against none, 700 and 415.
+
+The search now takes a failure as an upper bound only if a server CPU was 90% busy, and names the failed rows. Pooling seeds was rejected: it drops the rows of a fault's window, and takes
+several runs per size. A pass is still one run, so a row that fails at random can pass by luck. The result therefore says how many smaller audiences failed.
+
+**Wrong guess: that T8 failed for lack of samples.** With about 50 answers per link class, the p99 was the maximum. With two storms in every class there are 200 at 1,800 viewers, and bad links still
+miss in most trials, at any utilization. In the simulator, with the old storm and 2,000 viewers, 3 of 18 rows of lossy link classes in six seeds missed, by at most 73 ms. Why real runs miss by more has not been found.
+
+The first version of those storms lowered the hands while the teacher was still reading the queue, which shifts its pages and fails the audit. The hands now stay up longer.

@@ -66,3 +66,7 @@ It now applies only if the standby is overloaded as well. On a later commit that
 The last needs `link.Network.IsAnswered` in the transport, the simulator and the browser.
 
 A client that is itself starved sees old heartbeats too, and would start the same trials. It now adds its own stall to the timeout.
+
+## Later changes
+
+[relay-hot-path.md](relay-hot-path.md) has the runs on real processes. They lengthened the tick under lag, and made shedding wait 1 s unless the lag is 120 ms.

@@ -17,5 +17,8 @@ twice that, so the target of four times the faster peer is 1,800 rather than 800
 
 Without GRO the kernel cuts a segmented send and queues each datagram, at 1.8 µs each, which no sender can avoid on loopback.
 That and the cipher's share of it bound the stream near 2,900 viewers per core ([performance.md](../docs/performance.md#roofline)), so
-ten times the faster peer, 4,500, is out of reach with such receivers. What ends the search earlier is video, which overload control sheds;
-the likely trigger is the backlog after a keyframe. Not tried: lengthening the tick before shedding, and spreading a keyframe over two ticks.
+ten times the faster peer, 4,500, is out of reach with such receivers. What ended the search earlier was video, which overload control shed
+after the backlog of a keyframe. [relay-hot-path.md](relay-hot-path.md) fixes that, and replaces this bound, which was computed for an older processor.
+
+`--gro` gives every server's receivers `UDP_GRO`. Only a sender of segments gains from it, as from a network card that segments, so the judged figure
+stays the one without. Not built: steering loopback's receive processing to the generator's CPUs, which would measure the same thing less simply.
