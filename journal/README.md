@@ -35,6 +35,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Closing a quiz fairly, and keeping its answer secret](quizzes.md)
 - [Repair against a deadline](repair.md)
 - [Screen share, and a still screen](screen-share.md)
+- [Running one scenario on many machines](scale-out.md)
 - [Simulator](simulator.md)
 - [Storing and delivering slides](slides.md)
 - [Stamping: the model against the code, and leases](stamping.md)
