@@ -108,7 +108,12 @@ func (j *frameJudge) limitToGrant(expected interval, p *publication, t *track) i
 	expected.start = max(expected.start, timeline.Instant(start-offset))
 	if release != nil {
 		// No client may play a frame after the stamp at which it applies the release, even if the final one is later.
-		expected.end = min(expected.end, timeline.Instant(release.Event.Stamp-offset))
+		// A stamp before the request itself would cut words, so those are expected.
+		end := timeline.Instant(release.Event.Stamp - offset)
+		if len(release.Acknowledgements) > 0 {
+			end = min(max(end, release.Acknowledgements[0].Submitted), timeline.Instant(release.getStamp()-offset))
+		}
+		expected.end = min(expected.end, end)
 	}
 	return expected
 }

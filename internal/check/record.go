@@ -121,6 +121,8 @@ type eventRecord struct {
 type acknowledgement struct {
 	Time  timeline.Instant
 	Stamp timeline.ClassTime
+	// Submitted is the time of the request, or 0 if the participant submitted it by itself.
+	Submitted timeline.Instant `json:",omitempty"`
 	// Expected holds the fields of the event that the request determines. It is nil for a request that
 	// the participant submitted by itself.
 	Expected *class.Event `json:",omitempty"`

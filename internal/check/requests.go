@@ -116,7 +116,7 @@ func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 	acknowledged := acknowledgement{Time: now, Stamp: answer.Stamp}
 	if index >= 0 {
 		request := &r.requests[index]
-		acknowledged.Expected = request.expected
+		acknowledged.Expected, acknowledged.Submitted = request.expected, request.time
 		switch {
 		case request.isForbidden:
 			r.addVerdict(metricForbiddenRequests, request.time, failIf(accepted))

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"zuhra.academy/classroom/internal/check"
 )
 
 const (
@@ -48,10 +50,17 @@ func (t *Trial) isUpperBound() bool {
 	return !t.Passed && (t.report.Void || t.report.Processes.PeakUtilization >= saturatedUtilization)
 }
 
+// isSafetyViolation reports a wrong output, which no load explains. An event can be missing only because it is late.
+func isSafetyViolation(c check.Check) bool {
+	isSafety := c.Target == "T9" || c.Target == "T10" && c.Metric != "lost_events" ||
+		slices.Contains([]string{"corrupt_frames", "broken_references", "doubled_frames", "own_voice_frames"}, c.Metric)
+	return isSafety && !c.Passed && c.Value > 0
+}
+
 // FindCapacity searches for the largest audience at which runTrial passes. It raises the audience from
 // initialCount until it has an upper bound, then divides the widest interval between the audiences that it
 // has tried from the best one to that bound. No audience is tried twice, except that a void trial is
-// repeated once. After the first, no trial starts that would end after timeLimit.
+// repeated once. After the first, no trial starts that would end after timeLimit. A safety violation is an error.
 func FindCapacity(ctx context.Context, initialCount int, timeLimit time.Duration, progress io.Writer,
 	runTrial func(ctx context.Context, viewerCount int) (*Report, error),
 ) (*Capacity, error) {
@@ -68,6 +77,10 @@ func FindCapacity(ctx context.Context, initialCount int, timeLimit time.Duration
 		longestTrial = max(longestTrial, time.Since(trialStart))
 		outcome := describeOutcome(report)
 		fmt.Fprintln(progress, outcome)
+		if index := slices.IndexFunc(report.Checks, isSafetyViolation); index >= 0 {
+			c := &report.Checks[index]
+			return nil, fmt.Errorf("trial with %d viewers violated %s %s [%s] %g times, so no audience counts", count, c.Target, c.Metric, c.Scope, c.Value)
+		}
 		if isRepeat = report.Void && !isRepeat && hasTime(); !isRepeat {
 			capacity.addTrial(Trial{count, report.Passed, outcome, report})
 			count = capacity.chooseNextCount()

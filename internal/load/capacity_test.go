@@ -70,6 +70,16 @@ func TestFindCapacity(t *testing.T) {
 	}
 }
 
+func TestSafetyViolationInAnyTrialEndsTheSearchWithoutAResult(t *testing.T) {
+	_, err := FindCapacity(t.Context(), 1000, time.Hour, io.Discard, func(_ context.Context, count int) (*Report, error) {
+		row := check.Check{Target: "T9", Metric: "stage_violations", Value: 1, Passed: count == 1000}
+		return &Report{ViewerCount: count, Passed: row.Passed, Checks: []check.Check{row}, Processes: &ProcessReport{PeakUtilization: 0.5}}, nil
+	})
+	if err == nil || !strings.Contains(err.Error(), "2000 viewers violated T9 stage_violations") {
+		t.Errorf("error = %v", err)
+	}
+}
+
 func TestPeakUtilizationIsThatOfTheBusiestCPUOverAWholePeriod(t *testing.T) {
 	var meter utilizationMeter
 	start := time.Now()
