@@ -16,6 +16,8 @@ type stampingModel struct {
 	promise stampingPromise
 	// isRelease makes the event end a speaker's grant. Otherwise it starts one, which covers strokes too.
 	isRelease bool
+	// teacherLead is the number of time steps by which a capture time can lead the cores' clock.
+	teacherLead uint8
 
 	// The faults. A search has one of them, because both together are a limit in docs/floor.md.
 	reloadsTeacher, restartsCore bool
@@ -152,9 +154,9 @@ func (m *stampingModel) applyLease(s *stampingState, c *modelCore, lease modelLe
 
 func (m *stampingModel) expandFrames(state *stampingState, apply applyFunc) {
 	for i, frame := range state.frames[:m.frameCount] {
-		if frame.capture == 0 && (i == 0 || state.frames[i-1].capture != 0) {
-			apply("captureFrame", i, int(state.now), func(s *stampingState) {
-				s.frames[i] = modelFrame{capture: s.now, isMarked: s.teacherStamp != 0, isReloaded: s.teacherLease.isReloaded}
+		for capture := state.now; frame.capture == 0 && capture <= state.now+m.teacherLead && (i == 0 || state.frames[i-1].capture != 0); capture++ {
+			apply("captureFrame", i, int(capture), func(s *stampingState) {
+				s.frames[i] = modelFrame{capture: capture, isMarked: s.teacherStamp != 0, isReloaded: s.teacherLease.isReloaded}
 				s.frames[i].isSent[s.teacherCore] = true
 			})
 		}
@@ -437,6 +439,26 @@ func TestStampingModel(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// TestStampingModelWithMoreFrames covers the frames that TestStampingModel omits to bound its states.
+func TestStampingModelWithMoreFrames(t *testing.T) {
+	if !*largeModels {
+		t.Skip("it needs the flag for large models")
+	}
+	twoFrames := stampingSize{maxTime: 2, frameCount: 2, coreCount: 2}
+	for name, model := range map[string]stampingModel{
+		"marks of two frames":          {stampingSize: twoFrames, promise: promiseMarks},
+		"marks with a leading clock":   {stampingSize: smallStampingSize, promise: promiseMarks, teacherLead: 1, restartsCore: true},
+		"stamps with a leading clock":  {stampingSize: smallStampingSize, promise: promiseStamps, teacherLead: 1},
+		"stamps with a frame, restart": {stampingSize: smallStampingSize, promise: promiseStamps, restartsCore: true},
+		"stamps with a frame, reload":  {stampingSize: smallStampingSize, promise: promiseStamps, reloadsTeacher: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stateCount, trace := searchStates(stampingState{now: 1}, model.expandState, model.breaksPromise)
+			requireSearchResult(t, stateCount, trace, false)
+		})
 	}
 }
 
