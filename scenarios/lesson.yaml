@@ -42,8 +42,11 @@ classes:
 checks:
   enforce:
     - {target: T1, links: [clean]}
+    - {target: T1, metrics: [teacher_audio_on_time, viewers_on_time]}
     - {target: T2, links: [clean]}
-    - {target: T4, links: [clean]}
+    - {target: T2, metrics: [teacher_video_frozen, teacher_video_on_time]}
+    - {target: T3}
+    - {target: T4}
     - {target: T5, links: [clean]}
     - {target: T6, links: [clean]}
     - {target: T7, links: [clean]}
