@@ -17,7 +17,7 @@ All figures below are simulated.
 Every datagram has a packet number, and acknowledgements carry a bitmap of 500 ms or more, so a lost one
 costs only time. The sender records what each packet carried. Audio frames, events and requests are *items*,
 repeated whole. Video is in blocks, of which any k shards suffice, so a block's state is three counters.
-Schemes then differ only in two functions, `needsRepeat` and `getShardCount` in `internal/stream/repair.go`.
+Schemes then differ only in two functions, `needsRepeat` and `getShardCount` in `internal/stream`. [handoff.md](handoff.md) has later changes to the copies of audio.
 
 Considered and not built:
 

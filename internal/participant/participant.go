@@ -89,7 +89,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	p.applyMutes(now)
 	if session := p.routes.getSession(); session != nil {
 		// A return to the audience keeps its target, or it would not settle in time.
-		isLossy := session.GetReceiveLoss().IsLossy() || p.handoff.isReturning && p.linkFilter.GetLink(0).IsLossy
+		isLossy := session.GetReceiveLoss().IsLossy() || p.handoff.isReturning && p.linkFilter.IsLossy()
 		p.linkFilter.Update(now, p.upstream.GetCapacity(), isLossy)
 	}
 	goal := p.getGoal()

@@ -96,11 +96,13 @@ func (r *routes) getSession() *stream.Session {
 	return r.current.Session
 }
 
+func (r *routes) isLossy() bool { return r.getSession() != nil && r.current.Session.IsLossy() }
+
 func (r *routes) isOnCore() bool { return r.isCore(r.current) }
 
 // isFailingOver reports whether missing frames are more likely a dead node's than a burst's.
 func (r *routes) isFailingOver(now timeline.Instant) bool {
-	isLate := r.cores.isLate && r.current != nil && (r.current.Session == nil || !r.current.Session.IsLossy())
+	isLate := r.cores.isLate && r.current != nil && !r.isLossy()
 	return isLate || r.failedOverAt != 0 && now.Sub(r.failedOverAt) < stream.MaxAudioAge
 }
 
@@ -134,7 +136,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		r.delay = deadline.delay
 	}
 	r.isDelayFixed, r.cores.minLateAge = deadline.isFixed, 0
-	if r.getSession() != nil && r.current.Session.IsLossy() {
+	if r.isLossy() {
 		r.cores.minLateAge = time.Duration(float64(r.delay) * lateDelayShare)
 	}
 	used, idle := &r.relays, &r.cores
@@ -167,7 +169,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		}
 		r.current = next
 	}
-	isLossy := r.getSession() != nil && r.current.Session.IsLossy()
+	isLossy := r.isLossy()
 	isHandingOver := r.updateHandover(now, next) && isLossy
 	// Two parents must not both fill the link, so video moves as soon as the next is known to be alive.
 	if r.current == nil || next == r.current || isHandingOver || next.Session != nil && next.Session.GetSilence(now) < recentSilence {

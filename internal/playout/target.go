@@ -57,8 +57,8 @@ const (
 	lossyTimeout = 10 * time.Second
 )
 
-// LinkFilter classifies a link. It is slow to leave the classes with the longer and the shorter delay
-// that it has entered, because each change takes seconds of faster or slower speech.
+// LinkFilter classifies a link. It is slow to call a lossy link clean or a wide one narrow,
+// because each change takes seconds of faster or slower speech.
 type LinkFilter struct {
 	wideAt, lossyAt, now timeline.Instant
 }
@@ -73,10 +73,13 @@ func (f *LinkFilter) Update(now timeline.Instant, capacity congestion.Rate, isLo
 	}
 }
 
+// IsLossy reports whether the link was lossy within lossyTimeout.
+func (f *LinkFilter) IsLossy() bool { return f.lossyAt != 0 && f.now.Sub(f.lossyAt) < lossyTimeout }
+
 // GetLink returns the description of a link with this round trip. It is narrow until an estimate is wide.
 func (f *LinkFilter) GetLink(roundTripTime time.Duration) Link {
 	return Link{
-		RoundTripTime: roundTripTime, IsLossy: f.lossyAt != 0 && f.now.Sub(f.lossyAt) < lossyTimeout,
+		RoundTripTime: roundTripTime, IsLossy: f.IsLossy(),
 		IsNarrow: f.wideAt == 0 || f.now.Sub(f.wideAt) > narrowTimeout,
 	}
 }
