@@ -8,7 +8,7 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 
 # These packages run whole classes. Under the race detector they would miss real-time deadlines or take
 # minutes, so they run without it, and one at a time.
-SYSTEM_PACKAGES := ./cmd/... ./internal/classtest ./internal/load/... ./internal/sim
+SYSTEM_PACKAGES := ./cmd/... ./internal/harness/classtest ./internal/harness/load/... ./internal/harness/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
 
 .PHONY: build install dist run test test-unit test-system test-browser bench bench-clean bench-peers lint clean

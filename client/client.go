@@ -11,13 +11,13 @@ import (
 	"sync"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/icetcp"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/transport"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/icetcp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // callbackQueueLength holds several seconds of a full stage's frames.
@@ -72,7 +72,7 @@ type Client struct {
 	identity Identity
 	class    Class
 	// gateway has the person's token, and is nil after Connect.
-	gateway   *join.Client
+	gateway   *api.Client
 	options   Options
 	endpoint  *transport.Endpoint
 	callbacks chan func()
@@ -96,11 +96,11 @@ type Client struct {
 // Join presents token to the gateway and starts connecting to the class. ctx bounds only that HTTP
 // request. If the gateway refuses, the error is a *GatewayError. The caller must call Close.
 func Join(ctx context.Context, gatewayURL, token string, options Options) (*Client, error) {
-	api := join.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient}
-	uploader := api
+	apiClient := api.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient}
+	uploader := apiClient
 	uploader.AdminToken = token
 	return connectClient(options, &uploader, func(fingerprint Fingerprint) (*JoinReply, error) {
-		return api.Join(ctx, join.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
+		return apiClient.Join(ctx, api.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
 	})
 }
 
@@ -110,7 +110,7 @@ func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinRe
 	return connectClient(options, nil, requestJoin)
 }
 
-func connectClient(options Options, gateway *join.Client, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
+func connectClient(options Options, gateway *api.Client, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
 	certificate, err := auth.NewClientCertificate(time.Now())
 	if err != nil {
 		return nil, err

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/join"
 )
 
 // Types of quizzes, written questions and attendance, which their own packages document.
@@ -22,9 +22,9 @@ type (
 	QuestionPage = class.QuestionPage
 
 	ClassID           = class.ID
-	Attendance        = join.Attendance
-	QuizSummary       = join.QuizSummary
-	StudentAttendance = join.StudentAttendance
+	Attendance        = api.Attendance
+	QuizSummary       = api.QuizSummary
+	StudentAttendance = api.StudentAttendance
 )
 
 // Values of QuizPhase.
@@ -122,6 +122,6 @@ func (c *Client) submitQuestionRequest(ctx context.Context, kind class.RequestKi
 // GetAttendance reads the attendance and scores of a class, also after its end. token is an admin's, or that of the
 // class's teacher or a moderator. An id of 0 selects the newest class with className. Of options it uses HTTPClient.
 func GetAttendance(ctx context.Context, gatewayURL, token, className string, id ClassID, options Options) (Attendance, error) {
-	api := join.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient, AdminToken: token}
-	return api.GetAttendance(ctx, className, id)
+	apiClient := api.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient, AdminToken: token}
+	return apiClient.GetAttendance(ctx, className, id)
 }

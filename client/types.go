@@ -1,12 +1,12 @@
 package client
 
 import (
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -42,14 +42,14 @@ type (
 	Refusal            = class.Refusal
 
 	// Class is the directory's record of a class.
-	Class = join.Class
+	Class = api.Class
 	// Identity is the person that a token names.
-	Identity = join.Identity
+	Identity = api.Identity
 	// Fingerprint identifies a client's certificate, and JoinReply admits its holder.
 	Fingerprint = auth.Fingerprint
-	JoinReply   = join.Reply
+	JoinReply   = api.Reply
 	// GatewayError is a gateway's refusal of a join, such as for an expired token.
-	GatewayError = join.Error
+	GatewayError = api.Error
 )
 
 // Constants of the media formats.

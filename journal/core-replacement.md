@@ -18,7 +18,7 @@ All were decided by reasoning, except for the last row.
 | What a connection does | It keeps its `stream.Source`, with another target, as if the core had restarted | Rebuilding the tiers, the parents and the peers: three pieces of logic |
 | Timeout | 20 s, or 3 s if the class has no core at all | One timeout: a short one moves classes at every restart |
 
-Simulated (`internal/sim/testdata/all-cores-lost.yaml`): the teacher publishes again 3.7 s after the last of three cores has died.
+Simulated (`internal/harness/sim/testdata/all-cores-lost.yaml`): the teacher publishes again 3.7 s after the last of three cores has died.
 
 ## Safety
 

@@ -13,7 +13,7 @@
 | Encoders compiled to WebAssembly, run by Node in the build | Two more dependencies, and a slower build |
 | **A committed 12 s loop and its generator** | 0.6 MB in the repository and in the binary |
 
-`internal/demo/sample/generate.sh` makes speech with espeak-ng and draws the pictures with ffmpeg. The layers have 47, 103
+`internal/dev/demo/sample/generate.sh` makes speech with espeak-ng and draws the pictures with ffmpeg. The layers have 47, 103
 and 224 kbit/s, far below the reference workload's, to keep the files small; `classroom dev --synthetic` has the real rates.
 
 ## Checked

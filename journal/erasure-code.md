@@ -23,7 +23,7 @@ A fountain code was not built: Reed-Solomon needs exactly k shards, which lets a
 
 Measured on one core of a shared AMD EPYC virtual machine with AVX-512 and GFNI, Go 1.26, library 1.14.2, shards of 1,160
 bytes. Microseconds per block, as the range of three consecutive runs, output allocation included; building the library's
-encoder is excluded. WebAssembly was not measured. `go test ./internal/erasure -run '^$' -bench . -benchtime 200ms -count 3`
+encoder is excluded. WebAssembly was not measured. `go test ./internal/stream/erasure -run '^$' -bench . -benchtime 200ms -count 3`
 
 | Encode | k = 2 | k = 7 | k = 27 |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 signals. The targets ask for about thirty kinds, with targets chosen when they fire. Two copies would soon choose
 different nodes for the same file.
 
-**Decision.** `internal/fault` owns timing, selection and the classification by target, and acts through an interface of
+**Decision.** `internal/harness/fault` owns timing, selection and the classification by target, and acts through an interface of
 primitive operations. Both drivers only implement those. Everything that concerns a client (link changes, competing flows,
 pauses, further sessions, forbidden traffic) is in the plan and the actor, which the drivers already shared, so it needed
 no driver code except the kernel's model of an address change.

@@ -15,7 +15,7 @@ A mute must work without quorum, be immediate, and survive every reconnect (F2).
 The log matters in one case only: both cores, the relays and every client lose their state. Removing the write fails exactly
 that one of the ten paths of `TestF2EveryReconnectPathKeepsAMute`.
 
-The checker does not know about mutes, and scenarios do not mute. The tests in `internal/classtest` judge them.
+The checker does not know about mutes, and scenarios do not mute. The tests in `internal/harness/classtest` judge them.
 
 ## Audience
 
@@ -27,6 +27,6 @@ A dead child stayed in its parent's sum for the 6 s of the connection's timeout,
 Leaving out silent children alone still gives a brief overlap or dip, because the old and new reports take different paths. Delaying increases
 at each hop would turn that into a dip of seconds. Chosen: reports every 100 ms, and the median of 2 s at the core, which hides both.
 
-Simulated (`go test -v ./internal/classtest -run F17`): while a class joins and raises all its hands, one viewer receives 29,035
+Simulated (`go test -v ./internal/harness/classtest -run F17`): while a class joins and raises all its hands, one viewer receives 29,035
 bytes among 300 and 29,166 among 30,000, and sends 5,680 in both. The difference is the hand count's extra byte in heartbeats.
 The other viewers in that test are one node that reports their count and submits their hands, not clients.

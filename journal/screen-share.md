@@ -23,7 +23,7 @@ A viewer without video must learn of the share too. An event would need floor co
 | A keyframe every 3 s to everyone | 125 to 154 kbit/s |
 | **The same keyframe again, and an empty frame in its place for viewers who have it** | Chosen: 12 to 15 kbit/s. The relay compares bytes, so the format has no further flag. Nodes and the teacher's uplink still carry every repeat |
 
-Each change by itself, simulated at 400 kbit/s and 40% loss, as the mean of five samples (`go test -v ./internal/classtest -run F4Still`):
+Each change by itself, simulated at 400 kbit/s and 40% loss, as the mean of five samples (`go test -v ./internal/harness/classtest -run F4Still`):
 
 | | Joiner | New picture |
 |---|---|---|

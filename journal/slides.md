@@ -15,7 +15,7 @@ and 30,000 students need each image before the page turns, some at 40% loss.
 | **The parent pushes what the child lacks** | Chosen. One request for each connection, with a bitmap. It reuses the page fragments and the bulk lane, and the chunks are encoded once for all viewers |
 
 The first guess for the least prefetch rate was that of background pages. Simulated at 400 kbit/s and 40% loss, with only that constant changed
-(`go test -v ./internal/classtest -run SlidesArriveAhead`):
+(`go test -v ./internal/harness/classtest -run SlidesArriveAhead`):
 
 | Least prefetch rate | Next slide | Pictures shown, of 25 a second |
 |---|---|---|

@@ -3,7 +3,7 @@
 The model proved five rules, but the cores followed them with three exceptions, all there to keep a grant's stamp from rising
 after its speaker had started. Seeded fault schedules found no violation. Each exception was a real hole, as was the timeout after
 which a core stamps for an unreachable peer. The cases came from comparing the code with the model's rules. Each is now a case of
-the model and a test in `internal/classtest/stamping_test.go` that fails on the earlier code. All figures are simulated.
+the model and a test in `internal/harness/classtest/stamping_test.go` that fails on the earlier code. All figures are simulated.
 
 | Hole | Schedule | Fix |
 |---|---|---|
@@ -20,7 +20,7 @@ uses the lower bound too, and has no test on the real code.
 
 **Raise every confirmation to its arrival time.** In the model this keeps the marks even when a core misses the teacher's departure.
 But a release's final stamp then falls a round trip after the stamp at which viewers stop the speaker, directly or through a stroke
-just before it. In `internal/sim/testdata/lesson.yaml`, 6 of 24 seeds had skipped speech between clean links, against 0. Rejected.
+just before it. In `internal/harness/sim/testdata/lesson.yaml`, 6 of 24 seeds had skipped speech between clean links, against 0. Rejected.
 A confirmation that names the subscription's version would close the case without that cost. It needs a wire change and was not tried.
 
 **The speaker waits for the final stamp.** Chosen. Longest time from the grant until the teacher hears the speaker, before and after:
@@ -44,7 +44,7 @@ reproduced on the real code. The first conclusion was that closing them stops a 
 
 Five cases remained. All had one cause: a core forwarded frames because it had heard of no event, not because it knew that there was none.
 T12 needs media without floor control only where the teacher is, and the teacher's client is the one party that sees every confirmation. So it
-can vouch for a core. `docs/floor.md` has the rules. Each case is now a test in `internal/classtest/lease_test.go`:
+can vouch for a core. `docs/floor.md` has the rules. Each case is now a test in `internal/harness/classtest/lease_test.go`:
 
 | Case | Before | Closed by |
 |---|---|---|

@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"zuhra.academy/classroom/internal/scenario"
+	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
 // errNotPassed follows a table that has already named the causes.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"zuhra.academy/classroom/internal/check"
-	"zuhra.academy/classroom/internal/load"
-	"zuhra.academy/classroom/internal/localcluster"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/load"
 )
 
 // binaryDirectory holds classroom and classroom-bench.

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"zuhra.academy/classroom/internal/load/peers"
+	"zuhra.academy/classroom/internal/harness/load/peers"
 )
 
 type peersCommand struct {

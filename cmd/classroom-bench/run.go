@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"zuhra.academy/classroom/internal/load"
-	"zuhra.academy/classroom/internal/scenario"
+	"zuhra.academy/classroom/internal/harness/load"
+	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
 // processFlags configures the processes of a run.

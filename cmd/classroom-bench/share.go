@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"zuhra.academy/classroom/internal/load"
-	"zuhra.academy/classroom/internal/scenario"
+	"zuhra.academy/classroom/internal/harness/load"
+	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
 type prepareCommand struct {

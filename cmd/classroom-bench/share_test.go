@@ -11,7 +11,7 @@ import (
 	"sync"
 	"testing"
 
-	"zuhra.academy/classroom/internal/check"
+	"zuhra.academy/classroom/internal/harness/check"
 )
 
 // runShares runs one share for each of machines, which are ROLES[,REGION], on loopback addresses that no

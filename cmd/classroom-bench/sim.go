@@ -11,11 +11,11 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/actor"
-	"zuhra.academy/classroom/internal/check"
-	"zuhra.academy/classroom/internal/load"
-	"zuhra.academy/classroom/internal/scenario"
-	"zuhra.academy/classroom/internal/sim"
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/load"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/sim"
 )
 
 const simProgressInterval = 5 * time.Second

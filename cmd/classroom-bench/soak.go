@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"zuhra.academy/classroom/internal/soak"
+	"zuhra.academy/classroom/internal/harness/soak"
 )
 
 type soakCommand struct {

@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/join"
 )
 
 const (
@@ -61,29 +61,29 @@ type classCommand struct {
 	Attendance attendanceCommand `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
 }
 
-func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*join.Client, error) {
+func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*api.Client, error) {
 	token, err := signToken(cluster, auth.Claims{Role: auth.RoleAdmin, User: "cli", Expiry: time.Now().Add(adminTokenLifetime)})
 	if err != nil {
 		return nil, err
 	}
 	transport, err := cluster.NewGatewayTransport()
-	return &join.Client{GatewayURL: gateway.GetURL(), AdminToken: token, HTTPClient: &http.Client{Timeout: gatewayTimeout, Transport: transport}}, err
+	return &api.Client{GatewayURL: gateway.GetURL(), AdminToken: token, HTTPClient: &http.Client{Timeout: gatewayTimeout, Transport: transport}}, err
 }
 
 // callGateway runs call with an admin token against each gateway in turn, until one gives an answer.
-func (c *configFlag) callGateway(call func(*join.Client) error) error {
+func (c *configFlag) callGateway(call func(*api.Client) error) error {
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err
 	}
 	var failures []error
 	for _, gateway := range cluster.GetNodes(config.RoleGateway) {
-		api, err := newAdminClient(cluster, gateway)
+		apiClient, err := newAdminClient(cluster, gateway)
 		if err != nil {
 			return err
 		}
-		err = call(api)
-		if refusal, isRefusal := errors.AsType[*join.Error](err); err == nil || isRefusal && refusal.Code != join.CodeUnavailable {
+		err = call(apiClient)
+		if refusal, isRefusal := errors.AsType[*api.Error](err); err == nil || isRefusal && refusal.Code != api.CodeUnavailable {
 			return err
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", gateway.Name, err))
@@ -97,8 +97,8 @@ type createClassCommand struct {
 }
 
 func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {
-	return parent.callGateway(func(api *join.Client) error {
-		created, err := api.CreateClass(ctx, join.CreateClassRequest{Name: c.Name, Region: c.Region})
+	return parent.callGateway(func(apiClient *api.Client) error {
+		created, err := apiClient.CreateClass(ctx, api.CreateClassRequest{Name: c.Name, Region: c.Region})
 		if err != nil {
 			return err
 		}
@@ -109,8 +109,8 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 type listClassesCommand struct{}
 
 func (listClassesCommand) Run(ctx context.Context, parent *classCommand) error {
-	return parent.callGateway(func(api *join.Client) error {
-		classes, err := api.ListClasses(ctx)
+	return parent.callGateway(func(apiClient *api.Client) error {
+		classes, err := apiClient.ListClasses(ctx)
 		if err != nil {
 			return err
 		}
@@ -123,10 +123,10 @@ type endClassCommand struct {
 }
 
 func (c *endClassCommand) Run(ctx context.Context, parent *classCommand) error {
-	return parent.callGateway(func(api *join.Client) error { return api.EndClass(ctx, c.Name) })
+	return parent.callGateway(func(apiClient *api.Client) error { return apiClient.EndClass(ctx, c.Name) })
 }
 
-func printClasses(classes ...join.Class) error {
+func printClasses(classes ...api.Class) error {
 	rows := []string{"NAME\tID\tSHARD\tCORES\tCREATED"}
 	for _, c := range classes {
 		created := time.Unix(int64(c.StartUnixSeconds), 0).Format(time.RFC3339)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"os"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/join"
 )
 
 type attendanceCommand struct {
@@ -19,8 +19,8 @@ func (c *attendanceCommand) Run(ctx context.Context, parent *classCommand) error
 	if c.Semicolon {
 		separator = ';'
 	}
-	return parent.callGateway(func(api *join.Client) error {
-		report, err := api.GetAttendance(ctx, c.Name, c.ID)
+	return parent.callGateway(func(apiClient *api.Client) error {
+		report, err := apiClient.GetAttendance(ctx, c.Name, c.ID)
 		if err != nil {
 			return err
 		}

@@ -13,12 +13,12 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/demo"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/localcluster"
-	"zuhra.academy/classroom/internal/synth"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/dev/demo"
+	"zuhra.academy/classroom/internal/dev/synth"
 )
 
 const className = "physics"
@@ -147,7 +147,7 @@ func startClassOnNodes(t *testing.T, nodes []localcluster.NodeSpec) (context.Con
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
 	t.Cleanup(cancel)
 	requireSuccess(t, cluster.Start(ctx))
-	requireValue(cluster.GetAdminClient().CreateClass(ctx, join.CreateClassRequest{Name: className}))
+	requireValue(cluster.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: className}))
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, teacher.WaitForPhase(ctx, client.PhaseOnStage))
 	teacher.startPublishing(t, teacherAuthor, synth.GetReferenceMedia().TeacherVideo)
@@ -254,9 +254,9 @@ func TestClassSurvivesBadInputAndFloorOutage(t *testing.T) {
 
 	// A gateway admits viewers during the outage only to classes that it knew before.
 	waitUntil(t, "the second gateway lists the class", func() bool {
-		api := cluster.GetAdminClient()
-		api.GatewayURL = cluster.GetGatewayURL("south")
-		classes, _ := api.ListClasses(ctx)
+		apiClient := cluster.GetAdminClient()
+		apiClient.GatewayURL = cluster.GetGatewayURL("south")
+		classes, _ := apiClient.ListClasses(ctx)
 		return len(classes) == 1
 	})
 	requireSuccess(t, viewer.RaiseHand(ctx))

@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/demo"
-	"zuhra.academy/classroom/internal/join"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/dev/demo"
+	"zuhra.academy/classroom/internal/gateway/operator"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/localcluster"
-	"zuhra.academy/classroom/internal/operator"
 )
 
 const (
@@ -69,7 +69,7 @@ func (c *devCommand) Run(ctx context.Context, logger *slog.Logger, level slog.Le
 	if err := cluster.Start(ctx); err != nil {
 		return err
 	}
-	if _, err := cluster.GetAdminClient().CreateClass(ctx, join.CreateClassRequest{Name: demoClassName}); err != nil {
+	if _, err := cluster.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: demoClassName}); err != nil {
 		return fmt.Errorf("create class %q: %w", demoClassName, err)
 	}
 	teacherToken, err := cluster.IssueToken(demoClassName, auth.RoleTeacher, "teacher", "Teacher")

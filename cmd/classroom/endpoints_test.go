@@ -24,13 +24,13 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/bitstream"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/demo"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/localcluster"
-	"zuhra.academy/classroom/internal/synth"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/dev/demo"
+	"zuhra.academy/classroom/internal/dev/synth"
+	"zuhra.academy/classroom/internal/wire/bitstream"
 )
 
 // tally counts occurrences by name.
@@ -226,7 +226,7 @@ func startEmptyClass(t *testing.T) (ctx context.Context, cluster *localcluster.C
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
 	t.Cleanup(cancel)
 	requireSuccess(t, cluster.Start(ctx))
-	requireValue(cluster.GetAdminClient().CreateClass(ctx, join.CreateClassRequest{Name: className}))
+	requireValue(cluster.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: className}))
 	return ctx, cluster, func(role auth.Role, user client.UserID) string {
 		return requireValue(cluster.IssueToken(className, role, user, ""))
 	}
@@ -234,7 +234,7 @@ func startEmptyClass(t *testing.T) (ctx context.Context, cluster *localcluster.C
 
 func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	ctx, cluster, issueToken := startEmptyClass(t)
-	url := cluster.GetGatewayURL("") + join.WHEPPath
+	url := cluster.GetGatewayURL("") + api.WHEPPath
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, teacher.WaitForPhase(ctx, client.PhaseOnStage))
 	go func() { _ = demo.PublishRecording(t.Context(), teacher.Client) }() // It ends with an error when the test ends.
@@ -290,7 +290,7 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	waitUntil(t, "the gateway has no feed", func() bool { return readMetric(t, gateway, "classroom_bridge_feed_count") == 0 })
 	waitUntil(t, "the players, and no feed, have attended", func() bool {
 		students := requireValue(cluster.GetAdminClient().GetAttendance(ctx, className, 0)).Students
-		return slices.EqualFunc(students, []client.UserID{"banned", "best", "lowest", "speaker"}, func(student join.StudentAttendance, user client.UserID) bool {
+		return slices.EqualFunc(students, []client.UserID{"banned", "best", "lowest", "speaker"}, func(student api.StudentAttendance, user client.UserID) bool {
 			return student.User == user && student.AttendedSeconds > 0 && student.LastSeen.Sub(student.FirstJoined) < 3*testTimeout
 		})
 	})
@@ -353,7 +353,7 @@ func publishSimulcast(t *testing.T, url, token string) (keyframeRequests *tally)
 func TestWHIPPublishesSimulcastThroughLoss(t *testing.T) {
 	ctx, cluster, issueToken := startEmptyClass(t)
 	started := time.Now()
-	keyframeRequests := publishSimulcast(t, cluster.GetGatewayURL("")+join.WHIPPath, issueToken(auth.RoleTeacher, "teacher"))
+	keyframeRequests := publishSimulcast(t, cluster.GetGatewayURL("")+api.WHIPPath, issueToken(auth.RoleTeacher, "teacher"))
 	var checkers []*recordingChecker
 	for layer := range client.LayerCount {
 		checker := newRecordingChecker(t)
@@ -395,19 +395,19 @@ func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 		expectedStatus                 int
 		expectedText                   string
 	}{
-		{join.WHIPPath, "", "application/sdp", publishOffer, 401, "Bearer"},
-		{join.WHEPPath, "forged", "application/sdp", playOffer, 401, "invalid token"},
-		{join.WHIPPath, studentToken, "application/sdp", publishOffer, 403, "expected teacher"},
-		{join.WHIPPath, teacherToken, "text/plain", publishOffer, 415, "text/plain"},
-		{join.WHIPPath, teacherToken, "application/sdp", "not SDP", 400, "invalid SDP"},
-		{join.WHIPPath, teacherToken, "application/sdp", strings.Repeat("a", 65<<10), 413, "exceeds"},
-		{join.WHIPPath, teacherToken, "application/sdp", playOffer, 422, "2 audio"},
-		{join.WHIPPath, teacherToken, "application/sdp", strings.ReplaceAll(publishOffer, "opus", "speex"), 422, "OPUS"},
-		{join.WHIPPath, teacherToken, "application/sdp", strings.ReplaceAll(publishOffer, "a=ice-pwd", "a=other"), 400, "ice-pwd"},
-		{join.WHIPPath + "?layers=low", teacherToken, "application/sdp", publishOffer, 422, "RIDs"},
-		{join.WHEPPath, studentToken, "application/sdp", publishOffer, 422, "sendonly"},
-		{join.WHEPPath + "?layer=3", studentToken, "application/sdp", playOffer, 400, "expected 0 to 2"},
-		{join.WHEPPath, requireValue(cluster.IssueToken("unknown", auth.RoleStudent, "student", "")), "application/sdp", playOffer, 404, "unknown"},
+		{api.WHIPPath, "", "application/sdp", publishOffer, 401, "Bearer"},
+		{api.WHEPPath, "forged", "application/sdp", playOffer, 401, "invalid token"},
+		{api.WHIPPath, studentToken, "application/sdp", publishOffer, 403, "expected teacher"},
+		{api.WHIPPath, teacherToken, "text/plain", publishOffer, 415, "text/plain"},
+		{api.WHIPPath, teacherToken, "application/sdp", "not SDP", 400, "invalid SDP"},
+		{api.WHIPPath, teacherToken, "application/sdp", strings.Repeat("a", 65<<10), 413, "exceeds"},
+		{api.WHIPPath, teacherToken, "application/sdp", playOffer, 422, "2 audio"},
+		{api.WHIPPath, teacherToken, "application/sdp", strings.ReplaceAll(publishOffer, "opus", "speex"), 422, "OPUS"},
+		{api.WHIPPath, teacherToken, "application/sdp", strings.ReplaceAll(publishOffer, "a=ice-pwd", "a=other"), 400, "ice-pwd"},
+		{api.WHIPPath + "?layers=low", teacherToken, "application/sdp", publishOffer, 422, "RIDs"},
+		{api.WHEPPath, studentToken, "application/sdp", publishOffer, 422, "sendonly"},
+		{api.WHEPPath + "?layer=3", studentToken, "application/sdp", playOffer, 400, "expected 0 to 2"},
+		{api.WHEPPath, requireValue(cluster.IssueToken("unknown", auth.RoleStudent, "student", "")), "application/sdp", playOffer, 404, "unknown"},
 	} {
 		status, _, reply := sendEndpointRequest(t, http.MethodPost, cluster.GetGatewayURL("")+step.path, step.token, step.contentType, step.body)
 		if status != step.expectedStatus || !strings.Contains(reply, step.expectedText) {
@@ -447,7 +447,7 @@ func TestWHIPFromFFmpeg(t *testing.T) {
 	arguments := strings.Fields(`-loglevel warning -re -f lavfi -t 7
 		-i testsrc2=size=640x360:rate=30[out0];aevalsrc='sin(2000*t)*lt(mod(t,2),1)':s=48000:n=960[out1]
 		-c:v libx264 -preset ultrafast -tune zerolatency -g 60 -b:v 600k -c:a libopus -application lowdelay -ac 2 -f whip -authorization`)
-	output, err := exec.CommandContext(ctx, "ffmpeg", append(arguments, issueToken(auth.RoleTeacher, "teacher"), cluster.GetGatewayURL("")+join.WHIPPath)...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "ffmpeg", append(arguments, issueToken(auth.RoleTeacher, "teacher"), cluster.GetGatewayURL("")+api.WHIPPath)...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("ffmpeg: %v\n%s", err, output)
 	}

@@ -22,7 +22,7 @@ import (
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/localcluster"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 )
 
 const testTimeout = 20 * time.Second

@@ -20,10 +20,10 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/localcluster"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 )
 
 // requireOutput runs a command beside the cluster file, and matches its output against pattern.
@@ -134,7 +134,7 @@ func TestF14StudentReconnectsAfterTokenExpiryAndKeyRotationToAnAddedMachine(t *t
 	student.waitForAudio(t, teacherAuthor)
 	time.Sleep(time.Until(expiry.Add(31 * time.Second)))
 	_, err := client.Join(ctx, cluster.GetGatewayURL(""), token, client.Options{})
-	requireGatewayError(t, err, join.CodeInvalidToken)
+	requireGatewayError(t, err, api.CodeInvalidToken)
 
 	oldRelays := cluster.Config.GetNodes(config.RoleRelay)
 	requireOutput(t, cluster, "add spare,north,127.0.0.1", "spare +relay-5")
@@ -151,7 +151,7 @@ func TestF14StudentReconnectsAfterTokenExpiryAndKeyRotationToAnAddedMachine(t *t
 		student.waitForAudio(t, teacherAuthor)
 	}
 	_, err = client.Join(ctx, cluster.GetGatewayURL(""), oldToken, client.Options{})
-	requireGatewayError(t, err, join.CodeInvalidToken)
+	requireGatewayError(t, err, api.CodeInvalidToken)
 	requireOutput(t, cluster, "selftest", `(?s)gateway-1.*passed.*gateway-2.*passed`)
 
 	for _, node := range slices.Concat(cluster.Config.GetNodes(config.RoleGateway), oldRelays) {
@@ -174,10 +174,10 @@ func writeHTTPSCertificate(t *testing.T, directory string) auth.Fingerprint {
 // readServedFingerprint connects as a browser does, and accepts whatever certificate it gets.
 func readServedFingerprint(t *testing.T, gateway *config.Node) auth.Fingerprint {
 	transport := &http.Transport{TLSClientConfig: &tls.Config{ServerName: "class.example", InsecureSkipVerify: true}, ForceAttemptHTTP2: true, DisableKeepAlives: true} //nolint:gosec // The caller compares the certificate.
-	response, err := (&http.Client{Transport: transport}).Get(gateway.GetURL() + join.HealthPath)
+	response, err := (&http.Client{Transport: transport}).Get(gateway.GetURL() + api.HealthPath)
 	requireSuccess(t, err)
 	defer response.Body.Close()
-	var health join.Health
+	var health api.Health
 	if err := json.Unmarshal(requireValue(io.ReadAll(response.Body)), &health); err != nil || health.Node != gateway.Name || response.ProtoMajor != 2 {
 		t.Fatalf("health = %+v over %s, error = %v", health, response.Proto, err)
 	}

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/join"
 )
 
 func TestQuizQuestionAndAttendance(t *testing.T) {
@@ -82,13 +82,13 @@ func TestQuizQuestionAndAttendance(t *testing.T) {
 		t.Errorf("the command printed %q and returned %v, expected a last row with one question and the answer C", file, err)
 	}
 
-	requireValue(admin.CreateClass(ctx, join.CreateClassRequest{Name: className}))
+	requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: className}))
 	if newest, earlier := requireValue(getAttendance(0)), requireValue(getAttendance(report.Class.ID)); len(newest.Students) != 0 || len(earlier.Students) != 2 {
 		t.Errorf("after the name is used again, the reports have %d and %d students, expected 0 and 2", len(newest.Students), len(earlier.Students))
 	}
 	requireSuccess(t, admin.DeleteAttendance(ctx, className, report.Class.ID))
 	_, err = getAttendance(report.Class.ID)
-	for code, err := range map[string]error{join.CodeNotFound: err, join.CodeRefused: admin.DeleteAttendance(ctx, className, 0)} {
+	for code, err := range map[string]error{api.CodeNotFound: err, api.CodeRefused: admin.DeleteAttendance(ctx, className, 0)} {
 		if refusal, isRefusal := errors.AsType[*client.GatewayError](err); !isRefusal || refusal.Code != code {
 			t.Errorf("error = %v, expected code %s", err, code)
 		}

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // dialer is a machine that records whether its one connection opened.
@@ -87,12 +87,12 @@ func TestBadCredentialsAreRefusedWhileTheClassCarriesOn(t *testing.T) {
 
 	claims := auth.Claims{Class: className, Role: auth.RoleTeacher, User: "zuhra", Expiry: time.Now().Add(time.Hour)}
 	_, err = client.Join(ctx, admin.GatewayURL, requireValue(auth.SignToken(requireValue(foreign.LoadTokenSigningKey()), claims)), client.Options{})
-	requireGatewayError(t, err, join.CodeInvalidToken)
-	_, err = (&join.Client{GatewayURL: admin.GatewayURL, AdminToken: requireValue(sealer.SignToken(claims))}).GetStatus(ctx)
-	requireGatewayError(t, err, join.CodeForbidden)
+	requireGatewayError(t, err, api.CodeInvalidToken)
+	_, err = (&api.Client{GatewayURL: admin.GatewayURL, AdminToken: requireValue(sealer.SignToken(claims))}).GetStatus(ctx)
+	requireGatewayError(t, err, api.CodeForbidden)
 
 	// The teacher of another class neither hears this one, nor replaces its teacher, nor draws on its board.
-	requireValue(admin.CreateClass(ctx, join.CreateClassRequest{Name: "chemistry"}))
+	requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "chemistry"}))
 	stranger := joinClassWithToken(t, admin.GatewayURL, requireValue(cluster.IssueToken("chemistry", auth.RoleTeacher, "teacher", "")), http.DefaultClient)
 	requireValue(stranger.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardClear}))
 	requireSuccess(t, stranger.BanStudent(ctx, "viewer"))

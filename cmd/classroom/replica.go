@@ -21,8 +21,8 @@ import (
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/node"
-	"zuhra.academy/classroom/internal/replica"
 )
 
 // floorNodeTimeout bounds the wait for a floor node's connection or response header.

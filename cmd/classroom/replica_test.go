@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/localcluster"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 	"zuhra.academy/classroom/internal/node"
 )
 

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/demo"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/synth"
+	"zuhra.academy/classroom/internal/dev/demo"
+	"zuhra.academy/classroom/internal/dev/synth"
 )
 
 type selftestCommand struct {
@@ -26,11 +26,11 @@ func (c *selftestCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	var admin *join.Client
+	var admin *api.Client
 	name := "selftest-" + rand.Text()[:8]
-	if err := c.callGateway(func(api *join.Client) error {
-		admin = api
-		_, err := api.CreateClass(ctx, join.CreateClassRequest{Name: name})
+	if err := c.callGateway(func(apiClient *api.Client) error {
+		admin = apiClient
+		_, err := apiClient.CreateClass(ctx, api.CreateClassRequest{Name: name})
 		return err
 	}); err != nil {
 		return fmt.Errorf("create a class: %w", err)
@@ -60,14 +60,14 @@ func (c *selftestCommand) Run(ctx context.Context) (err error) {
 
 // testGateway returns the columns of one row.
 func testGateway(ctx context.Context, cluster *config.Cluster, gateway *config.Node, name string, teacher *selftestPerson, strokeID uint64) (string, error) {
-	api, err := newAdminClient(cluster, gateway)
+	apiClient, err := newAdminClient(cluster, gateway)
 	if err != nil {
 		return "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, selftestTimeout)
 	defer cancel()
 	user, startedAt := client.UserID(fmt.Sprint("student-", strokeID)), time.Now()
-	student, err := joinSelftest(ctx, api, name, auth.RoleStudent, user)
+	student, err := joinSelftest(ctx, apiClient, name, auth.RoleStudent, user)
 	if err != nil {
 		return "", err
 	}
@@ -137,14 +137,14 @@ type selftestPerson struct {
 	lastStrokeID       atomic.Uint64
 }
 
-func joinSelftest(ctx context.Context, api *join.Client, name string, role auth.Role, user client.UserID) (*selftestPerson, error) {
-	token, err := api.IssueToken(ctx, join.TokenRequest{Class: name, Role: role, User: user})
+func joinSelftest(ctx context.Context, apiClient *api.Client, name string, role auth.Role, user client.UserID) (*selftestPerson, error) {
+	token, err := apiClient.IssueToken(ctx, api.TokenRequest{Class: name, Role: role, User: user})
 	if err != nil {
 		return nil, err
 	}
 	p := &selftestPerson{}
-	p.Client, err = client.Join(ctx, api.GatewayURL, token, client.Options{
-		HTTPClient: api.HTTPClient,
+	p.Client, err = client.Join(ctx, apiClient.GatewayURL, token, client.Options{
+		HTTPClient: apiClient.HTTPClient,
 		OnAudio: func(frame *client.Frame, _ float64) {
 			p.hasAudio.Store(true)
 			p.lastGrant.Store(max(p.lastGrant.Load(), uint32(frame.Stream.Grant)))

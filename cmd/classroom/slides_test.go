@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/localcluster"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 )
 
 // newSlideFile returns a PNG file of 90 KB.
@@ -42,7 +42,7 @@ func TestSlidesReachStudentsAndSurviveInABackup(t *testing.T) {
 	student := joinClass(t, cluster, "south", auth.RoleStudent, "student")
 	first, second := newSlideFile(1), newSlideFile(2)
 	_, err := student.SetSlide(ctx, 0, first)
-	requireGatewayError(t, err, join.CodeForbidden)
+	requireGatewayError(t, err, api.CodeForbidden)
 	if slide := requireValue(teacher.SetSlide(ctx, 0, first)); slide != (client.Slide{ID: 1, Width: 400, Height: 225}) {
 		t.Errorf("slide = %+v", slide)
 	}
@@ -122,7 +122,7 @@ func BenchmarkStrokesDuringUploads(b *testing.B) {
 	b.Cleanup(func() { requireValue(0, cluster.Stop()) })
 	requireValue(0, cluster.Start(b.Context()))
 	admin := cluster.GetAdminClient()
-	requireValue(admin.CreateClass(b.Context(), join.CreateClassRequest{Name: className}))
+	requireValue(admin.CreateClass(b.Context(), api.CreateClassRequest{Name: className}))
 	token := requireValue(cluster.IssueToken(className, auth.RoleTeacher, "teacher", ""))
 	teacher := requireValue(client.Join(b.Context(), cluster.GetGatewayURL("north"), token, client.Options{}))
 	defer teacher.Close()
@@ -154,7 +154,7 @@ func BenchmarkStrokesDuringUploads(b *testing.B) {
 		measureStrokes("uploads", func() {
 			var uploads sync.WaitGroup
 			for index := range classCount {
-				name := requireValue(admin.CreateClass(b.Context(), join.CreateClassRequest{Name: strconv.Itoa(index)})).Name
+				name := requireValue(admin.CreateClass(b.Context(), api.CreateClassRequest{Name: strconv.Itoa(index)})).Name
 				uploads.Go(func() {
 					for page := range uint16(pageCount) {
 						requireValue(admin.SetSlide(b.Context(), name, page, newSlideFile(page)))

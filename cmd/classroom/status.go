@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/node"
-	"zuhra.academy/classroom/internal/status"
 )
 
 // drainPollInterval paces the status requests of a command that waits for a drain.
@@ -25,9 +25,9 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	var cluster join.ClusterStatus
-	err := c.callGateway(func(api *join.Client) (err error) {
-		cluster, err = api.GetStatus(ctx)
+	var cluster api.ClusterStatus
+	err := c.callGateway(func(apiClient *api.Client) (err error) {
+		cluster, err = apiClient.GetStatus(ctx)
 		return err
 	})
 	if err == nil && c.JSON {
@@ -48,7 +48,7 @@ func formatShare(count, total int) string {
 	return fmt.Sprintf("%.1f%%", float64(1000*count/total)/10)
 }
 
-func printStatus(cluster *join.ClusterStatus) error {
+func printStatus(cluster *api.ClusterStatus) error {
 	names := map[link.NodeID]string{0: "no quorum"}
 	rows := []string{"NODE\tREGION\tMACHINE\tSTATE\tUPTIME\tCPU CORES\tMBIT/S\tVIEWERS\tON TIME"}
 	for _, n := range cluster.Nodes {
@@ -90,10 +90,10 @@ type drainCommand struct {
 }
 
 func (c *drainCommand) Run(ctx context.Context) error {
-	var gateway *join.Client
-	if err := c.callGateway(func(api *join.Client) error {
-		gateway = api
-		return api.DrainNode(ctx, c.Node)
+	var gateway *api.Client
+	if err := c.callGateway(func(apiClient *api.Client) error {
+		gateway = apiClient
+		return apiClient.DrainNode(ctx, c.Node)
 	}); err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(cluster.Nodes, func(n join.NodeStatus) bool { return n.Name == c.Node && n.Report != nil }) {
+		if !slices.ContainsFunc(cluster.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Report != nil }) {
 			fmt.Printf("%s has drained and stopped.\n", c.Node)
 			return nil
 		}
@@ -131,8 +131,8 @@ type (
 )
 
 func (c *showStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
-	return parent.callGateway(func(api *join.Client) error {
-		person, err := api.FindPerson(ctx, c.Class, c.User)
+	return parent.callGateway(func(apiClient *api.Client) error {
+		person, err := apiClient.FindPerson(ctx, c.Class, c.User)
 		if err != nil {
 			return err
 		}
@@ -152,13 +152,13 @@ func (c *showStudentCommand) Run(ctx context.Context, parent *studentCommand) er
 }
 
 func (c *removeStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
-	return parent.callGateway(func(api *join.Client) error { return api.RemoveStudent(ctx, c.Class, c.User) })
+	return parent.callGateway(func(apiClient *api.Client) error { return apiClient.RemoveStudent(ctx, c.Class, c.User) })
 }
 
 func (c *banStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
-	return parent.callGateway(func(api *join.Client) error { return api.BanStudent(ctx, c.Class, c.User) })
+	return parent.callGateway(func(apiClient *api.Client) error { return apiClient.BanStudent(ctx, c.Class, c.User) })
 }
 
 func (c *unbanStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
-	return parent.callGateway(func(api *join.Client) error { return api.UnbanStudent(ctx, c.Class, c.User) })
+	return parent.callGateway(func(apiClient *api.Client) error { return apiClient.UnbanStudent(ctx, c.Class, c.User) })
 }

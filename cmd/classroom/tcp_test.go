@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/synth"
+	"zuhra.academy/classroom/internal/dev/synth"
 )
 
 // udpBlocker replaces each UDP address in a join reply by that of a socket that never answers.
@@ -20,9 +20,9 @@ type udpBlocker struct{ t *testing.T }
 func (b udpBlocker) RoundTrip(request *http.Request) (*http.Response, error) {
 	response := requireValue(http.DefaultTransport.RoundTrip(request))
 	defer response.Body.Close()
-	var reply join.Reply
+	var reply api.Reply
 	requireSuccess(b.t, json.NewDecoder(response.Body).Decode(&reply))
-	for _, endpoints := range [][]join.Endpoint{reply.Relays, reply.Cores} {
+	for _, endpoints := range [][]api.Endpoint{reply.Relays, reply.Cores} {
 		for index := range endpoints {
 			socket := requireValue(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 			b.t.Cleanup(func() { socket.Close() })

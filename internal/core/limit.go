@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )

@@ -1,8 +1,8 @@
 package core
 
 import (
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/fanout"
-	"zuhra.academy/classroom/internal/status"
 	"zuhra.academy/classroom/internal/timeline"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/reroute"
+	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/timeline"
 )
 

@@ -2,7 +2,7 @@ package fanout
 
 import (
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/reroute"
+	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"

@@ -3,12 +3,12 @@ package fanout
 import (
 	"slices"
 
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/presence"
-	"zuhra.academy/classroom/internal/status"
 	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )

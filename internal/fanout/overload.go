@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )

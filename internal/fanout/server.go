@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/cpu/prefetch"
+	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/prefetch"
-	"zuhra.academy/classroom/internal/presence"
 	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )

@@ -3,7 +3,7 @@ package fanout
 import (
 	"time"
 
-	"zuhra.academy/classroom/internal/prefetch"
+	"zuhra.academy/classroom/internal/cpu/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 )
 

@@ -10,15 +10,15 @@ import (
 	"strconv"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floorclient"
-	"zuhra.academy/classroom/internal/join"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 const (
-	attendancePath    = join.ClassesPath + "/{name}/attendance"
+	attendancePath    = api.ClassesPath + "/{name}/attendance"
 	attendanceCSVPath = attendancePath + ".csv"
 	// attendanceTimeout covers the 200 pages of the largest class at a round trip of 140 ms.
 	attendanceTimeout = 30 * time.Second
@@ -32,7 +32,7 @@ var csvSeparators = map[string]rune{"": ',', "comma": ',', "semicolon": ';'}
 
 // csvReply is a reply that is sent as a file to save, not as JSON.
 type csvReply struct {
-	report    *join.Attendance
+	report    *api.Attendance
 	separator rune
 }
 
@@ -49,14 +49,14 @@ func (g *Gateway) findReportedClass(ctx context.Context, request *http.Request) 
 	name, idText := request.PathValue("name"), request.URL.Query().Get("id")
 	id, err := strconv.ParseUint(cmp.Or(idText, "0"), 10, 32)
 	if err != nil {
-		return floor.ClassRecord{}, newError(http.StatusBadRequest, join.CodeInvalidRequest, `parameter "id" is %q, expected the ID of a class`, idText)
+		return floor.ClassRecord{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "id" is %q, expected the ID of a class`, idText)
 	}
 	record, err := g.config.Directory.LookupClass(ctx, name, class.ID(id))
 	switch {
 	case errors.Is(err, floorclient.ErrClassNotFound) && id != 0:
-		err = newError(http.StatusNotFound, join.CodeNotFound, "no class has the name %q and the ID %d", name, id)
+		err = newError(http.StatusNotFound, api.CodeNotFound, "no class has the name %q and the ID %d", name, id)
 	case errors.Is(err, floorclient.ErrClassNotFound) || errors.Is(err, floorclient.ErrClassName):
-		err = newError(http.StatusNotFound, join.CodeNotFound, "no class has had the name %q", name)
+		err = newError(http.StatusNotFound, api.CodeNotFound, "no class has had the name %q", name)
 	case err != nil:
 		err = newUnavailableError(err)
 	}
@@ -67,7 +67,7 @@ func (g *Gateway) getAttendanceCSV(ctx context.Context, request *http.Request) (
 	name := request.URL.Query().Get("separator")
 	separator, isKnown := csvSeparators[name]
 	if !isKnown {
-		return nil, newError(http.StatusBadRequest, join.CodeInvalidRequest, `parameter "separator" is %q, expected "comma" or "semicolon"`, name)
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "separator" is %q, expected "comma" or "semicolon"`, name)
 	}
 	report, err := g.readAttendance(ctx, request)
 	return csvReply{report, separator}, err
@@ -77,7 +77,7 @@ func (g *Gateway) getAttendance(ctx context.Context, request *http.Request) (any
 	return g.readAttendance(ctx, request)
 }
 
-func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*join.Attendance, error) {
+func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*api.Attendance, error) {
 	record, err := g.findReportedClass(ctx, request)
 	if err != nil {
 		return nil, err
@@ -93,20 +93,20 @@ func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*j
 		students = append(students, page.Students...)
 	}
 	if errors.Is(err, floorclient.ErrNoAttendance) {
-		return nil, newError(http.StatusNotFound, join.CodeNotFound, "the attendance of class %q with ID %d has been deleted", record.Name, record.Route.ID)
+		return nil, newError(http.StatusNotFound, api.CodeNotFound, "the attendance of class %q with ID %d has been deleted", record.Name, record.Route.ID)
 	} else if err != nil {
 		return nil, newUnavailableError(err)
 	}
 	return newAttendance(record, quizzes, students), nil
 }
 
-func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, students []floor.StudentRecord) *join.Attendance {
-	report := &join.Attendance{
-		Class: join.NewClass(record.Name, record.Route), HasEnded: record.Ended,
-		Quizzes: make([]join.QuizSummary, len(quizzes)), Students: make([]join.StudentAttendance, len(students)),
+func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, students []floor.StudentRecord) *api.Attendance {
+	report := &api.Attendance{
+		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended,
+		Quizzes: make([]api.QuizSummary, len(quizzes)), Students: make([]api.StudentAttendance, len(students)),
 	}
 	for index, quiz := range quizzes {
-		report.Quizzes[index] = join.QuizSummary{ID: quiz.ID, Text: quiz.Text, Options: quiz.Options, Correct: int(quiz.Correct), Counts: quiz.Counts[:len(quiz.Options)]}
+		report.Quizzes[index] = api.QuizSummary{ID: quiz.ID, Text: quiz.Text, Options: quiz.Options, Correct: int(quiz.Correct), Counts: quiz.Counts[:len(quiz.Options)]}
 	}
 	getWallTime := func(classTime timeline.ClassTime) time.Time {
 		if classTime == 0 {
@@ -115,7 +115,7 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, student
 		return time.Unix(int64(record.Route.StartUnixSeconds), 0).Add(classTime.Sub(timeline.ClassOrigin)).Round(time.Second).UTC()
 	}
 	for index, student := range students {
-		row := join.StudentAttendance{
+		row := api.StudentAttendance{
 			User: student.User, Name: student.Name, FirstJoined: getWallTime(student.JoinedAt), LastSeen: getWallTime(student.LeftAt),
 			AttendedSeconds: int(student.Attended.Round(time.Second).Seconds()), Answers: make([]int, len(quizzes)), QuestionCount: int(student.QuestionCount),
 		}
@@ -127,7 +127,7 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, student
 		}
 		report.Students[index] = row
 	}
-	slices.SortFunc(report.Students, func(a, b join.StudentAttendance) int { return cmp.Compare(a.User, b.User) })
+	slices.SortFunc(report.Students, func(a, b api.StudentAttendance) int { return cmp.Compare(a.User, b.User) })
 	return report
 }
 
@@ -138,7 +138,7 @@ func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (
 	}
 	err = g.config.Directory.SubmitRequest(ctx, record.Route, class.Request{Kind: class.RequestDeleteAttendance})
 	if errors.Is(err, ErrRefused) {
-		return nil, newError(http.StatusConflict, join.CodeRefused, "class %q is running; end it before deleting its attendance", record.Name)
+		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is running; end it before deleting its attendance", record.Name)
 	} else if err != nil {
 		return nil, newUnavailableError(err)
 	}

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floorclient"
-	"zuhra.academy/classroom/internal/join"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -51,11 +51,11 @@ func (d *fakeDirectory) ReadAttendance(_ context.Context, route link.ClassRoute,
 
 func TestAttendanceJoinsPagesAndScores(t *testing.T) {
 	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()
-	expected := []join.StudentAttendance{
+	expected := []api.StudentAttendance{
 		{User: "a", Name: "=1+1", FirstJoined: start.Add(time.Minute), LastSeen: start.Add(time.Hour), AttendedSeconds: 2000, Answers: []int{2}, Score: 1},
 		{User: "b", Name: "Бобур", Answers: []int{0}, QuestionCount: 1},
 	}
-	quizzes := []join.QuizSummary{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: []uint32{0, 1}}}
+	quizzes := []api.QuizSummary{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: []uint32{0, 1}}}
 	if !reflect.DeepEqual(report.Students, expected) || !reflect.DeepEqual(report.Quizzes, quizzes) || !report.HasEnded {
 		t.Errorf("report = %+v, expected the students %+v", report, expected)
 	}
@@ -81,7 +81,7 @@ func TestAttendanceIsAuthorizedAndValidated(t *testing.T) {
 		{admin, "physics/attendance?id=x", http.StatusBadRequest, "the ID of a class"},
 		{admin, "physics/attendance.csv?separator=tab", http.StatusBadRequest, "semicolon"},
 	} {
-		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, join.ClassesPath+"/"+test.path, nil), httptest.NewRecorder()
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.ClassesPath+"/"+test.path, nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+test.token)
 		f.ServeHTTP(response, request)
 		isFile := response.Header().Get("Content-Disposition") == `attachment; filename="physics 2027-01-06.csv"`

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -34,8 +34,8 @@ const maxClassNameSize = 128
 // answer, so a change may or may not have been made.
 type Directory interface {
 	// CreateClass assigns an ID to route, or returns the running class that has the name.
-	CreateClass(ctx context.Context, name string, route link.ClassRoute) (join.Class, error)
-	ListClasses(ctx context.Context) ([]join.Class, error)
+	CreateClass(ctx context.Context, name string, route link.ClassRoute) (api.Class, error)
+	ListClasses(ctx context.Context) ([]api.Class, error)
 	EndClass(ctx context.Context, name string) (found bool, err error)
 	// SubmitRequest commits a removal, a ban, its end, or the deletion of the attendance in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
@@ -51,7 +51,7 @@ type Directory interface {
 // directorySnapshot is the result of the latest refresh. It is never modified.
 type directorySnapshot struct {
 	// classes is the latest list that was read, or nil before the first.
-	classes map[string]join.Class
+	classes map[string]api.Class
 	// err is set if the latest refresh failed.
 	err error
 }
@@ -95,7 +95,7 @@ func (c *classCache) readDirectory(ctx context.Context) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.snapshot.err = err; err == nil {
-		c.snapshot.classes = make(map[string]join.Class, len(list))
+		c.snapshot.classes = make(map[string]api.Class, len(list))
 		for _, entry := range list {
 			c.snapshot.classes[entry.Name] = entry
 		}
@@ -109,7 +109,7 @@ func (c *classCache) getSnapshot() directorySnapshot {
 }
 
 // refreshClasses returns a list that was read after the call began. Concurrent callers share one read.
-func (c *classCache) refreshClasses(ctx context.Context) (map[string]join.Class, error) {
+func (c *classCache) refreshClasses(ctx context.Context) (map[string]api.Class, error) {
 	c.mutex.Lock()
 	done := c.nextRefresh
 	c.mutex.Unlock()
@@ -129,7 +129,7 @@ func (c *classCache) refreshClasses(ctx context.Context) (map[string]join.Class,
 	return snapshot.classes, nil
 }
 
-func (c *classCache) findClass(ctx context.Context, name string) (join.Class, error) {
+func (c *classCache) findClass(ctx context.Context, name string) (api.Class, error) {
 	if entry, exists := c.getSnapshot().classes[name]; exists {
 		return entry, nil
 	}
@@ -141,20 +141,20 @@ func (c *classCache) findClass(ctx context.Context, name string) (join.Class, er
 	return entry, err
 }
 
-func (g *Gateway) createClass(ctx context.Context, request join.CreateClassRequest) (join.Class, error) {
+func (g *Gateway) createClass(ctx context.Context, request api.CreateClassRequest) (api.Class, error) {
 	if len(request.Name) > maxClassNameSize || !classNamePattern.MatchString(request.Name) {
-		return join.Class{}, newError(http.StatusBadRequest, join.CodeInvalidRequest,
+		return api.Class{}, newError(http.StatusBadRequest, api.CodeInvalidRequest,
 			`field "name" is %q, expected at most %d bytes of letters, digits, spaces and "._:-" that start with a letter or digit`,
 			request.Name, maxClassNameSize)
 	}
 	if err := g.validateRegion(request.Region); err != nil {
-		return join.Class{}, err
+		return api.Class{}, err
 	}
 	select {
 	case g.creation <- struct{}{}:
 		defer func() { <-g.creation }()
 	case <-ctx.Done():
-		return join.Class{}, newUnavailableError(ctx.Err())
+		return api.Class{}, newUnavailableError(ctx.Err())
 	}
 	var running []link.ClassRoute
 	for _, entry := range g.classes.getSnapshot().classes {
@@ -164,18 +164,18 @@ func (g *Gateway) createClass(ctx context.Context, request join.CreateClassReque
 	route.Shard, route.Cores = g.layout.Load().topology.PlaceClass(request.Region, running)
 	created, err := g.config.Directory.CreateClass(ctx, request.Name, route)
 	if err != nil {
-		return join.Class{}, newUnavailableError(err)
+		return api.Class{}, newUnavailableError(err)
 	}
 	// The class exists even if this refresh fails, and the periodic one then finds it.
 	_, _ = g.classes.refreshClasses(ctx)
 	return created, nil
 }
 
-func (g *Gateway) listClasses(ctx context.Context) (join.ClassList, error) {
+func (g *Gateway) listClasses(ctx context.Context) (api.ClassList, error) {
 	classes, err := g.classes.refreshClasses(ctx)
-	list := slices.AppendSeq([]join.Class{}, maps.Values(classes))
-	slices.SortFunc(list, func(a, b join.Class) int { return strings.Compare(a.Name, b.Name) })
-	return join.ClassList{Classes: list}, err
+	list := slices.AppendSeq([]api.Class{}, maps.Values(classes))
+	slices.SortFunc(list, func(a, b api.Class) int { return strings.Compare(a.Name, b.Name) })
+	return api.ClassList{Classes: list}, err
 }
 
 func (g *Gateway) endClass(ctx context.Context, name string) error {
@@ -192,9 +192,9 @@ func (g *Gateway) endClass(ctx context.Context, name string) error {
 }
 
 func newUnavailableError(cause error) error {
-	return newError(http.StatusServiceUnavailable, join.CodeUnavailable, "floor control did not answer; repeat the request: %s", cause)
+	return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "floor control did not answer; repeat the request: %s", cause)
 }
 
 func newClassNotFoundError(name string) error {
-	return newError(http.StatusNotFound, join.CodeNotFound, "no running class has the name %q", name)
+	return newError(http.StatusNotFound, api.CodeNotFound, "no running class has the name %q", name)
 }

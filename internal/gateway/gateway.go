@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
@@ -84,17 +84,17 @@ func New(gatewayConfig Config) *Gateway {
 type layout struct {
 	cluster   *config.Cluster
 	topology  *placement.Topology
-	endpoints map[link.NodeID]join.Endpoint
+	endpoints map[link.NodeID]api.Endpoint
 	regions   []string
 }
 
 // SetCluster replaces Config.Cluster. Relays that stay in it keep their reported load.
 func (g *Gateway) SetCluster(cluster *config.Cluster) {
-	next := &layout{cluster: cluster, topology: cluster.GetTopology(), endpoints: make(map[link.NodeID]join.Endpoint)}
+	next := &layout{cluster: cluster, topology: cluster.GetTopology(), endpoints: make(map[link.NodeID]api.Endpoint)}
 	for _, node := range cluster.Nodes {
 		if node.MediaAddress.IsValid() {
 			address := node.GetPublicMediaAddress()
-			next.endpoints[node.ID] = join.Endpoint{Node: node.ID, Region: node.Region, Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
+			next.endpoints[node.ID] = api.Endpoint{Node: node.ID, Region: node.Region, Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
 		}
 		if !slices.Contains(next.regions, node.Region) {
 			next.regions = append(next.regions, node.Region)
@@ -148,7 +148,7 @@ func (g *Gateway) readClock() timeline.Instant {
 	return timeline.Instant(1).Add(time.Since(g.startedAt))
 }
 
-func (g *Gateway) joinClass(ctx context.Context, request join.Request) (*join.Reply, error) {
+func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Reply, error) {
 	claims, err := g.AuthorizeToken(ctx, request.Token)
 	if err != nil {
 		return nil, err
@@ -163,15 +163,15 @@ func (g *Gateway) AuthorizeToken(ctx context.Context, token string) (auth.Claims
 		return claims, err
 	}
 	if claims.Role.GetLinkRole() == 0 {
-		return claims, newError(http.StatusForbidden, join.CodeForbidden, "a token with role %s cannot join a class", claims.Role)
+		return claims, newError(http.StatusForbidden, api.CodeForbidden, "a token with role %s cannot join a class", claims.Role)
 	}
 	return claims, g.limitJoins(&claims)
 }
 
 // AdmitPerson answers a join request of the person that claims names. It ignores request.Token.
-func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request join.Request) (*join.Reply, error) {
+func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request api.Request) (*api.Reply, error) {
 	if request.Fingerprint == (auth.Fingerprint{}) {
-		return nil, newError(http.StatusBadRequest, join.CodeInvalidRequest, `field "fingerprint" is required`)
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "fingerprint" is required`)
 	}
 	if err := g.validateRegion(request.Region); err != nil {
 		return nil, err
@@ -182,9 +182,9 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request j
 	}
 
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
-	reply := &join.Reply{
+	reply := &api.Reply{
 		Class:    joined,
-		Identity: join.Identity{Role: claims.Role, User: claims.User, Name: claims.Name, Session: session},
+		Identity: api.Identity{Role: claims.Role, User: claims.User, Name: claims.Name, Session: session},
 		Relays:   g.getEndpoints(relays),
 		Cores:    g.getEndpoints(joined.Cores[:]),
 	}
@@ -203,7 +203,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request j
 
 // assignSession returns a new session number and the relays. Session numbers of
 // different gateways are ordered as far as their wall clocks agree.
-func (g *Gateway) assignSession(joined join.Class, region string) (session uint64, relays []link.NodeID) {
+func (g *Gateway) assignSession(joined api.Class, region string) (session uint64, relays []link.NodeID) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.lastSessionTick = max(g.lastSessionTick+1, time.Now().UnixNano()/int64(sessionResolution))
@@ -211,8 +211,8 @@ func (g *Gateway) assignSession(joined join.Class, region string) (session uint6
 	return session, g.balancer.AssignRelays(g.readClock(), joined.ID, region, session)
 }
 
-func (g *Gateway) getEndpoints(nodes []link.NodeID) []join.Endpoint {
-	endpoints := make([]join.Endpoint, 0, len(nodes))
+func (g *Gateway) getEndpoints(nodes []link.NodeID) []api.Endpoint {
+	endpoints := make([]api.Endpoint, 0, len(nodes))
 	for _, node := range nodes {
 		if endpoint, exists := g.layout.Load().endpoints[node]; exists {
 			endpoints = append(endpoints, endpoint)
@@ -224,14 +224,14 @@ func (g *Gateway) getEndpoints(nodes []link.NodeID) []join.Endpoint {
 func (g *Gateway) verifyToken(ctx context.Context, token string) (auth.Claims, error) {
 	claims, err := g.config.Tokens.Verify(ctx, token, time.Now())
 	if err != nil {
-		return claims, newError(http.StatusUnauthorized, join.CodeInvalidToken, "invalid token: %s", err)
+		return claims, newError(http.StatusUnauthorized, api.CodeInvalidToken, "invalid token: %s", err)
 	}
 	return claims, nil
 }
 
 func (g *Gateway) validateRegion(region string) error {
 	if region != "" && !slices.Contains(g.layout.Load().regions, region) {
-		return newError(http.StatusBadRequest, join.CodeInvalidRequest, `field "region" is %q, expected one of %v`, region, g.layout.Load().regions)
+		return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "region" is %q, expected one of %v`, region, g.layout.Load().regions)
 	}
 	return nil
 }

@@ -16,10 +16,10 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 )
@@ -38,23 +38,23 @@ func requireValue[T any](value T, err error) T {
 
 type fakeDirectory struct {
 	sync.Mutex
-	classes map[string]join.Class
+	classes map[string]api.Class
 	lastID  class.ID
 	err     error
 }
 
-func (d *fakeDirectory) CreateClass(_ context.Context, name string, route link.ClassRoute) (join.Class, error) {
+func (d *fakeDirectory) CreateClass(_ context.Context, name string, route link.ClassRoute) (api.Class, error) {
 	d.Lock()
 	defer d.Unlock()
 	if _, exists := d.classes[name]; !exists && d.err == nil {
 		d.lastID++
 		route.ID = d.lastID
-		d.classes[name] = join.NewClass(name, route)
+		d.classes[name] = api.NewClass(name, route)
 	}
 	return d.classes[name], d.err
 }
 
-func (d *fakeDirectory) ListClasses(context.Context) ([]join.Class, error) {
+func (d *fakeDirectory) ListClasses(context.Context) ([]api.Class, error) {
 	d.Lock()
 	defer d.Unlock()
 	if d.err != nil {
@@ -80,7 +80,7 @@ func (d *fakeDirectory) SubmitRequest(context.Context, link.ClassRoute, class.Re
 // fixture is a gateway in region north, with the class "physics".
 type fixture struct {
 	*Gateway
-	api        *join.Client
+	api        *api.Client
 	directory  *fakeDirectory
 	signingKey ed25519.PrivateKey
 }
@@ -93,15 +93,15 @@ func newFixture(t testing.TB) *fixture {
 		relay.PublicMediaAddress = netip.AddrPortFrom(publicAddress, relay.MediaAddress.Port())
 	}
 	secrets := requireValue(cluster.LoadSecrets(cluster.GetNode(1)))
-	f := &fixture{directory: &fakeDirectory{classes: make(map[string]join.Class)}, signingKey: requireValue(cluster.LoadTokenSigningKey())}
+	f := &fixture{directory: &fakeDirectory{classes: make(map[string]api.Class)}, signingKey: requireValue(cluster.LoadTokenSigningKey())}
 	tokens := &auth.TokenVerifier{Tickets: secrets.Tickets}
 	tokens.SetKeys(secrets.TokenKeys...)
 	f.Gateway = New(Config{Cluster: cluster, Self: cluster.GetNode(1), Tokens: tokens, Tickets: secrets.Tickets, Directory: f.directory, Web: http.NotFoundHandler()})
 	go f.Run(t.Context())
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)
-	f.api = &join.Client{GatewayURL: server.URL, AdminToken: f.signToken("", auth.RoleAdmin)}
-	requireValue(f.api.CreateClass(t.Context(), join.CreateClassRequest{Name: "physics", Region: "south"}))
+	f.api = &api.Client{GatewayURL: server.URL, AdminToken: f.signToken("", auth.RoleAdmin)}
+	requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: "physics", Region: "south"}))
 	return f
 }
 
@@ -109,12 +109,12 @@ func (f *fixture) signToken(className string, role auth.Role) string {
 	return requireValue(auth.SignToken(f.signingKey, auth.Claims{Class: className, Role: role, User: "u1", Name: "Zuhra", Expiry: time.Now().Add(time.Hour)}))
 }
 
-func (f *fixture) joinAs(ctx context.Context, className string, role auth.Role, region string) (*join.Reply, error) {
-	return f.api.Join(ctx, join.Request{Token: f.signToken(className, role), Fingerprint: clientFingerprint, Region: region})
+func (f *fixture) joinAs(ctx context.Context, className string, role auth.Role, region string) (*api.Reply, error) {
+	return f.api.Join(ctx, api.Request{Token: f.signToken(className, role), Fingerprint: clientFingerprint, Region: region})
 }
 
 func getErrorCode(err error) string {
-	if refusal, isRefusal := errors.AsType[*join.Error](err); isRefusal {
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal {
 		return refusal.Code
 	}
 	return ""
@@ -163,7 +163,7 @@ func TestKnownClassAdmitsViewersWithoutFloorControl(t *testing.T) {
 	f.directory.Lock()
 	f.directory.err = errors.New("no quorum")
 	f.directory.Unlock()
-	if _, err := f.joinAs(t.Context(), "unknown", auth.RoleStudent, ""); getErrorCode(err) != join.CodeUnavailable {
+	if _, err := f.joinAs(t.Context(), "unknown", auth.RoleStudent, ""); getErrorCode(err) != api.CodeUnavailable {
 		t.Errorf("unknown class: error = %v, expected code unavailable", err)
 	}
 	if health := requireValue(f.api.GetHealth(t.Context())); health.DirectoryReachable {
@@ -184,10 +184,10 @@ func TestJoinFollowsCreatedAndEndedClasses(t *testing.T) {
 	if err := f.api.EndClass(t.Context(), name); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := f.joinAs(t.Context(), name, auth.RoleStudent, ""); getErrorCode(err) != join.CodeNotFound {
+	if _, err := f.joinAs(t.Context(), name, auth.RoleStudent, ""); getErrorCode(err) != api.CodeNotFound {
 		t.Errorf("ended class: error = %v, expected code not_found", err)
 	}
-	if second := requireValue(f.api.CreateClass(t.Context(), join.CreateClassRequest{Name: "algebra"})); second.Shard != 0 {
+	if second := requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: "algebra"})); second.Shard != 0 {
 		t.Errorf("second class = %+v, expected the unused shard 0, because physics has the one that is led from the south", second)
 	}
 	if classes := requireValue(f.api.ListClasses(t.Context())); len(classes) != 2 || classes[0].Name != "algebra" || classes[1].Name != "physics" {
@@ -229,7 +229,7 @@ func TestBadRequestsGetJSONErrors(t *testing.T) {
 			request.Header.Set("Authorization", "Bearer "+test.bearer)
 		}
 		f.ServeHTTP(response, request)
-		var refusal join.Error
+		var refusal api.Error
 		if err := json.Unmarshal(response.Body.Bytes(), &refusal); err != nil || response.Code != test.status || !strings.Contains(refusal.Message, test.message) {
 			t.Errorf("%s: status = %d, body = %s, expected %d and %q", test.operation, response.Code, response.Body, test.status, test.message)
 		}
@@ -242,12 +242,12 @@ func BenchmarkJoin(b *testing.B) {
 	bodies := make([]string, b.N)
 	for index := range bodies {
 		claims := auth.Claims{Class: "physics", Role: auth.RoleStudent, User: class.UserID(strconv.Itoa(index)), Expiry: time.Now().Add(time.Hour)}
-		bodies[index] = string(requireValue(json.Marshal(join.Request{Token: requireValue(auth.SignToken(f.signingKey, claims)), Fingerprint: clientFingerprint})))
+		bodies[index] = string(requireValue(json.Marshal(api.Request{Token: requireValue(auth.SignToken(f.signingKey, claims)), Fingerprint: clientFingerprint})))
 	}
 	b.ResetTimer()
 	for _, body := range bodies {
 		response := httptest.NewRecorder()
-		if f.ServeHTTP(response, httptest.NewRequest(http.MethodPost, join.JoinPath, strings.NewReader(body))); response.Code != http.StatusOK {
+		if f.ServeHTTP(response, httptest.NewRequest(http.MethodPost, api.JoinPath, strings.NewReader(body))); response.Code != http.StatusOK {
 			b.Fatal(response.Body)
 		}
 	}

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/operator"
-	"zuhra.academy/classroom/internal/slideimage"
+	"zuhra.academy/classroom/internal/gateway/operator"
+	"zuhra.academy/classroom/internal/gateway/slideimage"
 )
 
 // maxBodySize is many times the size of a join request with a long token.
@@ -25,7 +25,7 @@ const maxBodySize = 16 << 10
 //go:embed openapi.yaml
 var openAPIDescription []byte
 
-// apiHandler returns the value to send as JSON, or an error, usually a *join.Error.
+// apiHandler returns the value to send as JSON, or an error, usually a *api.Error.
 type apiHandler func(ctx context.Context, request *http.Request) (any, error)
 
 // ServeHTTP implements http.Handler.
@@ -43,13 +43,13 @@ func (g *Gateway) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("/", g.config.Web)
 	mux.Handle("GET "+operator.Path, operator.NewHandler())
-	mux.HandleFunc("GET "+join.OpenAPIPath, func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET "+api.OpenAPIPath, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/yaml")
 		// Writing fails only if the client has gone.
 		_, _ = w.Write(openAPIDescription)
 	})
 	// An academy embeds the client in its own pages. The credential is a token, never a cookie.
-	for _, path := range []string{join.JoinPath, slidePath, attendancePath, attendanceCSVPath} {
+	for _, path := range []string{api.JoinPath, slidePath, attendancePath, attendanceCSVPath} {
 		mux.HandleFunc("OPTIONS "+path, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Access-Control-Allow-Methods", "POST, PUT, DELETE")
@@ -59,7 +59,7 @@ func (g *Gateway) newMux() *http.ServeMux {
 		})
 	}
 	mux.Handle("/v1/", g.encodeReply(func(_ context.Context, request *http.Request) (any, error) {
-		return nil, newError(http.StatusNotFound, join.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
+		return nil, newError(http.StatusNotFound, api.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
 	}))
 	for pattern, handler := range g.getOperations() {
 		mux.Handle(pattern, g.encodeReply(handler))
@@ -69,22 +69,22 @@ func (g *Gateway) newMux() *http.ServeMux {
 
 // getOperations returns the JSON operations by their pattern. openapi.yaml describes each.
 func (g *Gateway) getOperations() map[string]apiHandler {
-	const personPath = join.ClassesPath + "/{name}/people/{user}"
+	const personPath = api.ClassesPath + "/{name}/people/{user}"
 	return map[string]apiHandler{
-		"POST " + join.JoinPath:    decodeBody(g.joinClass),
-		"POST " + join.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
-		"GET " + join.ClassesPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) {
+		"POST " + api.JoinPath:    decodeBody(g.joinClass),
+		"POST " + api.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
+		"GET " + api.ClassesPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) {
 			return g.listClasses(ctx)
 		}),
-		"DELETE " + join.ClassesPath + "/{name}": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
+		"DELETE " + api.ClassesPath + "/{name}": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
 			return struct{}{}, g.endClass(ctx, request.PathValue("name"))
 		}),
-		"GET " + join.HealthPath: func(context.Context, *http.Request) (any, error) { return g.getHealth(), nil },
-		"GET " + join.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
-		"POST " + join.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
+		"GET " + api.HealthPath: func(context.Context, *http.Request) (any, error) { return g.getHealth(), nil },
+		"GET " + api.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
+		"POST " + api.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
 			return struct{}{}, g.drainNode(ctx, request.PathValue("name"))
 		}),
-		"POST " + join.TokensPath:       g.requireAdmin(decodeBody(g.issueToken)),
+		"POST " + api.TokensPath:        g.requireAdmin(decodeBody(g.issueToken)),
 		"GET " + personPath:             g.requireAdmin(g.findPerson),
 		"DELETE " + personPath:          g.requireAdmin(g.newExclusionHandler(class.RequestRemove)),
 		"PUT " + personPath + "/ban":    g.requireAdmin(g.newExclusionHandler(class.RequestBan)),
@@ -99,9 +99,9 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 	}
 }
 
-func (g *Gateway) getHealth() join.Health {
+func (g *Gateway) getHealth() api.Health {
 	snapshot := g.classes.getSnapshot()
-	return join.Health{
+	return api.Health{
 		Node:               g.config.Self.Name,
 		Region:             g.config.Self.Region,
 		DirectoryReachable: snapshot.classes != nil && snapshot.err == nil,
@@ -130,12 +130,12 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		if request.URL.Path == join.JoinPath || strings.HasSuffix(request.Pattern, slidePath) || strings.Contains(request.Pattern, attendancePath) {
+		if request.URL.Path == api.JoinPath || strings.HasSuffix(request.Pattern, slidePath) || strings.Contains(request.Pattern, attendancePath) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
 		if err != nil {
 			g.refusedRequests.Add(1)
-			refusal := &join.Error{Status: http.StatusInternalServerError, Code: join.CodeInternal, Message: err.Error()}
+			refusal := &api.Error{Status: http.StatusInternalServerError, Code: api.CodeInternal, Message: err.Error()}
 			errors.As(err, &refusal)
 			w.WriteHeader(refusal.Status)
 			reply = refusal
@@ -153,7 +153,7 @@ func decodeBody[Body, Reply any](handle func(context.Context, Body) (Reply, erro
 	return func(ctx context.Context, request *http.Request) (any, error) {
 		data, err := io.ReadAll(request.Body)
 		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-			return nil, newError(http.StatusRequestEntityTooLarge, join.CodeTooLarge, "request body exceeds %d bytes", maxBodySize)
+			return nil, newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, "request body exceeds %d bytes", maxBodySize)
 		}
 		var body Body
 		decoder := json.NewDecoder(bytes.NewReader(data))
@@ -165,7 +165,7 @@ func decodeBody[Body, Reply any](handle func(context.Context, Body) (Reply, erro
 			err = errors.New("data follows the JSON object")
 		}
 		if err != nil {
-			return nil, newError(http.StatusBadRequest, join.CodeInvalidRequest, "invalid JSON request body: %s", err)
+			return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid JSON request body: %s", err)
 		}
 		return handle(ctx, body)
 	}
@@ -174,7 +174,7 @@ func decodeBody[Body, Reply any](handle func(context.Context, Body) (Reply, erro
 func (g *Gateway) verifyBearer(ctx context.Context, request *http.Request) (auth.Claims, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return auth.Claims{}, newError(http.StatusUnauthorized, join.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
+		return auth.Claims{}, newError(http.StatusUnauthorized, api.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
 	}
 	return g.verifyToken(ctx, token)
 }
@@ -186,12 +186,12 @@ func (g *Gateway) requireAdmin(handler apiHandler) apiHandler {
 			return nil, err
 		}
 		if claims.Role != auth.RoleAdmin {
-			return nil, newError(http.StatusForbidden, join.CodeForbidden, "token has role %s, expected %s", claims.Role, auth.RoleAdmin)
+			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s", claims.Role, auth.RoleAdmin)
 		}
 		return handler(ctx, request)
 	}
 }
 
 func newError(status int, code, format string, arguments ...any) error {
-	return &join.Error{Status: status, Code: code, Message: fmt.Sprintf(format, arguments...)}
+	return &api.Error{Status: status, Code: code, Message: fmt.Sprintf(format, arguments...)}
 }

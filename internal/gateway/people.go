@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/status"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -45,14 +45,14 @@ func (g *Gateway) limitJoins(claims *auth.Claims) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !g.joinLimiter.buckets[index].Take(g.readClock(), joinCost, joinBurst) {
-		return newError(http.StatusTooManyRequests, join.CodeRateLimited, "user %q joins more than once a second; wait and repeat the request", claims.User)
+		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "user %q joins more than once a second; wait and repeat the request", claims.User)
 	}
 	return nil
 }
 
-func (g *Gateway) issueToken(_ context.Context, request join.TokenRequest) (join.TokenReply, error) {
+func (g *Gateway) issueToken(_ context.Context, request api.TokenRequest) (api.TokenReply, error) {
 	if request.LifetimeSeconds < 0 || request.LifetimeSeconds > int(maxTokenLifetime.Seconds()) {
-		return join.TokenReply{}, newError(http.StatusBadRequest, join.CodeInvalidRequest,
+		return api.TokenReply{}, newError(http.StatusBadRequest, api.CodeInvalidRequest,
 			`field "lifetime_seconds" is %d, expected 1 to %.0f`, request.LifetimeSeconds, maxTokenLifetime.Seconds())
 	}
 	lifetime := time.Duration(request.LifetimeSeconds) * time.Second
@@ -61,16 +61,16 @@ func (g *Gateway) issueToken(_ context.Context, request join.TokenRequest) (join
 	}
 	token, err := g.config.Tickets.SignToken(auth.Claims{Class: request.Class, Role: request.Role, User: request.User, Name: request.Name, Expiry: time.Now().Add(lifetime)})
 	if err != nil {
-		return join.TokenReply{}, newError(http.StatusBadRequest, join.CodeInvalidRequest, "%s", err)
+		return api.TokenReply{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, "%s", err)
 	}
-	return join.TokenReply{Token: token}, nil
+	return api.TokenReply{Token: token}, nil
 }
 
 // parsePerson returns the class and the user that the request's path names.
-func (g *Gateway) parsePerson(ctx context.Context, request *http.Request) (join.Class, class.UserID, error) {
+func (g *Gateway) parsePerson(ctx context.Context, request *http.Request) (api.Class, class.UserID, error) {
 	user := class.UserID(request.PathValue("user"))
 	if len(user) > class.MaxUserIDSize {
-		return join.Class{}, "", newError(http.StatusBadRequest, join.CodeInvalidRequest, "user ID has %d bytes, expected 1 to %d", len(user), class.MaxUserIDSize)
+		return api.Class{}, "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "user ID has %d bytes, expected 1 to %d", len(user), class.MaxUserIDSize)
 	}
 	running, err := g.classes.findClass(ctx, request.PathValue("name"))
 	return running, user, err
@@ -84,7 +84,7 @@ func (g *Gateway) newExclusionHandler(kind class.RequestKind) apiHandler {
 		}
 		err = g.config.Directory.SubmitRequest(ctx, running.GetRoute(), class.Request{Kind: kind, User: user})
 		if errors.Is(err, ErrRefused) {
-			return nil, newError(http.StatusConflict, join.CodeRefused, "class %q has ended, or already excludes %d students", running.Name, class.MaxExclusionCount)
+			return nil, newError(http.StatusConflict, api.CodeRefused, "class %q has ended, or already excludes %d students", running.Name, class.MaxExclusionCount)
 		} else if err != nil {
 			return nil, newUnavailableError(err)
 		}
@@ -98,7 +98,7 @@ func (g *Gateway) findPerson(ctx context.Context, request *http.Request) (any, e
 		return nil, err
 	}
 	nodes := g.queryNodes(ctx, g.layout.Load().cluster, status.Query{Class: running.ID, User: user}, config.RoleCore, config.RoleRelay)
-	person := join.PersonStatus{Connections: []status.Connection{}, SilentNodes: []string{}}
+	person := api.PersonStatus{Connections: []status.Connection{}, SilentNodes: []string{}}
 	for _, node := range nodes {
 		if node.Report == nil {
 			person.SilentNodes = append(person.SilentNodes, node.Name)
@@ -111,7 +111,7 @@ func (g *Gateway) findPerson(ctx context.Context, request *http.Request) (any, e
 }
 
 // diagnosePerson follows the teacher's audio from its source, and describes the first fault on its way.
-func diagnosePerson(person *join.PersonStatus, nodes []join.NodeStatus, hasTeacher bool) string {
+func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher bool) string {
 	var active *status.Connection
 	var branch status.Branch
 	for _, node := range nodes {

@@ -13,16 +13,16 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floorclient"
-	"zuhra.academy/classroom/internal/join"
-	"zuhra.academy/classroom/internal/slideimage"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/gateway/slideimage"
 )
 
 const (
-	slidePath = join.ClassesPath + "/{name}/pages/{page}/slide"
+	slidePath = api.ClassesPath + "/{name}/pages/{page}/slide"
 	// uploadTimeout covers the body, the wait for other uploads, the conversion and the chunks.
 	uploadTimeout = 90 * time.Second
 	// maxBufferedUploadSize bounds the bodies in memory, and maxConversionCount the decoded images.
@@ -50,7 +50,7 @@ func newUploadLimits() *uploadLimits {
 // runLimited calls run while it holds weight of limit.
 func runLimited[T any](ctx context.Context, limit *semaphore.Weighted, weight int64, run func() (T, error)) (result T, err error) {
 	if limit.Acquire(ctx, weight) != nil {
-		return result, newError(http.StatusServiceUnavailable, join.CodeUnavailable, "the gateway was busy with other uploads for %v; repeat the request", uploadTimeout)
+		return result, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway was busy with other uploads for %v; repeat the request", uploadTimeout)
 	}
 	defer limit.Release(weight)
 	return run()
@@ -64,17 +64,17 @@ func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHa
 			return nil, err
 		}
 		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin && (!slices.Contains(roles, claims.Role) || claims.Class != name) {
-			return nil, newError(http.StatusForbidden, join.CodeForbidden, "token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class, auth.RoleAdmin, roles, name)
+			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class, auth.RoleAdmin, roles, name)
 		}
 		return handler(ctx, request)
 	}
 }
 
 // parsePage returns the class and the page that the request's path names.
-func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (join.Class, uint16, error) {
+func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (api.Class, uint16, error) {
 	page, err := strconv.ParseUint(request.PathValue("page"), 10, 16)
 	if err != nil || page >= class.MaxPageCount {
-		return join.Class{}, 0, newError(http.StatusBadRequest, join.CodeInvalidRequest, "page is %q, expected an integer from 0 to %d", request.PathValue("page"), class.MaxPageCount-1)
+		return api.Class{}, 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "page is %q, expected an integer from 0 to %d", request.PathValue("page"), class.MaxPageCount-1)
 	}
 	running, err := g.classes.findClass(ctx, request.PathValue("name"))
 	return running, uint16(page), err
@@ -85,7 +85,7 @@ func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	errTooLarge := newError(http.StatusRequestEntityTooLarge, join.CodeTooLarge, "file exceeds the limit of %d MiB for one image", slideimage.MaxFileSize>>20)
+	errTooLarge := newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, "file exceeds the limit of %d MiB for one image", slideimage.MaxFileSize>>20)
 	size := request.ContentLength
 	if size > slideimage.MaxFileSize {
 		return nil, errTooLarge
@@ -97,7 +97,7 @@ func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, err
 		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 			return slideimage.Image{}, errTooLarge
 		} else if err != nil {
-			return slideimage.Image{}, newError(http.StatusBadRequest, join.CodeInvalidRequest, "cannot read the request body: %s", err)
+			return slideimage.Image{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, "cannot read the request body: %s", err)
 		}
 		return runLimited(ctx, g.uploads.conversions, 1, func() (slideimage.Image, error) { return convertImage(file) })
 	})
@@ -105,15 +105,15 @@ func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, err
 		return nil, err
 	}
 	id, err := g.storeSlide(ctx, running, page, image)
-	return join.Slide{ID: id, Width: image.Width, Height: image.Height, Size: len(image.Data)}, err
+	return api.Slide{ID: id, Width: image.Width, Height: image.Height, Size: len(image.Data)}, err
 }
 
 func convertImage(file []byte) (slideimage.Image, error) {
 	image, err := slideimage.Convert(file)
 	if errors.Is(err, slideimage.ErrTooLarge) {
-		err = newError(http.StatusRequestEntityTooLarge, join.CodeTooLarge, "%s", err)
+		err = newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, "%s", err)
 	} else if err != nil {
-		err = newError(http.StatusBadRequest, join.CodeInvalidRequest, "%s", err)
+		err = newError(http.StatusBadRequest, api.CodeInvalidRequest, "%s", err)
 	}
 	return image, err
 }
@@ -127,7 +127,7 @@ func (g *Gateway) deleteSlide(ctx context.Context, request *http.Request) (any, 
 }
 
 // storeSlide commits image one chunk at a time, and skips the chunks that an earlier upload has stored.
-func (g *Gateway) storeSlide(ctx context.Context, running join.Class, page uint16, image slideimage.Image) (class.SlideID, error) {
+func (g *Gateway) storeSlide(ctx context.Context, running api.Class, page uint16, image slideimage.Image) (class.SlideID, error) {
 	write := floor.SlideWrite{Page: page}
 	if len(image.Data) > 0 {
 		write.Image = floor.SlideImage{Digest: sha256.Sum256(image.Data), Size: len(image.Data), Width: image.Width, Height: image.Height}
@@ -155,9 +155,9 @@ func describeWriteError(className string, err error) error {
 	case refused.Refusal == class.RefusalClassEnded:
 		return newClassNotFoundError(className)
 	case refused.Refusal == class.RefusalBoardFull:
-		return newError(http.StatusConflict, join.CodeRefused, "class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount, class.MaxTotalSlideSize>>20)
+		return newError(http.StatusConflict, api.CodeRefused, "class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount, class.MaxTotalSlideSize>>20)
 	case refused.Refusal == class.RefusalRateLimited:
-		return newError(http.StatusTooManyRequests, join.CodeRateLimited, "class %q has %d changes that no core has stamped; repeat the request after somebody has joined it", className, floor.MaxUnstampedCount)
+		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "class %q has %d changes that no core has stamped; repeat the request after somebody has joined it", className, floor.MaxUnstampedCount)
 	default:
 		return err
 	}

@@ -8,13 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floorclient"
-	"zuhra.academy/classroom/internal/join"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/gateway/slideimage"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/slideimage"
 )
 
 // WriteSlide treats page 7 as over the class's limit.
@@ -40,19 +40,19 @@ func TestSlideUploadIsAuthorizedAndValidated(t *testing.T) {
 	}{
 		{teacher, "physics", 0, file.Bytes(), "", ""},
 		{f.api.AdminToken, "physics", class.MaxPageCount - 1, file.Bytes(), "", ""},
-		{"", "physics", 0, file.Bytes(), join.CodeInvalidToken, "Bearer"},
-		{f.signToken("physics", auth.RoleStudent), "physics", 0, file.Bytes(), join.CodeForbidden, "role student"},
-		{f.signToken("physics", auth.RoleModerator), "physics", 0, file.Bytes(), join.CodeForbidden, "role moderator"},
-		{f.signToken("chemistry", auth.RoleTeacher), "physics", 0, file.Bytes(), join.CodeForbidden, `"chemistry"`},
-		{f.api.AdminToken, "chemistry", 0, file.Bytes(), join.CodeNotFound, `"chemistry"`},
-		{teacher, "physics", class.MaxPageCount, file.Bytes(), join.CodeInvalidRequest, "page is"},
-		{teacher, "physics", 0, file.Bytes()[:40], join.CodeInvalidRequest, "damaged png"},
-		{teacher, "physics", 0, make([]byte, slideimage.MaxFileSize+1), join.CodeTooLarge, "25 MiB"},
-		{teacher, "physics", 7, file.Bytes(), join.CodeRefused, "128 MiB"},
+		{"", "physics", 0, file.Bytes(), api.CodeInvalidToken, "Bearer"},
+		{f.signToken("physics", auth.RoleStudent), "physics", 0, file.Bytes(), api.CodeForbidden, "role student"},
+		{f.signToken("physics", auth.RoleModerator), "physics", 0, file.Bytes(), api.CodeForbidden, "role moderator"},
+		{f.signToken("chemistry", auth.RoleTeacher), "physics", 0, file.Bytes(), api.CodeForbidden, `"chemistry"`},
+		{f.api.AdminToken, "chemistry", 0, file.Bytes(), api.CodeNotFound, `"chemistry"`},
+		{teacher, "physics", class.MaxPageCount, file.Bytes(), api.CodeInvalidRequest, "page is"},
+		{teacher, "physics", 0, file.Bytes()[:40], api.CodeInvalidRequest, "damaged png"},
+		{teacher, "physics", 0, make([]byte, slideimage.MaxFileSize+1), api.CodeTooLarge, "25 MiB"},
+		{teacher, "physics", 7, file.Bytes(), api.CodeRefused, "128 MiB"},
 	} {
-		api := join.Client{GatewayURL: f.api.GatewayURL, AdminToken: upload.token}
-		slide, err := api.SetSlide(t.Context(), upload.className, upload.page, upload.file)
-		if upload.code == "" && (err != nil || slide != join.Slide{ID: 1, Width: 16, Height: 9, Size: file.Len()}) {
+		apiClient := api.Client{GatewayURL: f.api.GatewayURL, AdminToken: upload.token}
+		slide, err := apiClient.SetSlide(t.Context(), upload.className, upload.page, upload.file)
+		if upload.code == "" && (err != nil || slide != api.Slide{ID: 1, Width: 16, Height: 9, Size: file.Len()}) {
 			t.Errorf("slide = %+v, error = %v", slide, err)
 		}
 		if upload.code != "" && (getErrorCode(err) != upload.code || !strings.Contains(err.Error(), upload.message)) {

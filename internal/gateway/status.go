@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/status"
 )
 
 const (
@@ -27,13 +27,13 @@ const (
 type QueryNode func(ctx context.Context, node link.NodeID, query status.Query) (*status.Report, error)
 
 // queryNodes asks the nodes that have one of roles, at the same time.
-func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query status.Query, roles ...config.Role) []join.NodeStatus {
+func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query status.Query, roles ...config.Role) []api.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	var nodes []join.NodeStatus
+	var nodes []api.NodeStatus
 	for _, role := range roles {
 		for _, n := range cluster.GetNodes(role) {
-			nodes = append(nodes, join.NodeStatus{ID: n.ID, Name: n.Name, Role: string(role), Region: n.Region, Machine: n.Machine, WorkerCount: n.GetWorkerCount()})
+			nodes = append(nodes, api.NodeStatus{ID: n.ID, Name: n.Name, Role: string(role), Region: n.Region, Machine: n.Machine, WorkerCount: n.GetWorkerCount()})
 		}
 	}
 	var group sync.WaitGroup
@@ -50,7 +50,7 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 	reply, err, _ := g.statusCalls.Do("", func() (any, error) {
 		cluster := g.layout.Load().cluster
 		nodes := g.queryNodes(context.WithoutCancel(ctx), cluster, status.Query{}, config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay)
-		reply := join.ClusterStatus{Nodes: nodes, Classes: []join.ClassStatus{}}
+		reply := api.ClusterStatus{Nodes: nodes, Classes: []api.ClassStatus{}}
 		for shard, replicas := range cluster.Floor.Shards {
 			reply.Groups = append(reply.Groups, describeGroup(fmt.Sprint("shard ", shard), floor.Group(shard), replicas, nodes))
 		}
@@ -58,15 +58,15 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 		for _, running := range g.classes.getSnapshot().classes {
 			reply.Classes = append(reply.Classes, describeClass(running, nodes))
 		}
-		slices.SortFunc(reply.Classes, func(a, b join.ClassStatus) int { return strings.Compare(a.Name, b.Name) })
+		slices.SortFunc(reply.Classes, func(a, b api.ClassStatus) int { return strings.Compare(a.Name, b.Name) })
 		reply.Problems = findProblems(&reply)
 		return reply, nil
 	})
 	return reply, err
 }
 
-func describeGroup(name string, group floor.Group, replicas []link.NodeID, nodes []join.NodeStatus) join.GroupStatus {
-	described, votes := join.GroupStatus{Name: name, Replicas: replicas}, make(map[link.NodeID]int)
+func describeGroup(name string, group floor.Group, replicas []link.NodeID, nodes []api.NodeStatus) api.GroupStatus {
+	described, votes := api.GroupStatus{Name: name, Replicas: replicas}, make(map[link.NodeID]int)
 	for _, node := range nodes {
 		if node.Report == nil {
 			continue
@@ -83,8 +83,8 @@ func describeGroup(name string, group floor.Group, replicas []link.NodeID, nodes
 	return described
 }
 
-func describeClass(running join.Class, nodes []join.NodeStatus) join.ClassStatus {
-	described := join.ClassStatus{Class: running}
+func describeClass(running api.Class, nodes []api.NodeStatus) api.ClassStatus {
+	described := api.ClassStatus{Class: running}
 	for _, node := range nodes {
 		if node.Report == nil {
 			continue
@@ -99,7 +99,7 @@ func describeClass(running join.Class, nodes []join.NodeStatus) join.ClassStatus
 	return described
 }
 
-func findProblems(cluster *join.ClusterStatus) []string {
+func findProblems(cluster *api.ClusterStatus) []string {
 	problems := []string{}
 	addProblem := func(format string, arguments ...any) { problems = append(problems, fmt.Sprintf(format, arguments...)) }
 	for _, group := range cluster.Groups {
@@ -141,16 +141,16 @@ func (g *Gateway) drainNode(ctx context.Context, name string) error {
 	cluster := g.layout.Load().cluster
 	index := slices.IndexFunc(cluster.Nodes, func(n config.Node) bool { return n.Name == name })
 	if index < 0 {
-		return newError(http.StatusNotFound, join.CodeNotFound, "the cluster has no node %q", name)
+		return newError(http.StatusNotFound, api.CodeNotFound, "the cluster has no node %q", name)
 	}
 	node := &cluster.Nodes[index]
 	if !node.MediaAddress.IsValid() {
-		return newError(http.StatusBadRequest, join.CodeInvalidRequest, "node %s has role %s, expected core or relay; other roles stop without a drain", name, node.Role)
+		return newError(http.StatusBadRequest, api.CodeInvalidRequest, "node %s has role %s, expected core or relay; other roles stop without a drain", name, node.Role)
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	if _, err := g.config.QueryNode(ctx, node.ID, status.Query{Drain: true}); err != nil {
-		return newError(http.StatusServiceUnavailable, join.CodeUnavailable, "node %s did not answer: %s", name, err)
+		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "node %s did not answer: %s", name, err)
 	}
 	return nil
 }

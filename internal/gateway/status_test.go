@@ -13,10 +13,10 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/status"
 )
 
 func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
@@ -28,7 +28,7 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 	var described []string
 	for path, item := range document.Paths.Map() {
 		for method, operation := range item.Operations() {
-			if strings.HasPrefix(path, join.WHIPPath) || strings.HasPrefix(path, join.WHEPPath) {
+			if strings.HasPrefix(path, api.WHIPPath) || strings.HasPrefix(path, api.WHEPPath) {
 				continue
 			}
 			described = append(described, method+" "+path)
@@ -45,11 +45,11 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 		t.Errorf("described operations = %q, expected %q", described, served)
 	}
 	types := map[string]any{
-		"Error": join.Error{}, "JoinRequest": join.Request{}, "JoinReply": join.Reply{}, "Identity": join.Identity{}, "Endpoint": join.Endpoint{},
-		"Slide": join.Slide{}, "Health": join.Health{}, "TokenRequest": join.TokenRequest{}, "TokenReply": join.TokenReply{}, "CreateClassRequest": join.CreateClassRequest{},
-		"Class": join.Class{}, "ClassList": join.ClassList{}, "ClusterStatus": join.ClusterStatus{}, "ClassStatus": join.ClassStatus{},
-		"GroupStatus": join.GroupStatus{}, "NodeStatus": join.NodeStatus{}, "PersonStatus": join.PersonStatus{},
-		"Attendance": join.Attendance{}, "QuizSummary": join.QuizSummary{}, "StudentAttendance": join.StudentAttendance{},
+		"Error": api.Error{}, "JoinRequest": api.Request{}, "JoinReply": api.Reply{}, "Identity": api.Identity{}, "Endpoint": api.Endpoint{},
+		"Slide": api.Slide{}, "Health": api.Health{}, "TokenRequest": api.TokenRequest{}, "TokenReply": api.TokenReply{}, "CreateClassRequest": api.CreateClassRequest{},
+		"Class": api.Class{}, "ClassList": api.ClassList{}, "ClusterStatus": api.ClusterStatus{}, "ClassStatus": api.ClassStatus{},
+		"GroupStatus": api.GroupStatus{}, "NodeStatus": api.NodeStatus{}, "PersonStatus": api.PersonStatus{},
+		"Attendance": api.Attendance{}, "QuizSummary": api.QuizSummary{}, "StudentAttendance": api.StudentAttendance{},
 		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},
 	}
 	for name, value := range types {
@@ -67,8 +67,8 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 
 func TestIssuedTokenJoinsUntilTheJoinsAreTooFrequent(t *testing.T) {
 	f := newFixture(t)
-	token := requireValue(f.api.IssueToken(t.Context(), join.TokenRequest{Class: "physics", Role: auth.RoleModerator, User: "m1"}))
-	request := join.Request{Token: token, Fingerprint: auth.Fingerprint{1}}
+	token := requireValue(f.api.IssueToken(t.Context(), api.TokenRequest{Class: "physics", Role: auth.RoleModerator, User: "m1"}))
+	request := api.Request{Token: token, Fingerprint: auth.Fingerprint{1}}
 	if reply := requireValue(f.api.Join(t.Context(), request)); reply.Identity.Role != auth.RoleModerator || len(reply.Relays) == 0 {
 		t.Errorf("reply = %+v", reply)
 	}
@@ -77,14 +77,14 @@ func TestIssuedTokenJoinsUntilTheJoinsAreTooFrequent(t *testing.T) {
 	for ; err == nil && count < 1000; count++ {
 		_, err = f.api.Join(t.Context(), request)
 	}
-	if refusal, isRefusal := errors.AsType[*join.Error](err); !isRefusal || refusal.Status != http.StatusTooManyRequests || count < 20 {
+	if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Status != http.StatusTooManyRequests || count < 20 {
 		t.Errorf("after %d joins: error = %v, expected status 429 after 20 or more", count, err)
 	}
-	for _, invalid := range []join.TokenRequest{
+	for _, invalid := range []api.TokenRequest{
 		{Role: auth.RoleAdmin, User: "m1"}, {Class: "physics", Role: auth.RoleStudent}, {Class: "physics", Role: auth.RoleStudent, User: "u", LifetimeSeconds: 1 << 40},
 	} {
 		_, err := f.api.IssueToken(t.Context(), invalid)
-		if refusal, isRefusal := errors.AsType[*join.Error](err); !isRefusal || refusal.Code != join.CodeInvalidRequest {
+		if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Code != api.CodeInvalidRequest {
 			t.Errorf("request %+v: error = %v", invalid, err)
 		}
 	}
@@ -115,18 +115,18 @@ func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
 	} {
 		report, hasTeacher := &status.Report{Branches: []status.Branch{{}}, Connections: []status.Connection{{Node: "relay-1", State: status.StateActive, IsOnTime: true}}}, true
 		change(report, &hasTeacher)
-		if actual := diagnosePerson(&join.PersonStatus{Connections: report.Connections}, []join.NodeStatus{{}, {Report: report}}, hasTeacher); !strings.Contains(actual, expected) {
+		if actual := diagnosePerson(&api.PersonStatus{Connections: report.Connections}, []api.NodeStatus{{}, {Report: report}}, hasTeacher); !strings.Contains(actual, expected) {
 			t.Errorf("diagnosis = %q, expected %q", actual, expected)
 		}
 	}
 }
 
 func TestLeaderWithoutAMajorityIsNoQuorum(t *testing.T) {
-	newNode := func(name string, leader link.NodeID, version string) join.NodeStatus {
-		return join.NodeStatus{Name: name, Report: &status.Report{Version: version, Replicas: []status.Replica{{Leader: leader, IsServing: true}}}}
+	newNode := func(name string, leader link.NodeID, version string) api.NodeStatus {
+		return api.NodeStatus{Name: name, Report: &status.Report{Version: version, Replicas: []status.Replica{{Leader: leader, IsServing: true}}}}
 	}
-	nodes := []join.NodeStatus{newNode("floor-1", 1, "v1"), newNode("floor-2", 0, "v2"), {Name: "floor-3", Machine: "m3"}}
-	cluster := join.ClusterStatus{Nodes: nodes, Groups: []join.GroupStatus{describeGroup("shard 0", 0, []link.NodeID{1, 2, 3}, nodes)}}
+	nodes := []api.NodeStatus{newNode("floor-1", 1, "v1"), newNode("floor-2", 0, "v2"), {Name: "floor-3", Machine: "m3"}}
+	cluster := api.ClusterStatus{Nodes: nodes, Groups: []api.GroupStatus{describeGroup("shard 0", 0, []link.NodeID{1, 2, 3}, nodes)}}
 	expected := []string{"shard 0 has no quorum: 2 of 3 replicas are serving", "floor-2 has version v2, but floor-1 has v1", "floor-3 on machine m3 does not answer"}
 	if problems := findProblems(&cluster); !slices.Equal(problems, expected) {
 		t.Errorf("problems = %q, expected %q", problems, expected)
@@ -141,7 +141,7 @@ func FuzzRequestBody(f *testing.F) {
 	f.Add(uint8(0), []byte(`{"token":"`+server.signToken("physics", auth.RoleStudent)+`","fingerprint":"`+auth.Fingerprint{1}.String()+`"}`))
 	f.Add(uint8(1), []byte(`{"class":"physics","role":"student","user":"u","lifetime_seconds":5}`))
 	f.Fuzz(func(t *testing.T, operation uint8, body []byte) {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, []string{join.JoinPath, join.TokensPath}[operation%2], bytes.NewReader(body))
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, []string{api.JoinPath, api.TokensPath}[operation%2], bytes.NewReader(body))
 		request.Header.Set("Authorization", "Bearer "+server.api.AdminToken)
 		response := httptest.NewRecorder()
 		if server.ServeHTTP(response, request); response.Code >= http.StatusInternalServerError {

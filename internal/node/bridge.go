@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 
-	"zuhra.academy/classroom/internal/bridge"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/gateway"
-	"zuhra.academy/classroom/internal/join"
+	"zuhra.academy/classroom/internal/gateway/bridge"
 )
 
 // startBridge adds WHIP and WHEP to a gateway that has a WebRTC address.
@@ -21,8 +21,8 @@ func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, dire
 	if err != nil {
 		return nil, err
 	}
-	server.MountHandler(join.WHIPPath, endpoints)
-	server.MountHandler(join.WHEPPath, endpoints)
+	server.MountHandler(api.WHIPPath, endpoints)
+	server.MountHandler(api.WHEPPath, endpoints)
 	p.startTask(ctx, func(ctx context.Context) error {
 		<-ctx.Done()
 		return endpoints.Close()

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/replica"
-	"zuhra.academy/classroom/internal/status"
 )
 
 // floorStats also counts the Raft groups of one floor node.

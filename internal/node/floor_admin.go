@@ -9,7 +9,7 @@ import (
 	"net/http"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/replica"
+	"zuhra.academy/classroom/internal/floor/replica"
 )
 
 // Paths of a floor node's commands on its debug address.

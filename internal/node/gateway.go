@@ -6,16 +6,16 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floorclient"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
-	"zuhra.academy/classroom/internal/join"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
-	"zuhra.academy/classroom/internal/reroute"
+	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 	"zuhra.academy/classroom/web"
 )
 
@@ -135,22 +135,22 @@ func callDirectory[T any](ctx context.Context, d *directoryDriver, start func(ti
 	}
 }
 
-func (d *directoryDriver) CreateClass(ctx context.Context, name string, route link.ClassRoute) (join.Class, error) {
+func (d *directoryDriver) CreateClass(ctx context.Context, name string, route link.ClassRoute) (api.Class, error) {
 	record, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
 		d.client.CreateClass(now, name, route, done)
 	})
 	if errors.Is(err, floorclient.ErrClassExists) {
 		err = nil
 	}
-	return join.NewClass(record.Name, record.Route), err
+	return api.NewClass(record.Name, record.Route), err
 }
 
-func (d *directoryDriver) ListClasses(ctx context.Context) ([]join.Class, error) {
+func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) {
 	records, err := callDirectory(ctx, d, d.client.ListClasses)
-	var classes []join.Class
+	var classes []api.Class
 	for _, record := range records {
 		if !record.Ended {
-			classes = append(classes, join.NewClass(record.Name, record.Route))
+			classes = append(classes, api.NewClass(record.Name, record.Route))
 		}
 	}
 	return classes, err

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/relay"
+	"zuhra.academy/classroom/internal/stream/congestion"
 )
 
 // utilizationWeight averages a relay's utilization over about two seconds, one keyframe interval.

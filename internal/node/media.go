@@ -6,17 +6,17 @@ import (
 	"fmt"
 	"time"
 
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/core"
-	"zuhra.academy/classroom/internal/icetcp"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/relay"
-	"zuhra.academy/classroom/internal/status"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/icetcp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // A busy worker wakes at these intervals instead of for each packet and timer. Each hop adds half an

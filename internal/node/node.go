@@ -16,11 +16,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/floorclient"
-	"zuhra.academy/classroom/internal/mesh"
-	"zuhra.academy/classroom/internal/status"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/transport/mesh"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/status"
 	"zuhra.academy/classroom/internal/timeline"
 )
 

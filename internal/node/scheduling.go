@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/hugepage"
+	"zuhra.academy/classroom/internal/cpu/hugepage"
 )
 
 // coreTimeSlice lets a core that wakes preempt the relays and floor nodes on its CPU, whose slices are

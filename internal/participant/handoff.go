@@ -5,7 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/playout"
+	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 )

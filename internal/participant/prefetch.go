@@ -3,7 +3,7 @@ package participant
 import (
 	"time"
 
-	"zuhra.academy/classroom/internal/prefetch"
+	"zuhra.academy/classroom/internal/cpu/prefetch"
 )
 
 // ListHotMemory adds what a viewer touches in the next duration, for a driver that runs thousands of participants.

@@ -7,14 +7,14 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floorclient"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
-	"zuhra.academy/classroom/internal/reroute"
+	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )

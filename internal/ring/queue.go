@@ -1,7 +1,7 @@
 // Package ring provides a FIFO queue whose elements keep an absolute index.
 package ring
 
-import "zuhra.academy/classroom/internal/prefetch"
+import "zuhra.academy/classroom/internal/cpu/prefetch"
 
 // Queue is a growable ring buffer. Elements are numbered from 0 in push order, and the numbers wrap
 // at 2^32. Its owner bounds its length. The zero value is an empty queue.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/erasure"
+	"zuhra.academy/classroom/internal/stream/erasure"
 	"zuhra.academy/classroom/internal/wire"
 )
 

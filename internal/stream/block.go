@@ -1,7 +1,7 @@
 package stream
 
 import (
-	"zuhra.academy/classroom/internal/erasure"
+	"zuhra.academy/classroom/internal/stream/erasure"
 	"zuhra.academy/classroom/internal/wire"
 )
 

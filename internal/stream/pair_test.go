@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/netem"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )

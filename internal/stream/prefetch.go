@@ -1,6 +1,6 @@
 package stream
 
-import "zuhra.academy/classroom/internal/prefetch"
+import "zuhra.academy/classroom/internal/cpu/prefetch"
 
 // The numbers of elements that one flush typically adds to a session's queues.
 const (

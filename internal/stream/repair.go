@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 )
 

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/codec"
-	"zuhra.academy/classroom/internal/congestion"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )

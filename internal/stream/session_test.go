@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/wire"
 )
 

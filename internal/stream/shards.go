@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"zuhra.academy/classroom/internal/erasure"
+	"zuhra.academy/classroom/internal/stream/erasure"
 	"zuhra.academy/classroom/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package stream
 import (
 	"time"
 
-	"zuhra.academy/classroom/internal/congestion"
+	"zuhra.academy/classroom/internal/stream/congestion"
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"

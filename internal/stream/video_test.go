@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/congestion"
-	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // receiveOnListener finds the session of a packet on the server's port. The kernel picks a worker by

@@ -14,7 +14,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 func TestBadTicketsGetNoAnswer(t *testing.T) {

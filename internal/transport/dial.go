@@ -13,7 +13,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // DialTarget is where a node listens, and the credentials for it.

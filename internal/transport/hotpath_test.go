@@ -9,7 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // counter is a machine that counts datagrams.

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 type itemKind uint8

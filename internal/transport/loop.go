@@ -14,7 +14,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // ErrStopped is returned by Endpoint.Call when the loop has stopped or the endpoint is detached.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 type timerFunc func(now timeline.Instant) timeline.Instant

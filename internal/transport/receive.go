@@ -2,7 +2,7 @@ package transport
 
 import (
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 type packetType uint8

@@ -2,7 +2,7 @@ package transport
 
 import (
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // Send implements link.Network. It encrypts datagrams straight into the loop's arena, and each run

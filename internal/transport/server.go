@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // MaxWorkerCount is the number of values of link.Address.Port.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"reflect"
 
-	"zuhra.academy/classroom/internal/prefetch"
+	"zuhra.academy/classroom/internal/cpu/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 )
 

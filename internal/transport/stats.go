@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"zuhra.academy/classroom/internal/udp"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // DropReason says why a packet, a datagram or a posted function was discarded.

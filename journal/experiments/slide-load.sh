@@ -6,8 +6,8 @@
 set -euo pipefail
 if [ "$1" = build ]; then
 	mkdir -p bin
-	sed 's/^\ta.participant = participant.New(/\tconfig.HandleSlide = func(timeline.Instant, class.SlideID, []byte) {}\n&/' internal/actor/actor.go >bin/actor.go.txt
-	echo "{\"Replace\": {\"internal/actor/actor.go\": \"bin/actor.go.txt\"}}" >bin/overlay.json
+	sed 's/^\ta.participant = participant.New(/\tconfig.HandleSlide = func(timeline.Instant, class.SlideID, []byte) {}\n&/' internal/harness/actor/actor.go >bin/actor.go.txt
+	echo "{\"Replace\": {\"internal/harness/actor/actor.go\": \"bin/actor.go.txt\"}}" >bin/overlay.json
 	exec go build -overlay bin/overlay.json -o bin/ ./cmd/classroom ./cmd/classroom-bench
 fi
 directory=$(mktemp -d)

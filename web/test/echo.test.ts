@@ -26,7 +26,7 @@ const skip =
 test("F9: a student on a loudspeaker sends no teacher speech back", { ...browserTestOptions, skip }, async (t) => {
   const fixture = await Fixture.start(t);
   // The canceller cannot estimate the delay of the probe's periodic tones, so the teacher says real words.
-  const recording = readFileSync("../internal/demo/sample/speech.ogg", "base64");
+  const recording = readFileSync("../internal/dev/demo/sample/speech.ogg", "base64");
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", recording });
   const browser = await launchBrowser(t, { isAudible: true, extraArgs: [`--audio-buffer-size=${DEVICE_BUFFER_SIZE}`] });
   const student = await new Fixture(t, fixture.cluster, browser).enterClass("student", "student");

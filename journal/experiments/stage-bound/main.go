@@ -11,7 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"zuhra.academy/classroom/internal/netem"
+	"zuhra.academy/classroom/internal/harness/netem"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"zuhra.academy/classroom/internal/netem"
-	"zuhra.academy/classroom/internal/netem/impair"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/netem/impair"
 )
 
 func main() {

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// Attendance is the reply to GET /v1/classes/NAME/attendance.
+type Attendance struct {
+	Class    Class `json:"class"`
+	HasEnded bool  `json:"has_ended"`
+	// Quizzes is in order of opening. It omits a quiz that can still be answered.
+	Quizzes []QuizSummary `json:"quizzes"`
+	// Students is in order of user ID.
+	Students []StudentAttendance `json:"students"`
+}
+
+// QuizSummary is a quiz and its results. Options are numbered from 1.
+type QuizSummary struct {
+	ID      class.EventIndex `json:"id"`
+	Text    string           `json:"text"`
+	Options []string         `json:"options"`
+	Correct int              `json:"correct"`
+	// Counts holds the number of students who chose each option.
+	Counts []uint32 `json:"counts"`
+}
+
+// StudentAttendance is what one student did in a class.
+type StudentAttendance struct {
+	User class.UserID `json:"user"`
+	Name string       `json:"name"`
+	// FirstJoined and LastSeen are zero until a node has reported the student.
+	FirstJoined     time.Time `json:"first_joined,omitzero"`
+	LastSeen        time.Time `json:"last_seen,omitzero"`
+	AttendedSeconds int       `json:"attended_seconds"`
+	// Answers holds the chosen option of each of Attendance.Quizzes, or 0.
+	Answers []int `json:"answers"`
+	// Score is the number of correct answers.
+	Score         int `json:"score"`
+	QuestionCount int `json:"question_count"`
+}
+
+// GetAttendance reads the report of the class with className and id. An id of 0 selects the newest class of that
+// name. AdminToken may also be the token of the class's teacher or of a moderator.
+func (c *Client) GetAttendance(ctx context.Context, className string, id class.ID) (report Attendance, err error) {
+	err = c.sendRequest(ctx, http.MethodGet, getAttendancePath(className, id), nil, &report)
+	return report, err
+}
+
+// DeleteAttendance discards the report of an ended class, which className and id select as in GetAttendance.
+func (c *Client) DeleteAttendance(ctx context.Context, className string, id class.ID) error {
+	return c.sendRequest(ctx, http.MethodDelete, getAttendancePath(className, id), nil, &struct{}{})
+}
+
+func getAttendancePath(className string, id class.ID) string {
+	path := ClassesPath + "/" + url.PathEscape(className) + "/attendance"
+	if id != 0 {
+		path += "?id=" + strconv.FormatUint(uint64(id), 10)
+	}
+	return path
+}

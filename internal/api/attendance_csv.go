@@ -1,0 +1,70 @@
+package api
+
+import (
+	"encoding/csv"
+	"io"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// byteOrderMark makes Excel read a file as UTF-8.
+const byteOrderMark = "\uFEFF"
+
+var (
+	// formulaStart matches what a spreadsheet evaluates at the start of a cell. A cell also starts after a separator or
+	// line break within the text, if the file is opened with another separator than it was written with.
+	formulaStart = regexp.MustCompile(`(^|[,;\t\r\n])([\s\pZ"]*[=+\-@＝＋－＠])`)
+	// A spreadsheet converts numericText to a number, a date or a time. That preserves only a shortInteger.
+	numericText  = regexp.MustCompile(`^[\s$(.]*\d[\d\s.,:/%eET+\-)]*$`)
+	shortInteger = regexp.MustCompile(`^[1-9]\d{0,10}$`)
+)
+
+// escapeCell inserts an apostrophe wherever a spreadsheet would otherwise not keep a user's text as text.
+func escapeCell(text string) string {
+	if numericText.MatchString(text) && !shortInteger.MatchString(text) {
+		text = "'" + text
+	}
+	return formulaStart.ReplaceAllString(strings.ToValidUTF8(text, "\uFFFD"), "$1'$2")
+}
+
+func formatOption(number int) string {
+	if number == 0 {
+		return ""
+	}
+	return string(rune('A' + number - 1))
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.UTC().Format(time.DateTime)
+}
+
+// WriteCSV writes a header and one row for each student, as RFC 4180 with separator and a byte order mark.
+func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
+	if _, err := io.WriteString(output, byteOrderMark); err != nil {
+		return err
+	}
+	header := []string{"User", "Name", "First joined (UTC)", "Last seen (UTC)", "Seconds attended", "Questions asked", "Score", "Quizzes"}
+	for index, quiz := range a.Quizzes {
+		text := strings.Join(strings.Fields(quiz.Text), " ")
+		header = append(header, escapeCell("Quiz "+strconv.Itoa(index+1)+" (correct: "+formatOption(quiz.Correct)+"): "+text))
+	}
+	rows := [][]string{header}
+	for _, student := range a.Students {
+		row := []string{
+			escapeCell(string(student.User)), escapeCell(student.Name), formatTime(student.FirstJoined), formatTime(student.LastSeen),
+			strconv.Itoa(student.AttendedSeconds), strconv.Itoa(student.QuestionCount), strconv.Itoa(student.Score), strconv.Itoa(len(a.Quizzes)),
+		}
+		for _, answer := range student.Answers {
+			row = append(row, formatOption(answer))
+		}
+		rows = append(rows, row)
+	}
+	writer := csv.NewWriter(output)
+	writer.Comma, writer.UseCRLF = separator, true
+	return writer.WriteAll(rows)
+}

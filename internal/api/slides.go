@@ -1,0 +1,33 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// Slide is the reply to PUT /v1/classes/NAME/pages/PAGE/slide. It describes the image as it is stored.
+type Slide struct {
+	ID     class.SlideID `json:"id"`
+	Width  uint16        `json:"width"`
+	Height uint16        `json:"height"`
+	Size   int           `json:"size"`
+}
+
+func getSlidePath(className string, page uint16) string {
+	return fmt.Sprintf("%s/%s/pages/%d/slide", ClassesPath, url.PathEscape(className), page)
+}
+
+// SetSlide stores file, a JPEG, PNG or WebP image, as the slide of page. AdminToken may be the teacher's token.
+func (c *Client) SetSlide(ctx context.Context, className string, page uint16, file []byte) (slide Slide, err error) {
+	err = c.sendBytes(ctx, http.MethodPut, getSlidePath(className, page), "application/octet-stream", file, &slide)
+	return slide, err
+}
+
+// RemoveSlide removes the slide of page. AdminToken may be the teacher's token.
+func (c *Client) RemoveSlide(ctx context.Context, className string, page uint16) error {
+	return c.sendRequest(ctx, http.MethodDelete, getSlidePath(className, page), nil, &struct{}{})
+}

@@ -1,0 +1,198 @@
+// Package client is the side of floor control that runs in relays, cores and gateways. It finds
+// each group's leader, batches and retries requests, answers repetitions from a cache, limits each
+// person's rate, and follows classes for cores. It does no I/O of its own.
+package client
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// answerLifetime is how long an answer serves repetitions of its request.
+	answerLifetime = 30 * time.Second
+	// maxAnswerCount bounds the answer cache, and maxCallCount the unanswered requests of one shard.
+	maxAnswerCount = 1 << 16
+	maxCallCount   = 1 << 16
+)
+
+// Config lists the replicas of each group.
+type Config struct {
+	// Shards is indexed by link.ClassRoute.Shard.
+	Shards [][]link.NodeID
+	// Directory is needed only by NewDirectory.
+	Directory []link.NodeID
+}
+
+// Sink receives a Client's output. Its methods may call the Client, except for Advance and
+// HandleMessage. Pointer arguments are valid only during the call.
+type Sink interface {
+	// HandleAnswer delivers an answer for the connection that last submitted the request.
+	HandleAnswer(now timeline.Instant, origin link.ConnID, answer *class.Answer)
+	// HandleEvent delivers a watched class's next event. Its Stamp is 0 unless it is already final.
+	HandleEvent(now timeline.Instant, id class.ID, event *class.Event)
+	// HandleSnapshot delivers, and transfers ownership of, an encoded class.State of finally stamped
+	// events. The next event follows it.
+	HandleSnapshot(now timeline.Instant, id class.ID, state []byte)
+	// HandleBarrierResult delivers the result of SendBarrier.
+	HandleBarrierResult(id class.ID, result *floor.BarrierResult)
+	// HandleHandCount reports a change of a watched class's hand count, at most every probeInterval.
+	HandleHandCount(now timeline.Instant, id class.ID, count uint32)
+}
+
+// Stats counts a Client's work since its creation.
+type Stats struct {
+	SentBatches, SentCommands, CachedAnswers uint64
+	// RateLimitedRequests were refused or dropped by a person's limit, OverflowRequests dropped
+	// at maxCallCount, and ExpiredRequests abandoned because their authors stopped repeating them.
+	RateLimitedRequests, OverflowRequests, ExpiredRequests uint64
+	MalformedMessages                                      uint64
+}
+
+// Client is the connection of one relay worker or core to all shards.
+type Client struct {
+	sink    Sink
+	shards  []*shardClient
+	watches map[class.ID]*watch
+	limits  connectionLimits
+	visits  visitRecorders
+	stats   Stats
+
+	answers map[floor.Key]*cachedAnswer
+	// answerQueue holds the values of answers, and replaced ones, in order of expiry.
+	answerQueue []*cachedAnswer
+}
+
+type cachedAnswer struct {
+	key    floor.Key
+	answer class.Answer
+	expiry timeline.Instant
+}
+
+// New returns a Client that sends on mesh.
+func New(config Config, mesh link.Mesh, sink Sink) *Client {
+	client := &Client{sink: sink, watches: make(map[class.ID]*watch), answers: make(map[floor.Key]*cachedAnswer)}
+	for index, replicas := range config.Shards {
+		client.shards = append(client.shards, &shardClient{
+			client:  client,
+			tracker: leaderTracker{group: floor.Group(index), replicas: replicas, mesh: mesh},
+			calls:   make(map[floor.Key]*call),
+		})
+	}
+	return client
+}
+
+// GetStats returns the counters.
+func (c *Client) GetStats() Stats { return c.stats }
+
+// HasLostQuorum reports whether the shard of a watched class has had no quorum for longer than an election takes.
+func (c *Client) HasLostQuorum(now timeline.Instant, route link.ClassRoute) bool {
+	return int(route.Shard) < len(c.shards) && c.shards[route.Shard].tracker.hasLostQuorum(now)
+}
+
+// Submit forwards a request that arrived on the connection origin, and takes ownership of its points.
+// It retries until floor control answers, or until the author stops repeating the request. A node's
+// own requests have RoleNode and origin 0. A refusal or a cached answer reaches the Sink at once.
+func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.Identity, request class.Request) {
+	command := floor.NewCommand(author, &request)
+	key := command.GetKey()
+	isCopy := c.answers[key] != nil || int(author.Class.Shard) < len(c.shards) && c.shards[author.Class.Shard].calls[key] != nil
+	limit := c.limits.admitRequest(now, origin, author, isCopy)
+	if limit != limitPassed {
+		c.stats.RateLimitedRequests++
+	}
+	if limit == limitDrop {
+		return
+	}
+	refusal := command.Check()
+	if refusal == 0 && int(author.Class.Shard) >= len(c.shards) {
+		refusal = class.RefusalInvalid
+	}
+	if refusal != 0 {
+		c.sink.HandleAnswer(now, origin, &class.Answer{Sequence: key.Sequence, Outcome: class.OutcomeRefused, Refusal: refusal})
+		return
+	}
+	if c.answerFromCache(now, origin, key, request.Attempt) {
+		return
+	}
+	shard := c.shards[author.Class.Shard]
+	switch existing := shard.calls[key]; {
+	case existing != nil:
+		shard.repeatCall(now, existing, origin, &request)
+	case limit == limitRefuse:
+		// Another node may have forwarded an earlier attempt, so only a first attempt is refused.
+		if request.Attempt == 0 {
+			c.deliverAnswer(now, origin, key, class.Answer{Outcome: class.OutcomeRefused, Refusal: class.RefusalRateLimited})
+		}
+	case len(shard.calls) >= maxCallCount:
+		c.stats.OverflowRequests++
+	default:
+		shard.startCall(now, origin, command)
+	}
+}
+
+// answerFromCache reports whether the cache settles this attempt of a request.
+func (c *Client) answerFromCache(now timeline.Instant, origin link.ConnID, key floor.Key, attempt uint32) bool {
+	cached := c.answers[key]
+	if cached == nil {
+		return false
+	}
+	if cached.answer.Refusal.IsLocal() {
+		if attempt > cached.answer.Attempt+1 {
+			// An attempt went to another node, which may have forwarded it. Only the log can decide.
+			delete(c.answers, key)
+			return false
+		}
+		cached.answer.Attempt = max(cached.answer.Attempt, attempt)
+	}
+	c.stats.CachedAnswers++
+	answer := cached.answer
+	c.sink.HandleAnswer(now, origin, &answer)
+	return true
+}
+
+// deliverAnswer caches a final answer and passes it to the Sink.
+func (c *Client) deliverAnswer(now timeline.Instant, origin link.ConnID, key floor.Key, answer class.Answer) {
+	answer.Sequence = key.Sequence
+	// A node has no user, and its keys are not unique.
+	if key.User != "" {
+		cached := &cachedAnswer{key: key, answer: answer, expiry: now.Add(answerLifetime)}
+		c.answers[key] = cached
+		c.answerQueue = append(c.answerQueue, cached)
+	}
+	c.sink.HandleAnswer(now, origin, &answer)
+}
+
+// HandleMessage implements link.MessageHandler.
+func (c *Client) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
+	group, reply, isValid := decodeReply(message)
+	if !isValid || int(group) >= len(c.shards) || !c.shards[group].tracker.isReplica(from.Node) {
+		c.stats.MalformedMessages++
+		return
+	}
+	c.shards[group].handleReply(now, from.Node, reply)
+}
+
+// Advance implements link.Timer. It sends what the calls since the last Advance have queued.
+func (c *Client) Advance(now timeline.Instant) timeline.Instant {
+	for len(c.answerQueue) > maxAnswerCount || (len(c.answerQueue) > 0 && c.answerQueue[0].expiry <= now) {
+		if oldest := c.answerQueue[0]; c.answers[oldest.key] == oldest {
+			delete(c.answers, oldest.key)
+		}
+		c.answerQueue[0] = nil
+		c.answerQueue = c.answerQueue[1:]
+	}
+	// Timers run first for every shard, because the Sink can submit to any of them.
+	for _, shard := range c.shards {
+		shard.runTimers(now)
+	}
+	deadline := c.reportVisits(now)
+	for _, shard := range c.shards {
+		deadline = min(deadline, shard.sendDue(now))
+	}
+	return deadline
+}

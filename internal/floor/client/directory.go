@@ -1,0 +1,213 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// directoryTimeout bounds each step of a directory operation.
+	directoryTimeout = 5 * time.Second
+	// maxDirectoryCallCount bounds the steps in progress.
+	maxDirectoryCallCount = 4096
+)
+
+// Errors of directory operations.
+var (
+	ErrClassNotFound = errors.New("no class has this name")
+	ErrClassExists   = errors.New("a class that has not ended has this name")
+	ErrClassName     = fmt.Errorf("class name must have 1 to %d bytes", floor.MaxClassNameSize)
+	ErrShard         = errors.New("class route names a shard that is not configured")
+	ErrOverloaded    = fmt.Errorf("%d directory operations are already in progress", maxDirectoryCallCount)
+	// ErrTimeout leaves the outcome of a change unknown.
+	ErrTimeout = fmt.Errorf("floor control did not answer within %v", directoryTimeout)
+)
+
+// Directory is a gateway's client of the class directory. Call Advance after any other method. Each
+// operation calls done exactly once, on the caller's goroutine and possibly before it returns.
+type Directory struct {
+	// trackers holds the shards by index, then the directory group.
+	trackers  []*leaderTracker
+	lastToken uint64
+	calls     []*directoryCall
+}
+
+// directoryCall is an unanswered proposal to the directory, or the end of a class in its shard.
+type directoryCall struct {
+	tracker         *leaderTracker
+	token           uint64
+	proposal        any
+	retryAt, expiry timeline.Instant
+	done            func(now timeline.Instant, result *floor.DirectoryResult, err error)
+	// shardResult is set before done is called with a shard's answer.
+	shardResult floor.Result
+}
+
+// NewDirectory returns a client whose idempotency keys count from incarnation, which the caller draws
+// at random for each process.
+func NewDirectory(config Config, mesh link.Mesh, incarnation uint64) *Directory {
+	directory := &Directory{lastToken: incarnation}
+	for index, replicas := range config.Shards {
+		directory.trackers = append(directory.trackers, &leaderTracker{group: floor.Group(index), replicas: replicas, mesh: mesh})
+	}
+	directory.trackers = append(directory.trackers, &leaderTracker{group: floor.DirectoryGroup, replicas: config.Directory, mesh: mesh})
+	return directory
+}
+
+// CreateClass binds name to route under a new class ID. With ErrClassExists, done gets the live class.
+func (d *Directory) CreateClass(now timeline.Instant, name string, route link.ClassRoute, done func(floor.ClassRecord, error)) {
+	if int(route.Shard) >= d.getShardCount() {
+		done(floor.ClassRecord{}, ErrShard)
+		return
+	}
+	d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryCreate, Name: name, Route: route}, omitTime(done))
+}
+
+// LookupClass reads the newest class with name, which may have ended.
+func (d *Directory) LookupClass(now timeline.Instant, name string, done func(floor.ClassRecord, error)) {
+	d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name}, omitTime(done))
+}
+
+// ListClasses reads the newest class of every name, in order of creation.
+func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRecord, error)) {
+	d.proposeCommand(now, floor.DirectoryCommand{Operation: floor.DirectoryList}, func(_ timeline.Instant, result *floor.DirectoryResult, err error) {
+		done(result.Records, err)
+	})
+}
+
+// EndClass commits the last event of the class with name, then marks the class as ended. In that
+// order, an interrupted call leaves the class listed as live, and can be repeated.
+func (d *Directory) EndClass(now timeline.Instant, name string, done func(floor.ClassRecord, error)) {
+	d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name}, func(now timeline.Instant, record floor.ClassRecord, err error) {
+		if err == nil && int(record.Route.Shard) >= d.getShardCount() {
+			err = ErrShard
+		}
+		if err != nil || record.Ended {
+			done(record, err)
+			return
+		}
+		d.endInShard(now, record, done)
+	})
+}
+
+// ChangeCores gives the class of record other cores, unless they have changed since record was read. done gets
+// the newest record in either case.
+func (d *Directory) ChangeCores(now timeline.Instant, record floor.ClassRecord, cores link.Cores, done func(floor.ClassRecord, error)) {
+	record.Route.Cores = cores
+	command := floor.DirectoryCommand{Operation: floor.DirectoryChangeCores, Name: record.Name, Route: record.Route, Generation: record.Generation}
+	d.proposeForClass(now, command, omitTime(done))
+}
+
+func (d *Directory) endInShard(now timeline.Instant, record floor.ClassRecord, done func(floor.ClassRecord, error)) {
+	d.submitRequest(now, record.Route, class.Request{Kind: class.RequestEnd}, func(now timeline.Instant, _ *floor.Result, err error) {
+		if err != nil {
+			done(record, err)
+			return
+		}
+		d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryEnd, Name: record.Name, Route: record.Route}, omitTime(done))
+	})
+}
+
+func omitTime(done func(floor.ClassRecord, error)) func(timeline.Instant, floor.ClassRecord, error) {
+	return func(_ timeline.Instant, record floor.ClassRecord, err error) { done(record, err) }
+}
+
+func (d *Directory) getShardCount() int { return len(d.trackers) - 1 }
+
+// proposeForClass proposes a command whose result is one record.
+func (d *Directory) proposeForClass(now timeline.Instant, command floor.DirectoryCommand, done func(timeline.Instant, floor.ClassRecord, error)) {
+	if command.Name == "" || len(command.Name) > floor.MaxClassNameSize {
+		done(now, floor.ClassRecord{}, ErrClassName)
+		return
+	}
+	d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
+		switch {
+		case err != nil:
+			done(now, floor.ClassRecord{}, err)
+		case len(result.Records) == 0:
+			done(now, floor.ClassRecord{}, ErrClassNotFound)
+		case result.IsConflict:
+			done(now, result.Records[0], ErrClassExists)
+		default:
+			done(now, result.Records[0], nil)
+		}
+	})
+}
+
+func (d *Directory) proposeCommand(now timeline.Instant, command floor.DirectoryCommand, done func(timeline.Instant, *floor.DirectoryResult, error)) {
+	d.lastToken++
+	command.Token = d.lastToken
+	d.startCall(now, &directoryCall{tracker: d.trackers[d.getShardCount()], token: command.Token, proposal: &command, done: done})
+}
+
+func (d *Directory) startCall(now timeline.Instant, started *directoryCall) {
+	if len(d.calls) >= maxDirectoryCallCount {
+		started.done(now, &floor.DirectoryResult{}, ErrOverloaded)
+		return
+	}
+	started.expiry = now.Add(directoryTimeout)
+	d.calls = append(d.calls, started)
+}
+
+func (d *Directory) finishCall(now timeline.Instant, result *floor.DirectoryResult, err error) {
+	index := slices.IndexFunc(d.calls, func(c *directoryCall) bool { return c.token == result.Token })
+	if index >= 0 {
+		finished := d.calls[index]
+		d.calls = slices.Delete(d.calls, index, index+1)
+		finished.done(now, result, err)
+	}
+}
+
+// HandleMessage implements link.MessageHandler.
+func (d *Directory) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
+	group, reply, isValid := decodeReply(message)
+	index := slices.IndexFunc(d.trackers, func(t *leaderTracker) bool { return t.group == group })
+	if !isValid || index < 0 || !d.trackers[index].isReplica(from.Node) {
+		return
+	}
+	if tracker := d.trackers[index]; tracker.handleReply(now, from.Node, reply) {
+		for _, unanswered := range d.calls {
+			if unanswered.tracker == tracker {
+				unanswered.retryAt = now
+			}
+		}
+	}
+	for i := range reply.Directory {
+		d.finishCall(now, &reply.Directory[i], nil)
+	}
+	for _, result := range reply.Results {
+		for _, answered := range d.calls {
+			if answered.token == result.Key.Session {
+				answered.shardResult = result
+			}
+		}
+		isRefused := result.Answer != nil && result.Answer.Outcome == class.OutcomeRefused
+		d.finishCall(now, &floor.DirectoryResult{Token: result.Key.Session, IsConflict: isRefused}, nil)
+	}
+}
+
+// Advance implements link.Timer. Its deadline is the next probe, which also paces retries and timeouts.
+func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
+	for len(d.calls) > 0 && now >= d.calls[0].expiry {
+		d.finishCall(now, &floor.DirectoryResult{Token: d.calls[0].token}, ErrTimeout)
+	}
+	for _, unanswered := range d.calls {
+		if now >= unanswered.retryAt && unanswered.tracker.leader != 0 {
+			unanswered.tracker.sendProposal(unanswered.proposal)
+			unanswered.retryAt = now.Add(retryInterval)
+		}
+	}
+	deadline := timeline.Never
+	for _, tracker := range d.trackers {
+		tracker.setActive(now, slices.ContainsFunc(d.calls, func(c *directoryCall) bool { return c.tracker == tracker }))
+		deadline = min(deadline, tracker.sendProbe(now, func() []floor.Watch { return nil }))
+	}
+	return deadline
+}

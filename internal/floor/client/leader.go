@@ -1,0 +1,155 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// probeInterval is the period of probes to a responsive leader, and so of hand counts.
+	probeInterval = 100 * time.Millisecond
+	// searchInterval is the period of probes to all replicas while no leader responds.
+	searchInterval = 50 * time.Millisecond
+	// leaderTimeout is the silence after which a client searches for another leader.
+	leaderTimeout = 200 * time.Millisecond
+	// detourDelay outlasts an election. After that silence a client also asks the followers to pass its probes on. It
+	// tests the direct path every pathTestInterval while it uses one of them.
+	detourDelay      = 3 * leaderTimeout
+	pathTestInterval = 500 * time.Millisecond
+	// quorumLifetime is how long a leader's report of a quorum lets promotions through. With the
+	// leader's own window, it keeps the refusal of promotions within 1 s of a loss of quorum.
+	quorumLifetime = 400 * time.Millisecond
+)
+
+// leaderTracker finds and follows the leader of one group. It sends nothing while its owner is idle.
+type leaderTracker struct {
+	group    floor.Group
+	replicas []link.NodeID
+	mesh     link.Mesh
+
+	// leader is 0 while no leader is known.
+	leader link.NodeID
+	term   uint64
+	// detour is the follower that carries the messages to and from the leader, or 0.
+	detour       link.NodeID
+	nextPathTest timeline.Instant
+	// searchAt is the instant from which the leader counts as silent.
+	searchAt    timeline.Instant
+	quorumUntil timeline.Instant
+	nextProbe   timeline.Instant
+	// activeSince is when the probes started, and quorumAt the last report of a quorum.
+	activeSince, quorumAt timeline.Instant
+	isActive              bool
+}
+
+// handleReply reports whether the reply reveals a new leader, which lacks all unanswered proposals.
+func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, reply *floor.Reply) (isNewLeader bool) {
+	var detour link.NodeID
+	if reply.Sender != 0 {
+		from, detour = reply.Sender, from
+	}
+	if !reply.IsLeader {
+		if from == t.leader && reply.Term >= t.term {
+			t.leader, t.quorumUntil, t.nextProbe = 0, 0, now
+		}
+		return false
+	}
+	if reply.Term < t.term && t.leader != 0 && now < t.searchAt {
+		return false
+	}
+	// A late reply through a follower does not end the use of a direct path that works.
+	startsDetour := detour != 0 && t.detour == 0 && (from != t.leader || now >= t.searchAt)
+	if startsDetour || t.detour != 0 {
+		t.detour = detour
+	}
+	isNewLeader = from != t.leader || reply.Term != t.term || startsDetour
+	if isNewLeader && t.isActive && t.leader != 0 {
+		// The new leader may have announced itself without having this client's watches.
+		t.nextProbe = now
+	}
+	t.leader, t.term, t.searchAt, t.quorumUntil = from, reply.Term, now.Add(leaderTimeout), 0
+	if reply.HasQuorum {
+		t.quorumUntil, t.quorumAt = now.Add(quorumLifetime), now
+	}
+	return isNewLeader
+}
+
+func (t *leaderTracker) isReplica(node link.NodeID) bool { return slices.Contains(t.replicas, node) }
+
+func (t *leaderTracker) hasQuorum(now timeline.Instant) bool { return now < t.quorumUntil }
+
+// hasLostQuorum reports whether probes have found no quorum for longer than an election takes.
+func (t *leaderTracker) hasLostQuorum(now timeline.Instant) bool {
+	return t.isActive && now.Sub(max(t.activeSince, t.quorumAt)) > time.Second
+}
+
+// requestProbe makes a probe due, for an owner that needs a reply before the next periodic one.
+func (t *leaderTracker) requestProbe(now timeline.Instant) {
+	t.setActive(now, true)
+	t.nextProbe = now
+}
+
+// setActive starts or stops the probes. Silence during an idle period is not held against the leader.
+func (t *leaderTracker) setActive(now timeline.Instant, isActive bool) {
+	if isActive && !t.isActive && t.leader != 0 {
+		t.searchAt, t.nextProbe = now.Add(leaderTimeout), now.Add(probeInterval)
+	}
+	if isActive && !t.isActive {
+		t.activeSince = now
+	}
+	t.isActive = isActive
+}
+
+// sendProbe sends the probe that is due, if any, and returns the next deadline.
+func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floor.Watch) timeline.Instant {
+	if !t.isActive {
+		return timeline.Never
+	}
+	if now < t.nextProbe {
+		return t.nextProbe
+	}
+	message := floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{Watches: getWatches()})
+	if t.leader != 0 && now < t.searchAt {
+		t.sendMessage(t.detour, message)
+		if t.detour != 0 && now >= t.nextPathTest {
+			t.nextPathTest = now.Add(pathTestInterval)
+			t.sendMessage(0, floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{}))
+		}
+		t.nextProbe = now.Add(probeInterval)
+		return t.nextProbe
+	}
+	triesDetours := t.detour != 0 || now.Sub(max(t.activeSince, t.searchAt.Add(-leaderTimeout))) >= detourDelay
+	for _, replica := range t.replicas {
+		t.mesh.Send(link.Address{Node: replica}, slices.Clone(message))
+		if triesDetours && replica != t.leader {
+			t.sendMessage(replica, message)
+		}
+	}
+	t.nextProbe = now.Add(searchInterval)
+	return t.nextProbe
+}
+
+// sendMessage sends to the leader, through the follower detour unless that is 0.
+func (t *leaderTracker) sendMessage(detour link.NodeID, message []byte) {
+	if detour == 0 {
+		t.mesh.Send(link.Address{Node: t.leader}, message)
+	} else {
+		t.mesh.Send(link.Address{Node: detour}, floor.EncodeMessage(floor.MessageDetour, t.group, &floor.Detour{Message: message}))
+	}
+}
+
+// sendProposal requires a known leader.
+func (t *leaderTracker) sendProposal(body any) {
+	t.sendMessage(t.detour, floor.EncodeMessage(floor.MessageProposal, t.group, body))
+}
+
+func decodeReply(data []byte) (floor.Group, *floor.Reply, bool) {
+	message, err := floor.ParseMessage(data)
+	reply := &floor.Reply{}
+	isValid := err == nil && message.Kind == floor.MessageReply && floor.DecodeBody(message.Body, reply) == nil
+	return message.Group, reply, isValid
+}

@@ -1,0 +1,248 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// handBatchInterval is the least time between two batches that hold only hands and other batched kinds.
+	// The first after a pause, and every other request, leaves at once.
+	handBatchInterval = 5 * time.Millisecond
+	// maxBatchCommandCount keeps a log entry below about 300 KB.
+	maxBatchCommandCount = 256
+	// retryInterval repeats a proposal that was lost although the leader did not change.
+	retryInterval = 500 * time.Millisecond
+	// promotionTimeout is the time within which a promotion is answered, if only as pending. It leaves
+	// 200 ms of the promised 500 for the round trip of an author in another region, and one repeat.
+	promotionTimeout = 280 * time.Millisecond
+	// callLifetime is how long a person's request is retried after its author last repeated it.
+	callLifetime = 10 * class.RepeatInterval
+	// sweepInterval is the resolution of the three timers above.
+	sweepInterval = 20 * time.Millisecond
+)
+
+// call is an unanswered request.
+type call struct {
+	command floor.Command
+	origin  link.ConnID
+	// retryAt is Never while the call is in the queue.
+	retryAt, expiry timeline.Instant
+	// answerAt is the instant at which a promotion is answered without the log, or Never.
+	answerAt timeline.Instant
+	// isRefusable holds while every attempt of the request has arrived here and none has left, so that
+	// a refusal is certain to be the truth.
+	isRefusable bool
+	isFinished  bool
+}
+
+// shardClient is a Client's traffic with one shard.
+type shardClient struct {
+	client  *Client
+	tracker leaderTracker
+	watches []*watch
+
+	calls map[floor.Key]*call
+	// order holds the calls in order of arrival. The sweep removes the finished ones.
+	order []*call
+	// queue holds the calls to send, and hasUrgentCall reports that one of them is not of a batched kind.
+	queue                []*call
+	hasUrgentCall        bool
+	nextBatch, nextSweep timeline.Instant
+}
+
+func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, command floor.Command) {
+	started := &call{
+		command: command, origin: origin, expiry: now.Add(callLifetime), answerAt: timeline.Never,
+		isRefusable: command.Request.Attempt == 0,
+	}
+	if command.Role == link.RoleNode {
+		started.expiry = timeline.Never
+	}
+	if command.Request.Kind.IsPromotion() {
+		started.answerAt = now.Add(promotionTimeout)
+		if s.tracker.hasLostQuorum(now) {
+			// The author may already have waited for a core that died.
+			started.answerAt = now
+		}
+		if !s.tracker.hasQuorum(now) {
+			s.tracker.requestProbe(now)
+		}
+	}
+	s.calls[command.GetKey()] = started
+	s.order = append(s.order, started)
+	s.enqueueCall(started)
+}
+
+// repeatCall merges another attempt into a call.
+func (s *shardClient) repeatCall(now timeline.Instant, repeated *call, origin link.ConnID, request *class.Request) {
+	repeated.origin, repeated.expiry = origin, max(repeated.expiry, now.Add(callLifetime))
+	stored := &repeated.command.Request
+	if request.Attempt <= stored.Attempt {
+		return
+	}
+	repeated.isRefusable = repeated.isRefusable && request.Attempt == stored.Attempt+1
+	if request.Kind.IsPromotion() && repeated.answerAt == timeline.Never {
+		// The pending answer may have been lost with the author's previous connection.
+		repeated.answerAt = now.Add(promotionTimeout)
+	}
+	hasNewPredecessor := request.After != stored.After
+	stored.Attempt, stored.After, stored.Oldest = request.Attempt, request.After, request.Oldest
+	if hasNewPredecessor {
+		s.enqueueCall(repeated)
+	}
+}
+
+func (s *shardClient) enqueueCall(queued *call) {
+	if queued.retryAt == timeline.Never || queued.isFinished {
+		return
+	}
+	queued.retryAt = timeline.Never
+	s.queue = append(s.queue, queued)
+	s.hasUrgentCall = s.hasUrgentCall || !queued.command.Request.Kind.IsBatched()
+}
+
+func (s *shardClient) finishCall(finished *call) {
+	finished.isFinished = true
+	delete(s.calls, finished.command.GetKey())
+}
+
+func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply *floor.Reply) {
+	if s.tracker.handleReply(now, from, reply) {
+		for _, unanswered := range s.order {
+			s.enqueueCall(unanswered)
+		}
+		for _, watched := range s.watches {
+			watched.repeatReports()
+		}
+	}
+	// Updates and results describe committed state, so they are valid from any replica.
+	for i := range reply.Updates {
+		if watched := s.client.watches[reply.Updates[i].Class]; watched != nil {
+			watched.handleUpdate(now, &reply.Updates[i])
+		}
+	}
+	for i := range reply.Slides {
+		if watched := s.client.watches[reply.Slides[i].Read.Class]; watched != nil {
+			watched.handleSlideChunk(now, &reply.Slides[i])
+		}
+	}
+	for _, result := range reply.Results {
+		if result.Barrier != nil {
+			s.client.sink.HandleBarrierResult(result.Key.Class, result.Barrier)
+			continue
+		}
+		answered := s.calls[result.Key]
+		if answered == nil {
+			continue
+		}
+		s.finishCall(answered)
+		if result.Answer != nil {
+			s.client.deliverAnswer(now, answered.origin, result.Key, result.Answer.Answer)
+		}
+	}
+}
+
+// runTimers retries, answers or abandons the calls whose deadlines have passed.
+func (s *shardClient) runTimers(now timeline.Instant) {
+	if now < s.nextSweep || len(s.order) == 0 {
+		return
+	}
+	s.nextSweep = now.Add(sweepInterval)
+	for _, swept := range s.order {
+		switch {
+		case swept.isFinished:
+		case now >= swept.expiry:
+			s.client.stats.ExpiredRequests++
+			s.finishCall(swept)
+		case now >= swept.answerAt:
+			s.answerPromotion(now, swept)
+		case now >= swept.retryAt:
+			s.enqueueCall(swept)
+		}
+	}
+	isFinished := func(c *call) bool { return c.isFinished }
+	s.order, s.queue = slices.DeleteFunc(s.order, isFinished), slices.DeleteFunc(s.queue, isFinished)
+}
+
+// answerPromotion refuses a promotion that cannot have reached the log, and reports any other as pending.
+func (s *shardClient) answerPromotion(now timeline.Instant, promotion *call) {
+	request := &promotion.command.Request
+	promotion.answerAt = timeline.Never
+	if !promotion.isRefusable {
+		s.client.sink.HandleAnswer(now, promotion.origin, &class.Answer{Sequence: request.Sequence, Outcome: class.OutcomePending})
+		return
+	}
+	s.finishCall(promotion)
+	refusal := class.Answer{Outcome: class.OutcomeRefused, Refusal: class.RefusalNoQuorum, Attempt: request.Attempt}
+	s.client.deliverAnswer(now, promotion.origin, promotion.command.GetKey(), refusal)
+}
+
+// sendDue sends the batches and the probe that are due, and returns the next deadline.
+func (s *shardClient) sendDue(now timeline.Instant) timeline.Instant {
+	s.tracker.setActive(now, len(s.calls) > 0 || len(s.watches) > 0)
+	deadline := timeline.Never
+	if s.tracker.leader != 0 {
+		deadline = s.sendBatches(now)
+	}
+	if len(s.order) > 0 {
+		s.nextSweep = max(s.nextSweep, now+1)
+		deadline = min(deadline, s.nextSweep)
+	}
+	return min(deadline, s.tracker.sendProbe(now, s.getWatches))
+}
+
+func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
+	// Visits, which are large and not urgent, follow in a batch of their own.
+	var batch, visits floor.Batch
+	for _, watched := range s.watches {
+		stampCount := len(batch.Stamps)
+		if batch.Stamps = watched.appendDueReports(now, batch.Stamps); len(batch.Stamps) > stampCount && watched.coreChange.Generation > 0 {
+			batch.CoreChanges = append(batch.CoreChanges, watched.coreChange)
+		}
+	}
+	if len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < s.nextBatch {
+		return s.nextBatch
+	}
+	withheld := s.queue[:0]
+	for _, queued := range s.queue {
+		switch {
+		case queued.isFinished:
+		case queued.isRefusable && queued.command.Request.Kind.IsPromotion() && !s.tracker.hasQuorum(now):
+			// Once a promotion has left, it can no longer be refused.
+			withheld = append(withheld, queued)
+		default:
+			queued.isRefusable, queued.retryAt = false, now.Add(retryInterval)
+			target := &batch
+			if queued.command.Visits != nil {
+				target = &visits
+			}
+			if target.Commands = append(target.Commands, queued.command); len(target.Commands) == maxBatchCommandCount {
+				s.sendBatch(now, target)
+			}
+		}
+	}
+	clear(s.queue[len(withheld):])
+	s.queue, s.hasUrgentCall = withheld, len(withheld) > 0
+	if len(batch.Commands) > 0 || len(batch.Stamps) > 0 {
+		s.sendBatch(now, &batch)
+	}
+	if len(visits.Commands) > 0 {
+		s.sendBatch(now, &visits)
+	}
+	return timeline.Never
+}
+
+// sendBatch sends and empties batch.
+func (s *shardClient) sendBatch(now timeline.Instant, batch *floor.Batch) {
+	s.tracker.sendProposal(batch)
+	s.client.stats.SentBatches++
+	s.client.stats.SentCommands += uint64(len(batch.Commands))
+	s.nextBatch = now.Add(handBatchInterval)
+	batch.Commands, batch.Stamps, batch.CoreChanges = batch.Commands[:0], nil, nil
+}

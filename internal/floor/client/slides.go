@@ -1,0 +1,104 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// slideReadTimeout exceeds a round trip and the transfer of one chunk between any two regions.
+const slideReadTimeout = 400 * time.Millisecond
+
+// RefusedError reports that a shard refused a write, which then had no effect.
+type RefusedError struct{ Refusal class.Refusal }
+
+func (RefusedError) Error() string { return ErrRefused.Error() }
+
+// WriteSlide commits one chunk in the shard of route. It sets the Class, Cores and Token of write.
+func (d *Directory) WriteSlide(now timeline.Instant, route link.ClassRoute, write floor.SlideWrite, done func(floor.SlideProgress, error)) {
+	if int(route.Shard) >= d.getShardCount() {
+		done(floor.SlideProgress{}, ErrShard)
+		return
+	}
+	d.lastToken++
+	write.Class, write.Cores, write.Token = route.ID, route.Cores, d.lastToken
+	call := &directoryCall{tracker: d.trackers[route.Shard], token: write.Token, proposal: &floor.Batch{Slide: &write}}
+	call.done = func(_ timeline.Instant, _ *floor.DirectoryResult, err error) {
+		switch result := call.shardResult; {
+		case err != nil:
+			done(floor.SlideProgress{}, err)
+		case result.Slide != nil:
+			done(*result.Slide, nil)
+		case result.Answer != nil:
+			done(floor.SlideProgress{}, RefusedError{result.Answer.Refusal})
+		default:
+			done(floor.SlideProgress{}, ErrRefused)
+		}
+	}
+	d.startCall(now, call)
+}
+
+// SlideSink receives, and may retain, the image that ReadSlide has loaded.
+type SlideSink interface {
+	AddSlide(now timeline.Instant, id class.SlideID, image []byte)
+}
+
+// slideReader loads one slide of a watched class at a time, chunk by chunk.
+type slideReader struct {
+	// slide is 0 while nothing is loaded.
+	slide   class.SlideID
+	data    []byte
+	sink    SlideSink
+	retryAt timeline.Instant
+	// timeoutCount selects the next replica after a timeout. Any replica that has the chunk answers.
+	timeoutCount int
+}
+
+// ReadSlide loads a slide of a watched class and passes it to sink. It abandons the class's earlier read
+// of another slide, and slide 0 only does that. The caller repeats it until sink has the image.
+func (c *Client) ReadSlide(now timeline.Instant, id class.ID, slide class.SlideID, sink SlideSink) {
+	watched := c.watches[id]
+	if watched == nil {
+		return
+	}
+	reader := &watched.slides
+	switch {
+	case slide != reader.slide:
+		*reader = slideReader{slide: slide, sink: sink, timeoutCount: reader.timeoutCount}
+	case slide != 0 && now >= reader.retryAt:
+		reader.timeoutCount++
+	default:
+		return
+	}
+	watched.requestSlideChunk(now)
+}
+
+func (w *watch) requestSlideChunk(now timeline.Instant) {
+	reader, tracker := &w.slides, &w.shard.tracker
+	if reader.slide == 0 {
+		reader.timeoutCount = 0
+		return
+	}
+	target := tracker.replicas[(max(slices.Index(tracker.replicas, tracker.leader), 0)+reader.timeoutCount)%len(tracker.replicas)]
+	read := floor.SlideRead{Class: w.position.Class, Slide: reader.slide, Offset: len(reader.data)}
+	tracker.mesh.Send(link.Address{Node: target}, floor.EncodeMessage(floor.MessageSlideRead, tracker.group, &read))
+	reader.retryAt = now.Add(slideReadTimeout)
+}
+
+func (w *watch) handleSlideChunk(now timeline.Instant, chunk *floor.SlideChunk) {
+	reader := &w.slides
+	if reader.slide == 0 || chunk.Read.Slide != reader.slide || chunk.Read.Offset != len(reader.data) || chunk.Size > class.MaxSlideSize {
+		return
+	}
+	if reader.data = append(reader.data, chunk.Data...); len(reader.data) < chunk.Size {
+		w.requestSlideChunk(now)
+		return
+	}
+	finished := *reader
+	*reader = slideReader{timeoutCount: reader.timeoutCount}
+	finished.sink.AddSlide(now, finished.slide, finished.data)
+}

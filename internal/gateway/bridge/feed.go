@@ -1,0 +1,298 @@
+package bridge
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
+	"github.com/pion/webrtc/v4"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/participant/playout"
+	"zuhra.academy/classroom/internal/view"
+	"zuhra.academy/classroom/internal/wire/bitstream"
+)
+
+const (
+	// maxRTPPayloadSize leaves room for the RTP header and the SRTP tag within 1,200 bytes.
+	maxRTPPayloadSize = 1172
+	// eventQueueLength is half a minute of drawing. A page that falls further behind reconnects.
+	eventQueueLength = 1024
+	// stillKeyframeInterval repeats the picture of a still screen, which a new viewer waits for.
+	stillKeyframeInterval = 2 * time.Second
+	// A new event stream encodes the board while the feed's media waits, so their rate is limited.
+	subscriptionCost, subscriptionBurst = time.Second, 3 * time.Second
+)
+
+type feedKey struct {
+	className string
+	layer     int
+}
+
+// feed is one client in a class's audience. It packetizes each frame once for all of its viewers.
+type feed struct {
+	server *Server
+	key    feedKey
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// ready is closed once the feed knows who is excluded.
+	ready chan struct{}
+	// source is set before ready is closed.
+	source atomic.Pointer[client.Client]
+	// referenceCount is guarded by Server.mutex.
+	referenceCount int
+
+	mutex   sync.Mutex
+	viewers map[*viewer]struct{}
+	model   view.Model
+	slides  map[client.SlideID][]byte
+	isReady bool
+	// position is the newest class time that has been played, and positionAt its local time.
+	position   client.ClassTime
+	positionAt client.Instant
+	// videoStream is the teacher's stream with the newest keyframe.
+	videoStream client.StreamID
+	videoCodec  string
+	vp8         codecs.VP8Payloader
+	screen      view.Screen
+	// stillKeyframe is the last picture that was forwarded if it is a keyframe, and otherwise nil.
+	stillKeyframe *client.Frame
+}
+
+// acquireFeed returns the feed of key, which lasts at least until ctx is canceled or its class ends.
+func (s *Server) acquireFeed(ctx context.Context, key feedKey) (*feed, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	viewerCount := 0
+	for _, f := range s.feeds {
+		viewerCount += f.referenceCount
+	}
+	if viewerCount >= s.maxViewerCount || s.ctx.Err() != nil {
+		return nil, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "this gateway is stopping or has reached its limit of %d WHEP viewers", s.maxViewerCount)
+	}
+	f := s.feeds[key]
+	if f == nil || f.ctx.Err() != nil {
+		f = &feed{server: s, key: key, ready: make(chan struct{}), viewers: map[*viewer]struct{}{}, vp8: codecs.VP8Payloader{EnablePictureID: true}}
+		f.ctx, f.cancel = context.WithCancelCause(s.ctx)
+		f.model.Emit, f.slides = f.broadcastEvent, map[client.SlideID][]byte{}
+		s.feeds[key] = f
+		s.tasks.Go(f.runClient)
+	}
+	f.referenceCount++
+	context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if f.referenceCount--; f.referenceCount == 0 {
+			f.cancel(nil)
+			if s.feeds[key] == f {
+				delete(s.feeds, key)
+			}
+		}
+	})
+	return f, nil
+}
+
+func (f *feed) runClient() {
+	// A moderator watches as a student does, and is not in the attendance report.
+	claims := auth.Claims{Class: f.key.className, Role: auth.RoleModerator, User: class.UserID("whep-" + rand.Text())}
+	ctx, cancel := context.WithTimeout(f.ctx, requestTimeout)
+	defer cancel()
+	joined, err := f.server.connectClient(ctx, claims, client.Options{
+		Video:   &client.VideoPreference{LayerCount: f.key.layer + 1},
+		OnAudio: func(frame *client.Frame, _ float64) { f.forwardAudio(frame) },
+		OnVideo: func(frame *client.Frame, _ bool) { f.forwardVideo(frame) },
+		OnSnapshot: func(state *client.State) {
+			f.updateModel(state.Stamp, func() {
+				f.model.State = *state
+				f.model.EmitState()
+			})
+		},
+		OnEvent: func(event *client.Event) { f.updateModel(event.Stamp, func() { f.model.ApplyEvent(event) }) },
+		OnPage:  func(page *client.PageImage) { f.updateModel(0, func() { f.applyPage(page) }) },
+		OnSlide: f.addSlide,
+		OnPhase: func(phase client.Phase) {
+			if phase == client.PhaseEnded {
+				f.cancel(errClassEnded)
+			}
+		},
+	})
+	if err != nil {
+		f.cancel(err)
+		return
+	}
+	f.source.Store(joined)
+	defer joined.Close()
+	select {
+	case <-joined.Done():
+		f.cancel(joined.Err())
+	case <-f.ctx.Done():
+	}
+}
+
+func (f *feed) applyPage(page *client.PageImage) {
+	if err := f.model.ApplyPage(page); err != nil {
+		f.cancel(fmt.Errorf("apply page %d: %w", page.Page, err))
+	}
+}
+
+// updateModel calls update, and then ends the sessions of excluded students.
+func (f *feed) updateModel(stamp client.ClassTime, update func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.advancePosition(stamp)
+	update()
+	if !f.isReady && !f.model.State.Board.IsPageMissing(class.ExclusionsPage) {
+		f.isReady = true
+		// A snapshot is older than the newest bans, which playout applies within MaxDelay.
+		time.AfterFunc(playout.MaxDelay, func() { close(f.ready) })
+	}
+	if len(f.model.State.Exclusions) > 0 {
+		for v := range f.viewers {
+			if f.isExcluded(v) {
+				v.cancel(errExcluded)
+			}
+		}
+	}
+}
+
+func (f *feed) advancePosition(position client.ClassTime) {
+	if position > f.position {
+		f.position, f.positionAt = position, client.ReadClock()
+	}
+}
+
+func (f *feed) isExcluded(v *viewer) bool {
+	exclusion, isListed := f.model.State.Exclusions[v.owner.user]
+	return isListed && v.isStudent && exclusion.IsActive(f.position.Add(client.ReadClock().Sub(f.positionAt)))
+}
+
+// addViewer sends v media until its session or the feed ends.
+func (f *feed) addViewer(ctx context.Context, v *viewer) error {
+	select {
+	case <-f.ready:
+	case <-f.ctx.Done():
+		if refusal, isRefusal := errors.AsType[*api.Error](context.Cause(f.ctx)); isRefusal {
+			return refusal
+		}
+		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "cannot receive class %q: %s", f.key.className, context.Cause(f.ctx))
+	case <-ctx.Done():
+		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "no relay delivered class %q within %v", f.key.className, requestTimeout)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isExcluded(v) {
+		return newError(http.StatusForbidden, api.CodeForbidden, "%s", errExcluded)
+	}
+	f.viewers[v] = struct{}{}
+	stop := context.AfterFunc(f.ctx, func() { v.cancel(context.Cause(f.ctx)) })
+	context.AfterFunc(v.ctx, func() {
+		stop()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		delete(f.viewers, v)
+		v.queueEvent(encodeEvent(getEndEvent(context.Cause(v.ctx))))
+		v.closeEvents()
+	})
+	return nil
+}
+
+// getEndEvent returns the last event of a session that ended because of cause.
+func getEndEvent(cause error) []byte {
+	reason := "disconnected"
+	for known, name := range map[error]string{errClassEnded: "classEnded", errReplaced: "replaced", errExcluded: "removed"} {
+		if errors.Is(cause, known) {
+			reason = name
+		}
+	}
+	return fmt.Appendf(nil, `{"type":"end","reason":%q}`, reason)
+}
+
+func encodeEvent(event []byte) []byte { return fmt.Appendf(nil, "data: %s\n\n", event) }
+
+func (f *feed) broadcastEvent(event []byte) {
+	message := encodeEvent(event)
+	for v := range f.viewers {
+		v.queueEvent(message)
+	}
+}
+
+// subscribeEvents replaces the event stream of v. The result is closed when that ends, and is nil if v
+// subscribes too often.
+func (f *feed) subscribeEvents(v *viewer) <-chan []byte {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !v.subscriptions.Take(client.ReadClock(), subscriptionCost, subscriptionBurst) {
+		return nil
+	}
+	v.closeEvents()
+	events := make(chan []byte, eventQueueLength)
+	v.events = events
+	if _, isListed := f.viewers[v]; !isListed {
+		v.closeEvents()
+	}
+	reader := view.Model{State: f.model.State, Emit: func(event []byte) { v.queueEvent(encodeEvent(event)) }}
+	reader.EmitState()
+	reader.Emit(f.screen.EncodeEvent())
+	return events
+}
+
+func (f *feed) forwardAudio(frame *client.Frame) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.screen.RecordAudio(frame) {
+		f.broadcastEvent(f.screen.EncodeEvent())
+	}
+	f.broadcastFrame(&packetizedFrame{
+		codec: webrtc.MimeTypeOpus, slot: frame.Stream.Slot, capture: frame.Capture, isSilent: frame.Silent, payloads: [][]byte{frame.Payload},
+	})
+}
+
+// forwardVideo makes one sequence of frames from the streams that overlap around a change of layer.
+func (f *feed) forwardVideo(frame *client.Frame) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if still := f.stillKeyframe; frame.IsScreen && len(frame.Payload) == 0 && still != nil && still.Stream == frame.Stream && frame.Capture.Sub(still.Capture) >= stillKeyframeInterval {
+		still.Capture, frame = frame.Capture, still
+	}
+	if frame.Stream.Slot != client.TeacherSlot || len(frame.Payload) == 0 {
+		return
+	}
+	if frame.IsKeyframe() {
+		f.videoStream, f.videoCodec = frame.Stream, webrtc.MimeTypeVP8
+		if bitstream.IsH264(frame.Payload) {
+			f.videoCodec = webrtc.MimeTypeH264
+		}
+	}
+	if frame.Stream != f.videoStream {
+		return
+	}
+	if f.stillKeyframe = nil; frame.IsKeyframe() {
+		f.stillKeyframe = frame
+	}
+	var payloader rtp.Payloader = &f.vp8
+	if f.videoCodec == webrtc.MimeTypeH264 {
+		payloader = &codecs.H264Payloader{}
+	}
+	f.broadcastFrame(&packetizedFrame{
+		codec: f.videoCodec, capture: frame.Capture, isKeyframe: frame.IsKeyframe(), payloads: payloader.Payload(maxRTPPayloadSize, frame.Payload),
+	})
+}
+
+func (f *feed) broadcastFrame(frame *packetizedFrame) {
+	f.advancePosition(frame.capture)
+	for v := range f.viewers {
+		if !v.queueFrame(frame) {
+			f.server.droppedFrames.Add(1)
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package bridge
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+	"github.com/pion/webrtc/v4"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/wire"
+	"zuhra.academy/classroom/internal/wire/bitstream"
+)
+
+const (
+	// keyframeInterval is the age at which a layer's keyframe is renewed, for viewers who join or change layer.
+	keyframeInterval = 2 * time.Second
+	// minKeyframeRequestInterval limits the requests for each layer.
+	minKeyframeRequestInterval = time.Second
+)
+
+// publisher passes a WHIP session's tracks to a teacher's client.
+type publisher struct {
+	*session
+	server  *Server
+	teacher *client.Client
+}
+
+func (s *Server) startPublisher(ctx context.Context, opened *session, received *offer) (string, error) {
+	if received.claims.Role != auth.RoleTeacher {
+		return "", newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s", received.claims.Role, auth.RoleTeacher)
+	}
+	if err := received.validateSections(1, "recvonly"); err != nil {
+		return "", err
+	}
+	layers, err := received.getLayerOrder()
+	if err != nil {
+		return "", err
+	}
+	// The offer is answered before the client joins, so that a bad one does not replace the teacher.
+	answer, err := s.answerOffer(ctx, opened.peer, received.text)
+	if err != nil {
+		return "", err
+	}
+	teacher, err := s.connectClient(ctx, received.claims, client.Options{
+		Video: &client.VideoPreference{},
+		OnPhase: func(phase client.Phase) {
+			if phase == client.PhaseEnded {
+				opened.cancel(fmt.Errorf("%w, or %w", errClassEnded, errReplaced))
+			}
+		},
+	})
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(opened.ctx, teacher.Close)
+	p := &publisher{session: opened, server: s, teacher: teacher}
+	opened.peer.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
+		go drainSenderReports(receiver, track.RID())
+		if track.Kind() == webrtc.RTPCodecTypeAudio {
+			p.forwardAudio(track)
+		} else if layer := slices.Index(layers, track.RID()); layer >= 0 {
+			p.forwardVideo(track, layer)
+		}
+	})
+	return answer, nil
+}
+
+// getLayerOrder returns the RIDs of the layers to publish, lowest first. A single stream has RID "".
+func (o *offer) getLayerOrder() ([]string, error) {
+	var offered []string
+	for _, section := range o.video {
+		for _, attribute := range section.Attributes {
+			if rid, _, _ := strings.Cut(attribute.Value, " "); attribute.Key == "rid" {
+				offered = append(offered, rid)
+			}
+		}
+	}
+	layers := offered
+	if o.query.Has("layers") {
+		layers = strings.Split(o.query.Get("layers"), ",")
+	}
+	if len(layers) > client.LayerCount || slices.ContainsFunc(layers, func(rid string) bool { return !slices.Contains(offered, rid) }) {
+		return nil, newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest,
+			`the layers are %q; expected the parameter "layers" to list at most %d of the offer's RIDs %q, lowest first`, layers, client.LayerCount, offered)
+	}
+	if len(layers) == 0 {
+		layers = []string{""}
+	}
+	return layers, nil
+}
+
+// drainSenderReports reads RTCP, which the interceptors see only when it is read.
+func drainSenderReports(receiver *webrtc.RTPReceiver, rid string) {
+	buffer := make([]byte, 1500)
+	for err := error(nil); err == nil; {
+		if rid == "" {
+			_, _, err = receiver.Read(buffer)
+		} else {
+			_, _, err = receiver.ReadSimulcast(buffer, rid)
+		}
+	}
+}
+
+// readPackets passes the packets of track to handle in order, until the session ends.
+func (p *publisher) readPackets(track *webrtc.TrackRemote, timeout time.Duration, handle func(packet *rtp.Packet, capture client.Instant, followsLoss bool)) {
+	clock, buffer := captureClock{clockRate: int64(track.Codec().ClockRate)}, reorderBuffer{timeout: timeout}
+	for p.ctx.Err() == nil {
+		packet, _, err := track.ReadRTP()
+		if err != nil {
+			p.cancel(fmt.Errorf("read %s track: %w", track.Kind(), err))
+			return
+		}
+		now := client.ReadClock()
+		if len(packet.Payload) > 0 {
+			clock.addArrival(now, packet.Timestamp)
+		}
+		buffer.addPacket(now, packet, func(packet *rtp.Packet, lostCount int) {
+			p.server.lostPackets.Add(uint64(lostCount))
+			handle(packet, clock.getCapture(packet.Timestamp), lostCount > 0)
+		})
+	}
+}
+
+func (p *publisher) forwardAudio(track *webrtc.TrackRemote) {
+	p.readPackets(track, audioReorderTimeout, func(packet *rtp.Packet, capture client.Instant, _ bool) {
+		var err error
+		switch duration := bitstream.GetOpusDuration(packet.Payload); {
+		case len(packet.Payload) == 0:
+		case duration != client.AudioFrameDuration || len(packet.Payload) > wire.MaxAudioPayloadSize:
+			err = fmt.Errorf("an Opus packet has %v in %d bytes, expected %v in at most %d bytes",
+				duration, len(packet.Payload), client.AudioFrameDuration, wire.MaxAudioPayloadSize)
+		default:
+			// A packet leaves its encoder one frame after its first sample.
+			_, err = p.teacher.PublishAudio(client.AudioInput{Capture: capture.Add(-duration), Silent: bitstream.IsOpusSilent(packet.Payload), Payload: packet.Payload})
+		}
+		if err != nil {
+			p.cancel(err)
+		}
+	})
+}
+
+func (p *publisher) forwardVideo(track *webrtc.TrackRemote, layer int) {
+	assembler := frameAssembler{isH264: strings.EqualFold(track.Codec().MimeType, webrtc.MimeTypeH264)}
+	var keyframeAt, requestedAt client.Instant
+	p.readPackets(track, videoReorderTimeout, func(packet *rtp.Packet, capture client.Instant, followsLoss bool) {
+		now := client.ReadClock()
+		if followsLoss {
+			assembler.discardReferences()
+		}
+		if frame, isComplete := assembler.addPacket(packet); isComplete {
+			frame.Capture, frame.Layer = capture, layer
+			if isSent, err := p.teacher.PublishVideo(frame); err != nil {
+				p.cancel(err)
+			} else if !isSent {
+				assembler.discardReferences()
+			} else if frame.Keyframe {
+				keyframeAt = now
+			}
+		}
+		if packet.Marker && (!assembler.hasReferences || now.Sub(keyframeAt) >= keyframeInterval) && now.Sub(requestedAt) >= minKeyframeRequestInterval {
+			requestedAt = now
+			// A request that fails is repeated like one that is lost.
+			_ = p.peer.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{MediaSSRC: uint32(track.SSRC())}})
+		}
+	})
+}

@@ -1,0 +1,233 @@
+// Package bridge connects standard WebRTC peers to classes: a WHIP publisher (RFC 9725) as the teacher,
+// and WHEP players as viewers. It runs in a gateway, on stock pion/webrtc and the public client.
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/ice/v4"
+	"github.com/pion/interceptor"
+	"github.com/pion/interceptor/pkg/nack"
+	"github.com/pion/logging"
+	"github.com/pion/webrtc/v4"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+)
+
+const (
+	// defaultMaxViewerCount bounds the memory and CPU that players take from a gateway's joins.
+	defaultMaxViewerCount = 2000
+	// flightInterval replaces DTLS's timeout of one second. ffmpeg ignores the first flight.
+	flightInterval = 100 * time.Millisecond
+	// connectTimeout bounds the time from the answer to a connected peer.
+	connectTimeout = 20 * time.Second
+	// A peer without packets for disconnectedTimeout + failedTimeout loses its session.
+	disconnectedTimeout, failedTimeout, keepaliveInterval = 5 * time.Second, 10 * time.Second, 2 * time.Second
+	socketBufferSize                                      = 8 << 20
+	// Queues of one ICE-TCP connection. A packet that finds the write buffer full is dropped.
+	tcpReadPacketCount, tcpWriteBufferSize = 256, 256 << 10
+	// retransmissionHistorySize is about three seconds of the best layer's packets.
+	retransmissionHistorySize = 512
+)
+
+// Gateway checks tokens and admits people. Its errors are of type *api.Error.
+type Gateway interface {
+	// AuthorizeToken returns the claims of a token that may join a class now.
+	AuthorizeToken(ctx context.Context, token string) (auth.Claims, error)
+	AdmitPerson(ctx context.Context, claims auth.Claims, request api.Request) (*api.Reply, error)
+}
+
+// Config describes a Server.
+type Config struct {
+	// ListenAddress is bound for UDP and TCP. Peers reach it at Address.
+	Address, ListenAddress netip.AddrPort
+	Gateway                Gateway
+	Visits                 VisitRecorder
+	Logger                 *slog.Logger
+}
+
+// Stats describes a Server.
+type Stats struct {
+	// FeedCount is the number of connections to relays that the viewers share.
+	PublisherCount, ViewerCount, FeedCount int
+	RefusedRequests                        uint64
+	// DroppedFrames counts frames that found a viewer's queue full, and LostPackets the packets of
+	// publishers that did not arrive in time.
+	DroppedFrames, LostPackets uint64
+}
+
+// Server is the http.Handler of api.WHIPPath and api.WHEPPath. It is safe for concurrent use.
+type Server struct {
+	config                  Config
+	mux                     *http.ServeMux
+	udpMux                  ice.UDPMux
+	tcpMux                  ice.TCPMux
+	publisherAPI, viewerAPI *webrtc.API
+	maxViewerCount          int
+	// ctx is the parent of every session and feed, and tasks counts their goroutines.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mutex sync.Mutex
+	// sessions is indexed by the secret ID in a session's URL.
+	sessions map[string]*session
+	byOwner  map[owner]*session
+	feeds    map[feedKey]*feed
+
+	refusedRequests, droppedFrames, lostPackets atomic.Uint64
+}
+
+// Listen binds the media port. The caller must call Close.
+func Listen(config Config) (*Server, error) {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.ListenAddress))
+	if err != nil {
+		return nil, fmt.Errorf("bind WebRTC address: %w", err)
+	}
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.ListenAddress))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("bind WebRTC address: %w", err), socket.Close())
+	}
+	// A session's failure is logged once, with its cause. pion's own messages would repeat it per packet.
+	loggers := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+	s := &Server{
+		config: config, maxViewerCount: defaultMaxViewerCount,
+		sessions: map[string]*session{}, byOwner: map[owner]*session{}, feeds: map[feedKey]*feed{},
+		udpMux: webrtc.NewICEUDPMux(loggers.NewLogger("udp"), socket),
+		tcpMux: ice.NewTCPMuxDefault(ice.TCPMuxParams{
+			Listener: listener, Logger: loggers.NewLogger("tcp"), ReadBufferSize: tcpReadPacketCount, WriteBufferSize: tcpWriteBufferSize,
+		}),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.mux = s.newMux()
+
+	settings := webrtc.SettingEngine{LoggerFactory: loggers}
+	settings.SetLite(true)
+	settings.SetICEUDPMux(s.udpMux)
+	settings.SetICETCPMux(s.tcpMux)
+	settings.DisableActiveTCP(true)
+	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6, webrtc.NetworkTypeTCP4, webrtc.NetworkTypeTCP6})
+	settings.SetIncludeLoopbackCandidate(true)
+	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	settings.SetICETimeouts(disconnectedTimeout, failedTimeout, keepaliveInterval)
+	settings.SetDTLSRetransmissionInterval(flightInterval)
+	var publisherErr, viewerErr error
+	s.publisherAPI, publisherErr = newPublisherAPI(settings)
+	s.viewerAPI, viewerErr = newViewerAPI(settings)
+	if err := errors.Join(publisherErr, viewerErr, socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize)); err != nil {
+		return nil, errors.Join(fmt.Errorf("configure WebRTC: %w", err), s.Close())
+	}
+	return s, nil
+}
+
+// registerCodecs registers the codecs that the browser client decodes.
+func registerCodecs(media *webrtc.MediaEngine, hasRetransmissionStreams bool) error {
+	err := media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: 111, RTPCodecCapability: webrtc.RTPCodecCapability{
+		MimeType: webrtc.MimeTypeOpus, ClockRate: audioClockRate, Channels: 2,
+	}}, webrtc.RTPCodecTypeAudio)
+	codecs := []webrtc.RTPCodecCapability{{MimeType: webrtc.MimeTypeVP8, ClockRate: videoClockRate}}
+	// Constrained baseline, baseline, main and high.
+	for _, profile := range []string{"42e01f", "42001f", "4d001f", "64001f"} {
+		codecs = append(codecs, webrtc.RTPCodecCapability{
+			MimeType: webrtc.MimeTypeH264, ClockRate: videoClockRate, SDPFmtpLine: "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=" + profile,
+		})
+	}
+	for index, codec := range codecs {
+		payloadType := webrtc.PayloadType(96 + 2*index)
+		err = errors.Join(err, media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: payloadType, RTPCodecCapability: codec}, webrtc.RTPCodecTypeVideo))
+		if hasRetransmissionStreams {
+			repair := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeRTX, ClockRate: videoClockRate, SDPFmtpLine: fmt.Sprint("apt=", payloadType)}
+			err = errors.Join(err, media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: payloadType + 1, RTPCodecCapability: repair}, webrtc.RTPCodecTypeVideo))
+		}
+	}
+	return err
+}
+
+func newPublisherAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
+	var media webrtc.MediaEngine
+	var interceptors interceptor.Registry
+	err := errors.Join(
+		registerCodecs(&media, true),
+		webrtc.ConfigureNackWithOptions(&media, &interceptors, []nack.GeneratorOption{
+			nack.GeneratorInterval(nackInterval), nack.GeneratorMaxNacksPerPacket(uint16(videoReorderTimeout / nackInterval)),
+		}),
+		webrtc.ConfigureRTCPReports(&interceptors),
+		webrtc.ConfigureSimulcastExtensionHeaders(&media),
+		webrtc.ConfigureTWCCSender(&media, &interceptors),
+	)
+	return webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&interceptors)), err
+}
+
+func newViewerAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
+	var media webrtc.MediaEngine
+	var interceptors interceptor.Registry
+	err := errors.Join(
+		registerCodecs(&media, false),
+		// A payload is immutable and shared by the viewers, so their histories need no copies.
+		webrtc.ConfigureNackWithOptions(&media, &interceptors, nil, nack.ResponderSize(retransmissionHistorySize), nack.DisableCopy()),
+		webrtc.ConfigureRTCPReports(&interceptors),
+	)
+	return webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&interceptors)), err
+}
+
+// Close ends every session and releases the port.
+func (s *Server) Close() error {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.tasks.Wait()
+	return errors.Join(s.udpMux.Close(), s.tcpMux.Close())
+}
+
+// GetStats returns the current counts and the counters since Listen.
+func (s *Server) GetStats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats := Stats{
+		FeedCount: len(s.feeds), RefusedRequests: s.refusedRequests.Load(), DroppedFrames: s.droppedFrames.Load(), LostPackets: s.lostPackets.Load(),
+	}
+	for _, f := range s.feeds {
+		stats.ViewerCount += f.referenceCount
+	}
+	for key := range s.byOwner {
+		if key.isPublisher {
+			stats.PublisherCount++
+		}
+	}
+	return stats
+}
+
+// connectClient joins a class as the person that claims names.
+func (s *Server) connectClient(ctx context.Context, claims auth.Claims, options client.Options) (*client.Client, error) {
+	return client.Connect(options, func(fingerprint client.Fingerprint) (*client.JoinReply, error) {
+		return s.config.Gateway.AdmitPerson(ctx, claims, api.Request{Fingerprint: fingerprint})
+	})
+}
+
+// replaceCandidates lists only address in answer, because pion knows only the addresses that it has bound.
+func replaceCandidates(answer string, address netip.AddrPort) string {
+	var result strings.Builder
+	hasCandidates := false
+	for line := range strings.Lines(answer) {
+		if !strings.HasPrefix(line, "a=candidate:") {
+			result.WriteString(line)
+		} else if !hasCandidates {
+			hasCandidates = true
+			fmt.Fprintf(&result, "a=candidate:1 1 udp 2130706431 %[1]s %[2]d typ host\r\na=candidate:2 1 tcp 1518280447 %[1]s %[2]d typ host tcptype passive\r\n",
+				address.Addr(), address.Port())
+		}
+	}
+	return result.String()
+}

@@ -1,0 +1,134 @@
+package bridge
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/webrtc/v4"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+)
+
+// Causes of a session's end.
+var (
+	errDeleted    = errors.New("the peer deleted the session")
+	errReplaced   = errors.New("a newer session replaced this one")
+	errExcluded   = errors.New("the student is banned or was removed")
+	errClassEnded = errors.New("the class has ended")
+)
+
+// owner has at most one session on a server.
+type owner struct {
+	className   string
+	user        class.UserID
+	isPublisher bool
+}
+
+// session is one peer connection, which lasts until ctx is canceled.
+type session struct {
+	id           string
+	owner        owner
+	peer         *webrtc.PeerConnection
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	hasConnected atomic.Bool
+	// stateChanged holds a value after a change of the peer's connection state.
+	stateChanged chan struct{}
+	// viewer is nil for a publisher.
+	viewer *viewer
+}
+
+// openSession returns a session that is not yet listed.
+func (s *Server) openSession(engine *webrtc.API, claims auth.Claims, isPublisher bool) (*session, error) {
+	peer, err := engine.NewPeerConnection(webrtc.Configuration{})
+	if err != nil {
+		return nil, fmt.Errorf("create peer connection: %w", err)
+	}
+	opened := &session{id: rand.Text(), owner: owner{claims.Class, claims.User, isPublisher}, peer: peer, stateChanged: make(chan struct{}, 1)}
+	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
+	peer.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
+		switch state {
+		case webrtc.PeerConnectionStateConnected:
+			opened.hasConnected.Store(true)
+		case webrtc.PeerConnectionStateFailed, webrtc.PeerConnectionStateClosed:
+			opened.cancel(fmt.Errorf("the peer connection is %s", state))
+		default:
+		}
+		select {
+		case opened.stateChanged <- struct{}{}:
+		default:
+		}
+	})
+	timer := time.AfterFunc(connectTimeout, func() {
+		if !opened.hasConnected.Load() {
+			opened.cancel(fmt.Errorf("the peer did not connect within %v", connectTimeout))
+		}
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return nil, errors.Join(newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway is stopping"), peer.Close())
+	}
+	s.tasks.Go(func() {
+		<-opened.ctx.Done()
+		timer.Stop()
+		s.removeSession(opened)
+		log := s.config.Logger.Debug
+		if isPublisher {
+			log = s.config.Logger.Info
+		}
+		log("WebRTC session ended", "class", claims.Class, "user", claims.User, "is_publisher", isPublisher,
+			"cause", errors.Join(context.Cause(opened.ctx), peer.Close()))
+	})
+	return opened, nil
+}
+
+// addSession lists added, unless it has ended, and ends its owner's previous session.
+func (s *Server) addSession(added *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if added.ctx.Err() != nil {
+		return
+	}
+	if previous := s.byOwner[added.owner]; previous != nil {
+		previous.cancel(errReplaced)
+	}
+	s.sessions[added.id], s.byOwner[added.owner] = added, added
+}
+
+func (s *Server) removeSession(removed *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sessions, removed.id)
+	if s.byOwner[removed.owner] == removed {
+		delete(s.byOwner, removed.owner)
+	}
+}
+
+// answerOffer returns the complete answer, with the server's candidates.
+func (s *Server) answerOffer(ctx context.Context, peer *webrtc.PeerConnection, offer string) (string, error) {
+	if err := peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer}); err != nil {
+		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid SDP offer: %s", err)
+	}
+	gathered := webrtc.GatheringCompletePromise(peer)
+	answer, err := peer.CreateAnswer(nil)
+	if err == nil {
+		err = peer.SetLocalDescription(answer)
+	}
+	if err != nil {
+		return "", newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest, "cannot answer the SDP offer: %s", err)
+	}
+	select {
+	case <-gathered:
+		return replaceCandidates(peer.LocalDescription().SDP, s.config.Address), nil
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}

@@ -1,0 +1,141 @@
+package actor
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// epochsPerSession keeps the publications of a person's sessions apart.
+const epochsPerSession = 1 << 16
+
+// Population is the set of a plan's clients that one process runs.
+type Population struct {
+	plan    *scenario.Plan
+	records []*check.ClassRecord
+	groups  []*Group
+	// actorCounts is indexed like records.
+	actorCounts []int
+	clockError  time.Duration
+}
+
+// NewPopulation returns a population without actors.
+func NewPopulation(plan *scenario.Plan) *Population {
+	p := &Population{plan: plan, actorCounts: make([]int, len(plan.Classes))}
+	for index := range plan.Classes {
+		p.records = append(p.records, check.NewClassRecord(plan.Classes[index].Name, plan.Classes[index].Media))
+	}
+	return p
+}
+
+// SetClockError makes every output count as that much later, to allow for the error between the clocks of
+// the machines that run the plan. It precedes NewActor.
+func (p *Population) SetClockError(d time.Duration) { p.clockError = d }
+
+// holdsWholeClass reports whether the class's record is complete while the run lasts.
+func (p *Population) holdsWholeClass(classIndex int) bool {
+	return p.actorCounts[classIndex] == p.plan.Classes[classIndex].SessionCount
+}
+
+// Group is the set of actors that one goroutine runs.
+type Group struct {
+	population *Population
+	// trueOffset is true time minus the driver's time.
+	trueOffset timeline.Instant
+	summary    *check.Summary
+	counters   Counters
+	actors     []*Actor
+	// armedFaults lists the indexes in Plan.Faults whose trigger has not occurred in this group.
+	armedFaults   []int
+	handleTrigger func(index int, at time.Duration)
+}
+
+// NewGroup adds a group whose driver's clock reads start when the scenario starts.
+func (p *Population) NewGroup(start timeline.Instant) *Group {
+	g := &Group{population: p, trueOffset: trueOrigin - start, summary: new(check.Summary)}
+	p.groups = append(p.groups, g)
+	return g
+}
+
+func (g *Group) toTrue(driverTime timeline.Instant) timeline.Instant {
+	return driverTime + g.trueOffset
+}
+
+func (g *Group) toDriver(trueTime timeline.Instant) timeline.Instant {
+	if trueTime == timeline.Never {
+		return trueTime
+	}
+	return trueTime - g.trueOffset
+}
+
+// NewActor adds the actor of client, an element of the plan's Clients, before any group runs. The
+// driver joins it at client.JoinAt and then calls Start. One that is never started counts as refused.
+func (g *Group) NewActor(client *scenario.Client) *Actor {
+	a := &Actor{
+		group: g, client: client, classPlan: &g.population.plan.Classes[client.ClassIndex], link: client.NewLink(),
+		clock:  newSkewedClock(client.ClockOffset, client.ClockDriftPPM),
+		random: rand.New(rand.NewPCG(client.Seed, 0)), epoch: uint32(client.Session) * epochsPerSession, steps: client.Steps,
+	}
+	a.competitions = listCompetitions(client, a.link)
+	a.recorder = check.NewRecorder(check.RecorderConfig{
+		Class: g.population.records[client.ClassIndex], Summary: g.summary,
+		User: client.User, Author: getAuthor(client), Teacher: client.Role == link.RoleTeacher,
+		Link: check.Link{
+			Class: client.LinkName, Base: client.LinkClass.String(), Uplink: pathTrace{&a.link.Up}, Downlink: pathTrace{&a.link.Down},
+			CapLifts: findCapLifts(client, a.link),
+		},
+		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt),
+		GetTrueTime: func(local timeline.Instant) timeline.Instant {
+			return a.clock.toTrue(local).Add(g.population.clockError)
+		},
+	})
+	if client.Role == link.RoleTeacher {
+		a.behavior = newTeacher(a)
+	} else {
+		a.behavior = newStudent(a)
+	}
+	g.actors = append(g.actors, a)
+	g.population.actorCounts[client.ClassIndex]++
+	return a
+}
+
+// Leave ends the presence of every actor, and returns the records of their classes by the index in
+// Plan.Classes. The drivers must have run to the scenario's Duration and stopped.
+func (p *Population) Leave() map[int]*check.ClassRecord {
+	records := make(map[int]*check.ClassRecord)
+	for _, g := range p.groups {
+		for _, a := range g.actors {
+			a.leave()
+			records[a.client.ClassIndex] = p.records[a.client.ClassIndex]
+		}
+	}
+	return records
+}
+
+// AdoptRecord passes the merge of what Leave returned for one class in all of the plan's populations.
+func (p *Population) AdoptRecord(classIndex int, merged *check.ClassRecord) {
+	if !p.holdsWholeClass(classIndex) {
+		p.records[classIndex].Replace(merged)
+	}
+}
+
+// Finish judges what remains. Each class that is split over populations needs AdoptRecord first.
+func (p *Population) Finish() *Result {
+	p.Leave()
+	result := &Result{Summary: new(check.Summary), Records: p.records}
+	for _, g := range p.groups {
+		for _, a := range g.actors {
+			for _, listing := range a.deferredListings {
+				a.recorder.RecordHandQueue(listing.started, listing.hands)
+			}
+			a.recorder.Finish()
+		}
+		result.Summary.Merge(g.summary)
+		result.Counters.add(&g.counters)
+	}
+	return result
+}

@@ -1,0 +1,123 @@
+// Package architecture holds the test that enforces the import directions of the module.
+package architecture
+
+import (
+	"go/build"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const modulePrefix = "zuhra.academy/classroom/"
+
+// Packages are named by their directory, without "internal/". A forbidden name includes its subdirectories.
+var (
+	// Roles talk only through messages.
+	roles = []string{"core", "relay", "floor/replica", "gateway"}
+	// logicPackages run in the simulator, so they have no goroutine, socket, file or global randomness.
+	logicPackages = []string{
+		"api/status", "class", "codec", "core", "fanout", "fanout/presence", "floor", "floor/client", "link", "participant",
+		"participant/playout", "placement", "placement/reroute", "relay", "stream", "stream/congestion", "stream/erasure", "timeline", "wire",
+	}
+	ioPackages = []string{"net", "os", "sync", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/net", "golang.org/x/sync"}
+	// driverPackages do I/O on behalf of logic.
+	driverPackages     = []string{"transport", "node", "floor/replica", "gateway", "config", "auth", "dev/cluster", "client"}
+	productionPackages = []string{"cmd/classroom", "cmd/classroom-wasm", "client"}
+)
+
+// importGraph maps each package of the module to its direct imports, tests excluded.
+type importGraph map[string][]string
+
+func shortenPath(path string) string {
+	if relative, isLocal := strings.CutPrefix(path, modulePrefix); isLocal {
+		return strings.TrimPrefix(relative, "internal/")
+	}
+	return path
+}
+
+func loadImportGraph(t *testing.T) importGraph {
+	const root = "../../../"
+	context := build.Default
+	context.UseAllFiles = true
+	graph := make(importGraph)
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || path == root {
+			return err
+		}
+		if name := entry.Name(); name[0] == '.' || slices.Contains([]string{"node_modules", "testdata", "journal"}, name) {
+			return fs.SkipDir
+		}
+		// A directory without Go files gives an error and no imports.
+		imported, _ := context.ImportDir(path, 0)
+		name := shortenPath(modulePrefix + strings.TrimPrefix(path, root))
+		for _, importPath := range imported.Imports {
+			graph[name] = append(graph[name], shortenPath(importPath))
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return graph
+}
+
+// findChain returns a chain of imports through the module's packages from start to a forbidden package.
+func (g importGraph) findChain(start string, forbidden []string, visited map[string]bool) []string {
+	for _, next := range g[start] {
+		if slices.ContainsFunc(forbidden, func(name string) bool { return next == name || strings.HasPrefix(next, name+"/") }) {
+			return []string{start, next}
+		}
+		if !visited[next] {
+			visited[next] = true
+			if chain := g.findChain(next, forbidden, visited); chain != nil {
+				return append([]string{start}, chain...)
+			}
+		}
+	}
+	return nil
+}
+
+func (g importGraph) findViolations() (violations []string) {
+	forbidImports := func(rule string, packages, forbidden []string) {
+		for _, name := range packages {
+			if chain := g.findChain(name, forbidden, make(map[string]bool)); chain != nil {
+				violations = append(violations, rule+": "+strings.Join(chain, " -> "))
+			}
+		}
+	}
+	for _, role := range roles {
+		others := slices.DeleteFunc(slices.Clone(roles), func(other string) bool { return other == role })
+		forbidImports("a role imports another", []string{role}, others)
+	}
+	forbidImports("a client imports a server role", []string{"client", "cmd/classroom-wasm"}, roles)
+	forbidImports("logic imports I/O", logicPackages, slices.Concat(ioPackages, driverPackages))
+	forbidImports("production code imports the test harness", productionPackages, []string{"harness"})
+	return violations
+}
+
+func TestImportDirections(t *testing.T) {
+	graph := loadImportGraph(t)
+	for _, name := range slices.Concat(roles, logicPackages, driverPackages, productionPackages) {
+		if graph[name] == nil {
+			t.Errorf("the rules name package %s, which does not exist", name)
+		}
+	}
+	for _, violation := range graph.findViolations() {
+		t.Error(violation)
+	}
+}
+
+func TestEachRuleDetectsAViolation(t *testing.T) {
+	for expected, graph := range map[string]importGraph{
+		"a role imports another: relay -> helper -> core":                 {"relay": {"helper"}, "helper": {"core"}},
+		"a client imports a server role: client -> gateway":               {"client": {"gateway"}},
+		"logic imports I/O: stream -> sync/atomic":                        {"stream": {"slices", "sync/atomic"}},
+		"production code imports the test harness: client -> harness/sim": {"client": {"harness/sim"}},
+	} {
+		if violations := graph.findViolations(); !slices.Equal(violations, []string{expected}) {
+			t.Errorf("violations = %q, expected %q", violations, expected)
+		}
+	}
+}

@@ -1,0 +1,355 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/dev/synth"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// RecorderConfig describes one session of one client.
+type RecorderConfig struct {
+	Class   *ClassRecord
+	Summary *Summary
+	User    class.UserID
+	// Author is the synth.Origin.Author of the client's own frames.
+	Author  uint32
+	Teacher bool
+	Link    Link
+	Video   participant.VideoPreference
+	// Start is the time at which the client begins to join. It is present from then, connected or not.
+	Start timeline.Instant
+	// GetTrueTime converts a reading of the client's clock. nil means that it is the true clock.
+	GetTrueTime func(local timeline.Instant) timeline.Instant
+}
+
+// Recorder judges one client. It implements participant.Output.
+//
+// Playing a frame stores two bytes. Flush compares the stored marks with the publishers' records, which
+// finds the frames that were never played, and releases them. To end a run, call Leave on all of a
+// class's recorders, then Finish on each, then Summary.AddAudit once.
+type Recorder struct {
+	config RecorderConfig
+	// windows starts with the whole run.
+	windows []window
+	// end is the time of Leave, or timeline.Never.
+	end      timeline.Instant
+	finished bool
+	pauses   []interval
+
+	ticketTime, firstAudioTime timeline.Instant
+	// audioStart and videoStart are the capture times from which frames are expected.
+	audioStart, videoStart timeline.Instant
+	// judgedUntil is the capture time before which all frames have been judged.
+	judgedUntil timeline.Instant
+	tracks      []*track
+	// recentTracks caches the element of tracks that each slot last put out, audio then video.
+	recentTracks [class.SlotCount][2]*track
+	// clockOffset is the class time minus the true time in the last frame played, if hasClockOffset.
+	clockOffset    timeline.ClassTime
+	hasClockOffset bool
+
+	networkBytes, mediaBytes uint64
+	publications             []*publication
+
+	drift    driftState
+	creep    creepState
+	recovery layerRecovery
+	handoff  handoffState
+	events   eventState
+	requests []pendingRequest
+}
+
+var _ participant.Output = (*Recorder)(nil)
+
+// interval is the half-open range from start to end.
+type interval struct{ start, end timeline.Instant }
+
+func (i interval) containsTime(at timeline.Instant) bool { return at >= i.start && at < i.end }
+
+func isInAnyInterval(intervals []interval, at timeline.Instant) bool {
+	for _, i := range intervals {
+		if i.containsTime(at) {
+			return true
+		}
+	}
+	return false
+}
+
+type window struct {
+	interval
+	group *Group
+	// The teacher's audio frames of this client alone, for metricViewers.
+	frameCounts [verdictExcused + 1]uint64
+	faultState
+}
+
+// judgmentLag is the age at which Flush judges a frame. By then its publisher has recorded it, and the
+// final stamps around it are known.
+const judgmentLag = 5 * time.Second
+
+// NewRecorder returns the recorder of a client that is about to join.
+func NewRecorder(config RecorderConfig) *Recorder {
+	expectedStart := config.Start.Add(config.Link.getJoinAllowance())
+	r := &Recorder{
+		config: config, end: timeline.Never, ticketTime: timeline.Never, firstAudioTime: timeline.Never,
+		audioStart: expectedStart, videoStart: expectedStart, judgedUntil: math.MinInt64,
+	}
+	r.events.cache = config.Summary.getEventCache(config.Class)
+	r.AddWindow(Window{Start: math.MinInt64, End: timeline.Never})
+	if config.Teacher {
+		r.handoff.stageIntervals = []interval{r.windows[0].interval}
+	}
+	return r
+}
+
+// AddWindow also reports this client's frames captured and requests made in w. Clients that share its
+// Name and Cohort are reported together. Call it at w.Start.
+func (r *Recorder) AddWindow(w Window) {
+	scope := Scope{Link: r.config.Link.Class, Window: w.Name, Cohort: w.Cohort, Targets: strings.Join(w.Targets, " ")}
+	if w.Cohort != "" {
+		scope.Window += ": " + w.Cohort
+	}
+	r.config.Class.updateData(func(data *classData) { scope.Class = data.Name })
+	r.windows = append(r.windows, window{interval: interval{w.Start, w.End}, group: r.config.Summary.getGroup(scope)})
+}
+
+// updateMeasures calls update with the measure of id in each window that contains at.
+func (r *Recorder) updateMeasures(id metricID, at timeline.Instant, speakerLink string, update func(*Measure)) {
+	for index := range r.windows {
+		if w := &r.windows[index]; w.containsTime(at) {
+			update(&r.config.Summary.getSpeakerGroup(w.group, speakerLink).Measures[id])
+		}
+	}
+}
+
+func (r *Recorder) makeSample(at timeline.Instant, d time.Duration) Sample {
+	return Sample{User: r.config.User, Time: at, Duration: d}
+}
+
+func (r *Recorder) addVerdict(id metricID, at timeline.Instant, v verdict) {
+	if v == verdictPassed && len(r.windows) == 1 {
+		r.windows[0].group.Measures[id].Total++ // The common case, several times for each frame.
+		return
+	}
+	for index := range r.windows {
+		if w := &r.windows[index]; w.containsTime(at) {
+			w.group.Measures[id].addVerdict(v, r.makeSample(at, 0))
+		}
+	}
+}
+
+func (r *Recorder) addSpeakerVerdict(id metricID, at timeline.Instant, speakerLink string, v verdict) {
+	r.updateMeasures(id, at, speakerLink, func(m *Measure) { m.addVerdict(v, r.makeSample(at, 0)) })
+}
+
+func (r *Recorder) addDuration(id metricID, at timeline.Instant, d time.Duration, v verdict) {
+	r.updateMeasures(id, at, "", func(m *Measure) { m.addDuration(v, r.makeSample(at, d)) })
+}
+
+// convertTime returns the true time of local, and whether the client is still present.
+func (r *Recorder) convertTime(local timeline.Instant) (now timeline.Instant, present bool) {
+	if r.config.GetTrueTime != nil {
+		local = r.config.GetTrueTime(local)
+	}
+	return local, r.end == timeline.Never
+}
+
+// RecordTicket notes that the join request has returned a ticket.
+func (r *Recorder) RecordTicket(now timeline.Instant) { r.ticketTime = min(r.ticketTime, now) }
+
+// RecordPause notes that the device is suspended from start until end. As with Leave, frames whose deadline
+// falls in that time are not expected.
+func (r *Recorder) RecordPause(start, end timeline.Instant) {
+	r.pauses = append(r.pauses, interval{start, end})
+}
+
+// RecordNetworkBytes adds count IP bytes that servers sent toward the client, lost ones included.
+func (r *Recorder) RecordNetworkBytes(count int) { r.networkBytes += uint64(count) }
+
+// RecordPublished notes a frame passed to PublishAudio or PublishVideo, with their results. From an
+// origin's first sent frame on, unsent frames are expected too: a refusal to send excuses nothing.
+func (r *Recorder) RecordPublished(frame *synth.Frame, stream wire.StreamID, sent bool) {
+	index := slices.IndexFunc(r.publications, func(p *publication) bool { return p.Origin == frame.Origin && p.Video == frame.Video })
+	if index < 0 && !sent || r.events.ended {
+		return
+	}
+	published := r.describeFrame(frame)
+	r.config.Class.updateData(func(data *classData) {
+		if index < 0 {
+			p := &publication{
+				Origin: frame.Origin, Video: frame.Video, Teacher: r.config.Teacher, User: r.config.User,
+				Grant: stream.Grant, FirstCounter: frame.Counter,
+			}
+			if !p.Teacher {
+				p.SpeakerLink = r.config.Link.Class
+			}
+			index, r.publications, data.Publications = len(r.publications), append(r.publications, p), append(data.Publications, p)
+		}
+		p := r.publications[index]
+		position := int(frame.Counter - p.FirstCounter)
+		for len(p.Frames) <= position {
+			p.Frames = append(p.Frames, publishedFrame{Capture: frame.Capture})
+		}
+		published.Flags |= p.Frames[position].Flags
+		p.Frames[position] = published
+	})
+}
+
+// describeFrame returns the record of one layer's frame.
+func (r *Recorder) describeFrame(frame *synth.Frame) publishedFrame {
+	l, available := &r.config.Link, getAvailableTime(frame.Capture, frame.Video)
+	lastChance := findLastChance(l.Uplink, available, frame.Capture.Add(liveDeadline+time.Millisecond))
+	published := publishedFrame{
+		Capture: frame.Capture, Flags: flagLayer << frame.Layer,
+		LastChanceMs: uint16(lastChance.Sub(frame.Capture).Milliseconds()),
+		MinDelayMs:   uint16(min(getMinDelay(l.Uplink, available), liveDeadline).Milliseconds()),
+	}
+	if !frame.Video && !frame.Silent {
+		published.Flags |= flagSpeech
+	}
+	if !l.hasStageCapacity(frame.Capture) {
+		published.Flags |= flagLowCapacity
+	}
+	// The media never change after NewClassRecord. The only live audio on an uplink is the student's own.
+	media := &r.config.Class.data.Media
+	bitrate := media.Audio.Bitrate
+	if frame.Video && len(media.StudentVideo.Layers) > 0 {
+		bitrate += media.StudentVideo.Layers[0].Bitrate
+	}
+	if !r.config.Teacher && !l.carriesUplink(bitrate, frame.Capture) {
+		published.Flags |= flagNotCarried
+	}
+	return published
+}
+
+// getAvailableTime returns the time at which a frame is complete at its publisher.
+func getAvailableTime(capture timeline.Instant, video bool) timeline.Instant {
+	if video {
+		return capture
+	}
+	return capture.Add(wire.AudioFrameDuration)
+}
+
+// Flush judges the frames older than five seconds and releases their memory. It requires that the
+// ClassRecord is the one to which the publishers write. A recorder in another process skips Flush and
+// holds about 200 bytes for each second until Finish.
+func (r *Recorder) Flush(now timeline.Instant) {
+	if r.end != timeline.Never {
+		return
+	}
+	r.expireHandoff(now)
+	r.judgeFrames(now.Add(-judgmentLag))
+	r.dropIdleTracks()
+	r.dropAnsweredRequests(now)
+}
+
+// Leave ends the client's presence. Frames whose deadline follows now are not expected, and later
+// output is ignored.
+func (r *Recorder) Leave(now timeline.Instant) {
+	if r.end != timeline.Never {
+		return
+	}
+	r.end = now
+	r.expireHandoff(now)
+	r.endHandoff(now)
+	r.judgeUnansweredRequests(now)
+	r.config.Class.updateData(func(data *classData) {
+		for _, t := range r.tracks {
+			t.reportPlayedRange(data)
+		}
+		r.events.reportDisplayed(data)
+		if r.hasClockOffset {
+			data.End = max(data.End, timeline.ClassTime(now)+r.clockOffset)
+		}
+	})
+}
+
+// Finish judges what remains. It panics unless Leave was called.
+func (r *Recorder) Finish() {
+	if r.end == timeline.Never {
+		panic("check: Recorder.Finish called before Recorder.Leave")
+	}
+	if r.finished {
+		return
+	}
+	r.finished = true
+	r.judgeFrames(r.end.Add(-liveDeadline))
+	for _, t := range r.tracks {
+		r.endFreeze(t, t.video.pendingDuration)
+	}
+	r.tracks = nil
+	r.abandonRecovery(r.judgedUntil)
+	r.judgeLostEvents()
+	for index := range r.windows[1:] {
+		r.finishFault(&r.windows[1+index])
+	}
+	if r.config.Teacher {
+		return
+	}
+	for index := range r.windows {
+		r.windows[index].judgeViewer(r.config.User)
+	}
+	r.judgeCreep()
+	r.judgeJoin()
+	if r.networkBytes > 0 {
+		overhead := Measure{Total: r.mediaBytes, Failed: r.networkBytes - min(r.mediaBytes, r.networkBytes)}
+		r.windows[0].group.Measures[metricOverhead].mergeMeasure(&overhead)
+	}
+}
+
+// judgeViewer requires 99% of the teacher's frames from one client.
+func (w *window) judgeViewer(user class.UserID) {
+	const maxFailedPerPassed = 1.0 / 99
+	passed, failed, excused := w.frameCounts[verdictPassed], w.frameCounts[verdictFailed], w.frameCounts[verdictExcused]
+	if passed+failed+excused == 0 {
+		return
+	}
+	v := verdictPassed
+	if allowed := maxFailedPerPassed * float64(passed); float64(failed+excused) > allowed {
+		v = excuseIf(float64(failed) <= allowed)
+	}
+	w.group.Measures[metricViewers].addVerdict(v, Sample{User: user, Duration: time.Duration(failed) * wire.AudioFrameDuration})
+}
+
+// judgeJoin measures from the ticket, or from the teacher's first frame if the client had to wait for it.
+func (r *Recorder) judgeJoin() {
+	start, allowance := r.config.Start, r.config.Link.getJoinAllowance()
+	if r.ticketTime != timeline.Never {
+		r.addDuration(metricJoinRequest, start, r.ticketTime.Sub(start), verdictPassed)
+		start = r.ticketTime
+	} else if r.end.Sub(start) > allowance {
+		r.addDuration(metricJoinRequest, start, neverDuration, verdictFailed)
+	}
+	start = max(start, r.config.Class.getTeacherStart())
+	d := neverDuration
+	if r.firstAudioTime != timeline.Never {
+		d = r.firstAudioTime.Sub(start)
+	} else if r.end.Sub(start) <= allowance {
+		return
+	}
+	v := verdictPassed
+	if d > allowance {
+		v = excuseIf(r.config.Link.lacksChancesEitherWay(start, allowance))
+	}
+	r.addDuration(metricJoin, r.config.Start, d, v)
+}
+
+// getTeacherStart returns the capture time of the teacher's first audio frame, or 0 without one.
+func (c *ClassRecord) getTeacherStart() timeline.Instant {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	var start timeline.Instant
+	for _, p := range c.data.Publications {
+		if p.Teacher && !p.Video && (start == 0 || p.Frames[0].Capture < start) {
+			start = p.Frames[0].Capture
+		}
+	}
+	return start
+}

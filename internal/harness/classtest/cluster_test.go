@@ -1,0 +1,209 @@
+// Package classtest tests whole classes in virtual time: real participants, relays, cores and floor
+// control on the simulator's kernel. Tests named F1, F4 and so on cover known failures of live classrooms.
+package classtest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/replica"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/relay"
+	"zuhra.academy/classroom/internal/stream/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	floorNode link.NodeID = iota + 1
+	gatewayNode
+	firstCore
+	secondCore
+	firstRelay
+	secondRelay
+)
+
+// thirdCore runs only with clusterOptions.hasThirdCore.
+const thirdCore link.NodeID = 20
+
+const className = "test"
+
+var (
+	floorConfig = floorclient.Config{Shards: [][]link.NodeID{{floorNode}}, Directory: []link.NodeID{floorNode}}
+	cleanLink   = netem.Params{Delay: 15 * time.Millisecond}
+	badLink     = netem.Params{Delay: 30 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.4, ReorderRate: 0.05}
+)
+
+type clusterOptions struct {
+	// age is the class's age at the start, and clockOffset is added to every local clock.
+	age, clockOffset time.Duration
+	// mtu applies between nodes.
+	mtu int
+	// hasDetours makes each relay the other's fallback parent, as the hubs of two regions are.
+	hasDetours   bool
+	hasThirdCore bool
+	egressLimit  congestion.Rate
+}
+
+type cluster struct {
+	*kernel.Kernel
+	t         *testing.T
+	clock     kernel.Clock
+	route     link.ClassRoute
+	floorNode *replica.Node
+	floor     *replica.Node
+	cores     []*core.Core
+	relays    []*relay.Worker
+	processes map[link.NodeID]*kernel.Process
+	// starters start a core or relay again after its process was killed.
+	starters     map[link.NodeID]func()
+	addRelay     func(link.NodeID)
+	gateway      *kernel.Host
+	directory    *floorclient.Directory
+	sessionCount uint64
+	// wallClockStep is added to the wall clock of every core.
+	wallClockStep time.Duration
+}
+
+// startCluster returns a cluster with one class and nobody in it.
+func startCluster(t *testing.T, options clusterOptions) *cluster {
+	t.Parallel()
+	return startSerialCluster(t, options)
+}
+
+func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
+	c := &cluster{starters: map[link.NodeID]func(){}, Kernel: kernel.New(1), t: t, clock: kernel.Clock{Offset: options.clockOffset}}
+	c.SetRegionParams(0, 0, netem.Params{Delay: time.Millisecond, MTU: options.mtu})
+	c.processes = make(map[link.NodeID]*kernel.Process)
+	addHost := func(id link.NodeID) *kernel.Host {
+		if c.processes[id] == nil {
+			c.processes[id] = c.AddNode(id, 0, c.clock)
+		}
+		return c.processes[id].AddHost(0)
+	}
+	host := addHost(floorNode)
+	node, err := replica.NewNode(replica.Config{Self: floorNode, Shards: floorConfig.Shards, Directory: floorConfig.Directory},
+		replica.NewMemoryDisk(time.Millisecond), host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	host.Start(node)
+	c.floor = node
+	c.floorNode = node
+	origin := host.GetInstant()
+	getUnixTime := func(now timeline.Instant) time.Time {
+		return time.Unix(0, 0).Add(options.age + c.wallClockStep + now.Sub(origin))
+	}
+	cores := link.Cores{firstCore, secondCore}
+	if options.hasThirdCore {
+		cores[2] = thirdCore
+	}
+	for _, id := range cores.GetNodes() {
+		c.starters[id] = func() {
+			host := addHost(id)
+			machine := core.New(core.Config{Self: id, Floor: floorConfig, GetUnixTime: getUnixTime}, host.GetNetwork(), host.GetMesh())
+			c.cores = append(c.cores, machine)
+			host.Start(machine)
+		}
+		c.starters[id]()
+	}
+	c.addRelay = func(id link.NodeID) {
+		c.starters[id] = func() {
+			host := addHost(id)
+			worker := relay.NewWorker(relay.Config{
+				Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig, EgressLimit: options.egressLimit,
+				Renew: func(identity *link.Identity) []wire.Notice {
+					return []wire.Notice{{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}}}
+				},
+				GetParents: func(route link.ClassRoute) []link.NodeID {
+					if options.hasDetours {
+						return append(route.Cores[:], firstRelay+secondRelay-id)
+					}
+					return route.Cores[:]
+				},
+			}, host.GetNetwork(), host.GetMesh())
+			c.relays = append(c.relays, worker)
+			host.Start(worker)
+		}
+		c.starters[id]()
+	}
+	c.addRelay(firstRelay)
+	c.addRelay(secondRelay)
+	c.gateway = addHost(gatewayNode)
+	c.directory = floorclient.NewDirectory(floorConfig, c.gateway.GetMesh(), 1)
+	c.gateway.Start(c.directory)
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.CreateClass(now, className, link.ClassRoute{Cores: cores}, func(record floor.ClassRecord, _ error) {
+			c.route = record.Route
+		})
+	})
+	c.waitUntil("the class exists", 5*time.Second, func() bool { return c.route.ID != 0 })
+	return c
+}
+
+// startClass returns a cluster whose teacher publishes audio and video.
+func startClass(t *testing.T, options clusterOptions) (*cluster, *person) {
+	c := startCluster(t, options)
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	teacher.waitUntilPlaying()
+	return c, teacher
+}
+
+func (c *cluster) waitUntil(description string, timeout time.Duration, condition func() bool) {
+	c.t.Helper()
+	for deadline := c.GetTime() + timeout; !condition(); c.RunFor(10 * time.Millisecond) {
+		if c.GetTime() > deadline {
+			c.t.Fatalf("at %v: timeout of %v while waiting until %s", c.GetTime(), timeout, description)
+		}
+	}
+}
+
+func (c *cluster) restartNodes(ids ...link.NodeID) {
+	for _, id := range ids {
+		c.processes[id].Kill()
+	}
+	c.RunFor(time.Second)
+	for _, id := range ids {
+		c.starters[id]()
+	}
+}
+
+// client is the simulated process of a person or a rawClient.
+type client struct {
+	cluster  *cluster
+	identity link.Identity
+	link     *netem.Link
+	process  *kernel.Process
+	host     *kernel.Host
+}
+
+func (c *cluster) addClient(role link.Role, user class.UserID, params netem.Params) client {
+	c.sessionCount++
+	added := client{
+		cluster: c, identity: link.Identity{Class: c.route, Role: role, User: user, Name: string(user), Session: c.sessionCount},
+		link: netem.NewLink(netem.Profile{Up: params, Down: params}, c.sessionCount),
+	}
+	added.process = c.AddClient(0, c.clock, added.link, added.identity)
+	added.host = added.process.AddHost(0)
+	return added
+}
+
+func (c *cluster) joinStudents(count int, params netem.Params) []*person {
+	c.t.Helper()
+	students := make([]*person, count)
+	for index := range students {
+		students[index] = c.join(link.RoleStudent, class.UserID(fmt.Sprint("student-", c.sessionCount)), params)
+	}
+	for _, student := range students {
+		student.waitUntilPlaying()
+	}
+	return students
+}

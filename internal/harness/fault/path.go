@@ -1,0 +1,62 @@
+package fault
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/scenario"
+)
+
+// pathFault is a partition or an impairment in force.
+type pathFault struct{ occurrence }
+
+func (p *pathFault) isOutbound() bool { return p.Direction != scenario.DirectionInbound }
+func (p *pathFault) isInbound() bool  { return p.Direction != scenario.DirectionOutbound }
+
+func (p *pathFault) coversPath(from, to *node) bool {
+	return p.isOutbound() && slices.Contains(p.targets, from) && slices.Contains(p.peers, to) ||
+		p.isInbound() && slices.Contains(p.peers, from) && slices.Contains(p.targets, to)
+}
+
+func (in *Injector) startPathFault(o occurrence) error {
+	p := &pathFault{o}
+	in.pathFaults = append(in.pathFaults, p)
+	in.cluster.Schedule(in.cluster.GetTime()+o.Duration.Min, func() error {
+		in.pathFaults = slices.DeleteFunc(in.pathFaults, func(other *pathFault) bool { return other == p })
+		in.endOccurrence(o)
+		return in.updatePaths(p)
+	})
+	return in.updatePaths(p)
+}
+
+// updatePaths recomputes the paths that changed touches from all faults in force, because they may overlap.
+func (in *Injector) updatePaths(changed *pathFault) error {
+	for _, target := range changed.targets {
+		for _, peer := range changed.peers {
+			in.cluster.SetPath(target.ID, peer.ID, in.computeParams(target, peer))
+			in.cluster.SetPath(peer.ID, target.ID, in.computeParams(peer, target))
+		}
+		// A held node is the target of one fault only.
+		if changed.Cut == scenario.CutClients || changed.Cut == scenario.CutAll {
+			isInForce := slices.Contains(in.pathFaults, changed)
+			if err := in.cluster.SetClientCut(target.ID, isInForce && changed.isOutbound(), isInForce && changed.isInbound()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (in *Injector) computeParams(from, to *node) netem.Params {
+	params := netem.Params{Delay: in.layout.LocalDelay}
+	if from.Region != to.Region {
+		params.Delay = in.plan.GetRoundTrip(from.Region, to.Region) / 2
+	}
+	for _, p := range in.pathFaults {
+		if p.coversPath(from, to) {
+			p.Link.ApplyTo(&params)
+			params.Outage = params.Outage || p.Action == scenario.ActionPartition
+		}
+	}
+	return params
+}

@@ -1,0 +1,166 @@
+package fault
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/scenario"
+)
+
+const (
+	// baselineDuration and siblingDuration are the times before and after a relay's fault over which
+	// the other relays are measured.
+	baselineDuration = 3 * time.Second
+	siblingDuration  = 3 * time.Second
+)
+
+// Sibling describes a surviving relay around the fault of another.
+type Sibling struct {
+	Name          string `json:"name"`
+	ViewersBefore int    `json:"viewers_before"`
+	AddedViewers  int    `json:"added_viewers"`
+	// CoresBefore and CoresAfter are CPU time per second. They are 0 in the simulator.
+	CoresBefore float64 `json:"cores_before"`
+	CoresAfter  float64 `json:"cores_after"`
+}
+
+// String describes the fault in one line, and each sibling in another.
+func (r *Record) String() string {
+	if r.Skipped != "" {
+		return fmt.Sprintf("%s: skipped, because %s", r.Name, r.Skipped)
+	}
+	lines := []string{r.Name}
+	for _, s := range r.Siblings {
+		line := fmt.Sprintf("  %s: %d viewers, %+d after %v", s.Name, s.ViewersBefore, s.AddedViewers, siblingDuration)
+		if s.CoresBefore+s.CoresAfter > 0 {
+			line += fmt.Sprintf("; %.2f cores before, %.2f after", s.CoresBefore, s.CoresAfter)
+		}
+		lines = append(lines, line)
+	}
+	return strings.Join(lines, "\n")
+}
+
+type reading struct {
+	at time.Duration
+	NodeStatus
+}
+
+func (in *Injector) takeReading(n *node) reading {
+	return reading{NodeStatus: in.readStatus(n), at: in.cluster.GetTime()}
+}
+
+func (r reading) getCoresSince(earlier reading) float64 {
+	if r.at <= earlier.at || r.CPUSeconds < earlier.CPUSeconds {
+		return 0
+	}
+	return (r.CPUSeconds - earlier.CPUSeconds) / (r.at - earlier.at).Seconds()
+}
+
+func (n *node) isRunningRelay() bool { return n.Role == scenario.RoleRelay && !n.isDown }
+
+func (in *Injector) readBaselines() {
+	for _, n := range in.filterNodes((*node).isRunningRelay) {
+		n.baselines = append(n.baselines, in.takeReading(n))
+	}
+}
+
+// measureSiblings reads the other relays before a fault that takes relays out, and again after it.
+func (in *Injector) measureSiblings(o *occurrence, record *Record) {
+	if !o.interruptsService() || !slices.ContainsFunc(o.targets, (*node).isRunningRelay) {
+		return
+	}
+	// One time for all, because a cluster of real processes reads every node for each time.
+	readAt := in.cluster.GetTime() + siblingDuration
+	for _, n := range in.filterNodes(func(n *node) bool { return n.isRunningRelay() && !slices.Contains(o.targets, n) }) {
+		before := in.takeReading(n)
+		n.viewersAtLastFault = before.ViewerCount
+		sibling := Sibling{Name: n.Name, ViewersBefore: before.ViewerCount}
+		for _, baseline := range n.baselines {
+			if before.at-baseline.at >= baselineDuration/2 { // CPU time is counted in ticks of 10 ms.
+				sibling.CoresBefore = before.getCoresSince(baseline)
+			}
+		}
+		in.cluster.Schedule(readAt, func() error {
+			if !n.isDown {
+				after := in.takeReading(n)
+				sibling.AddedViewers, sibling.CoresAfter = after.ViewerCount-before.ViewerCount, after.getCoresSince(before)
+				record.Siblings = append(record.Siblings, sibling)
+			}
+			return nil
+		})
+	}
+}
+
+func (o *occurrence) interruptsService() bool {
+	return slices.Contains([]scenario.Action{
+		scenario.ActionKill, scenario.ActionPause, scenario.ActionRestart, scenario.ActionDrain, scenario.ActionPartition,
+	}, o.Action)
+}
+
+// preventsVoting excludes a partition from some peers only, after which a quorum may remain.
+func (o *occurrence) preventsVoting() bool {
+	if o.Action == scenario.ActionPartition {
+		return o.Peers == nil && o.Cut != scenario.CutClients
+	}
+	return o.interruptsService()
+}
+
+// classifyOccurrence says which of T11 to T15 the fault tests in each class.
+func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fault {
+	now := in.cluster.GetTime()
+	end := now + o.Duration.Min
+	if o.Action == scenario.ActionKill {
+		end = never
+	}
+	var ledShards []int
+	for _, n := range o.targets {
+		if n.Role == scenario.RoleFloor && o.preventsVoting() {
+			ledShards, n.unavailableUntil = append(ledShards, in.readStatus(n).LedShards...), end
+		}
+	}
+	fault := &actor.Fault{Name: record.Name, At: now, Nodes: record.Nodes, Classes: make([]actor.ClassFault, len(in.layout.Routes))}
+	for index, route := range in.layout.Routes {
+		c := &fault.Classes[index]
+		if o.Check == "T12" {
+			c.QuorumReturnsAt = end
+		} else if o.Check != "" {
+			c.Targets = []string{o.Check}
+		}
+		if o.Check != "" || !o.interruptsService() {
+			continue
+		}
+		returnsAt := in.findQuorumTime(int(route.Shard))
+		hitsShard := slices.ContainsFunc(o.targets, func(n *node) bool { return slices.Contains(in.layout.Shards[route.Shard], n.ID) })
+		if returnsAt > now && hitsShard && o.preventsVoting() {
+			c.QuorumReturnsAt = returnsAt
+		} else if returnsAt <= now && slices.Contains(ledShards, int(route.Shard)) {
+			c.Targets = []string{"T11"}
+		}
+		var hitsRelay, hitsInfrastructure bool
+		for _, n := range o.targets {
+			hitsRelay = hitsRelay || n.Role == scenario.RoleRelay
+			hitsInfrastructure = hitsInfrastructure || n.Role == scenario.RoleCore || n.Role == scenario.RoleGateway ||
+				in.getTier(n, route) == scenario.TierHub || o.Action == scenario.ActionDrain
+		}
+		if hitsRelay {
+			c.Targets = append(c.Targets, "T13")
+		}
+		if hitsInfrastructure {
+			c.Targets = append(c.Targets, "T15")
+		}
+	}
+	return fault
+}
+
+// findQuorumTime returns the time from which a majority of the shard's replicas is available.
+func (in *Injector) findQuorumTime(shard int) time.Duration {
+	var times []time.Duration
+	for _, id := range in.layout.Shards[shard] {
+		times = append(times, in.nodes[id-1].unavailableUntil)
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
+}

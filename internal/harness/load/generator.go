@@ -1,0 +1,381 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/netem/impair"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport"
+	"zuhra.academy/classroom/internal/transport/udp"
+)
+
+const (
+	progressInterval = time.Second
+	// healthMargin ends the measurement of the generator's lag before all clients close at once, and
+	// shutdownDelay lets them close.
+	healthMargin  = 50 * time.Millisecond
+	shutdownDelay = 250 * time.Millisecond
+	// timerResolution is that of a browser's timers and of the link model, 1 ms. It lets one wake-up of a
+	// loop serve many clients (journal/load-generator.md).
+	timerResolution timeline.Instant = 1000
+)
+
+// GeneratorOptions is a generator's share of a run. The tags describe its command line.
+type GeneratorOptions struct {
+	Cluster       string `help:"Cluster file, with the token signing key beside it." required:"" type:"existingfile"`
+	RunID         string `help:"Suffix of the class names." required:""`
+	Name          string `help:"Name of this process in the report." required:""`
+	LoopCount     int    `help:"Number of event loops for the audience." default:"1"`
+	RegionDelays  bool   `help:"Add the scenario's delay between regions to the clients' links."`
+	DisableGRO    bool   `help:"Receive without UDP_GRO." name:"no-gro"`
+	SharedSockets bool   `help:"Give the clients of each loop one socket."`
+	CPUProfile    string `help:"Write a CPU profile of the second half of the run to this file."`
+}
+
+// clientLoop is one goroutine's clients.
+type clientLoop struct {
+	*transport.Loop
+	poller *impair.Poller
+	group  *actor.Group
+}
+
+// coarseActor rounds an actor's deadlines up to timerResolution.
+type coarseActor struct{ *actor.Actor }
+
+func (a coarseActor) Advance(now timeline.Instant) timeline.Instant {
+	deadline := a.Actor.Advance(now)
+	if deadline == timeline.Never {
+		return deadline
+	}
+	return (deadline + timerResolution - 1) / timerResolution * timerResolution
+}
+
+// loopActor is an actor before it joins.
+type loopActor struct {
+	*actor.Actor
+	loop   *clientLoop
+	relays []link.NodeID
+}
+
+type generator struct {
+	plan     *scenario.Plan
+	options  GeneratorOptions
+	cluster  *config.Cluster
+	clients  []assignedClient
+	gateways *gatewayClient
+	// backboneDelays gives, for each region of the plan, the one-way delay to every media node.
+	backboneDelays []map[netip.AddrPort]time.Duration
+	loops          []*clientLoop
+	start          time.Time
+	clockError     time.Duration
+	// outputMutex serializes the messages that are sent while the clients run.
+	outputMutex sync.Mutex
+}
+
+// RunGenerator runs one share of the plan's clients under a coordinator, which writes to input and
+// reads output. It stops early if input ends.
+func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOptions, input io.Reader, output io.Writer) error {
+	if options.LoopCount < 1 {
+		return fmt.Errorf("--loop-count is %d, expected at least 1", options.LoopCount)
+	}
+	decoder, encoder := json.NewDecoder(input), json.NewEncoder(output)
+	var message coordinatorMessage
+	if err := decoder.Decode(&message); err != nil {
+		return fmt.Errorf("read the list of clients: %w", err)
+	}
+	if err := growDescriptorTable(len(message.Clients)); err != nil {
+		return err
+	}
+	manageHeap(ctx, plan, message.Clients)
+	// Each loop raises this by two. More processors would only let the collector take CPUs from other processes.
+	runtime.GOMAXPROCS(1)
+	cluster, err := config.Load(options.Cluster)
+	if err != nil {
+		return err
+	}
+	g := &generator{plan: plan, options: options, cluster: cluster, clients: message.Clients, backboneDelays: getBackboneDelays(plan, cluster)}
+	if g.gateways, err = newGatewayClient(plan, cluster, options.RunID); err != nil {
+		return err
+	}
+	if err := encoder.Encode(generatorMessage{Ready: true}); err != nil {
+		return err
+	}
+	if err := decoder.Decode(&message); err != nil {
+		return fmt.Errorf("read the start time: %w", err)
+	}
+	g.start = time.Now().Add(time.Until(message.Start)) // from here on, only the monotonic clock counts
+	g.clockError = message.ClockError
+	outcome, err := g.runClients(ctx, decoder, encoder)
+	if err != nil {
+		return err
+	}
+	return encoder.Encode(generatorMessage{Outcome: outcome})
+}
+
+func getBackboneDelays(plan *scenario.Plan, cluster *config.Cluster) []map[netip.AddrPort]time.Duration {
+	delays := make([]map[netip.AddrPort]time.Duration, len(plan.RoundTrips))
+	for from := range delays {
+		delays[from] = make(map[netip.AddrPort]time.Duration)
+		for _, node := range cluster.Nodes {
+			if to := slices.Index(plan.Scenario.Cluster.Regions, node.Region); to >= 0 {
+				delays[from][node.GetPublicMediaAddress()] = plan.RoundTrips[from][to] / 2
+			}
+		}
+	}
+	return delays
+}
+
+func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encoder *json.Encoder) (*generatorOutcome, error) {
+	population := actor.NewPopulation(g.plan)
+	population.SetClockError(g.clockError)
+	origin := udp.Now().Add(time.Until(g.start))
+	for range g.options.LoopCount + 1 {
+		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO, WakeInterval: timerResolution.Sub(0)})
+		if err == nil && g.options.SharedSockets {
+			inner, err = impair.NewSharedPoller(inner)
+		}
+		if err != nil {
+			return nil, err
+		}
+		poller := impair.NewPoller(inner, origin)
+		g.loops = append(g.loops, &clientLoop{Loop: transport.NewLoop(poller), poller: poller, group: population.NewGroup(origin)})
+	}
+	triggers := make(chan trigger, len(g.loops)*len(g.plan.Faults))
+	for _, loop := range g.loops {
+		loop.group.ObserveTriggers(func(index int, at time.Duration) { triggers <- trigger{index, at} })
+	}
+	var actors []loopActor
+	for position, assigned := range g.clients {
+		client := &g.plan.Clients[assigned.Index]
+		loop := g.getLoop(client, position)
+		actors = append(actors, loopActor{loop.group.NewActor(client), loop, assigned.Relays})
+	}
+	slices.SortStableFunc(actors, func(a, b loopActor) int { return cmp.Compare(a.GetClient().JoinAt, b.GetClient().JoinAt) })
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	mergedRecords := make(chan classRecords, 1)
+	go func() {
+		defer close(mergedRecords)
+		if records, err := g.forwardFaults(decoder); err != nil {
+			cancel(err)
+		} else {
+			mergedRecords <- records
+		}
+	}()
+	runContext, stop := context.WithDeadline(ctx, g.start.Add(g.plan.Scenario.Duration+shutdownDelay))
+	defer stop()
+	group, runContext := errgroup.WithContext(runContext)
+	for _, loop := range g.loops {
+		group.Go(func() error { return loop.Run(runContext) })
+	}
+	group.Go(func() error {
+		for _, a := range actors {
+			if sleepUntil(runContext, g.start.Add(a.GetClient().JoinAt)) {
+				group.Go(func() error { g.startActor(runContext, a); return nil })
+			}
+		}
+		return nil
+	})
+	group.Go(func() error { return g.writeProfile(runContext) })
+	group.Go(func() error { return g.forwardTriggers(runContext, triggers, encoder) })
+	outcome := new(generatorOutcome)
+	group.Go(func() error { return g.monitorLoops(runContext, encoder, outcome) })
+	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	var err error
+	outcome.Joins = g.gateways.getStats()
+	outcome.Result, err = finishPopulation(population, encoder, mergedRecords)
+	return outcome, errors.Join(err, context.Cause(ctx))
+}
+
+// finishPopulation exchanges class records with the other generators, then judges the viewers.
+func finishPopulation(population *actor.Population, encoder *json.Encoder, mergedRecords <-chan classRecords) (*actor.Result, error) {
+	if err := encoder.Encode(generatorMessage{Records: population.Leave()}); err != nil {
+		return nil, err
+	}
+	for classIndex, record := range <-mergedRecords {
+		population.AdoptRecord(classIndex, record)
+	}
+	return population.Finish(), nil
+}
+
+// getLoop keeps the teachers and the volunteers on the last loop, so that the audience's bursts of
+// work do not count against the stage's short deadlines.
+func (g *generator) getLoop(client *scenario.Client, position int) *clientLoop {
+	if isOnStageLoop(client) {
+		return g.loops[g.options.LoopCount]
+	}
+	return g.loops[position%g.options.LoopCount]
+}
+
+func isOnStageLoop(client *scenario.Client) bool {
+	return client.Role == link.RoleTeacher || client.IsVolunteer
+}
+
+// startActor joins through a gateway and attaches a to its loop.
+func (g *generator) startActor(ctx context.Context, a loopActor) {
+	client := a.GetClient()
+	reply, certificate := g.gateways.joinClass(ctx, client)
+	if reply == nil {
+		return
+	}
+	if a.relays != nil {
+		replaceRelays(reply, g.cluster, a.relays)
+	}
+	access := impair.NewAccess(a.GetLink())
+	if g.options.RegionDelays {
+		delays := g.backboneDelays[client.RegionIndex]
+		access.GetBackboneDelay = func(remote netip.AddrPort) time.Duration { return delays[remote] }
+	}
+	dialConfig := reply.GetDialConfig(certificate)
+	dialConfig.Tag = access
+	if address := reply.Cores[0].Address.Addr(); address.Is4() && address.IsLoopback() {
+		// An address for each client lifts the limit of about 28,000 ephemeral ports.
+		dialConfig.LocalAddress = netip.AddrFrom4([4]byte{127, byte(1 + client.Index>>16), byte(client.Index >> 8), byte(client.Index)})
+	}
+	loop, participantConfig := a.loop, reply.GetParticipantConfig(participant.VideoPreference{})
+	endpoint := loop.NewEndpoint(dialConfig)
+	loop.Post(func(now timeline.Instant) {
+		if isOnStageLoop(client) || !a.CanBatch() {
+			a.Start(now, participantConfig, endpoint)
+			endpoint.Attach(coarseActor{a.Actor})
+			return
+		}
+		batcher := loop.poller.NewBatcher(access, a.GetLink(), endpoint)
+		a.Start(now, participantConfig, batcher)
+		batcher.SetMachine(now, coarseActor{a.Actor})
+		endpoint.Attach(batcher)
+	})
+}
+
+// forwardFaults passes faults to the loops until the merged class records arrive.
+func (g *generator) forwardFaults(decoder *json.Decoder) (classRecords, error) {
+	for {
+		var message coordinatorMessage
+		if err := decoder.Decode(&message); err != nil {
+			return nil, fmt.Errorf("read from the coordinator: %w", err)
+		}
+		if message.MergedRecords != nil {
+			return message.MergedRecords, nil
+		}
+		if fault := message.Fault; fault != nil {
+			for _, loop := range g.loops {
+				loop.Post(func(now timeline.Instant) { loop.group.RecordFault(now, fault) })
+			}
+		}
+		if cut := message.Cut; cut != nil {
+			for _, loop := range g.loops {
+				loop.Post(func(timeline.Instant) { loop.poller.SetCut(cut.Address, cut.FromClients, cut.ToClients) })
+			}
+		}
+	}
+}
+
+func (g *generator) sendMessage(encoder *json.Encoder, message generatorMessage) error {
+	g.outputMutex.Lock()
+	defer g.outputMutex.Unlock()
+	return encoder.Encode(message)
+}
+
+// forwardTriggers reports the first occurrence of each fault's trigger.
+func (g *generator) forwardTriggers(ctx context.Context, triggers <-chan trigger, encoder *json.Encoder) error {
+	isReported := make([]bool, len(g.plan.Faults))
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case t := <-triggers:
+			if isReported[t.FaultIndex] {
+				continue
+			}
+			isReported[t.FaultIndex] = true
+			if err := g.sendMessage(encoder, generatorMessage{Trigger: &t}); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// collectAttachments asks each loop, if a fault's target depends on the answer.
+func (g *generator) collectAttachments(ctx context.Context) (attachments []actor.Attachment) {
+	needsAttachments := func(t *scenario.Target) bool { return t != nil && (t.Serves != "" || t.Standbys != "") }
+	if !hasRealFault(g.plan, func(f *scenario.Fault) bool { return needsAttachments(&f.Target) || needsAttachments(f.Peers) }) {
+		return nil
+	}
+	for _, loop := range g.loops {
+		result := make(chan []actor.Attachment, 1)
+		loop.Post(func(now timeline.Instant) { result <- loop.group.GetAttachments(now) })
+		select {
+		case part := <-result:
+			attachments = append(attachments, part...)
+		case <-ctx.Done():
+		}
+	}
+	return attachments
+}
+
+// monitorLoops reports progress, and fills in the outcome's health and usage at the end of the run.
+func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, outcome *generatorOutcome) (err error) {
+	end := g.start.Add(g.plan.Scenario.Duration - healthMargin)
+	for next := g.start; next.Before(end) && sleepUntil(ctx, next); next = next.Add(progressInterval) {
+		if next.After(g.start) {
+			outcome.Health.closeSecond(g.loops)
+		}
+		progress := generatorProgress{JoinedCount: g.gateways.getStats().JoinedCount}
+		for _, loop := range g.loops {
+			progress.ReceivedBytes += loop.poller.GetStats().ReceivedBytes
+		}
+		progress.Attachments = g.collectAttachments(ctx)
+		if err := g.sendMessage(encoder, generatorMessage{Progress: &progress}); err != nil {
+			return err
+		}
+	}
+	sleepUntil(ctx, end)
+	outcome.Health.closeSecond(g.loops)
+	for index, loop := range g.loops {
+		health := loop.getHealth()
+		if index == g.options.LoopCount {
+			health.MaxStageLag = health.MaxLag
+		}
+		outcome.Health.add(health)
+	}
+	outcome.Usage, err = readOwnUsage()
+	outcome.Usage.Name = g.options.Name
+	return err
+}
+
+func (g *generator) writeProfile(ctx context.Context) error {
+	if g.options.CPUProfile == "" || !sleepUntil(ctx, g.start.Add(g.plan.Scenario.Duration/2)) {
+		return nil
+	}
+	file, err := os.Create(g.options.CPUProfile)
+	if err != nil {
+		return err
+	}
+	if err = pprof.StartCPUProfile(file); err == nil {
+		sleepUntil(ctx, g.start.Add(g.plan.Scenario.Duration))
+		pprof.StopCPUProfile()
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,86 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/check"
+)
+
+// classRecords is keyed by the index in Plan.Classes.
+type classRecords map[int]*check.ClassRecord
+
+// mergeRecords combines the records of this machine's generators with those of the same classes on the other
+// machines. The first machine gets every class.
+func (c *coordinator) mergeRecords(ctx context.Context, generatorRecords []classRecords) (classRecords, error) {
+	var mutex sync.Mutex
+	merged := make(classRecords)
+	group, ctx := errgroup.WithContext(ctx)
+	for classIndex, machineCount := range c.layout.countClassMachines(c.plan) {
+		own, isNeeded := check.NewClassRecord(c.plan.Classes[classIndex].Name, c.plan.Classes[classIndex].Media), c.MachineIndex == 0
+		for _, records := range generatorRecords {
+			if record := records[classIndex]; record != nil {
+				own.Merge(record)
+				isNeeded = true
+			}
+		}
+		if !isNeeded {
+			continue
+		}
+		group.Go(func() error {
+			r := round{name: fmt.Sprint("records-", classIndex), machineCount: machineCount}
+			record, err := combineValues(ctx, c.exchange, r, own, func(all []*check.ClassRecord) (*check.ClassRecord, error) {
+				for _, other := range all[1:] {
+					own.Merge(other)
+				}
+				return own, nil
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			merged[classIndex] = record
+			return err
+		})
+	}
+	return merged, group.Wait()
+}
+
+// collectOutcomes lets the generators judge their clients by the merged records. The first machine adds the
+// audit of each class.
+func (c *coordinator) collectOutcomes(ctx context.Context, generatorRecords []classRecords) (*actor.Result, error) {
+	merged, err := c.mergeRecords(ctx, generatorRecords)
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	outcomes := make([]*generatorOutcome, len(c.generators))
+	for index, generator := range c.generators {
+		records := make(classRecords)
+		for classIndex := range generatorRecords[index] {
+			records[classIndex] = merged[classIndex]
+		}
+		group.Go(func() (err error) {
+			outcomes[index], err = generator.readOutcome(records)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	result := &actor.Result{Summary: new(check.Summary)}
+	for _, outcome := range outcomes {
+		result.Merge(outcome.Result)
+		c.processes.Health.add(outcome.Health)
+		c.processes.Joins.add(outcome.Joins)
+		c.processes.Generators = append(c.processes.Generators, outcome.Usage)
+	}
+	if c.MachineIndex == 0 {
+		for classIndex := range c.plan.Classes {
+			result.Summary.AddAudit(merged[classIndex])
+		}
+	}
+	return result, nil
+}

@@ -1,0 +1,150 @@
+package load
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/fault"
+	"zuhra.academy/classroom/internal/harness/scenario"
+)
+
+// Report is the result of one run, on real processes or in the simulator.
+type Report struct {
+	Scenario    string  `json:"scenario"`
+	Seed        uint64  `json:"seed"`
+	ViewerCount int     `json:"viewers"`
+	Seconds     float64 `json:"seconds"`
+	// Passed is set if all of Checks passed, and Void if one of those on the load generator did not.
+	Passed bool `json:"passed"`
+	Void   bool `json:"void"`
+	// Checks holds the results that decide the run, and Reported all others.
+	Checks                   []check.Check  `json:"checks"`
+	Reported                 []check.Check  `json:"reported"`
+	Workload                 actor.Counters `json:"workload"`
+	EgressBytesPerViewerHour float64        `json:"egress_bytes_per_viewer_hour"`
+	Series                   []check.Series `json:"series"`
+	// Processes is nil for a simulated run.
+	Processes *ProcessReport `json:"processes,omitempty"`
+}
+
+// ProcessReport describes the processes of a real run.
+type ProcessReport struct {
+	// Start is the scenario's time 0 on the first machine's clock. ClockError is added to every delay.
+	Start      time.Time       `json:"start"`
+	ClockError time.Duration   `json:"clock_error_nanoseconds"`
+	Machines   []MachineReport `json:"machines"`
+	// LostMachines lists the indexes of the machines without a summary.
+	LostMachines   []int  `json:"lost_machines,omitempty"`
+	LocalRelays    bool   `json:"local_relays,omitempty"`
+	ExternalFaults bool   `json:"external_faults,omitempty"`
+	Marks          []Mark `json:"marks,omitempty"`
+	// ServerCPUs and GeneratorCPUs are those of the first machine. ServerCPUs and Servers are empty on a cluster that
+	// the run did not start.
+	ServerCPUs    []int   `json:"server_cpus"`
+	GeneratorCPUs []int   `json:"generator_cpus"`
+	Servers       []Usage `json:"servers"`
+	Generators    []Usage `json:"generators"`
+	// PeakUtilization is the largest share of 4 s in which one of ServerCPUs was not idle.
+	PeakUtilization float64 `json:"peak_utilization"`
+	// Receivers says whether the clients' sockets used UDP_GRO, which lowers the sender's cost on loopback.
+	Receivers string         `json:"receivers"`
+	Health    Health         `json:"generator_health"`
+	Joins     JoinStats      `json:"join_requests"`
+	Faults    []fault.Record `json:"faults"`
+	// NodeFailure describes the nodes that exited without a fault, or did not shut down cleanly.
+	NodeFailure string `json:"node_failure,omitempty"`
+}
+
+// NewReport judges result, which covers all of the plan's clients. processes is nil for a simulated run.
+func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessReport) *Report {
+	r := newReport(plan.Scenario, result.Evaluate(plan), result.Counters, processes)
+	r.Series = result.Summary.GetSeries()
+	return r
+}
+
+// onsetMetrics are measured from the instant of a fault. The run does not know that of a fault from outside, and
+// would count the service before it as a recovery.
+var onsetMetrics = []string{
+	"writes_resumed_max", "promotion_answer_max", "promotions_not_refused", "acknowledged_without_quorum",
+	"video_back_p99", "viewers_refused_audio", "hearing_again_p99", "speaker_heard_again_max",
+}
+
+// getMachineChecks verifies what a run on several machines assumes.
+func (p *ProcessReport) getMachineChecks() []check.Check {
+	if p.ClockError == 0 {
+		return nil
+	}
+	worst := slices.MaxFunc(p.Machines, func(a, b MachineReport) int { return cmp.Compare(a.ClockError, b.ClockError) })
+	return []check.Check{
+		newUpperBoundCheck(generatorTarget, "clock_error", "ms", 2*worst.ClockError.Seconds()*1000, p.ClockError.Seconds()*1000),
+		newUpperBoundCheck(generatorTarget, "fault_lag", "ms", p.Health.MaxFaultLag.Seconds()*1000, maxLag.Seconds()*1000),
+	}
+}
+
+func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counters, processes *ProcessReport) *Report {
+	r := &Report{
+		Scenario: s.Name, Seed: s.Seed, ViewerCount: s.GetViewerCount(), Seconds: s.Duration.Seconds(),
+		Workload: counters, Processes: processes,
+	}
+	if processes != nil {
+		failureCount := 0.0
+		if processes.NodeFailure != "" {
+			failureCount = 1
+		}
+		if processes.ExternalFaults {
+			checks = slices.DeleteFunc(checks, func(c check.Check) bool { return slices.Contains(onsetMetrics, c.Metric) })
+		}
+		checks = slices.Concat(checks, processes.Health.getChecks(), processes.getMachineChecks(),
+			[]check.Check{newUpperBoundCheck("cluster", "node_failure", "", failureCount, 0)})
+	}
+	for _, c := range checks {
+		if c.Enforced {
+			r.Checks = append(r.Checks, c)
+		} else {
+			r.Reported = append(r.Reported, c)
+		}
+	}
+	if counters.ViewerSeconds > 0 {
+		r.EgressBytesPerViewerHour = float64(counters.EgressBytes) / counters.ViewerSeconds * 3600
+	}
+	r.Passed = check.HavePassed(checks)
+	r.Void = slices.ContainsFunc(checks, func(c check.Check) bool { return c.Target == generatorTarget && !c.Passed })
+	return r
+}
+
+// FormatVerdict returns the outcome and its causes in one line.
+func (r *Report) FormatVerdict() string {
+	if r.Passed {
+		return fmt.Sprintf("PASSED: %d checks", len(r.Checks))
+	}
+	var causes []string
+	for _, c := range r.Checks {
+		if cause := c.Target + " " + c.Metric; !c.Passed && (!r.Void || c.Target == generatorTarget) && !slices.Contains(causes, cause) {
+			causes = append(causes, cause)
+		}
+	}
+	if r.Void {
+		return "VOID, because the load generator fell behind or dropped packets: " + strings.Join(causes, ", ")
+	}
+	return "FAILED: " + strings.Join(causes, ", ")
+}
+
+// WriteJSON writes report, a Report or a value that contains some, to the file at path.
+func WriteJSON(path string, report any) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return fmt.Errorf("write report: %w", err)
+	}
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return errors.Join(encoder.Encode(report), file.Close())
+}

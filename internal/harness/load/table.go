@@ -1,0 +1,228 @@
+package load
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/fault"
+	"zuhra.academy/classroom/internal/harness/netem"
+)
+
+// PrintTable writes the results over all classes, the use of resources and the verdict. With
+// showsDetails it lists every result, with its worst sample.
+func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\n%s, seed %d: %d viewers for %g s\n", r.Scenario, r.Seed, r.ViewerCount, r.Seconds)
+	if showsDetails {
+		printChecks(table, "REPORTED", r.Reported)
+	} else {
+		printByLinkClass(table, slices.Concat(r.Checks, r.Reported))
+	}
+	printChecks(table, "ENFORCED", slices.DeleteFunc(slices.Clone(r.Checks), func(c check.Check) bool {
+		return c.Class != "" && c.Passed && !showsDetails
+	}))
+	fmt.Fprintln(table)
+	if p := r.Processes; p != nil {
+		p.printFaults(table)
+		r.printControl(table)
+		r.printUsage(table, slices.Concat(p.Servers, p.Generators))
+		if len(p.Machines) > 1 {
+			p.printMachines(table)
+			fmt.Fprintf(table, "servers: %.2f cores busy; generators: %.2f; receivers %s\n%s\n",
+				sumCPUSeconds(p.Servers)/r.Seconds, sumCPUSeconds(p.Generators)/r.Seconds, p.Receivers, p.describeMachines())
+		} else {
+			fmt.Fprintf(table, "servers: %.2f cores busy of %d, one at most %.0f%% busy; generators: %.2f of %d; receivers %s\n",
+				sumCPUSeconds(p.Servers)/r.Seconds, len(p.ServerCPUs), 100*p.PeakUtilization,
+				sumCPUSeconds(p.Generators)/r.Seconds, len(p.GeneratorCPUs), p.Receivers)
+		}
+		fmt.Fprintf(table, "join requests: %d admitted, the slowest in %.0f ms; %d failed attempts %s\n",
+			p.Joins.JoinedCount, p.Joins.MaxSeconds*1000, p.Joins.FailedAttemptCount, p.Joins.FirstError)
+		if p.NodeFailure != "" {
+			fmt.Fprintln(table, p.NodeFailure)
+		}
+	}
+	fmt.Fprintf(table, "egress: %.0f MB per viewer-hour\n%s\n", r.EgressBytesPerViewerHour/1e6, r.FormatVerdict())
+	return table.Flush()
+}
+
+func printChecks(table io.Writer, title string, checks []check.Check) {
+	fmt.Fprintf(table, "\n%s\tTARGET\tMETRIC\tSCOPE\tVALUE\tLIMIT\tEXCUSED\tWITHOUT EXCUSES\tSAMPLES\tNOTE\n", title)
+	for _, c := range checks {
+		result, excused, withoutExcuses := "ok", "", ""
+		if !c.Passed && c.Enforced {
+			result = "FAIL"
+		} else if !c.Passed {
+			result = "missed"
+		}
+		if c.ExcusedShare > 0 {
+			excused, withoutExcuses = formatValue(100*c.ExcusedShare, "%"), formatValue(c.ValueWithoutExcuses, c.Unit)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s %s\t%s\t%s\t%d\t%s\n", result, c.Target, c.Metric, c.Scope,
+			formatValue(c.Value, c.Unit), c.Comparison, formatValue(c.Limit, c.Unit), excused, withoutExcuses, c.SampleCount, c.Note)
+	}
+}
+
+// printByLinkClass writes a row for each metric and fault that has a reported result, with a column for
+// each link class. A cell shows the worst of the speakers' link classes.
+func printByLinkClass(table io.Writer, checks []check.Check) {
+	type rowKey struct{ target, metric, window string }
+	var keys []rowKey
+	var linkNames []string
+	for linkClass := range netem.Class(netem.ClassCount) {
+		linkNames = append(linkNames, linkClass.String())
+	}
+	cells := make(map[rowKey]map[string]check.Check)
+	for _, c := range checks {
+		key := rowKey{c.Target, c.Metric, c.Window}
+		if c.Class != "" || c.SampleCount == 0 {
+			continue
+		}
+		if c.Link != "" && !slices.Contains(linkNames, c.Link) {
+			linkNames = append(linkNames, c.Link)
+		}
+		if cells[key] == nil {
+			cells[key] = make(map[string]check.Check)
+		}
+		if shown, exists := cells[key][c.Link]; !exists || (c.Value < shown.Value) == (c.Comparison == ">=") {
+			cells[key][c.Link] = c
+		}
+		if !c.Enforced && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortStableFunc(keys, func(a, b rowKey) int { return strings.Compare(a.window, b.window) })
+	fmt.Fprintln(table, "\nBy the receiver's link, for the worst link of a speaker. * misses the limit; (x; y) is x without excuses, with y excused.")
+	for index, key := range keys {
+		if index == 0 || key.window != keys[index-1].window {
+			if key.window != "" {
+				fmt.Fprintln(table, "\nAfter "+key.window)
+			}
+			fmt.Fprintln(table, "TARGET\tMETRIC\t"+strings.ToUpper(strings.Join(linkNames, "\t")))
+		}
+		fmt.Fprintf(table, "%s\t%s", key.target, key.metric)
+		for _, name := range linkNames {
+			c, exists := cells[key][name]
+			if !exists {
+				c = cells[key][""] // a result for the whole class
+			}
+			fmt.Fprint(table, "\t", formatCell(c))
+		}
+		fmt.Fprintln(table)
+	}
+}
+
+func formatCell(c check.Check) string {
+	if c.SampleCount == 0 {
+		return "-"
+	}
+	text := formatValue(c.Value, c.Unit)
+	if !c.Passed {
+		text += " *"
+	}
+	if c.ExcusedShare > 0 {
+		text += fmt.Sprintf(" (%s; %s)", formatValue(c.ValueWithoutExcuses, ""), formatValue(100*c.ExcusedShare, "%"))
+	}
+	return text
+}
+
+func formatValue(value float64, unit string) string {
+	text := strings.TrimSuffix(strings.TrimRight(strconv.FormatFloat(value, 'f', 3, 64), "0"), ".")
+	return strings.TrimSpace(text + " " + unit)
+}
+
+// maxListedCount bounds the rows of processes and of a fault's siblings, which the JSON report has in full.
+const maxListedCount = 24
+
+func (p *ProcessReport) printFaults(table io.Writer) {
+	for _, record := range p.Faults {
+		if len(record.Siblings) > maxListedCount {
+			byGain := func(a, b fault.Sibling) int { return cmp.Compare(b.AddedViewers, a.AddedViewers) }
+			record.Siblings = slices.SortedStableFunc(slices.Values(record.Siblings), byGain)[:maxListedCount/4]
+		}
+		fmt.Fprintln(table, &record)
+	}
+	for _, mark := range p.Marks {
+		fmt.Fprintf(table, "from outside: %s at %.2fs\n", mark.Name, mark.Seconds)
+	}
+}
+
+// printUsage lists each process or, of many, each role with its busiest process.
+func (r *Report) printUsage(table io.Writer, usages []Usage) {
+	printRow := func(usage Usage) {
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f MB\n", usage.Name, usage.CPUSeconds, usage.CPUSeconds/r.Seconds, float64(usage.PeakMemoryBytes)/1e6)
+	}
+	fmt.Fprintln(table, "PROCESS\tCPU SECONDS\tCORES\tPEAK MEMORY")
+	roles := make(map[string][]Usage)
+	for _, usage := range usages {
+		if role, _, _ := strings.Cut(usage.Name, "-"); len(usages) > maxListedCount {
+			roles[role] = append(roles[role], usage)
+		} else {
+			printRow(usage)
+		}
+	}
+	for _, role := range slices.Sorted(maps.Keys(roles)) {
+		total := Usage{Name: fmt.Sprintf("%d of role %s", len(roles[role]), role), CPUSeconds: sumCPUSeconds(roles[role])}
+		for _, usage := range roles[role] {
+			total.PeakMemoryBytes += usage.PeakMemoryBytes
+		}
+		printRow(total)
+		busiest := slices.MaxFunc(roles[role], func(a, b Usage) int { return cmp.Compare(a.CPUSeconds, b.CPUSeconds) })
+		busiest.Name = "  busiest: " + busiest.Name
+		printRow(busiest)
+	}
+}
+
+// machineGroup describes the machines with the same roles, by the largest value of each field.
+type machineGroup struct {
+	MachineReport
+	Count int
+}
+
+func (p *ProcessReport) groupMachines() (groups []machineGroup) {
+	for _, machine := range p.Machines {
+		index := slices.IndexFunc(groups, func(g machineGroup) bool { return slices.Equal(g.Roles, machine.Roles) })
+		if index < 0 {
+			index, groups = len(groups), append(groups, machineGroup{MachineReport: machine})
+		}
+		g := &groups[index]
+		g.Count++
+		g.CPUCount, g.NodeCount, g.ClientCount = max(g.CPUCount, machine.CPUCount), max(g.NodeCount, machine.NodeCount), max(g.ClientCount, machine.ClientCount)
+		g.MaxLag = max(g.MaxLag, machine.MaxLag)
+		g.Mean.keepLargest(machine.Mean)
+		g.Peak.keepLargest(machine.Peak)
+	}
+	return groups
+}
+
+func (p *ProcessReport) printMachines(table io.Writer) {
+	fmt.Fprintln(table, "\nThe largest value among the machines, as the mean / the busiest second:")
+	fmt.Fprintln(table, "MACHINES\tROLES\tCPUS\tNODES\tCLIENTS\tBUSY CORES\tSTOLEN CORES\tMBIT/S OUT\tMBIT/S IN\tLAG")
+	for _, g := range p.groupMachines() {
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%.1f / %.1f\t%.1f / %.1f\t%.0f / %.0f\t%.0f / %.0f\t%v\n",
+			g.Count, strings.Join(g.Roles, "+"), g.CPUCount, g.NodeCount, g.ClientCount, g.Mean.BusyCores, g.Peak.BusyCores, g.Mean.StolenCores, g.Peak.StolenCores,
+			g.Mean.SentMbps, g.Peak.SentMbps, g.Mean.ReceivedMbps, g.Peak.ReceivedMbps, g.MaxLag.Round(time.Millisecond))
+	}
+}
+
+// describeMachines states what a reader must know to interpret a run on several machines.
+func (p *ProcessReport) describeMachines() string {
+	text := fmt.Sprintf("Every delay includes %v for the error between the clocks.", p.ClockError.Round(100*time.Microsecond))
+	if p.LocalRelays {
+		text += " Viewers used the relays on their own machine, not those that the gateways chose."
+	}
+	if p.ExternalFaults {
+		text += " Faults came from outside, so the times from a fault to its recovery are left out."
+	}
+	if len(p.LostMachines) > 0 {
+		text += fmt.Sprintf(" The machines %v, which had no clients, left no summary.", p.LostMachines)
+	}
+	return text
+}

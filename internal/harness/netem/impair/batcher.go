@@ -1,0 +1,230 @@
+package impair
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/cpu/prefetch"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// MaxSkew bounds how far a batched machine's clock is ahead of the real one, and how far behind it.
+const MaxSkew = 40 * time.Millisecond
+
+// maxIdleDuration keeps the times of a client without a deadline from overflowing.
+const maxIdleDuration = time.Hour
+
+// Endpoint is the part of a transport.Endpoint that a Batcher uses.
+type Endpoint interface {
+	link.Network
+	// Flush passes everything that has been sent to the Poller.
+	Flush()
+	// Schedule causes a call of Advance before the loop next waits.
+	Schedule()
+}
+
+// Machine is a client that a Batcher can run.
+type Machine interface {
+	link.Machine
+	// ListHotMemory adds the memory that the calls within duration from now are likely to touch.
+	ListHotMemory(list *prefetch.List, duration time.Duration)
+}
+
+type eventKind uint8
+
+const (
+	eventCanceled eventKind = iota
+	eventOpen
+	eventDatagram
+	eventClose
+	// eventSend is a STUN or DTLS packet of the transport. It is queued because the uplink needs its packets in time order.
+	eventSend
+)
+
+type event struct {
+	at      timeline.Instant
+	kind    eventKind
+	conn    link.ConnID
+	socket  *socket
+	payload []byte
+}
+
+// Batcher runs a client about once per round trip of its link instead of once per packet and timer, which
+// saves most cache misses of a process with thousands of clients (journal/load-generator.md).
+//
+// The machine gets the same calls with the same times as on a loop that is never late, and its packets reach
+// the socket at the same times. A packet that has not been read yet cannot arrive before the downlink's minimum
+// delay, so the machine can run that far ahead. A packet that it sends is not due at the socket before the
+// uplink's minimum delay, so it can wait that long. The deadline that Advance returns is the end of that wait:
+// any lag of the loop is lag on the wire.
+//
+// It is the link.Machine of the endpoint and the link.Network of the client, whose sockets are all dialed and
+// carry the tag that NewBatcher was given. Nothing else may send on the link or rebind the sockets.
+type Batcher struct {
+	poller   *Poller
+	endpoint Endpoint
+	machine  Machine
+	// A batch runs until lead after the real time, and starts at most slack after its first call is due.
+	lead, slack timeline.Instant
+	// clock is the time of the last call into machine, and deadline the result of its last Advance.
+	clock, deadline timeline.Instant
+	// batchAt is the real time of the next batch.
+	batchAt   timeline.Instant
+	isRunning bool
+	// events is sorted by time, then by insertion.
+	events    []event
+	hotMemory prefetch.List
+}
+
+// NewBatcher makes the Poller batch the client whose sockets have the tag access, which must be NewAccess of
+// clientLink. It precedes the first of those sockets. Call SetMachine before attaching the result to endpoint.
+func (p *Poller) NewBatcher(access *Access, clientLink *netem.Link, endpoint Endpoint) *Batcher {
+	// One tick covers the rounding of an arrival, and the Poll that releases a sent packet.
+	getSkew := func(path *netem.Path) timeline.Instant {
+		return max(roundToTick(timeline.Instant(0).Add(min(path.GetLeastDelay()-time.Microsecond, MaxSkew)))-tickDuration, 0)
+	}
+	access.batcher = &Batcher{poller: p, endpoint: endpoint, lead: getSkew(&clientLink.Down), slack: getSkew(&clientLink.Up)}
+	return access.batcher
+}
+
+// SetMachine sets the client, whose first Advance has the time start.
+func (b *Batcher) SetMachine(start timeline.Instant, machine Machine) {
+	b.machine, b.clock, b.deadline, b.batchAt = machine, start, start, start
+}
+
+// Dial implements link.Network.
+func (b *Batcher) Dial(target link.Address, route link.ClassRoute) link.ConnID {
+	return b.endpoint.Dial(target, route)
+}
+
+// IsAnswered implements link.Network.
+func (b *Batcher) IsAnswered(conn link.ConnID) bool { return b.endpoint.IsAnswered(conn) }
+
+// Send implements link.Network.
+func (b *Batcher) Send(conn link.ConnID, datagrams [][]byte) { b.endpoint.Send(conn, datagrams) }
+
+// Close implements link.Network.
+func (b *Batcher) Close(conn link.ConnID) {
+	b.cancelEvents(conn)
+	b.endpoint.Close(conn)
+}
+
+// HandleOpen implements link.Machine.
+func (b *Batcher) HandleOpen(now timeline.Instant, conn link.ConnID, _ *link.Identity) {
+	b.insertEvent(event{at: b.getHorizon(now), kind: eventOpen, conn: conn})
+}
+
+// HandleClose implements link.Machine.
+func (b *Batcher) HandleClose(now timeline.Instant, conn link.ConnID) {
+	b.insertEvent(event{at: b.getHorizon(now), kind: eventClose, conn: conn})
+}
+
+// HandleDatagram implements link.Machine. The transport calls it while the Poller delivers a packet.
+func (b *Batcher) HandleDatagram(_ timeline.Instant, conn link.ConnID, datagram []byte) {
+	delivering := &b.poller.delivering
+	delivering.socket.hasKeys = true
+	if payload := b.poller.copyPayload(datagram); payload != nil {
+		b.insertEvent(event{at: delivering.arrival, kind: eventDatagram, conn: conn, payload: payload})
+	}
+}
+
+// Advance implements link.Machine.
+func (b *Batcher) Advance(now timeline.Instant) timeline.Instant {
+	if now >= b.batchAt {
+		b.runBatch(b.getHorizon(now))
+	}
+	return b.batchAt
+}
+
+// getHorizon returns the client's time at the real time now. The transport's own packets are delivered and sent at that time.
+func (b *Batcher) getHorizon(now timeline.Instant) timeline.Instant { return floorToTick(now) + b.lead }
+
+// prefetchForInsert prefetches the end of events, which decrypting the packet leaves time for.
+func (b *Batcher) prefetchForInsert() {
+	const typicalBurstSize = 8
+	prefetch.LoadSlice(b.events[max(len(b.events)-1, 0):min(len(b.events)+typicalBurstSize, cap(b.events))])
+}
+
+func (b *Batcher) insertEvent(e event) {
+	e.at = max(e.at, b.clock)
+	index := len(b.events)
+	b.events = append(b.events, e)
+	for ; index > 0 && b.events[index-1].at > e.at; index-- {
+		b.events[index] = b.events[index-1]
+	}
+	b.events[index], b.batchAt = e, min(b.batchAt, e.at+b.slack)
+}
+
+func (b *Batcher) cancelEvents(conn link.ConnID) {
+	for index := range b.events {
+		if e := &b.events[index]; e.conn == conn {
+			e.kind = eventCanceled
+		}
+	}
+}
+
+// queueSend takes a packet that the transport sends by itself at the real time now.
+func (b *Batcher) queueSend(now timeline.Instant, s *socket, packet []byte) {
+	if payload := b.poller.copyPayload(packet); payload != nil {
+		s.outboundCount++
+		b.insertEvent(event{at: b.getHorizon(now), kind: eventSend, socket: s, payload: payload})
+		b.endpoint.Schedule()
+	}
+}
+
+func (b *Batcher) runBatch(horizon timeline.Instant) {
+	prefetch.LoadSlice(b.events)
+	b.hotMemory.Load()
+	for index := 0; index < len(b.events) && b.events[index].at <= horizon; index++ {
+		prefetch.LoadSlice(b.events[index].payload)
+	}
+	b.endpoint.Flush()
+	b.isRunning = true
+	doneCount := 0
+	for {
+		next := b.deadline
+		if doneCount < len(b.events) {
+			next = min(next, b.events[doneCount].at)
+		}
+		if next > horizon {
+			b.batchAt = min(next, horizon.Add(maxIdleDuration)) + b.slack
+			break
+		}
+		b.clock = next
+		needsAdvance := b.deadline == next
+		for ; doneCount < len(b.events) && b.events[doneCount].at == next; doneCount++ {
+			needsAdvance = b.dispatchEvent(&b.events[doneCount]) || needsAdvance
+		}
+		if needsAdvance {
+			b.deadline = max(b.machine.Advance(next), next+1)
+			b.endpoint.Flush()
+		}
+	}
+	b.events, b.isRunning = slices.Delete(b.events, 0, doneCount), false
+	b.hotMemory.Reset()
+	b.machine.ListHotMemory(&b.hotMemory, b.getHorizon(b.batchAt).Sub(horizon))
+}
+
+// dispatchEvent reports whether it called the machine.
+func (b *Batcher) dispatchEvent(e *event) (hasCalled bool) {
+	hasCalled = e.kind != eventCanceled && e.kind != eventSend
+	switch e.kind {
+	case eventCanceled:
+	case eventOpen:
+		b.machine.HandleOpen(e.at, e.conn, nil)
+	case eventDatagram:
+		b.machine.HandleDatagram(e.at, e.conn, e.payload)
+	case eventClose:
+		b.cancelEvents(e.conn)
+		b.machine.HandleClose(e.at, e.conn)
+	case eventSend:
+		b.poller.holdOutbound(e.at, e.socket, heldPacket{remote: e.socket.remote, payload: e.payload})
+		b.poller.finishOutbound(e.socket)
+	}
+	if e.payload != nil {
+		b.poller.buffers.releaseBuffer(e.payload)
+	}
+	return hasCalled
+}

@@ -1,0 +1,214 @@
+package impair
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/cpu/prefetch"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/udp"
+)
+
+const (
+	testStart    timeline.Instant = 1e6
+	testDuration                  = 20 * time.Second
+	testConn     link.ConnID      = 1
+	testSocket   udp.SocketID     = 1
+	// The first byte of an SRTP packet, and of a DTLS alert.
+	srtpMarker, alertMarker = 0x80, 21
+)
+
+// testDriver is a transport on a virtual clock: the socket below a Poller and the endpoint above it.
+type testDriver struct {
+	udp.Poller
+	now                  timeline.Instant
+	poller               *Poller
+	inbound              [][]byte
+	unsent               []udp.Message
+	wireLog              []string
+	machine              link.Machine
+	deadline             timeline.Instant
+	isAnswered, isClosed bool
+}
+
+func (*testDriver) Open(udp.SocketConfig) (udp.SocketID, netip.AddrPort, error) {
+	return testSocket, netip.AddrPort{}, nil
+}
+
+func (d *testDriver) Send(messages []udp.Message) {
+	for _, message := range messages {
+		d.wireLog = append(d.wireLog, fmt.Sprintf("%d: %q", d.now, message.Payload))
+	}
+}
+
+func (d *testDriver) Poll(_ timeline.Instant, receive func(*udp.Packet)) error {
+	for _, payload := range d.inbound {
+		receive(&udp.Packet{Socket: testSocket, Payload: payload})
+	}
+	d.inbound = nil
+	return nil
+}
+
+type testEndpoint struct{ *testDriver }
+
+func (testEndpoint) Dial(link.Address, link.ClassRoute) link.ConnID { return testConn }
+func (e testEndpoint) IsAnswered(link.ConnID) bool                  { return e.isAnswered }
+func (e testEndpoint) Close(link.ConnID)                            { e.isClosed = true }
+func (e testEndpoint) Schedule()                                    { e.deadline = 0 }
+
+func (e testEndpoint) Send(_ link.ConnID, datagrams [][]byte) {
+	e.unsent = append(e.unsent, udp.Message{Socket: testSocket, Payload: datagrams[0]})
+}
+
+func (e testEndpoint) Flush() {
+	e.poller.Send(e.unsent)
+	e.unsent = nil
+}
+
+// loggingMachine records its calls. It sends every 20 ms, and 3 ms after a datagram.
+type loggingMachine struct {
+	network         link.Network
+	log             []string
+	tickAt, replyAt timeline.Instant
+	// closeAt is when it closes its connection.
+	closeAt timeline.Instant
+}
+
+func (*loggingMachine) HandleOpen(timeline.Instant, link.ConnID, *link.Identity) {}
+
+func (*loggingMachine) ListHotMemory(*prefetch.List, time.Duration) {}
+
+func (m *loggingMachine) HandleClose(now timeline.Instant, _ link.ConnID) {
+	m.log = append(m.log, fmt.Sprintf("%d: close", now))
+}
+
+func (m *loggingMachine) HandleDatagram(now timeline.Instant, _ link.ConnID, datagram []byte) {
+	m.log = append(m.log, fmt.Sprintf("%d: %.8q", now, datagram))
+	m.replyAt = min(m.replyAt, now.Add(3*time.Millisecond))
+}
+
+func (m *loggingMachine) Advance(now timeline.Instant) timeline.Instant {
+	m.log = append(m.log, fmt.Sprintf("%d: advance", now))
+	if !m.network.IsAnswered(testConn) {
+		m.log = append(m.log, "unanswered")
+	}
+	if now >= m.closeAt {
+		m.network.Close(testConn)
+		return timeline.Never
+	}
+	if now >= min(m.tickAt, m.replyAt) {
+		m.network.Send(testConn, [][]byte{fmt.Appendf(nil, "after %d calls", len(m.log))})
+		m.replyAt = timeline.Never
+	}
+	if now >= m.tickAt {
+		m.tickAt = now.Add(20 * time.Millisecond)
+	}
+	return min(m.tickAt, m.replyAt, m.closeAt)
+}
+
+type clientRun struct {
+	profile   netem.Profile
+	isBatched bool
+	// alertAt is when the server closes the connection, and closeAt when the machine does.
+	alertAt, closeAt timeline.Instant
+}
+
+// runClient sends seeded bursts to a loggingMachine, and also returns the number of ticks in which the machine ran.
+func runClient(t *testing.T, run clientRun) (machineLog, wireLog []string, visitCount int) {
+	t.Helper()
+	d := &testDriver{now: testStart}
+	d.poller = NewPoller(d, testStart)
+	d.poller.readClock, d.poller.wheel.nextTick = func() timeline.Instant { return d.now }, int64(testStart/tickDuration)
+	clientLink, endpoint := netem.NewLink(run.profile, 1), testEndpoint{d}
+	access, machine := NewAccess(clientLink), &loggingMachine{network: endpoint, replyAt: timeline.Never, closeAt: run.closeAt}
+	d.machine = machine
+	if run.isBatched {
+		batcher := d.poller.NewBatcher(access, clientLink, endpoint)
+		batcher.SetMachine(testStart, machine)
+		d.machine, machine.network = batcher, batcher
+	}
+	if _, _, err := d.poller.Open(udp.SocketConfig{Remote: netip.MustParseAddrPort("127.0.0.1:1"), Tag: access}); err != nil {
+		t.Fatal(err)
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for end := testStart.Add(testDuration); d.now < end; d.now += tickDuration {
+		if random.IntN(40) == 0 {
+			for range 1 + random.IntN(8) {
+				d.inbound = append(d.inbound, fmt.Appendf([]byte{srtpMarker}, "%-*d", random.IntN(1100), random.Uint32()))
+			}
+		}
+		if d.now == run.alertAt {
+			d.inbound = append(d.inbound, []byte{alertMarker})
+		}
+		logLength := len(machine.log)
+		_ = d.poller.Poll(d.now, func(packet *udp.Packet) {
+			if d.isAnswered = true; d.isClosed {
+				return
+			}
+			if d.deadline = 0; packet.Payload[0] == alertMarker {
+				d.isClosed = true
+				d.machine.HandleClose(d.now, testConn)
+			} else {
+				d.machine.HandleDatagram(d.now, testConn, packet.Payload)
+			}
+		})
+		if d.now >= d.deadline {
+			d.deadline = d.machine.Advance(d.now)
+			endpoint.Flush()
+		}
+		if len(machine.log) > logLength {
+			visitCount++
+		}
+	}
+	return machine.log, d.wireLog, visitCount
+}
+
+func TestBatcherChangesNoCallAndNoPacket(t *testing.T) {
+	// The runs end at different points of the machine's time.
+	const endLength = 40
+	profiles := []netem.Profile{{Up: netem.Params{Delay: time.Millisecond}, Down: netem.Params{Delay: 90 * time.Millisecond, DuplicateRate: 0.1}}}
+	for seed := range uint64(16) {
+		profiles = append(profiles, netem.DrawProfile(netem.Class(seed%netem.ClassCount), seed))
+	}
+	for _, profile := range profiles {
+		run := clientRun{profile: profile, closeAt: timeline.Never}
+		expectedCalls, expectedPackets, unbatchedCount := runClient(t, run)
+		run.isBatched = true
+		calls, packets, batchCount := runClient(t, run)
+		for _, pair := range [][2][]string{{expectedCalls, calls}, {expectedPackets, packets}} {
+			for index, expected := range pair[0][:len(pair[0])-endLength] {
+				if pair[1][index] != expected {
+					t.Fatalf("%+v: entry %d is %s, expected %s", profile, index, pair[1][index], expected)
+				}
+			}
+		}
+		window := min(profile.Up.GetMinDelay(), MaxSkew) + min(profile.Down.GetMinDelay(), MaxSkew) - 4*time.Millisecond
+		if limit := int(testDuration / window); batchCount > limit || batchCount >= unbatchedCount {
+			t.Errorf("%+v: %d batches, expected at most %d and fewer than %d", profile, batchCount, limit, unbatchedCount)
+		}
+	}
+}
+
+func TestBatcherDropsDatagramsThatArriveAfterClose(t *testing.T) {
+	// The reordered packets are in flight, and already decrypted, when the connection closes.
+	down := netem.Params{Delay: time.Second, ReorderRate: 0.5, ReorderDelay: time.Second}
+	run := clientRun{profile: netem.Profile{Up: netem.Params{Delay: 30 * time.Millisecond}, Down: down}}
+	run.alertAt, run.closeAt = testStart.Add(testDuration/2), timeline.Never
+	expected, _, _ := runClient(t, run)
+	run.isBatched = true
+	if calls, _, _ := runClient(t, run); !slices.Equal(calls[:len(expected)-5], expected[:len(expected)-5]) {
+		t.Errorf("the calls around the server's close differ from those without batching")
+	}
+
+	run.alertAt, run.closeAt = 0, testStart.Add(testDuration/2)
+	calls, _, _ := runClient(t, run)
+	if last, expected := calls[len(calls)-1], fmt.Sprintf("%d: advance", run.closeAt); last != expected {
+		t.Errorf("the last call is %s, expected %s, in which the machine closed", last, expected)
+	}
+}

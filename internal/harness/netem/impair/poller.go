@@ -1,0 +1,316 @@
+// Package impair applies netem's link model to real sockets: a udp.Poller decorator for the clients
+// of a load generator, and proxies for the traffic between nodes.
+package impair
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"zuhra.academy/classroom/internal/cpu/prefetch"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/udp"
+)
+
+// Direction decides the outcome of packets. *netem.Path and *SharedPath implement it.
+type Direction interface {
+	Send(now time.Duration, payloadSize int) netem.Delivery
+}
+
+// Access impairs a socket whose udp.SocketConfig.Tag points to it. Sockets may share one.
+type Access struct {
+	// Up applies to what the socket sends, and Down to what it receives.
+	Up, Down Direction
+	// GetBackboneDelay, if set, returns an additional one-way delay to and from remote.
+	GetBackboneDelay func(remote netip.AddrPort) time.Duration
+
+	// batcher is set by NewBatcher.
+	batcher *Batcher
+}
+
+// NewAccess returns the Access of a client's link. Only the Poller's goroutine may then use link.
+func NewAccess(link *netem.Link) *Access { return &Access{Up: &link.Up, Down: &link.Down} }
+
+func (a *Access) getBackboneDelay(remote netip.AddrPort) time.Duration {
+	if a.GetBackboneDelay == nil {
+		return 0
+	}
+	return a.GetBackboneDelay(remote)
+}
+
+// socket is the state of an impaired socket.
+type socket struct {
+	id     udp.SocketID
+	access Access
+	// remote is valid on a connected socket.
+	remote netip.AddrPort
+	// backboneDelay is that to remote.
+	backboneDelay time.Duration
+	// outboundCount is the number of sent packets still held. They outlive CloseSocket, as packets on
+	// a network do, so the inner socket closes after the last one.
+	outboundCount int
+	isClosed      bool
+	// hasKeys is set once the transport has passed a datagram of the socket to a Batcher.
+	hasKeys bool
+}
+
+// Poller is a udp.Poller that delays and drops the packets of sockets whose tag is an *Access, with a
+// resolution of 1 ms. Other sockets pass through.
+type Poller struct {
+	udp.Poller
+	origin  timeline.Instant
+	sockets map[udp.SocketID]*socket
+	wheel   timerWheel
+	buffers bufferPool
+	// readClock is udp.Now, except in tests.
+	readClock func() timeline.Instant
+	// cuts holds the remote addresses that are partitioned from the impaired sockets.
+	cuts map[cut]bool
+
+	// receive is the callback of the current Poll, and batchTime the arrival time of its batch or 0.
+	receive       func(*udp.Packet)
+	batchTime     timeline.Instant
+	handleInner   func(*udp.Packet)
+	duePackets    []heldPacket
+	messages      []udp.Message
+	packet        udp.Packet
+	delivering    inboundPacket
+	overflowDrops atomic.Uint64
+	maxLateness   atomic.Int64
+}
+
+// inboundPacket describes the packet that a Poller is passing to its callback.
+type inboundPacket struct {
+	socket  *socket
+	arrival timeline.Instant
+}
+
+type cut struct {
+	remote     netip.AddrPort
+	isOutbound bool
+}
+
+// SetCut drops what the impaired sockets send to remote, and what they receive from it. It must be
+// called on the Poller's goroutine.
+func (p *Poller) SetCut(remote netip.AddrPort, dropsSent, dropsReceived bool) {
+	if p.cuts == nil {
+		p.cuts = map[cut]bool{}
+	}
+	p.cuts[cut{remote, true}], p.cuts[cut{remote, false}] = dropsSent, dropsReceived
+}
+
+// NewPoller decorates inner. origin is the reading of udp.Now at netem's time 0.
+func NewPoller(inner udp.Poller, origin timeline.Instant) *Poller {
+	p := &Poller{Poller: inner, origin: origin, sockets: map[udp.SocketID]*socket{}, readClock: udp.Now}
+	p.wheel.nextTick = int64(udp.Now() / tickDuration)
+	p.handleInner = p.handlePacket
+	return p
+}
+
+// SetOrigin replaces the origin. It must be called on the Poller's goroutine, before an impaired
+// socket opens.
+func (p *Poller) SetOrigin(origin timeline.Instant) { p.origin = origin }
+
+// Open implements udp.Poller.
+func (p *Poller) Open(config udp.SocketConfig) (udp.SocketID, netip.AddrPort, error) {
+	id, address, err := p.Poller.Open(config)
+	if access, isImpaired := config.Tag.(*Access); isImpaired && err == nil {
+		s := &socket{id: id, access: *access, remote: config.Remote}
+		if s.remote.IsValid() {
+			s.backboneDelay = access.getBackboneDelay(s.remote)
+		}
+		p.sockets[id] = s
+	}
+	return id, address, err
+}
+
+// CloseSocket implements udp.Poller.
+func (p *Poller) CloseSocket(id udp.SocketID) {
+	if s := p.sockets[id]; s != nil {
+		if s.isClosed = true; s.outboundCount > 0 {
+			return
+		}
+		delete(p.sockets, id)
+	}
+	p.Poller.CloseSocket(id)
+}
+
+// Send implements udp.Poller.
+func (p *Poller) Send(messages []udp.Message) {
+	now := p.readClock()
+	for index := range messages {
+		message := &messages[index]
+		s := p.sockets[message.Socket]
+		if s == nil {
+			p.Poller.Send(messages[index : index+1])
+			continue
+		}
+		packet := heldPacket{remote: message.Remote, local: message.Local}
+		if s.remote.IsValid() {
+			packet.remote = s.remote
+		}
+		for segment := range message.CountSegments() {
+			switch packet.payload = message.GetSegment(segment); {
+			case s.isClosed:
+			case s.access.batcher == nil:
+				p.holdOutbound(now, s, packet)
+			case s.access.batcher.isRunning:
+				p.holdOutbound(s.access.batcher.clock, s, packet)
+			default:
+				s.access.batcher.queueSend(now, s, packet.payload)
+			}
+		}
+	}
+}
+
+// Poll implements udp.Poller.
+func (p *Poller) Poll(deadline timeline.Instant, receive func(*udp.Packet)) error {
+	p.receive, p.batchTime = receive, 0
+	if err := p.Poller.Poll(p.wheel.findDeadline(deadline), p.handleInner); err != nil {
+		return err
+	}
+	p.releaseDuePackets(p.readClock())
+	return nil
+}
+
+// GetStats implements udp.Poller. ReceiveDrops includes what the Poller had no room to hold.
+func (p *Poller) GetStats() udp.Stats {
+	stats := p.Poller.GetStats()
+	stats.ReceiveDrops += p.overflowDrops.Load()
+	return stats
+}
+
+// GetMaxLateness returns the longest time by which the loop was late for a held packet. Any goroutine
+// may call it.
+func (p *Poller) GetMaxLateness() time.Duration { return time.Duration(p.maxLateness.Load()) }
+
+func (p *Poller) handlePacket(packet *udp.Packet) {
+	s := p.delivering.socket
+	isNewBurst := s == nil || s.id != packet.Socket
+	if isNewBurst {
+		if s = p.sockets[packet.Socket]; s == nil {
+			p.receive(packet)
+			return
+		}
+		if s.access.batcher != nil {
+			prefetch.LoadValue(s.access.batcher)
+		}
+	}
+	if p.batchTime == 0 {
+		p.batchTime = p.readClock()
+	}
+	if s.isClosed {
+		return
+	}
+	held := heldPacket{socket: s, remote: packet.Remote, local: packet.Local, payload: packet.Payload}
+	arrivals, count := p.passLink(p.batchTime, &held)
+	for _, arrival := range arrivals[:count] {
+		switch b := s.access.batcher; {
+		case b == nil:
+			p.holdPacket(arrival, held)
+		case s.hasKeys && isSRTP(packet.Payload):
+			// The packet is decrypted while it is cached, and the Batcher holds the datagram until it arrives.
+			if p.delivering = (inboundPacket{s, arrival}); isNewBurst {
+				b.prefetchForInsert()
+			}
+			p.receive(packet)
+		default:
+			p.holdPacket(arrival-b.lead, held)
+		}
+	}
+}
+
+// isSRTP tells SRTP from STUN and DTLS by its version bits (RFC 7983).
+func isSRTP(packet []byte) bool { return len(packet) > 0 && packet[0]&0xc0 == 0x80 }
+
+// passLink returns the ticks at which a packet that enters the link at now leaves it.
+func (p *Poller) passLink(now timeline.Instant, packet *heldPacket) (arrivals [2]timeline.Instant, count int) {
+	if p.cuts != nil && p.cuts[cut{packet.remote, packet.isOutbound}] {
+		return arrivals, 0
+	}
+	s := packet.socket
+	direction, backboneDelay := s.access.Down, s.backboneDelay
+	if packet.isOutbound {
+		direction = s.access.Up
+	}
+	if !s.remote.IsValid() {
+		backboneDelay = s.access.getBackboneDelay(packet.remote)
+	}
+	delivery := direction.Send(now.Sub(p.origin), len(packet.payload))
+	for index, arrival := range delivery.Arrivals[:delivery.Count] {
+		arrivals[index] = roundToTick(p.origin.Add(arrival + backboneDelay))
+	}
+	return arrivals, delivery.Count
+}
+
+// holdOutbound passes a packet that s sends at now through the uplink.
+func (p *Poller) holdOutbound(now timeline.Instant, s *socket, packet heldPacket) {
+	packet.socket, packet.isOutbound = s, true
+	arrivals, count := p.passLink(now, &packet)
+	for _, arrival := range arrivals[:count] {
+		if p.holdPacket(arrival, packet) {
+			s.outboundCount++
+		}
+	}
+}
+
+// finishOutbound ends the hold of one packet that s has sent.
+func (p *Poller) finishOutbound(s *socket) {
+	if s.outboundCount--; s.isClosed {
+		p.CloseSocket(s.id)
+	}
+}
+
+// holdPacket holds a copy of packet until due, and returns false if there is no room.
+func (p *Poller) holdPacket(due timeline.Instant, packet heldPacket) bool {
+	if packet.payload = p.copyPayload(packet.payload); packet.payload != nil {
+		p.wheel.addPacket(due, packet)
+	}
+	return packet.payload != nil
+}
+
+// copyPayload counts a drop and returns nil if there is no room.
+func (p *Poller) copyPayload(payload []byte) []byte {
+	buffer := p.buffers.copyPayload(payload)
+	if buffer == nil {
+		p.overflowDrops.Add(1)
+	}
+	return buffer
+}
+
+func (p *Poller) releaseDuePackets(now timeline.Instant) {
+	p.duePackets = p.wheel.takeDuePackets(now, p.duePackets[:0])
+	if len(p.duePackets) == 0 {
+		return
+	}
+	if lateness := now.Sub(timeline.Instant(p.duePackets[0].tick) * tickDuration); lateness > p.GetMaxLateness() {
+		p.maxLateness.Store(int64(lateness))
+	}
+	p.messages = p.messages[:0]
+	for index := range p.duePackets {
+		if held := &p.duePackets[index]; held.isOutbound {
+			p.messages = append(p.messages, udp.Message{Socket: held.socket.id, Remote: held.remote, Local: held.local, Payload: held.payload})
+		}
+	}
+	p.Poller.Send(p.messages)
+	for index := range p.duePackets {
+		held := &p.duePackets[index]
+		s := held.socket
+		if b := s.access.batcher; b != nil && !held.isOutbound && !s.hasKeys {
+			// The packet can change the result of IsAnswered, which the client's earlier calls must not see.
+			b.runBatch(b.getHorizon(now) - 1)
+		}
+		switch {
+		case held.isOutbound:
+			p.finishOutbound(s)
+		case !s.isClosed:
+			if b := s.access.batcher; b != nil {
+				p.delivering = inboundPacket{s, b.getHorizon(now)}
+			}
+			p.packet = udp.Packet{Socket: s.id, Remote: held.remote, Local: held.local, Payload: held.payload}
+			p.receive(&p.packet)
+		}
+		p.buffers.releaseBuffer(held.payload)
+	}
+}

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/core"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/replica"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/relay"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// diskSyncLatency is the fsync time of a cloud SSD.
+	diskSyncLatency = 2 * time.Millisecond
+	// startUnixSeconds is the true wall-clock time at the scenario's time 0.
+	startUnixSeconds = 1_800_000_000
+	// randomStream differs from the streams of the scenario package.
+	randomStream = 1 << 32
+)
+
+// workerCost adds up to the 0.5 ms a second that a viewer of the reference mix costs a real worker. A handshake
+// takes 1.5 ms, on one goroutine for two workers.
+var workerCost = kernel.CPUCost{Receive: 4 * time.Microsecond, Send: 14 * time.Microsecond, Datagram: 1500 * time.Nanosecond, Handshake: 3 * time.Millisecond}
+
+// node is one server process. The fields of other roles stay zero.
+type node struct {
+	scenario.Node
+	process *kernel.Process
+	// wallClockOffset is the sum of the backward clock steps.
+	wallClockOffset time.Duration
+	isDraining      bool
+	// diskCopies is keyed by the index of the fault that restores the copy.
+	diskCopies map[int]*replica.MemoryDisk
+
+	disk    *replica.MemoryDisk
+	replica *replica.Node
+	core    *core.Core
+	workers []*relay.Worker
+	gateway *gateway
+}
+
+// cluster builds the nodes of a plan, as cmd/classroom builds them from a configuration.
+type cluster struct {
+	kernel   *kernel.Kernel
+	plan     *scenario.Plan
+	random   *rand.Rand
+	topology *placement.Topology
+	floor    floorclient.Config
+	gateways []link.NodeID
+	// nodes is indexed by ID - 1.
+	nodes []*node
+}
+
+func startCluster(k *kernel.Kernel, plan *scenario.Plan) (*cluster, error) {
+	c := &cluster{kernel: k, plan: plan, random: rand.New(rand.NewPCG(plan.Scenario.Seed, randomStream))}
+	for from, roundTrips := range plan.RoundTrips {
+		for to, roundTrip := range roundTrips[:from] {
+			k.SetRegionParams(from, to, netem.Params{Delay: roundTrip / 2})
+		}
+	}
+	var configuration config.Cluster
+	for _, state := range plan.Nodes {
+		configuration.Nodes = append(configuration.Nodes, config.Node{
+			ID: state.ID, Role: config.Role(state.Role), Region: state.Region, Machine: state.Machine,
+			WorkerCount: plan.Scenario.Cluster.WorkersPerRelay,
+		})
+		process := k.AddNode(state.ID, slices.Index(plan.Scenario.Cluster.Regions, state.Region), c.drawClock())
+		c.nodes = append(c.nodes, &node{Node: state, process: process})
+	}
+	configuration.Floor = config.LayOutFloor(configuration.Nodes, plan.Scenario.Cluster.ShardCount)
+	c.topology, c.gateways = configuration.GetTopology(), configuration.GetNodeIDs(config.RoleGateway)
+	c.floor = floorclient.Config{Shards: configuration.Floor.Shards, Directory: configuration.Floor.Directory}
+	for _, n := range c.nodes {
+		if n.AddedBy != 0 {
+			continue
+		}
+		if err := c.startNode(n); err != nil {
+			return nil, err
+		}
+	}
+	c.reportLoads()
+	return c, nil
+}
+
+// drawClock gives nodes the clock errors of the scenario's clients.
+func (c *cluster) drawClock() kernel.Clock {
+	clocks := c.plan.Scenario.Clocks
+	return kernel.Clock{
+		Offset:   scenario.DurationRange{Min: -clocks.MaxOffset, Max: clocks.MaxOffset}.Draw(c.random),
+		DriftPPM: (2*c.random.Float64() - 1) * clocks.MaxDriftPPM,
+	}
+}
+
+// convertToUnixTime makes a node's wall clock as wrong as its monotonic clock.
+func (n *node) convertToUnixTime(now timeline.Instant) time.Time {
+	return time.Unix(startUnixSeconds, 0).Add(now.Sub(kernel.Origin) + n.wallClockOffset)
+}
+
+// startNode starts or restarts the machines of n. Only the disk survives a restart.
+func (c *cluster) startNode(n *node) error {
+	switch n.Role {
+	case scenario.RoleFloor:
+		return c.startFloor(n)
+	case scenario.RoleCore:
+		host := n.process.AddHost(0)
+		n.core = core.New(core.Config{
+			Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
+		}, host.GetNetwork(), host.GetMesh())
+		host.Start(n.core)
+	case scenario.RoleRelay:
+		c.startRelay(n)
+	case scenario.RoleGateway:
+		n.gateway = c.startGateway(n.process.AddHost(0))
+	}
+	return nil
+}
+
+func (c *cluster) startFloor(n *node) error {
+	if n.disk == nil {
+		n.disk = replica.NewMemoryDisk(diskSyncLatency)
+	}
+	host := n.process.AddHost(0)
+	var err error
+	n.replica, err = replica.NewNode(replica.Config{Self: n.ID, Shards: c.floor.Shards, Directory: c.floor.Directory},
+		n.disk, host.GetMesh(), rand.New(rand.NewPCG(c.random.Uint64(), uint64(n.ID))))
+	if err != nil {
+		return fmt.Errorf("start floor node %d: %w", n.ID, err)
+	}
+	host.Start(n.replica)
+	return nil
+}
+
+func (c *cluster) startRelay(n *node) {
+	n.workers = make([]*relay.Worker, c.plan.Scenario.Cluster.WorkersPerRelay)
+	for index := range n.workers {
+		host := n.process.AddHost(uint8(index))
+		n.workers[index] = relay.NewWorker(relay.Config{
+			Self: link.Address{Node: n.ID, Port: uint8(index)}, WorkerCount: len(n.workers), Floor: c.floor,
+			GetParents: func(route link.ClassRoute) []link.NodeID { return c.topology.GetParents(n.ID, route) },
+		}, host.GetNetwork(), host.GetMesh())
+		if slowdown := c.plan.Scenario.Cluster.RelaySlowdown; slowdown > 0 {
+			host.SetCPUCost(workerCost.Multiply(slowdown))
+		}
+		host.Start(n.workers[index])
+	}
+}
+
+func (n *node) isResponsive() bool { return n.process.IsRunning() && !n.process.IsPaused() }
+
+func (n *node) getViewerCount() int {
+	viewerCount := 0
+	for _, worker := range n.workers {
+		viewerCount += worker.GetStats().ViewerCount
+	}
+	return viewerCount
+}

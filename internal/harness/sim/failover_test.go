@@ -1,0 +1,56 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/sim"
+)
+
+// The committed failover scenarios, with few viewers and only clean links.
+func TestFailoverScenariosOnCleanLinks(t *testing.T) {
+	t.Parallel()
+	for name, viewerCount := range map[string]int{"relay-loss": 33, "cold-reconnect": 33, "rolling-restart": 16, "node-faults": 14, "core-replacement": 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			loaded := loadPlan(t, "../../../scenarios/"+name+".yaml").Scenario.WithViewerCount(viewerCount)
+			loaded.Links = map[string]float64{"clean": 1}
+			plan := scenario.Expand(loaded)
+			expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+		})
+	}
+}
+
+func TestClassResumesOnOtherCoresAfterLosingAllOfItsOwn(t *testing.T) {
+	t.Parallel()
+	plan := loadPlan(t, "testdata/all-cores-lost.yaml")
+	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+}
+
+func TestVideoTakesADetourAroundAPartition(t *testing.T) {
+	t.Parallel()
+	plan := loadPlan(t, "testdata/detour.yaml")
+	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+}
+
+func TestViewersMoveDownAtOnceWhenTheTeacherDropsALayer(t *testing.T) {
+	t.Parallel()
+	plan := loadPlan(t, "testdata/teacher-drops-layer.yaml")
+	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+}
+
+func TestRandomNodeFaults(t *testing.T) {
+	t.Parallel()
+	for name, seeds := range map[string][]uint64{"random-node-faults": {1, 16, 35, 91}, "paused-teacher": {6, 38, 39}} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				loaded := loadPlan(t, "testdata/"+name+".yaml").Scenario
+				loaded.Seed = seed
+				plan := scenario.Expand(loaded)
+				expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+			})
+		}
+	}
+}

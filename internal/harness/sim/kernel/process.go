@@ -1,0 +1,148 @@
+package kernel
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// maxBacklogDatagrams is the socket buffer of a paused process.
+const maxBacklogDatagrams = 4096
+
+// Process is a node or a client: the unit that has a clock, a region and failures.
+type Process struct {
+	kernel *Kernel
+	index  int
+	region int
+	clock  Clock
+	// node is 0 for a client.
+	node link.NodeID
+	// accessLink is nil for a node, and for a client without impairment.
+	accessLink *netem.Link
+	identity   link.Identity
+	hosts      []*Host
+
+	// isCutToClients and isCutFromClients drop a node's traffic with every client.
+	isCutToClients, isCutFromClients bool
+
+	isPaused bool
+	// backlog holds the events that became due during the pause.
+	backlog              []*event
+	backlogDatagramCount int
+}
+
+// AddNode adds a server process to a region, which is any integer. It is down until a host starts.
+func (k *Kernel) AddNode(id link.NodeID, region int, clock Clock) *Process {
+	if id == 0 || k.nodes[id] != nil {
+		panic(fmt.Sprintf("kernel: node ID %d is 0 or already in use", id))
+	}
+	process := k.AddClient(region, clock, nil, link.Identity{Role: link.RoleNode, Node: id})
+	process.node = id
+	k.nodes[id] = process
+	return process
+}
+
+// AddClient adds a client process whose connections all cross accessLink, which may be nil, and
+// present identity to their acceptors.
+func (k *Kernel) AddClient(region int, clock Clock, accessLink *netem.Link, identity link.Identity) *Process {
+	k.processCount++
+	return &Process{kernel: k, index: k.processCount, region: region, clock: clock, accessLink: accessLink, identity: identity}
+}
+
+// GetNode returns the process of a node, or nil.
+func (k *Kernel) GetNode(id link.NodeID) *Process { return k.nodes[id] }
+
+// SetIdentity replaces the identity that later dials present.
+func (p *Process) SetIdentity(identity link.Identity) { p.identity = identity }
+
+// GetClock returns the process's clock.
+func (p *Process) GetClock() Clock { return p.clock }
+
+// IsRunning reports whether the process has a host, paused or not.
+func (p *Process) IsRunning() bool { return len(p.hosts) > 0 }
+
+// IsPaused reports whether the process is between Pause and Resume.
+func (p *Process) IsPaused() bool { return p.isPaused }
+
+// AddHost adds the host of one machine at a port. After Kill, adding hosts restarts the process.
+func (p *Process) AddHost(port uint8) *Host {
+	if p.findHost(port) != nil {
+		panic(fmt.Sprintf("kernel: port %d of node %d is already in use", port, p.node))
+	}
+	host := &Host{kernel: p.kernel, process: p, port: port, deadline: never, timerAt: never}
+	p.hosts = append(p.hosts, host)
+	return host
+}
+
+func (p *Process) findHost(port uint8) *Host {
+	if index := slices.IndexFunc(p.hosts, func(host *Host) bool { return host.port == port }); index >= 0 {
+		return p.hosts[index]
+	}
+	return nil
+}
+
+// GetHosts returns the running hosts.
+func (p *Process) GetHosts() []*Host { return p.hosts }
+
+// SetClientCut starts or ends a silent partition between a node and all clients, in each direction.
+func (p *Process) SetClientCut(isOutboundCut, isInboundCut bool) {
+	p.isCutToClients, p.isCutFromClients = isOutboundCut, isInboundCut
+}
+
+// StepClock moves the process's monotonic clock forward by step.
+func (p *Process) StepClock(step time.Duration) {
+	p.clock.Offset += step
+	for _, host := range p.hosts {
+		host.requestAdvance()
+	}
+}
+
+// Exit closes every connection, which notifies the peers, and stops every host.
+func (p *Process) Exit() {
+	for _, host := range p.hosts {
+		for id := range host.endpoints {
+			host.GetNetwork().Close(link.ConnID(id + 1))
+		}
+	}
+	p.Kill()
+}
+
+// Kill stops every host silently: peers get no notice, and packets in flight from it still arrive.
+func (p *Process) Kill() {
+	for _, host := range p.hosts {
+		host.isStopped = true
+		host.timer, host.machine, host.messageHandler, host.endpoints = nil, nil, nil, nil
+	}
+	p.hosts = nil
+	p.Resume()
+}
+
+// Pause stops all calls into the process's machines, like SIGSTOP. Its clock keeps running.
+func (p *Process) Pause() { p.isPaused = true }
+
+// Resume ends a pause and delivers what became due during it.
+func (p *Process) Resume() {
+	for _, e := range p.backlog {
+		p.kernel.queue.add(p.kernel.now, e)
+	}
+	p.isPaused, p.backlog, p.backlogDatagramCount = false, nil, 0
+	for _, host := range p.hosts {
+		host.requestAdvance()
+	}
+}
+
+// deferEvent keeps e until Resume, and reports false if it dropped e instead.
+func (p *Process) deferEvent(e *event) bool {
+	if e.kind == eventDatagram {
+		if p.backlogDatagramCount == maxBacklogDatagrams {
+			p.kernel.stats.BacklogDrops++
+			return false
+		}
+		p.backlogDatagramCount++
+	}
+	p.backlog = append(p.backlog, e)
+	return true
+}

@@ -1,0 +1,167 @@
+// Package sim runs a scenario on the product's own state machines in virtual time. A run uses one
+// goroutine, and its plan determines the whole trace.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/fault"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+)
+
+const (
+	// bootDuration precedes the scenario's time 0. The cluster elects its leaders and creates the
+	// classes in it.
+	bootDuration = 10 * time.Second
+	// stepDuration is the virtual time between two checks of the context.
+	stepDuration = 100 * time.Millisecond
+	// joinRetryInterval separates the join attempts of a client that finds no gateway.
+	joinRetryInterval = 500 * time.Millisecond
+)
+
+// Options selects the debug output of a run. It does not change the trace.
+type Options struct {
+	// Debug, if set, receives the faults, the log of DebugClients and each node's final counters.
+	Debug io.Writer
+	// DebugClients are indexes in Plan.Clients.
+	DebugClients []int
+	// ReportProgress, if set, is called as the scenario's time advances.
+	ReportProgress func(at time.Duration)
+}
+
+// Result is the outcome of a run. Evaluate judges it.
+type Result struct {
+	*actor.Result
+	// TraceHash is equal for two runs that made the same calls into the state machines.
+	TraceHash uint64
+	Kernel    kernel.Stats
+	Faults    []fault.Record
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	plan    *scenario.Plan
+	options Options
+	kernel  *kernel.Kernel
+	cluster *cluster
+	group   *actor.Group
+	// routes is indexed like Plan.Classes.
+	routes []link.ClassRoute
+	// err ends the run.
+	err error
+}
+
+// Run simulates plan. A panic in a state machine is returned as an error that names the virtual time.
+func Run(ctx context.Context, plan *scenario.Plan, options Options) (result *Result, err error) {
+	for _, index := range options.DebugClients {
+		if index < 0 || index >= len(plan.Clients) {
+			return nil, fmt.Errorf("debug client index %d is outside the range 0 to %d", index, len(plan.Clients)-1)
+		}
+	}
+	s := &simulation{plan: plan, options: options, kernel: kernel.NewAt(plan.Scenario.Seed, -bootDuration)}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+		if err != nil {
+			err = fmt.Errorf("seed %d at %v: %w", plan.Scenario.Seed, s.kernel.GetTime(), err)
+		}
+	}()
+	return s.runScenario(ctx)
+}
+
+func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
+	var err error
+	if s.cluster, err = startCluster(s.kernel, s.plan); err != nil {
+		return nil, err
+	}
+	if s.routes, err = s.cluster.createClasses(); err != nil {
+		return nil, err
+	}
+	population := actor.NewPopulation(s.plan)
+	s.group = population.NewGroup(kernel.Origin)
+	actors := make([]*actor.Actor, len(s.plan.Clients))
+	for index := range actors {
+		actors[index] = s.group.NewActor(&s.plan.Clients[index])
+		s.kernel.Schedule(s.plan.Clients[index].JoinAt, func() { s.joinClass(actors[index]) })
+	}
+	for _, index := range s.options.DebugClients {
+		s.logClient(actors[index])
+	}
+	injector := s.startFaults()
+
+	for end := s.plan.Scenario.Duration; s.kernel.GetTime() < end; {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if s.kernel.RunUntil(min(s.kernel.GetTime()+stepDuration, end)); s.err != nil {
+			return nil, s.err
+		}
+		if s.options.ReportProgress != nil {
+			s.options.ReportProgress(max(s.kernel.GetTime(), 0))
+		}
+	}
+	s.logNodes()
+	faults, err := injector.Finish()
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Result: population.Finish(), TraceHash: s.kernel.GetTraceHash(), Kernel: s.kernel.GetStats(), Faults: faults}, nil
+}
+
+// joinClass stands for the join request, which takes no virtual time.
+func (s *simulation) joinClass(a *actor.Actor) {
+	client := a.GetClient()
+	region := s.plan.Scenario.Cluster.Regions[client.RegionIndex]
+	g := s.cluster.findGateway(region)
+	if g == nil {
+		s.kernel.Schedule(s.kernel.GetTime()+joinRetryInterval, func() { s.joinClass(a) })
+		return
+	}
+	identity := link.Identity{
+		Class: s.routes[client.ClassIndex], Role: client.Role, User: client.User, Name: string(client.User),
+		Session: uint64(client.Index) + 1,
+	}
+	relays := g.balancer.AssignRelays(g.host.GetInstant(), identity.Class.ID, region, identity.Session)
+	// The actor skews its own clock.
+	host := s.kernel.AddClient(client.RegionIndex, kernel.Clock{}, a.GetLink(), identity).AddHost(0)
+	a.Start(host.GetInstant(), participant.Config{Identity: identity, Relays: relays}, host.GetNetwork())
+	host.Start(a)
+}
+
+// RunSeeds simulates base once for each seed, on up to parallelism goroutines. It calls report for
+// one run at a time, in the order of completion, and returns only ctx's error.
+func RunSeeds(ctx context.Context, base *scenario.Scenario, seeds []uint64, parallelism int, report func(*scenario.Plan, *Result, error)) error {
+	var runs errgroup.Group
+	var reportMutex sync.Mutex
+	runs.SetLimit(max(1, parallelism))
+	for _, seed := range seeds {
+		if ctx.Err() != nil {
+			break
+		}
+		runs.Go(func() error {
+			seeded := *base
+			seeded.Seed = seed
+			plan := scenario.Expand(&seeded)
+			if result, err := Run(ctx, plan, Options{}); ctx.Err() == nil {
+				reportMutex.Lock()
+				defer reportMutex.Unlock()
+				report(plan, result, err)
+			}
+			return nil
+		})
+	}
+	_ = runs.Wait()
+	return ctx.Err()
+}

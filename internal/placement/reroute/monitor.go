@@ -1,0 +1,161 @@
+package reroute
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// Interval is the period of a core's messages to every gateway, and of a gateway's to the nodes.
+	Interval = 500 * time.Millisecond
+	// A core is replaced after lossTimeout of silence, which outlasts a restart. If the class has no other, it is
+	// replaced after outageTimeout.
+	lossTimeout   = 20 * time.Second
+	outageTimeout = 3 * time.Second
+	// liveTimeout is the silence up to which a core can be a replacement.
+	liveTimeout = 3 * Interval
+)
+
+// NewAliveMessage returns what a core that is not draining sends to every gateway's Monitor.
+func NewAliveMessage() []byte { return []byte{aliveMarker} }
+
+// Monitor is a gateway's client of the directory that also replaces lost cores. It implements link.Timer and
+// link.MessageHandler.
+type Monitor struct {
+	*floorclient.Directory
+	mesh link.Mesh
+	// getLayout returns the current topology, and the relays that report to this gateway.
+	getLayout func() (*placement.Topology, []placement.Node)
+
+	heardAt map[link.NodeID]timeline.Instant
+	// records holds the running classes, as of the last list.
+	records []floor.ClassRecord
+	// listedAt is the last successful list, and listedSince the first after a time without any. Silence counts
+	// only from the latter, because a gateway that cannot reach floor control may be cut off from the cores too.
+	listedAt, listedSince timeline.Instant
+	// changedAt is when this gateway last saw a class's cores change. Gateways that hear different cores would
+	// otherwise undo each other's changes at once.
+	changedAt map[class.ID]timeline.Instant
+	sendAt    timeline.Instant
+}
+
+// NewMonitor returns a Monitor that uses directory, and sends changes on mesh.
+func NewMonitor(directory *floorclient.Directory, mesh link.Mesh, getLayout func() (*placement.Topology, []placement.Node)) *Monitor {
+	return &Monitor{Directory: directory, mesh: mesh, getLayout: getLayout, heardAt: map[link.NodeID]timeline.Instant{}}
+}
+
+// ListClasses is Directory.ListClasses that also updates the Monitor. The gateway calls it about every second.
+func (m *Monitor) ListClasses(now timeline.Instant, done func([]floor.ClassRecord, error)) {
+	m.Directory.ListClasses(now, func(records []floor.ClassRecord, err error) {
+		if err == nil {
+			m.setRecords(now, records)
+		}
+		done(records, err)
+	})
+}
+
+func (m *Monitor) setRecords(now timeline.Instant, records []floor.ClassRecord) {
+	if m.listedAt == 0 || now.Sub(m.listedAt) > outageTimeout {
+		m.listedSince = now
+	}
+	generations, changedAt := map[class.ID]uint32{}, map[class.ID]timeline.Instant{}
+	for _, record := range m.records {
+		generations[record.Route.ID] = record.Generation
+	}
+	m.listedAt, m.records = now, slices.DeleteFunc(slices.Clone(records), func(record floor.ClassRecord) bool { return record.Ended })
+	for _, record := range m.records {
+		if id := record.Route.ID; record.Generation != generations[id] {
+			changedAt[id], m.sendAt = now, now
+		} else if record.Generation > 0 {
+			changedAt[id] = m.changedAt[id]
+		}
+	}
+	m.changedAt = changedAt
+}
+
+// HandleMessage implements link.MessageHandler.
+func (m *Monitor) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
+	if len(message) == 1 && message[0] == aliveMarker {
+		m.heardAt[from.Node] = now
+	} else {
+		m.Directory.HandleMessage(now, from, message)
+	}
+}
+
+// Advance implements link.Timer.
+func (m *Monitor) Advance(now timeline.Instant) timeline.Instant {
+	if now >= m.sendAt {
+		m.sendAt = now.Add(Interval)
+		m.replaceLostCores(now)
+		m.sendChanges()
+	}
+	return min(m.Directory.Advance(now), m.sendAt)
+}
+
+func (m *Monitor) replaceLostCores(now timeline.Instant) {
+	if now.Sub(m.listedAt) > liveTimeout {
+		return
+	}
+	isLive := func(core link.NodeID) bool { return m.heardAt[core] != 0 && now.Sub(m.heardAt[core]) <= liveTimeout }
+	var running []link.ClassRoute
+	for _, record := range m.records {
+		running = append(running, record.Route)
+	}
+	for index, record := range m.records {
+		isSilentFor := func(core link.NodeID, timeout time.Duration) bool {
+			return now.Sub(max(m.heardAt[core], m.listedSince, m.changedAt[record.Route.ID])) > timeout
+		}
+		nodes := record.Route.Cores.GetNodes()
+		hasOutage := !slices.ContainsFunc(nodes, func(core link.NodeID) bool { return !isSilentFor(core, outageTimeout) })
+		lost := slices.DeleteFunc(nodes, func(core link.NodeID) bool { return !hasOutage && !isSilentFor(core, lossTimeout) })
+		if len(lost) == 0 {
+			continue
+		}
+		topology, _ := m.getLayout()
+		if running[index].Cores = topology.ReplaceCores(record.Route.Cores, lost, isLive, running); running[index].Cores != record.Route.Cores {
+			// After a failure or a conflict, the next list shows what to do.
+			m.ChangeCores(now, record, running[index].Cores, func(changed floor.ClassRecord, err error) {
+				if err == nil {
+					m.updateRecord(now, changed)
+				}
+			})
+		}
+	}
+}
+
+func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) {
+	for index, record := range m.records {
+		if record.Route.ID == changed.Route.ID && record.Generation < changed.Generation {
+			m.records[index], m.changedAt[changed.Route.ID], m.sendAt = changed, now, now
+		}
+	}
+}
+
+// sendChanges repeats every running class's change, for nodes that have restarted and for tickets from before it.
+func (m *Monitor) sendChanges() {
+	var message []byte
+	for _, record := range m.records {
+		if record.Generation > 0 {
+			message = appendChange(message, Change{Class: record.Route.ID, Generation: record.Generation, Cores: record.Route.Cores})
+		}
+	}
+	if len(message) == 0 {
+		return
+	}
+	topology, relays := m.getLayout()
+	for _, core := range topology.Cores {
+		m.mesh.Send(link.Address{Node: core.ID}, slices.Clone(message))
+	}
+	for _, relay := range relays {
+		for port := range max(relay.WorkerCount, 1) {
+			m.mesh.Send(link.Address{Node: relay.ID, Port: uint8(port)}, slices.Clone(message))
+		}
+	}
+}

@@ -1,0 +1,184 @@
+// Package icetcp carries the transport's packets over TCP (RFC 6544, with the framing of RFC 4571) for
+// networks that block UDP. Both ends decorate a udp.Poller, so the transport has one code path.
+package icetcp
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/udp"
+)
+
+const (
+	// maxFrameSize is the transport's limit for inbound packets. A larger frame closes the connection.
+	maxFrameSize = 2048
+	lengthSize   = 2
+	// A packet is dropped if it has waited for maxQueueDelay, or if maxQueuedBytes wait behind it. The
+	// stream protocol repeats what is still useful, audio first. See journal/standard-endpoints.md.
+	maxQueueDelay  = 60 * time.Millisecond
+	maxQueuedBytes = 256 << 10
+	// maxUnsentBytes bounds one write, and what the kernel holds unsent. Neither can be dropped any more.
+	maxUnsentBytes = 2 << 10
+	// maxInboxPacketCount bounds the packets of one connection that wait for its event loop.
+	maxInboxPacketCount = 512
+)
+
+// Stats describes the TCP connections of a Listener.
+type Stats struct {
+	ConnectionCount int
+	// RefusedConnections counts connections closed at once because of the limit on their number.
+	RefusedConnections uint64
+	// SendDrops counts packets that TCP did not accept in time, and ReceiveDrops those that found the
+	// inbox full.
+	SendDrops, ReceiveDrops uint64
+}
+
+type queuedFrame struct {
+	data     []byte
+	queuedAt timeline.Instant
+}
+
+// stream is one TCP connection.
+type stream struct {
+	conn  net.Conn
+	inbox *inbox
+	// queueDelay is maxQueueDelay, except in tests.
+	queueDelay time.Duration
+	// inboxPacketCount is guarded by inbox.mutex.
+	inboxPacketCount int
+
+	mutex       sync.Mutex
+	queue       ring.Queue[queuedFrame]
+	queuedBytes int
+	// isWriting is set while writeFrames runs, and stays set after a write has failed.
+	isWriting bool
+}
+
+// sendMessage queues the segments of message without blocking.
+func (s *stream) sendMessage(message *udp.Message) {
+	now := udp.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range message.CountSegments() {
+		segment := message.GetSegment(index)
+		data := binary.BigEndian.AppendUint16(make([]byte, 0, lengthSize+len(segment)), uint16(len(segment)))
+		s.queue.Push(queuedFrame{append(data, segment...), now})
+		s.queuedBytes += lengthSize + len(segment)
+	}
+	s.dropExpiredFrames(now)
+	if !s.isWriting {
+		s.isWriting = true
+		go s.writeFrames()
+	}
+}
+
+func (s *stream) dropExpiredFrames(now timeline.Instant) {
+	for s.queue.Len() > 0 && (s.queuedBytes > maxQueuedBytes || now.Sub(s.queue.Front().queuedAt) > s.queueDelay) {
+		s.popFrame()
+		s.inbox.sendDrops.Add(1)
+	}
+}
+
+func (s *stream) popFrame() []byte {
+	data := s.queue.Front().data
+	s.queue.Pop()
+	s.queuedBytes -= len(data)
+	return data
+}
+
+func (s *stream) takeFrames() (frames net.Buffers) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dropExpiredFrames(udp.Now())
+	for start := s.queuedBytes; s.queue.Len() > 0 && start-s.queuedBytes < maxUnsentBytes; {
+		frames = append(frames, s.popFrame())
+	}
+	s.isWriting = frames != nil
+	return frames
+}
+
+func (s *stream) writeFrames() {
+	for frames := s.takeFrames(); frames != nil; frames = s.takeFrames() {
+		if _, err := frames.WriteTo(s.conn); err != nil {
+			s.conn.Close()
+			return
+		}
+	}
+}
+
+// readFrames passes each frame to the inbox as the payload of packet. It closes the connection at the first error.
+func (s *stream) readFrames(packet udp.Packet) {
+	defer s.conn.Close()
+	reader := bufio.NewReader(s.conn)
+	for {
+		var length [lengthSize]byte
+		if _, err := io.ReadFull(reader, length[:]); err != nil {
+			return
+		}
+		size := binary.BigEndian.Uint16(length[:])
+		if size > maxFrameSize {
+			return
+		}
+		packet.Payload = make([]byte, size)
+		if _, err := io.ReadFull(reader, packet.Payload); err != nil {
+			return
+		}
+		s.inbox.postPacket(s, packet)
+	}
+}
+
+type inboxItem struct {
+	stream *stream
+	packet udp.Packet
+}
+
+// inbox passes packets from the connections' goroutines to one event loop.
+type inbox struct {
+	poller                  udp.Poller
+	sendDrops, receiveDrops atomic.Uint64
+
+	mutex    sync.Mutex
+	items    []inboxItem
+	isClosed bool
+}
+
+func (b *inbox) postPacket(s *stream, packet udp.Packet) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClosed || s.inboxPacketCount == maxInboxPacketCount {
+		b.receiveDrops.Add(1)
+		return
+	}
+	s.inboxPacketCount++
+	if b.items = append(b.items, inboxItem{s, packet}); len(b.items) == 1 {
+		b.poller.Wake()
+	}
+}
+
+func (b *inbox) drainPackets(receive func(*stream, *udp.Packet)) {
+	b.mutex.Lock()
+	items := b.items
+	b.items = nil
+	for index := range items {
+		items[index].stream.inboxPacketCount = 0
+	}
+	b.mutex.Unlock()
+	for index := range items {
+		receive(items[index].stream, &items[index].packet)
+	}
+}
+
+// closePoller closes the decorated poller, which is not woken afterwards.
+func (b *inbox) closePoller() error {
+	b.mutex.Lock()
+	b.isClosed, b.items = true, nil
+	b.mutex.Unlock()
+	return b.poller.Close()
+}
