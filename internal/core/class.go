@@ -27,11 +27,7 @@ type hostedClass struct {
 	// rank is this core's index in route.Cores.
 	rank      int
 	createdAt timeline.Instant
-	// connectedAt is when another node was last in contact.
-	connectedAt timeline.Instant
-	// teacherCore is that of the last heartbeat. Idle people get heartbeats until announceUntil.
-	teacherCore   link.NodeID
-	announceUntil timeline.Instant
+	path      pathState
 	// hasSeenTeacher is set once this core or a peer has had the teacher, and so the teacher's mutes.
 	hasSeenTeacher bool
 	quorumReportAt timeline.Instant
@@ -114,20 +110,19 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 	h.releaseHeldFrames(now)
 	if now >= h.heartbeatAt {
 		h.heartbeatAt = now.Add(wire.HeartbeatInterval)
-		h.sendHeartbeat(now)
+		h.runPeriodicTasks(now)
 	}
 	h.channel.ExchangeState(now, h.upstream, h.findLivePeer(now))
 	h.core.server.ServeChannel(now, h.channel)
 	return min(h.heartbeatAt, h.upstream.Advance(now))
 }
 
-func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
+func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	if !h.upstream.Clock.IsSet() {
 		return
 	}
 	classNow := h.upstream.Clock.GetClassTime(now)
 	h.channel.Trim(now)
-	h.updateIsolation(now)
 	h.updateAccess(now)
 	h.releaseAbandonedSlots(now, classNow)
 	h.recordMutes(now)
@@ -136,14 +131,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant) {
 	h.reloadMissingPages(now)
 	h.core.floor.ReadSlide(now, h.route.ID, h.channel.FindMissingSlide(), &h.upstream.Slides)
 	h.nextStamp = max(h.nextStamp, classNow+1)
-	if h.hasLostInput(now) {
-		return
-	}
-	h.announceLostPeer(now, h.getTeacherCore(now))
-	h.channel.SetHeartbeat(&wire.Heartbeat{
-		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),
-		TeacherCore: h.teacherCore, HasChildren: h.subscriberCount > 0,
-	})
+	h.sendHeartbeat(now, classNow)
 }
 
 func (h *hostedClass) closeIfIdle(now timeline.Instant) bool {

@@ -20,6 +20,7 @@ type heldFrame struct {
 
 // HandleFrame implements stream.Sink.
 func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
+	h.path.recordFrame(frame)
 	if frame.Stream.Slot == class.TeacherSlot {
 		h.forwardTeacherFrame(now, frame)
 		return

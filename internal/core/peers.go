@@ -14,8 +14,6 @@ import (
 const (
 	// peerTimeout is the heartbeat age at which a peer counts as failed.
 	peerTimeout = 150 * time.Millisecond
-	// announcePeriod outlasts nearly all bursts of loss.
-	announcePeriod = 600 * time.Millisecond
 )
 
 // peer is the subscription to another core of the class.
@@ -97,44 +95,4 @@ func (h *hostedClass) findTeacherPeer(now timeline.Instant) *peer {
 
 func (h *hostedClass) hasEveryPeer(now timeline.Instant) bool {
 	return !slices.ContainsFunc(h.peers, func(p peer) bool { return !p.isAlive(now) })
-}
-
-// getTeacherCore returns wire.Heartbeat.TeacherCore.
-func (h *hostedClass) getTeacherCore(now timeline.Instant) link.NodeID {
-	if h.findTeacher() != nil {
-		return h.core.config.Self
-	}
-	if p := h.findTeacherPeer(now); p != nil && p.IsDelivering(now, holdTimeout) {
-		return p.GetTarget().Node
-	}
-	return 0
-}
-
-// announceLostPeer sends heartbeats to the idle people too, for announcePeriod after a peer has lost the
-// teacher or has failed. Those who depend on that peer can then tell its failure from a burst of loss.
-func (h *hostedClass) announceLostPeer(now timeline.Instant, teacherCore link.NodeID) {
-	if previous := h.teacherCore; teacherCore != previous && previous != 0 && previous != h.core.config.Self {
-		h.announceUntil = now.Add(announcePeriod)
-	}
-	h.teacherCore, h.hasSeenTeacher = teacherCore, h.hasSeenTeacher || teacherCore != 0
-	for index := 0; now < h.announceUntil && index < len(h.people); index++ {
-		if p := h.people[index]; !p.IsSuspended() {
-			h.core.server.PushHeartbeat(now, p.Subscriber)
-		}
-	}
-}
-
-// hasLostInput reports whether every peer and child has just gone silent, as after a partition of the
-// inbound direction. The core then sends no heartbeats, so that its children leave before they miss frames.
-func (h *hostedClass) hasLostInput(now timeline.Instant) bool {
-	hadPeer := slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, stream.MaxAudioAge) })
-	return hadPeer && !slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, holdTimeout) }) && !h.channel.HasHeardChild(now, holdTimeout)
-}
-
-// updateIsolation makes publishers leave a core that still reaches them, but no other node.
-func (h *hostedClass) updateIsolation(now timeline.Instant) {
-	if len(h.peers) == 0 || h.channel.HasLiveNode(now) {
-		h.connectedAt = now
-	}
-	h.channel.IsIsolated = now.Sub(max(h.connectedAt, h.createdAt.Add(clockAdoptionTimeout))) > peerTimeout
 }

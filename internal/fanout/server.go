@@ -28,8 +28,6 @@ const (
 	idleTick = time.Second
 	// maxServedCount bounds the work between two receives to a few milliseconds.
 	maxServedCount = 128
-	// maxUnackedAudioCount is 200 ms of audio, which exceeds the round trip between any two regions.
-	maxUnackedAudioCount = 10
 	// goldenRatio scatters consecutive numbers.
 	goldenRatio = 0x9e3779b9
 )
@@ -73,19 +71,6 @@ type Channel struct {
 // serves its people on the stage path.
 func NewChannel(clock *timeline.Clock, owner Owner, ingest Ingest) *Channel {
 	return &Channel{Buffer: NewBuffer(clock), owner: owner, ingest: ingest}
-}
-
-// HasLiveNode reports whether a node subscribes to the channel, is heard, and acknowledges its audio.
-func (c *Channel) HasLiveNode(now timeline.Instant) bool {
-	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {
-		return s.Identity.Role == link.RoleNode && s.Feed.IsActive() && !s.Session.HasLostUplink(now) &&
-			s.Session.GetLaneLength(stream.LaneTeacherAudio) < maxUnackedAudioCount
-	})
-}
-
-// HasHeardChild reports whether a node or a person on the stage path has sent a datagram within maxSilence.
-func (c *Channel) HasHeardChild(now timeline.Instant, maxSilence time.Duration) bool {
-	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool { return s.Session.GetSilence(now) <= maxSilence })
 }
 
 // Server serves the children of one relay worker or core.
@@ -207,14 +192,6 @@ func (s *Server) CloseChannel(now timeline.Instant, channel *Channel) {
 // Wake serves subscriber without waiting for its tick.
 func (s *Server) Wake(now timeline.Instant, subscriber *Subscriber) {
 	s.wheel.schedule(now, now, subscriber)
-}
-
-// PushHeartbeat sends subscriber the next heartbeat even if its subscription is inactive.
-func (s *Server) PushHeartbeat(now timeline.Instant, subscriber *Subscriber) {
-	if !subscriber.Feed.IsActive() && !subscriber.isDismissed && !subscriber.isUnverified {
-		subscriber.needsHeartbeat = true
-		s.Wake(now, subscriber)
-	}
 }
 
 // SendAnswer sends answer on conn, if it is still open.

@@ -216,16 +216,7 @@ func (s *Subscriber) flush(now timeline.Instant) {
 	if s.Identity.Role == link.RoleTeacher && s.Feed.IsActive() {
 		s.Session.QueueAudience(&s.audience, s.channel.audience.total)
 	}
-	annotations := stream.Annotations{IsDraining: s.channel.IsIsolated, Clock: s.channel.clock}
-	// Without heartbeats, a child fails over from a path that works in one direction only.
-	hasLostUplink := s.Session.HasLostUplink(now)
-	if hasLostUplink != s.isUncounted {
-		s.setUncounted(hasLostUplink)
-	}
-	if s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !hasLostUplink {
-		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = s.channel.heartbeat, s.channel.heartbeatCount, false
-	}
-	s.Session.Flush(now, annotations)
+	s.Session.Flush(now, s.takeAnnotations(now))
 }
 
 // getDeadline returns when the subscriber is next served, after a visit that was late by lag.

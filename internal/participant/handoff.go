@@ -140,7 +140,7 @@ func (p *Participant) setPhase(now timeline.Instant, phase Phase) {
 // probeUplink measures the uplink while it is still idle, so that the first words and the first
 // keyframe are sent with the redundancy that it allows.
 func (p *Participant) probeUplink(now timeline.Instant) {
-	if source := p.routes.current; p.routes.isOnCore() && source.Session != nil && source.Session.Path.GetCapacity() < stream.WideUplink {
+	if source := p.routes.getSource(); p.routes.isOnCore() && source.Session != nil && source.Session.Path.GetCapacity() < stream.WideUplink {
 		if source.Session.ProbeCapacity(now) {
 			source.RequestFlush()
 		}

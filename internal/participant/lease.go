@@ -33,10 +33,11 @@ func (l *lessor) recordEvent(event *class.Event) {
 
 // renewLease sends a lease to the core that gets the video: periodically, and at once for a new event.
 func (l *lessor) renewLease(now timeline.Instant, r *routes) {
-	if len(r.cores.sources) == 0 || r.cores.sources[0].Session == nil || !r.upstream.Clock.IsSet() {
+	source := r.getPrimaryCore()
+	if source == nil || source.Session == nil || !r.upstream.Clock.IsSet() {
 		return
 	}
-	source, next := r.cores.sources[0], l.lease
+	next := l.lease
 	classNow := r.upstream.Clock.GetClassTime(now)
 	next.NextEvent = r.upstream.Merger.GetNextEvent()
 	if source.Session != l.session {

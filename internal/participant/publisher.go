@@ -154,15 +154,15 @@ func (b *publisher) convertCapture(now, capture timeline.Instant, track wire.Tra
 }
 
 func (b *publisher) feedCores(now timeline.Instant, r *routes) {
-	if len(b.feeds) > len(r.cores.sources) {
+	if len(b.feeds) > len(r.getCoreSources()) {
 		maps.DeleteFunc(b.feeds, func(source *stream.Source, _ *coreFeed) bool { return source.Session == nil })
 	}
 	if !b.hasFrame {
 		return
 	}
 	b.hasFrame = false
-	for index, source := range r.cores.sources {
-		if source.Session == nil || !source.HasClassClock() || index > 0 && source != r.cores.standby {
+	for index, source := range [...]*stream.Source{r.getPrimaryCore(), r.getStandbyCore()} {
+		if source == nil || source.Session == nil || !source.HasClassClock() {
 			continue
 		}
 		if b.feeds[source] == nil || b.feeds[source].session != source.Session {
@@ -173,10 +173,10 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 		source.Session.Policy.Redundancy = stream.RedundancyEarly
 		if index > 0 {
 			// The other core's copy matters only if the first fails, so it is sent cheaply.
-			if !r.cores.isFirstSuspect(now) {
+			if !r.isPrimaryCoreLate(now) {
 				source.Session.Policy.Redundancy = stream.RedundancyNone
 			}
-			if subscription.Video = 0; now < b.backupAt || isNarrow(r.cores.sources[0].Session) {
+			if subscription.Video = 0; now < b.backupAt || isNarrow(r.getPrimaryCore().Session) {
 				continue
 			}
 			if source.Session.IsLossy() {

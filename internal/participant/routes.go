@@ -88,6 +88,26 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 
 func (r *routes) isCore(source *stream.Source) bool { return slices.Contains(r.cores.sources, source) }
 
+// getSource returns the source that carries the audio, or nil before one has delivered.
+func (r *routes) getSource() *stream.Source { return r.current }
+
+// getCoreSources returns the source of every core that is dialed. The caller must not modify the slice.
+func (r *routes) getCoreSources() []*stream.Source { return r.cores.sources }
+
+// getPrimaryCore returns the core that gets the published video, or nil.
+func (r *routes) getPrimaryCore() *stream.Source {
+	if len(r.cores.sources) == 0 {
+		return nil
+	}
+	return r.cores.sources[0]
+}
+
+// getStandbyCore returns the core that gets a second copy of the published audio, or nil.
+func (r *routes) getStandbyCore() *stream.Source { return r.cores.standby }
+
+// isPrimaryCoreLate reports whether the standby core's copies of audio may be the only ones.
+func (r *routes) isPrimaryCoreLate(now timeline.Instant) bool { return r.cores.isFirstSuspect(now) }
+
 // getSession returns the session of the current source, or nil.
 func (r *routes) getSession() *stream.Session {
 	if r.current == nil {

@@ -72,7 +72,7 @@ func (p *Participant) applyMutes(now timeline.Instant) {
 
 // reportState sends the teacher's mutes or the student's presence, and requests the missing pages.
 func (p *Participant) reportState(now timeline.Instant) {
-	source := p.routes.current
+	source := p.routes.getSource()
 	var audience wire.Audience
 	if p.isTeacher() {
 		p.upstream.SendMutes()
@@ -87,7 +87,7 @@ func (p *Participant) reportState(now timeline.Instant) {
 
 func (p *Participant) addStateStatus(status *Status) {
 	status.IsMuted, status.MissingPageCount = p.isMuted(), p.upstream.Merger.GetMissingPages().Len()
-	if source := p.routes.current; source != nil {
+	if source := p.routes.getSource(); source != nil {
 		status.ViewerCount, status.OnTimeCount = source.GetAudience().ViewerCount, source.GetAudience().OnTimeCount
 	}
 }

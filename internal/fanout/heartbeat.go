@@ -1,0 +1,48 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// maxUnackedAudioCount is 200 ms of audio, which exceeds the round trip between any two regions.
+const maxUnackedAudioCount = 10
+
+// HasLiveNode reports whether a node subscribes to the channel, is heard, and acknowledges its audio.
+func (c *Channel) HasLiveNode(now timeline.Instant) bool {
+	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {
+		return s.Identity.Role == link.RoleNode && s.Feed.IsActive() && !s.Session.HasLostUplink(now) &&
+			s.Session.GetLaneLength(stream.LaneTeacherAudio) < maxUnackedAudioCount
+	})
+}
+
+// HasHeardChild reports whether a node or a person on the stage path has sent a datagram within maxSilence.
+func (c *Channel) HasHeardChild(now timeline.Instant, maxSilence time.Duration) bool {
+	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool { return s.Session.GetSilence(now) <= maxSilence })
+}
+
+// PushHeartbeat sends subscriber the next heartbeat even if its subscription is inactive.
+func (s *Server) PushHeartbeat(now timeline.Instant, subscriber *Subscriber) {
+	if !subscriber.Feed.IsActive() && !subscriber.isDismissed && !subscriber.isUnverified {
+		subscriber.needsHeartbeat = true
+		s.Wake(now, subscriber)
+	}
+}
+
+// takeAnnotations returns what accompanies the next flush.
+func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
+	annotations := stream.Annotations{IsDraining: s.channel.IsIsolated, Clock: s.channel.clock}
+	// Without heartbeats, a child fails over from a path that works in one direction only.
+	hasLostUplink := s.Session.HasLostUplink(now)
+	if hasLostUplink != s.isUncounted {
+		s.setUncounted(hasLostUplink)
+	}
+	if s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !hasLostUplink {
+		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = s.channel.heartbeat, s.channel.heartbeatCount, false
+	}
+	return annotations
+}
