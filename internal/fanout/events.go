@@ -17,8 +17,8 @@ const (
 	maxEventCount = 8192
 	// snapshotLifetime lets a wave of joiners share one snapshot, and so one encoding of each page.
 	snapshotLifetime = 2 * time.Second
-	// messageWindow leaves room in a subscriber's lane for answers.
-	messageWindow = 256
+	// eventWindow bounds the events that a subscriber has not acknowledged.
+	eventWindow = 256
 )
 
 type loggedEvent struct {
@@ -126,19 +126,20 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 	if f.mutesVersion != f.buffer.mutesVersion && f.session.QueueChunk(stream.LaneMessages, f.buffer.mutes, stream.OriginControl) {
 		f.mutesVersion = f.buffer.mutesVersion
 	}
-	for l.first != 0 && f.nextEvent < l.getEnd() && f.session.GetLaneLength(stream.LaneMessages) < messageWindow {
+	for l.first != 0 && f.nextEvent < l.getEnd() &&
+		f.session.GetLaneLength(stream.LaneEvents)+f.session.GetLaneLength(stream.LaneCatchUp) < eventWindow {
 		if f.nextEvent < l.first {
 			var snapshot []byte
 			snapshot, f.nextEvent = f.buffer.getSnapshot(now)
-			f.session.QueueChunk(stream.LaneMessages, snapshot, stream.OriginControl)
+			f.session.QueueChunk(stream.LaneEvents, snapshot, stream.OriginControl)
 			continue
 		}
 		event := l.getEvent(f.nextEvent)
-		origin := f.buffer.getLocalTime(now, event.stamp)
+		lane, origin := stream.LaneEvents, f.buffer.getLocalTime(now, event.stamp)
 		if now.Sub(origin) > stream.MaxAudioAge {
-			origin = stream.OriginBulk
+			lane, origin = stream.LaneCatchUp, stream.OriginBulk
 		}
-		f.session.QueueChunk(stream.LaneMessages, event.chunk, origin)
+		f.session.QueueChunk(lane, event.chunk, origin)
 		f.nextEvent++
 	}
 }

@@ -42,6 +42,8 @@ const (
 	crowdedBulkShareDivisor = 20
 	// minEssentialRate is the teacher's audio and the events, which a new session has not measured yet.
 	minEssentialRate = 64 * congestion.Kbps
+	// The oldest unpacedCount events are sent whatever the queue.
+	unpacedCount = 4
 	// minResumeDelay bounds the rate of flushes while video is held back.
 	minResumeDelay = 4 * time.Millisecond
 	// maxShardBatchSize leaves room in a batch for audio and messages after the video.
@@ -64,7 +66,11 @@ func (s *Session) GetDeadline() timeline.Instant {
 	if s.acknowledger.dueAt != 0 {
 		deadline = s.acknowledger.dueAt
 	}
-	if s.blocks.Len()+s.lanes[0].items.Len()+s.lanes[1].items.Len()+s.lanes[2].items.Len()+s.lanes[LaneBulk].items.Len() > 0 {
+	pendingCount := s.blocks.Len()
+	for index := range s.lanes {
+		pendingCount += s.lanes[index].items.Len()
+	}
+	if pendingCount > 0 {
 		deadline = min(deadline, s.flushedAt.Add(RepairInterval))
 	}
 	if s.resumeAt != 0 {
@@ -98,8 +104,9 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	}
 	s.host.batch = s.host.batch[:0]
 	s.host.Stats.ExpiredAudioFrames += s.lanes[LaneTeacherAudio].trim(w.plan.expiredBefore) + s.lanes[LaneStageAudio].trim(w.plan.expiredBefore)
-	s.lanes[LaneMessages].trim(OriginControl)
-	s.lanes[LaneBulk].trim(OriginControl)
+	for _, lane := range [...]Lane{LaneMessages, LaneEvents, LaneCatchUp, LaneBulk} {
+		s.lanes[lane].trim(OriginControl)
+	}
 	s.trimBlocks(now)
 	if w.plan.isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned && !s.Policy.HasLazyAcks || s.pingSize > 0 {
 		s.requestPromptAcks(now)
@@ -107,7 +114,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 
 	// On a clean audience link the audio goes last: the shards have equal sizes, and only the last
 	// segment of a segmented send may be shorter. Elsewhere audio must not wait behind video.
-	isAudioLast := w.limits == &cleanLimits && s.Path.GetQueueDelay(now) == 0 && s.Path.HasSample()
+	isAudioLast := w.limits == &cleanLimits && s.Path.GetQueueDelay(now) == 0 && s.Path.HasSample() && s.lanes[LaneCatchUp].items.Len() == 0
 	if isAudioLast {
 		w.writeShards()
 		if len(s.host.batch) > 1 {
@@ -197,17 +204,16 @@ func (w *batchWriter) writeLanes() {
 		lane := &s.lanes[laneIndex]
 		for ; lane.scanFrom != lane.items.End(); lane.scanFrom++ {
 			item := lane.items.At(lane.scanFrom)
-			if item.chunk == nil || item.inFlightCount > 0 || laneIndex != LaneMessages && item.origin < w.plan.uselessBefore {
+			if item.chunk == nil || item.inFlightCount > 0 || laneIndex.isAudio() && item.origin < w.plan.uselessBefore {
 				continue
 			}
-			isBlocked := laneIndex == LaneStageAudio && !w.fitsQueue(w.limits.stageAudio) || item.origin == OriginBulk && !w.admitBulk(laneIndex, len(item.chunk))
-			if isBlocked || !w.writeItem(laneIndex, lane.scanFrom) {
+			if !w.admitItem(laneIndex, lane.scanFrom) || !w.writeItem(laneIndex, lane.scanFrom) {
 				break
 			}
 		}
 	}
 	for laneIndex := range laneCount {
-		if laneIndex != LaneMessages && !w.plan.isSpeculative() {
+		if laneIndex.isAudio() && !w.plan.isSpeculative() {
 			continue
 		}
 		items, limit := &s.lanes[laneIndex].items, w.limits.speculation
@@ -227,6 +233,21 @@ func (w *batchWriter) writeLanes() {
 				break
 			}
 		}
+	}
+}
+
+// admitItem reports whether the path has room for an item without a copy in flight.
+func (w *batchWriter) admitItem(lane Lane, index uint32) bool {
+	items := &w.session.lanes[lane].items
+	switch lane {
+	case LaneTeacherAudio, LaneMessages:
+		return true
+	case LaneEvents:
+		return index-items.Start() < unpacedCount || w.fitsQueue(max(w.limits.stageAudio, w.limits.essentialSpeculation))
+	case LaneStageAudio:
+		return w.fitsQueue(w.limits.stageAudio)
+	default:
+		return w.admitBulk(lane, len(items.At(index).chunk))
 	}
 }
 

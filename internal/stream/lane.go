@@ -14,13 +14,20 @@ type Lane uint8
 const (
 	// LaneTeacherAudio and LaneStageAudio drop a frame once it is too late to play.
 	LaneTeacherAudio Lane = iota
-	// LaneMessages carries events, requests, answers, subscriptions and snapshots, which never expire.
+	// LaneMessages carries requests, answers, subscriptions and other control messages. They never expire.
 	LaneMessages
+	// LaneEvents carries new events and snapshots, which never expire.
+	LaneEvents
+	// LaneCatchUp carries what a receiver that is behind needs before it can show the class. It precedes
+	// video, and has a share of a path that audio fills.
+	LaneCatchUp
 	LaneStageAudio
 	// LaneBulk carries the board's pages, so that no event waits behind one. They never expire.
 	LaneBulk
 	laneCount
 )
+
+func (l Lane) isAudio() bool { return l == LaneTeacherAudio || l == LaneStageAudio }
 
 // maxLaneLength bounds a lane. It holds more than a second of six speakers.
 const maxLaneLength = 512
@@ -89,7 +96,7 @@ func (s *Session) QueueChunk(lane Lane, chunk []byte, origin timeline.Instant) b
 		s.host.Stats.OverflowedChunks++
 		return false
 	}
-	if lane == LaneTeacherAudio || lane == LaneStageAudio {
+	if lane.isAudio() {
 		s.audioRate.size += len(chunk)
 	}
 	s.lanes[lane].items.Push(item{chunk: chunk, origin: origin})

@@ -119,6 +119,7 @@ func (s *Session) planRepair(now timeline.Instant) repairPlan {
 		plan.minSpacings = [laneCount]time.Duration{
 			LaneTeacherAudio: time.Duration(float64(plan.round) / max(teacherLateShare*affordable, essentialCopyCount)),
 			LaneMessages:     plan.round / essentialCopyCount,
+			LaneEvents:       plan.round / essentialCopyCount,
 			LaneStageAudio:   time.Duration(float64(plan.round) / max(speakerLateShare*affordable, 1)),
 		}
 	}
@@ -156,12 +157,12 @@ func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
 		return true
 	case p.redundancy == RedundancyNone:
 		return false
-	case (lane == LaneMessages || p.redundancy == RedundancyLate) && elapsed < p.minSpacings[lane]:
+	case (!lane.isAudio() || p.redundancy == RedundancyLate) && elapsed < p.minSpacings[lane]:
 		return false
 	case p.redundancy == RedundancyEarly:
 		isFresh := p.now.Sub(item.origin)+p.oneWay < stageDeadline
 		return item.sentCount < p.copyCount/2 && !p.isNarrowStage || elapsed*time.Duration(p.copyCount) >= p.round || isFresh && elapsed >= burstSpacing
-	case timeLeft < -lastCopyMargin && lane != LaneMessages && (lane != LaneTeacherAudio || p.isUpFront()):
+	case timeLeft < -lastCopyMargin && lane.isAudio() && (lane != LaneTeacherAudio || p.isUpFront()):
 		return timeLeft > -p.overtime && elapsed >= burstSpacing
 	case p.redundancy == RedundancySpread:
 		remainingCount := int(p.copyCount) - int(item.sentCount)

@@ -13,7 +13,7 @@ func TestCopiesOfAnEventNearItsDeadlineAreBounded(t *testing.T) {
 	p := newPair(netem.Params{Outage: true}, audience, 1)
 	session := &p.sender.session
 	session.AssumeLoss(0.3)
-	session.QueueChunk(LaneMessages, wire.AppendBody(nil, wire.ChunkEvent, make([]byte, 100)), p.sender.getNow().Add(-audienceDelay+300*time.Millisecond))
+	session.QueueChunk(LaneEvents, wire.AppendBody(nil, wire.ChunkEvent, make([]byte, 100)), p.sender.getNow().Add(-audienceDelay+300*time.Millisecond))
 	p.runFor(400*time.Millisecond, func() {})
 	if count := session.host.Stats.RepairedChunks; count < 3 || count > 8 {
 		t.Errorf("%d copies in 20 flushes, expected 3 to 8", count)

@@ -59,7 +59,7 @@ func checkDelivery(t *testing.T, p *pair) {
 	sequence, session := uint32(0), &p.sender.session
 	p.runFor(frameCount*wire.AudioFrameDuration, func() {
 		session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{Sequence: sequence, Payload: makePayload(sequence, 80)}), p.sender.getNow())
-		session.QueueChunk(LaneMessages, wire.AppendBody(nil, wire.ChunkEvent, binary.BigEndian.AppendUint32(nil, sequence)), p.sender.getNow())
+		session.QueueChunk(LaneEvents, wire.AppendBody(nil, wire.ChunkEvent, binary.BigEndian.AppendUint32(nil, sequence)), p.sender.getNow())
 		if sequence%2 == 0 {
 			p.queueVideo(sequence, getVideoSize(sequence))
 		}
@@ -71,7 +71,7 @@ func checkDelivery(t *testing.T, p *pair) {
 		t.Errorf("%d of %d messages arrived; on time: %d of %d audio and %d of %d video frames",
 			len(messages), frameCount, len(audio), countedCount, len(video), countedCount/2)
 	}
-	if session.GetLaneLength(LaneMessages)+session.GetLaneLength(LaneTeacherAudio) != 0 || p.receiver.session.host.Stats.MalformedDatagrams+session.host.Stats.MalformedDatagrams != 0 {
+	if session.GetLaneLength(LaneEvents)+session.GetLaneLength(LaneTeacherAudio) != 0 || p.receiver.session.host.Stats.MalformedDatagrams+session.host.Stats.MalformedDatagrams != 0 {
 		t.Errorf("a lane is not empty or a datagram was malformed: %+v", session.host.Stats)
 	}
 }
@@ -137,8 +137,8 @@ func TestPeerThatNeverAcknowledgesCostsBoundedState(t *testing.T) {
 		}
 		p.queueVideo(0, 100)
 	})
-	if session.sent.Len() > maxSentCount || session.blocks.Len() > maxBlockCount || session.GetLaneLength(LaneMessages) > maxLaneLength {
-		t.Errorf("the session holds %d packets, %d blocks and %d messages", session.sent.Len(), session.blocks.Len(), session.GetLaneLength(LaneMessages))
+	if session.sent.Len() > maxSentCount || session.blocks.Len() > maxBlockCount || session.GetLaneLength(LaneEvents) > maxLaneLength {
+		t.Errorf("the session holds %d packets, %d blocks and %d messages", session.sent.Len(), session.blocks.Len(), session.GetLaneLength(LaneEvents))
 	}
 	if stats := session.host.Stats; stats.OverflowedChunks == 0 || stats.ExpiredAudioFrames == 0 || stats.ExpiredBlocks == 0 || session.TakeLostVideo() == 0 {
 		t.Errorf("a drop was not reported: %+v", stats)

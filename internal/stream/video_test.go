@@ -65,7 +65,7 @@ func TestEventsAreRepeatedWhileSpeakersFillTheEstimate(t *testing.T) {
 			copyCount++
 		}
 	}
-	session.QueueChunk(LaneMessages, wire.AppendBody(nil, wire.ChunkEvent, []byte{1}), p.sender.getNow().Add(-audienceDelay))
+	session.QueueChunk(LaneEvents, wire.AppendBody(nil, wire.ChunkEvent, []byte{1}), p.sender.getNow().Add(-audienceDelay))
 	if p.runFor(delay+300*time.Millisecond, queueSpeakers); copyCount < 2 {
 		t.Errorf("%d copies of an overdue event arrived, expected at least 2 before its timeout", copyCount)
 	}
