@@ -20,7 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-var writeSample = flag.Bool("write-sample", false, "write the disk sample of the current format version, which must not exist yet")
+var writeSample = flag.Bool("write-sample", false, "write the disk sample of the current format version, which replaces an unreleased one")
 
 func getSamplePath(version int) string { return fmt.Sprintf("testdata/disk-version-%d.txt", version) }
 
@@ -54,7 +54,7 @@ func writeDiskSample(t *testing.T) {
 	second.requireAccepted(class.Request{Kind: class.RequestAskQuestion, Text: "In the log?"})
 	recordVisit(c, &second.identity, 2*time.Second)
 
-	file, err := os.OpenFile(getSamplePath(formatVersion), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(getSamplePath(formatVersion), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -200,7 +200,7 @@ func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 
 func TestForeignStoreIsRefused(t *testing.T) {
 	for expected, damage := range map[string]func(pairs map[string][]byte){
-		"format version 3 is not": func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = 3 },
+		"format version 4 is not": func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = 4 },
 		"no floor header":         func(pairs map[string][]byte) { delete(pairs, string(keyHeader)) },
 	} {
 		disk := readDiskSample(t, 1)

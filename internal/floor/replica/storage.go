@@ -18,7 +18,7 @@ import (
 
 // formatVersion covers the keys below, the layout of entries and the snapshots of package floor. Each version
 // only adds to the previous one, so an older store is opened by rewriting its header.
-const formatVersion = 2
+const formatVersion = 3
 
 // stallTimeout is the duration of a write after which a node leaves its groups to the other replicas.
 const stallTimeout = time.Second
