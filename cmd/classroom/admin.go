@@ -94,11 +94,19 @@ func (c *configFlag) callGateway(call func(*api.Client) error) error {
 type createClassCommand struct {
 	Name   string `arg:"" help:"Name that tokens use for the class."`
 	Region string `help:"The teacher's region, which gets the primary core."`
+
+	Title       string        `help:"Title that the pages show in place of the name."`
+	Start       time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students then wait until the teacher starts the class."`
+	AwayTimeout time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
 }
 
 func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {
+	if c.AwayTimeout != 0 && c.AwayTimeout < time.Second {
+		return fmt.Errorf("--away-timeout is %v, expected at least 1s", c.AwayTimeout)
+	}
+	schedule := api.Schedule{Title: c.Title, ScheduledStart: c.Start, AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds())}
 	return parent.callGateway(func(apiClient *api.Client) error {
-		created, err := apiClient.CreateClass(ctx, api.CreateClassRequest{Name: c.Name, Region: c.Region})
+		created, err := apiClient.CreateClass(ctx, api.CreateClassRequest{Name: c.Name, Region: c.Region, Schedule: schedule})
 		if err != nil {
 			return err
 		}

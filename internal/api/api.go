@@ -72,6 +72,7 @@ type Class struct {
 	Shard            uint8      `json:"shard"`
 	Cores            link.Cores `json:"cores"`
 	StartUnixSeconds uint32     `json:"start_unix_seconds"`
+	Schedule
 }
 
 // NewClass returns the API's form of a directory entry.
@@ -157,6 +158,7 @@ type CreateClassRequest struct {
 	Name string `json:"name"`
 	// Region is the teacher's region, which gets the primary core. By default the least loaded core is primary.
 	Region string `json:"region,omitempty"`
+	Schedule
 }
 
 // ClassList is the reply to GET /v1/classes.

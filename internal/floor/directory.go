@@ -16,7 +16,15 @@ type ClassRecord struct {
 	Route link.ClassRoute `cbor:"2,keyasint"`
 	Ended bool            `cbor:"3,keyasint,omitempty"`
 	// Generation counts the changes of Route.Cores.
-	Generation uint32 `cbor:"4,keyasint,omitempty"`
+	Generation uint32   `cbor:"4,keyasint,omitempty"`
+	Schedule   Schedule `cbor:"20,keyasint,omitzero"`
+}
+
+// Schedule is stored for the gateways. api.Schedule documents its fields.
+type Schedule struct {
+	Title              string `cbor:"1,keyasint,omitempty"`
+	StartUnixSeconds   int64  `cbor:"2,keyasint,omitempty"`
+	AwayTimeoutSeconds uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // DirectoryOperation discriminates DirectoryCommand.
@@ -45,6 +53,7 @@ type DirectoryCommand struct {
 	Name       string             `cbor:"3,keyasint,omitempty"`
 	Route      link.ClassRoute    `cbor:"4,keyasint"`
 	Generation uint32             `cbor:"5,keyasint,omitempty"`
+	Schedule   Schedule           `cbor:"20,keyasint,omitzero"`
 }
 
 // DirectoryResult answers the DirectoryCommand with the same Token.
@@ -134,7 +143,7 @@ func (d *Directory) createClass(command *DirectoryCommand) directoryEntry {
 	if index, isFound := d.indexByName[command.Name]; isFound && !d.entries[index].Record.Ended {
 		return d.entries[index]
 	}
-	entry := directoryEntry{Record: ClassRecord{Name: command.Name, Route: command.Route}, CreateToken: command.Token}
+	entry := directoryEntry{Record: ClassRecord{Name: command.Name, Route: command.Route, Schedule: command.Schedule}, CreateToken: command.Token}
 	entry.Record.Route.ID = class.ID(len(d.entries) + 1)
 	d.addEntry(entry)
 	return entry

@@ -33,10 +33,11 @@ const maxClassNameSize = 128
 // Directory is the replicated list of running classes. An error means that floor control did not
 // answer, so a change may or may not have been made.
 type Directory interface {
-	// CreateClass assigns an ID to route, or returns the running class that has the name.
-	CreateClass(ctx context.Context, name string, route link.ClassRoute) (api.Class, error)
+	// CreateClass assigns an ID to the route of record, or returns the running class that has its name.
+	CreateClass(ctx context.Context, record floor.ClassRecord) (api.Class, error)
 	ListClasses(ctx context.Context) ([]api.Class, error)
-	EndClass(ctx context.Context, name string) (found bool, err error)
+	// EndClass selects the class as LookupClass does.
+	EndClass(ctx context.Context, name string, id class.ID) (found bool, err error)
 	// SubmitRequest commits a removal, a ban, its end, or the deletion of the attendance in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
 	// LookupClass returns the class with name and id, which may have ended, or floorclient.ErrClassNotFound. An id
@@ -150,6 +151,10 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	if err := g.validateRegion(request.Region); err != nil {
 		return api.Class{}, err
 	}
+	schedule, err := parseSchedule(request.Schedule)
+	if err != nil {
+		return api.Class{}, err
+	}
 	select {
 	case g.creation <- struct{}{}:
 		defer func() { <-g.creation }()
@@ -162,7 +167,7 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	}
 	route := link.ClassRoute{StartUnixSeconds: uint32(time.Now().Unix())}
 	route.Shard, route.Cores = g.layout.Load().topology.PlaceClass(request.Region, running)
-	created, err := g.config.Directory.CreateClass(ctx, request.Name, route)
+	created, err := g.config.Directory.CreateClass(ctx, floor.ClassRecord{Name: request.Name, Route: route, Schedule: schedule})
 	if err != nil {
 		return api.Class{}, newUnavailableError(err)
 	}
@@ -178,8 +183,8 @@ func (g *Gateway) listClasses(ctx context.Context) (api.ClassList, error) {
 	return api.ClassList{Classes: list}, err
 }
 
-func (g *Gateway) endClass(ctx context.Context, name string) error {
-	found, err := g.config.Directory.EndClass(ctx, name)
+func (g *Gateway) endClass(ctx context.Context, name string, id class.ID) error {
+	found, err := g.config.Directory.EndClass(ctx, name, id)
 	if err != nil {
 		return newUnavailableError(err)
 	}

@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 )
@@ -43,15 +44,15 @@ type fakeDirectory struct {
 	err     error
 }
 
-func (d *fakeDirectory) CreateClass(_ context.Context, name string, route link.ClassRoute) (api.Class, error) {
+func (d *fakeDirectory) CreateClass(_ context.Context, record floor.ClassRecord) (api.Class, error) {
 	d.Lock()
 	defer d.Unlock()
-	if _, exists := d.classes[name]; !exists && d.err == nil {
+	if _, exists := d.classes[record.Name]; !exists && d.err == nil {
 		d.lastID++
-		route.ID = d.lastID
-		d.classes[name] = api.NewClass(name, route)
+		record.Route.ID = d.lastID
+		d.classes[record.Name] = ConvertRecord(record)
 	}
-	return d.classes[name], d.err
+	return d.classes[record.Name], d.err
 }
 
 func (d *fakeDirectory) ListClasses(context.Context) ([]api.Class, error) {
@@ -63,7 +64,7 @@ func (d *fakeDirectory) ListClasses(context.Context) ([]api.Class, error) {
 	return slices.Collect(maps.Values(d.classes)), nil
 }
 
-func (d *fakeDirectory) EndClass(_ context.Context, name string) (bool, error) {
+func (d *fakeDirectory) EndClass(_ context.Context, name string, _ class.ID) (bool, error) {
 	d.Lock()
 	defer d.Unlock()
 	_, found := d.classes[name]
@@ -177,7 +178,7 @@ func TestKnownClassAdmitsViewersWithoutFloorControl(t *testing.T) {
 func TestJoinFollowsCreatedAndEndedClasses(t *testing.T) {
 	f := newFixture(t)
 	const name = "کیمیا 2"
-	created := requireValue(f.directory.CreateClass(t.Context(), name, link.ClassRoute{}))
+	created := requireValue(f.directory.CreateClass(t.Context(), floor.ClassRecord{Name: name}))
 	if reply, err := f.joinAs(t.Context(), name, auth.RoleStudent, ""); err != nil || reply.Class != created {
 		t.Fatalf("class created at another gateway: reply = %+v, error = %v", reply, err)
 	}

@@ -77,7 +77,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 			return g.listClasses(ctx)
 		}),
 		"DELETE " + api.ClassesPath + "/{name}": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
-			return struct{}{}, g.endClass(ctx, request.PathValue("name"))
+			return struct{}{}, g.endClass(ctx, request.PathValue("name"), 0)
 		}),
 		"GET " + api.HealthPath: func(context.Context, *http.Request) (any, error) { return g.getHealth(), nil },
 		"GET " + api.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),

@@ -259,6 +259,10 @@ components:
       required: [name]
       properties:
         name: {type: string, maxLength: 128, description: "Letters, digits, spaces and ._:-"}
+        <<: &schedule
+          title: {type: string, description: "Replaces the name in the pages, in at most 256 bytes"}
+          scheduled_start: {type: string, format: date-time, description: A class that has one is not live until its teacher starts it}
+          away_timeout_seconds: {type: integer, default: 1800, description: The teacher's absence after which the class ends}
         region: {type: string, description: "The teacher's region, which gets the primary core"}
     Class:
       type: object
@@ -268,6 +272,7 @@ components:
         shard: {type: integer}
         cores: {$ref: "#/components/schemas/NodeIDs"}
         start_unix_seconds: {type: integer}
+        <<: *schedule
     ClassList:
       type: object
       properties:

@@ -135,14 +135,14 @@ func callDirectory[T any](ctx context.Context, d *directoryDriver, start func(ti
 	}
 }
 
-func (d *directoryDriver) CreateClass(ctx context.Context, name string, route link.ClassRoute) (api.Class, error) {
+func (d *directoryDriver) CreateClass(ctx context.Context, requested floor.ClassRecord) (api.Class, error) {
 	record, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
-		d.client.CreateClass(now, name, route, done)
+		d.client.CreateRecord(now, requested, done)
 	})
 	if errors.Is(err, floorclient.ErrClassExists) {
 		err = nil
 	}
-	return api.NewClass(record.Name, record.Route), err
+	return gateway.ConvertRecord(record), err
 }
 
 func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) {
@@ -150,15 +150,15 @@ func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) 
 	var classes []api.Class
 	for _, record := range records {
 		if !record.Ended {
-			classes = append(classes, api.NewClass(record.Name, record.Route))
+			classes = append(classes, gateway.ConvertRecord(record))
 		}
 	}
 	return classes, err
 }
 
-func (d *directoryDriver) EndClass(ctx context.Context, name string) (found bool, err error) {
+func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID) (found bool, err error) {
 	_, err = callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
-		d.client.EndClass(now, name, done)
+		d.client.EndClassByID(now, name, id, done)
 	})
 	if errors.Is(err, floorclient.ErrClassNotFound) || errors.Is(err, floorclient.ErrClassName) {
 		return false, nil

@@ -63,11 +63,17 @@ func NewDirectory(config Config, mesh link.Mesh, incarnation uint64) *Directory 
 
 // CreateClass binds name to route under a new class ID. With ErrClassExists, done gets the live class.
 func (d *Directory) CreateClass(now timeline.Instant, name string, route link.ClassRoute, done func(floor.ClassRecord, error)) {
-	if int(route.Shard) >= d.getShardCount() {
+	d.CreateRecord(now, floor.ClassRecord{Name: name, Route: route}, done)
+}
+
+// CreateRecord is CreateClass with the Name, Route and Schedule of record.
+func (d *Directory) CreateRecord(now timeline.Instant, record floor.ClassRecord, done func(floor.ClassRecord, error)) {
+	if int(record.Route.Shard) >= d.getShardCount() {
 		done(floor.ClassRecord{}, ErrShard)
 		return
 	}
-	d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryCreate, Name: name, Route: route}, omitTime(done))
+	command := floor.DirectoryCommand{Operation: floor.DirectoryCreate, Name: record.Name, Route: record.Route, Schedule: record.Schedule}
+	d.proposeForClass(now, command, omitTime(done))
 }
 
 // LookupClass reads the newest class with name, which may have ended.
@@ -85,7 +91,13 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRec
 // EndClass commits the last event of the class with name, then marks the class as ended. In that
 // order, an interrupted call leaves the class listed as live, and can be repeated.
 func (d *Directory) EndClass(now timeline.Instant, name string, done func(floor.ClassRecord, error)) {
-	d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name}, func(now timeline.Instant, record floor.ClassRecord, err error) {
+	d.EndClassByID(now, name, 0, done)
+}
+
+// EndClassByID is EndClass that spares a newer class with name. An id of 0 selects the newest.
+func (d *Directory) EndClassByID(now timeline.Instant, name string, id class.ID, done func(floor.ClassRecord, error)) {
+	lookup := floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name, Route: link.ClassRoute{ID: id}}
+	d.proposeForClass(now, lookup, func(now timeline.Instant, record floor.ClassRecord, err error) {
 		if err == nil && int(record.Route.Shard) >= d.getShardCount() {
 			err = ErrShard
 		}
