@@ -13,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/reachability"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
@@ -39,6 +40,7 @@ type Actor struct {
 	classPlan *scenario.ClassPlan
 	link      *netem.Link
 	recorder  *check.Recorder
+	paths     *reachability.Viewer
 	clock     skewedClock
 	random    *rand.Rand
 	behavior  behavior
@@ -99,6 +101,7 @@ func (a *Actor) Start(now timeline.Instant, config participant.Config, network l
 	a.network, a.route = observedNetwork{Network: network}, config.Identity.Class
 	a.participant = participant.New(config, &a.network, &output{Recorder: a.recorder, actor: a})
 	a.recorder.RecordTicket(a.group.toTrue(now))
+	a.paths.RecordJoin(a.group.toTrue(now).Sub(trueOrigin), a.route.Cores, config.Relays)
 	// The random phase spreads the flushes of a join wave.
 	a.flushAt = a.group.toTrue(now).Add(scenario.DurationRange{Max: flushInterval}.Draw(a.random))
 }

@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/reachability"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
@@ -22,6 +23,9 @@ type Fault struct {
 	Nodes []link.NodeID `json:"nodes"`
 	// Classes is indexed like Plan.Classes.
 	Classes []ClassFault `json:"classes"`
+	// Outage has no meaning if the fault AddsNodes.
+	Outage    reachability.Outage `json:"outage"`
+	AddsNodes bool                `json:"adds_nodes"`
 }
 
 // ClassFault is what a fault means for one class.
@@ -34,6 +38,11 @@ type ClassFault struct {
 
 // RecordFault divides the present actors into cohorts, and reports each apart for the faultWindow.
 func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
+	if fault.AddsNodes {
+		g.paths.AddNodes(fault.At, fault.Nodes)
+	} else {
+		g.paths.AddOutage(fault.Outage)
+	}
 	start := toTrueTime(fault.At)
 	for _, a := range g.actors {
 		status, isPresent := a.GetStatus(now)
@@ -58,6 +67,16 @@ func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
 			a.recorder.AddWindow(check.Window{Name: fault.Name, Cohort: check.CohortNoQuorum, Targets: []string{"T12"}, Start: start, End: end})
 		}
 	}
+}
+
+// RecordCores notes that the directory has given a class other cores.
+func (g *Group) RecordCores(at time.Duration, classIndex int, cores link.Cores) {
+	g.paths.ChangeCores(at, classIndex, cores)
+}
+
+// describePath adapts the oracle to the checker's true time.
+func (a *Actor) describePath(start, end timeline.Instant) check.PathState {
+	return a.paths.DescribePath(start.Sub(trueOrigin), end.Sub(trueOrigin))
 }
 
 // Attachment says that some client of a class gets the teacher's audio from Node, and also has a

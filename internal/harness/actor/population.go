@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/reachability"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -49,6 +50,7 @@ type Group struct {
 	summary    *check.Summary
 	counters   Counters
 	actors     []*Actor
+	paths      *reachability.Graph
 	// armedFaults lists the indexes in Plan.Faults whose trigger has not occurred in this group.
 	armedFaults   []int
 	handleTrigger func(index int, at time.Duration)
@@ -56,7 +58,7 @@ type Group struct {
 
 // NewGroup adds a group whose driver's clock reads start when the scenario starts.
 func (p *Population) NewGroup(start timeline.Instant) *Group {
-	g := &Group{population: p, trueOffset: trueOrigin - start, summary: new(check.Summary)}
+	g := &Group{population: p, trueOffset: trueOrigin - start, summary: new(check.Summary), paths: reachability.NewGraph(p.plan)}
 	p.groups = append(p.groups, g)
 	return g
 }
@@ -80,7 +82,7 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 		clock:  newSkewedClock(client.ClockOffset, client.ClockDriftPPM),
 		random: rand.New(rand.NewPCG(client.Seed, 0)), epoch: uint32(client.Session) * epochsPerSession, steps: client.Steps,
 	}
-	a.competitions = listCompetitions(client, a.link)
+	a.competitions, a.paths = listCompetitions(client, a.link), g.paths.NewViewer(client, a.link)
 	a.recorder = check.NewRecorder(check.RecorderConfig{
 		Class: g.population.records[client.ClassIndex], Summary: g.summary,
 		User: client.User, Author: getAuthor(client), Teacher: client.Role == link.RoleTeacher,
@@ -89,6 +91,7 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 			CapLifts: findCapLifts(client, a.link),
 		},
 		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt),
+		ScenarioEnd: toTrueTime(g.population.plan.Scenario.Duration), DescribePath: a.describePath,
 		GetTrueTime: func(local timeline.Instant) timeline.Instant {
 			return a.clock.toTrue(local).Add(g.population.clockError)
 		},

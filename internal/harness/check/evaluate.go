@@ -71,7 +71,7 @@ func (p *Policy) Validate() error {
 	var failures []error
 	for _, rule := range p.Enforce {
 		if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.target == rule.Target }) {
-			failures = append(failures, fmt.Errorf("checks: target %q has no checker; expected T1 to T16, T18 or quiz", rule.Target))
+			failures = append(failures, fmt.Errorf("checks: target %q has no checker; expected T1 to T16, T18, T19, convergence or quiz", rule.Target))
 		}
 		for _, name := range rule.Metrics {
 			if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.target == rule.Target && m.name == name }) {

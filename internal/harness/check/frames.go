@@ -85,6 +85,7 @@ func (j *frameJudge) judgePublication(p *publication, start, end timeline.Instan
 		if frame.Flags&flagNotCarried != 0 {
 			frameCarriage.speakerAudio, frameCarriage.studentVideo = false, false
 		}
+		j.observeFinalFrame(p, frame.Capture, m, frameCarriage)
 		if p.Video {
 			j.judgeVideoFrame(p, t, frame, m, frameCarriage)
 		} else {
@@ -172,6 +173,7 @@ func (j *frameJudge) judgeAudioFrame(p *publication, t *track, frame publishedFr
 	}
 	live := j.judgeDeadline(p, frame, m, liveDeadline)
 	if p.Teacher {
+		j.judgePathFrame(p, at, live)
 		for index := range j.windows {
 			if w := &j.windows[index]; w.containsTime(at) {
 				w.frameCounts[live]++

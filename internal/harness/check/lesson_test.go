@@ -117,10 +117,13 @@ func newLesson() *lesson {
 		return &client{hasTicket: true, config: RecorderConfig{
 			User: user, Author: author, Teacher: author == 1, Link: Link{Class: "clean"}, Start: getInstant(start),
 			Video:       participant.VideoPreference{LayerCount: 3, Students: true},
+			ScenarioEnd: getInstant(endTime), DescribePath: describeLossyPath,
 			GetTrueTime: func(local timeline.Instant) timeline.Instant { return local.Add(-localClockOffset) },
 		}}
 	}
 	l.teacher, l.student, l.viewer = newClient("teacher", 1, 1), newClient("student", 2, joinTime), newClient("viewer", 3, joinTime)
+	l.teacher.steps = append(l.teacher.steps, step{time: getInstant(1), phase: participant.PhaseOnStage})
+	l.viewer.steps = append(l.viewer.steps, step{time: getInstant(joinTime), phase: participant.PhaseAudience})
 	l.addEvents()
 	l.addPublication(l.teacher, wire.StreamID{}, l.media.TeacherVideo, 1, endTime)
 	// The student learns of the grant and of the release one stage delay after their stamps.

@@ -79,6 +79,18 @@ const (
 	metricJoin
 	metricJoinRequest
 	metricOverhead
+	metricPathAudio
+	metricPathViewers
+	metricPathOutages
+	metricPathSilence
+	metricUnconvergedAudio
+	metricUnconvergedVoices
+	metricUnconvergedVideo
+	metricUnconvergedDelay
+	metricUnconvergedEvents
+	metricUnconvergedBoard
+	metricUnconvergedRequests
+	metricUnconvergedStage
 	metricQuizAnswer
 	metricQuizAnswerFailover
 	metricQuizAnswerErrors
@@ -200,6 +212,20 @@ var metrics = [metricCount]metric{
 	metricJoinRequest: {target: "T16", name: "join_request_p99", reduction: reduceQuantile, quantile: 0.99, limit: linkLimits{1000, 3000, 3000, 3000}, reportOnly: true},
 
 	metricOverhead: {target: "T18", name: "bytes_per_media_byte", reduction: reduceRatio, limit: linkLimits{1.25, 3, 3, 3}, goal: linkLimits{1.1, 2.2, 2.2, 2.2}},
+
+	metricPathAudio:   {target: "T19", name: "path_audio_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.9)},
+	metricPathViewers: {target: "T19", name: "path_viewers_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.5), poolsLinks: true},
+	metricPathOutages: {target: "T19", name: "path_recovery_violations"},
+	metricPathSilence: {target: "T19", name: "path_silence_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(1000), reportOnly: true},
+
+	metricUnconvergedAudio:    {target: convergenceTarget, name: "unconverged_audio", mayLackSamples: true},
+	metricUnconvergedVoices:   {target: convergenceTarget, name: "unconverged_voices", mayLackSamples: true},
+	metricUnconvergedVideo:    {target: convergenceTarget, name: "unconverged_video", mayLackSamples: true},
+	metricUnconvergedDelay:    {target: convergenceTarget, name: "unconverged_delay", mayLackSamples: true},
+	metricUnconvergedEvents:   {target: convergenceTarget, name: "unconverged_events", mayLackSamples: true},
+	metricUnconvergedBoard:    {target: convergenceTarget, name: "unconverged_board", mayLackSamples: true},
+	metricUnconvergedRequests: {target: convergenceTarget, name: "unconverged_requests", mayLackSamples: true},
+	metricUnconvergedStage:    {target: convergenceTarget, name: "unconverged_stage", mayLackSamples: true},
 
 	metricQuizAnswer:         {target: quizTarget, name: "quiz_answer_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(500)},
 	metricQuizAnswerFailover: {target: quizTarget, name: "quiz_answer_failover_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(3000), mayLackSamples: true},

@@ -25,6 +25,9 @@ type RecorderConfig struct {
 	Video   participant.VideoPreference
 	// Start is the time at which the client begins to join. It is present from then, connected or not.
 	Start timeline.Instant
+	// ScenarioEnd and DescribePath, the oracle of T19, are 0 and nil outside a scenario.
+	ScenarioEnd  timeline.Instant
+	DescribePath func(start, end timeline.Instant) PathState
 	// GetTrueTime converts a reading of the client's clock. nil means that it is the true clock.
 	GetTrueTime func(local timeline.Instant) timeline.Instant
 }
@@ -64,6 +67,9 @@ type Recorder struct {
 	handoff  handoffState
 	events   eventState
 	requests []pendingRequest
+
+	path        pathRecord
+	convergence convergenceRecord
 }
 
 var _ participant.Output = (*Recorder)(nil)
@@ -259,6 +265,7 @@ func (r *Recorder) Leave(now timeline.Instant) {
 	r.end = now
 	r.expireHandoff(now)
 	r.endHandoff(now)
+	r.observeUnansweredRequests()
 	r.judgeUnansweredRequests(now)
 	r.config.Class.updateData(func(data *classData) {
 		for _, t := range r.tracks {
@@ -286,7 +293,11 @@ func (r *Recorder) Finish() {
 	}
 	r.tracks = nil
 	r.abandonRecovery(r.judgedUntil)
-	r.judgeLostEvents()
+	if !r.leavesDuringFault() {
+		r.judgeLostEvents()
+	}
+	r.judgePaths()
+	r.judgeConvergence()
 	for index := range r.windows[1:] {
 		r.finishFault(&r.windows[1+index])
 	}

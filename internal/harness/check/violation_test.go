@@ -74,12 +74,14 @@ func (l *lesson) serveLayer(layer uint8) {
 	}
 }
 
-// violations lists defects, and the metrics that must detect each.
-var violations = []struct {
+// violation is a defect, and the metrics that must detect it.
+type violation struct {
 	name     string
 	expected []metricID
 	edit     func(l *lesson)
-}{
+}
+
+var violations = []violation{
 	{"lost teacher audio", []metricID{metricTeacherAudio}, func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 8, 8.1)) }},
 	{"concealed silence", []metricID{metricTeacherAudio}, func(l *lesson) {
 		l.viewer.deleteSteps(func(s *step) bool { return s.isAudio(0) && s.frame.Silent && s.isBetween(4, 12) })
@@ -244,7 +246,7 @@ var violations = []struct {
 }
 
 func TestViolationFailsItsChecks(t *testing.T) {
-	for _, violation := range violations {
+	for _, violation := range slices.Concat(violations, pathViolations) {
 		t.Run(violation.name, func(t *testing.T) {
 			t.Parallel()
 			l := newLesson()
@@ -263,7 +265,7 @@ func TestViolationFailsItsChecks(t *testing.T) {
 
 func TestEveryMetricHasAViolation(t *testing.T) {
 	var covered [metricCount]bool
-	for _, violation := range violations {
+	for _, violation := range slices.Concat(violations, pathViolations) {
 		for _, id := range violation.expected {
 			covered[id] = true
 		}

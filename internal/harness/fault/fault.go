@@ -78,11 +78,11 @@ type Record struct {
 	Siblings []Sibling `json:"siblings,omitempty"`
 }
 
-// errNoTarget skips a random fault, and ends the run for any other.
+// errNoTarget skips an optional fault, and ends the run for any other.
 var errNoTarget = errors.New("no running node matches the target")
 
-// never is the end of a kill.
-const never = time.Duration(1<<63 - 1)
+// DrainTimeout equals the time after which a draining process exits anyway.
+const DrainTimeout = 8 * time.Second
 
 // node is the injector's view of one node.
 type node struct {
@@ -146,7 +146,7 @@ func (in *Injector) HandleTrigger(index int, at time.Duration) {
 // Finish returns the records in order of injection. It fails if a listed fault was never triggered.
 func (in *Injector) Finish() ([]Record, error) {
 	for index := range in.plan.Faults {
-		if f := &in.plan.Faults[index]; !in.hasFired[index] && !f.IsRandom {
+		if f := &in.plan.Faults[index]; !in.hasFired[index] && !f.IsOptional {
 			return nil, fmt.Errorf("faults[%d]: no request %q was %s after %v", index, f.After.Request, f.After.Phase, f.At)
 		}
 	}
@@ -177,7 +177,7 @@ func (in *Injector) scheduleFault(index int, at time.Duration) {
 	f := &in.plan.Faults[index]
 	in.cluster.Schedule(at, func() error {
 		err := in.fireFault(index, at)
-		if errors.Is(err, errNoTarget) && f.IsRandom {
+		if errors.Is(err, errNoTarget) && f.IsOptional {
 			in.skipFault(f, at, errNoTarget.Error())
 		} else if err != nil {
 			return fmt.Errorf("%s at %v: %w", f.Action, at, err)
@@ -202,9 +202,7 @@ func (in *Injector) fireFault(index int, at time.Duration) error {
 	if err != nil {
 		return err
 	}
-	for _, n := range targets {
-		n.isHeld = true
-	}
+	setHeld(f, targets, true)
 	groupSize := len(targets)
 	if f.Stagger > 0 {
 		groupSize = 1
@@ -227,7 +225,7 @@ func (in *Injector) startOccurrence(o occurrence) error {
 		return err
 	}
 	in.measureSiblings(&o, record)
-	if o.Action == scenario.ActionPartition || o.Action == scenario.ActionImpair {
+	if o.IsPathFault() {
 		return in.startPathFault(o)
 	}
 	runningCount := len(o.targets)
@@ -252,9 +250,7 @@ func (in *Injector) endOccurrence(o occurrence) {
 		in.cluster.Schedule(o.at, func() error { return in.startOccurrence(o) })
 		return
 	}
-	for _, n := range o.targets {
-		n.isHeld = false
-	}
+	setHeld(o.Fault, o.targets, false)
 }
 
 // applyAction calls finish when the action on n has ended.

@@ -36,15 +36,27 @@ func (in *Injector) updatePaths(changed *pathFault) error {
 			in.cluster.SetPath(target.ID, peer.ID, in.computeParams(target, peer))
 			in.cluster.SetPath(peer.ID, target.ID, in.computeParams(peer, target))
 		}
-		// A held node is the target of one fault only.
-		if changed.Cut == scenario.CutClients || changed.Cut == scenario.CutAll {
-			isInForce := slices.Contains(in.pathFaults, changed)
-			if err := in.cluster.SetClientCut(target.ID, isInForce && changed.isOutbound(), isInForce && changed.isInbound()); err != nil {
+		if changed.cutsClients() {
+			if err := in.updateClientCut(target); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (o *occurrence) cutsClients() bool {
+	return o.Cut == scenario.CutClients || o.Cut == scenario.CutAll
+}
+
+func (in *Injector) updateClientCut(n *node) error {
+	var isOutboundCut, isInboundCut bool
+	for _, p := range in.pathFaults {
+		if p.cutsClients() && slices.Contains(p.targets, n) {
+			isOutboundCut, isInboundCut = isOutboundCut || p.isOutbound(), isInboundCut || p.isInbound()
+		}
+	}
+	return in.cluster.SetClientCut(n.ID, isOutboundCut, isInboundCut)
 }
 
 func (in *Injector) computeParams(from, to *node) netem.Params {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/reachability"
 	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/link"
 )
 
 const (
@@ -113,7 +115,7 @@ func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fau
 	now := in.cluster.GetTime()
 	end := now + o.Duration.Min
 	if o.Action == scenario.ActionKill {
-		end = never
+		end = reachability.Never
 	}
 	var ledShards []int
 	for _, n := range o.targets {
@@ -122,6 +124,8 @@ func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fau
 		}
 	}
 	fault := &actor.Fault{Name: record.Name, At: now, Nodes: record.Nodes, Classes: make([]actor.ClassFault, len(in.layout.Routes))}
+	fault.Outage = describeOutage(o, record.Nodes, now, end)
+	fault.AddsNodes = o.Action == scenario.ActionAdd
 	for index, route := range in.layout.Routes {
 		c := &fault.Classes[index]
 		if o.Check == "T12" {
@@ -153,6 +157,21 @@ func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fau
 		}
 	}
 	return fault
+}
+
+// describeOutage returns what o takes from the paths of T19, from start until end.
+func describeOutage(o *occurrence, nodes []link.NodeID, start, end time.Duration) reachability.Outage {
+	outage := reachability.Outage{Start: start, End: end, Nodes: nodes, IsDown: o.interruptsService() && !o.IsPathFault()}
+	if o.Action == scenario.ActionDrain {
+		outage.End += DrainTimeout
+	}
+	if o.Action == scenario.ActionPartition || !reachability.IsBackboneAlive(&o.Link) {
+		for _, peer := range o.peers {
+			outage.Peers = append(outage.Peers, peer.ID)
+		}
+		outage.CutsClients = o.cutsClients()
+	}
+	return outage
 }
 
 // findQuorumTime returns the time from which a majority of the shard's replicas is available.

@@ -20,7 +20,17 @@ func (in *Injector) filterNodes(matches func(*node) bool) []*node {
 	return nodes
 }
 
-func (n *node) isSelectable() bool { return !n.isDown && !n.isHeld }
+// isExclusive reports whether f needs running nodes that no other fault holds. A path fault that names its nodes
+// describes the network alone, so it overlaps with anything.
+func isExclusive(f *scenario.Fault) bool { return !f.IsPathFault() || len(f.Target.Names) == 0 }
+
+func setHeld(f *scenario.Fault, nodes []*node, isHeld bool) {
+	if isExclusive(f) {
+		for _, n := range nodes {
+			n.isHeld = isHeld
+		}
+	}
+}
 
 // selectNodes returns the targets of the fault with index in Plan.Faults, and the peers of a path fault.
 func (in *Injector) selectNodes(index int) (targets, peers []*node, err error) {
@@ -28,10 +38,10 @@ func (in *Injector) selectNodes(index int) (targets, peers []*node, err error) {
 	if f.Action == scenario.ActionAdd {
 		return in.filterNodes(func(n *node) bool { return n.AddedBy == index+1 }), nil, nil
 	}
-	if targets, err = in.selectTarget(f.Target, (*node).isSelectable); err != nil {
+	if targets, err = in.selectTarget(f.Target, func(n *node) bool { return !isExclusive(f) || !n.isDown && !n.isHeld }); err != nil {
 		return nil, nil, err
 	}
-	if f.Action != scenario.ActionPartition && f.Action != scenario.ActionImpair || f.Cut == scenario.CutClients {
+	if !f.IsPathFault() || f.Cut == scenario.CutClients {
 		return targets, nil, nil
 	}
 	var peerTarget scenario.Target
@@ -61,7 +71,7 @@ func (in *Injector) selectTarget(t scenario.Target, isCandidate func(*node) bool
 			(n.Role != scenario.RoleFloor || !isShardOnly || slices.Contains(in.layout.Shards[route.Shard], n.ID)) &&
 			(t.Serves == "" || slices.ContainsFunc(attachments, func(a actor.Attachment) bool { return a.Node == n.ID && a.Kind == t.Serves }))
 	})
-	if t.Select != scenario.SelectAll {
+	if t.Select != scenario.SelectAll && len(t.Names) == 0 {
 		nodes = in.rankNodes(nodes, t.Select, int(route.Shard))
 		if count := in.countTargets(&t, nodes); len(nodes) >= count {
 			nodes = nodes[:count]

@@ -151,8 +151,16 @@ type Fault struct {
 	Check string `yaml:"check"`
 	// SimulatedOnly skips the fault on real processes.
 	SimulatedOnly bool `yaml:"simulated_only"`
-	// IsRandom marks a fault drawn from RandomFaults, which is skipped if no node matches.
-	IsRandom bool `yaml:"-"`
+	// IsOptional skips the fault if no node matches or its trigger never occurs. Random faults are optional.
+	IsOptional bool `yaml:"optional"`
+}
+
+// IsPathFault reports whether the fault acts on traffic, and leaves the nodes' processes and disks alone.
+func (f *Fault) IsPathFault() bool { return f.Action == ActionPartition || f.Action == ActionImpair }
+
+// GetEnd returns the latest time at which a fault without a trigger ends on nodeCount nodes, apart from their drains.
+func (f *Fault) GetEnd(nodeCount int) time.Duration {
+	return f.At + time.Duration(max(nodeCount-1, 0))*f.Stagger + time.Duration(max(f.Repeat-1, 0))*f.Interval + f.Duration.Max
 }
 
 // Trigger starts a fault Delay after a client of Class has sent a request, or had it acknowledged.
@@ -197,8 +205,9 @@ type RandomFaults struct {
 
 // Target describes the nodes that a fault hits. An empty field matches any node.
 type Target struct {
-	// Name is that of one node, such as "relay-3".
+	// Name is that of one node, such as "relay-3". Names selects several, and replaces Select and Count.
 	Name   string   `yaml:"name"`
+	Names  []string `yaml:"names"`
 	Role   NodeRole `yaml:"role"`
 	Region string   `yaml:"region"`
 	// Class is the class to which Tier, Serves and the leader refer, by default the first. If it is
@@ -229,9 +238,10 @@ type Node struct {
 	AddedBy int
 }
 
-// MatchesNode applies Name, Role and Region.
+// MatchesNode applies Name, Names, Role and Region.
 func (t *Target) MatchesNode(node Node) bool {
-	return (t.Name == "" || node.Name == t.Name) && (t.Role == "" || node.Role == t.Role) && (t.Region == "" || node.Region == t.Region)
+	return (t.Name == "" || node.Name == t.Name) && (len(t.Names) == 0 || slices.Contains(t.Names, node.Name)) &&
+		(t.Role == "" || node.Role == t.Role) && (t.Region == "" || node.Region == t.Region)
 }
 
 // drawFaults returns the file's faults followed by the random ones, each with a constant Duration.
@@ -248,7 +258,7 @@ func drawFaults(s *Scenario, random *rand.Rand) []Fault {
 	r := &s.RandomFaults
 	for at := r.Start; len(r.Choices) > 0; at += r.Gap.Draw(random) {
 		fault := r.Choices[random.IntN(len(r.Choices))]
-		fault.At, fault.IsRandom = at.Truncate(time.Millisecond), true
+		fault.At, fault.IsOptional = at.Truncate(time.Millisecond), true
 		end := at + drawDuration(&fault) + time.Duration(max(fault.Repeat-1, 0))*fault.Interval
 		if at >= r.End {
 			break

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 )
@@ -92,13 +93,17 @@ func (v *validator) validateFault(path string, f *Fault) {
 		requireRange(v, path+".step", f.Step.Abs(), time.Millisecond, maxDuration)
 	}
 	requireOptional(v, path+".check", f.Check, "T11", "T12", "T13", "T14", "T15")
+	v.validateFaultSelection(path, f)
+}
 
+// validateFaultSelection checks the keys that choose a fault's nodes and its time.
+func (v *validator) validateFaultSelection(path string, f *Fault) {
 	if (f.Disk != "" || f.Action == ActionSlowDisk || f.Action == ActionFullDisk) && f.Target.Role != RoleFloor {
 		v.reject(path+".target.role", "a disk fault requires the role %q, not %q", RoleFloor, f.Target.Role)
 	}
 	if t := f.Target; f.Action == ActionAdd {
 		requireOneOf(v, path+".target.role", t.Role, RoleCore, RoleRelay, RoleGateway)
-		if t != (Target{Role: t.Role, Region: t.Region, Count: t.Count}) {
+		if !reflect.DeepEqual(t, Target{Role: t.Role, Region: t.Region, Count: t.Count}) {
 			v.reject(path+".target", "the action %q accepts only role, region and count", f.Action)
 		}
 	}
@@ -114,10 +119,26 @@ func (v *validator) validateFault(path string, f *Fault) {
 	}
 }
 
-func (v *validator) validateTarget(path string, t *Target) {
-	if t.Name != "" && len(v.violations) == 0 && !slices.ContainsFunc(layOutNodes(&v.scenario.Cluster), t.MatchesNode) {
-		v.reject(path+".name", "no node of the target's role and region is named %q", t.Name)
+func (v *validator) validateNodeNames(path string, t *Target) {
+	requireNode := func(key, name string) {
+		named := Target{Name: name, Role: t.Role, Region: t.Region}
+		if len(v.violations) == 0 && !slices.ContainsFunc(layOutNodes(&v.scenario.Cluster), named.MatchesNode) {
+			v.reject(path+key, "no node of the target's role and region is named %q", name)
+		}
 	}
+	if t.Name != "" {
+		requireNode(".name", t.Name)
+	}
+	for _, name := range t.Names {
+		requireNode(".names", name)
+	}
+	if len(t.Names) > 0 && (t.Name != "" || t.Select != "" || t.Count != 0 || t.ViewerShare != 0) {
+		v.reject(path+".names", "%q excludes name, select, count and viewer_share", t.Names)
+	}
+}
+
+func (v *validator) validateTarget(path string, t *Target) {
+	v.validateNodeNames(path, t)
 	requireOptional(v, path+".role", t.Role, RoleFloor, RoleCore, RoleRelay, RoleGateway)
 	requireOptional(v, path+".region", t.Region, v.scenario.Cluster.Regions...)
 	v.requireClassName(path+".class", t.Class)
@@ -128,7 +149,8 @@ func (v *validator) validateTarget(path string, t *Target) {
 	if requireRange(v, path+".count", t.Count, 0, MaxNodeCount); t.Count != 0 && t.Select == SelectAll {
 		v.reject(path+".count", "%d has no meaning with select %q", t.Count, SelectAll)
 	}
-	if requireRange(v, path+".viewer_share", t.ViewerShare, 0, 1); t.ViewerShare != 0 && (t.Role != RoleRelay || t.Count != 0 || t.Select == SelectAll) {
+	requireRange(v, path+".viewer_share", t.ViewerShare, 0, 1)
+	if t.ViewerShare != 0 && (t.Role != RoleRelay || t.Count != 0 || t.Select == SelectAll) {
 		v.reject(path+".viewer_share", "%v requires the role %q, and excludes count and select %q", t.ViewerShare, RoleRelay, SelectAll)
 	}
 	if (t.Select == SelectLeader || t.Select == SelectFollower) && t.Role != RoleFloor {

@@ -15,11 +15,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-const (
-	// drainTimeout equals the time after which a draining process exits anyway.
-	drainTimeout      = 8 * time.Second
-	drainPollInterval = 20 * time.Millisecond
-)
+const drainPollInterval = 20 * time.Millisecond
 
 // faultCluster is the fault.Cluster view of a simulation.
 type faultCluster struct{ *simulation }
@@ -77,7 +73,7 @@ type drainer interface {
 }
 
 func (c faultCluster) DrainNode(id link.NodeID, handleExit func() error) {
-	n, deadline := c.getNode(id), c.GetTime()+drainTimeout
+	n, deadline := c.getNode(id), c.GetTime()+fault.DrainTimeout
 	var drainers []drainer
 	for _, host := range n.process.GetHosts() {
 		if machine, canDrain := host.GetMachine().(drainer); canDrain {

@@ -1,0 +1,137 @@
+package reachability
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/link"
+)
+
+const (
+	// An access link is alive within the limits of the worst reference class: its loss, and its delay with jitter.
+	maxAccessLossRate = 0.4
+	maxAccessDelay    = 120 * time.Millisecond
+	// maxCleanLossRate is the limit of the reference class "clean".
+	maxCleanLossRate = 0.01
+	// audioMargin is the factor by which a cap must exceed the audio that it carries, as in T2 and T3.
+	audioMargin = 1.5
+	// audioOverhead, in bit/s, is the headers of one datagram for each audio frame.
+	audioOverhead = 32_000
+
+	// A link between nodes is alive within these limits. Four such links leave half of T1's second.
+	maxBackboneLossRate = 0.05
+	maxBackboneDelay    = 120 * time.Millisecond
+)
+
+// IsBackboneAlive reports whether a link between two nodes is part of a path after edit.
+func IsBackboneAlive(edit *scenario.LinkParams) bool {
+	var params netem.Params
+	edit.ApplyTo(&params)
+	return params.GetMeanLossRate() <= maxBackboneLossRate && params.Delay+params.Jitter <= maxBackboneDelay &&
+		params.BitsPerSecond == 0 && params.MTU == 0
+}
+
+// linkPeriod describes an access link from start until the start of the next.
+type linkPeriod struct {
+	start            time.Duration
+	isAlive, isClean bool
+}
+
+// accessLink is the history of one session's link, in order of time.
+type accessLink []linkPeriod
+
+// describeAccessLink counts a link as dead outside the session, and as lossy while it shares its queue with a bulk flow.
+func describeAccessLink(plan *scenario.Plan, client *scenario.Client, model *netem.Link) accessLink {
+	bitrate := audioMargin * float64(plan.Classes[client.ClassIndex].Media.Audio.Bitrate+audioOverhead)
+	periods := accessLink{{start: -Never}}
+	for _, at := range append([]time.Duration{0}, client.GetLinkChangeTimes()...) {
+		if at = max(at, client.JoinAt); at >= client.LeaveAt {
+			break
+		}
+		period := linkPeriod{start: at, isAlive: true, isClean: client.LinkClass == netem.Clean}
+		for _, params := range []netem.Params{model.Up.GetParams(at), model.Down.GetParams(at)} {
+			lossRate := params.GetMeanLossRate()
+			carriesAudio := params.BitsPerSecond == 0 || bitrate <= float64(params.BitsPerSecond)*(1-lossRate)
+			period.isAlive = period.isAlive && carriesAudio && lossRate <= maxAccessLossRate && params.Delay+params.Jitter <= maxAccessDelay
+			period.isClean = period.isClean && lossRate <= maxCleanLossRate && params.BurstLossRate == 0
+		}
+		if slices.ContainsFunc(client.LinkPeriods, func(p scenario.LinkPeriod) bool {
+			return p.Start <= at && at < p.End && p.CompetingFlowCount+p.CompetingUploadCount > 0
+		}) {
+			period.isClean = false
+		}
+		periods = append(periods, period)
+	}
+	return append(periods, linkPeriod{start: client.LeaveAt + 1})
+}
+
+// limitState removes from state what the link lacked at some time from start to end.
+func (l accessLink) limitState(state *check.PathState, start, end time.Duration) {
+	for index, period := range l {
+		if period.start > end || index+1 < len(l) && l[index+1].start <= start {
+			continue
+		}
+		state.IsAlive, state.IsClean = state.IsAlive && period.isAlive, state.IsClean && period.isClean
+		state.IsDisturbed = state.IsDisturbed || period.start > start
+	}
+}
+
+// Viewer answers for the paths to one session.
+type Viewer struct {
+	graph  *Graph
+	client *scenario.Client
+	link   accessLink
+	// joinedAt is Never until the join reply, which supplies cores and relays.
+	joinedAt time.Duration
+	cores    link.Cores
+	relays   []link.NodeID
+}
+
+// NewViewer returns the oracle of client, whose access link is model.
+func (g *Graph) NewViewer(client *scenario.Client, model *netem.Link) *Viewer {
+	return &Viewer{graph: g, client: client, link: describeAccessLink(g.plan, client, model), joinedAt: Never}
+}
+
+// RecordJoin notes the nodes that the join reply lists.
+func (v *Viewer) RecordJoin(at time.Duration, cores link.Cores, relays []link.NodeID) {
+	v.joinedAt, v.cores, v.relays = at, cores, relays
+}
+
+// DescribePath describes the best path that lasted from start to end.
+func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
+	g, classIndex := v.graph, v.client.ClassIndex
+	if start < v.joinedAt {
+		return check.PathState{}
+	}
+	reachable := g.getReachableNodes(g.getLastingCores(classIndex, v.cores, start, end), start, end)
+	state := check.PathState{
+		IsAlive:     slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
+		IsClean:     true,
+		IsDisturbed: g.isDisturbed(start, end),
+	}
+	v.link.limitState(&state, start, end)
+	g.findTeacherLink(classIndex, start).limitState(&state, start, end)
+	return state
+}
+
+// findTeacherLink returns the link of the teacher's newest session at the time at.
+func (g *Graph) findTeacherLink(classIndex int, at time.Duration) accessLink {
+	if g.teacherLinks[classIndex] == nil {
+		classPlan := &g.plan.Classes[classIndex]
+		for index := range classPlan.SessionCount {
+			if client := &g.plan.Clients[classPlan.Teacher+index]; client.Role == link.RoleTeacher {
+				g.teacherLinks[classIndex] = append(g.teacherLinks[classIndex], describeAccessLink(g.plan, client, client.NewLink()))
+			}
+		}
+	}
+	sessions := g.teacherLinks[classIndex]
+	for _, session := range slices.Backward(sessions) {
+		if session[1].start <= at {
+			return session
+		}
+	}
+	return sessions[0]
+}
