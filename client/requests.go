@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -149,10 +150,44 @@ func (c *Client) LowerAllHands(ctx context.Context) error {
 	return c.submitCommand(ctx, class.RequestLowerAllHands, "")
 }
 
-// ListHands returns one page of the hand queue from offset, and the queue's length. Only the teacher
-// or a moderator may call it.
+// ListHands returns the hand queue without its first offset hands, and the queue's length when the listing began. It has
+// every later hand that stays raised until it returns. Only the teacher or a moderator may call it.
 func (c *Client) ListHands(ctx context.Context, offset int) (hands []Hand, handCount int, err error) {
-	answer, err := c.submitRequest(ctx, class.Request{Kind: class.RequestListHands, Offset: uint32(offset)})
+	type result struct {
+		answer class.Answer
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listing, results, readCount := class.NewHandListing(uint32(offset)), make(chan result), uint32(0)
+	startRead := func(request class.Request) uint32 {
+		readCount++
+		go func(readNumber uint32) {
+			answer, err := c.submitRequest(ctx, request)
+			answer.Sequence = readNumber
+			select {
+			case results <- result{answer, err}:
+			case <-ctx.Done():
+			}
+		}(readCount)
+		return readCount
+	}
+	for !listing.IsComplete() {
+		listing.SubmitReads(startRead)
+		page, err := receiveValue(ctx, c, results)
+		if err = cmp.Or(err, page.err); err != nil {
+			return nil, 0, err
+		}
+		if listing.AddPage(&page.answer); page.answer.Sequence == 1 {
+			handCount = int(page.answer.HandCount)
+		}
+	}
+	return listing.GetHands(), handCount, nil
+}
+
+// ListFirstHands returns the first page of the hand queue, and the queue's length. It takes one request, however long the queue is.
+func (c *Client) ListFirstHands(ctx context.Context) (hands []Hand, handCount int, err error) {
+	answer, err := c.submitRequest(ctx, class.Request{Kind: class.RequestListHands})
 	return answer.Hands, int(answer.HandCount), err
 }
 

@@ -147,10 +147,11 @@ func addPoint(x, y, pressure uint32) {
 // submit queues a request and returns its sequence number, or calls setError and returns 0.
 //
 //go:wasmexport submit
-func submit(now float64, offset uint32, kind, user string) uint32 {
+func submit(now float64, offset, afterHand uint32, kind, user string) uint32 {
 	request := promptFields
 	promptFields = class.Request{}
 	request.Kind, request.User, request.Offset = findValue[class.RequestKind](requestNames, kind), class.UserID(strings.Clone(user)), offset
+	request.Hands.After = afterHand
 	if request.Kind == class.RequestBoard {
 		request.Board = boardOperation
 	}

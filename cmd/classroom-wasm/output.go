@@ -87,6 +87,7 @@ func (o *output) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 	w.WriteInt("index", int64(answer.Index))
 	w.WriteInt("stampUs", int64(answer.Stamp))
 	w.WriteInt("handCount", int64(answer.HandCount))
+	w.WriteInt("nextAfter", int64(answer.RemainingHands.After))
 	view.WritePromptFields(w, answer)
 	w.BeginArray("hands")
 	for _, hand := range answer.Hands {

@@ -14,14 +14,19 @@ const maxAnswerHeaderSize = 40
 // discardsHistoriesFlag is added to the kind of an encoded EventBoard.
 const discardsHistoriesFlag = 0x80
 
-// These flags are added to the outcome of an encoded answer that ends with Quiz or with Questions.
+// hasExtensionFlag is added to the kind of an encoded request that ends with its Hands or its Receipt.
+const hasExtensionFlag = 0x80
+
+// These flags are added to the outcome of an encoded answer that has the field.
 const (
-	hasQuizFlag      = 0x40
-	hasQuestionsFlag = 0x80
+	hasReceiptFlag        = 0x10
+	hasRemainingHandsFlag = 0x20
+	hasQuizFlag           = 0x40
+	hasQuestionsFlag      = 0x80
 )
 
-// MaxHandPageSize bounds the sum of GetEncodedSize over the hands of one answer.
-const MaxHandPageSize = MaxEncodedSize - maxAnswerHeaderSize
+// MaxHandPageSize bounds the sum of GetEncodedSize over the hands of one answer, which end with a HandRange.
+const MaxHandPageSize = MaxEncodedSize - maxAnswerHeaderSize - 2*binary.MaxVarintLen32
 
 // GetEncodedSize returns the number of bytes that h adds to an encoded answer.
 func (h *Hand) GetEncodedSize() int { return 2 + len(h.User) + len(h.Name) }
@@ -98,6 +103,7 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	dst = codec.AppendUint(dst, request.Attempt)
 	dst = codec.AppendUint(dst, request.After)
 	dst = codec.AppendUint(dst, request.Oldest)
+	kindIndex := len(dst)
 	dst = append(dst, byte(request.Kind))
 	switch request.Kind {
 	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban:
@@ -116,6 +122,14 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	default:
 		dst = appendPromptRequest(dst, request)
 	}
+	switch {
+	case request.Kind == RequestListHands && request.Hands != HandRange{}:
+		dst[kindIndex] |= hasExtensionFlag
+		dst = appendHandRange(dst, request.Hands)
+	case request.Kind == RequestAnswerQuiz && request.Receipt.Time != 0:
+		dst[kindIndex] |= hasExtensionFlag
+		dst = appendReceipt(dst, request.Receipt)
+	}
 	return dst
 }
 
@@ -127,6 +141,8 @@ func DecodeRequest(data []byte) (Request, error) {
 		After: readUint32(&reader), Oldest: readUint32(&reader),
 		Kind: RequestKind(reader.ReadByteValue()),
 	}
+	hasExtension := request.Kind&hasExtensionFlag != 0
+	request.Kind &^= hasExtensionFlag
 	switch request.Kind {
 	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban:
 		request.User = UserID(reader.ReadBytes(MaxUserIDSize))
@@ -144,6 +160,15 @@ func DecodeRequest(data []byte) (Request, error) {
 		request.Slot, request.Mute = Slot(reader.ReadByteValue()), readMute(&reader)
 	default:
 		readPromptRequest(&reader, &request)
+	}
+	switch {
+	case !hasExtension:
+	case request.Kind == RequestListHands:
+		request.Hands = readHandRange(&reader)
+	case request.Kind == RequestAnswerQuiz:
+		request.Receipt = readReceipt(&reader)
+	default:
+		reader.Fail()
 	}
 	if !isExhausted(&reader) {
 		return Request{}, codec.ErrMalformed
@@ -176,6 +201,14 @@ func AppendAnswer(dst []byte, answer *Answer) []byte {
 		dst[outcomeIndex] |= hasQuestionsFlag
 		dst = appendQuestionPage(dst, answer.Questions)
 	}
+	if answer.Receipt.Time != 0 {
+		dst[outcomeIndex] |= hasReceiptFlag
+		dst = appendReceipt(dst, answer.Receipt)
+	}
+	if answer.RemainingHands != (HandRange{}) {
+		dst[outcomeIndex] |= hasRemainingHandsFlag
+		dst = appendHandRange(dst, answer.RemainingHands)
+	}
 	return dst
 }
 
@@ -196,7 +229,13 @@ func DecodeAnswer(data []byte) (Answer, error) {
 	if answer.Outcome&hasQuestionsFlag != 0 {
 		answer.Questions = readQuestionPage(&reader)
 	}
-	answer.Outcome &^= hasQuizFlag | hasQuestionsFlag
+	if answer.Outcome&hasReceiptFlag != 0 {
+		answer.Receipt = readReceipt(&reader)
+	}
+	if answer.Outcome&hasRemainingHandsFlag != 0 {
+		answer.RemainingHands = readHandRange(&reader)
+	}
+	answer.Outcome &^= hasQuizFlag | hasQuestionsFlag | hasReceiptFlag | hasRemainingHandsFlag
 	isValid := answer.Outcome >= OutcomeAccepted && answer.Outcome <= OutcomeRefused &&
 		answer.Refusal < refusalEnd && (answer.Outcome == OutcomeRefused) == (answer.Refusal != 0)
 	if !isValid || !isExhausted(&reader) {

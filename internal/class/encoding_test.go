@@ -38,6 +38,8 @@ var (
 		{Sequence: 2, Kind: RequestAccept, Fence: 9},
 		{Kind: RequestRelease, Slot: 2, Fence: 9, Reason: ReleaseDisconnected},
 		{Sequence: 3, Kind: RequestListHands, Offset: 11_999},
+		{Sequence: 3, Kind: RequestListHands, Hands: HandRange{After: 7, Through: 900}},
+		{Sequence: 3, Kind: RequestAnswerQuiz, Fence: 1, Choice: 2, Time: 3, Receipt: Receipt{Time: 4, Signature: math.MaxUint64}},
 		{Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestBoard, Board: largestDraw},
 		{Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestOpenQuiz, Quiz: largestQuiz, Choice: 6},
 		{Sequence: 1, Kind: RequestAnswerQuiz, Fence: 7, Choice: 2, Time: MaxStamp},
@@ -60,6 +62,7 @@ var (
 func newLargestAnswer() Answer {
 	answer := Answer{Sequence: math.MaxUint32, Outcome: OutcomeAccepted, Attempt: math.MaxUint32, Index: math.MaxUint32, Stamp: MaxStamp, HandCount: math.MaxUint32}
 	hand := Hand{User: "u"}
+	answer.RemainingHands = HandRange{After: math.MaxUint32 - 1, Through: math.MaxUint32}
 	for range MaxHandPageSize / hand.GetEncodedSize() {
 		answer.Hands = append(answer.Hands, hand)
 	}

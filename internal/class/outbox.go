@@ -12,6 +12,16 @@ import (
 // losses, so a repetition only replaces a request that a failed node took with it.
 const RepeatInterval = time.Second
 
+// Transmissions draw on a budget of bytes, which final answers restore twice over. So requests flow as fast as floor control
+// answers them, and while it does not, any number of them costs only the budget's refill.
+const (
+	maxBudgetSize = 80_000
+	// budgetByteTime refills 2,000 bytes a second.
+	budgetByteTime = 500 * time.Microsecond
+	// minTransmissionSize stands for a request's share of the headers and of the answer.
+	minTransmissionSize = 160
+)
+
 // ErrOutboxFull reports that the oldest unanswered request is MaxRequestWindow sequences old.
 var ErrOutboxFull = errors.New("request window is full: a request 1024 sequences earlier is unanswered")
 
@@ -20,11 +30,37 @@ type Outbox struct {
 	lastSequence uint32
 	// entries is in sequence order.
 	entries []outboxEntry
+	// Strokes have their own budget, so that a backlog of them delays the transmission of no other request.
+	strokeBudget, otherBudget budget
+}
+
+// budget is a token bucket that is full from the instant fullAt.
+type budget struct {
+	fullAt timeline.Instant
+}
+
+// getReadyTime returns when the budget is no longer overdrawn.
+func (b *budget) getReadyTime() timeline.Instant {
+	return b.fullAt.Add(-maxBudgetSize * budgetByteTime)
+}
+
+func (b *budget) charge(now timeline.Instant, size int) {
+	b.fullAt = max(b.fullAt, now).Add(time.Duration(size) * budgetByteTime)
+}
+
+func (b *budget) credit(size int) { b.fullAt = b.fullAt.Add(-time.Duration(size) * budgetByteTime) }
+
+func (o *Outbox) getBudget(entry *outboxEntry) *budget {
+	if entry.request.Kind == RequestBoard {
+		return &o.strokeBudget
+	}
+	return &o.otherBudget
 }
 
 type outboxEntry struct {
 	request           Request
 	due               timeline.Instant
+	size              int
 	transmissionCount uint32
 	isPending         bool
 }
@@ -40,8 +76,13 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	}
 	request.Board.Points, request.Quiz = slices.Clone(request.Board.Points), request.Quiz.Clone()
 	o.lastSequence = request.Sequence
-	o.entries = append(o.entries, outboxEntry{request: request, due: now})
+	o.entries = append(o.entries, outboxEntry{request: request, due: now, size: max(len(AppendRequest(nil, &request)), minTransmissionSize)})
 	return request.Sequence, nil
+}
+
+// getTransmissionTime does not depend on the entry's size, so the oldest due entry is never passed by a smaller one.
+func (o *Outbox) getTransmissionTime(entry *outboxEntry) timeline.Instant {
+	return max(entry.due, o.getBudget(entry).getReadyTime())
 }
 
 // TakeDue returns the requests to transmit now. The caller must send each to one node only: a node
@@ -56,7 +97,8 @@ func (o *Outbox) TakeDue(now timeline.Instant) []Request {
 		if isOrdered && oldest == 0 {
 			oldest = request.Sequence
 		}
-		if entry.due <= now {
+		if o.getTransmissionTime(entry) <= now {
+			o.getBudget(entry).charge(now, entry.size)
 			request.Attempt = entry.transmissionCount
 			if isOrdered {
 				request.After, request.Oldest = previous, oldest
@@ -81,6 +123,9 @@ func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {
 	}
 	entry := &o.entries[index]
 	if answer.Outcome == OutcomePending {
+		if entry.request.Receipt.Time == 0 {
+			entry.request.Receipt = answer.Receipt
+		}
 		isNew, entry.isPending = !entry.isPending, true
 		return isNew
 	}
@@ -88,6 +133,7 @@ func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {
 		// A later attempt may reach the log through another node, so the outcome is still unknown.
 		return false
 	}
+	o.getBudget(entry).credit(2 * entry.size)
 	o.entries = slices.Delete(o.entries, index, index+1)
 	if answer.Refusal.IsLocal() || answer.Refusal == RefusalForbidden {
 		// The refused request never reaches the log, where its successor would wait for it.
@@ -111,7 +157,7 @@ func (o *Outbox) RepeatAll(now timeline.Instant) {
 func (o *Outbox) GetDeadline() timeline.Instant {
 	deadline := timeline.Never
 	for i := range o.entries {
-		deadline = min(deadline, o.entries[i].due)
+		deadline = min(deadline, o.getTransmissionTime(&o.entries[i]))
 	}
 	return deadline
 }

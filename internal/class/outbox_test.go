@@ -4,6 +4,7 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -73,7 +74,51 @@ func TestOutboxWindowIsBounded(t *testing.T) {
 			t.Fatalf("request %d: error is %v", i+1, err)
 		}
 	}
-	if err := outbox.TakeDue(start)[MaxRequestWindow-1].Validate(); err != nil {
+	// Answers to all but the oldest request keep the window full, and restore the budget.
+	var last Request
+	for last.Sequence < MaxRequestWindow {
+		for _, last = range outbox.TakeDue(start) {
+			if last.Sequence > 1 {
+				outbox.HandleAnswer(&Answer{Sequence: last.Sequence, Outcome: OutcomeAccepted})
+			}
+		}
+	}
+	if err := last.Validate(); err != nil || last.Oldest != 1 {
 		t.Errorf("the last request of a full window is invalid: %v", err)
+	}
+}
+
+func TestPendingStrokesCostABoundedRateAndDrainWithTheirAnswers(t *testing.T) {
+	const strokeCount = 1000
+	outbox, now := &Outbox{}, start
+	draw := Request{Kind: RequestBoard, Board: BoardOperation{Kind: BoardDraw, Points: make([]Point, 50)}}
+	sentSize := 0
+	for range strokeCount {
+		if _, err := outbox.Add(now, draw); err != nil {
+			t.Fatal(err)
+		}
+		for _, request := range outbox.TakeDue(now) {
+			sentSize += len(AppendRequest(nil, &request))
+		}
+		now = now.Add(40 * time.Millisecond)
+	}
+	if limit := maxBudgetSize + 41*2000; sentSize > limit {
+		t.Errorf("%d bytes were sent in 40 s without an answer, expected at most %d", sentSize, limit)
+	}
+	sequence, _ := outbox.Add(now, Request{Kind: RequestInvite, User: "student"})
+	if due := outbox.TakeDue(now); len(due) == 0 || due[len(due)-1].Sequence != sequence {
+		t.Fatal("an invitation waits behind the strokes")
+	}
+	answeredCount := 0
+	for roundTripCount := 0; answeredCount < strokeCount; roundTripCount++ {
+		if roundTripCount == 20 {
+			t.Fatalf("%d of %d strokes are answered after 20 round trips", answeredCount, strokeCount)
+		}
+		now = now.Add(200 * time.Millisecond)
+		for _, request := range outbox.TakeDue(now) {
+			if request.Kind == RequestBoard && outbox.HandleAnswer(&Answer{Sequence: request.Sequence, Outcome: OutcomeAccepted}) {
+				answeredCount++
+			}
+		}
 	}
 }

@@ -150,7 +150,7 @@ const (
 	RequestRelease
 	// RequestBoard, from the teacher, applies Board.
 	RequestBoard
-	// RequestListHands, from the teacher, reads the hand queue from Offset.
+	// RequestListHands, from the teacher, reads a page of the hands in Hands, without the first Offset of them.
 	RequestListHands
 	// RequestLowerAllHands, from the teacher, empties the hand queue.
 	RequestLowerAllHands
@@ -197,6 +197,7 @@ type Request struct {
 	Reason ReleaseReason
 	Board  BoardOperation
 	Offset uint32
+	Hands  HandRange
 	Mute   Mute
 
 	Quiz     *Quiz
@@ -204,6 +205,10 @@ type Request struct {
 	Question QuestionID
 	Text     string
 	Time     timeline.ClassTime
+	Receipt  Receipt
+
+	// ArrivalTime is the class time at which the node that holds the request received it, or 0. It is not encoded.
+	ArrivalTime timeline.ClassTime
 }
 
 // Outcome is the result of a request.
@@ -245,12 +250,6 @@ const (
 	refusalEnd
 )
 
-// Hand is one entry of the hand queue.
-type Hand struct {
-	User UserID
-	Name string
-}
-
 // Answer is floor control's reply to the request with the same Sequence.
 type Answer struct {
 	Sequence uint32
@@ -265,6 +264,10 @@ type Answer struct {
 	// HandCount is the length of the hand queue, and Hands the page that RequestListHands read.
 	HandCount uint32
 	Hands     []Hand
+	// RemainingHands holds the requested hands that follow the page, and is zero if there are none.
+	RemainingHands HandRange
+	// Receipt can accompany OutcomePending.
+	Receipt Receipt
 	// Quiz answers RequestAnswerQuiz and RequestReadQuiz, and Questions answers RequestListQuestions.
 	Quiz      *QuizStatus
 	Questions *QuestionPage

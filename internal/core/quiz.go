@@ -1,20 +1,13 @@
 package core
 
 import (
-	"time"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-const (
-	// RevealDelay is the class time from a quiz's close to its reveal. It covers the longest playout delay, one
-	// repetition of an answer, and an election.
-	RevealDelay = 3 * time.Second
-	// revealQuorumDuration lets the answers that waited for a quorum reach the log before the reveal.
-	revealQuorumDuration = 2 * class.RepeatInterval
-)
+// revealQuorumDuration lets the answers that waited for a quorum reach the log before the reveal, so that its counts have them.
+const revealQuorumDuration = 2 * class.RepeatInterval
 
 // quizTimer asks floor control, which has no clock, to close and to reveal a quiz. Every core does so.
 type quizTimer struct {
@@ -34,7 +27,7 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	}
 	kind, isDue := class.RequestCloseQuiz, quiz.IsLate(classNow)
 	if quiz.Phase == class.QuizClosed {
-		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-RevealDelay)) && now.Sub(timer.withoutQuorumAt) >= revealQuorumDuration
+		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) && now.Sub(timer.withoutQuorumAt) >= revealQuorumDuration
 	}
 	// The floor client repeats a node's request until it is answered.
 	if isDue && (timer.submittedID != quiz.ID || timer.submittedKind != kind) {

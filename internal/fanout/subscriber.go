@@ -165,11 +165,14 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 
 // handleRequest gives a question the node's class time, by which floor control limits their rate.
 func (s *Subscriber) handleRequest(now timeline.Instant, request class.Request) {
+	if s.channel.clock.IsSet() {
+		request.ArrivalTime = s.channel.clock.GetClassTime(now)
+	}
 	if request.Kind == class.RequestAskQuestion {
-		if !s.channel.clock.IsSet() {
+		if request.ArrivalTime == 0 {
 			return // The client repeats it.
 		}
-		request.Time = s.channel.clock.GetClassTime(now)
+		request.Time = request.ArrivalTime
 	}
 	if request.Sequence > s.requestSequence && !s.isImmediate() && s.Session.IsLossy() {
 		s.requestSequence = request.Sequence

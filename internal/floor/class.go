@@ -1,8 +1,6 @@
 package floor
 
 import (
-	"container/list"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -37,8 +35,9 @@ type classState struct {
 
 	slides  []slideRecord
 	members map[class.UserID]*member
-	// hands holds the *member of each raised hand, in the order of their log entries.
-	hands list.List
+	// hands holds the members whose hands are raised, in ascending order of HandNumber.
+	hands          []*member
+	lastHandNumber uint32
 
 	quizzes []QuizRecord
 	// questions is in ascending order of ID.
@@ -71,8 +70,10 @@ type member struct {
 	QuestionCount        uint32             `cbor:"10,keyasint,omitempty"`
 	WaitingQuestionCount uint32             `cbor:"11,keyasint,omitempty"`
 
-	// hand is the member's element of classState.hands, or nil.
-	hand *list.Element
+	// HandNumber is the serial number of the raised hand, or 0.
+	HandNumber uint32 `cbor:"50,keyasint,omitempty"`
+	// LateQuiz is the newest quiz for which an answer was refused after the reveal.
+	LateQuiz class.EventIndex `cbor:"51,keyasint,omitempty"`
 }
 
 // routedCommand is a command and the client that awaits its result.

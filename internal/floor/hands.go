@@ -1,7 +1,10 @@
 package floor
 
 import (
-	"container/list"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 )
@@ -22,47 +25,67 @@ func (c *classState) applyHandRequest(author *member, command *Command) class.An
 		author.HandSession, author.HandSequence = command.Session, command.Request.Sequence
 		if command.Request.Kind == class.RequestLowerHand {
 			c.lowerHand(author)
-		} else if author.hand == nil {
-			author.hand = c.hands.PushBack(author)
+		} else if author.HandNumber == 0 {
+			c.raiseHand(author)
 		}
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.getHandCount()}
 }
 
+func (c *classState) raiseHand(student *member) {
+	c.lastHandNumber++
+	student.HandNumber = c.lastHandNumber
+	c.hands = append(c.hands, student)
+}
+
 func (c *classState) lowerHand(student *member) {
-	if student.hand != nil {
-		c.hands.Remove(student.hand)
-		student.hand = nil
+	if student.HandNumber != 0 {
+		end := c.countHandsThrough(student.HandNumber)
+		c.hands, student.HandNumber = slices.Delete(c.hands, end-1, end), 0
 	}
 }
 
 func (c *classState) lowerAllHands() {
-	for c.hands.Len() > 0 {
-		c.lowerHand(getMember(c.hands.Front()))
+	for _, student := range c.hands {
+		student.HandNumber = 0
 	}
+	c.hands = nil
 }
 
-func (c *classState) getHandCount() uint32 { return uint32(c.hands.Len()) }
-
-// readHandPage returns as many hands from offset as fit in one answer.
-func (c *classState) readHandPage(offset uint32) []class.Hand {
-	element := c.hands.Front()
-	for ; element != nil && offset > 0; offset-- {
-		element = element.Next()
+// restoreHandNumbers numbers the hands of disk formats 1 and 2, which have no numbers.
+func (c *classState) restoreHandNumbers(lastNumber uint32) error {
+	for index, student := range c.hands {
+		student.HandNumber = cmp.Or(student.HandNumber, c.lastHandNumber+1)
+		if student.HandNumber <= c.lastHandNumber {
+			return fmt.Errorf("hand %d has number %d, expected one above %d", index, student.HandNumber, c.lastHandNumber)
+		}
+		c.lastHandNumber = student.HandNumber
 	}
-	var page []class.Hand
-	for size := 0; element != nil; element = element.Next() {
-		student := getMember(element)
+	c.lastHandNumber = max(c.lastHandNumber, lastNumber)
+	return nil
+}
+
+func (c *classState) getHandCount() uint32 { return uint32(len(c.hands)) }
+
+// countHandsThrough returns the number of raised hands whose serial number is at most number.
+func (c *classState) countHandsThrough(number uint32) int {
+	index, isFound := slices.BinarySearchFunc(c.hands, number, func(m *member, number uint32) int { return cmp.Compare(m.HandNumber, number) })
+	if isFound {
+		index++
+	}
+	return index
+}
+
+// readHandPage returns as many of the requested hands as fit in one answer, and the range of the others.
+func (c *classState) readHandPage(request *class.Request) (page []class.Hand, remaining class.HandRange) {
+	end := c.countHandsThrough(cmp.Or(request.Hands.Through, math.MaxUint32))
+	size := 0
+	for _, student := range c.hands[min(c.countHandsThrough(request.Hands.After)+int(request.Offset), end):end] {
 		hand := class.Hand{User: student.User, Name: student.Name}
 		if size += hand.GetEncodedSize(); size > class.MaxHandPageSize {
-			break
+			return page, class.HandRange{After: student.HandNumber - 1, Through: c.hands[end-1].HandNumber}
 		}
 		page = append(page, hand)
 	}
-	return page
-}
-
-func getMember(element *list.Element) *member {
-	student, _ := element.Value.(*member)
-	return student
+	return page, class.HandRange{}
 }

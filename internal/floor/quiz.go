@@ -5,6 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // MaxQuizCount bounds the quizzes of one class.
@@ -17,6 +18,8 @@ type QuizRecord struct {
 	Options []string                     `cbor:"3,keyasint"`
 	Correct class.Choice                 `cbor:"4,keyasint"`
 	Counts  [class.MaxOptionCount]uint32 `cbor:"5,keyasint"`
+	// ClosesAt is set when the next quiz opens.
+	ClosesAt timeline.ClassTime `cbor:"6,keyasint,omitempty"`
 }
 
 func (r *QuizRecord) getResults() class.QuizResults {
@@ -30,6 +33,9 @@ func (c *classState) startQuiz(request *class.Request) (class.Event, class.Refus
 	}
 	if len(c.quizzes) >= MaxQuizCount {
 		return class.Event{}, class.RefusalLimitReached
+	}
+	if count := len(c.quizzes); count > 0 {
+		c.quizzes[count-1].ClosesAt = c.getQuizClose(count - 1)
 	}
 	c.quizzes = append(c.quizzes, QuizRecord{ID: c.head.Index + 1, Text: request.Quiz.Text, Options: request.Quiz.Options, Correct: request.Choice})
 	return class.Event{Kind: class.EventQuizOpen, Quiz: request.Quiz}, 0
@@ -69,11 +75,33 @@ func (c *classState) applyQuizRequest(author *member, command *Command) class.An
 	return answer
 }
 
+// getQuizClose returns the playout position from which an answer is late, or 0 while that has no final stamp.
+func (c *classState) getQuizClose(quizIndex int) timeline.ClassTime {
+	if stamped := &c.final.Prompts.Quiz; stamped.ID == c.quizzes[quizIndex].ID {
+		return stamped.ClosesAt
+	}
+	return c.quizzes[quizIndex].ClosesAt
+}
+
+// admitChoice reports whether an answer was chosen before the close, and reached a node before anyone could know the result.
+func (c *classState) admitChoice(student *member, quizIndex int, request *class.Request) bool {
+	closesAt := c.getQuizClose(quizIndex)
+	isChosenInTime := closesAt == 0 || request.Time < closesAt
+	if current := &c.head.Prompts.Quiz; current.ID == request.Fence && current.IsInProgress() {
+		return isChosenInTime
+	}
+	arrival := request.Receipt.Time
+	if isChosenInTime && closesAt != 0 && arrival != 0 && arrival < closesAt.Add(class.RevealDelay) && student.LateQuiz < request.Fence {
+		return true
+	}
+	// A refusal is final, although another node may still hold a copy with an earlier receipt.
+	student.LateQuiz = max(student.LateQuiz, request.Fence)
+	return false
+}
+
 // recordChoice keeps a student's first answer. A copy of it is accepted at any later time, from any
 // session, so its outcome does not depend on which transmission is answered.
 func (c *classState) recordChoice(student *member, quizIndex int, request *class.Request) class.Refusal {
-	// Only final has stamps. While it lacks the close, the close is later than any position so far.
-	current, stamped := &c.head.Prompts.Quiz, &c.final.Prompts.Quiz
 	switch recorded := student.getChoice(quizIndex); {
 	case recorded == request.Choice:
 		return 0
@@ -83,11 +111,11 @@ func (c *classState) recordChoice(student *member, quizIndex int, request *class
 		return class.RefusalClassEnded
 	case c.head.Exclusions[student.User].IsBan:
 		return class.RefusalForbidden
-	case current.ID != request.Fence || !current.IsInProgress() || stamped.ID == request.Fence && stamped.IsLate(request.Time):
+	case !c.admitChoice(student, quizIndex, request):
 		return class.RefusalQuizClosed
 	}
 	c.enrollStudent(student)
-	student.Choices = append(student.Choices, make([]class.Choice, quizIndex+1-len(student.Choices))...)
+	student.Choices = append(student.Choices, make([]class.Choice, max(quizIndex+1-len(student.Choices), 0))...)
 	student.Choices[quizIndex] = request.Choice
 	c.quizzes[quizIndex].Counts[request.Choice-1]++
 	return 0

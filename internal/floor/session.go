@@ -131,7 +131,7 @@ func (c *classState) deliverAnswer(call *routedCommand, answer class.Answer, out
 	}
 	answer.HandCount = c.getHandCount()
 	if request := &call.Command.Request; request.Kind == class.RequestListHands && answer.Outcome == class.OutcomeAccepted {
-		answer.Hands = c.readHandPage(request.Offset)
+		answer.Hands, answer.RemainingHands = c.readHandPage(&request.Request)
 	}
 	if call.Command.Request.Kind == class.RequestAccept && answer.Refusal == class.RefusalAlreadyOnStage {
 		// A speaker who has rejoined starts at the grant's final stamp, and asks again until there is one.

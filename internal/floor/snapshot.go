@@ -54,6 +54,8 @@ type classSnapshot struct {
 	HandCount int       `cbor:"7,keyasint,omitempty"`
 	IsDeleted bool      `cbor:"8,keyasint,omitempty"`
 
+	LastHandNumber uint32 `cbor:"50,keyasint,omitempty"`
+
 	Generation        uint32 `cbor:"40,keyasint,omitempty"`
 	NeedsConfirmation bool   `cbor:"41,keyasint,omitempty"`
 
@@ -133,13 +135,11 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
 		ID: c.id, Cores: c.cores, Generation: c.generation, NeedsConfirmation: c.needsConfirmation, Slides: c.slides,
-		Recent: c.recent, Unstamped: c.unstamped, HandCount: c.hands.Len(), IsDeleted: c.isDeleted,
+		Recent: c.recent, Unstamped: c.unstamped, HandCount: len(c.hands), IsDeleted: c.isDeleted,
 		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders, Archive: c.archive,
 	}
 	snapshot.TeacherSession = c.teacherSession
-	for element := c.hands.Front(); element != nil; element = element.Next() {
-		snapshot.Members = append(snapshot.Members, getMember(element))
-	}
+	snapshot.Members, snapshot.LastHandNumber = slices.Clone(c.hands), c.lastHandNumber
 	// Sorting the students too would take a third of the time for a large class.
 	var others []*member
 	for _, listed := range c.members {
@@ -149,7 +149,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 	}
 	slices.SortFunc(others, func(a, b *member) int { return cmp.Compare(a.User, b.User) })
 	for _, listed := range slices.Concat(c.students, others) {
-		if listed.hand == nil {
+		if listed.HandNumber == 0 {
 			snapshot.Members = append(snapshot.Members, listed)
 		}
 	}
@@ -188,8 +188,13 @@ func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 		}
 		state.members[restored.User] = restored
 		if i < snapshot.HandCount {
-			restored.hand = state.hands.PushBack(restored)
+			state.hands = append(state.hands, restored)
+		} else if restored.HandNumber != 0 {
+			return nil, fmt.Errorf("member %d has hand number %d, but the queue has %d hands", i, restored.HandNumber, snapshot.HandCount)
 		}
+	}
+	if err := state.restoreHandNumbers(snapshot.LastHandNumber); err != nil {
+		return nil, err
 	}
 	return state, state.restoreReferences()
 }

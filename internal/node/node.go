@@ -187,5 +187,6 @@ func (p *process) startHTTPServer(ctx context.Context, purpose string, address n
 }
 
 func (p *process) getFloorConfig() floorclient.Config {
-	return floorclient.Config{Shards: p.getCluster().Floor.Shards, Directory: p.getCluster().Floor.Directory}
+	groups := &p.getCluster().Floor
+	return floorclient.Config{Shards: groups.Shards, Directory: groups.Directory, Sign: p.secrets.Tickets.SignMessage}
 }

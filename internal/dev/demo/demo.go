@@ -95,7 +95,7 @@ func moderateStage(ctx context.Context, teacher *client.Client) error {
 				}
 			}
 		}
-		hands, _, err := teacher.ListHands(ctx, 0)
+		hands, _, err := teacher.ListFirstHands(ctx)
 		if err == nil && len(hands) > 0 {
 			if err = teacher.InviteStudent(ctx, hands[0].User); err == nil {
 				invitedAt[hands[0].User] = time.Now()

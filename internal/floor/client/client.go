@@ -26,6 +26,8 @@ type Config struct {
 	Shards [][]link.NodeID
 	// Directory is needed only by NewDirectory.
 	Directory []link.NodeID
+	// Sign returns a signature of message under each key that the cluster accepts, the newest first. New needs it.
+	Sign func(message []byte) []uint64
 }
 
 // Sink receives a Client's output. Its methods may call the Client, except for Advance and
@@ -56,6 +58,7 @@ type Stats struct {
 // Client is the connection of one relay worker or core to all shards.
 type Client struct {
 	sink    Sink
+	sign    func(message []byte) []uint64
 	shards  []*shardClient
 	watches map[class.ID]*watch
 	limits  connectionLimits
@@ -75,7 +78,7 @@ type cachedAnswer struct {
 
 // New returns a Client that sends on mesh.
 func New(config Config, mesh link.Mesh, sink Sink) *Client {
-	client := &Client{sink: sink, watches: make(map[class.ID]*watch), answers: make(map[floor.Key]*cachedAnswer)}
+	client := &Client{sink: sink, sign: config.Sign, watches: make(map[class.ID]*watch), answers: make(map[floor.Key]*cachedAnswer)}
 	for index, replicas := range config.Shards {
 		client.shards = append(client.shards, &shardClient{
 			client:  client,
@@ -118,6 +121,9 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 	}
 	if c.answerFromCache(now, origin, key, request.Attempt) {
 		return
+	}
+	if request.Kind == class.RequestAnswerQuiz {
+		command.Request.Receipt = c.getReceipt(&command)
 	}
 	shard := c.shards[author.Class.Shard]
 	switch existing := shard.calls[key]; {

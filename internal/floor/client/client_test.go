@@ -32,7 +32,7 @@ type scriptedShard struct {
 
 func newScriptedShard(t *testing.T) *scriptedShard {
 	s := &scriptedShard{t: t, now: 1}
-	s.Client = New(Config{Shards: [][]link.NodeID{{1, 2, 3}}}, s, s)
+	s.Client = New(Config{Shards: [][]link.NodeID{{1, 2, 3}}, Sign: func([]byte) []uint64 { return []uint64{1} }}, s, s)
 	return s
 }
 
@@ -216,6 +216,10 @@ func TestCopiesOfARequestDoNotUseUpTheLimit(t *testing.T) {
 	}
 
 	s.runFor(limitLifetime / 2)
+	if len(s.answers) != 2 || s.answers[0].Outcome != class.OutcomePending || s.answers[1].Outcome != class.OutcomePending {
+		t.Errorf("the answers are %+v, expected one pending answer for each call", s.answers)
+	}
+	s.answers = nil
 	key := floor.Key{Class: testRoute.ID, User: student.User, Session: student.Session, Sequence: 1}
 	s.replyAsLeader(floor.Reply{Results: []floor.Result{{Key: key, Answer: &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeAccepted}}}}})
 	for range 10 * studentBurst {

@@ -21,9 +21,11 @@ const (
 	// promotionTimeout is the time within which a promotion is answered, if only as pending. It leaves
 	// 200 ms of the promised 500 for the round trip of an author in another region, and one repeat.
 	promotionTimeout = 280 * time.Millisecond
+	// pendingTimeout is the same for a person's other requests but strokes, whose authors also have lossy links.
+	pendingTimeout = 150 * time.Millisecond
 	// callLifetime is how long a person's request is retried after its author last repeated it.
 	callLifetime = 10 * class.RepeatInterval
-	// sweepInterval is the resolution of the three timers above.
+	// sweepInterval is the resolution of the four timers above.
 	sweepInterval = 20 * time.Millisecond
 )
 
@@ -33,9 +35,9 @@ type call struct {
 	origin  link.ConnID
 	// retryAt is Never while the call is in the queue.
 	retryAt, expiry timeline.Instant
-	// answerAt is the instant at which a promotion is answered without the log, or Never.
+	// answerAt is the instant at which the request is answered without the log, or Never.
 	answerAt timeline.Instant
-	// isRefusable holds while every attempt of the request has arrived here and none has left, so that
+	// isRefusable holds while every attempt of a promotion has arrived here and none has left, so that
 	// a refusal is certain to be the truth.
 	isRefusable bool
 	isFinished  bool
@@ -58,25 +60,33 @@ type shardClient struct {
 
 func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, command floor.Command) {
 	started := &call{
-		command: command, origin: origin, expiry: now.Add(callLifetime), answerAt: timeline.Never,
-		isRefusable: command.Request.Attempt == 0,
+		command: command, origin: origin, expiry: now.Add(callLifetime), answerAt: s.getAnswerDeadline(now, &command),
+		isRefusable: command.Request.Kind.IsPromotion() && command.Request.Attempt == 0,
 	}
 	if command.Role == link.RoleNode {
 		started.expiry = timeline.Never
 	}
-	if command.Request.Kind.IsPromotion() {
-		started.answerAt = now.Add(promotionTimeout)
-		if s.tracker.hasLostQuorum(now) {
-			// The author may already have waited for a core that died.
-			started.answerAt = now
-		}
-		if !s.tracker.hasQuorum(now) {
-			s.tracker.requestProbe(now)
-		}
+	if command.Request.Kind.IsPromotion() && !s.tracker.hasQuorum(now) {
+		s.tracker.requestProbe(now)
 	}
 	s.calls[command.GetKey()] = started
 	s.order = append(s.order, started)
 	s.enqueueCall(started)
+}
+
+// getAnswerDeadline returns when the author of a command that the log has not decided gets an answer from this node.
+func (s *shardClient) getAnswerDeadline(now timeline.Instant, command *floor.Command) timeline.Instant {
+	switch kind := command.Request.Kind; {
+	case command.Role == link.RoleNode || kind == class.RequestBoard:
+		return timeline.Never
+	case s.tracker.hasLostQuorum(now):
+		// The author may already have waited for a node that died.
+		return now
+	case kind.IsPromotion():
+		return now.Add(promotionTimeout)
+	default:
+		return now.Add(pendingTimeout)
+	}
 }
 
 // repeatCall merges another attempt into a call.
@@ -87,9 +97,9 @@ func (s *shardClient) repeatCall(now timeline.Instant, repeated *call, origin li
 		return
 	}
 	repeated.isRefusable = repeated.isRefusable && request.Attempt == stored.Attempt+1
-	if request.Kind.IsPromotion() && repeated.answerAt == timeline.Never {
+	if repeated.answerAt == timeline.Never {
 		// The pending answer may have been lost with the author's previous connection.
-		repeated.answerAt = now.Add(promotionTimeout)
+		repeated.answerAt = s.getAnswerDeadline(now, &repeated.command)
 	}
 	hasNewPredecessor := request.After != stored.After
 	stored.Attempt, stored.After, stored.Oldest = request.Attempt, request.After, request.Oldest
@@ -161,7 +171,7 @@ func (s *shardClient) runTimers(now timeline.Instant) {
 			s.client.stats.ExpiredRequests++
 			s.finishCall(swept)
 		case now >= swept.answerAt:
-			s.answerPromotion(now, swept)
+			s.answerWithoutLog(now, swept)
 		case now >= swept.retryAt:
 			s.enqueueCall(swept)
 		}
@@ -170,17 +180,18 @@ func (s *shardClient) runTimers(now timeline.Instant) {
 	s.order, s.queue = slices.DeleteFunc(s.order, isFinished), slices.DeleteFunc(s.queue, isFinished)
 }
 
-// answerPromotion refuses a promotion that cannot have reached the log, and reports any other as pending.
-func (s *shardClient) answerPromotion(now timeline.Instant, promotion *call) {
-	request := &promotion.command.Request
-	promotion.answerAt = timeline.Never
-	if !promotion.isRefusable {
-		s.client.sink.HandleAnswer(now, promotion.origin, &class.Answer{Sequence: request.Sequence, Outcome: class.OutcomePending})
+// answerWithoutLog refuses a promotion that cannot have reached the log, and reports any other request as pending.
+func (s *shardClient) answerWithoutLog(now timeline.Instant, waiting *call) {
+	request := &waiting.command.Request
+	waiting.answerAt = timeline.Never
+	if !waiting.isRefusable {
+		pending := class.Answer{Sequence: request.Sequence, Outcome: class.OutcomePending, Receipt: request.Receipt}
+		s.client.sink.HandleAnswer(now, waiting.origin, &pending)
 		return
 	}
-	s.finishCall(promotion)
+	s.finishCall(waiting)
 	refusal := class.Answer{Outcome: class.OutcomeRefused, Refusal: class.RefusalNoQuorum, Attempt: request.Attempt}
-	s.client.deliverAnswer(now, promotion.origin, promotion.command.GetKey(), refusal)
+	s.client.deliverAnswer(now, waiting.origin, waiting.command.GetKey(), refusal)
 }
 
 // sendDue sends the batches and the probe that are due, and returns the next deadline.
@@ -213,7 +224,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	for _, queued := range s.queue {
 		switch {
 		case queued.isFinished:
-		case queued.isRefusable && queued.command.Request.Kind.IsPromotion() && !s.tracker.hasQuorum(now):
+		case queued.isRefusable && !s.tracker.hasQuorum(now):
 			// Once a promotion has left, it can no longer be refused.
 			withheld = append(withheld, queued)
 		default:

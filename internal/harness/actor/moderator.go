@@ -40,13 +40,12 @@ type moderator struct {
 	auditTimes  []timeline.Instant
 	promotions  []promotion
 
-	// listSequence is the unanswered RequestListHands, or 0. listAt is the earliest time of the next.
+	// listSequence is the unanswered read of the queue's head, or 0. listAt is the earliest time of the next.
 	listSequence uint32
 	listAt       timeline.Instant
-	// auditStart is 0 unless the whole queue is being listed. Invitations wait meanwhile, because they
-	// shift the offsets.
-	auditStart   timeline.Instant
-	auditedHands []class.Hand
+	// audit is nil unless the whole queue is being listed, since auditStart.
+	audit      *class.HandListing
+	auditStart timeline.Instant
 }
 
 func newModerator(plan *scenario.ClassPlan, submitRequest func(timeline.Instant, class.Request) uint32,
@@ -88,12 +87,12 @@ func (m *moderator) performActions(now timeline.Instant) timeline.Instant {
 		}
 		deadline = min(deadline, p.dueAt)
 	}
-	return min(deadline, m.listHands(now))
+	return min(deadline, m.listHands(now), m.auditHands(now))
 }
 
 // inviteVolunteers keeps to the plan's invitations while the queue cannot be read.
 func (m *moderator) inviteVolunteers(now timeline.Instant) timeline.Instant {
-	for m.listSequence != 0 && m.auditStart == 0 && m.canInvite() {
+	for m.listSequence != 0 && m.canInvite() {
 		if at := max(toTrueTime(m.invitations[0].At), m.listAt.Add(listTimeout-retryInterval)); at > now {
 			return at
 		}
@@ -115,25 +114,29 @@ func (m *moderator) startPromotion(now timeline.Instant, user class.UserID) {
 }
 
 func (m *moderator) listHands(now timeline.Instant) timeline.Instant {
-	if m.listSequence != 0 {
+	if m.listSequence != 0 || !m.canInvite() {
 		return timeline.Never
 	}
-	at := timeline.Never
-	if len(m.auditTimes) > 0 {
-		at = m.auditTimes[0]
-	}
-	if at <= now && m.auditStart == 0 {
-		m.auditStart = now
-	}
-	if m.canInvite() {
-		at = min(at, toTrueTime(m.invitations[0].At))
-	}
-	if at = max(at, m.listAt); at > now {
+	if at := max(toTrueTime(m.invitations[0].At), m.listAt); at > now {
 		return at
 	}
 	m.listAt = now.Add(retryInterval)
-	m.listSequence = m.submitRequest(now, class.Request{Kind: class.RequestListHands, Offset: uint32(len(m.auditedHands))})
+	m.listSequence = m.submitRequest(now, class.Request{Kind: class.RequestListHands})
 	return m.listAt
+}
+
+func (m *moderator) auditHands(now timeline.Instant) timeline.Instant {
+	if m.audit == nil {
+		if len(m.auditTimes) == 0 {
+			return timeline.Never
+		}
+		if m.auditTimes[0] > now {
+			return m.auditTimes[0]
+		}
+		m.audit, m.auditStart, m.auditTimes = class.NewHandListing(0), now, m.auditTimes[1:]
+	}
+	m.audit.SubmitReads(func(request class.Request) uint32 { return m.submitRequest(now, request) })
+	return now.Add(retryInterval)
 }
 
 func (m *moderator) canInvite() bool {
@@ -142,6 +145,10 @@ func (m *moderator) canInvite() bool {
 
 func (m *moderator) handleAnswer(now timeline.Instant, answer *class.Answer) {
 	if answer.Outcome == class.OutcomePending {
+		return
+	}
+	if m.audit != nil && m.audit.IsAwaiting(answer.Sequence) {
+		m.handleAuditPage(answer)
 		return
 	}
 	if answer.Sequence == m.listSequence {
@@ -162,15 +169,17 @@ func (m *moderator) handleAnswer(now timeline.Instant, answer *class.Answer) {
 	}
 }
 
-func (m *moderator) handleHandPage(now timeline.Instant, answer *class.Answer) {
-	if m.auditStart != 0 {
-		m.auditedHands, m.listAt = append(m.auditedHands, answer.Hands...), now
-		if len(answer.Hands) == 0 || len(m.auditedHands) >= int(answer.HandCount) {
-			m.recordHandQueue(m.auditStart, m.auditedHands)
-			m.auditStart, m.auditedHands, m.auditTimes = 0, nil, m.auditTimes[1:]
-		}
-		return
+// handleAuditPage abandons a listing that is refused, as after the end of the class.
+func (m *moderator) handleAuditPage(answer *class.Answer) {
+	if answer.Outcome != class.OutcomeAccepted {
+		m.audit = nil
+	} else if m.audit.AddPage(answer); m.audit.IsComplete() {
+		m.recordHandQueue(m.auditStart, m.audit.GetHands())
+		m.audit = nil
 	}
+}
+
+func (m *moderator) handleHandPage(now timeline.Instant, answer *class.Answer) {
 	for _, hand := range answer.Hands {
 		if !m.canInvite() || toTrueTime(m.invitations[0].At) > now {
 			return

@@ -43,7 +43,7 @@ func (f *moderatorFixture) expectRequests(at time.Duration, expected ...string) 
 	var actual []string
 	for _, request := range f.requests[previousCount:] {
 		if request.Kind == class.RequestListHands {
-			actual = append(actual, fmt.Sprint("list ", request.Offset))
+			actual = append(actual, fmt.Sprint("list ", request.Hands.After))
 		} else {
 			actual = append(actual, names[request.Kind]+" "+string(request.User))
 		}
@@ -102,16 +102,17 @@ func TestModeratorExceedsTheSlotsOnlyInABurst(t *testing.T) {
 	f.expectRequests(2*time.Second, "invite g")
 }
 
-func TestModeratorListsEveryPageAfterAStormBeforeItInvites(t *testing.T) {
-	f := newModeratorFixture(t, []scenario.Storm{{Over: time.Second}}, scenario.Invitation{At: 2 * time.Second})
+func TestModeratorListsEveryPageAfterAStorm(t *testing.T) {
+	f := newModeratorFixture(t, []scenario.Storm{{Over: time.Second}})
 	f.expectRequests(2*time.Second, "list 0")
-	f.answerListing("ab", 3)
+	f.handleAnswer(f.now, &class.Answer{
+		Sequence: 1, Outcome: class.OutcomeAccepted, HandCount: 3,
+		Hands: []class.Hand{{User: "a"}, {User: "b"}}, RemainingHands: class.HandRange{After: 2, Through: 3},
+	})
 	f.expectRequests(2*time.Second, "list 2")
 	f.answerListing("c", 3)
 	if len(f.listed) != 3 {
 		t.Errorf("recorded hands = %v, expected 3", f.listed)
 	}
-	f.expectRequests(2*time.Second, "list 0")
-	f.answerListing("ab", 3)
-	f.expectRequests(2*time.Second, "invite a")
+	f.expectRequests(time.Minute)
 }

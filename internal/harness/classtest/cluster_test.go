@@ -37,7 +37,7 @@ const thirdCore link.NodeID = 20
 const className = "test"
 
 var (
-	floorConfig = floorclient.Config{Shards: [][]link.NodeID{{floorNode}}, Directory: []link.NodeID{floorNode}}
+	floorConfig = floorclient.Config{Shards: [][]link.NodeID{{floorNode}}, Directory: []link.NodeID{floorNode}, Sign: signMessage}
 	cleanLink   = netem.Params{Delay: 15 * time.Millisecond}
 	badLink     = netem.Params{Delay: 30 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.4, ReorderRate: 0.05}
 )

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -80,6 +81,8 @@ func startCluster(k *kernel.Kernel, plan *scenario.Plan) (*cluster, error) {
 	configuration.Floor = config.LayOutFloor(configuration.Nodes, plan.Scenario.Cluster.ShardCount)
 	c.topology, c.gateways = configuration.GetTopology(), configuration.GetNodeIDs(config.RoleGateway)
 	c.floor = floorclient.Config{Shards: configuration.Floor.Shards, Directory: configuration.Floor.Directory}
+	// Simulated connections are not encrypted either, so a checksum stands in for a signature.
+	c.floor.Sign = func(message []byte) []uint64 { return []uint64{uint64(crc32.ChecksumIEEE(message))} }
 	for _, n := range c.nodes {
 		if n.AddedBy != 0 {
 			continue

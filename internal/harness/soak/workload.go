@@ -178,7 +178,7 @@ func (w *workload) drawStrokes(ctx context.Context, teacher *client.Client) erro
 func (w *workload) rotateSpeakers(ctx context.Context, teacher *client.Client) error {
 	var invited []client.UserID
 	for sleep(ctx, stageInterval) {
-		hands, _, err := teacher.ListHands(ctx, 0)
+		hands, _, err := teacher.ListFirstHands(ctx)
 		if err == nil && len(hands) > 0 {
 			invited = append(invited, hands[len(hands)-1].User)
 			err = errors.Join(ignoreRefusal(teacher.InviteStudent(ctx, hands[len(hands)-1].User)), ignoreRefusal(teacher.LowerAllHands(ctx)))

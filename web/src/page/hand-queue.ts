@@ -13,7 +13,7 @@ const REFRESH_INTERVAL_MS = 2000;
 const MIN_FETCH_INTERVAL_MS = 200;
 
 export interface HandQueueActions {
-  listHands(offset: number): Promise<Answer>;
+  listHands(offset: number, after: number): Promise<Answer>;
   invite(person: Person): Promise<boolean>;
   lowerAll(): Promise<boolean>;
   showOptions(person: Person): void;
@@ -80,14 +80,15 @@ export class HandQueue {
     const firstIndex = Math.max(Math.floor(scrollTop / ROW_HEIGHT) - OVERSCAN_ROW_COUNT, 0);
     const endIndex = Math.ceil((scrollTop + clientHeight) / ROW_HEIGHT) + OVERSCAN_ROW_COUNT;
     const hands: Person[] = [];
-    for (;;) {
-      const answer = await this.#actions.listHands(firstIndex + hands.length);
+    for (let after = 0; ; ) {
+      const answer = await this.#actions.listHands(after === 0 ? firstIndex : 0, after);
       if (answer.outcome !== "accepted") return;
       this.#setLength(answer.handCount);
       hands.push(...answer.hands);
-      if (answer.hands.length === 0 || firstIndex + hands.length >= Math.min(endIndex, answer.handCount)) break;
+      after = answer.nextAfter;
+      if (after === 0 || firstIndex + hands.length >= endIndex) break;
     }
-    // The queue can shift between two pages, which repeats a person.
+    // A hand that is raised again between two pages repeats its person.
     this.#renderRows(firstIndex, [...new Map(hands.map((person) => [person.user, person])).values()]);
   }
 

@@ -30,7 +30,7 @@ export class Moderation {
       this.#submit(getString("hands.inviteName", { name }), { kind: "invite", user });
     const showOptions = (person: Person) => this.#showOptions(person);
     this.#queue = new HandQueue({
-      listHands: (offset) => session.submitRequest({ kind: "listHands", offset }),
+      listHands: (offset, after) => session.submitRequest({ kind: "listHands", offset, after }),
       invite,
       lowerAll: () => this.#submit(getString("action.lowerAll"), { kind: "lowerAllHands" }),
       showOptions,

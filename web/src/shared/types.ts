@@ -44,7 +44,7 @@ export type BoardOperation =
 export type FloorRequest =
   | { kind: "raiseHand" | "lowerHand" | "leave" | "lowerAllHands" }
   | { kind: "invite" | "demote" | "remove" | "ban" | "unban"; user: string }
-  | { kind: "listHands"; offset: number }
+  | { kind: "listHands"; offset: number; after?: number }
   | { kind: "board"; operation: BoardOperation }
   | PromptRequest;
 
@@ -77,6 +77,8 @@ export interface Answer extends PromptAnswer {
   stampUs: number;
   handCount: number;
   hands: Person[];
+  /** With offset 0, the `after` that reads the next page, whichever hands are lowered meanwhile. It is 0 on the last page. */
+  nextAfter: number;
 }
 
 /** An occupied student slot. */

@@ -7,14 +7,16 @@ const HAND_COUNT = 12_000;
 const PAGE_SIZE = 8;
 
 const queue = new HandQueue({
-  async listHands(offset) {
+  async listHands(skippedCount, after) {
+    const offset = after + skippedCount;
     const length = Math.max(Math.min(PAGE_SIZE, HAND_COUNT - offset), 0);
     const hands = Array.from({ length }, (_, index) => ({
       user: `${offset + index}`,
       name: `Student ${offset + index + 1}`,
     }));
     document.body.dataset.readCount = String(Number(document.body.dataset.readCount ?? 0) + 1);
-    return { outcome: "accepted", handCount: HAND_COUNT, hands } as Answer;
+    const nextAfter = offset + length < HAND_COUNT ? offset + length : 0;
+    return { outcome: "accepted", handCount: HAND_COUNT, hands, nextAfter } as Answer;
   },
   invite: async () => true,
   lowerAll: async () => true,

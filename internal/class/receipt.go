@@ -1,0 +1,33 @@
+package class
+
+import (
+	"math"
+	"time"
+
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// RevealDelay is the least class time from a quiz's close to its reveal. It covers the longest playout delay, one
+// repetition of an answer, and an election.
+const RevealDelay = 3 * time.Second
+
+// Receipt is a node's signed statement of when an answer to a quiz first reached the cluster. The student's client gets
+// it with OutcomePending and presents it to any later node, so the wait for a quorum never makes an answer late.
+// The zero value is no receipt.
+type Receipt struct {
+	Time      timeline.ClassTime
+	Signature uint64
+}
+
+func appendReceipt(dst []byte, receipt Receipt) []byte {
+	return codec.AppendUint(codec.AppendUint(dst, receipt.Time), receipt.Signature)
+}
+
+func readReceipt(reader *codec.Reader) Receipt {
+	receipt := Receipt{Time: readStamp(reader), Signature: reader.ReadUint(math.MaxUint64)}
+	if receipt.Time == 0 {
+		reader.Fail()
+	}
+	return receipt
+}
