@@ -99,7 +99,7 @@ func (p *Player) playNextAudio(now timeline.Instant, classNow timeline.ClassTime
 	frame := voice.frames.Front()
 	lag, maxLag := p.position.Sub(frame.Capture), p.getMaxLag(slot)
 	isOnTime := lag <= maxLag+maxStep+wire.AudioFrameDuration && (lag <= maxAudioLateness || classNow.Sub(frame.Capture) <= maxFrameAge)
-	isPlayed := frame.Capture > voice.lastCapture && p.isAudible(frame) && !p.muted[slot] && isOnTime
+	isPlayed := frame.Capture > voice.lastCapture && p.gate.admitFrame(now, frame) == admissionPlay && isOnTime
 	if !isPlayed {
 		voice.popFrame()
 		return
@@ -124,14 +124,14 @@ func (p *Player) playNextAudio(now timeline.Instant, classNow timeline.ClassTime
 func (p *Player) trimSilence() bool {
 	p.pace.mayTrim = false
 	end := p.position.Add(wire.AudioFrameDuration)
-	if p.events.Len() > 0 && p.hasStageChangeBefore(end) {
+	if p.gate.events.Len() > 0 && p.hasStageChangeBefore(end) {
 		return false
 	}
 	var trimmed [class.SlotCount]bool
 	for slot := range class.Slot(class.SlotCount) {
-		holder, voice := &p.stage[slot], &p.voices[slot]
+		holder, voice := &p.gate.stage[slot], &p.voices[slot]
 		isIdle := voice.frames.Len() == 0 && p.position.Sub(max(voice.lastCapture, holder.Since)) > idleVoiceTimeout
-		if slot != class.TeacherSlot && (holder.Grant == 0 || holder.User == p.self || isIdle) {
+		if slot != class.TeacherSlot && (holder.Grant == 0 || holder.User == p.gate.self || isIdle) {
 			continue
 		}
 		if !voice.isNextSilent() {
@@ -151,8 +151,8 @@ func (p *Player) trimSilence() bool {
 }
 
 func (p *Player) hasStageChangeBefore(end timeline.ClassTime) bool {
-	for index := p.events.Start(); index != p.events.End() && p.events.At(index).stamp <= end; index++ {
-		if event := p.events.At(index).event; event == nil || event.Kind != class.EventBoard {
+	for index := p.gate.events.Start(); index != p.gate.events.End() && p.gate.events.At(index).stamp <= end; index++ {
+		if event := p.gate.events.At(index).event; event == nil || event.Kind != class.EventBoard {
 			return true
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func (p *Player) getMaxLag(slot class.Slot) time.Duration {
 	voice := &p.voices[slot]
 	// A joiner's oldest frames are late only because they were requested late.
-	if slot == class.TeacherSlot || voice.lastCapture == 0 && p.stage[slot].Since < p.startPosition {
+	if slot == class.TeacherSlot || voice.lastCapture == 0 && p.gate.stage[slot].Since < p.startPosition {
 		return maxAudioLateness
 	}
 	return max(p.lagLimit, min(voice.lag, MaxDelay-p.delay), maxAudioLateness)
@@ -31,17 +31,6 @@ func (p *Player) getAudioDueTime(slot class.Slot) timeline.ClassTime {
 		due = max(due, due.Add(p.getMaxLag(slot)-wire.AudioFrameDuration))
 	}
 	return max(due, voice.lagEnd)
-}
-
-// getEventDueTime returns the position at which queued is applied. A release waits for the speaker's last words.
-func (p *Player) getEventDueTime(queued *queuedEvent) timeline.ClassTime {
-	if event := queued.event; event != nil && event.Kind == class.EventRelease {
-		voice := &p.voices[event.Slot]
-		if remaining := event.Stamp.Sub(voice.lastCapture); remaining > wire.AudioFrameDuration && remaining < idleVoiceTimeout && !p.muted[event.Slot] {
-			return event.Stamp.Add(min(p.getMaxLag(event.Slot), maxVoiceLag))
-		}
-	}
-	return queued.stamp
 }
 
 // expectsFrameBefore reports whether frames that directly precede next have yet to arrive. A longer

@@ -31,18 +31,10 @@ const (
 	maxStep = 3 * wire.AudioFrameDuration
 )
 
-// queuedEvent is an event, or a snapshot with its header.
-type queuedEvent struct {
-	stamp    timeline.ClassTime
-	event    *class.Event
-	header   *class.State
-	snapshot []byte
-}
-
 // Player buffers frames and events and presents them on time. It implements stream.Sink.
 type Player struct {
 	output Output
-	self   class.UserID
+	gate   gate
 
 	// position is 0 until playout starts. It was last advanced at updatedAt.
 	position  timeline.ClassTime
@@ -54,20 +46,11 @@ type Player struct {
 
 	voices   [class.SlotCount]voice
 	pictures [class.SlotCount]picture
-	events   ring.Queue[queuedEvent]
-	// stage and appliedEvent are as of position.
-	stage        class.Stage
-	appliedEvent class.EventIndex
-	hasEnded     bool
-	board        boardProgress
-	// mutes apply on arrival, and muted is their effect on stage.
-	mutes class.Mutes
-	muted [class.SlotCount]bool
 }
 
 // NewPlayer returns a player that never plays the frames of the user self.
 func NewPlayer(output Output, self class.UserID) *Player {
-	return &Player{output: output, self: self, pace: pace{rate: 1}}
+	return &Player{output: output, gate: gate{output: output, self: self}, pace: pace{rate: 1}}
 }
 
 // GetPosition returns the class time being played, or 0 before playout has started.
@@ -80,28 +63,19 @@ func (p *Player) Rewind() {
 	clear(p.pictures[:])
 }
 
-// HasEnded reports whether the class's last event has been applied.
-func (p *Player) HasEnded() bool { return p.hasEnded }
+// GetMissedFrameCount returns the number of the teacher's audio frames that were not there in time.
+func (p *Player) GetMissedFrameCount() uint32 { return p.voices[class.TeacherSlot].missedCount }
 
 // HandleFrame queues frame.
 func (p *Player) HandleFrame(_ timeline.Instant, frame *wire.Frame) {
+	if !p.gate.recordFrame(frame) {
+		return
+	}
 	if frame.IsAudio() {
 		p.voices[frame.Stream.Slot].addFrame(frame, p.position, p.getMaxLag(frame.Stream.Slot))
 	} else {
 		p.pictures[frame.Stream.Slot].addFrame(frame)
 	}
-}
-
-// HandleEvent queues event.
-func (p *Player) HandleEvent(_ timeline.Instant, event *class.Event) {
-	p.events.Push(queuedEvent{stamp: event.Stamp, event: event})
-}
-
-// HandleSnapshot queues a snapshot.
-func (p *Player) HandleSnapshot(_ timeline.Instant, header *class.State, snapshot []byte) {
-	p.board.arrived = nil
-	p.board.queuedSnapshotCount++
-	p.events.Push(queuedEvent{stamp: header.Stamp, header: header, snapshot: snapshot})
 }
 
 // Advance moves the position toward classNow - goal.Target, presents what is due, and returns the
@@ -160,8 +134,8 @@ const (
 func (p *Player) findNext() (next timeline.ClassTime, kind dueKind, slot class.Slot) {
 	// A student's frame from stageEnd on may depend on the first event, even if that is applied late.
 	stageEnd := timeline.ClassTime(math.MaxInt64)
-	if p.events.Len() > 0 {
-		next, kind, stageEnd = p.getEventDueTime(p.events.Front()), dueEvent, p.events.Front().stamp
+	if due, hasEvent := p.gate.getNextEventTime(); hasEvent {
+		next, kind, stageEnd = due, dueEvent, due
 	}
 	isReady := func(index class.Slot, frames *ring.Queue[wire.Frame]) bool {
 		return frames.Len() > 0 && (index == class.TeacherSlot || frames.Front().Capture < stageEnd)
@@ -190,35 +164,13 @@ func (p *Player) presentDue(now timeline.Instant, classNow timeline.ClassTime) (
 		}
 		switch kind {
 		case dueEvent:
-			p.applyNextEvent(now)
+			p.gate.applyEvents(now, p.gate.events.Front().stamp)
 		case dueAudio:
 			p.playNextAudio(now, classNow, slot)
 		default:
 			p.playNextVideo(now, classNow, slot)
 		}
 	}
-}
-
-func (p *Player) applyNextEvent(now timeline.Instant) {
-	queued := *p.events.Front()
-	p.events.Pop()
-	p.board.recordEvent(&queued)
-	defer p.applyArrivedState(now)
-	if queued.event == nil {
-		p.stage, p.appliedEvent, p.hasEnded = queued.header.Stage, queued.header.Index, queued.header.Ended
-		p.output.ApplySnapshot(now, queued.snapshot)
-		return
-	}
-	p.stage.Apply(queued.event)
-	p.appliedEvent, p.hasEnded = queued.event.Index, queued.event.Kind == class.EventEnd
-	p.output.ApplyEvent(now, queued.event)
-}
-
-// isAudible reports whether frame is the teacher's, or another student's whose grant holds its slot.
-func (p *Player) isAudible(frame *wire.Frame) bool {
-	holder := &p.stage[frame.Stream.Slot]
-	return frame.Stream.Slot == class.TeacherSlot ||
-		holder.Grant != 0 && holder.Grant == frame.Stream.Grant && frame.Capture >= holder.Since && holder.User != p.self
 }
 
 // insertFrame keeps frames sorted by capture time, and equal times in arrival order.

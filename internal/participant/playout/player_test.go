@@ -30,11 +30,15 @@ type checker struct {
 	state        class.State
 	heard, shown [class.SlotCount][]wire.Frame
 	delays       [class.SlotCount][]time.Duration
+	released     [class.SlotCount]releasedGrant
 	decoded      map[wire.StreamID]uint32
 }
 
 func (c *checker) checkFrame(now timeline.Instant, frame *wire.Frame, earlier []wire.Frame) {
 	holder := c.state.Stage[frame.Stream.Slot]
+	if released := c.released[frame.Stream.Slot]; frame.IsAudio() && frame.Capture < released.end {
+		holder = released.holder
+	}
 	switch {
 	case len(earlier) > 0 && frame.Capture <= earlier[len(earlier)-1].Capture:
 		c.t.Fatalf("frame %+v is repeated or out of order", frame)
@@ -74,7 +78,12 @@ func (c *checker) HandleMutes(timeline.Instant, [class.SlotCount]bool) {}
 
 func (c *checker) ApplySnapshot(timeline.Instant, []byte) {}
 
-func (c *checker) ApplyEvent(_ timeline.Instant, event *class.Event) { c.state.Apply(event) }
+func (c *checker) ApplyEvent(_ timeline.Instant, event *class.Event) {
+	if event.Kind == class.EventRelease {
+		c.released[event.Slot] = releasedGrant{c.state.Stage[event.Slot], event.Stamp}
+	}
+	c.state.Apply(event)
+}
 
 // playArrivals runs a player until end, and returns its output and its final delay.
 func playArrivals(t *testing.T, arrivals []arrival, end timeline.ClassTime, getGoal func(timeline.ClassTime) Goal) (*checker, time.Duration) {

@@ -19,13 +19,13 @@ const (
 // ListHotMemory adds what playing for duration touches.
 func (p *Player) ListHotMemory(list *prefetch.List, duration time.Duration) {
 	prefetch.AddValue(list, p)
-	p.events.ListStorage(list, p.events.Start(), 2)
-	if p.events.Len() > 0 && p.events.Front().stamp <= p.position.Add(duration) {
-		prefetch.AddValue(list, p.events.Front().event)
+	p.gate.events.ListStorage(list, p.gate.events.Start(), 2)
+	if p.gate.events.Len() > 0 && p.gate.events.Front().stamp <= p.position.Add(duration) {
+		prefetch.AddValue(list, p.gate.events.Front().event)
 	}
-	prefetch.AddString(list, p.self)
+	prefetch.AddString(list, p.gate.self)
 	for slot := range p.voices {
-		prefetch.AddString(list, p.stage[slot].User)
+		prefetch.AddString(list, p.gate.stage[slot].User)
 		listFrames(list, &p.voices[slot].frames, p.position.Add(duration))
 		listFrames(list, &p.pictures[slot].frames, p.position.Add(duration))
 	}

@@ -63,9 +63,9 @@ func (v *picture) addFrame(frame *wire.Frame) {
 // waits for it, for as long as that is useful.
 func (p *Player) getVideoDueTime(frame *wire.Frame) timeline.ClassTime {
 	switch {
-	case frame.Stream.Grant > p.appliedEvent:
+	case frame.Stream.Grant > p.gate.appliedEvent:
 		return frame.Capture.Add(grantTimeout)
-	case frame.Stream.Slot == class.TeacherSlot && frame.EventIndex > p.appliedEvent:
+	case frame.Stream.Slot == class.TeacherSlot && frame.EventIndex > p.gate.appliedEvent:
 		return frame.Capture.Add(maxVideoLateness)
 	default:
 		return frame.Capture
@@ -75,8 +75,9 @@ func (p *Player) getVideoDueTime(frame *wire.Frame) timeline.ClassTime {
 func (p *Player) playNextVideo(now timeline.Instant, classNow timeline.ClassTime, slot class.Slot) {
 	picture := &p.pictures[slot]
 	frame := picture.frames.Front()
-	if p.isAudible(frame) && picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
-		hasEvents := slot != class.TeacherSlot || frame.EventIndex <= p.appliedEvent && p.board.hasCurrentPage()
+	decision := p.gate.admitFrame(now, frame)
+	if (slot == class.TeacherSlot || decision == admissionPlay) && picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
+		hasEvents := decision == admissionPlay
 		isInStep := p.position.Sub(frame.Capture) <= maxVideoLateness || p.position.Sub(picture.shownAt) >= maxStillTime
 		isOnTime := isInStep && classNow.Sub(frame.Capture) <= maxFrameAge
 		// A late picture of a screen is still better than the one before it.

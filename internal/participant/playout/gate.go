@@ -1,0 +1,208 @@
+package playout
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// admission is the gate's decision on a frame that is due.
+type admission uint8
+
+const (
+	admissionPlay admission = iota
+	// admissionWait holds the frame's track for an event. After a timeout, the teacher's video is hidden and
+	// any other frame is discarded.
+	admissionWait
+	// admissionHide decodes video without showing it.
+	admissionHide
+	admissionDiscard
+)
+
+// queuedEvent is an event, or a snapshot with its header.
+type queuedEvent struct {
+	stamp    timeline.ClassTime
+	event    *class.Event
+	header   *class.State
+	snapshot []byte
+}
+
+// releasedGrant is a slot's last holder, whose frames before end still play if its voice trails the events.
+type releasedGrant struct {
+	holder class.SlotState
+	end    timeline.ClassTime
+}
+
+// gate applies events in order, and decides which frames they permit.
+type gate struct {
+	output Output
+	self   class.UserID
+
+	events ring.Queue[queuedEvent]
+	// stage and released are as of appliedEvent.
+	appliedEvent class.EventIndex
+	stage        class.Stage
+	released     [class.SlotCount]releasedGrant
+	hasEnded     bool
+	board        boardProgress
+	// mutes apply on arrival, and muted is their effect on stage.
+	mutes class.Mutes
+	muted [class.SlotCount]bool
+}
+
+// boardProgress tracks the pages that the output lacks. The teacher's video waits for the current
+// one, because its strokes belong to events before the frame.
+type boardProgress struct {
+	currentPage uint16
+	missing     class.PageSet
+	// arrived holds pages of the newest snapshot, until it and their events are applied.
+	arrived             []*class.PageImage
+	queuedSnapshotCount int
+}
+
+func (b *boardProgress) recordEvent(queued *queuedEvent) {
+	if queued.event == nil {
+		b.currentPage, b.missing = queued.header.Board.CurrentPage, queued.header.Board.GetMissingPages()
+		b.queuedSnapshotCount--
+	} else if queued.event.Kind == class.EventBoard && queued.event.Board.Kind == class.BoardShowPage {
+		b.currentPage = queued.event.Board.Page
+	}
+}
+
+func (b *boardProgress) hasCurrentPage() bool { return !b.missing.Contains(b.currentPage) }
+
+// HandleEvent queues event.
+func (p *Player) HandleEvent(_ timeline.Instant, event *class.Event) {
+	p.gate.events.Push(queuedEvent{stamp: event.Stamp, event: event})
+}
+
+// HandleSnapshot queues a snapshot.
+func (p *Player) HandleSnapshot(_ timeline.Instant, header *class.State, snapshot []byte) {
+	p.gate.board.arrived = nil
+	p.gate.board.queuedSnapshotCount++
+	p.gate.events.Push(queuedEvent{stamp: header.Stamp, header: header, snapshot: snapshot})
+}
+
+// HandlePage applies page once playout has reached its index.
+func (p *Player) HandlePage(now timeline.Instant, page *class.PageImage) {
+	p.gate.board.arrived = append(p.gate.board.arrived, page)
+	p.gate.applyArrivedState(now)
+}
+
+// SetMutes silences a muted speaker at once, the audio in the buffer included.
+func (p *Player) SetMutes(now timeline.Instant, mutes *class.Mutes) {
+	p.gate.mutes = *mutes
+	p.gate.applyArrivedState(now)
+}
+
+// HasEnded reports whether the class's last event has been applied.
+func (p *Player) HasEnded() bool { return p.gate.hasEnded }
+
+// recordFrame sees every frame on arrival, and reports whether it is to be queued.
+func (g *gate) recordFrame(frame *wire.Frame) bool {
+	holder := &g.stage[frame.Stream.Slot]
+	return holder.User != g.self || holder.Grant != frame.Stream.Grant
+}
+
+// getNextEventTime returns the position at which the next event is due.
+func (g *gate) getNextEventTime() (due timeline.ClassTime, hasEvent bool) {
+	if g.events.Len() == 0 {
+		return 0, false
+	}
+	return g.events.Front().stamp, true
+}
+
+// applyEvents applies the events that are due at position.
+func (g *gate) applyEvents(now timeline.Instant, position timeline.ClassTime) {
+	for g.events.Len() > 0 && g.events.Front().stamp <= position {
+		queued := *g.events.Front()
+		g.events.Pop()
+		g.board.recordEvent(&queued)
+		if queued.event == nil {
+			g.stage, g.appliedEvent, g.hasEnded = queued.header.Stage, queued.header.Index, queued.header.Ended
+			g.output.ApplySnapshot(now, queued.snapshot)
+		} else {
+			g.applyEvent(now, queued.event)
+		}
+		g.applyArrivedState(now)
+	}
+}
+
+func (g *gate) applyEvent(now timeline.Instant, event *class.Event) {
+	if event.Kind == class.EventRelease && !g.muted[event.Slot] {
+		g.released[event.Slot] = releasedGrant{g.stage[event.Slot], event.Stamp}
+	}
+	g.stage.Apply(event)
+	g.appliedEvent, g.hasEnded = event.Index, event.Kind == class.EventEnd
+	g.output.ApplyEvent(now, event)
+}
+
+// admitFrame decides by the frame's capture time, because a voice can be ahead of the applied events or behind them.
+func (g *gate) admitFrame(_ timeline.Instant, frame *wire.Frame) admission {
+	slot := frame.Stream.Slot
+	switch {
+	case slot != class.TeacherSlot:
+		return g.admitSpeakerFrame(frame)
+	case frame.IsAudio():
+		return admissionPlay
+	case frame.EventIndex > g.appliedEvent:
+		return admissionWait
+	case !g.board.hasCurrentPage():
+		return admissionHide
+	}
+	return admissionPlay
+}
+
+func (g *gate) admitSpeakerFrame(frame *wire.Frame) admission {
+	slot := frame.Stream.Slot
+	if frame.Stream.Grant > g.appliedEvent || g.hasQueuedChange(slot, frame.Capture) {
+		return admissionWait
+	}
+	holder := &g.stage[slot]
+	if released := &g.released[slot]; frame.IsAudio() && frame.Capture < released.end {
+		holder = &released.holder
+	}
+	isGranted := holder.Grant != 0 && holder.Grant == frame.Stream.Grant && frame.Capture >= holder.Since
+	if !isGranted || holder.User == g.self || frame.IsAudio() && g.mutes[slot].Silences(holder.Invitation) {
+		return admissionDiscard
+	}
+	return admissionPlay
+}
+
+// hasQueuedChange reports whether an event that is not applied yet may change slot at or before capture.
+func (g *gate) hasQueuedChange(slot class.Slot, capture timeline.ClassTime) bool {
+	for index := g.events.Start(); index != g.events.End() && g.events.At(index).stamp <= capture; index++ {
+		if event := g.events.At(index).event; event == nil || event.Kind == class.EventRelease && event.Slot == slot {
+			return true
+		}
+	}
+	return false
+}
+
+// expectsAudio reports whether a frame of stream that is captured at capture could still be admitted.
+func (g *gate) expectsAudio(stream wire.StreamID, capture timeline.ClassTime) bool {
+	return g.stage[stream.Slot].Grant == stream.Grant && !g.muted[stream.Slot] || capture < g.released[stream.Slot].end
+}
+
+// applyArrivedState passes on the pages and mutes that the applied events allow.
+func (g *gate) applyArrivedState(now timeline.Instant) {
+	g.board.arrived = slices.DeleteFunc(g.board.arrived, func(page *class.PageImage) bool {
+		isDue := g.board.queuedSnapshotCount == 0 && page.Index <= g.appliedEvent
+		if isDue {
+			g.board.missing.Remove(page.Page)
+			g.output.ApplyPage(now, page)
+		}
+		return isDue
+	})
+	var muted [class.SlotCount]bool
+	for slot, mute := range &g.mutes {
+		muted[slot] = mute.Silences(g.stage[slot].Invitation)
+	}
+	if muted != g.muted {
+		g.muted = muted
+		g.output.HandleMutes(now, muted)
+	}
+}
