@@ -12,29 +12,42 @@ import (
 )
 
 const (
-	// balanceInterval is the period of a leader's check, and the lag that a healthy follower may have.
-	balanceInterval = 250 * time.Millisecond
+	// balanceInterval is the period of a leader's check, and the time by which a healthy replica may store an entry after its commit.
+	balanceInterval = 3 * tickInterval
 	// healthyCheckCount checks in a row make a follower fit to lead, so a flapping node gets no group.
-	healthyCheckCount = 20
+	healthyCheckCount = int(5 * time.Second / balanceInterval)
+	// A leader's own late check adds 2 to its lateScore and any other subtracts 1, so one slow write does not reach maxLateScore.
+	maxLateScore = 5
 )
 
-// balanceLeadership hands the group to the best-ranked healthy replica, if that is not this leader.
+// balanceLeadership hands the group to the best-ranked healthy replica, if that is not this leader. A leader applies only
+// what it has stored, so one whose disk is slower than the majority's hands over to any follower that keeps up.
 func (e *election) balanceLeadership(now timeline.Instant) {
 	g := e.group
 	if now < e.nextBalance {
 		return
 	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if follower := e.followers[id]; follower != nil {
-			if follower.healthyCount++; now >= follower.activeUntil || progress.Match < e.balanceIndex {
-				follower.healthyCount = 0
-			}
+		isLate := progress.Match < e.balanceIndex
+		switch follower := e.followers[id]; {
+		case follower == nil && isLate:
+			e.lateScore += 2
+		case follower == nil:
+			e.lateScore = max(e.lateScore-1, 0)
+		case isLate || now >= follower.activeUntil:
+			follower.healthyCount = 0
+		default:
+			follower.healthyCount++
 		}
 	})
-	e.nextBalance, e.balanceIndex = now.Add(balanceInterval), g.appliedIndex
-	for _, replica := range g.replicas[:slices.Index(g.replicas, g.node.config.Self)] {
-		if follower := e.followers[uint64(replica)]; follower.healthyCount >= healthyCheckCount {
-			follower.healthyCount = 0
+	e.nextBalance, e.balanceIndex = now.Add(balanceInterval), g.raft.BasicStatus().GetCommit()
+	candidates, minHealthyCount := g.replicas[:slices.Index(g.replicas, g.node.config.Self)], healthyCheckCount
+	if e.lateScore >= maxLateScore {
+		candidates, minHealthyCount = g.peers, 1
+	}
+	for _, replica := range candidates {
+		if follower := e.followers[uint64(replica)]; follower.healthyCount >= minHealthyCount {
+			follower.healthyCount, e.lateScore = 0, 0
 			g.raft.TransferLeader(uint64(replica))
 			return
 		}

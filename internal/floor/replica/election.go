@@ -52,8 +52,9 @@ type election struct {
 	eagerUntil timeline.Instant
 
 	nextTick, nextBalance timeline.Instant
-	// balanceIndex is the applied index at the last balance check.
+	// balanceIndex is the commit index at the last balance check. lateScore rises while this leader stores entries late.
 	balanceIndex uint64
+	lateScore    int
 	// failoverTerm is the last term in which a follower's lost entries started a transfer.
 	failoverTerm uint64
 	// followers is indexed by Raft ID.
