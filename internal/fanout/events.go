@@ -24,6 +24,8 @@ const (
 type loggedEvent struct {
 	chunk []byte
 	stamp timeline.ClassTime
+	// offset is the size of all earlier chunks since the log's snapshot.
+	offset int
 }
 
 // eventLog holds a class's newest events, and its state as of snapshotLag ago.
@@ -31,7 +33,9 @@ type eventLog struct {
 	// first is the index of the oldest event in events, or 0 before the first snapshot.
 	first  class.EventIndex
 	events ring.Queue[loggedEvent]
-	state  class.State
+	// endOffset is the offset of the next event.
+	endOffset int
+	state     class.State
 	// unapplied holds the events that follow state.
 	unapplied ring.Queue[*class.Event]
 
@@ -66,7 +70,9 @@ func (b *Buffer) AddEvent(now timeline.Instant, event *class.Event) {
 		return
 	}
 	b.version++
-	l.events.Push(loggedEvent{wire.AppendBody(nil, wire.ChunkEvent, class.AppendEvent(nil, event)), event.Stamp})
+	chunk := wire.AppendBody(nil, wire.ChunkEvent, class.AppendEvent(nil, event))
+	l.events.Push(loggedEvent{chunk, event.Stamp, l.endOffset})
+	l.endOffset += len(chunk)
 	l.unapplied.Push(event)
 	if event.Kind == class.EventBoard && event.Board.Kind == class.BoardShowPage {
 		l.pages.newestShown = event.Board.Page
@@ -108,32 +114,55 @@ func (b *Buffer) GetEventIndexAt(classTime timeline.ClassTime) class.EventIndex 
 	return max(end, 1) - 1
 }
 
-// getSnapshot returns the chunk of a snapshot without pages, and the index of the event that follows it.
-func (b *Buffer) getSnapshot(now timeline.Instant) ([]byte, class.EventIndex) {
+// getSnapshot returns the chunk of a snapshot without pages, and the index of the event that follows it, which is after nextEvent.
+func (b *Buffer) getSnapshot(now timeline.Instant, nextEvent class.EventIndex) ([]byte, class.EventIndex) {
 	l := &b.events
 	b.applyOldEvents(now)
-	if l.snapshotNext < l.first || now.Sub(l.encodedAt) > snapshotLifetime {
+	if l.snapshotNext < l.first || l.snapshotNext <= nextEvent || now.Sub(l.encodedAt) > snapshotLifetime {
 		l.snapshot = wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, &l.state))
 		l.snapshotNext, l.encodedAt = l.state.Index+1, now
 	}
 	return l.snapshot, l.snapshotNext
 }
 
-// queueEvents queues the mutes if they have changed, and the events from the feed's position on, after
-// a snapshot if they are not kept.
+// isSnapshotShorter reports whether the subscriber can show the class sooner from a snapshot than from the events before it.
+// A snapshot also makes the pages that are not shown load again, so it replaces no backlog that the path clears within snapshotLag.
+func (f *Feed) isSnapshotShorter(now timeline.Instant) bool {
+	l := &f.buffer.events
+	if f.nextEvent < l.first {
+		return true
+	}
+	f.buffer.applyOldEvents(now)
+	if f.nextEvent >= l.state.Index {
+		return false
+	}
+	backlogSize := l.getEvent(l.state.Index).offset - l.getEvent(f.nextEvent).offset
+	if f.session.Path.GetCapacity().GetTransmissionTime(backlogSize) < snapshotLag {
+		return false
+	}
+	page := f.buffer.getPage(now, l.state.Board.CurrentPage, l.state.Index)
+	// The same strokes are slightly smaller in a page, but events show them as they arrive.
+	return page != nil && len(page.Data) < backlogSize*7/8
+}
+
+// queueEvents queues the mutes if they have changed, and the events from the feed's position on or, if that is shorter,
+// a snapshot and the events after it.
 func (f *Feed) queueEvents(now timeline.Instant) {
 	l := &f.buffer.events
 	if f.mutesVersion != f.buffer.mutesVersion && f.session.QueueChunk(stream.LaneMessages, f.buffer.mutes, stream.OriginControl) {
 		f.mutesVersion = f.buffer.mutesVersion
 	}
-	for l.first != 0 && f.nextEvent < l.getEnd() &&
-		f.session.GetLaneLength(stream.LaneEvents)+f.session.GetLaneLength(stream.LaneCatchUp) < eventWindow {
-		if f.nextEvent < l.first {
-			var snapshot []byte
-			snapshot, f.nextEvent = f.buffer.getSnapshot(now)
-			f.session.QueueChunk(stream.LaneEvents, snapshot, stream.OriginControl)
-			continue
-		}
+	if l.first == 0 || f.nextEvent >= l.getEnd() {
+		return
+	}
+	if f.isSnapshotShorter(now) {
+		var snapshot []byte
+		snapshot, f.nextEvent = f.buffer.getSnapshot(now, f.nextEvent)
+		f.session.CancelEvents()
+		f.session.QueueChunk(stream.LaneEvents, snapshot, stream.OriginControl)
+	}
+	queuedCount := f.session.GetLaneLength(stream.LaneEvents) + f.session.GetLaneLength(stream.LaneCatchUp)
+	for ; f.nextEvent < l.getEnd() && queuedCount < eventWindow; queuedCount++ {
 		event := l.getEvent(f.nextEvent)
 		lane, origin := stream.LaneEvents, f.buffer.getLocalTime(now, event.stamp)
 		if now.Sub(origin) > stream.MaxAudioAge {

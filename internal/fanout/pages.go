@@ -155,15 +155,18 @@ func (f *Feed) queuePages(now timeline.Instant) {
 	s := f.pages
 	f.buffer.updateState(now)
 	if s.isShownInFlight {
-		if f.session.GetLaneLength(stream.LaneBulk) > 0 {
+		if f.session.GetLaneLength(stream.LaneCatchUp) > 0 {
 			return
 		}
 		s.isShownInFlight = false
 		f.restartLostVideo()
 	}
-	for range min(maxFragmentBurst, pageWindow-f.session.GetLaneLength(stream.LaneBulk)) {
-		isShown := f.choosePage(now)
-		if s.image == nil {
+	for range maxFragmentBurst {
+		isShown, lane := f.choosePage(now), stream.LaneBulk
+		if isShown {
+			lane = stream.LaneCatchUp
+		}
+		if s.image == nil || f.session.GetLaneLength(lane) >= pageWindow {
 			return
 		}
 		data := s.image.Data[s.fragmentIndex*wire.MaxBodySize:]
@@ -176,7 +179,7 @@ func (f *Feed) queuePages(now timeline.Instant) {
 			}
 		}
 		const headerSize = 24
-		f.session.QueueChunk(stream.LaneBulk, wire.AppendPageFragment(make([]byte, 0, headerSize+len(data)), &wire.PageFragment{
+		f.session.QueueChunk(lane, wire.AppendPageFragment(make([]byte, 0, headerSize+len(data)), &wire.PageFragment{
 			Transfer: s.transfer, Page: s.image.Page, EventIndex: max(s.image.Index, s.request.Since),
 			TotalSize: len(s.image.Data), Index: s.fragmentIndex, Data: data,
 		}), stream.OriginBulk)

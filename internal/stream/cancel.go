@@ -5,8 +5,16 @@ import "zuhra.academy/classroom/internal/wire"
 // CancelRequests drops the unacknowledged requests. Repeating them to a dead parent would fill the uplink.
 func (s *Session) CancelRequests() { s.cancelMessages(wire.ChunkRequest) }
 
-func (s *Session) cancelMessages(kind wire.ChunkKind) {
-	items := &s.lanes[LaneMessages].items
+func (s *Session) cancelMessages(kind wire.ChunkKind) { s.cancelChunks(LaneMessages, kind) }
+
+// CancelEvents drops the unacknowledged events, which a snapshot replaces.
+func (s *Session) CancelEvents() {
+	s.cancelChunks(LaneEvents, wire.ChunkEvent)
+	s.cancelChunks(LaneCatchUp, wire.ChunkEvent)
+}
+
+func (s *Session) cancelChunks(lane Lane, kind wire.ChunkKind) {
+	items := &s.lanes[lane].items
 	for index := items.Start(); index != items.End(); index++ {
 		if item := items.At(index); item.chunk != nil && wire.ChunkKind(item.chunk[0]) == kind {
 			item.chunk = nil
