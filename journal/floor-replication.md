@@ -130,3 +130,12 @@ Resident memory had risen from 160 to 200 MiB in an hour, and a leak was suspect
 snapshot trims, and 14 MB of classes. Ended classes are kept for 15 minutes, so the heap rises for that long, and the collector's target is twice the heap.
 In 100 minutes the live heap's peak stayed at 61 MiB. One node's resident memory had medians of 133, 165, 167, 173 and 173 MiB by fifths, and peaks from 168 to
 197 MiB. So the reported rise was a peak of the collector's cycle, not a leak. The run had 20 viewers, the full rate of strokes, and the code before the cheaper strokes.
+
+## A leader with a slow disk
+
+With asynchronous writes a leader commits on its followers' disks, but applies only what its own disk has. At 400 ms a write, below the stall timeout of 1 s,
+hands took 878 ms at p99 and strokes 1.6 s (`slow-leader-disk.yaml`, simulated).
+
+A lower stall timeout would also silence a group in which every disk is slow. The leader instead compares itself with the majority, in the check that already
+balances leadership: is the commit index of 120 ms ago stored here? Three late checks hand the group to a follower that keeps up, and hands then meet T8 in six of six seeds.
+Followers are held to the same lag, where it was 250 ms. Otherwise a disk of 150 ms would get its group back every 5 s.
