@@ -138,8 +138,8 @@ func Start(plan *scenario.Plan, layout Layout, cluster Cluster) *Injector {
 // HandleTrigger starts the fault with index in Plan.Faults, whose trigger occurred at the time at.
 // Only the first call for a fault counts.
 func (in *Injector) HandleTrigger(index int, at time.Duration) {
-	if !in.hasFired[index] {
-		in.scheduleFault(index, at+in.plan.Faults[index].After.Delay)
+	if f := &in.plan.Faults[index]; !in.hasFired[index] && (f.After.Within == 0 || at <= f.At+f.After.Within) {
+		in.scheduleFault(index, at+f.After.Delay)
 	}
 }
 

@@ -121,42 +121,54 @@ func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fau
 	for _, n := range o.targets {
 		if n.Role == scenario.RoleFloor && o.preventsVoting() {
 			ledShards, n.unavailableUntil = append(ledShards, in.readStatus(n).LedShards...), end
+		} else if o.Action == scenario.ActionSlowDisk {
+			ledShards = append(ledShards, in.readStatus(n).LedShards...)
 		}
 	}
 	fault := &actor.Fault{Name: record.Name, At: now, Nodes: record.Nodes, Classes: make([]actor.ClassFault, len(in.layout.Routes))}
 	fault.Outage = describeOutage(o, record.Nodes, now, end)
 	fault.AddsNodes = o.Action == scenario.ActionAdd
 	for index, route := range in.layout.Routes {
-		c := &fault.Classes[index]
-		if o.Check == "T12" {
+		switch c := &fault.Classes[index]; o.Check {
+		case "":
+			*c = in.classifyForQuorum(o, int(route.Shard), ledShards)
+			c.Targets = append(c.Targets, in.listMediaTargets(o, route)...)
+		case "T12":
 			c.QuorumReturnsAt = end
-		} else if o.Check != "" {
+		default:
 			c.Targets = []string{o.Check}
-		}
-		if o.Check != "" || !o.interruptsService() {
-			continue
-		}
-		returnsAt := in.findQuorumTime(int(route.Shard))
-		hitsShard := slices.ContainsFunc(o.targets, func(n *node) bool { return slices.Contains(in.layout.Shards[route.Shard], n.ID) })
-		if returnsAt > now && hitsShard && o.preventsVoting() {
-			c.QuorumReturnsAt = returnsAt
-		} else if returnsAt <= now && slices.Contains(ledShards, int(route.Shard)) {
-			c.Targets = []string{"T11"}
-		}
-		var hitsRelay, hitsInfrastructure bool
-		for _, n := range o.targets {
-			hitsRelay = hitsRelay || n.Role == scenario.RoleRelay
-			hitsInfrastructure = hitsInfrastructure || n.Role == scenario.RoleCore || n.Role == scenario.RoleGateway ||
-				in.getTier(n, route) == scenario.TierHub || o.Action == scenario.ActionDrain
-		}
-		if hitsRelay {
-			c.Targets = append(c.Targets, "T13")
-		}
-		if hitsInfrastructure {
-			c.Targets = append(c.Targets, "T15")
 		}
 	}
 	return fault
+}
+
+// classifyForQuorum says whether the fault takes the shard's quorum (T12), or else hits its leader (T11).
+func (in *Injector) classifyForQuorum(o *occurrence, shard int, ledShards []int) actor.ClassFault {
+	now, returnsAt := in.cluster.GetTime(), in.findQuorumTime(shard)
+	hitsShard := slices.ContainsFunc(o.targets, func(n *node) bool { return slices.Contains(in.layout.Shards[shard], n.ID) })
+	switch {
+	case returnsAt > now && hitsShard && o.preventsVoting():
+		return actor.ClassFault{QuorumReturnsAt: returnsAt}
+	case returnsAt <= now && slices.Contains(ledShards, shard):
+		return actor.ClassFault{Targets: []string{"T11"}}
+	}
+	return actor.ClassFault{}
+}
+
+// listMediaTargets returns those of T13 and T15 that the fault tests in the class with route.
+func (in *Injector) listMediaTargets(o *occurrence, route link.ClassRoute) (targets []string) {
+	if !o.interruptsService() {
+		return nil
+	}
+	if slices.ContainsFunc(o.targets, func(n *node) bool { return n.Role == scenario.RoleRelay }) {
+		targets = append(targets, "T13")
+	}
+	if o.Action == scenario.ActionDrain || slices.ContainsFunc(o.targets, func(n *node) bool {
+		return n.Role == scenario.RoleCore || n.Role == scenario.RoleGateway || in.getTier(n, route) == scenario.TierHub
+	}) {
+		targets = append(targets, "T15")
+	}
+	return targets
 }
 
 // describeOutage returns what o takes from the paths of T19, from start until end.

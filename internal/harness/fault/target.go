@@ -20,9 +20,9 @@ func (in *Injector) filterNodes(matches func(*node) bool) []*node {
 	return nodes
 }
 
-// isExclusive reports whether f needs running nodes that no other fault holds. A path fault that names its nodes
-// describes the network alone, so it overlaps with anything.
-func isExclusive(f *scenario.Fault) bool { return !f.IsPathFault() || len(f.Target.Names) == 0 }
+// isExclusive reports whether f needs running nodes that no other fault holds. A path fault that chooses none
+// among its matches describes the network alone, so it overlaps with anything.
+func isExclusive(f *scenario.Fault) bool { return !f.IsPathFault() || !f.Target.TakesAllMatches() }
 
 func setHeld(f *scenario.Fault, nodes []*node, isHeld bool) {
 	if isExclusive(f) {
@@ -71,7 +71,7 @@ func (in *Injector) selectTarget(t scenario.Target, isCandidate func(*node) bool
 			(n.Role != scenario.RoleFloor || !isShardOnly || slices.Contains(in.layout.Shards[route.Shard], n.ID)) &&
 			(t.Serves == "" || slices.ContainsFunc(attachments, func(a actor.Attachment) bool { return a.Node == n.ID && a.Kind == t.Serves }))
 	})
-	if t.Select != scenario.SelectAll && len(t.Names) == 0 {
+	if !t.TakesAllMatches() {
 		nodes = in.rankNodes(nodes, t.Select, int(route.Shard))
 		if count := in.countTargets(&t, nodes); len(nodes) >= count {
 			nodes = nodes[:count]

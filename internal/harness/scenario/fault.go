@@ -170,6 +170,8 @@ type Trigger struct {
 	// Class defaults to any class.
 	Class string        `yaml:"class"`
 	Delay time.Duration `yaml:"delay"`
+	// Within, if positive, disarms the trigger that long after Fault.At.
+	Within time.Duration `yaml:"within"`
 }
 
 // TriggerRequest names a kind of request.
@@ -237,6 +239,9 @@ type Node struct {
 	// AddedBy is 1 plus the index of the ActionAdd that starts the node, or 0 if it runs from the start.
 	AddedBy int
 }
+
+// TakesAllMatches reports whether the target is every node that matches, and not a choice among them.
+func (t *Target) TakesAllMatches() bool { return t.Select == SelectAll || len(t.Names) > 0 }
 
 // MatchesNode applies Name, Names, Role and Region.
 func (t *Target) MatchesNode(node Node) bool {

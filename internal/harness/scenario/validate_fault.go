@@ -116,6 +116,7 @@ func (v *validator) validateFaultSelection(path string, f *Fault) {
 		requireOneOf(v, path+".after.phase", t.Phase, PhaseSent, PhaseAcknowledged)
 		v.requireClassName(path+".after.class", t.Class)
 		v.requireTime(path+".after.delay", t.Delay)
+		v.requireTime(path+".after.within", t.Within)
 	}
 }
 

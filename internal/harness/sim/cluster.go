@@ -9,6 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/harness/netem"
@@ -58,6 +59,8 @@ type cluster struct {
 	topology *placement.Topology
 	floor    floorclient.Config
 	gateways []link.NodeID
+	// observeRecords, if set, gets each list of classes that a gateway reads.
+	observeRecords func([]floor.ClassRecord)
 	// nodes is indexed by ID - 1.
 	nodes []*node
 }

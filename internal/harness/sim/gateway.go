@@ -3,8 +3,10 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
@@ -20,6 +22,8 @@ type gateway struct {
 	host      *kernel.Host
 	directory *reroute.Monitor
 	balancer  *placement.Balancer
+	// records is the last list of classes, from which the gateway answers joins.
+	records []floor.ClassRecord
 }
 
 func (c *cluster) startGateway(host *kernel.Host) *gateway {
@@ -27,10 +31,19 @@ func (c *cluster) startGateway(host *kernel.Host) *gateway {
 	g.directory = reroute.NewMonitor(floorclient.NewDirectory(c.floor, host.GetMesh(), c.random.Uint64()), host.GetMesh(),
 		func() (*placement.Topology, []placement.Node) { return g.balancer.GetLayout(host.GetInstant()) })
 	host.Start(g.directory)
+	storeRecords := func(records []floor.ClassRecord, err error) {
+		if err != nil {
+			return
+		}
+		g.records = records
+		if c.observeRecords != nil {
+			c.observeRecords(records)
+		}
+	}
 	var listClasses func()
 	listClasses = func() {
 		if host.GetMachine() != nil {
-			host.Call(func(now timeline.Instant) { g.directory.ListClasses(now, func([]floor.ClassRecord, error) {}) })
+			host.Call(func(now timeline.Instant) { g.directory.ListClasses(now, storeRecords) })
 			c.kernel.Schedule(c.kernel.GetTime()+time.Second, listClasses)
 		}
 	}
@@ -38,11 +51,17 @@ func (c *cluster) startGateway(host *kernel.Host) *gateway {
 	return g
 }
 
-// findGateway returns a responsive gateway, in region if there is one, or nil.
+// getRoute returns the route of a class by the gateway's last list.
+func (g *gateway) getRoute(id class.ID) link.ClassRoute {
+	return g.records[slices.IndexFunc(g.records, func(record floor.ClassRecord) bool { return record.Route.ID == id })].Route
+}
+
+// findGateway returns a responsive gateway, in region if there is one, or nil. Once the classes exist, a
+// restarted gateway must have listed them.
 func (c *cluster) findGateway(region string) *gateway {
 	var found *gateway
 	for _, n := range c.nodes {
-		if n.gateway != nil && n.isResponsive() {
+		if n.gateway != nil && n.isResponsive() && (len(n.gateway.records) > 0 || c.kernel.GetTime() < 0) {
 			if found = n.gateway; n.Region == region {
 				break
 			}

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/fault"
 	"zuhra.academy/classroom/internal/harness/scenario"
@@ -56,8 +58,9 @@ type simulation struct {
 	kernel  *kernel.Kernel
 	cluster *cluster
 	group   *actor.Group
-	// routes is indexed like Plan.Classes.
-	routes []link.ClassRoute
+	// routes and generations are indexed like Plan.Classes, and follow the directory's changes of cores.
+	routes      []link.ClassRoute
+	generations []uint32
 	// err ends the run.
 	err error
 }
@@ -91,6 +94,7 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	}
 	population := actor.NewPopulation(s.plan)
 	s.group = population.NewGroup(kernel.Origin)
+	s.generations, s.cluster.observeRecords = make([]uint32, len(s.routes)), s.recordCoreChanges
 	actors := make([]*actor.Actor, len(s.plan.Clients))
 	for index := range actors {
 		actors[index] = s.group.NewActor(&s.plan.Clients[index])
@@ -120,6 +124,17 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	return &Result{Result: population.Finish(), TraceHash: s.kernel.GetTraceHash(), Kernel: s.kernel.GetStats(), Faults: faults}, nil
 }
 
+func (s *simulation) recordCoreChanges(records []floor.ClassRecord) {
+	for _, record := range records {
+		index := slices.IndexFunc(s.routes, func(route link.ClassRoute) bool { return route.ID == record.Route.ID })
+		if record.Generation > s.generations[index] {
+			s.routes[index], s.generations[index] = record.Route, record.Generation
+			s.writeLog("class %s has the cores %v", s.plan.Classes[index].Name, record.Route.Cores)
+			s.group.RecordCores(s.kernel.GetTime(), index, record.Route.Cores)
+		}
+	}
+}
+
 // joinClass stands for the join request, which takes no virtual time.
 func (s *simulation) joinClass(a *actor.Actor) {
 	client := a.GetClient()
@@ -130,7 +145,7 @@ func (s *simulation) joinClass(a *actor.Actor) {
 		return
 	}
 	identity := link.Identity{
-		Class: s.routes[client.ClassIndex], Role: client.Role, User: client.User, Name: string(client.User),
+		Class: g.getRoute(s.routes[client.ClassIndex].ID), Role: client.Role, User: client.User, Name: string(client.User),
 		Session: uint64(client.Index) + 1,
 	}
 	relays := g.balancer.AssignRelays(g.host.GetInstant(), identity.Class.ID, region, identity.Session)

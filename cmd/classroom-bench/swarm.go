@@ -1,0 +1,101 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/harness/swarm"
+)
+
+// maxShrinkRunCount bounds the time to shrink one case.
+const maxShrinkRunCount = 400
+
+type swarmCommand struct {
+	Seed     uint64 `default:"1" help:"First seed." placeholder:"N"`
+	Seeds    int    `default:"1" help:"Run this many consecutive seeds." placeholder:"COUNT"`
+	Parallel int    `help:"Seeds to run at once. The default is the number of CPUs." placeholder:"COUNT"`
+	Output   string `default:"swarm-failures" help:"Write the scenario files of failed seeds to this directory." placeholder:"DIRECTORY"`
+	Shrink   int    `default:"1" help:"Shrink this many seeds for each kind of failure." placeholder:"COUNT"`
+	Print    bool   `help:"Print the scenario file of --seed, and run nothing."`
+}
+
+func (c *swarmCommand) Run(ctx context.Context) error {
+	if c.Seeds < 1 || c.Parallel < 0 || c.Shrink < 0 {
+		return fmt.Errorf("--seeds is %d, --parallel %d and --shrink %d, expected positive counts", c.Seeds, c.Parallel, c.Shrink)
+	}
+	if c.Print {
+		_, err := fmt.Print(swarm.DrawCase(c.Seed).FormatFile())
+		return err
+	}
+	c.Parallel = cmp.Or(c.Parallel, runtime.GOMAXPROCS(0))
+	// failedSeeds is keyed by the kind of failure.
+	failedSeeds, failedCount := map[string][]uint64{}, 0
+	var mutex sync.Mutex
+	runs, runCtx := errgroup.WithContext(ctx)
+	runs.SetLimit(c.Parallel)
+	for seed := c.Seed; seed-c.Seed < uint64(c.Seeds) && runCtx.Err() == nil; seed++ {
+		runs.Go(func() error {
+			drawn := swarm.DrawCase(seed)
+			outcome, err := swarm.RunCase(runCtx, drawn)
+			if err != nil || len(outcome.Failures) == 0 {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			failedCount++
+			for _, failure := range outcome.Failures {
+				failedSeeds[failure.Kind] = append(failedSeeds[failure.Kind], seed)
+				fmt.Printf("seed %d: %s (%s)\n", seed, failure.Kind, failure.Detail)
+			}
+			return c.writeFile(fmt.Sprint(seed), drawn.FormatFile())
+		})
+	}
+	if err := errors.Join(runs.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	for _, kind := range slices.Sorted(maps.Keys(failedSeeds)) {
+		fmt.Printf("%6d seeds failed %s\n", len(failedSeeds[kind]), kind)
+	}
+	fmt.Printf("%d of %d seeds passed\n", c.Seeds-failedCount, c.Seeds)
+	if failedCount == 0 {
+		return nil
+	}
+	return errors.Join(c.shrinkSeeds(ctx, failedSeeds), errNotPassed)
+}
+
+func (c *swarmCommand) shrinkSeeds(ctx context.Context, failedSeeds map[string][]uint64) error {
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(c.Parallel)
+	for kind, seeds := range failedSeeds {
+		slices.Sort(seeds)
+		for _, seed := range seeds[:min(c.Shrink, len(seeds))] {
+			runs.Go(func() error {
+				shrunk, err := swarm.ShrinkCase(ctx, swarm.DrawCase(seed), kind, maxShrinkRunCount)
+				if err != nil {
+					return err
+				}
+				name := fmt.Sprintf("%d-%s", seed, kind)
+				fmt.Printf("shrunk seed %d to %s.yaml\n", seed, filepath.Join(c.Output, name))
+				return c.writeFile(name, fmt.Sprintf("# Shrunk from the swarm's seed %d, which fails %s.\n%s", seed, kind, shrunk.FormatFile()))
+			})
+		}
+	}
+	return runs.Wait()
+}
+
+func (c *swarmCommand) writeFile(name, content string) error {
+	if err := os.MkdirAll(c.Output, 0o750); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(c.Output, name+".yaml"), []byte(content), 0o600)
+}

@@ -1,0 +1,76 @@
+// Package swarm searches for faults with scenarios that it draws wholly from a seed: the cluster, the links, the
+// lesson and the failures. It judges safety, T19 and convergence, and shrinks a failing case to a small file.
+package swarm
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/sim"
+)
+
+// checksSection ends every case's file. T19's shares need more viewers than a case has, so they are pooled.
+const checksSection = `checks:
+  enforce:
+    - {target: T1, metrics: [corrupt_frames]}
+    - {target: T2, metrics: [broken_references]}
+    - {target: T6, metrics: [doubled_frames, own_voice_frames, declared_rate_violations, observed_rate_violations]}
+    - {target: T8, metrics: [hand_queue_errors]}
+    - {target: T9}
+    - {target: T10}
+    - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
+    - {target: T19, metrics: [path_recovery_violations]}
+    - {target: convergence}
+`
+
+// Failure is one way in which a case failed.
+type Failure struct {
+	// Kind is the name of a metric, or "error" if the run did not end.
+	Kind   string
+	Detail string
+}
+
+// Outcome is the result of one case.
+type Outcome struct {
+	// Failures has one element for each kind.
+	Failures []Failure
+	// Result is nil after a Failure of the kind "error".
+	Result *actor.Result
+}
+
+func (o *Outcome) hasFailure(kind string) bool {
+	return slices.ContainsFunc(o.Failures, func(f Failure) bool { return f.Kind == kind })
+}
+
+// RunCase simulates and judges c. It returns an error if c is invalid or ctx ends.
+func RunCase(ctx context.Context, c Case) (*Outcome, error) {
+	s, err := c.parseScenario()
+	if err != nil {
+		return nil, err
+	}
+	plan := scenario.Expand(s)
+	result, err := sim.Run(ctx, plan, sim.Options{})
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if err != nil {
+		firstLine, _, _ := strings.Cut(err.Error(), "\n")
+		return &Outcome{Failures: []Failure{{"error", firstLine}}}, nil
+	}
+	outcome := &Outcome{Result: result.Result}
+	for _, row := range result.Evaluate(plan) {
+		if hasFailed(&row) && !outcome.hasFailure(row.Metric) {
+			outcome.Failures = append(outcome.Failures, Failure{row.Metric, fmt.Sprintf("%s: %s", row.Scope, row.Note)})
+		}
+	}
+	return outcome, nil
+}
+
+// hasFailed passes over rows without a judged sample, because each case leaves features out.
+func hasFailed(row *check.Check) bool {
+	return row.Enforced && !row.Passed && row.SampleCount > 0 && row.ExcusedShare < 1 && row.Target != actor.WorkloadTarget
+}
