@@ -28,6 +28,7 @@ var refusalDescriptions = map[Refusal]string{
 	RefusalClassEnded:     "the class has ended",
 	RefusalRateLimited:    "the client exceeded its request rate",
 	RefusalBoardFull:      "the whiteboard is full",
+	RefusalStorageFull:    "floor control is out of memory",
 
 	RefusalQuizInProgress:   "the previous quiz is not revealed yet",
 	RefusalQuizClosed:       "the quiz has closed",

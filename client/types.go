@@ -124,6 +124,7 @@ const (
 	RefusalClassEnded     = class.RefusalClassEnded
 	RefusalRateLimited    = class.RefusalRateLimited
 	RefusalBoardFull      = class.RefusalBoardFull
+	RefusalStorageFull    = class.RefusalStorageFull
 
 	RefusalQuizInProgress   = class.RefusalQuizInProgress
 	RefusalQuizClosed       = class.RefusalQuizClosed

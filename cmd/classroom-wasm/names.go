@@ -74,6 +74,7 @@ var (
 		class.RefusalClassEnded:     "classEnded",
 		class.RefusalRateLimited:    "rateLimited",
 		class.RefusalBoardFull:      "boardFull",
+		class.RefusalStorageFull:    "storageFull",
 
 		class.RefusalQuizInProgress:   "quizInProgress",
 		class.RefusalQuizClosed:       "quizClosed",

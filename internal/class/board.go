@@ -32,9 +32,11 @@ type Stroke struct {
 
 	// erased hides a stroke that an undo can still restore at its position in the drawing order.
 	erased bool
+	// omittedCount counts the points that Board.OmitPoints keeps out of Points.
+	omittedCount int32
 }
 
-func (s *Stroke) getSize() int { return strokeSize + pointSize*len(s.Points) }
+func (s *Stroke) getSize() int { return strokeSize + pointSize*(len(s.Points)+int(s.omittedCount)) }
 
 // layer is the content of a page between two clears.
 type layer struct {
@@ -69,7 +71,27 @@ type Board struct {
 	pages   []page
 	missing PageSet
 	// size covers visible strokes and those that only an undo history retains.
-	size int
+	size        int
+	omitsPoints bool
+}
+
+// OmitPoints discards the points of the board's strokes, and those of later operations. Sizes and capacity stay what
+// they would have been. The board can no longer be encoded.
+func (b *Board) OmitPoints() {
+	b.omitsPoints = true
+	omitLayer := func(source *layer) {
+		for stroke := range source.getStrokes() {
+			stroke.omittedCount, stroke.Points = stroke.omittedCount+int32(len(stroke.Points)), nil
+		}
+	}
+	for i := range b.pages {
+		omitLayer(b.pages[i].current)
+		for _, record := range b.pages[i].history {
+			if record.kind == BoardClear {
+				omitLayer(record.layer)
+			}
+		}
+	}
 }
 
 // GetSize returns the size that MaxBoardSize bounds.
@@ -173,7 +195,11 @@ func (b *Board) drawStroke(target *page, operation *BoardOperation) {
 		b.size += target.current.addStroke(stroke)
 		b.pushRecord(target, BoardDraw, stroke.ID)
 	}
-	stroke.Points = append(stroke.Points, operation.Points...)
+	if b.omitsPoints {
+		stroke.omittedCount += int32(len(operation.Points))
+	} else {
+		stroke.Points = append(stroke.Points, operation.Points...)
+	}
 	addedSize := pointSize * len(operation.Points)
 	b.size += addedSize
 	target.current.size += addedSize

@@ -246,6 +246,8 @@ const (
 	RefusalTooManyQuestions
 	// RefusalLimitReached refuses a quiz or a question beyond the number that a class can hold.
 	RefusalLimitReached
+	// RefusalStorageFull refuses a draw or a slide while floor control is out of memory or disk space.
+	RefusalStorageFull
 	// refusalEnd is above every refusal.
 	refusalEnd
 )

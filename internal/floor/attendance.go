@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,12 +11,8 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-const (
-	// attendancePageLength keeps the work of one read, on the goroutine of all groups, near a millisecond.
-	attendancePageLength = 1000
-	// MaxArchiveSize bounds the attendance reports that a shard keeps of classes whose other content is deleted.
-	MaxArchiveSize = 256 << 20
-)
+// attendancePageLength keeps the work of one read, on the goroutine of all groups, near a millisecond.
+const attendancePageLength = 1000
 
 // StudentRecord is one student's row of an attendance report.
 type StudentRecord struct {
@@ -41,6 +36,8 @@ type AttendancePage struct {
 	Students []StudentRecord `cbor:"3,keyasint,omitempty"`
 	// IsEndUnstamped is set from the commit of the class's end to its final stamp, at which the visits end.
 	IsEndUnstamped bool `cbor:"4,keyasint,omitempty"`
+	// Gaps is in the first page.
+	Gaps []Gap `cbor:"5,keyasint,omitempty"`
 }
 
 // enrollStudent gives student a row in the attendance report.
@@ -52,26 +49,21 @@ func (c *classState) enrollStudent(student *member) {
 }
 
 // applyAttendanceRequest carries out a node's request, and reports whether it was one about attendance.
-func (s *Shard) applyAttendanceRequest(c *classState, call *routedCommand, output Output) bool {
-	result := Result{Key: call.Command.GetKey(), Answer: &Answer{class.Answer{Outcome: class.OutcomeAccepted}}}
-	switch request := &call.Command.Request; request.Kind {
+func (c *classState) applyAttendanceRequest(call *routedCommand, output Output) bool {
+	answer := class.Answer{Outcome: class.OutcomeAccepted}
+	switch call.Command.Request.Kind {
 	case class.RequestRecordAttendance:
-		if !c.isDeleted && call.Command.Visits != nil {
+		if !c.isArchived && call.Command.Visits != nil {
 			c.recordVisits(call)
 		}
 	case class.RequestReadAttendance:
-		result.Attendance = c.readAttendancePage(int(request.Offset))
+		// Only logs of format version 2 have it. FileRead replaces it.
 	case class.RequestDeleteAttendance:
-		if !c.head.Ended {
-			result.Answer.Answer = newRefusal(class.RefusalInvalid)
-			break
-		}
-		s.deleteClassContent(c, output)
-		c.archive = nil
+		answer = c.deleteContent(&call.Command, output)
 	default:
 		return false
 	}
-	output.SendResult(call.Origin, result)
+	call.sendAnswer(output, answer)
 	return true
 }
 
@@ -79,10 +71,7 @@ func (c *classState) getAttendancePageCount() int { return len(c.students)/atten
 
 // readAttendancePage returns an encoded AttendancePage, or nil if there is none with pageIndex.
 func (c *classState) readAttendancePage(pageIndex int) []byte {
-	if pageIndex < len(c.archive) {
-		return c.archive[pageIndex]
-	}
-	if c.isDeleted || pageIndex >= c.getAttendancePageCount() {
+	if pageIndex >= c.getAttendancePageCount() {
 		return nil
 	}
 	quizzes := c.quizzes
@@ -91,7 +80,7 @@ func (c *classState) readAttendancePage(pageIndex int) []byte {
 	}
 	page := AttendancePage{PageCount: uint32(c.getAttendancePageCount()), IsEndUnstamped: c.head.Ended && !c.final.Ended}
 	if pageIndex == 0 {
-		page.Quizzes = quizzes
+		page.Quizzes, page.Gaps = quizzes, c.listGaps()
 	}
 	first := pageIndex * attendancePageLength
 	for _, student := range c.students[first:min(first+attendancePageLength, len(c.students))] {
@@ -103,18 +92,6 @@ func (c *classState) readAttendancePage(pageIndex int) []byte {
 		page.Students = append(page.Students, record)
 	}
 	return EncodeBody(&page)
-}
-
-// encodeArchive returns every page of the report, or nil if no student has attended.
-func (c *classState) encodeArchive() [][]byte {
-	if c.isDeleted || len(c.students) == 0 {
-		return c.archive
-	}
-	pages := make([][]byte, c.getAttendancePageCount())
-	for index := range pages {
-		pages[index] = c.readAttendancePage(index)
-	}
-	return pages
 }
 
 // restoreReferences rebuilds students, and checks what the quizzes, questions and visits refer to.
@@ -138,19 +115,4 @@ func (c *classState) restoreReferences() error {
 		return fmt.Errorf("quiz %d has no record", id)
 	}
 	return nil
-}
-
-// ListExcessArchives returns the oldest classes whose attendance reports take the shard beyond maxSize bytes.
-func (s *Shard) ListExcessArchives(maxSize int) (ids []class.ID) {
-	size := 0
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.classes))) {
-		archive := s.classes[id].archive
-		for _, page := range archive {
-			size += len(page)
-		}
-		if size > maxSize && archive != nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }

@@ -38,13 +38,14 @@ func (s *testShard) readAttendance() *AttendancePage {
 	report := &AttendancePage{PageCount: 1}
 	for index := uint32(0); index < report.PageCount; index++ {
 		var page AttendancePage
-		encoded := s.applyRequest(core, class.Request{Kind: class.RequestReadAttendance, Offset: index})[0].Attendance
+		encoded := s.readFile(FirstAttendanceFile + FileID(index))
 		if encoded == nil {
 			return nil
 		}
 		if err := DecodeBody(encoded, &page); err != nil {
 			s.t.Fatal(err)
 		}
+		report.Gaps = append(report.Gaps, page.Gaps...)
 		report.PageCount, report.Quizzes, report.Students = page.PageCount, append(report.Quizzes, page.Quizzes...), append(report.Students, page.Students...)
 	}
 	return report
@@ -128,15 +129,12 @@ func TestAttendanceOutlivesTheClass(t *testing.T) {
 	}
 
 	for range 2 {
-		s.applyBatch(1, Batch{Deletions: []class.ID{testRoute.ID}})
+		s.applyBatch(1, Batch{Archivals: []class.ID{testRoute.ID}})
 		if archived := s.readAttendance(); !reflect.DeepEqual(archived, report) {
-			t.Fatal("the report differs after the deletion of the class's content")
+			t.Fatal("the report differs after the archival")
 		}
 	}
-	if none, excess := s.ListExcessArchives(MaxArchiveSize), s.ListExcessArchives(1000); len(none) > 0 || !slices.Equal(excess, []class.ID{testRoute.ID}) {
-		t.Errorf("excess archives are %v at the real limit and %v at 1000 bytes", none, excess)
-	}
-	s.applyBatch(1, Batch{ArchiveDeletions: []class.ID{testRoute.ID}})
+	s.applyRequest(core, class.Request{Kind: class.RequestDeleteAttendance})
 	if s.readAttendance() != nil {
 		t.Error("the report is readable after its deletion")
 	}

@@ -11,6 +11,7 @@ const MaxMemberCount = 200_000
 
 // classState is the state machine of one class.
 type classState struct {
+	shard   *Shard
 	id      class.ID
 	cores   link.Cores
 	version partVersion
@@ -18,15 +19,16 @@ type classState struct {
 	// current core, because a replaced one may be cut off and still carry the teacher's video.
 	generation        uint32
 	needsConfirmation bool
-	// isDeleted marks the tombstone of an ended class, which keeps late requests from recreating it.
-	isDeleted bool
+	// isArchived is set once an ended class has only files, of which those below firstFile are deleted.
+	isArchived bool
+	firstFile  FileID
+	auditCount uint32
 
 	// final is the result of the events with final stamps, and head that of unstamped as well.
 	// Decisions use head. Snapshots for watchers use final.
 	final, head class.State
-	// While isFrozen is set, another goroutine reads the board of final, which lacks frozenEvents.
-	isFrozen     bool
-	frozenEvents []class.Event
+	// finalBoard takes the place of final.Board, which is empty. head.Board omits the points.
+	finalBoard *encodedBoard
 	// recent holds the newest events of final, for watchers that are slightly behind.
 	recent    []Event
 	unstamped []unstampedEvent
@@ -46,8 +48,8 @@ type classState struct {
 	// students holds the members who are in the attendance report, in order of Row.
 	students  []*member
 	recorders []recorder
-	// archive holds the encoded pages of the attendance report of a deleted class.
-	archive [][]byte
+	// gaps is the union of the reported Gaps.
+	gaps []interval
 }
 
 // member is what a class remembers about a person who has attended or has made a request.
@@ -91,23 +93,25 @@ func newRefusal(refusal class.Refusal) class.Answer {
 	return class.Answer{Outcome: class.OutcomeRefused, Refusal: refusal}
 }
 
-func newClassState(id class.ID, cores link.Cores) *classState {
-	return &classState{id: id, cores: cores, members: make(map[class.UserID]*member)}
+func (s *Shard) newClassState(id class.ID, cores link.Cores) *classState {
+	created := &classState{shard: s, id: id, cores: cores, finalBoard: &encodedBoard{}, members: make(map[class.UserID]*member)}
+	created.head.Board.OmitPoints()
+	return created
 }
 
 // applyCommand applies a command that has passed Check.
 func (c *classState) applyCommand(call *routedCommand, output Output) {
 	command := &call.Command
 	if command.Role == link.RoleNode && command.Request.Kind.IsExclusion() {
-		call.sendAnswer(output, c.applyNodeExclusion(&command.Request.Request, output))
+		call.sendAnswer(output, c.applyNodeExclusion(command, output))
 		return
 	}
 	if command.Role == link.RoleNode {
-		c.applyNodeRequest(&command.Request.Request, output)
+		c.applyNodeRequest(command, output)
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted})
 		return
 	}
-	if c.isDeleted {
+	if c.isArchived {
 		// An earlier attempt may have been accepted, and its answer is gone.
 		if command.Request.Attempt == 0 {
 			call.sendAnswer(output, newRefusal(class.RefusalClassEnded))
@@ -144,19 +148,14 @@ func (c *classState) admitMember(user class.UserID, name string, role link.Role)
 	return admitted
 }
 
-// deleteContent discards all of an ended class but its attendance report.
-func (c *classState) deleteContent() {
-	ended := class.State{Index: c.head.Index, Stamp: c.final.Stamp, Ended: true}
-	*c = classState{id: c.id, cores: c.cores, version: c.version, isDeleted: true, final: ended, head: ended, archive: c.encodeArchive()}
-}
-
 // applyNodeRequest ensures the request's postcondition, so a repetition has nothing left to do.
-func (c *classState) applyNodeRequest(request *class.Request, output Output) {
-	switch {
+func (c *classState) applyNodeRequest(command *Command, output Output) {
+	switch request := &command.Request.Request; {
 	case c.head.Ended:
 	case request.Kind == class.RequestEnd:
 		c.lowerAllHands()
 		c.appendEvent(class.Event{Kind: class.EventEnd}, nil, output)
+		c.recordAudit(AuditEnd, command)
 	case request.Kind.IsQuiz():
 		if event := c.decideQuizPhase(request); event.Kind != 0 {
 			c.appendEvent(event, nil, output)
@@ -179,7 +178,7 @@ func (c *classState) executeRequest(call *routedCommand, output Output) class.An
 	event, refusal := c.decideEvent(&call.Command)
 	switch request := &call.Command.Request.Request; {
 	case request.Kind.IsExclusion():
-		event, refusal = c.startExclusion(request, output)
+		event, refusal = c.startExclusion(&call.Command, output)
 	case request.Kind == class.RequestOpenQuiz:
 		event, refusal = c.startQuiz(request)
 	case request.Kind.IsQuestion():
@@ -223,10 +222,7 @@ func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) 
 	case class.RequestCloseQuiz:
 		return c.decideQuizPhase(&request.Request), 0
 	case class.RequestBoard:
-		if !c.head.Board.HasCapacity(&request.Board) {
-			return class.Event{}, class.RefusalBoardFull
-		}
-		return class.Event{Kind: class.EventBoard, Board: request.Board, DiscardsHistories: c.head.Board.NeedsHistoryCapacity(&request.Board)}, 0
+		return c.decideBoardEvent(&request.Board)
 	default:
 		return class.Event{}, 0
 	}

@@ -1,7 +1,10 @@
 package floor
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
@@ -9,6 +12,9 @@ import (
 
 // MaxClassNameSize bounds a class name, in bytes.
 const MaxClassNameSize = 128
+
+// EndedPageLength bounds the records of one DirectoryListEnded.
+const EndedPageLength = 100
 
 // ClassRecord is the directory's entry for a class.
 type ClassRecord struct {
@@ -18,6 +24,11 @@ type ClassRecord struct {
 	// Generation counts the changes of Route.Cores.
 	Generation uint32   `cbor:"4,keyasint,omitempty"`
 	Schedule   Schedule `cbor:"20,keyasint,omitzero"`
+	Creator    Actor    `cbor:"5,keyasint,omitzero"`
+	// EndUnixSeconds is 0 for a class that ended before format version 3.
+	EndUnixSeconds uint32 `cbor:"6,keyasint,omitempty"`
+	// IsDeleted applies to the slides, the board and the attendance.
+	IsDeleted bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Schedule is stored for the gateways. api.Schedule documents its fields.
@@ -36,13 +47,31 @@ const (
 	DirectoryCreate DirectoryOperation = iota + 1
 	// DirectoryLookup reads the class with Name and Route.ID or, if that is 0, the newest class with Name.
 	DirectoryLookup
-	// DirectoryList reads the newest class of every name, in order of creation.
+	// DirectoryList reads the classes that have not ended, in order of creation, unless they have Digest.
 	DirectoryList
 	// DirectoryEnd marks the class Route.ID as ended.
 	DirectoryEnd
 	// DirectoryChangeCores gives the class Route.ID the cores of Route, if it still has Generation.
 	DirectoryChangeCores
+	// DirectoryListEnded reads the newest ended classes that match Ended.
+	DirectoryListEnded
+	// DirectoryMarkDeleted sets IsDeleted of the class Route.ID.
+	DirectoryMarkDeleted
 )
+
+// EndedQuery selects ended classes. A zero field selects all.
+type EndedQuery struct {
+	Name string `cbor:"1,keyasint,omitempty"`
+	// Before is above the IDs to list.
+	Before class.ID `cbor:"2,keyasint,omitempty"`
+	// ExpiryUnixSeconds selects the classes that are not deleted, and that started and ended before it.
+	ExpiryUnixSeconds uint32 `cbor:"3,keyasint,omitempty"`
+}
+
+func (q *EndedQuery) matches(record *ClassRecord) bool {
+	isExpired := !record.IsDeleted && max(record.Route.StartUnixSeconds, record.EndUnixSeconds) < q.ExpiryUnixSeconds
+	return record.Ended && (q.Name == "" || q.Name == record.Name) && (q.ExpiryUnixSeconds == 0 || isExpired)
+}
 
 // DirectoryCommand is one log entry of the directory. Reads are entries too, which makes them
 // linearizable.
@@ -54,6 +83,9 @@ type DirectoryCommand struct {
 	Route      link.ClassRoute    `cbor:"4,keyasint"`
 	Generation uint32             `cbor:"5,keyasint,omitempty"`
 	Schedule   Schedule           `cbor:"20,keyasint,omitzero"`
+	Creator    Actor              `cbor:"6,keyasint,omitzero"`
+	Digest     uint64             `cbor:"7,keyasint,omitempty"`
+	Ended      EndedQuery         `cbor:"8,keyasint,omitzero"`
 }
 
 // DirectoryResult answers the DirectoryCommand with the same Token.
@@ -63,6 +95,10 @@ type DirectoryResult struct {
 	Records []ClassRecord `cbor:"2,keyasint,omitempty"`
 	// IsConflict reports that another command created the live class in Records.
 	IsConflict bool `cbor:"3,keyasint,omitempty"`
+	// IsFull reports that Conditions refused a creation.
+	IsFull bool `cbor:"4,keyasint,omitempty"`
+	// Digest identifies the content of a DirectoryList. Unlike a counter, it stays right after the restore of a backup.
+	Digest uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 type directoryEntry struct {
@@ -82,6 +118,10 @@ type Directory struct {
 	// indexByName points to the newest entry of each name.
 	indexByName  map[string]int
 	indexByToken map[uint64]int
+	// running holds the indexes of the entries that have not ended, in ascending order.
+	running []int
+	// digest is that of their records, or 0 if one has changed since it was computed.
+	digest uint64
 }
 
 // NewDirectory returns an empty directory.
@@ -92,42 +132,24 @@ func NewDirectory() *Directory {
 // Apply implements StateMachine for an encoded DirectoryCommand.
 func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byte, output Output) error {
 	var command DirectoryCommand
-	if err := DecodeBody(proposal, &command); err != nil {
+	conditions, err := decodeProposal(proposal, &command)
+	if err != nil || entryIndex <= d.version.restoredIndex {
 		return err
-	}
-	if !d.version.admitEntry(entryIndex) {
-		return nil
 	}
 	result := DirectoryResult{Token: command.Token}
 	switch command.Operation {
 	case DirectoryCreate:
-		created := d.createClass(&command)
-		result.Records, result.IsConflict = []ClassRecord{created.Record}, created.CreateToken != command.Token
+		d.version.admitEntry(entryIndex)
+		d.createClass(&command, conditions, &result)
 	case DirectoryLookup:
-		index, isFound := d.indexByName[command.Name]
-		if command.Route.ID != 0 {
-			index = int(command.Route.ID) - 1
-			isFound = index < len(d.entries) && d.entries[index].Record.Name == command.Name
-		}
-		if isFound {
-			result.Records = []ClassRecord{d.entries[index].Record}
-		}
+		result.Records = d.lookupClass(command.Name, command.Route.ID)
 	case DirectoryList:
-		for index, entry := range d.entries {
-			if d.indexByName[entry.Record.Name] == index {
-				result.Records = append(result.Records, entry.Record)
-			}
-		}
-	case DirectoryEnd, DirectoryChangeCores:
-		if id := int(command.Route.ID); id >= 1 && id <= len(d.entries) {
-			record := &d.entries[id-1].Record
-			if command.Operation == DirectoryEnd {
-				record.Ended = true
-			} else if record.Generation == command.Generation {
-				record.Route.Cores, record.Generation = command.Route.Cores, record.Generation+1
-			}
-			result.Records = []ClassRecord{*record}
-		}
+		result.Records, result.Digest = d.listRunningClasses(command.Digest)
+	case DirectoryListEnded:
+		result.Records = d.listEndedClasses(&command.Ended)
+	case DirectoryEnd, DirectoryChangeCores, DirectoryMarkDeleted:
+		d.version.admitEntry(entryIndex)
+		result.Records = d.changeRecord(&command, conditions)
 	default:
 		return fmt.Errorf("directory operation %d is unknown", command.Operation)
 	}
@@ -135,23 +157,90 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 	return nil
 }
 
-// createClass returns the entry that the command created, now or earlier, or the one in its way.
-func (d *Directory) createClass(command *DirectoryCommand) directoryEntry {
-	if index, isFound := d.indexByToken[command.Token]; isFound {
-		return d.entries[index]
+func (d *Directory) lookupClass(name string, id class.ID) []ClassRecord {
+	index, isFound := d.indexByName[name]
+	if id != 0 {
+		index = int(id) - 1
+		isFound = index < len(d.entries) && d.entries[index].Record.Name == name
 	}
-	if index, isFound := d.indexByName[command.Name]; isFound && !d.entries[index].Record.Ended {
-		return d.entries[index]
+	if !isFound {
+		return nil
 	}
-	entry := directoryEntry{Record: ClassRecord{Name: command.Name, Route: command.Route, Schedule: command.Schedule}, CreateToken: command.Token}
-	entry.Record.Route.ID = class.ID(len(d.entries) + 1)
-	d.addEntry(entry)
-	return entry
+	return []ClassRecord{d.entries[index].Record}
+}
+
+func (d *Directory) listRunningClasses(knownDigest uint64) (records []ClassRecord, digest uint64) {
+	if d.digest != 0 && d.digest == knownDigest {
+		return nil, d.digest
+	}
+	for _, index := range d.running {
+		records = append(records, d.entries[index].Record)
+	}
+	sum := sha256.Sum256(EncodeBody(records))
+	d.digest = binary.BigEndian.Uint64(sum[:]) | 1
+	return records, d.digest
+}
+
+func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord) {
+	end := len(d.entries)
+	if query.Before != 0 {
+		end = min(end, int(query.Before)-1)
+	}
+	for index := end - 1; index >= 0 && len(records) < EndedPageLength; index-- {
+		if record := &d.entries[index].Record; query.matches(record) {
+			records = append(records, *record)
+		}
+	}
+	return records
+}
+
+func (d *Directory) changeRecord(command *DirectoryCommand, conditions Conditions) []ClassRecord {
+	index := int(command.Route.ID) - 1
+	if index < 0 || index >= len(d.entries) {
+		return nil
+	}
+	record := &d.entries[index].Record
+	switch {
+	case command.Operation == DirectoryChangeCores:
+		if record.Generation == command.Generation {
+			record.Route.Cores, record.Generation = command.Route.Cores, record.Generation+1
+		}
+	case !record.Ended:
+		// A deletion proves the end too, whose own command a gateway may have failed to send.
+		record.Ended, record.EndUnixSeconds = true, conditions.UnixSeconds
+		d.running = slices.DeleteFunc(d.running, func(other int) bool { return other == index })
+	}
+	record.IsDeleted = record.IsDeleted || command.Operation == DirectoryMarkDeleted
+	d.digest = 0
+	return []ClassRecord{*record}
+}
+
+// createClass yields the entry that the command created, now or earlier, or the running class that has its name.
+func (d *Directory) createClass(command *DirectoryCommand, conditions Conditions, result *DirectoryResult) {
+	index, exists := d.indexByToken[command.Token]
+	if !exists {
+		index, exists = d.indexByName[command.Name]
+		exists = exists && !d.entries[index].Record.Ended
+	}
+	if !exists && conditions.IsFull() {
+		result.IsFull = true
+		return
+	}
+	if !exists {
+		index = len(d.entries)
+		record := ClassRecord{Name: command.Name, Route: command.Route, Schedule: command.Schedule, Creator: command.Creator}
+		record.Route.ID = class.ID(index + 1)
+		d.addEntry(directoryEntry{Record: record, CreateToken: command.Token})
+	}
+	result.Records, result.IsConflict = []ClassRecord{d.entries[index].Record}, d.entries[index].CreateToken != command.Token
 }
 
 func (d *Directory) addEntry(entry directoryEntry) {
 	d.indexByName[entry.Record.Name] = len(d.entries)
 	d.indexByToken[entry.CreateToken] = len(d.entries)
+	if !entry.Record.Ended {
+		d.running, d.digest = append(d.running, len(d.entries)), 0
+	}
 	d.entries = append(d.entries, entry)
 }
 

@@ -8,17 +8,20 @@ var exclusionEvents = map[class.RequestKind]class.EventKind{
 
 // startExclusion frees the student's slot and lowers the hand, discards a banned student's questions, and
 // returns the event that must follow. That event is zero if the request's postcondition already holds.
-func (c *classState) startExclusion(request *class.Request, output Output) (class.Event, class.Refusal) {
+func (c *classState) startExclusion(command *Command, output Output) (class.Event, class.Refusal) {
+	request := &command.Request.Request
 	event := class.Event{Kind: exclusionEvents[request.Kind], User: request.User}
 	current, isListed := c.head.Exclusions[request.User]
 	switch {
 	case request.Kind == class.RequestUnban && isListed:
+		c.recordAudit(AuditUnban, command)
 		return event, 0
 	case request.Kind == class.RequestUnban || current.IsBan:
 		return class.Event{}, 0
 	case !isListed && len(c.head.Exclusions) >= class.MaxExclusionCount:
 		return class.Event{}, class.RefusalInvalid
 	}
+	c.recordAudit(exclusionActions[request.Kind], command)
 	if slot, isOnStage := c.head.Stage.FindUser(request.User); isOnStage {
 		c.appendEvent(c.newRelease(slot, class.ReleaseDemoted), nil, output)
 	}
@@ -33,11 +36,11 @@ func (c *classState) startExclusion(request *class.Request, output Output) (clas
 
 // applyNodeExclusion carries out a request of the HTTP API. It is answered before its event has a
 // stamp, because a class that nobody attends has no core to give it one.
-func (c *classState) applyNodeExclusion(request *class.Request, output Output) class.Answer {
+func (c *classState) applyNodeExclusion(command *Command, output Output) class.Answer {
 	if c.head.Ended {
 		return newRefusal(class.RefusalClassEnded)
 	}
-	event, refusal := c.startExclusion(request, output)
+	event, refusal := c.startExclusion(command, output)
 	if refusal != 0 {
 		return newRefusal(refusal)
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestListingHasEveryHandThatStaysRaised(t *testing.T) {
 	const handCount, maxRoundTripCount = 12_000, 60
-	random, state := rand.New(rand.NewPCG(1, 2)), newClassState(1, testRoute.Cores)
+	random, state := rand.New(rand.NewPCG(1, 2)), NewShard().newClassState(1, testRoute.Cores)
 	var students []*member
 	for index := range handCount {
 		students = append(students, &member{User: class.UserID(fmt.Sprint("student-", index)), Name: "Firstname Lastname"})

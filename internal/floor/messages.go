@@ -38,6 +38,8 @@ const (
 	MessageDetour
 	// MessageSlideRead carries a SlideRead.
 	MessageSlideRead MessageKind = 20
+	// MessageCapacity carries the Conditions of a full replica to its peers.
+	MessageCapacity MessageKind = 21
 )
 
 // Key identifies a request in a shard.
@@ -59,6 +61,8 @@ type Command struct {
 	Request Request      `cbor:"7,keyasint"`
 	// Visits belongs to class.RequestRecordAttendance. Session is then the ID of the recorder.
 	Visits *VisitReport `cbor:"8,keyasint,omitempty"`
+	// Actor is the person on whose behalf a node makes the request.
+	Actor Actor `cbor:"60,keyasint,omitzero"`
 }
 
 // NewCommand returns the command for a request of author.
@@ -128,12 +132,14 @@ type Batch struct {
 	Stamps      []StampReport `cbor:"2,keyasint,omitempty"`
 	Barriers    []Barrier     `cbor:"30,keyasint,omitempty"`
 	CoreChanges []CoreChange  `cbor:"40,keyasint,omitempty"`
-	// Deletions names ended classes whose content is to be discarded. The leader proposes them.
-	Deletions []class.ID `cbor:"3,keyasint,omitempty"`
-	// ArchiveDeletions names deleted classes whose attendance report is to be discarded too.
-	ArchiveDeletions []class.ID `cbor:"4,keyasint,omitempty"`
-	// Slide comes from a gateway, in a batch of its own.
+	// Archivals names ended classes that are to move from memory to files. The leader proposes them.
+	Archivals []class.ID `cbor:"60,keyasint,omitempty"`
+	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
+	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
+	Version2ReportDeletions []class.ID `cbor:"4,keyasint,omitempty"`
+	// Slide and Read come from a gateway, each in a batch of its own.
 	Slide *SlideWrite `cbor:"8,keyasint,omitempty"`
+	Read  *FileRead   `cbor:"61,keyasint,omitempty"`
 }
 
 // Result ends the retries of a command.
@@ -143,8 +149,9 @@ type Result struct {
 	Barrier *BarrierResult `cbor:"30,keyasint,omitempty"`
 	// Answer is nil for a late copy of a request whose answer has been discarded.
 	Answer *Answer `cbor:"2,keyasint,omitempty"`
-	// Attendance is the encoded AttendancePage that class.RequestReadAttendance read, if the page exists.
-	Attendance []byte `cbor:"3,keyasint,omitempty"`
+	// Data answers a FileRead, and is empty if the file does not exist. The leader derives it from Source, if that is set.
+	Data   []byte      `cbor:"3,keyasint,omitempty"`
+	Source *DataSource `cbor:"-"`
 	// Slide replaces Answer for a SlideWrite that was not refused.
 	Slide *SlideProgress `cbor:"8,keyasint,omitempty"`
 }

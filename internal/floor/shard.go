@@ -1,8 +1,6 @@
 package floor
 
 import (
-	"slices"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -35,29 +33,31 @@ type StateMachine interface {
 // Shard holds the classes of one group. A class comes into existence with its first command.
 type Shard struct {
 	classes map[class.ID]*classState
-	slides  map[class.ID]map[class.SlideID]slidePart
-	// hasDeletedSlides is not replicated state.
-	hasDeletedSlides bool
+	// conditions is that of the entry being applied.
+	conditions  Conditions
+	fileChanges []FileChange
 }
 
 // NewShard returns a shard without classes.
 func NewShard() *Shard {
-	return &Shard{classes: make(map[class.ID]*classState), slides: make(map[class.ID]map[class.SlideID]slidePart)}
+	return &Shard{classes: make(map[class.ID]*classState)}
 }
 
 func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
 	if s.classes[id] == nil {
-		s.classes[id] = newClassState(id, cores)
+		s.classes[id] = s.newClassState(id, cores)
 	}
 	return s.classes[id]
 }
 
-// Apply implements StateMachine for an encoded Batch: its core changes, barriers, stamps, commands and deletions, in that order.
+// Apply implements StateMachine for an encoded Batch: its core changes, barriers, stamps, commands and archivals, in that order.
 func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
 	var batch Batch
-	if err := DecodeBody(proposal, &batch); err != nil {
+	conditions, err := decodeProposal(proposal, &batch)
+	if err != nil {
 		return err
 	}
+	s.conditions = conditions
 	for i := range batch.CoreChanges {
 		if state := s.classes[batch.CoreChanges[i].Class]; state != nil && state.version.admitEntry(index) {
 			state.changeCores(&batch.CoreChanges[i])
@@ -72,58 +72,37 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 		}
 	}
 	for i := range batch.Commands {
-		call := routedCommand{Command: batch.Commands[i], Origin: origin}
-		if refusal := call.Command.Check(); refusal != 0 {
-			call.sendAnswer(output, newRefusal(refusal))
-			continue
-		}
-		if state := s.getOrCreateClass(call.Command.Class, call.Command.Cores); state.version.admitEntry(index) && !s.applyAttendanceRequest(state, &call, output) {
-			state.applyCommand(&call, output)
-		}
+		s.applyRoutedCommand(index, &routedCommand{Command: batch.Commands[i], Origin: origin}, output)
 	}
 	if batch.Slide != nil {
 		s.applySlideWrite(index, origin, batch.Slide, output)
 	}
-	for _, id := range batch.Deletions {
-		if state := s.classes[id]; state != nil && state.head.Ended && state.version.admitEntry(index) {
-			s.deleteClassContent(state, output)
-		}
+	if batch.Read != nil {
+		s.applyFileRead(index, origin, batch.Read, output)
 	}
-	for _, id := range batch.ArchiveDeletions {
-		if state := s.classes[id]; state != nil && state.version.admitEntry(index) {
-			state.archive = nil
-		}
-	}
+	s.applyArchivals(index, &batch, output)
 	return nil
 }
 
-func (s *Shard) deleteClassContent(state *classState, output Output) {
-	state.deleteContent()
-	s.hasDeletedSlides = s.hasDeletedSlides || s.slides[state.id] != nil
-	delete(s.slides, state.id)
-	output.NotifyEvent(state.id)
-}
-
-// ListEndedClasses returns, in ascending order, the classes that have ended and are not deleted yet.
-func (s *Shard) ListEndedClasses() []class.ID {
-	var ids []class.ID
-	for id, state := range s.classes {
-		if state.head.Ended && !state.isDeleted {
-			ids = append(ids, id)
-		}
+func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Output) {
+	if refusal := call.Command.Check(); refusal != 0 {
+		call.sendAnswer(output, newRefusal(refusal))
+		return
 	}
-	slices.Sort(ids)
-	return ids
+	state := s.getOrCreateClass(call.Command.Class, call.Command.Cores)
+	if state.version.admitEntry(index) && !state.applyAttendanceRequest(call, output) {
+		state.applyCommand(call, output)
+	}
 }
 
 // PrepareSnapshot returns the Encoding of the Snapshot that ReadUpdate leaves out.
-func (s *Shard) PrepareSnapshot(id class.ID) Encoding { return s.readClass(id).freezeFinalState(nil) }
+func (s *Shard) PrepareSnapshot(id class.ID) Encoding { return s.readClass(id).prepareFinalState(nil) }
 
 func (s *Shard) readClass(id class.ID) *classState {
 	if state := s.classes[id]; state != nil {
 		return state
 	}
-	return newClassState(id, link.Cores{})
+	return s.newClassState(id, link.Cores{})
 }
 
 // ReadUpdate returns every committed event of a class from index next. If next is 0 or is no longer

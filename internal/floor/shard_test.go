@@ -39,6 +39,7 @@ type testShard struct {
 	t         *testing.T
 	sequences map[class.UserID]uint32
 	lastIndex uint64
+	files     testFiles
 }
 
 func encodeParts(machine StateMachine) (parts []Part) {
@@ -49,7 +50,7 @@ func encodeParts(machine StateMachine) (parts []Part) {
 }
 
 func newTestShard(t *testing.T) *testShard {
-	return &testShard{Shard: NewShard(), t: t, sequences: make(map[class.UserID]uint32)}
+	return &testShard{Shard: NewShard(), t: t, files: testFiles{}, sequences: make(map[class.UserID]uint32)}
 }
 
 func (s *testShard) applyBatch(origin link.NodeID, batch Batch) []Result {
@@ -70,6 +71,7 @@ func (s *testShard) applyBatch(origin link.NodeID, batch Batch) []Result {
 	if !bytes.Equal(EncodeBody(encodeParts(s)), EncodeBody(encodeParts(restored))) || !bytes.Equal(EncodeBody(outputs[0].results), EncodeBody(outputs[1].results)) {
 		s.t.Fatal("the restored shard diverges from the original")
 	}
+	s.files.applyChanges(s.TakeFileChanges())
 	return outputs[0].results
 }
 
@@ -384,7 +386,8 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 		}
 		applyDraw(sequence)
 	}
-	strokeCount := len(slices.Collect(state.final.Board.GetStrokes(0)))
+	final := requireDecoded(class.DecodeState(shard.PrepareSnapshot(testRoute.ID).Encode()))
+	strokeCount := len(slices.Collect(final.Board.GetStrokes(0)))
 	if last := output.results[len(output.results)-1].Answer; last.Refusal != class.RefusalBoardFull || strokeCount != int(state.final.Index) {
 		t.Errorf("last answer is %+v, with %d strokes from %d events", last, strokeCount, state.final.Index)
 	}

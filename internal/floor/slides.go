@@ -8,10 +8,6 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// SlideChunkSize bounds the bytes of an image in one log entry or reply. A heartbeat or an event waits
-// behind it on the same TCP connection, for about one more round trip if the congestion window is small.
-const SlideChunkSize = 32 << 10
-
 // SlideWrite stores one chunk of an image. Once the image is whole, it becomes the slide of Page. A write
 // with Size 0 removes the page's slide. Repeating a write changes nothing.
 type SlideWrite struct {
@@ -21,7 +17,7 @@ type SlideWrite struct {
 	Token uint64     `cbor:"3,keyasint"`
 	Page  uint16     `cbor:"4,keyasint,omitempty"`
 	Image SlideImage `cbor:"5,keyasint"`
-	// Data is the image's bytes from Offset.
+	// Data is the image's Chunk at Offset.
 	Offset int    `cbor:"6,keyasint,omitempty"`
 	Data   []byte `cbor:"7,keyasint,omitempty"`
 }
@@ -55,24 +51,17 @@ type SlideChunk struct {
 	Data []byte    `cbor:"3,keyasint"`
 }
 
-// slideRecord is what a class's own part holds about the image with ID index+1. Every decision uses only
-// this, because the image's part can be at another position of the log.
+// slideRecord describes the image with ID index+1, whose bytes are in the file with that ID.
 type slideRecord struct {
 	Image      SlideImage `cbor:"1,keyasint"`
 	StoredSize int        `cbor:"2,keyasint,omitempty"`
 }
 
-// slidePart holds the bytes of one image. It is a part of its own, so that a snapshot writes it once and
-// not with every change of its class.
-type slidePart struct {
-	data         []byte
-	changedIndex uint64
-}
-
 func (w *SlideWrite) isValid() bool {
-	hasValidImage := w.Image.Size > 0 && w.Image.Size <= class.MaxSlideSize && class.Slide{Width: w.Image.Width, Height: w.Image.Height}.HasValidSize()
+	slide := class.Slide{Width: w.Image.Width, Height: w.Image.Height}
+	hasValidImage := w.Image.Size > 0 && w.Image.Size <= class.MaxSlideSize && slide.HasValidSize()
 	return w.Class != 0 && w.Page < class.MaxPageCount && (hasValidImage || w.Image == SlideImage{}) &&
-		w.Offset >= 0 && len(w.Data) <= min(w.Image.Size-w.Offset, SlideChunkSize)
+		w.Offset >= 0 && w.Offset%ChunkSize == 0 && len(w.Data) == min(w.Image.Size-w.Offset, ChunkSize)
 }
 
 func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideWrite, output Output) {
@@ -91,11 +80,11 @@ func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideW
 	if state.version.admitEntry(index) {
 		sendResult(state.recordSlideWrite(write, output))
 	}
-	// A class that was restored from a later point of the log lists an image whose part may still lack this chunk.
-	if id := state.findSlide(write.Image); id != 0 {
-		if part := s.slides[write.Class][id]; len(part.data) == write.Offset && len(write.Data) > 0 {
-			s.setSlidePart(write.Class, id, slidePart{append(slices.Grow(part.data, write.Image.Size-len(part.data)), write.Data...), index})
-		}
+	// In a store of format version 2, a class's part can list a chunk that only the log holds.
+	if id := state.findSlide(write.Image); id != 0 && write.Offset < state.slides[id-1].StoredSize {
+		chunk := Chunk{File: FileID(id), Number: uint16(write.Offset / ChunkSize), Data: write.Data}
+		chunk.IsLast = write.Offset+len(write.Data) == write.Image.Size
+		s.fileChanges = append(s.fileChanges, FileChange{Class: state.id, Index: index, Chunks: []Chunk{chunk}})
 	}
 }
 
@@ -114,7 +103,11 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 	}
 	var progress SlideProgress
 	if write.Image.Size > 0 {
-		if progress.ID = c.findSlide(write.Image); progress.ID == 0 {
+		progress.ID = c.findSlide(write.Image)
+		if progress.ID == 0 {
+			if c.shard.conditions.IsFull() {
+				return SlideProgress{}, class.RefusalStorageFull
+			}
 			if !c.hasSlideCapacity(write.Image.Size) {
 				return SlideProgress{}, class.RefusalBoardFull
 			}
@@ -129,7 +122,8 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 	}
 	slide := class.Slide{ID: progress.ID, Width: write.Image.Width, Height: write.Image.Height}
 	if progress.StoredSize == write.Image.Size && c.head.Board.GetSlide(write.Page) != slide {
-		c.appendEvent(class.Event{Kind: class.EventBoard, Board: class.BoardOperation{Kind: class.BoardSetSlide, Page: write.Page, Slide: slide}}, nil, output)
+		operation := class.BoardOperation{Kind: class.BoardSetSlide, Page: write.Page, Slide: slide}
+		c.appendEvent(class.Event{Kind: class.EventBoard, Board: operation}, nil, output)
 	}
 	return progress, 0
 }
@@ -141,51 +135,14 @@ func (c *classState) hasSlideCapacity(size int) bool {
 	return len(c.slides) < class.MaxSlideCount && size <= class.MaxTotalSlideSize
 }
 
-// ReadSlide returns the chunk that read names, unless this replica lacks it. The caller must not modify it.
-func (s *Shard) ReadSlide(read SlideRead) (SlideChunk, bool) {
-	state, data := s.classes[read.Class], s.slides[read.Class][read.Slide].data
-	if state == nil || read.Slide == 0 || int(read.Slide) > len(state.slides) || read.Offset < 0 || read.Offset >= len(data) {
-		return SlideChunk{}, false
+// GetSlideSize returns the size of the slide that read names, or 0 if this replica lacks that chunk of it.
+func (s *Shard) GetSlideSize(read SlideRead) int {
+	state := s.classes[read.Class]
+	if state == nil || read.Slide == 0 || int(read.Slide) > len(state.slides) || read.Offset%ChunkSize != 0 {
+		return 0
 	}
-	return SlideChunk{Read: read, Size: state.slides[read.Slide-1].Image.Size, Data: data[read.Offset:min(read.Offset+SlideChunkSize, len(data))]}, true
-}
-
-// TakeSlideDeletion reports whether an entry has deleted slides since the last call.
-func (s *Shard) TakeSlideDeletion() (hasDeleted bool) {
-	hasDeleted, s.hasDeletedSlides = s.hasDeletedSlides, false
-	return hasDeleted
-}
-
-func (s *Shard) setSlidePart(id class.ID, slide class.SlideID, part slidePart) {
-	if s.slides[id] == nil {
-		s.slides[id] = make(map[class.SlideID]slidePart)
+	if record := &state.slides[read.Slide-1]; read.Offset >= 0 && read.Offset < record.StoredSize {
+		return record.Image.Size
 	}
-	s.slides[id][slide] = part
-}
-
-func (s *Shard) appendSlideParts(ids []PartID, afterIndex uint64) []PartID {
-	for id, parts := range s.slides {
-		for slide, part := range parts {
-			if part.changedIndex > afterIndex {
-				ids = append(ids, PartID(slide)<<32|PartID(id))
-			}
-		}
-	}
-	return ids
-}
-
-// encodeSlidePart returns no Data for a slide that was deleted after it was listed.
-func (s *Shard) encodeSlidePart(id PartID) Part {
-	part := s.slides[class.ID(id)][class.SlideID(id>>32)]
-	// Clipping makes the storage's append copy the bytes.
-	return Part{ID: id, Index: part.changedIndex, Data: slices.Clip(part.data)}
-}
-
-func (s *Shard) restoreSlidePart(part *Part) bool {
-	id, slide := class.ID(part.ID), class.SlideID(part.ID>>32)
-	if owner := s.classes[id]; owner != nil && owner.isDeleted || len(part.Data) == 0 || s.slides[id][slide].changedIndex > part.Index {
-		return false
-	}
-	s.setSlidePart(id, slide, slidePart{slices.Clip(part.Data), part.Index})
-	return true
+	return 0
 }

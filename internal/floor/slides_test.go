@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -19,20 +20,10 @@ func newImage(seed byte, size int) []byte {
 
 func newSlideWrites(page uint16, image []byte) (writes []SlideWrite) {
 	description := SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754}
-	for data := range slices.Chunk(image, SlideChunkSize) {
-		writes = append(writes, SlideWrite{Class: testRoute.ID, Cores: testRoute.Cores, Page: page, Image: description, Offset: len(writes) * SlideChunkSize, Data: data})
+	for data := range slices.Chunk(image, ChunkSize) {
+		writes = append(writes, SlideWrite{Class: testRoute.ID, Cores: testRoute.Cores, Page: page, Image: description, Offset: len(writes) * ChunkSize, Data: data})
 	}
 	return writes
-}
-
-func (s *Shard) readWholeSlide(id class.SlideID) (image []byte) {
-	for {
-		chunk, isFound := s.ReadSlide(SlideRead{Class: testRoute.ID, Slide: id, Offset: len(image)})
-		if !isFound {
-			return image
-		}
-		image = append(image, chunk.Data...)
-	}
 }
 
 func (s *testShard) applyWrite(write SlideWrite) Result {
@@ -40,12 +31,12 @@ func (s *testShard) applyWrite(write SlideWrite) Result {
 }
 
 func TestPageGetsItsSlideOnceWithTheLastChunk(t *testing.T) {
-	s, image := newTestShard(t), newImage(1, 2*SlideChunkSize+5)
+	s, image := newTestShard(t), newImage(1, 2*ChunkSize+5)
 	writes := newSlideWrites(3, image)
 	for _, step := range []struct {
 		write, storedSize int
 		eventCount        class.EventIndex
-	}{{1, 0, 0}, {0, SlideChunkSize, 0}, {0, SlideChunkSize, 0}, {2, SlideChunkSize, 0}, {1, 2 * SlideChunkSize, 0}, {2, len(image), 1}, {2, len(image), 1}, {0, len(image), 1}} {
+	}{{1, 0, 0}, {0, ChunkSize, 0}, {0, ChunkSize, 0}, {2, ChunkSize, 0}, {1, 2 * ChunkSize, 0}, {2, len(image), 1}, {2, len(image), 1}, {0, len(image), 1}} {
 		result := s.applyWrite(writes[step.write])
 		if head := &s.classes[testRoute.ID].head; *result.Slide != (SlideProgress{ID: 1, StoredSize: step.storedSize}) || head.Index != step.eventCount {
 			t.Fatalf("step %+v: progress = %+v with %d events", step, result.Slide, head.Index)
@@ -56,7 +47,7 @@ func TestPageGetsItsSlideOnceWithTheLastChunk(t *testing.T) {
 		t.Errorf("the same image for another page: progress = %+v, slide = %+v", result.Slide, board.GetSlide(5))
 	}
 	s.applyWrite(SlideWrite{Class: testRoute.ID, Page: 3})
-	if board.GetSlide(3) != (class.Slide{}) || board.GetSlide(5) != (class.Slide{ID: 1, Width: 1240, Height: 1754}) || !bytes.Equal(s.readWholeSlide(1), image) {
+	if board.GetSlide(3) != (class.Slide{}) || board.GetSlide(5) != (class.Slide{ID: 1, Width: 1240, Height: 1754}) || !bytes.Equal(s.readFile(1), image) {
 		t.Errorf("after a removal the slides are %+v and %+v, or the image differs", board.GetSlide(3), board.GetSlide(5))
 	}
 }
@@ -83,7 +74,7 @@ func TestSlideWriteIsRefused(t *testing.T) {
 	}
 	for index := range class.MaxTotalSlideSize / class.MaxSlideSize {
 		started := valid
-		started.Image.Size, started.Image.Digest[0] = class.MaxSlideSize, byte(index)
+		started.Image.Size, started.Image.Digest[0], started.Data = class.MaxSlideSize, byte(index), make([]byte, ChunkSize)
 		if result := s.applyWrite(started); result.Slide == nil {
 			t.Fatalf("image %d: result = %+v", index, result)
 		}
@@ -93,37 +84,43 @@ func TestSlideWriteIsRefused(t *testing.T) {
 	requireRefusal(valid, class.RefusalClassEnded)
 }
 
-// A snapshot or a transfer can stop anywhere, so each part can be at any point of the log.
+// A snapshot or a transfer can stop anywhere, so a part can be at any point of the log, and its files at any later one.
 func TestSlidesSurviveReplayOntoPartsOfAnyAge(t *testing.T) {
 	var log [][]byte
-	for _, write := range slices.Concat(newSlideWrites(0, newImage(1, SlideChunkSize+1)), newSlideWrites(1, newImage(2, SlideChunkSize+2))) {
+	for _, write := range slices.Concat(newSlideWrites(0, newImage(1, ChunkSize+1)), newSlideWrites(1, newImage(2, ChunkSize+2))) {
 		log = append(log, EncodeBody(&Batch{Slide: &write}))
 	}
 	end := class.Request{Kind: class.RequestEnd}
-	log = append(log, EncodeBody(&Batch{Commands: []Command{NewCommand(&core, &end)}}), EncodeBody(&Batch{Deletions: []class.ID{testRoute.ID}}))
-	replay := func(shard *Shard, length int) *Shard {
+	log = append(log, EncodeBody(&Batch{Commands: []Command{NewCommand(&core, &end)}}), EncodeBody(&Batch{Archivals: []class.ID{testRoute.ID}}))
+	log = append(log, EncodeBody(&Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: class.RequestDeleteAttendance})}}))
+	replay := func(shard *Shard, length int, files testFiles) *Shard {
 		for index, entry := range log[:length] {
 			if err := shard.Apply(uint64(index+1), link.Address{}, entry, &recordedOutput{}); err != nil {
 				t.Fatal(err)
 			}
 		}
+		files.applyChanges(shard.TakeFileChanges())
 		return shard
 	}
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 300 {
-		length, restored := 1+random.IntN(len(log)), NewShard()
-		for _, index := range random.Perm(3) {
-			if parts := encodeParts(replay(NewShard(), random.IntN(length+1))); index < len(parts) {
-				if _, err := restored.RestorePart(&parts[index]); err != nil {
+	for length := 1; length <= len(log); length++ {
+		expectedFiles := testFiles{}
+		expected := EncodeBody(encodeParts(replay(NewShard(), length, expectedFiles)))
+		for partLength := 1; partLength <= length; partLength++ {
+			for filesLength := partLength; filesLength <= length; filesLength++ {
+				restored, files := NewShard(), testFiles{}
+				replay(NewShard(), filesLength, files)
+				if _, err := restored.RestorePart(&encodeParts(replay(NewShard(), partLength, testFiles{}))[0]); err != nil {
 					t.Fatal(err)
+				}
+				if !bytes.Equal(EncodeBody(encodeParts(replay(restored, length, files))), expected) || !reflect.DeepEqual(files, expectedFiles) {
+					t.Fatalf("%d entries replayed onto a part at %d and files at %d give another shard", length, partLength, filesLength)
 				}
 			}
 		}
-		if !bytes.Equal(EncodeBody(encodeParts(replay(restored, length))), EncodeBody(encodeParts(replay(NewShard(), length)))) {
-			t.Fatalf("after %d entries the replayed shard differs, with slides of %d classes", length, len(restored.slides))
+		for key := range expectedFiles {
+			if length == len(log) && FileID(key[0]) < FirstAuditFile {
+				t.Errorf("a deleted class keeps file %#x", key[0])
+			}
 		}
-	}
-	if deleted := replay(NewShard(), len(log)); len(deleted.slides) != 0 {
-		t.Errorf("a deleted class keeps %d slides", len(deleted.slides[testRoute.ID]))
 	}
 }

@@ -3,27 +3,20 @@ package floor
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// PartID names a part of a StateMachine: a class's ID in a shard, and 0 in the directory. The part of
-// a slide has the slide's ID above the 32 bits of its class's.
+// PartID names a part of a StateMachine: a class's ID in a shard, and 0 in the directory.
 type PartID uint64
-
-// GetOwner returns the part with which this one is deleted: its class's for a slide, and otherwise itself.
-func (id PartID) GetOwner() PartID { return id & math.MaxUint32 }
 
 // Part is the state of one part after the log entry at Index, which is the last that changed it.
 type Part struct {
 	ID    PartID `cbor:"1,keyasint"`
 	Index uint64 `cbor:"2,keyasint"`
 	Data  []byte `cbor:"3,keyasint"`
-	// IsTombstone reports that the parts that this one owns are deleted.
-	IsTombstone bool `cbor:"4,keyasint,omitempty"`
 }
 
 // partVersion is the position of a part in the log.
@@ -52,9 +45,6 @@ type classSnapshot struct {
 	// Members starts with the HandCount members whose hands are raised, in queue order.
 	Members   []*member `cbor:"6,keyasint,omitempty"`
 	HandCount int       `cbor:"7,keyasint,omitempty"`
-	IsDeleted bool      `cbor:"8,keyasint,omitempty"`
-
-	LastHandNumber uint32 `cbor:"50,keyasint,omitempty"`
 
 	Generation        uint32 `cbor:"40,keyasint,omitempty"`
 	NeedsConfirmation bool   `cbor:"41,keyasint,omitempty"`
@@ -63,9 +53,16 @@ type classSnapshot struct {
 	Questions      []waitingQuestion `cbor:"10,keyasint,omitempty"`
 	LastQuestionID class.QuestionID  `cbor:"11,keyasint,omitempty"`
 	Recorders      []recorder        `cbor:"12,keyasint,omitempty"`
-	Archive        [][]byte          `cbor:"13,keyasint,omitempty"`
+
+	LastHandNumber uint32 `cbor:"50,keyasint,omitempty"`
 
 	Slides []slideRecord `cbor:"20,keyasint,omitempty"`
+
+	// The keys 8 and 13 belong to version2Class.
+	IsArchived bool       `cbor:"60,keyasint,omitempty"`
+	FirstFile  FileID     `cbor:"61,keyasint,omitempty"`
+	AuditCount uint32     `cbor:"62,keyasint,omitempty"`
+	Gaps       []interval `cbor:"63,keyasint,omitempty"`
 }
 
 // ListParts implements StateMachine.
@@ -76,7 +73,6 @@ func (s *Shard) ListParts(afterIndex uint64) []PartID {
 			ids = append(ids, PartID(id))
 		}
 	}
-	ids = s.appendSlideParts(ids, afterIndex)
 	slices.Sort(ids)
 	return ids
 }
@@ -91,12 +87,8 @@ func (s *Shard) EncodePart(id PartID) Part {
 
 // PreparePart is EncodePart in steps. The Encoding yields the part's Data.
 func (s *Shard) PreparePart(id PartID) (Part, Encoding) {
-	if id != id.GetOwner() {
-		part := s.encodeSlidePart(id)
-		return part, NewFinishedEncoding(part.Data)
-	}
 	state := s.classes[class.ID(id)]
-	return Part{ID: id, Index: state.version.changedIndex, IsTombstone: state.isDeleted}, state.freezeFinalState(EncodeBody(state.takeSnapshot()))
+	return Part{ID: id, Index: state.version.changedIndex}, state.prepareFinalState(EncodeBody(state.takeSnapshot()))
 }
 
 // RestorePart implements StateMachine.
@@ -107,15 +99,12 @@ func (s *Shard) RestorePart(part *Part) (bool, error) {
 
 // DecodePart is the step of RestorePart that may run on any goroutine. install is the rest.
 func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err error) {
-	if part.ID != part.ID.GetOwner() {
-		return func() bool { return s.restoreSlidePart(part) }, nil
-	}
 	var snapshot classSnapshot
 	final, err := decodeMode.UnmarshalFirst(part.Data, &snapshot)
 	if err != nil {
 		return nil, fmt.Errorf("decode class %d: %w", part.ID, err)
 	}
-	state, err := restoreClass(&snapshot, final)
+	state, err := s.restoreClass(&snapshot, final)
 	if err != nil {
 		return nil, fmt.Errorf("restore class %d: %w", part.ID, err)
 	}
@@ -124,8 +113,8 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 		if current := s.classes[class.ID(part.ID)]; current != nil && current.version.changedIndex > part.Index {
 			return false
 		}
-		if state.isDeleted {
-			delete(s.slides, class.ID(part.ID))
+		if state.firstFile != 0 {
+			state.changeFiles(FileChange{DeleteBelow: state.firstFile})
 		}
 		s.classes[class.ID(part.ID)] = state
 		return true
@@ -135,8 +124,9 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
 		ID: c.id, Cores: c.cores, Generation: c.generation, NeedsConfirmation: c.needsConfirmation, Slides: c.slides,
-		Recent: c.recent, Unstamped: c.unstamped, HandCount: len(c.hands), IsDeleted: c.isDeleted,
-		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders, Archive: c.archive,
+		Recent: c.recent, Unstamped: c.unstamped, HandCount: len(c.hands),
+		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders,
+		IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Gaps: c.gaps,
 	}
 	snapshot.TeacherSession = c.teacherSession
 	snapshot.Members, snapshot.LastHandNumber = slices.Clone(c.hands), c.lastHandNumber
@@ -156,20 +146,17 @@ func (c *classState) takeSnapshot() classSnapshot {
 	return snapshot
 }
 
-func restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
-	state := newClassState(snapshot.ID, snapshot.Cores)
+func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
+	state := s.newClassState(snapshot.ID, snapshot.Cores)
 	state.generation, state.needsConfirmation = snapshot.Generation, snapshot.NeedsConfirmation
 	state.slides = snapshot.Slides
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
-	state.recorders, state.archive = snapshot.Recorders, snapshot.Archive
-	state.recent, state.unstamped, state.isDeleted = snapshot.Recent, snapshot.Unstamped, snapshot.IsDeleted
+	state.recorders, state.gaps = snapshot.Recorders, snapshot.Gaps
+	state.isArchived, state.firstFile, state.auditCount = snapshot.IsArchived, snapshot.FirstFile, snapshot.AuditCount
+	state.recent, state.unstamped = snapshot.Recent, snapshot.Unstamped
 	state.teacherSession = snapshot.TeacherSession
-	// Each state is decoded by itself, because the two must not share a board.
-	for _, target := range []*class.State{&state.final, &state.head} {
-		var err error
-		if *target, err = class.DecodeState(final); err != nil {
-			return nil, err
-		}
+	if err := state.restoreStates(final); err != nil {
+		return nil, err
 	}
 	for i := range state.recent {
 		if index, expected := state.recent[i].Index, int64(state.final.Index)-int64(len(state.recent)-1-i); index == 0 || int64(index) != expected {

@@ -41,6 +41,8 @@ type VisitReport struct {
 	Changes []VisitChange `cbor:"1,keyasint,omitempty"`
 	// Through is the time up to which the recorder has reported every change.
 	Through timeline.ClassTime `cbor:"2,keyasint"`
+	// Gap is a period in which the recorder could not report the students who arrived.
+	Gap Gap `cbor:"3,keyasint,omitzero"`
 }
 
 // recorder is the position of one sender of VisitReports.
@@ -87,6 +89,7 @@ func (c *classState) recordVisits(call *routedCommand) {
 		return
 	}
 	c.recorders[index].Sequence, c.recorders[index].Through = command.Request.Sequence, command.Visits.Through
+	c.recordGap(command.Visits.Gap)
 	for i := range command.Visits.Changes {
 		change := &command.Visits.Changes[i]
 		if !change.IsEnd {

@@ -82,20 +82,18 @@ func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*a
 	if err != nil {
 		return nil, err
 	}
-	page, err := g.config.Directory.ReadAttendance(ctx, record.Route, 0)
+	page, err := g.readAttendancePage(ctx, record, 0)
 	for attempt := 1; err == nil && page.IsEndUnstamped && attempt < endStampAttemptCount; attempt++ {
 		time.Sleep(endStampInterval)
-		page, err = g.config.Directory.ReadAttendance(ctx, record.Route, 0)
+		page, err = g.readAttendancePage(ctx, record, 0)
 	}
 	quizzes, students := page.Quizzes, page.Students
 	for index := uint32(1); err == nil && index < page.PageCount; index++ {
-		page, err = g.config.Directory.ReadAttendance(ctx, record.Route, index)
+		page, err = g.readAttendancePage(ctx, record, index)
 		students = append(students, page.Students...)
 	}
-	if errors.Is(err, floorclient.ErrNoAttendance) {
-		return nil, newError(http.StatusNotFound, api.CodeNotFound, "the attendance of class %q with ID %d has been deleted", record.Name, record.Route.ID)
-	} else if err != nil {
-		return nil, newUnavailableError(err)
+	if err != nil {
+		return nil, err
 	}
 	return newAttendance(record, quizzes, students), nil
 }
@@ -136,7 +134,7 @@ func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (
 	if err != nil {
 		return nil, err
 	}
-	err = g.config.Directory.SubmitRequest(ctx, record.Route, class.Request{Kind: class.RequestDeleteAttendance})
+	err = g.config.Directory.DeleteClass(ctx, record)
 	if errors.Is(err, ErrRefused) {
 		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is running; end it before deleting its attendance", record.Name)
 	} else if err != nil {

@@ -32,12 +32,12 @@ func (d *fakeDirectory) LookupClass(_ context.Context, name string, id class.ID)
 	return floor.ClassRecord{Name: name, Route: link.ClassRoute{ID: id, StartUnixSeconds: attendedStartUnixSeconds}, Ended: true}, nil
 }
 
-// ReadAttendance reveals a second quiz between its two pages.
-func (d *fakeDirectory) ReadAttendance(_ context.Context, route link.ClassRoute, pageIndex uint32) (floor.AttendancePage, error) {
+// ReadFile reveals a second quiz between its two pages.
+func (d *fakeDirectory) ReadFile(_ context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error) {
 	if route.ID == 1 {
-		return floor.AttendancePage{}, floorclient.ErrNoAttendance
+		return nil, floorclient.ErrNoFile
 	}
-	return []floor.AttendancePage{
+	return floor.EncodeBody([]floor.AttendancePage{
 		{
 			PageCount: 2, Quizzes: []floor.QuizRecord{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1}}},
 			Students: []floor.StudentRecord{{User: "b", Name: "Бобур", QuestionCount: 1}},
@@ -46,8 +46,14 @@ func (d *fakeDirectory) ReadAttendance(_ context.Context, route link.ClassRoute,
 			User: "a", Name: "=1+1", JoinedAt: timeline.ClassOrigin.Add(time.Minute), LeftAt: timeline.ClassOrigin.Add(time.Hour),
 			Attended: 1999600 * time.Millisecond, Choices: []class.Choice{2, 1},
 		}}},
-	}[pageIndex], nil
+	}[file-floor.FirstAttendanceFile]), nil
 }
+
+func (d *fakeDirectory) ListEndedClasses(context.Context, floor.EndedQuery) ([]floor.ClassRecord, error) {
+	return nil, nil
+}
+
+func (d *fakeDirectory) DeleteClass(context.Context, floor.ClassRecord) error { return nil }
 
 func TestAttendanceJoinsPagesAndScores(t *testing.T) {
 	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()

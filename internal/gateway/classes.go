@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"regexp"
@@ -13,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -31,20 +33,24 @@ var classNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM ._:-]*$`)
 const maxClassNameSize = 128
 
 // Directory is the replicated list of running classes. An error means that floor control did not
-// answer, so a change may or may not have been made.
+// answer, so a change may or may not have been made. GetActor(ctx) goes into the audit record of a change.
 type Directory interface {
 	// CreateClass assigns an ID to the route of record, or returns the running class that has its name.
 	CreateClass(ctx context.Context, record floor.ClassRecord) (api.Class, error)
 	ListClasses(ctx context.Context) ([]api.Class, error)
 	// EndClass selects the class as LookupClass does.
 	EndClass(ctx context.Context, name string, id class.ID) (found bool, err error)
-	// SubmitRequest commits a removal, a ban, its end, or the deletion of the attendance in the class's shard.
+	// SubmitRequest commits a removal, a ban or its end in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
 	// LookupClass returns the class with name and id, which may have ended, or floorclient.ErrClassNotFound. An id
 	// of 0 selects the newest.
 	LookupClass(ctx context.Context, name string, id class.ID) (floor.ClassRecord, error)
-	// ReadAttendance returns one page of a class's report, or floorclient.ErrNoAttendance.
-	ReadAttendance(ctx context.Context, route link.ClassRoute, pageIndex uint32) (floor.AttendancePage, error)
+	// ListEndedClasses returns one page, the newest first.
+	ListEndedClasses(ctx context.Context, query floor.EndedQuery) ([]floor.ClassRecord, error)
+	// DeleteClass deletes the slides, board and attendance of an ended class, or returns ErrRefused.
+	DeleteClass(ctx context.Context, record floor.ClassRecord) error
+	// ReadFile makes a floor.FileRead, or returns floorclient.ErrNoFile.
+	ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error)
 	// WriteSlide commits a chunk of a slide in the class's shard. A refusal is a floorclient.RefusedError.
 	WriteSlide(ctx context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error)
 }
@@ -167,8 +173,10 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	}
 	route := link.ClassRoute{StartUnixSeconds: uint32(time.Now().Unix())}
 	route.Shard, route.Cores = g.layout.Load().topology.PlaceClass(request.Region, running)
-	created, err := g.config.Directory.CreateClass(ctx, floor.ClassRecord{Name: request.Name, Route: route, Schedule: schedule})
-	if err != nil {
+	created, err := g.config.Directory.CreateClass(ctx, floor.ClassRecord{Name: request.Name, Route: route, Schedule: schedule, Creator: GetActor(ctx)})
+	if errors.Is(err, floorclient.ErrFull) {
+		return api.Class{}, newStorageFullError()
+	} else if err != nil {
 		return api.Class{}, newUnavailableError(err)
 	}
 	// The class exists even if this refresh fails, and the periodic one then finds it.
@@ -198,6 +206,11 @@ func (g *Gateway) endClass(ctx context.Context, name string, id class.ID) error 
 
 func newUnavailableError(cause error) error {
 	return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "floor control did not answer; repeat the request: %s", cause)
+}
+
+func newStorageFullError() error {
+	return newError(http.StatusInsufficientStorage, api.CodeRefused,
+		"%s, and accepts no new class or slide; end or delete classes, or give the floor nodes more", floorclient.ErrFull)
 }
 
 func newClassNotFoundError(name string) error {

@@ -188,7 +188,7 @@ func (g *Gateway) requireAdmin(handler apiHandler) apiHandler {
 		if claims.Role != auth.RoleAdmin {
 			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s", claims.Role, auth.RoleAdmin)
 		}
-		return handler(ctx, request)
+		return handler(attachActor(ctx, &claims), request)
 	}
 }
 

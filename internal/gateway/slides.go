@@ -66,7 +66,7 @@ func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHa
 		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin && (!slices.Contains(roles, claims.Role) || claims.Class != name) {
 			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class, auth.RoleAdmin, roles, name)
 		}
-		return handler(ctx, request)
+		return handler(attachActor(ctx, &claims), request)
 	}
 }
 
@@ -133,7 +133,7 @@ func (g *Gateway) storeSlide(ctx context.Context, running api.Class, page uint16
 		write.Image = floor.SlideImage{Digest: sha256.Sum256(image.Data), Size: len(image.Data), Width: image.Width, Height: image.Height}
 	}
 	for {
-		write.Data = image.Data[write.Offset:min(write.Offset+floor.SlideChunkSize, len(image.Data))]
+		write.Data = image.Data[write.Offset:min(write.Offset+floor.ChunkSize, len(image.Data))]
 		progress, err := runLimited(ctx, g.uploads.shardChunks[running.Shard], 1, func() (floor.SlideProgress, error) {
 			progress, err := g.config.Directory.WriteSlide(ctx, running.GetRoute(), write)
 			return progress, describeWriteError(running.Name, err)
@@ -156,6 +156,8 @@ func describeWriteError(className string, err error) error {
 		return newClassNotFoundError(className)
 	case refused.Refusal == class.RefusalBoardFull:
 		return newError(http.StatusConflict, api.CodeRefused, "class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount, class.MaxTotalSlideSize>>20)
+	case refused.Refusal == class.RefusalStorageFull:
+		return newStorageFullError()
 	case refused.Refusal == class.RefusalRateLimited:
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "class %q has %d changes that no core has stamped; repeat the request after somebody has joined it", className, floor.MaxUnstampedCount)
 	default:

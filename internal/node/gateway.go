@@ -149,16 +149,14 @@ func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) 
 	records, err := callDirectory(ctx, d, d.client.ListClasses)
 	var classes []api.Class
 	for _, record := range records {
-		if !record.Ended {
-			classes = append(classes, gateway.ConvertRecord(record))
-		}
+		classes = append(classes, gateway.ConvertRecord(record))
 	}
 	return classes, err
 }
 
 func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID) (found bool, err error) {
 	_, err = callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
-		d.client.EndClassByID(now, name, id, done)
+		d.client.EndClassByID(now, name, id, gateway.GetActor(ctx), done)
 	})
 	if errors.Is(err, floorclient.ErrClassNotFound) || errors.Is(err, floorclient.ErrClassName) {
 		return false, nil
@@ -168,7 +166,7 @@ func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID
 
 func (d *directoryDriver) SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error {
 	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(struct{}, error)) {
-		d.client.SubmitRequest(now, route, request, func(err error) { done(struct{}{}, err) })
+		d.client.SubmitRequestAs(now, route, gateway.GetActor(ctx), request, func(err error) { done(struct{}{}, err) })
 	})
 	if errors.Is(err, floorclient.ErrRefused) {
 		return gateway.ErrRefused
@@ -188,8 +186,22 @@ func (d *directoryDriver) LookupClass(ctx context.Context, name string, id class
 	})
 }
 
-func (d *directoryDriver) ReadAttendance(ctx context.Context, route link.ClassRoute, pageIndex uint32) (floor.AttendancePage, error) {
-	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.AttendancePage, error)) {
-		d.client.ReadAttendance(now, route, pageIndex, done)
+func (d *directoryDriver) ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func([]byte, error)) { d.client.ReadFile(now, route, file, done) })
+}
+
+func (d *directoryDriver) ListEndedClasses(ctx context.Context, query floor.EndedQuery) ([]floor.ClassRecord, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func([]floor.ClassRecord, error)) {
+		d.client.ListEndedClasses(now, query, done)
 	})
+}
+
+func (d *directoryDriver) DeleteClass(ctx context.Context, record floor.ClassRecord) error {
+	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+		d.client.DeleteClass(now, record, gateway.GetActor(ctx), done)
+	})
+	if errors.Is(err, floorclient.ErrRefused) {
+		return gateway.ErrRefused
+	}
+	return err
 }

@@ -26,6 +26,7 @@ var (
 	ErrClassName     = fmt.Errorf("class name must have 1 to %d bytes", floor.MaxClassNameSize)
 	ErrShard         = errors.New("class route names a shard that is not configured")
 	ErrOverloaded    = fmt.Errorf("%d directory operations are already in progress", maxDirectoryCallCount)
+	ErrFull          = errors.New("floor control is out of memory or disk space")
 	// ErrTimeout leaves the outcome of a change unknown.
 	ErrTimeout = fmt.Errorf("floor control did not answer within %v", directoryTimeout)
 )
@@ -37,6 +38,8 @@ type Directory struct {
 	trackers  []*leaderTracker
 	lastToken uint64
 	calls     []*directoryCall
+	// running is the last result of ListClasses that had changed.
+	running floor.DirectoryResult
 }
 
 // directoryCall is an unanswered proposal to the directory, or the end of a class in its shard.
@@ -66,13 +69,14 @@ func (d *Directory) CreateClass(now timeline.Instant, name string, route link.Cl
 	d.CreateRecord(now, floor.ClassRecord{Name: name, Route: route}, done)
 }
 
-// CreateRecord is CreateClass with the Name, Route and Schedule of record.
+// CreateRecord is CreateClass with the Name, Route, Schedule and Creator of record.
 func (d *Directory) CreateRecord(now timeline.Instant, record floor.ClassRecord, done func(floor.ClassRecord, error)) {
 	if int(record.Route.Shard) >= d.getShardCount() {
 		done(floor.ClassRecord{}, ErrShard)
 		return
 	}
 	command := floor.DirectoryCommand{Operation: floor.DirectoryCreate, Name: record.Name, Route: record.Route, Schedule: record.Schedule}
+	command.Creator = record.Creator
 	d.proposeForClass(now, command, omitTime(done))
 }
 
@@ -81,31 +85,21 @@ func (d *Directory) LookupClass(now timeline.Instant, name string, done func(flo
 	d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name}, omitTime(done))
 }
 
-// ListClasses reads the newest class of every name, in order of creation.
-func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRecord, error)) {
-	d.proposeCommand(now, floor.DirectoryCommand{Operation: floor.DirectoryList}, func(_ timeline.Instant, result *floor.DirectoryResult, err error) {
-		done(result.Records, err)
-	})
-}
-
 // EndClass commits the last event of the class with name, then marks the class as ended. In that
 // order, an interrupted call leaves the class listed as live, and can be repeated.
 func (d *Directory) EndClass(now timeline.Instant, name string, done func(floor.ClassRecord, error)) {
-	d.EndClassByID(now, name, 0, done)
+	d.EndClassByID(now, name, 0, floor.Actor{}, done)
 }
 
-// EndClassByID is EndClass that spares a newer class with name. An id of 0 selects the newest.
-func (d *Directory) EndClassByID(now timeline.Instant, name string, id class.ID, done func(floor.ClassRecord, error)) {
+// EndClassByID is EndClass, on behalf of actor, that spares a newer class with name. An id of 0 selects the newest.
+func (d *Directory) EndClassByID(now timeline.Instant, name string, id class.ID, actor floor.Actor, done func(floor.ClassRecord, error)) {
 	lookup := floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name, Route: link.ClassRoute{ID: id}}
 	d.proposeForClass(now, lookup, func(now timeline.Instant, record floor.ClassRecord, err error) {
-		if err == nil && int(record.Route.Shard) >= d.getShardCount() {
-			err = ErrShard
-		}
 		if err != nil || record.Ended {
 			done(record, err)
 			return
 		}
-		d.endInShard(now, record, done)
+		d.submitThenPropose(now, record, actor, class.RequestEnd, floor.DirectoryEnd, done)
 	})
 }
 
@@ -115,16 +109,6 @@ func (d *Directory) ChangeCores(now timeline.Instant, record floor.ClassRecord, 
 	record.Route.Cores = cores
 	command := floor.DirectoryCommand{Operation: floor.DirectoryChangeCores, Name: record.Name, Route: record.Route, Generation: record.Generation}
 	d.proposeForClass(now, command, omitTime(done))
-}
-
-func (d *Directory) endInShard(now timeline.Instant, record floor.ClassRecord, done func(floor.ClassRecord, error)) {
-	d.submitRequest(now, record.Route, class.Request{Kind: class.RequestEnd}, func(now timeline.Instant, _ *floor.Result, err error) {
-		if err != nil {
-			done(record, err)
-			return
-		}
-		d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryEnd, Name: record.Name, Route: record.Route}, omitTime(done))
-	})
 }
 
 func omitTime(done func(floor.ClassRecord, error)) func(timeline.Instant, floor.ClassRecord, error) {
@@ -143,6 +127,8 @@ func (d *Directory) proposeForClass(now timeline.Instant, command floor.Director
 		switch {
 		case err != nil:
 			done(now, floor.ClassRecord{}, err)
+		case result.IsFull:
+			done(now, floor.ClassRecord{}, ErrFull)
 		case len(result.Records) == 0:
 			done(now, floor.ClassRecord{}, ErrClassNotFound)
 		case result.IsConflict:

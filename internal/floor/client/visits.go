@@ -41,6 +41,10 @@ type visitRecorder struct {
 	// unanswered is the last report, or nil.
 	unanswered          *call
 	reportAt, changedAt timeline.Instant
+	// sentAt is when unanswered was first sent, and startedAt when the newest visit started or was dropped.
+	sentAt, startedAt timeline.Instant
+	// gap has local times, and goes with the next report.
+	gap floor.Gap
 }
 
 // visitRecorders is a Client's share of attendance.
@@ -60,7 +64,9 @@ func (c *Client) StartVisit(now timeline.Instant, conn link.ConnID, student *lin
 		recorder = &visitRecorder{route: student.Class, reportAt: timeline.Never}
 		c.visits.recorders = append(c.visits.recorders, recorder)
 	}
+	recorder.startedAt = now
 	if len(recorder.changes) >= maxPendingChangeCount {
+		recorder.extendGap(now, now)
 		c.stats.OverflowRequests++
 		return false
 	}
@@ -116,11 +122,16 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		if r.openCount == 0 && now.Sub(r.changedAt) >= recorderLifetime && (len(r.changes) == 0 || !isReportable) {
 			return true
 		}
+		isWaiting := r.unanswered != nil && !r.unanswered.isFinished
+		// Visits wait in this recorder's memory, and so may others in that of a node that dies before it is ever heard of.
+		if isWaiting && now.Sub(r.sentAt) > floor.MaxReportDelay && r.startedAt.Add(visitReportDelay) >= r.sentAt {
+			r.extendGap(r.sentAt.Add(-visitReportDelay), now)
+		}
 		switch {
 		case now < r.reportAt:
-		case r.openCount == 0 && len(r.changes) == 0:
+		case r.openCount == 0 && len(r.changes) == 0 && !isWaiting && r.gap == floor.Gap{}:
 			r.reportAt = r.changedAt.Add(recorderLifetime)
-		case !isReportable || r.unanswered != nil && !r.unanswered.isFinished:
+		case !isReportable || isWaiting:
 			r.reportAt = now.Add(visitPollInterval)
 		default:
 			r.sendReport(now, c.shards[r.route.Shard])
@@ -131,16 +142,30 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 	return v.reportAt
 }
 
+func (r *visitRecorder) extendGap(start, end timeline.Instant) {
+	if r.gap == (floor.Gap{}) {
+		r.gap.Start = timeline.ClassTime(start)
+	}
+	r.gap.End = timeline.ClassTime(end)
+}
+
 func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	count := min(len(r.changes), maxReportedChangeCount)
 	report := &floor.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now)}
 	for i := range report.Changes {
 		report.Changes[i].Time = r.clock.GetClassTime(timeline.Instant(report.Changes[i].Time))
 	}
-	if r.sequence++; r.sequence == 1 {
+	if r.gap != (floor.Gap{}) {
+		report.Gap.Start = r.clock.GetClassTime(timeline.Instant(r.gap.Start))
+		report.Gap.End = r.clock.GetClassTime(timeline.Instant(r.gap.End))
+	}
+	r.gap, r.sentAt = floor.Gap{}, now
+	r.sequence++
+	if r.sequence == 1 {
 		r.id = uint64(report.Through)
 	}
-	if r.changes = r.changes[count:]; len(r.changes) > 0 {
+	r.changes = r.changes[count:]
+	if len(r.changes) > 0 {
 		r.reportAt, report.Through = now.Add(visitPollInterval), r.clock.GetClassTime(timeline.Instant(r.changes[0].Time))
 	} else {
 		r.reportAt, r.changes = now.Add(floor.VisitCheckpointInterval), nil

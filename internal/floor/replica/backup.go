@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
@@ -15,9 +15,16 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// backupPair is one key of a store. A backup is a gzip stream of them in CBOR, in key order, so it has
+const (
+	// anyNode makes a logLoader accept the store of any node.
+	anyNode link.NodeID = 0
+	// restoreBatchSize bounds the memory of a restore.
+	restoreBatchSize = 1 << 20
+)
+
+// storedPair is one key of a store. A backup is a gzip stream of them in CBOR, in key order, so it has
 // the store's format version and gzip's checksum.
-type backupPair struct {
+type storedPair struct {
 	Key   []byte `cbor:"1,keyasint"`
 	Value []byte `cbor:"2,keyasint"`
 }
@@ -38,73 +45,107 @@ func (s *Server) WriteBackup(output io.Writer) error {
 }
 
 func writeBackup(output io.Writer, disk Disk) error {
-	compressor := gzip.NewWriter(output)
+	// Most bytes are slides, which are compressed already.
+	compressor, err := gzip.NewWriterLevel(output, gzip.BestSpeed)
+	if err != nil {
+		return err
+	}
 	encoder := cbor.NewEncoder(compressor)
-	if err := disk.Load(func(key, value []byte) error { return encoder.Encode(backupPair{Key: key, Value: value}) }); err != nil {
+	if err := disk.Scan(nil, []byte{keyFile + 1}, func(key, value []byte) error { return encoder.Encode(storedPair{key, value}) }); err != nil {
 		return err
 	}
 	return compressor.Close()
 }
 
-// readBackup reads the backup of any node.
-func readBackup(input io.Reader) (map[floor.Group]*storedLog, error) {
+// readBackup checks the backup of any node, and passes each pair to visit, which may retain it.
+func readBackup(input io.Reader, visit func(pair storedPair, loader *logLoader) error) error {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return loadLogs(func(visit func(key, value []byte) error) error {
-		for decoder := cbor.NewDecoder(decompressor); ; {
-			var pair backupPair
-			if err := decoder.Decode(&pair); errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			if err := visit(pair.Key, pair.Value); err != nil {
-				return err
-			}
+	loader := newLogLoader(anyNode)
+	loader.omitsParts = true
+	for decoder := cbor.NewDecoder(decompressor); ; {
+		var pair storedPair
+		if err := decoder.Decode(&pair); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
 		}
-	}, anyNode)
+		if err := loader.loadPair(pair.Key, pair.Value); err != nil {
+			return err
+		}
+		if err := visit(pair, loader); err != nil {
+			return err
+		}
+	}
 }
-
-// anyNode makes loadLogs accept the store of any node.
-const anyNode link.NodeID = 0
 
 // VerifyBackup checks that input is a whole backup of a supported version.
 func VerifyBackup(input io.Reader) error {
-	_, err := readBackup(input)
-	return err
+	return readBackup(input, func(storedPair, *logLoader) error { return nil })
 }
 
 // RestoreBackups creates the store of a stopped node in dataDirectory, which must hold none. Each of the
 // node's groups comes from the first of backups that has it.
-func RestoreBackups(config Config, dataDirectory string, backups ...io.Reader) (err error) {
-	logs := make(map[floor.Group]*storedLog)
-	for index, backup := range slices.Backward(backups) {
-		loaded, err := readBackup(backup)
-		if err != nil {
-			return fmt.Errorf("read backup %d: %w", index+1, err)
-		}
-		for id, log := range loaded {
-			logs[id] = log
-		}
-	}
-	var restored storage
-	restored.putHeader(config.Self)
-	for id, replicas := range config.listGroups() {
-		if logs[id] == nil {
-			return fmt.Errorf("no backup holds group %d; add the backup of one of the nodes %v", id, replicas)
-		}
-		logs[id].snapshot.Metadata.ConfState = newInitialLog(replicas, false).snapshot.Metadata.ConfState
-		restored.putLog(id, logs[id])
-	}
+func RestoreBackups(config Config, dataDirectory string, backups ...io.Reader) error {
 	disk, err := openPebbleDisk(dataDirectory, vfs.Default, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, disk.closeDatabase()) }()
 	if err := disk.Load(func(_, _ []byte) error { return errors.New("it holds data") }); err != nil {
-		return fmt.Errorf("data directory %s must be moved away first: %w", dataDirectory, err)
+		return errors.Join(fmt.Errorf("data directory %s must be moved away first: %w", dataDirectory, err), disk.closeDatabase())
 	}
-	return disk.commitMutations(restored.mutations)
+	if err := restoreGroups(config, disk.commitMutations, backups); err != nil {
+		return errors.Join(err, disk.closeDatabase(), os.RemoveAll(disk.getStorePath()))
+	}
+	return disk.closeDatabase()
+}
+
+// restoreGroups commits the header last, so that no node starts on the store of an interrupted restore.
+func restoreGroups(config Config, commit func([]Mutation) error, backups []io.Reader) error {
+	var (
+		batch     storage
+		batchSize int
+	)
+	missing, version := make(map[floor.Group][]link.NodeID), uint16(formatVersion)
+	for id, replicas := range config.listGroups() {
+		missing[id] = replicas
+	}
+	for index, backup := range backups {
+		selected := make(map[floor.Group]bool)
+		err := readBackup(backup, func(pair storedPair, loader *logLoader) error {
+			if pair.Key[0] == keyHeader {
+				return nil
+			}
+			if id := floor.Group(pair.Key[1]); pair.Key[0] == keySnapshot && missing[id] != nil {
+				snapshot := loader.logs[id].snapshot
+				if snapshot.GetMetadata().GetConfState() == nil {
+					return fmt.Errorf("the snapshot of group %d lists no replicas", id)
+				}
+				snapshot.Metadata.ConfState.Voters = getVoters(missing[id])
+				batch.putSnapshot(id, snapshot)
+				selected[id], missing[id], version = true, nil, min(version, loader.version)
+			} else if selected[id] {
+				batch.putMutations([]Mutation{{Key: pair.Key, Value: pair.Value}})
+			}
+			if batchSize += len(pair.Value); batchSize < restoreBatchSize {
+				return nil
+			}
+			mutations := batch.mutations
+			batch.mutations, batchSize = nil, 0
+			return commit(mutations)
+		})
+		if err != nil {
+			return fmt.Errorf("read backup %d: %w", index+1, err)
+		}
+	}
+	for id, replicas := range config.listGroups() {
+		if missing[id] != nil {
+			return fmt.Errorf("no backup holds group %d; add the backup of one of the nodes %v", id, replicas)
+		}
+	}
+	// The node upgrades an older format when it starts.
+	batch.putHeader(version, config.Self)
+	return commit(batch.mutations)
 }

@@ -109,7 +109,7 @@ func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, 
 }
 
 func (c *testCluster) getClientConfig() floorclient.Config {
-	return floorclient.Config{Shards: c.config.Shards, Directory: c.config.Directory}
+	return floorclient.Config{Sign: func([]byte) []uint64 { return []uint64{1} }, Shards: c.config.Shards, Directory: c.config.Directory}
 }
 
 func (c *testCluster) startNode(id link.NodeID) {

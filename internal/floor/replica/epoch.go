@@ -30,7 +30,7 @@ func (g *group) mayHaveDiverged(message *raftpb.Message) bool {
 		return message.GetIndex() < commit || len(g.machine.ListParts(commit)) > 0
 	case raftpb.MsgSnap:
 		// A transfer that has begun from the empty state has only parts of the new epoch.
-		return commit > initialPosition.Index || (g.snapshots.offer == nil && len(g.machine.ListParts(commit)) > 0)
+		return commit > initialPosition.Index || (g.transfer.offer == nil && len(g.machine.ListParts(commit)) > 0)
 	default:
 		return false
 	}
@@ -41,7 +41,7 @@ func (g *group) mayHaveDiverged(message *raftpb.Message) bool {
 func (n *Node) resetGroup(now timeline.Instant, old *group, term uint64) {
 	old.logger.Warn("discarding the replica's state, which a forced recovery may have overruled", slog.Uint64("applied_index", old.appliedIndex))
 	stored := newInitialLog(old.replicas, old.recovery.hasLostData)
-	n.storage.deleteGroup(old.id)
+	n.storage.deleteKeys(old.id, keyEntry, keyPart, keyFile)
 	n.storage.putLog(old.id, stored)
 	created, err := newGroup(n, old.id, old.replicas, stored)
 	old.requireSuccess(err)

@@ -308,7 +308,7 @@ func (s *faultSchedule) requireCompleteLeader() {
 		if !g.service.isCurrent || g.hardState.GetTerm() != s.maxLeaderTerm {
 			return
 		}
-		events, expected := g.machine.(shardReader).ReadUpdate(testRoute.ID, last).Events, s.events[last]
+		events, expected := g.machine.(shardMachine).ReadUpdate(testRoute.ID, last).Events, s.events[last]
 		if len(events) == 0 || events[0].Kind != expected.Kind || events[0].User != expected.User || events[0].Board.StrokeID != expected.Board.StrokeID {
 			s.t.Fatalf("safety: the leader of term %d lacks event %d", s.maxLeaderTerm, last)
 		}
@@ -318,7 +318,7 @@ func (s *faultSchedule) requireCompleteLeader() {
 // requireAnswersMatchEvents checks that accepted requests and the events that a replica holds correspond
 // one to one, and that each final stamp follows from one report of each core.
 func (s *faultSchedule) requireAnswersMatchEvents() {
-	shard, _ := s.nodes[s.findLeader()].groups[0].machine.(shardReader)
+	shard, _ := s.nodes[s.findLeader()].groups[0].machine.(shardMachine)
 	events := shard.ReadUpdate(testRoute.ID, 1).Events
 	causes := make([]*trackedRequest, len(events))
 	for _, p := range append([]*person{s.teacher}, s.students...) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"reflect"
@@ -59,7 +60,7 @@ func writeDiskSample(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	if err := c.disks[1].Load(func(key, value []byte) error {
+	if err := c.disks[1].Scan(nil, []byte{keyFile + 1}, func(key, value []byte) error {
 		_, err := fmt.Fprintf(file, "%x %x\n", key, value)
 		return err
 	}); err != nil {
@@ -119,8 +120,8 @@ func describeVersion2State(gateway *testGateway, teacher *person, state *class.S
 			description += fmt.Sprintf(" %s:%v", student.Name, student.Attended)
 		}
 	}
-	chunk, _ := gateway.cluster.nodes[1].groups[0].machine.(shardReader).ReadSlide(floor.SlideRead{Class: testRoute.ID, Slide: 1})
-	return description + " " + string(chunk.Data)
+	slide, _ := runOperation(gateway, func(now timeline.Instant, done func([]byte, error)) { gateway.ReadFile(now, testRoute, 1, done) })
+	return description + " " + string(slide)
 }
 
 func readDiskSample(t *testing.T, version int) *MemoryDisk {
@@ -191,9 +192,14 @@ func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 		if err := writeBackup(&backup, disk); err != nil {
 			t.Fatal(err)
 		}
-		restored, err := readBackup(&backup)
-		if stored, _ := loadLogs(disk.Load, 1); err != nil || len(restored) != 3 || !reflect.DeepEqual(restored, stored) {
-			t.Errorf("version %d: the backup's %d groups differ from the store's: %v", version, len(restored), err)
+		restored, config := NewMemoryDisk(0), Config{Self: 1, Shards: [][]link.NodeID{{1}, {1}}, Directory: []link.NodeID{1}}
+		err := restoreGroups(config, func(mutations []Mutation) error {
+			restored.StartWrite(0, mutations)
+			restored.CompleteWrite()
+			return nil
+		}, []io.Reader{&backup})
+		if err != nil || !reflect.DeepEqual(restored.pairs, disk.pairs) {
+			t.Errorf("version %d: the restored store's %d pairs differ from the original's: %v", version, len(restored.pairs), err)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // The input is compressed here, so that mutations reach the pairs and not only gzip's checksum.
 func FuzzVerifyBackup(f *testing.F) {
 	var seed []byte
-	for _, pair := range []backupPair{
+	for _, pair := range []storedPair{
 		{Key: []byte{0}, Value: []byte{0, 1, 0, 1}},
 		{Key: []byte{1, 0}, Value: []byte{0x12, 0x0a, 0x0a, 0x04, 0x08, 0x01, 0x28, 0x00, 0x10, 0x0e, 0x18, 0x02}},
 		{Key: []byte{2, 0}, Value: []byte{0x08, 0x02, 0x10, 0x01, 0x18, 0x0e}},

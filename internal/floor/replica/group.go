@@ -60,6 +60,8 @@ type group struct {
 
 	recovery  recovery
 	snapshots snapshots
+	transfer  transfer
+	capacity  capacity
 	election  election
 	service   service
 }
@@ -95,6 +97,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	}
 	g.peers = slices.DeleteFunc(slices.Clone(g.replicas), func(replica link.NodeID) bool { return replica == node.config.Self })
 	g.recovery, g.service, g.election.group, g.snapshots.group = newRecovery(g), newService(g), g, g
+	g.transfer.group, g.capacity = g, capacity{group: g, reports: make(map[link.NodeID]capacityReport)}
 	g.recovery.hasLostData = stored.hasLostData
 	if err := g.restoreLog(stored); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -122,6 +125,11 @@ func (g *group) restoreLog(stored *storedLog) error {
 		if _, err := g.machine.RestorePart(&stored.parts[i]); err != nil {
 			return err
 		}
+		stored.parts[i].Data = nil
+	}
+	if shard, isShard := g.machine.(shardMachine); isShard {
+		// The disk has the files of its own parts.
+		shard.TakeFileChanges()
 	}
 	g.snapshots.adoptMetadata(stored.snapshot.GetMetadata())
 	if err := errors.Join(g.installSnapshot(stored.snapshot), g.log.Append(stored.entries)); err != nil {
@@ -173,10 +181,12 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 	case floor.MessageRecoveryReport:
 		return isPeer && dispatchBody(now, from.Node, message.Body, g.recovery.handleReport)
 	case floor.MessagePartRequest:
-		return isPeer && dispatchBody(now, from.Node, message.Body, g.snapshots.handleRequest)
+		return isPeer && dispatchBody(now, from.Node, message.Body, g.transfer.handleRequest)
+	case floor.MessageCapacity:
+		return isPeer && dispatchBody(now, from.Node, message.Body, g.capacity.handleReport)
 	case floor.MessageParts:
 		if isPeer {
-			g.snapshots.queueResponse(message.Body)
+			g.transfer.queueResponse(message.Body)
 		}
 		return isPeer
 	case floor.MessageProposal, floor.MessageProbe:
@@ -197,7 +207,7 @@ func (g *group) handleClientMessage(now timeline.Instant, client link.Address, m
 		return g.service.handleProbe(now, client, message.Body)
 	}
 	g.service.recordClient(now, client)
-	g.handleProposal(client, message.Body)
+	g.handleProposal(now, client, message.Body)
 	return true
 }
 
@@ -248,7 +258,7 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 		}
 	case raftpb.MsgSnap:
 		if message.GetSnapshot().GetMetadata().GetIndex() > g.hardState.GetCommit() {
-			g.snapshots.handleOffer(now, message)
+			g.transfer.handleOffer(now, message)
 			return true
 		}
 	default:
@@ -277,12 +287,12 @@ func (g *group) stepMessage(now timeline.Instant, message *raftpb.Message) bool 
 
 // handleProposal queues a client's proposal as one entry. The entry names the client, so whichever
 // replica leads when it commits can answer.
-func (g *group) handleProposal(from link.Address, proposal []byte) {
+func (g *group) handleProposal(now timeline.Instant, from link.Address, proposal []byte) {
 	if !g.election.isLeader {
 		g.service.getReply(from)
 		return
 	}
-	g.queueProposal(from, proposal)
+	g.queueProposal(from, floor.AppendConditions(slices.Clip(proposal), g.capacity.getGroupConditions(now)))
 }
 
 func (g *group) queueProposal(from link.Address, proposal []byte) {
@@ -292,7 +302,8 @@ func (g *group) queueProposal(from link.Address, proposal []byte) {
 
 func (g *group) runTimers(now timeline.Instant) {
 	g.election.runTimers(now)
-	g.service.proposeDeletions(now)
+	g.capacity.runTimers(now)
+	g.service.proposeArchivals(now)
 	if len(g.proposals) > 0 {
 		if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.node.config.Self)), Entries: g.proposals}) != nil {
 			g.node.stats.DroppedProposals += uint64(len(g.proposals))
@@ -410,6 +421,7 @@ func (g *group) applyEntries(entries []*raftpb.Entry) {
 			g.node.stats.MalformedMessages++
 		}
 	}
+	g.queueFileChanges()
 }
 
 // requireSuccess stops the process on a broken invariant, because a replica that went on could diverge.

@@ -6,28 +6,35 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// job is work whose duration grows with the size of a board. It starts on the node's goroutine, and returns
-// work, which may run on any other, and finish, which follows on the node's. Both may be nil.
+// jobStart runs on the node's goroutine. It returns work, which may run on any other, and finish, which follows on the
+// node's. Both may be nil.
+type jobStart func(now timeline.Instant) (work func(), finish func(now timeline.Instant))
+
+// job is work that would block the node's goroutine: it reads the disk, or its duration grows with the size of a class.
 type job struct {
 	group *group
-	start func(now timeline.Instant) (work func(), finish func(now timeline.Instant))
+	start jobStart
 }
 
-// jobQueue runs one job at a time, because a board is frozen for one reader at a time.
+// jobQueue runs its jobs one at a time, in order.
 type jobQueue struct {
 	waiting   []job
 	isRunning bool
 }
 
-func (g *group) queueJob(start func(now timeline.Instant) (work func(), finish func(now timeline.Instant))) {
-	g.node.jobs.waiting = append(g.node.jobs.waiting, job{g, start})
-}
+func (q *jobQueue) addJob(g *group, start jobStart) { q.waiting = append(q.waiting, job{g, start}) }
+
+func (q *jobQueue) canStartJob() bool { return !q.isRunning && len(q.waiting) > 0 }
+
+// queueJob queues the encoding or decoding of parts and snapshots.
+func (g *group) queueJob(start jobStart) { g.node.jobs.addJob(g, start) }
 
 // startJobs reports whether it started any. It drops the jobs of a group that resetGroup has replaced.
-func (n *Node) startJobs(now timeline.Instant) (hasStarted bool) {
-	for q := &n.jobs; !q.isRunning && len(q.waiting) > 0; {
+func (n *Node) startJobs(now timeline.Instant, q *jobQueue) (hasStarted bool) {
+	for q.canStartJob() {
 		next := q.waiting[0]
-		if q.waiting = slices.Delete(q.waiting, 0, 1); !slices.Contains(n.groups, next.group) {
+		q.waiting[0], q.waiting = job{}, q.waiting[1:]
+		if !slices.Contains(n.groups, next.group) {
 			continue
 		}
 		work, finish := next.start(now)
@@ -36,7 +43,8 @@ func (n *Node) startJobs(now timeline.Instant) (hasStarted bool) {
 		}
 		q.isRunning = true
 		finishJob := func(now timeline.Instant) {
-			if q.isRunning = false; slices.Contains(n.groups, next.group) {
+			q.isRunning = false
+			if slices.Contains(n.groups, next.group) {
 				finish(now)
 			}
 		}

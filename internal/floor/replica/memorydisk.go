@@ -96,10 +96,17 @@ func (d *MemoryDisk) RestoreCopy(source *MemoryDisk) {
 // Load implements Disk.
 func (d *MemoryDisk) Load(visit func(key, value []byte) error) error {
 	d.unsynced = nil
+	return d.Scan(nil, []byte{keyFile}, visit)
+}
+
+// Scan implements Disk.
+func (d *MemoryDisk) Scan(start, end []byte, visit func(key, value []byte) error) error {
 	if d.isCorrupt {
 		return fmt.Errorf("%w: checksum mismatch", ErrDamaged)
 	}
-	for _, key := range slices.Sorted(maps.Keys(d.pairs)) {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(d.pairs)), func(key string) bool { return key < string(start) || key >= string(end) })
+	slices.Sort(keys)
+	for _, key := range keys {
 		if err := visit([]byte(key), d.pairs[key]); err != nil {
 			return err
 		}

@@ -29,6 +29,8 @@ type Config struct {
 	// RunJob runs work in the background, then calls finish and Advance on the node's goroutine. If it is nil,
 	// the node runs both itself.
 	RunJob func(work func(), finish func(now timeline.Instant))
+	// ObserveConditions, if set, returns the wall clock and whether this node is full. It must not block.
+	ObserveConditions func() floor.Conditions
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -53,8 +55,9 @@ type Node struct {
 	random  *rand.Rand
 	storage *storage
 	groups  []*group
-	jobs    jobQueue
-	stats   Stats
+	// fileJobs orders the reads and changes of files, and the writes that depend on them.
+	jobs, fileJobs jobQueue
+	stats          Stats
 	// incarnation tells this run of the node from all others. It is random, because the disk may be old.
 	incarnation uint64
 	isStalled   bool
@@ -72,9 +75,13 @@ func NewNode(config Config, disk Disk, mesh link.Mesh, random *rand.Rand) (*Node
 		config.SnapshotLogSize = defaultSnapshotLogSize
 	}
 	node := &Node{config: config, mesh: mesh, random: random, storage: &storage{disk: disk}, incarnation: random.Uint64() | 1}
-	logs, err := loadLogs(disk.Load, config.Self)
+	loader := newLogLoader(config.Self)
+	err := disk.Load(loader.loadPair)
 	if err == nil {
-		err = node.addGroups(logs, false)
+		err = node.storage.upgradeLogs(loader)
+	}
+	if err == nil {
+		err = node.addGroups(loader.logs, false)
 	}
 	if errors.Is(err, ErrDamaged) {
 		config.Logger.Error("replacing the damaged store; the replicas recover from their peers", slog.Any("error", err))
@@ -107,7 +114,7 @@ func (c *Config) listGroups() iter.Seq2[floor.Group, []link.NodeID] {
 
 func (n *Node) addGroups(logs map[floor.Group]*storedLog, hasLostData bool) error {
 	// This also upgrades an older store, before any entry that an older program would misread.
-	n.storage.putHeader(n.config.Self)
+	n.storage.putHeader(formatVersion, n.config.Self)
 	for id, replicas := range n.config.listGroups() {
 		stored := logs[id]
 		if stored == nil {
@@ -151,7 +158,8 @@ func (n *Node) HandleMessage(now timeline.Instant, from link.Address, data []byt
 func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 	n.storage.runCompletions(now)
 	wasStalled := n.isStalled
-	if n.isStalled = n.storage.isStalled(now); n.isStalled != wasStalled {
+	n.isStalled = n.storage.isStalled(now)
+	if n.isStalled != wasStalled {
 		n.config.Logger.Warn("disk state changed", slog.Bool("is_full_or_stalled", n.isStalled))
 		for _, g := range n.groups {
 			g.election.restartTimeout(now)
@@ -168,10 +176,11 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 	for hasWork := true; hasWork; {
 		hasWork, deadline = false, timeline.Never
 		for _, g := range n.groups {
-			deadline = min(deadline, g.recovery.runTimers(now), g.snapshots.runTimers(now))
+			deadline = min(deadline, g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
 			hasWork = g.processReady(now) || hasWork
 		}
-		hasWork = n.startJobs(now) || hasWork
+		hasWork = n.startJobs(now, &n.jobs) || hasWork
+		hasWork = n.startJobs(now, &n.fileJobs) || hasWork
 		hasWork = n.storage.runCompletions(now) || hasWork
 	}
 	deadline = min(deadline, n.storage.flushWrites(now))
@@ -179,7 +188,7 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 		g.service.sendReplies(now)
 		deadline = min(deadline, g.election.getDeadline())
 	}
-	if len(n.jobs.waiting) > 0 && !n.jobs.isRunning {
+	if n.jobs.canStartJob() || n.fileJobs.canStartJob() {
 		return now
 	}
 	return deadline

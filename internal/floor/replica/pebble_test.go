@@ -128,7 +128,11 @@ func TestBackupRestoresCluster(t *testing.T) {
 	for expected, data := range map[string][]byte{
 		"must be moved away": backup.Bytes(), "unexpected EOF": backup.Bytes()[:backup.Len()-1], "invalid header": []byte("not a backup"),
 	} {
-		if err := RestoreBackups(config, c.getDataDirectory(1), bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), expected) {
+		directory := c.getDataDirectory(1)
+		if len(data) != backup.Len() {
+			directory = t.TempDir()
+		}
+		if err := RestoreBackups(config, directory, bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}

@@ -35,10 +35,12 @@ type pebbleDisk struct {
 	// completions carries the result of each write to the driver, which then sets isDurable.
 	completions chan error
 	isDurable   bool
+	corruptions chan error
 }
 
 func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbleDisk, error) {
-	d := &pebbleDisk{directory: filepath.Clean(directory), files: &retryingFS{FS: files, logger: logger}, logger: logger, completions: make(chan error, 1)}
+	d := &pebbleDisk{directory: filepath.Clean(directory), logger: logger, completions: make(chan error, 1)}
+	d.files = &retryingFS{FS: files, logger: logger}
 	err := d.files.MkdirAll(d.directory, 0o700)
 	if err == nil {
 		// This lock outlasts Pebble's own, which a damaged store does not hold.
@@ -47,7 +49,8 @@ func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbl
 	if err != nil {
 		return nil, fmt.Errorf("lock floor data directory %s: %w", directory, err)
 	}
-	if d.damage = markDamage(d.openDatabase()); d.damage != nil && !errors.Is(d.damage, ErrDamaged) {
+	d.damage = markDamage(d.openDatabase())
+	if d.damage != nil && !errors.Is(d.damage, ErrDamaged) {
 		return nil, errors.Join(fmt.Errorf("open floor data directory %s: %w", directory, d.damage), d.closeDatabase())
 	}
 	return d, nil
@@ -55,7 +58,27 @@ func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbl
 
 func (d *pebbleDisk) getStorePath() string { return filepath.Join(d.directory, "store") }
 
+func (d *pebbleDisk) getDamageFlagPath() string { return filepath.Join(d.getStorePath(), "DAMAGED") }
+
+// recordCorruption stops the server, and makes the next start replace the store. A start does not read the files of
+// classes, so it would not find their damage by itself.
+func (d *pebbleDisk) recordCorruption(info pebble.DataCorruptionInfo) {
+	d.logger.Error("store is damaged", slog.String("path", info.Path), slog.Any("error", info.Details))
+	flag, err := d.files.FS.Create(d.getDamageFlagPath(), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = flag.Close()
+	}
+	select {
+	case d.corruptions <- errors.Join(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details), err):
+	default:
+	}
+}
+
 func (d *pebbleDisk) openDatabase() (err error) {
+	if _, err := d.files.Stat(d.getDamageFlagPath()); err == nil {
+		return errors.New("an earlier run has found a damaged file")
+	}
+	d.corruptions = make(chan error, 1)
 	d.database, err = pebble.Open(d.getStorePath(), &pebble.Options{
 		// A fixed format keeps an upgrade of Pebble from changing the files.
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
@@ -63,10 +86,7 @@ func (d *pebbleDisk) openDatabase() (err error) {
 		FS:                 d.files,
 		Merger:             sumMerger,
 		Logger:             libraryLogger{d.logger},
-		// The default ends the process. The read fails as well, and the next start replaces the store.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			d.logger.Error("store is damaged", slog.String("path", info.Path), slog.Any("error", info.Details))
-		}},
+		EventListener:      &pebble.EventListener{DataCorruption: d.recordCorruption},
 	})
 	if err != nil {
 		return err
@@ -83,12 +103,16 @@ func markDamage(err error) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
-// Load is safe for concurrent use with writes, and sees a consistent state.
 func (d *pebbleDisk) Load(visit func(key, value []byte) error) error {
+	return d.Scan(nil, []byte{keyFile}, visit)
+}
+
+// Scan sees a consistent state.
+func (d *pebbleDisk) Scan(start, end []byte, visit func(key, value []byte) error) error {
 	if d.damage != nil {
 		return d.damage
 	}
-	iterator, err := d.database.NewIter(&pebble.IterOptions{UpperBound: keyWriteNumber})
+	iterator, err := d.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return markDamage(err)
 	}
@@ -112,7 +136,8 @@ func (d *pebbleDisk) Replace(mutations []Mutation) error {
 	if err := d.files.Rename(d.getStorePath(), filepath.Join(d.directory, fmt.Sprint("damaged-", time.Now().UnixMicro()))); err != nil {
 		return err
 	}
-	if d.damage = d.openDatabase(); d.damage != nil {
+	d.damage = d.openDatabase()
+	if d.damage != nil {
 		return d.damage
 	}
 	return d.commitMutations(mutations)

@@ -25,7 +25,8 @@ type Server struct {
 	disk          *pebbleDisk
 	inbox         chan inboundMessage
 	forceRequests chan struct{}
-	// finishedJobs has room for the one job that runs at a time.
+	// finishedJobs has room for the one job of each queue that runs at a time. Jobs read the disk, so it closes after them.
+	runningJobs  *sync.WaitGroup
 	finishedJobs chan func(timeline.Instant)
 	// diskMutex keeps the disk open during a backup.
 	diskMutex sync.RWMutex
@@ -63,12 +64,12 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	if err != nil {
 		return nil, err
 	}
-	finishedJobs := make(chan func(timeline.Instant), 1)
+	finishedJobs, runningJobs := make(chan func(timeline.Instant), 2), &sync.WaitGroup{}
 	config.RunJob = func(work func(), finish func(timeline.Instant)) {
-		go func() {
+		runningJobs.Go(func() {
 			work()
 			finishedJobs <- finish
-		}()
+		})
 	}
 	node, err := NewNode(config, disk, mesh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
@@ -76,7 +77,7 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	}
 	return &Server{
 		node: node, disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1),
-		finishedJobs: finishedJobs, status: node.GetStatus(),
+		finishedJobs: finishedJobs, runningJobs: runningJobs, status: node.GetStatus(),
 	}, nil
 }
 
@@ -89,9 +90,11 @@ func (s *Server) Deliver(from link.Address, message []byte) {
 	}
 }
 
-// Run serves until ctx ends, which is no error, or until a write fails for another cause than a full disk.
+// Run serves until ctx ends, which is no error, or until the store is damaged or a write fails for another cause than a
+// full disk.
 func (s *Server) Run(ctx context.Context) error {
 	err := s.runLoop(ctx)
+	s.runningJobs.Wait()
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
 	s.isClosed = true
@@ -122,6 +125,8 @@ func (s *Server) runLoop(ctx context.Context) error {
 			finish(getNow())
 		case message := <-s.inbox:
 			s.node.HandleMessage(getNow(), message.from, message.data)
+		case err := <-s.disk.corruptions:
+			return fmt.Errorf("read floor data; the next start recovers it from the other replicas: %w", err)
 		case err := <-s.disk.completions:
 			if err != nil {
 				return fmt.Errorf("write floor data: %w", err)

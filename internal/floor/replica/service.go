@@ -15,24 +15,26 @@ import (
 const (
 	// watchLifetime is how long a watch lasts after the probe that last renewed it.
 	watchLifetime = 2 * time.Second
-	// EndedClassLifetime is how long a class keeps its board and answers after its end. A new leader
+	// EndedClassLifetime is how long a class stays in memory after its end, for late requests and reports. A new leader
 	// starts the period again.
 	EndedClassLifetime    = 15 * time.Minute
-	deletionCheckInterval = 10 * time.Second
+	archivalCheckInterval = 10 * time.Second
+	// fullEndedClassLifetime applies while memory is full. It still covers the last reports of visits.
+	fullEndedClassLifetime = 2 * floor.MaxReportDelay
 	// minTransferRate, in bytes per second, sets the time after which a large snapshot counts as lost.
 	minTransferRate = 4 << 20
 )
 
-// shardReader is the part of *floor.Shard that the directory lacks.
-type shardReader interface {
+// shardMachine is the part of *floor.Shard that the directory lacks.
+type shardMachine interface {
 	ReadUpdate(id class.ID, next class.EventIndex) floor.Update
 	PrepareSnapshot(id class.ID) floor.Encoding
 	PreparePart(id floor.PartID) (floor.Part, floor.Encoding)
 	DecodePart(part *floor.Part) (install func() bool, err error)
 	ListEndedClasses() []class.ID
-	ListExcessArchives(maxSize int) []class.ID
-	TakeSlideDeletion() bool
-	ReadSlide(read floor.SlideRead) (floor.SlideChunk, bool)
+	HasArchive(part *floor.Part) bool
+	TakeFileChanges() []floor.FileChange
+	GetSlideSize(read floor.SlideRead) int
 }
 
 // service is a replica's side of the client protocol. It implements floor.Output, and gathers what one
@@ -53,9 +55,12 @@ type service struct {
 	clients map[link.Address]timeline.Instant
 	detours map[link.Address]detour
 
-	// deletionTimes holds the instant at which this leader deletes each ended class.
-	deletionTimes     map[class.ID]timeline.Instant
-	nextDeletionCheck timeline.Instant
+	// endTimes holds the instant at which this leader first saw each ended class.
+	endTimes          map[class.ID]timeline.Instant
+	nextArchivalCheck timeline.Instant
+
+	// dataRequests holds the instant until which repetitions of each are ignored.
+	dataRequests map[dataRequest]timeline.Instant
 
 	replies map[link.Address]*floor.Reply
 	// recipients holds the keys of replies, in a deterministic order.
@@ -77,6 +82,7 @@ func newService(g *group) service {
 	return service{
 		group: g, watchers: make(map[class.ID][]*watcher), clients: make(map[link.Address]timeline.Instant),
 		detours: make(map[link.Address]detour), replies: make(map[link.Address]*floor.Reply),
+		dataRequests: make(map[dataRequest]timeline.Instant),
 	}
 }
 
@@ -92,7 +98,13 @@ func (s *service) getReply(to link.Address) *floor.Reply {
 }
 
 func (s *service) SendResult(to link.Address, result floor.Result) {
-	if s.group.election.isLeader {
+	switch {
+	case !s.group.election.isLeader:
+	case result.Source != nil:
+		// The read follows the changes of files that earlier entries have made.
+		s.group.queueFileChanges()
+		s.sendResultWithData(to, result)
+	default:
 		reply := s.getReply(to)
 		reply.Results = append(reply.Results, result)
 	}
@@ -114,7 +126,7 @@ func (s *service) NotifyEvent(id class.ID) {
 // handleProbe reports whether body was well-formed.
 func (s *service) handleProbe(now timeline.Instant, from link.Address, body []byte) bool {
 	var probe floor.Probe
-	_, isShard := s.group.machine.(shardReader)
+	_, isShard := s.group.machine.(shardMachine)
 	if floor.DecodeBody(body, &probe) != nil || (!isShard && len(probe.Watches) > 0) {
 		return false
 	}
@@ -129,21 +141,6 @@ func (s *service) handleProbe(now timeline.Instant, from link.Address, body []by
 	}
 	if s.group.election.isLeader {
 		s.getReply(from)
-	}
-	return true
-}
-
-// handleSlideRead reports whether body was well-formed. A slide never changes, so a follower answers too.
-func (s *service) handleSlideRead(from link.Address, body []byte) bool {
-	var read floor.SlideRead
-	shard, isShard := s.group.machine.(shardReader)
-	if !isShard || floor.DecodeBody(body, &read) != nil {
-		return false
-	}
-	s.group.node.stats.SlideReads++
-	if chunk, isFound := shard.ReadSlide(read); isFound {
-		reply := s.getReply(from)
-		reply.Slides = append(reply.Slides, chunk)
 	}
 	return true
 }
@@ -187,7 +184,7 @@ func (s *service) addUpdate(now timeline.Instant, id class.ID, target *watcher) 
 }
 
 func (s *service) readUpdate(id class.ID, target *watcher) floor.Update {
-	shard, _ := s.group.machine.(shardReader)
+	shard, _ := s.group.machine.(shardMachine)
 	update := shard.ReadUpdate(id, target.next)
 	update.Generation = target.generation
 	return update
@@ -201,7 +198,7 @@ func (s *service) startSnapshot(now timeline.Instant, id class.ID, target *watch
 		target.pausedUntil = 0
 		return nil, nil
 	}
-	shard, _ := s.group.machine.(shardReader)
+	shard, _ := s.group.machine.(shardMachine)
 	encoding, encodeReply := shard.PrepareSnapshot(id), s.addressReply(now, target.address, reply)
 	target.next = update.First + class.EventIndex(len(update.Events))
 	var (
@@ -215,16 +212,21 @@ func (s *service) startSnapshot(now timeline.Instant, id class.ID, target *watch
 	return work, func(now timeline.Instant) {
 		encoding.Release()
 		s.group.node.mesh.Send(to, message)
-		if target.pausedUntil = 0; len(message) > maxAppendSize {
-			target.pausedUntil = now.Add(time.Duration(len(message)) * time.Second / minTransferRate)
+		target.pausedUntil = 0
+		if len(message) > maxAppendSize {
+			target.pausedUntil = now.Add(getTransferTimeout(len(message)))
 		}
 		s.NotifyEvent(id)
 	}
 }
 
+func getTransferTimeout(size int) time.Duration {
+	return time.Duration(size) * time.Second / minTransferRate
+}
+
 // announceRole spares the clients the wait for their next probe.
 func (s *service) announceRole(now timeline.Instant) {
-	s.isCurrent, s.changedClasses, s.deletionTimes = false, nil, nil
+	s.isCurrent, s.changedClasses, s.endTimes = false, nil, nil
 	compareAddresses := func(a, b link.Address) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Port, b.Port)) }
 	for _, client := range slices.SortedFunc(maps.Keys(s.clients), compareAddresses) {
 		if now < s.clients[client] {
@@ -233,20 +235,26 @@ func (s *service) announceRole(now timeline.Instant) {
 	}
 }
 
-func (s *service) proposeDeletions(now timeline.Instant) {
-	shard, isShard := s.group.machine.(shardReader)
-	if !isShard || !s.isCurrent || now < s.nextDeletionCheck {
+func (s *service) proposeArchivals(now timeline.Instant) {
+	shard, isShard := s.group.machine.(shardMachine)
+	if !isShard || !s.isCurrent || now < s.nextArchivalCheck {
 		return
 	}
-	s.nextDeletionCheck = now.Add(deletionCheckInterval)
-	batch := floor.Batch{ArchiveDeletions: shard.ListExcessArchives(floor.MaxArchiveSize)}
-	deletionTimes := make(map[class.ID]timeline.Instant)
+	s.nextArchivalCheck = now.Add(archivalCheckInterval)
+	lifetime := EndedClassLifetime
+	if s.group.capacity.getGroupConditions(now).IsMemoryFull {
+		lifetime = fullEndedClassLifetime
+	}
+	var batch floor.Batch
+	endTimes := make(map[class.ID]timeline.Instant)
 	for _, id := range shard.ListEndedClasses() {
-		if deletionTimes[id] = cmp.Or(s.deletionTimes[id], now.Add(EndedClassLifetime)); now >= deletionTimes[id] {
-			batch.Deletions = append(batch.Deletions, id)
+		endTimes[id] = cmp.Or(s.endTimes[id], now)
+		if now.Sub(endTimes[id]) >= lifetime {
+			batch.Archivals = append(batch.Archivals, id)
 		}
 	}
-	if s.deletionTimes = deletionTimes; len(batch.Deletions)+len(batch.ArchiveDeletions) > 0 {
+	s.endTimes = endTimes
+	if len(batch.Archivals) > 0 {
 		s.group.queueProposal(link.Address{Node: s.group.node.config.Self}, floor.EncodeBody(&batch))
 	}
 }
@@ -259,6 +267,7 @@ func (s *service) sendReplies(now timeline.Instant) {
 		}
 		maps.DeleteFunc(s.watchers, func(_ class.ID, watchers []*watcher) bool { return len(watchers) == 0 })
 		maps.DeleteFunc(s.clients, func(_ link.Address, expiry timeline.Instant) bool { return now >= expiry })
+		maps.DeleteFunc(s.dataRequests, func(_ dataRequest, expiry timeline.Instant) bool { return now >= expiry })
 		maps.DeleteFunc(s.detours, func(_ link.Address, route detour) bool { return now.Sub(route.usedAt) >= watchLifetime })
 	}
 	g := s.group

@@ -252,8 +252,8 @@ func TestSnapshotsMoveOneClassAtATime(t *testing.T) {
 		c.cores[0].host.GetMesh().Send(link.Address{Node: c.findLeader()}, floor.EncodeMessage(floor.MessageProposal, 0, &batch))
 		c.kernel.RunFor(2 * time.Millisecond)
 	}
-	restartWhen := func(description string, condition func(*snapshots) bool) {
-		for start := sequence; !condition(&c.nodes[3].groups[0].snapshots); drawEverywhere() {
+	restartWhen := func(description string, condition func(*group) bool) {
+		for start := sequence; !condition(c.nodes[3].groups[0]); drawEverywhere() {
 			if sequence-start > 1000 {
 				t.Fatalf("no %s", description)
 			}
@@ -265,18 +265,18 @@ func TestSnapshotsMoveOneClassAtATime(t *testing.T) {
 	for range drawCount {
 		drawEverywhere()
 	}
-	restartWhen("snapshot in progress", func(s *snapshots) bool { return len(s.dirtyParts) == classCount/2 })
+	restartWhen("snapshot in progress", func(g *group) bool { return len(g.snapshots.dirtyParts) == classCount/2 })
 	c.killNode(3)
 	c.disks[3].Wipe()
 	c.startNode(3)
-	restartWhen("transfer in progress", func(s *snapshots) bool { return s.offer != nil && s.request.First > 102 })
+	restartWhen("transfer in progress", func(g *group) bool { return g.transfer.offer != nil && g.transfer.request.First > 102 })
 	machine := c.nodes[3].groups[0].machine
 	if ids, partSize := machine.ListParts(0), len(machine.EncodePart(100).Data); len(ids) != classCount || maxWriteSize > 2*partSize {
 		t.Errorf("%d classes of %d bytes, and a write of %d bytes", len(ids), partSize, maxWriteSize)
 	}
 }
 
-func TestEndedClassIsDeleted(t *testing.T) {
+func TestEndedClassLeavesMemory(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 5, 1, 1)
 	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
@@ -289,9 +289,9 @@ func TestEndedClassIsDeleted(t *testing.T) {
 		return strings.Contains(string(encodeState(c.nodes[1].groups[0].machine)), "secret student")
 	}
 	if c.kernel.RunFor(EndedClassLifetime - time.Second); !isStored() {
-		t.Error("the class was deleted early")
+		t.Error("the class was archived early")
 	}
-	c.kernel.RunFor(3 * deletionCheckInterval)
+	c.kernel.RunFor(3 * archivalCheckInterval)
 	c.killNode(1)
 	c.startNode(1)
 	late, stroke := c.addFrontend(200), teacher.submitRequest(newDraw(1))

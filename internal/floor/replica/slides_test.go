@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
@@ -24,7 +25,7 @@ func (g *testGateway) uploadSlide(route link.ClassRoute, page uint16, between fu
 	write := floor.SlideWrite{Page: page, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}}
 	for write.Offset < len(image) {
 		between()
-		write.Data = image[write.Offset:min(write.Offset+floor.SlideChunkSize, len(image))]
+		write.Data = image[write.Offset:min(write.Offset+floor.ChunkSize, len(image))]
 		progress, err := runOperation(g, func(now timeline.Instant, done func(floor.SlideProgress, error)) {
 			g.WriteSlide(now, route, write, done)
 		})
@@ -70,17 +71,27 @@ func TestAcknowledgedSlidesSurviveTheLossOfEachDiskAndAreDeletedWithTheirClass(t
 		c.startNode(id + 1)
 	}
 	c.requireEqualReplicas()
-	machine := c.nodes[1].groups[0].machine
-	for page := range uint16(pageCount) {
-		if stored := machine.EncodePart(floor.PartID(page+1)<<32 | floor.PartID(testRoute.ID)).Data; !bytes.Equal(stored, newSlideImage(page)) {
-			t.Errorf("page %d has %d bytes that differ from the upload", page, len(stored))
+	requireSlides := func() {
+		for id, disk := range c.disks {
+			for page := range uint16(pageCount) {
+				file := floor.FileID(page + 1)
+				if stored, _ := readFiles(disk, 0, testRoute.ID, file, file+1); !bytes.Equal(stored, newSlideImage(page)) {
+					t.Errorf("node %d: page %d has %d bytes that differ from the upload", id, page, len(stored))
+				}
+			}
 		}
 	}
-
-	c.cores[0].host.Call(func(now timeline.Instant) {
-		c.cores[0].Submit(now, 0, &link.Identity{Class: testRoute, Role: link.RoleNode}, class.Request{Kind: class.RequestEnd})
-	})
-	c.kernel.RunFor(EndedClassLifetime + 3*deletionCheckInterval)
+	requireSlides()
+	submitRequest := func(kind class.RequestKind) {
+		gateway.host.Call(func(now timeline.Instant) {
+			gateway.SubmitRequest(now, testRoute, class.Request{Kind: kind}, func(error) {})
+		})
+	}
+	submitRequest(class.RequestEnd)
+	c.kernel.RunFor(EndedClassLifetime + 3*archivalCheckInterval)
+	requireSlides()
+	submitRequest(class.RequestDeleteAttendance)
+	c.kernel.RunFor(time.Second)
 	for id, disk := range c.disks {
 		if parts := c.nodes[id].groups[0].machine.ListParts(0); len(parts) != 1 || disk.containsSlide() {
 			t.Errorf("after the deletion node %d has the parts %x, and on its disk a slide=%t", id, parts, disk.containsSlide())

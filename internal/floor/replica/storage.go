@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// formatVersion covers the keys below, the layout of entries and the snapshots of package floor. Each version
-// only adds to the previous one, so an older store is opened by rewriting its header.
+// formatVersion covers the keys below, the layout of entries and the snapshots of package floor. upgradeLogs opens
+// the older ones.
 const formatVersion = 3
 
 // stallTimeout is the duration of a write after which a node leaves its groups to the other replicas.
@@ -31,6 +32,8 @@ const (
 	keyEntry
 	keyPart
 	keyLossFlag
+	// keyFile is the last, and the only one whose pairs a start does not load.
+	keyFile
 )
 
 // ErrDamaged marks a store that cannot be read. A node replaces it with an empty one, and recovers.
@@ -43,8 +46,10 @@ type Mutation struct {
 
 // Disk is an ordered key-value store with asynchronous writes, of which one is in progress at a time.
 type Disk interface {
-	// Load passes every durable pair to visit, in key order. The slices are valid only during the call.
+	// Load passes every durable pair below keyFile to visit, in key order. The slices are valid only during the call.
 	Load(visit func(key, value []byte) error) error
+	// Scan does the same for the keys from start up to but excluding end. It is safe for concurrent use with writes.
+	Scan(start, end []byte, visit func(key, value []byte) error) error
 	// Replace sets a damaged store aside, and durably creates one with the pairs that mutations set.
 	Replace(mutations []Mutation) error
 	// StartWrite starts to apply mutations atomically and in order, and takes ownership of them.
@@ -75,38 +80,47 @@ type storage struct {
 	currentCallbacks, nextCallbacks []func(timeline.Instant)
 }
 
-// loadLogs reads the store of node self, which may be empty.
-func loadLogs(load func(visit func(key, value []byte) error) error, self link.NodeID) (map[floor.Group]*storedLog, error) {
-	logs := make(map[floor.Group]*storedLog)
-	hasHeader := false
-	err := load(func(key, value []byte) error {
-		if !hasHeader {
-			hasHeader = true
-			return checkHeader(key, value, self)
-		}
-		if err := loadPair(logs, key, value); err != nil {
-			return fmt.Errorf("%w: key %x: %w", ErrDamaged, key, err)
-		}
-		return nil
-	})
-	return logs, err
+// logLoader reads the pairs of the store of node self, which may be empty, in key order.
+type logLoader struct {
+	self link.NodeID
+	// omitsParts keeps the memory of a reader that only checks or copies a store small.
+	omitsParts bool
+	// version is 0 until the header is read.
+	version uint16
+	logs    map[floor.Group]*storedLog
 }
 
-func checkHeader(key, value []byte, self link.NodeID) error {
-	if len(key) != 1 || key[0] != keyHeader || len(value) < 4 {
-		return errors.New("the store has no floor header")
+func newLogLoader(self link.NodeID) *logLoader {
+	return &logLoader{self: self, logs: make(map[floor.Group]*storedLog)}
+}
+
+func (l *logLoader) loadPair(key, value []byte) error {
+	if l.version == 0 {
+		return l.loadHeader(key, value)
 	}
-	if version := binary.BigEndian.Uint16(value); version < 1 || version > formatVersion {
-		return fmt.Errorf("format version %d is not one of the supported versions 1 to %d", version, formatVersion)
-	}
-	if owner := link.NodeID(binary.BigEndian.Uint16(value[2:])); owner != self && self != anyNode {
-		return fmt.Errorf("the data belongs to node %d, not to node %d", owner, self)
+	if err := l.loadGroupPair(key, value); err != nil {
+		return fmt.Errorf("%w: key %x: %w", ErrDamaged, key, err)
 	}
 	return nil
 }
 
-// loadPair relies on key order: a group's snapshot precedes its hard state and its entries.
-func loadPair(logs map[floor.Group]*storedLog, key, value []byte) error {
+func (l *logLoader) loadHeader(key, value []byte) error {
+	if len(key) != 1 || key[0] != keyHeader || len(value) < 4 {
+		return errors.New("the store has no floor header")
+	}
+	l.version = binary.BigEndian.Uint16(value)
+	if l.version < 1 || l.version > formatVersion {
+		return fmt.Errorf("format version %d is not one of the supported versions 1 to %d", l.version, formatVersion)
+	}
+	if owner := link.NodeID(binary.BigEndian.Uint16(value[2:])); owner != l.self && l.self != anyNode {
+		return fmt.Errorf("the data belongs to node %d, not to node %d", owner, l.self)
+	}
+	return nil
+}
+
+// loadGroupPair relies on key order: a group's snapshot precedes its hard state and its entries.
+func (l *logLoader) loadGroupPair(key, value []byte) error {
+	logs := l.logs
 	if len(key) < 2 {
 		return errors.New("key has no group")
 	}
@@ -122,13 +136,13 @@ func loadPair(logs map[floor.Group]*storedLog, key, value []byte) error {
 	case key[0] == keyHardState:
 		return proto.Unmarshal(value, log.hardState)
 	case key[0] == keyPart && (len(key) == 6 || len(key) == 10) && len(value) >= 8:
-		id := floor.PartID(binary.BigEndian.Uint32(key[2:]))
-		if len(key) == 10 {
-			id |= floor.PartID(binary.BigEndian.Uint32(key[6:])) << 32
+		if !l.omitsParts {
+			log.parts = append(log.parts, parsePart(key, value))
 		}
-		data, index := value[:len(value)-8], binary.BigEndian.Uint64(value[len(value)-8:])
-		log.parts = append(log.parts, floor.Part{ID: id, Index: index, Data: slices.Clone(data)})
 		return nil
+	case key[0] == keyFile:
+		_, err := parseChunk(key, value)
+		return err
 	case key[0] == keyLossFlag:
 		log.hasLostData = true
 		return nil
@@ -146,6 +160,41 @@ func loadPair(logs map[floor.Group]*storedLog, key, value []byte) error {
 	return nil
 }
 
+// parsePart accepts the longer key of a slide's part in format version 2.
+func parsePart(key, value []byte) floor.Part {
+	id := floor.PartID(binary.BigEndian.Uint32(key[2:]))
+	if len(key) == 10 {
+		id |= floor.PartID(binary.BigEndian.Uint32(key[6:])) << 32
+	}
+	dataSize := len(value) - partIndexSize
+	return floor.Part{ID: id, Index: binary.BigEndian.Uint64(value[dataSize:]), Data: slices.Clone(value[:dataSize])}
+}
+
+// upgradeLogs rewrites the shards' parts of an older format, in the write that sets the header.
+func (s *storage) upgradeLogs(loader *logLoader) error {
+	for _, id := range slices.Sorted(maps.Keys(loader.logs)) {
+		if loader.version == formatVersion || id == floor.DirectoryGroup {
+			continue
+		}
+		parts, changes, err := floor.UpgradeParts(loader.logs[id].parts)
+		if err != nil {
+			return fmt.Errorf("upgrade group %d from format version %d: %w", id, loader.version, err)
+		}
+		s.deleteKeys(id, keyPart)
+		for i := range parts {
+			s.putPart(id, &parts[i])
+		}
+		for i := range changes {
+			s.putMutations(encodeFileChange(id, &changes[i]))
+			changes[i] = floor.FileChange{}
+		}
+		loader.logs[id].parts = parts
+	}
+	return nil
+}
+
+func (s *storage) putMutations(mutations []Mutation) { s.mutations = append(s.mutations, mutations...) }
+
 func newEntryKey(id floor.Group, index uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{keyEntry, byte(id)}, index)
 }
@@ -158,8 +207,8 @@ func (s *storage) putMessage(key []byte, message proto.Message) {
 	s.mutations = append(s.mutations, Mutation{Key: key, Value: value})
 }
 
-func (s *storage) putHeader(self link.NodeID) {
-	header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, formatVersion), uint16(self))
+func (s *storage) putHeader(version uint16, self link.NodeID) {
+	header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, version), uint16(self))
 	s.mutations = append(s.mutations, Mutation{Key: []byte{keyHeader}, Value: header})
 }
 
@@ -175,10 +224,10 @@ func (s *storage) putLog(id floor.Group, log *storedLog) {
 	}
 }
 
-// deleteGroup deletes the entries and parts of a group.
-func (s *storage) deleteGroup(id floor.Group) {
-	for _, kind := range []byte{keyEntry, keyPart} {
-		end := append([]byte{kind, byte(id)}, bytes.Repeat([]byte{0xFF}, 9)...)
+// deleteKeys deletes a group's keys of the given kinds.
+func (s *storage) deleteKeys(id floor.Group, kinds ...byte) {
+	for _, kind := range kinds {
+		end := append([]byte{kind, byte(id)}, bytes.Repeat([]byte{0xFF}, chunkKeySize)...)
 		s.mutations = append(s.mutations, Mutation{Key: []byte{kind, byte(id)}, End: end})
 	}
 }
@@ -187,24 +236,10 @@ func (s *storage) deleteLossFlag(id floor.Group) {
 	s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
 }
 
-// newPartKey makes the key of a part's owner a prefix of the part's, so that one range deletes all that it owns.
-func newPartKey(id floor.Group, part floor.PartID) []byte {
-	key := binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part.GetOwner()))
-	if part != part.GetOwner() {
-		key = binary.BigEndian.AppendUint32(key, uint32(part>>32))
-	}
-	return key
-}
-
-// putPart takes ownership of part.Data. A part without data was deleted after it was listed.
+// putPart takes ownership of part.Data.
 func (s *storage) putPart(id floor.Group, part *floor.Part) {
-	key := newPartKey(id, part.ID)
-	if len(part.Data) > 0 {
-		s.mutations = append(s.mutations, Mutation{Key: key, Value: binary.BigEndian.AppendUint64(part.Data, part.Index)})
-	}
-	if part.IsTombstone {
-		s.mutations = append(s.mutations, Mutation{Key: slices.Concat(key, []byte{0}), End: slices.Concat(key, []byte{0xFF})})
-	}
+	key := binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part.ID))
+	s.mutations = append(s.mutations, Mutation{Key: key, Value: binary.BigEndian.AppendUint64(part.Data, part.Index)})
 }
 
 func (s *storage) putSnapshot(id floor.Group, snapshot *raftpb.Snapshot) {

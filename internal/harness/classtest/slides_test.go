@@ -44,7 +44,7 @@ func (c *cluster) uploadSlides(pageCount uint16) {
 	for page := range pageCount {
 		image := makeSlideImage(class.SlideID(page + 1))
 		write := floor.SlideWrite{Page: page, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754}}
-		for data := range slices.Chunk(image, floor.SlideChunkSize) {
+		for data := range slices.Chunk(image, floor.ChunkSize) {
 			write.Data = data
 			storedSize := write.Offset
 			c.gateway.Call(func(now timeline.Instant) {
@@ -127,7 +127,7 @@ func TestFloorControlSendsASlideOncePerCoreWhateverTheAudience(t *testing.T) {
 		t.Logf("%d students: floor control served %d chunks", studentCount, c.floorNode.GetStats().SlideReads)
 		return c.floorNode.GetStats().SlideReads
 	}
-	const maxReadCount = 2 * 2 * (slideSize/floor.SlideChunkSize + 1)
+	const maxReadCount = 2 * 2 * (slideSize/floor.ChunkSize + 1)
 	if few, many := countReads(1), countReads(*slideViewerCount); few == 0 || few > maxReadCount || many != few {
 		t.Errorf("%d chunks are read for 1 student and %d for %d, expected the same and at most %d", few, many, *slideViewerCount, maxReadCount)
 	}

@@ -70,6 +70,7 @@ export interface Answer extends PromptAnswer {
     | "classEnded"
     | "rateLimited"
     | "boardFull"
+    | "storageFull"
     | PromptRefusal
     | "unknown";
   /** The index and final stamp of the event that the request caused, or 0. */

@@ -240,6 +240,7 @@ export const en = {
   "refusal.noQuorum": "the servers cannot save changes right now",
   "refusal.classEnded": "the class has ended",
   "refusal.rateLimited": "too many requests, wait a moment",
+  "refusal.storageFull": "the server is full, tell your administrator",
   "refusal.boardFull": "the whiteboard is full, clear a page",
   "refusal.quizInProgress": "the previous quiz has no result yet",
   "refusal.quizClosed": "the quiz had closed",

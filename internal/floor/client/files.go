@@ -1,0 +1,41 @@
+package client
+
+import (
+	"errors"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// ErrNoFile reports that a file has been deleted, or has never existed.
+var ErrNoFile = errors.New("the class's shard does not hold the data")
+
+// ReadFile makes a floor.FileRead. The data includes every change that was acknowledged before the call.
+func (d *Directory) ReadFile(now timeline.Instant, route link.ClassRoute, file floor.FileID, done func([]byte, error)) {
+	if int(route.Shard) >= d.getShardCount() {
+		done(nil, ErrShard)
+		return
+	}
+	d.lastToken++
+	read := &floor.FileRead{Class: route.ID, Token: d.lastToken, File: file}
+	call := &directoryCall{tracker: d.trackers[route.Shard], token: read.Token, proposal: &floor.Batch{Read: read}}
+	call.done = func(_ timeline.Instant, _ *floor.DirectoryResult, err error) {
+		if err == nil && len(call.shardResult.Data) == 0 {
+			err = ErrNoFile
+		}
+		done(call.shardResult.Data, err)
+	}
+	d.startCall(now, call)
+}
+
+// ReadAttendance reads one page of a class's attendance report.
+func (d *Directory) ReadAttendance(now timeline.Instant, route link.ClassRoute, pageIndex uint32, done func(floor.AttendancePage, error)) {
+	d.ReadFile(now, route, floor.FirstAttendanceFile+floor.FileID(pageIndex), func(data []byte, err error) {
+		var page floor.AttendancePage
+		if err == nil {
+			err = floor.DecodeBody(data, &page)
+		}
+		done(page, err)
+	})
+}

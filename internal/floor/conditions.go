@@ -1,0 +1,29 @@
+package floor
+
+// Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,
+// so that every replica, and every replay, decides alike.
+type Conditions struct {
+	// UnixSeconds dates audit records and the end of a class. No decision compares it.
+	UnixSeconds uint32 `cbor:"1,keyasint,omitempty"`
+	// IsMemoryFull refuses new classes, slides and strokes, and IsDiskFull new classes and slides.
+	IsMemoryFull bool `cbor:"2,keyasint,omitempty"`
+	IsDiskFull   bool `cbor:"3,keyasint,omitempty"`
+}
+
+// IsFull reports whether either resource is exhausted.
+func (c Conditions) IsFull() bool { return c.IsMemoryFull || c.IsDiskFull }
+
+// AppendConditions appends conditions to the proposal that entry ends with.
+func AppendConditions(entry []byte, conditions Conditions) []byte {
+	if conditions == (Conditions{}) {
+		return entry
+	}
+	return append(entry, EncodeBody(&conditions)...)
+}
+
+func decodeProposal(data []byte, proposal any) (conditions Conditions, err error) {
+	if data, err = decodeMode.UnmarshalFirst(data, proposal); err == nil && len(data) > 0 {
+		err = DecodeBody(data, &conditions)
+	}
+	return conditions, err
+}

@@ -1,0 +1,59 @@
+package floor
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// MaxReportDelay is the longest that a recorder with a path to floor control goes without a committed report, plus the
+// time in which its students fail over.
+const MaxReportDelay = VisitCheckpointInterval + 5*time.Second
+
+// Gap is a period in which visits may have gone unrecorded.
+type Gap struct {
+	_          struct{} `cbor:",toarray"`
+	Start, End timeline.ClassTime
+}
+
+func (c *classState) recordGap(gap Gap) {
+	if gap != (Gap{}) {
+		c.gaps = addInterval(c.gaps, interval(gap))
+	}
+}
+
+// listGaps returns the gaps that recorders have reported, and those of recorders that stopped reporting long before
+// their students were seen elsewhere.
+func (c *classState) listGaps() (gaps []Gap) {
+	var newest timeline.ClassTime
+	for _, r := range c.recorders {
+		newest = max(newest, r.Through)
+	}
+	if c.final.Ended {
+		newest = c.final.Stamp
+	}
+	// stoppedAt bounds the death of each recorder that has open visits.
+	stoppedAt := make([]timeline.ClassTime, len(c.recorders))
+	for _, student := range c.students {
+		for _, visit := range student.Visits.Open {
+			bound := &stoppedAt[visit.RecorderIndex]
+			if *bound == 0 {
+				*bound = newest
+			}
+			if visit.ResumedAt > c.recorders[visit.RecorderIndex].Through {
+				*bound = min(*bound, visit.ResumedAt)
+			}
+		}
+	}
+	union := slices.Clone(c.gaps)
+	for index, r := range c.recorders {
+		if stoppedAt[index].Sub(r.Through) > MaxReportDelay {
+			union = addInterval(union, interval{Start: r.Through, End: stoppedAt[index]})
+		}
+	}
+	for _, gap := range union {
+		gaps = append(gaps, Gap(gap))
+	}
+	return gaps
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// A full replica reports to its peers every capacityInterval, and a report counts for capacityLifetime.
+	capacityInterval = 250 * time.Millisecond
+	capacityLifetime = 4 * capacityInterval
+)
+
+// capacity decides the floor.Conditions of a leader's proposals. Every replica stores what the leader accepts, so all count.
+// A replica whose memory overflows dies, so one suffices to refuse. One with a full disk only stalls, which the group survives.
+type capacity struct {
+	group   *group
+	reports map[link.NodeID]capacityReport
+	sendAt  timeline.Instant
+	// wasFull makes each change of this node's own state one line of the log.
+	wasFull bool
+}
+
+type capacityReport struct {
+	floor.Conditions
+	expiry timeline.Instant
+}
+
+func (c *capacity) observeConditions() floor.Conditions {
+	if observe := c.group.node.config.ObserveConditions; observe != nil {
+		return observe()
+	}
+	return floor.Conditions{}
+}
+
+func (c *capacity) runTimers(now timeline.Instant) {
+	if now < c.sendAt {
+		return
+	}
+	g, own := c.group, c.observeConditions()
+	c.sendAt = now.Add(capacityInterval)
+	if own.IsFull() != c.wasFull {
+		g.logger.Warn("capacity changed", slog.Bool("is_memory_full", own.IsMemoryFull), slog.Bool("is_disk_full", own.IsDiskFull))
+	}
+	c.wasFull = own.IsFull()
+	for i := 0; own.IsFull() && i < len(g.peers); i++ {
+		g.sendMessage(g.peers[i], floor.MessageCapacity, &own)
+	}
+}
+
+func (c *capacity) handleReport(now timeline.Instant, peer link.NodeID, reported *floor.Conditions) {
+	c.reports[peer] = capacityReport{*reported, now.Add(capacityLifetime)}
+}
+
+func (c *capacity) getGroupConditions(now timeline.Instant) floor.Conditions {
+	conditions, fullDiskCount := c.observeConditions(), 0
+	if conditions.IsDiskFull {
+		fullDiskCount++
+	}
+	for _, report := range c.reports {
+		conditions.IsMemoryFull = conditions.IsMemoryFull || now < report.expiry && report.IsMemoryFull
+		if now < report.expiry && report.IsDiskFull {
+			fullDiskCount++
+		}
+	}
+	conditions.IsDiskFull = 2*fullDiskCount >= len(c.group.replicas)
+	return conditions
+}

@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// A chunk's key is keyFile, the group, the class, the file and the chunk's number. Its value is the data, the index of
+	// the entry that wrote it, and 1 if it ends the file.
+	chunkKeySize, chunkTrailerSize = 12, 9
+	// resendDelay is how long after a result with data, and its transfer, repetitions of its request are ignored.
+	resendDelay = 500 * time.Millisecond
+)
+
+// errScanComplete stops a scan early.
+var errScanComplete = errors.New("the scan is complete")
+
+func newFileKey(id floor.Group, owner class.ID, file floor.FileID) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{keyFile, byte(id)}, uint32(owner)), uint32(file))
+}
+
+func newChunkKey(id floor.Group, owner class.ID, file floor.FileID, number uint16) []byte {
+	return binary.BigEndian.AppendUint16(newFileKey(id, owner, file), number)
+}
+
+func getKeyClass(chunkKey []byte) class.ID { return class.ID(binary.BigEndian.Uint32(chunkKey[2:])) }
+
+// storedChunk aliases the pair that it was parsed from.
+type storedChunk struct {
+	floor.Chunk
+	index uint64
+}
+
+func parseChunk(key, value []byte) (storedChunk, error) {
+	if len(key) != chunkKeySize || key[0] != keyFile || len(value) <= chunkTrailerSize {
+		return storedChunk{}, errors.New("the pair is not a chunk of a file")
+	}
+	data, trailer := value[:len(value)-chunkTrailerSize], value[len(value)-chunkTrailerSize:]
+	file, number := floor.FileID(binary.BigEndian.Uint32(key[6:])), binary.BigEndian.Uint16(key[10:])
+	return storedChunk{
+		Chunk: floor.Chunk{File: file, Number: number, Data: data, IsLast: trailer[8] == 1},
+		index: binary.BigEndian.Uint64(trailer),
+	}, nil
+}
+
+func encodeFileChange(id floor.Group, change *floor.FileChange) (mutations []Mutation) {
+	if change.EncodeChunks != nil {
+		change.Chunks = change.EncodeChunks()
+	}
+	for _, chunk := range change.Chunks {
+		var trailer [chunkTrailerSize]byte
+		binary.BigEndian.PutUint64(trailer[:], change.Index)
+		if chunk.IsLast {
+			trailer[8] = 1
+		}
+		key := newChunkKey(id, change.Class, chunk.File, chunk.Number)
+		mutations = append(mutations, Mutation{Key: key, Value: slices.Concat(chunk.Data, trailer[:])})
+	}
+	if change.DeleteBelow != 0 {
+		mutations = append(mutations, Mutation{Key: newFileKey(id, change.Class, 0), End: newFileKey(id, change.Class, change.DeleteBelow)})
+	}
+	return mutations
+}
+
+// queueFileChanges passes the machine's changes of files to the storage.
+func (g *group) queueFileChanges() {
+	shard, isShard := g.machine.(shardMachine)
+	if !isShard {
+		return
+	}
+	store := g.node.storage
+	for _, change := range shard.TakeFileChanges() {
+		// The log and the class's stored part still hold the deleted data.
+		g.snapshots.isRequired = g.snapshots.isRequired || change.DeleteBelow != 0
+		if change.EncodeChunks == nil {
+			g.runAfterFileChanges(func(timeline.Instant) { store.putMutations(encodeFileChange(g.id, &change)) })
+			continue
+		}
+		g.node.fileJobs.addJob(g, func(timeline.Instant) (func(), func(timeline.Instant)) {
+			var mutations []Mutation
+			return func() { mutations = encodeFileChange(g.id, &change) }, func(timeline.Instant) { store.putMutations(mutations) }
+		})
+	}
+}
+
+// runAfterFileChanges calls callback once the storage has every change of files so far. A part or a snapshot that
+// callback stores is therefore never durable without its files.
+func (g *group) runAfterFileChanges(callback func(timeline.Instant)) {
+	g.node.fileJobs.addJob(g, func(now timeline.Instant) (func(), func(timeline.Instant)) {
+		callback(now)
+		return nil, nil
+	})
+}
+
+// queueFileRead runs read in the background once the disk has every change of files so far, and then finish unless
+// read has failed.
+func (g *group) queueFileRead(read func() error, finish func(timeline.Instant)) {
+	start := func(timeline.Instant) (func(), func(timeline.Instant)) {
+		var err error
+		return func() { err = read() }, func(now timeline.Instant) {
+			if err != nil && !errors.Is(err, errScanComplete) {
+				g.logger.Error("cannot read the files of a class", slog.Any("error", err))
+				return
+			}
+			finish(now)
+		}
+	}
+	g.runAfterFileChanges(func(timeline.Instant) {
+		g.node.storage.runWhenDurable(func(timeline.Instant) { g.node.fileJobs.addJob(g, start) })
+	})
+}
+
+func scanChunks(disk Disk, start, end []byte, visit func(chunk *storedChunk) error) error {
+	return disk.Scan(start, end, func(key, value []byte) error {
+		chunk, err := parseChunk(key, value)
+		if err != nil {
+			return err
+		}
+		return visit(&chunk)
+	})
+}
+
+// readFiles concatenates the files from first to end-1, and stops at one that is absent or incomplete.
+func readFiles(disk Disk, id floor.Group, owner class.ID, first, end floor.FileID) ([]byte, error) {
+	var (
+		data         []byte
+		completeSize int
+	)
+	expected := floor.Chunk{File: first}
+	err := scanChunks(disk, newFileKey(id, owner, first), newFileKey(id, owner, max(first, end)), func(chunk *storedChunk) error {
+		if chunk.File != expected.File || chunk.Number != expected.Number {
+			return errScanComplete
+		}
+		data = append(data, chunk.Data...)
+		expected.Number++
+		if chunk.IsLast {
+			expected, completeSize = floor.Chunk{File: chunk.File + 1}, len(data)
+		}
+		return nil
+	})
+	return data[:completeSize], err
+}
+
+// dataRequest identifies a result whose data is being read or sent.
+type dataRequest struct {
+	client link.Address
+	key    floor.Key
+}
+
+// sendResultWithData completes a result that has a Source, and sends it in a reply of its own.
+func (s *service) sendResultWithData(to link.Address, result floor.Result) {
+	g, request, source := s.group, dataRequest{to, result.Key}, result.Source
+	if s.dataRequests[request] != 0 {
+		return
+	}
+	s.dataRequests[request] = timeline.Never
+	startReply := func(now timeline.Instant) (func(), func(timeline.Instant)) {
+		reply := &floor.Reply{Results: []floor.Result{result}}
+		encodeReply := s.addressReply(now, to, reply)
+		var (
+			nextHop link.Address
+			message []byte
+		)
+		work := func() {
+			if source.Encode != nil {
+				reply.Results[0].Data = source.Encode()
+			}
+			nextHop, message = encodeReply()
+		}
+		return work, func(now timeline.Instant) {
+			g.node.mesh.Send(nextHop, message)
+			s.dataRequests[request] = now.Add(resendDelay + getTransferTimeout(len(message)))
+		}
+	}
+	if source.Encode != nil {
+		g.queueJob(startReply)
+		return
+	}
+	disk := g.node.storage.disk
+	g.queueFileRead(func() (err error) {
+		result.Data, err = readFiles(disk, g.id, result.Key.Class, source.First, source.End)
+		return err
+	}, func(timeline.Instant) { g.node.fileJobs.addJob(g, startReply) })
+}
+
+// handleSlideRead reports whether body was well-formed. A slide never changes, so a follower answers too.
+func (s *service) handleSlideRead(from link.Address, body []byte) bool {
+	g := s.group
+	var chunk floor.SlideChunk
+	shard, isShard := g.machine.(shardMachine)
+	if !isShard || floor.DecodeBody(body, &chunk.Read) != nil {
+		return false
+	}
+	g.node.stats.SlideReads++
+	chunk.Size = shard.GetSlideSize(chunk.Read)
+	if chunk.Size == 0 {
+		return true
+	}
+	disk, key := g.node.storage.disk, newChunkKey(g.id, chunk.Read.Class, floor.FileID(chunk.Read.Slide), uint16(chunk.Read.Offset/floor.ChunkSize))
+	g.queueFileRead(func() error {
+		return scanChunks(disk, key, slices.Concat(key, []byte{0}), func(stored *storedChunk) error {
+			chunk.Data = slices.Clone(stored.Data)
+			return nil
+		})
+	}, func(timeline.Instant) {
+		if chunk.Data != nil {
+			reply := s.getReply(from)
+			reply.Slides = append(reply.Slides, chunk)
+		}
+	})
+	return true
+}

@@ -1,0 +1,258 @@
+package replica
+
+import (
+	"bytes"
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// A request is repeated after partTimeout, which doubles up to maxPartTimeout.
+	partTimeout, maxPartTimeout = 500 * time.Millisecond, 16 * time.Second
+	// One response holds about chunkBatchSize bytes of chunks, out of at most maxScanSize that the sender has read, and of
+	// at most maxScanClassCount classes.
+	chunkBatchSize, maxScanSize, maxScanClassCount = maxAppendSize, 16 << 20, 256
+)
+
+// partRequest asks a replica that has applied the entry at MinIndex for the parts from First or, if Classes is set, for
+// the chunks of those classes from the key FirstKey.
+type partRequest struct {
+	MinIndex uint64       `cbor:"1,keyasint"`
+	First    floor.PartID `cbor:"2,keyasint,omitempty"`
+	// StoredIndex is the index of the requester's own snapshot. It needs no part or chunk that has not changed since.
+	StoredIndex uint64     `cbor:"3,keyasint,omitempty"`
+	Classes     []class.ID `cbor:"4,keyasint,omitempty"`
+	FirstKey    []byte     `cbor:"5,keyasint,omitempty"`
+}
+
+type partResponse struct {
+	Request partRequest  `cbor:"1,keyasint"`
+	Parts   []floor.Part `cbor:"2,keyasint,omitempty"`
+	HasMore bool         `cbor:"3,keyasint,omitempty"`
+	Chunks  []storedPair `cbor:"4,keyasint,omitempty"`
+	// NextKey is the first key of Request.Classes that the sender has not read, if there is one.
+	NextKey []byte `cbor:"5,keyasint,omitempty"`
+}
+
+// stagedPart is a decoded part that waits for its files.
+type stagedPart struct {
+	floor.Part
+	install func() (isRestored bool, err error)
+}
+
+// transfer fetches the state of a snapshot that the leader offers: a few parts, then their files, then the next parts.
+// A part is installed only when its files are stored, because the entries that it includes will not be applied.
+type transfer struct {
+	group *group
+	// offer is the leader's MsgSnap. Raft gets it when all parts are installed.
+	offer *raftpb.Message
+	// staged is in order of ID. Unless hasMoreParts is set, no part follows it.
+	staged       []stagedPart
+	hasMoreParts bool
+
+	request     partRequest
+	nextRequest timeline.Instant
+	timeout     time.Duration
+}
+
+func (t *transfer) getSnapshotIndex() uint64 { return t.offer.GetSnapshot().GetMetadata().GetIndex() }
+
+// handleOffer starts a transfer. The leader repeats its offer while a long one is in progress.
+func (t *transfer) handleOffer(now timeline.Instant, offer *raftpb.Message) {
+	if t.offer == nil || offer.GetTerm() > t.offer.GetTerm() {
+		*t = transfer{group: t.group, offer: offer, nextRequest: now, timeout: partTimeout}
+		t.request = partRequest{MinIndex: t.getSnapshotIndex(), StoredIndex: t.group.snapshots.metadata.GetIndex()}
+	}
+}
+
+// runTimers returns the next deadline.
+func (t *transfer) runTimers(now timeline.Instant) timeline.Instant {
+	g := t.group
+	if t.offer != nil && (t.offer.GetTerm() < g.hardState.GetTerm() || t.getSnapshotIndex() <= g.appliedIndex) {
+		*t = transfer{group: g}
+	}
+	if t.offer == nil {
+		return timeline.Never
+	}
+	if now >= t.nextRequest {
+		g.sendMessage(link.NodeID(t.offer.GetFrom()), floor.MessagePartRequest, &t.request)
+		t.nextRequest, t.timeout = now.Add(t.timeout), min(2*t.timeout, maxPartTimeout)
+	}
+	return t.nextRequest
+}
+
+func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *partRequest) {
+	g := t.group
+	if g.appliedIndex < request.MinIndex {
+		return
+	}
+	var message []byte
+	response := &partResponse{Request: *request}
+	sendMessage := func(timeline.Instant) { g.node.mesh.Send(link.Address{Node: peer}, message) }
+	if len(request.Classes) > 0 {
+		disk := g.node.storage.disk
+		g.queueFileRead(func() error {
+			err := response.readChunks(disk, g.id)
+			message = floor.EncodeMessage(floor.MessageParts, g.id, response)
+			return err
+		}, sendMessage)
+		return
+	}
+	g.queueJob(func(timeline.Instant) (work func(), finish func(timeline.Instant)) {
+		ids := g.machine.ListParts(request.StoredIndex)
+		start, _ := slices.BinarySearch(ids, request.First)
+		batch := g.prepareParts(ids[start:])
+		work = func() {
+			batch.encodeParts()
+			response.Parts, response.HasMore = batch.parts, start+len(batch.parts) < len(ids)
+			message = floor.EncodeMessage(floor.MessageParts, g.id, response)
+		}
+		return work, func(now timeline.Instant) {
+			batch.releaseParts()
+			sendMessage(now)
+		}
+	})
+}
+
+func (r *partResponse) readChunks(disk Disk, id floor.Group) error {
+	var batchSize, scanSize int
+	for _, owner := range r.Request.Classes {
+		start := slices.MaxFunc([][]byte{newFileKey(id, owner, 0), r.Request.FirstKey}, bytes.Compare)
+		err := disk.Scan(start, newFileKey(id, owner, math.MaxUint32), func(key, value []byte) error {
+			if batchSize >= chunkBatchSize || scanSize >= maxScanSize {
+				r.NextKey = slices.Clone(key)
+				return errScanComplete
+			}
+			chunk, err := parseChunk(key, value)
+			if scanSize += len(value); chunk.index > r.Request.StoredIndex {
+				r.Chunks, batchSize = append(r.Chunks, storedPair{slices.Clone(key), slices.Clone(value)}), batchSize+len(value)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queueResponse decodes the body of a MessageParts in a job.
+func (t *transfer) queueResponse(body []byte) {
+	g := t.group
+	g.queueJob(func(timeline.Instant) (work func(), finish func(timeline.Instant)) {
+		if t.offer == nil {
+			return nil, nil
+		}
+		var (
+			response partResponse
+			parts    []stagedPart
+			err      error
+		)
+		return func() { parts, err = g.decodeResponse(body, &response) }, func(now timeline.Instant) {
+			if err != nil {
+				g.node.stats.MalformedMessages++
+			} else if t.offer != nil && reflect.DeepEqual(response.Request, t.request) {
+				t.handleResponse(&response, parts)
+			}
+		}
+	})
+}
+
+// decodeResponse may run on any goroutine.
+func (g *group) decodeResponse(body []byte, response *partResponse) (parts []stagedPart, err error) {
+	err = floor.DecodeBody(body, response)
+	for i := 0; err == nil && i < len(response.Chunks); i++ {
+		_, err = parseChunk(response.Chunks[i].Key, response.Chunks[i].Value)
+	}
+	shard, isShard := g.machine.(shardMachine)
+	for i := 0; err == nil && i < len(response.Parts); i++ {
+		part := &response.Parts[i]
+		// The storage appends the part's index.
+		part.Data = slices.Grow(part.Data, partIndexSize)
+		install := func() (bool, error) { return g.machine.RestorePart(part) }
+		if isShard {
+			var installDecoded func() bool
+			installDecoded, err = shard.DecodePart(part)
+			install = func() (bool, error) { return installDecoded(), nil }
+		}
+		parts = append(parts, stagedPart{*part, install})
+	}
+	return parts, err
+}
+
+func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
+	g, requested := t.group, t.request.Classes
+	// The files of the classes below incompleteClass have arrived.
+	var incompleteClass floor.PartID
+	switch {
+	case len(requested) == 0:
+		t.staged, t.hasMoreParts = parts, response.HasMore
+	case len(response.NextKey) == chunkKeySize:
+		incompleteClass = floor.PartID(getKeyClass(response.NextKey))
+	default:
+		incompleteClass = floor.PartID(requested[len(requested)-1]) + 1
+	}
+	g.runAfterFileChanges(func(timeline.Instant) {
+		for _, pair := range response.Chunks {
+			g.node.storage.putMutations([]Mutation{{Key: pair.Key, Value: pair.Value}})
+		}
+	})
+	for len(t.staged) > 0 && (t.staged[0].ID < incompleteClass || !t.needsFiles(&t.staged[0].Part)) {
+		if !t.installFirstPart() {
+			return
+		}
+	}
+	t.request = t.newNextRequest(response.NextKey)
+	t.nextRequest, t.timeout = timeline.Never, partTimeout
+	offer, isComplete := t.offer, len(t.staged) == 0 && !t.hasMoreParts
+	g.runAfterFileChanges(func(now timeline.Instant) {
+		switch {
+		case t.offer != offer:
+		case isComplete:
+			*t = transfer{group: g}
+			g.stepMessage(now, offer)
+		default:
+			g.node.storage.runWhenDurable(func(now timeline.Instant) { t.nextRequest = now })
+		}
+	})
+}
+
+func (t *transfer) needsFiles(part *floor.Part) bool {
+	shard, isShard := t.group.machine.(shardMachine)
+	return isShard && !shard.HasArchive(part)
+}
+
+// installFirstPart reports whether the part was well-formed.
+func (t *transfer) installFirstPart() bool {
+	g, part := t.group, t.staged[0]
+	isRestored, err := part.install()
+	if err != nil {
+		g.node.stats.MalformedMessages++
+		return false
+	}
+	t.staged[0], t.staged, t.request.First = stagedPart{}, t.staged[1:], part.ID+1
+	if isRestored {
+		g.queueFileChanges()
+		g.runAfterFileChanges(func(timeline.Instant) { g.node.storage.putPart(g.id, &part.Part) })
+	}
+	return true
+}
+
+func (t *transfer) newNextRequest(firstKey []byte) partRequest {
+	request := partRequest{MinIndex: t.getSnapshotIndex(), First: t.request.First, StoredIndex: t.request.StoredIndex, FirstKey: firstKey}
+	for i := 0; i < len(t.staged) && len(request.Classes) < maxScanClassCount; i++ {
+		if part := &t.staged[i].Part; t.needsFiles(part) {
+			request.MinIndex, request.Classes = max(request.MinIndex, part.Index), append(request.Classes, class.ID(part.ID))
+		}
+	}
+	return request
+}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+)
+
+// readFile reads a file of a running or ended class. description names the file in an error.
+func (g *Gateway) readFile(ctx context.Context, record floor.ClassRecord, file floor.FileID, description string) ([]byte, error) {
+	data, err := g.config.Directory.ReadFile(ctx, record.Route, file)
+	if errors.Is(err, floorclient.ErrNoFile) {
+		return nil, newError(http.StatusNotFound, api.CodeNotFound,
+			"%s of class %q with ID %d has been deleted, or has never existed", description, record.Name, record.Route.ID)
+	} else if err != nil {
+		return nil, newUnavailableError(err)
+	}
+	return data, nil
+}
+
+// readBoard returns the state after every committed event. It includes the pages that the teacher has not shown.
+func (g *Gateway) readBoard(ctx context.Context, record floor.ClassRecord) (*class.State, error) {
+	data, err := g.readFile(ctx, record, floor.BoardFile, "the board")
+	if err != nil {
+		return nil, err
+	}
+	state, err := class.DecodeState(data)
+	if err != nil {
+		return nil, fmt.Errorf("decode the board of class %d: %w", record.Route.ID, err)
+	}
+	return &state, nil
+}
+
+// readSlide returns a JPEG, PNG or WebP image.
+func (g *Gateway) readSlide(ctx context.Context, record floor.ClassRecord, id class.SlideID) ([]byte, error) {
+	return g.readFile(ctx, record, floor.FileID(id), fmt.Sprint("slide ", id))
+}
+
+func (g *Gateway) readAttendancePage(ctx context.Context, record floor.ClassRecord, pageIndex uint32) (page floor.AttendancePage, err error) {
+	data, err := g.readFile(ctx, record, floor.FirstAttendanceFile+floor.FileID(pageIndex), "the attendance")
+	if err == nil {
+		err = floor.DecodeBody(data, &page)
+	}
+	return page, err
+}
