@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -17,8 +18,12 @@ import (
 	"zuhra.academy/classroom/internal/harness/swarm"
 )
 
-// maxShrinkRunCount bounds the time to shrink one case.
-const maxShrinkRunCount = 400
+const (
+	// maxShrinkRunCount bounds the time to shrink one case.
+	maxShrinkRunCount = 400
+	// swarmGCPercent saves a fifth of the CPU time, because a run's heap is only a few megabytes.
+	swarmGCPercent = 800
+)
 
 type swarmCommand struct {
 	Seed     uint64 `default:"1" help:"First seed." placeholder:"N"`
@@ -38,6 +43,7 @@ func (c *swarmCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.Parallel = cmp.Or(c.Parallel, runtime.GOMAXPROCS(0))
+	debug.SetGCPercent(swarmGCPercent)
 	// failedSeeds is keyed by the kind of failure.
 	failedSeeds, failedCount := map[string][]uint64{}, 0
 	var mutex sync.Mutex

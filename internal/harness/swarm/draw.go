@@ -40,7 +40,8 @@ func DrawCase(seed uint64) Case {
 		g.focusTimes = append(g.focusTimes, g.drawDuration(4*time.Second, g.chaosEnd))
 	}
 	// The duration is set last, when the end of the last change is known.
-	c := Case{newObject("seed", seed, "duration", time.Hour, "cluster", g.drawCluster())}
+	cluster := g.drawCluster()
+	c := Case{newObject("seed", seed, "duration", time.Hour, "cluster", cluster)}
 	c.root = append(c.root, g.drawLinks()...)
 	if g.drawLimit() {
 		c.root = addKeys(c.root, "clocks", newObject("max_offset", 10*time.Minute, "max_drift_ppm", 200))
@@ -52,7 +53,7 @@ func DrawCase(seed uint64) Case {
 	c.root = addKeys(c.root, "classes", classes)
 	s := c.mustParseScenario()
 	g.nodes = scenario.Expand(s).Nodes
-	c.root = addKeys(c.root, "faults", g.drawFaults(c))
+	c.root = addKeys(c.root, "faults", g.drawFaults(cluster))
 	duration := (findLastChange(c.mustParseScenario(), g.nodes) + settleDuration + time.Second).Truncate(time.Second)
 	duration = max(duration, g.chaosEnd.Truncate(time.Second)+settleDuration)
 	c.root[1].Value = duration

@@ -7,15 +7,25 @@ import (
 	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
-// drawFaults returns faults of a few kinds for c. It drops each that would leave no way to recover.
-func (g *generator) drawFaults(c Case) list {
+// drawFaults returns faults of a few kinds. It drops each that would leave no way to recover.
+func (g *generator) drawFaults(cluster object) list {
 	kinds := drawSubset(g, g.drawRegionCut, g.drawRegionCut, g.drawLinkCut, g.drawLinkCut, g.drawIsolation, g.drawImpairedLink,
 		g.drawProcessFault, g.drawProcessFault, g.drawKill, g.drawDiskFault, g.drawClockStep, g.drawAddition)
-	faults := list{}
+	var faults list
+	var parsed []scenario.Fault
 	for range drawElement(g, 0, 1, 2, 3, 4, 5, 6, 8, 12, 20) {
-		extended := append(slices.Clone(faults), g.addTiming(drawElement(g, kinds...)()))
-		if _, err := (Case{addKeys(slices.Clone(c.root), "faults", extended)}).parseScenario(); err == nil {
-			faults = extended
+		fault := g.addTiming(drawElement(g, kinds...)())
+		alone := Case{newObject("duration", time.Hour, "cluster", cluster, "classes", list{newObject("viewers", 1)}, "faults", list{fault})}
+		s, err := alone.parseScenario()
+		if err != nil {
+			continue
+		}
+		// A role may have too few nodes for a second addition.
+		isRepeatedAddition := s.Faults[0].Action == scenario.ActionAdd && slices.ContainsFunc(parsed, func(f scenario.Fault) bool {
+			return f.Action == scenario.ActionAdd && f.Target.Role == s.Faults[0].Target.Role
+		})
+		if !isRepeatedAddition && validateSurvivors(append(parsed, s.Faults[0]), g.nodes) == nil {
+			faults, parsed = append(faults, fault), append(parsed, s.Faults[0])
 		}
 	}
 	slices.SortStableFunc(faults, func(a, b any) int {
