@@ -49,6 +49,8 @@ type Options struct {
 	// Video defaults to all layers of the teacher's video, and the speakers' video.
 	Video      *VideoPreference
 	HTTPClient *http.Client
+	// FallbackGatewayURLs are asked in order when the gateway fails, or has not answered within 300 ms.
+	FallbackGatewayURLs []string
 
 	// OnAudio plays frame now, time-scaled to last AudioFrameDuration / rate.
 	OnAudio func(frame *Frame, rate float64)
@@ -96,16 +98,22 @@ type Client struct {
 // Join presents token to the gateway and starts connecting to the class. ctx bounds only that HTTP
 // request. If the gateway refuses, the error is a *GatewayError. The caller must call Close.
 func Join(ctx context.Context, gatewayURL, token string, options Options) (*Client, error) {
-	apiClient := api.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient}
-	uploader := apiClient
-	uploader.AdminToken = token
-	return connectClient(options, &uploader, func(fingerprint Fingerprint) (*JoinReply, error) {
-		return apiClient.Join(ctx, api.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
+	var gateways []*api.Client
+	for _, url := range append([]string{gatewayURL}, options.FallbackGatewayURLs...) {
+		gateways = append(gateways, &api.Client{GatewayURL: url, HTTPClient: options.HTTPClient})
+	}
+	uploader := &api.Client{HTTPClient: options.HTTPClient, AdminToken: token}
+	return connectClient(options, uploader, func(fingerprint Fingerprint) (*JoinReply, error) {
+		reply, gateway, err := api.JoinAny(ctx, gateways, api.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
+		if err == nil {
+			uploader.GatewayURL = gateway.GatewayURL
+		}
+		return reply, err
 	})
 }
 
 // Connect is Join for a caller that reaches the gateway by its own means. requestJoin returns the reply
-// to a join request with fingerprint. Options.Region and Options.HTTPClient are not used.
+// to a join request with fingerprint. The options for gateways, and Options.Region, are not used.
 func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
 	return connectClient(options, nil, requestJoin)
 }

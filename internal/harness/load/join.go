@@ -125,12 +125,15 @@ func (c *gatewayClient) endClasses(ctx context.Context) error {
 	return nil
 }
 
-// joinClass tries the gateways in turn until one admits client, and returns nil if ctx ends first.
+// joinClass asks the gateways until one admits client, and returns nil if ctx ends first.
 func (c *gatewayClient) joinClass(ctx context.Context, client *scenario.Client) (*api.Reply, tls.Certificate) {
 	start, gateways := time.Now(), c.gateways[client.RegionIndex]
-	first := client.Index % c.plan.Scenario.Cluster.GatewaysPerRegion
-	for attempt := 0; ; attempt++ {
-		reply, certificate, err := c.requestTicket(ctx, client, gateways[(first+attempt)%len(gateways)], gateways[0].Region)
+	apiClients := make([]*api.Client, len(gateways))
+	for first := client.Index % c.plan.Scenario.Cluster.GatewaysPerRegion; ; first++ {
+		for offset := range gateways {
+			apiClients[offset] = &api.Client{GatewayURL: gateways[(first+offset)%len(gateways)].GetURL(), HTTPClient: c.httpClient}
+		}
+		reply, certificate, err := c.requestTicket(ctx, client, apiClients, gateways[0].Region)
 		if err == nil {
 			c.addStats(JoinStats{JoinedCount: 1, MaxSeconds: time.Since(start).Seconds()})
 			return reply, certificate
@@ -142,12 +145,16 @@ func (c *gatewayClient) joinClass(ctx context.Context, client *scenario.Client) 
 	}
 }
 
-func (c *gatewayClient) requestTicket(ctx context.Context, client *scenario.Client, gateway *config.Node, region string) (*api.Reply, tls.Certificate, error) {
+func (c *gatewayClient) requestTicket(
+	ctx context.Context, client *scenario.Client, gateways []*api.Client, region string,
+) (*api.Reply, tls.Certificate, error) {
 	certificate, err := auth.NewClientCertificate(time.Now())
 	if err != nil {
 		return nil, certificate, err
 	}
-	claims := auth.Claims{Class: c.getClassName(client.ClassIndex), Role: auth.RoleStudent, User: client.User, Expiry: time.Now().Add(tokenLifetime)}
+	claims := auth.Claims{
+		Class: c.getClassName(client.ClassIndex), Role: auth.RoleStudent, User: client.User, Expiry: time.Now().Add(tokenLifetime),
+	}
 	if client.Role == link.RoleTeacher {
 		claims.Role = auth.RoleTeacher
 	}
@@ -157,8 +164,8 @@ func (c *gatewayClient) requestTicket(ctx context.Context, client *scenario.Clie
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	apiClient := api.Client{GatewayURL: gateway.GetURL(), HTTPClient: c.httpClient}
-	reply, err := apiClient.Join(ctx, api.Request{Token: token, Fingerprint: auth.GetFingerprint(certificate.Certificate[0]), Region: region})
+	request := api.Request{Token: token, Fingerprint: auth.GetFingerprint(certificate.Certificate[0]), Region: region}
+	reply, _, err := api.JoinAny(ctx, gateways, request)
 	return reply, certificate, err
 }
 

@@ -15,6 +15,9 @@ var simplestValues = map[any]any{
 	"shards": 1, "floors": 1, "relays_per_region": 1, "cores": 1,
 }
 
+// keptKeys are never deleted, because their defaults make a case longer or another case.
+var keptKeys = []any{"seed", "duration", "cluster", "at", "target"}
+
 // countKeys are the integers that the shrinker lowers.
 var countKeys = []any{"viewers", "count", "repeat", "taps", "floors", "cores", "relays_per_region"}
 
@@ -71,7 +74,7 @@ func listSmallerObjects(o object) (smaller list) {
 		smaller = append(smaller, replaced)
 	}
 	for index, item := range slices.Backward(o) {
-		if simplest, hasSimplest := simplestValues[item.Key]; !hasSimplest && item.Key != "seed" {
+		if simplest, hasSimplest := simplestValues[item.Key]; !hasSimplest && !slices.Contains(keptKeys, item.Key) {
 			smaller = append(smaller, slices.Delete(slices.Clone(o), index, index+1))
 		} else if hasSimplest && !reflect.DeepEqual(item.Value, simplest) {
 			replaceValue(index, simplest)

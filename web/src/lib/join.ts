@@ -15,6 +15,8 @@ interface Reply {
 
 /** Everything that is needed to connect to any node of the class. */
 export interface Admission {
+  /** The gateway that answered. */
+  gatewayUrl: string | URL;
   /** The ticket is bound to this certificate, so every connection presents it. */
   certificate: RTCCertificate;
   className: string;
@@ -56,17 +58,61 @@ export async function generateCertificate(): Promise<{ certificate: RTCCertifica
   }
 }
 
-export async function requestAdmission(gatewayUrl: string | URL, token: string): Promise<Admission> {
+/** Times the number of unanswered requests, the wait before the next gateway is asked too, as in Go's `api.JoinAny`. */
+const HEDGE_DELAY_MS = 300;
+
+/** The codes of refusals that another gateway may not share. */
+const TRANSIENT_CODES = ["unavailable", "internal", "rate_limited"];
+
+type Attempt = { gatewayUrl: string | URL } & ({ reply: Reply } | { error: unknown });
+
+async function sendJoin(gatewayUrl: string | URL, body: string, signal: AbortSignal): Promise<Attempt> {
+  try {
+    const headers = { "Content-Type": "application/json" };
+    const response = await fetch(new URL("/v1/join", gatewayUrl), { method: "POST", headers, body, signal });
+    await checkResponse(response);
+    return { gatewayUrl, reply: await response.json() };
+  } catch (error) {
+    return { gatewayUrl, error };
+  }
+}
+
+/** Asks the next gateway when one fails or is slow, because a dead machine gives no error. */
+export async function joinAny(
+  gatewayUrls: readonly (string | URL)[],
+  body: string,
+): Promise<{ gatewayUrl: string | URL; reply: Reply }> {
+  const controller = new AbortController();
+  const remainingUrls = [...new Set(gatewayUrls)];
+  const attempts = new Map<string | URL, Promise<Attempt>>();
+  let failure: unknown;
+  try {
+    while (remainingUrls.length + attempts.size > 0) {
+      const url = remainingUrls.shift();
+      if (url !== undefined) attempts.set(url, sendJoin(url, body, controller.signal));
+      const hedge = new Promise<undefined>((resolve) => {
+        if (remainingUrls.length > 0) setTimeout(resolve, HEDGE_DELAY_MS * attempts.size, undefined);
+      });
+      const result = await Promise.race([...attempts.values(), hedge]);
+      if (result === undefined) continue;
+      if ("reply" in result) return result;
+      if (result.error instanceof JoinError && !TRANSIENT_CODES.includes(result.error.code)) throw result.error;
+      attempts.delete(result.gatewayUrl);
+      // A gateway's own message says more than a network error.
+      if (!(failure instanceof JoinError)) failure = result.error;
+    }
+    throw failure;
+  } finally {
+    controller.abort();
+  }
+}
+
+export async function requestAdmission(gatewayUrls: readonly (string | URL)[], token: string): Promise<Admission> {
   const { certificate, fingerprint } = await generateCertificate();
-  const response = await fetch(new URL("/v1/join", gatewayUrl), {
-    method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify({ token, fingerprint }),
-  });
-  await checkResponse(response);
-  const reply: Reply = await response.json();
+  const { gatewayUrl, reply } = await joinAny(gatewayUrls, JSON.stringify({ token, fingerprint }));
   const relays = reply.relays ?? [];
   return {
+    gatewayUrl,
     certificate,
     className: reply.class.name,
     credentials: { ticket: reply.ticket, password: reply.ice_password },

@@ -15,6 +15,8 @@ export interface JoinOptions {
   token: string;
   /** The gateway's base URL. */
   gatewayUrl: string | URL;
+  /** Other gateways, which are asked in order when that one fails, or has not answered within 300 ms. */
+  fallbackGatewayUrls?: readonly (string | URL)[];
   /** Receives everything that the session reports. */
   handleEvent(event: SessionEvent): void;
   /** Defaults to every layer and the speakers' video. */
@@ -44,7 +46,8 @@ export async function joinClass(options: JoinOptions): Promise<Session> {
     });
     // Admission replaces the person's previous session, so it waits until this one can start.
     const [module, playerPort] = await Promise.all([loadModule(), audio.startPlayer(), workerPromise]);
-    const admission = await requestAdmission(options.gatewayUrl, options.token);
+    const gatewayUrls = [options.gatewayUrl, ...(options.fallbackGatewayUrls ?? [])];
+    const admission = await requestAdmission(gatewayUrls, options.token);
     const { video = { layerCount: 3, students: true } } = options;
     const config = { ...admission.config, video };
     const command: Command = { type: "start", module, config, playerPort, opusUrl: getAssetUrl("opus.js").href };
@@ -88,17 +91,12 @@ export class Session {
   #screen: CameraSource | undefined;
   #stopCamera: (() => void) | undefined;
 
-  constructor(
-    { handleEvent, gatewayUrl, token }: JoinOptions,
-    admission: Admission,
-    worker: Worker,
-    audio: AudioGraph,
-  ) {
+  constructor({ handleEvent, token }: JoinOptions, admission: Admission, worker: Worker, audio: AudioGraph) {
     const { config } = admission;
     ({ user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
     this.classId = config.classId;
-    this.slides = new SlideStore(gatewayUrl, token, this.className);
+    this.slides = new SlideStore(admission.gatewayUrl, token, this.className);
     this.#handleEvent = handleEvent;
     this.#admission = admission;
     this.#worker = worker;
