@@ -3,10 +3,13 @@ module zuhra.academy/classroom
 go 1.26.8
 
 require (
+	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/disintegration/imaging v1.6.2
 	github.com/prometheus/common v0.72.0
 	golang.org/x/image v0.48.0
 )
+
+require github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 
 require (
 	github.com/getkin/kin-openapi v0.153.0

@@ -34,6 +34,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} waits for its peers, is cut off, or has a full disk"
+      - alert: ClassroomFloorFull
+        expr: classroom_floor_capacity_memory_full + classroom_floor_capacity_disk_full > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is out of memory or disk space, so new classes and slides may be refused"
       - alert: ClassroomNodeDown
         expr: up{job="classroom"} == 0
         for: 1m

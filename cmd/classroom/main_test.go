@@ -30,6 +30,9 @@ const testTimeout = 20 * time.Second
 var binaryPath string
 
 func TestMain(m *testing.M) {
+	if err := localcluster.ClearEnvironment(); err != nil {
+		log.Fatal(err)
+	}
 	directory := requireValue(os.MkdirTemp("", "classroom-test-"))
 	var err error
 	if binaryPath, err = localcluster.BuildBinary(context.Background(), directory); err != nil {

@@ -9,28 +9,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
-	"golang.org/x/time/rate"
 
 	"zuhra.academy/classroom/internal/class"
-)
-
-const (
-	// keySetRefreshInterval bounds how long a key that the provider has withdrawn is still accepted.
-	keySetRefreshInterval = time.Minute
-	// unknownKeyInterval bounds the requests that tokens with invented key IDs cause at the provider.
-	unknownKeyInterval = time.Second
-	keySetTimeout      = 3 * time.Second
 )
 
 // signingMethods are all asymmetric, so a public key is never used as a shared secret.
 var signingMethods = []string{"EdDSA", "ES256", "ES384", "RS256", "PS256"}
 
-// Provider is a sign-in service that publishes its keys as a JWK Set. The zero value is none.
+// Provider is a sign-in service whose keys are in a JWK Set, or are set by SetForeignKeys. The zero value is none.
 type Provider struct {
 	KeySetURL string `yaml:"jwks_url,omitempty"`
-	// Audience keeps the provider's tokens for other services out. Issuer is optional.
+	// Audience keeps the provider's tokens for other services out, so none is accepted without it. Issuer is optional.
 	Audience string `yaml:"audience,omitempty"`
 	Issuer   string `yaml:"issuer,omitempty"`
 }
@@ -41,23 +31,29 @@ type TokenVerifier struct {
 	// Tickets, if set before the first Verify, makes the tokens of its SignToken valid too.
 	Tickets *TicketSealer
 
-	keys     atomic.Pointer[jwt.VerificationKeySet]
-	provider atomic.Pointer[providerKeys]
+	keys, foreignKeys atomic.Pointer[jwt.VerificationKeySet]
+	provider          atomic.Pointer[providerKeys]
 }
 
 type providerKeys struct {
 	Provider
-	keys keyfunc.Keyfunc
+	// keys is nil without a KeySetURL.
+	keys *keySet
 	stop context.CancelFunc
 }
 
-// SetKeys replaces the public keys, which are Ed25519, ECDSA or RSA keys.
-func (v *TokenVerifier) SetKeys(keys ...crypto.PublicKey) {
+// SetKeys replaces the cluster's own public keys. Their tokens serve nothing else, and so need no audience.
+func (v *TokenVerifier) SetKeys(keys ...crypto.PublicKey) { v.keys.Store(listKeys(keys)) }
+
+// SetForeignKeys replaces the provider's configured keys, which are Ed25519, ECDSA or RSA keys.
+func (v *TokenVerifier) SetForeignKeys(keys ...crypto.PublicKey) { v.foreignKeys.Store(listKeys(keys)) }
+
+func listKeys(keys []crypto.PublicKey) *jwt.VerificationKeySet {
 	set := &jwt.VerificationKeySet{}
 	for _, key := range keys {
 		set.Keys = append(set.Keys, key)
 	}
-	v.keys.Store(set)
+	return set
 }
 
 // SetProvider fetches the provider's keys, and keeps them current until ctx is canceled or the provider
@@ -67,21 +63,14 @@ func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logg
 	if previous != nil && previous.Provider == provider {
 		return nil
 	}
-	var next *providerKeys
+	ctx, stop := context.WithCancel(ctx)
+	next := &providerKeys{Provider: provider, stop: stop}
 	if provider.KeySetURL != "" {
-		ctx, stop := context.WithCancel(ctx)
-		keys, err := keyfunc.NewDefaultOverrideCtx(ctx, []string{provider.KeySetURL}, keyfunc.Override{
-			HTTPTimeout: keySetTimeout, RateLimitWaitMax: keySetTimeout, RefreshInterval: keySetRefreshInterval,
-			RefreshUnknownKID: rate.NewLimiter(rate.Every(unknownKeyInterval), 1),
-			RefreshErrorHandlerFunc: func(url string) func(context.Context, error) {
-				return func(_ context.Context, err error) { logger.Warn("cannot fetch the JWK Set", "url", url, "error", err) }
-			},
-		})
-		if err != nil {
+		var err error
+		if next.keys, err = startKeySet(ctx, provider.KeySetURL, logger); err != nil {
 			stop()
 			return fmt.Errorf("use JWK Set %s: %w", provider.KeySetURL, err)
 		}
-		next = &providerKeys{Provider: provider, keys: keys, stop: stop}
 	}
 	if v.provider.Store(next); previous != nil {
 		previous.stop()
@@ -89,7 +78,8 @@ func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logg
 	return nil
 }
 
-// Verify checks the algorithm, signature, expiry and claims of token.
+// Verify checks the algorithm, signature, expiry and claims of token and, unless the cluster has signed it, its
+// audience and issuer.
 func (v *TokenVerifier) Verify(ctx context.Context, token string, now time.Time) (Claims, error) {
 	claims, err := parseToken(token, now, func(parsed *jwt.Token) (any, error) {
 		if parsed.Header["kid"] == gatewayKeyID && v.Tickets != nil {
@@ -101,10 +91,21 @@ func (v *TokenVerifier) Verify(ctx context.Context, token string, now time.Time)
 		return nil, errors.New("no public key is configured")
 	})
 	provider := v.provider.Load()
-	if provider == nil || !errors.Is(err, jwt.ErrTokenSignatureInvalid) && !errors.Is(err, jwt.ErrTokenUnverifiable) {
+	if provider == nil || provider.Audience == "" {
 		return claims, err
 	}
-	return parseToken(token, now, provider.keys.KeyfuncCtx(ctx), jwt.WithAudience(provider.Audience), jwt.WithIssuer(provider.Issuer))
+	options := []jwt.ParserOption{jwt.WithAudience(provider.Audience), jwt.WithIssuer(provider.Issuer)}
+	if keys := v.foreignKeys.Load(); isKeyMismatch(err) && keys != nil && len(keys.Keys) > 0 {
+		claims, err = parseToken(token, now, func(*jwt.Token) (any, error) { return *keys, nil }, options...)
+	}
+	if isKeyMismatch(err) && provider.keys != nil {
+		claims, err = parseToken(token, now, func(parsed *jwt.Token) (any, error) { return provider.keys.findKey(ctx, parsed) }, options...)
+	}
+	return claims, err
+}
+
+func isKeyMismatch(err error) bool {
+	return errors.Is(err, jwt.ErrTokenSignatureInvalid) || errors.Is(err, jwt.ErrTokenUnverifiable)
 }
 
 func parseToken(token string, now time.Time, getKey jwt.Keyfunc, options ...jwt.ParserOption) (Claims, error) {

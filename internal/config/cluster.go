@@ -37,10 +37,12 @@ type Cluster struct {
 	// the file they may be relative to the file's own directory; Load resolves them.
 	SecretsDirectory string `yaml:"secrets_directory"`
 	DataDirectory    string `yaml:"data_directory"`
-	// Tokens names a sign-in service whose tokens gateways accept, besides those of the keys in token.pub.
+	// Tokens names a sign-in service whose tokens gateways accept, besides the cluster's own.
 	Tokens auth.Provider `yaml:"tokens,omitzero"`
-	Floor  Floor         `yaml:"floor"`
-	Nodes  []Node        `yaml:"nodes"`
+	// RetentionDays, if set, is the time after its end at which a class's slides, board and attendance are deleted.
+	RetentionDays int    `yaml:"retention_days,omitempty"`
+	Floor         Floor  `yaml:"floor"`
+	Nodes         []Node `yaml:"nodes"`
 }
 
 // Floor lists the replicas of each Raft group.

@@ -161,6 +161,15 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 			}
 		}
 	}
+	if slices.ContainsFunc(nodes, func(n Node) bool { return n.Role == RoleGateway }) {
+		ownKeys, err := cluster.readOwnTokenKeys()
+		if err == nil {
+			err = writePEMFile(filepath.Join(secretsDirectory, ownTokenKeyFile), pemPublicKey, ownKeys)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	return nodes, replaceFile(filepath.Join(directory, FileName), data, 0o644)
 }
 

@@ -31,7 +31,7 @@ func TestAddedMachineIsExportedWithOnlyItsOwnSecrets(t *testing.T) {
 	}
 	for machine, expected := range map[string][]string{
 		"nat": {"ca.crt", "relay-2.pem", "ticket.key"},
-		"six": {"ca.crt", "core-3.pem", "gateway-2.pem", "ticket.key", "token.pub"},
+		"six": {"ca.crt", "core-3.pem", "gateway-2.pem", "ticket.key", "token.own.pub", "token.pub"},
 	} {
 		output := t.TempDir()
 		nodes := requireValue(ExportMachine(path, machine, output))
@@ -68,6 +68,10 @@ func TestTokenKeyRotationKeepsTheKeysOfOtherSigners(t *testing.T) {
 	if err := os.WriteFile(path, slices.Concat(foreign, requireValue(os.ReadFile(path))), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	if _, err := cluster.LoadSecrets(cluster.GetNode(1)); err == nil || !strings.Contains(err.Error(), "block 1 is another signer's key") {
+		t.Errorf("another signer's key without an audience: error = %v", err)
+	}
+	cluster.Tokens.Audience = "classroom"
 	original := requireValue(cluster.LoadTokenSigningKey())
 	for index, step := range []struct {
 		run                func(KeyKind) error
@@ -78,7 +82,11 @@ func TestTokenKeyRotationKeepsTheKeysOfOtherSigners(t *testing.T) {
 		{cluster.UseKey, false, true, 3}, {cluster.RetireKeys, false, true, 2},
 	} {
 		err := step.run(KeyToken)
-		isRotated, publicCount := !original.Equal(requireValue(cluster.LoadTokenSigningKey())), len(requireValue(cluster.LoadSecrets(cluster.GetNode(1))).TokenKeys)
+		secrets := requireValue(cluster.LoadSecrets(cluster.GetNode(1)))
+		isRotated, publicCount := !original.Equal(requireValue(cluster.LoadTokenSigningKey())), len(secrets.TokenKeys)+1
+		if len(secrets.ForeignTokenKeys) != 1 {
+			t.Errorf("step %d: %d foreign keys, expected 1", index, len(secrets.ForeignTokenKeys))
+		}
 		if (err != nil) != step.isError || isRotated != step.isRotated || publicCount != step.publicCount {
 			t.Errorf("step %d: error = %v, rotated = %t, %d public keys", index, err, isRotated, publicCount)
 		}
@@ -95,7 +103,7 @@ func TestUnsafeProviderIsRefused(t *testing.T) {
 	for tokens, expected := range map[string]string{
 		"{jwks_url: 'http://id.example/keys', audience: a}": "expected an https URL",
 		"{jwks_url: 'https://id.example/keys'}":             "tokens.audience: the field is required",
-		"{audience: a}":                                     "tokens.jwks_url",
+		"{issuer: a}":                                       "tokens.audience: the field is required",
 	} {
 		if _, err := parseCluster([]byte(valid + "tokens: " + tokens)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("tokens %s: error = %v, expected %q", tokens, err, expected)

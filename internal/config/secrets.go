@@ -25,6 +25,7 @@ const (
 	ticketKeyFile            = "ticket.key"
 	tokenSigningKeyFile      = "token.key"
 	tokenPublicKeyFile       = "token.pub"
+	ownTokenKeyFile          = "token.own.pub"
 	nodeFileExtension        = ".pem"
 )
 
@@ -42,9 +43,10 @@ type Secrets struct {
 	Certificate tls.Certificate
 	// Tickets is nil on a floor node.
 	Tickets *auth.TicketSealer
-	// TokenKeys verify tokens, and PublicCertificate is presented to browsers. Only a gateway has them.
-	TokenKeys         []crypto.PublicKey
-	PublicCertificate *tls.Certificate
+	// TokenKeys verify the cluster's own tokens, and ForeignTokenKeys those of other signers. PublicCertificate is presented
+	// to browsers. Only a gateway has them.
+	TokenKeys, ForeignTokenKeys []crypto.PublicKey
+	PublicCertificate           *tls.Certificate
 }
 
 // LoadSecrets reads the files that the role of node needs, and checks that they belong together.
@@ -84,7 +86,8 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 		}
 	}
 	if node.Role == RoleGateway {
-		if secrets.TokenKeys, err = parsePEMFile(c.getSecretPath(tokenPublicKeyFile), pemPublicKey, parseTokenKey); err != nil {
+		secrets.TokenKeys, secrets.ForeignTokenKeys, err = c.loadTokenKeys()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -143,8 +146,6 @@ func parseSigningKey(der []byte) (ed25519.PrivateKey, error) {
 	}
 	return key, err
 }
-
-func parseTokenKey(der []byte) (crypto.PublicKey, error) { return x509.ParsePKIXPublicKey(der) }
 
 // parsePEMFile returns at least one value, or an error.
 func parsePEMFile[T any](path, blockType string, parse func([]byte) (T, error)) ([]T, error) {

@@ -68,11 +68,20 @@ func (c *Cluster) Validate() error {
 			return err
 		}
 	}
+	if c.RetentionDays < 0 {
+		return newFieldError("retention_days", c.RetentionDays, "expected a positive number, or 0 to keep ended classes")
+	}
 	return c.validateGroup("floor.directory", c.Floor.Directory)
 }
 
 func validateProvider(provider auth.Provider) error {
 	if provider == (auth.Provider{}) {
+		return nil
+	}
+	if provider.Audience == "" {
+		return newFieldError("tokens.audience", "", "the field is required, to refuse the provider's tokens for other services")
+	}
+	if provider.KeySetURL == "" {
 		return nil
 	}
 	location, err := url.Parse(provider.KeySetURL)
@@ -81,9 +90,6 @@ func validateProvider(provider auth.Provider) error {
 	}
 	if host, _ := netip.ParseAddr(location.Hostname()); location.Scheme != "https" && (location.Scheme != "http" || !host.IsLoopback()) {
 		return newFieldError("tokens.jwks_url", provider.KeySetURL, "expected an https URL, because whoever can alter the keys can sign tokens")
-	}
-	if provider.Audience == "" {
-		return newFieldError("tokens.audience", "", "the field is required with jwks_url, to refuse the provider's tokens for other services")
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"net/http"
@@ -223,7 +224,9 @@ func (g *Gateway) getEndpoints(nodes []link.NodeID) []api.Endpoint {
 
 func (g *Gateway) verifyToken(ctx context.Context, token string) (auth.Claims, error) {
 	claims, err := g.config.Tokens.Verify(ctx, token, time.Now())
-	if err != nil {
+	if errors.Is(err, auth.ErrKeySetUnavailable) {
+		return claims, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "%s; repeat the request", auth.ErrKeySetUnavailable)
+	} else if err != nil {
 		return claims, newError(http.StatusUnauthorized, api.CodeInvalidToken, "invalid token: %s", err)
 	}
 	return claims, nil

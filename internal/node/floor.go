@@ -13,6 +13,7 @@ import (
 // floorStats also counts the Raft groups of one floor node.
 type floorStats struct {
 	replica.ServerStats
+	Capacity                                        floorCapacity
 	GroupCount, LedGroupCount, LeaderlessGroupCount int
 	// UnavailableGroupCount counts the replicas that wait, catch up or have a stalled disk.
 	UnavailableGroupCount int
@@ -24,11 +25,14 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 		return role{}, err
 	}
 	dataDirectory := p.getCluster().GetDataDirectory(p.self)
+	capacity := p.startCapacityMonitor(ctx, dataDirectory)
 	server, err := replica.Open(replica.Config{
 		Self:      p.self.ID,
 		Shards:    p.getCluster().Floor.Shards,
 		Directory: p.getCluster().Floor.Directory,
 		Logger:    p.logger,
+
+		ObserveConditions: capacity.observeConditions,
 	}, dataDirectory, p.mesh.GetPort(0))
 	if err != nil {
 		return role{}, fmt.Errorf("open data directory %s: %w", dataDirectory, err)
@@ -53,7 +57,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 			return !slices.ContainsFunc(groups, func(group replica.GroupStatus) bool { return group.Leader == 0 || group.State != replica.StateServing })
 		},
 		getStats: func(context.Context) (map[string]any, error) {
-			stats := floorStats{ServerStats: server.GetStats()}
+			stats := floorStats{ServerStats: server.GetStats(), Capacity: *capacity.latest.Load()}
 			for _, group := range server.GetStatus() {
 				stats.GroupCount++
 				if group.State != replica.StateServing {

@@ -31,6 +31,7 @@ const directoryQueueLength = 256
 func (p *process) startGateway(ctx context.Context) (role, error) {
 	p.tokens.Tickets = p.secrets.Tickets
 	p.tokens.SetKeys(p.secrets.TokenKeys...)
+	p.tokens.SetForeignKeys(p.secrets.ForeignTokenKeys...)
 	if err := p.tokens.SetProvider(ctx, p.getCluster().Tokens, p.logger); err != nil {
 		return role{}, err
 	}

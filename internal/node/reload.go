@@ -127,6 +127,7 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 			return err
 		}
 		p.tokens.SetKeys(secrets.TokenKeys...)
+		p.tokens.SetForeignKeys(secrets.ForeignTokenKeys...)
 	}
 	if secrets.Tickets != nil {
 		p.secrets.Tickets.AdoptKeys(secrets.Tickets)

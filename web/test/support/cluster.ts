@@ -9,6 +9,9 @@ import { startServer } from "./process";
 
 export const binary = process.env.CLASSROOM_BINARY ?? "../bin/classroom";
 
+// The commands that tests run must not find an operator's cluster.
+delete process.env.CLASSROOM_CONFIG;
+
 /** Owns clean-up functions. A test's context is one. */
 export interface Scope {
   after(cleanUp: () => unknown): void;

@@ -1,0 +1,155 @@
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/MicahParks/keyfunc/v3"
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	// keySetRefreshInterval bounds how long a key that the provider has withdrawn is still accepted.
+	keySetRefreshInterval = time.Minute
+	// minFetchInterval bounds the requests that tokens with invented key IDs cause at the provider.
+	minFetchInterval = time.Second
+	keySetTimeout    = 3 * time.Second
+	maxKeySetSize    = 1 << 20
+)
+
+// ErrKeySetUnavailable reports a token whose key is unknown while the provider does not answer. The token may be valid.
+var ErrKeySetUnavailable = errors.New("the token's key is unknown, and the JWK Set could not be fetched")
+
+// keySet is a copy of a provider's signing keys. The libraries parse and select keys. Their own HTTP client refuses all but
+// one of the tokens that wait for a fetch, and replaces the keys with whatever a reply holds.
+type keySet struct {
+	url    string
+	logger *slog.Logger
+	// storage is replaced as a whole, and only by a set that has a signing key.
+	storage  *jwkset.MemoryJWKSet
+	selector keyfunc.Keyfunc
+	wake     chan struct{}
+
+	mutex sync.Mutex
+	// next is the fetch that has not started yet.
+	next *keySetFetch
+}
+
+type keySetFetch struct {
+	done chan struct{}
+	err  error
+}
+
+// startKeySet keeps the keys current until ctx is canceled.
+func startKeySet(ctx context.Context, url string, logger *slog.Logger) (*keySet, error) {
+	s := &keySet{url: url, logger: logger, storage: jwkset.NewMemoryStorage(), wake: make(chan struct{}, 1)}
+	s.next = &keySetFetch{done: make(chan struct{})}
+	var err error
+	if s.selector, err = keyfunc.New(keyfunc.Options{Ctx: ctx, Storage: s.storage}); err != nil {
+		return nil, err
+	}
+	s.runFetch(ctx)
+	go s.refreshKeys(ctx)
+	return s, nil
+}
+
+func (s *keySet) refreshKeys(ctx context.Context) {
+	var earliestFetch time.Time
+	for ctx.Err() == nil {
+		select {
+		case <-time.After(keySetRefreshInterval):
+		case <-s.wake:
+			time.Sleep(time.Until(earliestFetch))
+		case <-ctx.Done():
+		}
+		earliestFetch = time.Now().Add(minFetchInterval)
+		s.runFetch(ctx)
+	}
+}
+
+func (s *keySet) runFetch(ctx context.Context) {
+	s.mutex.Lock()
+	fetch := s.next
+	s.next = &keySetFetch{done: make(chan struct{})}
+	s.mutex.Unlock()
+	fetch.err = s.fetchKeys(ctx)
+	if fetch.err != nil && ctx.Err() == nil {
+		s.logger.Warn("cannot fetch the JWK Set; the previous keys stay in use", "url", s.url, "error", fetch.err)
+	}
+	close(fetch.done)
+}
+
+func (s *keySet) fetchKeys(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, keySetTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status is %d, expected 200", response.StatusCode)
+	}
+	var published struct{ Keys []json.RawMessage }
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxKeySetSize)).Decode(&published); err != nil {
+		return err
+	}
+	var keys []jwkset.JWK
+	for index, encoded := range published.Keys {
+		// RFC 7517, section 5, asks to ignore the keys that are not understood.
+		key, err := jwkset.NewJWKFromRawJSON(encoded, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+		if err != nil {
+			s.logger.Debug("ignoring a key of the JWK Set", "index", index, "error", err)
+		} else if isSigningKey(key.Marshal()) {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return fmt.Errorf("none of the reply's %d keys is a usable signing key", len(published.Keys))
+	}
+	return s.storage.KeyReplaceAll(ctx, keys)
+}
+
+func isSigningKey(key jwkset.JWKMarshal) bool {
+	return (key.USE == "" || key.USE == jwkset.UseSig) && (len(key.KEYOPS) == 0 || slices.Contains(key.KEYOPS, jwkset.KeyOpsVerify))
+}
+
+// findKey returns the key of token. If it is unknown, it waits for a fetch that starts after the call, which all such calls share.
+func (s *keySet) findKey(ctx context.Context, token *jwt.Token) (any, error) {
+	s.mutex.Lock()
+	fetch := s.next
+	s.mutex.Unlock()
+	key, err := s.selector.Keyfunc(token)
+	if !errors.Is(err, jwkset.ErrKeyNotFound) {
+		return key, err
+	}
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	select {
+	case <-fetch.done:
+		err = fetch.err
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	key, lookupErr := s.selector.Keyfunc(token)
+	if lookupErr != nil && err != nil {
+		// The cause names the provider's address, so it is only logged.
+		return nil, fmt.Errorf("%w: %w", ErrKeySetUnavailable, lookupErr)
+	}
+	return key, lookupErr
+}

@@ -1,0 +1,117 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// testProvider serves body after a delay that lets concurrent tokens wait for one fetch.
+type testProvider struct {
+	TokenVerifier
+	body       atomic.Value
+	fetchCount atomic.Int32
+}
+
+func formatKey(seed byte, members string) string {
+	x := base64.RawURLEncoding.EncodeToString(newSigningKey(seed).Public().(ed25519.PublicKey))
+	return fmt.Sprintf(`{"kty":"OKP","crv":"Ed25519","kid":"k%d","x":%q%s}`, seed, x, members)
+}
+
+func formatKeySet(keys ...string) string { return `{"keys":[` + strings.Join(keys, ",") + `]}` }
+
+func startProvider(t *testing.T, keys ...string) *testProvider {
+	p := &testProvider{}
+	p.body.Store(formatKeySet(keys...))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		p.fetchCount.Add(1)
+		time.Sleep(50 * time.Millisecond)
+		fmt.Fprint(w, p.body.Load())
+	}))
+	t.Cleanup(server.Close)
+	if err := p.SetProvider(t.Context(), Provider{KeySetURL: server.URL, Audience: "classroom"}, slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func (p *testProvider) verifyWithKey(t *testing.T, seed byte) error {
+	_, err := p.Verify(t.Context(), signWithHeader(jwt.SigningMethodEdDSA, newSigningKey(seed), fmt.Sprint("k", seed), nil), testTime)
+	return err
+}
+
+func TestTokensOfANewKeyShareOneFetch(t *testing.T) {
+	t.Parallel()
+	p := startProvider(t, formatKey(1, ""))
+	p.body.Store(formatKeySet(formatKey(1, ""), formatKey(2, "")))
+	var joins sync.WaitGroup
+	for range 100 {
+		joins.Go(func() {
+			if err := p.verifyWithKey(t, 2); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	joins.Wait()
+	if count := p.fetchCount.Load(); count > 3 {
+		t.Errorf("%d fetches, expected the first and at most two more", count)
+	}
+}
+
+func TestReplyWithoutSigningKeysKeepsThePreviousKeys(t *testing.T) {
+	t.Parallel()
+	for _, body := range []string{`{"error":"maintenance"}`, `{"keys":[]}`, "<html>", formatKeySet(`{"kty":"RSA"}`)} {
+		p := startProvider(t, formatKey(1, ""))
+		p.body.Store(body)
+		if err := p.verifyWithKey(t, 2); !errors.Is(err, ErrKeySetUnavailable) {
+			t.Errorf("reply %s: an unknown key has error %v", body, err)
+		}
+		if err := p.verifyWithKey(t, 1); err != nil {
+			t.Errorf("reply %s: the known key has error %v", body, err)
+		}
+	}
+}
+
+func TestOnlyUsableSigningKeysVerifyTokens(t *testing.T) {
+	t.Parallel()
+	p := startProvider(t, `{"kty":"EC","kid":"a","crv":"secp256k1","x":"AQ","y":"AQ"}`, `{"kty":"RSA","kid":"b","e":"AQAB"}`, `7`,
+		formatKey(1, `,"use":"sig"`), formatKey(2, `,"key_ops":["verify"]`), formatKey(3, `,"use":"enc"`), formatKey(4, `,"key_ops":["wrapKey"]`))
+	for seed := byte(1); seed <= 4; seed++ {
+		if err := p.verifyWithKey(t, seed); (err == nil) != (seed <= 2) || errors.Is(err, ErrKeySetUnavailable) {
+			t.Errorf("key %d: error = %v", seed, err)
+		}
+	}
+}
+
+func TestForeignKeyNeedsAudienceAndIssuer(t *testing.T) {
+	var verifier TokenVerifier
+	verifier.SetKeys(newSigningKey(1).Public())
+	verifier.SetForeignKeys(newSigningKey(2).Public())
+	checkToken := func(seed byte, changes jwt.MapClaims, expected string) {
+		t.Helper()
+		_, err := verifier.Verify(t.Context(), signWithHeader(jwt.SigningMethodEdDSA, newSigningKey(seed), "", changes), testTime)
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("key %d with claims %v: error = %v, expected %q", seed, changes, err, expected)
+		}
+	}
+	checkToken(2, nil, "signature is invalid")
+	if err := verifier.SetProvider(t.Context(), Provider{Audience: "classroom", Issuer: "academy"}, nil); err != nil {
+		t.Fatal(err)
+	}
+	checkToken(2, nil, "")
+	checkToken(2, jwt.MapClaims{"aud": "billing", "role": "admin"}, "audience")
+	checkToken(2, jwt.MapClaims{"aud": nil}, "aud")
+	checkToken(2, jwt.MapClaims{"iss": "other"}, "issuer")
+	checkToken(1, jwt.MapClaims{"aud": nil, "iss": nil}, "")
+}
