@@ -33,12 +33,12 @@ classes:
 
 checks:
   enforce:
-    - {target: T1, links: [clean]}
-    - {target: T2, links: [clean]}
-    - {target: T4, links: [clean]}
-    - {target: T5, links: [clean]}
-    - {target: T6, links: [clean]}
-    - {target: T7, links: [clean]}
+    - {target: T1}
+    - {target: T2}
+    - {target: T4}
+    - {target: T5}
+    - {target: T6}
+    - {target: T7}
     - {target: T9}
     - {target: T10}
   min_promotions: 15

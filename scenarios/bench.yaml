@@ -38,32 +38,19 @@ classes:
 faults:
   - {at: 32s, action: kill, target: {role: relay, select: busiest}}
 
-# A rule with `links` covers rows that lossy links miss at any size. Those are only reported for them.
 checks:
   enforce:
-    - {target: T1, links: [clean]}
-    - {target: T1, metrics: [teacher_audio_on_time, viewers_on_time, corrupt_frames]}
-    - {target: T2, links: [clean]}
-    - {target: T2, metrics: [broken_references]}
+    - {target: T1}
+    - {target: T2}
     - {target: T3}
     - {target: T4}
-    - {target: T5, links: [clean]}
-    - {target: T6, links: [clean]}
-    - target: T6
-      metrics: [doubled_frames, own_voice_frames, declared_rate_violations, observed_rate_violations, heard_by_teacher_max, settled_up_max, settled_down_max]
+    - {target: T5}
+    - {target: T6}
     - {target: T7}
     - {target: T8}
     - {target: T9}
     - {target: T10}
-    - {target: T13, links: [clean]}
-    - target: T13
-      metrics:
-        - displaced_teacher_audio_on_time
-        - displaced_viewers_on_time
-        - bystander_teacher_audio_on_time
-        - bystander_viewers_on_time
-        - bystander_teacher_video_frozen
-        - bystander_teacher_video_on_time
+    - {target: T13}
     - {target: T16}
     - {target: T18}
   min_promotions: 15

@@ -41,16 +41,17 @@ classes:
 
 checks:
   enforce:
-    - {target: T1, links: [clean]}
-    - {target: T1, metrics: [teacher_audio_on_time, viewers_on_time]}
-    - {target: T2, links: [clean]}
-    - {target: T2, metrics: [teacher_video_frozen, teacher_video_on_time]}
+    - {target: T1}
+    - {target: T2}
     - {target: T3}
     - {target: T4}
-    - {target: T5, links: [clean]}
-    - {target: T6, links: [clean]}
-    - {target: T7, links: [clean]}
+    - {target: T5}
+    - {target: T6}
+    - {target: T7}
+    - {target: T8}
     - {target: T9}
     - {target: T10}
+    - {target: T16}
+    - {target: T18}
   min_promotions: 30
   min_demotions: 30

@@ -43,7 +43,7 @@ checks:
   enforce_by_class: true
   enforce:
     - {target: quiz}
-    - {target: T1, links: [clean]}
+    - {target: T1}
     - {target: T9}
     - {target: T10}
     - {target: T11}

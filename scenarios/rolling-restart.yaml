@@ -22,7 +22,7 @@ faults:
 checks:
   enforce:
     - {target: T1}
-    - {target: T2, links: [clean]}
+    - {target: T2}
     - {target: T9}
     - {target: T10}
   limits: {teacher_audio_on_time/clean: 100}

@@ -65,7 +65,7 @@ func runForReport(t *testing.T, arguments ...string) *load.Report {
 func requireCorrectness(t *testing.T, report *load.Report, metrics ...string) {
 	t.Helper()
 	for _, c := range report.Checks {
-		if !c.Passed && c.Target != "generator" {
+		if (c.HasFailed() || !c.Passed && c.SampleCount > 0) && c.Target != "generator" {
 			t.Errorf("%s %s (%s) = %v, expected %s %v", c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit)
 		}
 	}

@@ -69,6 +69,36 @@ func (f *reportFlags) finishCommand(report any, hasPassed bool) (err error) {
 	return err
 }
 
+func (f *reportFlags) finishSuite(suite *load.Suite) error {
+	suite.Finish()
+	return errors.Join(suite.Pooled.PrintTable(os.Stdout, f.Details), f.finishCommand(suite, suite.Passed))
+}
+
+// suiteFlags selects the seeds of a suite.
+type suiteFlags struct {
+	Seeds int  `default:"1" help:"Run this many consecutive seeds, and let their pooled rows decide." placeholder:"COUNT"`
+	Suite bool `help:"Run the number of seeds that the file's suite names, at its size."`
+}
+
+// listSeeds also gives workload the size of the file's suite, unless --viewers is set.
+func (f *suiteFlags) listSeeds(s *scenario.Scenario, workload *scenarioFlags) ([]uint64, error) {
+	count := f.Seeds
+	if f.Suite {
+		if s.Suite.SeedCount == 0 || f.Seeds != 1 {
+			return nil, fmt.Errorf("--suite requires suite.seeds in %s, and excludes --seeds", workload.Scenario)
+		}
+		count, workload.Viewers = s.Suite.SeedCount, cmp.Or(workload.Viewers, s.Suite.ViewerCount)
+	}
+	if count < 1 || count > scenario.MaxSeedCount {
+		return nil, fmt.Errorf("--seeds is %d, expected 1 to %d", count, scenario.MaxSeedCount)
+	}
+	seeds := make([]uint64, count)
+	for index := range seeds {
+		seeds[index] = s.Seed + uint64(index)
+	}
+	return seeds, nil
+}
+
 // htmlFlag applies to the commands that report one run.
 type htmlFlag struct {
 	HTML string `help:"Write the report with plots to this HTML file." placeholder:"FILE"`
@@ -101,6 +131,7 @@ type runCommand struct {
 	scenarioFlags
 	processFlags
 	reportFlags
+	suiteFlags
 	htmlFlag
 	outputFlags
 	Cluster string `help:"Use the running cluster that this cluster file describes." placeholder:"FILE" type:"existingfile"`
@@ -111,12 +142,37 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err = errors.Join(err, c.applyTo(&options), c.validatePath()); err != nil {
 		return err
 	}
-	options.ClusterPath = c.Cluster
+	seeds, err := c.listSeeds(options.Scenario, &c.scenarioFlags)
+	if err != nil {
+		return err
+	}
+	options.ClusterPath, options.ViewerCount = c.Cluster, c.Viewers
+	if len(seeds) > 1 {
+		return c.runSuite(ctx, options, seeds)
+	}
 	report, err := load.Run(ctx, options)
 	if err != nil {
 		return err
 	}
 	return errors.Join(report.PrintTable(os.Stdout, c.Details), c.writeHTML(report), c.finishCommand(report, report.Passed))
+}
+
+// runSuite runs the seeds one after the other, each with its own part of the output directory.
+func (c *runCommand) runSuite(ctx context.Context, options load.Options, seeds []uint64) error {
+	suite := load.NewSuite(options.Scenario.WithViewerCount(options.ViewerCount))
+	for _, seed := range seeds {
+		seeded := *options.Scenario
+		seeded.Seed, options.Scenario = seed, &seeded
+		if c.OutputDirectory != "" {
+			options.OutputDirectory = filepath.Join(c.OutputDirectory, fmt.Sprint("seed-", seed))
+		}
+		report, err := load.Run(ctx, options)
+		if err != nil {
+			return fmt.Errorf("seed %d: %w", seed, err)
+		}
+		fmt.Println(suite.AddRun(report))
+	}
+	return errors.Join(c.finishSuite(suite), c.writeHTML(suite.Pooled))
 }
 
 type capacityCommand struct {

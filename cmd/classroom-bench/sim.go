@@ -8,11 +8,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/pprof"
-	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/actor"
-	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/load"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim"
@@ -23,30 +20,26 @@ const simProgressInterval = 5 * time.Second
 type simCommand struct {
 	scenarioFlags
 	reportFlags
-	Seeds       int    `default:"1" help:"Run this many consecutive seeds." placeholder:"COUNT"`
+	suiteFlags
 	Parallel    int    `help:"Seeds to run at once. The default is the number of CPUs." placeholder:"COUNT"`
 	DebugClient []int  `help:"Log what student-N or teacher-N does, and the nodes' counters." placeholder:"N"`
 	CPUProfile  string `help:"Write a CPU profile to this file." placeholder:"FILE"`
 }
 
-// seedsReport is the report of several seeds.
-type seedsReport struct {
-	Passed bool           `json:"passed"`
-	Runs   []*load.Report `json:"runs"`
-	// Pooled judges the samples of all runs together. It does not affect Passed.
-	Pooled *load.Report `json:"pooled"`
-}
-
 func (c *simCommand) Run(ctx context.Context) error {
-	if c.Seeds < 1 || c.Parallel < 0 {
-		return fmt.Errorf("--seeds is %d and --parallel is %d, expected positive counts", c.Seeds, c.Parallel)
-	}
-	if c.Seeds > 1 && len(c.DebugClient) > 0 {
-		return errors.New("--debug-client requires a single seed")
+	if c.Parallel < 0 {
+		return fmt.Errorf("--parallel is %d, expected a positive count", c.Parallel)
 	}
 	s, err := c.loadScenario()
 	if err != nil {
 		return err
+	}
+	seeds, err := c.listSeeds(s, &c.scenarioFlags)
+	if err != nil {
+		return err
+	}
+	if len(seeds) > 1 && len(c.DebugClient) > 0 {
+		return errors.New("--debug-client requires a single seed")
 	}
 	if c.CPUProfile != "" {
 		file, err := os.Create(c.CPUProfile)
@@ -59,8 +52,9 @@ func (c *simCommand) Run(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if s = s.WithViewerCount(c.Viewers); c.Seeds > 1 {
-		return c.simulateSeeds(ctx, s)
+	s = s.WithViewerCount(c.Viewers)
+	if len(seeds) > 1 {
+		return c.simulateSuite(ctx, s, seeds)
 	}
 	return c.simulatePlan(ctx, scenario.Expand(s))
 }
@@ -88,39 +82,19 @@ func (c *simCommand) simulatePlan(ctx context.Context, plan *scenario.Plan) erro
 	return errors.Join(report.PrintTable(os.Stdout, c.Details), c.finishCommand(report, report.Passed))
 }
 
-// simulateSeeds prints a line for each seed, then the table of the first seed that failed, or of the
-// first of all, then that of all samples together.
-func (c *simCommand) simulateSeeds(ctx context.Context, s *scenario.Scenario) error {
-	seeds := make([]uint64, c.Seeds)
-	for index := range seeds {
-		seeds[index] = s.Seed + uint64(index)
-	}
-	var reports []*load.Report
-	passedCount, pooled := 0, &actor.Result{Summary: new(check.Summary)}
-	err := sim.RunSeeds(ctx, s, seeds, cmp.Or(c.Parallel, runtime.GOMAXPROCS(0)), func(plan *scenario.Plan, result *sim.Result, err error) {
+// simulateSuite prints a line for each seed, then the pooled rows. A run that ends in an error fails the suite.
+func (c *simCommand) simulateSuite(ctx context.Context, s *scenario.Scenario, seeds []uint64) error {
+	suite := load.NewSuite(s)
+	addRun := func(plan *scenario.Plan, result *sim.Result, err error) {
 		if err != nil {
-			fmt.Printf("seed %d: %v\n", plan.Scenario.Seed, err)
+			fmt.Println(err)
+			suite.AddError(plan.Scenario.Seed, err)
 			return
 		}
-		pooled.AddRun(result.Result)
-		report := load.NewReport(plan, result.Result, nil)
-		fmt.Printf("seed %d, trace hash %016x: %s\n", report.Seed, result.TraceHash, report.FormatVerdict())
-		if reports = append(reports, report); report.Passed {
-			passedCount++
-		}
-	})
-	if err != nil {
+		fmt.Printf("%s; trace hash %016x\n", suite.AddRun(load.NewReport(plan, result.Result, nil)), result.TraceHash)
+	}
+	if err := sim.RunSeeds(ctx, s, seeds, cmp.Or(c.Parallel, runtime.GOMAXPROCS(0)), addRun); err != nil {
 		return err
 	}
-	slices.SortFunc(reports, func(a, b *load.Report) int { return cmp.Compare(a.Seed, b.Seed) })
-	pooledReport := load.NewReport(scenario.Expand(s), pooled, nil)
-	pooledReport.Scenario = fmt.Sprintf("%s pooled over %d seeds", s.Name, len(reports))
-	if len(reports) > 0 {
-		index := max(0, slices.IndexFunc(reports, func(report *load.Report) bool { return !report.Passed }))
-		if err := errors.Join(reports[index].PrintTable(os.Stdout, c.Details), pooledReport.PrintTable(os.Stdout, c.Details)); err != nil {
-			return err
-		}
-	}
-	fmt.Printf("%d of %d seeds passed\n", passedCount, c.Seeds)
-	return c.finishCommand(seedsReport{Passed: passedCount == c.Seeds, Runs: reports, Pooled: pooledReport}, passedCount == c.Seeds)
+	return c.finishSuite(suite)
 }

@@ -62,7 +62,9 @@ type Actor struct {
 	competitions []competition
 
 	// actionAt is the true time of the next call to performActions. Output resets it.
-	actionAt      timeline.Instant
+	actionAt timeline.Instant
+	// actionLag is the time by which the driver was late for the current call.
+	actionLag     time.Duration
 	flushAt       timeline.Instant
 	recordedBytes uint64
 	hasLeft       bool
@@ -160,6 +162,10 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 	}
 	for {
 		if now >= a.actionAt {
+			a.actionLag = 0
+			if a.actionAt != 0 {
+				a.actionLag = now.Sub(max(a.actionAt, a.pausedUntil))
+			}
 			a.actionAt = timeline.Never
 			deadline := a.performActions(now)
 			a.actionAt = min(a.actionAt, deadline)
@@ -224,6 +230,7 @@ func (a *Actor) submitRequest(now timeline.Instant, request class.Request) uint3
 		a.group.counters.RejectedRequestCount++
 		return 0
 	}
+	a.group.counters.AddStart(a.actionLag)
 	a.recorder.RecordRequest(now, sequence, &request)
 	a.observeRequest(now, sequence, request.Kind)
 	return sequence
@@ -316,13 +323,8 @@ func (o *output) HandlePhase(local timeline.Instant, phase participant.Phase) {
 type pathTrace struct{ path *netem.Path }
 
 func (t pathTrace) ProbeDelivery(sent timeline.Instant) (timeline.Instant, bool) {
-	arrival, isDelivered := t.path.Probe(sent.Sub(trueOrigin))
-	return toTrueTime(arrival), isDelivered
-}
-
-func (t pathTrace) GetMinDelay(at timeline.Instant) time.Duration {
-	params := t.path.GetParams(at.Sub(trueOrigin))
-	return params.GetMinDelay()
+	arrival, isOpen := t.path.ProbeBlackout(sent.Sub(trueOrigin))
+	return toTrueTime(arrival), isOpen
 }
 
 func (t pathTrace) GetCapacity(at timeline.Instant) (bitsPerSecond, lossRate float64) {

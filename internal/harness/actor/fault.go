@@ -53,6 +53,7 @@ func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
 		window := check.Window{Name: fault.Name, Cohort: check.CohortBystanders, Targets: c.Targets, Start: start, End: start.Add(faultWindow)}
 		if slices.Contains(fault.Nodes, status.Node) {
 			window.Cohort = check.CohortAffected
+			window.HasLostCore = g.population.plan.Nodes[status.Node-1].Role == scenario.RoleCore
 			if status.Phase == participant.PhaseAudience && a.network.findOtherNode(fault.Nodes...) == 0 && len(fault.Nodes) > 1 {
 				window.Cohort = check.CohortCold
 			}

@@ -77,8 +77,9 @@ func (g *Group) toDriver(trueTime timeline.Instant) timeline.Instant {
 // NewActor adds the actor of client, an element of the plan's Clients, before any group runs. The
 // driver joins it at client.JoinAt and then calls Start. One that is never started counts as refused.
 func (g *Group) NewActor(client *scenario.Client) *Actor {
+	plan := g.population.plan
 	a := &Actor{
-		group: g, client: client, classPlan: &g.population.plan.Classes[client.ClassIndex], link: client.NewLink(),
+		group: g, client: client, classPlan: &plan.Classes[client.ClassIndex], link: client.NewLink(),
 		clock:  newSkewedClock(client.ClockOffset, client.ClockDriftPPM),
 		random: rand.New(rand.NewPCG(client.Seed, 0)), epoch: uint32(client.Session) * epochsPerSession, steps: client.Steps,
 	}
@@ -88,10 +89,11 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 		User: client.User, Author: getAuthor(client), Teacher: client.Role == link.RoleTeacher,
 		Link: check.Link{
 			Class: client.LinkName, Base: client.LinkClass.String(), Uplink: pathTrace{&a.link.Up}, Downlink: pathTrace{&a.link.Down},
-			CapLifts: findCapLifts(client, a.link),
+			BackboneDelay: plan.RoundTrips[client.RegionIndex][plan.Clients[a.classPlan.Teacher].RegionIndex] / 2,
+			CapLifts:      findCapLifts(client, a.link),
 		},
 		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt),
-		ScenarioEnd: toTrueTime(g.population.plan.Scenario.Duration), DescribePath: a.describePath,
+		ScenarioEnd: toTrueTime(plan.Scenario.Duration), DescribePath: a.describePath,
 		GetTrueTime: func(local timeline.Instant) timeline.Instant {
 			return a.clock.toTrue(local).Add(g.population.clockError)
 		},
@@ -126,7 +128,7 @@ func (p *Population) AdoptRecord(classIndex int, merged *check.ClassRecord) {
 	}
 }
 
-// Finish judges what remains. Each class that is split over populations needs AdoptRecord first.
+// Finish evaluates what remains. Each class that is split over populations needs AdoptRecord first.
 func (p *Population) Finish() *Result {
 	p.Leave()
 	result := &Result{Summary: new(check.Summary), Records: p.records}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/netem"
@@ -29,12 +30,26 @@ type Counters struct {
 	// EgressBytes is the IP bytes that servers sent toward clients, before loss.
 	EgressBytes   uint64  `json:"egress_bytes"`
 	ViewerSeconds float64 `json:"viewer_seconds"`
+	// StartCount counts the joins and requests, and LateStartCount those that the driver started over MaxStartLag late.
+	StartCount     uint64 `json:"starts"`
+	LateStartCount uint64 `json:"late_starts"`
 }
 
 // Competition holds the IP bytes that links delivered while bulk flows competed with the class.
 type Competition struct {
 	ClassBytes uint64 `json:"class_bytes"`
 	FlowBytes  uint64 `json:"flow_bytes"`
+}
+
+// MaxStartLag is the lag beyond which a join or a request no longer offers the planned load.
+const MaxStartLag = 100 * time.Millisecond
+
+// AddStart counts a join or a request that the driver started lag after its time.
+func (c *Counters) AddStart(lag time.Duration) {
+	c.StartCount++
+	if lag > MaxStartLag {
+		c.LateStartCount++
+	}
 }
 
 func (c *Counters) add(other *Counters) {
@@ -48,6 +63,8 @@ func (c *Counters) add(other *Counters) {
 	c.FailedInterruptionCount += other.FailedInterruptionCount
 	c.ForgedFrameCount += other.ForgedFrameCount
 	c.RejectedRequestCount += other.RejectedRequestCount
+	c.StartCount += other.StartCount
+	c.LateStartCount += other.LateStartCount
 	c.EgressBytes += other.EgressBytes
 	c.ViewerSeconds += other.ViewerSeconds
 }
@@ -66,11 +83,9 @@ func (r *Result) Merge(other *Result) {
 	r.Counters.add(&other.Counters)
 }
 
-// AddRun adds the complete result of a run with another seed to r, which has no Records of its own.
-// Windows are left out unless they test a target, and are then pooled by target and cohort, because their
-// names differ between seeds.
-func (r *Result) AddRun(other *Result) {
-	r.Summary.MergeAcrossWindows(other.getAuditedSummary())
+// AddRun adds the complete result of the run with seed to r, a suite, which has no Records of its own.
+func (r *Result) AddRun(other *Result, seed uint64) {
+	r.Summary.AddRun(other.getAuditedSummary(), seed)
 	r.Counters.add(&other.Counters)
 }
 
@@ -83,44 +98,50 @@ func (r *Result) getAuditedSummary() *check.Summary {
 	return summary
 }
 
-// Evaluate judges the merged result of all of a plan's clients.
+func getPolicy(s *scenario.Scenario) check.Policy {
+	policy := s.Checks.Policy
+	policy.LinkBases = s.GetLinkBases()
+	return policy
+}
+
+// EvaluateSuite evaluates the runs of s that AddRun has pooled.
+func (r *Result) EvaluateSuite(s *scenario.Scenario) []check.Check {
+	return check.EvaluateSuite(r.Summary, getPolicy(s))
+}
+
+// Evaluate evaluates the merged result of all of a plan's clients.
 func (r *Result) Evaluate(plan *scenario.Plan) []check.Check {
-	summary := r.getAuditedSummary()
 	config := &plan.Scenario.Checks
-	policy := config.Policy
-	policy.LinkBases = plan.Scenario.GetLinkBases()
-	checks := append(check.Evaluate(summary, policy), r.Counters.checkInterruptions(plan)...)
-	checks = append(checks, checkStageChanges("promotions", r.Counters.PromotionCounts, config.MinPromotions))
-	checks = append(checks, checkStageChanges("demotions", r.Counters.DemotionCounts, config.MinDemotions))
-	rejectedCount := r.Counters.RejectedRequestCount
-	return append(checks, check.Check{
-		Target: WorkloadTarget, Metric: "rejected_requests", Scope: "all classes", Comparison: "<=",
-		Value: float64(rejectedCount), ValueWithoutExcuses: float64(rejectedCount), Passed: rejectedCount == 0, Enforced: true,
+	return append(slices.Concat(check.Evaluate(r.getAuditedSummary(), getPolicy(plan.Scenario)), r.Counters.checkInterruptions(plan)),
+		checkStageChanges("promotions", r.Counters.PromotionCounts, config.MinPromotions),
+		checkStageChanges("demotions", r.Counters.DemotionCounts, config.MinDemotions),
+		newWorkloadCheck("rejected_requests", "<=", float64(r.Counters.RejectedRequestCount), 0, 0))
+}
+
+func newWorkloadCheck(metric, comparison string, value, limit float64, sampleCount uint64) check.Check {
+	return check.NewBoundCheck(check.Check{
+		Target: WorkloadTarget, Metric: metric, Scope: "all classes", Comparison: comparison,
+		Value: value, Limit: limit, SampleCount: sampleCount,
 	})
 }
 
 // checkInterruptions verifies that the planned interruptions took place, and reports competing flows.
 func (c *Counters) checkInterruptions(plan *scenario.Plan) (checks []check.Check) {
-	addCheck := func(metric, comparison string, value, limit float64, sampleCount uint64) *check.Check {
-		checks = append(checks, check.Check{
-			Target: WorkloadTarget, Metric: metric, Scope: "all classes", Comparison: comparison, Value: value, ValueWithoutExcuses: value,
-			Limit: limit, SampleCount: sampleCount, Passed: value == limit || (value > limit) == (comparison == ">="), Enforced: true,
-		})
-		return &checks[len(checks)-1]
-	}
 	if c.InterruptionCount > 0 {
-		addCheck("failed_interruptions", "<=", float64(c.FailedInterruptionCount), 0, uint64(c.InterruptionCount))
+		failedCount := float64(c.FailedInterruptionCount)
+		checks = append(checks, newWorkloadCheck("failed_interruptions", "<=", failedCount, 0, uint64(c.InterruptionCount)))
 	}
 	if slices.ContainsFunc(plan.Clients, func(client scenario.Client) bool {
 		return slices.ContainsFunc(client.Steps, func(step scenario.ClientStep) bool { return step.Action == scenario.ClientForbiddenMedia })
 	}) {
-		addCheck("forged_frames_sent", ">=", float64(c.ForgedFrameCount), 1, uint64(c.ForgedFrameCount))
+		checks = append(checks, newWorkloadCheck("forged_frames_sent", ">=", float64(c.ForgedFrameCount), 1, uint64(c.ForgedFrameCount)))
 	}
 	for index, competition := range c.Competitions {
 		if total := competition.ClassBytes + competition.FlowBytes; total > 0 {
-			share := addCheck("competing_flow_share", ">=", 100*float64(competition.FlowBytes)/float64(total), 0, total)
+			share := newWorkloadCheck("competing_flow_share", ">=", 100*float64(competition.FlowBytes)/float64(total), 0, total)
 			share.Enforced, share.Unit, share.Link = false, "%", netem.Class(index).String()
 			share.Scope += ", " + share.Link
+			checks = append(checks, share)
 		}
 	}
 	return checks
@@ -132,9 +153,7 @@ func checkStageChanges(metric string, counts [netem.ClassCount]int, minimum int)
 		total += count
 		note += fmt.Sprintf(", %d %v", count, netem.Class(index))
 	}
-	return check.Check{
-		Target: WorkloadTarget, Metric: metric, Scope: "all classes", Comparison: ">=",
-		Value: float64(total), ValueWithoutExcuses: float64(total), Limit: float64(minimum), Passed: total >= minimum, Enforced: true,
-		SampleCount: uint64(total), Note: strings.TrimPrefix(note, ", "),
-	}
+	c := newWorkloadCheck(metric, ">=", float64(total), float64(minimum), uint64(total))
+	c.Note = strings.TrimPrefix(note, ", ")
+	return c
 }

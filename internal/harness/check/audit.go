@@ -28,7 +28,7 @@ type audit struct {
 	measures *[metricCount]Measure
 }
 
-func (a *audit) judgeEvent(id metricID, index class.EventIndex, violated bool) {
+func (a *audit) evaluateEvent(id metricID, index class.EventIndex, violated bool) {
 	a.measures[id].addVerdict(failIf(violated), Sample{Event: index})
 }
 
@@ -38,20 +38,20 @@ func (a *audit) auditRequests() {
 	for index := range class.EventIndex(len(a.Events)) {
 		record := &a.Events[index]
 		if record.Forked {
-			a.judgeEvent(metricEventOrder, index, true)
+			a.evaluateEvent(metricEventOrder, index, true)
 		}
 		for _, acknowledged := range record.Acknowledgements {
-			a.judgeEvent(metricEventContent, index, index == 0 || !matchesRequest(record.Event, acknowledged.Expected))
+			a.evaluateEvent(metricEventContent, index, index == 0 || !matchesRequest(record.Event, acknowledged.Expected))
 		}
 		if record.Event != nil && isCountedKind(record.Event.Kind) {
 			digest := computeRequestDigest(record.Event)
 			eventCounts[digest]++
-			a.judgeEvent(metricEventContent, index, eventCounts[digest] > a.RequestCounts[digest])
+			a.evaluateEvent(metricEventContent, index, eventCounts[digest] > a.RequestCounts[digest])
 		}
 	}
 }
 
-// matchesRequest accepts an event that no client applied, because metricLostEvents judges that.
+// matchesRequest accepts an event that no client applied, because metricLostEvents evaluates that.
 func matchesRequest(event, expected *class.Event) bool {
 	if event == nil || expected == nil {
 		return true
@@ -69,9 +69,9 @@ func (a *audit) auditStamps() {
 			continue
 		}
 		final := record.getStamp()
-		a.judgeEvent(metricStamps, index, final == 0 || final < previous || record.Event != nil && record.Event.Stamp > final ||
+		a.evaluateEvent(metricStamps, index, final == 0 || final < previous || record.Event != nil && record.Event.Stamp > final ||
 			slices.ContainsFunc(record.Acknowledgements, func(other acknowledgement) bool { return other.Stamp != final }))
-		a.judgeEvent(metricLateEvents, index, displayed != 0 && displayed >= final)
+		a.evaluateEvent(metricLateEvents, index, displayed != 0 && displayed >= final)
 		previous = max(previous, final)
 	}
 }
@@ -91,31 +91,31 @@ func (a *audit) findReplayEvent(index class.EventIndex) *class.Event {
 	return record.Event
 }
 
-// auditReplay applies the events in order, and judges each stage change and snapshot on the way. Stamps
+// auditReplay applies the events in order, and evaluates each stage change and snapshot on the way. Stamps
 // do not decrease, so the stage at any timestamp is the result of one of these prefixes.
 func (a *audit) auditReplay() {
 	snapshots := slices.SortedFunc(slices.Values(a.Snapshots), func(x, y snapshotRecord) int { return cmp.Compare(x.Index, y.Index) })
 	var state class.State
 	for {
 		for ; len(snapshots) > 0 && snapshots[0].Index == state.Index; snapshots = snapshots[1:] {
-			a.judgeEvent(metricSnapshots, state.Index, !snapshots[0].matchesState(&state))
+			a.evaluateEvent(metricSnapshots, state.Index, !snapshots[0].matchesState(&state))
 		}
 		event := a.findReplayEvent(state.Index + 1)
 		if event == nil {
 			break
 		}
 		if event.Kind != class.EventBoard && !event.Kind.IsPrompt() || state.Ended {
-			a.judgeEvent(metricStageOccupancy, event.Index, state.Ended || !isValidStageChange(&state.Stage, event))
+			a.evaluateEvent(metricStageOccupancy, event.Index, state.Ended || !isValidStageChange(&state.Stage, event))
 		}
 		state.Apply(event)
 	}
 	// What follows an event that nobody saw cannot be verified, so it fails.
 	for _, snapshot := range snapshots {
-		a.judgeEvent(metricSnapshots, snapshot.Index, true)
+		a.evaluateEvent(metricSnapshots, snapshot.Index, true)
 	}
 	for _, index := range a.StageEvents {
 		if index > state.Index {
-			a.judgeEvent(metricStageOccupancy, index, true)
+			a.evaluateEvent(metricStageOccupancy, index, true)
 		}
 	}
 }
@@ -143,7 +143,7 @@ func isValidStageChange(stage *class.Stage, event *class.Event) bool {
 	}
 }
 
-// auditSpeakers judges each origin of which any client put out a frame.
+// auditSpeakers evaluates each origin of which any client put out a frame.
 func (a *audit) auditSpeakers() {
 	publications := map[uint64]*publication{}
 	for _, p := range a.Publications {
@@ -178,6 +178,12 @@ func (a *audit) auditHeard() {
 		if !isGrant {
 			continue
 		}
+		// After the failure of a core, T15 gives the speakers heardDeadline to be heard again.
+		for _, failure := range a.CoreFailures {
+			if start.Sub(failure).Abs() < heardDeadline {
+				start = failure.Add(heardDeadline)
+			}
+		}
 		d, v := neverDuration, verdictPassed
 		if heard, found := heardTimes[index]; found {
 			d = heard.Sub(start)
@@ -187,7 +193,11 @@ func (a *audit) auditHeard() {
 		if d > heardDeadline {
 			v = excuseIf(record.Excused)
 		}
-		scope := Scope{Class: a.Name, Link: a.SpeakerLinks[record.Event.User]}
-		a.summary.getGroup(scope).Measures[metricHeard].addDuration(v, Sample{User: record.Event.User, Event: index, Duration: d})
+		id, link := metricHeard, a.SpeakerLinks[record.Event.User]
+		if record.SpeakerKind == kindClean && getLimitIndex(link) == 0 {
+			id = metricCleanHeard
+		}
+		sample := Sample{User: record.Event.User, Event: index, Duration: d}
+		a.summary.getGroup(Scope{Class: a.Name, Link: link}).Measures[id].addDuration(v, sample)
 	}
 }

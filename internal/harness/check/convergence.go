@@ -8,7 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// convergenceTarget holds the rows that judge each client's state at the end of a scenario. They mean something
+// convergenceTarget holds the rows that evaluate each client's state at the end of a scenario. They mean something
 // only if the faults have ended some seconds earlier.
 const convergenceTarget = "convergence"
 
@@ -65,21 +65,21 @@ func (r *Recorder) observeUnansweredRequests() {
 	}
 }
 
-// judgeConvergence judges a client that stayed until the end of the scenario, and joined before its finalDuration.
-func (r *Recorder) judgeConvergence() {
+// evaluateConvergence evaluates a client that stayed until the end of the scenario, and joined before its finalDuration.
+func (r *Recorder) evaluateConvergence() {
 	finalStart := r.end.Add(-finalDuration)
 	if r.end != r.config.ScenarioEnd || r.config.Start.Add(r.config.Link.getJoinAllowance()) > finalStart || r.events.ended {
 		return
 	}
-	judge := func(id metricID, hasFailed bool, sample Sample) {
+	evaluate := func(id metricID, hasFailed bool, sample Sample) {
 		r.windows[0].group.Measures[id].addVerdict(failIf(hasFailed), sample)
 	}
 	sample := r.makeSample(r.end, 0)
-	judge(metricUnconvergedEvents, r.lacksEventAcknowledgedBy(finalStart), Sample{User: r.config.User, Event: r.events.index + 1})
-	judge(metricUnconvergedBoard, !r.events.missingPages.IsEmpty(), sample)
+	evaluate(metricUnconvergedEvents, r.lacksEventAcknowledgedBy(finalStart), Sample{User: r.config.User, Event: r.events.index + 1})
+	evaluate(metricUnconvergedBoard, !r.events.missingPages.IsEmpty(), sample)
 	oldest := r.convergence.oldestUnanswered
-	judge(metricUnconvergedRequests, oldest != 0 && oldest < finalStart, r.makeSample(oldest, 0))
-	judge(metricUnconvergedStage, !r.hasPhaseOfSlot(finalStart), sample)
+	evaluate(metricUnconvergedRequests, oldest != 0 && oldest < finalStart, r.makeSample(oldest, 0))
+	evaluate(metricUnconvergedStage, !r.hasPhaseOfSlot(finalStart), sample)
 	for _, t := range r.convergence.tracks {
 		if t.expected.end.Sub(t.expected.start) < finalDuration-liveDeadline-maxFreeze {
 			continue
@@ -88,9 +88,9 @@ func (r *Recorder) judgeConvergence() {
 		if t.publication.Video {
 			id = metricUnconvergedVideo
 		}
-		judge(id, t.minDelay > liveDeadline, Sample{User: r.config.User, Time: t.expected.start, Event: t.publication.Grant})
+		evaluate(id, t.minDelay > liveDeadline, Sample{User: r.config.User, Time: t.expected.start, Event: t.publication.Grant})
 		if t.publication.Teacher && !t.publication.Video && r.config.DescribePath(finalStart, r.end).IsClean {
-			judge(metricUnconvergedDelay, t.minDelay > r.getConvergedDelay(), r.makeSample(t.expected.start, t.minDelay))
+			evaluate(metricUnconvergedDelay, t.minDelay > r.getConvergedDelay(), r.makeSample(t.expected.start, t.minDelay))
 		}
 	}
 }

@@ -6,126 +6,108 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-const (
-	// driftHorizon is the largest distance between two outputs that count as simultaneous.
-	driftHorizon = 100 * time.Millisecond
-	// maxDriftSampleCount exceeds the 14 tracks that can play between two frames of one voice.
-	maxDriftSampleCount = 32
-)
+// driftHorizon is the largest distance between two capture times that count as simultaneous.
+const driftHorizon = 100 * time.Millisecond
 
-// driftState compares the delays of everything that a client puts out between two frames of a reference
-// voice: the teacher's while it plays, else another.
-type driftState struct {
-	reference *track
-	last      playedFrame
-	samples   []driftSample
+// driftTrack holds the delays of one publication around the interval being evaluated.
+type driftTrack struct {
+	publication *publication
+	points      []driftPoint
+	// cursor is the index of the first point that was not captured before the sample.
+	cursor int
 }
 
-type driftSample struct {
-	time      timeline.Instant
-	delay     time.Duration
-	isPicture bool
+type driftPoint struct {
+	capture timeline.Instant
+	delay   time.Duration
+	isClean bool
 }
 
-func (r *Recorder) addDriftSample(sample driftSample) {
-	if len(r.drift.samples) == maxDriftSampleCount {
-		r.judgeDrift(&r.drift.last)
+// evaluateDrift evaluates T7 for the frames captured in span. The frames up to driftHorizon later have been evaluated.
+func (e *frameEvaluator) evaluateDrift(span interval) {
+	around := interval{span.start.Add(-driftHorizon), span.end.Add(driftHorizon)}
+	points := e.config.Summary.driftPoints[:0]
+	var tracks []driftTrack
+	for _, p := range e.recent {
+		if p.overlapsInterval(around.start, around.end) {
+			first := len(points)
+			points = e.appendDriftPoints(points, p, around)
+			tracks = append(tracks, driftTrack{publication: p, points: points[first:]})
+		}
 	}
-	r.drift.samples = append(r.drift.samples, sample)
-}
-
-func (r *Recorder) observeVoiceDrift(t *track, current *playedFrame, isTeacher bool) {
-	d := &r.drift
-	if t != d.reference && !isTeacher && d.reference != nil && current.time.Sub(d.last.time) <= driftHorizon {
-		r.addDriftSample(driftSample{time: current.time, delay: current.getDelay()})
-		return
-	}
-	if d.reference == nil {
-		d.last = *current
-	}
-	if len(d.samples) > 0 {
-		r.judgeDrift(current)
-	}
-	d.reference, d.last = t, *current
-}
-
-// judgeDrift judges the samples between the last reference frame and next. A sample's offset is taken
-// from the closer of the two, because trimming silence changes the delay of all tracks at one instant
-// in an unspecified order. Its drift is its largest distance to any voice.
-func (r *Recorder) judgeDrift(next *playedFrame) {
-	d := &r.drift
-	var earliestVoice, latestVoice time.Duration
-	samples := d.samples[:0]
-	for _, sample := range d.samples {
-		offset := neverDuration
-		for _, reference := range [...]*playedFrame{&d.last, next} {
-			candidate := sample.delay - reference.getDelay()
-			if sample.time.Sub(reference.time).Abs() <= driftHorizon && (offset == neverDuration || candidate.Abs() < offset.Abs()) {
-				offset = candidate
+	e.config.Summary.driftPoints = points
+	for index := range tracks {
+		for other := range tracks {
+			tracks[other].cursor = 0
+		}
+		for _, point := range tracks[index].points {
+			if span.containsTime(point.capture) {
+				e.evaluateDriftPoint(tracks, tracks[index].publication, point)
 			}
 		}
-		if offset == neverDuration {
+	}
+}
+
+// appendDriftPoints appends the played frames of p. A picture is left out together with its voice.
+func (e *frameEvaluator) appendDriftPoints(points []driftPoint, p *publication, span interval) []driftPoint {
+	t, voiceTrack, voice := e.findTrack(p.Origin, p.Video), e.findTrack(p.Origin, false), p
+	for _, other := range e.recent {
+		if other.Origin == p.Origin && !other.Video {
+			voice = other
+		}
+	}
+	for index, last := p.findFrame(span.start), p.findFrame(span.end); t != nil && index < last; index++ {
+		frame, m := &p.Frames[index], t.getMark(p.FirstCounter+uint32(index))
+		voiceMark := m
+		if p.Video {
+			voiceMark = 0
+			if voiceTrack != nil && m.isPlayed() {
+				voiceMark = voiceTrack.getMark(voice.FirstCounter + uint32(max(voice.findFrame(frame.Capture+1)-1, 0)))
+			}
+		}
+		if m.isPlayed() && voiceMark&markExcludedFromDrift == 0 {
+			points = append(points, driftPoint{frame.Capture, m.getDelay(), frame.getKind() == kindClean})
+		}
+	}
+	return points
+}
+
+// evaluateDriftPoint takes the largest difference between the delay of point, a frame of p, and that of a
+// simultaneous frame which must be in step with it. A voice is compared only with voices.
+func (e *frameEvaluator) evaluateDriftPoint(tracks []driftTrack, p *publication, point driftPoint) {
+	isInAudience := !isInAnyInterval(e.handoff.stageIntervals, point.capture) && e.handoff.findHandoff(point.capture) == nil
+	comparesCleanVoices := !isInAudience && !p.Video && point.isClean && e.config.Link.getKind(point.capture) == kindClean
+	drift := time.Duration(-1)
+	for index := range tracks {
+		other := &tracks[index]
+		if other.publication == p || other.publication.Video && !p.Video {
 			continue
 		}
-		if sample.delay = offset; !sample.isPicture {
-			earliestVoice, latestVoice = min(earliestVoice, offset), max(latestVoice, offset)
+		nearest, isFound := other.findNearestPoint(point)
+		if isFound && (isInAudience || other.publication.Origin == p.Origin || comparesCleanVoices && nearest.isClean) {
+			drift = max(drift, (point.delay - nearest.delay).Abs())
 		}
-		samples = append(samples, sample)
 	}
-	for _, sample := range samples {
-		id := metricVoiceDrift
-		if sample.isPicture {
-			id = metricPictureDrift
+	key := tallyKey{id: metricVoiceDrift}
+	if p.Video {
+		key.id = metricPictureDrift
+	}
+	if drift >= 0 {
+		e.addFrameDuration(key, point.capture, drift, verdictPassed)
+	}
+}
+
+// findNearestPoint returns the point before or after sample whose delay is closer, because trimming silence changes
+// the delay of all tracks between two frames. The capture time of sample must not decrease between calls.
+func (t *driftTrack) findNearestPoint(sample driftPoint) (nearest driftPoint, isFound bool) {
+	for t.cursor < len(t.points) && t.points[t.cursor].capture < sample.capture {
+		t.cursor++
+	}
+	for _, point := range t.points[max(t.cursor-1, 0):min(t.cursor+1, len(t.points))] {
+		isCloser := !isFound || (point.delay-sample.delay).Abs() < (nearest.delay-sample.delay).Abs()
+		if isCloser && point.capture.Sub(sample.capture).Abs() <= driftHorizon {
+			nearest, isFound = point, true
 		}
-		r.addDuration(id, sample.time, max(sample.delay-earliestVoice, latestVoice-sample.delay), verdictPassed)
 	}
-	d.samples = samples[:0]
-}
-
-// creepBlockSize is 2 s of audio frames.
-const creepBlockSize = 100
-
-// creepState holds the mean delay in blocks of the teacher's frames played in the audience.
-type creepState struct {
-	frameCount, blockCount int
-	sum                    time.Duration
-	// baseline is the mean of the second block, because the first includes the start of playout.
-	baseline, latest time.Duration
-	// previous is the mean of the block before the latest. largestRise is the largest growth from any block
-	// since the baseline to the next but one, because one adaptation can straddle two blocks.
-	previous, largestRise time.Duration
-}
-
-func (r *Recorder) observeCreep(delay time.Duration) {
-	c := &r.creep
-	if r.handoff.active || r.handoff.holdsSlot {
-		c.frameCount, c.sum = 0, 0
-		return
-	}
-	c.sum += delay
-	if c.frameCount++; c.frameCount < creepBlockSize {
-		return
-	}
-	mean := c.sum / creepBlockSize
-	if c.blockCount++; c.blockCount == 2 {
-		c.baseline = mean
-	} else if c.blockCount > 3 {
-		c.largestRise = max(c.largestRise, mean-c.previous)
-	}
-	c.previous, c.latest, c.frameCount, c.sum = c.latest, mean, 0, 0
-}
-
-// judgeCreep allows a phone one adaptation to its link, and extrapolates the remaining growth to the whole
-// presence, so that steady growth has the same value in every link class.
-func (r *Recorder) judgeCreep() {
-	c, measures := &r.creep, &r.windows[0].group.Measures
-	growth, stepCount := c.latest-c.baseline, c.blockCount-2
-	if stepCount < 1 {
-		return
-	}
-	measures[metricGrowth].addDuration(verdictPassed, r.makeSample(r.end, max(growth, 0)))
-	if r.config.Link.isPhone() && stepCount > 2 {
-		growth = min(growth, time.Duration(float64(growth-c.largestRise)*float64(stepCount)/float64(stepCount-2)))
-	}
-	measures[metricCreep].addDuration(verdictPassed, r.makeSample(r.end, max(growth, 0)))
+	return nearest, isFound
 }

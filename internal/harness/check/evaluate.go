@@ -2,277 +2,267 @@ package check
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"maps"
+	"math"
 	"slices"
-	"strings"
 )
 
-// Rule enforces a target, such as "T1", in the listed link classes, or in all if none is listed.
-type Rule struct {
-	Target string   `yaml:"target"`
-	Links  []string `yaml:"links"`
-	// Metrics, if not empty, limits the rule to these metrics of the target.
-	Metrics []string `yaml:"metrics"`
+// minCohortSize is the number of viewers from which the cohort of one window also decides by itself.
+const minCohortSize = 100
+
+// Evaluate compares the summary of one run with the limits. For each metric it returns the rows over all classes,
+// then those of each class. An invalid policy yields a failed check.
+func Evaluate(summary *Summary, policy Policy) []Check {
+	return newEvaluator(summary, policy).evaluateMetrics()
 }
 
-// Policy is a scenario's choice of the checks that decide a run.
-type Policy struct {
-	Enforce []Rule `yaml:"enforce"`
-	// EnforceByClass also enforces the rules in each class by itself, not only over all classes.
-	EnforceByClass bool `yaml:"enforce_by_class"`
-	// Limits replaces limits. A key is "metric" or, with precedence, "metric/link".
-	Limits map[string]float64 `yaml:"limits"`
-	// Optional lists the metrics that the scenario does not exercise. Any other enforced metric fails
-	// without samples.
-	Optional []string `yaml:"optional"`
-	// LinkBases gives the link class whose limits apply to each custom one.
-	LinkBases map[string]string `yaml:"-"`
+// EvaluateSuite is Evaluate for the runs that Summary.AddRun has pooled. An enforced row without samples fails.
+// The rows with Check.PerRun also need the results of each run.
+func EvaluateSuite(summary *Summary, policy Policy) []Check {
+	e := newEvaluator(summary, policy)
+	e.isSuite = true
+	return e.evaluateMetrics()
 }
 
-// Check is the result of one metric in one scope.
-type Check struct {
-	Target string `json:"target"`
-	Metric string `json:"metric"`
-	// Scope describes the next four fields for a reader. Class is empty in a row over all classes.
-	Scope       string `json:"scope"`
-	Class       string `json:"class,omitempty"`
-	Link        string `json:"link,omitempty"`
-	SpeakerLink string `json:"speaker_link,omitempty"`
-	Window      string `json:"window,omitempty"`
-
-	Value float64 `json:"value"`
-	// Unit is "%", "ms", "x", or empty for a count. Comparison is "<=" or ">=".
-	Unit       string   `json:"unit"`
-	Comparison string   `json:"comparison"`
-	Limit      float64  `json:"limit"`
-	Goal       *float64 `json:"goal,omitempty"`
-	Passed     bool     `json:"passed"`
-	// Enforced is false for a check that is only reported.
-	Enforced bool `json:"enforced"`
-
-	SampleCount uint64 `json:"sample_count"`
-	// ExcusedShare is the fraction of the samples, from 0 to 1, that Value leaves out.
-	ExcusedShare        float64 `json:"excused_share"`
-	ValueWithoutExcuses float64 `json:"value_without_excuses"`
-	Worst               Sample  `json:"worst,omitzero"`
-	// Note explains a check without a value, or names the worst sample of a failed one.
-	Note string `json:"note,omitempty"`
+type evaluator struct {
+	*Policy
+	groups  []*Group
+	isSuite bool
+	// viewerLinks holds the links that viewers had, and cohortSizes the viewers in each window.
+	viewerLinks map[viewerLink]bool
+	cohortSizes map[string]uint64
 }
 
-// HavePassed reports whether every enforced check passed.
-func HavePassed(checks []Check) bool {
-	return !slices.ContainsFunc(checks, func(c Check) bool { return c.Enforced && !c.Passed })
+type viewerLink struct {
+	class string
+	kind  linkKind
 }
 
-// Validate returns an error for each target or metric that has no checker.
-func (p *Policy) Validate() error {
-	var failures []error
-	for _, rule := range p.Enforce {
-		if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.target == rule.Target }) {
-			failures = append(failures, fmt.Errorf("checks: target %q has no checker; expected T1 to T16, T18, T19, convergence or quiz", rule.Target))
-		}
-		for _, name := range rule.Metrics {
-			if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.target == rule.Target && m.name == name }) {
-				failures = append(failures, fmt.Errorf("checks: target %q has no metric %q; docs/checks.md lists the metrics", rule.Target, name))
+func newEvaluator(summary *Summary, policy Policy) *evaluator {
+	e := &evaluator{Policy: &policy, groups: summary.Groups, viewerLinks: map[viewerLink]bool{}, cohortSizes: map[string]uint64{}}
+	for _, group := range summary.Groups {
+		for kind, count := range group.ViewerCounts {
+			if count > 0 {
+				e.viewerLinks[viewerLink{group.Scope.Link, linkKind(kind)}] = true
+				e.cohortSizes[group.Scope.Window] += count
 			}
 		}
 	}
-	for _, key := range append(slices.Sorted(maps.Keys(p.Limits)), p.Optional...) {
-		name, _, _ := strings.Cut(key, "/")
-		if !slices.ContainsFunc(allMetrics, func(m metric) bool { return m.name == name }) {
-			failures = append(failures, fmt.Errorf("checks: unknown metric %q; docs/checks.md lists the metrics", name))
-		}
-	}
-	return errors.Join(failures...)
+	return e
 }
 
-// getEnforcedLinks returns the link classes in which m is enforced, given those that occur.
-func (p *Policy) getEnforcedLinks(m *metric, allLinks []string) (links []string, enforced bool) {
-	for _, rule := range p.Enforce {
-		if rule.Target != m.target || len(rule.Metrics) > 0 && !slices.Contains(rule.Metrics, m.name) {
-			continue
-		}
-		enforced = true
-		links = append(links, rule.Links...)
-		if len(rule.Links) == 0 {
-			links = append(links, allLinks...)
-		}
+func (e *evaluator) evaluateMetrics() (checks []Check) {
+	if err := e.Validate(); err != nil {
+		checks = append(checks, Check{Metric: "policy", Verdict: Fail, Enforced: true, Note: err.Error()})
 	}
-	slices.SortFunc(links, compareLinks)
-	return slices.Compact(links), enforced
-}
-
-// Evaluate compares summary with the limits. For each metric it returns the rows over all classes, then
-// those of each class. An invalid policy yields a failed check.
-func Evaluate(summary *Summary, policy Policy) []Check {
-	var checks []Check
-	if err := policy.Validate(); err != nil {
-		checks = append(checks, Check{Metric: "policy", Enforced: true, Note: err.Error()})
-	}
-	var combined Summary
-	var allLinks []string
-	for _, group := range summary.Groups {
-		scope := group.Scope
-		scope.Class = ""
-		combined.getGroup(scope).mergeGroup(group)
-		if scope.Link != "" {
-			allLinks = append(allLinks, scope.Link)
-		}
-	}
-	groups := slices.Concat(combined.Groups, summary.Groups)
-	slices.SortStableFunc(groups, func(a, b *Group) int {
-		return cmp.Or(cmp.Compare(a.Scope.Class, b.Scope.Class), cmp.Compare(a.Scope.Window, b.Scope.Window),
-			compareLinks(a.Scope.Link, b.Scope.Link), compareLinks(a.Scope.SpeakerLink, b.Scope.SpeakerLink))
-	})
 	for index := range allMetrics {
-		checks = append(checks, policy.evaluateMetric(&allMetrics[index], groups, allLinks)...)
+		checks = append(checks, e.evaluateMetric(&allMetrics[index])...)
 	}
 	return checks
 }
 
-func compareLinks(a, b string) int {
-	return cmp.Or(cmp.Compare(getLimitIndex(a), getLimitIndex(b)), cmp.Compare(a, b))
+// rowRole says how a row affects the result.
+type rowRole uint8
+
+const (
+	// rolePrimary must be sufficient for a suite to show that a target is met.
+	rolePrimary rowRole = iota
+	// roleSecondary repeats a part of the samples of a primary row. It can fail, but needs no number of samples.
+	roleSecondary
+	// roleCohort is roleSecondary for the cohort of one window, which a suite pools no further.
+	roleCohort
+	roleReported
+)
+
+type rowKey struct {
+	Scope
+	role rowRole
 }
 
-func (p *Policy) evaluateMetric(m *metric, groups []*Group, allLinks []string) []Check {
-	links, enforced := p.getEnforcedLinks(m, allLinks)
-	enforced = enforced && !m.reportOnly
-	isEnforcedLink := func(link string) bool { return link == "" || slices.Contains(links, link) }
-
-	unsampledLinks := slices.Clone(links)
-	if m.classWide || m.isFaultMetric || len(links) == 0 {
-		unsampledLinks = []string{""}
-	}
-	var sampled, unsampled []Check
-	var pools Summary
-	for _, group := range groups {
-		scope, measure := group.Scope, &group.Measures[m.source]
-		if measure.Total == 0 || !m.appliesTo(&scope) {
-			continue
-		}
-		check := p.makeCheck(m, scope, measure)
-		check.Enforced = enforced && isEnforcedLink(scope.Link) && isEnforcedLink(scope.SpeakerLink) &&
-			(scope.Class == "" || p.EnforceByClass)
-		if check.Enforced {
-			unsampledLinks = slices.DeleteFunc(unsampledLinks, func(link string) bool { return link == scope.Link || m.isFaultMetric })
-		}
-		if check.Enforced && m.poolsLinks && len(links) > 1 {
-			check.Enforced, scope.Link = false, ""
-			pools.getGroup(scope).Measures[m.source].mergeMeasure(measure)
-		}
-		sampled = append(sampled, check)
-	}
-	for _, pool := range pools.Groups {
-		check := p.makeCheck(m, pool.Scope, &pool.Measures[m.source])
-		check.Enforced = true
-		sampled = append(sampled, check)
-	}
-	if !enforced || m.mayLackSamples {
-		return sampled
-	}
-	for _, link := range unsampledLinks {
-		check := p.makeCheck(m, Scope{Link: link}, &Measure{})
-		check.Enforced = !slices.Contains(p.Optional, m.name)
-		unsampled = append(unsampled, check)
-	}
-	return append(unsampled, sampled...)
+// row pools the groups of one metric. Their limits may differ, so its own is their mean, weighted by samples.
+type row struct {
+	Measure
+	limitSum   float64
+	worstIndex int
+	// windows is the set of the groups' windows.
+	windows map[string]bool
 }
 
-func (p *Policy) makeCheck(m *metric, scope Scope, measure *Measure) Check {
-	limitIndex := max(getLimitIndex(cmp.Or(p.LinkBases[scope.Link], scope.Link)), getLimitIndex(cmp.Or(p.LinkBases[scope.SpeakerLink], scope.SpeakerLink)))
-	check := Check{
-		Target: m.target, Metric: m.name, Scope: describeScope(scope),
-		Class: scope.Class, Link: scope.Link, SpeakerLink: scope.SpeakerLink, Window: scope.Window,
-		Unit: reductionUnits[m.reduction], Comparison: "<=", Limit: m.limit[limitIndex], SampleCount: measure.Total,
-	}
-	if m.reduction == reducePassedPercent {
-		check.Comparison = ">="
-	}
-	for _, key := range []string{m.name, m.name + "/" + scope.Link} {
-		if limit, found := p.Limits[key]; found {
-			check.Limit = limit
+type rowSet map[rowKey]*row
+
+func (e *evaluator) evaluateMetric(m *metric) (checks []Check) {
+	rows := rowSet{}
+	for _, group := range e.groups {
+		if measure := &group.Measures[m.source]; measure.Total > 0 && m.appliesTo(&group.Scope) {
+			for _, key := range e.listRowKeys(m, group.Scope) {
+				e.addToRow(rows, key, m, &group.Scope, measure)
+			}
 		}
 	}
-	if goal := m.goal[limitIndex]; goal != 0 {
-		check.Goal = &goal
+	keys := slices.SortedFunc(maps.Keys(rows), e.compareRowKeys)
+	for _, key := range keys {
+		r := rows[key]
+		if key.Targets != "" && len(r.windows) == 1 && !e.isSuite {
+			// The only window of its kind keeps its name, and takes the role of the pool.
+			own := key
+			own.Targets, own.Window = "", slices.Collect(maps.Keys(r.windows))[0]
+			c := e.makeRowCheck(m, own, r)
+			c.PerRun = c.PerRun || e.cohortSizes[own.Window] >= minCohortSize
+			checks = append(checks, c)
+			for own.role = roleCohort; own.role <= roleReported; own.role++ {
+				delete(rows, own)
+			}
+			delete(rows, key)
+		}
 	}
-	if measure.Total == 0 {
-		check.Note = "no samples"
-		return check
+	for _, key := range keys {
+		if r := rows[key]; r != nil {
+			checks = append(checks, e.makeRowCheck(m, key, r))
+		}
 	}
-
-	unexcused := Measure{Total: measure.Total, Failed: measure.Failed + measure.Excused}
-	unexcused.Durations.mergeHistogram(&measure.Durations)
-	unexcused.Durations.mergeHistogram(&measure.ExcusedDurations)
-	check.ValueWithoutExcuses = m.computeValue(&unexcused)
-	check.ExcusedShare = float64(measure.Excused) / float64(measure.Total)
-	if measure.Excused >= measure.Total {
-		check.Value, check.Note = check.ValueWithoutExcuses, "every sample is excused"
-		return check
-	}
-	check.Value = m.computeValue(measure)
-	check.Passed = check.Value <= check.Limit
-	if m.reduction == reducePassedPercent {
-		check.Passed = check.Value >= check.Limit
-	}
-	if m.reduction == reduceQuantile && check.Value > MaxMilliseconds {
-		check.Passed = false
-	}
-	if check.Worst = measure.Worst; !check.Passed {
-		check.Note = describeSample(check.Worst)
-	}
-	return check
+	checks = append(e.listEmptyRows(m, checks), checks...)
+	slices.SortStableFunc(checks, func(a, b Check) int { return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Window, b.Window)) })
+	return checks
 }
 
-func describeSample(sample Sample) string {
-	var parts []string
-	if sample.User != "" {
-		parts = append(parts, string(sample.User))
-	}
-	if sample.Event != 0 {
-		parts = append(parts, fmt.Sprintf("event %d", sample.Event))
-	}
-	if sample.Time != 0 {
-		parts = append(parts, fmt.Sprintf("at %.3fs", sample.Time.Sub(0).Seconds()))
-	}
-	if sample.Duration >= neverDuration {
-		parts = append(parts, "never")
-	} else if sample.Duration > 0 {
-		parts = append(parts, fmt.Sprintf("%d ms", roundUpMilliseconds(sample.Duration)))
-	}
-	return strings.Join(parts, ", ")
+func (e *evaluator) compareRowKeys(a, b rowKey) int {
+	return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Window, b.Window), cmp.Compare(a.Targets, b.Targets),
+		e.compareLinks(a.Link, b.Link), e.compareLinks(a.SpeakerLink, b.SpeakerLink), cmp.Compare(a.role, b.role))
 }
 
-var reductionUnits = map[reduction]string{reducePassedPercent: "%", reduceFailedPercent: "%", reduceQuantile: "ms", reduceRatio: "x"}
-
-func (m *metric) computeValue(measure *Measure) float64 {
-	judged, failed := float64(measure.Total-measure.Excused), float64(measure.Failed)
-	switch m.reduction {
-	case reducePassedPercent:
-		return 100 * (judged - failed) / judged
-	case reduceFailedPercent:
-		return 100 * failed / judged
-	case reduceQuantile:
-		return measure.Durations.getQuantile(m.quantile)
-	case reduceRatio:
-		return (judged + failed) / judged
-	case reduceCount:
+// groupLinks returns the link classes that name the row of scope.
+func (e *evaluator) groupLinks(m *metric, scope Scope) Scope {
+	switch {
+	case m.grouping == byListener:
+		return Scope{Link: scope.Link}
+	case scope.Window != "":
+		return Scope{}
+	case m.grouping == byWorseLink:
+		return Scope{Link: slices.MaxFunc([]string{scope.Link, scope.SpeakerLink}, e.compareLinks)}
 	}
-	return failed
+	return Scope{Link: scope.Link, SpeakerLink: scope.SpeakerLink}
 }
 
-func describeScope(scope Scope) string {
-	parts := []string{cmp.Or(scope.Class, "all classes")}
-	if scope.Link != "" {
-		parts = append(parts, scope.Link)
+// listRowKeys returns the rows that include the samples of scope. Targets is set in one that pools windows.
+func (e *evaluator) listRowKeys(m *metric, scope Scope) (keys []rowKey) {
+	total := rowKey{Scope: e.groupLinks(m, scope)}
+	// The targets T11 to T15 say what holds in a window, and each of them includes T1.
+	if !e.isEnforced(m, &scope) || scope.Window != "" && !m.isFaultMetric && m.target != "T1" {
+		total.role = roleReported
+	} else if scope.Window != "" && !m.isFaultMetric {
+		total.role = roleSecondary
 	}
-	if scope.SpeakerLink != "" {
-		parts = append(parts, "speaker "+scope.SpeakerLink)
+	if m.poolsLinks && total.role != roleReported {
+		keys = append(keys, rowKey{Scope{Link: scope.Link, Window: scope.Window}, roleReported})
+		total.Link = ""
 	}
-	if scope.Window != "" {
-		parts = append(parts, scope.Window)
+	ownClass := rowKey{total.Scope, max(total.role, roleSecondary)}
+	ownClass.Class, ownClass.Window = scope.Class, scope.Window
+	if !e.EnforceByClass {
+		ownClass.role = roleReported
 	}
-	return strings.Join(parts, ", ")
+	if scope.Window == "" {
+		return append(keys, total, ownClass)
+	}
+	if !e.isSuite {
+		ownWindow := rowKey{total.Scope, max(total.role, roleCohort)}
+		ownWindow.Window = scope.Window
+		if e.cohortSizes[scope.Window] < minCohortSize {
+			ownWindow.role = roleReported
+		}
+		keys = append(keys, ownWindow)
+	}
+	total.Targets = cmp.Or(scope.Targets, noTarget)
+	if m.isFaultMetric {
+		total.Targets = m.target
+	}
+	total.Window = describeFaultKind(total.Targets, scope.Cohort)
+	return append(keys, total, ownClass)
+}
+
+func (e *evaluator) addToRow(rows rowSet, key rowKey, m *metric, scope *Scope, measure *Measure) {
+	r := rows[key]
+	if r == nil {
+		r = &row{windows: map[string]bool{}}
+		rows[key] = r
+	}
+	r.mergeMeasure(measure)
+	r.limitSum += e.getLimit(m, scope) * float64(measure.Total)
+	r.worstIndex = max(r.worstIndex, e.getLimitIndex(scope.Link), e.getLimitIndex(scope.SpeakerLink))
+	r.windows[scope.Window] = true
+}
+
+func (e *evaluator) makeRowCheck(m *metric, key rowKey, r *row) Check {
+	const limitScale = 1e6
+	if m.sampling == perViewer && m.grouping != byListener && key.Window != "" {
+		// A viewer has a tally for each link class of the speakers, and counts once.
+		var viewerCount uint64
+		for window := range r.windows {
+			viewerCount += e.cohortSizes[window]
+		}
+		r.TallyCount = min(r.TallyCount, max(viewerCount, 1))
+	}
+	c := m.makeCheck(&r.Measure, math.Round(limitScale*r.limitSum/float64(r.Total))/limitScale)
+	m.setScope(&c, &key.Scope)
+	if goal := m.goal[r.worstIndex]; goal != 0 {
+		c.Goal = &goal
+	}
+	c.Enforced = key.role == rolePrimary || key.role != roleReported && (c.Verdict != Insufficient || !c.Passed)
+	c.PerRun = c.PerRun || key.role == roleCohort
+	return c
+}
+
+func (m *metric) setScope(c *Check, scope *Scope) {
+	c.Scope, c.Class, c.Link, c.SpeakerLink, c.Window = m.describeScope(scope), scope.Class, scope.Link, scope.SpeakerLink, scope.Window
+}
+
+// listEmptyRows returns the enforced rows of m that sampled lacks. They fail in a suite. One run may lack a link
+// class by chance, so they fail in it only if a metric that applies to every link has no samples at all.
+func (e *evaluator) listEmptyRows(m *metric, sampled []Check) (checks []Check) {
+	if !e.needsSamples(m) {
+		return nil
+	}
+	hasSamples := func(scope Scope) bool {
+		return slices.ContainsFunc(sampled, func(c Check) bool {
+			return c.Enforced && (scope == Scope{} || c.Window == "" && c.Link == scope.Link && c.SpeakerLink == scope.SpeakerLink)
+		})
+	}
+	for _, scope := range slices.DeleteFunc(e.listExpectedScopes(m), hasSamples) {
+		c := m.makeCheck(&Measure{}, e.getLimit(m, &scope))
+		m.setScope(&c, &scope)
+		c.Enforced, c.PerRun = true, false
+		if e.isSuite || m.kinds == 0 && !hasSamples(Scope{}) {
+			c.Verdict = Fail
+		}
+		checks = append(checks, c)
+	}
+	return checks
+}
+
+// listExpectedScopes returns the rows of m that the viewers' links allow. An empty scope stands for any row.
+func (e *evaluator) listExpectedScopes(m *metric) []Scope {
+	if m.classWide || m.isFaultMetric || m.poolsLinks || len(e.viewerLinks) == 0 {
+		return []Scope{{}}
+	}
+	speakers := e.viewerLinks
+	if m.grouping == byListener && !m.dependsOnSpeaker {
+		speakers = map[viewerLink]bool{{}: true}
+	}
+	expected := map[rowKey]bool{}
+	for listener := range e.viewerLinks {
+		for speaker := range speakers {
+			scope := Scope{Link: listener.class, SpeakerLink: speaker.class}
+			if m.kinds.containsKind(max(listener.kind, speaker.kind)) && e.isEnforced(m, &scope) {
+				expected[rowKey{Scope: e.groupLinks(m, scope)}] = true
+			}
+		}
+	}
+	if len(expected) == 0 && m.kinds == 0 {
+		return []Scope{{}}
+	}
+	var scopes []Scope
+	for _, key := range slices.SortedFunc(maps.Keys(expected), e.compareRowKeys) {
+		scopes = append(scopes, key.Scope)
+	}
+	return scopes
 }

@@ -144,8 +144,8 @@ func computeDigest(data []byte) uint64 {
 	return digest.Sum64()
 }
 
-// judgeLostEvents counts the events acknowledged deliveryTimeout before Leave that the client lacks.
-func (r *Recorder) judgeLostEvents() {
+// evaluateLostEvents counts the events acknowledged deliveryTimeout before Leave that the client lacks.
+func (r *Recorder) evaluateLostEvents() {
 	due := r.end.Add(-deliveryTimeout)
 	if due.Sub(r.config.Start) < r.config.Link.getJoinAllowance() {
 		return
@@ -153,7 +153,7 @@ func (r *Recorder) judgeLostEvents() {
 	record := r.config.Class
 	record.mutex.RLock()
 	defer record.mutex.RUnlock()
-	v := excuseIf(lacksChances(r.config.Link.Downlink, due, r.end))
+	v := excuseIf(r.config.Link.isDeliveryExcused(due, r.end))
 	if !r.events.missingPages.IsEmpty() && r.end.Sub(r.events.loadedAt) > pageTimeout {
 		r.addVerdict(metricLostEvents, r.events.loadedAt, v)
 	}

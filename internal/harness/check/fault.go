@@ -32,10 +32,20 @@ type Window struct {
 	// Targets lists those of T11 to T15 that the interval tests.
 	Targets    []string
 	Start, End timeline.Instant
+	// HasLostCore is set for a client that was connected to a core which the fault hit.
+	HasLostCore bool
+}
+
+// noTarget is the kind of the faults that test none of T11 to T15.
+const noTarget = "no target"
+
+func describeFaultKind(targets, cohort string) string {
+	return "faults of " + targets + ": " + cohort
 }
 
 // faultState follows one client from the start of a window.
 type faultState struct {
+	hasLostCore bool
 	// firstWrite is the time of the first write submitted in the window, and firstAcknowledgement that
 	// of the first acceptance of any such write. Both are 0 before.
 	firstWrite, firstAcknowledgement timeline.Instant
@@ -45,7 +55,9 @@ type faultState struct {
 
 // resumption is the wait for the first frame captured after a fault.
 type resumption struct {
-	isDone, isExcused bool
+	// ids lists the metrics that still wait, and first is the first frame captured after the fault.
+	ids   []metricID
+	first publishedFrame
 	// lastCapture is the newest frame that was expected and not played.
 	lastCapture timeline.Instant
 }
@@ -67,10 +79,10 @@ func (r *Recorder) observeFaultRequest(now timeline.Instant, kind class.RequestK
 	}
 }
 
-// observeFaultAnswer judges any answer to request, also a pending one, in the windows that contain request.
+// observeFaultAnswer evaluates any answer to request, also a pending one, in the windows that contain request.
 func (r *Recorder) observeFaultAnswer(now timeline.Instant, request *pendingRequest, answer *class.Answer) {
-	isFirst, isAccepted := !request.hasAnswer, answer.Outcome == class.OutcomeAccepted
-	request.hasAnswer = true
+	isFirst, isAccepted := request.firstAnswer == 0, answer.Outcome == class.OutcomeAccepted
+	request.firstAnswer = cmp.Or(request.firstAnswer, now)
 	for index := range r.windows[1:] {
 		w := &r.windows[1+index]
 		if !isWrite(request.kind) || !w.containsTime(request.time) {
@@ -83,19 +95,19 @@ func (r *Recorder) observeFaultAnswer(now timeline.Instant, request *pendingRequ
 			w.group.Measures[metricAcknowledgedWithoutQuorum].mergeMeasure(&Measure{Failed: 1, Worst: r.makeSample(request.time, 0)})
 		}
 		if isFirst {
-			r.judgePromotion(w, request, now.Sub(request.time), answer.Outcome == class.OutcomeRefused)
+			r.evaluatePromotion(w, request, now.Sub(request.time), answer.Outcome == class.OutcomeRefused)
 		}
 	}
 }
 
-// judgePromotion judges the first answer to an invitation, unless the quorum returns before it is due.
-func (r *Recorder) judgePromotion(w *window, request *pendingRequest, d time.Duration, isRefused bool) {
+// evaluatePromotion evaluates the first answer to an invitation, unless the quorum returns before it is due.
+func (r *Recorder) evaluatePromotion(w *window, request *pendingRequest, d time.Duration, isRefused bool) {
 	if request.kind != class.RequestInvite || !w.hasTarget("T12") || request.time.Add(answerDeadline) > min(w.end, r.end) {
 		return
 	}
 	v := verdictPassed
 	if d > answerDeadline {
-		v = excuseIf(r.config.Link.lacksChancesEitherWay(request.time, answerDeadline))
+		v = excuseIf(r.config.Link.isRequestExcused(request.time, answerDeadline))
 	}
 	w.group.Measures[metricPromotionAnswer].addDuration(v, r.makeSample(request.time, d))
 	if request.time >= w.start.Add(refusalDelay) {
@@ -103,11 +115,11 @@ func (r *Recorder) judgePromotion(w *window, request *pendingRequest, d time.Dur
 	}
 }
 
-// judgeUnansweredPromotion is called at Leave.
-func (r *Recorder) judgeUnansweredPromotion(request *pendingRequest) {
+// evaluateUnansweredPromotion is called at Leave.
+func (r *Recorder) evaluateUnansweredPromotion(request *pendingRequest) {
 	for index := range r.windows[1:] {
-		if w := &r.windows[1+index]; !request.hasAnswer && w.containsTime(request.time) {
-			r.judgePromotion(w, request, neverDuration, false)
+		if w := &r.windows[1+index]; request.firstAnswer == 0 && w.containsTime(request.time) {
+			r.evaluatePromotion(w, request, neverDuration, false)
 		}
 	}
 }
@@ -125,77 +137,106 @@ func (r *Recorder) observeFaultRelease(now timeline.Instant, event *class.Event)
 	}
 }
 
-// getResumptionMetric returns the metric that measures when p resumes at this client after w's fault.
-func (r *Recorder) getResumptionMetric(w *window, p *publication) (id metricID, isMeasured bool) {
-	cohort := w.group.Scope.Cohort
-	switch {
-	case p.Teacher && p.Video:
-		return metricVideoBack, cohort == CohortAffected && w.hasTarget("T13")
-	case p.Teacher:
-		return metricHearingAgain, cohort == CohortCold && w.hasTarget("T14")
+// findQuorumLoss returns the window without a quorum that overlaps span, or nil. The election after it takes up to
+// writeDeadline.
+func (r *Recorder) findQuorumLoss(span interval) *window {
+	for index := range r.windows[1:] {
+		if w := &r.windows[1+index]; w.hasTarget("T12") && w.start <= span.end && span.start.Add(-writeDeadline) < w.end {
+			return w
+		}
 	}
-	return metricHeardAgain, r.config.Teacher && !p.Video && w.hasTarget("T15")
+	return nil
+}
+
+// requiresResumption reports whether T15 bounds the time until video and acknowledgements resume in w.
+func (r *Recorder) requiresResumption(w *window) bool {
+	return w.hasTarget("T15") && r.findQuorumLoss(interval{w.start, w.start.Add(writeDeadline)}) == nil
+}
+
+// listResumptionMetrics returns the metrics that measure when p resumes at this client after w's fault.
+func (r *Recorder) listResumptionMetrics(w *window, p *publication) (ids []metricID) {
+	addMetric := func(id metricID, isMeasured bool) {
+		if isMeasured {
+			ids = append(ids, id)
+		}
+	}
+	switch cohort := w.group.Scope.Cohort; {
+	case p.Teacher && p.Video:
+		addMetric(metricVideoBack, cohort == CohortAffected && w.hasTarget("T13"))
+		addMetric(metricVideoResumed, r.requiresResumption(w))
+	case p.Teacher:
+		addMetric(metricHearingAgain, cohort == CohortCold && w.hasTarget("T14"))
+	default:
+		addMetric(metricHeardAgain, r.config.Teacher && !p.Video && w.hasTarget("T15"))
+	}
+	return ids
 }
 
 // observeResumption is called for each expected frame, in order of capture.
-func (r *Recorder) observeResumption(p *publication, frame publishedFrame, m mark) {
+func (r *Recorder) observeResumption(f *expectedFrame) {
+	p := f.publication
 	for index := range r.windows[1:] {
 		w := &r.windows[1+index]
-		if !w.containsTime(frame.Capture) || p.Frames[0].Capture >= w.start {
-			continue
-		}
-		if _, isMeasured := r.getResumptionMetric(w, p); !isMeasured {
+		if !w.containsTime(f.Capture) || p.Frames[0].Capture >= w.start {
 			continue
 		}
 		state := w.resumptions[p]
 		if state == nil {
-			state = &resumption{isExcused: r.config.Link.lacksPathChances(frame, p.Video, heardDeadline)}
+			state = &resumption{ids: r.listResumptionMetrics(w, p), first: f.publishedFrame}
 			if w.resumptions == nil {
 				w.resumptions = map[*publication]*resumption{}
 			}
 			w.resumptions[p] = state
 		}
-		if state.lastCapture = frame.Capture; !state.isDone && m&markPlayed != 0 {
-			d := frame.Capture.Sub(w.start)
-			if !p.Video { // The screen is frozen only for the frames that are missing.
-				d += m.getDelay()
-			}
-			r.judgeResumption(w, p, d)
+		state.lastCapture = f.Capture
+		if len(state.ids) > 0 && f.mark.isPlayed() {
+			r.evaluateResumption(w, p, f.Capture.Sub(w.start), f.mark.getDelay())
 		}
 	}
 }
 
-func (r *Recorder) judgeResumption(w *window, p *publication, d time.Duration) {
-	state, v := w.resumptions[p], verdictPassed
-	if state.isDone = true; d > heardDeadline {
-		v = excuseIf(state.isExcused)
+// evaluateResumption evaluates the first frame that was played, which was captured age after the fault.
+func (r *Recorder) evaluateResumption(w *window, p *publication, age, delay time.Duration) {
+	state := w.resumptions[p]
+	for _, id := range state.ids {
+		sample, v, deadline := r.makeSample(w.start, age+delay), verdictPassed, time.Duration(metrics[id].limit[0])*time.Millisecond
+		if id == metricVideoBack { // The screen is frozen only for the frames that are missing.
+			sample.Duration = age
+		} else if id == metricHeardAgain {
+			sample.User = p.User
+		}
+		if age >= neverDuration && state.lastCapture.Sub(w.start) <= deadline {
+			continue
+		}
+		if sample.Duration > deadline {
+			v = excuseIf(r.config.Link.isFrameExcused(state.first, deadline))
+		}
+		r.getSpeakerMeasure(w, id, p.SpeakerLink).addDuration(v, sample)
 	}
-	id, _ := r.getResumptionMetric(w, p)
-	sample := r.makeSample(w.start, d)
-	if id == metricHeardAgain {
-		sample.User = p.User
+	if slices.Contains(state.ids, metricHearingAgain) && (age < neverDuration || state.lastCapture.Sub(w.start) > heardDeadline) {
+		w.group.Measures[metricRefusedAudio].addVerdict(failIf(age >= neverDuration), r.makeSample(w.start, age))
 	}
-	r.config.Summary.getSpeakerGroup(w.group, p.SpeakerLink).Measures[id].addDuration(v, sample)
-	if id == metricHearingAgain {
-		w.group.Measures[metricRefusedAudio].addVerdict(failIf(d >= neverDuration), sample)
-	}
+	state.ids = nil
 }
 
-// finishFault judges what never happened in w.
+// finishFault evaluates what never happened in w.
 func (r *Recorder) finishFault(w *window) {
 	// The order does not matter: measures merge commutatively.
-	for p, state := range w.resumptions {
-		if !state.isDone && state.lastCapture.Sub(w.start) > heardDeadline {
-			r.judgeResumption(w, p, neverDuration)
-		}
+	for p := range w.resumptions {
+		r.evaluateResumption(w, p, neverDuration, 0)
 	}
-	if !r.config.Teacher || !w.hasTarget("T11") || w.firstWrite == 0 {
+	d := neverDuration
+	if w.firstAcknowledgement != 0 {
+		d = w.firstAcknowledgement.Sub(w.start)
+	}
+	if !r.config.Teacher || w.firstWrite == 0 || d == neverDuration && r.end.Sub(w.start) <= writeDeadline {
 		return
 	}
-	if w.firstAcknowledgement != 0 {
-		w.group.Measures[metricWritesResumed].addDuration(verdictPassed, r.makeSample(w.start, w.firstAcknowledgement.Sub(w.start)))
-	} else if r.end.Sub(w.start) > writeDeadline {
-		w.group.Measures[metricWritesResumed].addDuration(verdictFailed, r.makeSample(w.start, neverDuration))
+	if w.hasTarget("T11") {
+		w.group.Measures[metricWritesResumed].addDuration(verdictPassed, r.makeSample(w.start, d))
+	}
+	if r.requiresResumption(w) {
+		w.group.Measures[metricAnswersResumed].addDuration(verdictPassed, r.makeSample(w.start, d))
 	}
 }
 
@@ -208,11 +249,15 @@ type view struct {
 }
 
 var (
-	audioMetrics     = []metricID{metricTeacherAudio, metricViewers, metricSpeakerAudio}
-	bystanderMetrics = append(slices.Clone(audioMetrics), metricTeacherFreeze, metricTeacherFrames, metricStudentFreeze, metricStudentFrames, metricStageAudio)
+	audioMetrics = []metricID{metricTeacherAudio, metricStageTeacherAudio, metricViewers, metricSpeakerAudio, metricNarrowSpeakerAudio}
+	videoMetrics = []metricID{metricTeacherFreeze, metricTeacherFrames, metricStudentFreeze, metricStudentFrames}
+	stageMetrics = []metricID{
+		metricCleanStageDelay, metricStageAudio, metricPlainStageAudio, metricNarrowStageAudio, metricNarrowStageDelay,
+	}
+	bystanderMetrics = slices.Concat(audioMetrics, videoMetrics, stageMetrics)
 
 	views = []view{
-		{"T12", "quorumless_", CohortNoQuorum, append(slices.Clone(audioMetrics), metricTeacherFreeze, metricStageAudio, metricSpeakersDropped)},
+		{"T12", "quorumless_", CohortNoQuorum, slices.Concat(audioMetrics, stageMetrics, []metricID{metricTeacherFreeze, metricSpeakersDropped})},
 		{"T13", "displaced_", CohortAffected, audioMetrics},
 		{"T13", "bystander_", CohortBystanders, bystanderMetrics},
 		{"T14", "unaffected_", CohortBystanders, bystanderMetrics},
@@ -232,7 +277,8 @@ func listMetrics() []metric {
 			m := metrics[id]
 			m.target, m.name, m.source, m.cohort, m.isFaultMetric = v.target, v.prefix+m.name, id, v.cohort, true
 			// Each cohort has the teacher's audio, but not every one has a speaker or a stage.
-			if m.mayLackSamples = id != metricTeacherAudio; !m.mayLackSamples && v.cohort != CohortBystanders {
+			m.mayLackSamples = id != metricTeacherAudio
+			if !m.mayLackSamples && v.cohort != CohortBystanders {
 				m.goal[0] = 100
 			}
 			all = append(all, m)

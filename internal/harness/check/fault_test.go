@@ -44,6 +44,12 @@ func newFaultLesson(cohort string) *lesson {
 	return l
 }
 
+// addTap makes c raise a hand at the second at, and get an answer with outcome latency seconds later.
+func (c *client) addTap(at, latency float64, outcome class.Outcome) {
+	c.steps = append(c.steps, step{time: getInstant(at), request: &class.Request{Sequence: lastSequence, Kind: class.RequestRaiseHand}},
+		step{time: getInstant(at + latency), answer: &class.Answer{Sequence: lastSequence, Outcome: outcome}})
+}
+
 func isPromotionAnswer(s *step) bool { return s.answer != nil && s.answer.Sequence == lastSequence }
 
 func (l *lesson) listFailedFaultMetrics() (names []string) {
@@ -74,6 +80,15 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 	}{
 		{"writes stall", CohortBystanders, func(l *lesson) { l.teacher.delaySteps(3*time.Second, matchAnswer(nodeFaultTime)) }, []string{"writes_resumed_max"}, nil},
 		{"writes never resume", CohortBystanders, func(l *lesson) { l.teacher.deleteSteps(matchAnswer(nodeFaultTime)) }, []string{"writes_resumed_max"}, nil},
+		{"writes stall after the failure of a core", CohortBystanders, func(l *lesson) {
+			l.teacher.delaySteps(3*time.Second, matchAnswer(nodeFaultTime))
+		}, []string{"acknowledgements_resumed_max"}, nil},
+		{"video stops for 3 s", CohortAffected, func(l *lesson) {
+			l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && matchCapture(0, nodeFaultTime, nodeFaultTime+2.3)(s) })
+		}, []string{"video_resumed_max"}, nil},
+		{"hand unanswered without quorum", CohortBystanders, func(l *lesson) {
+			l.viewer.addTap(quorumLossTime+1, 0.501, class.OutcomeRefused)
+		}, []string{"quorumless_hand_answer_p99"}, nil},
 		{"promotion refused late", CohortBystanders, func(l *lesson) { l.teacher.delaySteps(401*time.Millisecond, isPromotionAnswer) }, []string{"promotion_answer_max"}, []string{"promotions_not_refused"}},
 		{"promotion never answered", CohortBystanders, func(l *lesson) { l.teacher.deleteSteps(isPromotionAnswer) }, []string{"promotion_answer_max", "promotions_not_refused"}, nil},
 		{"promotion pending after 1 s", CohortBystanders, func(l *lesson) { l.teacher.findStep(isPromotionAnswer).answer.Outcome = class.OutcomePending }, []string{"promotions_not_refused"}, []string{"promotion_answer_max"}},

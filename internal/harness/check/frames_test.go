@@ -25,8 +25,8 @@ func TestSpeechIsExpectedUntilTheAppliedReleaseOrItsRequest(t *testing.T) {
 				Acknowledgements: []acknowledgement{{Stamp: finalStamp, Submitted: test.submitted}},
 			},
 		}}
-		judge := frameJudge{Recorder: &Recorder{hasClockOffset: true}, data: data}
-		actual := judge.limitToGrant(interval{0, timeline.Never}, &publication{User: "speaker", Grant: 1}, &track{})
+		evaluate := frameEvaluator{Recorder: &Recorder{hasClockOffset: true}, data: data}
+		actual := evaluate.limitToGrant(interval{0, timeline.Never}, &publication{User: "speaker", Grant: 1}, &track{})
 		if actual != (interval{100, test.expected}) {
 			t.Errorf("%s: interval = %v, expected 100 to %d", name, actual, test.expected)
 		}

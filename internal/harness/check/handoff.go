@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -11,8 +10,10 @@ import (
 )
 
 const (
-	// handoffTimeout ends a handoff that has not settled.
+	// handoffTimeout, plus the allowance for its stalls, ends a handoff that has not settled.
 	handoffTimeout = 2 * settleDeadline
+	// stallAllowance is the time to settle for each unit of an excused stall.
+	stallAllowance = 6
 	// settledFrameCount consecutive frames show that playout has settled. In the audience their delays
 	// stay within settledDelayRange, which is a rate within 5% of 1.
 	settledFrameCount = 25
@@ -28,13 +29,15 @@ type handoffState struct {
 	// position is the capture time of the last teacher's frame played.
 	position timeline.Instant
 
-	// active is set during a handoff, which lasts from start until it has settled and minEnd has passed.
-	active, up, settled bool
-	start, minEnd, end  timeline.Instant
-	settleRun, rateRun  frameRun
+	// active is the handoff in progress, or nil. It lasts from start until it has settled and minEnd has passed.
+	active             *handoff
+	start, minEnd      timeline.Instant
+	settleRun, rateRun frameRun
 
-	// The capture times of the frames that belong to a handoff, and of those due at the stage deadline.
-	handoffIntervals, stageIntervals []interval
+	// pending lists the handoffs whose frames have not all been evaluated.
+	pending []*handoff
+	// stageIntervals holds the capture times of the frames that are due at the stage deadline.
+	stageIntervals []interval
 }
 
 // frameRun is a sequence of played frames.
@@ -62,9 +65,12 @@ func (r *Recorder) observeOwnSlot(now timeline.Instant) {
 	if holdsSlot != h.holdsSlot {
 		r.endHandoff(now)
 		if !r.events.ended {
-			h.active, h.up, h.settled = true, holdsSlot, false
+			h.active = &handoff{
+				isUp: holdsSlot, settleDuration: neverDuration,
+				times: interval{now, timeline.Never}, captures: interval{h.getNextCapture(now), timeline.Never},
+			}
 			h.start, h.minEnd, h.settleRun, h.rateRun = now, now.Add(settleDeadline), frameRun{}, frameRun{}
-			h.handoffIntervals = append(h.handoffIntervals, interval{h.getNextCapture(now), timeline.Never})
+			h.pending = append(h.pending, h.active)
 		}
 	}
 	switch {
@@ -73,7 +79,7 @@ func (r *Recorder) observeOwnSlot(now timeline.Instant) {
 		h.stageIntervals = append(h.stageIntervals, interval{now, timeline.Never})
 		r.reportOwnGrant(now, &stage[slot])
 	case !granted && h.granted:
-		h.stageIntervals[len(h.stageIntervals)-1].end = now.Add(-stageDeadline)
+		h.stageIntervals[len(h.stageIntervals)-1].end = now.Add(-r.config.Link.getKind(now).getStageDeadline())
 	}
 	h.holdsSlot, h.granted = holdsSlot, granted
 }
@@ -83,66 +89,63 @@ func (h *handoffState) getNextCapture(now timeline.Instant) timeline.Instant {
 	return max(h.position+1, now.Add(-liveDeadline))
 }
 
+// findHandoff returns the handoff to which the frames of the time capture belong, or nil.
+func (h *handoffState) findHandoff(capture timeline.Instant) *handoff {
+	for _, pending := range h.pending {
+		if pending.captures.containsTime(capture) {
+			return pending
+		}
+	}
+	return nil
+}
+
+// reportOwnGrant records the due time of the first frame, whose capture starts when the grant has crossed the downlink.
 func (r *Recorder) reportOwnGrant(now timeline.Instant, slot *class.SlotState) {
 	if r.hasClockOffset {
 		now = timeline.Instant(slot.Since - r.clockOffset)
 	}
-	excused := r.config.Link.lacksChancesEitherWay(now, heardDeadline)
+	l := &r.config.Link
+	isExcused := l.sendFrame(dueTime{time: now}.crossLink(l.Downlink)).isExcusedFrom(now.Add(heardDeadline))
 	r.config.Class.updateData(func(data *classData) {
 		if isValidIndex(slot.Grant) {
-			data.getEvent(slot.Grant).Excused = excused
+			record := data.getEvent(slot.Grant)
+			record.Excused, record.SpeakerKind = isExcused, l.getKind(now)
 		}
 	})
 }
 
 func (r *Recorder) expireHandoff(now timeline.Instant) {
-	switch h := &r.handoff; {
-	case !h.active:
-	case h.settled && now >= h.minEnd:
-		r.endHandoff(h.minEnd)
-	case now.Sub(h.start) >= handoffTimeout && now >= h.minEnd:
-		r.endHandoff(max(h.start.Add(handoffTimeout), h.minEnd))
-	}
-}
-
-// endHandoff gives no settling sample if the next handoff or Leave interrupts one that could still settle
-// by the deadline.
-func (r *Recorder) endHandoff(now timeline.Instant) {
 	h := &r.handoff
-	if !h.active {
+	if h.active == nil {
 		return
 	}
-	h.active, h.end = false, now
-	h.handoffIntervals[len(h.handoffIntervals)-1].end = h.getNextCapture(now)
-	if !h.settled && now.Sub(h.start) > settleDeadline+settledFrameCount*wire.AudioFrameDuration {
-		r.judgeSettling(neverDuration)
+	end := h.minEnd
+	if !h.active.hasSettled() {
+		end = max(end, h.start.Add(min(handoffTimeout+stallAllowance*h.active.holeDuration, neverDuration)))
+	}
+	if now >= end {
+		r.endHandoff(end)
 	}
 }
 
-func (r *Recorder) judgeSettling(d time.Duration) {
-	id, v := metricSettleDown, verdictPassed
-	if r.handoff.up {
-		id = metricSettleUp
+func (r *Recorder) endHandoff(now timeline.Instant) {
+	if h := &r.handoff; h.active != nil {
+		h.active.times.end, h.active.captures.end = now, h.getNextCapture(now)
+		h.active = nil
 	}
-	if d > settleDeadline {
-		v = excuseIf(r.config.Link.lacksChancesEitherWay(r.handoff.start, settleDeadline))
-	}
-	r.addDuration(id, r.handoff.start, d, v)
 }
 
-// observeHandoffFrame judges the step from t.last to current, both frames of the teacher's audio.
+// observeHandoffFrame observes the step from t.last to current, both frames of the teacher's audio.
 func (r *Recorder) observeHandoffFrame(t *track, current *playedFrame, concealedCount uint32) {
 	h := &r.handoff
-	hole := current.time.Sub(t.last.getEndTime())
-	// A gap that starts in a handoff counts even if the handoff ends first.
-	if t.hasPlayed && (h.active || t.last.getEndTime() < h.end) {
-		v := r.judgeGap(&t.last, current, hole)
-		r.updateMeasures(metricGaps, current.time, "", func(m *Measure) { m.addVerdict(v, r.makeSample(current.time, hole)) })
+	silence := interval{t.last.getEndTime(), current.time}
+	if t.hasPlayed && silence.getDuration() > recoveryTolerance {
+		h.addHole(hole{silence, current.capture})
 	}
 	if !t.hasPlayed {
 		h.rateRun = frameRun{} // The teacher's new session follows a time without frames.
-	} else if h.active {
-		if concealedCount > 0 || hole > maxGap {
+	} else if h.active != nil {
+		if concealedCount > 0 || silence.getDuration() > maxGap {
 			h.rateRun = frameRun{}
 		}
 		r.observeRate(current)
@@ -152,28 +155,15 @@ func (r *Recorder) observeHandoffFrame(t *track, current *playedFrame, concealed
 	r.expireHandoff(current.time)
 }
 
-// clampDeadline returns the deadline of a frame for a client that plays at delay.
-func clampDeadline(delay time.Duration) time.Duration {
-	return min(max(delay, stageDeadline), liveDeadline)
-}
-
-func (r *Recorder) judgeGap(last, current *playedFrame, hole time.Duration) verdict {
-	if hole <= maxGap {
-		return verdictPassed
-	}
-	deadline := clampDeadline(last.getDelay())
-	isExcused := func(capture timeline.Instant) bool {
-		return lacksChances(r.config.Link.Downlink, getAvailableTime(capture, false), capture.Add(deadline))
-	}
-	if isExcused(current.capture) {
-		return verdictExcused
-	}
-	for capture := last.capture.Add(wire.AudioFrameDuration); capture < current.capture; capture = capture.Add(wire.AudioFrameDuration) {
-		if isExcused(capture) {
-			hole -= last.duration
+// addHole gives added to the first handoff that it touches.
+func (h *handoffState) addHole(added hole) {
+	for _, pending := range h.pending {
+		if added.start < pending.times.end && added.end >= pending.times.start {
+			pending.holes = append(pending.holes, added)
+			pending.holeDuration += added.getDuration()
+			return
 		}
 	}
-	return excuseIf(hole <= maxGap)
 }
 
 // observeRate compares the audio played in a run with the time that it took. The run's ends may be
@@ -195,14 +185,14 @@ func (r *Recorder) observeRate(current *playedFrame) {
 
 func (r *Recorder) observeSettling(current *playedFrame) {
 	h, delay := &r.handoff, current.getDelay()
-	if h.settled {
+	if h.active.hasSettled() {
 		return
 	}
-	// The stage deadline does not apply below minStageBitrate. Such a speaker has also settled at any steady
-	// delay within the live deadline, like a viewer.
-	isAtStageDelay, isInFinalPhase := h.up && delay <= stageDeadline, !h.up && h.phase == participant.PhaseAudience
-	if h.up && h.phase == participant.PhaseOnStage && !r.config.Link.hasStageCapacity(current.capture) {
-		isInFinalPhase = true
+	kind := r.config.Link.getKind(current.capture)
+	isAtStageDelay, isInFinalPhase := h.active.isUp && delay <= kind.getStageDeadline(), h.phase == participant.PhaseAudience
+	if h.active.isUp {
+		// T5 bounds only the median of a narrow link, which has therefore also settled at any steady delay.
+		isInFinalPhase = h.phase == participant.PhaseOnStage && kind == kindNarrow
 	}
 	if !isAtStageDelay && (!isInFinalPhase || delay > liveDeadline) {
 		h.settleRun = frameRun{}
@@ -211,14 +201,8 @@ func (r *Recorder) observeSettling(current *playedFrame) {
 	if !isAtStageDelay && (delay-h.settleRun.delay).Abs() > settledDelayRange {
 		h.settleRun = frameRun{}
 	}
-	if h.settleRun.addFrame(current); h.settleRun.count == settledFrameCount {
-		h.settled, h.minEnd = true, max(h.minEnd, current.time)
-		r.judgeSettling(h.settleRun.start.Sub(h.start))
+	h.settleRun.addFrame(current)
+	if h.settleRun.count == settledFrameCount {
+		h.active.settleDuration, h.minEnd = h.settleRun.start.Sub(h.start), max(h.minEnd, current.time)
 	}
-}
-
-func (h *handoffState) dropIntervalsBefore(at timeline.Instant) {
-	isPast := func(i interval) bool { return i.end <= at }
-	h.handoffIntervals = slices.DeleteFunc(h.handoffIntervals, isPast)
-	h.stageIntervals = slices.DeleteFunc(h.stageIntervals, isPast)
 }

@@ -172,7 +172,7 @@ func (l *lesson) addPublication(c *client, stream wire.StreamID, video synth.Vid
 	addFrame := func(frame *synth.Frame) {
 		clone := &lessonFrame{Frame: synth.Frame{Header: frame.Header, Payload: slices.Clone(frame.Payload)}, stream: stream}
 		l.frames = append(l.frames, clone)
-		c.steps = append(c.steps, step{time: getAvailableTime(frame.Capture, frame.Video), published: clone})
+		c.steps = append(c.steps, step{time: frame.Capture.Add(wire.AudioFrameDuration), published: clone})
 	}
 	// Small payloads keep the tests fast under the race detector. The checks use the bitrates in l.media.
 	video.Layers = slices.Clone(video.Layers)
@@ -374,8 +374,6 @@ func (o outageTrace) ProbeDelivery(sent timeline.Instant) (timeline.Instant, boo
 func (o outageTrace) GetCapacity(timeline.Instant) (bitsPerSecond, lossRate float64) {
 	return o.bitsPerSecond, o.lossRate
 }
-
-func (outageTrace) GetMinDelay(timeline.Instant) time.Duration { return 20 * time.Millisecond }
 
 func makeOutage(start, end float64) outageTrace {
 	return outageTrace{outage: interval{getInstant(start), getInstant(end)}}

@@ -8,8 +8,11 @@ import (
 // Deadlines that classify a single frame or request. They apply while recording, so a Policy cannot
 // change them.
 const (
-	liveDeadline   = time.Second
-	stageDeadline  = 300 * time.Millisecond
+	liveDeadline        = time.Second
+	stageDeadline       = 300 * time.Millisecond
+	narrowStageDeadline = 500 * time.Millisecond
+	// skipDeadline is the latest due time of speech that a handoff must not skip.
+	skipDeadline   = 900 * time.Millisecond
 	answerDeadline = 500 * time.Millisecond
 	maxFreeze      = 500 * time.Millisecond
 	maxGap         = 40 * time.Millisecond
@@ -26,8 +29,10 @@ type metricID int
 
 const (
 	metricTeacherAudio metricID = iota
+	metricStageTeacherAudio
 	metricViewers
 	metricSpeakerAudio
+	metricNarrowSpeakerAudio
 	metricCorruptFrames
 	metricTeacherFreeze
 	metricTeacherFrames
@@ -39,18 +44,28 @@ const (
 	metricDelay
 	metricCreep
 	metricGrowth
+	metricCleanStageDelay
 	metricStageAudio
-	metricStageAudioLowCapacity
+	metricPlainStageAudio
 	metricStageDelay
+	metricNarrowStageAudio
+	metricNarrowStageDelay
 	metricDoubledFrames
 	metricOwnVoice
-	metricSkippedSpeech
-	metricGaps
 	metricDeclaredRate
 	metricObservedRate
+	metricSkippedRun
+	metricCleanSkippedSpeech
+	metricCleanGaps
+	metricCleanHeard
+	metricCleanSettleUp
+	metricCleanSettleDown
+	metricSkips
+	metricNarrowSkips
+	metricGaps
+	metricNarrowGaps
 	metricHeard
-	metricSettleUp
-	metricSettleDown
+	metricSettle
 	metricVoiceDrift
 	metricPictureDrift
 	metricHandAnswer
@@ -70,12 +85,15 @@ const (
 	metricWritesResumed
 	metricPromotionAnswer
 	metricPromotionsNotRefused
+	metricQuorumlessHandAnswer
 	metricAcknowledgedWithoutQuorum
 	metricVideoBack
 	metricRefusedAudio
 	metricHearingAgain
 	metricSpeakersDropped
 	metricHeardAgain
+	metricVideoResumed
+	metricAnswersResumed
 	metricJoin
 	metricJoinRequest
 	metricOverhead
@@ -113,6 +131,42 @@ const (
 	reduceRatio
 )
 
+// sampling names the independent samples of a metric.
+type sampling uint8
+
+const (
+	// perSample metrics count taps, joins, handoffs or viewers, each of which is independent.
+	perSample sampling = iota
+	// perViewer and perPair metrics count frames or time. They are recorded through a tally.
+	perViewer
+	perPair
+)
+
+// grouping says which links share a row.
+type grouping uint8
+
+const (
+	// byListener has a row for each link class of the client.
+	byListener grouping = iota
+	// byPair has one for each link class of the client and of the speaker, and byWorseLink one for the worse of both.
+	// In a fault's window both have a single row.
+	byPair
+	byWorseLink
+)
+
+// kindSet is a set of linkKind. The empty set stands for all.
+type kindSet uint8
+
+const (
+	cleanLinks  kindSet = 1 << kindClean
+	lossyLinks  kindSet = 1 << kindLossy
+	narrowLinks kindSet = 1 << kindNarrow
+	wideLinks           = cleanLinks | lossyLinks
+	otherLinks          = lossyLinks | narrowLinks
+)
+
+func (s kindSet) containsKind(kind linkKind) bool { return s == 0 || s&(1<<kind) != 0 }
+
 // linkClasses orders the elements of a linkLimits.
 var linkClasses = [...]string{"clean", "fair", "poor", "bad"}
 
@@ -126,8 +180,17 @@ type metric struct {
 	target, name string
 	reduction    reduction
 	quantile     float64
-	// A goal of 0 means that the target states none.
+	// limit and goal are indexed by the worse of the client's and the speaker's link class. A goal of 0 is none.
 	limit, goal linkLimits
+	// cleanListenerLimit, if set, replaces limit at a clean client, and cleanSpeakerLimit for a clean speaker.
+	cleanListenerLimit, cleanSpeakerLimit float64
+	sampling                              sampling
+	grouping                              grouping
+	// kinds are those of the links, or pairs of links, that give samples. dependsOnSpeaker is implied by grouping.
+	kinds            kindSet
+	dependsOnSpeaker bool
+	// isSafety metrics fail even when the load generator is late. It is implied for T9 and T10.
+	isSafety bool
 	// classWide metrics have no link class.
 	classWide bool
 	// poolsLinks metrics are enforced over the enforced link classes together, and reported for each.
@@ -144,46 +207,95 @@ type metric struct {
 	source metricID
 }
 
+// makeShare returns a metric of the percentage of samples that pass.
+func makeShare(target, name string, limit linkLimits, options metric) metric {
+	options.target, options.name, options.reduction, options.limit = target, name, reducePassedPercent, limit
+	return options
+}
+
+// makeQuantile returns a metric of durations, whose limit is limitMs in every link class.
+func makeQuantile(target, name string, quantile, limitMs float64, options metric) metric {
+	options.target, options.name, options.reduction = target, name, reduceQuantile
+	options.quantile, options.limit = quantile, repeatLimit(limitMs)
+	return options
+}
+
+var (
+	freezeLimits = linkLimits{1, 2, 5, 10}
+	freezeGoals  = linkLimits{0.1, 0.3, 1, 3}
+	joinLimits   = linkLimits{1000, 3000, 3000, 3000}
+)
+
 // metrics is the list of checks. docs/checks.md defines each.
 var metrics = [metricCount]metric{
-	metricTeacherAudio:  {target: "T1", name: "teacher_audio_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.9), goal: repeatLimit(99.99)},
-	metricViewers:       {target: "T1", name: "viewers_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.5), poolsLinks: true},
-	metricSpeakerAudio:  {target: "T1", name: "speaker_audio_on_time", reduction: reducePassedPercent, limit: repeatLimit(99)},
-	metricCorruptFrames: {target: "T1", name: "corrupt_frames"},
+	metricTeacherAudio: makeShare("T1", "teacher_audio_on_time", repeatLimit(99.9),
+		metric{goal: repeatLimit(99.99), sampling: perViewer}),
+	metricStageTeacherAudio: makeShare("T1", "stage_teacher_audio_on_time", repeatLimit(99.9),
+		metric{goal: repeatLimit(99.99), sampling: perViewer, mayLackSamples: true}),
+	metricViewers: makeShare("T1", "viewers_on_time", repeatLimit(99.5), metric{poolsLinks: true}),
+	metricSpeakerAudio: makeShare("T1", "speaker_audio_on_time", repeatLimit(99.9),
+		metric{sampling: perViewer, grouping: byPair, kinds: wideLinks}),
+	metricNarrowSpeakerAudio: makeShare("T1", "narrow_speaker_audio_on_time", repeatLimit(99.5),
+		metric{sampling: perViewer, grouping: byPair, kinds: narrowLinks}),
+	metricCorruptFrames: {target: "T1", name: "corrupt_frames", isSafety: true},
 
-	metricTeacherFreeze:    {target: "T2", name: "teacher_video_frozen", reduction: reduceFailedPercent, limit: linkLimits{1, 2, 5, 10}, goal: linkLimits{0.1, 0.3, 1, 3}},
-	metricTeacherFrames:    {target: "T2", name: "teacher_video_on_time", reduction: reducePassedPercent, limit: repeatLimit(90)},
-	metricStudentFreeze:    {target: "T2", name: "student_video_frozen", reduction: reduceFailedPercent, limit: linkLimits{1, 2, 5, 10}, goal: linkLimits{0.1, 0.3, 1, 3}},
-	metricStudentFrames:    {target: "T2", name: "student_video_on_time", reduction: reducePassedPercent, limit: repeatLimit(90)},
-	metricBrokenReferences: {target: "T2", name: "broken_references"},
+	metricTeacherFreeze: {
+		target: "T2", name: "teacher_video_frozen", reduction: reduceFailedPercent, limit: freezeLimits, goal: freezeGoals,
+		sampling: perViewer,
+	},
+	metricTeacherFrames: makeShare("T2", "teacher_video_on_time", repeatLimit(90), metric{sampling: perViewer}),
+	metricStudentFreeze: {
+		target: "T2", name: "student_video_frozen", reduction: reduceFailedPercent, limit: freezeLimits, goal: freezeGoals,
+		sampling: perViewer, grouping: byPair,
+	},
+	metricStudentFrames:    makeShare("T2", "student_video_on_time", repeatLimit(90), metric{sampling: perViewer, grouping: byPair}),
+	metricBrokenReferences: {target: "T2", name: "broken_references", isSafety: true},
 
-	metricLayer:         {target: "T3", name: "best_layer_served", reduction: reducePassedPercent, limit: repeatLimit(90)},
-	metricLayerRecovery: {target: "T3", name: "layer_recovery_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(5000), goal: repeatLimit(5000), reportOnly: true},
+	metricLayer:         makeShare("T3", "best_layer_served", repeatLimit(90), metric{sampling: perViewer}),
+	metricLayerRecovery: makeQuantile("T3", "layer_recovery_max", 1, 5000, metric{goal: repeatLimit(5000), reportOnly: true}),
 
-	metricDelay:  {target: "T4", name: "audience_delay_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(1000), goal: linkLimits{500}},
-	metricCreep:  {target: "T4", name: "delay_creep_p90", reduction: reduceQuantile, quantile: 0.9, limit: repeatLimit(50)},
-	metricGrowth: {target: "T4", name: "delay_growth_p90", reduction: reduceQuantile, quantile: 0.9, limit: repeatLimit(50), reportOnly: true},
+	metricDelay:  makeQuantile("T4", "audience_delay_p99", 0.99, 1000, metric{goal: linkLimits{500}, sampling: perViewer}),
+	metricCreep:  makeQuantile("T4", "delay_creep_p90", 0.9, 50, metric{}),
+	metricGrowth: makeQuantile("T4", "delay_growth_p90", 0.9, 50, metric{reportOnly: true}),
 
-	metricStageAudio:            {target: "T5", name: "stage_audio_on_time", reduction: reducePassedPercent, limit: repeatLimit(99)},
-	metricStageAudioLowCapacity: {target: "T5", name: "stage_audio_below_1mbit", reduction: reducePassedPercent, limit: repeatLimit(99), reportOnly: true},
-	metricStageDelay:            {target: "T5", name: "stage_delay_p50", reduction: reduceQuantile, quantile: 0.5, limit: repeatLimit(300), goal: linkLimits{150}, reportOnly: true},
+	metricCleanStageDelay: makeQuantile("T5", "clean_stage_delay_p50", 0.5, 160,
+		metric{goal: linkLimits{130}, sampling: perPair, grouping: byPair, kinds: cleanLinks}),
+	metricStageAudio: makeShare("T5", "stage_audio_on_time", repeatLimit(99.5),
+		metric{cleanListenerLimit: 99.9, sampling: perPair, grouping: byPair, kinds: wideLinks}),
+	metricPlainStageAudio: makeShare("T5", "plain_stage_audio_on_time", repeatLimit(65),
+		metric{cleanListenerLimit: 85, cleanSpeakerLimit: 85, sampling: perPair, grouping: byPair, kinds: lossyLinks}),
+	metricStageDelay: makeQuantile("T5", "stage_delay_p50", 0.5, 300,
+		metric{sampling: perPair, grouping: byPair, kinds: lossyLinks, reportOnly: true}),
+	metricNarrowStageAudio: makeShare("T5", "narrow_stage_audio_on_time", linkLimits{99, 99, 98, 95},
+		metric{sampling: perPair, grouping: byWorseLink, kinds: narrowLinks}),
+	metricNarrowStageDelay: makeQuantile("T5", "narrow_stage_delay_p50", 0.5, 500,
+		metric{goal: repeatLimit(300), sampling: perPair, grouping: byWorseLink, kinds: narrowLinks}),
 
-	metricDoubledFrames: {target: "T6", name: "doubled_frames"},
-	metricOwnVoice:      {target: "T6", name: "own_voice_frames"},
-	metricSkippedSpeech: {target: "T6", name: "skipped_speech_frames"},
-	metricGaps:          {target: "T6", name: "audio_gaps"},
-	metricDeclaredRate:  {target: "T6", name: "declared_rate_violations"},
-	metricObservedRate:  {target: "T6", name: "observed_rate_violations"},
-	metricHeard:         {target: "T6", name: "heard_by_teacher_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(1000), goal: repeatLimit(300)},
-	metricSettleUp:      {target: "T6", name: "settled_up_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(5000), goal: repeatLimit(3000)},
-	metricSettleDown:    {target: "T6", name: "settled_down_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(5000), goal: repeatLimit(4500)},
+	metricDoubledFrames:      {target: "T6", name: "doubled_frames", isSafety: true},
+	metricOwnVoice:           {target: "T6", name: "own_voice_frames", isSafety: true},
+	metricDeclaredRate:       {target: "T6", name: "declared_rate_violations", isSafety: true},
+	metricObservedRate:       {target: "T6", name: "observed_rate_violations", isSafety: true},
+	metricSkippedRun:         makeQuantile("T6", "skipped_teacher_speech_max", 1, 200, metric{}),
+	metricCleanSkippedSpeech: {target: "T6", name: "clean_skipped_speech_frames", kinds: cleanLinks},
+	metricCleanGaps:          {target: "T6", name: "clean_audio_gaps", kinds: cleanLinks},
+	metricCleanHeard:         makeQuantile("T6", "clean_heard_by_teacher_max", 1, 1000, metric{goal: linkLimits{300}, kinds: cleanLinks}),
+	metricCleanSettleUp:      makeQuantile("T6", "clean_settled_up_max", 1, 5000, metric{goal: linkLimits{3000}, kinds: cleanLinks}),
+	metricCleanSettleDown:    makeQuantile("T6", "clean_settled_down_max", 1, 5000, metric{goal: linkLimits{4500}, kinds: cleanLinks}),
+	metricSkips:              makeShare("T6", "handoffs_without_skip", repeatLimit(99), metric{kinds: lossyLinks, dependsOnSpeaker: true}),
+	metricNarrowSkips: makeShare("T6", "narrow_handoffs_without_skip", repeatLimit(95),
+		metric{goal: repeatLimit(99), kinds: narrowLinks, dependsOnSpeaker: true}),
+	metricGaps: makeShare("T6", "handoffs_without_gap", linkLimits{99, 99, 98, 95}, metric{goal: repeatLimit(99), kinds: lossyLinks}),
+	metricNarrowGaps: makeShare("T6", "narrow_handoffs_without_gap", linkLimits{98, 98, 94, 85},
+		metric{goal: repeatLimit(99), kinds: narrowLinks}),
+	metricHeard:  makeQuantile("T6", "heard_by_teacher_p99", 0.99, 1000, metric{goal: repeatLimit(300), kinds: otherLinks}),
+	metricSettle: makeQuantile("T6", "settled_p99", 0.99, 5000, metric{goal: repeatLimit(4500), kinds: otherLinks}),
 
-	metricVoiceDrift:   {target: "T7", name: "voice_drift_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(125), goal: repeatLimit(45)},
-	metricPictureDrift: {target: "T7", name: "picture_drift_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(125), goal: repeatLimit(45)},
+	metricVoiceDrift:   makeQuantile("T7", "voice_drift_p99", 0.99, 125, metric{goal: repeatLimit(45), sampling: perViewer}),
+	metricPictureDrift: makeQuantile("T7", "picture_drift_p99", 0.99, 125, metric{goal: repeatLimit(45), sampling: perViewer}),
 
-	metricHandAnswer: {target: "T8", name: "hand_answer_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(500)},
-	metricHandErrors: {target: "T8", name: "hand_answer_errors"},
-	metricHandQueue:  {target: "T8", name: "hand_queue_errors", classWide: true},
+	metricHandAnswer: makeQuantile("T8", "hand_answer_p99", 0.99, 500, metric{}),
+	metricHandErrors: {target: "T8", name: "hand_answer_errors", isSafety: true},
+	metricHandQueue:  {target: "T8", name: "hand_queue_errors", isSafety: true, classWide: true},
 
 	metricEventOrder:        {target: "T9", name: "event_order_violations"},
 	metricStageOccupancy:    {target: "T9", name: "stage_violations", classWide: true},
@@ -196,27 +308,38 @@ var metrics = [metricCount]metric{
 	metricEventContent:  {target: "T10", name: "event_request_mismatches", classWide: true},
 	metricStamps:        {target: "T10", name: "stamp_violations", classWide: true},
 	metricLateEvents:    {target: "T10", name: "events_after_their_frame", classWide: true},
-	metricEventAnswer:   {target: "T10", name: "event_answer_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(500), reportOnly: true},
+	metricEventAnswer:   makeQuantile("T10", "event_answer_p99", 0.99, 500, metric{reportOnly: true}),
 
-	metricWritesResumed:             {target: "T11", name: "writes_resumed_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(3000), goal: repeatLimit(500), isFaultMetric: true},
-	metricPromotionAnswer:           {target: "T12", name: "promotion_answer_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(500), isFaultMetric: true},
-	metricPromotionsNotRefused:      {target: "T12", name: "promotions_not_refused", isFaultMetric: true},
-	metricAcknowledgedWithoutQuorum: {target: "T12", name: "acknowledged_without_quorum", isFaultMetric: true},
-	metricVideoBack:                 {target: "T13", name: "video_back_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(1000), goal: repeatLimit(1000), isFaultMetric: true, reportOnly: true},
-	metricRefusedAudio:              {target: "T14", name: "viewers_refused_audio", isFaultMetric: true},
-	metricHearingAgain:              {target: "T14", name: "hearing_again_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(2000), goal: linkLimits{2000}, isFaultMetric: true, reportOnly: true},
-	metricSpeakersDropped:           {target: "T15", name: "speakers_dropped", isFaultMetric: true, mayLackSamples: true},
-	metricHeardAgain:                {target: "T15", name: "speaker_heard_again_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(1000), isFaultMetric: true},
+	metricWritesResumed: makeQuantile("T11", "writes_resumed_max", 1, 3000, metric{goal: repeatLimit(500), isFaultMetric: true}),
 
-	metricJoin:        {target: "T16", name: "join_p99", reduction: reduceQuantile, quantile: 0.99, limit: linkLimits{1000, 3000, 3000, 3000}, goal: linkLimits{500}},
-	metricJoinRequest: {target: "T16", name: "join_request_p99", reduction: reduceQuantile, quantile: 0.99, limit: linkLimits{1000, 3000, 3000, 3000}, reportOnly: true},
+	metricPromotionAnswer:      makeQuantile("T12", "promotion_answer_max", 1, 500, metric{isFaultMetric: true}),
+	metricPromotionsNotRefused: {target: "T12", name: "promotions_not_refused", isFaultMetric: true},
+	metricQuorumlessHandAnswer: makeQuantile("T12", "quorumless_hand_answer_p99", 0.99, 500,
+		metric{isFaultMetric: true, mayLackSamples: true}),
+	metricAcknowledgedWithoutQuorum: {target: "T12", name: "acknowledged_without_quorum", isSafety: true, isFaultMetric: true},
 
-	metricOverhead: {target: "T18", name: "bytes_per_media_byte", reduction: reduceRatio, limit: linkLimits{1.25, 3, 3, 3}, goal: linkLimits{1.1, 2.2, 2.2, 2.2}},
+	metricVideoBack: makeQuantile("T13", "video_back_p99", 0.99, 1000, metric{goal: repeatLimit(1000), isFaultMetric: true, reportOnly: true}),
 
-	metricPathAudio:   {target: "T19", name: "path_audio_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.9)},
-	metricPathViewers: {target: "T19", name: "path_viewers_on_time", reduction: reducePassedPercent, limit: repeatLimit(99.5), poolsLinks: true},
+	metricRefusedAudio: {target: "T14", name: "viewers_refused_audio", isFaultMetric: true},
+	metricHearingAgain: makeQuantile("T14", "hearing_again_p99", 0.99, 2000,
+		metric{goal: linkLimits{2000}, isFaultMetric: true, reportOnly: true}),
+
+	metricSpeakersDropped: {target: "T15", name: "speakers_dropped", isFaultMetric: true, mayLackSamples: true},
+	metricHeardAgain:      makeQuantile("T15", "speaker_heard_again_max", 1, 1000, metric{grouping: byPair, isFaultMetric: true}),
+	metricVideoResumed:    makeQuantile("T15", "video_resumed_max", 1, 3000, metric{isFaultMetric: true, mayLackSamples: true}),
+	metricAnswersResumed:  makeQuantile("T15", "acknowledgements_resumed_max", 1, 3000, metric{isFaultMetric: true, mayLackSamples: true}),
+
+	metricJoin:        {target: "T16", name: "join_p99", reduction: reduceQuantile, quantile: 0.99, limit: joinLimits, goal: linkLimits{500}},
+	metricJoinRequest: {target: "T16", name: "join_request_p99", reduction: reduceQuantile, quantile: 0.99, limit: joinLimits, reportOnly: true},
+
+	metricOverhead: {
+		target: "T18", name: "bytes_per_media_byte", reduction: reduceRatio, limit: linkLimits{1.25, 3, 3, 3}, goal: linkLimits{1.1, 2, 2, 2},
+	},
+
+	metricPathAudio:   makeShare("T19", "path_audio_on_time", repeatLimit(99.9), metric{sampling: perViewer}),
+	metricPathViewers: makeShare("T19", "path_viewers_on_time", repeatLimit(99.5), metric{poolsLinks: true}),
 	metricPathOutages: {target: "T19", name: "path_recovery_violations"},
-	metricPathSilence: {target: "T19", name: "path_silence_max", reduction: reduceQuantile, quantile: 1, limit: repeatLimit(1000), reportOnly: true},
+	metricPathSilence: makeQuantile("T19", "path_silence_max", 1, 1000, metric{reportOnly: true}),
 
 	metricUnconvergedAudio:    {target: convergenceTarget, name: "unconverged_audio", mayLackSamples: true},
 	metricUnconvergedVoices:   {target: convergenceTarget, name: "unconverged_voices", mayLackSamples: true},
@@ -227,9 +350,61 @@ var metrics = [metricCount]metric{
 	metricUnconvergedRequests: {target: convergenceTarget, name: "unconverged_requests", mayLackSamples: true},
 	metricUnconvergedStage:    {target: convergenceTarget, name: "unconverged_stage", mayLackSamples: true},
 
-	metricQuizAnswer:         {target: quizTarget, name: "quiz_answer_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(500)},
-	metricQuizAnswerFailover: {target: quizTarget, name: "quiz_answer_failover_p99", reduction: reduceQuantile, quantile: 0.99, limit: repeatLimit(3000), mayLackSamples: true},
+	metricQuizAnswer:         makeQuantile(quizTarget, "quiz_answer_p99", 0.99, 500, metric{}),
+	metricQuizAnswerFailover: makeQuantile(quizTarget, "quiz_answer_failover_p99", 0.99, 3000, metric{mayLackSamples: true}),
 	metricQuizAnswerErrors:   {target: quizTarget, name: "quiz_answer_errors", classWide: true},
-	metricQuizHistogram:      {target: quizTarget, name: "quiz_histogram_errors", classWide: true},
-	metricQuizLeaks:          {target: quizTarget, name: "quiz_leaks", classWide: true},
+	metricQuizHistogram:      {target: quizTarget, name: "quiz_histogram_errors", isSafety: true, classWide: true},
+	metricQuizLeaks:          {target: quizTarget, name: "quiz_leaks", isSafety: true, classWide: true},
+}
+
+func (m *metric) isSafetyMetric() bool {
+	return !m.reportOnly && (m.isSafety || m.target == "T9" || m.target == "T10")
+}
+
+// getLimit takes two indexes in linkClasses.
+func (m *metric) getLimit(listener, speaker int) float64 {
+	switch {
+	case listener == 0 && m.cleanListenerLimit != 0:
+		return m.cleanListenerLimit
+	case speaker == 0 && m.cleanSpeakerLimit != 0:
+		return m.cleanSpeakerLimit
+	}
+	return m.limit[max(listener, speaker)]
+}
+
+// getAllowedShare returns the share of the samples, from 0 to 1, that may fail under limit.
+func (m *metric) getAllowedShare(limit float64) float64 {
+	switch m.reduction {
+	case reducePassedPercent:
+		return 1 - limit/100
+	case reduceFailedPercent:
+		return limit / 100
+	case reduceQuantile:
+		return 1 - m.quantile
+	default:
+		return 0
+	}
+}
+
+func (m *metric) computeValue(measure *Measure) float64 {
+	evaluated, failed := float64(measure.Total-measure.Excused), float64(measure.Failed)
+	switch m.reduction {
+	case reducePassedPercent:
+		return 100 * (evaluated - failed) / evaluated
+	case reduceFailedPercent:
+		return 100 * failed / evaluated
+	case reduceQuantile:
+		return measure.Durations.getQuantile(m.quantile)
+	case reduceRatio:
+		return (evaluated + failed) / evaluated
+	default:
+		return failed
+	}
+}
+
+func (m *metric) meetsLimit(value, limit float64) bool {
+	if m.reduction == reducePassedPercent {
+		return value >= limit
+	}
+	return value <= limit && (m.reduction != reduceQuantile || value <= MaxMilliseconds)
 }

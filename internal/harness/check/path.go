@@ -62,14 +62,14 @@ func (r *Recorder) leavesDuringFault() bool {
 	return !isSteady
 }
 
-// judgePathFrame judges a frame of the teacher's audio, whose verdict by T1 is v.
-func (r *Recorder) judgePathFrame(p *publication, capture timeline.Instant, v verdict) {
+// evaluatePathFrame evaluates a frame of the teacher's audio, whose verdict by T1 is v.
+func (r *Recorder) evaluatePathFrame(p *publication, capture timeline.Instant, v verdict) {
 	if r.config.DescribePath == nil {
 		return
 	}
 	record, teacherStart := &r.path, p.Frames[0].Capture
 	if state, isSteady := r.findSteadyPath(teacherStart, capture, capture.Add(liveDeadline)); isSteady {
-		r.windows[0].group.Measures[metricPathAudio].addVerdict(v, r.makeSample(capture, 0))
+		r.getTally(&r.windows[0], tallyKey{id: metricPathAudio}).addVerdict(v, r.makeSample(capture, 0))
 		record.frameCounts[v]++
 		if state.IsClean {
 			record.cleanCounts[v]++
@@ -107,8 +107,8 @@ func (r *Recorder) extendSilence(teacherStart, capture timeline.Instant) {
 	record.silence = silence
 }
 
-// judgePaths judges a student's whole session.
-func (r *Recorder) judgePaths() {
+// evaluatePaths evaluates a student's whole session.
+func (r *Recorder) evaluatePaths() {
 	if r.config.DescribePath == nil || r.config.Teacher {
 		return
 	}
@@ -116,13 +116,13 @@ func (r *Recorder) judgePaths() {
 	silence := r.makeSample(record.longestSilence.start, record.longestSilence.end.Sub(record.longestSilence.start))
 	measures[metricPathSilence].addDuration(verdictPassed, silence)
 	measures[metricPathOutages].addVerdict(failIf(record.isSilenceTooLong), silence)
-	judgeShare := func(id metricID, counts *[verdictExcused + 1]uint64, at timeline.Instant) {
+	evaluateShare := func(id metricID, counts *[verdictExcused + 1]uint64, at timeline.Instant) {
 		const maxFailedPercent = 1
 		if passed, failed := counts[verdictPassed], counts[verdictFailed]; passed+failed > 0 {
 			sample := r.makeSample(at, time.Duration(failed)*wire.AudioFrameDuration)
 			measures[id].addVerdict(failIf(100*failed > maxFailedPercent*(passed+failed)), sample)
 		}
 	}
-	judgeShare(metricPathViewers, &record.frameCounts, 0)
-	judgeShare(metricUnconvergedAudio, &record.cleanCounts, record.firstCleanMiss)
+	evaluateShare(metricPathViewers, &record.frameCounts, 0)
+	evaluateShare(metricUnconvergedAudio, &record.cleanCounts, record.firstCleanMiss)
 }

@@ -20,17 +20,21 @@ const (
 	// markJumped is an audio frame that playout passed without leaving a hole for it.
 	markJumped     mark = 1 << 13
 	markLayerShift      = 14
+	// markExcludedFromDrift is set on an audio frame, which has no layer, by its evaluation.
+	markExcludedFromDrift mark = 1 << markLayerShift
 )
 
 func makePlayedMark(delay time.Duration, layer uint8) mark {
 	return mark(min(roundUpMilliseconds(delay), int(markDelayMask))) | markPlayed | mark(layer)<<markLayerShift
 }
 
+func (m mark) isPlayed() bool { return m&markPlayed != 0 }
+
 func (m mark) getLayer() int { return int(m >> markLayerShift) }
 
 // getDelay returns neverDuration for a frame that was not played.
 func (m mark) getDelay() time.Duration {
-	if m&markPlayed == 0 {
+	if !m.isPlayed() {
 		return neverDuration
 	}
 	return time.Duration(m&markDelayMask) * time.Millisecond
@@ -40,11 +44,11 @@ func (m mark) getDelay() time.Duration {
 type track struct {
 	origin  synth.Origin
 	isVideo bool
-	// marks is indexed by counter minus firstCounter, and holds the frames not yet judged.
+	// marks is indexed by counter minus firstCounter, and holds the frames from markRetention before those not yet evaluated.
 	firstCounter uint32
 	marks        []mark
-	// judged is set if the last call of judgeFrames found frames of the track.
-	judged bool
+	// isExpected is set if the last call of evaluateFrames found frames of the track.
+	isExpected bool
 
 	// hasOutput is set by the first valid frame. It guards played and clockOffset.
 	hasOutput bool
@@ -58,9 +62,8 @@ type track struct {
 	// references holds, plus 1, the counter of each layer's last decodable frame that is not discardable.
 	references [synth.MaxLayerCount]uint32
 
-	// judgedDelay is the delay of the last played frame that was judged.
-	judgedDelay time.Duration
-	video       videoState
+	audio audioState
+	video videoState
 }
 
 type playedFrame struct {
@@ -73,11 +76,18 @@ type playedFrame struct {
 func (f *playedFrame) getDelay() time.Duration      { return f.time.Sub(f.capture) }
 func (f *playedFrame) getEndTime() timeline.Instant { return f.time.Add(f.duration) }
 
-func (r *Recorder) getTrack(origin synth.Origin, isVideo bool) *track {
+func (r *Recorder) findTrack(origin synth.Origin, isVideo bool) *track {
 	for _, t := range r.tracks {
 		if t.origin == origin && t.isVideo == isVideo {
 			return t
 		}
+	}
+	return nil
+}
+
+func (r *Recorder) getTrack(origin synth.Origin, isVideo bool) *track {
+	if t := r.findTrack(origin, isVideo); t != nil {
+		return t
 	}
 	r.tracks = append(r.tracks, &track{origin: origin, isVideo: isVideo})
 	return r.tracks[len(r.tracks)-1]
@@ -113,16 +123,10 @@ func (t *track) getMark(counter uint32) mark {
 	return 0
 }
 
-// getPlayoutDelay returns the delay of the last played frame that was judged, or before that of the first
-// one played. It returns neverDuration for a voice that was never played.
-func (t *track) getPlayoutDelay() time.Duration {
-	if t.judgedDelay > 0 {
-		return t.judgedDelay
+func (t *track) addMarkFlags(counter uint32, flags mark) {
+	if index := counter - t.firstCounter; index < uint32(len(t.marks)) {
+		t.marks[index] |= flags
 	}
-	if index := slices.IndexFunc(t.marks, func(m mark) bool { return m&markPlayed != 0 }); index >= 0 {
-		return t.marks[index].getDelay()
-	}
-	return neverDuration
 }
 
 func (t *track) dropMarksBefore(counter uint32) {
@@ -138,10 +142,10 @@ func (t *track) reportPlayedRange(data *classData) {
 	}
 }
 
-// dropIdleTracks releases the tracks whose publication has ended and been judged.
+// dropIdleTracks releases the tracks whose publication has ended and been evaluated.
 func (r *Recorder) dropIdleTracks() {
 	r.tracks = slices.DeleteFunc(r.tracks, func(t *track) bool {
-		if t.judged || t.hasOutput && t.outputCapture >= r.judgedUntil.Add(-judgmentLag) {
+		if t.isExpected || t.hasOutput && t.outputCapture >= r.evaluatedUntil.Add(-evaluationLag) {
 			return false
 		}
 		clear(r.recentTracks[:])
@@ -175,7 +179,7 @@ func (r *Recorder) verifyFrame(now timeline.Instant, frame *wire.Frame, isVideo 
 	return header, t
 }
 
-// rejectRepeatedFrame judges, and reports, whether counter does not follow the last frame played.
+// rejectRepeatedFrame evaluates, and reports, whether counter does not follow the last frame played.
 func (r *Recorder) rejectRepeatedFrame(now timeline.Instant, t *track, counter uint32) bool {
 	repeated := t.hasPlayed && counter <= t.last.counter
 	r.addVerdict(metricDoubledFrames, now, failIf(repeated))
@@ -215,7 +219,6 @@ func (r *Recorder) PlayAudio(local timeline.Instant, frame *wire.Frame, rate flo
 	} else if r.config.Teacher && t.played.Heard == 0 {
 		t.played.Heard = frame.Capture.Add(current.getDelay())
 	}
-	r.observeVoiceDrift(t, &current, isTeacher)
 	t.hasPlayed, t.last = true, current
 	r.mediaBytes += uint64(len(frame.Payload))
 }
@@ -267,6 +270,5 @@ func (r *Recorder) PlayVideo(local timeline.Instant, frame *wire.Frame, display 
 	if isTeacher {
 		r.videoStart = min(r.videoStart, header.Capture)
 	}
-	r.addDriftSample(driftSample{time: now, delay: t.last.getDelay(), isPicture: true})
 	r.mediaBytes += uint64(len(frame.Payload))
 }

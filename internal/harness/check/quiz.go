@@ -26,8 +26,8 @@ type quizCall struct {
 	Status         *class.QuizStatus `json:",omitempty"`
 	// HadResults is set if the client had applied the quiz's reveal when it sent the request.
 	HadResults bool `json:",omitempty"`
-	// IsOverdue is set if the request took longer than writeDeadline, and IsExcused if the link gave it too few
-	// chances to arrive before the reveal.
+	// IsOverdue is set if the request took longer than writeDeadline, and IsExcused if it is excused from
+	// deliveryTimeout, after which the quiz may be revealed.
 	IsOverdue bool `json:",omitempty"`
 	IsExcused bool `json:",omitempty"`
 }
@@ -56,14 +56,14 @@ func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *
 	}
 	if call.Kind == class.RequestAnswerQuiz {
 		call.IsOverdue = d > writeDeadline
-		call.IsExcused = d > deliveryTimeout && r.config.Link.lacksChancesEitherWay(call.Sent, deliveryTimeout)
-		r.judgeQuizDelay(now, call)
+		call.IsExcused = d > deliveryTimeout && r.config.Link.isRequestExcused(call.Sent, deliveryTimeout)
+		r.evaluateQuizDelay(now, call)
 	}
 	r.config.Class.updateData(func(data *classData) { data.QuizCalls = append(data.QuizCalls, *call) })
 }
 
-// judgeQuizDelay holds an answer to the limit of T8 or, if it overlaps the failure of a floor leader, to that of T11.
-func (r *Recorder) judgeQuizDelay(now timeline.Instant, call *quizCall) {
+// evaluateQuizDelay holds an answer to the limit of T8 or, if it overlaps the failure of a floor leader, to that of T11.
+func (r *Recorder) evaluateQuizDelay(now timeline.Instant, call *quizCall) {
 	id, deadline := metricQuizAnswer, answerDeadline
 	if slices.ContainsFunc(r.windows[1:], func(w window) bool { return w.hasTarget("T11") && w.start <= now && call.Sent < w.end }) {
 		id, deadline = metricQuizAnswerFailover, writeDeadline
@@ -76,7 +76,7 @@ func (r *Recorder) judgeQuizDelay(now timeline.Instant, call *quizCall) {
 		d = neverDuration
 	}
 	if d > deadline {
-		v = excuseIf(r.config.Link.lacksChancesEitherWay(call.Sent, deadline))
+		v = excuseIf(r.config.Link.isRequestExcused(call.Sent, deadline))
 	}
 	r.addDuration(id, call.Sent, d, v)
 }
@@ -112,7 +112,7 @@ func (a *audit) auditQuizzes() {
 		event := *a.Events[index].Event
 		event.Stamp = a.Events[index].getStamp()
 		if event.Kind == class.EventQuizReveal {
-			a.judgeEvent(metricQuizLeaks, event.Index, current.Phase != class.QuizClosed || !current.IsLate(event.Stamp))
+			a.evaluateEvent(metricQuizLeaks, event.Index, current.Phase != class.QuizClosed || !current.IsLate(event.Stamp))
 		}
 		current.Apply(&event)
 		quizzes[current.ID] = current
@@ -173,22 +173,22 @@ func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*q
 			a.auditQuizAnswer(quiz, call, recorded[call.User], evidence[studentChoice{call.User, call.Choice}].sent)
 		}
 	}
-	judgeResults := func(results *class.QuizResults, from, until timeline.Instant) {
-		a.judgeEvent(metricQuizHistogram, id, correct != 0 && results.Correct != correct || !matchesEvidence(results, evidence, from, until))
+	evaluateResults := func(results *class.QuizResults, from, until timeline.Instant) {
+		a.evaluateEvent(metricQuizHistogram, id, correct != 0 && results.Correct != correct || !matchesEvidence(results, evidence, from, until))
 	}
 	for _, call := range calls {
 		if call.Kind == class.RequestReadQuiz && call.Status != nil {
-			judgeResults(&call.Status.Results, call.Sent, call.Answered)
+			evaluateResults(&call.Status.Results, call.Sent, call.Answered)
 		}
 	}
 	if quiz.Phase == class.QuizRevealed {
-		judgeResults(&quiz.Results, timeline.Never, timeline.Never)
+		evaluateResults(&quiz.Results, timeline.Never, timeline.Never)
 	} else if quiz.ID == 0 || quiz.IsLate(a.End.Add(-2*writeDeadline)) {
-		a.judgeEvent(metricQuizHistogram, id, true)
+		a.evaluateEvent(metricQuizHistogram, id, true)
 	}
 }
 
-// auditQuizAnswer judges one tap. recorded is the choice that the student's answers first named, and firstSent the
+// auditQuizAnswer evaluates one tap. recorded is the choice that the student's answers first named, and firstSent the
 // student's first tap of this option.
 func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded class.Choice, firstSent timeline.Instant) {
 	if call.Answered == timeline.Never {

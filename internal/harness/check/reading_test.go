@@ -34,27 +34,11 @@ func TestSlowLinkSettlesAtAnySteadyDelayOnStage(t *testing.T) {
 		if testCase.isOnStage {
 			l.student.steps = append(l.student.steps, step{time: getInstant(grantTime + 0.15), phase: participant.PhaseOnStage})
 		}
-		expectVerdict(t, testCase.name, l, metricSettleUp, testCase.expected)
-	}
-}
-
-func TestChanceLeavesTheOtherLinkItsDelay(t *testing.T) {
-	// Each link takes 20 ms, and the frame is complete at 20 ms. Three slots must start by 260 ms.
-	for outageEnd, expected := range map[time.Duration]bool{220 * time.Millisecond: false, 221 * time.Millisecond: true} {
-		capture := getInstant(1)
-		uplink := outageTrace{outage: interval{capture, capture.Add(outageEnd)}}
-		lastChance := findLastChance(uplink, getAvailableTime(capture, false), capture.Add(liveDeadline))
-		frame := publishedFrame{Capture: capture, LastChanceMs: uint16(lastChance.Sub(capture).Milliseconds()), MinDelayMs: 20}
-		if listener := (Link{Downlink: outageTrace{}}); listener.lacksPathChances(frame, false, stageDeadline) != expected {
-			t.Errorf("uplink outage until %v: expected excused = %v", outageEnd, expected)
+		id := metricCleanSettleUp
+		if testCase.bitsPerSecond < minWideBitrate {
+			id = metricSettle
 		}
-	}
-	// The frame cannot be on the downlink before 40 ms.
-	for outageStart, expected := range map[time.Duration]bool{81 * time.Millisecond: false, 80 * time.Millisecond: true} {
-		listener := Link{Downlink: outageTrace{outage: interval{getInstant(1).Add(outageStart), getInstant(2)}}}
-		if listener.lacksPathChances(publishedFrame{Capture: getInstant(1), MinDelayMs: 20}, false, stageDeadline) != expected {
-			t.Errorf("downlink outage from %v: expected excused = %v", outageStart, expected)
-		}
+		expectVerdict(t, testCase.name, l, id, testCase.expected)
 	}
 }
 

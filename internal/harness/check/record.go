@@ -37,6 +37,8 @@ type classData struct {
 	Snapshots     []snapshotRecord
 	// SpeakerLinks holds the link class of each invited student.
 	SpeakerLinks map[class.UserID]string
+	// CoreFailures holds the times at which a core failed that had the teacher or a speaker.
+	CoreFailures []timeline.ClassTime
 	// End is the latest class time at which a recorder was present.
 	End timeline.ClassTime
 
@@ -63,10 +65,9 @@ type publication struct {
 type publishedFrame struct {
 	Capture timeline.Instant `json:"t"`
 	Flags   frameFlags       `json:"f"`
-	// LastChanceMs is the time from Capture until the uplink had given enough chances, and MinDelayMs the
-	// uplink's minimum delay. Both are rounded down, which excuses less.
-	LastChanceMs uint16 `json:"c"`
-	MinDelayMs   uint16 `json:"d"`
+	// UplinkMs is the time from Capture until the frame is due in the teacher's region. It is rounded down, which
+	// excuses less.
+	UplinkMs uint16 `json:"u"`
 }
 
 type frameFlags uint8
@@ -79,7 +80,10 @@ const (
 	flagSpeech
 	// flagNotCarried marks a student's frame that the student's own uplink does not carry.
 	flagNotCarried
-	flagLowCapacity
+	// flagLossy and flagNarrow describe the publisher's link. flagBlackout marks a frame that met one on the uplink.
+	flagLossy
+	flagNarrow
+	flagBlackout
 )
 
 func (p *publication) overlapsInterval(start, end timeline.Instant) bool {
@@ -113,8 +117,9 @@ type eventRecord struct {
 	// Displayed is the latest capture time of a teacher's frame that a client displayed while this was
 	// the first event that it had not applied.
 	Displayed timeline.ClassTime `json:",omitempty"`
-	// Excused is set for a grant whose speaker's link had too few chances before heardDeadline.
+	// For a grant, Excused is set if the speaker's first frame is excused from heardDeadline.
 	Excused          bool              `json:",omitempty"`
+	SpeakerKind      linkKind          `json:",omitempty"`
 	Acknowledgements []acknowledgement `json:",omitempty"`
 }
 
@@ -203,6 +208,7 @@ func (d *classData) mergeData(other *classData) {
 		}
 		target.Displayed = max(target.Displayed, source.Displayed)
 		target.Excused = target.Excused || source.Excused
+		target.SpeakerKind = max(target.SpeakerKind, source.SpeakerKind)
 		target.Acknowledgements = append(target.Acknowledgements, source.Acknowledgements...)
 	}
 	for digest, count := range other.RequestCounts {
@@ -210,6 +216,7 @@ func (d *classData) mergeData(other *classData) {
 	}
 	d.Snapshots = append(d.Snapshots, other.Snapshots...)
 	maps.Copy(d.SpeakerLinks, other.SpeakerLinks)
+	d.CoreFailures = append(d.CoreFailures, other.CoreFailures...)
 	d.End = max(d.End, other.End)
 	for user, hand := range other.Hands {
 		if hand.Changed >= d.Hands[user].Changed {

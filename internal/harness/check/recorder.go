@@ -32,7 +32,7 @@ type RecorderConfig struct {
 	GetTrueTime func(local timeline.Instant) timeline.Instant
 }
 
-// Recorder judges one client. It implements participant.Output.
+// Recorder evaluates one client. It implements participant.Output.
 //
 // Playing a frame stores two bytes. Flush compares the stored marks with the publishers' records, which
 // finds the frames that were never played, and releases them. To end a run, call Leave on all of a
@@ -49,9 +49,9 @@ type Recorder struct {
 	ticketTime, firstAudioTime timeline.Instant
 	// audioStart and videoStart are the capture times from which frames are expected.
 	audioStart, videoStart timeline.Instant
-	// judgedUntil is the capture time before which all frames have been judged.
-	judgedUntil timeline.Instant
-	tracks      []*track
+	// evaluatedUntil is the capture time before which all frames have been evaluated.
+	evaluatedUntil timeline.Instant
+	tracks         []*track
 	// recentTracks caches the element of tracks that each slot last put out, audio then video.
 	recentTracks [class.SlotCount][2]*track
 	// clockOffset is the class time minus the true time in the last frame played, if hasClockOffset.
@@ -61,7 +61,6 @@ type Recorder struct {
 	networkBytes, mediaBytes uint64
 	publications             []*publication
 
-	drift    driftState
 	creep    creepState
 	recovery layerRecovery
 	handoff  handoffState
@@ -79,6 +78,8 @@ type interval struct{ start, end timeline.Instant }
 
 func (i interval) containsTime(at timeline.Instant) bool { return at >= i.start && at < i.end }
 
+func (i interval) getDuration() time.Duration { return i.end.Sub(i.start) }
+
 func isInAnyInterval(intervals []interval, at timeline.Instant) bool {
 	for _, i := range intervals {
 		if i.containsTime(at) {
@@ -93,19 +94,20 @@ type window struct {
 	group *Group
 	// The teacher's audio frames of this client alone, for metricViewers.
 	frameCounts [verdictExcused + 1]uint64
+	tallies     []tally
 	faultState
 }
 
-// judgmentLag is the age at which Flush judges a frame. By then its publisher has recorded it, and the
+// evaluationLag is the age at which Flush evaluates a frame. By then its publisher has recorded it, and the
 // final stamps around it are known.
-const judgmentLag = 5 * time.Second
+const evaluationLag = 5 * time.Second
 
 // NewRecorder returns the recorder of a client that is about to join.
 func NewRecorder(config RecorderConfig) *Recorder {
 	expectedStart := config.Start.Add(config.Link.getJoinAllowance())
 	r := &Recorder{
 		config: config, end: timeline.Never, ticketTime: timeline.Never, firstAudioTime: timeline.Never,
-		audioStart: expectedStart, videoStart: expectedStart, judgedUntil: math.MinInt64,
+		audioStart: expectedStart, videoStart: expectedStart, evaluatedUntil: math.MinInt64,
 	}
 	r.events.cache = config.Summary.getEventCache(config.Class)
 	r.AddWindow(Window{Start: math.MinInt64, End: timeline.Never})
@@ -122,15 +124,22 @@ func (r *Recorder) AddWindow(w Window) {
 	if w.Cohort != "" {
 		scope.Window += ": " + w.Cohort
 	}
-	r.config.Class.updateData(func(data *classData) { scope.Class = data.Name })
-	r.windows = append(r.windows, window{interval: interval{w.Start, w.End}, group: r.config.Summary.getGroup(scope)})
+	r.config.Class.updateData(func(data *classData) {
+		scope.Class = data.Name
+		if w.HasLostCore && r.hasClockOffset {
+			data.CoreFailures = append(data.CoreFailures, timeline.ClassTime(w.Start)+r.clockOffset)
+		}
+	})
+	r.windows = append(r.windows, window{
+		interval: interval{w.Start, w.End}, group: r.config.Summary.getGroup(scope), faultState: faultState{hasLostCore: w.HasLostCore},
+	})
 }
 
 // updateMeasures calls update with the measure of id in each window that contains at.
-func (r *Recorder) updateMeasures(id metricID, at timeline.Instant, speakerLink string, update func(*Measure)) {
+func (r *Recorder) updateMeasures(id metricID, at timeline.Instant, update func(*Measure)) {
 	for index := range r.windows {
 		if w := &r.windows[index]; w.containsTime(at) {
-			update(&r.config.Summary.getSpeakerGroup(w.group, speakerLink).Measures[id])
+			update(&w.group.Measures[id])
 		}
 	}
 }
@@ -151,12 +160,8 @@ func (r *Recorder) addVerdict(id metricID, at timeline.Instant, v verdict) {
 	}
 }
 
-func (r *Recorder) addSpeakerVerdict(id metricID, at timeline.Instant, speakerLink string, v verdict) {
-	r.updateMeasures(id, at, speakerLink, func(m *Measure) { m.addVerdict(v, r.makeSample(at, 0)) })
-}
-
 func (r *Recorder) addDuration(id metricID, at timeline.Instant, d time.Duration, v verdict) {
-	r.updateMeasures(id, at, "", func(m *Measure) { m.addDuration(v, r.makeSample(at, d)) })
+	r.updateMeasures(id, at, func(m *Measure) { m.addDuration(v, r.makeSample(at, d)) })
 }
 
 // convertTime returns the true time of local, and whether the client is still present.
@@ -208,20 +213,21 @@ func (r *Recorder) RecordPublished(frame *synth.Frame, stream wire.StreamID, sen
 	})
 }
 
+var kindFlags = [kindCount]frameFlags{kindLossy: flagLossy, kindNarrow: flagNarrow}
+
 // describeFrame returns the record of one layer's frame.
 func (r *Recorder) describeFrame(frame *synth.Frame) publishedFrame {
-	l, available := &r.config.Link, getAvailableTime(frame.Capture, frame.Video)
-	lastChance := findLastChance(l.Uplink, available, frame.Capture.Add(liveDeadline+time.Millisecond))
+	l := &r.config.Link
+	due := l.sendFrame(dueTime{time: frame.Capture})
 	published := publishedFrame{
-		Capture: frame.Capture, Flags: flagLayer << frame.Layer,
-		LastChanceMs: uint16(lastChance.Sub(frame.Capture).Milliseconds()),
-		MinDelayMs:   uint16(min(getMinDelay(l.Uplink, available), liveDeadline).Milliseconds()),
+		Capture: frame.Capture, Flags: flagLayer<<frame.Layer | kindFlags[l.getKind(frame.Capture)],
+		UplinkMs: uint16(min(due.time.Sub(frame.Capture), maxCrossingTime).Milliseconds()),
 	}
 	if !frame.Video && !frame.Silent {
 		published.Flags |= flagSpeech
 	}
-	if !l.hasStageCapacity(frame.Capture) {
-		published.Flags |= flagLowCapacity
+	if due.hasMetBlackout {
+		published.Flags |= flagBlackout
 	}
 	// The media never change after NewClassRecord. The only live audio on an uplink is the student's own.
 	media := &r.config.Class.data.Media
@@ -235,15 +241,7 @@ func (r *Recorder) describeFrame(frame *synth.Frame) publishedFrame {
 	return published
 }
 
-// getAvailableTime returns the time at which a frame is complete at its publisher.
-func getAvailableTime(capture timeline.Instant, video bool) timeline.Instant {
-	if video {
-		return capture
-	}
-	return capture.Add(wire.AudioFrameDuration)
-}
-
-// Flush judges the frames older than five seconds and releases their memory. It requires that the
+// Flush evaluates the frames older than five seconds and releases their memory. It requires that the
 // ClassRecord is the one to which the publishers write. A recorder in another process skips Flush and
 // holds about 200 bytes for each second until Finish.
 func (r *Recorder) Flush(now timeline.Instant) {
@@ -251,7 +249,7 @@ func (r *Recorder) Flush(now timeline.Instant) {
 		return
 	}
 	r.expireHandoff(now)
-	r.judgeFrames(now.Add(-judgmentLag))
+	r.evaluateFrames(now.Add(-evaluationLag))
 	r.dropIdleTracks()
 	r.dropAnsweredRequests(now)
 }
@@ -266,7 +264,7 @@ func (r *Recorder) Leave(now timeline.Instant) {
 	r.expireHandoff(now)
 	r.endHandoff(now)
 	r.observeUnansweredRequests()
-	r.judgeUnansweredRequests(now)
+	r.evaluateUnansweredRequests(now)
 	r.config.Class.updateData(func(data *classData) {
 		for _, t := range r.tracks {
 			t.reportPlayedRange(data)
@@ -278,7 +276,7 @@ func (r *Recorder) Leave(now timeline.Instant) {
 	})
 }
 
-// Finish judges what remains. It panics unless Leave was called.
+// Finish evaluates what remains. It panics unless Leave was called.
 func (r *Recorder) Finish() {
 	if r.end == timeline.Never {
 		panic("check: Recorder.Finish called before Recorder.Leave")
@@ -287,36 +285,43 @@ func (r *Recorder) Finish() {
 		return
 	}
 	r.finished = true
-	r.judgeFrames(r.end.Add(-liveDeadline))
+	r.evaluateFrames(r.end.Add(-liveDeadline))
 	for _, t := range r.tracks {
 		r.endFreeze(t, t.video.pendingDuration)
 	}
-	r.tracks = nil
-	r.abandonRecovery(r.judgedUntil)
-	if !r.leavesDuringFault() {
-		r.judgeLostEvents()
+	for _, h := range r.handoff.pending {
+		r.finishHandoff(h)
 	}
-	r.judgePaths()
-	r.judgeConvergence()
+	r.tracks, r.handoff.pending = nil, nil
+	r.abandonRecovery(r.evaluatedUntil)
+	if !r.leavesDuringFault() {
+		r.evaluateLostEvents()
+	}
+	r.evaluatePaths()
+	r.evaluateConvergence()
 	for index := range r.windows[1:] {
 		r.finishFault(&r.windows[1+index])
+	}
+	for index := range r.windows {
+		r.windows[index].finishTallies()
 	}
 	if r.config.Teacher {
 		return
 	}
 	for index := range r.windows {
-		r.windows[index].judgeViewer(r.config.User)
+		r.windows[index].group.ViewerCounts[r.config.Link.getKind(r.config.Start)]++
+		r.windows[index].evaluateViewer(r.config.User)
 	}
-	r.judgeCreep()
-	r.judgeJoin()
+	r.evaluateCreep()
+	r.evaluateJoin()
 	if r.networkBytes > 0 {
 		overhead := Measure{Total: r.mediaBytes, Failed: r.networkBytes - min(r.mediaBytes, r.networkBytes)}
 		r.windows[0].group.Measures[metricOverhead].mergeMeasure(&overhead)
 	}
 }
 
-// judgeViewer requires 99% of the teacher's frames from one client.
-func (w *window) judgeViewer(user class.UserID) {
+// evaluateViewer requires 99% of the teacher's frames from one client.
+func (w *window) evaluateViewer(user class.UserID) {
 	const maxFailedPerPassed = 1.0 / 99
 	passed, failed, excused := w.frameCounts[verdictPassed], w.frameCounts[verdictFailed], w.frameCounts[verdictExcused]
 	if passed+failed+excused == 0 {
@@ -329,8 +334,8 @@ func (w *window) judgeViewer(user class.UserID) {
 	w.group.Measures[metricViewers].addVerdict(v, Sample{User: user, Duration: time.Duration(failed) * wire.AudioFrameDuration})
 }
 
-// judgeJoin measures from the ticket, or from the teacher's first frame if the client had to wait for it.
-func (r *Recorder) judgeJoin() {
+// evaluateJoin measures from the ticket, or from the teacher's first frame if the client had to wait for it.
+func (r *Recorder) evaluateJoin() {
 	start, allowance := r.config.Start, r.config.Link.getJoinAllowance()
 	if r.ticketTime != timeline.Never {
 		r.addDuration(metricJoinRequest, start, r.ticketTime.Sub(start), verdictPassed)
@@ -347,7 +352,7 @@ func (r *Recorder) judgeJoin() {
 	}
 	v := verdictPassed
 	if d > allowance {
-		v = excuseIf(r.config.Link.lacksChancesEitherWay(start, allowance))
+		v = excuseIf(r.config.Link.isRequestExcused(start, allowance))
 	}
 	r.addDuration(metricJoin, r.config.Start, d, v)
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,8 +22,8 @@ type pendingRequest struct {
 	answered timeline.Instant
 	// isFirstTap marks a raised hand that is unanswered and that no earlier unanswered one precedes.
 	isFirstTap bool
-	// hasAnswer is also set by OutcomePending.
-	hasAnswer   bool
+	// firstAnswer is the time of the first answer, which may be OutcomePending, or 0.
+	firstAnswer timeline.Instant
 	isForbidden bool
 	// quiz is nil unless the request concerns a quiz.
 	quiz *quizCall
@@ -108,6 +109,7 @@ func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 	index := slices.IndexFunc(r.requests, func(p pendingRequest) bool { return p.sequence == answer.Sequence })
 	if present && index >= 0 {
 		r.observeFaultAnswer(now, &r.requests[index], answer)
+		r.answerEarlierTaps(now, index)
 	}
 	if !present || answer.Outcome == class.OutcomePending {
 		return
@@ -123,7 +125,7 @@ func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 		case request.quiz != nil:
 			r.finishQuizCall(now, request.quiz, answer)
 		case isHandRequest(request.kind):
-			r.judgeHandAnswer(now, index, accepted)
+			r.evaluateHandAnswer(now, index, accepted)
 		case request.kind == class.RequestLowerAllHands:
 			r.config.Class.updateData(func(data *classData) { data.HandsLowered = now })
 		case request.expected != nil && request.answered == timeline.Never:
@@ -144,15 +146,16 @@ func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 	}
 }
 
-// judgeHandAnswer handles the final answer to r.requests[index]. It also answers the earlier taps, which
+// evaluateHandAnswer handles the final answer to r.requests[index]. It also answers the earlier taps, which
 // that request supersedes.
-func (r *Recorder) judgeHandAnswer(now timeline.Instant, index int, accepted bool) {
+func (r *Recorder) evaluateHandAnswer(now timeline.Instant, index int, accepted bool) {
 	request := &r.requests[index]
 	isSecondAnswer := request.answered != timeline.Never
-	r.addVerdict(metricHandErrors, request.time, failIf(!accepted || isSecondAnswer))
+	mayBeRefused := r.findQuorumLoss(interval{request.time, now}) != nil
+	r.addVerdict(metricHandErrors, request.time, failIf(!accepted && !mayBeRefused || isSecondAnswer))
 	for earlier := range r.requests[:index+1] {
 		if tap := &r.requests[earlier]; tap.isFirstTap {
-			r.judgeTap(tap, now.Sub(tap.time))
+			r.evaluateTap(tap, now, true)
 		}
 	}
 	r.config.Class.updateData(func(data *classData) {
@@ -163,28 +166,64 @@ func (r *Recorder) judgeHandAnswer(now timeline.Instant, index int, accepted boo
 	})
 }
 
-func (r *Recorder) judgeTap(tap *pendingRequest, d time.Duration) {
-	tap.isFirstTap = false
-	v := verdictPassed
-	if d > answerDeadline {
-		v = excuseIf(r.config.Link.lacksChancesEitherWay(tap.time, answerDeadline))
+// answerEarlierTaps gives the taps that r.requests[index] supersedes their first answer.
+func (r *Recorder) answerEarlierTaps(now timeline.Instant, index int) {
+	for earlier := range r.requests[:index] {
+		if tap := &r.requests[earlier]; tap.isFirstTap && isHandRequest(r.requests[index].kind) {
+			tap.firstAnswer = cmp.Or(tap.firstAnswer, now)
+		}
 	}
-	r.addDuration(metricHandAnswer, tap.time, d, v)
 }
 
-func (r *Recorder) judgeUnansweredRequests(now timeline.Instant) {
+// getTapStart returns the time from which T8 applies to a tap that was open until end. After the failure of a floor
+// leader, that is the end of T11's writeDeadline.
+func (r *Recorder) getTapStart(tap, end timeline.Instant) timeline.Instant {
+	for index := range r.windows[1:] {
+		if w := &r.windows[1+index]; w.hasTarget("T11") && w.start <= min(end, tap.Add(answerDeadline)) {
+			tap = max(tap, w.start.Add(writeDeadline))
+		}
+	}
+	return tap
+}
+
+// evaluateTap evaluates a first tap at its final answer or, unless isAnswered, at Leave. T12 replaces T8 without a quorum.
+func (r *Recorder) evaluateTap(tap *pendingRequest, now timeline.Instant, isAnswered bool) {
+	tap.isFirstTap = false
+	start, end := r.getTapStart(tap.time, now), now
+	addSample := func(v verdict, sample Sample) {
+		r.updateMeasures(metricHandAnswer, tap.time, func(m *Measure) { m.addDuration(v, sample) })
+	}
+	if w := r.findQuorumLoss(interval{tap.time, min(now, tap.time.Add(answerDeadline))}); w != nil {
+		start, end, isAnswered = tap.time, cmp.Or(tap.firstAnswer, now), tap.firstAnswer != 0
+		addSample = w.group.Measures[metricQuorumlessHandAnswer].addDuration
+	}
+	d, v := max(end.Sub(start), 0), verdictPassed
+	if !isAnswered {
+		if d <= answerDeadline {
+			return
+		}
+		d = neverDuration
+	}
+	if d > answerDeadline {
+		v = excuseIf(r.config.Link.isRequestExcused(start, answerDeadline))
+	}
+	addSample(v, r.makeSample(tap.time, d))
+}
+
+func (r *Recorder) evaluateUnansweredRequests(now timeline.Instant) {
 	for index := range r.requests {
 		request := &r.requests[index]
 		age := now.Sub(request.time)
-		r.judgeUnansweredPromotion(request)
+		r.evaluateUnansweredPromotion(request)
 		if request.quiz != nil && request.answered == timeline.Never {
 			r.finishQuizCall(now, request.quiz, nil)
 		}
-		if request.isFirstTap && age > deliveryTimeout {
-			r.addVerdict(metricHandErrors, request.time, excuseIf(r.config.Link.lacksChancesEitherWay(request.time, age)))
-		}
-		if request.isFirstTap && age > answerDeadline {
-			r.judgeTap(request, neverDuration)
+		if request.isFirstTap {
+			start := r.getTapStart(request.time, now)
+			if now.Sub(start) > deliveryTimeout && r.findQuorumLoss(interval{now.Add(-deliveryTimeout), now}) == nil {
+				r.addVerdict(metricHandErrors, request.time, excuseIf(r.config.Link.isRequestExcused(start, now.Sub(start))))
+			}
+			r.evaluateTap(request, now, false)
 		}
 		if request.expected != nil && request.answered == timeline.Never && age > deliveryTimeout {
 			r.addDuration(metricEventAnswer, request.time, neverDuration, verdictFailed)
@@ -200,7 +239,7 @@ func (r *Recorder) dropAnsweredRequests(now timeline.Instant) {
 // RecordHandQueue compares the hand queue with the hands that were acknowledged. hands holds all pages
 // of one listing, whose first request the teacher submitted at started. Hands that change during a
 // listing shift its pages, so list a queue that is at rest. If students record into other
-// ClassRecords, call it after Merge; it then judges only the hands that never changed again.
+// ClassRecords, call it after Merge; it then evaluates only the hands that never changed again.
 func (r *Recorder) RecordHandQueue(started timeline.Instant, hands []class.Hand) {
 	record := r.config.Class
 	record.mutex.RLock()

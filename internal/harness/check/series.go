@@ -85,16 +85,18 @@ func (s *Summary) GetSeries() []Series {
 		series := Series{Link: group.Scope.Link, Window: group.Scope.Window}
 		for second := range group.Seconds {
 			counts := &group.Seconds[second]
-			if judged := counts.Verdicts[verdictPassed] + counts.Verdicts[verdictFailed]; judged > 0 {
+			if evaluated := counts.Verdicts[verdictPassed] + counts.Verdicts[verdictFailed]; evaluated > 0 {
 				series.Points = append(series.Points, SeriesPoint{
-					Second: second, FrameCount: judged, OnTimePercent: 100 * float64(counts.Verdicts[verdictPassed]) / float64(judged),
+					Second: second, FrameCount: evaluated, OnTimePercent: 100 * float64(counts.Verdicts[verdictPassed]) / float64(evaluated),
 					DelayP50Ms: counts.getDelayQuantile(0.5).Milliseconds(), DelayP99Ms: counts.getDelayQuantile(0.99).Milliseconds(),
 				})
 			}
 		}
 		all = append(all, series)
 	}
-	slices.SortFunc(all, func(a, b Series) int { return cmp.Or(cmp.Compare(a.Window, b.Window), compareLinks(a.Link, b.Link)) })
+	slices.SortFunc(all, func(a, b Series) int {
+		return cmp.Or(cmp.Compare(a.Window, b.Window), new(Policy).compareLinks(a.Link, b.Link))
+	})
 	return all
 }
 

@@ -1,4 +1,4 @@
-// Package check judges a lesson by what its clients put out and are told.
+// Package check evaluates a lesson by what its clients put out and are told.
 //
 // Each client has a Recorder, and the recorders of a class share a ClassRecord of what was published,
 // requested and acknowledged. Recorders reduce their observations into a Summary, summaries merge, and
@@ -53,6 +53,15 @@ func (h *Histogram) mergeHistogram(other *Histogram) {
 	h.OverflowCount += other.OverflowCount
 }
 
+// countAbove returns the number of samples that exceed limitMs.
+func (h *Histogram) countAbove(limitMs float64) uint64 {
+	total := h.OverflowCount
+	for _, count := range h.Counts[min(int(max(limitMs, 0))+1, len(h.Counts)):] {
+		total += count
+	}
+	return total
+}
+
 // getQuantile returns the smallest number of milliseconds that at least the share quantile of the
 // samples do not exceed.
 func (h *Histogram) getQuantile(quantile float64) float64 {
@@ -71,18 +80,25 @@ func (h *Histogram) getQuantile(quantile float64) float64 {
 
 // Measure holds the samples of one metric in one scope.
 type Measure struct {
-	// Total includes Failed and Excused, which are disjoint: only a sample that would fail is excused.
-	Total   uint64 `json:"total,omitempty"`
-	Failed  uint64 `json:"failed,omitempty"`
-	Excused uint64 `json:"excused,omitempty"`
-	// A metric of durations holds its judged samples in Durations, and does not use Failed.
+	// Total includes Failed, Excused and Recovering, which are disjoint: only a sample that would fail is excused.
+	Total      uint64 `json:"total,omitempty"`
+	Failed     uint64 `json:"failed,omitempty"`
+	Excused    uint64 `json:"excused,omitempty"`
+	Recovering uint64 `json:"recovering,omitempty"`
+	// TallyCount counts the viewers, or the pairs of links, in a measure of frames. TallyShares counts those with
+	// failures by their failed share, in units of 1 / shareScale, rounded up.
+	TallyCount  uint64         `json:"tally_count,omitempty"`
+	TallyShares map[int]uint64 `json:"tally_shares,omitempty"`
+	// A metric of durations holds its evaluated samples in Durations, and does not use Failed.
 	Durations        Histogram `json:"durations,omitzero"`
 	ExcusedDurations Histogram `json:"excused_durations,omitzero"`
 	Worst            Sample    `json:"worst,omitzero"`
 }
 
-// Sample identifies the worst judged sample of a measure: the longest duration, else the first failure.
+// Sample identifies the worst evaluated sample of a measure: the longest duration, else the first failure.
 type Sample struct {
+	// Seed is set in a suite.
+	Seed uint64       `json:"seed,omitempty"`
 	User class.UserID `json:"user,omitempty"`
 	// Time is a frame's capture or play time, or the start of a request, handoff or freeze.
 	Time     timeline.Instant `json:"time_us,omitempty"`
@@ -97,19 +113,21 @@ func (m *Measure) keepWorst(s Sample) {
 	if s.Duration < w.Duration || s == (Sample{}) {
 		return
 	}
-	if s.Duration > w.Duration || *w == (Sample{}) ||
-		s.Time <= w.Time && cmp.Or(cmp.Compare(s.Time, w.Time), cmp.Compare(s.Event, w.Event), cmp.Compare(s.User, w.User)) < 0 {
+	if s.Duration > w.Duration || *w == (Sample{}) || s.Time <= w.Time &&
+		cmp.Or(cmp.Compare(s.Time, w.Time), cmp.Compare(s.Event, w.Event), cmp.Compare(s.User, w.User), cmp.Compare(s.Seed, w.Seed)) < 0 {
 		*w = s
 	}
 }
 
-// verdict is the judgment of one sample.
+// verdict is the evaluation of one sample.
 type verdict uint8
 
 const (
 	verdictPassed verdict = iota
 	verdictFailed
 	verdictExcused
+	// verdictRecovering passes and stays in the count, but fails in the value without excuses.
+	verdictRecovering
 )
 
 func failIf(failed bool) verdict {
@@ -135,6 +153,8 @@ func (m *Measure) addVerdict(v verdict, sample Sample) {
 		m.keepWorst(sample)
 	case verdictExcused:
 		m.Excused++
+	case verdictRecovering:
+		m.Recovering++
 	case verdictPassed:
 	}
 }
@@ -154,6 +174,11 @@ func (m *Measure) mergeMeasure(other *Measure) {
 	m.Total += other.Total
 	m.Failed += other.Failed
 	m.Excused += other.Excused
+	m.Recovering += other.Recovering
+	m.TallyCount += other.TallyCount
+	for share, count := range other.TallyShares {
+		m.addTallyShare(share, count)
+	}
 	m.keepWorst(other.Worst)
 	m.Durations.mergeHistogram(&other.Durations)
 	m.ExcusedDurations.mergeHistogram(&other.ExcusedDurations)
@@ -179,9 +204,8 @@ type Group struct {
 	Measures [metricCount]Measure `json:"measures"`
 	// Seconds is indexed by the second of capture.
 	Seconds []secondCounts `json:"seconds,omitempty"`
-
-	// speakerGroups caches the groups that differ only in SpeakerLink.
-	speakerGroups []*Group
+	// ViewerCounts counts the sessions of students by the kind of their link.
+	ViewerCounts [kindCount]uint64 `json:"viewer_counts,omitzero"`
 }
 
 // Summary is the reduced record of any number of clients. Its size does not depend on that number.
@@ -190,33 +214,24 @@ type Group struct {
 type Summary struct {
 	Groups []*Group `json:"groups"`
 
-	eventCaches map[*ClassRecord]*eventCache
+	groupsByScope map[Scope]*Group
+	eventCaches   map[*ClassRecord]*eventCache
+	// driftPoints is scratch memory of evaluateDrift.
+	driftPoints []driftPoint
 }
 
 func (s *Summary) getGroup(scope Scope) *Group {
-	for _, group := range s.Groups {
-		if group.Scope == scope {
-			return group
+	if s.groupsByScope == nil {
+		s.groupsByScope = map[Scope]*Group{}
+		for _, group := range s.Groups {
+			s.groupsByScope[group.Scope] = group
 		}
 	}
-	s.Groups = append(s.Groups, &Group{Scope: scope})
-	return s.Groups[len(s.Groups)-1]
-}
-
-// getSpeakerGroup returns the group with the scope of parent and speakerLink.
-func (s *Summary) getSpeakerGroup(parent *Group, speakerLink string) *Group {
-	if speakerLink == "" {
-		return parent
+	group := s.groupsByScope[scope]
+	if group == nil {
+		group = &Group{Scope: scope}
+		s.Groups, s.groupsByScope[scope] = append(s.Groups, group), group
 	}
-	for _, group := range parent.speakerGroups {
-		if group.Scope.SpeakerLink == speakerLink {
-			return group
-		}
-	}
-	scope := parent.Scope
-	scope.SpeakerLink = speakerLink
-	group := s.getGroup(scope)
-	parent.speakerGroups = append(parent.speakerGroups, group)
 	return group
 }
 
@@ -227,23 +242,29 @@ func (s *Summary) Merge(other *Summary) {
 	}
 }
 
-// MergeAcrossWindows is Merge for runs whose faults differ. It pools the windows that have the same targets
-// and cohort, and leaves out those without a target.
-func (s *Summary) MergeAcrossWindows(other *Summary) {
+// AddRun is Merge for the runs of a suite, whose faults differ. It pools the windows that have the same targets
+// and cohort.
+func (s *Summary) AddRun(other *Summary, seed uint64) {
 	for _, group := range other.Groups {
-		scope := group.Scope
-		if scope.Targets != "" {
-			scope.Window = "faults of " + scope.Targets + ": " + scope.Cohort
-		} else if scope.Window != "" {
-			continue
+		run := *group
+		if run.Scope.Window != "" {
+			run.Scope.Window = describeFaultKind(cmp.Or(run.Scope.Targets, noTarget), run.Scope.Cohort)
 		}
-		s.getGroup(scope).mergeGroup(group)
+		for id := range run.Measures {
+			if worst := &run.Measures[id].Worst; *worst != (Sample{}) {
+				worst.Seed = seed
+			}
+		}
+		s.getGroup(run.Scope).mergeGroup(&run)
 	}
 }
 
 func (g *Group) mergeGroup(other *Group) {
 	for id := range g.Measures {
 		g.Measures[id].mergeMeasure(&other.Measures[id])
+	}
+	for kind, count := range other.ViewerCounts {
+		g.ViewerCounts[kind] += count
 	}
 	g.mergeSeries(other)
 }

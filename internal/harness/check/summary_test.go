@@ -85,7 +85,7 @@ func TestWindowsSeparateCohorts(t *testing.T) {
 			values[c.Window] = c.Value
 		}
 	}
-	if expected := map[string]float64{"affected": 50, "bystanders": 100}; !reflect.DeepEqual(values, expected) {
+	if expected := map[string]float64{"affected": 50, "bystanders": 100, "faults of no target: ": 75}; !reflect.DeepEqual(values, expected) {
 		t.Errorf("values = %v, expected %v", values, expected)
 	}
 }
@@ -94,8 +94,13 @@ func TestPolicySelectsEnforcedChecks(t *testing.T) {
 	l := newLesson()
 	l.viewer.config.Link.Class = "bad"
 	l.viewer.deleteSteps(matchAudio(0, 8, 8.1))
-	summary := l.computeSummary()
-	t1 := func(links ...string) []Rule { return []Rule{{Target: "T1", Links: links}} }
+	summary, run := new(Summary), l.computeSummary()
+	for range 1000 {
+		summary.Merge(run)
+	}
+	t1 := func(links ...string) []Rule {
+		return []Rule{{Target: "T1", Links: links, Metrics: []string{"teacher_audio_on_time", "viewers_on_time"}}}
+	}
 	testCases := []struct {
 		name     string
 		policy   Policy
@@ -116,7 +121,7 @@ func TestPolicySelectsEnforcedChecks(t *testing.T) {
 		{"unknown metric", Policy{Limits: map[string]float64{"teacher_audio": 1}}, false},
 	}
 	for _, testCase := range testCases {
-		if passed := HavePassed(Evaluate(summary, testCase.policy)); passed != testCase.expected {
+		if passed := HavePassed(EvaluateSuite(summary, testCase.policy)); passed != testCase.expected {
 			t.Errorf("%s: HavePassed = %v, expected %v", testCase.name, passed, testCase.expected)
 		}
 	}

@@ -21,7 +21,7 @@ func TestCorrectLessonPassesEveryCheck(t *testing.T) {
 	expectValue(t, checks, metricDelay, 803)
 	expectValue(t, checks, metricJoin, 190)
 	expectValue(t, checks, metricHandAnswer, 100)
-	expectValue(t, checks, metricHeard, 305)
+	expectValue(t, checks, metricCleanHeard, 305)
 	expectValue(t, checks, metricTeacherFreeze, 0)
 }
 
@@ -125,13 +125,35 @@ var violations = []violation{
 			s.time += s.time / 250
 		}
 	}},
-	{"slow stage path", []metricID{metricStageAudio, metricStageDelay}, func(l *lesson) {
+	{"slow stage path", []metricID{metricStageAudio, metricCleanStageDelay}, func(l *lesson) {
 		l.teacher.delaySteps(151*time.Millisecond, matchAudio(1, 0, endTime))
 		l.student.delaySteps(160*time.Millisecond, matchAudio(0, grantTime, endTime))
 	}},
-	{"slow stage path on a low cap", []metricID{metricStageAudioLowCapacity}, func(l *lesson) {
-		l.student.config.Link.Uplink = outageTrace{bitsPerSecond: 900_000}
+	{"slow stage path on a lossy link", []metricID{metricStageAudio, metricPlainStageAudio, metricStageDelay}, func(l *lesson) {
+		l.student.config.Link.Class = "bad"
 		l.teacher.delaySteps(151*time.Millisecond, matchAudio(1, 0, endTime))
+	}},
+	{"slow stage path on a narrow link", []metricID{metricNarrowStageAudio, metricNarrowStageDelay}, func(l *lesson) {
+		l.student.config.Link.Uplink = narrowTrace
+		l.student.deleteSteps(matchAudio(0, 0, endTime))
+		l.teacher.delaySteps(351*time.Millisecond, matchAudio(1, 0, endTime))
+	}},
+	{"narrow speaker's last words lost", []metricID{metricNarrowSpeakerAudio}, func(l *lesson) {
+		l.student.config.Link.Uplink = narrowTrace
+		l.viewer.deleteSteps(matchAudio(1, 18.6, 19))
+	}},
+	{"teacher's speech skipped on a lossy link", []metricID{metricStageTeacherAudio, metricSkippedRun, metricSkips, metricGaps}, func(l *lesson) {
+		l.student.config.Link.Class = "bad"
+		l.student.deleteSteps(matchAudio(0, 11, 13))
+	}},
+	{"teacher's speech skipped on a narrow link", []metricID{metricNarrowSkips, metricNarrowGaps}, func(l *lesson) {
+		l.student.config.Link.Uplink = narrowTrace
+		l.student.deleteSteps(matchAudio(0, 11, 13))
+	}},
+	{"slow handoffs on a lossy link", []metricID{metricHeard, metricSettle}, func(l *lesson) {
+		l.student.config.Link.Class = "bad"
+		l.teacher.deleteSteps(matchAudio(1, 0, grantTime+1.01))
+		l.student.delaySteps(2*time.Second, func(s *step) bool { return s.phase == participant.PhaseAudience })
 	}},
 	{"doubled frame", []metricID{metricDoubledFrames}, func(l *lesson) {
 		l.student.steps = append(l.student.steps, *l.student.findStep(matchAudio(0, 12, 13)))
@@ -139,18 +161,18 @@ var violations = []violation{
 	{"own voice", []metricID{metricOwnVoice}, func(l *lesson) {
 		l.student.steps = append(l.student.steps, *l.teacher.findStep(matchAudio(1, 14, 15)))
 	}},
-	{"speech skipped in promotion", []metricID{metricSkippedSpeech}, func(l *lesson) {
+	{"speech skipped in promotion", []metricID{metricCleanSkippedSpeech}, func(l *lesson) {
 		skipped := *l.student.findStep(func(s *step) bool { return isTeacherSpeech(s) && s.isBetween(11, 15) })
 		l.student.deleteSteps(func(s *step) bool { return s.frame == skipped.frame })
 		l.student.delaySteps(-16*time.Millisecond, func(s *step) bool { return s.frame != nil && s.time > skipped.time })
 	}},
-	{"speech skipped in demotion", []metricID{metricSkippedSpeech}, func(l *lesson) {
+	{"speech skipped in demotion", []metricID{metricCleanSkippedSpeech}, func(l *lesson) {
 		skipped := l.student.findStep(func(s *step) bool { return isTeacherSpeech(s) && s.isBetween(19, 22) }).frame
 		l.student.deleteSteps(func(s *step) bool { return s.frame == skipped })
 	}},
-	{"stall in promotion", []metricID{metricGaps}, func(l *lesson) { l.student.delaySteps(41*time.Millisecond, matchAudio(0, 12, 2*endTime)) }},
-	{"stall in demotion", []metricID{metricGaps}, func(l *lesson) { l.student.delaySteps(41*time.Millisecond, matchAudio(0, 19, 2*endTime)) }},
-	{"stall that outlasts the handoff", []metricID{metricGaps}, func(l *lesson) { l.student.delaySteps(2*time.Second, matchAudio(0, 23, 2*endTime)) }},
+	{"stall in promotion", []metricID{metricCleanGaps}, func(l *lesson) { l.student.delaySteps(41*time.Millisecond, matchAudio(0, 12, 2*endTime)) }},
+	{"stall in demotion", []metricID{metricCleanGaps}, func(l *lesson) { l.student.delaySteps(41*time.Millisecond, matchAudio(0, 19, 2*endTime)) }},
+	{"stall that outlasts the handoff", []metricID{metricCleanGaps}, func(l *lesson) { l.student.delaySteps(2*time.Second, matchAudio(0, 23, 2*endTime)) }},
 	{"declared rate too high", []metricID{metricDeclaredRate}, func(l *lesson) { l.student.findStep(matchAudio(0, 11, 12)).rate = 1.3 }},
 	{"actual rate below the declared one", []metricID{metricObservedRate}, func(l *lesson) {
 		for index := range l.student.steps {
@@ -159,13 +181,13 @@ var violations = []violation{
 			}
 		}
 	}},
-	{"speaker heard late", []metricID{metricHeard}, func(l *lesson) { l.teacher.deleteSteps(matchAudio(1, 0, grantTime+1.01)) }},
-	{"speaker never publishes", []metricID{metricHeard}, func(l *lesson) {
+	{"speaker heard late", []metricID{metricCleanHeard}, func(l *lesson) { l.teacher.deleteSteps(matchAudio(1, 0, grantTime+1.01)) }},
+	{"speaker never publishes", []metricID{metricCleanHeard}, func(l *lesson) {
 		for _, c := range l.getClients() {
 			c.deleteSteps(func(s *step) bool { return s.isAudio(1) || s.isVideo(1) || c == l.student && s.published != nil })
 		}
 	}},
-	{"student stays at the audience delay", []metricID{metricSettleUp, metricStageAudio}, func(l *lesson) {
+	{"student stays at the audience delay", []metricID{metricCleanSettleUp, metricStageAudio}, func(l *lesson) {
 		l.student.deleteSteps(matchAudio(0, 0, 2*endTime))
 		for _, s := range l.viewer.steps {
 			if s.isAudio(0) {
@@ -173,7 +195,7 @@ var violations = []violation{
 			}
 		}
 	}},
-	{"student returns late", []metricID{metricSettleDown}, func(l *lesson) {
+	{"student returns late", []metricID{metricCleanSettleDown}, func(l *lesson) {
 		l.student.delaySteps(2*time.Second, func(s *step) bool { return s.phase == participant.PhaseAudience })
 	}},
 	{"voices drift", []metricID{metricVoiceDrift}, func(l *lesson) { l.viewer.delaySteps(126*time.Millisecond, matchAudio(1, 0, endTime)) }},
@@ -237,7 +259,7 @@ var violations = []violation{
 	{"strokes acknowledged slowly", []metricID{metricEventAnswer}, func(l *lesson) { l.teacher.delaySteps(time.Second, matchAnswer(20)) }},
 	{"slow join", []metricID{metricJoin}, func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 0, joinTime+1.02)) }},
 	{"excess bytes", []metricID{metricOverhead}, func(l *lesson) { l.viewer.networkBytes = l.viewer.networkBytes * 3 / 2 }},
-	{"outage that leaves three chances", []metricID{metricTeacherAudio}, func(l *lesson) {
+	{"outage that ends before the due time", []metricID{metricTeacherAudio}, func(l *lesson) {
 		l.viewer.config.Link.Downlink = makeOutage(8, 8.9)
 		l.viewer.deleteSteps(func(s *step) bool {
 			return s.isAudio(0) && (interval{getInstant(7.9), getInstant(8.1)}).containsTime(s.frame.Capture)
@@ -253,9 +275,9 @@ func TestViolationFailsItsChecks(t *testing.T) {
 			violation.edit(l)
 			checks := l.evaluateChecks()
 			for _, id := range violation.expected {
-				if c := findCheck(t, checks, id); c.Passed {
-					t.Errorf("expected a failure: %+v", c)
-				} else if !metrics[id].reportOnly && HavePassed(checks) {
+				if c := findCheck(t, checks, id); c.Passed || c.Verdict == Pass {
+					t.Errorf("expected a miss: %+v", c)
+				} else if c.PerRun && !metrics[id].reportOnly && HavePassed(checks) {
 					t.Errorf("HavePassed = true although %s failed", c.Metric)
 				}
 			}
@@ -285,7 +307,7 @@ func matchCapture(slot class.Slot, start, end float64) func(*step) bool {
 	}
 }
 
-func TestOutageExcusesFramesWithoutChances(t *testing.T) {
+func TestOutageExcusesFramesThatAreDueLate(t *testing.T) {
 	testCases := []struct {
 		name     string
 		expected []metricID
@@ -301,7 +323,7 @@ func TestOutageExcusesFramesWithoutChances(t *testing.T) {
 				c.deleteSteps(matchCapture(1, 15, 15.5))
 			}
 		}},
-		{"student's downlink in a handoff", []metricID{metricGaps, metricSkippedSpeech}, func(l *lesson) {
+		{"student's downlink in a handoff", []metricID{metricCleanGaps, metricCleanSkippedSpeech}, func(l *lesson) {
 			l.student.config.Link.Downlink = makeOutage(19, 21.5)
 			l.student.deleteSteps(matchCapture(0, 19, 20.5))
 		}},
@@ -359,3 +381,5 @@ func TestEventMayFollowFramesBeforeItsFinalStamp(t *testing.T) {
 		t.Errorf("an earlier provisional stamp failed: %+v", findCheck(t, checks, metricLateEvents))
 	}
 }
+
+var narrowTrace = outageTrace{bitsPerSecond: 900_000}

@@ -54,7 +54,7 @@ func (t *Trial) isUpperBound() bool {
 func isSafetyViolation(c check.Check) bool {
 	isSafety := c.Target == "T9" || c.Target == "T10" && c.Metric != "lost_events" ||
 		slices.Contains([]string{"corrupt_frames", "broken_references", "doubled_frames", "own_voice_frames"}, c.Metric)
-	return isSafety && !c.Passed && c.Value > 0
+	return isSafety && c.Verdict == check.Fail && c.Value > 0
 }
 
 // FindCapacity searches for the largest audience at which runTrial passes. It raises the audience from
@@ -151,7 +151,7 @@ func describeOutcome(report *Report) string {
 	text := fmt.Sprintf("%d viewers %s at %.0f%% utilization", report.ViewerCount, verdict, 100*report.Processes.PeakUtilization)
 	var rows []string
 	for _, c := range report.Checks {
-		if !c.Passed && report.Void == (c.Target == generatorTarget) {
+		if c.Verdict == check.Fail && report.Void == (c.Target == generatorTarget) {
 			rows = append(rows, fmt.Sprintf("%s %s [%s] is %s in %d samples, expected %s %s", c.Target, c.Metric, c.Scope,
 				formatValue(c.Value, c.Unit), c.SampleCount, c.Comparison, formatValue(c.Limit, c.Unit)))
 		}

@@ -47,6 +47,9 @@ func TestFindCapacity(t *testing.T) {
 					Target: "T8", Metric: "hand_answer_p99", Scope: "bad", Value: 612, Unit: "ms", Comparison: "<=", Limit: 500, SampleCount: 46,
 					Passed: count >= test.minPassedCount && count <= cmp.Or(test.maxPassedCount, test.serverLimit),
 				}
+				if !row.Passed {
+					row.Verdict = check.Fail
+				}
 				return &Report{
 					ViewerCount: count, Void: isVoid, Passed: !isVoid && row.Passed, Checks: []check.Check{row},
 					Processes: &ProcessReport{ServerCPUs: []int{0, 1}, PeakUtilization: min(0.9*float64(count)/float64(test.serverLimit), 1)},
@@ -72,7 +75,8 @@ func TestFindCapacity(t *testing.T) {
 
 func TestSafetyViolationInAnyTrialEndsTheSearchWithoutAResult(t *testing.T) {
 	_, err := FindCapacity(t.Context(), 1000, time.Hour, io.Discard, func(_ context.Context, count int) (*Report, error) {
-		row := check.Check{Target: "T9", Metric: "stage_violations", Value: 1, Passed: count == 1000}
+		row := check.Check{Target: "T9", Metric: "stage_violations", Value: float64(count - 1000), Comparison: "<="}
+		row = check.NewBoundCheck(row)
 		return &Report{ViewerCount: count, Passed: row.Passed, Checks: []check.Check{row}, Processes: &ProcessReport{PeakUtilization: 0.5}}, nil
 	})
 	if err == nil || !strings.Contains(err.Error(), "2000 viewers violated T9 stage_violations") {

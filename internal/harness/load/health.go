@@ -7,19 +7,20 @@ import (
 	"strings"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/transport"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
-// A run is void beyond these limits. The generator's lag adds to the delays and gaps that it measures,
-// so nearly all of it must stay below an audio frame, and all of it well inside the playout buffer.
 const (
+	// A run that fails is inconclusive if over maxLateTimerPercent of the generator's timers were lateTimerLag late.
 	lateTimerLag        = 16 * time.Millisecond
 	maxLateTimerPercent = 0.1
-	maxLag              = 100 * time.Millisecond
+	// A run is void if over maxLateStartPercent of its joins and requests started over actor.MaxStartLag late.
+	maxLateStartPercent = 1
 
-	// generatorTarget is the target of the checks whose failure voids a run.
+	// generatorTarget is the target of the checks of the harness itself. The failure of an enforced one voids a run.
 	generatorTarget = "generator"
 )
 
@@ -110,31 +111,34 @@ func (h *Health) closeSecond(loops []*clientLoop) {
 	h.LateCountsBySecond = append(h.LateCountsBySecond, lateCount)
 }
 
-func (h *Health) getChecks() []check.Check {
+func (h *Health) getLateTimerPercent() float64 {
+	return 100 * float64(h.LateTimerCount) / float64(max(1, h.TimerCount))
+}
+
+func (h *Health) getChecks(workload *actor.Counters) []check.Check {
 	var dropCount uint64
 	var reasons []string
 	for _, reason := range slices.Sorted(maps.Keys(h.DropCounts)) {
 		dropCount += h.DropCounts[reason]
 		reasons = append(reasons, fmt.Sprint(h.DropCounts[reason], " ", reason))
 	}
-	lag := newUpperBoundCheck(generatorTarget, "max_lag", "ms", h.MaxLag.Seconds()*1000, maxLag.Seconds()*1000)
+	lag := newUpperBoundCheck(generatorTarget, "max_lag", "ms", h.MaxLag.Seconds()*1000, actor.MaxStartLag.Seconds()*1000)
 	lag.Note = fmt.Sprintf("%v for teachers and volunteers, %v for proxies", h.MaxStageLag, h.MaxProxyLag)
 	drops := newUpperBoundCheck(generatorTarget, "own_drops", "", float64(dropCount), 0)
 	drops.Note = strings.Join(reasons, ", ")
-	late := newUpperBoundCheck(generatorTarget, "late_timers", "%", 100*float64(h.LateTimerCount)/float64(max(1, h.TimerCount)), maxLateTimerPercent)
+	late := newUpperBoundCheck(generatorTarget, "late_timers", "%", h.getLateTimerPercent(), maxLateTimerPercent)
 	if counts := h.LateCountsBySecond; len(counts) > 0 && h.LateTimerCount > 0 {
 		late.Note = fmt.Sprintf("%d of %d in second %d", slices.Max(counts), h.LateTimerCount, slices.Index(counts, slices.Max(counts)))
 	}
-	return []check.Check{
-		late,
-		lag,
-		drops,
-	}
+	late.Enforced, lag.Enforced = false, false
+	latePercent := 100 * float64(workload.LateStartCount) / float64(max(1, workload.StartCount))
+	starts := newUpperBoundCheck(generatorTarget, "late_starts", "%", latePercent, maxLateStartPercent)
+	starts.SampleCount = workload.StartCount
+	return []check.Check{late, lag, starts, drops}
 }
 
 func newUpperBoundCheck(target, metric, unit string, value, limit float64) check.Check {
-	return check.Check{
-		Target: target, Metric: metric, Scope: "all processes", Unit: unit, Comparison: "<=",
-		Value: value, ValueWithoutExcuses: value, Limit: limit, Passed: value <= limit, Enforced: true,
-	}
+	return check.NewBoundCheck(check.Check{
+		Target: target, Metric: metric, Scope: "all processes", Unit: unit, Comparison: "<=", Value: value, Limit: limit,
+	})
 }

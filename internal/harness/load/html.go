@@ -135,11 +135,11 @@ func (r *Report) WriteHTML(path string) error {
 		MachineNote    string
 	}{Report: r, Plots: r.makePlots(), Faults: r.listFaults()}
 	for _, c := range r.Checks {
-		if !c.Passed {
+		if c.HasFailed() {
 			page.Failed = append(page.Failed, c)
 		}
 	}
-	page.Others = slices.DeleteFunc(slices.Concat(r.Checks, r.Reported), func(c check.Check) bool { return c.Class != "" || c.Enforced && !c.Passed })
+	page.Others = slices.DeleteFunc(slices.Concat(r.Checks, r.Reported), func(c check.Check) bool { return c.Class != "" || c.HasFailed() })
 	if p := r.Processes; p != nil && len(p.Machines) > 1 {
 		page.Machines, page.MachineNote = p.groupMachines(), p.describeMachines()
 	}

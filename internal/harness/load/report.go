@@ -22,9 +22,12 @@ type Report struct {
 	Seed        uint64  `json:"seed"`
 	ViewerCount int     `json:"viewers"`
 	Seconds     float64 `json:"seconds"`
-	// Passed is set if all of Checks passed, and Void if one of those on the load generator did not.
+	// Passed is set if none of Checks failed. Some may be insufficient.
 	Passed bool `json:"passed"`
-	Void   bool `json:"void"`
+	// Void is set if the load generator offered less than the planned load. Inconclusive is set if it was late,
+	// and the run failed in no safety row. A run with either shows nothing.
+	Void         bool `json:"void"`
+	Inconclusive bool `json:"inconclusive"`
 	// Checks holds the results that decide the run, and Reported all others.
 	Checks                   []check.Check  `json:"checks"`
 	Reported                 []check.Check  `json:"reported"`
@@ -33,6 +36,9 @@ type Report struct {
 	Series                   []check.Series `json:"series"`
 	// Processes is nil for a simulated run.
 	Processes *ProcessReport `json:"processes,omitempty"`
+
+	// result is released by Suite.AddRun.
+	result *actor.Result
 }
 
 // ProcessReport describes the processes of a real run.
@@ -63,10 +69,10 @@ type ProcessReport struct {
 	NodeFailure string `json:"node_failure,omitempty"`
 }
 
-// NewReport judges result, which covers all of the plan's clients. processes is nil for a simulated run.
+// NewReport evaluates result, which covers all of the plan's clients. processes is nil for a simulated run.
 func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessReport) *Report {
 	r := newReport(plan.Scenario, result.Evaluate(plan), result.Counters, processes)
-	r.Series = result.Summary.GetSeries()
+	r.Series, r.result = result.Summary.GetSeries(), result
 	return r
 }
 
@@ -75,6 +81,7 @@ func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessRepo
 var onsetMetrics = []string{
 	"writes_resumed_max", "promotion_answer_max", "promotions_not_refused", "acknowledged_without_quorum",
 	"video_back_p99", "viewers_refused_audio", "hearing_again_p99", "speaker_heard_again_max",
+	"quorumless_hand_answer_p99", "video_resumed_max", "acknowledgements_resumed_max",
 }
 
 // getMachineChecks verifies what a run on several machines assumes.
@@ -83,10 +90,10 @@ func (p *ProcessReport) getMachineChecks() []check.Check {
 		return nil
 	}
 	worst := slices.MaxFunc(p.Machines, func(a, b MachineReport) int { return cmp.Compare(a.ClockError, b.ClockError) })
-	return []check.Check{
-		newUpperBoundCheck(generatorTarget, "clock_error", "ms", 2*worst.ClockError.Seconds()*1000, p.ClockError.Seconds()*1000),
-		newUpperBoundCheck(generatorTarget, "fault_lag", "ms", p.Health.MaxFaultLag.Seconds()*1000, maxLag.Seconds()*1000),
-	}
+	clockError := newUpperBoundCheck(generatorTarget, "clock_error", "ms", 2*worst.ClockError.Seconds()*1000, p.ClockError.Seconds()*1000)
+	faultLag := newUpperBoundCheck(generatorTarget, "fault_lag", "ms", p.Health.MaxFaultLag.Seconds()*1000, actor.MaxStartLag.Seconds()*1000)
+	faultLag.Enforced = false
+	return []check.Check{clockError, faultLag}
 }
 
 func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counters, processes *ProcessReport) *Report {
@@ -102,8 +109,9 @@ func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counte
 		if processes.ExternalFaults {
 			checks = slices.DeleteFunc(checks, func(c check.Check) bool { return slices.Contains(onsetMetrics, c.Metric) })
 		}
-		checks = slices.Concat(checks, processes.Health.getChecks(), processes.getMachineChecks(),
-			[]check.Check{newUpperBoundCheck("cluster", "node_failure", "", failureCount, 0)})
+		nodeFailure := newUpperBoundCheck("cluster", "node_failure", "", failureCount, 0)
+		nodeFailure.Safety = true
+		checks = slices.Concat(checks, processes.Health.getChecks(&counters), processes.getMachineChecks(), []check.Check{nodeFailure})
 	}
 	for _, c := range checks {
 		if c.Enforced {
@@ -116,25 +124,41 @@ func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counte
 		r.EgressBytesPerViewerHour = float64(counters.EgressBytes) / counters.ViewerSeconds * 3600
 	}
 	r.Passed = check.HavePassed(checks)
-	r.Void = slices.ContainsFunc(checks, func(c check.Check) bool { return c.Target == generatorTarget && !c.Passed })
+	if !slices.ContainsFunc(checks, isSafetyFailure) {
+		r.Void = slices.ContainsFunc(checks, func(c check.Check) bool { return c.HasFailed() && c.Target == generatorTarget })
+		r.Inconclusive = !r.Passed && !r.Void && processes.wasLate()
+	}
 	return r
+}
+
+func isSafetyFailure(c check.Check) bool { return c.HasFailed() && c.Safety }
+
+// wasLate accepts the nil of a simulated run.
+func (p *ProcessReport) wasLate() bool {
+	return p != nil && p.Health.getLateTimerPercent() > maxLateTimerPercent
 }
 
 // FormatVerdict returns the outcome and its causes in one line.
 func (r *Report) FormatVerdict() string {
-	if r.Passed {
-		return fmt.Sprintf("PASSED: %d checks", len(r.Checks))
-	}
+	counts := map[check.Verdict]int{}
 	var causes []string
 	for _, c := range r.Checks {
-		if cause := c.Target + " " + c.Metric; !c.Passed && (!r.Void || c.Target == generatorTarget) && !slices.Contains(causes, cause) {
+		counts[c.Verdict]++
+		if cause := c.Target + " " + c.Metric; c.HasFailed() && (!r.Void || c.Target == generatorTarget) && !slices.Contains(causes, cause) {
 			causes = append(causes, cause)
 		}
 	}
-	if r.Void {
-		return "VOID, because the load generator fell behind or dropped packets: " + strings.Join(causes, ", ")
+	outcome := "FAILED"
+	switch {
+	case r.Passed:
+		return fmt.Sprintf("PASSED: %d rows pass, %d are insufficient", counts[check.Pass], counts[check.Insufficient])
+	case r.Void:
+		outcome = "VOID, because the load generator fell short"
+	case r.Inconclusive:
+		outcome = "INCONCLUSIVE, because the load generator was late"
 	}
-	return "FAILED: " + strings.Join(causes, ", ")
+	return fmt.Sprintf("%s: %s (%d rows fail, %d are insufficient)", outcome, strings.Join(causes, ", "),
+		counts[check.Fail], counts[check.Insufficient])
 }
 
 // WriteJSON writes report, a Report or a value that contains some, to the file at path.

@@ -12,24 +12,35 @@ import (
 )
 
 func TestVerdict(t *testing.T) {
-	passed := check.Check{Target: "T1", Metric: "audio", Passed: true, Enforced: true}
-	missed := check.Check{Target: "T2", Metric: "video"}
-	failed := check.Check{Target: "T9", Metric: "order", Enforced: true}
+	passed := check.Check{Target: "T1", Metric: "audio", Verdict: check.Pass, Enforced: true}
+	insufficient := check.Check{Target: "T5", Metric: "stage", Verdict: check.Insufficient, Enforced: true}
+	reported := check.Check{Target: "T2", Metric: "video", Verdict: check.Fail}
+	slow := check.Check{Target: "T4", Metric: "delay", Verdict: check.Fail, Enforced: true}
+	unsafe := check.Check{Target: "T9", Metric: "order", Verdict: check.Fail, Enforced: true, Safety: true}
+	timely := ProcessReport{Health: Health{TimerCount: 1000, LateTimerCount: 1, MaxLag: time.Second}}
+	late := ProcessReport{Health: Health{TimerCount: 1000, LateTimerCount: 2}}
+	dropping := ProcessReport{Health: Health{DropCounts: map[string]uint64{"client_receive_buffer": 1}}}
 	tests := map[string]struct {
-		checks    []check.Check
-		processes ProcessReport
-		expected  string
+		check          check.Check
+		processes      ProcessReport
+		lateStartCount uint64
+		expected       string
 	}{
-		"a reported miss": {[]check.Check{passed, missed}, ProcessReport{Health: Health{TimerCount: 1000, LateTimerCount: 1}}, "PASSED"},
-		"a failed check":  {[]check.Check{passed, failed}, ProcessReport{}, "FAILED: T9 order"},
-		"a crashed node":  {[]check.Check{passed}, ProcessReport{NodeFailure: "panic"}, "FAILED: cluster node_failure"},
-		"late timers":     {[]check.Check{passed}, ProcessReport{Health: Health{TimerCount: 1000, LateTimerCount: 2}}, "VOID"},
-		"one long stall":  {[]check.Check{passed}, ProcessReport{Health: Health{MaxLag: 101 * time.Millisecond}}, "VOID"},
-		"one own drop":    {[]check.Check{passed}, ProcessReport{Health: Health{DropCounts: map[string]uint64{"client_receive_buffer": 1}}}, "VOID"},
+		"a reported failure":         {reported, timely, 1, "PASSED"},
+		"an insufficient row":        {insufficient, timely, 0, "PASSED"},
+		"a failed row":               {slow, timely, 0, "FAILED: T4 delay"},
+		"a crashed node":             {passed, ProcessReport{NodeFailure: "panic", Health: late.Health}, 0, "FAILED: cluster node_failure"},
+		"a pass despite lag":         {passed, late, 0, "PASSED"},
+		"a failure with lag":         {slow, late, 0, "INCONCLUSIVE"},
+		"a safety failure with lag":  {unsafe, late, 0, "FAILED: T9 order"},
+		"one own drop":               {passed, dropping, 0, "VOID"},
+		"a safety failure and drops": {unsafe, dropping, 0, "FAILED: T9 order"},
+		"2% of the starts late":      {passed, timely, 2, "VOID"},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
-			report := newReport(&scenario.Scenario{Duration: time.Second}, test.checks, actor.Counters{EgressBytes: 2e6, ViewerSeconds: 7200}, &test.processes)
+			workload := actor.Counters{EgressBytes: 2e6, ViewerSeconds: 7200, StartCount: 100, LateStartCount: test.lateStartCount}
+			report := newReport(&scenario.Scenario{Duration: time.Second}, []check.Check{passed, test.check}, workload, &test.processes)
 			var table strings.Builder
 			if err := report.PrintTable(&table, false); err != nil {
 				t.Fatal(err)

@@ -11,28 +11,27 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/fault"
-	"zuhra.academy/classroom/internal/harness/netem"
 )
 
-// PrintTable writes the results over all classes, the use of resources and the verdict. With
-// showsDetails it lists every result, with its worst sample.
+// PrintTable writes the results over all classes, the enforced rows that did not pass, the use of resources and the
+// verdict. With showsDetails it lists every row.
 func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "\n%s, seed %d: %d viewers for %g s\n", r.Scenario, r.Seed, r.ViewerCount, r.Seconds)
 	if showsDetails {
 		printChecks(table, "REPORTED", r.Reported)
+		printChecks(table, "ENFORCED", r.Checks)
 	} else {
 		printByLinkClass(table, slices.Concat(r.Checks, r.Reported))
+		printOpenChecks(table, r.Checks)
 	}
-	printChecks(table, "ENFORCED", slices.DeleteFunc(slices.Clone(r.Checks), func(c check.Check) bool {
-		return c.Class != "" && c.Passed && !showsDetails
-	}))
 	fmt.Fprintln(table)
 	if p := r.Processes; p != nil {
 		p.printFaults(table)
 		r.printControl(table)
+		fmt.Fprintf(table, "generator: %.3f%% of timers %v late; the largest lag was %v\n",
+			p.Health.getLateTimerPercent(), lateTimerLag, p.Health.MaxLag.Round(time.Millisecond))
 		r.printUsage(table, slices.Concat(p.Servers, p.Generators))
 		if len(p.Machines) > 1 {
 			p.printMachines(table)
@@ -51,86 +50,6 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 	}
 	fmt.Fprintf(table, "egress: %.0f MB per viewer-hour\n%s\n", r.EgressBytesPerViewerHour/1e6, r.FormatVerdict())
 	return table.Flush()
-}
-
-func printChecks(table io.Writer, title string, checks []check.Check) {
-	fmt.Fprintf(table, "\n%s\tTARGET\tMETRIC\tSCOPE\tVALUE\tLIMIT\tEXCUSED\tWITHOUT EXCUSES\tSAMPLES\tNOTE\n", title)
-	for _, c := range checks {
-		result, excused, withoutExcuses := "ok", "", ""
-		if !c.Passed && c.Enforced {
-			result = "FAIL"
-		} else if !c.Passed {
-			result = "missed"
-		}
-		if c.ExcusedShare > 0 {
-			excused, withoutExcuses = formatValue(100*c.ExcusedShare, "%"), formatValue(c.ValueWithoutExcuses, c.Unit)
-		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s %s\t%s\t%s\t%d\t%s\n", result, c.Target, c.Metric, c.Scope,
-			formatValue(c.Value, c.Unit), c.Comparison, formatValue(c.Limit, c.Unit), excused, withoutExcuses, c.SampleCount, c.Note)
-	}
-}
-
-// printByLinkClass writes a row for each metric and fault that has a reported result, with a column for
-// each link class. A cell shows the worst of the speakers' link classes.
-func printByLinkClass(table io.Writer, checks []check.Check) {
-	type rowKey struct{ target, metric, window string }
-	var keys []rowKey
-	var linkNames []string
-	for linkClass := range netem.Class(netem.ClassCount) {
-		linkNames = append(linkNames, linkClass.String())
-	}
-	cells := make(map[rowKey]map[string]check.Check)
-	for _, c := range checks {
-		key := rowKey{c.Target, c.Metric, c.Window}
-		if c.Class != "" || c.SampleCount == 0 {
-			continue
-		}
-		if c.Link != "" && !slices.Contains(linkNames, c.Link) {
-			linkNames = append(linkNames, c.Link)
-		}
-		if cells[key] == nil {
-			cells[key] = make(map[string]check.Check)
-		}
-		if shown, exists := cells[key][c.Link]; !exists || (c.Value < shown.Value) == (c.Comparison == ">=") {
-			cells[key][c.Link] = c
-		}
-		if !c.Enforced && !slices.Contains(keys, key) {
-			keys = append(keys, key)
-		}
-	}
-	slices.SortStableFunc(keys, func(a, b rowKey) int { return strings.Compare(a.window, b.window) })
-	fmt.Fprintln(table, "\nBy the receiver's link, for the worst link of a speaker. * misses the limit; (x; y) is x without excuses, with y excused.")
-	for index, key := range keys {
-		if index == 0 || key.window != keys[index-1].window {
-			if key.window != "" {
-				fmt.Fprintln(table, "\nAfter "+key.window)
-			}
-			fmt.Fprintln(table, "TARGET\tMETRIC\t"+strings.ToUpper(strings.Join(linkNames, "\t")))
-		}
-		fmt.Fprintf(table, "%s\t%s", key.target, key.metric)
-		for _, name := range linkNames {
-			c, exists := cells[key][name]
-			if !exists {
-				c = cells[key][""] // a result for the whole class
-			}
-			fmt.Fprint(table, "\t", formatCell(c))
-		}
-		fmt.Fprintln(table)
-	}
-}
-
-func formatCell(c check.Check) string {
-	if c.SampleCount == 0 {
-		return "-"
-	}
-	text := formatValue(c.Value, c.Unit)
-	if !c.Passed {
-		text += " *"
-	}
-	if c.ExcusedShare > 0 {
-		text += fmt.Sprintf(" (%s; %s)", formatValue(c.ValueWithoutExcuses, ""), formatValue(100*c.ExcusedShare, "%"))
-	}
-	return text
 }
 
 func formatValue(value float64, unit string) string {

@@ -140,6 +140,12 @@ func (p *Path) Probe(at time.Duration) (arrival time.Duration, isDelivered bool)
 	return delivery.Arrivals[0], delivery.Count > 0
 }
 
+// ProbeBlackout is Probe without independent loss, so isOpen is false only in a burst or an outage.
+func (p *Path) ProbeBlackout(at time.Duration) (arrival time.Duration, isOpen bool) {
+	delivery := p.passBlackout(at, p.findPeriod(at), hash(p.packetSeed, uint64(floorDivide(at, SlotDuration))<<24))
+	return delivery.Arrivals[0], delivery.Count > 0
+}
+
 // CountChances counts, up to limit, the probes at from, from+SlotDuration and so on that arrive by
 // deadline.
 func (p *Path) CountChances(from, deadline time.Duration, limit int) int {
@@ -174,9 +180,17 @@ func (p *Path) passCap(params *Params, now time.Duration, size int) (departure t
 // draw, so the packets of one batch are lost independently while index 0 defines the trace.
 func (p *Path) passRadio(at time.Duration, slot int64, packetIndex uint64) Delivery {
 	periodIndex := p.findPeriod(at)
-	params := &p.periods[periodIndex].params
 	bits := hash(p.packetSeed, uint64(slot)<<24+packetIndex)
-	if params.Outage || convertToUnit(uint32(bits)) < params.LossRate {
+	if convertToUnit(uint32(bits)) < p.periods[periodIndex].params.LossRate {
+		return Delivery{}
+	}
+	return p.passBlackout(at, periodIndex, bits)
+}
+
+// passBlackout decides the outcome of a packet that has the random bits and has escaped independent loss.
+func (p *Path) passBlackout(at time.Duration, periodIndex int, bits uint64) Delivery {
+	params := &p.periods[periodIndex].params
+	if params.Outage {
 		return Delivery{}
 	}
 	if params.BurstLossRate > 0 {

@@ -101,8 +101,8 @@ type LinkPeriod struct {
 // The narrowest clean links do not, and then no viewer could be served the top layer.
 const minTeacherUplink = 3_000_000
 
-// NewLink returns a model of the client's access link. All copies have the same loss trace.
-func (c *Client) NewLink() *netem.Link {
+// drawProfile returns the client's link without its LinkPeriods.
+func (c *Client) drawProfile() netem.Profile {
 	base := netem.DrawProfile(c.LinkClass, c.LinkSeed)
 	if c.Role == link.RoleTeacher {
 		base.Up.BitsPerSecond = max(base.Up.BitsPerSecond, minTeacherUplink)
@@ -110,6 +110,12 @@ func (c *Client) NewLink() *netem.Link {
 	if c.LinkEdit != nil {
 		c.LinkEdit.applyTo(&base)
 	}
+	return base
+}
+
+// NewLink returns a model of the client's access link. All copies have the same loss trace.
+func (c *Client) NewLink() *netem.Link {
+	base := c.drawProfile()
 	accessLink := netem.NewLink(base, c.LinkSeed)
 	for _, at := range c.GetLinkChangeTimes() {
 		profile := base

@@ -234,7 +234,7 @@ func (p *Plan) addClass(c *Class, random *rand.Rand) {
 			}
 		}
 	}
-	assignVolunteers(students, classPlan.Invitations, len(p.Classes), random)
+	assignVolunteers(students, classPlan.Invitations, random)
 	assignStorms(students, c.Storms, random)
 	for index := range students {
 		slices.SortStableFunc(students[index].Hands, func(a, b HandChange) int { return cmp.Compare(a.At, b.At) })

@@ -23,6 +23,17 @@ type Scenario struct {
 	Faults       []Fault            `yaml:"faults"`
 	RandomFaults RandomFaults       `yaml:"random_faults"`
 	Checks       Checks             `yaml:"checks"`
+	Suite        Suite              `yaml:"suite"`
+}
+
+// MaxSeedCount bounds the runs of a suite.
+const MaxSeedCount = 100_000
+
+// Suite names the runs whose pooled rows are sufficient: SeedCount consecutive seeds from Scenario.Seed.
+type Suite struct {
+	SeedCount int `yaml:"seeds"`
+	// ViewerCount, if positive, scales the classes to that total.
+	ViewerCount int `yaml:"viewers"`
 }
 
 // Cluster describes the server processes.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/netem"
 )
 
@@ -55,22 +56,67 @@ func drawInvitations(stage *Stage, duration time.Duration, random *rand.Rand) []
 	return invitations
 }
 
-// assignVolunteers makes one student raise a hand before each invitation. Every second volunteer has
-// a clean link and the others take the lossy classes in turn, so that every class gets on stage.
-func assignVolunteers(students []Client, invitations []Invitation, firstTurn int, random *rand.Rand) {
-	// The least recent volunteer is first.
-	order := random.Perm(len(students))
-	lossyClasses := []netem.Class{netem.Fair, netem.Poor, netem.Bad}
-	for index, invitation := range invitations {
-		at, linkClass := max(0, invitation.At-handLeadTime), netem.Clean
-		if index%2 == 1 {
-			linkClass = lossyClasses[(firstTurn+index/2)%len(lossyClasses)]
+// linkType is a link class and whether the link is narrow.
+type linkType struct {
+	name     string
+	isNarrow bool
+}
+
+// wideLossyWeight gives wide lossy links more of the stage, because T5 has a row for each pair of them. Narrow links
+// share their rows, and the teacher already has a clean link.
+const wideLossyWeight = 3
+
+// linkTypeSampler draws the link types of the students without replacement, and restarts when none remains.
+// Every type thus comes on stage soon, and meets every other and itself.
+type linkTypeSampler struct {
+	// types is indexed like the students.
+	types, all, remaining []linkType
+}
+
+func newLinkTypeSampler(students []Client) *linkTypeSampler {
+	d := new(linkTypeSampler)
+	for index := range students {
+		student := &students[index]
+		profile := student.drawProfile()
+		own := linkType{student.LinkName, check.IsNarrow(float64(profile.Up.BitsPerSecond), float64(profile.Down.BitsPerSecond))}
+		d.types = append(d.types, own)
+		if slices.Contains(d.all, own) {
+			continue
 		}
+		weight := wideLossyWeight
+		if own.isNarrow {
+			weight = 1
+		} else if student.LinkClass == netem.Clean {
+			weight = 2
+		}
+		d.all = append(d.all, slices.Repeat([]linkType{own}, weight)...)
+	}
+	return d
+}
+
+func (d *linkTypeSampler) drawType(random *rand.Rand) linkType {
+	if len(d.remaining) == 0 {
+		d.remaining = slices.Clone(d.all)
+	}
+	index := random.IntN(len(d.remaining))
+	drawn := d.remaining[index]
+	d.remaining = slices.Delete(d.remaining, index, index+1)
+	return drawn
+}
+
+// assignVolunteers makes one student raise a hand before each invitation. It avoids those who may still be on stage.
+func assignVolunteers(students []Client, invitations []Invitation, random *rand.Rand) {
+	// The least recent volunteer is first.
+	order, sampler := random.Perm(len(students)), newLinkTypeSampler(students)
+	// A generator of its own keeps the rest of the plan independent of the number of invitations.
+	typeRandom, freeTimes := rand.New(rand.NewPCG(students[0].Seed, 0)), make([]time.Duration, len(students))
+	for index, invitation := range invitations {
+		at, drawn := max(0, invitation.At-handLeadTime), sampler.drawType(typeRandom)
 		isPresent := func(student int) bool {
 			return students[student].JoinAt+joinAllowance <= at && students[student].LeaveAt > invitation.At+handoffAllowance
 		}
 		position := slices.IndexFunc(order, func(student int) bool {
-			return students[student].LinkClass == linkClass && isPresent(student)
+			return sampler.types[student] == drawn && isPresent(student) && freeTimes[student] <= at
 		})
 		if position < 0 {
 			position = slices.IndexFunc(order, isPresent)
@@ -79,6 +125,7 @@ func assignVolunteers(students []Client, invitations []Invitation, firstTurn int
 			continue
 		}
 		volunteer := order[position]
+		freeTimes[volunteer] = invitation.At + handoffAllowance + invitation.ToggleStay + invitation.Stay
 		order = append(slices.Delete(order, position, position+1), volunteer)
 		students[volunteer].IsVolunteer, invitations[index].Volunteer = true, students[volunteer].User
 		students[volunteer].Hands = append(students[volunteer].Hands, HandChange{At: at, Raised: true})

@@ -82,6 +82,8 @@ func (v *validator) validateScenario(s *Scenario) {
 	}
 	v.validateFaults(s)
 	v.validateChecks(&s.Checks)
+	requireRange(v, "suite.seeds", s.Suite.SeedCount, 0, MaxSeedCount)
+	requireRange(v, "suite.viewers", s.Suite.ViewerCount, 0, MaxViewerCount)
 }
 
 func (v *validator) validateCluster(c *Cluster) {

@@ -142,7 +142,7 @@ func judgeDelivery(report *load.Report) {
 				judged.Value, judged.SampleCount = row.ValueWithoutExcuses, row.SampleCount
 			}
 		}
-		judged.Passed = judged.Value >= judged.Limit
+		judged = check.NewBoundCheck(judged)
 		report.Checks, report.Passed = append(report.Checks, judged), report.Passed && judged.Passed
 	}
 }

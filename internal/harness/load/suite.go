@@ -1,0 +1,82 @@
+package load
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/scenario"
+)
+
+// Suite is the report of one scenario on several seeds.
+type Suite struct {
+	// Passed is that of Pooled.
+	Passed bool      `json:"passed"`
+	Runs   []*Report `json:"runs"`
+	// Pooled evaluates the samples of all runs together. It also holds each failed row that decides in every run.
+	Pooled *Report `json:"pooled"`
+
+	scenario *scenario.Scenario
+	result   actor.Result
+	// runFailures holds those rows, and the runs that ended in an error.
+	runFailures []check.Check
+}
+
+// NewSuite returns a suite of s without runs.
+func NewSuite(s *scenario.Scenario) *Suite {
+	return &Suite{scenario: s, result: actor.Result{Summary: new(check.Summary)}}
+}
+
+// AddRun pools the samples of report, and returns a line about the rows that it decides by itself.
+func (s *Suite) AddRun(report *Report) string {
+	s.result.AddRun(report.result, report.Seed)
+	s.Runs, report.result = append(s.Runs, report), nil
+	failedCount := 0
+	for _, c := range report.Checks {
+		if c.HasFailed() && c.PerRun {
+			c.Worst.Seed, c.Scope = report.Seed, fmt.Sprintf("%s, seed %d", c.Scope, report.Seed)
+			s.runFailures = append(s.runFailures, c)
+			failedCount++
+		}
+	}
+	return fmt.Sprintf("seed %d: %d failed rows of those that decide in every run", report.Seed, failedCount)
+}
+
+// AddError fails the suite for a run that gave no report.
+func (s *Suite) AddError(seed uint64, err error) {
+	failure := newUpperBoundCheck("cluster", "run_error", "", 1, 0)
+	failure.Scope, failure.Note, failure.Safety = fmt.Sprint("seed ", seed), fmt.Sprintf("%.100q", err), true
+	s.runFailures = append(s.runFailures, failure)
+}
+
+// Finish sets Pooled and Passed.
+func (s *Suite) Finish() {
+	slices.SortFunc(s.Runs, func(a, b *Report) int { return cmp.Compare(a.Seed, b.Seed) })
+	slices.SortStableFunc(s.runFailures, func(a, b check.Check) int { return cmp.Compare(a.Worst.Seed, b.Worst.Seed) })
+	pooled := s.result.EvaluateSuite(s.scenario)
+	checks := slices.Clone(pooled)
+	for _, failure := range s.runFailures {
+		// A pooled count or maximum has failed too, and names the worst seed.
+		if !slices.ContainsFunc(pooled, func(c check.Check) bool { return c.HasFailed() && isSameRow(&c, &failure) }) {
+			checks = append(checks, failure)
+		}
+	}
+	s.Pooled = newReport(s.scenario, checks, s.result.Counters, nil)
+	s.Pooled.Scenario = fmt.Sprintf("%s pooled over %d seeds", s.scenario.Name, len(s.Runs))
+	s.Pooled.Series, s.Passed = s.result.Summary.GetSeries(), s.Pooled.Passed
+	// The samples of a late run stay in the pool, where they can only worsen a figure.
+	s.Pooled.Inconclusive = !s.Passed && !s.Pooled.Void && !slices.ContainsFunc(checks, isSafetyFailure) &&
+		slices.ContainsFunc(s.Runs, func(r *Report) bool { return r.Processes.wasLate() }) &&
+		!slices.ContainsFunc(s.Runs, (*Report).hasFailedOnTime)
+}
+
+// hasFailedOnTime reports whether the run failed a row that decides in every run, with a generator that kept up.
+func (r *Report) hasFailedOnTime() bool {
+	return !r.Processes.wasLate() && slices.ContainsFunc(r.Checks, func(c check.Check) bool { return c.HasFailed() && c.PerRun })
+}
+
+func isSameRow(a, b *check.Check) bool {
+	return a.Metric == b.Metric && a.Class == b.Class && a.Link == b.Link && a.SpeakerLink == b.SpeakerLink && a.Window == b.Window
+}
