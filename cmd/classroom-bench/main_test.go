@@ -19,7 +19,10 @@ import (
 var binaryDirectory string
 
 func TestMain(m *testing.M) {
-	var err error
+	err := localcluster.ClearEnvironment()
+	if err != nil {
+		panic(err)
+	}
 	if binaryDirectory, err = os.MkdirTemp("", "classroom-bench-test-"); err != nil {
 		panic(err)
 	}
