@@ -14,8 +14,12 @@ const (
 	// An access link is alive within the limits of the worst reference class: its loss, and its delay with jitter.
 	maxAccessLossRate = 0.4
 	maxAccessDelay    = 120 * time.Millisecond
-	// maxCleanLossRate is the limit of the reference class "clean".
+	// The limits of the reference class "clean".
 	maxCleanLossRate = 0.01
+	maxCleanDelay    = 30 * time.Millisecond
+	minCleanBitrate  = 2_000_000
+	// minMTU is that of IPv6, which the largest datagram fits.
+	minMTU = 1280
 	// audioMargin is the factor by which a cap must exceed the audio that it carries, as in T2 and T3.
 	audioMargin = 1.5
 	// audioOverhead, in bit/s, is the headers of one datagram for each audio frame.
@@ -31,7 +35,20 @@ func IsBackboneAlive(edit *scenario.LinkParams) bool {
 	var params netem.Params
 	edit.ApplyTo(&params)
 	return params.GetMeanLossRate() <= maxBackboneLossRate && params.Delay+params.Jitter <= maxBackboneDelay &&
-		params.BitsPerSecond == 0 && params.MTU == 0
+		params.BitsPerSecond == 0 && carriesDatagrams(&params)
+}
+
+func carriesDatagrams(params *netem.Params) bool { return params.MTU == 0 || params.MTU >= minMTU }
+
+func isAccessAlive(params *netem.Params, audioBitrate float64) bool {
+	lossRate := params.GetMeanLossRate()
+	return lossRate <= maxAccessLossRate && params.Delay+params.Jitter <= maxAccessDelay && carriesDatagrams(params) &&
+		(params.BitsPerSecond == 0 || audioBitrate <= float64(params.BitsPerSecond)*(1-lossRate))
+}
+
+func isAccessClean(params *netem.Params) bool {
+	return params.GetMeanLossRate() <= maxCleanLossRate && params.BurstLossRate+params.ReorderRate == 0 && params.Delay <= maxCleanDelay &&
+		carriesDatagrams(params) && (params.BitsPerSecond == 0 || params.BitsPerSecond >= minCleanBitrate)
 }
 
 // linkPeriod describes an access link from start until the start of the next.
@@ -53,10 +70,7 @@ func describeAccessLink(plan *scenario.Plan, client *scenario.Client, model *net
 		}
 		period := linkPeriod{start: at, isAlive: true, isClean: client.LinkClass == netem.Clean}
 		for _, params := range []netem.Params{model.Up.GetParams(at), model.Down.GetParams(at)} {
-			lossRate := params.GetMeanLossRate()
-			carriesAudio := params.BitsPerSecond == 0 || bitrate <= float64(params.BitsPerSecond)*(1-lossRate)
-			period.isAlive = period.isAlive && carriesAudio && lossRate <= maxAccessLossRate && params.Delay+params.Jitter <= maxAccessDelay
-			period.isClean = period.isClean && lossRate <= maxCleanLossRate && params.BurstLossRate == 0
+			period.isAlive, period.isClean = period.isAlive && isAccessAlive(&params, bitrate), period.isClean && isAccessClean(&params)
 		}
 		if slices.ContainsFunc(client.LinkPeriods, func(p scenario.LinkPeriod) bool {
 			return p.Start <= at && at < p.End && p.CompetingFlowCount+p.CompetingUploadCount > 0

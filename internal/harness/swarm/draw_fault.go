@@ -39,7 +39,8 @@ func (g *generator) addTiming(fault object) object {
 	fault = append(newObject("at", g.drawTime()), fault...)
 	if g.drawLimit() {
 		fault = addKeys(fault, "after", newObject(
-			"request", drawElement(g, "invite", "accept", "demote", "stroke", "raise_hand"), "phase", drawElement(g, "sent", "acknowledged"),
+			"request", drawElement(g, "invite", "accept", "demote", "stroke", "raise_hand"),
+			"phase", drawElement(g, "sent", "acknowledged"),
 			"delay", g.drawDuration(time.Millisecond, 200*time.Millisecond)-time.Millisecond, "within", 4*time.Second,
 		))
 	}

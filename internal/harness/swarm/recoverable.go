@@ -39,7 +39,7 @@ func findLastChange(s *scenario.Scenario, nodes []scenario.Node) (end time.Durat
 		if f.Action == scenario.ActionDrain {
 			faultEnd += fault.DrainTimeout * time.Duration(max(f.Repeat, 1))
 		}
-		if f.After != nil && f.After.Within == 0 {
+		if f.After != nil && (f.After.Within == 0 || f.Action == scenario.ActionAdd) { // The node might never start.
 			return s.Duration
 		} else if f.After != nil {
 			faultEnd += f.After.Within + f.After.Delay
