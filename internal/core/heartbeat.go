@@ -11,40 +11,72 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// announcePeriod outlasts nearly all bursts of loss.
-const announcePeriod = 600 * time.Millisecond
+const (
+	// pushPeriod outlasts nearly all bursts of loss.
+	pushPeriod = 600 * time.Millisecond
+	// inputTimeout is three missed heartbeats.
+	inputTimeout = 3 * wire.HeartbeatInterval
+)
 
-// inputTimeout is three missed heartbeats.
-const inputTimeout = 3 * wire.HeartbeatInterval
+// pathSummary holds the fields of a heartbeat that change only with a fault or a move of the teacher.
+type pathSummary struct {
+	teacherCore link.NodeID
+	epoch       class.EventIndex
+	hasQuorum   bool
+	reach       wire.Reach
+}
 
-// pathState is what a core's heartbeats say about its paths to the teacher and to the other nodes.
+// pathState is what a core's heartbeats say about its paths to the teacher, the other nodes and floor control.
 type pathState struct {
-	// connectedAt is when another node was last in contact.
-	connectedAt timeline.Instant
-	// teacherCore is that of the last heartbeat. Idle people get heartbeats until announceUntil.
-	teacherCore   link.NodeID
-	announceUntil timeline.Instant
-	// teacherTime is the newest capture time of the teacher's frames.
-	teacherTime timeline.ClassTime
+	// summary is that of the last heartbeat. After a change, idle people get heartbeats until pushUntil.
+	summary   pathSummary
+	pushUntil timeline.Instant
+	// frameTime is the newest capture time of the teacher's frames, and teacherTime the newest time from the
+	// teacher that a heartbeat has covered.
+	frameTime, teacherTime timeline.ClassTime
+	// completeAt is the last time at which this core missed nothing of the teacher.
+	completeAt timeline.ClassTime
 }
 
 // recordFrame receives every merged frame.
 func (s *pathState) recordFrame(frame *wire.Frame) {
 	if frame.Stream.Slot == class.TeacherSlot {
-		s.teacherTime = max(s.teacherTime, frame.Capture)
+		s.frameTime = max(s.frameTime, frame.Capture)
 	}
 }
 
 func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.ClassTime) {
-	h.updateIsolation(now)
+	h.updateCompleteness(now, classNow)
 	if h.hasLostInput(now) {
 		return
 	}
-	h.announceLostPeer(now, h.getTeacherCore(now))
+	summary := pathSummary{h.getTeacherCore(now), h.getEpoch(), h.core.floor.ReachesQuorum(now, h.route), h.getReach(now)}
+	h.hasSeenTeacher = h.hasSeenTeacher || summary.teacherCore != 0
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),
-		TeacherCore: h.path.teacherCore, HasChildren: h.subscriberCount > 0,
+		TeacherAge: classNow.Sub(h.path.completeAt), TeacherCore: summary.teacherCore, Epoch: summary.epoch,
+		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0,
 	})
+	h.pushChange(now, summary)
+}
+
+// updateCompleteness counts a frame's arrival and not its capture, so that a teacher's long uplink looks no staler.
+func (h *hostedClass) updateCompleteness(now timeline.Instant, classNow timeline.ClassTime) {
+	s := &h.path
+	if teacherTime := max(s.frameTime, h.getTeacherTime()); teacherTime > s.teacherTime {
+		s.teacherTime, s.completeAt = teacherTime, classNow
+	}
+	// A peer passes on all of the teacher's audio that it gets.
+	oldestHeardAt := classNow
+	for index := range h.peers {
+		if p := &h.peers[index]; p.IsDelivering(now, stream.MaxAudioAge) {
+			s.completeAt = max(s.completeAt, min(p.GetHeartbeat().Time.Add(-p.GetHeartbeat().TeacherAge), classNow))
+			oldestHeardAt = min(oldestHeardAt, classNow.Add(-p.GetHeartbeatAge(now)))
+		} else {
+			oldestHeardAt = 0
+		}
+	}
+	s.completeAt = max(s.completeAt, oldestHeardAt)
 }
 
 // getTeacherCore returns wire.Heartbeat.TeacherCore.
@@ -58,14 +90,25 @@ func (h *hostedClass) getTeacherCore(now timeline.Instant) link.NodeID {
 	return 0
 }
 
-// announceLostPeer sends heartbeats to the idle people too, for announcePeriod after a peer has lost the
-// teacher or has failed. Those who depend on that peer can then tell its failure from a burst of loss.
-func (h *hostedClass) announceLostPeer(now timeline.Instant, teacherCore link.NodeID) {
-	if previous := h.path.teacherCore; teacherCore != previous && previous != 0 && previous != h.core.config.Self {
-		h.path.announceUntil = now.Add(announcePeriod)
+// getReach relies on a peer withholding its heartbeats from a core that it does not hear.
+func (h *hostedClass) getReach(now timeline.Instant) wire.Reach {
+	switch {
+	case slices.ContainsFunc(h.peers, func(p peer) bool { return p.isAlive(now) }):
+		return wire.ReachCores
+	case h.channel.HasLiveNode(now):
+		return wire.ReachRelays
+	default:
+		return wire.ReachNone
 	}
-	h.path.teacherCore, h.hasSeenTeacher = teacherCore, h.hasSeenTeacher || teacherCore != 0
-	for index := 0; now < h.path.announceUntil && index < len(h.people); index++ {
+}
+
+// pushChange sends heartbeats to the idle people too, for pushPeriod after a change. They can then compare
+// their cores without asking, and so tell a failure from a burst of loss.
+func (h *hostedClass) pushChange(now timeline.Instant, summary pathSummary) {
+	if summary != h.path.summary {
+		h.path.summary, h.path.pushUntil = summary, now.Add(pushPeriod)
+	}
+	for index := 0; now < h.path.pushUntil && index < len(h.people); index++ {
 		if p := h.people[index]; !p.IsSuspended() {
 			h.core.server.PushHeartbeat(now, p.Subscriber)
 		}
@@ -75,14 +118,8 @@ func (h *hostedClass) announceLostPeer(now timeline.Instant, teacherCore link.No
 // hasLostInput reports whether every peer and child has just gone silent, as after a partition of the
 // inbound direction. The core then sends no heartbeats, so that its children leave before they miss frames.
 func (h *hostedClass) hasLostInput(now timeline.Instant) bool {
-	hadPeer := slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, stream.MaxAudioAge) })
-	return hadPeer && !slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, inputTimeout) }) && !h.channel.HasHeardChild(now, inputTimeout)
-}
-
-// updateIsolation makes publishers leave a core that still reaches them, but no other node.
-func (h *hostedClass) updateIsolation(now timeline.Instant) {
-	if len(h.peers) == 0 || h.channel.HasLiveNode(now) {
-		h.path.connectedAt = now
+	hasPeerWithin := func(maxAge time.Duration) bool {
+		return slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, maxAge) })
 	}
-	h.channel.IsIsolated = now.Sub(max(h.path.connectedAt, h.createdAt.Add(clockAdoptionTimeout))) > peerTimeout
+	return hasPeerWithin(stream.MaxAudioAge) && !hasPeerWithin(inputTimeout) && !h.channel.HasHeardChild(now, inputTimeout)
 }

@@ -41,7 +41,9 @@ func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
 	if hasLostUplink != s.isUncounted {
 		s.setUncounted(hasLostUplink)
 	}
-	if s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !hasLostUplink {
+	// An idle child learns the state of its standby from the answers to its pings, which costs no datagram.
+	answersPing := !s.Subscription.Active && !s.isSuspended && !s.isDismissed && now >= s.Session.GetDeadline()
+	if answersPing || s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !hasLostUplink {
 		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = s.channel.heartbeat, s.channel.heartbeatCount, false
 	}
 	return annotations

@@ -9,7 +9,10 @@ import (
 // ListHotMemory adds what a viewer touches in the next duration, for a driver that runs thousands of participants.
 func (p *Participant) ListHotMemory(list *prefetch.List, duration time.Duration) {
 	prefetch.AddValue(list, p)
-	prefetch.AddSlice(list, p.routes.relays.sources)
+	for _, parent := range p.routes.selector.GetParents() {
+		prefetch.AddValue(list, parent)
+		prefetch.AddValue(list, parent.Candidate)
+	}
 	p.upstream.ListHotMemory(list)
 	p.player.ListHotMemory(list, duration)
 }

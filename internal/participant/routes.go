@@ -4,30 +4,34 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/selection"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// journal/source-selection.md has the measurements behind these values.
 const (
-	// uplinkDeadline is the age by which published frames must reach the core to be on time for most viewers.
-	uplinkDeadline = 350 * time.Millisecond
-	// lossyTrialTime is how long a standby on a lossy link must be the only source that delivers before it
-	// sends the speakers' audio too. A burst of loss ends for both sources within a tick or two.
-	lossyTrialTime = 60 * time.Millisecond
+	// relayLateAge is two and a half ticks, and coreLateAge five heartbeats.
+	relayLateAge = 200 * time.Millisecond
+	coreLateAge  = 100 * time.Millisecond
+	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
+	// between overloaded relays, whose ticks are longer than relayLateAge.
+	slowLateAge = 600 * time.Millisecond
+	// suspectAge is two missed heartbeats, which a clean link hardly ever loses.
+	suspectAge = 50 * time.Millisecond
+
+	relayMoveDelay, maxRelayMoveDelay = 15 * time.Second, 2 * time.Minute
+	coreMoveDelay                     = 200 * time.Millisecond
+	moveHoldTime                      = 300 * time.Millisecond
+	standbyDelay                      = 1500 * time.Millisecond
+	// searchDelay outlasts a failover of the teacher, during which every parent of every viewer is late.
+	searchDelay = 600 * time.Millisecond
+
 	// hotStandbyCapacity leaves room for a second copy of every voice.
 	hotStandbyCapacity      = 1000 * congestion.Kbps
 	lossyHotStandbyCapacity = 2000 * congestion.Kbps
-	// recentSilence is the silence up to which a source that does not deliver yet counts as alive.
-	recentSilence = 100 * time.Millisecond
-	// handoverTimeout, plus a round trip, is how long the current source stays inactive for the next to deliver.
-	handoverTimeout = 300 * time.Millisecond
-	// On a lossy link a core is late after lateDelayShare of the playout delay, at the earliest.
-	lateDelayShare = 0.4
-	// coreLinger keeps the connections to the cores for a student who is invited again.
-	coreLinger = 5 * time.Second
 	// delayResolutionDivisor keeps changes of the playout delay below 4% from causing subscriptions.
 	delayResolutionDivisor = 25
 )
@@ -38,77 +42,27 @@ type frameDeadline struct {
 	isFixed bool
 }
 
-// routes decides which sources send what. Handoff and failover are the same steps: activate the next
-// source, merge both, and deactivate the current one once the next delivers.
+// routes turns the selection's choice of parents into their subscriptions.
 type routes struct {
-	upstream      *stream.Upstream
-	relays, cores tier
-	// current carries the audio and the requests. It is nil until a source delivers.
-	current *stream.Source
-	// video is current, or the source that is about to become it.
-	video *stream.Source
-	// handoverUntil ends the time for a usable next source to deliver, and is 0 without one.
-	handoverUntil timeline.Instant
+	upstream *stream.Upstream
+	selector selection.Selector
+	candidateState
 
-	isTeacher bool
-	// generation is that of the cores. coreUsableAt is when one last served this client.
-	generation   uint32
-	coreUsableAt timeline.Instant
-
-	// expectsCores is set by the owner, and opens idle connections to the cores.
-	needsCores, expectsCores bool
-	// changedAt is when needsCores last changed.
-	changedAt timeline.Instant
-	// failedOverAt is when current last changed within its tier, or 0.
+	// current is the primary's source once any has delivered, and requestSource takes the requests.
+	current, requestSource *stream.Source
+	// coreSources holds every core that is dialed, and backupCores those that get a second copy of the published audio.
+	coreSources, backupCores []*stream.Source
+	primaryCore, standbyCore *stream.Source
+	// failedOverAt is when a failing primary was last replaced, or 0.
 	failedOverAt timeline.Instant
-	updatedAt    timeline.Instant
 	delay        time.Duration
 	isDelayFixed bool
 }
 
-func newRoutes(upstream *stream.Upstream, config *Config) routes {
-	seed := config.Identity.Session
-	r := routes{
-		upstream: upstream,
-		relays:   tier{upstream: upstream, timers: &relayTimers, seed: seed},
-		cores:    tier{upstream: upstream, timers: &coreTimers, seed: seed, policy: stream.Policy{Delay: uplinkDeadline, IsUrgent: true}},
-	}
-	for _, node := range config.Identity.Class.Cores.GetNodes() {
-		r.cores.addCandidate(node)
-	}
-	for _, node := range config.Relays {
-		r.relays.addCandidate(node)
-	}
-	if r.isTeacher = config.Identity.Role == link.RoleTeacher; !r.isTeacher && len(config.Relays) > 0 {
-		r.relays.home = config.Relays[0]
-		r.relays.openSources()
-	}
-	return r
-}
-
-func (r *routes) isCore(source *stream.Source) bool { return slices.Contains(r.cores.sources, source) }
-
 // getSource returns the source that carries the audio, or nil before one has delivered.
 func (r *routes) getSource() *stream.Source { return r.current }
 
-// getCoreSources returns the source of every core that is dialed. The caller must not modify the slice.
-func (r *routes) getCoreSources() []*stream.Source { return r.cores.sources }
-
-// getPrimaryCore returns the core that gets the published video, or nil.
-func (r *routes) getPrimaryCore() *stream.Source {
-	if len(r.cores.sources) == 0 {
-		return nil
-	}
-	return r.cores.sources[0]
-}
-
-// getStandbyCore returns the core that gets a second copy of the published audio, or nil.
-func (r *routes) getStandbyCore() *stream.Source { return r.cores.standby }
-
-// isPrimaryCoreLate reports whether the standby core's copies of audio may be the only ones.
-func (r *routes) isPrimaryCoreLate(now timeline.Instant) bool { return r.cores.isFirstSuspect(now) }
-
-// getSession returns the session of the current source, or nil.
+// getSession returns the session of the source that carries the audio, or nil.
 func (r *routes) getSession() *stream.Session {
 	if r.current == nil {
 		return nil
@@ -116,155 +70,148 @@ func (r *routes) getSession() *stream.Session {
 	return r.current.Session
 }
 
-func (r *routes) isLossy() bool { return r.getSession() != nil && r.current.Session.IsLossy() }
+// getRequestSource returns the source that takes requests, or nil.
+func (r *routes) getRequestSource() *stream.Source { return r.requestSource }
+
+// getCoreSources returns the source of every core that is dialed. The caller must not modify the slice.
+func (r *routes) getCoreSources() []*stream.Source { return r.coreSources }
+
+// getPrimaryCore returns the core that gets the published video, or nil.
+func (r *routes) getPrimaryCore() *stream.Source { return r.primaryCore }
+
+// getStandbyCore returns the best core after the primary one, or nil.
+func (r *routes) getStandbyCore() *stream.Source { return r.standbyCore }
+
+// getBackupCores returns the standby core, and any other that does not hear the primary one.
+func (r *routes) getBackupCores() []*stream.Source { return r.backupCores }
+
+// isCutOffFromPrimary reports whether core lacks the teacher's stream from the primary core, so that
+// its viewers depend on the publisher's own copy.
+func (r *routes) isCutOffFromPrimary(core *stream.Source) bool {
+	teacherCore := r.primaryCore.GetHeartbeat().TeacherCore
+	return core.GetHeartbeat().Time != 0 && teacherCore != 0 && core.GetHeartbeat().TeacherCore != teacherCore
+}
+
+// isPrimaryCoreLate reports whether the standby core's copies of audio may be the only ones on a clean link, so that
+// they need the redundancy of the primary's.
+func (r *routes) isPrimaryCoreLate(now timeline.Instant) bool {
+	core := r.primaryCore
+	return core != nil && core.Session != nil && !core.Session.IsLossy() && core.GetHeartbeatAge(now) > suspectAge
+}
+
+func (r *routes) isCore(source *stream.Source) bool { return slices.Contains(r.coreSources, source) }
 
 func (r *routes) isOnCore() bool { return r.isCore(r.current) }
 
+func (r *routes) isLossy() bool { return r.getSession() != nil && r.current.Session.IsLossy() }
+
 // isFailingOver reports whether missing frames are more likely a dead node's than a burst's.
 func (r *routes) isFailingOver(now timeline.Instant) bool {
-	isLate := r.cores.isLate && r.current != nil && !r.isLossy()
+	isLate := r.isOnCore() && r.selector.IsPrimaryFailing() && !r.isLossy()
 	return isLate || r.failedOverAt != 0 && now.Sub(r.failedOverAt) < stream.MaxAudioAge
 }
 
-// followTeacher makes a student prefer core, if it is one of the class's.
-func (r *routes) followTeacher(core link.NodeID) {
-	if core != r.cores.home && r.cores.findCandidate(core) >= 0 {
-		r.cores.home, r.cores.moveShift = core, 0
+// update chooses the sources and sets their demands. It returns true if the requests have left a source
+// that may have lost some.
+func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, deadline frameDeadline) (repeatsRequests bool) {
+	r.updateCoreCandidates(now, needsCores)
+	if r.selector.Update(now, r.getConditions(needsCores)) && r.current != nil {
+		r.failedOverAt = now
+		if r.current.Session != nil {
+			r.current.Session.CancelRequests()
+		}
 	}
-}
-
-// getRequestSource returns the current source, or the standby of a relay that is late. Any relay takes
-// requests, so they need not wait for the takeover.
-func (r *routes) getRequestSource() *stream.Source {
-	if t := &r.relays; t.isLate && t.standby != nil && r.current == t.sources[0] {
-		return t.standby
+	primary := stream.GetSource(r.selector.GetPrimary())
+	if primary == nil {
+		return false
 	}
-	return r.current
-}
-
-// update sets every source's demand. It returns true if another source of the same tier has taken over the
-// requests from the current one, which may have lost some.
-func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, deadline frameDeadline) (hasFailedOver bool) {
-	r.measureStall(now)
-	r.updateCoreConnections(now, needsCores)
-	if r.isTeacher {
-		r.updateTeacherRelays(now)
-	} else {
-		r.leaveSilentCores(now)
+	if r.current != nil || primary.GetHeartbeat().Time != 0 {
+		r.current = primary
 	}
+	r.findCores()
 	if (deadline.delay-r.delay).Abs() > deadline.delay/delayResolutionDivisor || deadline.isFixed && !r.isDelayFixed {
 		r.delay = deadline.delay
 	}
-	r.isDelayFixed, r.cores.minLateAge = deadline.isFixed, 0
-	if r.isLossy() {
-		r.cores.minLateAge = time.Duration(float64(r.delay) * lateDelayShare)
+	r.isDelayFixed = deadline.isFixed
+	for _, parent := range r.selector.GetParents() {
+		source := stream.GetSource(parent)
+		source.SetDemand(r.getDemand(now, parent, video))
+		source.SetSearching(r.selector.IsStranded())
 	}
-	used, idle := &r.relays, &r.cores
+	return r.updateRequestSource(now, primary)
+}
+
+func (r *routes) getConditions(needsCores bool) selection.Conditions {
+	conditions := selection.Conditions{
+		LateAge: relayLateAge, MoveDelay: relayMoveDelay, MaxMoveDelay: maxRelayMoveDelay, LossRate: r.upstream.GetLossRate(),
+	}
 	if needsCores {
-		used, idle = idle, used
+		conditions.Tier = selection.TierStage
 	}
-	if len(used.sources) == 0 {
+	if primary := r.selector.GetPrimary(); primary != nil && primary.Tier == selection.TierStage {
+		conditions.LateAge, conditions.MoveDelay, conditions.MaxMoveDelay = coreLateAge, coreMoveDelay, coreMoveDelay
+	} else if r.selector.IsEveryParentOverloaded() {
+		conditions.LateAge = slowLateAge
+	}
+	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.NarrowCapacity {
+		conditions.LateAge = slowLateAge
+	}
+	return conditions
+}
+
+func (r *routes) findCores() {
+	r.coreSources, r.backupCores, r.primaryCore, r.standbyCore = r.coreSources[:0], r.backupCores[:0], nil, nil
+	for _, parent := range r.selector.GetParents() {
+		if parent.Tier == selection.TierStage {
+			r.coreSources = append(r.coreSources, stream.GetSource(parent))
+		}
+	}
+	if len(r.coreSources) == 0 {
+		return
+	}
+	primary := r.selector.FindBestInTier(selection.TierStage, nil)
+	r.primaryCore, r.standbyCore = stream.GetSource(primary), stream.GetSource(r.selector.FindBestInTier(selection.TierStage, primary))
+	for _, core := range r.coreSources {
+		if r.standbyCore != nil && core != r.primaryCore && (core == r.standbyCore || r.isCutOffFromPrimary(core)) {
+			r.backupCores = append(r.backupCores, core)
+		}
+	}
+}
+
+func (r *routes) getDemand(now timeline.Instant, parent *selection.Parent, video wire.VideoSet) stream.Demand {
+	backup := stream.Demand{Active: true, IsBackup: true, Delay: r.delay}
+	switch {
+	case parent == r.selector.GetPrimary():
+		// After a failover playout waits for the missed frames, so the next core must not discard them as late.
+		return stream.Demand{Active: true, IsPrimary: true, Video: video, Delay: r.delay, IsDelayFixed: r.isDelayFixed && !r.isFailingOver(now)}
+	case stream.GetSource(parent) == r.standbyCore && r.hasRoomForTwoCores() && !r.standbyCore.GetState().IsDraining:
+		// The stage's delay leaves no time to notice a dead core and ask another.
+		if !r.isPrimaryCoreLate(now) && parent != r.selector.GetTrial() {
+			backup.Delay = stream.MaxAudioAge
+		}
+		return backup
+	case parent == r.selector.GetTrial():
+		// On a lossy link most suspicions are mistaken, and must be cheap.
+		backup.TeacherOnly = !r.selector.IsPrimaryFailing() || r.isLossy() && !r.selector.IsChallengerLeading()
+		return backup
+	default:
+		return stream.Demand{}
+	}
+}
+
+func (r *routes) hasRoomForTwoCores() bool {
+	capacity := r.upstream.GetCapacity()
+	return r.isOnCore() && (capacity >= lossyHotStandbyCapacity || capacity >= hotStandbyCapacity && !r.isLossy())
+}
+
+// updateRequestSource leaves the pending requests with a previous source that works, because it still answers them.
+func (r *routes) updateRequestSource(now timeline.Instant, primary *stream.Source) (repeatsRequests bool) {
+	previous := r.requestSource
+	if r.current != nil {
+		r.requestSource = stream.GetSource(r.selector.GetRequestParent())
+	}
+	if previous == nil || previous == r.requestSource {
 		return false
 	}
-	// Until the handoff is complete, the tier that is being left must fail over too. A joiner who finds
-	// itself on stage keeps its relay likewise, because its slot may be gone before a core serves it.
-	var previous *stream.Source
-	if slices.Contains(idle.sources, r.current) || r.current == nil && !r.isTeacher && len(idle.sources) > 0 {
-		idle.chooseSource(now, r.changedAt, r.current)
-		if previous = idle.sources[0]; previous.IsDelivering(now, idle.timers.lateAge) {
-			r.current = previous
-		}
-	} else if len(idle.sources) > 0 {
-		idle.idleSources(now)
-	}
-	wasLate := r.relays.isLate
-	used.chooseSource(now, r.changedAt, r.current)
-	next := used.sources[0]
-	if next != r.current && next.IsDelivering(now, used.timers.lateAge) {
-		hasFailedOver = r.current != nil && (slices.Contains(used.sources, r.current) || !isUsable(now, r.current))
-		if hasFailedOver {
-			if r.failedOverAt = now; r.current.Session != nil {
-				r.current.Session.CancelRequests()
-			}
-		}
-		r.current = next
-	}
-	isLossy := r.isLossy()
-	isHandingOver := r.updateHandover(now, next) && isLossy
-	// Two parents must not both fill the link, so video moves as soon as the next is known to be alive.
-	if r.current == nil || next == r.current || isHandingOver || next.Session != nil && next.Session.GetSilence(now) < recentSilence {
-		r.video = next
-	} else if r.video != next {
-		r.video = r.current
-	}
-	used.maintainStandby(now, r.current)
-	if len(idle.sources) > 0 {
-		idle.maintainStandby(now, r.current)
-	}
-	hasRoom := r.isOnCore() && (!isLossy && r.upstream.GetCapacity() >= hotStandbyCapacity || r.upstream.GetCapacity() >= lossyHotStandbyCapacity)
-	// After a failover playout waits for the missed frames, so the next core must not discard them as late.
-	isDelayFixed := r.isDelayFixed && next == r.current && !r.isFailingOver(now)
-	for _, t := range [...]*tier{used, idle} {
-		for _, source := range t.sources {
-			var demand stream.Demand
-			switch {
-			case source == next:
-				demand = stream.Demand{Active: true, Delay: r.delay, IsDelayFixed: isDelayFixed, IsPrimary: next == r.current}
-			case source == r.current && isHandingOver:
-				// A lossy link has no room for every voice twice, and its playout buffer covers the change.
-			case source == r.current:
-				demand = stream.Demand{Active: true, Delay: r.delay, IsPrimary: true}
-			case source == previous && !slices.Contains(used.sources, r.current):
-				demand = stream.Demand{Active: true, IsBackup: true, Delay: r.delay}
-			case t.hasCores() && hasRoom && (source == t.standby || source == t.successor):
-				// The stage's delay leaves no time to notice a dead core and ask another.
-				if demand = (stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge}); t.isFirstSuspect(now) {
-					demand.Delay = r.delay
-				}
-			case t.isOnTrial(source):
-				// On a lossy link most trials are mistaken, and must be cheap.
-				isTeacherOnly := !t.isLate || isLossy && t.getTrialTime(now) < lossyTrialTime
-				demand = stream.Demand{Active: true, IsBackup: true, TeacherOnly: isTeacherOnly, Delay: r.delay}
-			}
-			if source == r.video {
-				demand.Video = video
-			}
-			source.SetDemand(demand)
-		}
-	}
-	return hasFailedOver || !wasLate && r.getRequestSource() != r.current
-}
-
-// measureStall relies on an update at least every wire.HeartbeatInterval while the client runs.
-func (r *routes) measureStall(now timeline.Instant) {
-	if elapsed := now.Sub(r.updatedAt); r.updatedAt != 0 {
-		r.relays.stallAllowance = min(max(elapsed-2*wire.HeartbeatInterval, r.relays.stallAllowance-elapsed, 0), maxStallAllowance)
-		r.cores.stallAllowance = r.relays.stallAllowance
-	}
-	r.updatedAt = now
-}
-
-// updateHandover reports whether next has just been asked to take over from the current source.
-func (r *routes) updateHandover(now timeline.Instant, next *stream.Source) bool {
-	if next == r.current || !isUsable(now, next) {
-		r.handoverUntil = 0
-	} else if r.handoverUntil == 0 {
-		r.handoverUntil = now.Add(next.Session.Path.GetRoundTripTime() + handoverTimeout)
-	}
-	return now < r.handoverUntil
-}
-
-func (r *routes) updateCoreConnections(now timeline.Instant, needsCores bool) {
-	if needsCores != r.needsCores || r.changedAt == 0 {
-		r.needsCores, r.changedAt = needsCores, now
-		if home := r.cores.findSource(r.cores.home); needsCores && home != nil && !r.isOnCore() && isUsable(now, home) {
-			r.cores.promoteSource(home)
-		}
-	}
-	switch {
-	case (needsCores || r.expectsCores) && len(r.cores.sources) == 0:
-		r.cores.openSources()
-	case !needsCores && !r.expectsCores && len(r.cores.sources) > 0 && !r.isOnCore() && now.Sub(r.changedAt) > coreLinger:
-		r.cores.closeSources()
-	}
+	return r.requestSource != primary || r.failedOverAt == now || !previous.GetHeartbeat().HasQuorum || !previous.IsResponsive(now)
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -20,6 +19,7 @@ const idleTimeout = 10 * time.Second
 type relayedClass struct {
 	worker   *Worker
 	id       class.ID
+	route    link.ClassRoute
 	upstream *stream.Upstream
 	channel  *fanout.Channel
 	parents  *parentSet
@@ -32,31 +32,27 @@ type relayedClass struct {
 }
 
 func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
-	c := &relayedClass{worker: w, id: route.ID}
+	c := &relayedClass{worker: w, id: route.ID, route: route}
 	c.upstream = stream.NewUpstream(w.host, route, c)
 	c.channel = fanout.NewChannel(&c.upstream.Clock, c, nil)
 	c.upstream.Slides.HandleSlide = c.channel.AddSlide
 	home := link.Address{Node: w.config.Self.Node, Port: uint8(int(route.ID) % max(w.config.WorkerCount, 1))}
 	if home != w.config.Self {
-		c.parents = newParentSet(c.upstream, []link.Address{home}, wire.MaxHopCount, 0)
+		c.parents = newParentSet(c.upstream, w.config.Self, []link.Address{home})
 		return c
 	}
 	var candidates []link.Address
 	for _, node := range w.config.GetParents(route) {
 		candidates = append(candidates, link.Address{Node: node})
 	}
-	maxHopCount := uint8(edgeHopCount)
-	if isHub := len(candidates) > 0 && slices.Contains(route.Cores[:], candidates[0].Node); isHub {
-		maxHopCount = hubHopCount
-	}
-	c.parents = newParentSet(c.upstream, candidates, maxHopCount, 1)
+	c.parents = newParentSet(c.upstream, w.config.Self, candidates)
 	return c
 }
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
 	deadline := c.parents.updateDemand(now, c.demand)
-	if c.parents.video != nil {
-		c.channel.ExchangeState(now, c.upstream, c.parents.video.Source)
+	if source := c.parents.getVideoSource(); source != nil {
+		c.channel.ExchangeState(now, c.upstream, source)
 	}
 	c.worker.server.ServeChannel(now, c.channel)
 	return min(deadline, c.upstream.Advance(now))
@@ -135,8 +131,8 @@ func (c *relayedClass) HandlePage(now timeline.Instant, page *class.PageImage) {
 // HandleHeartbeat implements stream.UpstreamOwner.
 func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
 	c.channel.ConfirmEvents(now, heartbeat.EventIndex)
-	forwarded := *heartbeat
-	c.parents.describePath(&forwarded)
+	forwarded := c.parents.mergeHeartbeat(now, heartbeat)
+	forwarded.HasQuorum = forwarded.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
 	c.channel.SetHeartbeat(&forwarded)
 }
 

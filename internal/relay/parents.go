@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/selection"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -13,180 +13,100 @@ import (
 const (
 	// parentCount parents send audio and events all the time, so losing one loses no frame.
 	parentCount = 2
-	// parentTimeout is the heartbeat age at which a parent counts as failed.
-	parentTimeout = 150 * time.Millisecond
-	// A new parent has dialTimeout to connect, and startTimeout to deliver. The latter covers cores that
-	// are still starting the class clock.
-	dialTimeout  = 500 * time.Millisecond
-	startTimeout = 2500 * time.Millisecond
-	// stablePeriod is how long a parent must work before it displaces another that works.
-	stablePeriod = 3 * time.Second
-	// retryInterval separates two dials of one fallback.
-	retryInterval = 2 * time.Second
-	// hubHopCount and edgeHopCount are the values of parentSet.maxHopCount.
-	hubHopCount, edgeHopCount = 1, 2
-	// reviewInterval is the resolution of these timers.
-	reviewInterval = 10 * time.Millisecond
+	// lateAge is six missed heartbeats.
+	lateAge = 120 * time.Millisecond
+	// maxParentHopCount keeps the video path to three relays, and so ends a loop within three heartbeats.
+	maxParentHopCount = 2
+	// moveDelay is how long a better parent works, at least, before the video returns to it.
+	moveDelay = 1500 * time.Millisecond
 )
 
-// parent is one candidate. Source is nil while it is not in use.
-type parent struct {
-	*stream.Source
-	address link.Address
-	// workingSince is 0 unless the parent delivers on a path without a loop.
-	workingSince timeline.Instant
-	retryAt      timeline.Instant
-}
-
-func (p *parent) isWorking() bool { return p.workingSince != 0 }
-
-func (p *parent) isHealthy() bool { return p.isWorking() && !p.GetState().IsDraining }
-
-func (p *parent) isStable(now timeline.Instant) bool {
-	return p.isHealthy() && now.Sub(p.workingSince) > stablePeriod
-}
-
-func (p *parent) isStarting(now timeline.Instant) bool {
-	if p.Source == nil || p.GetHeartbeat().Time != 0 {
-		return false
-	}
-	return p.GetAge(now) < dialTimeout || p.GetAge(now) < startTimeout && p.IsResponsive(now)
-}
-
-// parentSet keeps two working parents. The first two candidates are dialed for as long as the class
-// lasts, and the others only while they are needed.
+// parentSet applies the selection to a relay: every parent sends audio and events, and the primary also video.
 type parentSet struct {
-	upstream *stream.Upstream
-	// candidates is in order of preference.
-	candidates []parent
-	video      *parent
-	// maxHopCount is the longest path that a parent may have. Video cannot loop, because a hub takes
-	// it only from a core or from a hub that has it from a core.
-	maxHopCount uint8
+	selector selection.Selector
 	// ownHopCount is 0 on a worker whose parent is in the same process.
 	ownHopCount uint8
-	reviewAt    timeline.Instant
+	updateAt    timeline.Instant
 	// hasEnded stops the dialing of fallbacks. Each dial keeps the class on another relay, so hubs whose
 	// heartbeats are sometimes late would otherwise keep an ended class alive on each other.
 	hasEnded bool
 }
 
-func newParentSet(upstream *stream.Upstream, candidates []link.Address, maxHopCount, ownHopCount uint8) *parentSet {
-	s := &parentSet{upstream: upstream, maxHopCount: maxHopCount, ownHopCount: ownHopCount}
-	for index, address := range candidates {
-		s.candidates = append(s.candidates, parent{address: address})
-		if index < parentCount {
-			s.dialParent(&s.candidates[index])
-		}
+// newParentSet takes the candidates in order of preference.
+func newParentSet(upstream *stream.Upstream, self link.Address, candidates []link.Address) *parentSet {
+	config := selection.Config{
+		Dial: func(c *selection.Candidate) selection.Connection {
+			return upstream.AddSource(c.Address, stream.Policy{IsProvisioned: true})
+		},
+		MaxHopCount: maxParentHopCount, TreeParentCount: parentCount, SurplusLifetime: 2 * moveDelay,
+		MoveHoldTime: lateAge / 2, SearchDelay: lateAge, Seed: uint64(self.Node),
 	}
-	if len(candidates) > 0 {
-		s.video = &s.candidates[0]
+	s := &parentSet{ownHopCount: 1}
+	if len(candidates) == 1 && candidates[0].Node == self.Node {
+		config.MaxHopCount, s.ownHopCount = wire.MaxHopCount-1, 0
+	}
+	s.selector = selection.New(config)
+	for index, address := range candidates {
+		s.selector.AddCandidate(selection.Candidate{Address: address, IsPinned: index < parentCount})
 	}
 	return s
 }
 
-func (s *parentSet) mapCandidates(mapNode func(link.NodeID) link.NodeID) {
-	for index := range s.candidates {
-		s.candidates[index].address.Node = mapNode(s.candidates[index].address.Node)
-	}
-}
+// getVideoSource returns nil before the first updateDemand, and without candidates.
+func (s *parentSet) getVideoSource() *stream.Source { return stream.GetSource(s.selector.GetPrimary()) }
 
-func (s *parentSet) dialParent(p *parent) {
-	p.Source = s.upstream.AddSource(p.address, stream.Policy{IsProvisioned: true})
-}
-
-// updateDemand subscribes to the parents, one of them with video, and returns the next deadline.
+// updateDemand subscribes to the parents, and returns the next deadline.
 func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) timeline.Instant {
-	if s.video == nil {
-		return timeline.Never
+	if now >= s.updateAt {
+		s.updateAt = now.Add(wire.HeartbeatInterval / 2)
+		s.updateCosts()
+		s.selector.Update(now, selection.Conditions{LateAge: lateAge, MoveDelay: moveDelay, MaxMoveDelay: moveDelay, IsFinished: s.hasEnded})
+	} else if source := s.getVideoSource(); source == nil || source.GetDemand().Video == video {
+		return now.Add(wire.HeartbeatInterval * 3 / 2)
 	}
-	if now >= s.reviewAt {
-		s.reviewAt = now.Add(reviewInterval)
-		s.reviewParents(now)
-	} else if s.video.GetDemand().Video == video {
-		return now.Add(parentTimeout / 3)
-	}
-	for index := range s.candidates {
-		if p := &s.candidates[index]; p == s.video {
-			p.SetDemand(stream.Demand{Active: true, Video: video, Delay: stream.MaxAudioAge})
-		} else if p.Source != nil {
-			p.SetDemand(stream.Demand{Active: !p.GetState().IsDraining || !s.video.isHealthy(), Delay: stream.MaxAudioAge})
+	for _, parent := range s.selector.GetParents() {
+		source := stream.GetSource(parent)
+		demand := stream.Demand{Active: true, Delay: stream.MaxAudioAge}
+		if parent == s.selector.GetPrimary() {
+			demand.Video = video
+		} else if source.GetState().IsDraining && s.selector.GetState() == selection.StateSteady {
+			demand.Active = false
 		}
+		source.SetDemand(demand)
 	}
-	return now.Add(parentTimeout / 3)
+	return now.Add(wire.HeartbeatInterval * 3 / 2)
 }
 
-func (s *parentSet) reviewParents(now timeline.Instant) {
-	for index := range s.candidates {
-		switch p := &s.candidates[index]; {
-		case p.Source == nil || !p.IsDelivering(now, parentTimeout) || p.GetHeartbeat().HopCount > s.maxHopCount:
-			p.workingSince = 0
-		case p.workingSince == 0:
-			p.workingSince = now
-		}
+// updateCosts prefers the teacher's core, which saves a hop, then the two pinned candidates in their order.
+func (s *parentSet) updateCosts() {
+	var teacherCore link.NodeID
+	if source := s.getVideoSource(); source != nil {
+		teacherCore = source.GetHeartbeat().TeacherCore
 	}
-	for index := range s.candidates {
-		// If both parents lose their path at once, the one that times out later is no better.
-		if p := &s.candidates[index]; p != s.video && p.isWorking() && p.IsDelivering(now, parentTimeout/2) && s.isBetterForVideo(now, index) {
-			s.video = p
+	for index, c := range s.selector.GetCandidates() {
+		c.Cost = uint8(1 + min(index, parentCount))
+		if c.IsPinned && c.Address.Node == teacherCore {
+			c.Cost = 0
 		}
-	}
-	stableCount, usableCount := 0, 0
-	var spare *parent
-	pinnedCount := parentCount
-	if s.maxHopCount == hubHopCount && !s.video.isWorking() && !s.hasEnded {
-		// Any of the cores may be the first to restart.
-		pinnedCount = link.MaxCoreCount
-	}
-	for index := range s.candidates {
-		p := &s.candidates[index]
-		if p.Source == nil && index < pinnedCount {
-			s.dialParent(p)
-		}
-		isUsable := p.isHealthy() || p.isStarting(now)
-		if p.Source != nil && index >= pinnedCount && p != s.video && (!isUsable || stableCount >= parentCount) {
-			s.upstream.RemoveSource(p.Source)
-			*p, isUsable = parent{address: p.address, retryAt: now.Add(retryInterval)}, false
-		}
-		if isUsable {
-			usableCount++
-		}
-		if p.isStable(now) {
-			stableCount++
-		}
-		if p.Source == nil && now >= p.retryAt && (spare == nil || p.retryAt < spare.retryAt) {
-			spare = p
-		}
-	}
-	if usableCount < parentCount && spare != nil && !s.hasEnded {
-		s.dialParent(spare)
 	}
 }
 
-// isBetterForVideo compares the working candidate at index with the video parent.
-func (s *parentSet) isBetterForVideo(now timeline.Instant, index int) bool {
-	p, current := &s.candidates[index], s.video
-	if !current.isWorking() {
-		return true
+// mergeHeartbeat returns what this relay passes on when newest arrives: the state of its video path, with
+// the freshest times of any parent, because every parent supplies audio.
+func (s *parentSet) mergeHeartbeat(now timeline.Instant, newest *wire.Heartbeat) wire.Heartbeat {
+	merged, video := *newest, s.getVideoSource()
+	path := video.GetHeartbeat()
+	if video.IsDelivering(now, lateAge) {
+		merged = *path
 	}
-	teacherCore, currentTeacherCore := p.GetHeartbeat().TeacherCore, current.GetHeartbeat().TeacherCore
-	switch {
-	case (teacherCore == 0) != (currentTeacherCore == 0):
-		return teacherCore != 0 && p.isHealthy()
-	case p.isHealthy() != current.isHealthy():
-		return p.isHealthy()
-	case !p.isStable(now) || currentTeacherCore == current.address.Node && p.GetHeartbeat().HopCount == 0:
-		return false
+	merged.Time, merged.TeacherCore, merged.HopCount, merged.HasChildren = newest.Time, 0, wire.MaxHopCount, false
+	if path.Time != 0 && path.HopCount+s.ownHopCount <= maxParentHopCount+1 {
+		merged.TeacherCore, merged.HopCount = path.TeacherCore, path.HopCount+s.ownHopCount
 	}
-	isPreferred := slices.IndexFunc(s.candidates, func(c parent) bool { return c.address == current.address }) > index
-	return isPreferred || teacherCore == p.address.Node && current.GetHeartbeat().HopCount == 0
-}
-
-// describePath writes this relay's video path into heartbeat.
-func (s *parentSet) describePath(heartbeat *wire.Heartbeat) {
-	path := s.video.GetHeartbeat()
-	heartbeat.TeacherCore, heartbeat.HopCount, heartbeat.HasChildren = 0, wire.MaxHopCount, false
-	if path.Time != 0 && path.HopCount <= s.maxHopCount {
-		heartbeat.TeacherCore, heartbeat.HopCount = path.TeacherCore, path.HopCount+s.ownHopCount
+	for _, parent := range s.selector.GetParents() {
+		if source := stream.GetSource(parent); source.IsDelivering(now, lateAge) {
+			merged.TeacherAge = min(merged.TeacherAge, source.GetHeartbeat().TeacherAge)
+		}
 	}
+	return merged
 }

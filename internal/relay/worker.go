@@ -121,7 +121,7 @@ func (w *Worker) HandleMessage(now timeline.Instant, from link.Address, message 
 func (w *Worker) changeCores(now timeline.Instant, change reroute.Change) {
 	for _, c := range w.classes {
 		if c.id == change.Class && change.Generation > 0 {
-			c.parents.mapCandidates(c.upstream.ChangeCores(now, change.Cores))
+			c.parents.selector.MapNodes(c.upstream.ChangeCores(now, change.Cores))
 			w.server.ChangeCores(now, c.channel, change)
 		}
 	}

@@ -58,13 +58,14 @@ type Source struct {
 	conn     link.ConnID
 	dialAt   timeline.Instant
 	// spareConn is a second dial while conn is unresponsive, or 0. It replaces conn if it opens first.
-	spareConn link.ConnID
-	// addedAt is the first Advance, or 0 before it.
-	addedAt     timeline.Instant
+	spareConn   link.ConnID
 	parentState wire.ParentState
 	hasReport   bool
 
-	demand       Demand
+	demand Demand
+	// owesAnswer is set from the deactivation of a silent parent until its next datagram.
+	owesAnswer   bool
+	isSearching  bool
 	subscription wire.Subscription
 	needsFlush   bool
 	pingedAt     timeline.Instant
@@ -73,24 +74,14 @@ type Source struct {
 	// isBehind is set when the parent has reported a clock that this node must correct.
 	isBehind bool
 
-	heartbeat   wire.Heartbeat
-	heartbeatAt timeline.Instant
-	activeSince timeline.Instant
+	heartbeat wire.Heartbeat
+	// The heartbeat first arrived at heartbeatAt, and last at repeatedAt.
+	heartbeatAt, repeatedAt timeline.Instant
+	activeSince             timeline.Instant
 }
 
 // GetTarget returns the parent.
 func (s *Source) GetTarget() link.Address { return s.target }
-
-// GetAge returns the time since the first dial.
-func (s *Source) GetAge(now timeline.Instant) time.Duration {
-	if s.addedAt == 0 {
-		return 0
-	}
-	return now.Sub(s.addedAt)
-}
-
-// IsAnswered reports whether the parent has answered the dial in progress.
-func (s *Source) IsAnswered() bool { return s.conn != 0 && s.upstream.host.Network.IsAnswered(s.conn) }
 
 // GetState returns what the parent last reported on this connection.
 func (s *Source) GetState() wire.ParentState { return s.parentState }
@@ -101,12 +92,6 @@ func (s *Source) HasClassClock() bool { return s.hasReport || s.heartbeat.Time !
 
 // GetHeartbeat returns the newest heartbeat of this connection.
 func (s *Source) GetHeartbeat() *wire.Heartbeat { return &s.heartbeat }
-
-// IsReleased reports whether the parent knows that the subscription is inactive, or cannot be told.
-// Closing earlier could leave it sending, because the transport's alert is not repeated until acknowledged.
-func (s *Source) IsReleased(now timeline.Instant) bool {
-	return !s.IsResponsive(now) || !s.subscription.Active && s.Session.GetLaneLength(LaneMessages) == 0
-}
 
 // IsResponsive reports whether the parent answers, whether or not it has a path to a core.
 func (s *Source) IsResponsive(now timeline.Instant) bool {
@@ -120,7 +105,7 @@ func (s *Source) IsResponsive(now timeline.Instant) bool {
 	case s.Session.IsLossy() || s.Session.Path.GetRoundTripTime() > cleanResponseTimeout/2:
 		timeout = lossyResponseTimeout
 	}
-	isOverdue := s.subscription.Active && min(silence, now.Sub(s.activeSince)) > timeout+s.Session.Path.GetRoundTripTime()
+	isOverdue := (s.subscription.Active || s.owesAnswer) && min(silence, now.Sub(s.activeSince)) > timeout+s.Session.Path.GetRoundTripTime()
 	return !isOverdue && silence < idleResponseTimeout
 }
 
@@ -129,6 +114,9 @@ func (s *Source) GetDemand() Demand { return s.demand }
 
 // SetDemand changes the subscription at the next Advance.
 func (s *Source) SetDemand(demand Demand) { s.demand = demand }
+
+// SetSearching says whether the owner has no working parent, and so needs this one as soon as it is back.
+func (s *Source) SetSearching(isSearching bool) { s.isSearching = isSearching }
 
 // RequestFlush makes the next Advance send what the owner has queued on Session.
 func (s *Source) RequestFlush() { s.needsFlush = true }
@@ -158,23 +146,33 @@ func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
 
 // HandleChunk implements Handler.
 func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
-	if chunk.Kind == wire.ChunkHeartbeat && chunk.Heartbeat.Time > s.heartbeat.Time {
-		s.heartbeat, s.heartbeatAt = chunk.Heartbeat, now
+	if chunk.Kind == wire.ChunkHeartbeat && chunk.Heartbeat.Time >= s.heartbeat.Time {
+		if chunk.Heartbeat.Time > s.heartbeat.Time {
+			s.heartbeat, s.heartbeatAt = chunk.Heartbeat, now
+		}
+		s.repeatedAt = now
 	}
 	s.upstream.handleChunk(now, s, chunk)
 }
 
 func (s *Source) advance(now timeline.Instant) timeline.Instant {
-	host := s.upstream.host
-	if s.addedAt == 0 {
-		s.addedAt = now
+	deadline := s.maintainConnection(now)
+	if s.Session != nil {
+		deadline = s.flushSession(now)
 	}
+	return deadline
+}
+
+func (s *Source) maintainConnection(now timeline.Instant) timeline.Instant {
+	host := s.upstream.host
 	if s.Session != nil && s.Session.GetSilence(now) > SilenceTimeout {
 		host.Network.Close(s.conn)
 		s.handleClose(now, s.conn)
 	}
-	// A parent that has restarted ignores the old connection. Viewers are too many to ask, and have standbys.
-	if (s.policy.IsProvisioned || s.policy.IsUrgent) && s.Session != nil && s.spareConn == 0 && now >= s.dialAt && !s.IsResponsive(now) {
+	s.owesAnswer = s.owesAnswer && s.Session != nil && s.Session.GetSilence(now) > activeOverdueSilence
+	// A parent that has restarted ignores the old connection. Viewers are too many to ask while they have a standby.
+	isNeeded := s.policy.IsProvisioned || s.policy.IsUrgent || s.isSearching
+	if isNeeded && s.Session != nil && s.spareConn == 0 && now >= s.dialAt && !s.IsResponsive(now) {
 		s.spareConn = host.Network.Dial(s.target, s.upstream.route)
 	}
 	if s.conn == 0 {
@@ -183,9 +181,10 @@ func (s *Source) advance(now timeline.Instant) timeline.Instant {
 		}
 		s.conn = host.Network.Dial(s.target, s.upstream.route)
 	}
-	if s.Session == nil {
-		return timeline.Never
-	}
+	return timeline.Never
+}
+
+func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 	s.updateSubscription(now)
 	if now >= s.getPingDeadline(now) {
 		s.Session.QueuePing(0)
@@ -240,6 +239,8 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 	}
 	if next.Active && !sent.Active {
 		s.activeSince = now
+	} else if !next.Active && sent.Active {
+		s.owesAnswer = min(s.Session.GetSilence(now), now.Sub(s.activeSince)) > activeOverdueSilence
 	}
 	*sent, s.needsFlush, s.isBehind = next, true, false
 }
@@ -262,7 +263,7 @@ func (s *Source) handleClose(now timeline.Instant, conn link.ConnID) {
 		s.spareConn, s.dialAt = 0, now.Add(redialDelay)
 		return
 	}
-	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, conn: s.spareConn, demand: s.demand, addedAt: s.addedAt, dialAt: now.Add(redialDelay)}
+	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, conn: s.spareConn, demand: s.demand, dialAt: now.Add(redialDelay)}
 }
 
 func (s *Source) closeConnections() {

@@ -71,8 +71,12 @@ func TestF3ClassWideChangesCauseNoReconnect(t *testing.T) {
 	other, _ := startSpeaker(c, teacher)
 	c.RunFor(time.Second)
 	dialCounts, playedCounts := make([]int, len(viewers)), make([]int, len(viewers))
-	for index, viewer := range viewers {
+	for _, viewer := range viewers {
 		viewer.commitRequest(class.Request{Kind: class.RequestRaiseHand})
+	}
+	// The raised hands make the students dial the cores, one after another, and each also dials a standby.
+	c.RunFor(5 * time.Second)
+	for index, viewer := range viewers {
 		dialCounts[index], playedCounts[index] = viewer.network.dialCount, len(viewer.played)
 	}
 	teacher.setMuted(speaker, true)

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// reachTimeout spans several probes, and most elections.
+const reachTimeout = 500 * time.Millisecond
+
+// ReachesQuorum reports whether the class's shard has lately answered with a quorum. A client that watches no class
+// probes only while it has requests, so it assumes a quorum until one of them has waited for reachTimeout.
+func (c *Client) ReachesQuorum(now timeline.Instant, route link.ClassRoute) bool {
+	if int(route.Shard) >= len(c.shards) {
+		return false
+	}
+	shard := c.shards[route.Shard]
+	if tracker := &shard.tracker; len(shard.watches) == 0 && (!tracker.isActive || now.Sub(tracker.activeSince) < reachTimeout) {
+		return true
+	}
+	return shard.tracker.quorumAt != 0 && now.Sub(shard.tracker.quorumAt) < reachTimeout
+}

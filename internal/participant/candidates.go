@@ -1,0 +1,141 @@
+package participant
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/selection"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// uplinkDeadline is the age by which published frames must reach the core to be on time for most viewers.
+	uplinkDeadline = 350 * time.Millisecond
+	// coreLinger keeps the connections to the cores for a student who is invited again.
+	coreLinger = 5 * time.Second
+)
+
+// Costs of candidates. Home is the relay that the gateway chose or, for a speaker, the teacher's core.
+const (
+	costHome = iota
+	costNearHome
+	costElsewhere
+)
+
+// candidateState is what routes needs to keep the selector's candidates current.
+type candidateState struct {
+	isTeacher bool
+	// joinRelays is the list of the join reply, and homeDomain the failure domain of the first.
+	joinRelays []link.NodeID
+	homeDomain uint32
+	// cores and generation are the class's newest. teacherCore is 0 until a heartbeat has named it.
+	cores       link.Cores
+	generation  uint32
+	teacherCore link.NodeID
+	// expectsCores is set by the owner, and opens idle connections to the cores.
+	expectsCores bool
+	// The cores are candidates while hasCores is set, and were last needed at coresNeededAt.
+	hasCores      bool
+	coresNeededAt timeline.Instant
+}
+
+func newRoutes(upstream *stream.Upstream, config *Config) routes {
+	r := routes{upstream: upstream}
+	r.isTeacher, r.joinRelays, r.cores = config.Identity.Role == link.RoleTeacher, config.Relays, config.Identity.Class.Cores
+	policy := selection.Config{
+		Dial: func(c *selection.Candidate) selection.Connection {
+			if c.Tier == selection.TierStage {
+				return upstream.AddSource(c.Address, stream.Policy{Delay: uplinkDeadline, IsUrgent: true})
+			}
+			return upstream.AddSource(c.Address, stream.Policy{})
+		},
+		IsTeacher: r.isTeacher, MaxHopCount: wire.MaxHopCount, StandbyDelay: standbyDelay, MoveHoldTime: moveHoldTime,
+		SearchDelay: searchDelay, Seed: config.Identity.Session,
+	}
+	if !r.isTeacher {
+		policy.TreeParentCount = 2
+	}
+	r.selector = selection.New(policy)
+	for index, node := range config.Relays {
+		r.addRelay(node, getDomain(index))
+	}
+	return r
+}
+
+// getDomain relies on lists of relays that alternate between the viewer's failure domain and others.
+func getDomain(index int) uint32 { return uint32(1 + index%2) }
+
+// addRelay ignores a relay that is a candidate already. A teacher dials relays only to learn of new cores.
+func (r *routes) addRelay(node link.NodeID, domain uint32) {
+	candidates := r.selector.GetCandidates()
+	if slices.ContainsFunc(candidates, func(c *selection.Candidate) bool { return c.Address.Node == node }) {
+		return
+	}
+	relay := selection.Candidate{Address: link.Address{Node: node}, Domain: domain, Cost: costElsewhere, IsPassive: r.isTeacher}
+	if len(r.joinRelays) > 0 && node == r.joinRelays[0] {
+		relay.Cost, r.homeDomain = costHome, domain
+	} else if domain == r.homeDomain {
+		relay.Cost = costNearHome
+	}
+	r.selector.AddCandidate(relay)
+}
+
+// renewRelays adds relays after those of the join, which the gateway chose by their load. It forgets
+// earlier renewals unless they are in use, which bounds the list.
+func (r *routes) renewRelays(relays []wire.Endpoint) {
+	r.selector.RemoveCandidates(func(c *selection.Candidate) bool {
+		return c.Tier == selection.TierTree && !c.IsDialed() && !slices.Contains(r.joinRelays, c.Address.Node)
+	})
+	for index, relay := range relays {
+		r.addRelay(relay.Node, getDomain(index))
+	}
+}
+
+// updateCoreCandidates connects to all of the class's cores, so that media and mutes need no handshake while any lives.
+func (r *routes) updateCoreCandidates(now timeline.Instant, needsCores bool) {
+	if needsCores || r.isOnCore() {
+		r.coresNeededAt = now
+	}
+	switch isExpected := needsCores || r.expectsCores; {
+	case isExpected && !r.hasCores:
+		r.hasCores = true
+		for _, node := range r.cores.GetNodes() {
+			r.selector.AddCandidate(selection.Candidate{Address: link.Address{Node: node}, Tier: selection.TierStage, IsPinned: true})
+		}
+		r.updateCoreCosts()
+	case !isExpected && r.hasCores && now.Sub(r.coresNeededAt) > coreLinger:
+		r.hasCores = false
+		r.selector.RemoveCandidates(func(c *selection.Candidate) bool { return c.Tier == selection.TierStage })
+	}
+}
+
+// followTeacher makes a student prefer core, unless that is 0.
+func (r *routes) followTeacher(core link.NodeID) {
+	if core != 0 && core != r.teacherCore {
+		r.teacherCore = core
+		r.updateCoreCosts()
+	}
+}
+
+func (r *routes) updateCoreCosts() {
+	for _, c := range r.selector.GetCandidates() {
+		if c.Tier == selection.TierStage && c.Address.Node == r.teacherCore {
+			c.Cost = costHome
+		} else if c.Tier == selection.TierStage {
+			c.Cost = costElsewhere
+		}
+	}
+}
+
+// changeCores moves the connections of replaced cores to their successors.
+func (r *routes) changeCores(now timeline.Instant, notice *wire.Notice) {
+	for index := range r.cores {
+		r.cores[index] = notice.Cores[index].Node
+	}
+	r.selector.MapNodes(r.upstream.ChangeCores(now, r.cores))
+	r.generation, r.teacherCore = notice.Generation, 0
+	r.updateCoreCosts()
+}

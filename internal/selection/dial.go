@@ -1,0 +1,230 @@
+package selection
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// dialer is the state of the decisions to dial and to close.
+type dialer struct {
+	// standbyAt is when a missing standby is dialed, or 0. incompleteAt is when one was last missing.
+	standbyAt, incompleteAt timeline.Instant
+	// moveTarget is the cheaper candidate of the move in progress, or nil. moveAt starts a move or abandons that
+	// one, and is 0 while the primary is the cheapest.
+	moveTarget *Candidate
+	moveAt     timeline.Instant
+	moveCount  uint8
+}
+
+func (s *Selector) isMoveTarget(p *Parent) bool {
+	return p.Candidate == s.moveTarget && p.getCost() < s.primary.getCost()
+}
+
+// maintainConnections dials at most one candidate, and closes the parents that have no use.
+func (s *Selector) maintainConnections(now timeline.Instant) {
+	first, second := s.findTreeParents()
+	s.planMove(now)
+	standby := s.planStandby(now, first, second)
+	if !slices.ContainsFunc(s.parents, func(p *Parent) bool { return s.isDialPending(now, p) }) {
+		s.dialCandidate(now, cmp.Or(s.findUndialed(func(c *Candidate) bool { return c.IsPinned }), s.findNeededCandidate(standby)))
+	}
+	// While the primary is in doubt the fault may be this node's own link, after which the existing
+	// connections recover soonest.
+	if s.failingSince != 0 && !s.conditions.IsFinished {
+		return
+	}
+	for index := len(s.parents) - 1; index >= 0; index-- {
+		if p := s.parents[index]; p != first && p != second && s.isSurplus(now, p) {
+			if !p.isUsable() && !p.observed.IsAnswered {
+				p.rejectedAt = now
+			}
+			s.closeParent(p)
+		}
+	}
+}
+
+func (s *Selector) findNeededCandidate(standby *Candidate) *Candidate {
+	switch {
+	case s.conditions.IsFinished:
+		return nil
+	case s.state == StateSearching:
+		return s.findUndialed(func(*Candidate) bool { return true })
+	case s.moveTarget != nil && !s.moveTarget.IsDialed():
+		return s.moveTarget
+	default:
+		return standby
+	}
+}
+
+// findTreeParents returns the parents that count toward Config.TreeParentCount. Each can be nil.
+func (s *Selector) findTreeParents() (first, second *Parent) {
+	if first = s.FindBestInTier(TierTree, nil); first == nil || first != s.primary && !first.isUsable() {
+		return nil, nil
+	}
+	isOther := func(p *Parent) bool { return p != first && p.Tier == TierTree && p.isUsable() }
+	if second = s.findBest(func(p *Parent) bool { return isOther(p) && !p.isInDomainOf(first.Candidate) }); second == nil {
+		second = s.findBest(isOther)
+	}
+	return first, second
+}
+
+// planStandby returns the candidate to dial now for a missing standby, or nil.
+func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Candidate {
+	delay := s.config.StandbyDelay
+	isWorking := second != nil || s.config.TreeParentCount < 2 && first != nil
+	if s.config.TreeParentCount == 0 || isWorking && (second == nil || !second.isInDomainOf(first.Candidate)) {
+		s.standbyAt = 0
+		return nil
+	}
+	s.incompleteAt = now
+	if isWorking {
+		delay *= diversityDelayFactor
+	}
+	if slices.ContainsFunc(s.parents, func(p *Parent) bool { return !p.IsPinned && isDialing(now, p) }) {
+		s.standbyAt = 0
+		return nil
+	}
+	if s.standbyAt == 0 || s.standbyAt.Sub(now) > 3*delay {
+		s.standbyAt = now.Add(s.drawDelay(delay))
+	}
+	if now < s.standbyAt {
+		return nil
+	}
+	candidate := s.findUndialed(func(c *Candidate) bool { return c.Tier == TierTree && !(isWorking && c.isInDomainOf(first.Candidate)) })
+	if candidate == nil {
+		s.standbyAt = 0
+	}
+	return candidate
+}
+
+// planMove sets moveTarget for moveTimeout, after each delay in which a cheaper candidate has existed.
+func (s *Selector) planMove(now timeline.Instant) {
+	cost := s.primary.getCost()
+	isCheaper := func(c *Candidate) bool { return c.Tier == s.primary.Tier && !c.IsPassive && c.getCost() < cost }
+	switch {
+	case cost == 0 || !slices.ContainsFunc(s.candidates, isCheaper):
+		s.moveTarget, s.moveAt = nil, 0
+	case s.moveAt == 0 || s.moveTarget != nil && now >= s.moveAt:
+		if s.moveTarget != nil {
+			s.moveTarget.rejectedAt = now
+		}
+		delay := min(s.conditions.MoveDelay<<s.moveCount, s.conditions.MaxMoveDelay)
+		if delay < s.conditions.MaxMoveDelay {
+			s.moveCount++
+		}
+		s.moveTarget, s.moveAt = nil, now.Add(s.drawDelay(delay))
+	case s.moveTarget == nil && now >= s.moveAt:
+		s.moveTarget, s.moveAt = s.chooseMoveTarget(isCheaper), now.Add(moveTimeout)
+	}
+}
+
+// chooseMoveTarget prefers a candidate that has not failed, and then one that needs no handshake. It breaks ties at
+// random, so that the viewers of an overloaded relay spread out.
+func (s *Selector) chooseMoveTarget(matches func(*Candidate) bool) (best *Candidate) {
+	start := int(s.random.Uint64() % uint64(len(s.candidates)))
+	for offset := range s.candidates {
+		c := s.candidates[(start+offset)%len(s.candidates)]
+		if !matches(c) || c.parent != nil && !c.parent.isUsable() && best != nil {
+			continue
+		}
+		if best == nil || best.parent != nil && !best.parent.isUsable() || cmp.Or(
+			cmp.Compare(c.getRejectionTime(), best.getRejectionTime()), cmp.Compare(c.getCost(), best.getCost()), preferTrue(c.IsDialed(), best.IsDialed()),
+		) < 0 {
+			best = c
+		}
+	}
+	return best
+}
+
+// getRejectionTime disregards the failures of a candidate that is connected again.
+func (c *Candidate) getRejectionTime() timeline.Instant {
+	if c.parent != nil {
+		return 0
+	}
+	return c.rejectedAt
+}
+
+func (s *Selector) findFirstCandidate() *Candidate {
+	return s.findUndialed(func(c *Candidate) bool { return !c.IsPassive })
+}
+
+// findUndialed returns the best matching candidate without a connection, or nil. One in a domain that has
+// no connection yet is the likeliest to survive what the others do not.
+func (s *Selector) findUndialed(matches func(*Candidate) bool) (best *Candidate) {
+	hasNewDomain := func(c *Candidate) bool {
+		return !slices.ContainsFunc(s.parents, func(p *Parent) bool { return p.isInDomainOf(c) })
+	}
+	for _, c := range s.candidates {
+		if c.parent == nil && matches(c) && (best == nil || cmp.Or(
+			preferTrue(c.Tier == s.conditions.Tier, best.Tier == s.conditions.Tier),
+			cmp.Compare(c.rejectedAt, best.rejectedAt),
+			preferTrue(hasNewDomain(c), hasNewDomain(best)),
+			preferTrue(c.Cost == 0, best.Cost == 0),
+		) < 0) {
+			best = c
+		}
+	}
+	return best
+}
+
+// isDialPending reports whether the next dial must wait for the outcome of p's.
+func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
+	interval := dialInterval + s.scaleByLoss(dialIntervalPerLoss)
+	switch o := &p.observed; {
+	case o.IsOpen:
+		return s.state == StateSearching && o.HeartbeatAt == 0 && now.Sub(p.openedAt) < interval+o.RoundTripTime
+	case !o.IsAnswered:
+		return now.Sub(p.dialedAt) < interval
+	case len(s.parents) > 1 && !p.IsPinned:
+		// A node that answers has a queue of handshakes, and the others most likely have one too.
+		return true
+	default:
+		// The two further round trips of a handshake.
+		return now.Sub(p.answeredAt) < interval+2*p.answeredAt.Sub(p.dialedAt)
+	}
+}
+
+func isDialing(now timeline.Instant, p *Parent) bool {
+	return p.openedAt == 0 && (now.Sub(p.dialedAt) < dialTimeout || p.observed.IsAnswered)
+}
+
+func (s *Selector) isSurplus(now timeline.Instant, p *Parent) bool {
+	switch {
+	case p.IsPinned || p == s.primary || p == s.GetTrial() || p.Candidate == s.moveTarget:
+		return false
+	case isDialing(now, p):
+		// Of the dials that a search has left, only the one that may become the standby goes on.
+		return s.incompleteAt != now || slices.ContainsFunc(s.parents[:slices.Index(s.parents, p)], func(other *Parent) bool {
+			return !other.IsPinned && other.openedAt == 0 && other.observed.IsAnswered
+		})
+	default:
+		return p.observed.IsReleased && (!p.isUsable() || now.Sub(s.incompleteAt) >= s.config.SurplusLifetime)
+	}
+}
+
+// dialCandidate returns nil if candidate is nil.
+func (s *Selector) dialCandidate(now timeline.Instant, candidate *Candidate) *Parent {
+	if candidate == nil {
+		return nil
+	}
+	p := &Parent{Candidate: candidate, Connection: s.config.Dial(candidate), dialedAt: now, defects: isDown}
+	p.updateObservation(now)
+	candidate.parent, s.parents = p, append(s.parents, p)
+	return p
+}
+
+func (s *Selector) closeParent(p *Parent) {
+	p.Connection.Close()
+	if p == s.challenger {
+		s.challenger, s.state, s.leadingSince = nil, StateSteady, 0
+	}
+	p.parent, s.parents = nil, slices.DeleteFunc(s.parents, func(other *Parent) bool { return other == p })
+}
+
+// drawDelay returns a duration from base to three times base.
+func (s *Selector) drawDelay(base time.Duration) time.Duration {
+	return base + time.Duration(s.random.Uint64()%uint64(2*base+1))
+}

@@ -1,0 +1,139 @@
+package selection
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// defects is a set. Each member outweighs all lower ones together, so the smaller value is the better parent.
+type defects uint16
+
+const (
+	// lacksPeers and lacksAudience describe a core that exchanges media with no other core, or with no node at all.
+	lacksPeers defects = 1 << iota
+	lacksQuorum
+	lacksAudience
+	lacksTeacherVideo
+	hasOldEpoch
+	isDraining
+	isInOtherTier
+	// isStale marks a parent that reaches a core, but that core may be cut off from the teacher.
+	isStale
+	// isDown marks a parent that reaches no core, or that this node does not reach.
+	isDown
+
+	unusableDefects = isDraining | isStale | isDown
+)
+
+// evidence is the best that any parent has shown. Parents are compared with it and not with a timer, so a
+// burst of loss or a stall of this node, which delays all of them alike, makes none of them worse.
+type evidence struct {
+	time      timeline.ClassTime
+	arrivedAt timeline.Instant
+	epoch     uint64
+}
+
+func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
+	for _, p := range s.parents {
+		if !p.hasHeartbeatWithin(now, evidenceLifetime) {
+			continue
+		}
+		heartbeat := p.observed.Heartbeat
+		if heartbeat.Time > best.time {
+			best.time, best.arrivedAt = heartbeat.Time, p.observed.HeartbeatAt
+		}
+		best.epoch = max(best.epoch, uint64(heartbeat.Epoch))
+	}
+	return best
+}
+
+// getLag returns how far p's heartbeats are behind the newest. An idle parent only answers pings, so
+// the time since its answer does not count.
+func (best *evidence) getLag(p *Parent) time.Duration {
+	lag := best.time.Sub(p.observed.Heartbeat.Time)
+	if !p.isDelivering() {
+		lag -= max(best.arrivedAt.Sub(p.observed.HeartbeatAt), 0)
+	}
+	return lag
+}
+
+// rankParents sets every parent's defects.
+func (s *Selector) rankParents(now timeline.Instant) {
+	best := s.collectEvidence(now)
+	for _, p := range s.parents {
+		if s.hasMissedHeartbeats(now, p, &best) {
+			p.failedAt = now
+		}
+		p.defects = s.findDefects(now, p, &best) &^ s.ignoredDefects
+	}
+}
+
+// hasMissedHeartbeats reports whether p is silent although another parent is heard, or for too long in any case.
+func (s *Selector) hasMissedHeartbeats(now timeline.Instant, p *Parent, best *evidence) bool {
+	silence, lateAge := p.getSilence(now), s.conditions.LateAge
+	isOvertaken := s.isPrimaryLate && silence > lateAge && best.time.Sub(p.observed.Heartbeat.Time) > lateAge/2 &&
+		best.arrivedAt.Sub(max(p.observed.HeartbeatAt, p.observed.ActiveSince)) > lateAge/2
+	return isOvertaken || silence > max(2*lateAge, minResponseTimeout)+s.scaleByLoss(responseTimeoutPerLoss)
+}
+
+// findDefects assumes the best of a parent without a recent heartbeat. A trial then corrects that.
+func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) defects {
+	o := &p.observed
+	isCutOff := p.failedAt != 0 && o.HeartbeatAt <= p.failedAt || o.RepeatedAt.Sub(o.HeartbeatAt) > s.conditions.LateAge
+	found := includeIf(!o.IsResponsive || isCutOff, isDown) |
+		includeIf(p.Tier != s.conditions.Tier, isInOtherTier) |
+		includeIf(o.State.IsDraining, isDraining)
+	if !p.hasHeartbeatWithin(now, evidenceLifetime) {
+		return found
+	}
+	heartbeat := o.Heartbeat
+	return found |
+		includeIf(best.getLag(p) > maxLag || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
+		includeIf(heartbeat.TeacherAge > max(s.conditions.LateAge, minStaleAge), isStale) |
+		includeIf(uint64(heartbeat.Epoch) < best.epoch, hasOldEpoch) |
+		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
+		includeIf(heartbeat.Reach == wire.ReachNone, lacksAudience) |
+		includeIf(!heartbeat.HasQuorum, lacksQuorum) |
+		includeIf(heartbeat.Reach != wire.ReachCores, lacksPeers)
+}
+
+func includeIf(condition bool, member defects) defects {
+	if condition {
+		return member
+	}
+	return 0
+}
+
+// findBest returns the best open parent that matches and can carry media, or nil.
+func (s *Selector) findBest(matches func(*Parent) bool) (best *Parent) {
+	for _, p := range s.parents {
+		if p.observed.IsOpen && !p.IsPassive && matches(p) && (best == nil || s.compareParents(p, best) < 0) {
+			best = p
+		}
+	}
+	return best
+}
+
+// compareParents ends with the order of the candidates, so that all clients of a failed core choose the same one.
+func (s *Selector) compareParents(a, b *Parent) int {
+	return cmp.Or(
+		cmp.Compare(a.defects, b.defects),
+		preferTrue(a.Candidate == s.moveTarget, b.Candidate == s.moveTarget),
+		cmp.Compare(a.getCost(), b.getCost()),
+		cmp.Compare(slices.Index(s.candidates, a.Candidate), slices.Index(s.candidates, b.Candidate)),
+	)
+}
+
+// getCost puts an overloaded node after all others. Only a connection shows an overload.
+func (c *Candidate) getCost() int {
+	if c.parent != nil && c.parent.observed.State.IsOverloaded {
+		return overloadCost
+	}
+	return int(c.Cost)
+}
+
+func preferTrue(a, b bool) int { return int(includeIf(b, 1)) - int(includeIf(a, 1)) }

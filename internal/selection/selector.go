@@ -1,0 +1,299 @@
+// Package selection chooses the parents of a viewer, a speaker, the teacher or a relay. It ranks them by their
+// heartbeats, keeps one as the primary, and decides which others are dialed and tried. Failover, handoff, drain and the
+// return home are all changes of rank. docs/failover.md has the rules.
+package selection
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// State says what the selector is doing about its primary.
+type State uint8
+
+// States.
+const (
+	// StateSteady has no reason to leave the primary.
+	StateSteady State = iota
+	// StateSuspecting tries the challenger, because the primary is late or unusable.
+	StateSuspecting
+	// StateSearching dials further candidates, because no connected parent can replace the primary.
+	StateSearching
+	// StateFailingOver waits for the hold time, because the challenger is alive and the primary is down.
+	StateFailingOver
+	// StateMoving tries a better challenger while the primary still delivers.
+	StateMoving
+)
+
+// Config is the part of a selector's policy that does not change.
+type Config struct {
+	// Dial opens the connection to a candidate.
+	Dial func(*Candidate) Connection
+	// IsTeacher makes the audience that a core reaches count, in place of the teacher's video that it has.
+	IsTeacher bool
+	// MaxHopCount is the largest wire.Heartbeat.HopCount of a parent that is not down.
+	MaxHopCount uint8
+	// TreeParentCount is the number of usable parents to keep in TierTree, at most 2.
+	TreeParentCount int
+	// StandbyDelay precedes the dial of a missing standby. Like Conditions.MoveDelay, it is multiplied by
+	// a random factor from 1 to 3, because thousands of viewers lose the same relay.
+	StandbyDelay time.Duration
+	// SearchDelay is how long the primary fails before further candidates are dialed, if any other is connected.
+	SearchDelay time.Duration
+	// SurplusLifetime keeps a replacement connected after the parent that it replaced has recovered, in case that fails again.
+	SurplusLifetime time.Duration
+	// MoveHoldTime is how long a path must be better before it replaces one that works. It outlasts the difference
+	// between the times at which two paths report the same change, such as a lost quorum.
+	MoveHoldTime time.Duration
+	// Seed differs between the children of one parent.
+	Seed uint64
+}
+
+// Conditions is the part of the policy that follows the owner's link and role.
+type Conditions struct {
+	// Tier is the tier to take media from.
+	Tier Tier
+	// LateAge is the heartbeat age at which the primary is suspected.
+	LateAge time.Duration
+	// MoveDelay precedes a move to a cheaper parent. It doubles with each attempt, up to MaxMoveDelay, so that
+	// a flapping node draws few viewers back.
+	MoveDelay, MaxMoveDelay time.Duration
+	// LossRate is that of the owner's own link.
+	LossRate float64
+	// IsFinished ends the dialing of candidates that are not pinned.
+	IsFinished bool
+}
+
+// Selector holds the candidates of one class at one child.
+type Selector struct {
+	config         Config
+	conditions     Conditions
+	ignoredDefects defects
+	random         rand.PCG
+	// candidates is in order of preference, and parents in order of dialing.
+	candidates []*Candidate
+	parents    []*Parent
+
+	state State
+	// primary is nil only without candidates. challenger is the best other open parent, or nil.
+	primary, challenger *Parent
+	isPrimaryLate       bool
+	updatedAt           timeline.Instant
+	// Each of these is the start of a condition, and is 0 while that does not hold: the challenger is better, the
+	// primary is late or unusable, and the primary reaches no quorum.
+	leadingSince, failingSince, lacksQuorumSince timeline.Instant
+
+	dialer
+}
+
+// New returns a selector without candidates.
+func New(config Config) Selector {
+	s := Selector{config: config, ignoredDefects: lacksPeers | lacksAudience}
+	if config.IsTeacher {
+		// The teacher's own core has its video and its epoch by definition.
+		s.ignoredDefects = lacksTeacherVideo | hasOldEpoch
+	}
+	s.random.Seed(config.Seed, config.Seed)
+	return s
+}
+
+// AddCandidate appends candidate, which the next Update may dial.
+func (s *Selector) AddCandidate(candidate Candidate) { s.candidates = append(s.candidates, &candidate) }
+
+// GetCandidates returns the candidates. The owner may change their exported fields.
+func (s *Selector) GetCandidates() []*Candidate { return s.candidates }
+
+// RemoveCandidates closes and forgets the candidates that match, except the primary.
+func (s *Selector) RemoveCandidates(matches func(*Candidate) bool) {
+	s.candidates = slices.DeleteFunc(s.candidates, func(c *Candidate) bool {
+		if s.primary != nil && c == s.primary.Candidate || !matches(c) {
+			return false
+		}
+		if c.parent != nil {
+			s.closeParent(c.parent)
+		}
+		if c == s.moveTarget {
+			s.moveTarget = nil
+		}
+		return true
+	})
+}
+
+// MapNodes gives each candidate the node that mapNode returns for its own. The owner moves the connections.
+func (s *Selector) MapNodes(mapNode func(link.NodeID) link.NodeID) {
+	for _, c := range s.candidates {
+		c.Address.Node = mapNode(c.Address.Node)
+	}
+}
+
+// IsDialed reports whether the candidate has a connection, open or not.
+func (c *Candidate) IsDialed() bool { return c.parent != nil }
+
+// GetParents returns the candidates that are dialed. The caller must not modify the slice.
+func (s *Selector) GetParents() []*Parent { return s.parents }
+
+// GetState returns the result of the last Update.
+func (s *Selector) GetState() State { return s.state }
+
+// GetPrimary returns the parent that must send everything, or nil.
+func (s *Selector) GetPrimary() *Parent { return s.primary }
+
+// GetTrial returns the parent that must send audio beside the primary, or nil.
+func (s *Selector) GetTrial() *Parent {
+	// A challenger that is as stale as the primary has nothing to add, and its answers to pings show its recovery.
+	if s.state == StateFailingOver || s.state == StateMoving || s.isPrimaryLate {
+		return s.challenger
+	}
+	return nil
+}
+
+// IsPrimaryFailing reports whether frames may be missing from the primary.
+func (s *Selector) IsPrimaryFailing() bool {
+	return s.isPrimaryLate || s.primary != nil && s.primary.defects >= isStale
+}
+
+// IsStranded reports whether a search has found no node that answers its dial. A parent that has restarted is then worth a redial.
+func (s *Selector) IsStranded() bool {
+	return s.state == StateSearching && s.updatedAt.Sub(s.failingSince) > dialInterval &&
+		!slices.ContainsFunc(s.parents, func(p *Parent) bool { return p.observed.IsAnswered })
+}
+
+// IsChallengerLeading reports whether the challenger is heard, and will take over unless the primary improves.
+func (s *Selector) IsChallengerLeading() bool { return s.leadingSince != 0 }
+
+// IsEveryParentOverloaded reports whether the primary and any challenger are overloaded.
+func (s *Selector) IsEveryParentOverloaded() bool {
+	return s.primary != nil && s.primary.observed.State.IsOverloaded && (s.challenger == nil || s.challenger.observed.State.IsOverloaded)
+}
+
+// FindBestInTier returns the primary if it is in tier, and otherwise the best open parent of tier. It skips
+// excluded, and returns nil if none is left.
+func (s *Selector) FindBestInTier(tier Tier, excluded *Parent) *Parent {
+	if s.primary != nil && s.primary != excluded && s.primary.Tier == tier {
+		return s.primary
+	}
+	return s.findBest(func(p *Parent) bool { return p.Tier == tier && p != excluded })
+}
+
+// GetRequestParent returns the parent that takes requests, or nil. Any parent can, so they wait for no failover.
+func (s *Selector) GetRequestParent() *Parent {
+	if s.isPrimaryLate && s.challenger != nil && s.challenger.defects < isDown {
+		return s.challenger
+	}
+	if s.lacksQuorumSince == 0 {
+		return s.primary
+	}
+	// An earlier report may only mean that the parent has not noticed the same loss yet.
+	confirmedAt := s.lacksQuorumSince.Add(s.config.MoveHoldTime)
+	if other := s.findBest(func(p *Parent) bool {
+		return p.defects&(isDown|lacksQuorum) == 0 && p.observed.HeartbeatAt > confirmedAt
+	}); other != nil {
+		return other
+	}
+	return s.primary
+}
+
+// Update ranks the parents, replaces the primary if that is due, and dials and closes connections. It reports
+// whether it has replaced a primary that was failing. The owner calls it at least every 20 ms.
+func (s *Selector) Update(now timeline.Instant, conditions Conditions) (hasFailedOver bool) {
+	s.conditions = conditions
+	if s.primary == nil {
+		s.primary = s.dialCandidate(now, s.findFirstCandidate())
+	}
+	if s.primary == nil {
+		return false
+	}
+	for _, p := range s.parents {
+		p.updateObservation(now)
+	}
+	s.evaluateParents(now)
+	if s.isTakeoverDue(now) {
+		hasFailedOver = s.IsPrimaryFailing()
+		s.replacePrimary(now)
+	}
+	s.maintainConnections(now)
+	s.updatedAt = now
+	return hasFailedOver
+}
+
+// evaluateParents sets the challenger and the state.
+func (s *Selector) evaluateParents(now timeline.Instant) {
+	// After a stall of this process, timers can run before the socket is read. The first poll then proves nothing.
+	s.isPrimaryLate = !s.primary.observed.IsOpen || s.primary.getSilence(min(now, s.updatedAt.Add(pollInterval))) > s.conditions.LateAge
+	s.rankParents(now)
+	challenger := s.findBest(func(p *Parent) bool { return p != s.primary })
+	if challenger != s.challenger {
+		s.challenger, s.leadingSince = challenger, 0
+	}
+	updateStart(&s.failingSince, now, s.isPrimaryLate || !s.primary.isUsable())
+	updateStart(&s.lacksQuorumSince, now, s.primary.defects&lacksQuorum != 0)
+	state := s.findState(now)
+	if state != s.state {
+		s.state, s.leadingSince = state, 0
+	}
+	updateStart(&s.leadingSince, now, s.hasLead(now))
+}
+
+func (s *Selector) findState(now timeline.Instant) State {
+	primary, challenger := s.primary, s.challenger
+	isBetter := challenger != nil && challenger.defects < isDown &&
+		(challenger.defects < primary.defects || challenger.defects == primary.defects && s.isMoveTarget(challenger))
+	switch {
+	case isBetter && primary.defects >= isDown && challenger.hasHeartbeatWithin(now, s.conditions.LateAge):
+		return StateFailingOver
+	case isBetter && primary.defects < isDown && (s.failingSince == 0 || challenger.isUsable()):
+		return StateMoving
+	case s.failingSince == 0:
+		return StateSteady
+	case challenger == nil || !challenger.isUsable() && now.Sub(s.failingSince) > s.config.SearchDelay:
+		return StateSearching
+	default:
+		return StateSuspecting
+	}
+}
+
+func (s *Selector) hasLead(now timeline.Instant) bool {
+	return s.state == StateFailingOver ||
+		s.state == StateMoving && s.challenger.isDelivering() && s.challenger.hasHeartbeatWithin(now, 2*s.conditions.LateAge)
+}
+
+func (s *Selector) isTakeoverDue(now timeline.Instant) bool {
+	if s.leadingSince == 0 {
+		return false
+	}
+	lead := now.Sub(s.leadingSince)
+	if s.state == StateFailingOver {
+		span := s.scaleByLoss(failoverSpanPerLoss).Truncate(pollInterval)
+		isConfirmed := span == 0 || s.challenger.observed.HeartbeatAt >= s.leadingSince.Add(span)
+		return !s.primary.observed.IsOpen || lead >= s.conditions.LateAge/4 && isConfirmed
+	}
+	// A tier and a drain are facts, where a path's other defects can be a matter of timing.
+	difference := s.primary.defects ^ s.challenger.defects
+	return difference >= isDraining && difference < isStale || lead >= s.config.MoveHoldTime
+}
+
+func (s *Selector) replacePrimary(now timeline.Instant) {
+	if s.IsPrimaryFailing() {
+		s.primary.rejectedAt = now
+	}
+	s.primary, s.challenger = s.challenger, s.primary
+	s.state, s.isPrimaryLate, s.leadingSince, s.failingSince, s.lacksQuorumSince = StateSteady, false, 0, 0, 0
+	s.moveTarget, s.moveAt = nil, 0
+}
+
+func (s *Selector) scaleByLoss(duration time.Duration) time.Duration {
+	return time.Duration(s.conditions.LossRate * float64(duration))
+}
+
+// updateStart keeps *since at the instant from which condition has held, or at 0.
+func updateStart(since *timeline.Instant, now timeline.Instant, condition bool) {
+	if !condition {
+		*since = 0
+	} else if *since == 0 {
+		*since = now
+	}
+}

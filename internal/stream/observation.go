@@ -1,0 +1,40 @@
+package stream
+
+import (
+	"zuhra.academy/classroom/internal/selection"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// GetSource returns the source of a parent that was dialed with Upstream.AddSource, or nil if parent is nil.
+func GetSource(parent *selection.Parent) *Source {
+	if parent == nil {
+		return nil
+	}
+	return parent.Connection.(*Source)
+}
+
+// Observe implements selection.Connection.
+func (s *Source) Observe(now timeline.Instant) selection.Observation {
+	observation := selection.Observation{
+		IsOpen: s.Session != nil, IsResponsive: s.IsResponsive(now), IsReleased: s.isReleased(now), State: s.parentState,
+		Heartbeat: &s.heartbeat, HeartbeatAt: s.heartbeatAt, RepeatedAt: s.repeatedAt,
+	}
+	if s.Session == nil {
+		observation.IsAnswered = s.conn != 0 && s.upstream.host.Network.IsAnswered(s.conn)
+		return observation
+	}
+	observation.RoundTripTime = s.Session.Path.GetRoundTripTime()
+	if s.subscription.Active {
+		observation.ActiveSince = s.activeSince
+	}
+	return observation
+}
+
+// Close implements selection.Connection.
+func (s *Source) Close() { s.upstream.RemoveSource(s) }
+
+// isReleased reports whether the parent knows that the subscription is inactive, cannot be told, or sends on a link
+// with room to spare. The transport's alert is not repeated until acknowledged, so closing alone may leave it sending.
+func (s *Source) isReleased(now timeline.Instant) bool {
+	return s.policy.IsProvisioned || !s.IsResponsive(now) || !s.subscription.Active && s.Session.GetLaneLength(LaneMessages) == 0
+}
