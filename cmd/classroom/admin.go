@@ -58,11 +58,14 @@ type classCommand struct {
 	List   listClassesCommand `cmd:"" help:"List the running classes."`
 	End    endClassCommand    `cmd:"" help:"End a class."`
 
-	Attendance attendanceCommand `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
+	Attendance attendanceCommand   `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
+	Ended      endedClassesCommand `cmd:"" help:"List the ended classes, the newest first."`
+	Audit      auditCommand        `cmd:"" help:"Show who created, ended and deleted a class, and who removed, banned and unbanned students."`
+	Delete     deleteClassCommand  `cmd:"" help:"Delete the slides, board and attendance of an ended class."`
 }
 
 func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*api.Client, error) {
-	token, err := signToken(cluster, auth.Claims{Role: auth.RoleAdmin, User: "cli", Expiry: time.Now().Add(adminTokenLifetime)})
+	token, err := signToken(cluster, auth.Claims{Role: auth.RoleAdmin, User: getOperatorID(), Expiry: time.Now().Add(adminTokenLifetime)})
 	if err != nil {
 		return nil, err
 	}

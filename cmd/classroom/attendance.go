@@ -5,13 +5,11 @@ import (
 	"os"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/class"
 )
 
 type attendanceCommand struct {
-	Name      string   `arg:"" help:"Name of the class."`
-	ID        class.ID `help:"ID of an earlier class with that name. Defaults to the newest."`
-	Semicolon bool     `help:"Separate cells with semicolons, for spreadsheets in languages with a decimal comma."`
+	classSelector
+	Semicolon bool `help:"Separate cells with semicolons, for spreadsheets in languages with a decimal comma."`
 }
 
 func (c *attendanceCommand) Run(ctx context.Context, parent *classCommand) error {

@@ -14,10 +14,19 @@ import (
 type Attendance struct {
 	Class    Class `json:"class"`
 	HasEnded bool  `json:"has_ended"`
+	// IsIncomplete reports that visits may be missing during Gaps, so that a time attended can be too short.
+	IsIncomplete bool            `json:"is_incomplete"`
+	Gaps         []AttendanceGap `json:"gaps,omitempty"`
 	// Quizzes is in order of opening. It omits a quiz that can still be answered.
 	Quizzes []QuizSummary `json:"quizzes"`
 	// Students is in order of user ID.
 	Students []StudentAttendance `json:"students"`
+}
+
+// AttendanceGap is a period in which a node could not report who came and went.
+type AttendanceGap struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
 }
 
 // QuizSummary is a quiz and its results. Options are numbered from 1.
@@ -52,7 +61,7 @@ func (c *Client) GetAttendance(ctx context.Context, className string, id class.I
 	return report, err
 }
 
-// DeleteAttendance discards the report of an ended class, which className and id select as in GetAttendance.
+// DeleteAttendance discards the report, board and slides of an ended class, which className and id select as in GetAttendance.
 func (c *Client) DeleteAttendance(ctx context.Context, className string, id class.ID) error {
 	return c.sendRequest(ctx, http.MethodDelete, getAttendancePath(className, id), nil, &struct{}{})
 }

@@ -43,12 +43,24 @@ func formatTime(instant time.Time) string {
 	return instant.UTC().Format(time.DateTime)
 }
 
+// getAttendedHeader carries the warning about gaps, because a row of its own would break the table.
+func (a *Attendance) getAttendedHeader() string {
+	if len(a.Gaps) == 0 {
+		return "Seconds attended"
+	}
+	periods := make([]string, len(a.Gaps))
+	for index, gap := range a.Gaps {
+		periods[index] = "from " + formatTime(gap.Start) + " to " + formatTime(gap.End)
+	}
+	return "Seconds attended (INCOMPLETE: visits may be missing " + strings.Join(periods, " and ") + " UTC)"
+}
+
 // WriteCSV writes a header and one row for each student, as RFC 4180 with separator and a byte order mark.
 func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 	if _, err := io.WriteString(output, byteOrderMark); err != nil {
 		return err
 	}
-	header := []string{"User", "Name", "First joined (UTC)", "Last seen (UTC)", "Seconds attended", "Questions asked", "Score", "Quizzes"}
+	header := []string{"User", "Name", "First joined (UTC)", "Last seen (UTC)", a.getAttendedHeader(), "Questions asked", "Score", "Quizzes"}
 	for index, quiz := range a.Quizzes {
 		text := strings.Join(strings.Fields(quiz.Text), " ")
 		header = append(header, escapeCell("Quiz "+strconv.Itoa(index+1)+" (correct: "+formatOption(quiz.Correct)+"): "+text))

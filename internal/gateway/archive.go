@@ -1,16 +1,49 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 )
+
+// parseParameter returns an unsigned parameter of the query, or 0 if it is absent.
+func parseParameter(request *http.Request, name string, bitCount int, expected string) (uint64, error) {
+	text := request.URL.Query().Get(name)
+	value, err := strconv.ParseUint(cmp.Or(text, "0"), 10, bitCount)
+	if err != nil {
+		return 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "parameter %q is %q, expected %s", name, text, expected)
+	}
+	return value, nil
+}
+
+func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (any, error) {
+	before, err := parseParameter(request, "before", 32, "the ID of a class")
+	if err != nil {
+		return nil, err
+	}
+	records, err := g.config.Directory.ListEndedClasses(ctx, floor.EndedQuery{Name: request.URL.Query().Get("name"), Before: class.ID(before)})
+	if err != nil {
+		return nil, newUnavailableError(err)
+	}
+	page := api.EndedClassPage{Classes: make([]api.EndedClass, len(records))}
+	for index, record := range records {
+		page.Classes[index] = api.EndedClass{
+			Class: ConvertRecord(record), EndedAt: convertUnixSeconds(record.EndUnixSeconds), IsDeleted: record.IsDeleted,
+		}
+	}
+	if len(records) == floor.EndedPageLength {
+		page.NextBefore = records[len(records)-1].Route.ID
+	}
+	return page, nil
+}
 
 // readFile reads a file of a running or ended class. description names the file in an error.
 func (g *Gateway) readFile(ctx context.Context, record floor.ClassRecord, file floor.FileID, description string) ([]byte, error) {

@@ -7,7 +7,6 @@ import (
 	"mime"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -46,10 +45,10 @@ func (r csvReply) writeReply(w http.ResponseWriter) {
 
 // findReportedClass returns the class that the request's path and its parameter "id" name. It may have ended.
 func (g *Gateway) findReportedClass(ctx context.Context, request *http.Request) (floor.ClassRecord, error) {
-	name, idText := request.PathValue("name"), request.URL.Query().Get("id")
-	id, err := strconv.ParseUint(cmp.Or(idText, "0"), 10, 32)
+	name := request.PathValue("name")
+	id, err := parseParameter(request, "id", 32, "the ID of a class")
 	if err != nil {
-		return floor.ClassRecord{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "id" is %q, expected the ID of a class`, idText)
+		return floor.ClassRecord{}, err
 	}
 	record, err := g.config.Directory.LookupClass(ctx, name, class.ID(id))
 	switch {
@@ -87,7 +86,7 @@ func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*a
 		time.Sleep(endStampInterval)
 		page, err = g.readAttendancePage(ctx, record, 0)
 	}
-	quizzes, students := page.Quizzes, page.Students
+	quizzes, gaps, students := page.Quizzes, page.Gaps, page.Students
 	for index := uint32(1); err == nil && index < page.PageCount; index++ {
 		page, err = g.readAttendancePage(ctx, record, index)
 		students = append(students, page.Students...)
@@ -95,12 +94,12 @@ func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*a
 	if err != nil {
 		return nil, err
 	}
-	return newAttendance(record, quizzes, students), nil
+	return newAttendance(record, quizzes, gaps, students), nil
 }
 
-func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, students []floor.StudentRecord) *api.Attendance {
+func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, gaps []floor.Gap, students []floor.StudentRecord) *api.Attendance {
 	report := &api.Attendance{
-		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended,
+		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended, IsIncomplete: len(gaps) > 0,
 		Quizzes: make([]api.QuizSummary, len(quizzes)), Students: make([]api.StudentAttendance, len(students)),
 	}
 	for index, quiz := range quizzes {
@@ -111,6 +110,9 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, student
 			return time.Time{}
 		}
 		return time.Unix(int64(record.Route.StartUnixSeconds), 0).Add(classTime.Sub(timeline.ClassOrigin)).Round(time.Second).UTC()
+	}
+	for _, gap := range gaps {
+		report.Gaps = append(report.Gaps, api.AttendanceGap{Start: getWallTime(gap.Start), End: getWallTime(gap.End)})
 	}
 	for index, student := range students {
 		row := api.StudentAttendance{

@@ -40,6 +40,7 @@ func (d *fakeDirectory) ReadFile(_ context.Context, route link.ClassRoute, file 
 	return floor.EncodeBody([]floor.AttendancePage{
 		{
 			PageCount: 2, Quizzes: []floor.QuizRecord{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1}}},
+			Gaps:     []floor.Gap{{Start: timeline.ClassOrigin.Add(2 * time.Minute), End: timeline.ClassOrigin.Add(3 * time.Minute)}},
 			Students: []floor.StudentRecord{{User: "b", Name: "Бобур", QuestionCount: 1}},
 		},
 		{PageCount: 2, Students: []floor.StudentRecord{{
@@ -64,6 +65,18 @@ func TestAttendanceJoinsPagesAndScores(t *testing.T) {
 	quizzes := []api.QuizSummary{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: []uint32{0, 1}}}
 	if !reflect.DeepEqual(report.Students, expected) || !reflect.DeepEqual(report.Quizzes, quizzes) || !report.HasEnded {
 		t.Errorf("report = %+v, expected the students %+v", report, expected)
+	}
+}
+
+func TestReportWithAGapSaysSo(t *testing.T) {
+	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()
+	if !report.IsIncomplete || !reflect.DeepEqual(report.Gaps, []api.AttendanceGap{{Start: start.Add(2 * time.Minute), End: start.Add(3 * time.Minute)}}) {
+		t.Errorf("is_incomplete = %t with the gaps %v", report.IsIncomplete, report.Gaps)
+	}
+	var file strings.Builder
+	const expected = "Seconds attended (INCOMPLETE: visits may be missing from 2027-01-06 11:02:00 to 2027-01-06 11:03:00 UTC)"
+	if err := report.WriteCSV(&file, ','); err != nil || !strings.Contains(file.String(), expected) {
+		t.Errorf("the file is %q, expected the header %q: %v", file.String(), expected, err)
 	}
 }
 

@@ -107,8 +107,11 @@ func (g *Gateway) SetCluster(cluster *config.Cluster) {
 	g.balancer = g.balancer.WithTopology(next.topology)
 }
 
-// Run keeps the gateway's copy of the class directory current until ctx is canceled.
-func (g *Gateway) Run(ctx context.Context) { g.classes.run(ctx) }
+// Run keeps the gateway's copy of the class directory current, and deletes expired classes, until ctx is canceled.
+func (g *Gateway) Run(ctx context.Context) {
+	go g.enforceRetention(ctx)
+	g.classes.run(ctx)
+}
 
 // IsReady reports whether the gateway has a copy of the class directory.
 func (g *Gateway) IsReady() bool { return g.classes.getSnapshot().classes != nil }

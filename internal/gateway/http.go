@@ -96,6 +96,9 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + attendancePath:    g.requireClassRole(g.getAttendance, auth.RoleTeacher, auth.RoleModerator),
 		"GET " + attendanceCSVPath: g.requireClassRole(g.getAttendanceCSV, auth.RoleTeacher, auth.RoleModerator),
 		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
+
+		"GET " + api.EndedClassesPath: g.requireAdmin(g.listEndedClasses),
+		"GET " + auditPath:            g.requireAdmin(g.getAuditPage),
 	}
 }
 

@@ -102,7 +102,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteAttendance
-      summary: Discard the report, and all other content, of an ended class
+      summary: Delete the report, board and slides of an ended class
       responses: *done
   /v1/classes/{name}/attendance.csv:
     parameters:
@@ -115,6 +115,24 @@ paths:
       security: [admin: [], person: []]
       responses:
         "200": {description: UTF-8 with a byte order mark, content: {text/csv: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/audit:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
+    get:
+      operationId: getAuditPage
+      summary: Read who created, ended and deleted a class, and who removed, banned and unbanned students
+      responses:
+        "200": {description: About 1000 records, content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ended-classes:
+    parameters:
+      - {name: name, in: query, description: Selects the classes with this name, schema: {type: string}}
+      - {name: before, in: query, description: Selects the classes with a lower ID, schema: {type: integer}}
+    get:
+      operationId: listEndedClasses
+      summary: List up to 100 ended classes, the newest first
+      responses:
+        "200": {description: One page, content: {application/json: {schema: {$ref: "#/components/schemas/EndedClassPage"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -181,8 +199,15 @@ components:
       properties:
         class: {$ref: "#/components/schemas/Class"}
         has_ended: {type: boolean}
+        is_incomplete: {type: boolean, description: Visits may be missing during the gaps}
+        gaps: {type: array, items: {$ref: "#/components/schemas/AttendanceGap"}}
         quizzes: {type: array, items: {$ref: "#/components/schemas/QuizSummary"}, description: "In order of opening, without one that can still be answered"}
         students: {type: array, items: {$ref: "#/components/schemas/StudentAttendance"}, description: In order of user ID}
+    AttendanceGap:
+      type: object
+      properties:
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
     QuizSummary:
       type: object
       properties:
@@ -273,6 +298,30 @@ components:
         cores: {$ref: "#/components/schemas/NodeIDs"}
         start_unix_seconds: {type: integer}
         <<: *schedule
+    EndedClass:
+      type: object
+      properties:
+        <<: *class
+        ended_at: {type: string, format: date-time}
+        is_deleted: {type: boolean, description: "Applies to the slides, the board and the attendance"}
+    EndedClassPage:
+      type: object
+      properties:
+        classes: {type: array, items: {$ref: "#/components/schemas/EndedClass"}}
+        next_before: {type: integer, description: Absent after the last page}
+    AuditRecord:
+      type: object
+      properties:
+        time: {type: string, format: date-time}
+        action: {type: string, enum: [create, end, remove, ban, unban, delete]}
+        user: {type: string, description: "The token's subject. Absent if the cluster itself acted"}
+        role: {type: string, description: "The token's role, or the cause of the cluster's action"}
+        student: {$ref: "#/components/schemas/User"}
+    AuditPage:
+      type: object
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/AuditRecord"}}
+        next_page: {type: integer, description: Absent after the last page}
     ClassList:
       type: object
       properties:
@@ -321,6 +370,7 @@ components:
         cpu_cores: {type: number}
         sent_mbps: {type: number}
         has_failed_reload: {type: boolean}
+        full_resource: {type: string, enum: [memory, disk]}
         configuration: {type: string, description: A digest of the list of nodes}
         ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}
         branches: {type: array, items: {$ref: "#/components/schemas/Branch"}}

@@ -115,6 +115,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 			addProblem("%s on machine %s does not answer", node.Name, node.Machine)
 			continue
 		}
+		if report.FullResource != "" {
+			addProblem("the %s of %s is full, so new classes and slides may be refused", report.FullResource, node.Name)
+		}
 		if report.HasFailedReload {
 			addProblem("%s could not reload its configuration; its log has the cause", node.Name)
 		}

@@ -50,6 +50,8 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 		"Class": api.Class{}, "ClassList": api.ClassList{}, "ClusterStatus": api.ClusterStatus{}, "ClassStatus": api.ClassStatus{},
 		"GroupStatus": api.GroupStatus{}, "NodeStatus": api.NodeStatus{}, "PersonStatus": api.PersonStatus{},
 		"Attendance": api.Attendance{}, "QuizSummary": api.QuizSummary{}, "StudentAttendance": api.StudentAttendance{},
+		"AttendanceGap": api.AttendanceGap{}, "EndedClass": api.EndedClass{}, "EndedClassPage": api.EndedClassPage{},
+		"AuditRecord": api.AuditRecord{}, "AuditPage": api.AuditPage{},
 		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},
 	}
 	for name, value := range types {

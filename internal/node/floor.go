@@ -45,6 +45,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 	return role{
 		floorCommands: newFloorCommandHandler(server, authorization, p.logger),
 		inspect: func(_ context.Context, _ status.Query, report *status.Report) error {
+			report.FullResource = capacity.getFullResource()
 			for _, group := range server.GetStatus() {
 				report.Replicas = append(report.Replicas, status.Replica{
 					Group: uint8(group.Group), Leader: group.Leader, Term: group.Term, IsServing: group.State == replica.StateServing, State: group.DescribeState(),

@@ -85,3 +85,14 @@ func (m *capacityMonitor) observeConditions() floor.Conditions {
 	latest := m.latest.Load()
 	return floor.Conditions{UnixSeconds: uint32(time.Now().Unix()), IsMemoryFull: latest.MemoryFull != 0, IsDiskFull: latest.DiskFull != 0}
 }
+
+func (m *capacityMonitor) getFullResource() string {
+	switch latest := m.latest.Load(); {
+	case latest.MemoryFull != 0:
+		return "memory"
+	case latest.DiskFull != 0:
+		return "disk"
+	default:
+		return ""
+	}
+}

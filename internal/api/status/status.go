@@ -115,6 +115,8 @@ type Report struct {
 	SentMbps float64 `json:"sent_mbps"`
 	// HasFailedReload reports that the node runs with older files than the operator gave it.
 	HasFailedReload bool `json:"has_failed_reload"`
+	// FullResource is "memory" or "disk" while a floor node has too little of it.
+	FullResource string `json:"full_resource,omitempty"`
 	// Configuration is a digest of the list of nodes, and TicketKeys holds the IDs of the node's ticket
 	// keys, the sealing one first. They show whether a change has reached every node.
 	Configuration string `json:"configuration"`
