@@ -7,6 +7,7 @@
 package actor
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -63,8 +64,8 @@ type Actor struct {
 
 	// actionAt is the true time of the next call to performActions. Output resets it.
 	actionAt timeline.Instant
-	// actionLag is the time by which the driver was late for the current call.
-	actionLag     time.Duration
+	// actionDue is the time for which the current call was planned.
+	actionDue     timeline.Instant
 	flushAt       timeline.Instant
 	recordedBytes uint64
 	hasLeft       bool
@@ -162,11 +163,7 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 	}
 	for {
 		if now >= a.actionAt {
-			a.actionLag = 0
-			if a.actionAt != 0 {
-				a.actionLag = now.Sub(max(a.actionAt, a.pausedUntil))
-			}
-			a.actionAt = timeline.Never
+			a.actionDue, a.actionAt = max(cmp.Or(a.actionAt, now), a.pausedUntil), timeline.Never
 			deadline := a.performActions(now)
 			a.actionAt = min(a.actionAt, deadline)
 		}
@@ -230,7 +227,7 @@ func (a *Actor) submitRequest(now timeline.Instant, request class.Request) uint3
 		a.group.counters.RejectedRequestCount++
 		return 0
 	}
-	a.group.counters.AddStart(a.actionLag)
+	a.group.counters.AddStart(a.group.getLag(now, a.actionDue))
 	a.recorder.RecordRequest(now, sequence, &request)
 	a.observeRequest(now, sequence, request.Kind)
 	return sequence

@@ -54,6 +54,8 @@ type Group struct {
 	// armedFaults lists the indexes in Plan.Faults whose trigger has not occurred in this group.
 	armedFaults   []int
 	handleTrigger func(index int, at time.Duration)
+	// readClock is nil in virtual time.
+	readClock func() timeline.Instant
 }
 
 // NewGroup adds a group whose driver's clock reads start when the scenario starts.
@@ -61,6 +63,17 @@ func (p *Population) NewGroup(start timeline.Instant) *Group {
 	g := &Group{population: p, trueOffset: trueOrigin - start, summary: new(check.Summary), paths: reachability.NewGraph(p.plan)}
 	p.groups = append(p.groups, g)
 	return g
+}
+
+// SetClock gives the group the driver's real clock. The times that a late driver passes to its actors may lie behind it.
+func (g *Group) SetClock(readClock func() timeline.Instant) { g.readClock = readClock }
+
+// getLag returns the time by which an action at now, which was planned for due, is late.
+func (g *Group) getLag(now, due timeline.Instant) time.Duration {
+	if g.readClock != nil {
+		now = max(now, g.toTrue(g.readClock()))
+	}
+	return now.Sub(due)
 }
 
 func (g *Group) toTrue(driverTime timeline.Instant) timeline.Instant {
@@ -140,7 +153,7 @@ func (p *Population) Finish() *Result {
 			a.recorder.Finish()
 		}
 		result.Summary.Merge(g.summary)
-		result.Counters.add(&g.counters)
+		result.Counters.Add(&g.counters)
 	}
 	return result
 }

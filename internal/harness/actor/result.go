@@ -52,7 +52,8 @@ func (c *Counters) AddStart(lag time.Duration) {
 	}
 }
 
-func (c *Counters) add(other *Counters) {
+// Add adds the counts of other.
+func (c *Counters) Add(other *Counters) {
 	for index := range netem.ClassCount {
 		c.PromotionCounts[index] += other.PromotionCounts[index]
 		c.DemotionCounts[index] += other.DemotionCounts[index]
@@ -80,13 +81,13 @@ type Result struct {
 // Merge adds the result of another population of the same plan.
 func (r *Result) Merge(other *Result) {
 	r.Summary.Merge(other.Summary)
-	r.Counters.add(&other.Counters)
+	r.Counters.Add(&other.Counters)
 }
 
 // AddRun adds the complete result of the run with seed to r, a suite, which has no Records of its own.
 func (r *Result) AddRun(other *Result, seed uint64) {
 	r.Summary.AddRun(other.getAuditedSummary(), seed)
-	r.Counters.add(&other.Counters)
+	r.Counters.Add(&other.Counters)
 }
 
 func (r *Result) getAuditedSummary() *check.Summary {

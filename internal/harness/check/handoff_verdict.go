@@ -52,7 +52,11 @@ func (e *frameEvaluator) evaluateSkip(h *handoff, f *expectedFrame) {
 	if !f.mark.isPlayed() {
 		v = excuseIf(e.config.Link.isFrameExcused(f.publishedFrame, skipDeadline))
 	}
-	h.speech[e.getPairKind(&f.publishedFrame)].addVerdict(v, e.makeSample(f.Capture, 0))
+	speech := &h.speech[e.getPairKind(&f.publishedFrame)]
+	speech.addVerdict(v, e.makeSample(f.Capture, 0))
+	if v == verdictFailed {
+		speech.addMiss(f.Capture)
+	}
 	if isTeacher && v == verdictFailed {
 		h.skippedRun += wire.AudioFrameDuration
 		if h.skippedRun > h.longestRun.Duration {
@@ -84,7 +88,10 @@ func (r *Recorder) evaluateHole(h *handoff, silence hole, nextDue dueTime) {
 	}
 	if silence.getDuration() > maxGap {
 		isUnavoidable := nextDue.hasMetBlackout && silence.end.Sub(nextDue.time) <= maxGap
-		h.gaps.addVerdict(excuseIf(isUnavoidable), r.makeSample(silence.start, silence.getDuration()))
+		h.gaps.addVerdict(excuseIf(isUnavoidable), r.makeSample(silence.nextCapture, silence.getDuration()))
+		if !isUnavoidable {
+			h.gaps.addMiss(silence.nextCapture)
+		}
 	}
 }
 
@@ -114,7 +121,12 @@ func (r *Recorder) finishHandoff(h *handoff) {
 		} else if measure.Excused > 0 {
 			v = verdictRecovering
 		}
-		r.updateMeasures(id, h.times.start, func(m *Measure) { m.addVerdict(v, measure.Worst) })
+		r.updateMeasures(id, h.times.start, func(m *Measure) {
+			m.addVerdict(v, measure.Worst)
+			if v == verdictFailed {
+				m.addMiss(measure.Worst.Time)
+			}
+		})
 	}
 	addMeasure(metricCleanSkippedSpeech, &h.speech[kindClean])
 	if h.speech[kindLossy].Total > 0 {

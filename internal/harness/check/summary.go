@@ -89,6 +89,10 @@ type Measure struct {
 	// failures by their failed share, in units of 1 / shareScale, rounded up.
 	TallyCount  uint64         `json:"tally_count,omitempty"`
 	TallyShares map[int]uint64 `json:"tally_shares,omitempty"`
+	// MissCounts counts the frames that missed, by their capture time in units of missResolution. AttributeMisses
+	// reduces it to StallMissCount.
+	MissCounts     map[int64]uint64 `json:"miss_counts,omitempty"`
+	StallMissCount uint64           `json:"stall_miss_count,omitempty"`
 	// A metric of durations holds its evaluated samples in Durations, and does not use Failed.
 	Durations        Histogram `json:"durations,omitzero"`
 	ExcusedDurations Histogram `json:"excused_durations,omitzero"`
@@ -179,6 +183,10 @@ func (m *Measure) mergeMeasure(other *Measure) {
 	for share, count := range other.TallyShares {
 		m.addTallyShare(share, count)
 	}
+	m.StallMissCount += other.StallMissCount
+	for timeIndex, count := range other.MissCounts {
+		m.addMisses(timeIndex, count)
+	}
 	m.keepWorst(other.Worst)
 	m.Durations.mergeHistogram(&other.Durations)
 	m.ExcusedDurations.mergeHistogram(&other.ExcusedDurations)
@@ -251,6 +259,7 @@ func (s *Summary) AddRun(other *Summary, seed uint64) {
 			run.Scope.Window = describeFaultKind(cmp.Or(run.Scope.Targets, noTarget), run.Scope.Cohort)
 		}
 		for id := range run.Measures {
+			run.Measures[id].MissCounts = nil
 			if worst := &run.Measures[id].Worst; *worst != (Sample{}) {
 				worst.Seed = seed
 			}

@@ -52,19 +52,20 @@ func (r *Recorder) updateTallies(key tallyKey, at timeline.Instant, update func(
 	}
 }
 
-func (t *tally) countFrame(v verdict, isMiss bool) {
+func (t *tally) countFrame(v verdict, isMiss bool, capture timeline.Instant) {
 	if v == verdictExcused {
 		return
 	}
 	t.frameCount++
 	if isMiss {
 		t.missCount++
+		t.measure.addMiss(capture)
 	}
 }
 
 func (t *tally) addVerdict(v verdict, sample Sample) {
 	t.measure.addVerdict(v, sample)
-	t.countFrame(v, v == verdictFailed)
+	t.countFrame(v, v == verdictFailed, sample.Time)
 }
 
 // addFrameVerdict is addVerdict for a perViewer or perPair metric.
@@ -76,7 +77,7 @@ func (r *Recorder) addFrameVerdict(key tallyKey, at timeline.Instant, v verdict)
 func (r *Recorder) addFrameDuration(key tallyKey, at timeline.Instant, d time.Duration, v verdict) {
 	r.updateTallies(key, at, func(t *tally) {
 		t.measure.addDuration(v, r.makeSample(at, d))
-		t.countFrame(v, float64(roundUpMilliseconds(d)) > metrics[key.id].limit[0])
+		t.countFrame(v, float64(roundUpMilliseconds(d)) > metrics[key.id].limit[0], at)
 	})
 }
 

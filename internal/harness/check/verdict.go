@@ -67,7 +67,9 @@ type Check struct {
 	ExcusedShare        float64 `json:"excused_share"`
 	RecoveringShare     float64 `json:"recovering_share"`
 	ValueWithoutExcuses float64 `json:"value_without_excuses"`
-	Worst               Sample  `json:"worst,omitzero"`
+	// StallMissCount counts the samples that missed while a test machine on their path was stalled. Value includes them.
+	StallMissCount uint64 `json:"stall_miss_count,omitempty"`
+	Worst          Sample `json:"worst,omitzero"`
 	// Note explains a check without a value, or names the worst sample of one that missed its limit.
 	Note string `json:"note,omitempty"`
 }
@@ -100,6 +102,7 @@ func (m *metric) makeCheck(measure *Measure, limit float64) Check {
 	c := Check{
 		Target: m.target, Metric: m.name, Unit: reductionUnits[m.reduction], Comparison: "<=", Limit: limit, Verdict: Insufficient,
 		PerRun: allowedShare < shareTolerance, Safety: m.isSafetyMetric(), SampleCount: measure.Total,
+		StallMissCount: measure.StallMissCount,
 	}
 	if m.reduction == reducePassedPercent {
 		c.Comparison = ">="
@@ -122,6 +125,10 @@ func (m *metric) makeCheck(measure *Measure, limit float64) Check {
 	c.Passed = m.meetsLimit(c.Value, limit)
 	if !c.Passed {
 		c.Note = describeSample(c.Worst)
+	}
+	if c.StallMissCount > 0 {
+		percent := 100 * float64(c.StallMissCount) / float64(c.SampleCount)
+		c.Note = strings.TrimPrefix(fmt.Sprintf("%s; %d misses (%.2g%%) in stalls of machines", c.Note, c.StallMissCount, percent), "; ")
 	}
 	c.Verdict = getVerdict(c.Passed)
 	if !c.PerRun {

@@ -47,7 +47,7 @@ type Trial struct {
 // isUpperBound reports whether no larger audience can pass. A failure with idle CPU time proves no such
 // thing: in a small audience, a few unlucky links decide a percentile.
 func (t *Trial) isUpperBound() bool {
-	return !t.Passed && (t.report.Void || t.report.Processes.PeakUtilization >= saturatedUtilization)
+	return !t.Passed && (t.report.isLimitedByGenerator() || t.report.Processes.PeakUtilization >= saturatedUtilization)
 }
 
 // isSafetyViolation reports a wrong output, which no load explains. An event can be missing only because it is late.
@@ -59,8 +59,8 @@ func isSafetyViolation(c check.Check) bool {
 
 // FindCapacity searches for the largest audience at which runTrial passes. It raises the audience from
 // initialCount until it has an upper bound, then divides the widest interval between the audiences that it
-// has tried from the best one to that bound. No audience is tried twice, except that a void trial is
-// repeated once. After the first, no trial starts that would end after timeLimit. A safety violation is an error.
+// has tried from the best one to that bound. No audience is tried twice, except that a void or
+// inconclusive trial is repeated once. After the first, no trial starts that would end after timeLimit. A safety violation is an error.
 func FindCapacity(ctx context.Context, initialCount int, timeLimit time.Duration, progress io.Writer,
 	runTrial func(ctx context.Context, viewerCount int) (*Report, error),
 ) (*Capacity, error) {
@@ -81,7 +81,8 @@ func FindCapacity(ctx context.Context, initialCount int, timeLimit time.Duration
 			c := &report.Checks[index]
 			return nil, fmt.Errorf("trial with %d viewers violated %s %s [%s] %g times, so no audience counts", count, c.Target, c.Metric, c.Scope, c.Value)
 		}
-		if isRepeat = report.Void && !isRepeat && hasTime(); !isRepeat {
+		isRepeat = report.isLimitedByGenerator() && !isRepeat && hasTime()
+		if !isRepeat {
 			capacity.addTrial(Trial{count, report.Passed, outcome, report})
 			count = capacity.chooseNextCount()
 		}
@@ -147,6 +148,8 @@ func describeOutcome(report *Report) string {
 		verdict = "passed"
 	} else if report.Void {
 		verdict = "gave a void run, limited by the load generator,"
+	} else if report.Inconclusive {
+		verdict = "gave an inconclusive run, limited by the load generator,"
 	}
 	text := fmt.Sprintf("%d viewers %s at %.0f%% utilization", report.ViewerCount, verdict, 100*report.Processes.PeakUtilization)
 	var rows []string

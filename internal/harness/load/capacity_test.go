@@ -51,7 +51,8 @@ func TestFindCapacity(t *testing.T) {
 					row.Verdict = check.Fail
 				}
 				return &Report{
-					ViewerCount: count, Void: isVoid, Passed: !isVoid && row.Passed, Checks: []check.Check{row},
+					ViewerCount: count, Void: isVoid && count%2 == 0, Inconclusive: isVoid && count%2 == 1,
+					Passed: !isVoid && row.Passed, Checks: []check.Check{row},
 					Processes: &ProcessReport{ServerCPUs: []int{0, 1}, PeakUtilization: min(0.9*float64(count)/float64(test.serverLimit), 1)},
 				}, nil
 			})

@@ -161,6 +161,7 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	}
 	triggers := make(chan trigger, len(g.loops)*len(g.plan.Faults))
 	for _, loop := range g.loops {
+		loop.group.SetClock(udp.Now)
 		loop.group.ObserveTriggers(func(index int, at time.Duration) { triggers <- trigger{index, at} })
 	}
 	var actors []loopActor
@@ -188,9 +189,11 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	for _, loop := range g.loops {
 		group.Go(func() error { return loop.Run(runContext) })
 	}
+	var joinStarts actor.Counters
 	group.Go(func() error {
 		for _, a := range actors {
-			if sleepUntil(runContext, g.start.Add(a.GetClient().JoinAt)) {
+			if at := g.start.Add(a.GetClient().JoinAt); sleepUntil(runContext, at) {
+				joinStarts.AddStart(time.Since(at))
 				group.Go(func() error { g.startActor(runContext, a); return nil })
 			}
 		}
@@ -206,10 +209,13 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	var err error
 	outcome.Joins = g.gateways.getStats()
 	outcome.Result, err = finishPopulation(population, encoder, mergedRecords)
+	if err == nil {
+		outcome.Result.Counters.Add(&joinStarts)
+	}
 	return outcome, errors.Join(err, context.Cause(ctx))
 }
 
-// finishPopulation exchanges class records with the other generators, then judges the viewers.
+// finishPopulation exchanges class records with the other generators, then evaluates the viewers.
 func finishPopulation(population *actor.Population, encoder *json.Encoder, mergedRecords <-chan classRecords) (*actor.Result, error) {
 	if err := encoder.Encode(generatorMessage{Records: population.Leave()}); err != nil {
 		return nil, err

@@ -22,6 +22,9 @@ type MachineReport struct {
 	Peak MachineLoad `json:"peak"`
 	// Seconds has one element for each second of the run.
 	Seconds []MachineLoad `json:"seconds"`
+	// Stalls lists the stalls of the run's CPUs. They can delay the machine's own clients, and all of UpstreamClasses.
+	Stalls          []Stall  `json:"stalls,omitempty"`
+	UpstreamClasses []string `json:"upstream_classes,omitempty"`
 	// MaxLag is that of the machine's generators and proxy.
 	MaxLag time.Duration `json:"max_lag_nanoseconds"`
 	Clock  ClockReading  `json:"clock"`

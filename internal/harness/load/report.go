@@ -96,22 +96,33 @@ func (p *ProcessReport) getMachineChecks() []check.Check {
 	return []check.Check{clockError, faultLag}
 }
 
+// addOwnChecks returns checks with those of the processes, and without what the processes could not measure.
+func (p *ProcessReport) addOwnChecks(checks []check.Check, workload *actor.Counters) []check.Check {
+	if p.ExternalFaults {
+		checks = slices.DeleteFunc(checks, func(c check.Check) bool { return slices.Contains(onsetMetrics, c.Metric) })
+	}
+	for index := range checks {
+		// The service until a late fault would count as a recovery.
+		if c := &checks[index]; c.Verdict == check.Pass && p.Health.MaxFaultLag > actor.MaxStartLag && slices.Contains(onsetMetrics, c.Metric) {
+			c.Verdict, c.Note = check.Insufficient, "a machine was late for a fault"
+		}
+	}
+	failureCount := 0.0
+	if p.NodeFailure != "" {
+		failureCount = 1
+	}
+	nodeFailure := newUpperBoundCheck("cluster", "node_failure", "", failureCount, 0)
+	nodeFailure.Safety = true
+	return slices.Concat(checks, p.Health.getChecks(workload), p.getMachineChecks(), []check.Check{nodeFailure})
+}
+
 func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counters, processes *ProcessReport) *Report {
 	r := &Report{
 		Scenario: s.Name, Seed: s.Seed, ViewerCount: s.GetViewerCount(), Seconds: s.Duration.Seconds(),
 		Workload: counters, Processes: processes,
 	}
 	if processes != nil {
-		failureCount := 0.0
-		if processes.NodeFailure != "" {
-			failureCount = 1
-		}
-		if processes.ExternalFaults {
-			checks = slices.DeleteFunc(checks, func(c check.Check) bool { return slices.Contains(onsetMetrics, c.Metric) })
-		}
-		nodeFailure := newUpperBoundCheck("cluster", "node_failure", "", failureCount, 0)
-		nodeFailure.Safety = true
-		checks = slices.Concat(checks, processes.Health.getChecks(&counters), processes.getMachineChecks(), []check.Check{nodeFailure})
+		checks = processes.addOwnChecks(checks, &counters)
 	}
 	for _, c := range checks {
 		if c.Enforced {
@@ -130,6 +141,9 @@ func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counte
 	}
 	return r
 }
+
+// isLimitedByGenerator reports whether the run shows nothing about the servers.
+func (r *Report) isLimitedByGenerator() bool { return r.Void || r.Inconclusive }
 
 func isSafetyFailure(c check.Check) bool { return c.HasFailed() && c.Safety }
 

@@ -59,11 +59,11 @@ type Options struct {
 	DisableGRO     bool
 	// SharedSockets saves CPU time of the generators, and needs servers on loopback. It is off because it also makes
 	// the servers' sends cheaper than those to the sockets of a packaged peer's viewers. Set it for a run that would
-	// otherwise be void (journal/load-generator.md).
+	// otherwise be inconclusive (journal/load-generator.md).
 	SharedSockets bool
 	// PrioritizeGenerators makes the servers wait in a burst that fills the CPUs, which cut the late timers to a sixth.
 	// It is off because it needs privileges and worsens the servers' results. Set it for a run that would otherwise
-	// be void (journal/load-generator.md).
+	// be inconclusive (journal/load-generator.md).
 	PrioritizeGenerators bool
 	Progress             io.Writer
 	Share
@@ -277,6 +277,9 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	group.Go(func() error { c.saveDiagnostics(groupContext, start); return nil })
 	group.Go(func() error { c.reportProgress(groupContext, start); return nil })
 	group.Go(func() error { return c.getMachine().measureLoad(groupContext, start, end) })
+	cpus := slices.Concat(c.processes.ServerCPUs, c.processes.GeneratorCPUs)
+	c.getMachine().UpstreamClasses = c.listUpstreamClasses()
+	group.Go(func() error { return c.getMachine().watchStalls(groupContext, cpus, start, end) })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}

@@ -67,9 +67,14 @@ func (s *Suite) Finish() {
 	s.Pooled.Scenario = fmt.Sprintf("%s pooled over %d seeds", s.scenario.Name, len(s.Runs))
 	s.Pooled.Series, s.Passed = s.result.Summary.GetSeries(), s.Pooled.Passed
 	// The samples of a late run stay in the pool, where they can only worsen a figure.
-	s.Pooled.Inconclusive = !s.Passed && !s.Pooled.Void && !slices.ContainsFunc(checks, isSafetyFailure) &&
-		slices.ContainsFunc(s.Runs, func(r *Report) bool { return r.Processes.wasLate() }) &&
-		!slices.ContainsFunc(s.Runs, (*Report).hasFailedOnTime)
+	var pooledProcesses ProcessReport
+	for _, run := range s.Runs {
+		if run.Processes != nil {
+			pooledProcesses.Health.add(run.Processes.Health)
+		}
+	}
+	s.Pooled.Inconclusive = !s.Passed && !s.Pooled.Void && pooledProcesses.wasLate() &&
+		!slices.ContainsFunc(checks, isSafetyFailure) && !slices.ContainsFunc(s.Runs, (*Report).hasFailedOnTime)
 }
 
 // hasFailedOnTime reports whether the run failed a row that decides in every run, with a generator that kept up.

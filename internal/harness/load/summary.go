@@ -56,7 +56,7 @@ func LoadSummary(path string) (*Summary, error) {
 	return &s, nil
 }
 
-// MergeSummaries judges one run of plan. If the faults came from outside, the summaries of machines without
+// MergeSummaries evaluates one run of plan. If the faults came from outside, the summaries of machines without
 // clients may be missing.
 func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) {
 	workload, err := computeDigest(plan.Scenario)
@@ -80,6 +80,7 @@ func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) 
 		case position > 0:
 			processes.add(&s.Processes)
 		}
+		s.Result.Summary.AttributeMisses(listStalls(summaries, machine.Index))
 		result.Merge(s.Result)
 		clientCount += machine.ClientCount
 	}

@@ -29,6 +29,7 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 	fmt.Fprintln(table)
 	if p := r.Processes; p != nil {
 		p.printFaults(table)
+		p.printStalls(table)
 		r.printControl(table)
 		fmt.Fprintf(table, "generator: %.3f%% of timers %v late; the largest lag was %v\n",
 			p.Health.getLateTimerPercent(), lateTimerLag, p.Health.MaxLag.Round(time.Millisecond))

@@ -117,6 +117,8 @@ type clientRun struct {
 	isBatched bool
 	// alertAt is when the server closes the connection, and closeAt when the machine does.
 	alertAt, closeAt timeline.Instant
+	// stall stops the loop at the start of each second.
+	stall time.Duration
 }
 
 // runClient sends seeded bursts to a loggingMachine, and also returns the number of ticks in which the machine ran.
@@ -145,6 +147,9 @@ func runClient(t *testing.T, run clientRun) (machineLog, wireLog []string, visit
 		}
 		if d.now == run.alertAt {
 			d.inbound = append(d.inbound, []byte{alertMarker})
+		}
+		if d.now > testStart && d.now.Sub(testStart)%time.Second < run.stall {
+			continue
 		}
 		logLength := len(machine.log)
 		_ = d.poller.Poll(d.now, func(packet *udp.Packet) {
@@ -191,6 +196,51 @@ func TestBatcherChangesNoCallAndNoPacket(t *testing.T) {
 		window := min(profile.Up.GetMinDelay(), MaxSkew) + min(profile.Down.GetMinDelay(), MaxSkew) - 4*time.Millisecond
 		if limit := int(testDuration / window); batchCount > limit || batchCount >= unbatchedCount {
 			t.Errorf("%+v: %d batches, expected at most %d and fewer than %d", profile, batchCount, limit, unbatchedCount)
+		}
+	}
+}
+
+// listArrivals returns the time at which the machine got each datagram.
+func listArrivals(t *testing.T, run clientRun) map[string]timeline.Instant {
+	t.Helper()
+	calls, _, _ := runClient(t, run)
+	arrivals := map[string]timeline.Instant{}
+	for _, call := range calls {
+		var at timeline.Instant
+		var datagram string
+		if _, err := fmt.Sscanf(call, "%d: %q", &at, &datagram); err == nil {
+			arrivals[datagram] = at
+		}
+	}
+	return arrivals
+}
+
+func TestStalledLoopMakesNoPacketEarlier(t *testing.T) {
+	const delay, stall = 30 * time.Millisecond, 300 * time.Millisecond
+	params := netem.Params{Delay: delay}
+	for _, isBatched := range []bool{false, true} {
+		run := clientRun{profile: netem.Profile{Up: params, Down: params}, isBatched: isBatched, closeAt: timeline.Never}
+		timely := listArrivals(t, run)
+		run.stall = stall
+		delayedCount := 0
+		for datagram, at := range listArrivals(t, run) {
+			earliest := timely[datagram]
+			if sinceStall := earliest.Add(-delay).Sub(testStart) % time.Second; sinceStall < stall && earliest.Sub(testStart) > time.Second {
+				earliest, delayedCount = earliest.Add(stall-sinceStall), delayedCount+1
+			}
+			if at < earliest {
+				t.Fatalf("batched %v: %q arrived at %d, before its read and the link's delay at %d", isBatched, datagram, at, earliest)
+			}
+		}
+		if delayedCount == 0 {
+			t.Errorf("batched %v: no datagram was sent during a stall", isBatched)
+		}
+		_, packets, _ := runClient(t, run)
+		for _, packet := range packets {
+			var at timeline.Instant
+			if _, err := fmt.Sscanf(packet, "%d:", &at); err != nil || at.Sub(testStart)%time.Second < stall {
+				t.Fatalf("batched %v: %s left during a stall (%v)", isBatched, packet, err)
+			}
 		}
 	}
 }
