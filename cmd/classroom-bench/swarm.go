@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/swarm"
 )
 
@@ -46,6 +47,7 @@ func (c *swarmCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(swarmGCPercent)
 	// failedSeeds is keyed by the kind of failure.
 	failedSeeds, failedCount := map[string][]uint64{}, 0
+	var pool swarm.Pool
 	var mutex sync.Mutex
 	runs, runCtx := errgroup.WithContext(ctx)
 	runs.SetLimit(c.Parallel)
@@ -53,11 +55,14 @@ func (c *swarmCommand) Run(ctx context.Context) error {
 		runs.Go(func() error {
 			drawn := swarm.DrawCase(seed)
 			outcome, err := swarm.RunCase(runCtx, drawn)
-			if err != nil || len(outcome.Failures) == 0 {
+			if err != nil {
 				return err
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if pool.AddOutcome(outcome, seed); len(outcome.Failures) == 0 {
+				return nil
+			}
 			failedCount++
 			for _, failure := range outcome.Failures {
 				failedSeeds[failure.Kind] = append(failedSeeds[failure.Kind], seed)
@@ -72,8 +77,14 @@ func (c *swarmCommand) Run(ctx context.Context) error {
 	for _, kind := range slices.Sorted(maps.Keys(failedSeeds)) {
 		fmt.Printf("%6d seeds failed %s\n", len(failedSeeds[kind]), kind)
 	}
+	shares := pool.EvaluateShares()
+	for index := range shares {
+		row := &shares[index]
+		fmt.Printf("%s: %s %s (%s) is %.3f%% of %d, limit %v%%\n",
+			row.Verdict, row.Target, row.Metric, row.Scope, row.Value, row.SampleCount, row.Limit)
+	}
 	fmt.Printf("%d of %d seeds passed\n", c.Seeds-failedCount, c.Seeds)
-	if failedCount == 0 {
+	if failedCount == 0 && check.HavePassed(shares) {
 		return nil
 	}
 	return errors.Join(c.shrinkSeeds(ctx, failedSeeds), errNotPassed)

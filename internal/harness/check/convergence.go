@@ -17,6 +17,8 @@ const (
 	finalDuration = 4 * time.Second
 	// convergedDelay is the Goal of T4. Between clean links, the audience's delay must return to it.
 	convergedDelay = 500 * time.Millisecond
+	// lossMemory is the time for which a client may keep the delay of a lossy link after its last loss.
+	lossMemory = time.Minute
 )
 
 // finalTrack is what a client did with one publication in the finalDuration.
@@ -89,7 +91,7 @@ func (r *Recorder) evaluateConvergence() {
 			id = metricUnconvergedVideo
 		}
 		evaluate(id, t.minDelay > liveDeadline, Sample{User: r.config.User, Time: t.expected.start, Event: t.publication.Grant})
-		if t.publication.Teacher && !t.publication.Video && r.config.DescribePath(finalStart, r.end).IsClean {
+		if t.publication.Teacher && !t.publication.Video && r.hasLongCleanLink() {
 			evaluate(metricUnconvergedDelay, t.minDelay > r.getConvergedDelay(), r.makeSample(t.expected.start, t.minDelay))
 		}
 	}
@@ -117,6 +119,11 @@ func (r *Recorder) hasPhaseOfSlot(finalStart timeline.Instant) bool {
 		// The participant learns of a new invitation before its playout does.
 		return h.phase != participant.PhaseConnecting && h.phase != participant.PhaseOnStage && h.phase != participant.PhaseEnded
 	}
+}
+
+// hasLongCleanLink reports whether the client's link has been clean for lossMemory, or since its join.
+func (r *Recorder) hasLongCleanLink() bool {
+	return r.config.DescribePath(max(r.ticketTime, r.end.Add(-lossMemory)), r.end).IsOwnLinkClean
 }
 
 func (r *Recorder) getConvergedDelay() time.Duration {

@@ -17,6 +17,8 @@ const (
 type PathState struct {
 	// IsAlive is set if one path lasted for the whole interval, and IsClean if both its access links were clean.
 	IsAlive, IsClean bool
+	// IsOwnLinkClean is IsClean without the teacher's link.
+	IsOwnLinkClean bool
 	// IsDisturbed is set if a fault of a core or a relay started, or an access link changed. The path in use may
 	// have broken then, so the time to find another starts again.
 	IsDisturbed bool

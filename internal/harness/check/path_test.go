@@ -12,7 +12,7 @@ import (
 func describeLossyPath(_, _ timeline.Instant) PathState { return PathState{IsAlive: true} }
 
 func describeCleanPath(_, _ timeline.Instant) PathState {
-	return PathState{IsAlive: true, IsClean: true}
+	return PathState{IsAlive: true, IsClean: true, IsOwnLinkClean: true}
 }
 
 var pathViolations = []violation{

@@ -132,6 +132,8 @@ func (a *audit) auditQuizzes() {
 type choiceEvidence struct {
 	// sent is the first tap that was not refused, and acknowledged the first answer that named the choice, or Never.
 	sent, acknowledged timeline.Instant
+	// hasWaited is set if an answer took so long that floor control may have recorded the choice after the reveal.
+	hasWaited bool
 }
 
 type studentChoice struct {
@@ -151,7 +153,7 @@ func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*q
 		}
 		known, isKnown := evidence[key]
 		if !isKnown {
-			known = choiceEvidence{timeline.Never, timeline.Never}
+			known = choiceEvidence{sent: timeline.Never, acknowledged: timeline.Never}
 		}
 		if call.Refusal == 0 {
 			known.sent = min(known.sent, call.Sent)
@@ -162,6 +164,7 @@ func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*q
 				recorded[call.User] = key.choice
 			}
 		}
+		known.hasWaited = known.acknowledged.Sub(known.sent) > deliveryTimeout
 		evidence[key] = known
 	}
 	var correct class.Choice
@@ -219,7 +222,7 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 func matchesEvidence(results *class.QuizResults, evidence map[studentChoice]choiceEvidence, from, until timeline.Instant) bool {
 	var least, most [class.MaxOptionCount + 1]uint32
 	for key, known := range evidence {
-		if known.acknowledged < from {
+		if known.acknowledged < from && (from != timeline.Never || !known.hasWaited) {
 			least[key.choice]++
 		}
 		if known.sent != timeline.Never && known.sent <= until {

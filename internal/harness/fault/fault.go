@@ -49,6 +49,11 @@ type Cluster interface {
 	StepClock(id link.NodeID, step time.Duration) error
 }
 
+// RegionCutter is a simulated Cluster, which can apply SetClientCut to the clients of one region.
+type RegionCutter interface {
+	SetRegionCut(id link.NodeID, regionIndex int, isOutboundCut, isInboundCut bool)
+}
+
 // NodeStatus is what a node reports.
 type NodeStatus struct {
 	ViewerCount int
@@ -119,7 +124,7 @@ func Start(plan *scenario.Plan, layout Layout, cluster Cluster) *Injector {
 	}
 	for index := range plan.Faults {
 		f := &plan.Faults[index]
-		if f.SimulatedOnly && !layout.IsSimulated {
+		if (f.SimulatedOnly || len(f.ClientRegions) > 0) && !layout.IsSimulated {
 			in.hasFired[index] = true
 			in.skipFault(f, f.At, "it is simulated only")
 			continue

@@ -50,12 +50,21 @@ func (o *occurrence) cutsClients() bool {
 }
 
 func (in *Injector) updateClientCut(n *node) error {
-	var isOutboundCut, isInboundCut bool
-	for _, p := range in.pathFaults {
-		if p.cutsClients() && slices.Contains(p.targets, n) {
-			isOutboundCut, isInboundCut = isOutboundCut || p.isOutbound(), isInboundCut || p.isInbound()
+	findCuts := func(matches func(*pathFault) bool) (isOutboundCut, isInboundCut bool) {
+		for _, p := range in.pathFaults {
+			if p.cutsClients() && slices.Contains(p.targets, n) && matches(p) {
+				isOutboundCut, isInboundCut = isOutboundCut || p.isOutbound(), isInboundCut || p.isInbound()
+			}
+		}
+		return isOutboundCut, isInboundCut
+	}
+	if cutter, canCut := in.cluster.(RegionCutter); canCut {
+		for index, region := range in.plan.Scenario.Cluster.Regions {
+			isOutboundCut, isInboundCut := findCuts(func(p *pathFault) bool { return slices.Contains(p.ClientRegions, region) })
+			cutter.SetRegionCut(n.ID, index, isOutboundCut, isInboundCut)
 		}
 	}
+	isOutboundCut, isInboundCut := findCuts(func(p *pathFault) bool { return len(p.ClientRegions) == 0 })
 	return in.cluster.SetClientCut(n.ID, isOutboundCut, isInboundCut)
 }
 

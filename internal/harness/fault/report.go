@@ -110,6 +110,19 @@ func (o *occurrence) preventsVoting() bool {
 	return o.interruptsService()
 }
 
+// mayKeepQuorum reports whether the fault's own targets may go on serving shard: draining replicas, or a
+// majority that is cut off together with a node which takes requests.
+func (o *occurrence) mayKeepQuorum(shard []link.NodeID) bool {
+	replicaCount, takesRequests := 0, false
+	for _, n := range o.targets {
+		if slices.Contains(shard, n.ID) {
+			replicaCount++
+		}
+		takesRequests = takesRequests || n.Role == scenario.RoleCore || n.Role == scenario.RoleRelay
+	}
+	return o.Action == scenario.ActionDrain || o.Action == scenario.ActionPartition && takesRequests && 2*replicaCount > len(shard)
+}
+
 // classifyOccurrence says which of T11 to T15 the fault tests in each class.
 func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fault {
 	now := in.cluster.GetTime()
@@ -120,7 +133,10 @@ func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fau
 	var ledShards []int
 	for _, n := range o.targets {
 		if n.Role == scenario.RoleFloor && o.preventsVoting() {
-			ledShards, n.unavailableUntil = append(ledShards, in.readStatus(n).LedShards...), end
+			ledShards = append(ledShards, in.readStatus(n).LedShards...)
+			if !slices.ContainsFunc(in.layout.Shards, o.mayKeepQuorum) {
+				n.unavailableUntil = max(n.unavailableUntil, end)
+			}
 		} else if o.Action == scenario.ActionSlowDisk {
 			ledShards = append(ledShards, in.readStatus(n).LedShards...)
 		}
@@ -181,7 +197,7 @@ func describeOutage(o *occurrence, nodes []link.NodeID, start, end time.Duration
 		for _, peer := range o.peers {
 			outage.Peers = append(outage.Peers, peer.ID)
 		}
-		outage.CutsClients = o.cutsClients()
+		outage.CutsClients, outage.ClientRegions = o.cutsClients(), o.ClientRegions
 	}
 	return outage
 }

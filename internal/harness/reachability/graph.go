@@ -24,10 +24,22 @@ type Outage struct {
 	Start time.Duration `json:"start"`
 	End   time.Duration `json:"end"`
 	Nodes []link.NodeID `json:"nodes"`
-	// Nodes forward nothing if IsDown. They lose their links to Peers, and with CutsClients those to all clients.
-	IsDown      bool          `json:"is_down"`
-	Peers       []link.NodeID `json:"peers"`
-	CutsClients bool          `json:"cuts_clients"`
+	// Nodes forward nothing if IsDown. They lose their links to Peers, and with CutsClients those to the clients
+	// of ClientRegions, by default all.
+	IsDown        bool          `json:"is_down"`
+	Peers         []link.NodeID `json:"peers"`
+	CutsClients   bool          `json:"cuts_clients"`
+	ClientRegions []string      `json:"client_regions"`
+}
+
+func (o *Outage) cutsClientsOf(region string) bool {
+	return o.CutsClients && (len(o.ClientRegions) == 0 || slices.Contains(o.ClientRegions, region))
+}
+
+// endpoints are the ends of a path. The regions are indexes in Cluster.Regions.
+type endpoints struct {
+	cores                       link.Cores
+	teacherRegion, viewerRegion int
 }
 
 // coreChange gives a class's cores from the time at.
@@ -38,7 +50,7 @@ type coreChange struct {
 
 // query stands for all intervals that start and end between the same elements of Graph.changeTimes.
 type query struct {
-	cores                 link.Cores
+	endpoints
 	firstIndex, lastIndex int
 }
 
@@ -48,9 +60,9 @@ type Graph struct {
 	outages []Outage
 	// changeTimes holds the starts and ends of the outages, and disturbances the times of all changes for the worse.
 	changeTimes, disturbances []time.Duration
-	// coreChanges and teacherLinks are indexed like Plan.Classes. The latter has an element for each session.
-	coreChanges  [][]coreChange
-	teacherLinks [][]accessLink
+	// coreChanges and teachers are indexed like Plan.Classes. The latter has an element for each session.
+	coreChanges [][]coreChange
+	teachers    [][]*Viewer
 	// reachable caches findReachableNodes.
 	reachable map[query][]bool
 }
@@ -59,7 +71,7 @@ type Graph struct {
 func NewGraph(plan *scenario.Plan) *Graph {
 	g := &Graph{
 		plan: plan, reachable: map[query][]bool{},
-		coreChanges: make([][]coreChange, len(plan.Classes)), teacherLinks: make([][]accessLink, len(plan.Classes)),
+		coreChanges: make([][]coreChange, len(plan.Classes)), teachers: make([][]*Viewer, len(plan.Classes)),
 	}
 	for _, node := range plan.Nodes {
 		if node.AddedBy != 0 {
@@ -134,11 +146,11 @@ func (g *Graph) isDisturbed(start, end time.Duration) bool {
 }
 
 // getReachableNodes reports, by ID, which nodes could pass the teacher's audio to a client from start to end.
-func (g *Graph) getReachableNodes(cores link.Cores, start, end time.Duration) []bool {
-	key := query{cores, countTimesUntil(g.changeTimes, start), countTimesUntil(g.changeTimes, end)}
+func (g *Graph) getReachableNodes(ends endpoints, start, end time.Duration) []bool {
+	key := query{ends, countTimesUntil(g.changeTimes, start), countTimesUntil(g.changeTimes, end)}
 	reachable, isCached := g.reachable[key]
 	if !isCached {
-		reachable = g.findReachableNodes(cores, slices.DeleteFunc(slices.Clone(g.outages), func(o Outage) bool {
+		reachable = g.findReachableNodes(ends, slices.DeleteFunc(slices.Clone(g.outages), func(o Outage) bool {
 			return o.End <= start || o.Start > end
 		}))
 		g.reachable[key] = reachable
@@ -147,17 +159,13 @@ func (g *Graph) getReachableNodes(cores link.Cores, start, end time.Duration) []
 }
 
 // findReachableNodes is a breadth-first search over the class's cores and all relays, without any of outages.
-func (g *Graph) findReachableNodes(cores link.Cores, outages []Outage) []bool {
-	size := len(g.plan.Nodes) + 1
-	isDown, isCutFromClients, isVisited := make([]bool, size), make([]bool, size), make([]bool, size)
-	for _, outage := range outages {
-		for _, id := range outage.Nodes {
-			isDown[id], isCutFromClients[id] = isDown[id] || outage.IsDown, isCutFromClients[id] || outage.CutsClients
-		}
-	}
+func (g *Graph) findReachableNodes(ends endpoints, outages []Outage) []bool {
+	cores, regions, isVisited := ends.cores, g.plan.Scenario.Cluster.Regions, make([]bool, len(g.plan.Nodes)+1)
+	isDown := g.markNodes(outages, func(o *Outage) bool { return o.IsDown })
+	isCutFromTeacher := g.markNodes(outages, func(o *Outage) bool { return o.cutsClientsOf(regions[ends.teacherRegion]) })
 	var frontier []link.NodeID
 	for _, core := range cores {
-		if core != 0 && !isDown[core] && !isCutFromClients[core] {
+		if core != 0 && !isDown[core] && !isCutFromTeacher[core] {
 			frontier, isVisited[core] = append(frontier, core), true
 		}
 	}
@@ -172,10 +180,21 @@ func (g *Graph) findReachableNodes(cores link.Cores, outages []Outage) []bool {
 			}
 		}
 	}
-	for id, isCut := range isCutFromClients {
+	for id, isCut := range g.markNodes(outages, func(o *Outage) bool { return o.cutsClientsOf(regions[ends.viewerRegion]) }) {
 		isVisited[id] = isVisited[id] && !isCut
 	}
 	return isVisited
+}
+
+// markNodes reports, by ID, which nodes are in an outage that matches.
+func (g *Graph) markNodes(outages []Outage, matches func(*Outage) bool) []bool {
+	isMarked := make([]bool, len(g.plan.Nodes)+1)
+	for index := range outages {
+		for _, id := range outages[index].Nodes {
+			isMarked[id] = isMarked[id] || matches(&outages[index])
+		}
+	}
+	return isMarked
 }
 
 func isLinkCut(outages []Outage, a, b link.NodeID) bool {

@@ -45,12 +45,13 @@ func TestPathNeedsAtMostThreeLiveHops(t *testing.T) {
 		outages []reachability.Outage
 		isAlive bool
 	}{
-		"one core down":                 {[]reachability.Outage{{Nodes: nodes{core1}, IsDown: true}}, true},
-		"only another class's core up":  {[]reachability.Outage{{Nodes: nodes{core1, core2}, IsDown: true}}, false},
-		"cores cut from clients":        {[]reachability.Outage{{Nodes: nodes{core1, core2}, CutsClients: true}}, false},
-		"listed relay cut from clients": {[]reachability.Outage{{Nodes: nodes{relay1}, CutsClients: true}}, false},
-		"three hops":                    {[]reachability.Outage{cutCores, cutRelay2}, true},
-		"four hops":                     {[]reachability.Outage{cutCores, cutRelay2, {Nodes: nodes{relay1}, Peers: nodes{relay3}}}, false},
+		"one core down":                     {[]reachability.Outage{{Nodes: nodes{core1}, IsDown: true}}, true},
+		"only another class's core up":      {[]reachability.Outage{{Nodes: nodes{core1, core2}, IsDown: true}}, false},
+		"cores cut from clients":            {[]reachability.Outage{{Nodes: nodes{core1, core2}, CutsClients: true}}, false},
+		"listed relay cut from clients":     {[]reachability.Outage{{Nodes: nodes{relay1}, CutsClients: true}}, false},
+		"cut from another region's clients": {[]reachability.Outage{{Nodes: nodes{relay1}, CutsClients: true, ClientRegions: []string{"east"}}}, true},
+		"three hops":                        {[]reachability.Outage{cutCores, cutRelay2}, true},
+		"four hops":                         {[]reachability.Outage{cutCores, cutRelay2, {Nodes: nodes{relay1}, Peers: nodes{relay3}}}, false},
 	} {
 		graph, viewer := newViewer(t, "")
 		for _, outage := range testCase.outages {
@@ -83,6 +84,7 @@ func TestOnePathMustLastForTheWholeInterval(t *testing.T) {
 		{29, 32, check.PathState{}}, {31, 35, steady},
 	} {
 		state := viewer.DescribePath(time.Duration(testCase.start)*time.Second, time.Duration(testCase.end)*time.Second)
+		state.IsOwnLinkClean = false
 		if state.IsAlive != testCase.expected.IsAlive || state.IsAlive && state != testCase.expected {
 			t.Errorf("from %d s to %d s: state = %+v, expected %+v", testCase.start, testCase.end, state, testCase.expected)
 		}

@@ -120,30 +120,33 @@ func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 	if start < v.joinedAt {
 		return check.PathState{}
 	}
-	reachable := g.getReachableNodes(g.getLastingCores(classIndex, v.cores, start, end), start, end)
+	teacher := g.findTeacher(classIndex, start)
+	ends := endpoints{g.getLastingCores(classIndex, v.cores, start, end), teacher.client.RegionIndex, v.client.RegionIndex}
+	reachable := g.getReachableNodes(ends, start, end)
 	state := check.PathState{
 		IsAlive:     slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
 		IsClean:     true,
 		IsDisturbed: g.isDisturbed(start, end),
 	}
 	v.link.limitState(&state, start, end)
-	g.findTeacherLink(classIndex, start).limitState(&state, start, end)
+	state.IsOwnLinkClean = state.IsClean
+	teacher.link.limitState(&state, start, end)
 	return state
 }
 
-// findTeacherLink returns the link of the teacher's newest session at the time at.
-func (g *Graph) findTeacherLink(classIndex int, at time.Duration) accessLink {
-	if g.teacherLinks[classIndex] == nil {
+// findTeacher returns the teacher's newest session at the time at.
+func (g *Graph) findTeacher(classIndex int, at time.Duration) *Viewer {
+	if g.teachers[classIndex] == nil {
 		classPlan := &g.plan.Classes[classIndex]
 		for index := range classPlan.SessionCount {
 			if client := &g.plan.Clients[classPlan.Teacher+index]; client.Role == link.RoleTeacher {
-				g.teacherLinks[classIndex] = append(g.teacherLinks[classIndex], describeAccessLink(g.plan, client, client.NewLink()))
+				g.teachers[classIndex] = append(g.teachers[classIndex], g.NewViewer(client, client.NewLink()))
 			}
 		}
 	}
-	sessions := g.teacherLinks[classIndex]
+	sessions := g.teachers[classIndex]
 	for _, session := range slices.Backward(sessions) {
-		if session[1].start <= at {
+		if session.client.JoinAt <= at {
 			return session
 		}
 	}

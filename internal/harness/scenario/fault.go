@@ -140,6 +140,8 @@ type Fault struct {
 	Direction Direction  `yaml:"direction"`
 	Cut       Cut        `yaml:"cut"`
 	Link      LinkParams `yaml:"link"`
+	// ClientRegions limits Cut to the clients of those regions. Real processes skip such a fault.
+	ClientRegions []string `yaml:"client_regions"`
 
 	Disk DiskDamage `yaml:"disk"`
 	// CopyAge is the time from the copy that DiskRestored restores until At.

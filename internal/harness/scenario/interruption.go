@@ -74,6 +74,8 @@ type Interruption struct {
 	Who      Who           `yaml:"who"`
 	Action   ClientAction  `yaml:"action"`
 	Duration DurationRange `yaml:"duration"`
+	// Region is that of the new session, by default the old one's.
+	Region string `yaml:"region"`
 }
 
 // ClientStep is an interruption within one session.
@@ -99,11 +101,13 @@ func (p *Plan) applyInterruptions(first int, interruptions []Interruption, rando
 	type timedStep struct {
 		ClientStep
 		person int
+		region string
 	}
 	var steps []timedStep
 	for _, i := range interruptions {
 		for _, client := range i.Who.drawClients(p.Clients[first:], random) {
-			steps = append(steps, timedStep{ClientStep{drawWaveTime(i.At, i.Over, random), i.Duration.Draw(random), i.Action}, client.Index})
+			step := ClientStep{drawWaveTime(i.At, i.Over, random), i.Duration.Draw(random), i.Action}
+			steps = append(steps, timedStep{step, client.Index, i.Region})
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b timedStep) int { return cmp.Compare(a.At, b.At) })
@@ -127,6 +131,9 @@ func (p *Plan) applyInterruptions(first int, interruptions []Interruption, rando
 		default:
 			if next, exists := endSession(c, step.ClientStep, random); exists {
 				next.Index, sessions[step.person] = len(p.Clients), len(p.Clients)
+				if step.region != "" {
+					next.RegionIndex = slices.Index(p.Scenario.Cluster.Regions, step.region)
+				}
 				p.Clients = append(p.Clients, next)
 			}
 		}
@@ -171,6 +178,10 @@ func (v *validator) validateInterruption(path string, i *Interruption) {
 	default:
 		requireOneOf(v, path+".action", i.Action, ClientAddressChange, ClientPause, ClientLeave, ClientSilentLeave, ClientRejoin,
 			ClientRestart, ClientSecondDevice, ClientForbiddenRequests, ClientForbiddenMedia)
+	}
+	requireOptional(v, path+".region", i.Region, v.scenario.Cluster.Regions...)
+	if i.Region != "" && i.Action != ClientRejoin && i.Action != ClientRestart && i.Action != ClientSecondDevice {
+		v.reject(path+".region", "the key has no meaning for the action %q, which starts no session", i.Action)
 	}
 	if i.Who.Role == ClientTeacher && (i.Action == ClientForbiddenRequests || i.Action == ClientForbiddenMedia) {
 		v.reject(path+".who.role", "the action %q applies only to students", i.Action)

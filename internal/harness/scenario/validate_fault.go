@@ -107,6 +107,12 @@ func (v *validator) validateFaultSelection(path string, f *Fault) {
 			v.reject(path+".target", "the action %q accepts only role, region and count", f.Action)
 		}
 	}
+	if len(f.ClientRegions) > 0 && f.Cut != CutClients && f.Cut != CutAll {
+		v.reject(path+".client_regions", "%q has no meaning unless cut is %q or %q", f.ClientRegions, CutClients, CutAll)
+	}
+	for _, region := range f.ClientRegions {
+		requireOneOf(v, path+".client_regions", region, v.scenario.Cluster.Regions...)
+	}
 	v.validateTarget(path+".target", &f.Target)
 	if f.Peers != nil {
 		v.validateTarget(path+".peers", f.Peers)

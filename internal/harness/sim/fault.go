@@ -118,6 +118,10 @@ func (c faultCluster) SetClientCut(id link.NodeID, isOutboundCut, isInboundCut b
 	return nil
 }
 
+func (c faultCluster) SetRegionCut(id link.NodeID, regionIndex int, isOutboundCut, isInboundCut bool) {
+	c.getNode(id).process.SetRegionCut(regionIndex, isOutboundCut, isInboundCut)
+}
+
 func (c faultCluster) CopyDisk(id link.NodeID, faultIndex int) error {
 	n := c.getNode(id)
 	if n.diskCopies == nil {

@@ -154,7 +154,7 @@ func (g *generator) drawStudentInterruption() object {
 func (g *generator) drawTeacherInterruption() object {
 	interruption := newObject("at", g.drawTime(), "who", newObject("role", "teacher"))
 	if g.drawBool(0.3) {
-		return addKeys(interruption, "action", "second_device")
+		return addKeys(interruption, "action", "second_device", "region", drawElement(g, g.regions...))
 	}
 	return addKeys(interruption, "action", drawElement(g, "address_change", "pause", "rejoin", "restart"), "duration", g.drawOutage())
 }

@@ -28,6 +28,9 @@ func (g *generator) drawFaults(cluster object) list {
 			faults, parsed = append(faults, fault), append(parsed, s.Faults[0])
 		}
 	}
+	if len(g.regions) > 1 && g.drawLimit() {
+		faults = append(faults, convertToList(g.drawRegionSplit())...)
+	}
 	slices.SortStableFunc(faults, func(a, b any) int {
 		return int(a.(object)[0].Value.(time.Duration) - b.(object)[0].Value.(time.Duration))
 	})
@@ -122,7 +125,27 @@ func (g *generator) drawLinkCut() object {
 }
 
 func (g *generator) drawIsolation() object {
-	return addKeys(g.newPartition(g.drawTarget()), "cut", drawElement(g, "nodes", "clients", "all"))
+	cut := drawElement(g, "nodes", "clients", "all")
+	fault := addKeys(g.newPartition(g.drawTarget()), "cut", cut)
+	if cut != "nodes" && g.drawFeature() {
+		fault = addKeys(fault, "client_regions", convertToList(drawSubset(g, g.regions...)))
+	}
+	return fault
+}
+
+// drawRegionSplit returns two faults that cut a region off together with its own clients.
+func (g *generator) drawRegionSplit() []object {
+	region, at, duration := drawElement(g, g.regions...), g.drawTime(), g.drawOutage()
+	otherRegions := slices.DeleteFunc(slices.Clone(g.regions), func(other string) bool { return other == region })
+	var otherNames []string
+	for _, other := range otherRegions {
+		otherNames = append(otherNames, g.findNames(scenario.Target{Region: other})...)
+	}
+	newCut := func(target object, cut string, clientRegions ...string) object {
+		return newObject("at", at, "action", "partition", "target", target, "cut", cut, "client_regions", convertToList(clientRegions),
+			"duration", duration)
+	}
+	return []object{newCut(newObject("region", region, "select", "all"), "all", otherRegions...), newCut(nameNodes(otherNames...), "clients", region)}
 }
 
 func (g *generator) drawImpairedLink() object {

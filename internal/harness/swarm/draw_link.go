@@ -2,6 +2,9 @@ package swarm
 
 import "time"
 
+// customLink is the link class whose parameters a seed draws. It gets the limits of customBase.
+const customLink, customBase = "custom", "bad"
+
 // drawLinks returns the keys that give the students their links. These last, so they stay within the
 // reference workload's loss, delay and cap.
 func (g *generator) drawLinks() object {
@@ -9,8 +12,8 @@ func (g *generator) drawLinks() object {
 		return newObject("links", newObject("clean", 1))
 	}
 	var keys, shares object
-	for _, name := range drawSubset(g, "clean", "fair", "poor", "bad", "custom") {
-		if shares = addKeys(shares, name, g.drawInt(1, 3)); name == "custom" {
+	for _, name := range drawSubset(g, "clean", "fair", "poor", "bad", customLink) {
+		if shares = addKeys(shares, name, g.drawInt(1, 3)); name == customLink {
 			keys = newObject("link_classes", newObject(name, g.drawLinkClass()))
 		}
 	}
@@ -30,7 +33,7 @@ func (g *generator) drawLinkClass() object {
 			"reorder", g.drawShare(0, 0.3), "duplicate", g.drawShare(0, 0.2), "mtu", 1280,
 		)...)...)
 	}
-	return newObject("base", "bad", "up", drawDirection(), "down", drawDirection())
+	return newObject("base", customBase, "up", drawDirection(), "down", drawDirection())
 }
 
 // drawImpairment returns link parameters for a limited time, from harmless to unusable.

@@ -17,12 +17,7 @@ import (
 // checksSection ends every case's file. T19's shares need more viewers than a case has, so they are pooled.
 const checksSection = `checks:
   enforce:
-    - {target: T1, metrics: [corrupt_frames]}
-    - {target: T2, metrics: [broken_references]}
-    - {target: T6, metrics: [doubled_frames, own_voice_frames, declared_rate_violations, observed_rate_violations]}
-    - {target: T8, metrics: [hand_queue_errors]}
-    - {target: T9}
-    - {target: T10}
+    - {target: safety}
     - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
@@ -72,5 +67,25 @@ func RunCase(ctx context.Context, c Case) (*Outcome, error) {
 
 // hasFailed passes over rows without a judged sample, because each case leaves features out.
 func hasFailed(row *check.Check) bool {
-	return row.Enforced && !row.Passed && row.SampleCount > 0 && row.ExcusedShare < 1 && row.Target != actor.WorkloadTarget
+	return row.HasFailed() && row.SampleCount > 0 && row.Target != actor.WorkloadTarget
+}
+
+// Pool holds the samples of many cases. The zero value is empty.
+type Pool struct{ result actor.Result }
+
+// AddOutcome adds the samples of the case of seed.
+func (p *Pool) AddOutcome(outcome *Outcome, seed uint64) {
+	if p.result.Summary == nil {
+		p.result.Summary = new(check.Summary)
+	}
+	if outcome.Result != nil {
+		p.result.AddRun(outcome.Result, seed)
+	}
+}
+
+// EvaluateShares returns the enforced rows of T19's shares.
+func (p *Pool) EvaluateShares() []check.Check {
+	rule := check.Rule{Target: "T19", Metrics: []string{"path_audio_on_time", "path_viewers_on_time"}}
+	rows := check.EvaluateSuite(p.result.Summary, check.Policy{Enforce: []check.Rule{rule}, LinkBases: map[string]string{customLink: customBase}})
+	return slices.DeleteFunc(rows, func(row check.Check) bool { return !row.Enforced || row.SampleCount == 0 })
 }

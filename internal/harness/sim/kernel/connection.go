@@ -173,7 +173,7 @@ func (e *endpoint) connectInProcess(host *Host) {
 func (e *endpoint) transmitPacket(payloadSize int) netem.Delivery {
 	k := e.host.kernel
 	from, to := e.host.process, e.peer.host.process
-	if e.route.isBlocked || from.isCutToClients && to.node == 0 || to.isCutFromClients && from.node == 0 {
+	if e.route.isBlocked || isClientCut(from, to) {
 		k.stats.PartitionDrops++
 		return netem.Delivery{}
 	}

@@ -25,14 +25,18 @@ type Process struct {
 	identity   link.Identity
 	hosts      []*Host
 
-	// isCutToClients and isCutFromClients drop a node's traffic with every client.
-	isCutToClients, isCutFromClients bool
+	// clientCut drops a node's traffic with every client, and regionCuts that with the clients of a region.
+	clientCut  directions
+	regionCuts map[int]directions
 
 	isPaused bool
 	// backlog holds the events that became due during the pause.
 	backlog              []*event
 	backlogDatagramCount int
 }
+
+// directions selects traffic as seen from a node.
+type directions struct{ isOutbound, isInbound bool }
 
 // AddNode adds a server process to a region, which is any integer. It is down until a host starts.
 func (k *Kernel) AddNode(id link.NodeID, region int, clock Clock) *Process {
@@ -89,7 +93,20 @@ func (p *Process) GetHosts() []*Host { return p.hosts }
 
 // SetClientCut starts or ends a silent partition between a node and all clients, in each direction.
 func (p *Process) SetClientCut(isOutboundCut, isInboundCut bool) {
-	p.isCutToClients, p.isCutFromClients = isOutboundCut, isInboundCut
+	p.clientCut = directions{isOutboundCut, isInboundCut}
+}
+
+// SetRegionCut is SetClientCut for the clients of one region.
+func (p *Process) SetRegionCut(region int, isOutboundCut, isInboundCut bool) {
+	if p.regionCuts == nil {
+		p.regionCuts = map[int]directions{}
+	}
+	p.regionCuts[region] = directions{isOutboundCut, isInboundCut}
+}
+
+func isClientCut(from, to *Process) bool {
+	return to.node == 0 && (from.clientCut.isOutbound || from.regionCuts[to.region].isOutbound) ||
+		from.node == 0 && (to.clientCut.isInbound || to.regionCuts[from.region].isInbound)
 }
 
 // StepClock moves the process's monotonic clock forward by step.
