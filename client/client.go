@@ -61,9 +61,12 @@ type Options struct {
 	OnSnapshot func(state *State)
 	OnEvent    func(event *Event)
 	OnPage     func(page *PageImage)
-	// OnSlide supplies each slide's image once, usually before its page is shown, so keep it. It is a JPEG,
-	// PNG or WebP file. Without this callback no image is fetched.
+	// OnSlide supplies each slide's image once, so keep it: just before its page is first shown, or earlier to the teacher. It
+	// is a JPEG, PNG or WebP file. Without this callback no image is fetched.
 	OnSlide func(id SlideID, image []byte)
+	// OnEncryptedSlide, with OnSlide, lets a proxy pass on the prefetch. It supplies an image that has arrived before its key,
+	// which is the image's SHA-256 digest. The cipher is AES-256-CTR from counter 0. Do not modify the bytes.
+	OnEncryptedSlide func(id SlideID, encrypted []byte)
 	// OnMutes reports a change of the muted slots. Discard their audio that is not yet audible.
 	OnMutes func(muted [SlotCount]bool)
 	OnPhase func(phase Phase)
@@ -151,6 +154,9 @@ func connectClient(options Options, gateway *api.Client, requestJoin func(finger
 		config.HandleSlide = output{c}.handleSlide
 	}
 	c.participant = participant.New(config, c.endpoint, output{c})
+	if options.OnEncryptedSlide != nil {
+		c.participant.ObserveEncryptedSlides(output{c}.handleEncryptedSlide)
+	}
 	c.endpoint.Attach(c.participant)
 	go func() {
 		defer close(c.loopDone)

@@ -68,6 +68,10 @@ func (o output) ApplyPage(_ Instant, page *PageImage) {
 	}
 }
 
+func (o output) handleEncryptedSlide(_ Instant, id SlideID, encrypted []byte) {
+	o.queueCallback(func() { o.client.options.OnEncryptedSlide(id, encrypted) })
+}
+
 func (o output) handleSlide(_ Instant, id SlideID, image []byte) {
 	o.queueCallback(func() { o.client.options.OnSlide(id, image) })
 }

@@ -33,6 +33,7 @@ type person struct {
 	state                    client.State
 	muted                    [client.SlotCount]bool
 	slides                   map[client.SlideID][]byte
+	prefetchedSlides         []client.SlideID
 	screen                   screenRecord
 }
 
@@ -70,6 +71,9 @@ func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http
 		OnSnapshot: func(state *client.State) { p.updateRecord(func() { p.state = *state }) },
 		OnMutes:    func(muted [client.SlotCount]bool) { p.updateRecord(func() { p.muted = muted }) },
 		OnSlide:    func(id client.SlideID, image []byte) { p.updateRecord(func() { p.slides[id] = image }) },
+		OnEncryptedSlide: func(id client.SlideID, _ []byte) {
+			p.updateRecord(func() { p.prefetchedSlides = append(p.prefetchedSlides, id) })
+		},
 		OnPage: func(page *client.PageImage) {
 			p.updateRecord(func() {
 				if err := p.state.ApplyPage(page); err != nil {

@@ -49,7 +49,9 @@ func TestSlidesReachStudentsAndSurviveInABackup(t *testing.T) {
 	requireValue(cluster.GetAdminClient().SetSlide(ctx, className, 1, second))
 	requireValue(teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardDraw, StrokeID: 1, Points: []client.Point{{X: 1}}}))
 	student.waitForSlide(t, 0, first, 1)
-	student.waitForRecord(t, "has the next slide before the turn", func() bool { return bytes.Equal(student.slides[2], second) })
+	student.waitForRecord(t, "has the next slide, but not its key", func() bool {
+		return slices.Contains(student.prefetchedSlides, 2) && student.slides[2] == nil
+	})
 	requireSuccess(t, teacher.RemoveSlide(ctx, 0))
 	requireValue(teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardShowPage, Page: 1}))
 	student.waitForSlide(t, 1, second, 0)

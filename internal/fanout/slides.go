@@ -35,20 +35,23 @@ var slideOffsets = [...]int{0, 1, 2, -1, 3, 4, 5, 6, 7, 8, -2, -3}
 
 // slideCache holds every image that a node has received, at most class.MaxTotalSlideSize.
 type slideCache struct {
-	// chunks holds each image as wire.EncodeSlide returns it. All subscribers share them.
-	chunks map[class.SlideID][][]byte
+	// chunks and keyChunks hold what wire.EncodeSlide returns. All subscribers share them.
+	chunks    map[class.SlideID][][]byte
+	keyChunks map[class.SlideID][]byte
 	// window holds the slide of each of slideOffsets, or 0.
 	window [len(slideOffsets)]class.SlideID
-	// version counts the changes of chunks and window.
+	// shown holds the slides that are or have been on the shown page since the event log's state. Playout can be at any of them.
+	shown []class.SlideID
+	// version counts the changes of the other fields.
 	version uint32
 }
 
 // AddSlide stores the image of a slide.
 func (b *Buffer) AddSlide(_ timeline.Instant, id class.SlideID, image []byte) {
 	if b.slides.chunks == nil {
-		b.slides.chunks = make(map[class.SlideID][][]byte)
+		b.slides.chunks, b.slides.keyChunks = make(map[class.SlideID][][]byte), make(map[class.SlideID][]byte)
 	}
-	b.slides.chunks[id] = wire.EncodeSlide(id, image)
+	b.slides.chunks[id], b.slides.keyChunks[id] = wire.EncodeSlide(id, image)
 	b.slides.version++
 	b.version++
 }
@@ -66,21 +69,34 @@ func (b *Buffer) FindMissingSlide() class.SlideID {
 // updateSlideWindow follows the newest events, so that a slide is on its way before playout reaches its page.
 func (b *Buffer) updateSlideWindow() {
 	l := &b.events
+	page, replaced := l.state.Board.CurrentPage, make(map[uint16]class.SlideID)
+	getSlide := func(page uint16) class.SlideID {
+		if id, isReplaced := replaced[page]; isReplaced {
+			return id
+		}
+		return l.state.Board.GetSlide(page).ID
+	}
+	shown := []class.SlideID{getSlide(page)}
+	for position := l.unapplied.Start(); position != l.unapplied.End(); position++ {
+		switch event := *l.unapplied.At(position); {
+		case event.Kind != class.EventBoard:
+		case event.Board.Kind == class.BoardSetSlide:
+			replaced[event.Board.Page] = event.Board.Slide.ID
+		case event.Board.Kind == class.BoardShowPage:
+			page = event.Board.Page
+		}
+		if id := getSlide(page); !slices.Contains(shown, id) {
+			shown = append(shown, id)
+		}
+	}
 	var window [len(slideOffsets)]class.SlideID
 	for index, offset := range slideOffsets {
-		if page := int(l.pages.newestShown) + offset; page >= 0 {
-			window[index] = l.state.Board.GetSlide(uint16(page)).ID
+		if neighbour := int(page) + offset; neighbour >= 0 {
+			window[index] = getSlide(uint16(neighbour))
 		}
 	}
-	for position := l.unapplied.Start(); position != l.unapplied.End(); position++ {
-		if event := *l.unapplied.At(position); event.Kind == class.EventBoard && event.Board.Kind == class.BoardSetSlide {
-			if index := slices.Index(slideOffsets[:], int(event.Board.Page)-int(l.pages.newestShown)); index >= 0 {
-				window[index] = event.Board.Slide.ID
-			}
-		}
-	}
-	if window != b.slides.window {
-		b.slides.window = window
+	if window != b.slides.window || !slices.Equal(shown, b.slides.shown) {
+		b.slides.window, b.slides.shown = window, shown
 		b.slides.version++
 	}
 }
@@ -89,27 +105,33 @@ func (b *Buffer) updateSlideWindow() {
 type slideSender struct {
 	// A slide enters request.Present when its last fragment is queued.
 	request wire.SlideRequest
+	// getsAllKeys is set for a node and for the teacher. Anyone else gets only the keys of shown slides.
+	getsAllKeys bool
+	sentKeys    wire.SlideSet
 	// nextFragments holds the position in each slide that is partly queued. An interrupted one resumes there.
 	nextFragments             map[class.SlideID]int
 	shownPacer, prefetchPacer timeline.Bucket
 }
 
 // RequestSlides replaces the subscriber's request, if request is the newest.
-func (f *Feed) RequestSlides(request *wire.SlideRequest) {
+func (f *Feed) RequestSlides(request *wire.SlideRequest, getsAllKeys bool) {
 	if f.slides == nil || request.Version > f.slides.request.Version {
-		f.slides, f.slideVersion = &slideSender{request: *request}, 0
+		f.slides, f.slideVersion = &slideSender{request: *request, getsAllKeys: getsAllKeys}, 0
 	}
 }
 
 // queueSlides sends the shown slide, and then its neighbours in the background.
 func (f *Feed) queueSlides(now timeline.Instant) {
 	s, cache := f.slides, &f.buffer.slides
-	if !s.request.IsActive || f.pages != nil && f.pages.isShownInFlight {
-		return
-	}
 	window := cache.window[:]
 	if f.mode != ModeNode {
 		window = window[:personWindowLength]
+	}
+	if !s.request.IsActive || !f.queueSlideKeys(cache.shown) || s.getsAllKeys && !f.queueSlideKeys(window) {
+		return
+	}
+	if f.pages != nil && f.pages.isShownInFlight {
+		return
 	}
 	for index, id := range window {
 		if chunks := cache.chunks[id]; chunks != nil && !s.request.Present.Contains(id) && !f.queueSlide(now, id, chunks, index == 0) {
@@ -117,6 +139,19 @@ func (f *Feed) queueSlides(now timeline.Instant) {
 		}
 	}
 	f.slideVersion = cache.version
+}
+
+// queueSlideKeys reports whether the lane had room. A key precedes the event of its page turn, and waits behind no image.
+func (f *Feed) queueSlideKeys(ids []class.SlideID) bool {
+	for _, id := range ids {
+		if chunk := f.buffer.slides.keyChunks[id]; chunk != nil && !f.slides.sentKeys.Contains(id) {
+			if !f.session.QueueChunk(stream.LaneMessages, chunk, stream.OriginControl) {
+				return false
+			}
+			f.slides.sentKeys.Add(id)
+		}
+	}
+	return true
 }
 
 func (f *Feed) getSlideRate(now timeline.Instant, isShown bool) congestion.Rate {

@@ -111,7 +111,7 @@ func (s *Subscriber) handleStateChunk(chunk *wire.Chunk) {
 		s.Feed.RequestPages(&chunk.PageRequest)
 	case wire.ChunkSlideRequest:
 		if request, err := wire.DecodeSlideRequest(chunk.Body); err == nil {
-			s.Feed.RequestSlides(&request)
+			s.Feed.RequestSlides(&request, s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher)
 		} else {
 			s.Session.CountMalformed()
 		}

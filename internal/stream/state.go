@@ -122,8 +122,8 @@ func (u *Upstream) handleStateChunk(now timeline.Instant, source *Source, chunk 
 			*received = chunk.Audience
 		}
 	default:
-		if id := chunk.Fragment.GetSlideID(); id != 0 {
-			u.Slides.AddSlide(now, id, chunk.Body)
+		if id, isKey := chunk.Fragment.GetSlideID(); id != 0 {
+			u.Slides.addReceivedPart(now, id, isKey, chunk.Body)
 		} else {
 			u.Merger.AddPage(now, &class.PageImage{Page: chunk.Fragment.Page, Index: chunk.Fragment.EventIndex, Data: chunk.Body})
 		}

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
 	"math"
 	"slices"
 
@@ -11,8 +14,27 @@ import (
 // ChunkSlideRequest carries a SlideRequest from a child.
 const ChunkSlideRequest ChunkKind = 26
 
-// slidePageBase plus a slide's ID is the PageFragment.Page under which its image travels.
-const slidePageBase = 4096
+// These plus a slide's ID are the PageFragment.Page under which its encrypted image and its key travel.
+const (
+	slidePageBase    = 4096
+	slideKeyPageBase = slidePageBase + class.MaxSlideCount
+)
+
+// SlideKey is the digest of an image. Every node therefore derives the same key and the same encrypted image, and nobody
+// derives it without the image.
+type SlideKey [sha256.Size]byte
+
+// DeriveSlideKey returns the key of image.
+func DeriveSlideKey(image []byte) SlideKey { return sha256.Sum256(image) }
+
+// ApplyCipher encrypts or decrypts an image with AES-256-CTR. The counter starts at 0, because a key has only one image.
+// The connection authenticates the bytes.
+func (k *SlideKey) ApplyCipher(input []byte) []byte {
+	block, _ := aes.NewCipher(k[:]) // It fails only for a key of another size.
+	output := make([]byte, len(input))
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(output, input)
+	return output
+}
 
 // SlideSet is a set of slides: bit id%8 of byte id/8. The zero value is empty.
 type SlideSet []byte
@@ -29,7 +51,8 @@ func (s *SlideSet) Add(id class.SlideID) {
 }
 
 // SlideRequest asks a parent, while IsActive is set, for the slides of the shown page and its neighbours,
-// except those in Present. It replaces every request with a lower Version.
+// except those in Present, and for the keys of those that are shown.
+// It replaces every request with a lower Version.
 type SlideRequest struct {
 	Version  uint32
 	IsActive bool
@@ -49,16 +72,20 @@ func DecodeSlideRequest(body []byte) (SlideRequest, error) {
 	return request, r.Err()
 }
 
-// EncodeSlide returns the chunks of a slide's image. They are the same on every connection.
-func EncodeSlide(id class.SlideID, image []byte) (chunks [][]byte) {
-	for data := range slices.Chunk(image, MaxBodySize) {
+// EncodeSlide returns the chunks of a slide's encrypted image, and the chunk of its key. They are the same on every connection.
+func EncodeSlide(id class.SlideID, image []byte) (chunks [][]byte, keyChunk []byte) {
+	key := DeriveSlideKey(image)
+	for data := range slices.Chunk(key.ApplyCipher(image), MaxBodySize) {
 		fragment := PageFragment{Transfer: 1, Page: slidePageBase + uint16(id), TotalSize: len(image), Index: len(chunks), Data: data}
 		chunks = append(chunks, AppendPageFragment(nil, &fragment))
 	}
-	return chunks
+	return chunks, AppendPageFragment(nil, &PageFragment{Transfer: 1, Page: slideKeyPageBase + uint16(id), TotalSize: len(key), Data: key[:]})
 }
 
-// GetSlideID returns the slide whose image the fragment belongs to, or 0 if it belongs to a page.
-func (f *PageFragment) GetSlideID() class.SlideID {
-	return class.SlideID(max(f.Page, slidePageBase) - slidePageBase)
+// GetSlideID returns the slide whose image or key the fragment belongs to, or 0 if it belongs to a page.
+func (f *PageFragment) GetSlideID() (id class.SlideID, isKey bool) {
+	if f.Page > slideKeyPageBase {
+		return class.SlideID(f.Page - slideKeyPageBase), true
+	}
+	return class.SlideID(max(f.Page, slidePageBase) - slidePageBase), false
 }

@@ -76,7 +76,7 @@ func AppendPageFragment(dst []byte, fragment *PageFragment) []byte {
 func readPageFragment(r *codec.Reader) PageFragment {
 	fragment := PageFragment{
 		Transfer:   uint32(r.ReadUint(math.MaxUint32)),
-		Page:       class.GetTransferredPage(uint16(r.ReadUint(slidePageBase + class.MaxSlideCount))),
+		Page:       class.GetTransferredPage(uint16(r.ReadUint(slideKeyPageBase + class.MaxSlideCount))),
 		EventIndex: readEventIndex(r),
 		TotalSize:  int(r.ReadUint(MaxPageSize)),
 		Index:      int(r.ReadUint(MaxPageSize / MaxBodySize)),

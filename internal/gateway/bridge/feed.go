@@ -55,7 +55,7 @@ type feed struct {
 	mutex   sync.Mutex
 	viewers map[*viewer]struct{}
 	model   view.Model
-	slides  map[client.SlideID][]byte
+	slides  map[client.SlideID]feedSlide
 	isReady bool
 	// position is the newest class time that has been played, and positionAt its local time.
 	position   client.ClassTime
@@ -84,7 +84,7 @@ func (s *Server) acquireFeed(ctx context.Context, key feedKey) (*feed, error) {
 	if f == nil || f.ctx.Err() != nil {
 		f = &feed{server: s, key: key, ready: make(chan struct{}), viewers: map[*viewer]struct{}{}, vp8: codecs.VP8Payloader{EnablePictureID: true}}
 		f.ctx, f.cancel = context.WithCancelCause(s.ctx)
-		f.model.Emit, f.slides = f.broadcastEvent, map[client.SlideID][]byte{}
+		f.model.Emit, f.slides = f.broadcastEvent, map[client.SlideID]feedSlide{}
 		s.feeds[key] = f
 		s.tasks.Go(f.runClient)
 	}
@@ -119,7 +119,7 @@ func (f *feed) runClient() {
 		},
 		OnEvent: func(event *client.Event) { f.updateModel(event.Stamp, func() { f.model.ApplyEvent(event) }) },
 		OnPage:  func(page *client.PageImage) { f.updateModel(0, func() { f.applyPage(page) }) },
-		OnSlide: f.addSlide,
+		OnSlide: f.addSlide, OnEncryptedSlide: f.addEncryptedSlide,
 		OnPhase: func(phase client.Phase) {
 			if phase == client.PhaseEnded {
 				f.cancel(errClassEnded)

@@ -57,6 +57,8 @@ func (s *Server) newMux() *http.ServeMux {
 		"POST " + api.WHEPPath:                         s.newOfferHandler(false, s.startViewer),
 		"GET " + api.WHEPPath + "/{id}/events":         s.streamEvents,
 		"GET " + api.WHEPPath + "/{id}/slides/{slide}": s.serveSlide,
+
+		"GET " + api.WHEPPath + "/{id}/slides/{slide}" + encryptedSuffix: s.serveSlide,
 	}
 	for _, path := range []string{api.WHIPPath, api.WHEPPath} {
 		handlers["OPTIONS "+path], handlers["OPTIONS "+path+"/{id}"] = describeEndpoint, describeEndpoint

@@ -40,6 +40,17 @@ func (p *person) handleSlide(_ timeline.Instant, id class.SlideID, image []byte)
 
 func (p *person) hasSlideOf(page uint16) bool { return p.slides[class.SlideID(page+1)] }
 
+// observePrefetch returns the slides that have arrived before their keys. It checks that they reveal nothing.
+func (p *person) observePrefetch() map[class.SlideID]bool {
+	prefetched := make(map[class.SlideID]bool)
+	p.ObserveEncryptedSlides(func(_ timeline.Instant, id class.SlideID, encrypted []byte) {
+		image := makeSlideImage(id)
+		p.failIf(len(encrypted) != len(image) || bytes.Contains(encrypted, image[:16]), "a prefetched slide is not encrypted", id)
+		prefetched[id] = true
+	})
+	return prefetched
+}
+
 func (c *cluster) uploadSlides(pageCount uint16) {
 	for page := range pageCount {
 		image := makeSlideImage(class.SlideID(page + 1))
@@ -90,13 +101,14 @@ func TestSlidesArriveAheadOfThePageTurnAndBelowAudio(t *testing.T) {
 			teacher.videoSize = 750
 			c.uploadSlides(30)
 			student := c.joinStudents(1, limits.link)[0]
-			start := c.GetTime()
+			prefetched, start := student.observePrefetch(), c.GetTime()
 			c.waitUntil("a joiner has the shown slide", limits.jumpTimeout+time.Second, func() bool { return student.hasSlideOf(0) })
 			t.Logf("a joiner has the shown slide %v after the first audio", c.GetTime()-start)
 			firstFrame, firstPicture, start := len(student.played), len(student.shown), c.GetTime()
-			c.waitUntil("the next slide is there", limits.pageDuration, func() bool { return student.hasSlideOf(1) })
+			c.waitUntil("the next slide is there", limits.pageDuration, func() bool { return prefetched[2] })
 			t.Logf("the next slide takes %v", c.GetTime()-start)
 			for page := uint16(1); page <= 4; page++ {
+				student.failIf(student.hasSlideOf(page) || !teacher.hasSlideOf(page), "only the teacher may have the key before the turn", page)
 				if wait := teacher.turnPage(page, student, 0); wait != 0 {
 					t.Errorf("page %d was shown %v before its slide", page, wait)
 				}
@@ -105,8 +117,8 @@ func TestSlidesArriveAheadOfThePageTurnAndBelowAudio(t *testing.T) {
 			t.Logf("%.1f of 25 pictures a second are shown meanwhile", float64(len(student.shown)-firstPicture)/(c.GetTime()-start).Seconds())
 			t.Logf("a jump to a distant page waits %v", teacher.turnPage(25, student, limits.jumpTimeout))
 			played := student.played[firstFrame:]
-			if missedCount := countMissedFrames(played); int(missedCount) > len(played)/1000 || student.hasSlideOf(15) {
-				t.Errorf("%d of %d audio frames are missed, and a page far from any shown one has its slide=%t", missedCount, len(played), student.hasSlideOf(15))
+			if missedCount := countMissedFrames(played); int(missedCount) > len(played)/1000 || prefetched[16] {
+				t.Errorf("%d of %d audio frames are missed, and a page far from any shown one has its slide=%t", missedCount, len(played), prefetched[16])
 			}
 		})
 	}
@@ -117,12 +129,13 @@ func TestFloorControlSendsASlideOncePerCoreWhateverTheAudience(t *testing.T) {
 	countReads := func(studentCount int) uint64 {
 		c := startSerialCluster(t, clusterOptions{})
 		c.uploadSlides(2)
-		students := make([]*person, studentCount)
+		students, prefetchCount := make([]*person, studentCount), 0
 		for index := range students {
 			students[index] = c.join(link.RoleStudent, class.UserID(strconv.Itoa(index)), cleanLink)
+			students[index].ObserveEncryptedSlides(func(timeline.Instant, class.SlideID, []byte) { prefetchCount++ })
 		}
 		c.waitUntil("everyone has both slides", 10*time.Second, func() bool {
-			return !slices.ContainsFunc(students, func(p *person) bool { return len(p.slides) < 2 })
+			return prefetchCount == studentCount && !slices.ContainsFunc(students, func(p *person) bool { return len(p.slides) != 1 })
 		})
 		t.Logf("%d students: floor control served %d chunks", studentCount, c.floorNode.GetStats().SlideReads)
 		return c.floorNode.GetStats().SlideReads
@@ -152,12 +165,34 @@ func TestSlidesArriveThroughFailures(t *testing.T) {
 			c, _ := startClass(t, clusterOptions{})
 			c.uploadSlides(3)
 			student := c.joinStudents(1, cleanLink)[0]
+			prefetched := student.observePrefetch()
 			c.waitUntil("the first slide is there", 2*time.Second, func() bool { return student.hasSlideOf(0) })
 			c.RunFor(time.Second)
 			fail(c)
 			joiner := c.join(link.RoleStudent, "joiner", cleanLink)
-			c.waitUntil("both have all slides", 30*time.Second, func() bool { return len(student.slides) == 3 && len(joiner.slides) == 3 })
+			joinerPrefetched := joiner.observePrefetch()
+			c.waitUntil("both have the shown slide and the next two", 30*time.Second, func() bool {
+				return joiner.hasSlideOf(0) && prefetched[2] && prefetched[3] && joinerPrefetched[2] && joinerPrefetched[3]
+			})
+			student.failIf(len(student.slides)+len(joiner.slides) != 2, "a slide that was never shown is decrypted", student.slides)
 		})
+	}
+}
+
+func TestOnlyShownSlidesAreDecrypted(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	c.uploadSlides(6)
+	speaker, viewer := c.joinStudents(1, cleanLink)[0], c.joinStudents(1, badLink)[0]
+	teacher.commitRequest(class.Request{Kind: class.RequestInvite, User: speaker.identity.User})
+	moderator := c.join(link.RoleModerator, "moderator", cleanLink)
+	c.RunFor(20 * time.Second)
+	// The first turn is over before any audience has played it.
+	teacher.commitRequest(makeShowPage(1))
+	teacher.commitRequest(makeShowPage(4))
+	c.processes[firstRelay].Kill()
+	c.RunFor(20 * time.Second)
+	for _, p := range []*person{speaker, viewer, moderator} {
+		p.failIf(!p.hasSlideOf(0) || !p.hasSlideOf(1) || !p.hasSlideOf(4) || len(p.slides) != 3, "expected the slides 1, 2 and 5", p.slides)
 	}
 }
 

@@ -1,0 +1,67 @@
+/** The slides of a WHEP session (docs/standard-endpoints.md). */
+
+/** The gateway announces slides without their images, and only to the sessions that it has by then. */
+export type SlideAnnouncement = { type: "encryptedSlide"; id: number } | { type: "slide"; id: number; key: string };
+
+async function decryptSlide(encrypted: ArrayBuffer, base64Key: string): Promise<Blob> {
+  const keyBytes = Uint8Array.from(atob(base64Key), (character) => character.charCodeAt(0));
+  const key = await crypto.subtle.importKey("raw", keyBytes, "AES-CTR", false, ["decrypt"]);
+  const parameters = { name: "AES-CTR", counter: new Uint8Array(16), length: 64 };
+  return new Blob([await crypto.subtle.decrypt(parameters, key, encrypted)]);
+}
+
+export class SlideLoader {
+  readonly #resourceUrl: string | URL;
+  readonly #handleSlide: (id: number, image: Blob) => void;
+  /** The prefetched images that wait for their keys. A failed fetch yields undefined. */
+  readonly #encrypted = new Map<number, Promise<ArrayBuffer | undefined>>();
+  /** Whether each slide has been delivered, or is still being loaded. */
+  readonly #states = new Map<number, Promise<boolean>>();
+
+  constructor(resourceUrl: string | URL, handleSlide: (id: number, image: Blob) => void) {
+    this.#resourceUrl = resourceUrl;
+    this.#handleSlide = handleSlide;
+  }
+
+  handleAnnouncement(event: SlideAnnouncement): void {
+    if (event.type === "slide") {
+      this.loadSlide(event.id, event.key);
+      return;
+    }
+    const fetchEncrypted = async () => {
+      const response = await fetch(`${this.#resourceUrl}/slides/${event.id}/encrypted`);
+      return response.ok ? response.arrayBuffer() : undefined;
+    };
+    this.#encrypted.set(
+      event.id,
+      fetchEncrypted().catch(() => undefined),
+    );
+  }
+
+  /** Delivers a slide whose page is shown, unless it has been delivered. */
+  loadSlide(id: number, key?: string): void {
+    const deliverImage = async () => {
+      const image = (await this.#takePrefetched(id, key)) ?? (await this.#fetchImage(id));
+      if (image !== undefined) this.#handleSlide(id, image);
+      return image !== undefined;
+    };
+    const previous = this.#states.get(id) ?? Promise.resolve(false);
+    this.#states.set(
+      id,
+      previous.then((isDelivered) => isDelivered || deliverImage()).catch(() => false),
+    );
+  }
+
+  async #takePrefetched(id: number, key: string | undefined): Promise<Blob | undefined> {
+    // Only a secure context has crypto.subtle.
+    if (key === undefined || !isSecureContext) return undefined;
+    const encrypted = await this.#encrypted.get(id);
+    this.#encrypted.delete(id);
+    return encrypted && decryptSlide(encrypted, key);
+  }
+
+  async #fetchImage(id: number): Promise<Blob | undefined> {
+    const response = await fetch(`${this.#resourceUrl}/slides/${id}`);
+    return response.ok ? response.blob() : undefined;
+  }
+}
