@@ -22,6 +22,8 @@ type PathState struct {
 	// IsDisturbed is set if a fault of a core or a relay started, or an access link changed. The path in use may
 	// have broken then, so the time to find another starts again.
 	IsDisturbed bool
+	// HasFault is set if a fault of any node was in force.
+	HasFault bool
 }
 
 // pathRecord is one client's state for T19.
@@ -54,14 +56,14 @@ func (r *Recorder) findSteadyPath(teacherStart, start, end timeline.Instant) (st
 	return state, since >= teacherStart && state.IsAlive && !state.IsDisturbed
 }
 
-// leavesDuringFault reports whether a student's session ends early, and without a steady path for the last
-// deliveryTimeout. What it lacks then is late and not lost.
+// leavesDuringFault reports whether a session ends early, with a fault or without a steady path in the last
+// deliveryTimeout. The events and answers that it lacks then are late and not lost.
 func (r *Recorder) leavesDuringFault() bool {
 	if r.config.DescribePath == nil || r.end >= r.config.ScenarioEnd {
 		return false
 	}
-	_, isSteady := r.findSteadyPath(0, r.end.Add(-deliveryTimeout), r.end)
-	return !isSteady
+	state, isSteady := r.findSteadyPath(0, r.end.Add(-deliveryTimeout), r.end)
+	return !isSteady || state.HasFault
 }
 
 // evaluatePathFrame evaluates a frame of the teacher's audio, whose verdict by T1 is v.

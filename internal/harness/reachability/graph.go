@@ -14,6 +14,8 @@ import (
 const (
 	// maxHopCount is the number of links between nodes that a path may have.
 	maxHopCount = 3
+	// killDuration is the time for which a kill counts as a fault in force.
+	killDuration = 10 * time.Second
 	// Never is the end of an outage that lasts.
 	Never = time.Duration(math.MaxInt64)
 )
@@ -60,6 +62,8 @@ type Graph struct {
 	outages []Outage
 	// changeTimes holds the starts and ends of the outages, and disturbances the times of all changes for the worse.
 	changeTimes, disturbances []time.Duration
+	// faultStarts and faultEnds also cover floor nodes and gateways. All four lists are sorted.
+	faultStarts, faultEnds []time.Duration
 	// coreChanges and teachers are indexed like Plan.Classes. The latter has an element for each session.
 	coreChanges [][]coreChange
 	teachers    [][]*Viewer
@@ -98,6 +102,11 @@ func (g *Graph) AddOutage(outage Outage) {
 		role := g.plan.Nodes[id-1].Role
 		return role == scenario.RoleCore || role == scenario.RoleRelay
 	}
+	end := outage.End
+	if end == Never {
+		end = outage.Start + killDuration
+	}
+	g.faultStarts, g.faultEnds = insertTime(g.faultStarts, outage.Start), insertTime(g.faultEnds, end)
 	if !slices.ContainsFunc(outage.Nodes, isMediaNode) {
 		return
 	}
@@ -143,6 +152,10 @@ func (g *Graph) getLastingCores(classIndex int, joinCores link.Cores, start, end
 
 func (g *Graph) isDisturbed(start, end time.Duration) bool {
 	return countTimesUntil(g.disturbances, start-1) != countTimesUntil(g.disturbances, end)
+}
+
+func (g *Graph) hasFault(start, end time.Duration) bool {
+	return countTimesUntil(g.faultStarts, end) > countTimesUntil(g.faultEnds, start)
 }
 
 // getReachableNodes reports, by ID, which nodes could pass the teacher's audio to a client from start to end.

@@ -58,11 +58,12 @@ func TestPathNeedsAtMostThreeLiveHops(t *testing.T) {
 			outage.Start, outage.End = 5*time.Second, 10*time.Second
 			graph.AddOutage(outage)
 		}
-		if state := viewer.DescribePath(6*time.Second, 9*time.Second); state.IsAlive != testCase.isAlive || state.IsDisturbed {
-			t.Errorf("%s: state = %+v, expected IsAlive = %v and no disturbance", name, state, testCase.isAlive)
+		state := viewer.DescribePath(6*time.Second, 9*time.Second)
+		if state.IsAlive != testCase.isAlive || state.IsDisturbed || !state.HasFault {
+			t.Errorf("%s: state = %+v, expected IsAlive = %v, a fault and no disturbance", name, state, testCase.isAlive)
 		}
-		if state := viewer.DescribePath(10*time.Second, 13*time.Second); !state.IsAlive {
-			t.Errorf("%s: no path after the outages", name)
+		if state := viewer.DescribePath(10*time.Second, 13*time.Second); !state.IsAlive || state.HasFault {
+			t.Errorf("%s: state after the outages = %+v", name, state)
 		}
 	}
 }
@@ -84,7 +85,7 @@ func TestOnePathMustLastForTheWholeInterval(t *testing.T) {
 		{29, 32, check.PathState{}}, {31, 35, steady},
 	} {
 		state := viewer.DescribePath(time.Duration(testCase.start)*time.Second, time.Duration(testCase.end)*time.Second)
-		state.IsOwnLinkClean = false
+		state.IsOwnLinkClean, state.HasFault = false, false
 		if state.IsAlive != testCase.expected.IsAlive || state.IsAlive && state != testCase.expected {
 			t.Errorf("from %d s to %d s: state = %+v, expected %+v", testCase.start, testCase.end, state, testCase.expected)
 		}

@@ -127,6 +127,7 @@ func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 		IsAlive:     slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
 		IsClean:     true,
 		IsDisturbed: g.isDisturbed(start, end),
+		HasFault:    g.hasFault(start, end),
 	}
 	v.link.limitState(&state, start, end)
 	state.IsOwnLinkClean = state.IsClean
