@@ -88,6 +88,8 @@ const (
 	EventBoard   = class.EventBoard
 	EventEnd     = class.EventEnd
 	EventMute    = class.EventMute
+	// EventEpoch makes the teacher User, or a server if User is empty, the one who stamps later events.
+	EventEpoch = class.EventEpoch
 
 	EventQuizOpen        = class.EventQuizOpen
 	EventQuizClose       = class.EventQuizClose

@@ -83,7 +83,10 @@ func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http
 		},
 		OnEvent: func(event *client.Event) {
 			p.updateRecord(func() {
-				p.events = append(p.events, *event)
+				// Whether a client gets the teacher's epoch as an event or in its snapshot depends on when it joins.
+				if event.Kind != client.EventEpoch {
+					p.events = append(p.events, *event)
+				}
 				p.state.Apply(event)
 			})
 		},

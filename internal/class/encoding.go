@@ -54,6 +54,9 @@ func AppendEvent(dst []byte, event *Event) []byte {
 		dst = appendOperation(dst, &event.Board)
 	case EventRemove, EventBan, EventUnban:
 		dst = codec.AppendBytes(dst, event.User)
+	case EventEpoch:
+		dst = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(dst, event.User), event.Name), event.Holder)
+		dst = codec.AppendUint(dst, event.FinalIndex)
 	default:
 		dst = appendPromptEvent(dst, event)
 	}
@@ -86,6 +89,9 @@ func DecodeEvent(data []byte) (Event, error) {
 	case EventRemove, EventBan, EventUnban:
 		event.User = UserID(reader.ReadBytes(MaxUserIDSize))
 		isValid = event.User != ""
+	case EventEpoch:
+		event.User, event.Name = readPerson(&reader)
+		event.Holder, event.FinalIndex, isValid = reader.ReadUint(math.MaxUint64), readIndex(&reader), true
 	case EventEnd:
 		isValid = true
 	default:

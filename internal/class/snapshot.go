@@ -18,6 +18,8 @@ const hasSlideFlag = 0x80
 const (
 	hasExclusionsFlag = 1 << iota
 	hasPromptsFlag
+	// hasEpochFlag says that the epoch follows the flags.
+	hasEpochFlag
 )
 
 // minEncodedStrokeSize covers a stroke's five fixed fields and one point, and maxStrokeHeaderSize the
@@ -78,7 +80,12 @@ func appendHeaderFields(dst []byte, state *State, hasPages bool) []byte {
 	if !state.Prompts.isEmpty() || state.Board.IsPageMissing(PromptsPage) {
 		flags |= hasPromptsFlag
 	}
-	dst = codec.AppendUint(append(dst, flags), state.Board.CurrentPage)
+	if state.Epoch.Index == 0 {
+		dst = append(dst, flags)
+	} else {
+		dst = AppendEpoch(append(dst, flags|hasEpochFlag), &state.Epoch)
+	}
+	dst = codec.AppendUint(dst, state.Board.CurrentPage)
 	return codec.AppendUint(dst, len(state.Board.pages))
 }
 
@@ -129,7 +136,10 @@ func readStateHeader(reader *codec.Reader) (state State, pageCount uint16, hasPr
 	hasPages := true
 	if version > 1 {
 		state.Mutes, hasPages = readMutes(reader), readBool(reader)
-		flags := reader.ReadUint(hasExclusionsFlag | hasPromptsFlag)
+		flags := reader.ReadUint(hasExclusionsFlag | hasPromptsFlag | hasEpochFlag)
+		if flags&hasEpochFlag != 0 {
+			state.Epoch = ReadEpoch(reader)
+		}
 		if flags&hasExclusionsFlag != 0 {
 			state.Board.missing.Add(ExclusionsPage)
 		}

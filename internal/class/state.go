@@ -9,6 +9,7 @@ type State struct {
 	Index EventIndex
 	Stamp timeline.ClassTime
 	Ended bool
+	Epoch Epoch
 	Stage Stage
 	Mutes Mutes
 	Board Board
@@ -24,6 +25,7 @@ type State struct {
 func (s *State) Apply(event *Event) {
 	s.Index = event.Index
 	s.Stamp = max(s.Stamp, event.Stamp)
+	s.Epoch.Apply(event)
 	s.Stage.Apply(event)
 	s.Mutes.Apply(event)
 	s.Exclusions.Apply(event)
@@ -50,28 +52,21 @@ func (s *Stage) Apply(event *Event) {
 	slot := &s[event.Slot]
 	switch event.Kind {
 	case EventInvite:
-		*slot = SlotState{User: event.User, Name: event.Name, Invitation: event.Index, Since: event.Stamp}
+		*slot = SlotState{User: event.User, Name: event.Name, Invitation: event.Index, Since: max(slot.Since, event.Stamp)}
 	case EventGrant:
-		slot.User, slot.Name, slot.Grant, slot.Since = event.User, event.Name, event.Index, event.Stamp
+		slot.User, slot.Name, slot.Grant, slot.Since = event.User, event.Name, event.Index, max(slot.Since, event.Stamp)
 	case EventRelease:
-		*slot = SlotState{}
+		if slot.Grant != 0 && event.Stamp != 0 {
+			slot.Since = min(event.Stamp.Add(WatermarkLifetime), MaxStamp)
+		}
+		*slot = SlotState{Since: slot.Since}
 	case EventBoard, EventEnd, EventMute, EventRemove, EventBan, EventUnban:
 	}
 }
 
 // FindUser returns the slot that user is invited to or speaks in.
 func (s *Stage) FindUser(user UserID) (Slot, bool) {
-	if user == "" {
-		return 0, false
-	}
-	return s.findOccupant(user)
-}
-
-// FindFreeSlot returns the lowest free student slot.
-func (s *Stage) FindFreeSlot() (Slot, bool) { return s.findOccupant("") }
-
-func (s *Stage) findOccupant(user UserID) (Slot, bool) {
-	for slot := Slot(1); slot <= StudentSlotCount; slot++ {
+	for slot := Slot(1); user != "" && slot <= StudentSlotCount; slot++ {
 		if s[slot].User == user {
 			return slot, true
 		}

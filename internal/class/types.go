@@ -75,7 +75,7 @@ const (
 // Event is one broadcast decision of floor control.
 type Event struct {
 	Index EventIndex
-	// Stamp is the event's position on the timeline, or 0 before a core has stamped it.
+	// Stamp is the event's position on the timeline, or 0 before the holder of the epoch has stamped it.
 	Stamp  timeline.ClassTime
 	Kind   EventKind
 	Slot   Slot
@@ -87,6 +87,9 @@ type Event struct {
 	// with missing pages cannot tell that by itself.
 	DiscardsHistories bool
 	Mute              Mute
+	// Holder and FinalIndex belong to EventEpoch.
+	Holder     uint64
+	FinalIndex EventIndex
 	// Quiz, Results and Question belong to the kinds that change Prompts. Nobody modifies their values.
 	Quiz     *Quiz
 	Results  *QuizResults
@@ -275,13 +278,13 @@ type Answer struct {
 	Questions *QuestionPage
 }
 
-// SlotState is the occupant of one student slot. The zero value is a free slot.
+// SlotState is the occupant of one student slot. A free slot has only Since.
 type SlotState struct {
 	User UserID
 	Name string
 	// Invitation is the index of the EventInvite, and Grant that of the EventGrant or 0 before it.
 	Invitation, Grant EventIndex
-	// Since is the stamp of the newer of those two events.
+	// Since is the stamp of the newer of those two events, or the end of the slot's last grant if that is later.
 	Since timeline.ClassTime
 }
 

@@ -7,7 +7,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/ring"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -35,9 +34,10 @@ type hostedClass struct {
 	childClock    timeline.Clock
 	hasHeardChild bool
 
-	people          []*person
-	subscriberCount int
-	idleSince       timeline.Instant
+	// teachers holds the people with that role.
+	people, teachers []*person
+	subscriberCount  int
+	idleSince        timeline.Instant
 
 	stage        class.Stage
 	grants       []grant
@@ -46,17 +46,7 @@ type hostedClass struct {
 	quizTimer    quizTimer
 	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
 	pagesReloadAt timeline.Instant
-	// unstamped holds committed events that no core has stamped.
-	unstamped ring.Queue[committedEvent]
-	// nextStamp is after every stamp so far and every forwarded frame that an event can affect.
-	nextStamp, lastStamp timeline.ClassTime
-	// watchAt is when floor control may next be asked for final stamps.
-	watchAt timeline.Instant
-	// Each slot has its own queue, so that one speaker cannot delay another.
-	heldFrames [class.SlotCount]ring.Queue[heldFrame]
-	marks      videoMarks
-	sharing    leaseSharing
-	barriers   barriers
+	stamping      stampingState
 	// isIngesting is set while the merger handles a frame straight from its publisher.
 	isIngesting bool
 
@@ -68,7 +58,7 @@ type hostedClass struct {
 func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *hostedClass {
 	h := &hostedClass{core: core, route: route, rank: slices.Index(route.Cores[:], core.config.Self), createdAt: now, idleSince: now}
 	h.upstream = stream.NewUpstream(core.host, route, h)
-	h.upstream.OwnsClock, h.upstream.ObserveFrame = h.rank == 0, h.observePeerFrame
+	h.upstream.OwnsClock = h.rank == 0
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.dialPeers()
@@ -79,10 +69,6 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 func (h *hostedClass) addSubscriber(now timeline.Instant, subscriber *fanout.Subscriber) {
 	if isPeer(&subscriber.Identity) {
 		subscriber.Feed.IsLocalOnly = true
-		if p := h.findPeer(subscriber.Identity.Node); p != nil {
-			// The peer may have restarted, and so lost its events and its record of what it forwarded.
-			p.lease = wire.Lease{PreviousUntil: max(p.lease.PreviousUntil, p.sharedUntil)}
-		}
 		if h.peers == nil {
 			// Only a peer with children, or one that has just had them, dials.
 			h.idleSince = now
@@ -92,7 +78,11 @@ func (h *hostedClass) addSubscriber(now timeline.Instant, subscriber *fanout.Sub
 	h.subscriberCount++
 	if subscriber.Identity.Role != link.RoleNode {
 		subscriber.Feed.IsPublisher = subscriber.Identity.Role == link.RoleTeacher
-		h.people = append(h.people, &person{Subscriber: subscriber})
+		added := &person{Subscriber: subscriber}
+		h.people = append(h.people, added)
+		if subscriber.Identity.Role == link.RoleTeacher {
+			h.teachers = append(h.teachers, added)
+		}
 		h.updateAccess(now)
 	}
 }
@@ -101,13 +91,8 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 	h.updatePeers(now)
 	h.startClockIfDue(now)
 	if h.upstream.Clock.IsSet() {
-		h.updateLeases(now)
-		h.updateMarks(now)
-		h.stampDueEvents(now)
-		h.confirmStamps(now)
-		h.sendBarrier(now)
+		h.advanceStamping(now)
 	}
-	h.releaseHeldFrames(now)
 	if now >= h.heartbeatAt {
 		h.heartbeatAt = now.Add(wire.HeartbeatInterval)
 		h.runPeriodicTasks(now)
@@ -130,7 +115,6 @@ func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	h.advanceQuiz(now, classNow)
 	h.reloadMissingPages(now)
 	h.core.floor.ReadSlide(now, h.route.ID, h.channel.FindMissingSlide(), &h.upstream.Slides)
-	h.nextStamp = max(h.nextStamp, classNow+1)
 	h.sendHeartbeat(now, classNow)
 }
 
@@ -151,11 +135,7 @@ func (h *hostedClass) closeClass(now timeline.Instant) {
 // HandleRequest implements fanout.Owner.
 func (h *hostedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Subscriber, request class.Request) {
 	if subscriber.Identity.Role == link.RoleTeacher && subscriber.IsSuspended() && h.endedAt == 0 {
-		// A newer session has replaced this teacher.
-		h.core.server.SendAnswer(now, subscriber.Session.GetConn(), &class.Answer{Sequence: request.Sequence, Outcome: class.OutcomeRefused, Refusal: class.RefusalForbidden})
-		return
-	}
-	if h.refuseRepeatedAccept(now, subscriber, &request) {
+		// The client repeats the request until the log has decided between two sessions of the teacher.
 		return
 	}
 	h.core.floor.Submit(now, subscriber.Session.GetConn(), &subscriber.Identity, request)
@@ -171,7 +151,8 @@ func (h *hostedClass) HandleLeave(now timeline.Instant, subscriber *fanout.Subsc
 	if !isPeer(&subscriber.Identity) {
 		h.subscriberCount--
 		h.idleSince = now
-		h.people = slices.DeleteFunc(h.people, func(p *person) bool { return p.Subscriber == subscriber })
+		hasLeft := func(p *person) bool { return p.Subscriber == subscriber }
+		h.people, h.teachers = slices.DeleteFunc(h.people, hasLeft), slices.DeleteFunc(h.teachers, hasLeft)
 	}
 }
 

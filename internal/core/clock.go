@@ -49,7 +49,7 @@ func (h *hostedClass) estimateClassTime(now timeline.Instant) timeline.ClassTime
 // startClockIfDue starts the class clock if no peer has one: from a child's, or else at the class's age.
 func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	if h.upstream.Clock.IsSet() {
-		h.upstream.RaiseClock(now, h.nextStamp)
+		h.upstream.RaiseClock(now, h.stamping.lastStamp)
 		return
 	}
 	// A peer that has acknowledged a packet without reporting a clock has none.
@@ -65,5 +65,5 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	if h.childClock.IsSet() {
 		start = h.childClock.GetClassTime(now)
 	}
-	h.upstream.Clock.Adjust(now, max(start, h.nextStamp).Sub(timeline.ClassTime(now)))
+	h.upstream.Clock.Adjust(now, max(start, h.stamping.lastStamp).Sub(timeline.ClassTime(now)))
 }

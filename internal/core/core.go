@@ -1,5 +1,5 @@
 // Package core is the selective forwarding unit of the stage. It admits the frames of the teacher and
-// of the six slots' holders, stamps floor control's events on the class timeline, and is the root of
+// of the six slots' holders, forwards floor control's events with their stamps, and is the root of
 // the relay tree. Each class has up to three cores, which subscribe to each other.
 package core
 
@@ -147,16 +147,15 @@ func (s floorSink) HandleEvent(now timeline.Instant, id class.ID, event *class.E
 
 func (s floorSink) HandleSnapshot(now timeline.Instant, id class.ID, state []byte) {
 	if hosted := s.core.findClass(id); hosted != nil {
-		hosted.marks.isStale = true
 		if hosted.handleFloorSnapshot(now, state) != nil {
 			s.core.host.Stats.MalformedDatagrams++
 		}
 	}
 }
 
-func (s floorSink) HandleBarrierResult(id class.ID, result *floor.BarrierResult) {
-	if hosted := s.core.findClass(id); hosted != nil {
-		hosted.handleBarrierResult(result)
+func (s floorSink) HandleProgress(now timeline.Instant, update *floor.Update) {
+	if hosted := s.core.findClass(update.Class); hosted != nil {
+		hosted.handleProgress(now, update)
 	}
 }
 

@@ -55,7 +55,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),
 		TeacherAge: classNow.Sub(h.path.completeAt), TeacherCore: summary.teacherCore, Epoch: summary.epoch,
-		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0,
+		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.getWatermark(),
 	})
 	h.pushChange(now, summary)
 }

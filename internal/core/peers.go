@@ -19,12 +19,6 @@ const (
 // peer is the subscription to another core of the class.
 type peer struct {
 	*stream.Source
-	// completeThrough is the class time through which this core has every stamp of the peer.
-	completeThrough timeline.ClassTime
-	// lease merges the leases from the peer.
-	lease wire.Lease
-	// sharedUntil is the end of the last teacher's lease that this core has passed to the peer.
-	sharedUntil timeline.ClassTime
 }
 
 func (p *peer) isAlive(now timeline.Instant) bool { return p.IsDelivering(now, peerTimeout) }
@@ -48,9 +42,6 @@ func (h *hostedClass) updatePeers(now timeline.Instant) {
 		p := &h.peers[index]
 		if heartbeat := p.GetHeartbeat(); p.isAlive(now) {
 			newestEvent = max(newestEvent, heartbeat.EventIndex)
-			if heartbeat.EventIndex < h.upstream.Merger.GetNextEvent() {
-				p.completeThrough = heartbeat.Time
-			}
 			if heartbeat.HasChildren {
 				h.idleSince = now
 			}
@@ -74,13 +65,6 @@ func (h *hostedClass) dialPeers() {
 			h.peers = append(h.peers, peer{Source: source})
 		}
 	}
-}
-
-func (h *hostedClass) findPeer(node link.NodeID) *peer {
-	if index := slices.IndexFunc(h.peers, func(p peer) bool { return p.GetTarget().Node == node }); index >= 0 {
-		return &h.peers[index]
-	}
-	return nil
 }
 
 // findTeacherPeer returns the first live peer that has the teacher, or nil.

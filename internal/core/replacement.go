@@ -3,7 +3,6 @@ package core
 import (
 	"slices"
 
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/timeline"
@@ -34,7 +33,6 @@ func (c *Core) changeCores(now timeline.Instant, change reroute.Change) {
 	default:
 		hosted.route.Cores = change.Cores
 		hosted.upstream.ChangeCores(now, change.Cores)
-		c.floor.ReportCores(floor.CoreChange(change))
 		c.server.ChangeCores(now, hosted.channel, change)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -23,9 +23,8 @@ const (
 	returnPeriod = 8 * time.Second
 	// releaseRetryInterval repeats a release that floor control has not carried out.
 	releaseRetryInterval = 2 * time.Second
-	// maxCaptureLead allows for the error of a publisher's class clock, and maxFrameAge for a cached keyframe.
-	maxCaptureLead = 100 * time.Millisecond
-	maxFrameAge    = 5 * time.Second
+	// maxFrameAge allows for a cached keyframe.
+	maxFrameAge = 5 * time.Second
 )
 
 // person is the connection of a teacher or a student.
@@ -33,11 +32,11 @@ type person struct {
 	*fanout.Subscriber
 	// accessUntil is when a student stops receiving from this core.
 	accessUntil timeline.Instant
-	heldVideo   ring.Queue[heldVideo]
 	isSilent    bool
 	uplink      uplinkMeter
-	// lease is the teacher's newest whose subscription has arrived.
-	lease, newestLease wire.Lease
+	// headSender and hasHeldEpoch belong to a teacher.
+	headSender   stream.LatestSender
+	hasHeldEpoch bool
 }
 
 // grant is the interval of capture times in which user may publish in slot. It outlives its release,
@@ -47,18 +46,12 @@ type grant struct {
 	slot              class.Slot
 	user              class.UserID
 	from, until       timeline.ClassTime
-	// provenThrough is the newest capture that a peer has forwarded, and so precedes the release's final stamp.
-	provenThrough timeline.ClassTime
-	// hasFrame shows that the stamp is final, because a speaker starts only then.
-	hasFrame bool
 }
 
 type slotTimers struct {
 	// heardAt is when the slot's holder was last heard from, through either core.
 	heardAt, releasedAt timeline.Instant
-	// forwardedThrough is the newest capture time that this core has forwarded.
-	forwardedThrough timeline.ClassTime
-	limit            publishLimit
+	limit               publishLimit
 }
 
 // updateGrants makes grants agree with the stage, which changed at stamp.
@@ -85,27 +78,15 @@ func (h *hostedClass) findGrant(index class.EventIndex) *grant {
 	return nil
 }
 
-// refuseRepeatedAccept lets a speaker who has rejoined continue without floor control. It reports whether it answered.
-func (h *hostedClass) refuseRepeatedAccept(now timeline.Instant, subscriber *fanout.Subscriber, request *class.Request) bool {
-	isSpeaking := request.Kind == class.RequestAccept && h.upstream.Clock.IsSet() && slices.ContainsFunc(h.grants, func(g grant) bool {
-		return g.hasFrame && g.user == subscriber.Identity.User && g.invitation == request.Fence && g.until == math.MaxInt64
-	})
-	if isSpeaking {
-		h.core.server.SendAnswer(now, subscriber.Session.GetConn(), &class.Answer{
-			Sequence: request.Sequence, Outcome: class.OutcomeRefused, Refusal: class.RefusalAlreadyOnStage, Stamp: h.upstream.Clock.GetClassTime(now),
-		})
-	}
-	return isSpeaking
-}
-
 // hasEnded leaves clients time to receive the last event.
 func (h *hostedClass) hasEnded(now timeline.Instant) bool {
 	return h.endedAt != 0 && now.Sub(h.endedAt) > returnPeriod
 }
 
 // updateAccess serves the teacher and the students who hold a slot or are returning from one. Of two
-// sessions of one person, or two teachers, only the newer is served.
+// sessions of one person, or of two teachers between whom the log has yet to decide, only the newer is served.
 func (h *hostedClass) updateAccess(now timeline.Instant) {
+	h.dismissReplacedTeachers(now)
 	for _, p := range h.people {
 		isTeacher := p.Identity.Role == link.RoleTeacher
 		p.isSilent = p.Session.HasLostUplink(now)
@@ -117,12 +98,16 @@ func (h *hostedClass) updateAccess(now timeline.Instant) {
 			h.slots[slot].heardAt = max(h.slots[slot].heardAt, now.Add(-p.Session.GetSilence(now)))
 		}
 		// Any student can connect, so only those with access cost a search.
-		isSuspended := h.hasEnded(now) || !isTeacher && (now >= p.accessUntil || h.isAwaitingMutes(now)) || slices.ContainsFunc(h.people, func(other *person) bool {
-			isSamePublisher := other.Identity.Role == p.Identity.Role && (isTeacher || other.Identity.User == p.Identity.User)
-			return isSamePublisher && other.Identity.Session > p.Identity.Session
-		})
-		p.SetSuspended(now, isSuspended)
+		p.SetSuspended(now, h.hasEnded(now) || !isTeacher && (now >= p.accessUntil || h.isAwaitingMutes(now)) || h.hasNewerSession(p))
 	}
+}
+
+func (h *hostedClass) hasNewerSession(p *person) bool {
+	return slices.ContainsFunc(h.people, func(other *person) bool {
+		mine, theirs := &p.Identity, &other.Identity
+		isSamePublisher := theirs.Role == mine.Role && (mine.Role == link.RoleTeacher || theirs.User == mine.User)
+		return isSamePublisher && theirs.Session > mine.Session && !other.IsDismissed()
+	})
 }
 
 // releaseAbandonedSlots asks floor control to free expired invitations and the slots of lost speakers.
@@ -152,7 +137,7 @@ func (h *hostedClass) releaseAbandonedSlots(now timeline.Instant, classNow timel
 // HandlePublishedFrame implements fanout.Ingest.
 func (h *hostedClass) HandlePublishedFrame(now timeline.Instant, subscriber *fanout.Subscriber, frame *wire.Frame) {
 	age := h.upstream.Clock.GetClassTime(now).Sub(frame.Capture)
-	if !h.upstream.Clock.IsSet() || age < -maxCaptureLead || age > maxFrameAge || !h.isPublisher(&subscriber.Identity, frame) {
+	if !h.upstream.Clock.IsSet() || age < -stamping.MaxCaptureLead || age > maxFrameAge || !h.isPublisher(&subscriber.Identity, frame) {
 		h.core.refusedFrames++
 		return
 	}
@@ -160,14 +145,6 @@ func (h *hostedClass) HandlePublishedFrame(now timeline.Instant, subscriber *fan
 	if frame.IsAudio() && age < stream.MaxAudioAge {
 		publisher.uplink.addFrame(now, frame.Capture, age)
 	}
-	if frame.Stream.Slot == class.TeacherSlot && !frame.IsAudio() {
-		h.handleTeacherVideo(now, publisher, frame)
-	} else {
-		h.ingestFrame(now, frame)
-	}
-}
-
-func (h *hostedClass) ingestFrame(now timeline.Instant, frame *wire.Frame) {
 	h.isIngesting = true
 	h.upstream.Merger.AddFrame(now, frame)
 	h.isIngesting = false

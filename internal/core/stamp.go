@@ -5,180 +5,166 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
-// Two stamps of one event are safe if floor control sees both, because it commits the later. But the
-// teacher's core can commit its stamp alone, so the others leave stamping to it.
-const (
-	// peerStampTimeout covers a change of the teacher's core. In a class without a teacher, each core
-	// waits that much longer than the one before it.
-	peerStampTimeout = 200 * time.Millisecond
-	// A core that misses a peer and sees no teacher waits for foreignStampTimeout. While it waits for
-	// another core, it asks floor control for the final stamps every watchInterval.
-	foreignStampTimeout = 2 * time.Second
-	watchInterval       = 100 * time.Millisecond
-	// confirmationTimeout is the time for the teacher's confirmation to commit and for a probe to show that.
-	confirmationTimeout = 300 * time.Millisecond
-)
+// This file carries the messages of package stamping between floor control, the teacher and the peers.
 
-type committedEvent struct {
-	event      class.Event
-	receivedAt timeline.Instant
+// reportDelay is how long a core leaves a report to the holder's own core, so that a stamp costs one log entry.
+const reportDelay = 300 * time.Millisecond
+
+// stampingState is a class's part in stamping on one core.
+type stampingState struct {
+	sequencer stamping.Sequencer
+	// stamper is nil until this core first claims an epoch, as id.
+	stamper *stamping.Stamper
+	id      uint64
+	// claimAt is when this core claims the epoch unless it stops needing a holder, or 0.
+	claimAt timeline.Instant
+	// heardAt is the newest watermark of any core that reaches floor control.
+	heardAt timeline.ClassTime
+	// teacherTime is the newest watermark of a teacher, and lastStamp the newest stamp of a forwarded event.
+	teacherTime, lastStamp timeline.ClassTime
+}
+
+// getEpoch returns the newest epoch that this core knows of.
+func (h *hostedClass) getEpoch() class.EventIndex {
+	head, _ := h.stamping.sequencer.GetHead()
+	return head.Epoch.Index
+}
+
+// getTeacherTime returns the time of the newest watermark that a teacher has sent to any core that this one hears, or 0.
+func (h *hostedClass) getTeacherTime() timeline.ClassTime { return h.stamping.teacherTime }
+
+func (h *hostedClass) getWatermark() wire.Watermark {
+	stamps, _ := h.stamping.sequencer.GetStamps()
+	return stamps.Watermark
 }
 
 // handleCommittedEvent receives floor control's events, in order.
 func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Event) {
+	h.stamping.sequencer.AddEvent(now, &event)
 	if event.Stamp != 0 {
 		h.upstream.Merger.AddEvent(now, &event)
+	}
+}
+
+// handleProgress asks floor control for the final stamps that have not come from the holder.
+func (h *hostedClass) handleProgress(now timeline.Instant, update *floor.Update) {
+	h.stamping.heardAt = update.HolderTime
+	h.stamping.sequencer.SetFinalIndex(update.FinalIndex)
+	h.forwardStampedEvents(now)
+	if h.stamping.sequencer.IsWaitingFor(update.FinalIndex) {
+		h.core.floor.Watch(now, h.route, h.upstream.Merger.GetNextEvent())
+	}
+}
+
+// HandleHead implements fanout.Ingest.
+func (h *hostedClass) HandleHead(head *wire.Head) { h.stamping.sequencer.AddHead(head) }
+
+// HandleStamps implements fanout.Ingest. It ignores what no holder can have sent.
+func (h *hostedClass) HandleStamps(now timeline.Instant, sender *fanout.Subscriber, stamps *wire.Stamps) {
+	if !h.upstream.Clock.IsSet() {
 		return
 	}
-	if h.unstamped.Len() == 0 || event.Index > h.unstamped.At(h.unstamped.End()-1).event.Index {
-		h.unstamped.Push(committedEvent{event, now})
-	}
-}
-
-// findTeacher returns the teacher's connection if this core is the one that it takes media from.
-func (h *hostedClass) findTeacher() *person {
-	for _, p := range h.people {
-		if p.Identity.Role == link.RoleTeacher && p.Feed.IsActive() && !p.Subscription.IsBackup && !p.isSilent {
-			return p
-		}
-	}
-	return nil
-}
-
-func (h *hostedClass) stampDueEvents(now timeline.Instant) {
-	merger := &h.upstream.Merger
-	for h.unstamped.Len() > 0 {
-		committed := *h.unstamped.Front()
-		if committed.event.Index >= merger.GetNextEvent() {
-			if committed.event.Stamp = h.chooseStamp(now, &committed); committed.event.Stamp == 0 {
-				return
-			}
-			h.core.stampedEvents++
-			merger.AddEvent(now, &committed.event)
-		}
-		h.unstamped.Pop()
-	}
-}
-
-// chooseStamp returns the stamp of the next event, or 0 while another core may stamp it.
-func (h *hostedClass) chooseStamp(now timeline.Instant, committed *committedEvent) timeline.ClassTime {
 	classNow := h.upstream.Clock.GetClassTime(now)
-	teacher, other := h.findTeacher(), h.findTeacherPeer(now)
-	// The final stamp is after every frame that this core has forwarded without the event.
-	lowerBound := max(h.lastStamp, h.marks.unmarkedThrough+1, h.getReleaseBound(&committed.event))
-	if teacher != nil {
-		// The teacher's previous core may have committed this stamp. Floor control supplies the event, so a
-		// client cannot invent one.
-		if stamp := teacher.getHandedStamp(committed.event.Index); stamp != 0 && classNow.Sub(stamp) <= maxFrameAge {
-			// Peers have relied on this core's heartbeats, so the report is after those.
-			h.marks.ingestedThrough = max(h.marks.ingestedThrough, classNow)
-			return max(min(stamp, classNow), lowerBound)
-		}
+	if identity := &sender.Identity; stamps.IsClaiming && identity.Role == link.RoleTeacher && stamps.PreviousEpoch >= h.getEpoch() {
+		claim := floor.EpochClaim{Previous: stamps.PreviousEpoch, Holder: identity.Session, User: identity.User, Name: identity.Name}
+		h.sendClaim(now, claim)
 	}
-	isStamped := slices.ContainsFunc(h.peers, func(p peer) bool {
-		return p.isAlive(now) && p.GetHeartbeat().EventIndex >= committed.event.Index
-	})
-	// A peer that was missing may have confirmed a stamp and then restarted. After a pause, old heartbeats
-	// arrive as if they were new, so their class time counts too.
-	isPeerMissing := h.marks.peerMissingAt >= committed.receivedAt || !h.hasPeersStampsThrough(classNow.Add(-peerStampTimeout))
-	var timeout time.Duration
-	switch {
-	case isStamped || committed.event.Index <= h.barriers.finalIndex || !h.hasLease(teacher, classNow) && (other != nil || isPeerMissing):
-		timeout = foreignStampTimeout
-		if now >= h.watchAt && now.Sub(committed.receivedAt) > peerStampTimeout {
-			h.watchAt = now.Add(watchInterval)
-			h.core.floor.Watch(now, h.route, h.upstream.Merger.GetNextEvent())
-		}
-		if teacher == nil && other != nil {
-			return 0
-		}
-	case teacher == nil && len(h.peers) > 0:
-		timeout = time.Duration(h.rank+1)*peerStampTimeout + max(h.marks.teacherPossibleAt.Sub(committed.receivedAt), 0)
-	case other != nil && now.Sub(h.marks.teacherSince) < foreignStampTimeout:
-		timeout = 2 * peerStampTimeout
-	}
-	if now.Sub(committed.receivedAt) < timeout {
-		return 0
-	}
-	isKnownToTeacher := teacher != nil && committed.event.Index < max(teacher.Subscription.From.NextEvent, teacher.lease.NextEvent)
-	if timeout == foreignStampTimeout || isKnownToTeacher || committed.event.Index <= h.marks.minMark {
-		// A stamp of another core, or of an earlier process of this one, may be final. So viewers get a lower
-		// bound of it, and floor control gets the current time.
-		h.marks.ingestedThrough = max(h.marks.ingestedThrough, classNow)
-		return lowerBound
-	}
-	return max(classNow, h.nextStamp)
-}
-
-// getReleaseBound returns a time after every frame that this core has forwarded of the speakers whom
-// event releases, or 0.
-func (h *hostedClass) getReleaseBound(event *class.Event) (bound timeline.ClassTime) {
-	for slot := range h.slots {
-		if event.Kind == class.EventEnd || event.Kind == class.EventRelease && class.Slot(slot) == event.Slot {
-			bound = max(bound, h.slots[slot].forwardedThrough+1)
-		}
-	}
-	return bound
-}
-
-// confirmStamps tells floor control which events the teacher's client has. The client marks its video
-// with them, so they gate its frames on whichever core it uses next.
-func (h *hostedClass) confirmStamps(now timeline.Instant) {
-	m := &h.marks
-	// A core that has not heard of the teacher's arrival can stamp by its clock for peerStampTimeout.
-	if m.teacher == nil || m.teacher.lease.NextEvent == 0 || now.Sub(m.teacherSince) < peerStampTimeout {
+	limit := classNow.Add(timeline.StepThreshold)
+	isInFuture := stamps.Watermark.Time > limit || slices.ContainsFunc(stamps.Recent, func(s wire.Stamp) bool { return s.Time > limit })
+	if stamps.Epoch == 0 || stamps.Epoch > h.getEpoch() || isInFuture || !h.stamping.sequencer.AddStamps(stamps) {
 		return
 	}
-	lease, classNow := &m.teacher.lease, h.upstream.Clock.GetClassTime(now)
-	if m.raisedThrough <= lease.PreviousUntil {
-		if classNow <= lease.PreviousUntil {
+	if head, _ := h.stamping.sequencer.GetHead(); head.Epoch.IsHeldByTeacher() {
+		h.stamping.teacherTime = stamps.Watermark.Time
+	}
+}
+
+func (h *hostedClass) sendClaim(now timeline.Instant, claim floor.EpochClaim) {
+	claim.Class, claim.Time = h.route.ID, h.upstream.Clock.GetClassTime(now)
+	h.core.floor.SendClaim(now, claim)
+}
+
+// advanceStamping runs once the class clock is set.
+func (h *hostedClass) advanceStamping(now timeline.Instant) {
+	s, classNow := &h.stamping, h.upstream.Clock.GetClassTime(now)
+	reportAt := now.Add(reportDelay)
+	if h.stampAsHolder(classNow) || h.findTeacher() != nil {
+		reportAt = now
+	}
+	h.forwardStampedEvents(now)
+	s.sequencer.TakeReports(func(epoch, previous class.EventIndex, stamp wire.Stamp) {
+		report := floor.StampReport{Class: h.route.ID, Epoch: epoch, Previous: previous, Index: stamp.Index, Stamp: stamp.Time}
+		h.core.floor.ReportStamp(report, reportAt)
+	})
+	h.core.floor.SetHolderTime(h.route.ID, h.getWatermark().Time)
+	h.claimEpochIfNeeded(now, classNow)
+	h.sendStampingState(now)
+}
+
+// stampAsHolder reports whether this core holds the epoch.
+func (h *hostedClass) stampAsHolder(classNow timeline.ClassTime) bool {
+	s := &h.stamping
+	if s.stamper == nil {
+		return false
+	}
+	head, _ := s.sequencer.GetHead()
+	s.stamper.HandleHead(head)
+	s.stamper.Advance(classNow)
+	stamps, _ := s.stamper.GetStamps()
+	s.sequencer.AddStamps(stamps)
+	return s.stamper.IsHolder(classNow)
+}
+
+func (h *hostedClass) forwardStampedEvents(now timeline.Instant) {
+	for merger := &h.upstream.Merger; ; {
+		event := h.stamping.sequencer.TakeEvent(merger.GetNextEvent())
+		if event == nil {
 			return
 		}
-		// Until now another core may have stamped, and forwarded frames without the events.
-		h.raiseUnconfirmedReports(now, classNow)
-	}
-	next, forwardedThrough := h.limitConfirmation(classNow, min(lease.NextEvent, h.upstream.Merger.GetNextEvent()))
-	if next <= m.confirmedEvent+1 {
-		return
-	}
-	if forwardedThrough > m.raisedThrough {
-		h.raiseUnconfirmedReports(now, forwardedThrough)
-	}
-	m.confirmedEvent = next - 1
-	h.core.floor.ConfirmStamps(now, h.route.ID, m.confirmedEvent, m.teacher.Identity.Session)
-}
-
-// HandleEvent implements stream.Sink. It receives this core's stamps and its peer's, whichever is first.
-func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
-	h.nextStamp, h.lastStamp = max(h.nextStamp, event.Stamp), max(h.lastStamp, event.Stamp)
-	h.channel.AddEvent(now, event)
-	h.reportStamp(now, event.Index, max(event.Stamp, h.getReleaseBound(event)))
-	if event.Kind == class.EventBoard && h.expectsConfirmation(now) {
-		h.core.floor.DeferReport(h.route.ID, event.Index, now.Add(confirmationTimeout))
-	}
-	if event.Kind.EndsGrant() {
-		h.sharing.lastRelease, h.sharing.sendAt = event.Index, now
-	}
-	if event.Kind == class.EventEnd {
-		h.endedAt = now
-	}
-	if event.Kind != class.EventBoard {
-		h.stage.Apply(event)
-		h.updateGrants(now, event.Stamp)
+		h.core.stampedEvents++
+		merger.AddEvent(now, event)
 	}
 }
 
-// HandleSnapshot implements stream.Sink.
-func (h *hostedClass) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
-	if h.channel.SetSnapshot(snapshot) != nil {
-		h.core.host.Stats.MalformedDatagrams++
+func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline.ClassTime) {
+	s := &h.stamping
+	hasSpeakers := slices.ContainsFunc(h.stage[:], func(slot class.SlotState) bool { return slot.Grant != 0 })
+	switch {
+	case !s.sequencer.NeedsHolder(now, classNow, s.heardAt, hasSpeakers) || !h.core.floor.HasQuorum(now, h.route.ID):
+		s.claimAt = 0
+	case s.claimAt == 0:
+		s.claimAt = now.Add(stamping.ClaimInterval)
+	case now >= s.claimAt:
+		if s.stamper == nil {
+			// The time tells this process from an earlier one, whose epoch it must not continue.
+			s.id = uint64(classNow)<<16 | uint64(h.core.config.Self)
+			s.stamper = stamping.NewStamper(s.id, nil)
+		}
+		s.claimAt = 0
+		h.sendClaim(now, floor.EpochClaim{Previous: h.getEpoch(), Holder: s.id})
 	}
-	h.stage, h.nextStamp = header.Stage, max(h.nextStamp, header.Stamp)
-	h.lastStamp, h.marks.isStale = max(h.lastStamp, header.Stamp), true
-	h.sharing.lastRelease = header.Index
-	h.updateGrants(now, header.Stamp)
+}
+
+// sendStampingState gives the head to the teachers, and the head and the stamps to the peers. So any path through the
+// cores connects the holder with floor control.
+func (h *hostedClass) sendStampingState(now timeline.Instant) {
+	head, headVersion := h.stamping.sequencer.GetHead()
+	stamps, stampsVersion := h.stamping.sequencer.GetStamps()
+	for _, p := range h.teachers {
+		if p.headSender.Send(now, &p.Session, p.carriesMedia(), headVersion, func() []byte { return wire.AppendHead(nil, head) }) {
+			h.core.server.Wake(now, p.Subscriber)
+		}
+	}
+	for _, p := range h.peers {
+		p.SendHead(now, headVersion, head)
+		p.SendStamps(now, true, stampsVersion, stamps)
+	}
 }

@@ -142,10 +142,11 @@ func (s *Server) HandleMessage(now timeline.Instant, message []byte) bool {
 	return presence.ReadSessions(message, func(person presence.Person, session uint64) { s.dismissOlderSessions(now, person, session) })
 }
 
+// dismissOlderSessions leaves teachers alone, whose sessions the epochs order.
 func (s *Server) dismissOlderSessions(now timeline.Instant, person presence.Person, newest uint64) {
 	for _, subscriber := range s.people[person] {
-		if subscriber.Identity.Session < newest {
-			s.dismissSubscriber(now, subscriber, wire.DismissalReplaced)
+		if subscriber.Identity.Session < newest && person.Role != link.RoleTeacher {
+			s.Dismiss(now, subscriber, wire.DismissalReplaced)
 		}
 	}
 }
@@ -156,14 +157,17 @@ func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) 
 	switch {
 	case !isListed || subscriber.Identity.Role != link.RoleStudent:
 	case exclusion.IsBan:
-		s.dismissSubscriber(now, subscriber, wire.DismissalBanned)
+		s.Dismiss(now, subscriber, wire.DismissalBanned)
 	case channel.clock.IsSet() && exclusion.IsActive(channel.clock.GetClassTime(now)):
-		s.dismissSubscriber(now, subscriber, wire.DismissalRemoved)
+		s.Dismiss(now, subscriber, wire.DismissalRemoved)
 	}
 }
 
-// dismissSubscriber ends a connection's media and requests at once, and closes it after the notice.
-func (s *Server) dismissSubscriber(now timeline.Instant, subscriber *Subscriber, reason wire.Dismissal) {
+// IsDismissed reports whether the connection only waits to be closed.
+func (s *Subscriber) IsDismissed() bool { return s.isDismissed }
+
+// Dismiss ends a connection's media and requests at once, and closes it after the notice.
+func (s *Server) Dismiss(now timeline.Instant, subscriber *Subscriber, reason wire.Dismissal) {
 	if subscriber.isDismissed {
 		return
 	}

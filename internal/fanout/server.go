@@ -48,8 +48,10 @@ type Ingest interface {
 	HandlePublishedFrame(now timeline.Instant, subscriber *Subscriber, frame *wire.Frame)
 	// HandleMutes receives the mutes of the current teacher.
 	HandleMutes(mutes *class.Mutes)
-	// HandleLease receives a lease from a teacher or from another core.
-	HandleLease(subscriber *Subscriber, lease *wire.Lease)
+	// HandleHead receives another core's head of the log.
+	HandleHead(head *wire.Head)
+	// HandleStamps receives the stamps of a teacher or of another core.
+	HandleStamps(now timeline.Instant, sender *Subscriber, stamps *wire.Stamps)
 }
 
 // Channel is one class on a Server.

@@ -127,7 +127,9 @@ func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
 		return isPerson
 	case wire.ChunkFrame, wire.ChunkShard:
 		return isPerson && s.channel.ingest != nil && !s.isSuspended
-	case wire.ChunkLease:
+	case wire.ChunkHead:
+		return s.Feed.IsLocalOnly
+	case wire.ChunkStamps:
 		return s.channel.ingest != nil && (s.Identity.Role == link.RoleTeacher || s.Feed.IsLocalOnly)
 	default:
 		return s.acceptsStateChunk(kind)
@@ -154,8 +156,10 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 		} else {
 			s.Session.CountMalformed()
 		}
-	case wire.ChunkLease:
-		s.channel.ingest.HandleLease(s, &chunk.Lease)
+	case wire.ChunkHead:
+		s.channel.ingest.HandleHead(&chunk.Head)
+	case wire.ChunkStamps:
+		s.channel.ingest.HandleStamps(now, s, &chunk.Stamps)
 	case wire.ChunkFrame:
 		s.channel.ingest.HandlePublishedFrame(now, s, &chunk.Frame)
 	default:

@@ -15,10 +15,7 @@ type classState struct {
 	id      class.ID
 	cores   link.Cores
 	version partVersion
-	// generation is that of cores. needsConfirmation is set from a change until the teacher confirms an event to a
-	// current core, because a replaced one may be cut off and still carry the teacher's video.
-	generation        uint32
-	needsConfirmation bool
+	legacy  legacyStamping
 	// isArchived is set once an ended class has only files, of which those below firstFile are deleted.
 	isArchived bool
 	firstFile  FileID
@@ -32,8 +29,8 @@ type classState struct {
 	// recent holds the newest events of final, for watchers that are slightly behind.
 	recent    []Event
 	unstamped []unstampedEvent
-	// teacherSession is the newest that a Barrier has named.
-	teacherSession uint64
+	// lastReleases holds the index of each slot's last release.
+	lastReleases [class.SlotCount]class.EventIndex
 
 	slides  []slideRecord
 	members map[class.UserID]*member
@@ -235,7 +232,7 @@ func (c *classState) decideInvitation(teacher, student class.UserID) (class.Even
 	if c.head.Exclusions[student].IsBan {
 		return class.Event{}, class.RefusalForbidden
 	}
-	slot, isFound := c.head.Stage.FindFreeSlot()
+	slot, isFound := c.findFreeSlot()
 	if !isFound {
 		return class.Event{}, class.RefusalStageFull
 	}

@@ -6,28 +6,6 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestChangedCoresCountOnlyOnceTheTeacherHasConfirmedAnEvent(t *testing.T) {
-	s := newTestShard(t)
-	for sequence := range uint32(2) {
-		s.applyRequest(teacher, newDraw(sequence+1, sequence, 1))
-	}
-	s.applyBatch(13, Batch{CoreChanges: []CoreChange{{Class: testRoute.ID, Generation: 2, Cores: link.Cores{13, 12}}}})
-	s.applyBatch(14, Batch{CoreChanges: []CoreChange{{Class: testRoute.ID, Generation: 1, Cores: link.Cores{14, 12}}}})
-	for _, step := range []struct {
-		core        link.NodeID
-		isConfirmed bool
-		answerCount int
-	}{{11, true, 0}, {14, true, 0}, {12, false, 0}, {13, false, 0}, {13, true, 1}} {
-		if results := s.reportStamp(step.core, 1, 100, step.isConfirmed); len(results) != step.answerCount {
-			t.Fatalf("step %+v: results = %+v", step, results)
-		}
-	}
-	s.reportStamp(12, 2, 200, false)
-	if results := s.reportStamp(13, 2, 200, false); len(results) != 1 {
-		t.Errorf("results after both cores' reports = %+v", results)
-	}
-}
-
 func TestDirectoryIgnoresACoreChangeFromAnOlderGeneration(t *testing.T) {
 	directory := NewDirectory()
 	for index, command := range []DirectoryCommand{

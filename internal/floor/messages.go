@@ -115,23 +115,12 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 	}
 }
 
-// StampReport is the stamp that a core uses for one event.
-type StampReport struct {
-	Class class.ID           `cbor:"1,keyasint"`
-	Index class.EventIndex   `cbor:"2,keyasint"`
-	Stamp timeline.ClassTime `cbor:"3,keyasint"`
-	// IsConfirmed is set once the teacher's client has confirmed the event to this core.
-	IsConfirmed bool `cbor:"4,keyasint,omitempty"`
-	// TeacherSession is the session that confirmed it. A Barrier with a newer one voids the confirmation.
-	TeacherSession uint64 `cbor:"5,keyasint,omitempty"`
-}
-
 // Batch is what one relay worker or core proposes at a time. It becomes one log entry.
 type Batch struct {
-	Commands    []Command     `cbor:"1,keyasint,omitempty"`
-	Stamps      []StampReport `cbor:"2,keyasint,omitempty"`
-	Barriers    []Barrier     `cbor:"30,keyasint,omitempty"`
-	CoreChanges []CoreChange  `cbor:"40,keyasint,omitempty"`
+	Commands []Command     `cbor:"1,keyasint,omitempty"`
+	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
+	Claims   []EpochClaim  `cbor:"31,keyasint,omitempty"`
+	legacyBatch
 	// Archivals names ended classes that are to move from memory to files. The leader proposes them.
 	Archivals []class.ID `cbor:"60,keyasint,omitempty"`
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
@@ -145,8 +134,6 @@ type Batch struct {
 // Result ends the retries of a command.
 type Result struct {
 	Key Key `cbor:"1,keyasint"`
-	// Barrier answers a Barrier, for which Key holds only the class.
-	Barrier *BarrierResult `cbor:"30,keyasint,omitempty"`
 	// Answer is nil for a late copy of a request whose answer has been discarded.
 	Answer *Answer `cbor:"2,keyasint,omitempty"`
 	// Data answers a FileRead, and is empty if the file does not exist. The leader derives it from Source, if that is set.
@@ -163,6 +150,8 @@ type Watch struct {
 	Next class.EventIndex `cbor:"2,keyasint,omitempty"`
 	// Generation changes when the leader must send again from Next, after a lost Update.
 	Generation uint32 `cbor:"3,keyasint,omitempty"`
+	// HolderTime is the time of the newest watermark that the watcher has.
+	HolderTime timeline.ClassTime `cbor:"4,keyasint,omitempty"`
 }
 
 // Probe asks a group's leader for a Reply, and renews the sender's watches. Other replicas stay silent.
@@ -182,6 +171,8 @@ type Update struct {
 	// FinalIndex is the last event with a final stamp.
 	FinalIndex class.EventIndex `cbor:"6,keyasint,omitempty"`
 	HandCount  uint32           `cbor:"7,keyasint,omitempty"`
+	// HolderTime is the highest Watch.HolderTime, so that a core that is cut off from the holder leaves it the epoch.
+	HolderTime timeline.ClassTime `cbor:"30,keyasint,omitempty"`
 }
 
 // Detour is a probe, a proposal or a reply that passes through a follower, around a partition between

@@ -133,11 +133,5 @@ func (c *classState) deliverAnswer(call *routedCommand, answer class.Answer, out
 	if request := &call.Command.Request; request.Kind == class.RequestListHands && answer.Outcome == class.OutcomeAccepted {
 		answer.Hands, answer.RemainingHands = c.readHandPage(&request.Request)
 	}
-	if call.Command.Request.Kind == class.RequestAccept && answer.Refusal == class.RefusalAlreadyOnStage {
-		// A speaker who has rejoined starts at the grant's final stamp, and asks again until there is one.
-		if slot, isFound := c.final.Stage.FindUser(call.Command.User); isFound && c.final.Stage[slot].Grant > call.Command.Request.Fence {
-			answer.Stamp = c.final.Stage[slot].Since
-		}
-	}
 	call.sendAnswer(output, answer)
 }

@@ -50,7 +50,7 @@ func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
 	return s.classes[id]
 }
 
-// Apply implements StateMachine for an encoded Batch: its core changes, barriers, stamps, commands and archivals, in that order.
+// Apply implements StateMachine for an encoded Batch: its stamps, claims, commands and archivals, in that order.
 func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
 	var batch Batch
 	conditions, err := decodeProposal(proposal, &batch)
@@ -58,19 +58,7 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 		return err
 	}
 	s.conditions = conditions
-	for i := range batch.CoreChanges {
-		if state := s.classes[batch.CoreChanges[i].Class]; state != nil && state.version.admitEntry(index) {
-			state.changeCores(&batch.CoreChanges[i])
-		}
-	}
-	for i := range batch.Barriers {
-		s.applyBarrier(index, origin, &batch.Barriers[i], output)
-	}
-	for _, report := range batch.Stamps {
-		if state := s.classes[report.Class]; state != nil && state.version.admitEntry(index) {
-			state.recordStamp(origin.Node, report, output)
-		}
-	}
+	s.applyStamping(index, origin, &batch, output)
 	for i := range batch.Commands {
 		s.applyRoutedCommand(index, &routedCommand{Command: batch.Commands[i], Origin: origin}, output)
 	}

@@ -86,7 +86,9 @@ func (s *testShard) applyRequest(author link.Identity, request class.Request) []
 }
 
 func (s *testShard) reportStamp(node link.NodeID, index class.EventIndex, stamp timeline.ClassTime, isConfirmed bool) []Result {
-	return s.applyBatch(node, Batch{Stamps: []StampReport{{Class: testRoute.ID, Index: index, Stamp: stamp, IsConfirmed: isConfirmed}}})
+	report := StampReport{Class: testRoute.ID, Epoch: s.readClass(testRoute.ID).head.Epoch.Index, Index: index, Stamp: stamp}
+	report.IsConfirmed = isConfirmed
+	return s.applyBatch(node, Batch{Stamps: []StampReport{report}})
 }
 
 // requireAnswer applies request, stamps the newest event, and requires one answer with the refusal expected.
@@ -254,53 +256,12 @@ func TestSessionStateIsBounded(t *testing.T) {
 	}
 }
 
-func TestFinalStamps(t *testing.T) {
-	s := newTestShard(t)
-	for sequence := uint32(1); sequence <= 3; sequence++ {
-		if results := s.applyRequest(teacher, newDraw(sequence, sequence-1, 1)); len(results) != 0 {
-			t.Fatalf("request %d is answered without a stamp", sequence)
-		}
-	}
-	for i, step := range []struct {
-		report   StampReport
-		node     link.NodeID
-		expected []timeline.ClassTime
-	}{
-		{StampReport{Index: 1, Stamp: 500}, 11, nil},
-		{StampReport{Index: 1, Stamp: 900, IsConfirmed: true}, 99, nil},
-		{StampReport{Index: 4, Stamp: 900, IsConfirmed: true}, 11, nil},
-		{StampReport{Index: 2, Stamp: 450, IsConfirmed: true}, 12, nil},
-		{StampReport{Index: 1, Stamp: 400}, 12, []timeline.ClassTime{500, 500}},
-		{StampReport{Index: 1, Stamp: 950}, 12, nil},
-		{StampReport{Index: 3, Stamp: 600}, 11, nil},
-		{StampReport{Index: 3, Stamp: 700}, 12, []timeline.ClassTime{700}},
-	} {
-		var actual []timeline.ClassTime
-		for _, result := range s.reportStamp(step.node, step.report.Index, step.report.Stamp, step.report.IsConfirmed) {
-			actual = append(actual, result.Answer.Stamp)
-		}
-		if !slices.Equal(actual, step.expected) {
-			t.Fatalf("step %d: answers have stamps %v, expected %v", i, actual, step.expected)
-		}
-	}
-	if answer := s.requireAnswer(teacher, newDraw(2, 1, 1), 0); answer.Index != 2 || answer.Stamp != 500 {
-		t.Errorf("the repeated request has answer %+v", answer)
-	}
-
-	s.applyRequest(teacher, newDraw(4, 0, 4))
-	update := s.ReadUpdate(testRoute.ID, 0)
-	state, err := class.DecodeState(s.PrepareSnapshot(testRoute.ID).Encode())
-	if err != nil || state.Index != 3 || state.Stamp != 700 || update.First != 4 || len(update.Events) != 1 || update.Events[0].Stamp != 0 {
-		t.Errorf("snapshot at %d is followed by %+v: %v", state.Index, update.Events, err)
-	}
-}
-
 func TestEncodingIgnoresTheEntriesAfterItsPreparation(t *testing.T) {
 	frozen, other := newTestShard(t), newTestShard(t)
 	applyRequest := func(s *testShard, index uint64, request class.Request) {
 		request.Sequence, request.After, request.Oldest = uint32(index), uint32(index-1), 1
 		batch := Batch{Commands: []Command{NewCommand(&teacher, &request)}}
-		report := Batch{Stamps: []StampReport{{Class: testRoute.ID, Index: class.EventIndex(index), Stamp: timeline.ClassTime(100 * index), IsConfirmed: true}}}
+		report := Batch{Stamps: []StampReport{{Class: testRoute.ID, Index: class.EventIndex(index), Stamp: timeline.ClassTime(100 * index), legacyConfirmation: confirmed}}}
 		for offset, proposal := range []*Batch{&batch, &report} {
 			if err := s.Apply(2*index+uint64(offset), link.Address{Node: 11}, EncodeBody(proposal), &recordedOutput{}); err != nil {
 				t.Fatal(err)
@@ -382,7 +343,7 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 	}
 	for sequence := uint32(MaxUnstampedCount + 1); sequence < 50_000; sequence++ {
 		for state.final.Index < state.head.Index {
-			state.recordStamp(11, StampReport{Index: state.final.Index + 1, Stamp: 1, IsConfirmed: true}, output)
+			state.finalizeEvents(state.final.Index+1, 1, output)
 		}
 		applyDraw(sequence)
 	}
@@ -395,7 +356,8 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	for _, request := range []class.Request{newDraw(1, 0, 0), {Sequence: 1, Kind: class.RequestInvite, User: "a"}, {Sequence: 1, Kind: class.RequestListHands}} {
-		f.Add(EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}, Stamps: []StampReport{{Class: 1, Index: 1, Stamp: 5, IsConfirmed: true}}}))
+		stamps, claims := []StampReport{{Class: 1, Epoch: 1, Index: 2, Stamp: 5}}, []EpochClaim{{Class: 1, Holder: 1, Time: 3}}
+		f.Add(EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}, Stamps: stamps, Claims: claims}))
 	}
 	f.Add(EncodeBody(&DirectoryCommand{Token: 1, Operation: DirectoryCreate, Name: "a"}))
 	f.Fuzz(func(t *testing.T, proposal []byte) {
@@ -411,25 +373,4 @@ func FuzzApply(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestBarrierVoidsTheConfirmationsOfOlderTeacherSessions(t *testing.T) {
-	s := newTestShard(t)
-	sendBarrier := func(session uint64) BarrierResult {
-		return *s.applyBatch(12, Batch{Barriers: []Barrier{{Class: testRoute.ID, Cores: testRoute.Cores, TeacherSession: session, SentAt: 50}}})[0].Barrier
-	}
-	confirmStamp := func(session uint64) []Result {
-		return s.applyBatch(11, Batch{Stamps: []StampReport{{Class: testRoute.ID, Index: 1, Stamp: 100, IsConfirmed: true, TeacherSession: session}}})
-	}
-	sendBarrier(8)
-	s.applyRequest(teacher, class.Request{Kind: class.RequestInvite, User: "student"})
-	if result, expected := sendBarrier(7), (BarrierResult{TeacherSession: 8, SentAt: 50, HeadIndex: 1}); result != expected {
-		t.Errorf("result is %+v, expected %+v", result, expected)
-	}
-	if results := confirmStamp(7); len(results) != 0 {
-		t.Errorf("results of the older session's confirmation are %+v, expected none", results)
-	}
-	if results := confirmStamp(8); len(results) != 1 || sendBarrier(0).FinalIndex != 1 {
-		t.Errorf("results of the newest session's confirmation are %+v, expected the answer", results)
-	}
 }

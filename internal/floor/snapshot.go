@@ -40,14 +40,11 @@ type classSnapshot struct {
 	Cores     link.Cores       `cbor:"2,keyasint"`
 	Recent    []Event          `cbor:"4,keyasint,omitempty"`
 	Unstamped []unstampedEvent `cbor:"5,keyasint,omitempty"`
-	// TeacherSession is classState.teacherSession.
-	TeacherSession uint64 `cbor:"30,keyasint,omitempty"`
+	legacyStamping
+	LastReleases [class.SlotCount]class.EventIndex `cbor:"31,keyasint,omitzero"`
 	// Members starts with the HandCount members whose hands are raised, in queue order.
 	Members   []*member `cbor:"6,keyasint,omitempty"`
 	HandCount int       `cbor:"7,keyasint,omitempty"`
-
-	Generation        uint32 `cbor:"40,keyasint,omitempty"`
-	NeedsConfirmation bool   `cbor:"41,keyasint,omitempty"`
 
 	Quizzes        []QuizRecord      `cbor:"9,keyasint,omitempty"`
 	Questions      []waitingQuestion `cbor:"10,keyasint,omitempty"`
@@ -123,12 +120,11 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 
 func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
-		ID: c.id, Cores: c.cores, Generation: c.generation, NeedsConfirmation: c.needsConfirmation, Slides: c.slides,
+		ID: c.id, Cores: c.cores, legacyStamping: c.legacy, LastReleases: c.lastReleases, Slides: c.slides,
 		Recent: c.recent, Unstamped: c.unstamped, HandCount: len(c.hands),
 		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders,
 		IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Gaps: c.gaps,
 	}
-	snapshot.TeacherSession = c.teacherSession
 	snapshot.Members, snapshot.LastHandNumber = slices.Clone(c.hands), c.lastHandNumber
 	// Sorting the students too would take a third of the time for a large class.
 	var others []*member
@@ -148,13 +144,12 @@ func (c *classState) takeSnapshot() classSnapshot {
 
 func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 	state := s.newClassState(snapshot.ID, snapshot.Cores)
-	state.generation, state.needsConfirmation = snapshot.Generation, snapshot.NeedsConfirmation
+	state.legacy, state.lastReleases = snapshot.legacyStamping, snapshot.LastReleases
 	state.slides = snapshot.Slides
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
 	state.recorders, state.gaps = snapshot.Recorders, snapshot.Gaps
 	state.isArchived, state.firstFile, state.auditCount = snapshot.IsArchived, snapshot.FirstFile, snapshot.AuditCount
 	state.recent, state.unstamped = snapshot.Recent, snapshot.Unstamped
-	state.teacherSession = snapshot.TeacherSession
 	if err := state.restoreStates(final); err != nil {
 		return nil, err
 	}

@@ -1,12 +1,12 @@
 package floor
 
 import (
-	"slices"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
+
+// This file holds floor control's side of rules 1 and 4 of package stamping.
 
 const (
 	// MaxUnstampedCount is the number of events without a final stamp at which ordered requests wait.
@@ -15,14 +15,34 @@ const (
 	maxRecentCount = 1024
 )
 
+// EpochClaim opens an epoch for Holder at the class time Time, if Previous is still the current one. A repeated or
+// late claim thus has no effect. User and Name are those of a teacher.
+type EpochClaim struct {
+	Class    class.ID           `cbor:"1,keyasint"`
+	Previous class.EventIndex   `cbor:"2,keyasint,omitempty"`
+	Holder   uint64             `cbor:"3,keyasint"`
+	Time     timeline.ClassTime `cbor:"4,keyasint"`
+	User     class.UserID       `cbor:"5,keyasint,omitempty"`
+	Name     string             `cbor:"6,keyasint,omitempty"`
+}
+
+// StampReport is the stamp that the holder of Epoch has given to the events after Previous, through Index. It applies only
+// once Previous is final, so that each event keeps the stamp with which it was forwarded.
+type StampReport struct {
+	Class    class.ID           `cbor:"1,keyasint"`
+	Index    class.EventIndex   `cbor:"2,keyasint"`
+	Stamp    timeline.ClassTime `cbor:"3,keyasint"`
+	Epoch    class.EventIndex   `cbor:"6,keyasint,omitempty"`
+	Previous class.EventIndex   `cbor:"7,keyasint,omitempty"`
+	legacyConfirmation
+}
+
 // unstampedEvent is a committed event that has no final stamp yet.
 type unstampedEvent struct {
 	Event Event `cbor:"1,keyasint"`
-	// Reports holds the highest stamp that each of classState.cores has reported, or 0.
-	Reports     [link.MaxCoreCount]timeline.ClassTime `cbor:"2,keyasint"`
-	IsConfirmed bool                                  `cbor:"3,keyasint,omitempty"`
 	// Waiter is nil for an event that a node requested.
 	Waiter *waiter `cbor:"4,keyasint,omitempty"`
+	legacyReports
 }
 
 // waiter is the request that an event's final stamp answers.
@@ -34,51 +54,73 @@ type waiter struct {
 // appendEvent gives event the next index and returns that index.
 func (c *classState) appendEvent(event class.Event, author *waiter, output Output) class.EventIndex {
 	event.Index = c.head.Index + 1
+	if event.Kind == class.EventRelease && c.head.Epoch.Index != 0 {
+		c.lastReleases[event.Slot] = event.Index
+	}
 	c.head.Apply(&event)
 	c.unstamped = append(c.unstamped, unstampedEvent{Event: Event{event}, Waiter: author})
 	output.NotifyEvent(c.id)
 	return event.Index
 }
 
-// recordStamp notes a core's report, and finalizes in index order every event that it completes.
-func (c *classState) recordStamp(core link.NodeID, report StampReport, output Output) {
-	coreIndex := slices.Index(c.cores[:], core)
-	if coreIndex < 0 || report.Index <= c.final.Index || report.Index > c.head.Index || report.Stamp > class.MaxStamp {
-		return
-	}
-	reported := &c.unstamped[report.Index-c.final.Index-1]
-	// A stamp of 0 means "none", so the lowest final stamp is 1.
-	reported.Reports[coreIndex] = max(reported.Reports[coreIndex], report.Stamp, 1)
-	reported.IsConfirmed = reported.IsConfirmed || report.IsConfirmed && report.TeacherSession >= c.teacherSession
-	c.needsConfirmation = c.needsConfirmation && !report.IsConfirmed
-	for len(c.unstamped) > 0 && c.canFinalize(&c.unstamped[0]) {
-		c.finalizeOldestEvent(output)
-	}
-}
-
-// canFinalize reports whether no core can carry the teacher's video past the event without having it:
-// either every core has it, or the teacher's client has it and hands it to the next core.
-func (c *classState) canFinalize(candidate *unstampedEvent) bool {
-	for index, core := range c.cores {
-		if core != 0 && candidate.Reports[index] == 0 {
-			return candidate.IsConfirmed
+// findFreeSlot returns the slot that has been free longest, because a grant cannot start soon after a release in its slot.
+func (c *classState) findFreeSlot() (found class.Slot, isFound bool) {
+	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
+		if c.head.Stage[slot].User == "" && (found == 0 || c.lastReleases[slot] < c.lastReleases[found]) {
+			found = slot
 		}
 	}
-	return candidate.IsConfirmed || !c.needsConfirmation
+	return found, found != 0
 }
 
-func (c *classState) finalizeOldestEvent(output Output) {
-	oldest := c.unstamped[0]
-	c.unstamped = c.unstamped[1:]
-	event := oldest.Event
-	event.Stamp = max(slices.Max(oldest.Reports[:]), c.final.Stamp)
-	c.applyFinalEvent(&event.Event)
-	c.recent = append(c.recent, event)
-	c.recent = c.recent[max(0, len(c.recent)-maxRecentCount):]
-	if oldest.Waiter == nil {
-		return
+// applyStamping applies the claims and the stamps of the entry at index.
+func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, output Output) {
+	s.applyLegacyStamping(index, origin, batch, output)
+	for _, report := range batch.Stamps {
+		state := s.classes[report.Class]
+		isCurrent := state != nil && report.Epoch != 0 && report.Epoch == state.head.Epoch.Index
+		if isCurrent && report.Previous <= state.final.Index && state.version.admitEntry(index) {
+			state.finalizeEvents(report.Index, report.Stamp, output)
+		}
 	}
-	key := oldest.Waiter.Key
+	for _, claim := range batch.Claims {
+		if claim.Class == 0 || claim.Time > class.MaxStamp || len(claim.User) > class.MaxUserIDSize || len(claim.Name) > class.MaxNameSize {
+			continue
+		}
+		if state := s.getOrCreateClass(claim.Class, link.Cores{}); claim.Previous == state.head.Epoch.Index && state.version.admitEntry(index) {
+			state.openEpoch(&claim, output)
+		}
+	}
+}
+
+// openEpoch stamps every waiting event, so that the new holder inherits none. After the class's end it does only that.
+func (c *classState) openEpoch(claim *EpochClaim, output Output) {
+	if !c.head.Ended {
+		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
+		c.appendEvent(event, nil, output)
+	}
+	c.finalizeEvents(c.head.Index, claim.Time, output)
+}
+
+// finalizeEvents gives stamp to the waiting events through the index last, and answers their authors.
+func (c *classState) finalizeEvents(last class.EventIndex, stamp timeline.ClassTime, output Output) {
+	for c.final.Index < last && last <= c.head.Index && stamp <= class.MaxStamp {
+		oldest := c.unstamped[0]
+		c.unstamped = c.unstamped[1:]
+		event := oldest.Event
+		// A stamp of 0 means "none".
+		event.Stamp = max(stamp, c.final.Stamp, 1)
+		c.applyFinalEvent(&event.Event)
+		c.recent = append(c.recent, event)
+		c.recent = c.recent[max(0, len(c.recent)-maxRecentCount):]
+		if oldest.Waiter != nil {
+			c.answerWaiter(oldest.Waiter, &event.Event, output)
+		}
+	}
+}
+
+func (c *classState) answerWaiter(author *waiter, event *class.Event, output Output) {
+	key := author.Key
 	answer := Answer{class.Answer{Sequence: key.Sequence, Outcome: class.OutcomeAccepted, Index: event.Index, Stamp: event.Stamp}}
 	if current := c.members[key.User].getSession(key.Session); current != nil {
 		if index, isFound := current.findAnswer(key.Sequence); isFound {
@@ -86,5 +128,5 @@ func (c *classState) finalizeOldestEvent(output Output) {
 		}
 	}
 	answer.HandCount = c.getHandCount()
-	output.SendResult(oldest.Waiter.Origin, Result{Key: key, Answer: &answer})
+	output.SendResult(author.Origin, Result{Key: key, Answer: &answer})
 }

@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -20,6 +21,8 @@ type Config struct {
 	Video  VideoPreference
 	// OutputDelay is the time that the driver's codecs and audio queue add. The limits of the delay include it.
 	OutputDelay time.Duration
+	// EpochStore, if set, lets a teacher who reloads while floor control has no quorum keep the video and the speakers.
+	EpochStore stamping.Store
 	// HandleRenewal, if set, receives a fresh ticket or relay list. The driver uses it for later dials.
 	HandleRenewal func(notice *wire.Notice)
 	// HandleSlide, if set, receives the image of each slide once, usually before its page is shown, and may

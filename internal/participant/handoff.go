@@ -41,9 +41,6 @@ type handoff struct {
 	acceptAt            timeline.Instant
 	// reportedInvitation is the invitation that the last reported phase refers to.
 	reportedInvitation class.EventIndex
-	// finalSequence is the last RequestAccept that was accepted, and grantStamp its final stamp.
-	finalSequence uint32
-	grantStamp    timeline.ClassTime
 }
 
 func (h *handoff) hasSlot() bool { return h.slot != class.TeacherSlot }
@@ -69,20 +66,9 @@ func (h *handoff) findSlot(now timeline.Instant, identity *link.Identity, stamp 
 }
 
 func (h *handoff) handleAnswer(now timeline.Instant, answer *class.Answer) {
-	switch {
-	case answer.Sequence != h.acceptSequence:
-	case answer.Stamp != 0:
-		// A refusal has a stamp if an earlier session got the grant, and that is final.
-		h.finalSequence, h.grantStamp = answer.Sequence, answer.Stamp
-	case answer.Outcome == class.OutcomeRefused:
+	if answer.Sequence == h.acceptSequence && answer.Outcome == class.OutcomeRefused {
 		h.acceptSequence, h.acceptAt = 0, now.Add(acceptRetryInterval)
 	}
-}
-
-// hasFinalGrant is false until RequestAccept is answered. The final stamp can be later than the event's,
-// and would then put frames that were played outside their grant.
-func (h *handoff) hasFinalGrant() bool {
-	return h.holder.Grant != 0 && h.acceptSequence != 0 && h.acceptSequence == h.finalSequence
 }
 
 // Accept gives the person's consent to the current invitation. The participant asks for the grant
@@ -112,7 +98,7 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 		phase = PhaseEnded
 	case p.player.GetPosition() == 0:
 		phase = PhaseConnecting
-	case p.isTeacher() || h.hasFinalGrant() && h.hasConsent():
+	case p.isTeacher() || h.holder.Grant != 0 && h.hasConsent() && (p.phase == PhaseOnStage || p.routes.isOnCore()):
 		phase = PhaseOnStage
 	case h.hasSlot():
 		phase = PhaseInvited
@@ -149,8 +135,12 @@ func (p *Participant) probeUplink(now timeline.Instant) {
 
 func (p *Participant) requestGrantIfReady(now timeline.Instant, goal playout.Goal) {
 	h := &p.handoff
-	isReady := p.routes.isOnCore() && (h.holder.Grant != 0 || p.getDelay(now) <= max(goal.Target, playout.StageLimit) || now.Sub(h.changedAt) > catchUpTimeout)
+	isReady := p.routes.isOnCore() && (p.getDelay(now) <= max(goal.Target, playout.StageLimit) || now.Sub(h.changedAt) > catchUpTimeout)
 	if !isReady || !h.hasConsent() || h.acceptSequence != 0 || now < h.acceptAt {
+		return
+	}
+	if p.upstream.Clock.GetClassTime(now) < h.holder.Since {
+		// Some clients may still play the slot's last speaker, so this one would not be heard yet.
 		return
 	}
 	// A full outbox leaves acceptSequence 0, so the next Advance tries again.

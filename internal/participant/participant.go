@@ -6,6 +6,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant/playout"
+	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -13,9 +14,6 @@ import (
 
 // catchUpLead is how much the delay can fall before a parent has heard of it.
 const catchUpLead = 200 * time.Millisecond
-
-// stampRetention is how long a teacher keeps stamps for its next core. Older ones are final.
-const stampRetention = 3 * time.Second
 
 // Participant is one person's client in one class. It implements link.Machine, and its driver calls
 // Advance after any other method.
@@ -26,7 +24,6 @@ type Participant struct {
 	player   *playout.Player
 	routes   routes
 	handoff  handoff
-	lessor   lessor
 	hand     handPosition
 	outbox   class.Outbox
 	hearing  hearingMeter
@@ -37,6 +34,8 @@ type Participant struct {
 	// Until networkDueAt, a viewer's Advance may only play. Any input resets it to 0. networkPolledAt is the
 	// last Advance that did more.
 	networkDueAt, networkPolledAt timeline.Instant
+	// stamper is nil for all but a teacher.
+	stamper *stamping.Stamper
 	// publisher is nil until the first frame.
 	publisher *publisher
 
@@ -54,6 +53,9 @@ func New(config Config, network link.Network, output Output) *Participant {
 	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, upstreamOwner{p})
 	p.upstream.HandleNotice, p.upstream.Slides.HandleSlide = p.handleNotice, config.HandleSlide
 	p.routes = newRoutes(p.upstream, &config)
+	if p.isTeacher() {
+		p.stamper = p.newStamper()
+	}
 	return p
 }
 
@@ -83,8 +85,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	deadline := now.Add(wire.HeartbeatInterval)
 	if p.upstream.TakeRewind(now) {
 		p.player.Rewind()
-		p.lessor.forgetTimes()
-		p.publisher, p.handoff.releaseStamp, p.handoff.grantStamp = nil, 0, 0
+		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
 	p.applyMutes(now)
 	if session := p.routes.getSession(); session != nil {
@@ -125,7 +126,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 		p.outbox.RepeatAll(now)
 	}
 	if p.isTeacher() {
-		p.lessor.renewLease(now, &p.routes)
+		p.advanceStamping(now)
 	}
 	p.sendRequests(now)
 	p.reportState(now)
@@ -234,14 +235,6 @@ func (o upstreamOwner) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 
 func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 	o.player.HandleEvent(now, event)
-	if o.isTeacher() {
-		o.lessor.recordEvent(event)
-		stamps := &o.upstream.Stamps
-		*stamps = append(*stamps, event.Stamp)
-		for len(*stamps) > wire.MaxStampCount || event.Stamp.Sub((*stamps)[0]) > stampRetention {
-			*stamps = (*stamps)[1:]
-		}
-	}
 	if event.Kind == class.EventInvite {
 		o.hand.handleInvitation(event.User == o.config.Identity.User)
 	}
@@ -253,7 +246,7 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 
 func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
 	o.player.HandleSnapshot(now, header, snapshot)
-	o.handoff.stage, o.upstream.Stamps, o.lessor.lease.LastRelease = header.Stage, nil, header.Index
+	o.handoff.stage = header.Stage
 	o.handoff.findSlot(now, &o.config.Identity, header.Stamp)
 }
 
@@ -263,6 +256,7 @@ func (o upstreamOwner) HandlePage(now timeline.Instant, page *class.PageImage) {
 
 func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, source *stream.Source, heartbeat *wire.Heartbeat) {
 	o.handCount = heartbeat.HandCount
+	o.player.HandleWatermark(heartbeat.Watermark)
 	o.hand.handleCount(now, heartbeat.HandCount)
 	if !o.isTeacher() {
 		o.routes.followTeacher(heartbeat.TeacherCore)

@@ -119,7 +119,7 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 		return false
 	}
 	// The grant arrived before this capture, so a class time before its stamp is an error of the clock.
-	frame.Capture = max(p.publisher.convertCapture(now, capture, trackID), holder.Since, p.handoff.grantStamp, track.lastCapture+1)
+	frame.Capture = max(p.publisher.convertCapture(now, capture, trackID), holder.Since, track.lastCapture+1)
 	if !frame.IsAudio() {
 		if !isIndependent {
 			frame.ReferenceDistance = uint16(track.next - track.reference)
@@ -128,7 +128,7 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 			track.reference, track.hasReference = track.next, true
 		}
 		if p.isTeacher() {
-			frame.EventIndex = max(p.upstream.Merger.GetNextEvent(), 1) - 1
+			frame.EventIndex = p.stamper.MarkFrame(p.upstream.Clock.GetClassTime(now), frame.Capture)
 		}
 	}
 	p.publisher.addFrame(now, frame, track)

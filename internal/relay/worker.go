@@ -146,7 +146,7 @@ func (s answerSink) HandleAnswer(now timeline.Instant, origin link.ConnID, answe
 
 func (answerSink) HandleEvent(timeline.Instant, class.ID, *class.Event) {}
 func (answerSink) HandleSnapshot(timeline.Instant, class.ID, []byte)    {}
-func (answerSink) HandleBarrierResult(class.ID, *floor.BarrierResult)   {}
+func (answerSink) HandleProgress(timeline.Instant, *floor.Update)       {}
 func (answerSink) HandleHandCount(timeline.Instant, class.ID, uint32)   {}
 
 // StartDrain asks every child to move to another parent. The worker serves each until it has.

@@ -71,6 +71,8 @@ type Source struct {
 	pingedAt     timeline.Instant
 	pingCount    int
 	replicated   sourceState
+
+	headSender, stampsSender LatestSender
 	// isBehind is set when the parent has reported a clock that this node must correct.
 	isBehind bool
 
@@ -141,7 +143,7 @@ func (s *Source) IsDelivering(now timeline.Instant, maxAge time.Duration) bool {
 
 // AcceptsChunk implements Handler.
 func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
-	return kind != wire.ChunkSubscription && kind != wire.ChunkRequest && kind != wire.ChunkLease
+	return kind != wire.ChunkSubscription && kind != wire.ChunkRequest && kind != wire.ChunkStamps
 }
 
 // HandleChunk implements Handler.
@@ -229,9 +231,6 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 	}
 	if s.upstream.Clock.IsSet() {
 		next.Clock, next.SentAt = s.upstream.Clock.GetClassTime(now), now
-	}
-	if next.Active && !next.IsBackup {
-		next.Stamps = s.upstream.Stamps
 	}
 	s.Session.cancelMessages(wire.ChunkSubscription)
 	if !s.Session.QueueChunk(LaneMessages, wire.AppendSubscription(nil, &next), OriginControl) {

@@ -29,10 +29,8 @@ type Upstream struct {
 	Clock  timeline.Clock
 	// OwnsClock keeps a clock that is set from following the parents. The primary core sets it.
 	OwnsClock bool
-	// Stamps is passed to every parent that becomes the source of media. See wire.Subscription.
-	Stamps []timeline.ClassTime
-	// ObserveFrame, if set, receives every frame from a parent before it is merged, duplicates included.
-	ObserveFrame func(frame *wire.Frame)
+	// HandleHead, if set, receives each head of the log that a core sends.
+	HandleHead func(head *wire.Head)
 	// HandleNotice, if set, receives each notice, possibly more than once.
 	HandleNotice func(now timeline.Instant, notice *wire.Notice)
 
@@ -162,9 +160,6 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	var err error
 	switch chunk.Kind {
 	case wire.ChunkFrame:
-		if u.ObserveFrame != nil {
-			u.ObserveFrame(&chunk.Frame)
-		}
 		u.Merger.AddFrame(now, &chunk.Frame)
 	case wire.ChunkEvent:
 		var event class.Event
@@ -184,6 +179,10 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		var notice wire.Notice
 		if notice, err = wire.DecodeNotice(chunk.Body); err == nil && u.HandleNotice != nil {
 			u.HandleNotice(now, &notice)
+		}
+	case wire.ChunkHead:
+		if u.HandleHead != nil {
+			u.HandleHead(&chunk.Head)
 		}
 	case wire.ChunkHeartbeat:
 		if source.demand.Active && !source.demand.IsBackup && chunk.Heartbeat.Time > u.heartbeatTime {

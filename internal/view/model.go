@@ -17,6 +17,7 @@ var (
 		class.EventBoard:   "board",
 		class.EventMute:    "mute",
 		class.EventEnd:     "end",
+		class.EventEpoch:   "epoch",
 
 		class.EventQuizOpen:        "quizOpen",
 		class.EventQuizClose:       "quizClose",

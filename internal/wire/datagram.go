@@ -92,7 +92,8 @@ type Chunk struct {
 	PageRequest  PageRequest
 	Audience     Audience
 	Report       Report
-	Lease        Lease
+	Head         Head
+	Stamps       Stamps
 	// Body is the encoding of an event, a request, an answer, a snapshot or the mutes.
 	Body []byte
 }
@@ -112,8 +113,10 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Heartbeat = readHeartbeat(r)
 	case ChunkSubscription:
 		chunk.Subscription = readSubscription(r)
-	case ChunkLease:
-		chunk.Lease = readLease(r)
+	case ChunkHead:
+		chunk.Head = readHead(r)
+	case ChunkStamps:
+		chunk.Stamps = readStamps(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
 	case ChunkEvent, ChunkRequest, ChunkAnswer, ChunkSnapshot, ChunkMutes, ChunkNotice, ChunkSlideRequest:

@@ -38,7 +38,7 @@ type Frame struct {
 	Sequence uint32
 	// Capture is the time of the first sample. Only the publisher writes it.
 	Capture timeline.ClassTime
-	// EventIndex is, in the teacher's video, the last event stamped at or before Capture.
+	// EventIndex is, in the teacher's video, the mark: the last event stamped at or before Capture, or 0 without an epoch.
 	EventIndex class.EventIndex
 	// ReferenceDistance is Sequence minus the sequence number of the video frame that this one
 	// depends on, or 0 in a keyframe.

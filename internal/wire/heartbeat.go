@@ -16,7 +16,9 @@ type Heartbeat struct {
 	Time timeline.ClassTime
 	// EventIndex is the last event stamped at or before Time.
 	EventIndex class.EventIndex
-	HandCount  uint32
+	// Watermark is the newest that the core has from the holder of an epoch.
+	Watermark Watermark
+	HandCount uint32
 	// UplinkDelay is the age by which nearly all audio of the current publishers reaches the core.
 	UplinkDelay time.Duration
 	// The remaining fields describe the sender's path, and each hop may rewrite them.
@@ -60,7 +62,7 @@ const hopCountShift, reachShift = 2, 5
 // AppendHeartbeat appends a ChunkHeartbeat.
 func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkHeartbeat)), h.Time)
-	dst = codec.AppendUint(dst, h.EventIndex)
+	dst = appendWatermark(codec.AppendUint(dst, h.EventIndex), h.Watermark)
 	dst = codec.AppendUint(dst, h.HandCount)
 	dst = codec.AppendUint(appendMilliseconds(dst, h.UplinkDelay), h.TeacherCore)
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
@@ -71,6 +73,7 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 	heartbeat := Heartbeat{
 		Time:        readClassTime(r),
 		EventIndex:  readEventIndex(r),
+		Watermark:   readWatermark(r),
 		HandCount:   uint32(r.ReadUint(math.MaxUint32)),
 		UplinkDelay: readMilliseconds(r),
 		TeacherCore: link.NodeID(r.ReadUint(math.MaxUint16)),

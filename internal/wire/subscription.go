@@ -81,12 +81,7 @@ type Subscription struct {
 	// parent that has restarted, and lets a parent tell a queue from a long path.
 	Clock  timeline.ClassTime
 	SentAt timeline.Instant
-	// Stamps holds the stamps of the events just before From.NextEvent. Only the teacher sends them.
-	Stamps []timeline.ClassTime
 }
-
-// MaxStampCount bounds Subscription.Stamps.
-const MaxStampCount = 128
 
 const (
 	activeFlag = 1 << iota
@@ -109,10 +104,6 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(dst, max(s.From.StudentVideo, 0))
 	dst = codec.AppendUint(dst, max(s.Clock, 0))
 	dst = codec.AppendUint(dst, s.SentAt)
-	dst = codec.AppendUint(dst, len(s.Stamps))
-	for _, stamp := range s.Stamps {
-		dst = codec.AppendUint(dst, stamp)
-	}
 	if len(s.From.Held) > 0 {
 		dst = codec.AppendUint(dst, len(s.From.Held))
 	}
@@ -143,7 +134,6 @@ func readSubscription(r *codec.Reader) Subscription {
 		},
 		Clock:  readClassTime(r),
 		SentAt: readInstant(r),
-		Stamps: readStamps(r),
 	}
 	if flags&heldAudioFlag != 0 {
 		for range r.ReadUint(class.SlotCount) {
@@ -153,11 +143,4 @@ func readSubscription(r *codec.Reader) Subscription {
 		}
 	}
 	return subscription
-}
-
-func readStamps(r *codec.Reader) (stamps []timeline.ClassTime) {
-	for range r.ReadUint(MaxStampCount) {
-		stamps = append(stamps, readClassTime(r))
-	}
-	return stamps
 }

@@ -40,8 +40,8 @@ type Sink interface {
 	// HandleSnapshot delivers, and transfers ownership of, an encoded class.State of finally stamped
 	// events. The next event follows it.
 	HandleSnapshot(now timeline.Instant, id class.ID, state []byte)
-	// HandleBarrierResult delivers the result of SendBarrier.
-	HandleBarrierResult(id class.ID, result *floor.BarrierResult)
+	// HandleProgress follows the snapshot and the events of each update of a watched class.
+	HandleProgress(now timeline.Instant, update *floor.Update)
 	// HandleHandCount reports a change of a watched class's hand count, at most every probeInterval.
 	HandleHandCount(now timeline.Instant, id class.ID, count uint32)
 }

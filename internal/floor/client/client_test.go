@@ -62,7 +62,7 @@ func (s *scriptedShard) HandleSnapshot(timeline.Instant, class.ID, []byte) {
 	s.t.Error("unexpected snapshot")
 }
 
-func (*scriptedShard) HandleBarrierResult(class.ID, *floor.BarrierResult) {}
+func (*scriptedShard) HandleProgress(timeline.Instant, *floor.Update)     {}
 func (*scriptedShard) HandleHandCount(timeline.Instant, class.ID, uint32) {}
 
 func (s *scriptedShard) runFor(duration time.Duration) {

@@ -17,7 +17,7 @@ type orderSink struct {
 
 func (*orderSink) Send(link.Address, []byte)                                 {}
 func (*orderSink) HandleAnswer(timeline.Instant, link.ConnID, *class.Answer) {}
-func (*orderSink) HandleBarrierResult(class.ID, *floor.BarrierResult)        {}
+func (*orderSink) HandleProgress(timeline.Instant, *floor.Update)            {}
 func (*orderSink) HandleHandCount(timeline.Instant, class.ID, uint32)        {}
 func (s *orderSink) HandleSnapshot(timeline.Instant, class.ID, []byte)       { s.next = 0 }
 

@@ -143,10 +143,6 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 		}
 	}
 	for _, result := range reply.Results {
-		if result.Barrier != nil {
-			s.client.sink.HandleBarrierResult(result.Key.Class, result.Barrier)
-			continue
-		}
 		answered := s.calls[result.Key]
 		if answered == nil {
 			continue
@@ -212,10 +208,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	// Visits, which are large and not urgent, follow in a batch of their own.
 	var batch, visits floor.Batch
 	for _, watched := range s.watches {
-		stampCount := len(batch.Stamps)
-		if batch.Stamps = watched.appendDueReports(now, batch.Stamps); len(batch.Stamps) > stampCount && watched.coreChange.Generation > 0 {
-			batch.CoreChanges = append(batch.CoreChanges, watched.coreChange)
-		}
+		batch.Stamps = watched.appendDueReports(now, batch.Stamps)
 	}
 	if len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < s.nextBatch {
 		return s.nextBatch
@@ -255,5 +248,5 @@ func (s *shardClient) sendBatch(now timeline.Instant, batch *floor.Batch) {
 	s.client.stats.SentBatches++
 	s.client.stats.SentCommands += uint64(len(batch.Commands))
 	s.nextBatch = now.Add(handBatchInterval)
-	batch.Commands, batch.Stamps, batch.CoreChanges = batch.Commands[:0], nil, nil
+	batch.Commands, batch.Stamps = batch.Commands[:0], nil
 }

@@ -1,13 +1,19 @@
 package client
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+)
+
+// A class's claims cost at most 20 log entries a second, whatever a teacher's client sends.
+const (
+	claimCost  = 50 * time.Millisecond
+	claimBurst = 4 * claimCost
 )
 
 // watch is a core's subscription to a class, and its stamps that are not final yet.
@@ -16,19 +22,16 @@ type watch struct {
 	// position.Next is the next event to pass to the Sink.
 	position   floor.Watch
 	finalIndex class.EventIndex
-	// coreChange accompanies the reports unless its Generation is 0.
-	coreChange floor.CoreChange
 	handCount  uint32
 	// nextHandCount coalesces the counts that arrive with a burst of events.
 	nextHandCount timeline.Instant
 
 	// reports is in index order and starts after finalIndex.
-	reports          []stampReport
-	confirmedThrough class.EventIndex
-	// teacherSession has confirmed the events through confirmedThrough.
-	teacherSession uint64
+	reports []stampReport
 	// reportAt is the earliest sendAt of reports.
 	reportAt timeline.Instant
+
+	claimLimit timeline.Bucket
 
 	slides slideReader
 }
@@ -36,6 +39,7 @@ type watch struct {
 type stampReport struct {
 	floor.StampReport
 	sendAt timeline.Instant
+	isSent bool
 }
 
 // Watch delivers a class's committed events from index next to the Sink, in order and without gaps.
@@ -55,14 +59,6 @@ func (c *Client) Watch(now timeline.Instant, route link.ClassRoute, next class.E
 	watched.restartUpdates(now)
 }
 
-// ReportCores makes the shard of a watched class count the stamps of the cores in change.
-func (c *Client) ReportCores(change floor.CoreChange) {
-	if watched := c.watches[change.Class]; watched != nil {
-		watched.coreChange = change
-		watched.repeatReports()
-	}
-}
-
 // Unwatch ends a Watch and abandons its stamp reports.
 func (c *Client) Unwatch(id class.ID) {
 	if watched := c.watches[id]; watched != nil {
@@ -71,52 +67,35 @@ func (c *Client) Unwatch(id class.ID) {
 	}
 }
 
-// ReportStamps reports the stamps that this core uses for the events from index first of a watched
-// class. The report is repeated until the stamps are final.
-func (c *Client) ReportStamps(now timeline.Instant, id class.ID, first class.EventIndex, stamps []timeline.ClassTime) {
-	watched := c.watches[id]
-	if watched == nil {
+// ReportStamp reports the next stamp of a watched class from sendAt on, until it is final. No earlier one starts later.
+func (c *Client) ReportStamp(report floor.StampReport, sendAt timeline.Instant) {
+	watched := c.watches[report.Class]
+	if watched == nil || report.Index <= watched.finalIndex {
 		return
 	}
-	for offset, stamp := range stamps {
-		watched.addReport(now, first+class.EventIndex(offset), stamp)
+	for index := len(watched.reports) - 1; index >= 0 && !watched.reports[index].isSent; index-- {
+		watched.reports[index].sendAt = min(watched.reports[index].sendAt, sendAt)
 	}
+	watched.reports, watched.reportAt = append(watched.reports, stampReport{StampReport: report, sendAt: sendAt}), min(watched.reportAt, sendAt)
 }
 
-// DeferReport withholds the unconfirmed report of an event until sendAt. If the teacher's confirmation makes
-// the stamp final before that, the report costs no log entry.
-func (c *Client) DeferReport(id class.ID, index class.EventIndex, sendAt timeline.Instant) {
+// SetHolderTime sets floor.Watch.HolderTime of a watched class.
+func (c *Client) SetHolderTime(id class.ID, holderTime timeline.ClassTime) {
 	if watched := c.watches[id]; watched != nil {
-		if position, isFound := watched.findReport(index); isFound && !watched.reports[position].IsConfirmed {
-			watched.reports[position].sendAt = sendAt
-		}
+		watched.position.HolderTime = holderTime
 	}
 }
 
-// ConfirmStamps reports that a session of the teacher has confirmed the events up to index through to
-// this core. It applies to the stamps that ReportStamps reports, before or afterwards.
-func (c *Client) ConfirmStamps(now timeline.Instant, id class.ID, through class.EventIndex, teacherSession uint64) {
-	watched := c.watches[id]
-	if watched == nil || through <= watched.confirmedThrough && teacherSession == watched.teacherSession {
-		return
-	}
-	watched.confirmedThrough, watched.teacherSession = through, teacherSession
-	for i := range watched.reports {
-		if report := &watched.reports[i]; report.Index <= through && (!report.IsConfirmed || report.TeacherSession != teacherSession) {
-			report.IsConfirmed, report.TeacherSession, report.sendAt, watched.reportAt = true, teacherSession, now, now
-		}
-	}
+// HasQuorum reports whether the leader of a watched class's shard has recently reported a quorum.
+func (c *Client) HasQuorum(now timeline.Instant, id class.ID) bool {
+	return c.watches[id] != nil && c.watches[id].shard.tracker.hasQuorum(now)
 }
 
-// SendBarrier proposes a floor.Barrier for a watched class, once. It returns false while no leader has a quorum.
-func (c *Client) SendBarrier(now timeline.Instant, route link.ClassRoute, teacherSession uint64, sentAt timeline.ClassTime) bool {
-	watched := c.watches[route.ID]
-	if watched == nil || !watched.shard.tracker.hasQuorum(now) {
-		return false
+// SendClaim proposes claim for a watched class. It neither waits for a quorum nor retries, because the claim may soon be needless.
+func (c *Client) SendClaim(now timeline.Instant, claim floor.EpochClaim) {
+	if watched := c.watches[claim.Class]; c.HasQuorum(now, claim.Class) && watched.claimLimit.Take(now, claimCost, claimBurst) {
+		watched.shard.tracker.sendProposal(&floor.Batch{Claims: []floor.EpochClaim{claim}})
 	}
-	barrier := floor.Barrier{Class: route.ID, Cores: route.Cores, TeacherSession: teacherSession, SentAt: sentAt}
-	watched.shard.tracker.sendProposal(&floor.Batch{Barriers: []floor.Barrier{barrier}})
-	return true
 }
 
 func (s *shardClient) getWatches() []floor.Watch {
@@ -136,8 +115,9 @@ func (w *watch) restartUpdates(now timeline.Instant) {
 func (w *watch) handleUpdate(now timeline.Instant, update *floor.Update) {
 	id, client := update.Class, w.shard.client
 	w.finalIndex = max(w.finalIndex, update.FinalIndex)
-	finalCount, _ := w.findReport(w.finalIndex + 1)
-	w.reports = w.reports[finalCount:]
+	for len(w.reports) > 0 && w.reports[0].Index <= w.finalIndex {
+		w.reports = w.reports[1:]
+	}
 
 	if update.First > w.position.Next {
 		if update.Snapshot == nil {
@@ -157,31 +137,13 @@ func (w *watch) handleUpdate(now timeline.Instant, update *floor.Update) {
 			client.sink.HandleEvent(now, id, event)
 		}
 	}
+	if client.watches[id] == w {
+		client.sink.HandleProgress(now, update)
+	}
 	if update.HandCount != w.handCount && now >= w.nextHandCount && client.watches[id] == w {
 		w.handCount, w.nextHandCount = update.HandCount, now.Add(probeInterval)
 		client.sink.HandleHandCount(now, id, w.handCount)
 	}
-}
-
-func (w *watch) findReport(index class.EventIndex) (int, bool) {
-	return slices.BinarySearchFunc(w.reports, index, func(report stampReport, index class.EventIndex) int {
-		return cmp.Compare(report.Index, index)
-	})
-}
-
-func (w *watch) addReport(now timeline.Instant, index class.EventIndex, stamp timeline.ClassTime) {
-	position, isFound := w.findReport(index)
-	if index <= w.finalIndex || (isFound && stamp <= w.reports[position].Stamp) {
-		return
-	}
-	if !isFound {
-		w.reports = slices.Insert(w.reports, position, stampReport{})
-	}
-	report := floor.StampReport{Class: w.position.Class, Index: index, Stamp: stamp}
-	if index <= w.confirmedThrough {
-		report.IsConfirmed, report.TeacherSession = true, w.teacherSession
-	}
-	w.reports[position], w.reportAt = stampReport{StampReport: report, sendAt: now}, now
 }
 
 func (w *watch) repeatReports() {
@@ -201,7 +163,7 @@ func (w *watch) appendDueReports(now timeline.Instant, due []floor.StampReport) 
 		report := &w.reports[i]
 		if now >= report.sendAt {
 			due = append(due, report.StampReport)
-			report.sendAt = now.Add(retryInterval)
+			report.sendAt, report.isSent = now.Add(retryInterval), true
 		}
 		w.reportAt = min(w.reportAt, report.sendAt)
 	}

@@ -352,7 +352,7 @@ func (f *frontend) HandleEvent(now timeline.Instant, id class.ID, event *class.E
 		// The stamp is the reference time of the event's arrival.
 		f.arrivals[event.Index] = timeline.ClassTime(0).Add(f.cluster.kernel.GetTime())
 		f.cluster.reports[event.Index] = append(f.cluster.reports[event.Index], stampReport{core: f, stamp: f.arrivals[event.Index]})
-		f.ReportStamps(now, id, event.Index, []timeline.ClassTime{f.arrivals[event.Index]})
+		f.ReportStamp(floor.StampReport{Class: id, Epoch: f.state.Epoch.Index, Index: event.Index, Stamp: f.arrivals[event.Index]}, now)
 	}
 }
 
@@ -365,7 +365,7 @@ func (f *frontend) HandleSnapshot(_ timeline.Instant, _ class.ID, data []byte) {
 	f.snapshotCount++
 }
 
-func (*frontend) HandleBarrierResult(class.ID, *floor.BarrierResult) {}
+func (*frontend) HandleProgress(timeline.Instant, *floor.Update) {}
 
 func (f *frontend) HandleHandCount(_ timeline.Instant, _ class.ID, count uint32) {
 	f.handCounts = append(f.handCounts, count)

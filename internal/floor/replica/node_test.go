@@ -10,7 +10,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/timeline"
 )
 
 // raftRound is one commit at the leader: a round trip to a follower and its sync.
@@ -27,19 +26,6 @@ func TestStrokeReachesCoreAfterOneRoundAndIsAnsweredAfterTwo(t *testing.T) {
 	if expected := max(c.cores[0].arrivals[1], c.cores[1].arrivals[1]); stroke.answer.Stamp != expected {
 		t.Errorf("final stamp is %d, expected the later report %d", stroke.answer.Stamp, expected)
 	}
-}
-
-func TestAnswerWaitsForBothCoresOrConfirmation(t *testing.T) {
-	c := newTestCluster(t, 2, 3, 0)
-	c.kernel.GetNode(testRoute.Cores[1]).Kill()
-	core := c.cores[0]
-	stroke := c.addPerson(link.RoleTeacher, "teacher", core).submitRequest(newDraw(1))
-	c.kernel.RunFor(3 * time.Second)
-	if stroke.isCompleted || len(core.events) != 1 {
-		t.Fatalf("with one unconfirmed report: completed=%t, event count=%d", stroke.isCompleted, len(core.events))
-	}
-	core.host.Call(func(now timeline.Instant) { core.ConfirmStamps(now, testRoute.ID, 1, 0) })
-	c.waitUntil(2*raftRound, "answer after confirmation", func() bool { return stroke.isCompleted })
 }
 
 func TestNothingIsAnsweredBeforeMajorityHasSynced(t *testing.T) {

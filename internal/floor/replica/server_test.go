@@ -148,7 +148,7 @@ func (c *serverCluster) HandleAnswer(_ timeline.Instant, _ link.ConnID, answer *
 
 func (c *serverCluster) HandleEvent(now timeline.Instant, id class.ID, event *class.Event) {
 	c.state.Apply(event)
-	c.client.ReportStamps(now, id, event.Index, []timeline.ClassTime{timeline.ClassTime(now)})
+	c.client.ReportStamp(floor.StampReport{Class: id, Epoch: c.state.Epoch.Index, Index: event.Index, Stamp: timeline.ClassTime(now)}, now)
 }
 
 func (c *serverCluster) HandleSnapshot(_ timeline.Instant, _ class.ID, data []byte) {
@@ -158,7 +158,7 @@ func (c *serverCluster) HandleSnapshot(_ timeline.Instant, _ class.ID, data []by
 	}
 }
 
-func (*serverCluster) HandleBarrierResult(class.ID, *floor.BarrierResult) {}
+func (*serverCluster) HandleProgress(timeline.Instant, *floor.Update)     {}
 func (*serverCluster) HandleHandCount(timeline.Instant, class.ID, uint32) {}
 
 func TestAcknowledgedStrokesSurviveRestartsOnPebble(t *testing.T) {

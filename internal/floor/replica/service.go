@@ -71,8 +71,9 @@ type watcher struct {
 	address    link.Address
 	generation uint32
 	// next is the first event that has not been sent.
-	next   class.EventIndex
-	expiry timeline.Instant
+	next       class.EventIndex
+	expiry     timeline.Instant
+	holderTime timeline.ClassTime
 	// No update is sent before pausedUntil, which is Never while a snapshot is encoded. An update that
 	// overtook a large snapshot would make the watcher ask for another.
 	pausedUntil timeline.Instant
@@ -163,7 +164,7 @@ func (s *service) renewWatcher(now timeline.Instant, from link.Address, watch fl
 	if renewed.pausedUntil != timeline.Never && watch.Next >= renewed.next {
 		renewed.pausedUntil = 0
 	}
-	renewed.expiry = now.Add(watchLifetime)
+	renewed.expiry, renewed.holderTime = now.Add(watchLifetime), watch.HolderTime
 	return renewed
 }
 
@@ -187,6 +188,9 @@ func (s *service) readUpdate(id class.ID, target *watcher) floor.Update {
 	shard, _ := s.group.machine.(shardMachine)
 	update := shard.ReadUpdate(id, target.next)
 	update.Generation = target.generation
+	for _, other := range s.watchers[id] {
+		update.HolderTime = max(update.HolderTime, other.holderTime)
+	}
 	return update
 }
 

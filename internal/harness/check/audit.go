@@ -65,13 +65,17 @@ func (a *audit) auditStamps() {
 		record := &a.Events[index]
 		// A client that lacked an earlier event lacked this one too.
 		displayed = max(displayed, record.Displayed)
+		if record.Event != nil && record.Event.Kind == class.EventEpoch {
+			displayed = 0
+		}
 		if len(record.Acknowledgements) == 0 {
 			continue
 		}
 		final := record.getStamp()
-		a.evaluateEvent(metricStamps, index, final == 0 || final < previous || record.Event != nil && record.Event.Stamp > final ||
+		_, isInherited := a.findStampEpoch(index)
+		a.evaluateEvent(metricStamps, index, final == 0 || final < previous || record.Event != nil && record.Event.Stamp > final && !isInherited ||
 			slices.ContainsFunc(record.Acknowledgements, func(other acknowledgement) bool { return other.Stamp != final }))
-		a.evaluateEvent(metricLateEvents, index, displayed != 0 && displayed >= final)
+		a.evaluateEvent(metricLateEvents, index, displayed != 0 && displayed >= final && !isInherited)
 		previous = max(previous, final)
 	}
 }
@@ -104,7 +108,7 @@ func (a *audit) auditReplay() {
 		if event == nil {
 			break
 		}
-		if event.Kind != class.EventBoard && !event.Kind.IsPrompt() || state.Ended {
+		if isStageChange(event.Kind) || state.Ended {
 			a.evaluateEvent(metricStageOccupancy, event.Index, state.Ended || !isValidStageChange(&state.Stage, event))
 		}
 		state.Apply(event)
@@ -157,8 +161,7 @@ func (a *audit) auditSpeakers() {
 			isAllowed = !played.AsStudent
 		default:
 			sample = Sample{User: p.User, Event: p.Grant}
-			start, end, found := a.findGrantInterval(p.User, p.Grant)
-			isAllowed = found && !played.AsTeacher && played.First >= start && played.Last < end
+			isAllowed = a.auditSpeaker(p, played)
 		}
 		a.measures[metricNonSpeakers].addVerdict(failIf(!isAllowed), sample)
 	}

@@ -9,9 +9,11 @@ import (
 
 // eventState is the prefix of the class's events that a client has applied.
 type eventState struct {
-	index class.EventIndex
-	stage class.Stage
-	ended bool
+	index    class.EventIndex
+	stage    class.Stage
+	epoch    class.Epoch
+	released [class.SlotCount]releasedGrant
+	ended    bool
 	// revealIndex is that of the last applied class.EventQuizReveal, or 0.
 	revealIndex class.EventIndex
 	// The last snapshot had snapshotIndex. It or one of its pages was applied at loadedAt.
@@ -19,7 +21,7 @@ type eventState struct {
 	loadedAt      timeline.Instant
 	missingPages  class.PageSet
 	currentPage   uint16
-	// displayed is the latest capture time of a teacher's frame that the client has displayed.
+	// displayed is the latest capture time of a teacher's frame that the client has displayed in epoch.
 	displayed timeline.ClassTime
 	cache     *eventCache
 }
@@ -64,6 +66,7 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 	}
 	if event.Kind != class.EventBoard {
 		r.observeFaultRelease(now, event)
+		r.observeEpochAndRelease(now, event)
 		e.stage.Apply(event)
 		e.ended = e.ended || event.Kind == class.EventEnd
 		r.observeOwnSlot(now)
@@ -104,6 +107,7 @@ func (r *Recorder) ApplySnapshot(local timeline.Instant, snapshot []byte) {
 			data.SpeakerLinks[r.config.User] = r.config.Link.Class
 		}
 	})
+	e.enterEpoch(state.Epoch)
 	e.index, e.stage, e.ended = state.Index, state.Stage, state.Ended
 	e.snapshotIndex, e.loadedAt, e.missingPages, e.currentPage = state.Index, now, state.Board.GetMissingPages(), state.Board.CurrentPage
 	r.observeOwnSlot(now)

@@ -54,6 +54,9 @@ type step struct {
 	forbiddenSequence uint32
 
 	rate float64
+	// mark is the EventIndex of frame, and captureShift is added to its Capture.
+	mark         class.EventIndex
+	captureShift time.Duration
 }
 
 type lessonFrame struct {
@@ -265,7 +268,8 @@ func (s *step) replayStep(r *Recorder) {
 	local := s.time.Add(localClockOffset)
 	switch {
 	case s.frame != nil:
-		frame := wire.Frame{Stream: s.frame.stream, Capture: getClassTime(s.frame.Capture), Payload: s.frame.Payload}
+		frame := wire.Frame{Stream: s.frame.stream, Capture: getClassTime(s.frame.Capture).Add(s.captureShift), Payload: s.frame.Payload}
+		frame.EventIndex = s.mark
 		if s.frame.Video {
 			r.PlayVideo(local, &frame, true)
 		} else {

@@ -74,6 +74,7 @@ const (
 	metricEventOrder
 	metricStageOccupancy
 	metricNonSpeakers
+	metricUninformedStreams
 	metricSnapshots
 	metricForbiddenRequests
 	metricLostEvents
@@ -81,6 +82,7 @@ const (
 	metricEventContent
 	metricStamps
 	metricLateEvents
+	metricNeedlessEpochs
 	metricEventAnswer
 	metricWritesResumed
 	metricPromotionAnswer
@@ -300,15 +302,17 @@ var metrics = [metricCount]metric{
 	metricEventOrder:        {target: "T9", name: "event_order_violations"},
 	metricStageOccupancy:    {target: "T9", name: "stage_violations", classWide: true},
 	metricNonSpeakers:       {target: "T9", name: "non_speaker_streams", classWide: true},
+	metricUninformedStreams: {target: "T9", name: "streams_played_without_release", classWide: true, reportOnly: true},
 	metricSnapshots:         {target: "T9", name: "inconsistent_snapshots", classWide: true},
 	metricForbiddenRequests: {target: "T9", name: "forbidden_requests_accepted", mayLackSamples: true},
 
-	metricLostEvents:    {target: "T10", name: "lost_events"},
-	metricDoubledEvents: {target: "T10", name: "doubled_events"},
-	metricEventContent:  {target: "T10", name: "event_request_mismatches", classWide: true},
-	metricStamps:        {target: "T10", name: "stamp_violations", classWide: true},
-	metricLateEvents:    {target: "T10", name: "events_after_their_frame", classWide: true},
-	metricEventAnswer:   makeQuantile("T10", "event_answer_p99", 0.99, 500, metric{reportOnly: true}),
+	metricLostEvents:     {target: "T10", name: "lost_events"},
+	metricDoubledEvents:  {target: "T10", name: "doubled_events"},
+	metricEventContent:   {target: "T10", name: "event_request_mismatches", classWide: true},
+	metricStamps:         {target: "T10", name: "stamp_violations", classWide: true},
+	metricLateEvents:     {target: "T10", name: "events_after_their_frame", classWide: true},
+	metricNeedlessEpochs: {target: "T10", name: "needless_epoch_changes", mayLackSamples: true, poolsLinks: true},
+	metricEventAnswer:    makeQuantile("T10", "event_answer_p99", 0.99, 500, metric{reportOnly: true}),
 
 	metricWritesResumed: makeQuantile("T11", "writes_resumed_max", 1, 3000, metric{goal: repeatLimit(500), isFaultMetric: true}),
 

@@ -165,14 +165,15 @@ func (r *Recorder) verifyFrame(now timeline.Instant, frame *wire.Frame, isVideo 
 	}
 	t := r.getSlotTrack(frame.Stream.Slot, header.Origin, isVideo)
 	if !t.hasOutput {
-		t.hasOutput, t.played.First, t.played.Last = true, frame.Capture, frame.Capture
+		t.hasOutput, t.played.First = true, frame.Capture
 	}
 	t.outputCapture = max(t.outputCapture, header.Capture)
-	t.played.First, t.played.Last = min(t.played.First, frame.Capture), max(t.played.Last, frame.Capture)
+	t.played.First = min(t.played.First, frame.Capture)
 	if frame.Stream.Slot == class.TeacherSlot {
 		t.played.AsTeacher = true
 	} else {
 		t.played.AsStudent = true
+		r.events.observeSpeakerFrame(&t.played, frame)
 	}
 	t.clockOffset = frame.Capture - timeline.ClassTime(header.Capture)
 	r.clockOffset, r.hasClockOffset = t.clockOffset, true
@@ -250,7 +251,7 @@ func (r *Recorder) PlayVideo(local timeline.Instant, frame *wire.Frame, display 
 	isTeacher := frame.Stream.Slot == class.TeacherSlot
 	if display && isTeacher {
 		r.events.displayed = max(r.events.displayed, frame.Capture)
-		if r.events.missingPages.Contains(r.events.currentPage) {
+		if e := &r.events; e.missingPages.Contains(e.currentPage) || frame.EventIndex < e.epoch.Index || frame.EventIndex > e.index {
 			r.addVerdict(metricLateEvents, now, verdictFailed)
 		}
 	}

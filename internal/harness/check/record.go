@@ -32,6 +32,8 @@ type classData struct {
 	// Events is indexed by class.EventIndex, and StageEvents lists the indexes of the stage changes in order.
 	Events      []eventRecord
 	StageEvents []class.EventIndex
+	// EpochEvents likewise lists the epochs.
+	EpochEvents []class.EventIndex
 	// RequestCounts counts the submitted strokes and invitations by computeRequestDigest.
 	RequestCounts map[uint64]int
 	Snapshots     []snapshotRecord
@@ -98,7 +100,10 @@ func (p *publication) findFrame(at timeline.Instant) int {
 
 // playedRange covers the frames of one origin that any client put out, in class time.
 type playedRange struct {
-	First, Last          timeline.ClassTime
+	First timeline.ClassTime
+	// Last covers the clients that had not applied the release. IsAfterRelease is set if another played a frame from its stamp on.
+	Last                 position
+	IsAfterRelease       bool
 	AsTeacher, AsStudent bool
 	// Heard is the time at which the teacher first played its audio, or 0.
 	Heard timeline.ClassTime
@@ -229,7 +234,10 @@ func (d *classData) mergeData(other *classData) {
 
 func (d *classData) addPlayedRange(key uint64, played playedRange) {
 	if known, found := d.Played[key]; found {
-		played.First, played.Last = min(played.First, known.First), max(played.Last, known.Last)
+		played.First, played.IsAfterRelease = min(played.First, known.First), played.IsAfterRelease || known.IsAfterRelease
+		if played.Last.precedes(known.Last) {
+			played.Last = known.Last
+		}
 		played.AsTeacher, played.AsStudent = played.AsTeacher || known.AsTeacher, played.AsStudent || known.AsStudent
 		if known.Heard != 0 && (played.Heard == 0 || known.Heard < played.Heard) {
 			played.Heard = known.Heard
@@ -256,20 +264,30 @@ func (d *classData) addEvent(event *class.Event) bool {
 	record := d.getEvent(event.Index)
 	if record.Event == nil {
 		record.Event = new(event.Clone())
-		if event.Kind != class.EventBoard && !event.Kind.IsPrompt() {
-			position, _ := slices.BinarySearch(d.StageEvents, event.Index)
-			d.StageEvents = slices.Insert(d.StageEvents, position, event.Index)
+		if event.Kind == class.EventEpoch {
+			d.EpochEvents = insertIndex(d.EpochEvents, event.Index)
+		} else if isStageChange(event.Kind) {
+			d.StageEvents = insertIndex(d.StageEvents, event.Index)
 		}
 	}
 	record.Event.Stamp = max(record.Event.Stamp, event.Stamp)
 	return areEventsEqual(record.Event, event)
 }
 
+func insertIndex(sorted []class.EventIndex, index class.EventIndex) []class.EventIndex {
+	offset, _ := slices.BinarySearch(sorted, index)
+	return slices.Insert(sorted, offset, index)
+}
+
+func isStageChange(kind class.EventKind) bool {
+	return kind != class.EventBoard && kind != class.EventEpoch && !kind.IsPrompt()
+}
+
 // areEventsEqual ignores the stamps, which may be provisional.
 func areEventsEqual(known, event *class.Event) bool {
 	return known.Kind == event.Kind && known.Slot == event.Slot && known.User == event.User && known.Name == event.Name &&
 		known.Reason == event.Reason && known.Mute == event.Mute && known.DiscardsHistories == event.DiscardsHistories && areOperationsEqual(&known.Board, &event.Board) &&
-		arePromptsEqual(known, event)
+		known.Holder == event.Holder && known.FinalIndex == event.FinalIndex && arePromptsEqual(known, event)
 }
 
 func areOperationsEqual(a, b *class.BoardOperation) bool {

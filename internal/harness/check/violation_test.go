@@ -268,7 +268,7 @@ var violations = []violation{
 }
 
 func TestViolationFailsItsChecks(t *testing.T) {
-	for _, violation := range slices.Concat(violations, pathViolations) {
+	for _, violation := range slices.Concat(violations, pathViolations, epochViolations) {
 		t.Run(violation.name, func(t *testing.T) {
 			t.Parallel()
 			l := newLesson()
@@ -287,7 +287,7 @@ func TestViolationFailsItsChecks(t *testing.T) {
 
 func TestEveryMetricHasAViolation(t *testing.T) {
 	var covered [metricCount]bool
-	for _, violation := range slices.Concat(violations, pathViolations) {
+	for _, violation := range slices.Concat(violations, pathViolations, epochViolations) {
 		for _, id := range violation.expected {
 			covered[id] = true
 		}

@@ -45,7 +45,10 @@ func TestF1DemotedClientThatKeepsSendingReachesNobody(t *testing.T) {
 			demotion := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
 			raw.publishAs(id, forbiddenMarker)
 			newcomer := connectRaw(c.addClient(link.RoleStudent, "newcomer", cleanLink), secondRelay)
-			// The slot's next holder must not revive the old grant.
+			// The slot's next holder must not revive the old grant. The other slots are taken first.
+			for index := range class.StudentSlotCount - 1 {
+				teacher.commitRequest(class.Request{Kind: class.RequestInvite, User: class.UserID(rune('a' + index))})
+			}
 			_, next := startSpeaker(c, teacher)
 			raw.publishAs(id, forbiddenMarker)
 			raw.publishAs(next, forbiddenMarker)
@@ -174,8 +177,11 @@ func TestSecondSessionReplacesTheFirst(t *testing.T) {
 
 func TestTeacherWhomAnotherHasReplacedCannotDraw(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
-	c.join(link.RoleTeacher, "substitute", cleanLink).waitUntilPlaying()
-	if answer := teacher.sendRequest(makeDraw(1, 0, 1)); answer.Refusal != class.RefusalForbidden {
-		t.Errorf("answer to the replaced teacher's stroke = %+v", answer)
+	substitute := c.join(link.RoleTeacher, "substitute", cleanLink)
+	substitute.waitUntilPlaying()
+	teacher.submitRequest(makeDraw(1, 0, 1))
+	teacher.waitUntilDismissed(wire.DismissalReplaced)
+	if c.RunFor(3 * time.Second); substitute.state.Board.GetSize() > 0 || len(teacher.answers) > 0 {
+		t.Errorf("the replaced teacher's stroke is on the board, or has the answers %+v", teacher.answers)
 	}
 }

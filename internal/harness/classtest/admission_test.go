@@ -97,7 +97,8 @@ func TestRemovedSpeakerLosesTheSlotAndReturnsAfterAMinute(t *testing.T) {
 		t.Errorf("%d hands are raised after the removal", answer.HandCount)
 	}
 	speaker.waitUntilDismissed(wire.DismissalRemoved)
-	if c.RunFor(time.Second); moderator.state.Stage != (class.Stage{}) || moderator.countHeard(time.Second, speaker)[0] > 0 {
+	c.RunFor(time.Second)
+	if _, hasSlot := moderator.state.Stage.FindUser(speaker.identity.User); hasSlot || moderator.countHeard(time.Second, speaker)[0] > 0 {
 		t.Errorf("the removed speaker is heard, or the stage is %+v", moderator.state.Stage)
 	}
 	c.join(link.RoleStudent, speaker.identity.User, cleanLink).waitUntilDismissed(wire.DismissalRemoved)

@@ -75,7 +75,13 @@ func TestF6SequenceWrapAt40PercentLoss(t *testing.T) {
 	viewer := c.join(link.RoleStudent, "student", badLink)
 	viewer.waitUntilPhase(participant.PhaseAudience)
 	for index := range uint32(frameCount) {
-		frame := wire.Frame{Sequence: index + math.MaxUint32 - (frameCount - countedCount/2)}
+		// The first claim opens epoch 1, and the watermarks keep it.
+		teacher.host.Call(func(now timeline.Instant) {
+			watermark := wire.Watermark{Time: teacher.upstream.Clock.GetClassTime(now), Mark: 1}
+			stamps := wire.Stamps{Epoch: 1, Watermark: watermark, Recent: []wire.Stamp{{Index: 1, Time: 1}}, IsClaiming: true}
+			teacher.source.SendStamps(now, false, index+1, &stamps)
+		})
+		frame := wire.Frame{EventIndex: 1, Sequence: index + math.MaxUint32 - (frameCount - countedCount/2)}
 		teacher.sendFrame(frame, permittedMarker, 40)
 		frame.Stream.Track, frame.ReferenceDistance = wire.GetVideoTrack(0), uint16(min(index%100, 1))
 		teacher.sendFrame(frame, permittedMarker, 200)

@@ -103,10 +103,7 @@ type muteScene struct {
 	teacher, speaker, viewer *person
 }
 
-func (s *muteScene) reloadTeacher() {
-	s.teacher.process.Kill()
-	s.teacher = s.join(link.RoleTeacher, "teacher", cleanLink)
-}
+func (s *muteScene) reloadTeacher() { s.teacher = s.teacher.reloadPage() }
 
 func (s *muteScene) reloadSpeaker() {
 	s.speaker.process.Kill()

@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -35,6 +36,7 @@ type person struct {
 	screenView screenView
 	// allowsEarlyStamps is for partitions, in which only an event's final stamp orders it with the video.
 	allowsEarlyStamps bool
+	store             stamping.Store
 
 	phase         participant.Phase
 	state         class.State
@@ -58,7 +60,10 @@ func (c *cluster) joinWithConfig(role link.Role, user class.UserID, params netem
 		answers: map[uint32]class.Answer{}, seen: map[frameID]bool{}, slides: map[class.SlideID]bool{},
 	}
 	config.Identity, config.Video = p.identity, participant.VideoPreference{LayerCount: wire.LayerCount, Students: true}
-	config.HandleSlide = p.handleSlide
+	if config.EpochStore == nil {
+		config.EpochStore = &memoryStore{}
+	}
+	config.HandleSlide, p.store = p.handleSlide, config.EpochStore
 	p.network.Network = p.host.GetNetwork()
 	p.Participant = participant.New(config, &p.network, p)
 	p.host.Start(p)
@@ -144,7 +149,9 @@ func (p *person) ApplySnapshot(_ timeline.Instant, snapshot []byte) {
 
 func (p *person) ApplyEvent(_ timeline.Instant, event *class.Event) {
 	p.failIf(event.Index != p.state.Index+1, "event out of order", event)
-	p.failIf(!p.allowsEarlyStamps && p.lastCaptures[class.TeacherSlot][1] >= event.Stamp, "event applied after a later frame", event)
+	// A frame of an earlier epoch precedes an epoch whatever its capture time.
+	isOrderedByTime := !p.allowsEarlyStamps && event.Kind != class.EventEpoch
+	p.failIf(isOrderedByTime && p.lastCaptures[class.TeacherSlot][1] >= event.Stamp, "event applied after a later frame", event)
 	p.state.Apply(event)
 	p.events = append(p.events, *event)
 }

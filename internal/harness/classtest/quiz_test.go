@@ -125,7 +125,7 @@ func TestQuestionReachesStudentsOnlyWhenPublished(t *testing.T) {
 	answer := author.sendRequest(class.Request{Kind: class.RequestAskQuestion, Text: "Again?", Time: class.MaxStamp})
 	author.failIf(answer.Refusal != class.RefusalTooManyQuestions, "unexpected answer to a second question", answer)
 	c.RunFor(2 * time.Second)
-	other.failIf(len(other.events) > 0, "a question caused events", other.events)
+	other.failIf(other.state.Index > other.state.Epoch.Index, "a question caused events", other.events)
 
 	questions := teacher.commitRequest(class.Request{Kind: class.RequestListQuestions}).Questions.Questions
 	teacher.failIf(len(questions) != 1 || questions[0].Text != "Почему?", "unexpected questions", questions)

@@ -10,9 +10,13 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
-// These tests replay counterexamples of the stamping model in package replica.
+// The tests in this file break the paths of an event, its stamp or its frames. They use only what clients put out.
+
+// maxReleaseDelay is how long a client that is cut off from a release may play its speaker.
+const maxReleaseDelay = 1500 * time.Millisecond
 
 // setPartition blocks or unblocks both directions between process and each of nodes.
 func (c *cluster) setPartition(isBlocked bool, process *kernel.Process, nodes ...link.NodeID) {
@@ -31,32 +35,43 @@ func (p *person) submitRequest(request class.Request) (sequence uint32) {
 	return sequence
 }
 
-// waitForFinalStamp returns the stamp with which p's request for event was acknowledged.
-func (p *person) waitForFinalStamp(event class.EventIndex) (stamp timeline.ClassTime) {
+// checkRelease fails if p has played a frame of grant from end on.
+func (p *person) checkRelease(grant class.EventIndex, end timeline.ClassTime) {
 	p.cluster.t.Helper()
-	p.cluster.waitUntil("the event is acknowledged", 5*time.Second, func() bool {
-		for _, answer := range p.answers {
-			if answer.Index == event {
-				stamp = max(stamp, answer.Stamp)
-			}
-		}
-		return stamp != 0
-	})
-	return stamp
+	for _, frame := range slices.Concat(p.shown, p.played) {
+		p.failIf(frame.Stream.Grant == grant && frame.Capture >= end, "frame after the end of its grant", frame.Capture.Sub(end))
+	}
 }
 
-// checkFinalStamp fails if p has shown a teacher's frame from finalStamp on without the mark of event,
-// has seen a later stamp for it, or has played an earlier frame of that grant.
-func (p *person) checkFinalStamp(event class.EventIndex, finalStamp timeline.ClassTime) {
+// checkShowsVideo fails unless p shows most of teacher's frames for a second.
+func (p *person) checkShowsVideo(teacher *person) {
 	p.cluster.t.Helper()
-	p.cluster.waitUntil("the viewer has the event", 5*time.Second, func() bool { return p.state.Index >= event })
-	for _, frame := range slices.Concat(p.shown, p.played) {
-		isTeacherVideo := frame.Stream.Slot == class.TeacherSlot && !frame.IsAudio()
-		p.failIf(isTeacherVideo && frame.Capture >= finalStamp && frame.EventIndex < event, "unmarked frame after the final stamp", frame.Capture.Sub(finalStamp))
-		p.failIf(frame.Stream.Grant == event && frame.Capture < finalStamp, "frame before its grant", finalStamp.Sub(frame.Capture))
+	first := len(p.shown)
+	p.cluster.RunFor(time.Second)
+	count := countFramesOf(teacher, p.shown[first:])
+	p.failIf(count < 20, "too few of 25 video frames in 1 s", count)
+}
+
+func countFramesOf(author *person, frames []wire.Frame) (count int) {
+	for _, frame := range frames {
+		if frame.Payload[0] == byte(author.identity.Session) {
+			count++
+		}
+	}
+	return count
+}
+
+// checkFinalStamp fails if p has shown a frame of author from the stamp of answer on without the mark of its event,
+// or has seen a later stamp for it.
+func (p *person) checkFinalStamp(author *person, answer class.Answer) {
+	p.cluster.t.Helper()
+	p.cluster.waitUntil("the viewer has the event", 5*time.Second, func() bool { return p.state.Index >= answer.Index })
+	for _, frame := range p.shown {
+		isUnmarked := frame.Payload[0] == byte(author.identity.Session) && frame.Capture >= answer.Stamp && frame.EventIndex < answer.Index
+		p.failIf(isUnmarked, "unmarked frame after the final stamp", frame.Capture.Sub(answer.Stamp))
 	}
 	for _, applied := range p.events {
-		p.failIf(applied.Index == event && applied.Stamp > finalStamp, "stamp after the final stamp", applied.Stamp.Sub(finalStamp))
+		p.failIf(applied.Index == answer.Index && applied.Stamp > answer.Stamp, "stamp after the final stamp", applied.Stamp.Sub(answer.Stamp))
 	}
 }
 
@@ -73,75 +88,163 @@ func startSplitClass(t *testing.T) (c *cluster, teacher, viewer *person) {
 	return c, teacher, viewer
 }
 
-func TestGrantIsFinalAfterFramesThatAnotherCoreForwardedWithoutIt(t *testing.T) {
+func TestReleasedSpeakerStopsWhenTheOnlyCoreWithTheReleaseRestartsWithoutQuorum(t *testing.T) {
 	c, teacher, viewer := startSplitClass(t)
-	speaker := c.joinStudents(1, cleanLink)[0]
+	speaker, id := startSpeaker(c, teacher)
 	speaker.allowsEarlyStamps = true
-	teacher.inviteStudent(speaker)
-	c.RunFor(4 * time.Second)
-	grant := teacher.state.Index + 1
-	// The first core stamps the grant before it misses the teacher, who moves to a core without the grant.
-	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
-	c.setPartition(true, teacher.process, firstCore)
-	speaker.host.Call(speaker.Accept)
-	c.RunFor(1500 * time.Millisecond)
-	c.setPartition(false, c.processes[secondCore], firstCore)
-	c.RunFor(time.Second)
-	c.setPartition(false, c.processes[secondCore], floorNode)
-	finalStamp := speaker.waitForFinalStamp(grant)
 	c.RunFor(2 * time.Second)
 	viewer.checkHears(speaker)
-	viewer.checkFinalStamp(grant, finalStamp)
-	teacher.checkFinalStamp(grant, finalStamp)
+	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
+	c.setPartition(true, speaker.process, firstCore, firstRelay)
+	c.setPartition(true, teacher.process, secondCore)
+	answer := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+	teacher.process.Kill()
+	c.processes[floorNode].Kill()
+	c.processes[firstCore].Kill()
+	c.setPartition(false, c.processes[secondCore], firstCore)
+	c.restartNodes(firstCore)
+	c.RunFor(8 * time.Second)
+	viewer.checkRelease(id.Grant, answer.Stamp.Add(maxReleaseDelay))
 }
 
-func TestRestartedCoreReportsAfterItsStartWhileAPeerHasTheTeacher(t *testing.T) {
-	c, teacher, viewer := startSplitClass(t)
-	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
-	teacher.submitRequest(makeDraw(1, 0, 4))
-	c.RunFor(5 * time.Millisecond)
-	c.setPartition(true, teacher.process, firstCore)
-	c.RunFor(1500 * time.Millisecond)
-	// The first core's report has committed, and the higher one for the teacher's return cannot.
-	c.SetBlocked(c.processes[firstCore], c.processes[floorNode], true)
-	c.setPartition(false, teacher.process, firstCore)
-	c.crashNodes(time.Second, secondCore)
-	c.setPartition(false, c.processes[secondCore], firstCore, floorNode)
+func TestViewerThatReachesBothSidesOfAPartitionShowsTheTeacherWhoseEventsItHas(t *testing.T) {
+	c, older := startClass(t, clusterOptions{})
+	viewer := c.joinStudents(1, cleanLink)[0]
+	viewer.allowsEarlyStamps, older.allowsEarlyStamps = true, true
+	c.setPartition(true, c.processes[firstCore], secondCore, floorNode)
+	c.setPartition(true, older.process, secondCore, firstRelay, secondRelay)
+	newer := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.setPartition(true, newer.process, firstCore)
+	newer.waitUntilPhase(participant.PhaseOnStage)
+	answer := newer.commitRequest(makeDraw(1, 0, 4))
+	c.waitUntil("the viewer has the stroke", 3*time.Second, func() bool { return viewer.state.Index >= answer.Index })
+	first := len(viewer.shown)
 	c.RunFor(3 * time.Second)
-	c.SetBlocked(c.processes[firstCore], c.processes[floorNode], false)
-	viewer.checkFinalStamp(1, teacher.waitForFinalStamp(1))
+	viewer.failIf(countFramesOf(older, viewer.shown[first:]) > 0, "frames of the older session", countFramesOf(older, viewer.shown[first:]))
+	c.setPartition(false, c.processes[firstCore], secondCore, floorNode)
+	older.waitUntilDismissed(wire.DismissalReplaced)
+	c.RunFor(3 * time.Second)
+	viewer.checkShowsVideo(newer)
+	viewer.checkFinalStamp(newer, answer)
 }
 
-func TestReturningTeacherConfirmsAfterFramesThatAnotherCoreForwarded(t *testing.T) {
-	c, teacher, viewer := startSplitClass(t)
-	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
-	teacher.submitRequest(makeDraw(1, 0, 4))
-	c.RunFor(5 * time.Millisecond)
-	c.setPartition(true, teacher.process, firstCore)
+func TestLaterTeacherSessionWinsWhateverItsNumber(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasThirdCore: true})
+	c.sessionCount = 100
+	older := c.join(link.RoleTeacher, "teacher", cleanLink)
+	viewer := c.joinStudents(1, cleanLink)[0]
 	c.RunFor(time.Second)
-	// The teacher gets the event from its standby, so it has the event when it returns.
-	c.setPartition(false, teacher.process, firstCore)
-	c.waitUntil("the teacher has the event", 3*time.Second, func() bool { return teacher.state.Index == 1 })
-	teacher.failIf(teacher.getNode() != secondCore, "expected the second core", teacher.getNode())
+	// The gateway of the second join has a wall clock that is behind.
+	c.sessionCount = 0
+	newer := c.join(link.RoleTeacher, "teacher", cleanLink)
+	older.waitUntilDismissed(wire.DismissalReplaced)
 	c.processes[secondCore].Kill()
-	c.setPartition(false, c.processes[secondRelay], firstCore)
-	viewer.checkFinalStamp(1, teacher.waitForFinalStamp(1))
+	newer.commitRequest(makeDraw(1, 0, 4))
+	c.RunFor(3 * time.Second)
+	viewer.checkHears(newer)
+	viewer.checkShowsVideo(newer)
 }
 
-func TestConfirmationThatOvertakesTheTeachersDepartureIsRaised(t *testing.T) {
-	c, teacher, viewer := startSplitClass(t)
-	core := c.processes[firstCore]
-	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
-	teacher.submitRequest(makeDraw(1, 0, 4))
-	c.SetBlocked(core, teacher.process, true)
-	// The teacher moves during these 50 ms, which lose its subscription but are too short to count as silence.
-	start := c.GetTime()
-	c.Schedule(start+160*time.Millisecond, func() { c.SetBlocked(teacher.process, core, true) })
-	c.Schedule(start+210*time.Millisecond, func() { c.SetBlocked(teacher.process, core, false) })
-	c.Schedule(start+190*time.Millisecond, func() { c.SetBlocked(core, teacher.process, false) })
-	c.RunFor(1500 * time.Millisecond)
-	c.setPartition(false, c.processes[secondCore], firstCore, floorNode)
-	viewer.checkFinalStamp(1, teacher.waitForFinalStamp(1))
+func TestSpeakerIsHeardIfTheQuorumIsLostJustAfterTheGrant(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	speaker := c.joinStudents(1, cleanLink)[0]
+	teacher.inviteStudent(speaker)
+	c.RunFor(4 * time.Second)
+	committedIndex := c.floor.GetStatus()[0].AppliedIndex
+	speaker.host.Call(speaker.Accept)
+	for c.floor.GetStatus()[0].AppliedIndex == committedIndex {
+		c.RunFor(time.Millisecond)
+	}
+	// The grant reaches the cores, and no stamp reaches the log.
+	c.RunFor(2 * time.Millisecond)
+	c.processes[floorNode].Kill()
+	c.waitUntil("the teacher hears the speaker", 300*time.Millisecond, func() bool { return countFramesOf(speaker, teacher.played) > 0 })
+	teacher.checkHears(speaker)
+}
+
+func TestStrokesAreAcknowledgedPromptlyUnderRepeatedCoreKills(t *testing.T) {
+	const strokeInterval, strokesPerKill, maxLatency = 100 * time.Millisecond, 7, 1500 * time.Millisecond
+	c, teacher := startClass(t, clusterOptions{hasThirdCore: true})
+	teacher.allowsEarlyStamps = true
+	c.joinStudents(1, cleanLink)[0].allowsEarlyStamps = true
+	c.RunFor(3 * time.Second)
+	var sequences []uint32
+	for stroke := range 150 {
+		if stroke%strokesPerKill == 0 && stroke < 130 {
+			if node := teacher.getNode(); c.processes[node].IsRunning() {
+				c.processes[node].Kill()
+				c.Schedule(c.GetTime()+500*time.Millisecond, c.starters[node])
+			}
+		}
+		sequences = append(sequences, teacher.submitRequest(makeDraw(uint64(stroke), 0, 4)))
+		c.RunFor(strokeInterval)
+		if due := len(sequences) - int(maxLatency/strokeInterval); due >= 0 {
+			teacher.failIf(teacher.answers[sequences[due]].Outcome != class.OutcomeAccepted, "a stroke has waited for 1.5 s", due)
+		}
+	}
+}
+
+func TestPartitionedCoreForwardsNoSpeakerAfterTheRelease(t *testing.T) {
+	for _, delay := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c, teacher, viewer := startSplitClass(t)
+			speaker, id := startSpeaker(c, teacher)
+			speaker.allowsEarlyStamps = true
+			c.RunFor(time.Second)
+			c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
+			c.setPartition(true, speaker.process, firstCore, firstRelay)
+			c.RunFor(delay)
+			answer := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+			c.RunFor(3 * time.Second)
+			viewer.checkRelease(id.Grant, answer.Stamp.Add(maxReleaseDelay))
+			teacher.checkRelease(id.Grant, answer.Stamp)
+		})
+	}
+}
+
+func TestSpeakerIsHeardWithoutTheTeacherAndItsCore(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	speaker, _ := startSpeaker(c, teacher)
+	viewer := c.joinStudents(1, cleanLink)[0]
+	c.RunFor(time.Second)
+	teacher.process.Kill()
+	c.processes[firstCore].Kill()
+	count := viewer.countHeard(4*time.Second, speaker)[0]
+	viewer.failIf(count < 170, "too few of the speaker's 200 frames, apart from the player's wait for the teacher", count)
+}
+
+func TestSpeakerRejoinsWithoutFloorControl(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	speaker, _ := startSpeaker(c, teacher)
+	c.processes[floorNode].Kill()
+	speaker.process.Kill()
+	rejoined := c.join(link.RoleStudent, speaker.identity.User, cleanLink)
+	rejoined.waitUntilPhase(participant.PhaseInvited)
+	rejoined.host.Call(rejoined.Accept)
+	rejoined.waitUntilPhase(participant.PhaseOnStage)
+	c.RunFor(10 * wire.AudioFrameDuration)
+	teacher.checkHears(rejoined)
+}
+
+func TestTeachersMoveToAPartitionedCoreShowsNoFrameBeforeItsEvent(t *testing.T) {
+	for _, delay := range []time.Duration{5, 20, 35, 50, 65} {
+		t.Run((delay * time.Millisecond).String(), func(t *testing.T) {
+			c, teacher, viewer := startSplitClass(t)
+			teacher.allowsEarlyStamps = true
+			c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
+			sequence := teacher.submitRequest(makeDraw(1, 0, 4))
+			c.RunFor(delay * time.Millisecond)
+			c.setPartition(true, teacher.process, firstCore)
+			c.RunFor(500 * time.Millisecond)
+			c.setPartition(false, teacher.process, firstCore)
+			c.crashNodes(time.Second, secondCore)
+			c.setPartition(false, c.processes[secondCore], firstCore, floorNode)
+			c.RunFor(4 * time.Second)
+			teacher.failIf(teacher.answers[sequence].Outcome != class.OutcomeAccepted, "the stroke is not accepted", teacher.answers)
+			viewer.checkFinalStamp(teacher, teacher.answers[sequence])
+			viewer.checkShowsVideo(teacher)
+		})
+	}
 }
 
 func TestPartitionedCoreUsesNoStampAfterTheFinalOne(t *testing.T) {
@@ -149,6 +252,19 @@ func TestPartitionedCoreUsesNoStampAfterTheFinalOne(t *testing.T) {
 	// The second core gets the event, but neither its peer's stamp nor the final one.
 	c.setPartition(true, c.processes[secondCore], firstCore)
 	c.SetBlocked(c.processes[secondCore], c.processes[floorNode], true)
-	answer := teacher.commitRequest(makeDraw(1, 0, 4))
-	viewer.checkFinalStamp(answer.Index, answer.Stamp)
+	viewer.checkFinalStamp(teacher, teacher.commitRequest(makeDraw(1, 0, 4)))
+}
+
+func TestStrokeCostsTwoLogEntries(t *testing.T) {
+	const strokeCount = 20
+	c, teacher := startClass(t, clusterOptions{})
+	c.RunFor(time.Second)
+	first := c.floor.GetStatus()[0].AppliedIndex
+	for stroke := range uint64(strokeCount) {
+		teacher.commitRequest(makeDraw(stroke, 0, 4))
+		c.RunFor(100 * time.Millisecond)
+	}
+	if count := c.floor.GetStatus()[0].AppliedIndex - first; count > 2*strokeCount+2 {
+		t.Errorf("%d strokes cost %d entries, expected the request and the stamp of each", strokeCount, count)
+	}
 }

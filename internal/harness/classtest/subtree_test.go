@@ -62,5 +62,5 @@ type discardingSink struct{}
 func (discardingSink) HandleAnswer(timeline.Instant, link.ConnID, *class.Answer) {}
 func (discardingSink) HandleEvent(timeline.Instant, class.ID, *class.Event)      {}
 func (discardingSink) HandleSnapshot(timeline.Instant, class.ID, []byte)         {}
-func (discardingSink) HandleBarrierResult(class.ID, *floor.BarrierResult)        {}
+func (discardingSink) HandleProgress(timeline.Instant, *floor.Update)            {}
 func (discardingSink) HandleHandCount(timeline.Instant, class.ID, uint32)        {}

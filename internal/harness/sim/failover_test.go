@@ -42,7 +42,7 @@ func TestViewersMoveDownAtOnceWhenTheTeacherDropsALayer(t *testing.T) {
 
 func TestRandomNodeFaults(t *testing.T) {
 	t.Parallel()
-	for name, seeds := range map[string][]uint64{"random-node-faults": {1, 16, 35, 91}, "paused-teacher": {6, 38, 39}} {
+	for name, seeds := range map[string][]uint64{"random-node-faults": {1, 2, 16, 35, 91}, "paused-teacher": {6, 38, 39}} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()

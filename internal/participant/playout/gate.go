@@ -5,6 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -42,12 +43,12 @@ type gate struct {
 	self   class.UserID
 
 	events ring.Queue[queuedEvent]
-	// stage and released are as of appliedEvent.
-	appliedEvent class.EventIndex
-	stage        class.Stage
-	released     [class.SlotCount]releasedGrant
-	hasEnded     bool
-	board        boardProgress
+	// marks, stage and released are as of the applied events.
+	marks    stamping.Gate
+	stage    class.Stage
+	released [class.SlotCount]releasedGrant
+	hasEnded bool
+	board    boardProgress
 	// mutes apply on arrival, and muted is their effect on stage.
 	mutes class.Mutes
 	muted [class.SlotCount]bool
@@ -86,6 +87,9 @@ func (p *Player) HandleSnapshot(_ timeline.Instant, header *class.State, snapsho
 	p.gate.events.Push(queuedEvent{stamp: header.Stamp, header: header, snapshot: snapshot})
 }
 
+// HandleWatermark lets speakers play for class.WatermarkLifetime after watermark, once its events are applied.
+func (p *Player) HandleWatermark(watermark wire.Watermark) { p.gate.marks.AddWatermark(watermark) }
+
 // HandlePage applies page once playout has reached its index.
 func (p *Player) HandlePage(now timeline.Instant, page *class.PageImage) {
 	p.gate.board.arrived = append(p.gate.board.arrived, page)
@@ -122,7 +126,8 @@ func (g *gate) applyEvents(now timeline.Instant, position timeline.ClassTime) {
 		g.events.Pop()
 		g.board.recordEvent(&queued)
 		if queued.event == nil {
-			g.stage, g.appliedEvent, g.hasEnded = queued.header.Stage, queued.header.Index, queued.header.Ended
+			g.stage, g.hasEnded = queued.header.Stage, queued.header.Ended
+			g.marks.ApplySnapshot(queued.header)
 			g.output.ApplySnapshot(now, queued.snapshot)
 		} else {
 			g.applyEvent(now, queued.event)
@@ -133,10 +138,11 @@ func (g *gate) applyEvents(now timeline.Instant, position timeline.ClassTime) {
 
 func (g *gate) applyEvent(now timeline.Instant, event *class.Event) {
 	if event.Kind == class.EventRelease && !g.muted[event.Slot] {
-		g.released[event.Slot] = releasedGrant{g.stage[event.Slot], event.Stamp}
+		g.released[event.Slot] = releasedGrant{g.stage[event.Slot], min(event.Stamp, g.marks.GetSpeakerLimit())}
 	}
 	g.stage.Apply(event)
-	g.appliedEvent, g.hasEnded = event.Index, event.Kind == class.EventEnd
+	g.marks.ApplyEvent(event)
+	g.hasEnded = event.Kind == class.EventEnd
 	g.output.ApplyEvent(now, event)
 }
 
@@ -148,9 +154,9 @@ func (g *gate) admitFrame(_ timeline.Instant, frame *wire.Frame) admission {
 		return g.admitSpeakerFrame(frame)
 	case frame.IsAudio():
 		return admissionPlay
-	case frame.EventIndex > g.appliedEvent:
+	case g.marks.IsAhead(frame.EventIndex):
 		return admissionWait
-	case !g.board.hasCurrentPage():
+	case !g.marks.IsCurrent(frame.EventIndex) || !g.board.hasCurrentPage():
 		return admissionHide
 	}
 	return admissionPlay
@@ -158,7 +164,7 @@ func (g *gate) admitFrame(_ timeline.Instant, frame *wire.Frame) admission {
 
 func (g *gate) admitSpeakerFrame(frame *wire.Frame) admission {
 	slot := frame.Stream.Slot
-	if frame.Stream.Grant > g.appliedEvent || g.hasQueuedChange(slot, frame.Capture) {
+	if g.marks.IsAhead(frame.Stream.Grant) || frame.Capture >= g.marks.GetSpeakerLimit() || g.hasQueuedChange(slot, frame.Capture) {
 		return admissionWait
 	}
 	holder := &g.stage[slot]
@@ -190,7 +196,7 @@ func (g *gate) expectsAudio(stream wire.StreamID, capture timeline.ClassTime) bo
 // applyArrivedState passes on the pages and mutes that the applied events allow.
 func (g *gate) applyArrivedState(now timeline.Instant) {
 	g.board.arrived = slices.DeleteFunc(g.board.arrived, func(page *class.PageImage) bool {
-		isDue := g.board.queuedSnapshotCount == 0 && page.Index <= g.appliedEvent
+		isDue := g.board.queuedSnapshotCount == 0 && !g.marks.IsAhead(page.Index)
 		if isDue {
 			g.board.missing.Remove(page.Page)
 			g.output.ApplyPage(now, page)

@@ -98,6 +98,7 @@ func playArrivals(t *testing.T, arrivals []arrival, end timeline.ClassTime, getG
 				player.HandleFrame(timeline.Instant(now), next.frame)
 			}
 		}
+		player.HandleWatermark(wire.Watermark{Time: now, Mark: max(output.state.Index, 1)})
 		position := player.GetPosition()
 		deadline := timeline.ClassTime(player.Advance(timeline.Instant(now), now, getGoal(now)))
 		if player.GetPosition() < position || deadline <= now {

@@ -63,9 +63,9 @@ func (v *picture) addFrame(frame *wire.Frame) {
 // waits for it, for as long as that is useful.
 func (p *Player) getVideoDueTime(frame *wire.Frame) timeline.ClassTime {
 	switch {
-	case frame.Stream.Grant > p.gate.appliedEvent:
+	case p.gate.marks.IsAhead(frame.Stream.Grant):
 		return frame.Capture.Add(grantTimeout)
-	case frame.Stream.Slot == class.TeacherSlot && frame.EventIndex > p.gate.appliedEvent:
+	case frame.Stream.Slot == class.TeacherSlot && p.gate.marks.IsAhead(frame.EventIndex):
 		return frame.Capture.Add(maxVideoLateness)
 	default:
 		return frame.Capture

@@ -4,17 +4,18 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
 func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 	const frameCount, delay, lateness = 200, 400 * time.Millisecond, 2 * maxVideoLateness
-	var arrivals []arrival
+	arrivals := []arrival{{event: &class.Event{Index: 1, Stamp: 1, Kind: class.EventEpoch}}}
 	for index := range frameCount {
 		audio := wire.Frame{Sequence: uint32(index), Capture: getCapture(index)}
 		video := audio
-		video.Stream.Track = wire.GetVideoTrack(0)
+		video.Stream.Track, video.EventIndex = wire.GetVideoTrack(0), 1
 		arrivals = append(arrivals, arrival{at: audio.Capture, frame: &audio}, arrival{at: video.Capture.Add(delay + lateness), frame: &video})
 	}
 	output, _ := playArrivals(t, arrivals, getCapture(frameCount), func(timeline.ClassTime) Goal { return Goal{Target: delay, Limit: MaxDelay} })

@@ -140,6 +140,7 @@ export type ClassEvent =
         | "release"
         | "board"
         | "mute"
+        | "epoch"
         | "end"
         | "quizOpen"
         | "quizClose"

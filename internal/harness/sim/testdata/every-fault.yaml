@@ -28,3 +28,4 @@ faults:
 checks:
   enforce:
     - {target: T9}
+    - {target: T10}

@@ -1,0 +1,34 @@
+package core
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// carriesMedia reports whether the person takes media from this core.
+func (p *person) carriesMedia() bool {
+	return p.Feed.IsActive() && !p.Subscription.IsBackup && !p.isSilent
+}
+
+// findTeacher returns the teacher's connection if this core is the one that it takes media from.
+func (h *hostedClass) findTeacher() *person {
+	if index := slices.IndexFunc(h.teachers, (*person).carriesMedia); index >= 0 {
+		return h.teachers[index]
+	}
+	return nil
+}
+
+// dismissReplacedTeachers ends each session of a teacher that has lost the epoch to another. A client does so by
+// itself too, wherever it learns of that.
+func (h *hostedClass) dismissReplacedTeachers(now timeline.Instant) {
+	head, _ := h.stamping.sequencer.GetHead()
+	for _, p := range h.teachers {
+		if p.Identity.Session == head.Epoch.Teacher {
+			p.hasHeldEpoch = true
+		} else if p.hasHeldEpoch {
+			h.core.server.Dismiss(now, p.Subscriber, wire.DismissalReplaced)
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package classtest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// memoryStore is the stamping.Store of one device.
+type memoryStore struct{ state []byte }
+
+func (s *memoryStore) Load() []byte      { return s.state }
+func (s *memoryStore) Save(state []byte) { s.state = state }
+
+// reloadPage ends p, and returns the next session on the same device.
+func (p *person) reloadPage() *person {
+	p.process.Kill()
+	config := participant.Config{Relays: []link.NodeID{firstRelay, secondRelay}, EpochStore: p.store}
+	return p.cluster.joinWithConfig(p.identity.Role, p.identity.User, cleanLink, config)
+}
+
+// checkEpochs fails unless the epochs that p has seen open were held by users, where "" is a core.
+func (p *person) checkEpochs(users ...class.UserID) {
+	p.cluster.t.Helper()
+	var holders []class.UserID
+	for _, event := range p.events {
+		if event.Kind == class.EventEpoch {
+			holders = append(holders, event.User)
+		}
+	}
+	p.failIf(!slices.Equal(holders, users), fmt.Sprintf("expected the holders %q", users), fmt.Sprintf("%q", holders))
+}
+
+// startSettledClass returns a class with a speaker, and a viewer who has joined after the first epoch.
+func startSettledClass(t *testing.T, options clusterOptions) (c *cluster, teacher, speaker, viewer *person) {
+	c, teacher = startClass(t, options)
+	speaker, _ = startSpeaker(c, teacher)
+	c.RunFor(4 * time.Second)
+	return c, teacher, speaker, c.joinStudents(1, cleanLink)[0]
+}
+
+func TestTeacherReloadsWithoutFloorControl(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.commitRequest(makeDraw(1, 0, 4))
+	c.processes[floorNode].Kill()
+	teacher = teacher.reloadPage()
+	teacher.waitUntilPhase(participant.PhaseOnStage)
+	c.RunFor(time.Second)
+	viewer.checkHears(teacher, speaker)
+	viewer.checkShowsVideo(teacher)
+}
+
+func TestTeacherOnAnotherDeviceHasOnlyAudioUntilTheQuorumReturns(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	teacher.process.Kill()
+	teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(3 * time.Second)
+	counts := viewer.countHeard(time.Second, teacher, speaker)
+	viewer.failIf(counts[0] < 39 || counts[1] > 0 || countFramesOf(teacher, viewer.shown) > 0, "expected only the teacher's audio", counts)
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+	c.RunFor(1500 * time.Millisecond)
+	viewer.checkHears(teacher, speaker)
+	viewer.checkShowsVideo(teacher)
+	viewer.checkEpochs("teacher")
+}
+
+func TestReloadedTeachersVideoWaitsForTheEventsThatTheLastSessionStamped(t *testing.T) {
+	c, teacher, viewer := startSplitClass(t)
+	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
+	answer := teacher.commitRequest(makeDraw(1, 0, 4))
+	c.processes[firstCore].Kill()
+	teacher = teacher.reloadPage()
+	teacher.waitUntilPhase(participant.PhaseOnStage)
+	c.RunFor(2 * time.Second)
+	viewer.checkHears(teacher)
+	c.setPartition(false, c.processes[secondCore], floorNode)
+	c.RunFor(3 * time.Second)
+	viewer.checkShowsVideo(teacher)
+	viewer.checkFinalStamp(teacher, answer)
+}
+
+func TestEpochStaysWithATeacherOnALossyLink(t *testing.T) {
+	burstyLink := netem.Params{Delay: 80 * time.Millisecond, Jitter: 15 * time.Millisecond, BurstLossRate: 0.4, BurstDuration: 80 * time.Millisecond}
+	narrowLink := badLink
+	narrowLink.BitsPerSecond, narrowLink.QueueDepth = 400_000, 200*time.Millisecond
+	for name, params := range map[string]netem.Params{"independent loss": badLink, "bursts": burstyLink, "narrow": narrowLink} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, clusterOptions{hasThirdCore: true})
+			viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+			teacher := c.join(link.RoleTeacher, "teacher", params)
+			teacher.waitUntilPlaying()
+			speaker, _ := startSpeaker(c, teacher)
+			for stroke := range uint64(600) {
+				teacher.submitRequest(makeDraw(stroke, 0, 8))
+				c.RunFor(100 * time.Millisecond)
+			}
+			viewer.checkHears(speaker)
+			viewer.checkEpochs("teacher")
+		})
+	}
+}
+
+func TestTeacherWithoutMediaHoldsTheEpoch(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.publishAt = 1 << 62
+	c.RunFor(8 * time.Second)
+	teacher.commitRequest(makeDraw(1, 0, 4))
+	viewer.checkHears(speaker)
+	viewer.checkEpochs()
+}
+
+func TestCoreThatIsCutOffFromTheTeacherLeavesTheEpochAlone(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasThirdCore: true})
+	c.setPartition(true, c.processes[thirdCore], firstCore, secondCore)
+	c.setPartition(true, teacher.process, thirdCore)
+	for stroke := range uint64(8) {
+		teacher.commitRequest(makeDraw(stroke, 0, 4))
+		c.RunFor(time.Second)
+	}
+	viewer.checkHears(teacher, speaker)
+	viewer.checkEpochs()
+}
+
+func TestTeacherStampsThroughAPeerOfTheOnlyCoreThatReachesFloorControl(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	moderator := c.join(link.RoleModerator, "moderator", cleanLink)
+	moderator.waitUntilPlaying()
+	c.setPartition(true, c.processes[firstCore], floorNode)
+	c.setPartition(true, teacher.process, secondCore)
+	moderator.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+	c.RunFor(2 * time.Second)
+	viewer.checkShowsVideo(teacher)
+	viewer.checkEpochs()
+}
+
+func TestCoreHoldsTheEpochWhileTheTeacherIsCutOff(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	viewer.allowsEarlyStamps = true
+	c.setPartition(true, teacher.process, firstCore, secondCore)
+	c.RunFor(3 * time.Second)
+	viewer.checkHears(speaker)
+	c.setPartition(false, teacher.process, firstCore, secondCore)
+	c.RunFor(4 * time.Second)
+	viewer.checkShowsVideo(teacher)
+	viewer.checkEpochs("", "teacher")
+}
+
+func TestModeratorRunsTheStageWithoutATeacher(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	moderator, speaker := c.join(link.RoleModerator, "moderator", cleanLink), c.join(link.RoleStudent, "speaker", cleanLink)
+	moderator.waitUntilPhase(participant.PhaseAudience)
+	moderator.promoteStudent(speaker)
+	c.RunFor(2 * time.Second)
+	moderator.checkHears(speaker)
+	// Each core in turn loses its memory, and with it any epoch that it held.
+	for _, node := range []link.NodeID{firstCore, secondCore} {
+		c.crashNodes(200*time.Millisecond, node)
+		c.RunFor(4 * time.Second)
+		moderator.checkHears(speaker)
+	}
+	moderator.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+}
+
+func TestFullStageHasSixSpeakersAtEveryTimeAcrossAPartition(t *testing.T) {
+	c, teacher, viewer := startSplitClass(t)
+	students := c.joinStudents(class.StudentSlotCount+1, cleanLink)
+	for _, student := range students[:class.StudentSlotCount] {
+		student.allowsEarlyStamps = true
+		teacher.promoteStudent(student)
+	}
+	released, next := students[0], students[class.StudentSlotCount]
+	c.RunFor(3 * time.Second)
+	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
+	c.setPartition(true, released.process, firstCore, firstRelay)
+	teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: released.identity.User})
+	teacher.promoteStudent(next)
+	c.waitUntil("the next speaker is heard", 300*time.Millisecond, func() bool { return countFramesOf(next, teacher.played) > 0 })
+	isNext := func(frame wire.Frame) bool { return frame.Payload[0] == byte(next.identity.Session) }
+	first := teacher.played[slices.IndexFunc(teacher.played, isNext)]
+	c.RunFor(2 * time.Second)
+	viewer.checkRelease(viewer.state.Stage[first.Stream.Slot].Grant, first.Capture)
+}

@@ -1,0 +1,409 @@
+package stamping
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// This file searches every state of a model of the rules in doc.go.
+//
+// The model has no cores. A message that was ever sent can arrive anywhere, at any later time, any number of
+// times, or never. That includes whatever a core can do by restarting, pausing or being partitioned. For the same
+// reason a client is not a state: each check tries every prefix of the log with every frame, watermark and stamp.
+
+var largeModel = flag.Bool("large-model", false, "also search the model that takes minutes")
+
+const (
+	maxLogLength = 5
+	holderCount  = 2
+	// modelLifetime is class.WatermarkLifetime in ticks.
+	modelLifetime = 2
+	// noEpoch files the frames of a session that has held no epoch. They follow every stamp.
+	noEpoch = maxLogLength + 1
+)
+
+type modelBounds struct{ logLength, lastTick int8 }
+
+// mutation removes one rule.
+type mutation string
+
+const (
+	noMutation              mutation = ""
+	restartKeepsEpoch       mutation = "rule 1: a restarted holder adopts the epoch of its earlier process"
+	epochLeavesEvents       mutation = "rule 1: a new epoch leaves the waiting events without a stamp"
+	neverClaimsAgain        mutation = "rule 1: a holder that has lost its epoch claims no other"
+	stampsPastEpoch         mutation = "rule 2: a holder stamps the events of a later epoch"
+	stampIgnoresFrames      mutation = "rule 2: a stamp may precede a frame that was sent"
+	stampIgnoresWatermarks  mutation = "rule 2: a stamp may precede a watermark that was sent"
+	frameKeepsOldMark       mutation = "rule 3: a frame lacks the mark of the last stamp"
+	watermarkOmitsRelease   mutation = "rule 3: a watermark does not name the last release"
+	coreUsesEarlierStamp    mutation = "rule 4: an event may take the stamp of an earlier event"
+	commitsAnyEpoch         mutation = "rule 4: floor control takes a stamp of any epoch"
+	videoIgnoresMark        mutation = "rule 5: video is shown before its mark is applied"
+	videoIgnoresEpoch       mutation = "rule 5: video of an earlier epoch is shown"
+	videoNeedsNoEpoch       mutation = "rule 5: video of a session without an epoch is shown"
+	speakerIgnoresMark      mutation = "rule 6: a watermark counts before its mark is applied"
+	speakerIgnoresEpoch     mutation = "rule 6: a watermark of an earlier epoch counts"
+	speakerNeedsNoWatermark mutation = "rule 6: a speaker is played without a watermark"
+	grantStartsAtOnce       mutation = "rule 7: a grant starts within the lifetime of the release before it"
+	storesAfterUse          mutation = "rule 8: a holder saves its state after it has sent a stamp"
+	storeHasNoLock          mutation = "rule 8: a second session resumes an epoch while the first is running"
+)
+
+type entryKind int8
+
+const (
+	entryStroke entryKind = iota + 1
+	// entryRelease frees the slot of the speaker with whom the class starts, and entryGrant gives it to another.
+	entryRelease
+	entryGrant
+	entryEpoch
+)
+
+// modelStamp is ordered by epoch, then by time.
+type modelStamp struct{ epoch, time int8 }
+
+func (s modelStamp) precedes(other modelStamp) bool {
+	return s.epoch < other.epoch || s.epoch == other.epoch && s.time < other.time
+}
+
+type modelEntry struct {
+	kind   entryKind
+	holder int8
+	final  modelStamp
+}
+
+// modelHolder is a teacher's session or a core.
+type modelHolder struct {
+	epoch, index, nextStamp int8
+	// The process started when the log had startIndex entries, so no earlier epoch names it.
+	startIndex int8
+}
+
+// sentTimes holds a time for each epoch and event index. Times start at 1, and 0 means that nothing was sent.
+type sentTimes [noEpoch + 1][maxLogLength + 1]int8
+
+type modelState struct {
+	now, length, finalIndex int8
+	// log is indexed from 1.
+	log     [maxLogLength + 1]modelEntry
+	holders [holderCount]modelHolder
+	// frames and watermarks hold the latest time for each mark, because a later one permits all that an earlier one does.
+	stamps, frames, watermarks sentTimes
+}
+
+func (s *modelState) getEpochAt(index int8) int8 {
+	for ; index > 0 && s.log[index].kind != entryEpoch; index-- {
+	}
+	return index
+}
+
+func (s *modelState) findEntry(kind entryKind) int8 {
+	return int8(max(slices.IndexFunc(s.log[:], func(entry modelEntry) bool { return entry.kind == kind }), 0))
+}
+
+type model struct {
+	modelBounds
+	mutation mutation
+}
+
+func (m *model) commitThrough(s *modelState, index int8, stamp modelStamp) {
+	stamp.time = max(stamp.time, s.log[s.finalIndex].final.time)
+	for ; s.finalIndex < index; s.finalIndex++ {
+		s.log[s.finalIndex+1].final = stamp
+	}
+}
+
+func (m *model) claimEpoch(s modelState, holder, time int8) modelState {
+	s.length++
+	s.log[s.length] = modelEntry{kind: entryEpoch, holder: holder}
+	if m.mutation != epochLeavesEvents || s.finalIndex == s.length-1 {
+		m.commitThrough(&s, s.length, modelStamp{s.length, time})
+	}
+	return s
+}
+
+// receiveHead tells a holder, whose clock shows clock, of the log's first index entries.
+func (m *model) receiveHead(s modelState, holder, index, clock int8) modelState {
+	h, epoch := &s.holders[holder], s.getEpochAt(index)
+	if epoch > max(h.epoch, h.startIndex) && s.log[epoch].holder == holder {
+		h.epoch, h.index, h.nextStamp = epoch, epoch, s.log[epoch].final.time
+	}
+	if h.epoch != 0 && index > h.index && (epoch == h.epoch || m.mutation == stampsPastEpoch) {
+		h.index, h.nextStamp = index, max(h.nextStamp, clock)
+		s.stamps[h.epoch][index] = h.nextStamp
+	}
+	return s
+}
+
+func (m *model) sendFrame(s modelState, holder, capture int8) modelState {
+	h := &s.holders[holder]
+	epoch, mark := h.epoch, h.index
+	if epoch == 0 {
+		epoch = noEpoch
+	}
+	if m.mutation == frameKeepsOldMark {
+		mark = h.epoch
+	}
+	s.frames[epoch][mark] = max(s.frames[epoch][mark], capture)
+	if m.mutation != stampIgnoresFrames && h.epoch != 0 {
+		h.nextStamp = max(h.nextStamp, capture+1)
+	}
+	return s
+}
+
+func (m *model) sendWatermark(s modelState, holder int8) modelState {
+	h := &s.holders[holder]
+	if h.epoch == 0 {
+		return s
+	}
+	mark := h.epoch
+	if release := s.findEntry(entryRelease); release <= h.index && m.mutation != watermarkOmitsRelease {
+		mark = max(mark, release)
+	}
+	s.watermarks[h.epoch][mark] = s.now
+	if m.mutation != stampIgnoresWatermarks {
+		h.nextStamp = max(h.nextStamp, s.now)
+	}
+	return s
+}
+
+// commitStamp lets floor control take the holder's stamp of index for every event through it.
+func (m *model) commitStamp(s modelState, epoch, index int8) modelState {
+	stamp := modelStamp{epoch, s.stamps[epoch][index]}
+	if m.mutation == commitsAnyEpoch {
+		// Floor control then takes the stamp for one of the current epoch, and for every event that waits.
+		stamp.epoch, index = s.getEpochAt(s.length), s.length
+	}
+	if m.mutation == coreUsesEarlierStamp {
+		index = s.length
+	}
+	if stamp.time != 0 && stamp.epoch == s.getEpochAt(s.length) {
+		m.commitThrough(&s, index, stamp)
+	}
+	return s
+}
+
+// restartHolder loses the holder's memory. A reload that finds its saved state changes nothing in the model.
+func (m *model) restartHolder(s modelState, holder int8) modelState {
+	h := &s.holders[holder]
+	switch m.mutation {
+	case restartKeepsEpoch:
+		*h = modelHolder{}
+	case storesAfterUse:
+		h.index = h.epoch
+	case storeHasNoLock:
+		*h = s.holders[1-holder]
+	default:
+		*h = modelHolder{startIndex: s.length}
+	}
+	return s
+}
+
+type visitor func(action string, first, second int8, next modelState)
+
+func (m *model) expandLog(s *modelState, visit visitor) {
+	if s.length == m.logLength {
+		return
+	}
+	for _, kind := range []entryKind{entryStroke, entryRelease, entryGrant} {
+		if s.findEntry(kind) == 0 && (kind != entryGrant || s.findEntry(entryRelease) != 0) {
+			next := *s
+			next.length++
+			next.log[next.length].kind = kind
+			visit("append", int8(kind), 0, next)
+		}
+	}
+	for holder := range int8(holderCount) {
+		visit("claim", holder, s.now, m.claimEpoch(*s, holder, s.now))
+		visit("claim", holder, 1, m.claimEpoch(*s, holder, 1))
+	}
+}
+
+func (m *model) expand(s *modelState, visit visitor) {
+	if s.now < m.lastTick {
+		next := *s
+		next.now++
+		visit("tick", 0, 0, next)
+	}
+	m.expandLog(s, visit)
+	for holder := range int8(holderCount) {
+		for index := int8(1); index <= s.length; index++ {
+			visit("head", holder, index, m.receiveHead(*s, holder, index, s.now))
+			visit("headAfterClockStep", holder, index, m.receiveHead(*s, holder, index, 1))
+		}
+		visit("frame", holder, s.now, m.sendFrame(*s, holder, s.now))
+		visit("watermark", holder, 0, m.sendWatermark(*s, holder))
+		visit("restart", holder, 0, m.restartHolder(*s, holder))
+	}
+	for epoch := int8(1); epoch <= s.length; epoch++ {
+		for index := epoch + 1; index <= s.length; index++ {
+			visit("commit", epoch, index, m.commitStamp(*s, epoch, index))
+		}
+	}
+}
+
+// canShowFrame is rule 5, at a client that has applied the log through applied.
+func (m *model) canShowFrame(s *modelState, applied, mark int8) bool {
+	return (mark <= applied || m.mutation == videoIgnoresMark) && (mark != 0 || m.mutation == videoNeedsNoEpoch) &&
+		(mark >= s.getEpochAt(applied) || m.mutation == videoIgnoresEpoch)
+}
+
+// getSpeakerLimit is rule 6. It returns the capture time before which that client plays a speaker.
+func (m *model) getSpeakerLimit(s *modelState, applied int8) (limit int8) {
+	epoch := s.getEpochAt(applied)
+	if m.mutation == speakerNeedsNoWatermark {
+		return s.now + modelLifetime
+	}
+	if epoch != 0 {
+		limit = s.log[epoch].final.time + modelLifetime
+	}
+	for _, times := range &s.watermarks {
+		for mark, time := range times {
+			hasEvents := int8(mark) <= applied || m.mutation == speakerIgnoresMark
+			if time != 0 && hasEvents && (int8(mark) >= epoch || m.mutation == speakerIgnoresEpoch) {
+				limit = max(limit, time+modelLifetime)
+			}
+		}
+	}
+	return limit
+}
+
+// showsFrameEarly is T10: the client shows a frame at or after the final stamp of an event that it lacks.
+func (m *model) showsFrameEarly(s *modelState, applied int8) bool {
+	for epoch, captures := range &s.frames {
+		for mark, capture := range captures {
+			position := modelStamp{max(int8(epoch), s.getEpochAt(applied)), capture}
+			if capture != 0 && applied < s.finalIndex && m.canShowFrame(s, applied, int8(mark)) && !position.precedes(s.log[applied+1].final) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// playsNonSpeaker is T9: a client without the release plays its speaker after the grant's end, or while another client of
+// the same epoch plays the slot's next speaker.
+func (m *model) playsNonSpeaker(s *modelState, applied int8) bool {
+	release, grant, epoch := s.findEntry(entryRelease), s.findEntry(entryGrant), s.getEpochAt(applied)
+	if release <= applied {
+		return false
+	}
+	limit := m.getSpeakerLimit(s, applied)
+	if final := s.log[release].final; release <= s.finalIndex && (modelStamp{final.epoch, final.time + modelLifetime}).precedes(modelStamp{epoch, limit}) {
+		return true
+	}
+	releaseStamp, grantStamp := s.getEarliestStamp(epoch, release), s.getEarliestStamp(epoch, grant)
+	if m.mutation != grantStartsAtOnce {
+		releaseStamp += modelLifetime
+	}
+	return grant != 0 && grantStamp != 0 && max(releaseStamp, grantStamp) < limit
+}
+
+// getEarliestStamp returns the earliest stamp of epoch with which any client can get the event index, or 0.
+func (s *modelState) getEarliestStamp(epoch, index int8) int8 {
+	for _, time := range s.stamps[epoch][index:] {
+		if time != 0 {
+			return time
+		}
+	}
+	return 0
+}
+
+// canProgress reports whether holder gets every event its final stamp, and its next frame and a speaker to a client, once its
+// messages arrive. The current holder needs no new epoch for that, and its media need no floor control.
+func (m *model) canProgress(s modelState, holder int8) bool {
+	s = m.receiveHead(s, holder, s.length, s.now)
+	if h := &s.holders[holder]; h.epoch == 0 || h.epoch != s.getEpochAt(s.length) && m.mutation != neverClaimsAgain {
+		if s.length == m.logLength {
+			return true
+		}
+		s = m.receiveHead(m.claimEpoch(s, holder, s.now), holder, s.length+1, s.now)
+	}
+	s = m.sendWatermark(s, holder)
+	h := &s.holders[holder]
+	hasMedia := m.canShowFrame(&s, s.length, h.index) && m.getSpeakerLimit(&s, s.length) > s.now
+	return hasMedia && m.commitStamp(s, h.epoch, h.index).finalIndex == s.length
+}
+
+// findViolation names the property that s breaks, or returns "".
+func (m *model) findViolation(s *modelState) string {
+	for applied := range s.length + 1 {
+		if m.showsFrameEarly(s, applied) {
+			return "T10"
+		}
+		if m.playsNonSpeaker(s, applied) {
+			return "T9"
+		}
+	}
+	for holder := range int8(holderCount) {
+		if !m.canProgress(*s, holder) {
+			return "progress"
+		}
+	}
+	return ""
+}
+
+// search visits every reachable state, breadth first. It returns their number, and the first violation with a shortest trace.
+func (m *model) search() (stateCount int, violation, trace string) {
+	type visit struct {
+		action        string
+		first, second int8
+		parent        int32
+	}
+	states, visits := []modelState{{now: 1}}, []visit{{}}
+	seen := map[modelState]bool{states[0]: true}
+	for index := 0; index < len(states); index++ {
+		state := states[index]
+		if violation = m.findViolation(&state); violation != "" {
+			var steps []string
+			for step := visits[index]; step.action != ""; step = visits[step.parent] {
+				steps = append(steps, fmt.Sprintf("%s(%d,%d)", step.action, step.first, step.second))
+			}
+			slices.Reverse(steps)
+			return len(states), violation, strings.Join(steps, " ")
+		}
+		m.expand(&state, func(action string, first, second int8, next modelState) {
+			if next != state && !seen[next] {
+				seen[next], states, visits = true, append(states, next), append(visits, visit{action, first, second, int32(index)})
+			}
+		})
+	}
+	return len(states), "", ""
+}
+
+func TestModelKeepsOrderAndMakesProgress(t *testing.T) {
+	bounds := []modelBounds{{logLength: 3, lastTick: 2}, {logLength: 4, lastTick: 1}}
+	if *largeModel {
+		bounds = append(bounds, modelBounds{logLength: 3, lastTick: 4}, modelBounds{logLength: 4, lastTick: 2}, modelBounds{logLength: 5, lastTick: 1})
+	}
+	for _, bound := range bounds {
+		stateCount, violation, trace := (&model{modelBounds: bound}).search()
+		t.Logf("%+v: %d states", bound, stateCount)
+		if violation != "" {
+			t.Errorf("%+v: %s is violated by %s", bound, violation, trace)
+		}
+	}
+}
+
+func TestModelCatchesAMutationOfEachRule(t *testing.T) {
+	for mutated, expected := range map[mutation]string{
+		restartKeepsEpoch: "T10", epochLeavesEvents: "progress", neverClaimsAgain: "progress",
+		stampsPastEpoch: "T10", stampIgnoresFrames: "T10", stampIgnoresWatermarks: "T9",
+		frameKeepsOldMark: "T10", watermarkOmitsRelease: "T9", coreUsesEarlierStamp: "T10", commitsAnyEpoch: "T10",
+		videoIgnoresMark: "T10", videoIgnoresEpoch: "T10", videoNeedsNoEpoch: "T10",
+		speakerIgnoresMark: "T9", speakerIgnoresEpoch: "T9", speakerNeedsNoWatermark: "T9",
+		grantStartsAtOnce: "T9", storesAfterUse: "T10", storeHasNoLock: "T10",
+	} {
+		t.Run(string(mutated), func(t *testing.T) {
+			t.Parallel()
+			stateCount, violation, trace := (&model{modelBounds{logLength: 4, lastTick: 2}, mutated}).search()
+			if t.Logf("%d states: %s", stateCount, trace); violation != expected {
+				t.Errorf("the violation is %q, expected %q", violation, expected)
+			}
+		})
+	}
+}
