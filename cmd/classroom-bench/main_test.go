@@ -94,7 +94,8 @@ func TestSmallLessonOnRealProcesses(t *testing.T) {
 	t.Parallel()
 	report := runForReport(t, "run", "../../scenarios/lesson-small.yaml", "--generators", "2")
 	requireCorrectness(t, report, "corrupt_frames", "broken_references", "doubled_frames", "own_voice_frames")
-	if p := report.Processes; len(p.Generators) != 2 || p.Joins.JoinedCount != report.ViewerCount+2 || report.EgressBytesPerViewerHour == 0 {
+	if p := report.Processes; len(p.Generators) != 2 || p.Joins.JoinedCount != report.ViewerCount+2 ||
+		report.EgressBytesPerViewerHour == 0 {
 		t.Errorf("processes = %+v, egress = %v", p, report.EgressBytesPerViewerHour)
 	}
 	for _, server := range report.Processes.Servers {

@@ -20,7 +20,7 @@ type processFlags struct {
 	Binary               string `help:"The classroom executable. By default it is beside this one." placeholder:"FILE"`
 	Generators           int    `help:"Use at least this many generator processes." placeholder:"COUNT"`
 	NoGRO                bool   `help:"Receive without UDP_GRO, which raises the servers' cost on loopback." name:"no-gro"`
-	SharedSockets        bool   `help:"Give the clients of each event loop one socket, which saves CPU time. The servers must be on 127.0.0.0/8."`
+	SharedSockets        bool   `help:"Share one socket in each event loop, to save CPU time. The servers must be on 127.0.0.0/8."`
 	PrioritizeGenerators bool   `help:"Schedule the generators ahead of the servers on shared CPUs. It needs CAP_SYS_NICE."`
 }
 
@@ -30,13 +30,16 @@ func (f *processFlags) getOptions(workload *scenarioFlags, startsCluster bool) (
 		GeneratorCount: f.Generators, DisableGRO: f.NoGRO, SharedSockets: f.SharedSockets,
 		PrioritizeGenerators: f.PrioritizeGenerators, Progress: os.Stderr,
 	}
-	if options.Scenario, err = workload.loadScenario(); err != nil {
+	options.Scenario, err = workload.loadScenario()
+	if err != nil {
 		return options, err
 	}
-	if options.GeneratorBinary, err = os.Executable(); err != nil || !startsCluster {
+	options.GeneratorBinary, err = os.Executable()
+	if err != nil || !startsCluster {
 		return options, err
 	}
-	if options.ServerBinary, err = exec.LookPath(cmp.Or(f.Binary, filepath.Join(filepath.Dir(options.GeneratorBinary), "classroom"))); err != nil {
+	options.ServerBinary, err = exec.LookPath(cmp.Or(f.Binary, filepath.Join(filepath.Dir(options.GeneratorBinary), "classroom")))
+	if err != nil {
 		return options, fmt.Errorf("find the classroom executable (run `make build`, or pass --binary): %w", err)
 	}
 	return options, nil

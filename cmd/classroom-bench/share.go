@@ -30,14 +30,14 @@ type shareCommand struct {
 	scenarioFlags
 	processFlags
 	outputFlags
-	Machines       []string `arg:"" help:"Every machine, in the same order on each, as HOST[,ROLE+ROLE...[,REGION]]. The roles are gateway, floor, core, relay, teachers and viewers."`
+	Machines       []string `arg:"" help:"Every machine, in the same order on each, as HOST[,ROLE+ROLE...[,REGION]]. The roles are gateway, floor, core, relay, teachers and viewers."` //nolint:lll // A tag cannot be wrapped.
 	Index          int      `help:"This machine's index in the list, from 0." required:""`
-	Prepared       string   `help:"This machine's copy of the directory that the prepare command wrote." placeholder:"DIRECTORY" required:"" type:"existingdir"`
+	Prepared       string   `help:"This machine's copy of the output of prepare." placeholder:"DIRECTORY" required:"" type:"existingdir"`
 	Summary        string   `help:"Write this machine's summary to this file." placeholder:"FILE" required:""`
 	FirstPort      uint16   `default:"7000" help:"The first machine listens for the others here, and nodes use the next ports."`
-	Start          string   `help:"Time 0 of the scenario, in Unix seconds on the first machine. By default it is as soon as all are ready." placeholder:"SECONDS"`
+	Start          string   `help:"Time 0, in Unix seconds on the first machine. By default as soon as all are ready." placeholder:"SECONDS"`
 	LocalRelays    bool     `help:"Run viewers beside relays and make them use those, so that their traffic stays inside the machine."`
-	ExternalFaults bool     `help:"Inject no fault, but judge the time after each. Something else must inject them."`
+	ExternalFaults bool     `help:"Inject no fault, but evaluate the time after each. Something else must inject them."`
 }
 
 func (c *shareCommand) Run(ctx context.Context) error {
@@ -46,10 +46,15 @@ func (c *shareCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options.Share = load.Share{
-		MachineIndex: c.Index, PreparedDirectory: c.Prepared, FirstPort: c.FirstPort, LocalRelays: c.LocalRelays, ExternalFaults: c.ExternalFaults,
+		MachineIndex:      c.Index,
+		PreparedDirectory: c.Prepared,
+		FirstPort:         c.FirstPort,
+		LocalRelays:       c.LocalRelays,
+		ExternalFaults:    c.ExternalFaults,
 	}
 	if c.Start != "" {
-		if options.Start, err = parseUnixTime(c.Start); err != nil {
+		options.Start, err = parseUnixTime(c.Start)
+		if err != nil {
 			return fmt.Errorf("--start: %w", err)
 		}
 	}

@@ -31,7 +31,9 @@ func runShares(t *testing.T, scenarioPath string, machines []string, flags ...st
 	var group sync.WaitGroup
 	for index := range machines {
 		group.Go(func() {
-			output, exitCode := runBench(t, slices.Concat(arguments, []string{"--index", strconv.Itoa(index), "--summary", summaries[index]})...)
+			output, exitCode := runBench(
+				t,
+				slices.Concat(arguments, []string{"--index", strconv.Itoa(index), "--summary", summaries[index]})...)
 			if exitCode != 0 {
 				t.Errorf("machine %d exits with %d:\n%s", index, exitCode, output)
 			}
@@ -75,11 +77,19 @@ checks:
 	}
 	// Both machines with viewers have announced the same fault, and its viewers have played on.
 	affected := report.Series[len(report.Series)-1]
-	if total := countViewers(p.Faults[0].Name+": affected") + countViewers(p.Faults[0].Name+": bystanders"); total != 7 || countViewers("affected") == 0 ||
+	if total := countViewers(
+		p.Faults[0].Name+": affected",
+	) + countViewers(
+		p.Faults[0].Name+": bystanders",
+	); total != 7 ||
+		countViewers("affected") == 0 ||
 		!slices.ContainsFunc(affected.Points, func(point check.SeriesPoint) bool { return point.OnTimePercent > 0 }) {
-		t.Errorf("%d viewers are judged after %q, expected 7; series = %+v", total, p.Faults[0].Name, affected)
+		t.Errorf("%d viewers are evaluated after %q, expected 7; series = %+v", total, p.Faults[0].Name, affected)
 	}
-	if content, err := os.ReadFile(page); err != nil || !strings.Contains(string(content), p.Faults[0].Name) || !strings.Contains(string(content), "<polyline") {
+	if content, err := os.ReadFile(
+		page,
+	); err != nil || !strings.Contains(string(content), p.Faults[0].Name) ||
+		!strings.Contains(string(content), "<polyline") {
 		t.Errorf("the HTML report lacks the fault or a plot: %v", err)
 	}
 	for expected, arguments := range map[string][]string{
@@ -89,13 +99,16 @@ checks:
 		"expected 0 to 9":                               append(slices.Clone(summaries), "--fault", "1000=early"),
 		"read summary":                                  {path},
 	} {
-		if output, exitCode := runBench(t, append([]string{"merge", path}, arguments...)...); exitCode == 0 || !strings.Contains(output, expected) {
+		if output, exitCode := runBench(
+			t,
+			append([]string{"merge", path}, arguments...)...); exitCode == 0 ||
+			!strings.Contains(output, expected) {
 			t.Errorf("merge exits with %d and lacks %q:\n%s", exitCode, expected, output)
 		}
 	}
 }
 
-func TestExternalFaultIsJudgedButNotInjected(t *testing.T) {
+func TestExternalFaultIsEvaluatedButNotInjected(t *testing.T) {
 	t.Parallel()
 	path := writeScenario(t, `
 duration: 6s
@@ -108,12 +121,21 @@ faults:
 `)
 	summaries := runShares(t, path, []string{"gateway+floor+core+teachers+viewers,west", "relay,west"}, "--external-faults")
 	start := runForReport(t, "merge", path, summaries[0], summaries[1]).Processes.Start
-	report := runForReport(t, "merge", path, summaries[0], "--fault", fmt.Sprintf("%.3f=lost, for good", float64(start.UnixMilli()+2500)/1000))
+	report := runForReport(
+		t,
+		"merge",
+		path,
+		summaries[0],
+		"--fault",
+		fmt.Sprintf("%.3f=lost, for good", float64(start.UnixMilli()+2500)/1000),
+	)
 	p, last := report.Processes, report.Series[len(report.Series)-1]
-	if !slices.Equal(p.LostMachines, []int{1}) || len(p.Marks) != 1 || p.Marks[0].Name != "lost, for good" || p.Marks[0].Seconds < 2.49 || p.Marks[0].Seconds > 2.51 {
+	if !slices.Equal(p.LostMachines, []int{1}) || len(p.Marks) != 1 || p.Marks[0].Name != "lost, for good" || p.Marks[0].Seconds < 2.49 ||
+		p.Marks[0].Seconds > 2.51 {
 		t.Errorf("lost machines = %v, marks = %+v", p.LostMachines, p.Marks)
 	}
-	if last.Window == "" || !slices.ContainsFunc(last.Points, func(point check.SeriesPoint) bool { return point.Second >= 3 && point.OnTimePercent > 0 }) {
+	if last.Window == "" ||
+		!slices.ContainsFunc(last.Points, func(point check.SeriesPoint) bool { return point.Second >= 3 && point.OnTimePercent > 0 }) {
 		t.Errorf("series = %+v, expected audio through the only relay after its planned death", last)
 	}
 }

@@ -79,12 +79,19 @@ func TestStalledGeneratorImprovesNoFigure(t *testing.T) {
 	t.Parallel()
 	const stall = 2 * time.Second
 	path := filepath.Join(t.TempDir(), "report.json")
-	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "classroom-bench"), "run", "--report", path, writeScenario(t, `
+	command := exec.CommandContext(
+		t.Context(),
+		filepath.Join(binaryDirectory, "classroom-bench"),
+		"run",
+		"--report",
+		path,
+		writeScenario(t, `
 duration: 12s
 cluster: {regions: [west], cores: 1, relays_per_region: 1}
 links: {clean: 1}
 classes: [{viewers: 12, joins: [{at: 0s, share: 1}, {at: 5500ms, over: 3s, share: 2}]}]
-`))
+`),
+	)
 	progress, err := command.StderrPipe()
 	if err == nil {
 		err = command.Start()

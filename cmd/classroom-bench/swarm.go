@@ -103,7 +103,10 @@ func (c *swarmCommand) shrinkSeeds(ctx context.Context, failedSeeds map[string][
 				}
 				name := fmt.Sprintf("%d-%s", seed, kind)
 				fmt.Printf("shrunk seed %d to %s.yaml\n", seed, filepath.Join(c.Output, name))
-				return c.writeFile(name, fmt.Sprintf("# Shrunk from the swarm's seed %d, which fails %s.\n%s", seed, kind, shrunk.FormatFile()))
+				return c.writeFile(
+					name,
+					fmt.Sprintf("# Shrunk from the swarm's seed %d, which fails %s.\n%s", seed, kind, shrunk.FormatFile()),
+				)
 			})
 		}
 	}

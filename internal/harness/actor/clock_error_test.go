@@ -12,7 +12,9 @@ import (
 )
 
 func TestClockErrorCountsAgainstTheDelay(t *testing.T) {
-	s, err := scenario.Parse([]byte("duration: 5s\nlinks: {clean: 1}\nclocks: {max_drift_ppm: 0}\nclasses: [{viewers: 1, joins: [{at: 0s, share: 1}]}]\n"))
+	s, err := scenario.Parse(
+		[]byte("duration: 5s\nlinks: {clean: 1}\nclocks: {max_drift_ppm: 0}\nclasses: [{viewers: 1, joins: [{at: 0s, share: 1}]}]\n"),
+	)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -50,7 +50,13 @@ func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
 			continue
 		}
 		c := &fault.Classes[a.client.ClassIndex]
-		window := check.Window{Name: fault.Name, Cohort: check.CohortBystanders, Targets: c.Targets, Start: start, End: start.Add(faultWindow)}
+		window := check.Window{
+			Name:    fault.Name,
+			Cohort:  check.CohortBystanders,
+			Targets: c.Targets,
+			Start:   start,
+			End:     start.Add(faultWindow),
+		}
 		if slices.Contains(fault.Nodes, status.Node) {
 			window.Cohort = check.CohortAffected
 			window.HasLostCore = g.population.plan.Nodes[status.Node-1].Role == scenario.RoleCore
@@ -65,7 +71,9 @@ func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
 		a.recorder.AddWindow(window)
 		if c.QuorumReturnsAt > 0 {
 			end := toTrueTime(min(c.QuorumReturnsAt, g.population.plan.Scenario.Duration))
-			a.recorder.AddWindow(check.Window{Name: fault.Name, Cohort: check.CohortNoQuorum, Targets: []string{"T12"}, Start: start, End: end})
+			a.recorder.AddWindow(
+				check.Window{Name: fault.Name, Cohort: check.CohortNoQuorum, Targets: []string{"T12"}, Start: start, End: end},
+			)
 		}
 	}
 }
@@ -98,7 +106,12 @@ func (g *Group) GetAttachments(now timeline.Instant) []Attachment {
 		if !isPresent {
 			continue
 		}
-		attachment := Attachment{ClassIndex: a.client.ClassIndex, Kind: scenario.KindViewers, Node: status.Node, Standby: a.network.findOtherNode(status.Node)}
+		attachment := Attachment{
+			ClassIndex: a.client.ClassIndex,
+			Kind:       scenario.KindViewers,
+			Node:       status.Node,
+			Standby:    a.network.findOtherNode(status.Node),
+		}
 		if a.client.Role == link.RoleTeacher {
 			attachment.Kind = scenario.KindTeacher
 		} else if status.Phase == participant.PhaseOnStage {

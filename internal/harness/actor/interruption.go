@@ -76,7 +76,8 @@ func listCompetitions(client *scenario.Client, accessLink *netem.Link) (competit
 		for _, c := range []competition{
 			{path: &accessLink.Down, flowCount: period.CompetingFlowCount}, {path: &accessLink.Up, flowCount: period.CompetingUploadCount},
 		} {
-			if c.start, c.end = period.Start, period.End; c.flowCount > 0 {
+			c.start, c.end = period.Start, period.End
+			if c.flowCount > 0 {
 				competitions = append(competitions, c)
 			}
 		}

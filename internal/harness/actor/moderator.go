@@ -81,7 +81,8 @@ func (m *moderator) performActions(now timeline.Instant) timeline.Instant {
 		p := &m.promotions[index]
 		if p.dueAt <= now {
 			p.dueAt = now.Add(retryInterval)
-			if p.sequence = m.submitRequest(now, class.Request{Kind: p.dueKind, User: p.user}); p.sequence != 0 {
+			p.sequence = m.submitRequest(now, class.Request{Kind: p.dueKind, User: p.user})
+			if p.sequence != 0 {
 				p.dueAt = timeline.Never
 			}
 		}

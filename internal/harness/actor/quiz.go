@@ -54,7 +54,8 @@ func (h *quizHost) handleAnswer(answer *class.Answer) {
 	if answer.Sequence != h.sequence {
 		return
 	}
-	if h.sequence = 0; answer.Index != 0 {
+	h.sequence = 0
+	if answer.Index != 0 {
 		h.readID, h.nextIndex = answer.Index, h.nextIndex+1
 	}
 }
@@ -99,7 +100,8 @@ func (t *quizTaker) startQuiz(id class.EventIndex, quiz *class.Quiz) {
 		// The product of two draws makes the histogram uneven.
 		choice := class.Choice(1 + t.random.Float64()*t.random.Float64()*float64(len(quizOptions)))
 		at := toTrueTime(scenario.DurationRange{Min: plan.Answers.At, Max: plan.Answers.At + plan.Answers.Over}.Draw(t.random))
-		if t.taps = []plannedTap{{at, choice}}; t.random.Float64() < plan.SecondTapShare {
+		t.taps = []plannedTap{{at, choice}}
+		if t.random.Float64() < plan.SecondTapShare {
 			t.taps = append(t.taps, plannedTap{at.Add(plan.SecondTapAfter.Draw(t.random)), choice%class.Choice(len(quizOptions)) + 1})
 		}
 	case draw < plan.Answers.Share+plan.LateShare/2:

@@ -133,7 +133,10 @@ func (c *Counters) checkInterruptions(plan *scenario.Plan) (checks []check.Check
 		checks = append(checks, newWorkloadCheck("failed_interruptions", "<=", failedCount, 0, uint64(c.InterruptionCount)))
 	}
 	if slices.ContainsFunc(plan.Clients, func(client scenario.Client) bool {
-		return slices.ContainsFunc(client.Steps, func(step scenario.ClientStep) bool { return step.Action == scenario.ClientForbiddenMedia })
+		return slices.ContainsFunc(
+			client.Steps,
+			func(step scenario.ClientStep) bool { return step.Action == scenario.ClientForbiddenMedia },
+		)
 	}) {
 		checks = append(checks, newWorkloadCheck("forged_frames_sent", ">=", float64(c.ForgedFrameCount), 1, uint64(c.ForgedFrameCount)))
 	}

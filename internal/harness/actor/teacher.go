@@ -26,7 +26,12 @@ type teacher struct {
 func newTeacher(a *Actor) *teacher {
 	bursts := slices.SortedStableFunc(slices.Values(a.classPlan.StrokeBursts),
 		func(a, b scenario.StrokeBurst) int { return cmp.Compare(a.At, b.At) })
-	return &teacher{Actor: a, moderator: newModerator(a.classPlan, a.submitRequest, a.recordHandQueue), quizzes: quizHost{Actor: a}, bursts: bursts}
+	return &teacher{
+		Actor:     a,
+		moderator: newModerator(a.classPlan, a.submitRequest, a.recordHandQueue),
+		quizzes:   quizHost{Actor: a},
+		bursts:    bursts,
+	}
 }
 
 func (t *teacher) performActions(now timeline.Instant) timeline.Instant {

@@ -102,7 +102,10 @@ func (r *Recorder) lacksEventAcknowledgedBy(due timeline.Instant) bool {
 	record.mutex.RLock()
 	defer record.mutex.RUnlock()
 	lacking := record.data.Events[min(int(r.events.index)+1, len(record.data.Events)):]
-	return slices.ContainsFunc(lacking, func(e eventRecord) bool { return len(e.Acknowledgements) > 0 && e.Acknowledgements[0].Time <= due })
+	return slices.ContainsFunc(
+		lacking,
+		func(e eventRecord) bool { return len(e.Acknowledgements) > 0 && e.Acknowledgements[0].Time <= due },
+	)
 }
 
 // hasPhaseOfSlot reports whether the phase fits the slot in the applied events, unless that has changed since finalStart.

@@ -23,11 +23,13 @@ func (r *Recorder) observeCreep(delay time.Duration) {
 		return
 	}
 	c.sum += delay
-	if c.frameCount++; c.frameCount < creepBlockSize {
+	c.frameCount++
+	if c.frameCount < creepBlockSize {
 		return
 	}
 	mean := c.sum / creepBlockSize
-	if c.blockCount++; c.blockCount == 2 {
+	c.blockCount++
+	if c.blockCount == 2 {
 		c.baseline = mean
 	} else if c.blockCount > 3 {
 		c.largestRise = max(c.largestRise, mean-c.previous)

@@ -31,7 +31,8 @@ func (s *Summary) getEventCache(record *ClassRecord) *eventCache {
 // coversEvent reports whether event agrees with the record, and reporting it and displayed would change nothing.
 func (c *eventCache) coversEvent(event *class.Event, displayed timeline.ClassTime) bool {
 	known := &c[event.Index%eventCacheSize]
-	return known.event.Index == event.Index && event.Stamp <= known.event.Stamp && displayed <= known.displayed && areEventsEqual(&known.event, event)
+	return known.event.Index == event.Index && event.Stamp <= known.event.Stamp && displayed <= known.displayed &&
+		areEventsEqual(&known.event, event)
 }
 
 // addEvent notes that event agreed with the record, and that displayed was reported for its index.

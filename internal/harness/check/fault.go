@@ -40,7 +40,7 @@ type Window struct {
 const noTarget = "no target"
 
 func describeFaultKind(targets, cohort string) string {
-	return "faults of " + targets + ": " + cohort
+	return strings.TrimSuffix("faults of "+targets+": "+cohort, ": ")
 }
 
 // faultState follows one client from the start of a window.
@@ -202,7 +202,8 @@ func (r *Recorder) evaluateResumption(w *window, p *publication, age, delay time
 		sample, v, deadline := r.makeSample(w.start, age+delay), verdictPassed, time.Duration(metrics[id].limit[0])*time.Millisecond
 		if id == metricVideoBack { // The screen is frozen only for the frames that are missing.
 			sample.Duration = age
-		} else if id == metricHeardAgain {
+		}
+		if id == metricHeardAgain {
 			sample.User = p.User
 		}
 		if age >= neverDuration && state.lastCapture.Sub(w.start) <= deadline {
@@ -257,7 +258,9 @@ var (
 	bystanderMetrics = slices.Concat(audioMetrics, videoMetrics, stageMetrics)
 
 	views = []view{
-		{"T12", "quorumless_", CohortNoQuorum, slices.Concat(audioMetrics, stageMetrics, []metricID{metricTeacherFreeze, metricSpeakersDropped})},
+		{"T11", "resumed_", "", []metricID{metricHandAnswer}},
+		{"T12", "quorumless_", CohortNoQuorum, slices.Concat(audioMetrics, stageMetrics)},
+		{"T12", "quorumless_", CohortNoQuorum, []metricID{metricTeacherFreeze, metricSpeakersDropped}},
 		{"T13", "displaced_", CohortAffected, audioMetrics},
 		{"T13", "bystander_", CohortBystanders, bystanderMetrics},
 		{"T14", "unaffected_", CohortBystanders, bystanderMetrics},

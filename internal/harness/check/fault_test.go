@@ -32,15 +32,24 @@ func newFaultLesson(cohort string) *lesson {
 		}
 		c.faults = []Window{window, makeWindow("pause", CohortNoQuorum, quorumLossTime, quorumBackTime, "T12")}
 	}
-	l.viewer.faults = append(l.viewer.faults, makeWindow("first", CohortAffected, 4, 8, "T13"), makeWindow("first", CohortCold, 4, 8, "T14"))
+	l.viewer.faults = append(
+		l.viewer.faults,
+		makeWindow("first", CohortAffected, 4, 8, "T13"),
+		makeWindow("first", CohortCold, 4, 8, "T14"),
+	)
 	for index := range l.teacher.steps {
 		if s := &l.teacher.steps[index]; s.answer != nil && s.isBetween(quorumLossTime, quorumBackTime) {
 			s.time = getInstant(quorumBackTime + 0.1)
 		}
 	}
-	l.teacher.steps = append(l.teacher.steps,
-		step{time: getInstant(quorumLossTime + 1.5), request: &class.Request{Sequence: lastSequence, Kind: class.RequestInvite, User: "viewer"}},
-		step{time: getInstant(quorumLossTime + 1.6), answer: &class.Answer{Sequence: lastSequence, Outcome: class.OutcomeRefused}})
+	l.teacher.steps = append(
+		l.teacher.steps,
+		step{
+			time:    getInstant(quorumLossTime + 1.5),
+			request: &class.Request{Sequence: lastSequence, Kind: class.RequestInvite, User: "viewer"},
+		},
+		step{time: getInstant(quorumLossTime + 1.6), answer: &class.Answer{Sequence: lastSequence, Outcome: class.OutcomeRefused}},
+	)
 	return l
 }
 
@@ -78,36 +87,139 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 		edit               func(l *lesson)
 		expected, unharmed []string
 	}{
-		{"writes stall", CohortBystanders, func(l *lesson) { l.teacher.delaySteps(3*time.Second, matchAnswer(nodeFaultTime)) }, []string{"writes_resumed_max"}, nil},
-		{"writes never resume", CohortBystanders, func(l *lesson) { l.teacher.deleteSteps(matchAnswer(nodeFaultTime)) }, []string{"writes_resumed_max"}, nil},
+		{
+			"writes stall",
+			CohortBystanders,
+			func(l *lesson) { l.teacher.delaySteps(3*time.Second, matchAnswer(nodeFaultTime)) },
+			[]string{"writes_resumed_max"},
+			nil,
+		},
+		{
+			"writes never resume",
+			CohortBystanders,
+			func(l *lesson) { l.teacher.deleteSteps(matchAnswer(nodeFaultTime)) },
+			[]string{"writes_resumed_max"},
+			nil,
+		},
 		{"writes stall after the failure of a core", CohortBystanders, func(l *lesson) {
 			l.teacher.delaySteps(3*time.Second, matchAnswer(nodeFaultTime))
 		}, []string{"acknowledgements_resumed_max"}, nil},
+		{"hand answered late after writes resume", CohortBystanders, func(l *lesson) {
+			l.viewer.addTap(nodeFaultTime+3, 0.501, class.OutcomeAccepted)
+		}, []string{"resumed_hand_answer_p99"}, nil},
 		{"video stops for 3 s", CohortAffected, func(l *lesson) {
 			l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && matchCapture(0, nodeFaultTime, nodeFaultTime+2.3)(s) })
 		}, []string{"video_resumed_max"}, nil},
 		{"hand unanswered without quorum", CohortBystanders, func(l *lesson) {
 			l.viewer.addTap(quorumLossTime+1, 0.501, class.OutcomeRefused)
 		}, []string{"quorumless_hand_answer_p99"}, nil},
-		{"promotion refused late", CohortBystanders, func(l *lesson) { l.teacher.delaySteps(401*time.Millisecond, isPromotionAnswer) }, []string{"promotion_answer_max"}, []string{"promotions_not_refused"}},
-		{"promotion never answered", CohortBystanders, func(l *lesson) { l.teacher.deleteSteps(isPromotionAnswer) }, []string{"promotion_answer_max", "promotions_not_refused"}, nil},
-		{"promotion pending after 1 s", CohortBystanders, func(l *lesson) { l.teacher.findStep(isPromotionAnswer).answer.Outcome = class.OutcomePending }, []string{"promotions_not_refused"}, []string{"promotion_answer_max"}},
+		{
+			"promotion refused late",
+			CohortBystanders,
+			func(l *lesson) { l.teacher.delaySteps(401*time.Millisecond, isPromotionAnswer) },
+			[]string{"promotion_answer_max"},
+			[]string{"promotions_not_refused"},
+		},
+		{
+			"promotion never answered",
+			CohortBystanders,
+			func(l *lesson) { l.teacher.deleteSteps(isPromotionAnswer) },
+			[]string{"promotion_answer_max", "promotions_not_refused"},
+			nil,
+		},
+		{
+			"promotion pending after 1 s",
+			CohortBystanders,
+			func(l *lesson) { l.teacher.findStep(isPromotionAnswer).answer.Outcome = class.OutcomePending },
+			[]string{"promotions_not_refused"},
+			[]string{"promotion_answer_max"},
+		},
 		{"stroke acknowledged without quorum", CohortBystanders, func(l *lesson) {
-			l.teacher.delaySteps(-200*time.Millisecond, func(s *step) bool { return s.answer != nil && s.time == getInstant(quorumBackTime+0.1) })
+			l.teacher.delaySteps(
+				-200*time.Millisecond,
+				func(s *step) bool { return s.answer != nil && s.time == getInstant(quorumBackTime+0.1) },
+			)
 		}, []string{"acknowledged_without_quorum"}, nil},
-		{"media stops without quorum", CohortBystanders, func(l *lesson) { l.viewer.deleteSteps(matchCapture(0, 26, 27)) }, []string{"quorumless_teacher_audio_on_time", "quorumless_viewers_on_time", "quorumless_teacher_video_frozen"}, nil},
-		{"displaced viewer loses 100 ms", CohortAffected, func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 15, 15.1)) }, []string{"displaced_teacher_audio_on_time", "failure_teacher_audio_on_time"}, []string{"bystander_teacher_audio_on_time"}},
-		{"displaced viewer loses everything", CohortAffected, loseEverything, []string{"displaced_viewers_on_time", "displaced_speaker_audio_on_time", "video_back_p99", "failure_viewers_on_time", "failure_speaker_audio_on_time"}, nil},
-		{"bystander's video freezes", CohortBystanders, func(l *lesson) { l.viewer.deleteSteps(matchVideo(0, 15.1, 16.5)) }, []string{"bystander_teacher_video_frozen", "unaffected_teacher_video_frozen"}, nil},
-		{"displaced viewer's video may freeze", CohortAffected, func(l *lesson) { l.viewer.deleteSteps(matchVideo(0, 15.1, 15.7)) }, nil, []string{"bystander_teacher_video_frozen"}},
-		{"bystander loses audio", CohortBystanders, func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 15, 15.1)) }, []string{"bystander_teacher_audio_on_time", "unaffected_teacher_audio_on_time"}, []string{"displaced_teacher_audio_on_time"}},
-		{"stage slows for a bystander", CohortBystanders, func(l *lesson) { l.teacher.delaySteps(151*time.Millisecond, matchAudio(1, 15, endTime)) }, []string{"bystander_stage_audio_on_time"}, nil},
+		{
+			"media stops without quorum",
+			CohortBystanders,
+			func(l *lesson) { l.viewer.deleteSteps(matchCapture(0, 26, 27)) },
+			[]string{"quorumless_teacher_audio_on_time", "quorumless_viewers_on_time", "quorumless_teacher_video_frozen"},
+			nil,
+		},
+		{
+			"displaced viewer loses 100 ms",
+			CohortAffected,
+			func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 15, 15.1)) },
+			[]string{"displaced_teacher_audio_on_time", "failure_teacher_audio_on_time"},
+			[]string{"bystander_teacher_audio_on_time"},
+		},
+		{
+			"displaced viewer loses everything",
+			CohortAffected,
+			loseEverything,
+			[]string{
+				"displaced_viewers_on_time",
+				"displaced_speaker_audio_on_time",
+				"video_back_p99",
+				"failure_viewers_on_time",
+				"failure_speaker_audio_on_time",
+			},
+			nil,
+		},
+		{
+			"bystander's video freezes",
+			CohortBystanders,
+			func(l *lesson) { l.viewer.deleteSteps(matchVideo(0, 15.1, 16.5)) },
+			[]string{"bystander_teacher_video_frozen", "unaffected_teacher_video_frozen"},
+			nil,
+		},
+		{
+			"displaced viewer's video may freeze",
+			CohortAffected,
+			func(l *lesson) { l.viewer.deleteSteps(matchVideo(0, 15.1, 15.7)) },
+			nil,
+			[]string{"bystander_teacher_video_frozen"},
+		},
+		{
+			"bystander loses audio",
+			CohortBystanders,
+			func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 15, 15.1)) },
+			[]string{"bystander_teacher_audio_on_time", "unaffected_teacher_audio_on_time"},
+			[]string{"displaced_teacher_audio_on_time"},
+		},
+		{
+			"stage slows for a bystander",
+			CohortBystanders,
+			func(l *lesson) { l.teacher.delaySteps(151*time.Millisecond, matchAudio(1, 15, endTime)) },
+			[]string{"bystander_stage_audio_on_time"},
+			nil,
+		},
 		{"cold viewer never hears again", CohortCold, loseEverything, []string{"viewers_refused_audio", "hearing_again_p99"}, nil},
-		{"cold viewer hears late", CohortCold, func(l *lesson) { l.viewer.deleteSteps(matchCapture(0, nodeFaultTime, nodeFaultTime+1.3)) }, []string{"hearing_again_p99"}, []string{"viewers_refused_audio"}},
-		{"speaker unheard for 1 s", CohortBystanders, func(l *lesson) { l.teacher.deleteSteps(matchCapture(1, nodeFaultTime, nodeFaultTime+0.9)) }, []string{"speaker_heard_again_max"}, nil},
-		{"speaker never heard again", CohortBystanders, func(l *lesson) { l.teacher.deleteSteps(matchCapture(1, nodeFaultTime, endTime)) }, []string{"speaker_heard_again_max"}, nil},
+		{
+			"cold viewer hears late",
+			CohortCold,
+			func(l *lesson) { l.viewer.deleteSteps(matchCapture(0, nodeFaultTime, nodeFaultTime+1.3)) },
+			[]string{"hearing_again_p99"},
+			[]string{"viewers_refused_audio"},
+		},
+		{
+			"speaker unheard for 1 s",
+			CohortBystanders,
+			func(l *lesson) { l.teacher.deleteSteps(matchCapture(1, nodeFaultTime, nodeFaultTime+0.9)) },
+			[]string{"speaker_heard_again_max"},
+			nil,
+		},
+		{
+			"speaker never heard again",
+			CohortBystanders,
+			func(l *lesson) { l.teacher.deleteSteps(matchCapture(1, nodeFaultTime, endTime)) },
+			[]string{"speaker_heard_again_max"},
+			nil,
+		},
 		{"speaker loses the slot", CohortBystanders, func(l *lesson) {
-			l.teacher.findStep(func(s *step) bool { return s.event != nil && s.event.Kind == class.EventRelease }).event.Reason = class.ReleaseDisconnected
+			release := l.teacher.findStep(func(s *step) bool { return s.event != nil && s.event.Kind == class.EventRelease })
+			release.event.Reason = class.ReleaseDisconnected
 		}, []string{"speakers_dropped"}, nil},
 	}
 	var covered []string

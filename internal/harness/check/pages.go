@@ -23,7 +23,12 @@ func (r *Recorder) ApplyPage(local timeline.Instant, page *class.PageImage) {
 	}
 	e.missingPages.Remove(page.Page)
 	e.loadedAt = now
-	record, classRecord := snapshotRecord{Index: page.Index, Digest: computePageDigest(page.Page, page.Data), Page: page.Page, IsPage: true}, r.config.Class
+	record, classRecord := snapshotRecord{
+		Index:  page.Index,
+		Digest: computePageDigest(page.Page, page.Data),
+		Page:   page.Page,
+		IsPage: true,
+	}, r.config.Class
 	classRecord.updateData(func(data *classData) {
 		// The snapshot that this page completes has created the map.
 		if !classRecord.seenSnapshots[record] {

@@ -23,7 +23,11 @@ var pathViolations = []violation{
 	{"long silence on a live path", []metricID{metricPathOutages, metricPathSilence}, func(l *lesson) {
 		l.viewer.deleteSteps(matchAudio(0, 8, 13.1))
 	}},
-	{"high delay on a clean path", []metricID{metricUnconvergedDelay}, func(l *lesson) { l.viewer.config.DescribePath = describeCleanPath }},
+	{
+		"high delay on a clean path",
+		[]metricID{metricUnconvergedDelay},
+		func(l *lesson) { l.viewer.config.DescribePath = describeCleanPath },
+	},
 	{"output stops", []metricID{metricUnconvergedVoices, metricUnconvergedVideo, metricUnconvergedEvents}, func(l *lesson) {
 		l.viewer.deleteSteps(func(s *step) bool { return s.isBetween(24, 2*endTime) })
 	}},

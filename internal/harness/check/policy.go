@@ -54,7 +54,10 @@ func (p *Policy) Validate() error {
 		}
 		for _, name := range rule.Metrics {
 			if !hasMetric((&Rule{Target: rule.Target, Metrics: []string{name}}).coversMetric) {
-				failures = append(failures, fmt.Errorf("checks: target %q has no metric %q; docs/checks.md lists the metrics", rule.Target, name))
+				failures = append(
+					failures,
+					fmt.Errorf("checks: target %q has no metric %q; docs/checks.md lists the metrics", rule.Target, name),
+				)
 			}
 		}
 	}

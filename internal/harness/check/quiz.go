@@ -141,8 +141,9 @@ type studentChoice struct {
 	choice class.Choice
 }
 
-func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*quizCall) {
-	evidence, recorded := map[studentChoice]choiceEvidence{}, map[class.UserID]class.Choice{}
+// collectEvidence also returns the choice that each student's answers first named.
+func collectEvidence(calls []*quizCall) (evidence map[studentChoice]choiceEvidence, recorded map[class.UserID]class.Choice) {
+	evidence, recorded = map[studentChoice]choiceEvidence{}, map[class.UserID]class.Choice{}
 	for _, call := range calls {
 		if call.Kind != class.RequestAnswerQuiz {
 			continue
@@ -167,6 +168,11 @@ func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*q
 		known.hasWaited = known.acknowledged.Sub(known.sent) > deliveryTimeout
 		evidence[key] = known
 	}
+	return evidence, recorded
+}
+
+func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*quizCall) {
+	evidence, recorded := collectEvidence(calls)
 	var correct class.Choice
 	for _, call := range calls {
 		switch call.Kind {
@@ -177,7 +183,11 @@ func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*q
 		}
 	}
 	evaluateResults := func(results *class.QuizResults, from, until timeline.Instant) {
-		a.evaluateEvent(metricQuizHistogram, id, correct != 0 && results.Correct != correct || !matchesEvidence(results, evidence, from, until))
+		a.evaluateEvent(
+			metricQuizHistogram,
+			id,
+			correct != 0 && results.Correct != correct || !matchesEvidence(results, evidence, from, until),
+		)
 	}
 	for _, call := range calls {
 		if call.Kind == class.RequestReadQuiz && call.Status != nil {

@@ -23,16 +23,30 @@ func newQuizData() *classData {
 	data := &NewClassRecord("physics", synth.Media{}).data
 	data.End = getClassTime(getInstant(30))
 	for _, event := range []class.Event{
-		{Index: 1, Stamp: getClassTime(getInstant(10)), Kind: class.EventQuizOpen, Quiz: &class.Quiz{Text: "q", Options: []string{"a", "b"}}},
+		{Index: 1, Stamp: getClassTime(getInstant(10)), Kind: class.EventQuizOpen, Quiz: &class.Quiz{
+			Text: "q", Options: []string{"a", "b"},
+		}},
 		{Index: 2, Stamp: getClassTime(getInstant(15)), Kind: class.EventQuizClose},
-		{Index: 3, Stamp: getClassTime(getInstant(18)), Kind: class.EventQuizReveal, Results: &class.QuizResults{Correct: 2, Counts: [class.MaxOptionCount]uint32{1, 1}}},
+		{Index: 3, Stamp: getClassTime(getInstant(18)), Kind: class.EventQuizReveal, Results: &class.QuizResults{
+			Correct: 2, Counts: [class.MaxOptionCount]uint32{1, 1},
+		}},
 	} {
 		data.addEvent(&event)
 	}
 	newTap := func(user class.UserID, seconds float64, choice, recorded class.Choice, refusal class.Refusal) quizCall {
 		return quizCall{
-			User: user, Kind: class.RequestAnswerQuiz, Quiz: 1, Choice: choice, Position: getClassTime(getInstant(seconds - 0.9)),
-			Sent: getInstant(seconds), Answered: getInstant(seconds + 0.1), Refusal: refusal, Status: &class.QuizStatus{Choice: recorded}, HadResults: seconds > 18,
+			User:     user,
+			Kind:     class.RequestAnswerQuiz,
+			Quiz:     1,
+			Choice:   choice,
+			Position: getClassTime(getInstant(seconds - 0.9)),
+			Sent: getInstant(
+				seconds,
+			),
+			Answered:   getInstant(seconds + 0.1),
+			Refusal:    refusal,
+			Status:     &class.QuizStatus{Choice: recorded},
+			HadResults: seconds > 18,
 		}
 	}
 	data.QuizCalls = []quizCall{
@@ -63,8 +77,10 @@ func TestQuizAuditFindsEachViolation(t *testing.T) {
 		"counted before its tap": {func(d *classData) { d.QuizCalls[callRead].Status.Results.Counts[1]++ }, metricQuizHistogram},
 		"never revealed":         {func(d *classData) { d.Events = d.Events[:3] }, metricQuizHistogram},
 		"two accepted options":   {func(d *classData) { d.QuizCalls[callSecondTap].Refusal = 0 }, metricQuizAnswerErrors},
-		"timely answer refused":  {func(d *classData) { d.QuizCalls[callLastMoment].Refusal = class.RefusalQuizClosed }, metricQuizAnswerErrors},
-		"late answer accepted":   {func(d *classData) { d.QuizCalls[callLate].Refusal = 0 }, metricQuizAnswerErrors},
+		"timely answer refused": {
+			func(d *classData) { d.QuizCalls[callLastMoment].Refusal = class.RefusalQuizClosed }, metricQuizAnswerErrors,
+		},
+		"late answer accepted": {func(d *classData) { d.QuizCalls[callLate].Refusal = 0 }, metricQuizAnswerErrors},
 		"never answered": {func(d *classData) {
 			d.QuizCalls[callLate].Answered, d.QuizCalls[callLate].IsOverdue = timeline.Never, true
 		}, metricQuizAnswerErrors},
@@ -77,7 +93,8 @@ func TestQuizAuditFindsEachViolation(t *testing.T) {
 		a := audit{classData: data, measures: new([metricCount]Measure)}
 		a.auditQuizzes()
 		for _, id := range []metricID{metricQuizAnswerErrors, metricQuizHistogram, metricQuizLeaks} {
-			if measure := &a.measures[id]; measure.Total == 0 || id == test.expected && measure.Failed == 0 || test.expected == metricCount && measure.Failed > 0 {
+			if measure := &a.measures[id]; measure.Total == 0 || id == test.expected && measure.Failed == 0 ||
+				test.expected == metricCount && measure.Failed > 0 {
 				t.Errorf("%s: %s has %d failures among %d samples", name, metrics[id].name, measure.Failed, measure.Total)
 			}
 		}
@@ -97,7 +114,9 @@ func TestSlowQuizAnswerFailsTheLimitOfItsPeriod(t *testing.T) {
 		{11, 14.1, metricQuizAnswerFailover, false},
 	} {
 		summary := new(Summary)
-		r := NewRecorder(RecorderConfig{Class: NewClassRecord("physics", synth.Media{}), Summary: summary, User: "a", Link: Link{Class: "clean"}})
+		r := NewRecorder(
+			RecorderConfig{Class: NewClassRecord("physics", synth.Media{}), Summary: summary, User: "a", Link: Link{Class: "clean"}},
+		)
 		r.AddWindow(Window{Name: "kill", Targets: []string{"T11"}, Start: getInstant(10), End: getInstant(20)})
 		r.RecordRequest(getInstant(test.sent), 1, &class.Request{Kind: class.RequestAnswerQuiz, Fence: 1, Choice: 1})
 		r.HandleAnswer(getInstant(test.answered), &class.Answer{Sequence: 1, Outcome: class.OutcomeAccepted})

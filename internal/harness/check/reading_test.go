@@ -30,7 +30,9 @@ func TestSlowLinkSettlesAtAnySteadyDelayOnStage(t *testing.T) {
 		l := newLesson()
 		l.student.config.Link.Downlink = outageTrace{bitsPerSecond: testCase.bitsPerSecond}
 		l.student.deleteSteps(matchAudio(0, 0, 2*endTime))
-		l.student.steps = append(l.student.steps, slices.DeleteFunc(slices.Clone(l.viewer.steps), func(s step) bool { return !s.isAudio(0) })...)
+		l.student.steps = append(
+			l.student.steps,
+			slices.DeleteFunc(slices.Clone(l.viewer.steps), func(s step) bool { return !s.isAudio(0) })...)
 		if testCase.isOnStage {
 			l.student.steps = append(l.student.steps, step{time: getInstant(grantTime + 0.15), phase: participant.PhaseOnStage})
 		}
@@ -89,7 +91,10 @@ func TestStudentVideoIsExpectedOnlyIfTheUplinkCarriesIt(t *testing.T) {
 	for bitsPerSecond, expected := range map[float64]bool{329_000: false, 331_000: true} {
 		l := newLesson()
 		l.student.config.Link.Uplink = outageTrace{bitsPerSecond: bitsPerSecond, lossRate: 0.4}
-		isExpected := slices.ContainsFunc(l.evaluateChecks(), func(c Check) bool { return c.Metric == metrics[metricStudentFrames].name && c.SampleCount > 0 })
+		isExpected := slices.ContainsFunc(
+			l.evaluateChecks(),
+			func(c Check) bool { return c.Metric == metrics[metricStudentFrames].name && c.SampleCount > 0 },
+		)
 		if isExpected != expected {
 			t.Errorf("uplink of %v bit/s: student video expected = %v", bitsPerSecond, isExpected)
 		}

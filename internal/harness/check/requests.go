@@ -40,7 +40,13 @@ type handRecord struct {
 
 // RecordRequest notes a request that Submit accepted and numbered sequence.
 func (r *Recorder) RecordRequest(now timeline.Instant, sequence uint32, request *class.Request) {
-	pending := pendingRequest{sequence: sequence, kind: request.Kind, time: now, expected: r.predictEvent(request), answered: timeline.Never}
+	pending := pendingRequest{
+		sequence: sequence,
+		kind:     request.Kind,
+		time:     now,
+		expected: r.predictEvent(request),
+		answered: timeline.Never,
+	}
 	pending.isFirstTap = request.Kind == class.RequestRaiseHand &&
 		!slices.ContainsFunc(r.requests, func(p pendingRequest) bool { return p.isFirstTap })
 	pending.quiz = r.newQuizCall(now, request)

@@ -29,7 +29,8 @@ func (g *Group) addToSeries(capture timeline.Instant, v verdict, delay time.Dura
 	second := int(max(capture.Sub(0), 0) / time.Second)
 	g.Seconds = growSlice(g.Seconds, second+1)
 	counts := &g.Seconds[second]
-	if counts.Verdicts[v]++; v == verdictPassed {
+	counts.Verdicts[v]++
+	if v == verdictPassed {
 		index := int((delay + delayStep - 1) / delayStep)
 		counts.Delays = growSlice(counts.Delays, index+1)
 		counts.Delays[index]++
@@ -87,8 +88,11 @@ func (s *Summary) GetSeries() []Series {
 			counts := &group.Seconds[second]
 			if evaluated := counts.Verdicts[verdictPassed] + counts.Verdicts[verdictFailed]; evaluated > 0 {
 				series.Points = append(series.Points, SeriesPoint{
-					Second: second, FrameCount: evaluated, OnTimePercent: 100 * float64(counts.Verdicts[verdictPassed]) / float64(evaluated),
-					DelayP50Ms: counts.getDelayQuantile(0.5).Milliseconds(), DelayP99Ms: counts.getDelayQuantile(0.99).Milliseconds(),
+					Second:        second,
+					FrameCount:    evaluated,
+					OnTimePercent: 100 * float64(counts.Verdicts[verdictPassed]) / float64(evaluated),
+					DelayP50Ms:    counts.getDelayQuantile(0.5).Milliseconds(),
+					DelayP99Ms:    counts.getDelayQuantile(0.99).Milliseconds(),
 				})
 			}
 		}

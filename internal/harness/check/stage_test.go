@@ -152,7 +152,8 @@ func TestStageFramesAreLateRecoveringOrExcused(t *testing.T) {
 	} {
 		m := evaluateVoices(teacherListener, test.script)[test.id]
 		speechCount := uint64(voiceFrameCount + test.script.pause[0] - test.script.pause[1])
-		if m.Total != speechCount || m.TallyCount != 1 || m.Failed != test.failed || m.Recovering != test.recovering || m.Excused != test.excused {
+		if m.Total != speechCount || m.TallyCount != 1 || m.Failed != test.failed || m.Recovering != test.recovering ||
+			m.Excused != test.excused {
 			t.Errorf("%s: of %d frames in %d pairs, %d failed, %d recovered and %d were excused; expected %d in 1, %d, %d and %d", name,
 				m.Total, m.TallyCount, m.Failed, m.Recovering, m.Excused, speechCount, test.failed, test.recovering, test.excused)
 		}

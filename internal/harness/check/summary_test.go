@@ -85,7 +85,7 @@ func TestWindowsSeparateCohorts(t *testing.T) {
 			values[c.Window] = c.Value
 		}
 	}
-	if expected := map[string]float64{"affected": 50, "bystanders": 100, "faults of no target: ": 75}; !reflect.DeepEqual(values, expected) {
+	if expected := map[string]float64{"affected": 50, "bystanders": 100, "faults of no target": 75}; !reflect.DeepEqual(values, expected) {
 		t.Errorf("values = %v, expected %v", values, expected)
 	}
 }
@@ -113,7 +113,11 @@ func TestPolicySelectsEnforcedChecks(t *testing.T) {
 		{"limit of another link class", Policy{Enforce: t1(), Limits: map[string]float64{"teacher_audio_on_time/poor": 99}}, false},
 		{"link class without samples", Policy{Enforce: t1("fair")}, false},
 		{"required metric without samples", Policy{Enforce: []Rule{{Target: "T8"}}}, false},
-		{"optional metric without samples", Policy{Enforce: []Rule{{Target: "T8"}}, Optional: []string{"hand_answer_p99", "hand_answer_errors"}}, true},
+		{
+			"optional metric without samples",
+			Policy{Enforce: []Rule{{Target: "T8"}}, Optional: []string{"hand_answer_p99", "hand_answer_errors"}},
+			true,
+		},
 		{"failing metric", Policy{Enforce: []Rule{{Target: "T1", Metrics: []string{"teacher_audio_on_time"}}}}, false},
 		{"other metric", Policy{Enforce: []Rule{{Target: "T1", Metrics: []string{"corrupt_frames"}}}}, true},
 		{"metric of another target", Policy{Enforce: []Rule{{Target: "T4", Metrics: []string{"corrupt_frames"}}}}, false},
@@ -135,7 +139,8 @@ func TestEmptySummaryFailsEveryEnforcedMetric(t *testing.T) {
 	policy.Enforce = append(policy.Enforce, faultRules...)
 	checks := Evaluate(new(Summary), policy)
 	for _, m := range allMetrics {
-		if !m.reportOnly && !m.mayLackSamples && !slices.ContainsFunc(checks, func(c Check) bool { return c.Metric == m.name && c.Enforced && !c.Passed }) {
+		if !m.reportOnly && !m.mayLackSamples &&
+			!slices.ContainsFunc(checks, func(c Check) bool { return c.Metric == m.name && c.Enforced && !c.Passed }) {
 			t.Errorf("%s did not fail without samples", m.name)
 		}
 	}
@@ -165,7 +170,9 @@ func newAudioLoop(frameCount int) *audioLoop {
 	record, summary := NewClassRecord("physics", media), new(Summary)
 	loop := &audioLoop{
 		publisher: NewRecorder(RecorderConfig{Class: record, Summary: summary, Author: 1, Teacher: true}),
-		viewer:    NewRecorder(RecorderConfig{Class: record, Summary: summary, Author: 2, Link: Link{Class: "clean", Downlink: outageTrace{}}}),
+		viewer: NewRecorder(
+			RecorderConfig{Class: record, Summary: summary, Author: 2, Link: Link{Class: "clean", Downlink: outageTrace{}}},
+		),
 	}
 	source := synth.NewAudioSource(media.Audio, synth.Origin{Author: 1}, 1, 1)
 	for range frameCount {

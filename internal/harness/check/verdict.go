@@ -94,7 +94,9 @@ func getVerdict(hasPassed bool) Verdict {
 	return Fail
 }
 
-var reductionUnits = map[reduction]string{reducePassedPercent: "%", reduceFailedPercent: "%", reduceQuantile: "ms", reduceRatio: "x"}
+var reductionUnits = map[reduction]string{
+	reduceCount: "", reducePassedPercent: "%", reduceFailedPercent: "%", reduceQuantile: "ms", reduceRatio: "x",
+}
 
 // makeCheck compares measure with limit.
 func (m *metric) makeCheck(measure *Measure, limit float64) Check {

@@ -34,23 +34,25 @@ func TestVerdictNeedsIndependentSamples(t *testing.T) {
 		measure  Measure
 		expected Verdict
 	}{
-		"500 taps":                 {metricHandAnswer, makeTaps(500, 5), Pass},
-		"500 taps, 6 late":         {metricHandAnswer, makeTaps(500, 6), Fail},
-		"499 taps":                 {metricHandAnswer, makeTaps(499, 0), Insufficient},
-		"100 taps, 5 late":         {metricHandAnswer, makeTaps(100, 5), Insufficient}, // The probability is 0.0034.
-		"100 taps, 6 late":         {metricHandAnswer, makeTaps(100, 6), Fail},         // It is 0.00053.
-		"1,000 viewers":            {metricViewers, Measure{Total: 1000}, Pass},
-		"999 viewers":              {metricViewers, Measure{Total: 1000, Excused: 1}, Insufficient},
-		"frames of 100 viewers":    {metricTeacherAudio, makeFrames(1000, 100, 0), Pass},
-		"frames of 99 viewers":     {metricTeacherAudio, makeFrames(1e6, 99, 0), Insufficient},
-		"1 of 10 viewers below":    {metricTeacherAudio, makeFrames(1e6, 10, 1), Insufficient},
-		"2 of 10 viewers below":    {metricTeacherAudio, makeFrames(1e6, 10, 2), Fail},
-		"only their mean is above": {metricTeacherAudio, Measure{Total: 1e6, Failed: 400, TallyCount: 10, TallyShares: map[int]uint64{20: 2}}, Insufficient},
-		"100 pairs":                {metricStageAudio, makeFrames(100_000, 100, 0), Pass},
-		"99 pairs":                 {metricStageAudio, makeFrames(100_000, 99, 0), Insufficient},
-		"99,999 stage frames":      {metricStageAudio, makeFrames(99_999, 100, 0), Insufficient},
-		"one sample of a count":    {metricDoubledFrames, Measure{Total: 1}, Pass},
-		"one failure of a count":   {metricDoubledFrames, Measure{Total: 1, Failed: 1}, Fail},
+		"500 taps":              {metricHandAnswer, makeTaps(500, 5), Pass},
+		"500 taps, 6 late":      {metricHandAnswer, makeTaps(500, 6), Fail},
+		"499 taps":              {metricHandAnswer, makeTaps(499, 0), Insufficient},
+		"100 taps, 5 late":      {metricHandAnswer, makeTaps(100, 5), Insufficient}, // The probability is 0.0034.
+		"100 taps, 6 late":      {metricHandAnswer, makeTaps(100, 6), Fail},         // It is 0.00053.
+		"1,000 viewers":         {metricViewers, Measure{Total: 1000}, Pass},
+		"999 viewers":           {metricViewers, Measure{Total: 1000, Excused: 1}, Insufficient},
+		"frames of 100 viewers": {metricTeacherAudio, makeFrames(1000, 100, 0), Pass},
+		"frames of 99 viewers":  {metricTeacherAudio, makeFrames(1e6, 99, 0), Insufficient},
+		"1 of 10 viewers below": {metricTeacherAudio, makeFrames(1e6, 10, 1), Insufficient},
+		"2 of 10 viewers below": {metricTeacherAudio, makeFrames(1e6, 10, 2), Fail},
+		"only their mean is above": {
+			metricTeacherAudio, Measure{Total: 1e6, Failed: 400, TallyCount: 10, TallyShares: map[int]uint64{20: 2}}, Insufficient,
+		},
+		"100 pairs":              {metricStageAudio, makeFrames(100_000, 100, 0), Pass},
+		"99 pairs":               {metricStageAudio, makeFrames(100_000, 99, 0), Insufficient},
+		"99,999 stage frames":    {metricStageAudio, makeFrames(99_999, 100, 0), Insufficient},
+		"one sample of a count":  {metricDoubledFrames, Measure{Total: 1}, Pass},
+		"one failure of a count": {metricDoubledFrames, Measure{Total: 1, Failed: 1}, Fail},
 	} {
 		m := &metrics[test.id]
 		if c := m.makeCheck(&test.measure, m.limit[0]); c.Verdict != test.expected {
@@ -84,8 +86,10 @@ func TestStageLimitsDependOnBothLinks(t *testing.T) {
 		expected          float64
 	}{
 		{metricStageAudio, "clean", "bad", 99.9}, {metricStageAudio, "bad", "clean", 99.5},
-		{metricPlainStageAudio, "clean", "bad", 85}, {metricPlainStageAudio, "bad", "clean", 85}, {metricPlainStageAudio, "fair", "fair", 65},
-		{metricNarrowStageAudio, "clean", "fair", 99}, {metricNarrowStageAudio, "poor", "fair", 98}, {metricNarrowStageAudio, "fair", "bad", 95},
+		{metricPlainStageAudio, "clean", "bad", 85}, {metricPlainStageAudio, "bad", "clean", 85},
+		{metricPlainStageAudio, "fair", "fair", 65},
+		{metricNarrowStageAudio, "clean", "fair", 99}, {metricNarrowStageAudio, "poor", "fair", 98},
+		{metricNarrowStageAudio, "fair", "bad", 95},
 		{metricSpeakerAudio, "bad", "bad", 99.9}, {metricNarrowSpeakerAudio, "clean", "fair", 99.5},
 		{metricGaps, "fair", "", 99}, {metricGaps, "poor", "", 98}, {metricGaps, "bad", "", 95},
 		{metricNarrowGaps, "fair", "", 98}, {metricNarrowGaps, "poor", "", 94}, {metricNarrowGaps, "bad", "", 85},
@@ -93,7 +97,11 @@ func TestStageLimitsDependOnBothLinks(t *testing.T) {
 	} {
 		var summary Summary
 		summary.getGroup(Scope{Class: "physics", Link: test.listener, SpeakerLink: test.speaker}).Measures[test.id].Total = 1
-		if rows := listRows(Evaluate(&summary, getLessonPolicy()), metrics[test.id].name); len(rows) != 1 || rows[0].Limit != test.expected {
+		if rows := listRows(
+			Evaluate(&summary, getLessonPolicy()),
+			metrics[test.id].name,
+		); len(rows) != 1 ||
+			rows[0].Limit != test.expected {
 			t.Errorf("%+v: rows = %+v", test, rows)
 		}
 	}

@@ -79,7 +79,14 @@ func FindCapacity(ctx context.Context, initialCount int, timeLimit time.Duration
 		fmt.Fprintln(progress, outcome)
 		if index := slices.IndexFunc(report.Checks, isSafetyViolation); index >= 0 {
 			c := &report.Checks[index]
-			return nil, fmt.Errorf("trial with %d viewers violated %s %s [%s] %g times, so no audience counts", count, c.Target, c.Metric, c.Scope, c.Value)
+			return nil, fmt.Errorf(
+				"trial with %d viewers violated %s %s [%s] %g times, so no audience counts",
+				count,
+				c.Target,
+				c.Metric,
+				c.Scope,
+				c.Value,
+			)
 		}
 		isRepeat = report.isLimitedByGenerator() && !isRepeat && hasTime()
 		if !isRepeat {
@@ -185,6 +192,13 @@ func (c *Capacity) FormatResult() string {
 		}
 	}
 	cpuCount := len(c.Best.Processes.ServerCPUs)
-	return fmt.Sprintf("%d viewers passed on %d server cores, receivers %s, and %d smaller audiences did not (%s): %d viewers per server core",
-		c.Best.ViewerCount, cpuCount, c.Best.Processes.Receivers, failedCount, c.DescribeLimit(), c.Best.ViewerCount/cpuCount)
+	return fmt.Sprintf(
+		"%d viewers passed on %d server cores, receivers %s, and %d smaller audiences did not (%s): %d viewers per server core",
+		c.Best.ViewerCount,
+		cpuCount,
+		c.Best.Processes.Receivers,
+		failedCount,
+		c.DescribeLimit(),
+		c.Best.ViewerCount/cpuCount,
+	)
 }

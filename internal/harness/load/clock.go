@@ -50,7 +50,11 @@ func (e *exchange) probeClock(ctx context.Context, regionRoundTrip time.Duration
 			return best, fmt.Errorf("probe the clock of the first machine: %w", err)
 		}
 		if roundTrip < best.RoundTrip {
-			best = ClockReading{Offset: time.Duration(remote) - sent - roundTrip/2, RoundTrip: roundTrip, Uncertainty: (roundTrip - regionRoundTrip).Abs() / 2}
+			best = ClockReading{
+				Offset:      time.Duration(remote) - sent - roundTrip/2,
+				RoundTrip:   roundTrip,
+				Uncertainty: (roundTrip - regionRoundTrip).Abs() / 2,
+			}
 		}
 		sleepUntil(ctx, time.Now().Add(clockProbeInterval))
 	}

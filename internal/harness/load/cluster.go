@@ -74,7 +74,8 @@ func (c *coordinator) startCluster(ctx context.Context, directory string) (*owne
 	if !c.layout.hasRegions() {
 		options.RewriteConfig = owned.routeThroughProxy
 	}
-	if owned.Cluster, err = localcluster.Create(options); err != nil {
+	owned.Cluster, err = localcluster.Create(options)
+	if err != nil {
 		return nil, errors.Join(err, proxy.Close())
 	}
 	c.printProgress("starting %d nodes in %s", len(owned.GetOwnNodes()), directory)
@@ -147,11 +148,14 @@ func (c *ownedCluster) routeThroughProxy(self link.NodeID, nodeConfig *config.Cl
 		}
 		forwarding := impair.Forwarding{Target: peer.ControlAddress, Forward: c.getPath(from, peer.ID), Reverse: c.getPath(peer.ID, from)}
 		var err error
-		if peer.ControlAddress, err = c.proxy.ForwardTCP(forwarding); err != nil {
+		peer.ControlAddress, err = c.proxy.ForwardTCP(forwarding)
+		if err != nil {
 			return err
 		}
-		if forwarding.Target = peer.MediaAddress; forwarding.Target.IsValid() {
-			if peer.MediaAddress, err = c.proxy.ForwardUDP(forwarding); err != nil {
+		forwarding.Target = peer.MediaAddress
+		if forwarding.Target.IsValid() {
+			peer.MediaAddress, err = c.proxy.ForwardUDP(forwarding)
+			if err != nil {
 				return err
 			}
 		}

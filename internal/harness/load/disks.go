@@ -51,7 +51,11 @@ func (c *ownedCluster) prepareDisks() error {
 			return err
 		}
 		if err := unix.Mount("tmpfs", directory, "tmpfs", 0, tmpfsOptions); err != nil {
-			return fmt.Errorf("full_disk on real processes mounts a tmpfs at %s; run as root or set simulated_only on the fault: %w", directory, err)
+			return fmt.Errorf(
+				"full_disk on real processes mounts a tmpfs at %s; run as root or set simulated_only on the fault: %w",
+				directory,
+				err,
+			)
 		}
 		c.mounts = append(c.mounts, directory)
 	}

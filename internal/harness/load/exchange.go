@@ -152,7 +152,13 @@ type round struct {
 
 // combineValues contributes value, and returns what combine, which runs on the first machine only, makes of
 // all contributions. They are ordered by machine.
-func combineValues[Value, Result any](ctx context.Context, e *exchange, r round, value Value, combine func([]Value) (Result, error)) (result Result, err error) {
+func combineValues[Value, Result any](
+	ctx context.Context,
+	e *exchange,
+	r round,
+	value Value,
+	combine func([]Value) (Result, error),
+) (result Result, err error) {
 	if e.machineIndex != 0 {
 		encoding, err := compressJSON(value)
 		if err == nil {
@@ -179,7 +185,8 @@ func combineValues[Value, Result any](ctx context.Context, e *exchange, r round,
 	if result, err = combine(values); err != nil || r.machineCount == 1 {
 		return result, err
 	}
-	if t.result, err = compressJSON(result); err == nil {
+	t.result, err = compressJSON(result)
+	if err == nil {
 		close(t.published)
 	}
 	return result, err
@@ -202,7 +209,13 @@ func (e *exchange) waitForContributions(ctx context.Context, t *topic, r round) 
 		case <-timeout:
 			isLate = true
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%s: expected %d other machines, got %v: %w", r.name, r.machineCount-1, slices.Sorted(maps.Keys(contributions)), ctx.Err())
+			return nil, fmt.Errorf(
+				"%s: expected %d other machines, got %v: %w",
+				r.name,
+				r.machineCount-1,
+				slices.Sorted(maps.Keys(contributions)),
+				ctx.Err(),
+			)
 		}
 	}
 }

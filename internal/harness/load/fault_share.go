@@ -141,7 +141,11 @@ func (f *faultShare) getReadings() *readings {
 	if f.readings != nil && f.readings.At == f.stepTime {
 		return f.readings
 	}
-	r := round{name: fmt.Sprint("readings-", f.stepTime.Nanoseconds()), machineCount: len(f.layout.machines), deadline: time.Now().Add(readingTimeout)}
+	r := round{
+		name:         fmt.Sprint("readings-", f.stepTime.Nanoseconds()),
+		machineCount: len(f.layout.machines),
+		deadline:     time.Now().Add(readingTimeout),
+	}
 	own := &readings{At: f.stepTime, Nodes: make(map[link.NodeID]fault.NodeStatus), Attachments: f.faultCluster.GetAttachments()}
 	var mutex sync.Mutex
 	var group sync.WaitGroup

@@ -112,8 +112,15 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 	if err != nil {
 		return err
 	}
-	g := &generator{plan: plan, options: options, cluster: cluster, clients: message.Clients, backboneDelays: getBackboneDelays(plan, cluster)}
-	if g.gateways, err = newGatewayClient(plan, cluster, options.RunID); err != nil {
+	g := &generator{
+		plan:           plan,
+		options:        options,
+		cluster:        cluster,
+		clients:        message.Clients,
+		backboneDelays: getBackboneDelays(plan, cluster),
+	}
+	g.gateways, err = newGatewayClient(plan, cluster, options.RunID)
+	if err != nil {
 		return err
 	}
 	if err := encoder.Encode(generatorMessage{Ready: true}); err != nil {

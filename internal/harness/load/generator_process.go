@@ -39,7 +39,11 @@ type generatorProcess struct {
 func planGenerators(clientCount, cpuCount int, descriptorLimit uint64, minProcessCount int) (processCount, loopCount int) {
 	clientsPerProcess := max(1, int((float64(min(descriptorLimit, 1<<20))-reservedDescriptors)/socketsPerClient))
 	totalLoopCount := max(1, min(cpuCount-1, clientCount/clientsPerLoop))
-	processCount = max(minProcessCount, (clientCount+clientsPerProcess-1)/clientsPerProcess, (totalLoopCount+maxLoopsPerProcess-1)/maxLoopsPerProcess)
+	processCount = max(
+		minProcessCount,
+		(clientCount+clientsPerProcess-1)/clientsPerProcess,
+		(totalLoopCount+maxLoopsPerProcess-1)/maxLoopsPerProcess,
+	)
 	return processCount, max(1, (totalLoopCount+processCount/2)/processCount)
 }
 

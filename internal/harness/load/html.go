@@ -17,7 +17,9 @@ import (
 //go:embed report.html.tmpl
 var htmlSource string
 
-var htmlTemplate = template.Must(template.New("report").Funcs(template.FuncMap{"formatValue": formatValue, "join": strings.Join}).Parse(htmlSource))
+var htmlTemplate = template.Must(
+	template.New("report").Funcs(template.FuncMap{"formatValue": formatValue, "join": strings.Join}).Parse(htmlSource),
+)
 
 // A plot's area, in the coordinates of its SVG element.
 const (
@@ -53,7 +55,12 @@ type axis struct {
 }
 
 var (
-	delayAxis = axis{ticks: []float64{0, 250, 500, 750, 1000}, unit: "ms", limit: 1000, getShare: func(ms float64) float64 { return ms / 1050 }}
+	delayAxis = axis{
+		ticks:    []float64{0, 250, 500, 750, 1000},
+		unit:     "ms",
+		limit:    1000,
+		getShare: func(ms float64) float64 { return ms / 1050 },
+	}
 	// onTimeAxis gives each nine the same height, up to four and a half.
 	onTimeAxis = axis{ticks: []float64{0, 90, 99, 99.9, 99.99, 100}, unit: "%", limit: 99.9, getShare: func(percent float64) float64 {
 		return min(-math.Log10(1-percent/100), 4.5) / 4.6
@@ -114,7 +121,12 @@ func (r *Report) makePlots() []plot {
 	plots := []plot{
 		r.makePlot("Teacher audio on time, by link class", byLink, onTimeAxis, getOnTime),
 		r.makePlot("Delay from capture to play, p99", byLink, delayAxis, getP99),
-		r.makePlot("Delay from capture to play, median", byLink, delayAxis, func(p check.SeriesPoint) float64 { return float64(p.DelayP50Ms) }),
+		r.makePlot(
+			"Delay from capture to play, median",
+			byLink,
+			delayAxis,
+			func(p check.SeriesPoint) float64 { return float64(p.DelayP50Ms) },
+		),
 	}
 	if len(byFault) > 0 {
 		plots = append(plots,

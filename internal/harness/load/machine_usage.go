@@ -64,7 +64,10 @@ func readMachineCounters() (machineCounters, error) {
 func (c machineCounters) getLoadSince(earlier machineCounters) MachineLoad {
 	seconds := c.at.Sub(earlier.at).Seconds()
 	sumBusy := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
-	load := MachineLoad{BusyCores: (sumBusy(c.cpu) - sumBusy(earlier.cpu)) / seconds, StolenCores: (c.cpu.Steal - earlier.cpu.Steal) / seconds}
+	load := MachineLoad{
+		BusyCores:   (sumBusy(c.cpu) - sumBusy(earlier.cpu)) / seconds,
+		StolenCores: (c.cpu.Steal - earlier.cpu.Steal) / seconds,
+	}
 	load.ProxyCores = (c.own.CPUSeconds - earlier.own.CPUSeconds) / seconds
 	for name, line := range c.interfaces {
 		if before, found := earlier.interfaces[name]; found {

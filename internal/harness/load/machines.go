@@ -22,7 +22,14 @@ const (
 )
 
 var machineRoles = []string{
-	string(scenario.RoleGateway), string(scenario.RoleFloor), string(scenario.RoleCore), string(scenario.RoleRelay), roleTeachers, roleViewers,
+	string(
+		scenario.RoleGateway,
+	),
+	string(scenario.RoleFloor),
+	string(scenario.RoleCore),
+	string(scenario.RoleRelay),
+	roleTeachers,
+	roleViewers,
 }
 
 // Machine is one host of a run.
@@ -75,7 +82,12 @@ func newLayout(plan *scenario.Plan, machines []Machine, usesLocalRelays bool) (*
 	regions := plan.Scenario.Cluster.Regions
 	for _, machine := range machines {
 		if (machine.Region != "") != l.hasRegions() || l.hasRegions() && !slices.Contains(regions, machine.Region) {
-			return nil, fmt.Errorf("machine %s has the region %q: expected one of %v on every machine, or none on any", machine.Host, machine.Region, regions)
+			return nil, fmt.Errorf(
+				"machine %s has the region %q: expected one of %v on every machine, or none on any",
+				machine.Host,
+				machine.Region,
+				regions,
+			)
 		}
 	}
 	nodes, clients := make(map[slot][]int), make(map[slot][]int)
@@ -84,7 +96,8 @@ func newLayout(plan *scenario.Plan, machines []Machine, usesLocalRelays bool) (*
 		nodes[key] = append(nodes[key], index)
 	}
 	err := l.spreadOverMachines(nodes, func(index, machineIndex int) {
-		if l.nodeMachines[index] = machineIndex; l.hasRegions() {
+		l.nodeMachines[index] = machineIndex
+		if l.hasRegions() {
 			plan.Nodes[index].Machine = getMachineName(machineIndex)
 		}
 	})
@@ -153,7 +166,8 @@ func (l *layout) spreadOverRelays(plan *scenario.Plan, region string, viewers []
 	var regionRelays []link.NodeID
 	machineRelays := make([][]link.NodeID, len(l.machines))
 	for index, node := range plan.Nodes {
-		if machineIndex := l.nodeMachines[index]; node.Role == scenario.RoleRelay && node.AddedBy == 0 && slices.Contains(l.machines[machineIndex].Roles, roleViewers) {
+		if machineIndex := l.nodeMachines[index]; node.Role == scenario.RoleRelay && node.AddedBy == 0 &&
+			slices.Contains(l.machines[machineIndex].Roles, roleViewers) {
 			if machineRelays[machineIndex] = append(machineRelays[machineIndex], node.ID); node.Region == region {
 				regionRelays = append(regionRelays, node.ID)
 			}
@@ -167,7 +181,10 @@ func (l *layout) spreadOverRelays(plan *scenario.Plan, region string, viewers []
 		machineIndex := l.nodeMachines[active-1]
 		others := slices.DeleteFunc(slices.Clone(machineRelays[machineIndex]), func(id link.NodeID) bool { return id == active })
 		if len(others) == 0 {
-			return fmt.Errorf("--local-relays: machine %s has one relay, expected at least 2 so that its viewers have a standby", l.machines[machineIndex].Host)
+			return fmt.Errorf(
+				"--local-relays: machine %s has one relay, expected at least 2 so that its viewers have a standby",
+				l.machines[machineIndex].Host,
+			)
 		}
 		first := position % len(others)
 		relays := slices.Concat([]link.NodeID{active}, others[first:], others[:first])
@@ -197,7 +214,10 @@ func replaceRelays(reply *api.Reply, cluster *config.Cluster, relays []link.Node
 	reply.Relays = nil
 	for _, id := range relays {
 		node := cluster.GetNode(id)
-		reply.Relays = append(reply.Relays, api.Endpoint{Node: id, Region: node.Region, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint})
+		reply.Relays = append(
+			reply.Relays,
+			api.Endpoint{Node: id, Region: node.Region, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint},
+		)
 	}
 }
 
@@ -211,8 +231,16 @@ func resolveHost(ctx context.Context, host string) (netip.Addr, error) {
 
 // assignAddresses moves the nodes of cluster to their machines, on the ports after firstPort.
 func (l *layout) assignAddresses(ctx context.Context, plan *scenario.Plan, cluster *config.Cluster, firstPort uint16) error {
-	if !slices.EqualFunc(cluster.Nodes, plan.Nodes, func(a config.Node, b scenario.Node) bool { return a.Name == b.Name && a.Region == b.Region }) {
-		return fmt.Errorf("the prepared cluster has other nodes (%d) than the scenario (%d): prepare it with the same scenario and flags", len(cluster.Nodes), len(plan.Nodes))
+	if !slices.EqualFunc(
+		cluster.Nodes,
+		plan.Nodes,
+		func(a config.Node, b scenario.Node) bool { return a.Name == b.Name && a.Region == b.Region },
+	) {
+		return fmt.Errorf(
+			"the prepared cluster has other nodes (%d) than the scenario (%d): prepare it with the same scenario and flags",
+			len(cluster.Nodes),
+			len(plan.Nodes),
+		)
 	}
 	hosts := make([]netip.Addr, len(l.machines))
 	for index, machine := range l.machines {

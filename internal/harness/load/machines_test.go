@@ -43,7 +43,8 @@ func TestLocalRelaysKeepViewersAndStandbysOnOneMachine(t *testing.T) {
 				continue
 			}
 			region := plan.Scenario.Cluster.Regions[client.RegionIndex]
-			if len(assigned.Relays) != 2 || plan.Nodes[assigned.Relays[0]-1].Region != region || plan.Nodes[assigned.Relays[1]-1].Region == region ||
+			if len(assigned.Relays) != 2 || plan.Nodes[assigned.Relays[0]-1].Region != region ||
+				plan.Nodes[assigned.Relays[1]-1].Region == region ||
 				slices.ContainsFunc(assigned.Relays, func(id link.NodeID) bool { return l.nodeMachines[id-1] != machineIndex }) {
 				t.Fatalf("%s of %s on machine %d has the relays %v", client.User, region, machineIndex, assigned.Relays)
 			}
@@ -60,13 +61,16 @@ func TestMachinesWithRegionsHoldOnlyTheirOwn(t *testing.T) {
 		t.Fatal(err)
 	}
 	for index, node := range plan.Nodes {
-		if machineIndex := l.nodeMachines[index]; l.machines[machineIndex].Region != node.Region || node.Machine != getMachineName(machineIndex) {
+		if machineIndex := l.nodeMachines[index]; l.machines[machineIndex].Region != node.Region ||
+			node.Machine != getMachineName(machineIndex) {
 			t.Errorf("%+v is on machine %d", node, machineIndex)
 		}
 	}
 	for machineIndex, clients := range l.clients {
 		for _, assigned := range clients {
-			if region := plan.Scenario.Cluster.Regions[plan.Clients[assigned.Index].RegionIndex]; region != l.machines[machineIndex].Region || assigned.Relays != nil {
+			region := plan.Scenario.Cluster.Regions[plan.Clients[assigned.Index].RegionIndex]
+			if region != l.machines[machineIndex].Region ||
+				assigned.Relays != nil {
 				t.Errorf("%+v of %s is on machine %d", assigned, region, machineIndex)
 			}
 		}

@@ -8,9 +8,9 @@ import (
 )
 
 // A coordinator and a generator exchange JSON objects over the generator's standard input and output.
-// The generator gets its Clients, sends Ready, and gets Start. During the run it sends Progress and Triggers, and gets Faults and Cuts. Then
-// it sends its Records, gets MergedRecords, which say what its viewers should have played, and sends
-// its Outcome.
+// The generator gets its Clients, sends Ready, and gets Start. During the run it sends Progress and Triggers,
+// and gets Faults and Cuts. Then it sends its Records, gets MergedRecords, which say what its viewers should have
+// played, and sends its Outcome.
 
 type coordinatorMessage struct {
 	Clients []assignedClient `json:"clients,omitempty"`

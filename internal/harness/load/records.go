@@ -48,7 +48,7 @@ func (c *coordinator) mergeRecords(ctx context.Context, generatorRecords []class
 	return merged, group.Wait()
 }
 
-// collectOutcomes lets the generators judge their clients by the merged records. The first machine adds the
+// collectOutcomes lets the generators evaluate their clients by the merged records. The first machine adds the
 // audit of each class.
 func (c *coordinator) collectOutcomes(ctx context.Context, generatorRecords []classRecords) (*actor.Result, error) {
 	merged, err := c.mergeRecords(ctx, generatorRecords)

@@ -91,7 +91,13 @@ func (p *ProcessReport) getMachineChecks() []check.Check {
 	}
 	worst := slices.MaxFunc(p.Machines, func(a, b MachineReport) int { return cmp.Compare(a.ClockError, b.ClockError) })
 	clockError := newUpperBoundCheck(generatorTarget, "clock_error", "ms", 2*worst.ClockError.Seconds()*1000, p.ClockError.Seconds()*1000)
-	faultLag := newUpperBoundCheck(generatorTarget, "fault_lag", "ms", p.Health.MaxFaultLag.Seconds()*1000, actor.MaxStartLag.Seconds()*1000)
+	faultLag := newUpperBoundCheck(
+		generatorTarget,
+		"fault_lag",
+		"ms",
+		p.Health.MaxFaultLag.Seconds()*1000,
+		actor.MaxStartLag.Seconds()*1000,
+	)
 	faultLag.Enforced = false
 	return []check.Check{clockError, faultLag}
 }
@@ -103,7 +109,8 @@ func (p *ProcessReport) addOwnChecks(checks []check.Check, workload *actor.Count
 	}
 	for index := range checks {
 		// The service until a late fault would count as a recovery.
-		if c := &checks[index]; c.Verdict == check.Pass && p.Health.MaxFaultLag > actor.MaxStartLag && slices.Contains(onsetMetrics, c.Metric) {
+		if c := &checks[index]; c.Verdict == check.Pass && p.Health.MaxFaultLag > actor.MaxStartLag &&
+			slices.Contains(onsetMetrics, c.Metric) {
 			c.Verdict, c.Note = check.Insufficient, "a machine was late for a fault"
 		}
 	}
@@ -158,7 +165,8 @@ func (r *Report) FormatVerdict() string {
 	var causes []string
 	for _, c := range r.Checks {
 		counts[c.Verdict]++
-		if cause := c.Target + " " + c.Metric; c.HasFailed() && (!r.Void || c.Target == generatorTarget) && !slices.Contains(causes, cause) {
+		if cause := c.Target + " " + c.Metric; c.HasFailed() && (!r.Void || c.Target == generatorTarget) &&
+			!slices.Contains(causes, cause) {
 			causes = append(causes, cause)
 		}
 	}

@@ -45,7 +45,8 @@ func TestVerdict(t *testing.T) {
 			if err := report.PrintTable(&table, false); err != nil {
 				t.Fatal(err)
 			}
-			if !strings.Contains(table.String(), "egress: 1 MB per viewer-hour\n"+test.expected) || report.Passed != (test.expected == "PASSED") {
+			if !strings.Contains(table.String(), "egress: 1 MB per viewer-hour\n"+test.expected) ||
+				report.Passed != (test.expected == "PASSED") {
 				t.Errorf("passed = %v, expected %q:\n%s", report.Passed, test.expected, &table)
 			}
 		})
@@ -72,8 +73,16 @@ func TestSplitCPUsStaysInsideTheAffinityMask(t *testing.T) {
 }
 
 func TestPlanGeneratorsRespectsTheDescriptorLimit(t *testing.T) {
-	for _, test := range []struct{ clientCount, processCount, loopCount int }{{24, 1, 1}, {700, 1, 7}, {2003, 2, 7}, {10_000, 5, 3}, {200_000, 93, 1}} {
-		if processCount, loopCount := planGenerators(test.clientCount, 14, 20_000, 0); processCount != test.processCount || loopCount != test.loopCount {
+	for _, test := range []struct{ clientCount, processCount, loopCount int }{
+		{24, 1, 1}, {700, 1, 7}, {2003, 2, 7}, {10_000, 5, 3}, {200_000, 93, 1},
+	} {
+		if processCount, loopCount := planGenerators(
+			test.clientCount,
+			14,
+			20_000,
+			0,
+		); processCount != test.processCount ||
+			loopCount != test.loopCount {
 			t.Errorf("%+v: got %d processes of %d loops", test, processCount, loopCount)
 		}
 	}

@@ -57,7 +57,10 @@ func printOpenChecks(table io.Writer, checks []check.Check) {
 		}
 	}
 	if len(metrics) > 0 {
-		fmt.Fprintln(table, "\nInsufficient rows that meet their limit or are empty:\nTARGET\tMETRIC\tROWS\tTHE SMALLEST\tSAMPLES\tINDEPENDENT")
+		fmt.Fprintln(
+			table,
+			"\nInsufficient rows that meet their limit or are empty:\nTARGET\tMETRIC\tROWS\tTHE SMALLEST\tSAMPLES\tINDEPENDENT",
+		)
 	}
 	for _, name := range metrics {
 		c := slices.MinFunc(others[name], func(a, b check.Check) int { return cmp.Compare(a.SampleCount, b.SampleCount) })

@@ -124,15 +124,21 @@ func RunShare(ctx context.Context, options Options) (*Summary, error) {
 		return nil, err
 	}
 	defer c.exchange.close()
-	c.processes.Machines = []MachineReport{{
-		Machine: c.layout.machines[c.MachineIndex], Index: c.MachineIndex, ClientCount: len(c.layout.clients[c.MachineIndex]), CPUCount: len(allowedCPUs),
-	}}
+	c.processes.Machines = []MachineReport{
+		{
+			Machine:     c.layout.machines[c.MachineIndex],
+			Index:       c.MachineIndex,
+			ClientCount: len(c.layout.clients[c.MachineIndex]),
+			CPUCount:    len(allowedCPUs),
+		},
+	}
 	runOnCluster := c.runOnOwnedCluster
 	if options.ClusterPath != "" {
 		runOnCluster = c.runOnRunningCluster
 	}
 	summary := &Summary{MachineCount: len(c.layout.machines)}
-	if summary.Result, err = runOnCluster(ctx, allowedCPUs); err != nil {
+	summary.Result, err = runOnCluster(ctx, allowedCPUs)
+	if err != nil {
 		return nil, err
 	}
 	c.getMachine().MaxLag = c.processes.Health.MaxLag
@@ -158,7 +164,8 @@ func (c *coordinator) runOnRunningCluster(ctx context.Context, cpus []int) (resu
 	if count := len(c.plan.Faults); count > 0 {
 		return nil, fmt.Errorf("the scenario has %d faults, which are injected only into a cluster that the run starts", count)
 	}
-	if c.cluster, err = config.Load(c.ClusterPath); err != nil {
+	c.cluster, err = config.Load(c.ClusterPath)
+	if err != nil {
 		return nil, err
 	}
 	c.processes.GeneratorCPUs = cpus
@@ -173,7 +180,8 @@ func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result
 	if c.getMachine().ClientCount == 0 || !slices.Contains(c.layout.nodeMachines, c.MachineIndex) {
 		serverCPUCount = 0
 	}
-	if c.processes.ServerCPUs, c.processes.GeneratorCPUs, err = splitCPUs(cpus, serverCPUCount); err != nil {
+	c.processes.ServerCPUs, c.processes.GeneratorCPUs, err = splitCPUs(cpus, serverCPUCount)
+	if err != nil {
 		return nil, err
 	}
 	if err := setProcessAffinity(c.processes.GeneratorCPUs); err != nil {
@@ -189,7 +197,8 @@ func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result
 	if err := c.waitForMachines(ctx, "launch"); err != nil {
 		return nil, err
 	}
-	if c.owned, err = c.startCluster(ctx, directory); err != nil {
+	c.owned, err = c.startCluster(ctx, directory)
+	if err != nil {
 		return nil, err
 	}
 	c.cluster, c.getMachine().NodeCount = c.owned.Config, len(c.owned.GetOwnNodes())
@@ -225,10 +234,16 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 		return nil, err
 	}
 	defer gateways.httpClient.CloseIdleConnections()
-	classes, err := combineValues(ctx, c.exchange, round{name: "classes", machineCount: len(c.layout.machines)}, true, func([]bool) (createdClasses, error) {
-		routes, err := gateways.createClasses(ctx)
-		return createdClasses{gateways.runID, routes}, err
-	})
+	classes, err := combineValues(
+		ctx,
+		c.exchange,
+		round{name: "classes", machineCount: len(c.layout.machines)},
+		true,
+		func([]bool) (createdClasses, error) {
+			routes, err := gateways.createClasses(ctx)
+			return createdClasses{gateways.runID, routes}, err
+		},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -256,7 +271,10 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	}
 	end := start.Add(c.plan.Scenario.Duration)
 	timeout.Stop()
-	defer time.AfterFunc(time.Until(end.Add(outcomeTimeout)), func() { cancel(fmt.Errorf("the records were not complete within %v", outcomeTimeout)) }).Stop()
+	defer time.AfterFunc(
+		time.Until(end.Add(outcomeTimeout)),
+		func() { cancel(fmt.Errorf("the records were not complete within %v", outcomeTimeout)) },
+	).Stop()
 	group, groupContext := errgroup.WithContext(ctx)
 	// After a failure, cancel kills the generators, which ends the reads of their records.
 	detachCancel := context.AfterFunc(groupContext, func() {
@@ -304,7 +322,8 @@ func (c *coordinator) startGenerators(ctx context.Context, share GeneratorOption
 	processCount, share.LoopCount = planGenerators(len(clients), len(c.processes.GeneratorCPUs), limit.Max, max(c.GeneratorCount, 1))
 	processCount = min(processCount, len(clients))
 	for processIndex := range processCount {
-		if share.Name = fmt.Sprintf("generator-%d", processIndex+1); len(c.layout.machines) > 1 {
+		share.Name = fmt.Sprintf("generator-%d", processIndex+1)
+		if len(c.layout.machines) > 1 {
 			share.Name = fmt.Sprintf("generator-%d.%d", c.MachineIndex, processIndex+1)
 		}
 		if c.Profile {
@@ -356,7 +375,8 @@ func (c *coordinator) superviseCluster(ctx context.Context, start time.Time) err
 	defer cancel()
 	c.owned.addAllUsage(-1)
 	var err error
-	if c.processes.Faults, err = c.runFaults(ctx, start); err != nil {
+	c.processes.Faults, err = c.runFaults(ctx, start)
+	if err != nil {
 		return err
 	}
 	c.owned.addAllUsage(1)
@@ -394,7 +414,10 @@ func (c *coordinator) reportProgress(ctx context.Context, start time.Time) {
 	var previousBytes uint64
 	duration := c.plan.Scenario.Duration
 	// The offset reads the generators' progress of each full second after it has arrived.
-	for elapsed := printInterval; len(c.generators) > 0 && elapsed < duration && sleepUntil(ctx, start.Add(elapsed+progressInterval/4)); elapsed += printInterval {
+	for elapsed := printInterval; len(c.generators) > 0 && elapsed < duration; elapsed += printInterval {
+		if !sleepUntil(ctx, start.Add(elapsed+progressInterval/4)) {
+			return
+		}
 		var total generatorProgress
 		for _, generator := range c.generators {
 			progress := generator.progress.Load()

@@ -25,7 +25,7 @@ type Share struct {
 	Start time.Time
 	// LocalRelays runs each viewer on a machine with relays, and makes it use those in place of the gateway's choice.
 	LocalRelays bool
-	// ExternalFaults leaves the scenario's faults to somebody else. The run only judges the time after each.
+	// ExternalFaults leaves the scenario's faults to somebody else. The run only evaluates the time after each.
 	ExternalFaults bool
 }
 
@@ -33,7 +33,9 @@ type Share struct {
 // replaces the addresses.
 func PrepareCluster(s *scenario.Scenario, directory string) error {
 	plan := scenario.Expand(s.WithViewerCount(1))
-	cluster, err := localcluster.Create(localcluster.Options{Directory: directory, Nodes: getNodeSpecs(plan, nil), ShardCount: s.Cluster.ShardCount})
+	cluster, err := localcluster.Create(
+		localcluster.Options{Directory: directory, Nodes: getNodeSpecs(plan, nil), ShardCount: s.Cluster.ShardCount},
+	)
 	if err != nil {
 		return err
 	}
@@ -49,14 +51,16 @@ func (c *coordinator) joinMachines(ctx context.Context) (err error) {
 	if c.MachineIndex < 0 || c.MachineIndex >= len(machines) {
 		return fmt.Errorf("the machine index is %d, expected 0 to %d", c.MachineIndex, len(machines)-1)
 	}
-	if c.layout, err = newLayout(c.plan, machines, c.LocalRelays); err != nil {
+	c.layout, err = newLayout(c.plan, machines, c.LocalRelays)
+	if err != nil {
 		return err
 	}
 	if len(c.Machines) == 0 {
 		c.exchange, err = startExchange(0, netip.AddrPort{}, "")
 		return err
 	}
-	if c.cluster, err = config.Load(filepath.Join(c.PreparedDirectory, config.FileName)); err != nil {
+	c.cluster, err = config.Load(filepath.Join(c.PreparedDirectory, config.FileName))
+	if err != nil {
 		return err
 	}
 	if err := c.layout.assignAddresses(ctx, c.plan, c.cluster, c.FirstPort); err != nil {
@@ -98,28 +102,39 @@ type startAgreement struct {
 func (c *coordinator) agreeOnStart(ctx context.Context, setupTime time.Duration) (start time.Time, err error) {
 	type readiness struct{ SetupTime, ClockUncertainty time.Duration }
 	machine, machineCount := c.getMachine(), len(c.layout.machines)
-	if machine.Clock, err = c.probeClock(ctx); err != nil {
+	machine.Clock, err = c.probeClock(ctx)
+	if err != nil {
 		return start, err
 	}
 	own := readiness{SetupTime: setupTime}
 	if machine.ClientCount > 0 {
 		own.ClockUncertainty = machine.Clock.Uncertainty
 	}
-	agreement, err := combineValues(ctx, c.exchange, round{name: "start", machineCount: machineCount}, own, func(all []readiness) (a startAgreement, err error) {
-		for _, other := range all {
-			own = readiness{max(own.SetupTime, other.SetupTime), max(own.ClockUncertainty, other.ClockUncertainty)}
-		}
-		if a.Start = readClock() + own.SetupTime; machineCount > 1 {
-			a.Start, a.ClockError = a.Start+decisionLead, 2*(own.ClockUncertainty+clockDriftAllowance)
-		}
-		if requested := time.Duration(c.Start.UnixNano()); !c.Start.IsZero() {
-			if requested < a.Start {
-				return a, fmt.Errorf("--start is %v too early for the machines to be ready", (a.Start - requested).Round(time.Millisecond))
+	agreement, err := combineValues(
+		ctx,
+		c.exchange,
+		round{name: "start", machineCount: machineCount},
+		own,
+		func(all []readiness) (a startAgreement, err error) {
+			for _, other := range all {
+				own = readiness{max(own.SetupTime, other.SetupTime), max(own.ClockUncertainty, other.ClockUncertainty)}
 			}
-			a.Start = requested
-		}
-		return a, nil
-	})
+			a.Start = readClock() + own.SetupTime
+			if machineCount > 1 {
+				a.Start, a.ClockError = a.Start+decisionLead, 2*(own.ClockUncertainty+clockDriftAllowance)
+			}
+			if requested := time.Duration(c.Start.UnixNano()); !c.Start.IsZero() {
+				if requested < a.Start {
+					return a, fmt.Errorf(
+						"--start is %v too early for the machines to be ready",
+						(a.Start - requested).Round(time.Millisecond),
+					)
+				}
+				a.Start = requested
+			}
+			return a, nil
+		},
+	)
 	c.processes.Start, c.processes.ClockError = time.Unix(0, agreement.Start.Nanoseconds()).UTC(), agreement.ClockError
 	return machine.Clock.toLocalTime(agreement.Start), err
 }

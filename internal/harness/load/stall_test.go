@@ -18,7 +18,12 @@ const millisecond = time.Millisecond
 
 func TestStallIsOver50MsStolenFromOneCPU(t *testing.T) {
 	var machine MachineReport
-	readings := []stealReading{{}, {0, []float64{7, 9}}, {100 * millisecond, []float64{7.05, 9.05}}, {200 * millisecond, []float64{7.05, 9.11}}}
+	readings := []stealReading{
+		{},
+		{0, []float64{7, 9}},
+		{100 * millisecond, []float64{7.05, 9.05}},
+		{200 * millisecond, []float64{7.05, 9.11}},
+	}
 	for index := range readings[1:] {
 		machine.addStall(readings[index], readings[index+1])
 	}

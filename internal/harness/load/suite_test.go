@@ -48,10 +48,11 @@ func TestPooledRowsDecideASuite(t *testing.T) {
 }
 
 func TestOneRunFailsASuite(t *testing.T) {
+	dropping := &ProcessReport{Health: Health{DropCounts: map[string]uint64{"buffer": 1}}}
 	for name, suite := range map[string]*Suite{
 		"promotions":       runSuite(parseScenario(t, "{min_promotions: 1}"), 2, 0, nil),
 		"node_failure":     runSuite(parseScenario(t, "{}"), 2, 0, &ProcessReport{NodeFailure: "panic"}),
-		"own_drops":        runSuite(parseScenario(t, "{}"), 2, 0, &ProcessReport{Health: Health{DropCounts: map[string]uint64{"buffer": 1}}}),
+		"own_drops":        runSuite(parseScenario(t, "{}"), 2, 0, dropping),
 		"stage_violations": runSuite(parseScenario(t, "{enforce: [{target: T9, metrics: [stage_violations]}]}"), 2, 0, nil),
 		"run_error":        runSuite(parseScenario(t, "{}"), 2, 0, nil),
 	} {

@@ -64,7 +64,10 @@ func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) 
 		return nil, err
 	}
 	getMachine := func(s *Summary) *MachineReport { return &s.Processes.Machines[0] }
-	summaries = slices.SortedFunc(slices.Values(summaries), func(a, b *Summary) int { return cmp.Compare(getMachine(a).Index, getMachine(b).Index) })
+	summaries = slices.SortedFunc(
+		slices.Values(summaries),
+		func(a, b *Summary) int { return cmp.Compare(getMachine(a).Index, getMachine(b).Index) },
+	)
 	first := summaries[0]
 	result, processes := &actor.Result{Summary: new(check.Summary)}, first.Processes
 	clientCount := 0
@@ -72,9 +75,18 @@ func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) 
 		machine := getMachine(s)
 		switch {
 		case s.Workload != workload:
-			return nil, fmt.Errorf("machine %d ran another scenario, or other values of --seed, --viewers or --relays-per-region", machine.Index)
+			return nil, fmt.Errorf(
+				"machine %d ran another scenario, or other values of --seed, --viewers or --relays-per-region",
+				machine.Index,
+			)
 		case !s.Processes.Start.Equal(processes.Start):
-			return nil, fmt.Errorf("machine %d started at %v, and machine %d at %v", machine.Index, s.Processes.Start, getMachine(first).Index, processes.Start)
+			return nil, fmt.Errorf(
+				"machine %d started at %v, and machine %d at %v",
+				machine.Index,
+				s.Processes.Start,
+				getMachine(first).Index,
+				processes.Start,
+			)
 		case position > 0 && machine.Index == getMachine(summaries[position-1]).Index:
 			return nil, fmt.Errorf("machine %d has two summaries", machine.Index)
 		case position > 0:
@@ -90,7 +102,12 @@ func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) 
 		}
 	}
 	if lost := processes.LostMachines; len(lost) > 0 && (lost[0] == 0 || clientCount < len(plan.Clients) || !processes.ExternalFaults) {
-		return nil, fmt.Errorf("the summaries of the machines %v are missing; the others cover %d of %d clients", lost, clientCount, len(plan.Clients))
+		return nil, fmt.Errorf(
+			"the summaries of the machines %v are missing; the others cover %d of %d clients",
+			lost,
+			clientCount,
+			len(plan.Clients),
+		)
 	}
 	return NewReport(plan, result, &processes), nil
 }

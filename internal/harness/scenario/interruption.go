@@ -59,7 +59,7 @@ const (
 	// ClientRejoin and ClientRestart are those two, followed by a new session after Duration.
 	ClientRejoin  ClientAction = "rejoin"
 	ClientRestart ClientAction = "restart"
-	// ClientSecondDevice starts a new session. The old one stays connected, and is no longer judged.
+	// ClientSecondDevice starts a new session. The old one stays connected, and is no longer evaluated.
 	ClientSecondDevice ClientAction = "second_device"
 	// ClientForbiddenRequests makes a student send a teacher's requests.
 	ClientForbiddenRequests ClientAction = "forbidden_requests"

@@ -17,7 +17,10 @@ func parseOrFail(t *testing.T, source string) *Scenario {
 }
 
 func TestOmittedValuesAreTheReferenceWorkload(t *testing.T) {
-	s := parseOrFail(t, "links: {clean: 1}\nclasses:\n  - viewers: 5\n    stage: {stay: 1s .. 2s}\n    media: {audio: {max_pause: 2s}}\n  - viewers: 1\n")
+	s := parseOrFail(
+		t,
+		"links: {clean: 1}\nclasses:\n  - viewers: 5\n    stage: {stay: 1s .. 2s}\n    media: {audio: {max_pause: 2s}}\n  - viewers: 1\n",
+	)
 	first, second := s.Classes[0], s.Classes[1]
 	if len(s.Links) != 1 {
 		t.Errorf("links = %v, expected only the file's entry", s.Links)
@@ -34,7 +37,10 @@ func TestOmittedValuesAreTheReferenceWorkload(t *testing.T) {
 }
 
 func TestKeywordsIgnoreCase(t *testing.T) {
-	s := parseOrFail(t, "cluster: {node_cpus: {relay: 1}}\nclasses: [{viewers: 1}]\nfaults:\n  - action: Kill # silent\n    target: {role: \"RELAY\"}\n")
+	s := parseOrFail(
+		t,
+		"cluster: {node_cpus: {relay: 1}}\nclasses: [{viewers: 1}]\nfaults:\n  - action: Kill # silent\n    target: {role: \"RELAY\"}\n",
+	)
 	if f := s.Faults[0]; f.Action != ActionKill || f.Target.Role != RoleRelay || s.Cluster.NodeCPUs[RoleRelay] != 1 {
 		t.Errorf("fault = %+v, node_cpus = %v", f, s.Cluster.NodeCPUs)
 	}
@@ -46,27 +52,33 @@ func TestErrorsNameLineAndValue(t *testing.T) {
 		source   string
 		expected []string
 	}{
-		"empty file":           {"", []string{"at least one class"}},
-		"unknown key":          {oneClass + "    pupils: 3\n", []string{"[3:", "pupils"}},
-		"duplicate key":        {"seed: 1\nseed: 2\n" + oneClass, []string{"[2:", "seed"}},
-		"wrong type":           {"classes:\n  - viewers: many\n", []string{"[2:", "many"}},
-		"missing unit":         {"duration: 40\n" + oneClass, []string{"[1:", "40"}},
-		"misspelled unit":      {"duration: 40 sec\n" + oneClass, []string{"[1:", "40 sec"}},
-		"descending":           {oneClass + "    stage: {stay: 5s..2s}\n", []string{"[3:", "5s..2s"}},
-		"negative count":       {oneClass + "  - viewers: -4\n", []string{"line 3", "classes[1].viewers", "-4"}},
-		"missing viewers":      {oneClass + "  - name: physics\n", []string{"line 3", "classes[1].viewers"}},
-		"null class":           {oneClass + "  -\n", []string{"classes[1].viewers"}},
-		"unknown region":       {oneClass + "    region: north\n", []string{"line 3", `"north"`}},
-		"unknown link":         {oneClass + "links:\n  awful: 1\n", []string{"line 4", "awful"}},
-		"not a number":         {oneClass + "links:\n  clean: .nan\n", []string{"line 4", "NaN"}},
-		"unknown target":       {oneClass + "checks:\n  enforce:\n    - target: T20\n", []string{"line 5", "T20"}},
-		"late fault":           {oneClass + "faults:\n  - action: kill\n    at: 41s\n", []string{"line 5", "41s"}},
-		"endless pause":        {oneClass + "faults:\n  - {action: pause, at: 1s}\n", []string{"line 4", "faults[0].duration"}},
-		"ignored key":          {oneClass + "faults:\n  - {action: kill, direction: inbound}\n", []string{"line 4", "direction", "kill"}},
-		"disk of a relay":      {oneClass + "faults:\n  - {action: full_disk, duration: 1s, target: {role: relay}}\n", []string{"line 4", `"floor"`}},
-		"too many added":       {oneClass + "faults:\n  - {action: add, target: {role: core, count: 3}}\n", []string{"line 4", "too few"}},
-		"unknown class":        {oneClass + "faults:\n  - {action: kill, target: {class: art}}\n", []string{"line 4", `"art"`}},
-		"no gap":               {oneClass + "random_faults: {end: 9s, choices: [{action: kill}]}\n", []string{"line 3", "random_faults.gap"}},
+		"empty file":      {"", []string{"at least one class"}},
+		"unknown key":     {oneClass + "    pupils: 3\n", []string{"[3:", "pupils"}},
+		"duplicate key":   {"seed: 1\nseed: 2\n" + oneClass, []string{"[2:", "seed"}},
+		"wrong type":      {"classes:\n  - viewers: many\n", []string{"[2:", "many"}},
+		"missing unit":    {"duration: 40\n" + oneClass, []string{"[1:", "40"}},
+		"misspelled unit": {"duration: 40 sec\n" + oneClass, []string{"[1:", "40 sec"}},
+		"descending":      {oneClass + "    stage: {stay: 5s..2s}\n", []string{"[3:", "5s..2s"}},
+		"negative count":  {oneClass + "  - viewers: -4\n", []string{"line 3", "classes[1].viewers", "-4"}},
+		"missing viewers": {oneClass + "  - name: physics\n", []string{"line 3", "classes[1].viewers"}},
+		"null class":      {oneClass + "  -\n", []string{"classes[1].viewers"}},
+		"unknown region":  {oneClass + "    region: north\n", []string{"line 3", `"north"`}},
+		"unknown link":    {oneClass + "links:\n  awful: 1\n", []string{"line 4", "awful"}},
+		"not a number":    {oneClass + "links:\n  clean: .nan\n", []string{"line 4", "NaN"}},
+		"unknown target":  {oneClass + "checks:\n  enforce:\n    - target: T20\n", []string{"line 5", "T20"}},
+		"late fault":      {oneClass + "faults:\n  - action: kill\n    at: 41s\n", []string{"line 5", "41s"}},
+		"endless pause":   {oneClass + "faults:\n  - {action: pause, at: 1s}\n", []string{"line 4", "faults[0].duration"}},
+		"ignored key":     {oneClass + "faults:\n  - {action: kill, direction: inbound}\n", []string{"line 4", "direction", "kill"}},
+		"disk of a relay": {
+			oneClass + "faults:\n  - {action: full_disk, duration: 1s, target: {role: relay}}\n",
+			[]string{"line 4", `"floor"`},
+		},
+		"too many added": {oneClass + "faults:\n  - {action: add, target: {role: core, count: 3}}\n", []string{"line 4", "too few"}},
+		"unknown class":  {oneClass + "faults:\n  - {action: kill, target: {class: art}}\n", []string{"line 4", `"art"`}},
+		"no gap": {
+			oneClass + "random_faults: {end: 9s, choices: [{action: kill}]}\n",
+			[]string{"line 3", "random_faults.gap"},
+		},
 		"loss in percent":      {oneClass + "link_classes:\n  lossy: {both: {loss: 40}}\n", []string{"line 4", "40"}},
 		"unknown interruption": {oneClass + "    interruptions: [{action: sleep}]\n", []string{"line 3", `"sleep"`}},
 		"oversized file":       {strings.Repeat("#", maxFileSize+1), []string{"limit"}},

@@ -74,7 +74,8 @@ random_faults:
 	if len(faults) < 7 || end > s.RandomFaults.End {
 		t.Errorf("%d faults end at %v", len(faults), end)
 	}
-	if s.Seed++; reflect.DeepEqual(Expand(s).Faults, faults) {
+	s.Seed++
+	if reflect.DeepEqual(Expand(s).Faults, faults) {
 		t.Error("another seed drew the same faults")
 	}
 }

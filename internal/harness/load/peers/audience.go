@@ -88,7 +88,7 @@ func (a *audience) postTask(task func()) {
 
 func (a *audience) countDrops() uint64 { return a.queueDrops.Load() + a.poller.GetStats().ReceiveDrops }
 
-// measureDelivery lets a keyframe reach new viewers, then judges the frames of stepDuration.
+// measureDelivery lets a keyframe reach new viewers, then evaluates the frames of stepDuration.
 func (a *audience) measureDelivery(ctx context.Context) float64 {
 	if a.settledCount < len(a.viewers) {
 		a.settledCount = len(a.viewers)
@@ -134,13 +134,23 @@ func newSettings() webrtc.SettingEngine {
 func newPeer(settings webrtc.SettingEngine) (*webrtc.PeerConnection, error) {
 	var media webrtc.MediaEngine
 	err := errors.Join(
-		media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: audioPayloadType, RTPCodecCapability: opusCodec}, webrtc.RTPCodecTypeAudio),
-		media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: videoPayloadType, RTPCodecCapability: vp8Codec}, webrtc.RTPCodecTypeVideo),
+		media.RegisterCodec(
+			webrtc.RTPCodecParameters{PayloadType: audioPayloadType, RTPCodecCapability: opusCodec},
+			webrtc.RTPCodecTypeAudio,
+		),
+		media.RegisterCodec(
+			webrtc.RTPCodecParameters{PayloadType: videoPayloadType, RTPCodecCapability: vp8Codec},
+			webrtc.RTPCodecTypeVideo,
+		),
 	)
 	if err != nil {
 		return nil, err
 	}
-	api := webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&interceptor.Registry{}))
+	api := webrtc.NewAPI(
+		webrtc.WithSettingEngine(settings),
+		webrtc.WithMediaEngine(&media),
+		webrtc.WithInterceptorRegistry(&interceptor.Registry{}),
+	)
 	return api.NewPeerConnection(webrtc.Configuration{})
 }
 
@@ -157,7 +167,8 @@ func (a *audience) newViewer() (*viewer, error) {
 	v := &viewer{mux: ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: socket}), hasAudio: make(chan struct{})}
 	settings := newSettings()
 	settings.SetICEUDPMux(v.mux)
-	if v.peer, err = newPeer(settings); err != nil {
+	v.peer, err = newPeer(settings)
+	if err != nil {
 		return nil, errors.Join(err, v.mux.Close())
 	}
 	signalAudio := sync.OnceFunc(func() { close(v.hasAudio) })
@@ -204,7 +215,9 @@ func (a *audience) openSocket() (*viewerSocket, error) {
 	result := make(chan error, 1)
 	a.postTask(func() {
 		var err error
-		s.id, s.address, err = a.poller.Open(udp.SocketConfig{Local: netip.AddrPortFrom(cmp.Or(a.server.viewerAddress, loopback), 0), BufferSize: 2 << 20})
+		s.id, s.address, err = a.poller.Open(
+			udp.SocketConfig{Local: netip.AddrPortFrom(cmp.Or(a.server.viewerAddress, loopback), 0), BufferSize: 2 << 20},
+		)
 		a.sockets[s.id] = s
 		result <- err
 	})

@@ -40,7 +40,13 @@ func startJanus(ctx context.Context, directory string, cpus []int, ports *localc
 	if _, err := net.InterfaceByName(janusInterface); err != nil {
 		return nil, fmt.Errorf("find the interface %q, which `make bench-peers` creates: %w", janusInterface, err)
 	}
-	httpPort, audioPort, videoPort := int(ports.AllocateAddress().Port()), int(ports.AllocateAddress().Port()), int(ports.AllocateAddress().Port())
+	httpPort, audioPort, videoPort := int(
+		ports.AllocateAddress().Port(),
+	), int(
+		ports.AllocateAddress().Port(),
+	), int(
+		ports.AllocateAddress().Port(),
+	)
 	err := errors.Join(ports.GetError(),
 		linkJanusModule(directory, "plugins", "libjanus_streaming.so"), linkJanusModule(directory, "transports", "libjanus_http.so"))
 	for name, text := range janusFiles {
@@ -132,7 +138,8 @@ func watchJanus(ctx context.Context, url string, peer *webrtc.PeerConnection) er
 		return err
 	}
 	description, err := peer.CreateAnswer(nil)
-	if description.SDP, err = setLocalDescription(peer, description, err); err != nil {
+	description.SDP, err = setLocalDescription(peer, description, err)
+	if err != nil {
 		return err
 	}
 	answer, err := json.Marshal(description)

@@ -35,7 +35,7 @@ const (
 	minDelivery = 0.995
 	maxDelay    = time.Second
 	// A standard server's audience starts with firstCount simultaneous joins and grows by growthPercent. Each
-	// size is judged over one keyframe interval after another, and fails only if it fails twice.
+	// size is evaluated over one keyframe interval after another, and fails only if it fails twice.
 	firstCount    = 50
 	growthPercent = 12
 	stepDuration  = 2 * time.Second
@@ -96,24 +96,27 @@ func measureStream(ctx context.Context, options Options, result *Result) error {
 			run.ViewerCount = viewerCount
 			report, err := load.Run(ctx, run)
 			if err == nil {
-				judgeDelivery(report)
+				evaluateDelivery(report)
 			}
 			return report, err
 		})
 	if err != nil {
 		return err
 	}
-	if result.Limit = capacity.DescribeLimit(); capacity.Best == nil {
+	result.Limit = capacity.DescribeLimit()
+	if capacity.Best == nil {
 		return nil
 	}
 	result.ViewerCount = capacity.Best.ViewerCount
 
 	// Generators read the scenario from its file, so the burst needs a file of its own.
-	if run.ScenarioPath, err = writeBurstScenario(options.ScenarioPath); err != nil {
+	run.ScenarioPath, err = writeBurstScenario(options.ScenarioPath)
+	if err != nil {
 		return err
 	}
 	defer os.Remove(run.ScenarioPath)
-	if run.Scenario, err = scenario.Load(run.ScenarioPath); err != nil {
+	run.Scenario, err = scenario.Load(run.ScenarioPath)
+	if err != nil {
 		return err
 	}
 	run.ViewerCount = streamJoinCount
@@ -132,18 +135,25 @@ func measureStream(ctx context.Context, options Options, result *Result) error {
 	return nil
 }
 
-// judgeDelivery judges the stream like the other servers, after the joins: by the window that follows the
+// evaluateDelivery evaluates the stream like the other servers, after the joins: by the window that follows the
 // scenario's fault.
-func judgeDelivery(report *load.Report) {
+func evaluateDelivery(report *load.Report) {
 	for _, metric := range []string{"teacher_audio_on_time", "teacher_video_on_time"} {
-		judged := check.Check{Target: "T17", Metric: metric, Scope: "after the joins", Unit: "%", Comparison: ">=", Limit: 100 * minDelivery}
+		delivery := check.Check{
+			Target:     "T17",
+			Metric:     metric,
+			Scope:      "after the joins",
+			Unit:       "%",
+			Comparison: ">=",
+			Limit:      100 * minDelivery,
+		}
 		for _, row := range report.Reported {
-			if row.Metric == metric && row.Window != "" && row.SampleCount > judged.SampleCount {
-				judged.Value, judged.SampleCount = row.ValueWithoutExcuses, row.SampleCount
+			if row.Metric == metric && row.Window != "" && row.SampleCount > delivery.SampleCount {
+				delivery.Value, delivery.SampleCount = row.ValueWithoutExcuses, row.SampleCount
 			}
 		}
-		judged = check.NewBoundCheck(judged)
-		report.Checks, report.Passed = append(report.Checks, judged), report.Passed && judged.Passed
+		delivery = check.NewBoundCheck(delivery)
+		report.Checks, report.Passed = append(report.Checks, delivery), report.Passed && delivery.Passed
 	}
 }
 
@@ -200,7 +210,8 @@ func growAudience(ctx context.Context, audience *audience, progress io.Writer, r
 		}
 		fmt.Fprintf(progress, "%s, %d viewers: %.2f%% delivered\n", result.Server, count, 100*delivery)
 		if delivery < minDelivery {
-			if result.Limit = fmt.Sprintf("%d viewers failed", count); audience.countDrops() > 0 {
+			result.Limit = fmt.Sprintf("%d viewers failed", count)
+			if audience.countDrops() > 0 {
 				result.Limit = fmt.Sprintf("the load generator at %d viewers", count)
 			}
 			return ctx.Err()
@@ -209,7 +220,8 @@ func growAudience(ctx context.Context, audience *audience, progress io.Writer, r
 		if err != nil {
 			return err
 		}
-		if result.ViewerCount = count; count == firstCount {
+		result.ViewerCount = count
+		if count == firstCount {
 			firstMemory = memory
 		} else {
 			result.BytesPerViewer = (memory - firstMemory) / float64(count-firstCount)
@@ -279,8 +291,15 @@ func PrintResults(output io.Writer, results []Result) error {
 		}
 	}
 	if stream.Server != "" && faster.ViewerCount > 0 {
-		fmt.Fprintf(table, "%d against %d viewers of %s, receivers %s; ratio to the faster peer: %.1f\n",
-			stream.ViewerCount, faster.ViewerCount, faster.Server, stream.Receivers, float64(stream.ViewerCount)/float64(faster.ViewerCount))
+		fmt.Fprintf(
+			table,
+			"%d against %d viewers of %s, receivers %s; ratio to the faster peer: %.1f\n",
+			stream.ViewerCount,
+			faster.ViewerCount,
+			faster.Server,
+			stream.Receivers,
+			float64(stream.ViewerCount)/float64(faster.ViewerCount),
+		)
 	}
 	return table.Flush()
 }

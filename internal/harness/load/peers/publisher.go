@@ -127,7 +127,8 @@ func (p *publisher) run(ctx context.Context, writeAudio, writeVideo func(*rtp.Pa
 		if frame.Reference == frame.Counter {
 			header = keyframeHeader
 		}
-		for _, packet := range videoPacketizer.Packetize(p.frames.addFrame(header, len(frame.Payload), true), uint32(90000/layers[len(layers)-1].FrameRate)) {
+		tickCount := uint32(90000 / layers[len(layers)-1].FrameRate)
+		for _, packet := range videoPacketizer.Packetize(p.frames.addFrame(header, len(frame.Payload), true), tickCount) {
 			_ = writeVideo(packet)
 		}
 	}

@@ -43,7 +43,12 @@ type server struct {
 	stop      func()
 }
 
-func startServer(ctx context.Context, name, classroomBinary, directory string, cpus []int, ports *localcluster.PortAllocator) (*server, error) {
+func startServer(
+	ctx context.Context,
+	name, classroomBinary, directory string,
+	cpus []int,
+	ports *localcluster.PortAllocator,
+) (*server, error) {
 	switch name {
 	case MediaMTX:
 		return startMediaMTX(ctx, directory, cpus, ports)
