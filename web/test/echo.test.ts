@@ -13,6 +13,8 @@ const AUDIBLE_PEAK = 0.02;
 /** The canceller learns the room from the first second of speech. */
 const CONVERGENCE_MS = 2000;
 const MEASUREMENT_MS = 4000;
+/** -26 dBFS. An unconverged canceller passes peaks of -13 to 0 dBFS. */
+const MAX_EARLY_ECHO_PEAK = 0.05;
 /**
  * In samples. The simulated loudspeaker runs on the CPUs of both browsers and the cluster. With the default of 10 ms
  * it drops buffers when those are busy, and each drop changes the echo's delay (journal/browser-playout.md).
@@ -32,8 +34,11 @@ test("F9: a student on a loudspeaker sends no teacher speech back", { ...browser
   const student = await new Fixture(t, fixture.cluster, browser).enterClass("student", "student");
   await student.page.context().grantPermissions(["microphone"]);
 
-  /** Returns the time for which the teacher hears something, as a share of that for which the student does. */
-  async function measureEchoShare(): Promise<number> {
+  /**
+   * Returns the peak that the teacher hears while the canceller converges and, for the time after, how long the
+   * teacher hears something as a share of how long the student does.
+   */
+  async function measureEcho(): Promise<{ earlyPeak: number; share: number }> {
     const openedMs = Date.now();
     await sleep(CONVERGENCE_MS + MEASUREMENT_MS);
     const [echo, speech] = await Promise.all([teacher, student].map((person) => person.readProbe("heard")));
@@ -47,12 +52,28 @@ test("F9: a student on a loudspeaker sends no teacher speech back", { ...browser
     );
     const countAudible = (peaks: number[]) => peaks.filter((peak) => peak > AUDIBLE_PEAK).length;
     assert.ok(countAudible(getPeaks(speech)) > 100, "the student's loudspeaker played less than 1 s of speech");
-    return countAudible(getPeaks(echo)) / countAudible(getPeaks(speech));
+    return {
+      earlyPeak: Math.max(...getPeaks(echo, 0, CONVERGENCE_MS)),
+      share: countAudible(getPeaks(echo)) / countAudible(getPeaks(speech)),
+    };
+  }
+
+  async function checkNoEcho(): Promise<void> {
+    const { earlyPeak, share } = await measureEcho();
+    assert.ok(earlyPeak < MAX_EARLY_ECHO_PEAK, `the teacher heard an echo with a peak of ${earlyPeak} at first`);
+    assert.ok(share < 0.05, `the teacher heard an echo for ${share} of the speech`);
   }
 
   await teacher.promoteStudent(student);
-  const echoShare = await measureEchoShare();
-  assert.ok(echoShare < 0.05, `the teacher heard an echo for ${echoShare} of the speech`);
+  await checkNoEcho();
+
+  // The worst case is a new canceller that has heard only silence when the teacher starts to speak.
+  await teacher.clickButton("Microphone");
+  await student.clickButton("Microphone");
+  await student.clickButton("Microphone");
+  await sleep(CONVERGENCE_MS);
+  await teacher.clickButton("Microphone");
+  await checkNoEcho();
 
   // The same room without cancellation shows that the measurement can detect an echo.
   await student.clickButton("Microphone");
@@ -62,7 +83,7 @@ test("F9: a student on a loudspeaker sends no teacher speech back", { ...browser
     navigator.mediaDevices.getUserMedia = () => getUserMedia({ audio });
   });
   await student.clickButton("Microphone");
-  const controlShare = await measureEchoShare();
+  const { share: controlShare } = await measureEcho();
   assert.ok(
     controlShare > 0.5,
     `without cancellation the teacher heard an echo for only ${controlShare} of the speech`,

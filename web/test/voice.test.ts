@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { FRAME_DURATION_MS, FRAME_SIZE, getPeak, SAMPLE_RATE, SAMPLES_PER_MS } from "../src/shared/audio";
 import { CaptureClock } from "../src/worker/capture-clock";
 import { detectCodec } from "../src/worker/video-decoder";
+import { EchoSuppressor } from "../src/worklet/echo-suppressor";
 import { FADE_LENGTH, Voice } from "../src/worklet/voice";
 
 const QUANTUM_SIZE = 128;
@@ -37,7 +38,11 @@ function playTone({ pitchHz, rate, frameCount, isLost, getJitterMs }: Schedule) 
       const getSample = (_: unknown, step: number) =>
         0.5 * Math.sin((2 * Math.PI * pitchHz * (index * FRAME_SIZE + step)) / SAMPLE_RATE);
       queueLengths.push(voice.queueLength);
-      voice.addFrame(Float32Array.from({ length: FRAME_SIZE }, getSample), rate, lostCount);
+      voice.addFrame(
+        Float32Array.from({ length: FRAME_SIZE }, getSample),
+        rate,
+        Math.round((lostCount * FRAME_SIZE) / rate),
+      );
       lostCount = 0;
     }
     voice.mixInto(output.subarray(offset, offset + QUANTUM_SIZE));
@@ -62,7 +67,7 @@ function checkTone(samples: Float32Array, pitchHz: number, minPeak: number): voi
   assert.ok(maxStep < (2 * Math.PI * pitchHz) / SAMPLE_RATE, `a step of ${maxStep} is twice the tone's`);
 }
 
-for (const rate of [0.82, 0.94, 1, 1.06, 1.22]) {
+for (const rate of [0.81, 0.94, 1, 1.06, 1.24]) {
   test(`rate ${rate} keeps the pitch, the level and a short queue`, () => {
     for (const pitchHz of [83, 131, 220, 347]) {
       const { steady, queueLengths } = playTone({ pitchHz, rate, frameCount: 600 });
@@ -85,23 +90,50 @@ test("lost frames are concealed without a click or a change of the delay", () =>
 });
 
 test("the margin grows to cover jitter", () => {
-  const getJitterMs = (index: number) => (index % 50 === 10 ? 40 : 0);
+  const getJitterMs = (index: number) => (index % 50 === 10 ? 60 : 0);
   const { queueLengths } = playTone({ pitchHz: 131, rate: 1, frameCount: 1000, getJitterMs });
   assert.equal(queueLengths[10], 0);
   assert.ok(Math.min(...queueLengths.slice(100)) > 0, "the queue ran empty again");
 });
 
+test("stalls of playout are no jitter, and leave the queue short", () => {
+  const isLost = (index: number) => index % 50 >= 10 && index % 50 < 15;
+  const { queueLengths } = playTone({ pitchHz: 131, rate: 1, frameCount: 600, isLost });
+  assert.ok(Math.max(...queueLengths.slice(-100)) < 32 * SAMPLES_PER_MS);
+});
+
 test("the delay of a long pause of the worker is gone within two seconds", () => {
   const getJitterMs = (index: number) => (index === 200 ? 240 : 0);
   const { queueLengths } = playTone({ pitchHz: 131, rate: 1, frameCount: 320, getJitterMs });
-  assert.ok(Math.max(...queueLengths.slice(200, 220)) > 200 * SAMPLES_PER_MS);
-  assert.ok(Math.max(...queueLengths.slice(300)) < 80 * SAMPLES_PER_MS, `${queueLengths[300]} samples are queued`);
+  assert.ok(Math.max(...queueLengths.slice(200, 220)) > 150 * SAMPLES_PER_MS);
+  assert.ok(Math.max(...queueLengths.slice(300)) < 32 * SAMPLES_PER_MS, `${queueLengths[300]} samples are queued`);
 });
 
 test("a voice that stops fades to exact silence", () => {
   const { tail } = playTone({ pitchHz: 131, rate: 1, frameCount: 100 });
   assert.ok(getPeak(tail.subarray(30 * SAMPLES_PER_MS)) > 0.4, "nothing was concealed");
   assert.equal(getPeak(tail.subarray(35 * SAMPLES_PER_MS + FADE_LENGTH)), 0);
+});
+
+/** Returns the microphone's peak in each frame, for an input and an output that are loud from these frames on. */
+function suppressEcho(inputStart: number, outputStart: number): number[] {
+  const suppressor = new EchoSuppressor();
+  return Array.from({ length: 100 }, (_, index) => {
+    suppressor.observeOutput(new Float32Array(FRAME_SIZE).fill(index >= outputStart ? 0.5 : 0));
+    const input = new Float32Array(FRAME_SIZE).fill(index >= inputStart ? 0.5 : 0);
+    suppressor.processInput(input);
+    return getPeak(input);
+  });
+}
+
+test("a new microphone returns no echo until the canceller has converged", () => {
+  const peaks = suppressEcho(15, 10);
+  assert.equal(Math.max(...peaks.slice(0, 65)), 0);
+  assert.equal(Math.min(...peaks.slice(75)), 0.5);
+});
+
+test("a person who speaks first is not silenced by another voice", () => {
+  assert.equal(Math.min(...suppressEcho(10, 15).slice(10)), 0.5);
 });
 
 test("capture times ignore jitter, and follow drift and a pause of the device", () => {

@@ -54,6 +54,7 @@ export class AudioGraph {
     this.#microphone?.disconnect();
     this.#microphone = track && this.context.createMediaStreamSource(new MediaStream([track]));
     this.#microphone?.connect(this.#recorder);
+    this.#recorder.port.postMessage("microphoneChanged");
     if (isRecording === this.#isRecording) return undefined;
     this.#isRecording = isRecording;
     if (isRecording) return openChannel(this.#recorder);

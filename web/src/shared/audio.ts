@@ -13,8 +13,8 @@ export interface DecodedAudio {
   samples: Float32Array<ArrayBuffer>;
   /** The frame is time-scaled to last its duration / rate. */
   rate: number;
-  /** The number of frames before this one whose time passed without them. */
-  lostCount: number;
+  /** The time before this frame in which playout waited for it, or passed over lost frames. */
+  gapMs: number;
 }
 
 /** What the player measured since its previous report. */

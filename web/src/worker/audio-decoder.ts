@@ -3,6 +3,9 @@
 import { type DecodedAudio, FRAME_DURATION_MS, SAMPLE_RATE } from "../shared/audio";
 import type { DueAudio } from "../shared/messages";
 
+/** A change of the rate within a frame moves the next one by less. */
+const MIN_GAP_MS = 8;
+
 /** Receives one result for each packet, in order: its samples, or undefined if it is invalid. */
 type SampleHandler = (samples: Float32Array<ArrayBuffer> | undefined) => void;
 
@@ -66,8 +69,8 @@ interface Stream {
   decoder: Decoder;
   /** The frames inside the decoder. Its timestamps cannot identify them, because Chromium renumbers them. */
   pending: Omit<DecodedAudio, "samples">[];
-  lastSequence: number;
-  lastDueMs: number;
+  /** The latest time at which the last frame ends on playout's schedule. */
+  endMs: number;
 }
 
 /** One decoder for each slot. */
@@ -81,7 +84,8 @@ export class AudioDecoders {
     this.#playerPort = playerPort;
   }
 
-  playFrame(frame: DueAudio): void {
+  /** `timerLatenessMs` is how long the worker has missed its timer, which is jitter and no gap. */
+  playFrame(frame: DueAudio, timerLatenessMs: number): void {
     // An empty chunk is a fatal error to Chromium's decoder.
     if (frame.payload.length === 0) return;
     let stream = this.#streams.get(frame.slot);
@@ -94,23 +98,20 @@ export class AudioDecoders {
       stream = this.#openStream(frame);
       stream.decoder.decode(frame.payload);
     }
-    // Trimmed silence also skips sequence numbers, but takes no time.
     const nowMs = performance.now();
-    const elapsedCount = Math.round(((nowMs - stream.lastDueMs) * frame.rate) / FRAME_DURATION_MS);
-    const lostCount = Math.max(Math.min(frame.sequence - stream.lastSequence, elapsedCount) - 1, 0);
-    stream.pending.push({ slot: frame.slot, rate: frame.rate, lostCount });
-    stream.lastSequence = frame.sequence;
-    stream.lastDueMs = nowMs;
+    const gapMs = nowMs - timerLatenessMs - stream.endMs;
+    stream.pending.push({ slot: frame.slot, rate: frame.rate, gapMs: gapMs > MIN_GAP_MS ? gapMs : 0 });
+    stream.endMs = nowMs + FRAME_DURATION_MS / frame.rate;
   }
 
-  #openStream({ slot, grant, incarnation, sequence }: DueAudio): Stream {
+  #openStream({ slot, grant, incarnation }: DueAudio): Stream {
     const pending: Stream["pending"] = [];
     const decoder = this.#createDecoder((samples) => {
       const frame = pending.shift();
       if (frame && samples)
         this.#playerPort.postMessage({ ...frame, samples } satisfies DecodedAudio, [samples.buffer]);
     });
-    const stream = { grant, incarnation, decoder, pending, lastSequence: sequence, lastDueMs: 0 };
+    const stream = { grant, incarnation, decoder, pending, endMs: Infinity };
     this.#streams.set(slot, stream);
     return stream;
   }

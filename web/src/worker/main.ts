@@ -22,6 +22,7 @@ let participant: Participant | undefined;
 let media: Media;
 let lastDatagramMs = 0;
 let timerId: number | undefined;
+let timerDeadlineMs = Infinity;
 
 function closeChannel(connectionId: number): void {
   channels.get(connectionId)?.close();
@@ -48,7 +49,7 @@ const host: Host = {
   emit(event) {
     switch (event.type) {
       case "audio":
-        return media.playAudio(event);
+        return media.playAudio(event, Math.max(performance.now() - timerDeadlineMs, 0));
       case "video":
         return media.playVideo(event);
       case "slide":
@@ -76,6 +77,7 @@ function runStep(action?: () => void): void {
     if (participant !== undefined) {
       // setTimeout truncates its delay, and would fire before the deadline.
       const delayMs = Math.min(participant.advance(), media.videoDecoders.advance(), MAX_TIMER_DELAY_MS);
+      timerDeadlineMs = performance.now() + delayMs;
       timerId = setTimeout(runStep, Math.ceil(delayMs));
     }
   } catch (error) {

@@ -55,8 +55,8 @@ export class Media {
     };
   }
 
-  playAudio(frame: DueAudio): void {
-    this.#audioDecoders?.playFrame(frame);
+  playAudio(frame: DueAudio, timerLatenessMs: number): void {
+    this.#audioDecoders?.playFrame(frame, timerLatenessMs);
   }
 
   playVideo(frame: DueVideo): void {

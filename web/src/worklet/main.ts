@@ -12,9 +12,13 @@ import {
   SAMPLES_PER_MS,
   SLOT_COUNT,
 } from "../shared/audio";
+import { EchoSuppressor } from "./echo-suppressor";
 import { Voice } from "./voice";
 
 const REPORT_INTERVAL = 250 * SAMPLES_PER_MS;
+
+/** Each AudioContext has its own global scope, with one player and one recorder. */
+const echoSuppressor = new EchoSuppressor();
 
 /** Mixes the slots' voices. */
 class Player extends AudioWorkletProcessor {
@@ -33,17 +37,18 @@ class Player extends AudioWorkletProcessor {
     };
   }
 
-  #addFrame({ slot, samples, rate, lostCount }: DecodedAudio): void {
+  #addFrame({ slot, samples, rate, gapMs }: DecodedAudio): void {
     const voice = this.#voices[slot] as Voice;
     this.#queueDelayMs += (voice.queueLength / SAMPLES_PER_MS - this.#queueDelayMs) / 16;
     this.#levels[slot] = Math.max(this.#levels[slot] as number, getPeak(samples));
-    voice.addFrame(samples, rate, lostCount);
+    voice.addFrame(samples, rate, Math.round(gapMs * SAMPLES_PER_MS));
   }
 
   process(_inputs: Float32Array[][], outputs: Float32Array[][]): boolean {
     const output = outputs[0]?.[0] as Float32Array;
     output.fill(0);
     for (const voice of this.#voices) voice.mixInto(output);
+    echoSuppressor.observeOutput(output);
     if (currentFrame - this.#reportedFrame >= REPORT_INTERVAL) {
       this.#reportedFrame = currentFrame;
       this.#workerPort?.postMessage({ queueDelayMs: this.#queueDelayMs, levels: this.#levels } satisfies PlayerReport);
@@ -62,7 +67,8 @@ class Recorder extends AudioWorkletProcessor {
   constructor() {
     super();
     // null stops the frames.
-    this.port.onmessage = ({ data }: MessageEvent<MessagePort | null>) => {
+    this.port.onmessage = ({ data }: MessageEvent<MessagePort | null | "microphoneChanged">) => {
+      if (data === "microphoneChanged") return echoSuppressor.restart();
       this.#workerPort?.close();
       this.#workerPort = data ?? undefined;
     };
@@ -75,6 +81,7 @@ class Recorder extends AudioWorkletProcessor {
     for (let index = 0; index < quantumSize; index++) {
       this.#samples[this.#length++] = input?.[index] ?? 0;
       if (this.#length < FRAME_SIZE) continue;
+      echoSuppressor.processInput(this.#samples);
       const frame: CapturedAudio = { endTimeMs: (currentFrame + index + 1) / SAMPLES_PER_MS, samples: this.#samples };
       this.#workerPort.postMessage(frame, [frame.samples.buffer]);
       this.#samples = new Float32Array(FRAME_SIZE);

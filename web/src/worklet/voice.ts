@@ -5,6 +5,7 @@
  */
 
 import { SAMPLES_PER_MS } from "../shared/audio";
+import { MarginController } from "./margin";
 
 /** The length of a crossfade and of the segments that are compared. */
 const OVERLAP = 6 * SAMPLES_PER_MS;
@@ -16,21 +17,12 @@ const MIN_RATE = 0.8;
 const MAX_RATE = 1.25;
 /** Concealment reaches exact silence after this long, so a muted speaker leaves no noise. */
 export const FADE_LENGTH = 50 * SAMPLES_PER_MS;
-/** The queue length at a frame's arrival that the worst recent frame should have found. */
-const TARGET_MARGIN = 10 * SAMPLES_PER_MS;
 /** The margin of the first frame, before anything is known about the jitter. */
 const INITIAL_MARGIN = 30 * SAMPLES_PER_MS;
-/** The most that the queue grows to cover jitter. After a longer pause of the output, the delay matters more. */
-const MAX_MEAN_MARGIN = 50 * SAMPLES_PER_MS;
 /** A longer queue means that the output was suspended, and is discarded. */
 const MAX_QUEUE_LENGTH = 400 * SAMPLES_PER_MS;
 /** An underrun this long ends a talk spurt: the next frame starts with INITIAL_MARGIN. */
 const IDLE_LENGTH = 250 * SAMPLES_PER_MS;
-/** The margin is the minimum over the last one or two windows of this many frames. */
-const WINDOW_FRAME_COUNT = 150;
-/** The largest correction of the margin in one frame: quick to grow, and 2% to shrink unless the surplus is large. */
-const MAX_GROWTH = 2 * SAMPLES_PER_MS;
-const MAX_SHRINKAGE = 0.4 * SAMPLES_PER_MS;
 /** Holds the longest queue, concealment before a frame, a frame of 120 ms and the history that a splice reads. */
 const CAPACITY = 1 << 16;
 const INDEX_MASK = CAPACITY - 1;
@@ -46,33 +38,31 @@ export class Voice {
   #periodLength = MIN_LAG;
   /** Samples that are to be removed (positive) or added. A splice leaves it from 0 to MAX_LAG. */
   #excessLength = 0;
-  #currentMinMargin = Infinity;
-  #previousMinMargin = Infinity;
-  #windowFrameCount = 0;
-  #meanMargin = 0;
-  readonly #maxMeanMargin: number;
+  readonly #margin: MarginController;
 
   /** `burstLength` is the number of samples that the output device takes at once. */
   constructor(burstLength: number) {
-    this.#maxMeanMargin = MAX_MEAN_MARGIN + burstLength / 2;
+    this.#margin = new MarginController(burstLength);
   }
 
   get queueLength(): number {
     return this.#writeIndex - this.#readIndex;
   }
 
-  /** Appends `samples`, scaled to last their duration / `rate`, after concealing `lostCount` frames. */
-  addFrame(samples: Float32Array, rate: number, lostCount: number): void {
-    if (this.#concealedLength >= IDLE_LENGTH || this.queueLength > MAX_QUEUE_LENGTH) this.#restart();
-    else this.#conceal(Math.round(Math.min((lostCount * samples.length) / rate, IDLE_LENGTH)) - this.#concealedLength);
+  /** Appends `samples`, scaled to last their duration / `rate`, after a concealed gap of `gapLength` samples. */
+  addFrame(samples: Float32Array, rate: number, gapLength: number): void {
+    if (this.#concealedLength >= IDLE_LENGTH || this.queueLength > MAX_QUEUE_LENGTH) {
+      this.#restart();
+    } else {
+      // An underrun beyond the gap is jitter, and has added to the delay.
+      this.#margin.addDelay(Math.max(this.#concealedLength - gapLength, 0));
+      this.#conceal(Math.min(gapLength, IDLE_LENGTH) - this.#concealedLength);
+    }
 
     const getRemovedLength = (speed: number) => samples.length * (1 - 1 / speed);
-    const requestedLength = getRemovedLength(rate) + this.#getMarginCorrection();
+    const requestedLength = getRemovedLength(rate) + this.#margin.getCorrection(this.queueLength - this.#excessLength);
     const removedLength = Math.min(Math.max(requestedLength, getRemovedLength(MIN_RATE)), getRemovedLength(MAX_RATE));
-    const correction = removedLength - getRemovedLength(rate);
-    this.#currentMinMargin -= correction;
-    this.#previousMinMargin -= correction;
-    this.#meanMargin -= correction;
+    this.#margin.addDelay(getRemovedLength(rate) - removedLength);
     this.#excessLength += removedLength;
 
     const start = this.#writeIndex;
@@ -102,25 +92,8 @@ export class Voice {
     this.#buffer.fill(0);
     this.#writeIndex = this.#readIndex + INITIAL_MARGIN;
     this.#concealedLength = IDLE_LENGTH;
-    this.#excessLength = this.#windowFrameCount = this.#meanMargin = 0;
-    this.#currentMinMargin = Infinity;
-    // The initial margin is kept until a whole window has shown that it is not needed.
-    this.#previousMinMargin = TARGET_MARGIN;
-  }
-
-  /** Records the margin of the arriving frame, and returns the number of samples to remove because of it. */
-  #getMarginCorrection(): number {
-    if (++this.#windowFrameCount === WINDOW_FRAME_COUNT) {
-      this.#previousMinMargin = this.#currentMinMargin;
-      this.#currentMinMargin = Infinity;
-      this.#windowFrameCount = 0;
-    }
-    const margin = this.queueLength - this.#excessLength;
-    this.#currentMinMargin = Math.min(this.#currentMinMargin, margin);
-    this.#meanMargin += (margin - this.#meanMargin) / 8;
-    const minMargin = Math.min(this.#currentMinMargin, this.#previousMinMargin);
-    const surplus = Math.max(minMargin - TARGET_MARGIN, this.#meanMargin - this.#maxMeanMargin);
-    return Math.min(Math.max(surplus, -MAX_GROWTH), Math.max(MAX_SHRINKAGE, surplus / 16));
+    this.#excessLength = 0;
+    this.#margin.reset();
   }
 
   #getSample(index: number): number {
