@@ -3,6 +3,7 @@ package sim_test
 import (
 	"testing"
 
+	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim"
 )
@@ -23,7 +24,11 @@ func TestRandomFloorFaultsLoseAndReorderNothing(t *testing.T) {
 			t.Errorf("seed %d: %v", plan.Scenario.Seed, err)
 			return
 		}
-		expectChecksPass(t, plan, result)
+		// A few taps on lossy links are no sample of a p99, so that row is held to its verdict.
+		expectChecksPass(t, plan, result, "resumed_hand_answer_p99")
+		if !check.HavePassed(result.Evaluate(plan)) {
+			t.Errorf("seed %d has a failed row", plan.Scenario.Seed)
+		}
 	})
 	if err != nil {
 		t.Fatal(err)
