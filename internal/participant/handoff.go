@@ -15,10 +15,21 @@ const (
 	catchUpTimeout = 5 * time.Second
 	// returnTimeout bounds the time on the core after a release. The core stops serving soon after it.
 	returnTimeout = 4300 * time.Millisecond
-	// returnMargin is how close to the audience's delay playout must be before a relay takes over.
-	returnMargin = 60 * time.Millisecond
+	// targetMargin is how close to its new delay playout must be before a grant is requested, or a relay takes over.
+	targetMargin = 60 * time.Millisecond
 	// acceptRetryInterval repeats an acceptance that floor control refused for want of a quorum.
 	acceptRetryInterval = 500 * time.Millisecond
+)
+
+// role is where a student's media belongs. It leads the Phase, which follows playout and the person's consent.
+type role uint8
+
+const (
+	roleAudience role = iota
+	// roleStage lasts from the arrival of an invitation until playout reaches the release.
+	roleStage
+	// roleReturning stays on the core until playout can depend on a relay again.
+	roleReturning
 )
 
 // handoff tracks a student's slot. It acts on events as they arrive, ahead of playout, so that the
@@ -29,8 +40,7 @@ type handoff struct {
 	slot      class.Slot
 	holder    class.SlotState
 	changedAt timeline.Instant
-	// isReturning is set from a release until playout can depend on a relay again.
-	isReturning bool
+	role      role
 	// releaseStamp is the stamp of the last release. Playout keeps the stage delay until it.
 	releaseStamp timeline.ClassTime
 
@@ -55,7 +65,8 @@ func (h *handoff) findSlot(now timeline.Instant, identity *link.Identity, stamp 
 		slot = class.TeacherSlot
 	}
 	if holder := h.stage[slot]; holder != h.holder {
-		if h.isReturning = slot == class.TeacherSlot; h.isReturning {
+		h.role = roleStage
+		if slot == class.TeacherSlot {
 			h.releaseStamp = stamp
 		}
 		if holder.Invitation != h.holder.Invitation {
@@ -77,21 +88,26 @@ func (p *Participant) Accept(timeline.Instant) {
 	p.handoff.consentedInvitation = p.handoff.holder.Invitation
 }
 
-// isConversing reports whether the person speaks, or is about to, so that the stage's limit applies.
-func (p *Participant) isConversing() bool {
-	h := &p.handoff
-	return p.isTeacher() || h.hasSlot() && (h.acceptSequence != 0 || h.holder.Grant != 0) || p.player.GetPosition() < h.releaseStamp
-}
+func (p *Participant) needsCores() bool { return p.isTeacher() || p.handoff.role != roleAudience }
 
-func (p *Participant) needsCores() bool {
-	return p.isTeacher() || p.handoff.hasSlot() || p.handoff.isReturning
-}
-
-func (p *Participant) updatePhase(now timeline.Instant) {
-	h, goal := &p.handoff, p.getGoal()
-	if h.isReturning && p.player.GetPosition() >= h.releaseStamp && (!p.routes.isOnCore() || p.getDelay(now) > goal.Target-returnMargin || now.Sub(h.changedAt) > returnTimeout) {
-		h.isReturning = false
+// updateRole makes the transitions that playout causes. findSlot makes the one to roleStage.
+func (p *Participant) updateRole(now timeline.Instant, goal playout.Goal) {
+	switch h := &p.handoff; h.role {
+	case roleStage:
+		if !h.hasSlot() && p.player.GetPosition() >= h.releaseStamp {
+			h.role = roleReturning
+		}
+	case roleReturning:
+		if !p.routes.isOnCore() || p.getDelay(now) > goal.Target-targetMargin || now.Sub(h.changedAt) > returnTimeout {
+			h.role = roleAudience
+		}
+	case roleAudience:
 	}
+}
+
+func (p *Participant) updatePhase(now timeline.Instant, goal playout.Goal) {
+	p.updateRole(now, goal)
+	h := &p.handoff
 	phase := PhaseAudience
 	switch {
 	case p.player.HasEnded() || p.dismissal != 0:
@@ -104,7 +120,7 @@ func (p *Participant) updatePhase(now timeline.Instant) {
 		phase = PhaseInvited
 		p.probeUplink(now)
 		p.requestGrantIfReady(now, goal)
-	case h.isReturning || p.routes.isOnCore():
+	case h.role != roleAudience || p.routes.isOnCore():
 		phase = PhaseReturning
 	}
 	// A release and a new invitation can arrive together. The new one needs its own consent, so the
@@ -135,7 +151,8 @@ func (p *Participant) probeUplink(now timeline.Instant) {
 
 func (p *Participant) requestGrantIfReady(now timeline.Instant, goal playout.Goal) {
 	h := &p.handoff
-	isReady := p.routes.isOnCore() && (p.getDelay(now) <= max(goal.Target, playout.StageLimit) || now.Sub(h.changedAt) > catchUpTimeout)
+	hasCaughtUp := p.getDelay(now) <= max(goal.Target+targetMargin, playout.StageLimit) || now.Sub(h.changedAt) > catchUpTimeout
+	isReady := goal.IsStage && hasCaughtUp
 	if !isReady || !h.hasConsent() || h.acceptSequence != 0 || now < h.acceptAt {
 		return
 	}

@@ -1,8 +1,6 @@
 package participant
 
 import (
-	"time"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant/playout"
@@ -11,9 +9,6 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
-
-// catchUpLead is how much the delay can fall before a parent has heard of it.
-const catchUpLead = 200 * time.Millisecond
 
 // Participant is one person's client in one class. It implements link.Machine, and its driver calls
 // Advance after any other method.
@@ -39,12 +34,11 @@ type Participant struct {
 	// publisher is nil until the first frame.
 	publisher *publisher
 
-	phase                   Phase
-	dismissal               wire.Dismissal
-	isClosed                bool
-	audiencePath, stagePath playout.Path
-	linkFilter              playout.LinkFilter
-	handCount               uint32
+	phase     Phase
+	dismissal wire.Dismissal
+	isClosed  bool
+	downlink  downlinkMeter
+	handCount uint32
 }
 
 // New returns a participant that connects at its first Advance.
@@ -88,22 +82,11 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
 	p.applyMutes(now)
-	if session := p.routes.getSession(); session != nil {
-		// A return to the audience keeps its target, or it would not settle in time.
-		isLossy := session.GetReceiveLoss().IsLossy() || p.handoff.isReturning && p.linkFilter.IsLossy()
-		p.linkFilter.Update(now, p.upstream.GetCapacity(), isLossy)
-	}
 	goal := p.getGoal()
-	if p.routes.isFailingOver(now) {
-		// On stage too, a late word is better than a lost one.
-		goal.Limit, goal.MaxLag = playout.MaxDelay, playout.MaxDelay
-	} else if !p.isConversing() {
-		goal = goal.AllowWaits()
-	}
 	if p.upstream.Clock.IsSet() {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)
 	}
-	p.updatePhase(now)
+	p.updatePhase(now, goal)
 	if p.phase == PhaseEnded {
 		p.Close(now)
 		return timeline.Never
@@ -117,12 +100,13 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 
 // advanceNetwork chooses the sources, sends what is due, and returns the next deadline.
 func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) timeline.Instant {
+	p.downlink.addSample(now, p.routes.getSession(), p.upstream.GetCapacity())
 	video := wire.GetVideoSet(p.config.Video.LayerCount, p.config.Video.Students)
 	if p.isTeacher() {
 		video &^= wire.GetSlotVideo(class.TeacherSlot)
 	}
 	p.routes.expectsCores = p.hand.isNearHead()
-	if p.routes.update(now, p.needsCores(), video, p.getDeadline(now, goal)) {
+	if p.routes.update(now, p.needsCores(), video, frameDeadline{delay: p.getDeadline(goal)}) {
 		p.outbox.RepeatAll(now)
 	}
 	if p.isTeacher() {
@@ -189,39 +173,6 @@ func (p *Participant) Close(timeline.Instant) {
 	p.upstream.Close()
 }
 
-func (p *Participant) getDelay(now timeline.Instant) time.Duration {
-	if p.player.GetPosition() == 0 {
-		return 0
-	}
-	return p.upstream.Clock.GetClassTime(now).Sub(p.player.GetPosition())
-}
-
-// getGoal returns the stage's delay only while a core delivers, because a relay's frames come too late for it.
-func (p *Participant) getGoal() playout.Goal {
-	var roundTripTime time.Duration
-	if session := p.routes.getSession(); session != nil {
-		roundTripTime = session.Path.GetRoundTripTime()
-	}
-	link := p.linkFilter.GetLink(roundTripTime)
-	if p.isTeacher() || p.routes.isOnCore() && (p.handoff.hasSlot() || p.player.GetPosition() < p.handoff.releaseStamp) {
-		return p.stagePath.GetStageGoal(link).ReserveDelay(p.config.OutputDelay)
-	}
-	return p.audiencePath.GetAudienceGoal(link).ReserveDelay(p.config.OutputDelay)
-}
-
-// getDeadline returns the age by which a frame must arrive. While playout stretches, that is less than
-// the goal's target.
-func (p *Participant) getDeadline(now timeline.Instant, goal playout.Goal) frameDeadline {
-	delay := p.getDelay(now)
-	if delay == 0 {
-		return frameDeadline{delay: goal.Target}
-	}
-	if max(goal.Limit+goal.MaxPause, delay-wire.AudioFrameDuration) <= playout.StageLimit {
-		return frameDeadline{delay: goal.Limit, isFixed: true}
-	}
-	return frameDeadline{delay: max(min(goal.Target, delay), delay-catchUpLead)}
-}
-
 func (p *Participant) isTeacher() bool { return p.config.Identity.Role == link.RoleTeacher }
 
 // upstreamOwner keeps the methods of stream.UpstreamOwner out of the participant's API.
@@ -254,21 +205,13 @@ func (o upstreamOwner) HandlePage(now timeline.Instant, page *class.PageImage) {
 	o.player.HandlePage(now, page)
 }
 
-func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, source *stream.Source, heartbeat *wire.Heartbeat) {
+func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
 	o.handCount = heartbeat.HandCount
 	o.player.HandleWatermark(heartbeat.Watermark)
 	o.hand.handleCount(now, heartbeat.HandCount)
 	if !o.isTeacher() {
 		o.routes.followTeacher(heartbeat.TeacherCore)
 	}
-	if !o.upstream.Clock.IsSet() {
-		return
-	}
-	path := &o.audiencePath
-	if o.routes.isCore(source) {
-		path = &o.stagePath
-	}
-	path.AddHeartbeat(now, o.upstream.Clock.GetClassTime(now), heartbeat)
 }
 
 func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) {
@@ -285,5 +228,5 @@ func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) 
 }
 
 func (o upstreamOwner) GetOldestNeeded(timeline.Instant) timeline.ClassTime {
-	return o.player.GetPosition()
+	return o.player.GetOldestNeeded()
 }

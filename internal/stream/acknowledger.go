@@ -34,6 +34,8 @@ type arrival struct {
 type acknowledger struct {
 	received window
 	loss     congestion.LossMeter
+	// settledCount packets are known to have arrived or not, and lostCount of them have not.
+	settledCount, lostCount uint32
 	// dueAt is 0 while no acknowledgement is owed.
 	dueAt, sentAt timeline.Instant
 	// promptUntil keeps acknowledgements prompt after a gap, in case the first is lost.
@@ -48,6 +50,11 @@ type acknowledger struct {
 	arrivals                   [wire.MaxArrivalCount]arrival
 }
 
+// GetReceiveCounts returns how many packets the peer has sent, and how many of them were lost.
+func (s *Session) GetReceiveCounts() (packetCount, lostCount uint32) {
+	return s.acknowledger.settledCount, s.acknowledger.lostCount
+}
+
 // recordPacket returns false for a duplicate.
 func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (isNew bool) {
 	lead := int(packetNumber) + 1
@@ -60,7 +67,12 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 	for distance := min(lead, windowSize-lossLag) - 1; distance >= 0; distance-- {
 		// Numbers below 0 were never sent.
 		if settled := packetNumber - uint32(distance+lossLag); settled < packetNumber {
-			a.loss.AddSample(now, !a.received.contains(settled))
+			isLost := !a.received.contains(settled)
+			a.loss.AddSample(now, isLost)
+			a.settledCount++
+			if isLost {
+				a.lostCount++
+			}
 		}
 	}
 	a.arrivals[a.arrivalCount%len(a.arrivals)] = arrival{packetNumber, uint32(now)}

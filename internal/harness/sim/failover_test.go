@@ -17,7 +17,7 @@ func TestFailoverScenariosOnCleanLinks(t *testing.T) {
 			loaded := loadPlan(t, "../../../scenarios/"+name+".yaml").Scenario.WithViewerCount(viewerCount)
 			loaded.Links = map[string]float64{"clean": 1}
 			plan := scenario.Expand(loaded)
-			expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}), "quorumless_clean_stage_delay_p50")
+			expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
 		})
 	}
 }

@@ -47,7 +47,7 @@ func expectChecksPass(t *testing.T, plan *scenario.Plan, result *sim.Result, unm
 func TestLessonMeetsItsChecks(t *testing.T) {
 	t.Parallel()
 	plan := loadPlan(t, "testdata/lesson.yaml")
-	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}), "clean_stage_delay_p50", "handoffs_without_skip")
+	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
 }
 
 func TestSeedDeterminesTraceAndChecks(t *testing.T) {

@@ -1,10 +1,10 @@
-// Package playout schedules a merged stream for presentation. One position on the class timeline
-// drives every voice, picture and event, and only a speaker whose frames are late trails it for a moment.
-// The position only moves forward; the delay changes by trimming silence and by playing slightly faster or slower.
+// Package playout schedules a merged stream for presentation. A lead position moves along the class timeline at the
+// goal's delay. Each voice, with its picture, plays at the lead or trails it: by as much as its path needs, and for a
+// moment after it has waited for a late frame. Events follow the teacher's voice. Speech is never skipped to gain
+// time; a delay changes by trimming silence and by playing faster or slower.
 package playout
 
 import (
-	"math"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -31,146 +31,152 @@ const (
 	maxStep = 3 * wire.AudioFrameDuration
 )
 
+// catchUpLead is how much the delay can fall before a parent has heard of it.
+const catchUpLead = 200 * time.Millisecond
+
 // Player buffers frames and events and presents them on time. It implements stream.Sink.
 type Player struct {
 	output Output
 	gate   gate
 
-	// position is 0 until playout starts. It was last advanced at updatedAt.
-	position  timeline.ClassTime
+	// The arguments of the last Advance.
 	updatedAt timeline.Instant
-	pace      pace
-	// startPosition is the first position. lagLimit is the goal's MaxLag within its limit, at the present delay.
-	startPosition   timeline.ClassTime
-	delay, lagLimit time.Duration
+	classNow  timeline.ClassTime
+	goal      Goal
 
+	// lead.position is 0 until playout starts. position is that of the events. Both only move forward.
+	lead     cursor
+	position timeline.ClassTime
 	voices   [class.SlotCount]voice
 	pictures [class.SlotCount]picture
+
+	// No audio before startPosition plays. hasStarted is set by the teacher's first frame, which was due at firstDueAt.
+	startPosition timeline.ClassTime
+	firstDueAt    timeline.Instant
+	hasStarted    bool
+	// Frames captured before measuredFrom may have come by the audience's path, so their ages do not count.
+	measuredFrom timeline.ClassTime
 }
 
 // NewPlayer returns a player that never plays the frames of the user self.
 func NewPlayer(output Output, self class.UserID) *Player {
-	return &Player{output: output, gate: gate{output: output, self: self}, pace: pace{rate: 1}}
+	return &Player{output: output, gate: gate{output: output, self: self}}
 }
 
-// GetPosition returns the class time being played, or 0 before playout has started.
+// GetPosition returns the class time of the teacher's voice and the events, or 0 before playout has started.
 func (p *Player) GetPosition() timeline.ClassTime { return p.position }
 
-// Rewind restarts playout after the class clock has stepped back. It keeps the queued events.
-func (p *Player) Rewind() {
-	p.position = 0
-	clear(p.voices[:])
-	clear(p.pictures[:])
+// GetOldestNeeded returns the capture time before which no voice can use a frame, or 0 before playout has started.
+func (p *Player) GetOldestNeeded() timeline.ClassTime {
+	oldest := p.position
+	for slot := range p.voices {
+		if v := &p.voices[slot]; v.state != voiceIdle {
+			oldest = min(oldest, v.position)
+		}
+	}
+	if p.hasStarted {
+		oldest = min(oldest, max(p.voices[class.TeacherSlot].getEnd(), p.classNow.Add(-p.goal.Limit)))
+	}
+	return oldest
+}
+
+// GetDeadline returns the age by which frames must arrive for the earliest voice not to stall.
+func (p *Player) GetDeadline() time.Duration {
+	delay, earliest := p.classNow.Sub(p.lead.position), p.goal.Ceiling
+	for slot := range p.voices {
+		if v := &p.voices[slot]; v.state != voiceIdle {
+			earliest = min(earliest, v.arrivals.getTarget(p.goal.Ceiling))
+		}
+	}
+	return max(earliest, min(p.goal.Target, delay), delay-catchUpLead)
 }
 
 // GetMissedFrameCount returns the number of the teacher's audio frames that were not there in time.
 func (p *Player) GetMissedFrameCount() uint32 { return p.voices[class.TeacherSlot].missedCount }
 
+// Rewind restarts playout after the class clock has stepped back. It keeps the queued events.
+func (p *Player) Rewind() { *p = Player{output: p.output, gate: p.gate} }
+
 // HandleFrame queues frame.
-func (p *Player) HandleFrame(_ timeline.Instant, frame *wire.Frame) {
-	if !p.gate.recordFrame(frame) {
-		return
-	}
-	if frame.IsAudio() {
-		p.voices[frame.Stream.Slot].addFrame(frame, p.position, p.getMaxLag(frame.Stream.Slot))
-	} else {
-		p.pictures[frame.Stream.Slot].addFrame(frame)
+func (p *Player) HandleFrame(now timeline.Instant, frame *wire.Frame) {
+	switch slot := frame.Stream.Slot; {
+	case !p.gate.recordFrame(frame):
+	case frame.IsAudio():
+		p.voices[slot].addFrame(frame)
+		if p.position != 0 && frame.Capture >= p.measuredFrom {
+			p.voices[slot].measureArrival(frame, p.classNow.Add(now.Sub(p.updatedAt)))
+		}
+	default:
+		p.pictures[slot].addFrame(frame)
 	}
 }
 
-// Advance moves the position toward classNow - goal.Target, presents what is due, and returns the
-// next deadline.
+// Advance steers toward goal, presents what is due, and returns the next deadline.
 func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal Goal) timeline.Instant {
 	if p.position == 0 {
-		p.position, p.updatedAt = max(classNow.Add(-goal.Target), 1), now
-		p.startPosition = p.position
+		p.lead, p.updatedAt = cursor{position: max(classNow.Add(-goal.Target), 1), rate: 1}, now
+		p.startPosition, p.measuredFrom = p.lead.position, classNow
 	}
-	p.movePosition(now, classNow, goal)
-	next, hasNext := p.presentDue(now, classNow)
-	if p.pace.mayTrim && classNow.Sub(p.position)-goal.Target > trimThreshold && p.trimSilence() {
-		next, hasNext = p.presentDue(now, classNow)
+	if goal.IsStage && !p.goal.IsStage {
+		p.measuredFrom = classNow
+		for slot := range p.voices {
+			p.voices[slot].arrivals = arrivalMeter{}
+		}
 	}
-	p.pace.adjustRate(classNow.Sub(p.position) - goal.Target)
+	elapsed := min(now.Sub(p.updatedAt), maxStep)
+	p.updatedAt, p.classNow, p.goal = now, classNow, goal
 
+	p.advanceTeacher(now, elapsed)
+	p.gate.applyEvents(now, p.position)
+	for slot := range class.Slot(class.SlotCount) {
+		if slot != class.TeacherSlot {
+			p.advanceVoice(now, slot, elapsed)
+		}
+		p.advancePicture(now, slot)
+	}
+	p.trimSilence()
+	return now.Add(p.getWait())
+}
+
+// advanceTeacher moves the lead, the teacher's voice and the position of the events.
+func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
+	teacher, previous := &p.voices[class.TeacherSlot], p.lead.position
+	wasWaiting := teacher.state == voiceWaiting
+	p.lead.position = max(p.lead.getPositionAfter(elapsed), p.classNow.Add(-p.goal.Limit))
+	p.lead.adjustRate(p.classNow.Add(-p.goal.Target), p.classNow.Add(-p.goal.Ceiling))
+	p.chooseStart(now)
+	p.advanceVoice(now, class.TeacherSlot, elapsed)
+	if !p.goal.IsStage && teacher.state != voiceIdle && (wasWaiting || teacher.state == voiceWaiting) {
+		p.lead.position = min(p.lead.position, max(previous, teacher.position))
+	}
+	if teacher.state == voiceIdle {
+		p.position = max(p.position, p.lead.position)
+	} else {
+		p.position = max(p.position, teacher.position)
+	}
+}
+
+// getWait returns the time until the next frame or event is due, or a frame's duration if that is less.
+func (p *Player) getWait() time.Duration {
 	wait := wire.AudioFrameDuration
-	if p.pace.isStalled {
-		wait = stallPollInterval
-	}
-	if hasNext && !p.pace.isStalled {
-		wait = min(wait, time.Duration(float64(next.Sub(p.position))/p.pace.rate)+time.Microsecond)
-	}
-	return now.Add(wait)
-}
-
-func (p *Player) movePosition(now timeline.Instant, classNow timeline.ClassTime, goal Goal) {
-	elapsed := now.Sub(p.updatedAt)
-	// A limit below the present delay is reached by catching up, never by skipping.
-	limit := min(max(goal.Limit, classNow.Sub(p.position)-elapsed, p.pace.teacherDelay+goal.MaxPause), MaxDelay)
-	next := p.position.Add(time.Duration(float64(min(elapsed, maxStep)) * p.pace.rate))
-	// Waiting for a missing frame of the teacher costs a pause, whereas going on costs words.
-	expected, isMissing := p.voices[class.TeacherSlot].findMissingFrame(next)
-	if p.pace.isStalled = isMissing && classNow.Sub(expected) < limit; p.pace.isStalled {
-		next = expected
-	}
-	p.position, p.updatedAt = max(p.position, next, classNow.Add(-limit)), now
-	if goal.MaxPause > 0 {
-		goal.Limit = MaxDelay
-	}
-	p.delay = classNow.Sub(p.position)
-	p.lagLimit = min(goal.MaxLag, goal.Limit+maxAudioLateness-p.delay)
-}
-
-type dueKind uint8
-
-const (
-	dueNothing dueKind = iota
-	dueEvent
-	dueAudio
-	dueVideo
-)
-
-// findNext returns the earliest queued item that waits only for the position. An event precedes frames
-// with the same time.
-func (p *Player) findNext() (next timeline.ClassTime, kind dueKind, slot class.Slot) {
-	// A student's frame from stageEnd on may depend on the first event, even if that is applied late.
-	stageEnd := timeline.ClassTime(math.MaxInt64)
-	if due, hasEvent := p.gate.getNextEventTime(); hasEvent {
-		next, kind, stageEnd = due, dueEvent, due
-	}
-	isReady := func(index class.Slot, frames *ring.Queue[wire.Frame]) bool {
-		return frames.Len() > 0 && (index == class.TeacherSlot || frames.Front().Capture < stageEnd)
-	}
-	for index := range class.Slot(class.SlotCount) {
-		if isReady(index, &p.voices[index].frames) {
-			if due := p.getAudioDueTime(index); kind == dueNothing || due < next {
-				next, kind, slot = due, dueAudio, index
-			}
-		}
-		if frames := &p.pictures[index].frames; isReady(index, frames) {
-			if due := p.getVideoDueTime(frames.Front()); kind == dueNothing || due < next {
-				next, kind, slot = due, dueVideo, index
-			}
+	includeDue := func(c *cursor, due timeline.ClassTime) {
+		if due > c.position {
+			wait = min(wait, c.getTimeUntil(due))
 		}
 	}
-	return next, kind, slot
-}
-
-// presentDue returns the position at which the next item is due.
-func (p *Player) presentDue(now timeline.Instant, classNow timeline.ClassTime) (next timeline.ClassTime, hasNext bool) {
-	for {
-		next, kind, slot := p.findNext()
-		if kind == dueNothing || next > p.position {
-			return next, kind != dueNothing
+	for slot := range p.voices {
+		v, picture := &p.voices[slot], &p.pictures[slot]
+		if v.state == voicePlaying {
+			includeDue(&v.cursor, max(v.frames.Front().Capture, v.position+1))
 		}
-		switch kind {
-		case dueEvent:
-			p.gate.applyEvents(now, p.gate.events.Front().stamp)
-		case dueAudio:
-			p.playNextAudio(now, classNow, slot)
-		default:
-			p.playNextVideo(now, classNow, slot)
+		if picture.frames.Len() > 0 && !v.isStalled() {
+			includeDue(&v.cursor, picture.frames.Front().Capture)
 		}
 	}
+	if due, hasEvent := p.gate.getNextEventTime(); hasEvent && !p.voices[class.TeacherSlot].isStalled() {
+		includeDue(&cursor{p.position, p.lead.rate}, due)
+	}
+	return wait
 }
 
 // insertFrame keeps frames sorted by capture time, and equal times in arrival order.

@@ -111,6 +111,10 @@ func playArrivals(t *testing.T, arrivals []arrival, end timeline.ClassTime, getG
 	return output, end.Sub(player.GetPosition())
 }
 
+func makeGoal(target time.Duration) Goal {
+	return Goal{Target: target, Ceiling: maxStageTarget, Limit: MaxDelay, IsStage: target <= maxStageTarget}
+}
+
 func getCapture(index int) timeline.ClassTime {
 	return classStart.Add(time.Duration(index) * wire.AudioFrameDuration)
 }
@@ -126,9 +130,9 @@ func TestChangeOfDelaySkipsNoSpeech(t *testing.T) {
 			}
 			output, delay := playArrivals(t, arrivals, getCapture(frameCount+50), func(now timeline.ClassTime) Goal {
 				if now < getCapture(100) {
-					return Goal{Target: targets[0], Limit: MaxDelay}
+					return makeGoal(targets[0])
 				}
-				return Goal{Target: targets[1], Limit: min(2*targets[1], MaxDelay)}
+				return makeGoal(targets[1])
 			})
 			speech := slices.DeleteFunc(output.heard[class.TeacherSlot], func(f wire.Frame) bool { return f.Silent || f.Sequence >= frameCount })
 			if expected := frameCount / 50 * (50 - silentCount); len(speech) != expected || (delay-targets[1]).Abs() > 50*time.Millisecond {
@@ -176,7 +180,7 @@ func TestInvariantsHoldUnderRandomArrivals(t *testing.T) {
 			}
 		}
 		output, _ := playArrivals(t, arrivals, getCapture(frameCount+100), func(now timeline.ClassTime) Goal {
-			return Goal{Target: time.Duration(300+now/3e6%2*500) * time.Millisecond, Limit: MaxDelay, MaxLag: maxVoiceLag}
+			return makeGoal(time.Duration(300+now/3e6%2*500) * time.Millisecond)
 		})
 		if len(output.heard[0]) < frameCount/2 || len(output.shown[0]) < frameCount/2 || len(output.heard[1]) < frameCount/6 || output.state.Index != lastEvent {
 			t.Errorf("seed %d: %d teacher, %d video and %d student frames, and %d of %d events played",

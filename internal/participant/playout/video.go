@@ -14,8 +14,6 @@ const (
 	maxVideoLateness = 110 * time.Millisecond
 	// maxStillTime is how long a picture may stand still before a later frame is shown all the same.
 	maxStillTime = 300 * time.Millisecond
-	// maxFrameAge is the age beyond which no late frame is shown or played.
-	maxFrameAge = 985 * time.Millisecond
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
 	grantTimeout = time.Second
 )
@@ -47,8 +45,9 @@ func (d *decoder) accept(frame *wire.Frame) bool {
 
 // picture is the video of one slot.
 type picture struct {
-	frames   ring.Queue[wire.Frame]
-	decoders [wire.LayerCount]decoder
+	frames        ring.Queue[wire.Frame]
+	decoders      [wire.LayerCount]decoder
+	newestCapture timeline.ClassTime
 	// The last frame shown had shownCapture, and was shown at the position shownAt.
 	shownCapture, shownAt timeline.ClassTime
 }
@@ -56,36 +55,35 @@ type picture struct {
 func (v *picture) addFrame(frame *wire.Frame) {
 	if v.frames.Len() < maxQueueLength {
 		insertFrame(&v.frames, frame)
+		v.newestCapture = max(v.newestCapture, frame.Capture)
 	}
 }
 
-// getVideoDueTime returns the position at which frame leaves its queue. A frame whose event is missing
-// waits for it, for as long as that is useful.
-func (p *Player) getVideoDueTime(frame *wire.Frame) timeline.ClassTime {
-	switch {
-	case p.gate.marks.IsAhead(frame.Stream.Grant):
-		return frame.Capture.Add(grantTimeout)
-	case frame.Stream.Slot == class.TeacherSlot && p.gate.marks.IsAhead(frame.EventIndex):
-		return frame.Capture.Add(maxVideoLateness)
-	default:
-		return frame.Capture
-	}
-}
-
-func (p *Player) playNextVideo(now timeline.Instant, classNow timeline.ClassTime, slot class.Slot) {
-	picture := &p.pictures[slot]
-	frame := picture.frames.Front()
-	decision := p.gate.admitFrame(now, frame)
-	if (slot == class.TeacherSlot || decision == admissionPlay) && picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
-		hasEvents := decision == admissionPlay
-		isInStep := p.position.Sub(frame.Capture) <= maxVideoLateness || p.position.Sub(picture.shownAt) >= maxStillTime
-		isOnTime := isInStep && classNow.Sub(frame.Capture) <= maxFrameAge
+// advancePicture passes on the video frames of slot that its voice has reached.
+func (p *Player) advancePicture(now timeline.Instant, slot class.Slot) {
+	picture, position := &p.pictures[slot], p.voices[slot].position
+	for ; picture.frames.Len() > 0 && picture.frames.Front().Capture <= position; picture.frames.Pop() {
+		frame := picture.frames.Front()
+		decision, lateness := p.gate.admitFrame(now, frame), position.Sub(frame.Capture)
+		if decision == admissionWait {
+			timeout := grantTimeout
+			if decision = admissionDiscard; slot == class.TeacherSlot {
+				timeout, decision = maxVideoLateness, admissionHide
+			}
+			if lateness < timeout {
+				return
+			}
+		}
+		if decision == admissionDiscard || !picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
+			continue
+		}
+		isInStep := lateness <= maxVideoLateness || position.Sub(picture.shownAt) >= maxStillTime
 		// A late picture of a screen is still better than the one before it.
-		display := hasEvents && (isOnTime || frame.IsScreen) && frame.Capture > picture.shownCapture
+		isOnTime := isInStep && p.classNow.Sub(frame.Capture) <= MaxDelay+expiryTolerance || frame.IsScreen
+		display := decision == admissionPlay && isOnTime && frame.Capture > picture.shownCapture
 		if display {
-			picture.shownCapture, picture.shownAt = frame.Capture, p.position
+			picture.shownCapture, picture.shownAt = frame.Capture, position
 		}
 		p.output.PlayVideo(now, frame, display)
 	}
-	picture.frames.Pop()
 }

@@ -18,7 +18,7 @@ func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 		video.Stream.Track, video.EventIndex = wire.GetVideoTrack(0), 1
 		arrivals = append(arrivals, arrival{at: audio.Capture, frame: &audio}, arrival{at: video.Capture.Add(delay + lateness), frame: &video})
 	}
-	output, _ := playArrivals(t, arrivals, getCapture(frameCount), func(timeline.ClassTime) Goal { return Goal{Target: delay, Limit: MaxDelay} })
+	output, _ := playArrivals(t, arrivals, getCapture(frameCount), func(timeline.ClassTime) Goal { return makeGoal(delay) })
 	shown := output.shown[0]
 	for index := 1; index < len(shown); index++ {
 		if interval := shown[index].Capture.Sub(shown[index-1].Capture); interval < maxStillTime-wire.AudioFrameDuration || interval > 500*time.Millisecond {

@@ -14,13 +14,11 @@ import (
 func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 	const frameCount, target = 200, 500 * time.Millisecond
 	for name, test := range map[string]struct {
-		maxLag        time.Duration
 		releaseIndex  int
 		expectedCount int
 	}{
-		"lag":                   {maxVoiceLag, frameCount, frameCount},
-		"lag across a release":  {maxVoiceLag, 102, 102},
-		"no lag beyond a limit": {30 * time.Millisecond, frameCount, frameCount - 2},
+		"lag":                  {frameCount, frameCount},
+		"lag across a release": {102, 102},
 	} {
 		t.Run(name, func(t *testing.T) {
 			arrivals := []arrival{
@@ -36,7 +34,7 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 				arrivals = append(arrivals, arrival{at: at, frame: &wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 1}, Sequence: uint32(index), Capture: getCapture(index)}})
 			}
 			output, _ := playArrivals(t, arrivals, getCapture(frameCount).Add(target), func(timeline.ClassTime) Goal {
-				return Goal{Target: target, Limit: MaxDelay, MaxLag: test.maxLag}
+				return makeGoal(target)
 			})
 			if count := len(output.heard[1]); count != test.expectedCount {
 				t.Errorf("%d frames of the speaker played, expected %d", count, test.expectedCount)
@@ -44,7 +42,7 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 			for slot, delays := range output.delays[:2] {
 				for index, delay := range delays {
 					// The speaker has caught up 30 frames after the burst.
-					if (slot == 0 || index >= 130) && delay > target+maxAudioLateness {
+					if (slot == 0 || index >= 130) && delay > target+startError {
 						t.Fatalf("frame %d of slot %d played with a delay of %v, expected %v", index, slot, delay, target)
 					}
 				}
@@ -68,7 +66,7 @@ func TestLagStaysWithinTheLimitWhenFramesNeverArrive(t *testing.T) {
 	}
 	// The checker fails the test at a frame that is over 1 s late.
 	output, _ := playArrivals(t, arrivals, getCapture(frameCount+100), func(timeline.ClassTime) Goal {
-		return Goal{Target: maxAudienceTarget, Limit: MaxDelay, MaxLag: maxVoiceLag}
+		return makeGoal(maxAudienceTarget)
 	})
 	if count := len(output.heard[1]); count < frameCount*73/100 {
 		t.Errorf("%d frames of the speaker played, expected about %d", count, frameCount*3/4)

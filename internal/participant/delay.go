@@ -1,0 +1,54 @@
+package participant
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/participant/playout"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/stream/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// downlinkMeter feeds the measurements of successive sessions to one playout.LinkMeter.
+type downlinkMeter struct {
+	playout.LinkMeter
+	// The counts of session at the last sample.
+	session                *stream.Session
+	packetCount, lostCount uint32
+}
+
+func (m *downlinkMeter) addSample(now timeline.Instant, session *stream.Session, capacity congestion.Rate) {
+	if session == nil {
+		return
+	}
+	packetCount, lostCount := session.GetReceiveCounts()
+	if session == m.session {
+		m.AddSample(now, playout.LinkSample{
+			PacketCount: packetCount - m.packetCount, LostCount: lostCount - m.lostCount,
+			RoundTripTime: session.Path.GetRoundTripTime(), Capacity: capacity,
+		})
+	}
+	m.session, m.packetCount, m.lostCount = session, packetCount, lostCount
+}
+
+// getGoal returns the stage's goal only while a core delivers, because a relay's frames come too late for it.
+func (p *Participant) getGoal() playout.Goal {
+	isStage := p.isTeacher() || p.routes.isOnCore() && p.handoff.role == roleStage
+	return p.player.GetGoal(isStage, &p.downlink.LinkMeter, p.config.OutputDelay)
+}
+
+// getDeadline returns the age by which parents must deliver a frame.
+func (p *Participant) getDeadline(goal playout.Goal) time.Duration {
+	if p.player.GetPosition() == 0 {
+		return goal.Target
+	}
+	return p.player.GetDeadline()
+}
+
+// getDelay returns the delay of the teacher's voice and the events.
+func (p *Participant) getDelay(now timeline.Instant) time.Duration {
+	if p.player.GetPosition() == 0 {
+		return 0
+	}
+	return p.upstream.Clock.GetClassTime(now).Sub(p.player.GetPosition())
+}

@@ -1,0 +1,117 @@
+package playout
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/stream/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// MaxDelay is the longest delay at which anything plays. It leaves the rest of one second for the
+	// error of the class clock and for scheduling.
+	MaxDelay = 960 * time.Millisecond
+	// StageLimit is the longest standing delay on a wide stage: 300 ms less the error of two class clocks.
+	StageLimit     = 290 * time.Millisecond
+	maxStageTarget = StageLimit - 15*time.Millisecond
+	minStageTarget = 80 * time.Millisecond
+	// narrowStageTarget leaves a lossy link without room for redundancy the time for one round of feedback.
+	narrowStageTarget = 450 * time.Millisecond
+
+	// minAudienceTarget covers the uplink of a speaker at 40% loss, so that a clean viewer's delay does
+	// not move with every change of the stage. maxAudienceTarget leaves room for one short stall.
+	minAudienceTarget = 475 * time.Millisecond
+	maxAudienceTarget = 900 * time.Millisecond
+	// repairAllowance, plus a round trip, is the time to repair a frame and to transmit a keyframe.
+	repairAllowance = 240 * time.Millisecond
+)
+
+// Goal is the delay that playout aims for.
+type Goal struct {
+	// Target is the delay of the earliest voice. A voice with a slower path has more, up to Ceiling.
+	Target, Ceiling time.Duration
+	// Limit is the delay up to which a voice waits for a missing frame.
+	Limit time.Duration
+	// IsStage frees the voices from the teacher's. In the audience they all stall with it.
+	IsStage bool
+}
+
+// GetGoal returns the goal of a listener on link, whose output sounds a frame outputDelay after it is due.
+// Loss buys delay, because time is cheaper than redundancy.
+func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duration) Goal {
+	goal := Goal{Ceiling: maxStageTarget - outputDelay, Limit: MaxDelay - outputDelay, IsStage: isStage}
+	clean, lossy := minStageTarget, goal.Ceiling
+	if !isStage {
+		lossy = maxAudienceTarget - outputDelay
+		clean = min(max(p.voices[0].arrivals.usual+repairAllowance+link.roundTripTime, minAudienceTarget), lossy)
+	} else if link.isNarrow() {
+		lossy = narrowStageTarget - outputDelay
+	}
+	goal.Target = clean + time.Duration(link.getLossiness()*float64(lossy-clean))
+	return goal
+}
+
+const (
+	// A link's loss is scored once per lossPeriod. A period adds up to 1 to the score, from one lost packet
+	// more than cleanLossRate explains, in full at fullLossExcess above that. Every period subtracts scoreDecay.
+	lossPeriod     = time.Second
+	cleanLossRate  = 0.015
+	fullLossExcess = 0.025
+	scoreDecay     = 0.12
+	// A score up to toleratedScore adds no delay, so no disturbance within two periods does, however severe.
+	// maxScore outlasts the intervals between bursts at 5% loss.
+	toleratedScore, maxScore = 2.0, 6.0
+	// initialScore lets a joiner on a lossy link adapt one period sooner.
+	initialScore = 1.0
+
+	// narrowCapacity is the estimate below which a downlink cannot carry the stage's redundancy. An
+	// estimate is a lower bound, so it is set below 1 Mbit/s.
+	narrowCapacity = 850 * congestion.Kbps
+	// narrowTimeout outlasts the dip of an estimate after an overload.
+	narrowTimeout = 6 * time.Second
+)
+
+// LinkSample describes the downlink since the previous sample.
+type LinkSample struct {
+	PacketCount, LostCount uint32
+	RoundTripTime          time.Duration
+	Capacity               congestion.Rate
+}
+
+// LinkMeter summarizes a listener's downlink. It measures how persistent the loss is, not how severe, because
+// more delay helps only against loss that recurs.
+type LinkMeter struct {
+	score                  float64
+	packetCount, lostCount uint32
+	roundTripTime          time.Duration
+	periodEnd, wideAt, now timeline.Instant
+}
+
+// AddSample records sample.
+func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
+	if m.periodEnd == 0 {
+		m.score, m.periodEnd = initialScore, now.Add(lossPeriod)
+	}
+	m.now, m.roundTripTime = now, sample.RoundTripTime
+	if sample.Capacity >= narrowCapacity {
+		m.wideAt = now
+	}
+	m.packetCount += sample.PacketCount
+	m.lostCount += sample.LostCount
+	if now < m.periodEnd || m.packetCount == 0 {
+		return
+	}
+	excess := (float64(m.lostCount)-1)/float64(m.packetCount) - cleanLossRate
+	if evidence := min(excess/fullLossExcess, 1); evidence > 0 {
+		m.score = min(m.score+evidence, maxScore)
+	} else {
+		m.score = max(m.score-scoreDecay, 0)
+	}
+	m.packetCount, m.lostCount, m.periodEnd = 0, 0, now.Add(lossPeriod)
+}
+
+// getLossiness returns a share from 0, for a clean link, to 1.
+func (m *LinkMeter) getLossiness() float64 { return min(max(m.score-toleratedScore, 0), 1) }
+
+// isNarrow is true until an estimate is wide.
+func (m *LinkMeter) isNarrow() bool { return m.wideAt == 0 || m.now.Sub(m.wideAt) > narrowTimeout }

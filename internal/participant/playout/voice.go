@@ -1,0 +1,229 @@
+package playout
+
+import (
+	"bytes"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// expiryTolerance is how far beyond the goal's limit a frame still plays. It covers one interval between polls.
+	expiryTolerance = wire.AudioFrameDuration + 5*time.Millisecond
+	// Audio is sent before video, so video that is maxVideoLead ahead of all audio means a closed microphone.
+	maxVideoLead = 300 * time.Millisecond
+	// startTransit is the age at which the newest frames of a healthy queue have arrived.
+	startTransit = 250 * time.Millisecond
+	startTimeout = 400 * time.Millisecond
+)
+
+type voiceState uint8
+
+const (
+	// voiceIdle expects no frame. Its position serves only the slot's picture.
+	voiceIdle voiceState = iota
+	// voicePlaying has its next frame.
+	voicePlaying
+	// voiceWaiting lacks its next frame, or the event that admits it. The position stops at that frame.
+	voiceWaiting
+)
+
+// voice is the audio of one slot. Its position is never ahead of the player's lead.
+type voice struct {
+	cursor
+	state    voiceState
+	frames   ring.Queue[wire.Frame]
+	arrivals arrivalMeter
+	// grant is that of the frames that arrivals describes.
+	grant class.EventIndex
+	// The last frame that was played, trimmed or discarded.
+	lastStream   wire.StreamID
+	lastSequence uint32
+	lastCapture  timeline.ClassTime
+	// mayTrim is set by a silent frame, and cleared by speech and by a trim. So a pause stays a pause.
+	mayTrim bool
+	// missedCount counts the sequence numbers that were passed over.
+	missedCount uint32
+}
+
+func (v *voice) addFrame(frame *wire.Frame) {
+	if frame.Capture > v.lastCapture && v.frames.Len() < maxQueueLength {
+		stored := *frame
+		stored.Payload = bytes.Clone(frame.Payload)
+		insertFrame(&v.frames, &stored)
+	}
+}
+
+func (v *voice) measureArrival(frame *wire.Frame, classNow timeline.ClassTime) {
+	if frame.Stream.Grant > v.grant {
+		v.grant, v.arrivals = frame.Stream.Grant, arrivalMeter{}
+	}
+	if frame.Stream.Grant == v.grant {
+		v.arrivals.addSample(classNow.Sub(frame.Capture))
+	}
+}
+
+func (v *voice) dropFramesBefore(capture timeline.ClassTime) {
+	for v.frames.Len() > 0 && v.frames.Front().Capture < capture {
+		v.frames.Pop()
+	}
+}
+
+func (v *voice) popFrame() {
+	frame := v.frames.Front()
+	if frame.Stream == v.lastStream && v.lastCapture != 0 {
+		v.missedCount += uint32(max(int32(frame.Sequence-v.lastSequence-1), 0))
+	}
+	v.lastStream, v.lastSequence, v.lastCapture, v.mayTrim = frame.Stream, frame.Sequence, frame.Capture, false
+	v.frames.Pop()
+}
+
+// getEnd returns the capture time of the frame that follows the last one.
+func (v *voice) getEnd() timeline.ClassTime { return v.lastCapture.Add(wire.AudioFrameDuration) }
+
+func (v *voice) isStalled() bool { return v.state == voiceWaiting && v.position >= v.getEnd() }
+
+// expectsFrameBefore reports whether a frame that directly precedes next has yet to arrive, and would not be
+// older than oldest. A longer interval than the missing frames fill is a mute, whose frames never come.
+func (v *voice) expectsFrameBefore(next *wire.Frame, oldest timeline.ClassTime) bool {
+	distance := time.Duration(next.Sequence - v.lastSequence)
+	return v.lastCapture != 0 && next.Stream == v.lastStream && distance > 1 &&
+		next.Capture.Sub(v.lastCapture) < (distance+1)*wire.AudioFrameDuration && next.Capture.Sub(oldest) >= wire.AudioFrameDuration
+}
+
+// canTrim reports whether the voice is in a pause that goes on for another frame.
+func (v *voice) canTrim() bool {
+	if !v.mayTrim || v.frames.Len() == 0 {
+		return false
+	}
+	next := v.frames.Front()
+	return next.Silent && next.Stream == v.lastStream && next.Sequence == v.lastSequence+1
+}
+
+// hasContiguousStart reports whether the queue begins with as many consecutive frames as a healthy one has at delay.
+func (v *voice) hasContiguousStart(delay time.Duration) bool {
+	count := uint32(max((delay-startTransit)/wire.AudioFrameDuration/2, 0))
+	last := v.frames.Start() + count
+	return v.frames.Contains(last) && v.frames.At(last).Sequence-v.frames.Front().Sequence == count
+}
+
+// getTargetPosition returns where v should be.
+func (p *Player) getTargetPosition(v *voice) timeline.ClassTime {
+	return min(p.lead.position, p.classNow.Add(-v.arrivals.getTarget(p.goal.Ceiling)))
+}
+
+// getReach returns how far v may move in elapsed. It takes v back to a frame that has arrived behind it.
+func (p *Player) getReach(v *voice, elapsed time.Duration) timeline.ClassTime {
+	reach := min(v.getPositionAfter(elapsed), p.lead.position)
+	if v.frames.Len() == 0 {
+		return reach
+	}
+	switch next := v.frames.Front().Capture; {
+	case v.state == voiceIdle || next < v.position:
+		v.position = min(p.getTargetPosition(v), next)
+		return v.position
+	case v.state == voiceWaiting:
+		// The frame has only just arrived, and must last its whole duration.
+		return min(reach, next)
+	case v.position >= v.getEnd():
+		// Nothing sounds until next.
+		return max(reach, min(p.getTargetPosition(v), next))
+	}
+	return reach
+}
+
+// advanceVoice moves the voice of slot by elapsed, and plays the frames that it reaches.
+func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed time.Duration) {
+	v, oldest := &p.voices[slot], p.classNow.Add(-p.goal.Limit)
+	v.dropFramesBefore(max(p.startPosition, oldest.Add(-expiryTolerance)))
+	reach := max(p.getReach(v, elapsed), oldest)
+	for v.frames.Len() > 0 {
+		frame := v.frames.Front()
+		if v.expectsFrameBefore(frame, oldest) {
+			p.moveVoice(v, voiceWaiting, min(reach, v.getEnd()))
+			return
+		}
+		if frame.Capture > reach {
+			p.moveVoice(v, voicePlaying, reach)
+			return
+		}
+		decision := p.gate.admitFrame(now, frame)
+		if decision == admissionWait {
+			p.moveVoice(v, voiceWaiting, frame.Capture)
+			return
+		}
+		isPlayed := decision == admissionPlay && frame.Capture > v.lastCapture
+		if isPlayed {
+			p.moveVoice(v, voicePlaying, reach)
+			p.output.PlayAudio(now, frame, v.rate)
+		}
+		mayTrim := isPlayed && frame.Silent
+		v.popFrame()
+		v.mayTrim = mayTrim
+	}
+	if p.expectsAudio(slot, oldest) {
+		p.moveVoice(v, voiceWaiting, min(reach, v.getEnd()))
+	} else {
+		v.state, v.position, v.rate = voiceIdle, min(p.lead.position, p.classNow.Add(-p.goal.Ceiling)), p.lead.rate
+	}
+}
+
+// expectsAudio reports whether the voice of slot, which has no frame, may go on with one that is not before oldest.
+func (p *Player) expectsAudio(slot class.Slot, oldest timeline.ClassTime) bool {
+	v := &p.voices[slot]
+	return v.lastCapture != 0 && v.getEnd() >= oldest && p.pictures[slot].newestCapture.Sub(v.getEnd()) < maxVideoLead &&
+		p.gate.expectsAudio(v.lastStream, v.getEnd())
+}
+
+// chooseStart drops the teacher's frames until one is on time and begins a run. A joiner's oldest frames have
+// little time for repair, and a start that breaks off at once is worse than a later one.
+func (p *Player) chooseStart(now timeline.Instant) {
+	teacher := &p.voices[class.TeacherSlot]
+	for !p.hasStarted && teacher.frames.Len() > 0 && teacher.frames.Front().Capture <= p.lead.position {
+		if p.firstDueAt == 0 {
+			p.firstDueAt = now
+		}
+		capture := teacher.frames.Front().Capture
+		isOnTime := p.goal.IsStage || p.lead.position.Sub(capture) <= wire.AudioFrameDuration/2
+		if isOnTime && teacher.hasContiguousStart(p.classNow.Sub(capture)) || now.Sub(p.firstDueAt) > startTimeout {
+			p.hasStarted, p.startPosition = true, capture
+		} else {
+			teacher.frames.Pop()
+		}
+	}
+}
+
+// moveVoice moves v forward to position, and sets the rate with which it goes on from there.
+func (p *Player) moveVoice(v *voice, state voiceState, position timeline.ClassTime) {
+	v.state, v.position = state, max(v.position, position, p.classNow.Add(-p.goal.Limit))
+	if target := p.getTargetPosition(v); target == p.lead.position && target.Sub(v.position) < time.Millisecond {
+		v.position, v.rate = max(v.position, target), p.lead.rate
+	} else {
+		v.adjustRate(target, p.classNow.Add(-p.goal.Ceiling))
+	}
+}
+
+// trimSilence skips one silent frame of each voice that is a frame behind its target. The lead skips ahead
+// only if the voices that keep pace with it are all silent, so that they stay together.
+func (p *Player) trimSilence() {
+	mayTrimLead := p.classNow.Sub(p.lead.position)-p.goal.Target > largeError
+	for slot := range p.voices {
+		v := &p.voices[slot]
+		mayTrimLead = mayTrimLead && (v.state == voiceIdle || v.canTrim() || p.lead.position.Sub(v.position) > largeError)
+	}
+	if mayTrimLead {
+		p.lead.position = p.lead.position.Add(wire.AudioFrameDuration)
+	}
+	for slot := range p.voices {
+		if v := &p.voices[slot]; v.canTrim() && p.getTargetPosition(v).Sub(v.position) >= wire.AudioFrameDuration {
+			v.popFrame()
+			v.position = v.position.Add(wire.AudioFrameDuration)
+			if v.frames.Len() == 0 {
+				v.state = voiceWaiting
+			}
+		}
+	}
+}
