@@ -41,7 +41,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is out of memory or disk space, so new classes and slides may be refused"
       - alert: ClassroomNodeDown
-        expr: up{job="classroom"} == 0
+        expr: >
+          up{job="classroom"} == 0
+          unless on (instance) (last_over_time(classroom_node_info[7d]) and on (node) classroom_node_drained)
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -25,15 +25,18 @@ func parseMachine(text string) (config.Machine, error) {
 }
 
 func printNodes(nodes []config.Node) error {
-	rows := []string{"MACHINE\tNODE\tCONTROL (TCP)\tCLIENTS"}
+	rows := []string{"MACHINE\tNODE\tCONTROL (TCP)\tCLIENTS (HTTP)\tCLIENTS (UDP AND TCP)"}
 	for _, node := range nodes {
-		clients := "-"
+		url, media := "-", "-"
 		if node.Role == config.RoleGateway {
-			clients = node.GetURL()
-		} else if node.MediaAddress.IsValid() {
-			clients = node.GetPublicMediaAddress().String()
+			url = node.GetURL()
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", node.Machine, node.Name, node.ControlAddress, clients))
+		if node.WebRTCAddress.IsValid() {
+			media = node.WebRTCAddress.String()
+		} else if node.MediaAddress.IsValid() {
+			media = node.GetPublicMediaAddress().String()
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", node.Machine, node.Name, node.ControlAddress, url, media))
 	}
 	return printTable(rows)
 }

@@ -95,7 +95,8 @@ func runCommand(t *testing.T, directory, arguments string) (string, error) {
 
 func TestBadCommandsGiveClearErrors(t *testing.T) {
 	directory := t.TempDir()
-	if output, err := runCommand(t, directory, "init a,north,127.0.0.1 b,south,127.0.0.2"); err != nil || !strings.Contains(output, "relay-2") {
+	table := regexp.MustCompile(`(?s)gateway-1 +127.0.0.1:7002 +http://127.0.0.1:7000 +127.0.0.1:7001\n.*relay-2`)
+	if output, err := runCommand(t, directory, "init a,north,127.0.0.1 b,south,127.0.0.2"); err != nil || !table.MatchString(output) {
 		t.Fatalf("init: %v\n%s", err, output)
 	}
 	valid := requireValue(os.ReadFile(filepath.Join(directory, config.FileName)))

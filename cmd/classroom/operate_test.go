@@ -84,8 +84,21 @@ func TestOperatorInspectsDrainsAndBans(t *testing.T) {
 	if viewer.waitForAudio(t, teacherAuthor); requireValue(viewer.GetStatus()).Node == relay.ID || cluster.GetPID(relay.ID) != 0 {
 		t.Errorf("%s still runs or serves the viewer", relay.Name)
 	}
-	if output, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "status"); err == nil || !strings.Contains(output, relay.Name+" on machine "+relay.Machine+" does not answer") {
-		t.Errorf("status: error = %v, output = %q, expected the stopped relay as a problem", err, output)
+	requireOutput(t, cluster, "status", relay.Name+` .* drained `)
+	isMarkedDrained := func() bool {
+		return slices.ContainsFunc(cluster.Config.GetNodes(config.RoleGateway), func(gateway *config.Node) bool {
+			return strings.Contains(string(readMetrics(t, gateway)), `classroom_node_drained{node="`+relay.Name+`"} 1`)
+		})
+	}
+	if !isMarkedDrained() {
+		t.Errorf("no gateway exports the drain of %s", relay.Name)
+	}
+	requireSuccess(t, cluster.StartNode(relay.ID))
+	waitUntil(t, "the gateways have seen the restart", func() bool { return !isMarkedDrained() })
+	requireSuccess(t, cluster.KillNode(relay.ID))
+	if output, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "status"); err == nil ||
+		!strings.Contains(output, relay.Name+" on machine "+relay.Machine+" does not answer") {
+		t.Errorf("status: error = %v, output = %q, expected the killed relay as a problem", err, output)
 	}
 	requireSuccess(t, cluster.StartNode(relay.ID))
 
@@ -217,6 +230,7 @@ func TestClassRunsOverIPv6AndHTTPSWhoseCertificateIsReloaded(t *testing.T) {
 
 func TestAlertRulesNameExistingMetrics(t *testing.T) {
 	_, cluster, _ := startClass(t)
+	requireOutput(t, cluster, "drain "+cluster.Config.GetNodes(config.RoleRelay)[1].Name, "has drained and stopped")
 	var exported string
 	for _, role := range []config.Role{config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay} {
 		exported += string(readMetrics(t, cluster.Config.GetNodes(role)[0]))

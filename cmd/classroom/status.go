@@ -54,6 +54,10 @@ func printStatus(cluster *api.ClusterStatus) error {
 	for _, n := range cluster.Nodes {
 		names[n.ID] = n.Name
 		row := fmt.Sprintf("%s\t%s\t%s\t", n.Name, n.Region, n.Machine)
+		if n.IsDrained {
+			rows = append(rows, row+"drained\t-\t-\t-\t-\t-")
+			continue
+		}
 		if n.Report == nil {
 			rows = append(rows, row+"no answer\t-\t-\t-\t-\t-")
 			continue

@@ -36,6 +36,8 @@ type NodeStatus struct {
 	Region      string      `json:"region"`
 	Machine     string      `json:"machine"`
 	WorkerCount int         `json:"worker_count"`
+	// IsDrained is set from an operator's drain until the node runs again.
+	IsDrained bool `json:"is_drained"`
 	// Report is nil for a node that did not answer.
 	Report *status.Report `json:"report"`
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -12,6 +13,9 @@ import (
 // maxReplicaCount is the size of a Raft group in a cluster that has enough floor nodes.
 const maxReplicaCount = 5
 
+// machinesPerCore follows from the planned evening: 300 machines carry 40 classes, each on three core nodes of five classes.
+const machinesPerCore = 12.5
+
 // Machine is a host in the input of LayOutNodes.
 type Machine struct {
 	Name, Region string
@@ -20,8 +24,8 @@ type Machine struct {
 	PublicAddress netip.Addr
 }
 
-// LayOutNodes returns the nodes of a cluster on machines: a relay on each machine, a gateway and a core
-// in each region (at least two cores), and three floor nodes, or five given five machines. Nodes of one
+// LayOutNodes returns the nodes of a cluster on machines: a relay on each machine, a gateway in each region,
+// cores for the classes that those relays carry, and three floor nodes, or five given five machines. Nodes of one
 // role are spread over regions, then machines. Each machine's ports count up from firstPort.
 func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []Node {
 	machines = interleaveRegions(machines, func(m Machine) string { return m.Region })
@@ -54,9 +58,14 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 	}
 	addNodes(RoleGateway, len(regions))
 	addNodes(RoleFloor, floorCount)
-	addNodes(RoleCore, max(2, len(regions)))
+	addNodes(RoleCore, getCoreCount(len(machines), len(regions)))
 	addNodes(RoleRelay, len(machines))
 	return nodes
+}
+
+// getCoreCount gives every region the same number of cores, and the cluster at least two.
+func getCoreCount(machineCount, regionCount int) int {
+	return max(2, regionCount*int(math.Ceil(float64(machineCount)/machinesPerCore/float64(regionCount))))
 }
 
 func (n *Node) assignMachine(machine Machine, relayWorkerCount int, allocateAddress func() netip.AddrPort) {

@@ -357,6 +357,7 @@ components:
         region: {type: string}
         machine: {type: string}
         worker_count: {type: integer}
+        is_drained: {type: boolean, description: Set from a drain until the node runs again}
         report: {$ref: "#/components/schemas/Report"}
     Report:
       type: object
@@ -373,6 +374,7 @@ components:
         full_resource: {type: string, enum: [memory, disk]}
         configuration: {type: string, description: A digest of the list of nodes}
         ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}
+        drained_nodes: {type: array, items: {type: integer}, description: The nodes that a gateway knows to have been drained}
         branches: {type: array, items: {$ref: "#/components/schemas/Branch"}}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         connections: {type: array, items: {$ref: "#/components/schemas/Connection"}}

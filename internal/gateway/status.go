@@ -50,6 +50,7 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 	reply, err, _ := g.statusCalls.Do("", func() (any, error) {
 		cluster := g.layout.Load().cluster
 		nodes := g.queryNodes(context.WithoutCancel(ctx), cluster, status.Query{}, config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay)
+		markDrainedNodes(nodes)
 		reply := api.ClusterStatus{Nodes: nodes, Classes: []api.ClassStatus{}}
 		for shard, replicas := range cluster.Floor.Shards {
 			reply.Groups = append(reply.Groups, describeGroup(fmt.Sprint("shard ", shard), floor.Group(shard), replicas, nodes))
@@ -63,6 +64,19 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 		return reply, nil
 	})
 	return reply, err
+}
+
+// markDrainedNodes takes any gateway's word, because one that has restarted has forgotten the drain.
+func markDrainedNodes(nodes []api.NodeStatus) {
+	var ids []link.NodeID
+	for _, node := range nodes {
+		if node.Report != nil {
+			ids = append(ids, node.Report.DrainedNodes...)
+		}
+	}
+	for index := range nodes {
+		nodes[index].IsDrained = nodes[index].Report == nil && slices.Contains(ids, nodes[index].ID)
+	}
 }
 
 func describeGroup(name string, group floor.Group, replicas []link.NodeID, nodes []api.NodeStatus) api.GroupStatus {
@@ -111,6 +125,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 	references := make(map[string][2]string)
 	for _, node := range cluster.Nodes {
 		report := node.Report
+		if node.IsDrained {
+			continue
+		}
 		if report == nil {
 			addProblem("%s on machine %s does not answer", node.Name, node.Machine)
 			continue
@@ -155,5 +172,6 @@ func (g *Gateway) drainNode(ctx context.Context, name string) error {
 	if _, err := g.config.QueryNode(ctx, node.ID, status.Query{Drain: true}); err != nil {
 		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "node %s did not answer: %s", name, err)
 	}
+	g.queryNodes(ctx, cluster, status.Query{DrainedNode: node.ID}, config.RoleGateway)
 	return nil
 }

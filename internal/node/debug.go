@@ -28,7 +28,7 @@ func (p *process) newDebugHandler(started role) http.Handler {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		statsCollector(started.getStats),
 		statsCollector(func(context.Context) (map[string]any, error) {
-			return map[string]any{"mesh": p.mesh.GetStats(), "config": p.getConfigStats()}, nil
+			return map[string]any{"mesh": p.mesh.GetStats(), "config": p.getConfigStats(), "node": p.getNodeMetrics()}, nil
 		}),
 	)
 	mux := http.NewServeMux()

@@ -52,6 +52,7 @@ type queryService struct {
 	drainRequested chan struct{}
 	requestDrain   func()
 	isDraining     atomic.Bool
+	drained        drainedNodes
 }
 
 // version is set by the Makefile.
@@ -152,7 +153,11 @@ func (p *process) answerQueries(ctx context.Context, started role) error {
 			rates.SentMbps = float64(sample.sentBytes-min(previous.sentBytes, sample.sentBytes)) * 8 / 1e6 / seconds
 			previous = sample
 		case query := <-p.queries.received:
+			if id := query.message.Query.DrainedNode; id != 0 {
+				p.recordDrain(ctx, id)
+			}
 			report := rates
+			report.DrainedNodes = p.queries.drained.listIDs()
 			report.UptimeSeconds = int64(time.Since(first.takenAt).Seconds())
 			if err := p.fillReport(ctx, started, query.message.Query, &report); err != nil {
 				continue

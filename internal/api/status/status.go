@@ -99,6 +99,8 @@ type Replica struct {
 type Query struct {
 	// Drain makes a core or relay hand over its children and exit.
 	Drain bool `json:"drain,omitempty"`
+	// DrainedNode tells a gateway that this node stops on purpose.
+	DrainedNode link.NodeID `json:"drained_node,omitempty"`
 	// Class, if set, restricts the report to that class and adds the connections of User.
 	Class class.ID     `json:"class,omitempty"`
 	User  class.UserID `json:"user,omitempty"`
@@ -121,6 +123,9 @@ type Report struct {
 	// keys, the sealing one first. They show whether a change has reached every node.
 	Configuration string `json:"configuration"`
 	TicketKeys    string `json:"ticket_keys,omitempty"`
+
+	// DrainedNodes holds the nodes that a gateway knows to have been stopped on purpose.
+	DrainedNodes []link.NodeID `json:"drained_nodes,omitempty"`
 
 	Branches    []Branch     `json:"branches,omitempty"`
 	Replicas    []Replica    `json:"replicas,omitempty"`
