@@ -12,6 +12,8 @@ const (
 	// minimumWindow is how long a minimum delay stays valid, at least. It outlasts any queue that the
 	// sender builds, and 100 ppm of clock drift adds only 1 ms in two windows.
 	minimumWindow = 5 * time.Second
+	// maxClockSlip exceeds the drift of two clocks in two minimumWindow, and the rounding of their readings.
+	maxClockSlip = 50 * time.Millisecond
 )
 
 // minimumFilter tracks the minimum of the last one to two minimumWindow.
@@ -31,6 +33,8 @@ func (f *minimumFilter) addSample(now timeline.Instant, sample time.Duration) {
 	}
 }
 
+func (f *minimumFilter) hasSample() bool { return f.rotateAt != 0 }
+
 func (f *minimumFilter) getMinimum() time.Duration { return min(f.current, f.previous) }
 
 // DelayMeter measures the round trip and the offset of the peer's clock. One-way delays are
@@ -42,19 +46,27 @@ type DelayMeter struct {
 }
 
 // AddRoundTrip records one exchange: a packet's delay to the peer, of which the sender's own queue was
-// predicted to cause queueDelay, and its acknowledgement's delay back.
-func (m *DelayMeter) AddRoundTrip(now timeline.Instant, forward, backward, queueDelay time.Duration) {
+// predicted to cause queueDelay, and its acknowledgement's delay back. It reports whether a clock has stepped.
+func (m *DelayMeter) AddRoundTrip(now timeline.Instant, forward, backward, queueDelay time.Duration) (hasStepped bool) {
 	m.forward.addSample(now, forward)
 	m.backward.addSample(now, backward)
+	hasStepped = m.forward.getMinimum()+m.backward.getMinimum() < -maxClockSlip
+	if hasStepped {
+		// No round trip is negative, so one of the clocks has stepped or stood still, and the older samples are void.
+		*m = DelayMeter{}
+		m.forward.addSample(now, forward)
+		m.backward.addSample(now, backward)
+	}
 	minimum := m.GetMinRoundTripTime()
 	sample := max(forward+backward-queueDelay, minimum)
 	// A peer that is sent little has few samples, and its first ones wait behind the joining burst.
 	if m.sampleCount = min(m.sampleCount+1, 8); m.sampleCount < 8 {
 		m.smoothed, m.variation = minimum, minimum/8
-		return
+		return hasStepped
 	}
 	m.variation += ((sample - m.smoothed).Abs() - m.variation) / 8
 	m.smoothed += (sample - m.smoothed) / 8
+	return hasStepped
 }
 
 // HasSample reports whether any round trip has been measured.

@@ -74,6 +74,8 @@ func (m *dispersionMeter) addPair(size uint32, gap time.Duration) {
 	m.mean.addPair(size, min(gap, maxGapRatio*expected+timingGuard))
 }
 
+func (m *dispersionMeter) forget() { m.mean, m.slowRun, m.slowCount = pairSum{}, pairSum{}, 0 }
+
 func (m *dispersionMeter) hasSample() bool { return m.mean.size > 0 }
 
 // limitRate returns the lower of rate and the bottleneck's rate.

@@ -1,7 +1,6 @@
 package congestion
 
 import (
-	"math"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -18,6 +17,23 @@ const (
 	massLossPenalty      = 1.6
 	maxMassLossIncrement = 5
 	massLossThreshold    = 15
+	cleanBatchPenalty    = 0.25
+	// A run's delivered rate must span several batches, and must be recent.
+	minRunDuration = 200 * time.Millisecond
+	maxRunDuration = 2 * time.Second
+
+	// After an overflow the bound is overflowShare of the delivered rate, the sender holds back for
+	// overflowHold, and the loss of the last one to two lossCheckpointInterval is forgotten.
+	overflowShare          = 0.9
+	overflowHold           = 150 * time.Millisecond
+	lossCheckpointInterval = 1500 * time.Millisecond
+
+	// minQueueSpread is the range of delays, beyond jitter, that tells a queue from a policer.
+	minQueueSpread = 15 * time.Millisecond
+	// A policer passes bursts at any speed, so its bound lasts for a time that doubles with each detection.
+	minPolicerDuration  = 6 * time.Second
+	maxPolicerDuration  = time.Minute
+	policerDoublingTime = 3 * time.Second
 )
 
 // overflowRun measures the traffic since the detector's scores were last 0.
@@ -35,6 +51,14 @@ type overflowDetector struct {
 	isFirstLost               bool
 	lostCount, deliveredCount int16
 	run                       overflowRun
+
+	detectedAt timeline.Instant
+	// policer is the bound of a token bucket, which was last set for policerDuration.
+	policer         bound
+	policerDuration time.Duration
+	// earlierLosses holds the loss meter as it was one to two, and zero to one, lossCheckpointInterval ago.
+	earlierLosses    [2]LossMeter
+	lossCheckpointAt timeline.Instant
 }
 
 // recordDelay records a packet's queueing delay.
@@ -74,58 +98,43 @@ func (d *overflowDetector) recordOutcome(packet *SendRecord, isLost bool) bool {
 	case d.lostCount == 0:
 		d.tailScore = max(d.tailScore-cleanBatchPenalty, 0)
 	}
-	if d.tailScore < tailLossThreshold && d.massScore < massLossThreshold || packet.SentAt.Sub(d.run.start) < minRunDuration {
+	threshold := float32(tailLossThreshold)
+	if d.policerDuration > 0 && packet.SentAt.Sub(d.policer.until) < maxPolicerDuration {
+		// A policer that the path has had is likely to be met again.
+		threshold /= 2
+	}
+	if d.tailScore < threshold && d.massScore < massLossThreshold || packet.SentAt.Sub(d.run.start) < minRunDuration {
 		return false
 	}
 	d.tailScore, d.massScore = 0, 0
 	return true
 }
 
-const (
-	cleanBatchPenalty = 0.25
-	// A run's delivered rate must span several batches, and must be recent.
-	minRunDuration = 200 * time.Millisecond
-	maxRunDuration = 2 * time.Second
-
-	// A policer passes bursts at any speed, so its rate stays a ceiling for a time that doubles with
-	// each detection. A queue shows its rate in the delay, and needs only the time to drain.
-	queueCeilingDuration = time.Second
-	minCeilingDuration   = 6 * time.Second
-	maxCeilingDuration   = time.Minute
-	ceilingDoublingTime  = 3 * time.Second
-	// minQueueSpread is the range of delays, beyond jitter, that tells a queue from a policer.
-	minQueueSpread = 15 * time.Millisecond
-)
-
-// ceiling stops the estimate from rising after an overflow.
-type ceiling struct {
-	until    timeline.Instant
-	duration time.Duration
-	// policedRate is the rate of a policer, or 0.
-	policedRate Rate
+func (d *overflowDetector) checkpointLoss(now timeline.Instant, loss *LossMeter) {
+	if now >= d.lossCheckpointAt {
+		d.earlierLosses, d.lossCheckpointAt = [2]LossMeter{d.earlierLosses[1], *loss}, now.Add(lossCheckpointInterval)
+	}
 }
 
-// getLimit returns the highest estimate allowed after the ceiling has ended. It leaves a policer's rate
-// gradually, so that meeting the policer again loses little.
-func (c *ceiling) getLimit(now timeline.Instant) Rate {
-	if elapsed := now.Sub(c.until); c.policedRate != 0 && elapsed < maxCeilingDuration {
-		return min(c.policedRate*Rate(math.Exp2(float64(elapsed)/float64(ceilingDoublingTime))), maxCapacity)
+// handleOverflow bounds the capacity by the rate that the run up to packet delivered.
+func (e *Estimator) handleOverflow(now timeline.Instant, packet *SendRecord) {
+	d, run := &e.overflow, &e.overflow.run
+	// The loss that led to the detection was not random.
+	e.Loss, d.earlierLosses[1], d.detectedAt = d.earlierLosses[0], d.earlierLosses[0], now
+	rate := getRate(e.getPassedSize(run.sentSize, run.deliveredSize), packet.SentAt.Sub(run.start)) * overflowShare
+	e.peak = e.dispersion.limitRate(e.peak)
+	if run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter {
+		if now.Sub(d.policer.until) > maxPolicerDuration {
+			d.policerDuration = 0
+		}
+		if now >= d.policer.until {
+			d.policerDuration = min(max(2*d.policerDuration, minPolicerDuration), maxPolicerDuration)
+		}
+		d.policer = bound{min(rate, e.capacity), now.Add(d.policerDuration), policerDoublingTime}
+	} else {
+		// Bursts of loss and other senders can make the delivered rate arbitrarily low.
+		e.overload.setBound(now, min(max(rate, e.peak*competingShare), e.capacity))
 	}
-	return maxCapacity
-}
-
-func (c *ceiling) isActive(now timeline.Instant) bool { return now < c.until }
-
-func (c *ceiling) start(now timeline.Instant, rate Rate, isPolicer bool) {
-	if c.policedRate = rate; !isPolicer {
-		c.until, c.policedRate = now.Add(queueCeilingDuration), 0
-		return
-	}
-	if now.Sub(c.until) > maxCeilingDuration {
-		c.duration = 0
-	}
-	if !c.isActive(now) || c.duration == 0 {
-		c.duration = min(max(2*c.duration, minCeilingDuration), maxCeilingDuration)
-	}
-	c.until = now.Add(c.duration)
+	e.updateCapacity(now)
+	e.HoldUntil(now.Add(overflowHold))
 }

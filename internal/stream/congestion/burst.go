@@ -1,0 +1,74 @@
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// The meter samples the first packets of batches that are minBurstGap to maxBurstGap apart.
+	minBurstGap = 30 * time.Millisecond
+	maxBurstGap = 100 * time.Millisecond
+	burstWindow = 128
+	// A new path is assumed to have the bursts of a mobile link, with the weight of priorBurstCount samples.
+	priorBurstDuration = 80 * time.Millisecond
+	priorCorrelation   = 0.5
+	priorBurstCount    = 4
+	// A correlation below minCorrelation is noise, and one above maxCorrelation comes from an outage.
+	minCorrelation, maxCorrelation = 0.15, 0.7
+)
+
+// burstMeter measures how much more likely a packet is to be lost if one was lost a short time before.
+type burstMeter struct {
+	// The previous sampled packet.
+	sentAt timeline.Instant
+	isLost bool
+	// sampleCount packets followed a loss. These are the means of their gaps and of their correlation with it.
+	sampleCount             uint8
+	gapSeconds, correlation float32
+	duration                time.Duration
+}
+
+func (m *burstMeter) addOutcome(packet *SendRecord, isLost bool, loss *LossMeter) {
+	gap := packet.SentAt.Sub(m.sentAt)
+	if !packet.IsFirst || gap < minBurstGap {
+		return
+	}
+	if m.isLost && gap <= maxBurstGap {
+		m.addSample(gap, isLost, loss.GetRate())
+	}
+	m.sentAt, m.isLost = packet.SentAt, isLost
+}
+
+func (m *burstMeter) addSample(gap time.Duration, isLost bool, lossRate float64) {
+	sample := float32(-lossRate / (1 - lossRate))
+	if isLost {
+		sample = 1
+	}
+	if m.sampleCount == 0 {
+		m.sampleCount, m.gapSeconds, m.correlation = priorBurstCount, float32(gap.Seconds()), priorCorrelation
+	}
+	m.sampleCount = min(m.sampleCount+1, burstWindow)
+	m.gapSeconds += (float32(gap.Seconds()) - m.gapSeconds) / float32(m.sampleCount)
+	m.correlation += (sample - m.correlation) / float32(m.sampleCount)
+	// In a two-state Markov chain with bursts of mean duration d, the correlation is exp(-gap / (d × (1 - lossRate))).
+	m.duration = 0
+	if m.correlation > minCorrelation {
+		seconds := -float64(m.gapSeconds) / math.Log(min(float64(m.correlation), maxCorrelation)) / (1 - lossRate)
+		m.duration = time.Duration(seconds * float64(time.Second))
+	}
+}
+
+// GetBurstDuration returns the mean duration of a burst of loss, or 0 if losses are rare or independent.
+func (e *Estimator) GetBurstDuration() time.Duration {
+	switch {
+	case !e.Loss.IsLossy():
+		return 0
+	case e.bursts.sampleCount == 0:
+		return priorBurstDuration
+	default:
+		return e.bursts.duration
+	}
+}

@@ -1,0 +1,104 @@
+package congestion
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// maxQueueDelay bounds the modelled queue, as a real queue is bounded, so that data which is sent
+	// regardless of it cannot block the rest for long.
+	maxQueueDelay = 400 * time.Millisecond
+	// A standing queue cannot be told from a longer path. So the sender holds back what can wait: for
+	// drainHold after the modelled queue has been busy for maxSaturation, and for twice that while it
+	// lowers the base delay.
+	drainHold     = 50 * time.Millisecond
+	maxSaturation = 1500 * time.Millisecond
+	// maxBusyPeriod restarts the capacity sample, so that it reflects the recent path.
+	maxBusyPeriod = 600 * time.Millisecond
+	// cautiousShare is the pacing rate under Estimator.AvoidsQueue.
+	cautiousShare = 0.88
+)
+
+// SendRecord is what the estimator needs to know about a packet when its outcome is reported.
+type SendRecord struct {
+	SentAt timeline.Instant
+	// busyMicroseconds and busySize measure the modelled bottleneck's busy period up to this packet,
+	// and queueMicroseconds is its predicted queueing delay.
+	busyMicroseconds, queueMicroseconds int32
+	busySize                            uint32
+	// totalSize and correctionMicroseconds are the model's running totals.
+	totalSize, correctionMicroseconds uint32
+	size                              uint16
+	// IsFirst and IsLast mark the ends of a batch.
+	IsFirst, IsLast bool
+}
+
+// GetQueueDelay returns how long the packet was predicted to take through the bottleneck.
+func (r *SendRecord) GetQueueDelay() time.Duration {
+	return time.Duration(r.queueMicroseconds) * time.Microsecond
+}
+
+// queueModel is the sender's view of the bottleneck's queue, which empties at drainAt.
+type queueModel struct {
+	drainAt, busyStart timeline.Instant
+	// idleAt is when the queue was last empty or drained by a hold.
+	idleAt, holdUntil   timeline.Instant
+	busySize, totalSize uint32
+	// correctionMicroseconds totals what arrivals have added to the queue.
+	correctionMicroseconds uint32
+}
+
+func (q *queueModel) extend(now timeline.Instant, duration time.Duration) {
+	q.drainAt = now.Add(min(max(q.drainAt.Sub(now), 0)+duration, maxQueueDelay))
+}
+
+// correct adds a delay that the model did not predict, so that the sender pauses until it has drained.
+func (q *queueModel) correct(now timeline.Instant, excess time.Duration) {
+	q.extend(now, excess)
+	q.correctionMicroseconds += uint32(excess.Microseconds())
+}
+
+func (q *queueModel) getCorrectionSince(packet *SendRecord) time.Duration {
+	return time.Duration(q.correctionMicroseconds-packet.correctionMicroseconds) * time.Microsecond
+}
+
+// GetPacingRate returns the rate at which the modelled queue drains.
+func (e *Estimator) GetPacingRate() Rate {
+	if e.AvoidsQueue {
+		return e.capacity * cautiousShare
+	}
+	return e.capacity
+}
+
+// HoldUntil makes IsHolding true until at least end.
+func (e *Estimator) HoldUntil(end timeline.Instant) { e.queue.holdUntil = max(e.queue.holdUntil, end) }
+
+// IsHolding reports whether only data that cannot wait should be sent, so that the real queue drains.
+func (e *Estimator) IsHolding(now timeline.Instant) bool { return now < e.queue.holdUntil }
+
+// GetQueueDelay returns how long a packet sent now is predicted to wait at the bottleneck.
+func (e *Estimator) GetQueueDelay(now timeline.Instant) time.Duration {
+	return max(e.queue.drainAt.Sub(now), 0)
+}
+
+// RecordSend adds a datagram of this size to the modelled queue.
+func (e *Estimator) RecordSend(now timeline.Instant, datagramSize int) SendRecord {
+	q, size := &e.queue, datagramSize+PacketOverhead
+	if q.drainAt <= now {
+		q.idleAt = now
+	} else if now.Sub(q.idleAt) > maxSaturation {
+		q.idleAt, q.holdUntil = now, q.drainAt.Add(drainHold)
+	}
+	if q.drainAt <= now || now.Sub(q.busyStart) > maxBusyPeriod {
+		q.busyStart, q.busySize = now, 0
+	}
+	q.extend(now, e.GetPacingRate().GetTransmissionTime(size))
+	q.busySize += uint32(size)
+	q.totalSize += uint32(size)
+	return SendRecord{
+		SentAt: now, busyMicroseconds: int32(now - q.busyStart), queueMicroseconds: int32(q.drainAt - now),
+		busySize: q.busySize, totalSize: q.totalSize, correctionMicroseconds: q.correctionMicroseconds, size: uint16(size),
+	}
+}
