@@ -218,7 +218,7 @@ func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	channel.servedVersion, channel.servedHeartbeatCount = channel.version, channel.heartbeatCount
 	for _, subscriber := range channel.immediate {
 		switch {
-		case !subscriber.Feed.IsActive() || subscriber.getGroupingInterval() > 0:
+		case !subscriber.Feed.IsActive() || subscriber.Session.GetTick() > 0:
 		case subscriber.isPacedByHeartbeat && hasHeartbeat:
 			s.wheel.cancel(subscriber)
 			s.serveSubscriber(now, subscriber)

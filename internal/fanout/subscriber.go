@@ -16,12 +16,9 @@ const (
 	minDelay = 60 * time.Millisecond
 	// A lossy viewer's video waits for answerHold after a request, so that the answer finds the queue empty.
 	answerHold = 150 * time.Millisecond
-	// maxSpreadDelay is the playout delay up to which a listener on stage has no time for feedback.
-	maxSpreadDelay = 500 * time.Millisecond
-	// A datagram for each frame of each voice costs up to 300 kbit/s in headers. So below minUngroupedCapacity
-	// a lossy listener on stage is served every stageGroupingInterval.
-	minUngroupedCapacity  = 1600 * congestion.Kbps
-	stageGroupingInterval = 10 * time.Millisecond
+	// A core's listener whose playout delay exceeds maxUngroupedDelay is served once for each audio frame,
+	// so that its voices share datagrams.
+	maxUngroupedDelay = 500 * time.Millisecond
 )
 
 // A subscription can make the server queue seconds of video, so a person who exceeds 20 a second,
@@ -93,16 +90,9 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 		subscription.Video &= s.videoLimit
 	}
 	if subscription.Active {
-		s.Session.SetDelayFixed(subscription.IsDelayFixed)
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
-		s.Session.Policy.Redundancy = stream.RedundancyLate
-		if s.Session.Policy.IsUrgent && subscription.Delay <= maxSpreadDelay {
-			s.Session.Policy.Redundancy = stream.RedundancySpread
-		}
-		if subscription.TeacherOnly {
-			// Most likely the other parent is alive and is filling the same link.
-			s.Session.Policy.Redundancy = stream.RedundancyNone
-		}
+		// Most likely the other parent is alive and is filling the same link.
+		s.Session.Policy.IsBackup = subscription.TeacherOnly
 	}
 	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 && !s.Session.Policy.IsProvisioned {
 		s.Session.AssumeLoss(float64(subscription.LossPercent) / 100)
@@ -189,18 +179,18 @@ func (s *Subscriber) isImmediate() bool {
 	return s.Session.Policy.IsProvisioned || s.Session.Policy.IsUrgent
 }
 
-// getGroupingInterval returns the period at which a core's listener is served so that its voices share
-// datagrams, or 0 if every frame leaves at once.
-func (s *Subscriber) getGroupingInterval() time.Duration {
-	switch session := &s.Session; {
-	case !session.Policy.IsUrgent:
+// chooseTick returns stream.Policy.Tick.
+func (s *Subscriber) chooseTick() time.Duration {
+	switch policy := &s.Session.Policy; {
+	case policy.IsUrgent && policy.Delay > maxUngroupedDelay:
+		return wire.AudioFrameDuration
+	case s.isImmediate() || !s.Feed.IsActive():
 		return 0
-	case session.Policy.Redundancy == stream.RedundancyLate:
-		return stream.RepairInterval
-	case session.Policy.Redundancy == stream.RedundancySpread && session.IsLossy() && session.Path.GetCapacity() < minUngroupedCapacity:
-		return stageGroupingInterval
+	case s.Session.IsLossy():
+		// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
+		return lossyTick
 	default:
-		return 0
+		return CleanTick
 	}
 }
 
@@ -218,6 +208,7 @@ func (s *Subscriber) queueAnswers() {
 }
 
 func (s *Subscriber) flush(now timeline.Instant) {
+	s.Session.Policy.Tick = s.chooseTick()
 	s.queueAnswers()
 	s.Feed.Update(now)
 	if s.Identity.Role == link.RoleTeacher && s.Feed.IsActive() {
@@ -228,20 +219,16 @@ func (s *Subscriber) flush(now timeline.Instant) {
 
 // getDeadline returns when the subscriber is next served, after a visit that was late by lag.
 func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeline.Instant {
+	tick := s.Session.GetTick()
 	switch {
 	case !s.Feed.IsActive():
 		return min(s.Session.GetDeadline(), now.Add(idleTick))
-	case s.getGroupingInterval() > 0:
-		return now.Add(s.getGroupingInterval())
+	case s.isImmediate() && tick > 0:
+		return now.Add(tick)
 	case s.isPacedByHeartbeat:
 		return now.Add(wire.HeartbeatInterval * 3 / 2)
 	case s.isImmediate():
 		return min(s.Session.GetDeadline(), now.Add(2*wire.HeartbeatInterval))
-	}
-	// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
-	tick := CleanTick
-	if s.Session.IsLossy() {
-		tick = lossyTick
 	}
 	if lag > relaxedLag {
 		// Returning to the phase would add sends while the server lacks the time for them.

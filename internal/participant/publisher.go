@@ -161,42 +161,56 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 		return
 	}
 	b.hasFrame = false
-	for index, source := range [...]*stream.Source{r.getPrimaryCore(), r.getStandbyCore()} {
-		if source == nil || source.Session == nil || !source.HasClassClock() {
-			continue
-		}
-		if b.feeds[source] == nil || b.feeds[source].session != source.Session {
-			source.Session.AssumeLoss(r.upstream.GetLossRate())
-			b.feeds[source] = &coreFeed{source.Session, fanout.NewFeed(fanout.ModePublisher, b.buffer, source.Session)}
-		}
+	primary := r.getPrimaryCore()
+	if feed := b.getFeed(r, primary); feed != nil {
+		feed.session.Policy.IsBackup = false
 		subscription := wire.Subscription{Active: true, Delay: stream.MaxAudioAge, Video: wire.AllVideo}
-		source.Session.Policy.Redundancy = stream.RedundancyEarly
-		if index > 0 {
-			// The other core's copy matters only if the first fails, so it is sent cheaply.
-			if !r.isPrimaryCoreLate(now) {
-				source.Session.Policy.Redundancy = stream.RedundancyNone
-			}
-			if subscription.Video = 0; now < b.backupAt || isNarrow(r.getPrimaryCore().Session) {
-				continue
-			}
-			if source.Session.IsLossy() {
-				b.backupAt = now.Add(backupInterval)
-			}
+		if b.videoFeed != feed {
+			subscription.From = b.moveVideo(now, feed)
 		}
-		if index == 0 && b.videoFeed != b.feeds[source] {
-			subscription.From = b.moveVideo(now, b.feeds[source])
-		}
-		feed := &b.feeds[source].feed
-		feed.Subscribe(now, &subscription)
-		feed.Update(now)
-		source.RequestFlush()
+		feed.update(now, primary, &subscription)
+	}
+	if now >= b.backupAt {
+		b.feedBackupCores(now, r)
 	}
 }
 
-// isNarrow reports whether an uplink has no room for the second core's copy. After a failover that
-// core gets the last second from the buffer instead.
-func isNarrow(session *stream.Session) bool {
-	return session != nil && session.IsLossy() && session.Path.GetCapacity() < stream.WideUplink
+// feedBackupCores sends the audio to the other cores. Their copy matters only if the primary fails, so it is sent
+// cheaply, and not at all on a lossy, narrow uplink: after a failover they get the last second from the buffer.
+func (b *publisher) feedBackupCores(now timeline.Instant, r *routes) {
+	primary := r.getPrimaryCore()
+	isFull := primary != nil && primary.Session != nil && primary.Session.IsLossy() && primary.Session.IsNarrow()
+	for _, source := range r.getBackupCores() {
+		feed := b.getFeed(r, source)
+		isOnlyPath := feed != nil && source.IsResponsive(now) && r.isCutOffFromPrimary(source)
+		if feed == nil || isFull && !isOnlyPath {
+			continue
+		}
+		feed.session.Policy.IsBackup = !isOnlyPath && !r.isPrimaryCoreLate(now)
+		if feed.session.IsLossy() {
+			b.backupAt = now.Add(backupInterval)
+		}
+		feed.update(now, source, &wire.Subscription{Active: true, Delay: stream.MaxAudioAge})
+	}
+}
+
+// getFeed returns the feed on the current session of source, or nil if source cannot take frames yet.
+func (b *publisher) getFeed(r *routes, source *stream.Source) *coreFeed {
+	if source == nil || source.Session == nil || !source.HasClassClock() {
+		return nil
+	}
+	if b.feeds[source] == nil || b.feeds[source].session != source.Session {
+		source.Session.AssumeLoss(r.upstream.GetLossRate())
+		source.Session.Policy.IsPublisher = true
+		b.feeds[source] = &coreFeed{source.Session, fanout.NewFeed(fanout.ModePublisher, b.buffer, source.Session)}
+	}
+	return b.feeds[source]
+}
+
+func (f *coreFeed) update(now timeline.Instant, source *stream.Source, subscription *wire.Subscription) {
+	f.feed.Subscribe(now, subscription)
+	f.feed.Update(now)
+	source.RequestFlush()
 }
 
 // moveVideo makes next the video feed, and returns the position from which it continues the previous

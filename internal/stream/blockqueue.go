@@ -84,7 +84,7 @@ func (s *Session) QueueBlock(now timeline.Instant, block *Block, priority Priori
 // trimBlocks drops the blocks that can no longer make any frame appear in time.
 func (s *Session) trimBlocks(now timeline.Instant) {
 	grace := displayGracePeriod - s.Path.GetRoundTripTime()/2
-	if s.Policy.Redundancy == RedundancyEarly {
+	if s.Policy.IsPublisher {
 		grace += audienceGracePeriod
 	}
 	for index := s.blocks.Start(); index != s.blocks.End(); index++ {

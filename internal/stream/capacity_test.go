@@ -111,7 +111,7 @@ func TestJitterAndBurstsDoNotLowerTheEstimateOfAWideLink(t *testing.T) {
 
 func TestEstimateRisesUnderABacklogOfSingleShards(t *testing.T) {
 	params := netem.Params{Delay: 50 * time.Millisecond, Jitter: 15 * time.Millisecond, BitsPerSecond: 1800e3}
-	p := newPair(params, Policy{Delay: audienceDelay, Redundancy: RedundancyEarly, IsUrgent: true}, 1)
+	p := newPair(params, Policy{Delay: audienceDelay, IsPublisher: true, IsUrgent: true}, 1)
 	p.sender.session.Path.AssumeCapacity(300 * congestion.Kbps)
 	if p.runFor(3*time.Second, func() { p.queueVideo(0, 4000) }); p.getCapacityShare() < 0.6 {
 		t.Errorf("the estimate is %.2f of the cap after 3 s", p.getCapacityShare())

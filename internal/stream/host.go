@@ -43,6 +43,10 @@ type Host struct {
 	// State is reported to every child.
 	State wire.ParentState
 
+	// chunks and shards are selected for the batch that is being built.
+	chunks     []selectedChunk
+	shards     []selectedShard
+	candidates []copyCandidate
 	batch      [][]byte
 	buffers    [][]byte
 	ackBitmap  [wire.MaxAckBitmapSize]byte
@@ -56,6 +60,8 @@ type Host struct {
 
 // NewHost returns a Host that sends on network.
 func NewHost(network link.Network) *Host { return &Host{Network: network} }
+
+func (h *Host) startBatch() { h.chunks, h.shards, h.batch = h.chunks[:0], h.shards[:0], h.batch[:0] }
 
 // addDatagram appends an empty datagram to the batch and returns it.
 func (h *Host) addDatagram() *[]byte {

@@ -44,9 +44,11 @@ type item struct {
 	// chunk is nil once the item is delivered or expired.
 	chunk []byte
 	// origin is the local time of a frame's capture or an event's stamp.
-	origin                   timeline.Instant
-	sentAt                   timeline.Instant
-	inFlightCount, sentCount uint16
+	origin timeline.Instant
+	sentAt timeline.Instant
+	// The inFlightCount copies in flight are as likely to be all lost as independentCount independent ones.
+	independentCount float32
+	inFlightCount    uint16
 }
 
 type lane struct {
@@ -64,6 +66,7 @@ func (l *lane) recordOutcome(base uint32, mask uint64, wasInFlight, isDelivered 
 		}
 		item := l.items.At(index)
 		if wasInFlight {
+			item.independentCount -= item.independentCount / float32(item.inFlightCount)
 			item.inFlightCount--
 		}
 		if isDelivered {
@@ -72,6 +75,16 @@ func (l *lane) recordOutcome(base uint32, mask uint64, wasInFlight, isDelivered 
 			l.scanFrom = index
 		}
 	}
+}
+
+// findMissing advances scanFrom to the oldest undelivered item without a copy in flight, and reports whether there is one.
+func (l *lane) findMissing() bool {
+	for ; l.scanFrom != l.items.End(); l.scanFrom++ {
+		if item := l.items.At(l.scanFrom); item.chunk != nil && item.inFlightCount == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // trim pops delivered items and those with an origin before expiredBefore, and counts the latter.
@@ -103,14 +116,17 @@ func (s *Session) QueueChunk(lane Lane, chunk []byte, origin timeline.Instant) b
 	return true
 }
 
-// SetDelayFixed sets Policy.IsDelayFixed. A receiver that starts to wait needs the frames that were withheld.
-func (s *Session) SetDelayFixed(isFixed bool) {
-	if s.Policy.IsDelayFixed && !isFixed {
-		for index := range s.lanes {
-			s.lanes[index].scanFrom = s.lanes[index].items.Start()
+// trimLanes drops what is delivered, and the audio that would arrive too late to play.
+func (s *Session) trimLanes(now timeline.Instant) {
+	audioExpiry := now.Add(s.Path.GetRoundTripTime()/2 - MaxAudioAge)
+	for lane := range laneCount {
+		switch {
+		case lane.isAudio():
+			s.host.Stats.ExpiredAudioFrames += s.lanes[lane].trim(audioExpiry)
+		default:
+			s.lanes[lane].trim(OriginControl)
 		}
 	}
-	s.Policy.IsDelayFixed = isFixed
 }
 
 // GetLaneLength returns the number of chunks from the oldest unacknowledged one on.

@@ -62,11 +62,12 @@ func (s *Session) ProbeNewPath(now timeline.Instant) (isUnknown bool) {
 
 // admitPair lets a second shard follow the first now and then. An estimate so low that batches hold one
 // shard would otherwise never rise.
-func (w *batchWriter) admitPair() bool {
-	if w.shardCount != 1 || w.plan.now < w.session.pairAt || w.plan.isUpFront() {
+func (c *scheduler) admitPair() bool {
+	s := c.session
+	if len(s.host.shards) != 1 || c.now < s.pairAt || s.Policy.IsUrgent {
 		return false
 	}
-	w.session.pairAt = w.plan.now.Add(pairInterval)
+	s.pairAt = c.now.Add(pairInterval)
 	return true
 }
 
@@ -79,18 +80,27 @@ func (w *batchWriter) writePing() {
 			s.pingSize = max(s.pingSize-len(datagram), 1)
 		}
 	}
-	if s.pingSize > 1 && w.startDatagram() && len(s.host.batch) == 1 {
+	if s.pingSize > 1 && len(s.host.batch) == 0 {
 		// A probe is measured from the arrival of a packet before it.
+		w.startDatagram()
 		*w.datagram = append(*w.datagram, byte(wire.ChunkPing))
+	}
+	if s.pingSize > 1 {
 		w.finishDatagram()
 	}
-	for s.pingSize > 0 && (w.hasRoom(1) || w.startDatagram()) {
+	for s.pingSize > 0 && (w.hasRoom(1) || len(s.host.batch) < maxBatchSize) {
+		if !w.hasRoom(1) {
+			w.startDatagram()
+		}
 		size := min(s.pingSize, link.MaxDatagramSize-len(*w.datagram))
 		*w.datagram = append(*w.datagram, make([]byte, size)...)
 		s.pingSize -= size
 	}
 	s.pingSize = 0
 }
+
+// isMeasuringPath reports whether ProbeNewPath is waiting for its evidence.
+func (s *Session) isMeasuringPath() bool { return s.startProbeCount > 0 && s.isPathUnknown() }
 
 func (s *Session) isPathUnknown() bool {
 	isAbove, isBelow := s.Path.CompareCapacity(NarrowCapacity)

@@ -4,176 +4,83 @@ import (
 	"math"
 	"time"
 
-	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
-)
-
-// Redundancy says when a session repeats audio without waiting to hear that it is missing.
-// journal/repair.md compares the schemes.
-type Redundancy uint8
-
-// Kinds of redundancy.
-const (
-	// RedundancyLate relies on feedback, the cheapest repair. On a lossy link it repeats what is still
-	// unacknowledged near its deadline, more and more often.
-	RedundancyLate Redundancy = iota
-	// RedundancySpread is for the last hop of the stage path, which has no time for feedback. It spreads
-	// the copies that the loss needs over all the time there is, to outlast bursts.
-	RedundancySpread
-	// RedundancyEarly is for the first hop of the stage path, where time saved goes to the next hop.
-	RedundancyEarly
-	// RedundancyNone repeats only what is reported missing.
-	RedundancyNone
 )
 
 const (
 	// MaxAudioAge is the age after which no receiver plays a frame.
 	MaxAudioAge = time.Second
-
-	// minRepeatSpacing is just under one audio frame, so that a copy shares the next frame's datagram.
-	minRepeatSpacing = 17 * time.Millisecond
-	// RedundancyLate starts lateWindow before the deadline, and repeats whenever the remaining time has
-	// shrunk by one part in lateDivisor. The teacher's audio must outlast the longest bursts, so its window
-	// grows with the loss rate, and its copies are closer.
-	lateWindow           = 350 * time.Millisecond
-	teacherWindowPerLoss = 1200 * time.Millisecond
-	lateDivisor          = 4
-	teacherLateDivisor   = 7
-	// teacherStallAllowance is how much longer than its delay a viewer waits for the teacher's audio.
-	teacherStallAllowance = 50 * time.Millisecond
-
-	// The last copy on stage leaves within lastCopyMargin of the last useful moment, which jitter blurs as much.
-	lastCopyMargin = 12 * time.Millisecond
-	// burstSpacing, every second flush, puts a copy into any three consecutive slots between two bursts.
-	burstSpacing = minRepeatSpacing + RepairInterval
-	// A listener who can wait gets copies of an overdue frame for maxOvertime. That covers the lead with
-	// which it announces a falling delay, and a speaker's lag.
-	maxOvertime = 300 * time.Millisecond
-	// stageDeadline is the age after which a publisher's frame serves only the audience.
-	stageDeadline = 300 * time.Millisecond
-
-	// Without a bound, late acknowledgements cause copies, whose queue delays the acknowledgements further.
-	// In one round, a frame of the audience gets these shares of the copies of all audio that the link
-	// affords. The teacher's frames and events get at least essentialCopyCount.
-	teacherLateShare, speakerLateShare = 1.5, 0.5
-	essentialCopyCount                 = 3
-
-	// cleanCopyCount is the number of copies of stage audio and control messages on a clean link. Two
-	// would lose a frame every few minutes at 1% loss.
-	cleanCopyCount = 3
-	// RedundancySpread sends enough copies to lose spreadResidualLoss under independent loss, and at
-	// least minSpreadCopyCount for bursts.
-	spreadResidualLoss = 0.003
-	minSpreadCopyCount = 4
-	// RedundancyEarly sends more, because it carries one voice for every listener.
-	earlyExtraCopyCount = 2
-	// WideUplink carries one voice with all of its copies, a second core's copy, and video with ample parity.
-	WideUplink = 900 * congestion.Kbps
-	// audioShare is the part of the capacity that the copies of audio may fill. An uplink has one voice, and gets half.
-	audioShare = 0.8
+	// A publisher's audio should reach the core at these ages, which leave the rest of the stage's deadline,
+	// 300 ms on wide links and 500 ms on narrow ones, to the next hops.
+	wideUplinkDelay   = 100 * time.Millisecond
+	narrowUplinkDelay = 250 * time.Millisecond
+	// minLossRate is assumed of a path that has shown less loss, so that its first losses find copies too.
+	minLossRate = 0.02
+	// tickTolerance lets a copy leave with a flush that is slightly early.
+	tickTolerance = 3 * time.Millisecond
 )
 
-// repairPlan holds the decisions that are the same for everything in one flush.
-type repairPlan struct {
-	now        timeline.Instant
-	redundancy Redundancy
-	// isRepairing is set on a lossy link, and on a clean one for a round trip after a loss.
-	isLossy, isRepairing bool
-	// hasSpareUplink is set if parity for a publisher, which every viewer waits for, displaces nothing.
-	hasSpareUplink bool
-	// isNarrowStage marks a lossy link to or from a core that is too narrow for the stage's deadline.
-	isNarrowStage bool
-	lossRate      float64
-	// oneWay is the time for a packet to arrive, and round the time until its repair can be sent.
-	oneWay, round time.Duration
-	// overtime is how long after its deadline a frame is still repeated.
-	overtime time.Duration
-	// minSpacings bounds the copies of RedundancyLate and of events by what the link affords.
-	minSpacings [laneCount]time.Duration
-	// Audio with the origin lastOrigin arrives just in time to play, and before uselessBefore not at all.
-	// It is kept until expiredBefore, in case the listener starts to wait.
-	lastOrigin, expiredBefore, uselessBefore timeline.Instant
-	// copyCount is the number of copies of RedundancySpread, and the most in flight of RedundancyEarly.
-	copyCount uint16
+// logMissRates holds, for each lane, the logarithm of the share of its chunks that may miss their deadline
+// on one hop. An event need not be safer than the video that waits for it.
+var logMissRates = [laneCount]float64{
+	LaneTeacherAudio: math.Log(1e-4),
+	LaneMessages:     math.Log(1e-4),
+	LaneEvents:       math.Log(0.05),
+	LaneStageAudio:   math.Log(1e-3),
 }
 
-func (s *Session) planRepair(now timeline.Instant) repairPlan {
-	roundTrip := s.Path.GetRoundTripTime() + s.Path.GetVariation()
-	plan := repairPlan{
-		now: now, redundancy: s.Policy.Redundancy, isLossy: s.IsLossy(), lossRate: s.Path.Loss.GetRate(),
-		oneWay: roundTrip/2 + s.Path.GetQueueDelay(now), copyCount: cleanCopyCount,
-	}
-	plan.isRepairing = plan.isLossy || now < s.promptUntil
-	plan.hasSpareUplink = plan.redundancy == RedundancyEarly && s.Path.GetCapacity() >= WideUplink
-	plan.isNarrowStage = s.Policy.IsUrgent && plan.isLossy && plan.redundancy != RedundancySpread && s.Path.GetCapacity() < WideUplink
-	plan.round = plan.oneWay + roundTrip/2 + 2*RepairInterval
-	plan.lastOrigin, plan.expiredBefore = now.Add(plan.oneWay-s.Policy.Delay), now.Add(roundTrip/2-MaxAudioAge)
-	plan.uselessBefore = plan.expiredBefore
-	if s.Policy.IsDelayFixed && plan.isLossy {
-		plan.uselessBefore = now.Add(roundTrip/2 - s.Policy.Delay - 2*RepairInterval)
-	} else {
-		plan.overtime = maxOvertime
-	}
-	affordable := float64(s.Path.GetCapacity() / max(s.audioRate.rate, s.audioRate.latest, 1))
-	if plan.isLossy {
-		plan.minSpacings = [laneCount]time.Duration{
-			LaneTeacherAudio: time.Duration(float64(plan.round) / max(teacherLateShare*affordable, essentialCopyCount)),
-			LaneMessages:     plan.round / essentialCopyCount,
-			LaneEvents:       plan.round / essentialCopyCount,
-			LaneStageAudio:   time.Duration(float64(plan.round) / max(speakerLateShare*affordable, 1)),
-		}
-	}
-	if plan.isLossy && plan.isUpFront() {
-		needed := max(math.Ceil(math.Log(spreadResidualLoss)/math.Log(plan.lossRate+0.02)), minSpreadCopyCount)
-		share := audioShare
-		if plan.redundancy == RedundancyEarly {
-			needed, share = needed+earlyExtraCopyCount, audioShare/2
-		}
-		// A wide link gets up to twice as many, within half of the share.
-		plan.copyCount = uint16(max(min(needed, share*affordable), min(2*needed, share*affordable/2), 1))
-	}
-	return plan
+// repairRule decides when a chunk is repeated although no copy of it is known to be lost. Its inputs are
+// the chunk's deadline, the loss rate and the burst duration. journal/repair.md compares other schemes.
+type repairRule struct {
+	now timeline.Instant
+	// A chunk with the origin lastOrigin arrives exactly at its deadline if it is sent now.
+	lastOrigin  timeline.Instant
+	logLossRate float64
+	// Copies that are much closer than correlationTime share their fate. It is 0 without bursts.
+	correlationTime time.Duration
+	// Copies closer than minSpacing, half a burst or one tick, are not worth their bytes.
+	tick, minSpacing time.Duration
 }
 
-// isSpeculative reports whether audio may be repeated while a copy is in flight.
-func (p *repairPlan) isSpeculative() bool {
-	return p.isUpFront() || p.isRepairing && p.redundancy == RedundancyLate
+func (s *Session) newRepairRule(plan *flushPlan) repairRule {
+	logLossRate, burst := math.Log(max(plan.lossRate, minLossRate)), s.Path.GetBurstDuration()
+	return repairRule{
+		now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
+		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
+		tick: plan.tick, minSpacing: max(burst/2, plan.tick) - tickTolerance,
+	}
 }
 
-func (p *repairPlan) isUpFront() bool {
-	return p.redundancy == RedundancySpread || p.redundancy == RedundancyEarly
-}
-
-// needsRepeat reports whether an item that has a copy in flight gets another.
-func (p *repairPlan) needsRepeat(lane Lane, item *item) bool {
-	elapsed, timeLeft := p.now.Sub(item.sentAt), item.origin.Sub(p.lastOrigin)
+// getChunkDelay returns the age by which a chunk should arrive.
+func (s *Session) getChunkDelay() time.Duration {
 	switch {
-	case elapsed < minRepeatSpacing || item.origin == OriginBulk:
-		return false
-	case !p.isLossy:
-		// A repair is doubled, because there is rarely time for a second round.
-		return item.inFlightCount < cleanCopyCount && (item.origin == OriginControl || p.isUpFront() || item.sentCount == 2)
-	case item.origin == OriginControl:
-		return true
-	case p.redundancy == RedundancyNone:
-		return false
-	case (!lane.isAudio() || p.redundancy == RedundancyLate) && elapsed < p.minSpacings[lane]:
-		return false
-	case p.redundancy == RedundancyEarly:
-		isFresh := p.now.Sub(item.origin)+p.oneWay < stageDeadline
-		return item.sentCount < p.copyCount/2 && !p.isNarrowStage || elapsed*time.Duration(p.copyCount) >= p.round || isFresh && elapsed >= burstSpacing
-	case timeLeft < -lastCopyMargin && lane.isAudio() && (lane != LaneTeacherAudio || p.isUpFront()):
-		return timeLeft > -p.overtime && elapsed >= burstSpacing
-	case p.redundancy == RedundancySpread:
-		remainingCount := int(p.copyCount) - int(item.sentCount)
-		if lane == LaneTeacherAudio {
-			remainingCount++
-		}
-		return timeLeft < lastCopyMargin || remainingCount > 0 && elapsed*time.Duration(remainingCount) >= elapsed+timeLeft-lastCopyMargin
+	case !s.Policy.IsPublisher:
+		return s.Policy.Delay
+	case s.IsNarrow():
+		return narrowUplinkDelay
+	default:
+		return wideUplinkDelay
 	}
-	if lane == LaneTeacherAudio {
-		timeLeft += teacherStallAllowance
-		return timeLeft >= -p.overtime && timeLeft < lateWindow+time.Duration(p.lossRate*float64(teacherWindowPerLoss)) && elapsed*teacherLateDivisor >= timeLeft.Abs()
+}
+
+// needsCopy reports whether item, which has a copy in flight, gets another now. The item is owed as many
+// independent copies as its lane's miss rate requires. They wait for feedback while they would still fit later,
+// are spread evenly up to the deadline when they would not, and follow each other at minSpacing after it.
+func (r *repairRule) needsCopy(lane Lane, item *item) bool {
+	elapsed := r.now.Sub(item.sentAt)
+	if elapsed < r.minSpacing {
+		return false
 	}
-	return timeLeft < lateWindow && elapsed*lateDivisor >= timeLeft.Abs()
+	owedCount := time.Duration(math.Ceil(logMissRates[lane]/r.logLossRate - float64(item.independentCount)))
+	// The next flush is a tick away, so each time is rounded to the nearest flush.
+	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
+	return owedCount > 0 && slack <= owedCount*max(r.correlationTime, r.tick) && (elapsed+r.tick/2)*owedCount >= elapsed+slack
+}
+
+// getCopyWeight returns the share of an independent copy that a copy of item sent now amounts to.
+func (r *repairRule) getCopyWeight(item *item) float32 {
+	if r.correlationTime == 0 {
+		return 1
+	}
+	return float32(1 - math.Exp(-float64(r.now.Sub(item.sentAt))/float64(r.correlationTime)))
 }

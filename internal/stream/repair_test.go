@@ -20,17 +20,19 @@ func TestCopiesOfAnEventNearItsDeadlineAreBounded(t *testing.T) {
 	}
 }
 
-func TestFrameWithheldAtAFixedDelayIsSentOnceTheListenerWaits(t *testing.T) {
-	p := newPair(cleanLink, Policy{Delay: 290 * time.Millisecond, Redundancy: RedundancySpread, IsDelayFixed: true}, 1)
-	session, isReceived := &p.sender.session, false
-	session.AssumeLoss(0.3)
-	p.receiver.handle = func(*wire.Chunk) { isReceived = true }
-	session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow().Add(-400*time.Millisecond))
-	if p.runFor(100*time.Millisecond, func() {}); isReceived {
-		t.Fatal("a frame was sent after the fixed delay")
-	}
-	session.SetDelayFixed(false)
-	if p.runFor(100*time.Millisecond, func() {}); !isReceived {
-		t.Error("the frame was not sent to a listener who waits")
+func TestOverdueAudioIsRepairedUntilItExpires(t *testing.T) {
+	for _, test := range []struct {
+		age        time.Duration
+		isExpected bool
+	}{{700 * time.Millisecond, true}, {MaxAudioAge, false}} {
+		p := newPair(cleanLink, Policy{Delay: 275 * time.Millisecond, IsUrgent: true}, 1)
+		p.sender.session.AssumeLoss(0.3)
+		p.sender.setOutage(0, 100*time.Millisecond)
+		isReceived := false
+		p.receiver.handle = func(*wire.Chunk) { isReceived = true }
+		p.sender.session.QueueChunk(LaneStageAudio, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow().Add(-test.age))
+		if p.runFor(200*time.Millisecond, func() {}); isReceived != test.isExpected {
+			t.Errorf("age %v: isReceived = %t within 100 ms of a blackout's end, expected %t", test.age, isReceived, test.isExpected)
+		}
 	}
 }

@@ -11,13 +11,20 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// WideUplink is congestion.WideCapacity.
+const WideUplink = congestion.WideCapacity
+
 // Policy describes the receiver of a session's media.
 type Policy struct {
 	// Delay is the receiver's playout delay. Repairs aim to arrive within it.
-	Delay      time.Duration
-	Redundancy Redundancy
-	// IsDelayFixed is set if the receiver cannot wait beyond Delay, so that later repairs are waste.
-	IsDelayFixed bool
+	Delay time.Duration
+	// Tick is the period at which the owner flushes the session, or 0 if it follows GetDeadline.
+	Tick time.Duration
+	// IsPublisher marks a person's session to a core while it carries that person's media.
+	IsPublisher bool
+	// IsBackup is set if another path is expected to deliver the same audio and events, which are then
+	// repeated only when they are reported missing.
+	IsBackup bool
 	// MaxShardCount, if positive, limits the video of one flush.
 	MaxShardCount int
 	// IsUrgent marks a connection between a person and a core.
@@ -49,10 +56,10 @@ type Session struct {
 	conn       link.ConnID
 	receivedAt timeline.Instant
 	flushedAt  timeline.Instant
-	// resumeAt is when the queue admits the video that the last flush held back, or 0.
+	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
-	// bulkAt is when bulk data is next sent regardless of the queue.
-	bulkAt timeline.Instant
+	// catchUpAt and bulkAt are when the shares of LaneCatchUp and LaneBulk admit their next items.
+	catchUpAt, bulkAt timeline.Instant
 
 	// sent holds packets whose outcome is not final. Those before timeoutCursor are not in flight.
 	sent          ring.Queue[sentPacket]
@@ -102,6 +109,9 @@ func (s *Session) AssumeLoss(rate float64) {
 
 // IsLossy reports whether either direction is lossy. Both matter, because repair needs feedback.
 func (s *Session) IsLossy() bool { return s.Path.Loss.IsLossy() || s.acknowledger.loss.IsLossy() }
+
+// IsNarrow reports whether the path to the peer lacks the room for the stage's redundancy beside video.
+func (s *Session) IsNarrow() bool { return s.Path.GetCapacity() < congestion.WideCapacity }
 
 // CountMalformed counts a chunk whose body the handler could not decode.
 func (s *Session) CountMalformed() { s.host.Stats.MalformedDatagrams++ }

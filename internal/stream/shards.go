@@ -8,11 +8,15 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// A publisher repeats an unacknowledged block every uplinkRepeatInterval, until it would arrive
-// uplinkRepeatOvertime after its deadline.
 const (
-	uplinkRepeatInterval = 50 * time.Millisecond
+	// A publisher repeats an unacknowledged block every uplinkRepeatInterval, which is half a typical burst,
+	// until it would arrive uplinkRepeatOvertime after its deadline.
+	uplinkRepeatInterval = 40 * time.Millisecond
 	uplinkRepeatOvertime = 100 * time.Millisecond
+	// minResumeDelay bounds the rate of flushes while video is held back.
+	minResumeDelay = 4 * time.Millisecond
+	// maxShardBatchSize leaves room in a batch for bulk data and annotations after the video.
+	maxShardBatchSize = maxBatchSize - 4
 )
 
 // Margins of surplus parity, by the number of further repair rounds that fit before the deadline.
@@ -22,19 +26,27 @@ var (
 	discardableMargins = [...]float64{0.5, 0, -0.5, -1}
 )
 
-// writeShards serves blocks by priority, then by deadline: first with the shards that they are known to
+// selectedShard is a shard of the next batch, and the number of its block.
+type selectedShard struct {
+	wire.Shard
+	number uint32
+}
+
+// selectShards serves blocks by priority, then by deadline: first with the shards that they are known to
 // need, then with those that they may need.
-func (w *batchWriter) writeShards() {
-	s := w.session
-	s.Path.IsLimiting = !w.writeShardPass(false)
-	if isFull := s.Path.IsLimiting || w.plan.isRepairing && !w.writeShardPass(true); isFull && !w.plan.isNarrowStage {
-		s.resumeAt = w.plan.now.Add(max(s.Path.GetQueueDelay(w.plan.now)-w.limits.video/2, minResumeDelay))
+func (c *scheduler) selectShards() {
+	s := c.session
+	s.Path.IsLimiting = !c.selectShardPass(false)
+	isFull := s.Path.IsLimiting || c.isRepairing && !c.selectShardPass(true)
+	if isFull && s.GetTick() == 0 {
+		drainDelay := s.Path.GetQueueDelay(c.now) + s.Path.GetPacingRate().GetTransmissionTime(c.size)
+		s.resumeAt = min(s.resumeAt, c.now.Add(max(drainDelay-untickedBudget/2, minResumeDelay)))
 	}
 }
 
-// writeShardPass returns false if the queue or the batch is full.
-func (w *batchWriter) writeShardPass(isSpeculative bool) bool {
-	blocks := &w.session.blocks
+// selectShardPass returns false if the queue or the batch is full.
+func (c *scheduler) selectShardPass(isSpeculative bool) bool {
+	blocks := &c.session.blocks
 	for priority := Priority(0); priority < PriorityCount; {
 		next := Priority(PriorityCount)
 		for number := blocks.Start(); number != blocks.End(); number++ {
@@ -42,7 +54,7 @@ func (w *batchWriter) writeShardPass(isSpeculative bool) bool {
 			case sent.block == nil:
 			case sent.priority > priority:
 				next = min(next, sent.priority)
-			case sent.priority == priority && !w.writeBlock(number, sent, w.plan.getShardCount(sent, isSpeculative)):
+			case sent.priority == priority && !c.selectBlock(number, sent, c.getShardCount(sent, isSpeculative)):
 				return false
 			}
 		}
@@ -53,9 +65,9 @@ func (w *batchWriter) writeShardPass(isSpeculative bool) bool {
 
 // getShardCount returns how many shards of a block to send now. Unless isSpeculative is set, it takes
 // every shard as delivered that has not been reported missing.
-func (p *repairPlan) getShardCount(sent *sentBlock, isSpeculative bool) int {
+func (c *scheduler) getShardCount(sent *sentBlock, isSpeculative bool) int {
 	missingCount, inFlightCount := float64(sent.missingCount), int(sent.inFlightCount)
-	roundCount := (sent.deadline.Sub(p.now) - p.oneWay) / p.round
+	roundCount := (sent.deadline.Sub(c.now) - c.oneWay) / c.round
 	if !isSpeculative {
 		// In its last round, a reference frame cannot wait for the report.
 		if sent.block.content.References != 0 && roundCount < 1 {
@@ -65,11 +77,11 @@ func (p *repairPlan) getShardCount(sent *sentBlock, isSpeculative bool) int {
 	}
 	// A burst erases every shard of a flush, and every viewer waits for a publisher. So its lowest layer is
 	// sent again and again, as far as the uplink is idle.
-	if p.isLossy && p.redundancy == RedundancyEarly && sent.block.content.Tracks&wire.UpperLayers == 0 &&
-		p.now.Sub(sent.sentAt) >= uplinkRepeatInterval && sent.deadline.Sub(p.now)+uplinkRepeatOvertime > p.oneWay {
+	if c.isLossy && c.session.Policy.IsPublisher && sent.block.content.Tracks&wire.UpperLayers == 0 &&
+		c.now.Sub(sent.sentAt) >= uplinkRepeatInterval-tickTolerance && sent.deadline.Sub(c.now)+uplinkRepeatOvertime > c.oneWay {
 		return int(missingCount)
 	}
-	if !p.isLossy {
+	if !c.isLossy {
 		return int(missingCount) - inFlightCount
 	}
 	// Keep enough shards in flight for missingCount to arrive, with a margin in standard deviations of
@@ -78,46 +90,43 @@ func (p *repairPlan) getShardCount(sent *sentBlock, isSpeculative bool) int {
 	if sent.block.content.References == 0 {
 		margins = &discardableMargins
 	}
-	if p.hasSpareUplink {
+	if c.session.Policy.IsPublisher && !c.session.IsNarrow() {
 		margins = &uplinkMargins
 	}
 	margin := margins[min(max(int(roundCount), 0), len(margins)-1)]
-	expected := missingCount + margin*math.Sqrt(missingCount*p.lossRate) + max(margin, 0)*p.lossRate
-	count := int(max(expected/(1-p.lossRate)+0.5, missingCount)) - inFlightCount
+	expected := missingCount + margin*math.Sqrt(missingCount*c.lossRate) + max(margin, 0)*c.lossRate
+	count := int(max(expected/(1-c.lossRate)+0.5, missingCount)) - inFlightCount
 	// One burst erases a whole flush, so the surplus is spread over several.
 	return min(count, int(missingCount))
 }
 
-// writeBlock returns false if the queue or the batch is full before shardCount shards are written.
-func (w *batchWriter) writeBlock(number uint32, sent *sentBlock, shardCount int) bool {
-	s, encoder := w.session, &sent.block.encoder
+// selectBlock returns false if the queue or the batch is full before shardCount shards are selected.
+func (c *scheduler) selectBlock(number uint32, sent *sentBlock, shardCount int) bool {
+	s, encoder := c.session, &sent.block.encoder
 	// A shard index is never reused: a duplicate would be counted as progress.
 	for range min(shardCount, erasure.ShardIndexCount-int(sent.sentCount)) {
-		if len(s.host.batch) >= maxShardBatchSize || !w.fitsQueue(w.limits.video) && !w.admitPair() {
+		if c.datagramCount >= maxShardBatchSize || !c.hasBudget(0) && !c.admitPair() {
 			return false
 		}
-		if limit := s.Policy.MaxShardCount; limit > 0 && w.shardCount >= limit {
+		if limit := s.Policy.MaxShardCount; limit > 0 && len(s.host.shards) >= limit {
 			return false
 		}
-		isTrusted := s.Policy.IsProvisioned || w.plan.redundancy == RedundancyEarly
-		if !isTrusted && !s.parityLimit.admitShard(int(sent.sentCount) >= encoder.GetSourceCount()) {
+		isParity := int(sent.sentCount) >= encoder.GetSourceCount()
+		if !s.Policy.IsProvisioned && !s.Policy.IsPublisher && !s.parityLimit.admitShard(isParity) {
 			s.host.Stats.RefusedRepairs++
 			return true
 		}
-		w.shardCount++
-		if !w.hasRoom(wire.ShardHeaderSize+encoder.GetShardSize()) || w.packet.hasShard {
-			w.startDatagram()
-		}
-		*w.datagram = wire.AppendShard(*w.datagram, wire.Shard{
-			Block: uint16(number), Index: uint8(sent.sentCount), SourceCount: uint8(encoder.GetSourceCount()),
-			Data: encoder.GetShard(int(sent.sentCount)),
-		})
-		w.packet.block, w.packet.hasShard = number, true
-		if int(sent.sentCount) >= encoder.GetSourceCount() {
+		if isParity {
 			s.host.Stats.RepairShards++
 		}
+		s.host.shards = append(s.host.shards, selectedShard{number: number, Shard: wire.Shard{
+			Block: uint16(number), Index: uint8(sent.sentCount), SourceCount: uint8(encoder.GetSourceCount()),
+			Data: encoder.GetShard(int(sent.sentCount)),
+		}})
+		c.size += datagramOverhead + wire.ShardHeaderSize + encoder.GetShardSize()
+		c.datagramCount++
 		sent.sentCount++
-		sent.sentAt = w.plan.now
+		sent.sentAt = c.now
 		sent.inFlightCount++
 	}
 	return true

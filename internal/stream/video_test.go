@@ -33,14 +33,14 @@ func TestLateReferenceIsRepairedWhileFramesDependOnIt(t *testing.T) {
 }
 
 func TestPublisherRepeatsVideoBeforeFeedback(t *testing.T) {
-	const delay, burst = 80 * time.Millisecond, 55 * time.Millisecond
-	p := newPair(netem.Params{Delay: delay}, Policy{Delay: 350 * time.Millisecond, Redundancy: RedundancyEarly, IsUrgent: true}, 1)
+	const delay, burst = 80 * time.Millisecond, 70 * time.Millisecond
+	p := newPair(netem.Params{Delay: delay}, Policy{Delay: 350 * time.Millisecond, IsPublisher: true, IsUrgent: true}, 1)
 	p.sender.session.AssumeLoss(0.1)
 	p.sender.setOutage(0, burst)
 	hasArrived := false
 	p.receiver.handle = func(*wire.Chunk) { hasArrived = true }
 	p.queueVideo(0, 500)
-	if p.runFor(burst+uplinkRepeatInterval+delay, func() {}); !hasArrived {
+	if p.runFor(burst+50*time.Millisecond+delay, func() {}); !hasArrived {
 		t.Errorf("a frame that met a burst of %v had not arrived after %v", burst, p.now)
 	}
 }
