@@ -185,13 +185,18 @@ func (a *Actor) advanceForger(now timeline.Instant) timeline.Instant {
 	return a.forger.sendFrames(now)
 }
 
-// advanceDeparted ends the session. One that another device has replaced only stops acting.
+// advanceDeparted ends the session. One that another device has replaced is no longer judged, and a teacher
+// goes on speaking and drawing in it until it is dismissed.
 func (a *Actor) advanceDeparted(now timeline.Instant) timeline.Instant {
 	a.leave()
 	a.advanceForger(timeline.Never)
 	switch a.client.Departure {
 	case scenario.DepartureReplaced:
-		return a.clock.toTrue(a.participant.Advance(a.clock.toLocal(now)))
+		deadline := timeline.Never
+		if t, isTeacher := a.behavior.(*teacher); isTeacher && a.publisher != nil && a.recorder.HasPublished() {
+			deadline = min(a.publisher.publishDueFrames(now), t.drawStrokes(now))
+		}
+		return min(deadline, a.clock.toTrue(a.participant.Advance(a.clock.toLocal(now))))
 	case scenario.DepartureSilent:
 		// From now on no packet passes, not even the transport's own.
 		outage := netem.Params{Outage: true}

@@ -6,6 +6,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // publisher is the microphone and the camera during one stay on stage.
@@ -43,7 +44,7 @@ func (p *publisher) publishDueFrames(now timeline.Instant) timeline.Instant {
 		stream, _, isSent := a.participant.PublishAudio(local, participant.AudioInput{
 			Capture: a.clock.toLocal(frame.Capture), Silent: frame.Silent, Payload: frame.Payload,
 		})
-		a.recorder.RecordPublished(frame, stream, isSent)
+		p.recordFrame(frame, stream, isSent)
 	}
 	for p.video.GetDeadline() <= now {
 		frames := p.video.GenerateFrames()
@@ -53,8 +54,15 @@ func (p *publisher) publishDueFrames(now timeline.Instant) timeline.Instant {
 				Capture: a.clock.toLocal(frame.Capture), Layer: int(frame.Layer),
 				Keyframe: frame.IsKeyframe(), Discardable: frame.Discardable, Payload: frame.Payload,
 			})
-			a.recorder.RecordPublished(frame, stream, isSent)
+			p.recordFrame(frame, stream, isSent)
 		}
 	}
 	return min(p.audio.GetDeadline(), p.video.GetDeadline())
+}
+
+// recordFrame leaves out the frames of a replaced session, which no viewer is expected to play.
+func (p *publisher) recordFrame(frame *synth.Frame, stream wire.StreamID, isSent bool) {
+	if a := p.actor; !a.hasLeft {
+		a.recorder.RecordPublished(frame, stream, isSent)
+	}
 }

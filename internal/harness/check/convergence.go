@@ -34,6 +34,7 @@ type convergenceRecord struct {
 	tracks []finalTrack
 	// oldestUnanswered is the time of the oldest request without a final answer at Leave, or 0.
 	oldestUnanswered timeline.Instant
+	phaseChangedAt   timeline.Instant
 }
 
 // observeFinalFrame is called for each expected frame, in order of capture.
@@ -108,19 +109,18 @@ func (r *Recorder) lacksEventAcknowledgedBy(due timeline.Instant) bool {
 	)
 }
 
-// hasPhaseOfSlot reports whether the phase fits the slot in the applied events, unless that has changed since finalStart.
+// hasPhaseOfSlot reports whether the phase fits the slot in the applied events, unless either has changed since finalStart.
 // A teacher must publish.
 func (r *Recorder) hasPhaseOfSlot(finalStart timeline.Instant) bool {
 	switch h := &r.handoff; {
 	case r.config.Teacher:
-		return h.phase == participant.PhaseOnStage && len(r.publications) > 0
-	case h.start > finalStart:
+		return h.phase == participant.PhaseOnStage && r.HasPublished()
+	case max(h.start, r.convergence.phaseChangedAt) > finalStart:
 		return true
 	case h.holdsSlot:
 		return h.phase == participant.PhaseInvited || h.phase == participant.PhaseOnStage
 	default:
-		// The participant learns of a new invitation before its playout does.
-		return h.phase != participant.PhaseConnecting && h.phase != participant.PhaseOnStage && h.phase != participant.PhaseEnded
+		return h.phase == participant.PhaseAudience || h.phase == participant.PhaseReturning && r.end.Sub(h.start) < handoffTimeout
 	}
 }
 
@@ -135,3 +135,6 @@ func (r *Recorder) getConvergedDelay() time.Duration {
 	}
 	return convergedDelay
 }
+
+// HasPublished reports whether the session has sent a frame.
+func (r *Recorder) HasPublished() bool { return len(r.publications) > 0 }

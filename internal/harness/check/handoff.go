@@ -55,7 +55,10 @@ func (f *frameRun) addFrame(frame *playedFrame) {
 }
 
 // HandlePhase implements participant.Output.
-func (r *Recorder) HandlePhase(_ timeline.Instant, phase participant.Phase) { r.handoff.phase = phase }
+func (r *Recorder) HandlePhase(local timeline.Instant, phase participant.Phase) {
+	r.handoff.phase = phase
+	r.convergence.phaseChangedAt, _ = r.convertTime(local)
+}
 
 // observeOwnSlot starts a handoff when the client's slot appears in or disappears from the stage.
 func (r *Recorder) observeOwnSlot(now timeline.Instant) {

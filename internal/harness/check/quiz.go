@@ -55,7 +55,7 @@ func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *
 		call.Answered, call.Refusal, call.Status, call.Quiz = now, answer.Refusal, answer.Quiz, max(call.Quiz, answer.Index)
 	}
 	if call.Kind == class.RequestAnswerQuiz {
-		call.IsOverdue = d > writeDeadline
+		call.IsOverdue = d > writeDeadline && (answer != nil || !r.leavesDuringFault())
 		call.IsExcused = d > deliveryTimeout && r.config.Link.isRequestExcused(call.Sent, deliveryTimeout)
 		r.evaluateQuizDelay(now, call)
 	}

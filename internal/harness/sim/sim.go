@@ -103,7 +103,7 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	for _, index := range s.options.DebugClients {
 		s.logClient(actors[index])
 	}
-	injector := s.startFaults()
+	injector, logReaders := s.startFaults(), s.cluster.startLogReaders(s.routes)
 
 	for end := s.plan.Scenario.Duration; s.kernel.GetTime() < end; {
 		if err := ctx.Err(); err != nil {
@@ -120,6 +120,9 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	faults, err := injector.Finish()
 	if err != nil {
 		return nil, err
+	}
+	for classIndex, record := range population.Leave() {
+		record.AddCommittedEvents(logReaders[classIndex].events)
 	}
 	return &Result{Result: population.Finish(), TraceHash: s.kernel.GetTraceHash(), Kernel: s.kernel.GetStats(), Faults: faults}, nil
 }
