@@ -1,6 +1,7 @@
 # The workload of `make bench-clean`. Results are compared across versions, so do not change it.
 # The search scales the classes in proportion, starting at these sizes.
 seed: 1
+suite: {seeds: 12, viewers: 100}
 duration: 40s
 
 cluster:

@@ -1,6 +1,7 @@
 # The workload of `make bench`: the reference mix of links, with storms, through the silent death of the
 # busiest relay. The search scales the classes in proportion, starting at these sizes.
 seed: 1
+suite: {seeds: 2400, viewers: 200}
 duration: 45s
 
 cluster:

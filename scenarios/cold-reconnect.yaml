@@ -1,5 +1,6 @@
 # 8,000 viewers lose their relay and their standby at once, while no gateway runs.
 seed: 1
+suite: {seeds: 450, viewers: 180}
 duration: 42s
 
 cluster:

@@ -1,5 +1,6 @@
 # Four cores of a class die for good, one more than it has. Each is replaced through the directory after 20 s.
 seed: 1
+suite: {seeds: 300, viewers: 90}
 duration: 72s
 
 cluster:

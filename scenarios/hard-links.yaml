@@ -1,6 +1,7 @@
 # Links that defeat a simple estimator: a cap that fits only the teacher's audio, policers, a queue of
 # seconds, a cap that comes and goes, and a bulk download on the same link.
 seed: 1
+suite: {seeds: 12, viewers: 100}
 duration: 45s
 
 cluster: {relays_per_region: 1}
@@ -25,4 +26,4 @@ classes:
 
 checks:
   enforce: [{target: T1}, {target: T4}, {target: T10}]
-  optional: [speaker_audio_on_time]
+  optional: [speaker_audio_on_time, narrow_speaker_audio_on_time]

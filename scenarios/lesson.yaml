@@ -1,5 +1,6 @@
 # One lesson on the reference workload: three uneven classes, 2,000 viewers, two regions.
 seed: 1
+suite: {seeds: 1000, viewers: 200}
 duration: 40s
 
 cluster:

@@ -2,6 +2,7 @@
 # leader is killed in the middle of the second. Some students tap a second option, and some answer after the
 # close or with the revealed option.
 seed: 1
+suite: {seeds: 150, viewers: 300}
 duration: 50s
 
 cluster:

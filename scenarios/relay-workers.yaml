@@ -1,6 +1,7 @@
 # 8,000 viewers of the reference mix on one relay with four CPUs. For another number of workers, set
 # workers_per_relay and node_cpus to it, and cpus to one more, which leaves a CPU for the other roles.
 seed: 7
+suite: {seeds: 30, viewers: 180}
 duration: 36s
 
 cluster: {regions: [west], floors: 1, cores: 1, relays_per_region: 1, workers_per_relay: 4, node_cpus: {relay: 4}, cpus: 5}

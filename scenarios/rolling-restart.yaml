@@ -1,6 +1,7 @@
 # Every node is stopped with SIGTERM and started again, one after another. No teacher audio may be lost
 # on a clean link.
 seed: 1
+suite: {seeds: 60, viewers: 90}
 duration: 72s
 
 cluster:

@@ -52,7 +52,8 @@ func (r *Recorder) observeEpochAndRelease(now timeline.Instant, event *class.Eve
 		e.enterEpoch(epoch)
 	}
 	for slot := range class.Slot(class.SlotCount) {
-		if grant := e.stage[slot].Grant; grant != 0 && (event.Kind == class.EventEnd || event.Kind == class.EventRelease && event.Slot == slot) {
+		if grant := e.stage[slot].Grant; grant != 0 &&
+			(event.Kind == class.EventEnd || event.Kind == class.EventRelease && event.Slot == slot) {
 			e.released[slot] = releasedGrant{grant, event.Stamp}
 		}
 	}
@@ -75,8 +76,9 @@ func (r *Recorder) evaluateEpochChange(now timeline.Instant, event *class.Event)
 	}
 	recent := interval{now.Add(-epochChangeDelay), now}
 	overlapsRecent := func(i interval) bool { return i.start <= recent.end && i.end >= recent.start }
+	hasFault := slices.ContainsFunc(r.windows[1:], func(w window) bool { return overlapsRecent(w.interval) })
 	isExplained := event.User != "" && event.Holder != r.events.epoch.Holder || recent.containsTime(r.config.Start) ||
-		slices.ContainsFunc(r.pauses, overlapsRecent) || slices.ContainsFunc(r.windows[1:], func(w window) bool { return overlapsRecent(w.interval) })
+		slices.ContainsFunc(r.pauses, overlapsRecent) || hasFault
 	for sent := recent.start; !isExplained && sent < now; sent = sent.Add(slotDuration) {
 		isExplained = r.config.Link.isRequestExcused(sent, minAbsence)
 	}

@@ -39,7 +39,9 @@ func (l *lesson) openEpoch(start float64, user class.UserID, inheritedCount clas
 func (l *lesson) playWithoutRelease(lateness time.Duration) {
 	release := l.viewer.findStep(func(s *step) bool { return s.event != nil && s.event.Kind == class.EventRelease }).event
 	l.viewer.deleteSteps(func(s *step) bool { return s.event != nil && s.event.Index >= release.Index })
-	frame := l.student.findStep(func(s *step) bool { return s.published != nil && s.published.Capture >= getInstant(releaseTime) }).published
+	frame := l.student.findStep(
+		func(s *step) bool { return s.published != nil && s.published.Capture >= getInstant(releaseTime) },
+	).published
 	l.viewer.steps = append(l.viewer.steps, step{time: frame.Capture.Add(audienceDelay), frame: frame, rate: 1, captureShift: lateness})
 }
 
@@ -92,7 +94,12 @@ func TestNextSpeakerOfASlotWaitsUntilEveryClientHasStoppedTheLast(t *testing.T) 
 	for index, kind := range slices.All(kinds) {
 		data.addEvent(&class.Event{Index: class.EventIndex(index + 1), Stamp: classClockOffset, Kind: kind, Slot: 1, User: "student"})
 	}
-	if first, second := data.findSpeakerStart(2), data.findSpeakerStart(5); first != classClockOffset || second.Sub(first) != maxReleaseDelay {
+	if first, second := data.findSpeakerStart(
+		2,
+	), data.findSpeakerStart(
+		5,
+	); first != classClockOffset ||
+		second.Sub(first) != maxReleaseDelay {
 		t.Errorf("the speakers may start at %d and %d", first, second)
 	}
 }

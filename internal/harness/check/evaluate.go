@@ -133,14 +133,14 @@ func (e *evaluator) compareRowKeys(a, b rowKey) int {
 // groupLinks returns the link classes that name the row of scope.
 func (e *evaluator) groupLinks(m *metric, scope Scope) Scope {
 	switch {
-	case m.grouping == byListener:
-		return Scope{Link: scope.Link}
-	case scope.Window != "":
+	case m.grouping != byListener && scope.Window != "":
 		return Scope{}
 	case m.grouping == byWorseLink:
 		return Scope{Link: slices.MaxFunc([]string{scope.Link, scope.SpeakerLink}, e.compareLinks)}
+	case m.grouping == byPair:
+		return Scope{Link: scope.Link, SpeakerLink: scope.SpeakerLink}
 	}
-	return Scope{Link: scope.Link, SpeakerLink: scope.SpeakerLink}
+	return Scope{Link: scope.Link}
 }
 
 // listRowKeys returns the rows that include the samples of scope. Targets is set in one that pools windows.

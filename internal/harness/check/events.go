@@ -58,7 +58,8 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 	for range skippedCount {
 		r.addVerdict(metricLostEvents, now, verdictFailed)
 	}
-	if e.index = event.Index; event.Kind == class.EventQuizReveal {
+	e.index = event.Index
+	if event.Kind == class.EventQuizReveal {
 		e.revealIndex = event.Index
 	}
 	if event.Kind == class.EventBoard && event.Board.Kind == class.BoardShowPage {

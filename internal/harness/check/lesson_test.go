@@ -254,13 +254,16 @@ func (l *lesson) addTeacherAudio(c *client, firstCapture timeline.Instant) func(
 	}
 	c.steps = append(c.steps, played...)
 	return func(capture timeline.Instant) timeline.Instant {
-		index, _ := slices.BinarySearchFunc(played, capture, func(s step, at timeline.Instant) int { return cmp.Compare(s.frame.Capture, at) })
+		index, _ := slices.BinarySearchFunc(played, capture, func(s step, at timeline.Instant) int {
+			return cmp.Compare(s.frame.Capture, at)
+		})
 		next := played[min(index, len(played)-1)]
 		if index == 0 {
 			return next.time
 		}
 		previous := played[index-1]
-		return min(previous.time.Add(time.Duration(float64(capture.Sub(previous.frame.Capture))/previous.rate)), max(next.time, capture.Add(stageDelay)))
+		interpolated := previous.time.Add(time.Duration(float64(capture.Sub(previous.frame.Capture)) / previous.rate))
+		return min(interpolated, max(next.time, capture.Add(stageDelay)))
 	}
 }
 

@@ -154,6 +154,8 @@ const (
 	// In a fault's window both have a single row.
 	byPair
 	byWorseLink
+	// byStageListener is byListener with a single row in a window.
+	byStageListener
 )
 
 // kindSet is a set of linkKind. The empty set stands for all.
@@ -188,7 +190,7 @@ type metric struct {
 	cleanListenerLimit, cleanSpeakerLimit float64
 	sampling                              sampling
 	grouping                              grouping
-	// kinds are those of the links, or pairs of links, that give samples. dependsOnSpeaker is implied by grouping.
+	// kinds are those of the links, or pairs of links, that give samples. dependsOnSpeaker is for byListener.
 	kinds            kindSet
 	dependsOnSpeaker bool
 	// isSafety metrics fail even when the load generator is late. It is implied for T9 and T10.
@@ -233,7 +235,7 @@ var metrics = [metricCount]metric{
 	metricTeacherAudio: makeShare("T1", "teacher_audio_on_time", repeatLimit(99.9),
 		metric{goal: repeatLimit(99.99), sampling: perViewer}),
 	metricStageTeacherAudio: makeShare("T1", "stage_teacher_audio_on_time", repeatLimit(99.9),
-		metric{goal: repeatLimit(99.99), sampling: perViewer, mayLackSamples: true}),
+		metric{goal: repeatLimit(99.99), sampling: perViewer, grouping: byStageListener, mayLackSamples: true}),
 	metricViewers: makeShare("T1", "viewers_on_time", repeatLimit(99.5), metric{poolsLinks: true}),
 	metricSpeakerAudio: makeShare("T1", "speaker_audio_on_time", repeatLimit(99.9),
 		metric{sampling: perViewer, grouping: byPair, kinds: wideLinks}),
@@ -322,7 +324,8 @@ var metrics = [metricCount]metric{
 		metric{isFaultMetric: true, mayLackSamples: true}),
 	metricAcknowledgedWithoutQuorum: {target: "T12", name: "acknowledged_without_quorum", isSafety: true, isFaultMetric: true},
 
-	metricVideoBack: makeQuantile("T13", "video_back_p99", 0.99, 1000, metric{goal: repeatLimit(1000), isFaultMetric: true, reportOnly: true}),
+	metricVideoBack: makeQuantile("T13", "video_back_p99", 0.99, 1000,
+		metric{goal: repeatLimit(1000), isFaultMetric: true, reportOnly: true}),
 
 	metricRefusedAudio: {target: "T14", name: "viewers_refused_audio", isFaultMetric: true},
 	metricHearingAgain: makeQuantile("T14", "hearing_again_p99", 0.99, 2000,
@@ -333,11 +336,16 @@ var metrics = [metricCount]metric{
 	metricVideoResumed:    makeQuantile("T15", "video_resumed_max", 1, 3000, metric{isFaultMetric: true, mayLackSamples: true}),
 	metricAnswersResumed:  makeQuantile("T15", "acknowledgements_resumed_max", 1, 3000, metric{isFaultMetric: true, mayLackSamples: true}),
 
-	metricJoin:        {target: "T16", name: "join_p99", reduction: reduceQuantile, quantile: 0.99, limit: joinLimits, goal: linkLimits{500}},
-	metricJoinRequest: {target: "T16", name: "join_request_p99", reduction: reduceQuantile, quantile: 0.99, limit: joinLimits, reportOnly: true},
+	metricJoin: {
+		target: "T16", name: "join_p99", reduction: reduceQuantile, quantile: 0.99, limit: joinLimits, goal: linkLimits{500},
+	},
+	metricJoinRequest: {
+		target: "T16", name: "join_request_p99", reduction: reduceQuantile, quantile: 0.99, limit: joinLimits, reportOnly: true,
+	},
 
 	metricOverhead: {
-		target: "T18", name: "bytes_per_media_byte", reduction: reduceRatio, limit: linkLimits{1.25, 3, 3, 3}, goal: linkLimits{1.1, 2, 2, 2},
+		target: "T18", name: "bytes_per_media_byte", reduction: reduceRatio,
+		limit: linkLimits{1.25, 3, 3, 3}, goal: linkLimits{1.1, 2, 2, 2},
 	},
 
 	metricPathAudio:   makeShare("T19", "path_audio_on_time", repeatLimit(99.9), metric{sampling: perViewer}),

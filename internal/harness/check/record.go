@@ -286,7 +286,8 @@ func isStageChange(kind class.EventKind) bool {
 // areEventsEqual ignores the stamps, which may be provisional.
 func areEventsEqual(known, event *class.Event) bool {
 	return known.Kind == event.Kind && known.Slot == event.Slot && known.User == event.User && known.Name == event.Name &&
-		known.Reason == event.Reason && known.Mute == event.Mute && known.DiscardsHistories == event.DiscardsHistories && areOperationsEqual(&known.Board, &event.Board) &&
+		known.Reason == event.Reason && known.Mute == event.Mute && known.DiscardsHistories == event.DiscardsHistories &&
+		areOperationsEqual(&known.Board, &event.Board) &&
 		known.Holder == event.Holder && known.FinalIndex == event.FinalIndex && arePromptsEqual(known, event)
 }
 

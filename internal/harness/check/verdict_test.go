@@ -152,8 +152,15 @@ func TestWindowPoolsAllPairsOfTheStage(t *testing.T) {
 	for _, link := range []string{"clean", "bad"} {
 		scope := Scope{Class: "physics", Link: link, SpeakerLink: "fair", Window: "kill", Cohort: CohortBystanders, Targets: "T13"}
 		summary.getGroup(scope).Measures[metricStageAudio] = makeFrames(50_000, 50, 0)
+		scope.SpeakerLink = ""
+		group := summary.getGroup(scope)
+		group.Measures[metricStageTeacherAudio], group.ViewerCounts[kindLossy] = makeFrames(50_000, 50, 0), 50
 	}
-	rows := listRows(Evaluate(&summary, Policy{Enforce: []Rule{{Target: "T13"}}}), "bystander_stage_audio_on_time")
+	checks := Evaluate(&summary, Policy{Enforce: []Rule{{Target: "T13"}}})
+	if rows := listRows(checks, "bystander_stage_teacher_audio_on_time"); len(rows) != 1 || rows[0].Verdict != Pass {
+		t.Errorf("expected one sufficient row of the teacher's audio: %+v", rows)
+	}
+	rows := listRows(checks, "bystander_stage_audio_on_time")
 	if len(rows) != 1 || rows[0].Verdict != Pass || rows[0].Limit != 99.7 {
 		t.Errorf("expected one sufficient row with the mean of both limits: %+v", rows)
 	}

@@ -89,7 +89,10 @@ var violations = []violation{
 	{"late teacher audio", []metricID{metricTeacherAudio, metricViewers, metricDelay}, func(l *lesson) {
 		l.viewer.delaySteps(201*time.Millisecond, matchAudio(0, 20, 2*endTime))
 	}},
-	{"viewer never connects", []metricID{metricTeacherAudio, metricViewers, metricSpeakerAudio, metricTeacherFreeze, metricStudentFreeze, metricLayer, metricDelay, metricLostEvents, metricJoin, metricJoinRequest}, func(l *lesson) {
+	{"viewer never connects", []metricID{
+		metricTeacherAudio, metricViewers, metricSpeakerAudio, metricTeacherFreeze, metricStudentFreeze,
+		metricLayer, metricDelay, metricLostEvents, metricJoin, metricJoinRequest,
+	}, func(l *lesson) {
 		l.viewer.deleteSteps(matchAnyStep)
 		l.viewer.hasTicket = false
 	}},
@@ -102,7 +105,9 @@ var violations = []violation{
 	{"upper temporal layer dropped", []metricID{metricTeacherFrames}, func(l *lesson) {
 		l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && s.frame.Discardable })
 	}},
-	{"student video stops", []metricID{metricStudentFreeze, metricStudentFrames}, func(l *lesson) { l.viewer.deleteSteps(matchVideo(1, 17, 19)) }},
+	{"student video stops", []metricID{metricStudentFreeze, metricStudentFrames}, func(l *lesson) {
+		l.viewer.deleteSteps(matchVideo(1, 17, 19))
+	}},
 	{"keyframe missing", []metricID{metricBrokenReferences, metricTeacherFreeze}, func(l *lesson) {
 		l.viewer.deleteSteps(func(s *step) bool { return matchVideo(0, 7, 9)(s) && s.frame.IsKeyframe() })
 	}},
@@ -142,7 +147,9 @@ var violations = []violation{
 		l.student.config.Link.Uplink = narrowTrace
 		l.viewer.deleteSteps(matchAudio(1, 18.6, 19))
 	}},
-	{"teacher's speech skipped on a lossy link", []metricID{metricStageTeacherAudio, metricSkippedRun, metricSkips, metricGaps}, func(l *lesson) {
+	{"teacher's speech skipped on a lossy link", []metricID{
+		metricStageTeacherAudio, metricSkippedRun, metricSkips, metricGaps,
+	}, func(l *lesson) {
 		l.student.config.Link.Class = "bad"
 		l.student.deleteSteps(matchAudio(0, 11, 13))
 	}},
@@ -170,9 +177,15 @@ var violations = []violation{
 		skipped := l.student.findStep(func(s *step) bool { return isTeacherSpeech(s) && s.isBetween(19, 22) }).frame
 		l.student.deleteSteps(func(s *step) bool { return s.frame == skipped })
 	}},
-	{"stall in promotion", []metricID{metricCleanGaps}, func(l *lesson) { l.student.delaySteps(41*time.Millisecond, matchAudio(0, 12, 2*endTime)) }},
-	{"stall in demotion", []metricID{metricCleanGaps}, func(l *lesson) { l.student.delaySteps(41*time.Millisecond, matchAudio(0, 19, 2*endTime)) }},
-	{"stall that outlasts the handoff", []metricID{metricCleanGaps}, func(l *lesson) { l.student.delaySteps(2*time.Second, matchAudio(0, 23, 2*endTime)) }},
+	{"stall in promotion", []metricID{metricCleanGaps}, func(l *lesson) {
+		l.student.delaySteps(41*time.Millisecond, matchAudio(0, 12, 2*endTime))
+	}},
+	{"stall in demotion", []metricID{metricCleanGaps}, func(l *lesson) {
+		l.student.delaySteps(41*time.Millisecond, matchAudio(0, 19, 2*endTime))
+	}},
+	{"stall that outlasts the handoff", []metricID{metricCleanGaps}, func(l *lesson) {
+		l.student.delaySteps(2*time.Second, matchAudio(0, 23, 2*endTime))
+	}},
 	{"declared rate too high", []metricID{metricDeclaredRate}, func(l *lesson) { l.student.findStep(matchAudio(0, 11, 12)).rate = 1.3 }},
 	{"actual rate below the declared one", []metricID{metricObservedRate}, func(l *lesson) {
 		for index := range l.student.steps {
@@ -198,8 +211,12 @@ var violations = []violation{
 	{"student returns late", []metricID{metricCleanSettleDown}, func(l *lesson) {
 		l.student.delaySteps(2*time.Second, func(s *step) bool { return s.phase == participant.PhaseAudience })
 	}},
-	{"voices drift", []metricID{metricVoiceDrift}, func(l *lesson) { l.viewer.delaySteps(126*time.Millisecond, matchAudio(1, 0, endTime)) }},
-	{"picture drifts", []metricID{metricPictureDrift}, func(l *lesson) { l.viewer.delaySteps(126*time.Millisecond, matchVideo(0, 20, 2*endTime)) }},
+	{"voices drift", []metricID{metricVoiceDrift}, func(l *lesson) {
+		l.viewer.delaySteps(126*time.Millisecond, matchAudio(1, 0, endTime))
+	}},
+	{"picture drifts", []metricID{metricPictureDrift}, func(l *lesson) {
+		l.viewer.delaySteps(126*time.Millisecond, matchVideo(0, 20, 2*endTime))
+	}},
 	{"hand answered late", []metricID{metricHandAnswer}, func(l *lesson) { l.viewer.delaySteps(401*time.Millisecond, matchAnswer(0)) }},
 	{"only a repeated tap answered", []metricID{metricHandAnswer}, func(l *lesson) {
 		l.viewer.deleteSteps(matchAnswer(0))
@@ -208,7 +225,9 @@ var violations = []violation{
 			step{time: getInstant(stormTime + 0.6), answer: &class.Answer{Sequence: 2, Outcome: class.OutcomeAccepted}})
 	}},
 	{"hand never answered", []metricID{metricHandAnswer, metricHandErrors}, func(l *lesson) { l.viewer.deleteSteps(matchAnswer(0)) }},
-	{"hand answered twice", []metricID{metricHandErrors}, func(l *lesson) { l.viewer.steps = append(l.viewer.steps, *l.viewer.findStep(matchAnswer(0))) }},
+	{"hand answered twice", []metricID{metricHandErrors}, func(l *lesson) {
+		l.viewer.steps = append(l.viewer.steps, *l.viewer.findStep(matchAnswer(0)))
+	}},
 	{"hand missing from the queue", []metricID{metricHandQueue}, func(l *lesson) {
 		l.teacher.findStep(func(s *step) bool { return s.hands != nil }).hands = []class.Hand{}
 	}},
@@ -223,7 +242,9 @@ var violations = []violation{
 		skipped := l.viewer.findStep(matchStroke(8)).event
 		l.viewer.deleteSteps(func(s *step) bool { return s.event == skipped })
 	}},
-	{"event applied twice", []metricID{metricDoubledEvents}, func(l *lesson) { l.viewer.steps = append(l.viewer.steps, *l.viewer.findStep(matchStroke(8))) }},
+	{"event applied twice", []metricID{metricDoubledEvents}, func(l *lesson) {
+		l.viewer.steps = append(l.viewer.steps, *l.viewer.findStep(matchStroke(8)))
+	}},
 	{"seventh slot", []metricID{metricStageOccupancy}, func(l *lesson) {
 		event := l.viewer.findStep(matchStroke(15)).event
 		*event = class.Event{Index: event.Index, Stamp: event.Stamp, Kind: class.EventInvite, Slot: 7, User: "other"}
@@ -233,7 +254,9 @@ var violations = []violation{
 		*event = class.Event{Index: event.Index, Stamp: event.Stamp, Kind: class.EventGrant, Slot: 1, User: "other"}
 	}},
 	{"frame after the release", []metricID{metricNonSpeakers}, func(l *lesson) {
-		frame := l.student.findStep(func(s *step) bool { return s.published != nil && s.published.Capture >= getInstant(releaseTime) }).published
+		frame := l.student.findStep(func(s *step) bool {
+			return s.published != nil && s.published.Capture >= getInstant(releaseTime)
+		}).published
 		l.viewer.steps = append(l.viewer.steps, step{time: frame.Capture.Add(audienceDelay), frame: frame, rate: 1})
 	}},
 	{"frame before the grant's final stamp", []metricID{metricNonSpeakers}, func(l *lesson) {
@@ -252,10 +275,18 @@ var violations = []violation{
 			return s.request != nil && s.request.Sequence == sequence || s.answer != nil && s.answer.Sequence == sequence
 		})
 	}},
-	{"acknowledged index holds another event", []metricID{metricEventContent}, func(l *lesson) { l.teacher.findStep(matchAnswer(8)).answer.Index++ }},
-	{"provisional stamp after the final one", []metricID{metricStamps}, func(l *lesson) { l.teacher.findStep(matchAnswer(8)).answer.Stamp-- }},
-	{"strokes applied after their frames", []metricID{metricLateEvents}, func(l *lesson) { l.viewer.delaySteps(40*time.Millisecond, matchStroke(20)) }},
-	{"frames displayed without their strokes", []metricID{metricLateEvents, metricLostEvents}, func(l *lesson) { l.viewer.deleteSteps(matchStroke(20)) }},
+	{"acknowledged index holds another event", []metricID{metricEventContent}, func(l *lesson) {
+		l.teacher.findStep(matchAnswer(8)).answer.Index++
+	}},
+	{"provisional stamp after the final one", []metricID{metricStamps}, func(l *lesson) {
+		l.teacher.findStep(matchAnswer(8)).answer.Stamp--
+	}},
+	{"strokes applied after their frames", []metricID{metricLateEvents}, func(l *lesson) {
+		l.viewer.delaySteps(40*time.Millisecond, matchStroke(20))
+	}},
+	{"frames displayed without their strokes", []metricID{metricLateEvents, metricLostEvents}, func(l *lesson) {
+		l.viewer.deleteSteps(matchStroke(20))
+	}},
 	{"strokes acknowledged slowly", []metricID{metricEventAnswer}, func(l *lesson) { l.teacher.delaySteps(time.Second, matchAnswer(20)) }},
 	{"slow join", []metricID{metricJoin}, func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 0, joinTime+1.02)) }},
 	{"excess bytes", []metricID{metricOverhead}, func(l *lesson) { l.viewer.networkBytes = l.viewer.networkBytes * 3 / 2 }},
