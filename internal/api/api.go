@@ -57,8 +57,10 @@ type Identity struct {
 
 // Endpoint is a media node as clients reach it.
 type Endpoint struct {
-	Node    link.NodeID    `json:"node"`
-	Region  string         `json:"region"`
+	Node   link.NodeID `json:"node"`
+	Region string      `json:"region"`
+	// Domain is the failure domain of a relay. A client keeps its standby in another.
+	Domain  link.Domain    `json:"domain,omitempty"`
 	Address netip.AddrPort `json:"address"`
 	// TCPAddress accepts ICE-TCP, for networks that block UDP.
 	TCPAddress  netip.AddrPort   `json:"tcp_address,omitzero"`
@@ -100,8 +102,10 @@ func (r *Reply) GetIdentity() link.Identity {
 // renewals to r on its goroutine.
 func (r *Reply) GetParticipantConfig(video participant.VideoPreference) participant.Config {
 	config := participant.Config{Identity: r.GetIdentity(), Video: video, HandleRenewal: r.applyRenewal}
+	config.RelayDomains = make(map[link.NodeID]link.Domain, len(r.Relays))
 	for _, relay := range r.Relays {
 		config.Relays = append(config.Relays, relay.Node)
+		config.RelayDomains[relay.Node] = relay.Domain
 	}
 	return config
 }

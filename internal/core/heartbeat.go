@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -18,12 +17,13 @@ const (
 	inputTimeout = 3 * wire.HeartbeatInterval
 )
 
-// pathSummary holds the fields of a heartbeat that change only with a fault or a move of the teacher.
+// pathSummary holds what changes only with a fault or a move of the teacher.
 type pathSummary struct {
-	teacherCore link.NodeID
-	epoch       class.EventIndex
-	hasQuorum   bool
-	reach       wire.Reach
+	teacherCore   link.NodeID
+	epoch         class.EventIndex
+	hasQuorum     bool
+	reach         wire.Reach
+	livePeerCount int
 }
 
 // pathState is what a core's heartbeats say about its paths to the teacher, the other nodes and floor control.
@@ -50,7 +50,8 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 	if h.hasLostInput(now) {
 		return
 	}
-	summary := pathSummary{h.getTeacherCore(now), h.getEpoch(), h.core.floor.ReachesQuorum(now, h.route), h.getReach(now)}
+	summary := pathSummary{teacherCore: h.getTeacherCore(now), epoch: h.getEpoch(), hasQuorum: h.core.floor.ReachesQuorum(now, h.route)}
+	summary.reach, summary.livePeerCount = h.getReach(now), h.countPeers(now, inputTimeout)
 	h.hasSeenTeacher = h.hasSeenTeacher || summary.teacherCore != 0
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),
@@ -93,13 +94,23 @@ func (h *hostedClass) getTeacherCore(now timeline.Instant) link.NodeID {
 // getReach relies on a peer withholding its heartbeats from a core that it does not hear.
 func (h *hostedClass) getReach(now timeline.Instant) wire.Reach {
 	switch {
-	case slices.ContainsFunc(h.peers, func(p peer) bool { return p.isAlive(now) }):
+	case h.countPeers(now, peerTimeout) > 0:
 		return wire.ReachCores
 	case h.channel.HasLiveNode(now):
 		return wire.ReachRelays
 	default:
 		return wire.ReachNone
 	}
+}
+
+// countPeers returns the number of peers whose heartbeat is at most maxAge old.
+func (h *hostedClass) countPeers(now timeline.Instant, maxAge time.Duration) (count int) {
+	for index := range h.peers {
+		if h.peers[index].IsDelivering(now, maxAge) {
+			count++
+		}
+	}
+	return count
 }
 
 // pushChange sends heartbeats to the idle people too, for pushPeriod after a change. They can then compare
@@ -118,8 +129,5 @@ func (h *hostedClass) pushChange(now timeline.Instant, summary pathSummary) {
 // hasLostInput reports whether every peer and child has just gone silent, as after a partition of the
 // inbound direction. The core then sends no heartbeats, so that its children leave before they miss frames.
 func (h *hostedClass) hasLostInput(now timeline.Instant) bool {
-	hasPeerWithin := func(maxAge time.Duration) bool {
-		return slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, maxAge) })
-	}
-	return hasPeerWithin(stream.MaxAudioAge) && !hasPeerWithin(inputTimeout) && !h.channel.HasHeardChild(now, inputTimeout)
+	return h.countPeers(now, stream.MaxAudioAge) > 0 && h.countPeers(now, inputTimeout) == 0 && !h.channel.HasHeardChild(now, inputTimeout)
 }

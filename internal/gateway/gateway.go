@@ -92,10 +92,13 @@ type layout struct {
 // SetCluster replaces Config.Cluster. Relays that stay in it keep their reported load.
 func (g *Gateway) SetCluster(cluster *config.Cluster) {
 	next := &layout{cluster: cluster, topology: cluster.GetTopology(), endpoints: make(map[link.NodeID]api.Endpoint)}
+	domains := next.topology.GetDomains()
 	for _, node := range cluster.Nodes {
 		if node.MediaAddress.IsValid() {
 			address := node.GetPublicMediaAddress()
-			next.endpoints[node.ID] = api.Endpoint{Node: node.ID, Region: node.Region, Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
+			next.endpoints[node.ID] = api.Endpoint{
+				Node: node.ID, Region: node.Region, Domain: domains[node.ID], Address: address, TCPAddress: address, Fingerprint: node.Fingerprint,
+			}
 		}
 		if !slices.Contains(next.regions, node.Region) {
 			next.regions = append(next.regions, node.Region)

@@ -255,6 +255,7 @@ components:
       properties:
         node: {type: integer}
         region: {type: string}
+        domain: {type: integer, description: "Equal for relays that are likely to fail together"}
         address: {type: string, example: "[2001:db8::1]:7010"}
         tcp_address: {type: string, description: Accepts ICE-TCP}
         fingerprint: {$ref: "#/components/schemas/Fingerprint"}

@@ -14,6 +14,9 @@ const MaxDatagramSize = 1172
 // NodeID identifies a server process in the cluster configuration. 0 is invalid.
 type NodeID uint16
 
+// Domain is equal for nodes that are likely to fail together. 0 means unknown.
+type Domain uint16
+
 // ConnID identifies a connection of one Machine. It is never 0 and is not reused.
 type ConnID uint64
 
@@ -84,7 +87,7 @@ type Network interface {
 	// Dial opens a connection for the class route and is followed by HandleOpen or HandleClose.
 	// target.Port is used only when target.Node is the caller's node, and then selects a worker.
 	Dial(target Address, route ClassRoute) ConnID
-	// IsAnswered reports whether the target of a dial that is not open yet has sent anything. It tells a node
+	// IsAnswered reports whether the target of a dial that is not open yet has lately sent anything. It tells a node
 	// with a queue of handshakes from a dead one.
 	IsAnswered(conn ConnID) bool
 	// Send transmits datagrams in order and does not retain them. A run of equal sizes, optionally

@@ -19,6 +19,7 @@ import (
 type settings struct {
 	cluster  *config.Cluster
 	topology *placement.Topology
+	domains  map[link.NodeID]link.Domain
 	nodes    map[link.NodeID]*config.Node
 	// gateways and floors spare the periodic tasks a search of all nodes.
 	gateways, floors []*config.Node
@@ -39,6 +40,7 @@ type configStats struct {
 
 func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
 	s := &settings{cluster: cluster, topology: cluster.GetTopology(), nodes: make(map[link.NodeID]*config.Node), publicCertificate: secrets.PublicCertificate}
+	s.domains = s.topology.GetDomains()
 	s.gateways, s.floors = cluster.GetNodes(config.RoleGateway), cluster.GetNodes(config.RoleFloor)
 	digest := crc32.NewIEEE()
 	for index := range cluster.Nodes {

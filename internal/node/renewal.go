@@ -30,10 +30,11 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 
 // getEndpoint has no address for a node that the cluster file lacks.
 func (p *process) getEndpoint(id link.NodeID) wire.Endpoint {
-	node := p.settings.Load().nodes[id]
+	current := p.settings.Load()
+	node := current.nodes[id]
 	if node == nil {
 		return wire.Endpoint{Node: id}
 	}
 	address := node.GetPublicMediaAddress().String()
-	return wire.Endpoint{Node: id, Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
+	return wire.Endpoint{Node: id, Domain: current.domains[id], Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
 }

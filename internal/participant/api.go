@@ -18,7 +18,9 @@ type Config struct {
 	Identity link.Identity
 	// Relays lists the active relay, the standby, then further candidates. A teacher needs none.
 	Relays []link.NodeID
-	Video  VideoPreference
+	// RelayDomains holds their failure domains. A relay that it lacks counts as independent of all others.
+	RelayDomains map[link.NodeID]link.Domain
+	Video        VideoPreference
 	// OutputDelay is the time that the driver's codecs and audio queue add. The limits of the delay include it.
 	OutputDelay time.Duration
 	// EpochStore, if set, lets a teacher who reloads while floor control has no quorum keep the video and the speakers.

@@ -30,7 +30,7 @@ type candidateState struct {
 	isTeacher bool
 	// joinRelays is the list of the join reply, and homeDomain the failure domain of the first.
 	joinRelays []link.NodeID
-	homeDomain uint32
+	homeDomain link.Domain
 	// cores and generation are the class's newest. teacherCore is 0 until a heartbeat has named it.
 	cores       link.Cores
 	generation  uint32
@@ -59,17 +59,14 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 		policy.TreeParentCount = 2
 	}
 	r.selector = selection.New(policy)
-	for index, node := range config.Relays {
-		r.addRelay(node, getDomain(index))
+	for _, node := range config.Relays {
+		r.addRelay(node, config.RelayDomains[node])
 	}
 	return r
 }
 
-// getDomain relies on lists of relays that alternate between the viewer's failure domain and others.
-func getDomain(index int) uint32 { return uint32(1 + index%2) }
-
 // addRelay ignores a relay that is a candidate already. A teacher dials relays only to learn of new cores.
-func (r *routes) addRelay(node link.NodeID, domain uint32) {
+func (r *routes) addRelay(node link.NodeID, domain link.Domain) {
 	candidates := r.selector.GetCandidates()
 	if slices.ContainsFunc(candidates, func(c *selection.Candidate) bool { return c.Address.Node == node }) {
 		return
@@ -89,8 +86,8 @@ func (r *routes) renewRelays(relays []wire.Endpoint) {
 	r.selector.RemoveCandidates(func(c *selection.Candidate) bool {
 		return c.Tier == selection.TierTree && !c.IsDialed() && !slices.Contains(r.joinRelays, c.Address.Node)
 	})
-	for index, relay := range relays {
-		r.addRelay(relay.Node, getDomain(index))
+	for _, relay := range relays {
+		r.addRelay(relay.Node, relay.Domain)
 	}
 }
 

@@ -13,11 +13,14 @@ import (
 
 // journal/source-selection.md has the measurements behind these values.
 const (
-	// relayLateAge is two and a half ticks, and coreLateAge five heartbeats.
-	relayLateAge = 200 * time.Millisecond
-	coreLateAge  = 100 * time.Millisecond
+	// relayMaxAge is two and a half ticks, and coreMaxAge five heartbeats.
+	relayMaxAge = 200 * time.Millisecond
+	coreMaxAge  = 100 * time.Millisecond
+	// Cores announce a lost peer unasked, so a lossy link on stage can outwait most of its bursts before a trial.
+	coreLateAgePerLoss = 2 * time.Second
+	maxLateLossRate    = 0.1
 	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
-	// between overloaded relays, whose ticks are longer than relayLateAge.
+	// between overloaded relays, whose ticks are longer than relayMaxAge.
 	slowLateAge = 600 * time.Millisecond
 	// suspectAge is two missed heartbeats, which a clean link hardly ever loses.
 	suspectAge = 50 * time.Millisecond
@@ -143,19 +146,21 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 
 func (r *routes) getConditions(needsCores bool) selection.Conditions {
 	conditions := selection.Conditions{
-		LateAge: relayLateAge, MoveDelay: relayMoveDelay, MaxMoveDelay: maxRelayMoveDelay, LossRate: r.upstream.GetLossRate(),
+		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxMoveDelay: maxRelayMoveDelay, LossRate: r.upstream.GetLossRate(),
 	}
 	if needsCores {
 		conditions.Tier = selection.TierStage
 	}
 	if primary := r.selector.GetPrimary(); primary != nil && primary.Tier == selection.TierStage {
-		conditions.LateAge, conditions.MoveDelay, conditions.MaxMoveDelay = coreLateAge, coreMoveDelay, coreMoveDelay
+		conditions.MaxAge, conditions.MoveDelay, conditions.MaxMoveDelay = coreMaxAge, coreMoveDelay, coreMoveDelay
+		conditions.LateAge = coreMaxAge + time.Duration(min(conditions.LossRate, maxLateLossRate)*float64(coreLateAgePerLoss))
 	} else if r.selector.IsEveryParentOverloaded() {
-		conditions.LateAge = slowLateAge
+		conditions.MaxAge = slowLateAge
 	}
 	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.NarrowCapacity {
-		conditions.LateAge = slowLateAge
+		conditions.MaxAge = slowLateAge
 	}
+	conditions.LateAge = max(conditions.LateAge, conditions.MaxAge)
 	return conditions
 }
 

@@ -70,9 +70,10 @@ func TestGetParentsBuildsTwoLevelTree(t *testing.T) {
 				parents := topology.GetParents(relay.ID, route)
 				first, second := nodes[parents[0]], nodes[parents[1]]
 				if !isHub(first.ID) || !isHub(second.ID) || first.Region != relay.Region || second.Region != relay.Region ||
-					first.Machine == second.Machine || !slices.Equal(parents[2:4], route.Cores[:2]) || len(parents) != 6 ||
-					slices.ContainsFunc(parents[4:], func(id link.NodeID) bool { return !isHub(id) || nodes[id].Region == relay.Region }) {
-					t.Fatalf("edge %d has parents %v, expected its region's hubs on two machines, the cores, then the other hubs", relay.ID, parents)
+					first.Machine == second.Machine || !slices.Equal(parents[2:4], route.Cores[:2]) || slices.Contains(parents, relay.ID) ||
+					len(slices.Compact(slices.Sorted(slices.Values(parents)))) != len(parents) || len(parents) > 6+2*fallbackEdgeCount ||
+					slices.ContainsFunc(parents[4:6], func(id link.NodeID) bool { return !isHub(id) || nodes[id].Region == relay.Region }) {
+					t.Fatalf("edge %d has parents %v, expected its region's hubs on two machines, the cores, the other hubs, then a few edges", relay.ID, parents)
 				}
 				if videoChildCounts[first.ID]++; videoChildCounts[first.ID] > (relaysPerRegion-1)/2 {
 					t.Fatalf("hub %d sends video to more than half of the edges", first.ID)

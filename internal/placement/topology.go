@@ -14,6 +14,9 @@ import (
 // hubCount is the number of relays in each region that subscribe to a class's cores.
 const hubCount = 2
 
+// fallbackEdgeCount is the number of edges in each region that any relay of the class may take as its parent.
+const fallbackEdgeCount = 2
+
 // Node is a core or a relay.
 type Node struct {
 	ID              link.NodeID
@@ -102,8 +105,8 @@ func (t *Topology) ReplaceCores(cores link.Cores, lost []link.NodeID, isLive fun
 }
 
 // GetParents returns the candidate parents of relay for a class, in order of preference: an edge's two
-// hubs, the cores, then the hubs of other regions, which are detours around a partition. Only hubs list
-// each other, and package relay keeps those from forming a loop.
+// hubs, the cores, the hubs of other regions, then every region's first edges. The last two kinds
+// are paths around a partition. They are few, so a class whose cores are all lost spreads to few relays.
 func (t *Topology) GetParents(relay link.NodeID, route link.ClassRoute) []link.NodeID {
 	parents := route.Cores.GetNodes()
 	index := slices.IndexFunc(t.Relays, func(n Node) bool { return n.ID == relay })
@@ -124,11 +127,19 @@ func (t *Topology) GetParents(relay link.NodeID, route link.ClassRoute) []link.N
 		})
 	}
 	slices.SortStableFunc(regions, func(a, b string) int { return cmp.Compare(getCoreRank(a), getCoreRank(b)) })
-	for offset := range hubCount {
-		for _, other := range regions {
-			if hubs, _ := t.splitRegion(route.ID, other); offset < len(hubs) {
-				parents = append(parents, hubs[(index+offset)%len(hubs)].ID)
-			}
+	var otherHubs [hubCount][]link.NodeID
+	lastResorts := slices.Concat(hubs, edges[:min(len(edges), fallbackEdgeCount)])
+	for _, other := range regions {
+		hubs, edges := t.splitRegion(route.ID, other)
+		for offset := range hubs {
+			otherHubs[offset] = append(otherHubs[offset], hubs[(index+offset)%len(hubs)].ID)
+		}
+		lastResorts = append(lastResorts, edges[:min(len(edges), fallbackEdgeCount)]...)
+	}
+	parents = append(parents, slices.Concat(otherHubs[:]...)...)
+	for _, node := range lastResorts {
+		if node.ID != relay && !slices.Contains(parents, node.ID) {
+			parents = append(parents, node.ID)
 		}
 	}
 	return parents

@@ -60,7 +60,9 @@ func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) time
 	if now >= s.updateAt {
 		s.updateAt = now.Add(wire.HeartbeatInterval / 2)
 		s.updateCosts()
-		s.selector.Update(now, selection.Conditions{LateAge: lateAge, MoveDelay: moveDelay, MaxMoveDelay: moveDelay, IsFinished: s.hasEnded})
+		s.selector.Update(now, selection.Conditions{
+			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, MaxMoveDelay: moveDelay, IsFinished: s.hasEnded,
+		})
 	} else if source := s.getVideoSource(); source == nil || source.GetDemand().Video == video {
 		return now.Add(wire.HeartbeatInterval * 3 / 2)
 	}
@@ -95,13 +97,16 @@ func (s *parentSet) updateCosts() {
 // the freshest times of any parent, because every parent supplies audio.
 func (s *parentSet) mergeHeartbeat(now timeline.Instant, newest *wire.Heartbeat) wire.Heartbeat {
 	merged, video := *newest, s.getVideoSource()
-	path := video.GetHeartbeat()
-	if video.IsDelivering(now, lateAge) {
+	path, isDelivering := video.GetHeartbeat(), video.IsDelivering(now, lateAge)
+	if isDelivering {
 		merged = *path
 	}
 	merged.Time, merged.TeacherCore, merged.HopCount, merged.HasChildren = newest.Time, 0, wire.MaxHopCount, false
 	if path.Time != 0 && path.HopCount+s.ownHopCount <= maxParentHopCount+1 {
-		merged.TeacherCore, merged.HopCount = path.TeacherCore, path.HopCount+s.ownHopCount
+		merged.HopCount = path.HopCount + s.ownHopCount
+		if isDelivering {
+			merged.TeacherCore = path.TeacherCore
+		}
 	}
 	for _, parent := range s.selector.GetParents() {
 		if source := stream.GetSource(parent); source.IsDelivering(now, lateAge) {

@@ -180,7 +180,7 @@ func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
 		return now.Sub(p.dialedAt) < interval
 	case len(s.parents) > 1 && !p.IsPinned:
 		// A node that answers has a queue of handshakes, and the others most likely have one too.
-		return true
+		return now.Sub(p.answeredAt) < handshakeTimeout
 	default:
 		// The two further round trips of a handshake.
 		return now.Sub(p.answeredAt) < interval+2*p.answeredAt.Sub(p.dialedAt)

@@ -13,7 +13,7 @@ const (
 	// maxLag exceeds a relay's tick plus the difference between the delays of two healthy paths.
 	maxLag = 400 * time.Millisecond
 
-	// An active parent that is silent for twice the late age, and at least minResponseTimeout, is down even if
+	// An active parent that is silent for twice Conditions.MaxAge, and at least minResponseTimeout, is down even if
 	// no other is heard. Loss adds its share of responseTimeoutPerLoss.
 	minResponseTimeout     = 300 * time.Millisecond
 	responseTimeoutPerLoss = 750 * time.Millisecond
@@ -26,6 +26,8 @@ const (
 	dialIntervalPerLoss = 400 * time.Millisecond
 	// dialTimeout ends an unanswered dial for a standby.
 	dialTimeout = 2500 * time.Millisecond
+	// handshakeTimeout bounds the wait for a node that answers a dial, because a browser does not report that it has stopped.
+	handshakeTimeout = 6 * time.Second
 	// moveTimeout ends an attempt to move to a cheaper parent.
 	moveTimeout = 4 * time.Second
 	// diversityDelayFactor multiplies Config.StandbyDelay while the standby works, but shares the primary's domain.

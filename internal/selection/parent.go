@@ -21,8 +21,7 @@ const (
 type Candidate struct {
 	Address link.Address
 	Tier    Tier
-	// Domain is equal for nodes that are likely to fail together, or 0 if it is unknown.
-	Domain uint32
+	Domain  link.Domain
 	// Cost orders the candidates that work equally well. Nothing moves between two of equal cost.
 	Cost uint8
 	// IsPinned keeps the node connected whether or not it is needed.

@@ -74,16 +74,17 @@ func (s *Selector) rankParents(now timeline.Instant) {
 
 // hasMissedHeartbeats reports whether p is silent although another parent is heard, or for too long in any case.
 func (s *Selector) hasMissedHeartbeats(now timeline.Instant, p *Parent, best *evidence) bool {
-	silence, lateAge := p.getSilence(now), s.conditions.LateAge
-	isOvertaken := s.isPrimaryLate && silence > lateAge && best.time.Sub(p.observed.Heartbeat.Time) > lateAge/2 &&
-		best.arrivedAt.Sub(max(p.observed.HeartbeatAt, p.observed.ActiveSince)) > lateAge/2
-	return isOvertaken || silence > max(2*lateAge, minResponseTimeout)+s.scaleByLoss(responseTimeoutPerLoss)
+	silence, maxAge := p.getSilence(now), s.conditions.MaxAge
+	// While the primary works, a short silence of another parent is no reason to replace that one.
+	isOvertaken := (p == s.primary || s.isPrimaryLate) && silence > maxAge && best.time.Sub(p.observed.Heartbeat.Time) > maxAge/2 &&
+		best.arrivedAt.Sub(max(p.observed.HeartbeatAt, p.observed.ActiveSince)) > maxAge/2
+	return isOvertaken || silence > max(2*maxAge, minResponseTimeout)+s.scaleByLoss(responseTimeoutPerLoss)
 }
 
 // findDefects assumes the best of a parent without a recent heartbeat. A trial then corrects that.
 func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) defects {
 	o := &p.observed
-	isCutOff := p.failedAt != 0 && o.HeartbeatAt <= p.failedAt || o.RepeatedAt.Sub(o.HeartbeatAt) > s.conditions.LateAge
+	isCutOff := p.failedAt != 0 && o.HeartbeatAt <= p.failedAt || o.RepeatedAt.Sub(o.HeartbeatAt) > s.conditions.MaxAge
 	found := includeIf(!o.IsResponsive || isCutOff, isDown) |
 		includeIf(p.Tier != s.conditions.Tier, isInOtherTier) |
 		includeIf(o.State.IsDraining, isDraining)
@@ -93,7 +94,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	heartbeat := o.Heartbeat
 	return found |
 		includeIf(best.getLag(p) > maxLag || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
-		includeIf(heartbeat.TeacherAge > max(s.conditions.LateAge, minStaleAge), isStale) |
+		includeIf(heartbeat.TeacherAge > max(s.conditions.MaxAge, minStaleAge), isStale) |
 		includeIf(uint64(heartbeat.Epoch) < best.epoch, hasOldEpoch) |
 		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
 		includeIf(heartbeat.Reach == wire.ReachNone, lacksAudience) |

@@ -57,8 +57,9 @@ type Config struct {
 type Conditions struct {
 	// Tier is the tier to take media from.
 	Tier Tier
-	// LateAge is the heartbeat age at which the primary is suspected.
-	LateAge time.Duration
+	// A primary whose heartbeat is MaxAge old is down if another parent's is newer. At LateAge, which is
+	// no shorter, it is suspected without that evidence.
+	MaxAge, LateAge time.Duration
 	// MoveDelay precedes a move to a cheaper parent. It doubles with each attempt, up to MaxMoveDelay, so that
 	// a flapping node draws few viewers back.
 	MoveDelay, MaxMoveDelay time.Duration
@@ -243,7 +244,7 @@ func (s *Selector) findState(now timeline.Instant) State {
 	isBetter := challenger != nil && challenger.defects < isDown &&
 		(challenger.defects < primary.defects || challenger.defects == primary.defects && s.isMoveTarget(challenger))
 	switch {
-	case isBetter && primary.defects >= isDown && challenger.hasHeartbeatWithin(now, s.conditions.LateAge):
+	case isBetter && primary.defects >= isDown && challenger.hasHeartbeatWithin(now, s.conditions.MaxAge):
 		return StateFailingOver
 	case isBetter && primary.defects < isDown && (s.failingSince == 0 || challenger.isUsable()):
 		return StateMoving
@@ -269,7 +270,7 @@ func (s *Selector) isTakeoverDue(now timeline.Instant) bool {
 	if s.state == StateFailingOver {
 		span := s.scaleByLoss(failoverSpanPerLoss).Truncate(pollInterval)
 		isConfirmed := span == 0 || s.challenger.observed.HeartbeatAt >= s.leadingSince.Add(span)
-		return !s.primary.observed.IsOpen || lead >= s.conditions.LateAge/4 && isConfirmed
+		return !s.primary.observed.IsOpen || lead >= s.conditions.MaxAge/4 && isConfirmed
 	}
 	// A tier and a drain are facts, where a path's other defects can be a matter of timing.
 	difference := s.primary.defects ^ s.challenger.defects

@@ -22,6 +22,8 @@ const (
 	firstCheckInterval     = 50 * time.Millisecond
 	handshakeCheckInterval = 200 * time.Millisecond
 	consentInterval        = 2500 * time.Millisecond
+	// answerLifetime is how long a dial counts as answered after a response, in which five requests follow.
+	answerLifetime = 5 * handshakeCheckInterval
 	// flightInterval is the DTLS retransmission timeout. It does not back off: loss is not congestion.
 	flightInterval = 100 * time.Millisecond
 	// Each DTLS datagram is sent this many times.

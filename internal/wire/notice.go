@@ -22,7 +22,7 @@ const (
 const (
 	MaxNoticeRelayCount = 6
 	maxCredentialSize   = 255
-	maxAddressSize      = 64
+	maxAddressSize      = 56
 )
 
 // Notice tells a person about its admission. A field that is zero has not changed.
@@ -40,6 +40,7 @@ type Notice struct {
 // Endpoint is a relay or a core as clients reach it. Addresses have the form "IP:port", and TCPAddress can be empty.
 type Endpoint struct {
 	Node                link.NodeID
+	Domain              link.Domain
 	Address, TCPAddress string
 	Fingerprint         [32]byte
 }
@@ -56,7 +57,8 @@ func AppendNotice(dst []byte, notice *Notice) []byte {
 func appendEndpoints(dst []byte, endpoints []Endpoint) []byte {
 	dst = codec.AppendUint(dst, len(endpoints))
 	for _, endpoint := range endpoints {
-		dst = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(dst, endpoint.Node), endpoint.Address), endpoint.TCPAddress)
+		dst = codec.AppendUint(codec.AppendUint(dst, endpoint.Node), endpoint.Domain)
+		dst = codec.AppendBytes(codec.AppendBytes(dst, endpoint.Address), endpoint.TCPAddress)
 		dst = append(dst, endpoint.Fingerprint[:]...)
 	}
 	return dst
@@ -66,6 +68,7 @@ func readEndpoints(r *codec.Reader, maxCount uint64) (endpoints []Endpoint) {
 	for range r.ReadUint(maxCount) {
 		endpoint := Endpoint{
 			Node:    link.NodeID(r.ReadUint(math.MaxUint16)),
+			Domain:  link.Domain(r.ReadUint(math.MaxUint16)),
 			Address: string(r.ReadBytes(maxAddressSize)), TCPAddress: string(r.ReadBytes(maxAddressSize)),
 		}
 		copy(endpoint.Fingerprint[:], r.ReadFixed(len(endpoint.Fingerprint)))

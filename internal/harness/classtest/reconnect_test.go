@@ -73,7 +73,10 @@ func TestViewerReplacesAStandbyInItsOwnRegion(t *testing.T) {
 	const localRelay = thirdCore + 1
 	c.addRelay(localRelay)
 	c.processes[secondRelay].Kill()
-	viewer := c.joinWithConfig(link.RoleStudent, "zuhra", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay, secondRelay, localRelay}})
+	viewer := c.joinWithConfig(link.RoleStudent, "zuhra", cleanLink, participant.Config{
+		Relays:       []link.NodeID{firstRelay, secondRelay, localRelay},
+		RelayDomains: map[link.NodeID]link.Domain{firstRelay: 1, secondRelay: 2, localRelay: 1},
+	})
 	c.waitUntil("the standby is local", 15*time.Second, func() bool { return c.relays[2].GetStats().ConnectionCount == 1 })
 	c.starters[secondRelay]()
 	c.waitUntil("the standby is remote", 30*time.Second, func() bool {

@@ -57,6 +57,7 @@ type cluster struct {
 	plan     *scenario.Plan
 	random   *rand.Rand
 	topology *placement.Topology
+	domains  map[link.NodeID]link.Domain
 	floor    floorclient.Config
 	gateways []link.NodeID
 	// observeRecords, if set, gets each list of classes that a gateway reads.
@@ -83,6 +84,7 @@ func startCluster(k *kernel.Kernel, plan *scenario.Plan) (*cluster, error) {
 	}
 	configuration.Floor = config.LayOutFloor(configuration.Nodes, plan.Scenario.Cluster.ShardCount)
 	c.topology, c.gateways = configuration.GetTopology(), configuration.GetNodeIDs(config.RoleGateway)
+	c.domains = c.topology.GetDomains()
 	c.floor = floorclient.Config{Shards: configuration.Floor.Shards, Directory: configuration.Floor.Directory}
 	// Simulated connections are not encrypted either, so a checksum stands in for a signature.
 	c.floor.Sign = func(message []byte) []uint64 { return []uint64{uint64(crc32.ChecksumIEEE(message))} }

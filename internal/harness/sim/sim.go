@@ -154,7 +154,7 @@ func (s *simulation) joinClass(a *actor.Actor) {
 	relays := g.balancer.AssignRelays(g.host.GetInstant(), identity.Class.ID, region, identity.Session)
 	// The actor skews its own clock.
 	host := s.kernel.AddClient(client.RegionIndex, kernel.Clock{}, a.GetLink(), identity).AddHost(0)
-	a.Start(host.GetInstant(), participant.Config{Identity: identity, Relays: relays}, host.GetNetwork())
+	a.Start(host.GetInstant(), participant.Config{Identity: identity, Relays: relays, RelayDomains: s.cluster.domains}, host.GetNetwork())
 	host.Start(a)
 }
 

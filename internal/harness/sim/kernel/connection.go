@@ -62,7 +62,8 @@ func (n *hostNetwork) Dial(target link.Address, classRoute link.ClassRoute) link
 // IsAnswered implements link.Network.
 func (n *hostNetwork) IsAnswered(conn link.ConnID) bool {
 	dialer := (*Host)(n).findEndpoint(conn)
-	return dialer != nil && dialer.handshake.current != flightCheck
+	return dialer != nil && dialer.handshake.current != flightCheck &&
+		(dialer.state == stateOpen || dialer.host.kernel.now-dialer.lastArrival < answerLifetime)
 }
 
 // Send panics on a datagram that the real transport could not carry.

@@ -16,6 +16,8 @@ const (
 	consentInterval = 2500 * time.Millisecond
 	// A dialer that has had no answer for fastCheckDuration repeats its check at slowCheckInterval.
 	fastCheckDuration, slowCheckInterval = time.Second, 200 * time.Millisecond
+	// Checks go on at slowCheckInterval during the handshake, and an answer counts for answerLifetime.
+	answerLifetime = 5 * slowCheckInterval
 	// finalFlightDuration is how long the acceptor repeats its last flight unless a datagram arrives.
 	finalFlightDuration = 550 * time.Millisecond
 )
@@ -59,6 +61,8 @@ type handshake struct {
 	// current is the flight that the endpoint repeats, before the time end.
 	current flight
 	end     time.Duration
+	// checkAt is when a dialer that has had an answer sends its next check.
+	checkAt time.Duration
 }
 
 // beginFlight sends f and repeats it until the handshake moves on.
@@ -110,6 +114,10 @@ func (e *endpoint) retransmitFlight(f flight) {
 	case e.state == stateClosed || f != e.handshake.current:
 	case e.host.kernel.now < e.handshake.end:
 		e.beginFlight(f)
+		if now := e.host.kernel.now; e.identity == nil && f != flightCheck && now >= e.handshake.checkAt {
+			e.handshake.checkAt = now + slowCheckInterval
+			e.sendFlight(flightCheck)
+		}
 	case e.state == stateHandshaking:
 		e.failConnection()
 	}
@@ -141,6 +149,7 @@ func (e *endpoint) receiveFlight(f flight) {
 		h.end = now
 		e.openConnection()
 	default:
+		h.checkAt = max(h.checkAt, now+slowCheckInterval)
 		e.beginFlight(f + 1)
 	}
 }
