@@ -181,6 +181,7 @@ func TestFailedCoreSuspendsTheStageUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestDriftComparesTheVoicesThatMustBeInStep(t *testing.T) {
+	coreFailure := Window{Name: "kill", Start: getInstant(3), End: getInstant(13), HasLostCore: true}
 	clean, viewer := Link{Class: "clean"}, RecorderConfig{Link: Link{Class: "clean"}}
 	catchUp, standing := makeStall(400*millisecond, 16*millisecond), makeStall(400*millisecond, 20*millisecond)
 	for name, test := range map[string]struct {
@@ -193,6 +194,7 @@ func TestDriftComparesTheVoicesThatMustBeInStep(t *testing.T) {
 		"a lossy listener on stage": {RecorderConfig{Teacher: true, Link: badLink}, voiceScript{link: clean, getDelay: standing}, false},
 		"a stall in the audience":   {viewer, voiceScript{link: badLink, getDelay: catchUp}, true},
 		"an excused stall":          {viewer, voiceScript{link: stalledLink, getDelay: catchUp}, false},
+		"the failure of a core":     {teacherListener, voiceScript{link: clean, getDelay: catchUp, windows: []Window{coreFailure}}, false},
 		"no recovery after it":      {viewer, voiceScript{link: stalledLink, getDelay: standing}, true},
 	} {
 		m := evaluateVoices(test.listener, voiceScript{link: clean, getDelay: makeStall(0, 20*millisecond)}, test.script)[metricVoiceDrift]
@@ -276,5 +278,49 @@ func TestSettlingMayTakeSixTimesTheExcusedStalls(t *testing.T) {
 		if actual := summary.Groups[0].Measures[metricSettle].Durations.getQuantile(1); actual != test.expected {
 			t.Errorf("%s: settled after %v ms, expected %v", name, actual, test.expected)
 		}
+	}
+}
+
+func TestFailedCoreReplacesTheGapsAndTimesOfAHandoff(t *testing.T) {
+	for _, hasLostCore := range []bool{false, true} {
+		l := newLesson()
+		w := Window{Name: "kill", Targets: []string{"T15"}, Start: getInstant(grantTime + 0.1), End: getInstant(20), HasLostCore: hasLostCore}
+		l.student.faults, l.teacher.faults = []Window{w}, []Window{w}
+		l.teacher.deleteSteps(matchAudio(1, 0, grantTime+1.1))
+		l.student.delaySteps(400*millisecond, matchAudio(0, grantTime+0.2, 2*endTime))
+		record, summary := NewClassRecord("physics", l.media), new(Summary)
+		recorders := replayClients(l.getClients(), record, summary, false)
+		recorders[1].AddWindow(w) // The replay adds its windows before any frame has revealed the class's clock.
+		for _, r := range recorders {
+			r.Finish()
+		}
+		summary.AddAudit(record)
+		checks := Evaluate(summary, getLessonPolicy())
+		for _, id := range []metricID{metricCleanGaps, metricCleanHeard} {
+			if c := findCheck(t, checks, id); c.Passed != hasLostCore {
+				t.Errorf("core lost: %v: %+v", hasLostCore, c)
+			}
+		}
+	}
+}
+
+func TestBlackoutExcusesALateFirstWord(t *testing.T) {
+	for outageEnd, expected := range map[float64]bool{grantTime + 0.9: false, grantTime + 1: true} {
+		l := newLesson()
+		l.student.config.Link.Uplink = makeOutage(grantTime, outageEnd)
+		l.teacher.deleteSteps(matchAudio(1, 0, grantTime+1.2))
+		if c := findCheck(t, l.evaluateChecks(), metricCleanHeard); (c.ExcusedShare == 1) != expected {
+			t.Errorf("outage until %v s: expected excused = %v: %+v", outageEnd, expected, c)
+		}
+	}
+}
+
+func TestVideoAndAcknowledgementsNeedAQuorumToResume(t *testing.T) {
+	l := newFaultLesson(CohortAffected)
+	l.teacher.delaySteps(3*time.Second, matchAnswer(nodeFaultTime))
+	l.teacher.faults = append(l.teacher.faults,
+		Window{Name: "kill", Cohort: CohortNoQuorum, Targets: []string{"T12"}, Start: getInstant(nodeFaultTime), End: getInstant(17)})
+	if failed := l.listFailedFaultMetrics(); slices.Contains(failed, metrics[metricAnswersResumed].name) {
+		t.Errorf("%v failed without a quorum", failed)
 	}
 }
