@@ -204,7 +204,20 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
     }
     await teacher.clickButton("Previous page");
     await waitUntilSlide(watcher, BLUE, 3 / 4);
-    const slidePath = watcher.front.paths.find((path) => path.includes("/slides/")) as string;
+    // The first of the two is shown, and the second is prefetched.
+    await openFiles(
+      await takePhoto(teacher.page, "problem.jpg", "#ff00ff"),
+      await takePhoto(teacher.page, "solution.jpg", GREEN),
+    );
+    const encryptedPath = await waitUntil("the solution is prefetched", () =>
+      watcher.front.paths.find((path) => path.endsWith("/slides/10/encrypted")),
+    );
+    const slidePath = encryptedPath.replace("/encrypted", "");
+    assert.equal((await fetch(fixture.cluster.gateway_url + slidePath)).status, 404);
+    await waitUntilUploaded();
+    await teacher.clickButton("Next page");
+    await waitUntilSlide(watcher, GREEN, 3 / 4);
+    assert.ok(!watcher.front.paths.includes(slidePath), "the page fetched a slide that it had prefetched");
     assert.equal((await fetch(fixture.cluster.gateway_url + slidePath)).status, 200);
     await fixture.cluster.requestAsAdmin("PUT", `/v1/classes/${fixture.className}/people/watcher/ban`);
     await waitUntil(

@@ -3,6 +3,10 @@
 import { SLOT_COUNT } from "../shared/audio";
 import type { ClassEvent, EndReason } from "../shared/types";
 import { checkResponse } from "./join";
+import { type SlideAnnouncement, SlideLoader } from "./watch-slides";
+
+type GatewayEvent =
+  Exclude<ClassEvent, { type: "slide" }> | SlideAnnouncement | { type: "end"; reason: EndReason | "disconnected" };
 
 export interface WatchOptions {
   token: string;
@@ -54,25 +58,11 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
       close();
       handleEvent({ type: "disconnected" });
     };
-    /** Whether each slide has arrived, or is still being fetched. */
-    const slideStates = new Map<number, Promise<boolean>>();
-    const fetchSlide = (id: number) => {
-      const loadImage = async () => {
-        const slideResponse = await fetch(`${resourceUrl}/slides/${id}`);
-        if (slideResponse.ok) handleEvent({ type: "slide", id, image: await slideResponse.blob() });
-        return slideResponse.ok;
-      };
-      const previous = slideStates.get(id) ?? Promise.resolve(false);
-      slideStates.set(
-        id,
-        previous.then((hasArrived) => hasArrived || loadImage()).catch(() => false),
-      );
-    };
+    const slides = new SlideLoader(resourceUrl, (id, image) => handleEvent({ type: "slide", id, image }));
     events.onmessage = ({ data }) => {
-      const event: ClassEvent | { type: "end"; reason: EndReason | "disconnected" } = JSON.parse(data);
-      // The gateway announces a slide without its image, and only to the sessions that it has by then.
-      if (event.type === "slide") return fetchSlide(event.id);
-      if (event.type === "board" && event.slide !== undefined) fetchSlide(event.slide.id);
+      const event: GatewayEvent = JSON.parse(data);
+      if (event.type === "slide" || event.type === "encryptedSlide") return slides.handleAnnouncement(event);
+      if (event.type === "board" && event.slide !== undefined) slides.loadSlide(event.slide.id);
       if (event.type !== "end") return handleEvent(event);
       if (event.reason === "disconnected") return disconnect();
       close();
