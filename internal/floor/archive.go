@@ -4,13 +4,58 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
+
+// archivedClass is all that memory holds of an archived class.
+type archivedClass struct {
+	version    partVersion
+	endIndex   class.EventIndex
+	endStamp   timeline.ClassTime
+	firstFile  FileID
+	auditCount uint32
+}
+
+func (c *classState) getArchive() archivedClass {
+	return archivedClass{version: c.version, endIndex: c.head.Index, endStamp: c.final.Stamp, firstFile: c.firstFile, auditCount: c.auditCount}
+}
+
+// expandArchive returns the state that answers late requests and watches.
+func (s *Shard) expandArchive(id class.ID, archived *archivedClass) *classState {
+	state, ended := s.newClassState(id, link.Cores{}), class.State{Index: archived.endIndex, Stamp: archived.endStamp, Ended: true}
+	state.isArchived, state.final, state.head = true, ended, ended
+	state.version, state.firstFile, state.auditCount = archived.version, archived.firstFile, archived.auditCount
+	return state
+}
+
+// findClass returns a class for the entry being applied to change, or nil.
+func (s *Shard) findClass(id class.ID) *classState {
+	if archived, isArchived := s.archives[id]; isArchived {
+		delete(s.archives, id)
+		s.classes[id] = s.expandArchive(id, &archived)
+		s.expanded = append(s.expanded, s.classes[id])
+	}
+	return s.classes[id]
+}
+
+func (s *Shard) compactArchive(state *classState) {
+	delete(s.classes, state.id)
+	s.archives[state.id] = state.getArchive()
+}
+
+func (s *Shard) compactArchives() {
+	for _, state := range s.expanded {
+		s.compactArchive(state)
+	}
+	s.expanded = nil
+}
 
 // ListEndedClasses returns, in ascending order, the classes that have ended and are not archived yet.
 func (s *Shard) ListEndedClasses() []class.ID {
 	var ids []class.ID
 	for id, state := range s.classes {
-		if state.head.Ended && !state.isArchived {
+		if state.head.Ended {
 			ids = append(ids, id)
 		}
 	}
@@ -22,7 +67,7 @@ func (s *Shard) ListEndedClasses() []class.ID {
 func (s *Shard) applyArchivals(index uint64, batch *Batch, output Output) {
 	archiveAll := func(ids []class.ID, firstFile FileID) {
 		for _, id := range ids {
-			if state := s.classes[id]; state != nil && state.head.Ended && state.version.admitEntry(index) {
+			if state := s.findClass(id); state != nil && state.head.Ended && state.version.admitEntry(index) {
 				state.archiveClass(firstFile, output)
 			}
 		}
@@ -47,11 +92,8 @@ func (c *classState) archiveClass(firstFile FileID, output Output) {
 			}
 			return chunks
 		}})
-		ended := class.State{Index: c.head.Index, Stamp: c.final.Stamp, Ended: true}
-		*c = classState{
-			shard: c.shard, id: c.id, cores: c.cores, version: c.version, auditCount: c.auditCount, isArchived: true,
-			final: ended, head: ended, finalBoard: &encodedBoard{},
-		}
+		*c = *c.shard.expandArchive(c.id, new(c.getArchive()))
+		c.shard.expanded = append(c.shard.expanded, c)
 		output.NotifyEvent(c.id)
 	}
 	if firstFile > c.firstFile {
@@ -74,6 +116,6 @@ func (c *classState) deleteContent(command *Command, output Output) class.Answer
 
 // HasArchive reports whether this replica has archived the class of part, and has every file that part refers to.
 func (s *Shard) HasArchive(part *Part) bool {
-	state := s.classes[class.ID(part.ID)]
-	return state != nil && state.isArchived && state.version.changedIndex >= part.Index
+	archived, isArchived := s.archives[class.ID(part.ID)]
+	return isArchived && archived.version.changedIndex >= part.Index
 }

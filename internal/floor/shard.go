@@ -32,7 +32,11 @@ type StateMachine interface {
 
 // Shard holds the classes of one group. A class comes into existence with its first command.
 type Shard struct {
-	classes map[class.ID]*classState
+	// A class is in one of these. An archived one is in classes only while an entry that names it is applied.
+	classes  map[class.ID]*classState
+	archives map[class.ID]archivedClass
+	// expanded lists the archived classes that are in classes.
+	expanded []*classState
 	// conditions is that of the entry being applied.
 	conditions  Conditions
 	fileChanges []FileChange
@@ -40,11 +44,11 @@ type Shard struct {
 
 // NewShard returns a shard without classes.
 func NewShard() *Shard {
-	return &Shard{classes: make(map[class.ID]*classState)}
+	return &Shard{classes: make(map[class.ID]*classState), archives: make(map[class.ID]archivedClass)}
 }
 
 func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
-	if s.classes[id] == nil {
+	if s.findClass(id) == nil {
 		s.classes[id] = s.newClassState(id, cores)
 	}
 	return s.classes[id]
@@ -69,6 +73,7 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 		s.applyFileRead(index, origin, batch.Read, output)
 	}
 	s.applyArchivals(index, &batch, output)
+	s.compactArchives()
 	return nil
 }
 
@@ -89,6 +94,9 @@ func (s *Shard) PrepareSnapshot(id class.ID) Encoding { return s.readClass(id).p
 func (s *Shard) readClass(id class.ID) *classState {
 	if state := s.classes[id]; state != nil {
 		return state
+	}
+	if archived, isArchived := s.archives[id]; isArchived {
+		return s.expandArchive(id, &archived)
 	}
 	return s.newClassState(id, link.Cores{})
 }

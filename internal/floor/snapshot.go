@@ -70,6 +70,11 @@ func (s *Shard) ListParts(afterIndex uint64) []PartID {
 			ids = append(ids, PartID(id))
 		}
 	}
+	for id, archived := range s.archives {
+		if archived.version.changedIndex > afterIndex {
+			ids = append(ids, PartID(id))
+		}
+	}
 	slices.Sort(ids)
 	return ids
 }
@@ -84,7 +89,7 @@ func (s *Shard) EncodePart(id PartID) Part {
 
 // PreparePart is EncodePart in steps. The Encoding yields the part's Data.
 func (s *Shard) PreparePart(id PartID) (Part, Encoding) {
-	state := s.classes[class.ID(id)]
+	state := s.readClass(class.ID(id))
 	return Part{ID: id, Index: state.version.changedIndex}, state.prepareFinalState(EncodeBody(state.takeSnapshot()))
 }
 
@@ -105,15 +110,19 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 	if err != nil {
 		return nil, fmt.Errorf("restore class %d: %w", part.ID, err)
 	}
-	state.version = partVersion{changedIndex: part.Index, restoredIndex: part.Index}
+	state.id, state.version = class.ID(part.ID), partVersion{changedIndex: part.Index, restoredIndex: part.Index}
 	return func() bool {
-		if current := s.classes[class.ID(part.ID)]; current != nil && current.version.changedIndex > part.Index {
+		if s.readClass(class.ID(part.ID)).version.changedIndex > part.Index {
 			return false
 		}
 		if state.firstFile != 0 {
 			state.changeFiles(FileChange{DeleteBelow: state.firstFile})
 		}
-		s.classes[class.ID(part.ID)] = state
+		s.classes[state.id] = state
+		delete(s.archives, state.id)
+		if state.isArchived {
+			s.compactArchive(state)
+		}
 		return true
 	}, nil
 }

@@ -199,7 +199,9 @@ func TestReportSaysWhenVisitsMayBeLost(t *testing.T) {
 		var clock timeline.Clock
 		clock.Adjust(0, 0)
 		startVisit := func(relay *frontend, conn link.ConnID, user class.UserID) {
-			relay.host.Call(func(now timeline.Instant) { relay.StartVisit(now, conn, &link.Identity{Class: testRoute, User: user}, &clock) })
+			relay.host.Call(func(now timeline.Instant) {
+				relay.StartVisit(now, conn, &link.Identity{Class: testRoute, User: user}, &clock)
+			})
 		}
 		gateway, first, second := c.addGateway(100), c.addFrontend(200), c.addFrontend(201)
 		// A relay's heartbeats advance its client. Here a watch does.
