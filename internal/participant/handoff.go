@@ -6,7 +6,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant/playout"
-	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -142,7 +141,7 @@ func (p *Participant) setPhase(now timeline.Instant, phase Phase) {
 // probeUplink measures the uplink while it is still idle, so that the first words and the first
 // keyframe are sent with the redundancy that it allows.
 func (p *Participant) probeUplink(now timeline.Instant) {
-	if source := p.routes.getSource(); p.routes.isOnCore() && source.Session != nil && source.Session.Path.GetCapacity() < stream.WideUplink {
+	if source := p.routes.getSource(); p.routes.isOnCore() && source.Session != nil && source.Session.IsNarrow() {
 		if source.Session.ProbeCapacity(now) {
 			source.RequestFlush()
 		}

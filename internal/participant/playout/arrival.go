@@ -3,6 +3,7 @@ package playout
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -15,7 +16,7 @@ const (
 	arrivalMargin = wire.AudioFrameDuration
 )
 
-// arrivalMeter estimates the age at which one voice's frames arrive.
+// arrivalMeter estimates the age at which one track's frames arrive.
 type arrivalMeter struct {
 	// usual is the age of a frame that needs no repair, and tail the age that few frames exceed.
 	usual, tail time.Duration
@@ -33,14 +34,34 @@ func (m *arrivalMeter) addSample(age time.Duration) {
 		// The second term lets the tail forget a first sample that was late.
 		m.tail -= max(tailFall, (m.tail-age)/time.Duration(m.sampleCount))
 	}
-	m.tail = min(m.tail, maxStageTarget)
+	m.tail = min(m.tail, maxStageTarget+maxVideoLateness)
 }
 
-// getTarget returns the delay that the voice needs. It covers the tail only up to ceiling, beyond which
-// occasional stalls cost a conversation less than a standing delay does.
-func (m *arrivalMeter) getTarget(ceiling time.Duration) time.Duration {
-	if m.sampleCount == 0 {
+// pathMeter measures the path from one publisher.
+type pathMeter struct {
+	grant        class.EventIndex
+	audio, video arrivalMeter
+}
+
+func (m *pathMeter) addFrame(frame *wire.Frame, age time.Duration) {
+	if frame.Stream.Grant > m.grant {
+		*m = pathMeter{grant: frame.Stream.Grant}
+	}
+	switch {
+	case frame.Stream.Grant < m.grant:
+	case frame.IsAudio():
+		m.audio.addSample(age)
+	case !frame.IsScreen:
+		m.video.addSample(age)
+	}
+}
+
+// getTarget returns the delay at which the voice rarely stalls and its picture is in step. It covers the tails only up
+// to ceiling, beyond which occasional stalls cost a conversation less than a standing delay does.
+func (m *pathMeter) getTarget(ceiling time.Duration) time.Duration {
+	if m.audio.sampleCount == 0 {
 		return ceiling
 	}
-	return max(min(m.tail+arrivalMargin, ceiling), m.usual+arrivalMargin)
+	tail := max(m.audio.tail+arrivalMargin, m.video.tail-maxVideoLateness)
+	return max(min(tail, ceiling), m.audio.usual+arrivalMargin)
 }

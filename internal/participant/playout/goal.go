@@ -43,7 +43,7 @@ func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duratio
 	clean, lossy := minStageTarget, goal.Ceiling
 	if !isStage {
 		lossy = maxAudienceTarget - outputDelay
-		clean = min(max(p.voices[0].arrivals.usual+repairAllowance+link.roundTripTime, minAudienceTarget), lossy)
+		clean = min(max(p.voices[0].path.audio.usual+repairAllowance+link.roundTripTime, minAudienceTarget), lossy)
 	} else if link.isNarrow() {
 		lossy = narrowStageTarget - outputDelay
 	}
@@ -64,9 +64,6 @@ const (
 	// initialScore lets a joiner on a lossy link adapt one period sooner.
 	initialScore = 1.0
 
-	// narrowCapacity is the estimate below which a downlink cannot carry the stage's redundancy. An
-	// estimate is a lower bound, so it is set below 1 Mbit/s.
-	narrowCapacity = 850 * congestion.Kbps
 	// narrowTimeout outlasts the dip of an estimate after an overload.
 	narrowTimeout = 6 * time.Second
 )
@@ -93,7 +90,7 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 		m.score, m.periodEnd = initialScore, now.Add(lossPeriod)
 	}
 	m.now, m.roundTripTime = now, sample.RoundTripTime
-	if sample.Capacity >= narrowCapacity {
+	if sample.Capacity >= congestion.WideCapacity {
 		m.wideAt = now
 	}
 	m.packetCount += sample.PacketCount

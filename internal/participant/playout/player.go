@@ -49,6 +49,8 @@ type Player struct {
 	position timeline.ClassTime
 	voices   [class.SlotCount]voice
 	pictures [class.SlotCount]picture
+	// inStepCount is the number of video frames shown since the last late one.
+	inStepCount int
 
 	// No audio before startPosition plays. hasStarted is set by the teacher's first frame, which was due at firstDueAt.
 	startPosition timeline.ClassTime
@@ -85,7 +87,7 @@ func (p *Player) GetDeadline() time.Duration {
 	delay, earliest := p.classNow.Sub(p.lead.position), p.goal.Ceiling
 	for slot := range p.voices {
 		if v := &p.voices[slot]; v.state != voiceIdle {
-			earliest = min(earliest, v.arrivals.getTarget(p.goal.Ceiling))
+			earliest = min(earliest, v.path.getTarget(p.goal.Ceiling))
 		}
 	}
 	return max(earliest, min(p.goal.Target, delay), delay-catchUpLead)
@@ -99,15 +101,17 @@ func (p *Player) Rewind() { *p = Player{output: p.output, gate: p.gate} }
 
 // HandleFrame queues frame.
 func (p *Player) HandleFrame(now timeline.Instant, frame *wire.Frame) {
-	switch slot := frame.Stream.Slot; {
-	case !p.gate.recordFrame(frame):
-	case frame.IsAudio():
-		p.voices[slot].addFrame(frame)
-		if p.position != 0 && frame.Capture >= p.measuredFrom {
-			p.voices[slot].measureArrival(frame, p.classNow.Add(now.Sub(p.updatedAt)))
-		}
-	default:
-		p.pictures[slot].addFrame(frame)
+	if !p.gate.recordFrame(frame) {
+		return
+	}
+	v := &p.voices[frame.Stream.Slot]
+	if frame.IsAudio() {
+		v.addFrame(frame)
+	} else {
+		p.pictures[frame.Stream.Slot].addFrame(frame)
+	}
+	if p.position != 0 && frame.Capture >= p.measuredFrom {
+		v.path.addFrame(frame, p.classNow.Add(now.Sub(p.updatedAt)).Sub(frame.Capture))
 	}
 }
 
@@ -120,7 +124,7 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 	if goal.IsStage && !p.goal.IsStage {
 		p.measuredFrom = classNow
 		for slot := range p.voices {
-			p.voices[slot].arrivals = arrivalMeter{}
+			p.voices[slot].path = pathMeter{}
 		}
 	}
 	elapsed := min(now.Sub(p.updatedAt), maxStep)

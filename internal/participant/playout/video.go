@@ -11,9 +11,11 @@ import (
 
 const (
 	// maxVideoLateness is how far a picture may trail its voice. A later frame is only decoded.
-	maxVideoLateness = 110 * time.Millisecond
-	// maxStillTime is how long a picture may stand still before a later frame is shown all the same.
-	maxStillTime = 300 * time.Millisecond
+	maxVideoLateness = 120 * time.Millisecond
+	// A late frame is shown all the same to end a freeze of minFreeze, if inStepCountPerLateFrame frames were in step
+	// since the last one, and in any case after maxFreeze. Many late frames in a row would show lips out of step.
+	minFreeze, maxFreeze    = 400 * time.Millisecond, 3 * time.Second
+	inStepCountPerLateFrame = 150
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
 	grantTimeout = time.Second
 )
@@ -22,6 +24,7 @@ const (
 type decoder struct {
 	stream       wire.StreamID
 	lastSequence uint32
+	lastCapture  timeline.ClassTime
 	// reference is the last frame that was not discardable, valid if hasReference is set.
 	reference    uint32
 	hasReference bool
@@ -33,10 +36,14 @@ func (d *decoder) accept(frame *wire.Frame) bool {
 	if isSameStream && int32(frame.Sequence-d.lastSequence) <= 0 {
 		return false
 	}
+	if d.hasReference && !isSameStream && frame.Capture <= d.lastCapture {
+		// A new parent has resent a keyframe of the publisher's previous session.
+		return false
+	}
 	if !frame.IsKeyframe() && (!isSameStream || frame.Sequence-uint32(frame.ReferenceDistance) != d.reference) {
 		return false
 	}
-	d.stream, d.lastSequence = frame.Stream, frame.Sequence
+	d.stream, d.lastSequence, d.lastCapture = frame.Stream, frame.Sequence, frame.Capture
 	if !frame.Discardable {
 		d.reference, d.hasReference = frame.Sequence, true
 	}
@@ -77,13 +84,29 @@ func (p *Player) advancePicture(now timeline.Instant, slot class.Slot) {
 		if decision == admissionDiscard || !picture.decoders[frame.Stream.Track.GetLayer()].accept(frame) {
 			continue
 		}
-		isInStep := lateness <= maxVideoLateness || position.Sub(picture.shownAt) >= maxStillTime
-		// A late picture of a screen is still better than the one before it.
-		isOnTime := isInStep && p.classNow.Sub(frame.Capture) <= MaxDelay+expiryTolerance || frame.IsScreen
-		display := decision == admissionPlay && isOnTime && frame.Capture > picture.shownCapture
+		display := decision == admissionPlay && frame.Capture > picture.shownCapture && p.acceptTiming(frame)
 		if display {
 			picture.shownCapture, picture.shownAt = frame.Capture, position
 		}
 		p.output.PlayVideo(now, frame, display)
 	}
+}
+
+// acceptTiming reports whether frame is to be shown at its present lateness, and if so counts it.
+func (p *Player) acceptTiming(frame *wire.Frame) bool {
+	v := &p.voices[frame.Stream.Slot]
+	freeze := v.position.Sub(p.pictures[frame.Stream.Slot].shownAt)
+	switch {
+	case frame.IsScreen:
+		// A late picture of a screen is still better than the one before it.
+	case p.classNow.Sub(frame.Capture) > MaxDelay+expiryTolerance:
+		return false
+	case v.getLateness(frame.Capture, p.classNow) <= maxVideoLateness:
+		p.inStepCount++
+	case freeze >= minFreeze && p.inStepCount >= inStepCountPerLateFrame || freeze >= maxFreeze:
+		p.inStepCount = 0
+	default:
+		return false
+	}
+	return true
 }

@@ -15,6 +15,8 @@ const (
 	expiryTolerance = wire.AudioFrameDuration + 5*time.Millisecond
 	// Audio is sent before video, so video that is maxVideoLead ahead of all audio means a closed microphone.
 	maxVideoLead = 300 * time.Millisecond
+	// historyLength frames cover maxVideoLateness at any rate.
+	historyLength = 16
 	// startTransit is the age at which the newest frames of a healthy queue have arrived.
 	startTransit = 250 * time.Millisecond
 	startTimeout = 400 * time.Millisecond
@@ -34,15 +36,15 @@ const (
 // voice is the audio of one slot. Its position is never ahead of the player's lead.
 type voice struct {
 	cursor
-	state    voiceState
-	frames   ring.Queue[wire.Frame]
-	arrivals arrivalMeter
-	// grant is that of the frames that arrivals describes.
-	grant class.EventIndex
+	state  voiceState
+	frames ring.Queue[wire.Frame]
+	path   pathMeter
 	// The last frame that was played, trimmed or discarded.
 	lastStream   wire.StreamID
 	lastSequence uint32
 	lastCapture  timeline.ClassTime
+	// delays holds those of the last frames, indexed by getHistoryIndex.
+	delays [historyLength]time.Duration
 	// mayTrim is set by a silent frame, and cleared by speech and by a trim. So a pause stays a pause.
 	mayTrim bool
 	// missedCount counts the sequence numbers that were passed over.
@@ -57,23 +59,30 @@ func (v *voice) addFrame(frame *wire.Frame) {
 	}
 }
 
-func (v *voice) measureArrival(frame *wire.Frame, classNow timeline.ClassTime) {
-	if frame.Stream.Grant > v.grant {
-		v.grant, v.arrivals = frame.Stream.Grant, arrivalMeter{}
-	}
-	if frame.Stream.Grant == v.grant {
-		v.arrivals.addSample(classNow.Sub(frame.Capture))
-	}
-}
-
 func (v *voice) dropFramesBefore(capture timeline.ClassTime) {
 	for v.frames.Len() > 0 && v.frames.Front().Capture < capture {
 		v.frames.Pop()
 	}
 }
 
-func (v *voice) popFrame() {
+func getHistoryIndex(capture timeline.ClassTime) int {
+	return int(capture.Sub(0) / wire.AudioFrameDuration % historyLength)
+}
+
+// getLateness returns how long ago the voice passed capture. A stall or a change of the rate makes that differ
+// from the distance to its position.
+func (v *voice) getLateness(capture, classNow timeline.ClassTime) time.Duration {
+	distance := v.position.Sub(capture)
+	if v.state == voiceIdle || distance < wire.AudioFrameDuration || distance >= (historyLength-2)*wire.AudioFrameDuration {
+		return distance
+	}
+	return classNow.Sub(capture) - v.delays[getHistoryIndex(capture)]
+}
+
+// popFrame removes the first frame, which begins at classNow.
+func (v *voice) popFrame(classNow timeline.ClassTime) {
 	frame := v.frames.Front()
+	v.delays[getHistoryIndex(frame.Capture)] = classNow.Sub(frame.Capture)
 	if frame.Stream == v.lastStream && v.lastCapture != 0 {
 		v.missedCount += uint32(max(int32(frame.Sequence-v.lastSequence-1), 0))
 	}
@@ -112,7 +121,7 @@ func (v *voice) hasContiguousStart(delay time.Duration) bool {
 
 // getTargetPosition returns where v should be.
 func (p *Player) getTargetPosition(v *voice) timeline.ClassTime {
-	return min(p.lead.position, p.classNow.Add(-v.arrivals.getTarget(p.goal.Ceiling)))
+	return min(p.lead.position, p.classNow.Add(-v.path.getTarget(p.goal.Ceiling)))
 }
 
 // getReach returns how far v may move in elapsed. It takes v back to a frame that has arrived behind it.
@@ -161,7 +170,7 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 			p.output.PlayAudio(now, frame, v.rate)
 		}
 		mayTrim := isPlayed && frame.Silent
-		v.popFrame()
+		v.popFrame(p.classNow)
 		v.mayTrim = mayTrim
 	}
 	if p.expectsAudio(slot, oldest) {
@@ -219,7 +228,7 @@ func (p *Player) trimSilence() {
 	}
 	for slot := range p.voices {
 		if v := &p.voices[slot]; v.canTrim() && p.getTargetPosition(v).Sub(v.position) >= wire.AudioFrameDuration {
-			v.popFrame()
+			v.popFrame(p.classNow)
 			v.position = v.position.Add(wire.AudioFrameDuration)
 			if v.frames.Len() == 0 {
 				v.state = voiceWaiting
