@@ -284,7 +284,13 @@ func TestSettlingMayTakeSixTimesTheExcusedStalls(t *testing.T) {
 func TestFailedCoreReplacesTheGapsAndTimesOfAHandoff(t *testing.T) {
 	for _, hasLostCore := range []bool{false, true} {
 		l := newLesson()
-		w := Window{Name: "kill", Targets: []string{"T15"}, Start: getInstant(grantTime + 0.1), End: getInstant(20), HasLostCore: hasLostCore}
+		w := Window{
+			Name:        "kill",
+			Targets:     []string{"T15"},
+			Start:       getInstant(grantTime + 0.1),
+			End:         getInstant(20),
+			HasLostCore: hasLostCore,
+		}
 		l.student.faults, l.teacher.faults = []Window{w}, []Window{w}
 		l.teacher.deleteSteps(matchAudio(1, 0, grantTime+1.1))
 		l.student.delaySteps(400*millisecond, matchAudio(0, grantTime+0.2, 2*endTime))

@@ -141,7 +141,8 @@ func TestWindowsPoolByKindAndLargeCohortsAlsoDecideAlone(t *testing.T) {
 		}
 		checks := Evaluate(&summary, Policy{Enforce: []Rule{{Target: "T13", Metrics: []string{"displaced_teacher_audio_on_time"}}}})
 		pool := checks[slices.IndexFunc(checks, func(c Check) bool { return c.Enforced && c.Window == "faults of T13: affected" })]
-		if HavePassed(checks) != expected || pool.Verdict != Pass || pool.IndependentCount != viewerCount+1000 {
+		failsItsRun := slices.ContainsFunc(checks, func(c Check) bool { return c.HasFailed() && c.PerRun })
+		if HavePassed(checks) != expected || failsItsRun == expected || pool.Verdict != Pass || pool.IndependentCount != viewerCount+1000 {
 			t.Errorf("cohort of %d: expected HavePassed = %v and a pool that passes: %+v", viewerCount, expected, pool)
 		}
 	}
