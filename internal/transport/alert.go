@@ -84,6 +84,16 @@ func (k *alertKeys) sealCloseNotify() []byte {
 	return datagram
 }
 
+// encodeHandshakeFailure returns the datagram of a fatal alert before any keys exist.
+func encodeHandshakeFailure() []byte {
+	record := &recordlayer.RecordLayer{
+		Header:  recordlayer.Header{Version: protocol.Version1_2, SequenceNumber: closeSequenceNumber},
+		Content: &alert.Alert{Level: alert.Fatal, Description: alert.HandshakeFailure},
+	}
+	datagram, _ := record.Marshal() // The library accepts these constants.
+	return datagram
+}
+
 // isClosingAlert reports whether datagram is the peer's authentic close_notify or fatal alert.
 func (k *alertKeys) isClosingAlert(datagram []byte) bool {
 	// Header, explicit nonce, level and description, tag.

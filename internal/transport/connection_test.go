@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/dtls/v3/pkg/protocol/handshake"
+
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/udp"
@@ -148,6 +150,27 @@ func TestHandshakesCompleteAt40PercentLoss(t *testing.T) {
 	for range connectionCount {
 		client.events.expectEvent(t, eventOpen)
 		server.events.expectEvent(t, eventOpen)
+	}
+}
+
+func TestDialFailsWhenTheServerHasForgottenItsHandshake(t *testing.T) {
+	server := startServer(t, ServerConfig{})
+	var hasSecondFlight, hasForgotten atomic.Bool
+	client := startFilteredClient(t, func(isOutbound bool, datagram []byte) bool {
+		if isOutbound && startsWithMessage(datagram, handshake.TypeCertificate) {
+			hasSecondFlight.Store(true)
+		}
+		return !hasSecondFlight.Load() || hasForgotten.Load()
+	})
+	target, _ := server.issueTicket(getFingerprint(client.certificate))
+	client.dialTarget(target, DialConfig{})
+	waitUntil(t, "the client has sent its second flight", hasSecondFlight.Load)
+	loop := server.loops[0]
+	callOnLoop(t, loop.acceptor, func() { loop.closeConnection(loop.acceptor.firstConnection, notifyMachine) })
+	hasForgotten.Store(true)
+	start := time.Now()
+	if client.events.expectEvent(t, eventClose); time.Since(start) > client.setupTimeout/2 {
+		t.Errorf("the dial failed after %v, expected well before its timeout of %v", time.Since(start), client.setupTimeout)
 	}
 }
 

@@ -74,6 +74,7 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 	}
 	if c.state == stateChecking && (c.kind == kindDialed || !startsWithMessage(datagram, handshake.TypeClientHello)) {
 		l.countDrop(DropNotOpen)
+		l.abortUnknownHandshake(c, packet)
 		return
 	}
 	if c.kind == kindAccepted {
@@ -92,6 +93,17 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 	}
 	if c.state != stateHandshaking || !c.setup.pipe.offerDatagram(datagram) {
 		l.countDrop(DropHandshakeLimit)
+	}
+}
+
+// abortUnknownHandshake answers a client's second flight on a session that has had no ClientHello. The client began its
+// handshake with a process that has since restarted, and would otherwise repeat the flight until its timeout.
+func (l *Loop) abortUnknownHandshake(c *connection, packet *udp.Packet) {
+	if c.kind != kindAccepted || !startsWithMessage(packet.Payload, handshake.TypeCertificate) || !slices.Contains(c.addresses, packet.Remote) {
+		return
+	}
+	if datagram := encodeHandshakeFailure(); len(datagram) <= len(packet.Payload) {
+		l.sendPacket(udp.Message{Socket: l.listener, Remote: packet.Remote, Local: packet.Local}, datagram, 1)
 	}
 }
 

@@ -35,6 +35,7 @@ const (
 	flightServerFinished
 	flightCloseAlert
 	flightAddressNotice
+	flightHandshakeFailure
 )
 
 // flightShapes gives each flight's UDP payload size, its copies per transmission, and the interval at
@@ -43,14 +44,15 @@ var flightShapes = [...]struct {
 	size, copyCount int
 	interval        time.Duration
 }{
-	flightCheck:          {280, 1, 50 * time.Millisecond},
-	flightCheckResponse:  {64, 1, 0},
-	flightClientHello:    {170, 2, 100 * time.Millisecond},
-	flightServerHello:    {700, 2, 100 * time.Millisecond}, // The amplification limit allows two of three copies.
-	flightClientFinished: {560, 2, 100 * time.Millisecond},
-	flightServerFinished: {75, 3, 100 * time.Millisecond},
-	flightCloseAlert:     {39, 3, 0},
-	flightAddressNotice:  {srtpOverhead, 3, 0},
+	flightCheck:            {280, 1, 50 * time.Millisecond},
+	flightCheckResponse:    {64, 1, 0},
+	flightClientHello:      {170, 2, 100 * time.Millisecond},
+	flightServerHello:      {700, 2, 100 * time.Millisecond}, // The amplification limit allows two of three copies.
+	flightClientFinished:   {560, 2, 100 * time.Millisecond},
+	flightServerFinished:   {75, 3, 100 * time.Millisecond},
+	flightCloseAlert:       {39, 3, 0},
+	flightAddressNotice:    {srtpOverhead, 3, 0},
+	flightHandshakeFailure: {15, 1, 0},
 }
 
 // handshake is an endpoint's progress through the flights.
@@ -67,8 +69,8 @@ type handshake struct {
 
 // beginFlight sends f and repeats it until the handshake moves on.
 func (e *endpoint) beginFlight(f flight) {
-	// The first flight needs no state at the acceptor, so it finds a node that starts during the dial.
-	if f == flightCheck && (e.peer == nil || e.peer.host.isStopped) {
+	// A dialer's checks need no state at the acceptor, so they find a node that starts or restarts during the dial.
+	if e.identity == nil && (e.peer == nil || e.peer.host.isStopped) {
 		if host := e.selectAcceptorHost(); host != nil {
 			e.attachAcceptor(host)
 		}
@@ -130,13 +132,15 @@ func (e *endpoint) receiveFlight(f flight) {
 	}
 	e.lastArrival = now
 	switch {
-	case f == flightCloseAlert && e.state == stateOpen:
+	case f == flightCloseAlert && e.state == stateOpen, f == flightHandshakeFailure && e.state == stateHandshaking:
 		e.failConnection()
 	case f == flightCheck:
 		e.sendFlight(flightCheckResponse)
 	case f == flightClientHello && h.current == flightCheck:
 		h.end = now + DialTimeout
 		e.answerHello()
+	case f == flightClientFinished && h.current == flightCheck:
+		e.sendFlight(flightHandshakeFailure)
 	case f == flightClientFinished && e.state == stateOpen:
 		e.sendFlight(flightServerFinished)
 	case f == flightClientFinished:
