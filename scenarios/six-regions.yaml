@@ -2,6 +2,7 @@
 # for clients. The faults are those that can be injected from outside: a machine is destroyed, one is paused,
 # one is cut off, two regions lose their link, and a region's servers are lost. See docs/scale.md.
 seed: 1
+suite: {seeds: 150, viewers: 300}
 duration: 78s
 
 cluster:

@@ -155,8 +155,8 @@ func (e *frameEvaluator) observeDelay(f *expectedFrame) (isTrailing bool) {
 			s.baseDelay = s.delay
 		}
 		// A voice that does not recover has a standing delay, which is drift.
-		frameCount := (delay-s.baseDelay)/(wire.AudioFrameDuration-recoveryStep) + 1
-		s.trailsUntil = f.Capture.Add(frameCount * wire.AudioFrameDuration)
+		frameCount := int((delay-s.baseDelay)/(wire.AudioFrameDuration-recoveryStep)) + 1
+		s.trailsUntil = f.Capture.Add(time.Duration(frameCount) * wire.AudioFrameDuration)
 	}
 	if delay <= s.baseDelay+recoveryTolerance {
 		s.trailsUntil = 0

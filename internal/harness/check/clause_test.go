@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -26,11 +27,12 @@ func getSteadyDelay(int) time.Duration { return 200 * millisecond }
 
 func TestDelayFromAPauseCountsOnlyUntilItIsRemoved(t *testing.T) {
 	stallInSpeech := addStall(getSteadyDelay, 100, 400*millisecond)
+	riseInPause := func(index int) time.Duration { return time.Duration(200+90*min(index/98, 1)) * millisecond }
 	for name, test := range map[string]struct {
 		script   voiceScript
 		expected uint64
 	}{
-		"within the deadline, before a stall": {voiceScript{pause: [2]int{90, 99}, getDelay: addStall(stallInSpeech, 98, 90*millisecond)}, 20},
+		"within the deadline, before a stall": {voiceScript{pause: [2]int{90, 99}, getDelay: addStall(riseInPause, 100, 400*millisecond)}, 20},
 		"while recovering from a stall":       {voiceScript{pause: [2]int{130, 131}, getDelay: addStall(stallInSpeech, 130, 44*millisecond)}, 23},
 	} {
 		test.script.link = badLink
@@ -138,10 +140,12 @@ func TestNarrowLinkSettlesWithinItsDeadline(t *testing.T) {
 	}
 }
 
-func TestTeacherAudioCountsByItselfInAHandoffDown(t *testing.T) {
-	l := newLesson()
-	l.student.deleteSteps(matchAudio(0, 20, 20.1))
-	expectVerdict(t, "loss after the release", l, metricStageTeacherAudio, false)
+func TestTeacherAudioCountsByItselfOnStageAndInAHandoff(t *testing.T) {
+	for at, expected := range map[float64]bool{8: true, 17: false, 20: false} {
+		l := newLesson()
+		l.student.deleteSteps(matchAudio(0, at, at+0.1))
+		expectVerdict(t, fmt.Sprint("loss at second ", at), l, metricStageTeacherAudio, expected)
+	}
 }
 
 func TestPendingAnswerToALaterTapAnswersTheFirst(t *testing.T) {
