@@ -3,6 +3,7 @@ module zuhra.academy/classroom
 go 1.26.8
 
 require (
+	codeberg.org/go-pdf/fpdf v0.12.0
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/disintegration/imaging v1.6.2
 	github.com/prometheus/common v0.72.0

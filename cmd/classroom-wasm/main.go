@@ -29,6 +29,7 @@ const outputDelay = 50 * time.Millisecond
 var (
 	config  participant.Config
 	machine *participant.Participant
+	sink    = output{model: view.Model{Emit: emitEvent}}
 	// input holds the arguments of the current call.
 	input []byte
 	// boardOperation is the argument of the next submit.
@@ -55,7 +56,8 @@ func reserveInput(size uint32) *byte {
 // setClass sets the class's route, before start.
 //
 //go:wasmexport setClass
-func setClass(id, shard, primaryCore, secondaryCore, spareCore, startUnixSeconds uint32) {
+func setClass(id, shard, primaryCore, secondaryCore, spareCore, startUnixSeconds uint32, isScheduled bool) {
+	config.IsScheduled = isScheduled
 	config.Identity.Class = link.ClassRoute{
 		ID:               class.ID(id),
 		Shard:            uint8(shard),
@@ -91,7 +93,7 @@ func start(layerCount int32, students bool) {
 	config.HandleSlide = func(_ timeline.Instant, id class.SlideID, image []byte) {
 		emitFrameEvent(view.EncodeSlideEvent(id), image)
 	}
-	machine = participant.New(config, &network{}, &output{model: view.Model{Emit: emitEvent}})
+	machine = participant.New(config, &network{}, &sink)
 }
 
 //go:wasmexport advance
@@ -206,10 +208,12 @@ func setVideoPreference(now float64, layerCount int32, students bool) {
 	machine.SetVideoPreference(timeline.Instant(now), participant.VideoPreference{LayerCount: int(layerCount), Students: students})
 }
 
-// emitStatus emits a "status" event.
+// emitStatus emits a "status" event, after "lifecycle" and "microphones" if they have changed.
 //
 //go:wasmexport emitStatus
-func emitStatus(now float64) { writeStatus(machine.GetStatus(timeline.Instant(now))) }
+func emitStatus(now float64) {
+	sink.emitStatus(timeline.Instant(now), machine.GetStatus(timeline.Instant(now)))
+}
 
 //go:wasmexport close
 func closeParticipant(now float64) { machine.Close(timeline.Instant(now)) }

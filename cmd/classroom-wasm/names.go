@@ -51,6 +51,12 @@ var (
 		class.RequestHideQuestion:     "hideQuestion",
 		class.RequestDismissQuestion:  "dismissQuestion",
 		class.RequestDismissQuestions: "dismissQuestions",
+		class.RequestCancelQuiz:       "cancelQuiz",
+
+		class.RequestStart:        "startClass",
+		class.RequestReadHand:     "readHand",
+		class.RequestFindStudents: "findStudents",
+		class.RequestListBans:     "listBans",
 	}
 	boardOperationNames = []string{
 		class.BoardDraw:     "draw",

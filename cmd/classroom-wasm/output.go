@@ -13,11 +13,13 @@ import (
 // output implements participant.Output with events to the host. It keeps the class's state, so that
 // the host draws what it is told and needs no stage or whiteboard logic.
 type output struct {
-	model  view.Model
-	screen view.Screen
+	model    view.Model
+	screen   view.Screen
+	presence view.Presence
 }
 
-func (o *output) PlayAudio(_ timeline.Instant, frame *wire.Frame, rate float64) {
+func (o *output) PlayAudio(now timeline.Instant, frame *wire.Frame, rate float64) {
+	o.presence.RecordAudio(now, frame)
 	if o.screen.RecordAudio(frame) {
 		emitEvent(o.screen.EncodeEvent())
 	}
@@ -106,7 +108,8 @@ func (o *output) HandlePhase(_ timeline.Instant, phase participant.Phase) {
 	emitEvent(w.EndEvent())
 }
 
-func writeStatus(status participant.Status) {
+func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
+	o.presence.Update(now, status.Lifecycle, &o.model.State.Stage, emitEvent)
 	w := beginEvent("status")
 	w.WriteString("phase", view.GetName(phaseNames, status.Phase))
 	w.WriteDecimal("delayMs", status.Delay.Seconds()*1000)
@@ -115,6 +118,8 @@ func writeStatus(status participant.Status) {
 	w.WriteDecimal("roundTripTimeMs", status.RoundTripTime.Seconds()*1000)
 	w.WriteDecimal("lossRate", status.LossRate)
 	w.WriteInt("handCount", int64(status.HandCount))
+	w.WriteBool("hasQuorum", status.HasQuorum)
+	w.WriteBool("hasGrant", status.HasGrant)
 	w.WriteInt("viewerCount", int64(status.ViewerCount))
 	w.WriteInt("onTimeCount", int64(status.OnTimeCount))
 	emitEvent(w.EndEvent())

@@ -205,7 +205,7 @@ func startPlayer(t *testing.T, url, token string) (checker *recordingChecker, lo
 	go func() {
 		defer response.Body.Close()
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-			for _, part := range []string{`"type":"stage"`, `"type":"draw"`, `"id":"7"`, `"reason":"removed"`, `"reason":"replaced"`, `"reason":"classEnded"`} {
+			for _, part := range []string{`"type":"stage"`, `"type":"draw"`, `"id":"7"`, `"reason":"banned"`, `"reason":"replaced"`, `"reason":"classEnded"`} {
 				if strings.HasPrefix(lines.Text(), "data: {") && strings.Contains(lines.Text(), part) {
 					checker.addCount(part)
 				}
@@ -268,7 +268,7 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	best.waitForCount(t, `"type":"stage"`, 3)
 
 	requireSuccess(t, teacher.BanStudent(ctx, "banned"))
-	banned.waitForCount(t, `"reason":"removed"`, 1)
+	banned.waitForCount(t, `"reason":"banned"`, 1)
 	// Layer 1 has no feed yet, so the ban must come from a snapshot.
 	if status, _, reply := sendEndpointRequest(t, http.MethodPost, url+"?layer=1", issueToken(auth.RoleStudent, "banned"), "application/sdp", createOffer(t, newPlayerPeer(t))); status != http.StatusForbidden {
 		t.Errorf("a banned student got status %d, %s", status, reply)

@@ -102,6 +102,7 @@ func (r *Reply) GetIdentity() link.Identity {
 // renewals to r on its goroutine.
 func (r *Reply) GetParticipantConfig(video participant.VideoPreference) participant.Config {
 	config := participant.Config{Identity: r.GetIdentity(), Video: video, HandleRenewal: r.applyRenewal}
+	config.IsScheduled = !r.Class.ScheduledStart.IsZero()
 	config.RelayDomains = make(map[link.NodeID]link.Domain, len(r.Relays))
 	for _, relay := range r.Relays {
 		config.Relays = append(config.Relays, relay.Node)
@@ -185,6 +186,8 @@ const (
 	CodeInvalidRequest = "invalid_request"
 	CodeInvalidToken   = "invalid_token"
 	CodeForbidden      = "forbidden"
+	CodeBanned         = "banned"
+	CodeRemoved        = "removed"
 	CodeNotFound       = "not_found"
 	CodeTooLarge       = "too_large"
 	CodeRefused        = "refused"

@@ -1,6 +1,15 @@
 package api
 
-import "time"
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+)
 
 // Schedule is what the academy says about a class when it creates it. Every field is optional.
 type Schedule struct {
@@ -21,4 +30,46 @@ func (s Schedule) GetAwayTimeout() time.Duration {
 		return DefaultAwayTimeout
 	}
 	return time.Duration(s.AwayTimeoutSeconds) * time.Second
+}
+
+// GetTitle returns the title of c, or else its name.
+func (c Class) GetTitle() string { return cmp.Or(c.Title, c.Name) }
+
+// Values of ClassInfo.State.
+const (
+	// StateScheduled precedes the scheduled start, and StateWaiting follows it until the class starts.
+	StateScheduled = "scheduled"
+	StateWaiting   = "waiting"
+	StateLive      = "live"
+	StateAway      = "away"
+	StateEnded     = "ended"
+	// StateUnknown is that of a running class whose shard did not answer.
+	StateUnknown = "unknown"
+)
+
+// ClassInfo is the reply to GET /v1/classes/NAME. It is at most a second old.
+type ClassInfo struct {
+	Name string   `json:"name"`
+	ID   class.ID `json:"id"`
+	Schedule
+	State string `json:"state"`
+	// Teacher is the one who is in the class now. Students are not told the ID.
+	Teacher *Teacher `json:"teacher,omitempty"`
+}
+
+// Teacher is a person in the teacher's role.
+type Teacher struct {
+	User class.UserID `json:"user,omitempty"`
+	Name string       `json:"name"`
+}
+
+// GetClassInfo reads the newest class with name, which may have ended. AdminToken may also be any token of that class.
+func (c *Client) GetClassInfo(ctx context.Context, name string) (info ClassInfo, err error) {
+	err = c.sendRequest(ctx, http.MethodGet, ClassesPath+"/"+url.PathEscape(name), nil, &info)
+	return info, err
+}
+
+// EndClassByID is EndClass that spares a newer class with name. AdminToken may also be the token of the class's teacher.
+func (c *Client) EndClassByID(ctx context.Context, name string, id class.ID) error {
+	return c.sendRequest(ctx, http.MethodDelete, fmt.Sprintf("%s/%s?id=%d", ClassesPath, url.PathEscape(name), id), nil, &struct{}{})
 }

@@ -92,7 +92,7 @@ func DecodeEvent(data []byte) (Event, error) {
 	case EventEpoch:
 		event.User, event.Name = readPerson(&reader)
 		event.Holder, event.FinalIndex, isValid = reader.ReadUint(math.MaxUint64), readIndex(&reader), true
-	case EventEnd:
+	case EventEnd, EventSchedule, EventStart, EventHandsLowered:
 		isValid = true
 	default:
 		isValid = readPromptEvent(&reader, &event)
@@ -112,7 +112,7 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	kindIndex := len(dst)
 	dst = append(dst, byte(request.Kind))
 	switch request.Kind {
-	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban:
+	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban, RequestListBans:
 		dst = codec.AppendBytes(dst, request.User)
 	case RequestAccept:
 		dst = codec.AppendUint(dst, request.Fence)
@@ -150,7 +150,7 @@ func DecodeRequest(data []byte) (Request, error) {
 	hasExtension := request.Kind&hasExtensionFlag != 0
 	request.Kind &^= hasExtensionFlag
 	switch request.Kind {
-	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban:
+	case RequestInvite, RequestDemote, RequestRemove, RequestBan, RequestUnban, RequestListBans:
 		request.User = UserID(reader.ReadBytes(MaxUserIDSize))
 	case RequestAccept:
 		request.Fence = readIndex(&reader)

@@ -25,6 +25,8 @@ const (
 	// EventQuestionPublish shows Question, until the next one or EventQuestionHide.
 	EventQuestionPublish
 	EventQuestionHide
+	// EventQuizCancel withdraws a quiz that is not revealed.
+	EventQuizCancel
 )
 
 // Request kinds of quizzes and written questions. Fence is the ID of the quiz.
@@ -51,10 +53,12 @@ const (
 	// RequestDismissQuestion discards the waiting Question, and RequestDismissQuestions also all earlier ones.
 	RequestDismissQuestion
 	RequestDismissQuestions
+	// RequestCancelQuiz discards the quiz and its answers unless it is revealed.
+	RequestCancelQuiz
 )
 
 // IsPrompt reports whether an event of this kind changes Prompts.
-func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventQuestionHide }
+func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventQuizCancel }
 
 // IsQuiz reports whether a request of this kind concerns a quiz.
 func (k RequestKind) IsQuiz() bool { return k >= RequestOpenQuiz && k <= RequestReadQuiz }
@@ -143,11 +147,11 @@ func appendPromptRequest(dst []byte, request *Request) []byte {
 	switch request.Kind {
 	case RequestOpenQuiz:
 		return appendQuiz(codec.AppendUint(dst, request.Choice), request.Quiz)
-	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz:
+	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestCancelQuiz:
 		return codec.AppendUint(dst, request.Fence)
 	case RequestAnswerQuiz:
 		return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, request.Fence), request.Choice), request.Time)
-	case RequestAskQuestion:
+	case RequestAskQuestion, RequestFindStudents:
 		return codec.AppendBytes(codec.AppendUint(dst, request.Time), request.Text)
 	case RequestListQuestions, RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
 		return codec.AppendUint(dst, request.Question)
@@ -160,11 +164,11 @@ func readPromptRequest(reader *codec.Reader, request *Request) {
 	switch request.Kind {
 	case RequestOpenQuiz:
 		request.Choice, request.Quiz = readChoice(reader), readQuiz(reader)
-	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz:
+	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestCancelQuiz:
 		request.Fence = readIndex(reader)
 	case RequestAnswerQuiz:
 		request.Fence, request.Choice, request.Time = readIndex(reader), readChoice(reader), readStamp(reader)
-	case RequestAskQuestion:
+	case RequestAskQuestion, RequestFindStudents:
 		request.Time, request.Text = readStamp(reader), string(reader.ReadBytes(MaxQuestionSize))
 	case RequestListQuestions, RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
 		request.Question = QuestionID(readUint32(reader))
@@ -181,7 +185,7 @@ func (r *Request) validatePrompt() error {
 		if r.Choice == 0 || int(r.Choice) > len(r.Quiz.Options) {
 			return ErrChoice
 		}
-	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestAnswerQuiz:
+	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestAnswerQuiz, RequestCancelQuiz:
 		if r.Fence == 0 {
 			return ErrFence
 		}

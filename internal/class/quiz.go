@@ -94,6 +94,8 @@ func (s *QuizState) Apply(event *Event) {
 			s.ClosesAt = min(event.Stamp.Add(event.Quiz.Duration), MaxStamp)
 		}
 	case s.ID == 0:
+	case event.Kind == EventQuizCancel:
+		*s = QuizState{}
 	case event.Kind == EventQuizClose:
 		if s.Phase = QuizClosed; !s.IsLate(event.Stamp) {
 			s.ClosesAt = event.Stamp

@@ -20,6 +20,8 @@ const (
 	hasPromptsFlag
 	// hasEpochFlag says that the epoch follows the flags.
 	hasEpochFlag
+	// hasLifecycleFlag says that the lifecycle comes next.
+	hasLifecycleFlag
 )
 
 // minEncodedStrokeSize covers a stroke's five fixed fields and one point, and maxStrokeHeaderSize the
@@ -80,10 +82,16 @@ func appendHeaderFields(dst []byte, state *State, hasPages bool) []byte {
 	if !state.Prompts.isEmpty() || state.Board.IsPageMissing(PromptsPage) {
 		flags |= hasPromptsFlag
 	}
+	if state.Lifecycle != (Lifecycle{}) {
+		flags |= hasLifecycleFlag
+	}
 	if state.Epoch.Index == 0 {
 		dst = append(dst, flags)
 	} else {
 		dst = AppendEpoch(append(dst, flags|hasEpochFlag), &state.Epoch)
+	}
+	if flags&hasLifecycleFlag != 0 {
+		dst = appendLifecycle(dst, &state.Lifecycle)
 	}
 	dst = codec.AppendUint(dst, state.Board.CurrentPage)
 	return codec.AppendUint(dst, len(state.Board.pages))
@@ -136,9 +144,12 @@ func readStateHeader(reader *codec.Reader) (state State, pageCount uint16, hasPr
 	hasPages := true
 	if version > 1 {
 		state.Mutes, hasPages = readMutes(reader), readBool(reader)
-		flags := reader.ReadUint(hasExclusionsFlag | hasPromptsFlag | hasEpochFlag)
+		flags := reader.ReadUint(hasExclusionsFlag | hasPromptsFlag | hasEpochFlag | hasLifecycleFlag)
 		if flags&hasEpochFlag != 0 {
 			state.Epoch = ReadEpoch(reader)
+		}
+		if flags&hasLifecycleFlag != 0 {
+			state.Lifecycle = readLifecycle(reader)
 		}
 		if flags&hasExclusionsFlag != 0 {
 			state.Board.missing.Add(ExclusionsPage)

@@ -13,6 +13,8 @@ type State struct {
 	Stage Stage
 	Mutes Mutes
 	Board Board
+
+	Lifecycle Lifecycle
 	// Exclusions is part of every snapshot, so that a node also refuses a student who was banned while offline.
 	Exclusions Exclusions
 	Prompts    Prompts
@@ -28,6 +30,7 @@ func (s *State) Apply(event *Event) {
 	s.Epoch.Apply(event)
 	s.Stage.Apply(event)
 	s.Mutes.Apply(event)
+	s.Lifecycle.Apply(event)
 	s.Exclusions.Apply(event)
 	s.Prompts.Apply(event)
 	if page, hasPage := event.Kind.GetExtraPage(); hasPage && s.Board.IsPageMissing(page) {

@@ -70,6 +70,7 @@ const (
 	ReleaseLeft
 	ReleaseExpired
 	ReleaseDisconnected
+	ReleaseTeacherAway
 )
 
 // Event is one broadcast decision of floor control.

@@ -47,7 +47,9 @@ func (r *Request) Validate() error {
 		}
 		return r.Board.validate()
 	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestListHands, RequestLowerAllHands, RequestEnd,
-		RequestRecordAttendance, RequestReadAttendance, RequestDeleteAttendance:
+		RequestRecordAttendance, RequestReadAttendance, RequestDeleteAttendance, RequestSchedule, RequestStart, RequestReadLifecycle:
+	case RequestReadHand, RequestFindStudents, RequestListBans:
+		return r.validatePeopleRead()
 	default:
 		return r.validatePrompt()
 	}
@@ -68,7 +70,7 @@ func (o *BoardOperation) validate() error {
 	return nil
 }
 
-func (r ReleaseReason) isKnown() bool { return r >= ReleaseDemoted && r <= ReleaseDisconnected }
+func (r ReleaseReason) isKnown() bool { return r >= ReleaseDemoted && r <= ReleaseTeacherAway }
 
 // IsOrdered reports whether a session's requests of this kind take effect in sequence order. The
 // other kinds are idempotent in any order: a hand by its counter, a release by its fence, a mute by its version,
@@ -78,7 +80,7 @@ func (k RequestKind) IsOrdered() bool {
 	case RequestRaiseHand, RequestLowerHand, RequestRelease, RequestEnd, RequestMute, RequestAnswerQuiz, RequestReadQuiz, RequestListQuestions:
 		return false
 	default:
-		return true
+		return !k.IsPeopleRead()
 	}
 }
 
@@ -86,7 +88,8 @@ func (k RequestKind) IsOrdered() bool {
 // few milliseconds.
 func (k RequestKind) IsBatched() bool {
 	switch k {
-	case RequestRaiseHand, RequestLowerHand, RequestAnswerQuiz, RequestReadQuiz, RequestAskQuestion, RequestRecordAttendance:
+	case RequestRaiseHand, RequestLowerHand, RequestAnswerQuiz, RequestReadQuiz, RequestAskQuestion, RequestRecordAttendance,
+		RequestReadHand:
 		return true
 	default:
 		return false

@@ -39,11 +39,14 @@ type hostedClass struct {
 	subscriberCount  int
 	idleSince        timeline.Instant
 
-	stage        class.Stage
-	grants       []grant
-	slots        [class.SlotCount]slotTimers
-	muteRecorder muteRecorder
-	quizTimer    quizTimer
+	stage   class.Stage
+	grants  []grant
+	slots   [class.SlotCount]slotTimers
+	absence teacherAbsence
+	// withoutQuorumAt is when floor control last lacked a quorum.
+	withoutQuorumAt timeline.Instant
+	muteRecorder    muteRecorder
+	quizTimer       quizTimer
 	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
 	pagesReloadAt timeline.Instant
 	stamping      stampingState

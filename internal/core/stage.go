@@ -112,26 +112,34 @@ func (h *hostedClass) hasNewerSession(p *person) bool {
 
 // releaseAbandonedSlots asks floor control to free expired invitations and the slots of lost speakers.
 func (h *hostedClass) releaseAbandonedSlots(now timeline.Instant, classNow timeline.ClassTime) {
+	if !h.core.floor.HasQuorum(now, h.route.ID) {
+		h.withoutQuorumAt = now
+	}
+	h.releaseUnmoderatedSlots(now)
 	if h.findTeacher() == nil && (h.rank > 0 || !h.hasEveryPeer(now) || h.findTeacherPeer(now) != nil) {
 		// A core that is cut off from the others cannot tell who is still speaking.
 		return
 	}
+	// An acceptance that has waited for a quorum gets time to arrive.
+	canExpire := now.Sub(h.withoutQuorumAt) > releaseRetryInterval
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
-		holder, timers := &h.stage[slot], &h.slots[slot]
-		request := class.Request{Kind: class.RequestRelease, Sequence: uint32(holder.GetFence()), Slot: slot, Fence: holder.GetFence()}
-		switch {
-		case holder.User == "" || timers.releasedAt != 0 && now.Sub(timers.releasedAt) < releaseRetryInterval:
-			continue
-		case holder.Grant == 0 && classNow.Sub(holder.Since) > InvitationTimeout:
-			request.Reason = class.ReleaseExpired
-		case holder.Grant != 0 && now.Sub(timers.heardAt) > SpeakerGracePeriod:
-			request.Reason = class.ReleaseDisconnected
-		default:
-			continue
+		if holder := &h.stage[slot]; holder.Grant == 0 && canExpire && classNow.Sub(holder.Since) > InvitationTimeout {
+			h.requestRelease(now, slot, class.ReleaseExpired)
+		} else if holder.Grant != 0 && now.Sub(h.slots[slot].heardAt) > SpeakerGracePeriod {
+			h.requestRelease(now, slot, class.ReleaseDisconnected)
 		}
-		timers.releasedAt = now
-		h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
 	}
+}
+
+// requestRelease asks floor control to free slot, unless it is free or that was asked recently.
+func (h *hostedClass) requestRelease(now timeline.Instant, slot class.Slot, reason class.ReleaseReason) {
+	fence, timers := h.stage[slot].GetFence(), &h.slots[slot]
+	if fence == 0 || timers.releasedAt != 0 && now.Sub(timers.releasedAt) < releaseRetryInterval {
+		return
+	}
+	timers.releasedAt = now
+	request := class.Request{Kind: class.RequestRelease, Sequence: uint32(fence), Slot: slot, Fence: fence, Reason: reason}
+	h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
 }
 
 // HandlePublishedFrame implements fanout.Ingest.

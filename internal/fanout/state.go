@@ -65,9 +65,9 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 	upstream.ReportState(primary, c.audience.reported, c.ingest != nil)
 }
 
-// setAudience replaces the subscriber's part of its channel's sums. A person counts as one at most.
+// setAudience replaces the subscriber's part of its channel's sums. A student counts as one at most.
 func (s *Subscriber) setAudience(audience wire.Audience) {
-	if s.Identity.Role != link.RoleNode {
+	if s.Identity.Role == link.RoleStudent {
 		audience.ViewerCount, audience.OnTimeCount = min(audience.ViewerCount, 1), min(audience.OnTimeCount, 1)
 	}
 	if s.Identity.Role != link.RoleTeacher {

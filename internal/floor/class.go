@@ -32,6 +32,8 @@ type classState struct {
 	// lastReleases holds the index of each slot's last release.
 	lastReleases [class.SlotCount]class.EventIndex
 
+	lifecycle lifecycleHistory
+
 	slides  []slideRecord
 	members map[class.UserID]*member
 	// hands holds the members whose hands are raised, in ascending order of HandNumber.
@@ -103,6 +105,10 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		call.sendAnswer(output, c.applyNodeExclusion(command, output))
 		return
 	}
+	if command.Request.Kind == class.RequestReadLifecycle {
+		output.SendResult(call.Origin, Result{Key: command.GetKey(), Lifecycle: c.readLifecycle()})
+		return
+	}
 	if command.Role == link.RoleNode {
 		c.applyNodeRequest(command, output)
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted})
@@ -124,6 +130,8 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		c.applyOrderedCommand(author, call, output)
 	case kind.IsQuiz():
 		call.sendAnswer(output, c.applyQuizRequest(author, command))
+	case kind.IsPeopleRead():
+		call.sendAnswer(output, c.readPeople(author, &command.Request.Request))
 	case kind == class.RequestListQuestions:
 		call.sendAnswer(output, c.readQuestionPage(command.Request.Question))
 	default:
@@ -153,6 +161,10 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 		c.lowerAllHands()
 		c.appendEvent(class.Event{Kind: class.EventEnd}, nil, output)
 		c.recordAudit(AuditEnd, command)
+	case request.Kind == class.RequestSchedule:
+		if lifecycle := &c.head.Lifecycle; !lifecycle.NeedsStart && !lifecycle.HasStarted {
+			c.appendEvent(class.Event{Kind: class.EventSchedule}, nil, output)
+		}
 	case request.Kind.IsQuiz():
 		if event := c.decideQuizPhase(request); event.Kind != 0 {
 			c.appendEvent(event, nil, output)
@@ -178,14 +190,18 @@ func (c *classState) executeRequest(call *routedCommand, output Output) class.An
 		event, refusal = c.startExclusion(&call.Command, output)
 	case request.Kind == class.RequestOpenQuiz:
 		event, refusal = c.startQuiz(request)
+	case request.Kind == class.RequestCancelQuiz:
+		event, refusal = c.cancelQuiz(request.Fence)
+	case request.Kind == class.RequestStart && !c.head.Lifecycle.HasStarted:
+		event.Kind = class.EventStart
+	case request.Kind == class.RequestLowerAllHands && c.getHandCount() > 0:
+		c.lowerAllHands()
+		event.Kind = class.EventHandsLowered
 	case request.Kind.IsQuestion():
 		event, refusal = c.executeQuestionRequest(&call.Command)
 	}
 	if refusal != 0 {
 		return newRefusal(refusal)
-	}
-	if call.Command.Request.Kind == class.RequestLowerAllHands {
-		c.lowerAllHands()
 	}
 	answer := class.Answer{Outcome: class.OutcomeAccepted}
 	if event.Kind != 0 {

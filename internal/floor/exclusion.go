@@ -30,6 +30,9 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	}
 	if request.Kind == class.RequestBan {
 		c.removeQuestions(func(waiting waitingQuestion) bool { return waiting.User == request.User })
+		if c.head.Prompts.Question.User == request.User {
+			c.appendEvent(class.Event{Kind: class.EventQuestionHide}, nil, output)
+		}
 	}
 	return event, 0
 }

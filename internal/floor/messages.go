@@ -98,9 +98,10 @@ func (c *Command) Check() class.Refusal {
 
 func isPermitted(role link.Role, kind class.RequestKind) bool {
 	switch kind {
-	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave, class.RequestAnswerQuiz, class.RequestAskQuestion:
+	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave, class.RequestAnswerQuiz,
+		class.RequestAskQuestion, class.RequestReadHand:
 		return role == link.RoleStudent
-	case class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz,
+	case class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz, class.RequestSchedule, class.RequestReadLifecycle,
 		class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance:
 		return role == link.RoleNode
 	case class.RequestReadQuiz:
@@ -108,7 +109,8 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 	case class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz:
 		return role == link.RoleTeacher || role == link.RoleModerator || role == link.RoleNode
 	case class.RequestInvite, class.RequestDemote, class.RequestListHands, class.RequestLowerAllHands, class.RequestListQuestions,
-		class.RequestPublishQuestion, class.RequestHideQuestion, class.RequestDismissQuestion, class.RequestDismissQuestions:
+		class.RequestPublishQuestion, class.RequestHideQuestion, class.RequestDismissQuestion, class.RequestDismissQuestions,
+		class.RequestCancelQuiz, class.RequestFindStudents, class.RequestListBans:
 		return role == link.RoleTeacher || role == link.RoleModerator
 	default:
 		return role == link.RoleTeacher
@@ -141,6 +143,8 @@ type Result struct {
 	Source *DataSource `cbor:"-"`
 	// Slide replaces Answer for a SlideWrite that was not refused.
 	Slide *SlideProgress `cbor:"8,keyasint,omitempty"`
+	// Lifecycle replaces Answer for class.RequestReadLifecycle.
+	Lifecycle LifecycleReport `cbor:"70,keyasint,omitzero"`
 }
 
 // Watch subscribes the sender of a Probe to a class's events for a limited time.

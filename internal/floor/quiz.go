@@ -41,6 +41,18 @@ func (c *classState) startQuiz(request *class.Request) (class.Event, class.Refus
 	return class.Event{Kind: class.EventQuizOpen, Quiz: request.Quiz}, 0
 }
 
+// cancelQuiz discards the record of the quiz in progress with its answers, and returns the event that must be appended next.
+func (c *classState) cancelQuiz(id class.EventIndex) (class.Event, class.Refusal) {
+	if current := &c.head.Prompts.Quiz; current.ID != id || !current.IsInProgress() {
+		return class.Event{}, class.RefusalInvalid
+	}
+	c.quizzes = c.quizzes[:len(c.quizzes)-1]
+	for _, student := range c.students {
+		student.Choices = student.Choices[:min(len(student.Choices), len(c.quizzes))]
+	}
+	return class.Event{Kind: class.EventQuizCancel}, 0
+}
+
 // decideQuizPhase returns the event that closes or reveals the quiz of request, which is zero if the
 // quiz is not in the phase before that.
 func (c *classState) decideQuizPhase(request *class.Request) class.Event {

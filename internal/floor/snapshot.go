@@ -60,6 +60,8 @@ type classSnapshot struct {
 	FirstFile  FileID     `cbor:"61,keyasint,omitempty"`
 	AuditCount uint32     `cbor:"62,keyasint,omitempty"`
 	Gaps       []interval `cbor:"63,keyasint,omitempty"`
+
+	Lifecycle lifecycleHistory `cbor:"70,keyasint,omitzero"`
 }
 
 // ListParts implements StateMachine.
@@ -132,7 +134,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 		ID: c.id, Cores: c.cores, legacyStamping: c.legacy, LastReleases: c.lastReleases, Slides: c.slides,
 		Recent: c.recent, Unstamped: c.unstamped, HandCount: len(c.hands),
 		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders,
-		IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Gaps: c.gaps,
+		IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Gaps: c.gaps, Lifecycle: c.lifecycle,
 	}
 	snapshot.Members, snapshot.LastHandNumber = slices.Clone(c.hands), c.lastHandNumber
 	// Sorting the students too would take a third of the time for a large class.
@@ -154,7 +156,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 	state := s.newClassState(snapshot.ID, snapshot.Cores)
 	state.legacy, state.lastReleases = snapshot.legacyStamping, snapshot.LastReleases
-	state.slides = snapshot.Slides
+	state.slides, state.lifecycle = snapshot.Slides, snapshot.Lifecycle
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
 	state.recorders, state.gaps = snapshot.Recorders, snapshot.Gaps
 	state.isArchived, state.firstFile, state.auditCount = snapshot.IsArchived, snapshot.FirstFile, snapshot.AuditCount

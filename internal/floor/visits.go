@@ -41,6 +41,8 @@ type VisitReport struct {
 	Changes []VisitChange `cbor:"1,keyasint,omitempty"`
 	// Through is the time up to which the recorder has reported every change.
 	Through timeline.ClassTime `cbor:"2,keyasint"`
+	// CountsLiveOnly is unset only in the logs of disk formats 1 and 2.
+	CountsLiveOnly bool `cbor:"70,keyasint,omitempty"`
 	// Gap is a period in which the recorder could not report the students who arrived.
 	Gap Gap `cbor:"3,keyasint,omitzero"`
 }
@@ -81,6 +83,9 @@ type visitHistory struct {
 // recordVisits applies a report once.
 func (c *classState) recordVisits(call *routedCommand) {
 	command := &call.Command
+	if len(c.recorders) == 0 {
+		c.lifecycle.CountsLiveOnly = command.Visits.CountsLiveOnly
+	}
 	index := slices.IndexFunc(c.recorders, func(r recorder) bool { return r.Origin == call.Origin && r.ID == command.Session })
 	if index < 0 {
 		index, c.recorders = len(c.recorders), append(c.recorders, recorder{Origin: call.Origin, ID: command.Session})
@@ -172,7 +177,7 @@ func (c *classState) summarizeVisits(history *visitHistory, record *StudentRecor
 	for _, attended := range union {
 		if attended.Start < classEnd {
 			record.JoinedAt, record.LeftAt = union[0].Start, min(attended.End, classEnd)
-			record.Attended += record.LeftAt.Sub(attended.Start)
+			record.Attended += c.lifecycle.measureAttended(interval{Start: attended.Start, End: record.LeftAt})
 		}
 	}
 	record.Attended = max(record.Attended-history.Absence, 0)

@@ -40,7 +40,7 @@ type Directory interface {
 	ListClasses(ctx context.Context) ([]api.Class, error)
 	// EndClass selects the class as LookupClass does.
 	EndClass(ctx context.Context, name string, id class.ID) (found bool, err error)
-	// SubmitRequest commits a removal, a ban or its end in the class's shard.
+	// SubmitRequest commits a removal, a ban, its end or class.RequestSchedule in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
 	// LookupClass returns the class with name and id, which may have ended, or floorclient.ErrClassNotFound. An id
 	// of 0 selects the newest.
@@ -51,6 +51,7 @@ type Directory interface {
 	DeleteClass(ctx context.Context, record floor.ClassRecord) error
 	// ReadFile makes a floor.FileRead, or returns floorclient.ErrNoFile.
 	ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error)
+	ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error)
 	// WriteSlide commits a chunk of a slide in the class's shard. A refusal is a floorclient.RefusedError.
 	WriteSlide(ctx context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error)
 }
@@ -178,6 +179,11 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 		return api.Class{}, newStorageFullError()
 	} else if err != nil {
 		return api.Class{}, newUnavailableError(err)
+	}
+	if !created.ScheduledStart.IsZero() {
+		if err := g.config.Directory.SubmitRequest(ctx, created.GetRoute(), class.Request{Kind: class.RequestSchedule}); err != nil {
+			return api.Class{}, newUnavailableError(err)
+		}
 	}
 	// The class exists even if this refresh fails, and the periodic one then finds it.
 	_, _ = g.classes.refreshClasses(ctx)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"zuhra.academy/classroom/internal/api"
@@ -56,6 +57,9 @@ type Gateway struct {
 	creation    chan struct{}
 	statusCalls singleflight.Group
 	uploads     *uploadLimits
+	infos       infoCache
+	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
+	renderings *semaphore.Weighted
 
 	mutex           sync.Mutex
 	balancer        *placement.Balancer
@@ -68,12 +72,14 @@ type Gateway struct {
 // New returns a gateway. It knows no class until Run is called.
 func New(gatewayConfig Config) *Gateway {
 	g := &Gateway{
-		config:    gatewayConfig,
-		classes:   newClassCache(gatewayConfig.Directory),
-		startedAt: time.Now(),
-		balancer:  placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
-		creation:  make(chan struct{}, 1),
-		uploads:   newUploadLimits(),
+		config:     gatewayConfig,
+		classes:    newClassCache(gatewayConfig.Directory),
+		startedAt:  time.Now(),
+		balancer:   placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
+		creation:   make(chan struct{}, 1),
+		uploads:    newUploadLimits(),
+		infos:      infoCache{entries: map[string]infoEntry{}},
+		renderings: semaphore.NewWeighted(1),
 	}
 	g.joinLimiter.seed = maphash.MakeSeed()
 	g.SetCluster(gatewayConfig.Cluster)
@@ -110,9 +116,10 @@ func (g *Gateway) SetCluster(cluster *config.Cluster) {
 	g.balancer = g.balancer.WithTopology(next.topology)
 }
 
-// Run keeps the gateway's copy of the class directory current, and deletes expired classes, until ctx is canceled.
+// Run keeps the gateway's copy of the directory current, ends abandoned classes and deletes expired ones, until ctx is canceled.
 func (g *Gateway) Run(ctx context.Context) {
 	go g.enforceRetention(ctx)
+	go g.endAbandonedClasses(ctx)
 	g.classes.run(ctx)
 }
 

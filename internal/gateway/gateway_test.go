@@ -42,6 +42,9 @@ type fakeDirectory struct {
 	classes map[string]api.Class
 	lastID  class.ID
 	err     error
+
+	lifecycle          floor.LifecycleReport
+	lifecycleReadCount int
 }
 
 func (d *fakeDirectory) CreateClass(_ context.Context, record floor.ClassRecord) (api.Class, error) {
@@ -220,7 +223,13 @@ func TestBadRequestsGetJSONErrors(t *testing.T) {
 		{"GET /v1/join", "", "", 404, "no operation GET /v1/join"},
 		{"GET /v1/classes", "", "", 401, "Authorization"},
 		{"POST /v1/classes", student, `{"name":"x"}`, 403, "role student"},
-		{"DELETE /v1/classes/physics", f.signToken("physics", auth.RoleTeacher), "", 403, "role teacher"},
+		{"DELETE /v1/classes/physics", f.signToken("algebra", auth.RoleTeacher), "", 403, "role teacher"},
+		{"DELETE /v1/classes/physics", f.signToken("physics", auth.RoleModerator), "", 403, "role moderator"},
+		{"DELETE /v1/classes/physics", student, "", 403, "role student"},
+		{"GET /v1/classes/physics", f.signToken("algebra", auth.RoleStudent), "", 403, "role student"},
+		{"GET /v1/classes/physics/board.pdf", student, "", 403, "role student"},
+		{"POST /v1/classes", admin, `{"name":"x","title":"a\nb"}`, 400, `"title" is "a\nb"`},
+		{"POST /v1/classes", admin, `{"name":"x","scheduled_start":"18:00"}`, 400, `parsing time "18:00"`},
 		{"POST /v1/classes", admin, `{"name":"a/b"}`, 400, `"name" is "a/b"`},
 		{"DELETE /v1/classes/biology", admin, "", 404, `"biology"`},
 	} {

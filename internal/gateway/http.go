@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 
 // maxBodySize is many times the size of a join request with a long token.
 const maxBodySize = 16 << 10
+
+// crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
+var crossOriginPaths = []string{api.JoinPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath}
 
 //go:embed openapi.yaml
 var openAPIDescription []byte
@@ -48,8 +52,7 @@ func (g *Gateway) newMux() *http.ServeMux {
 		// Writing fails only if the client has gone.
 		_, _ = w.Write(openAPIDescription)
 	})
-	// An academy embeds the client in its own pages. The credential is a token, never a cookie.
-	for _, path := range []string{api.JoinPath, slidePath, attendancePath, attendanceCSVPath} {
+	for _, path := range crossOriginPaths {
 		mux.HandleFunc("OPTIONS "+path, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Access-Control-Allow-Methods", "POST, PUT, DELETE")
@@ -76,9 +79,9 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + api.ClassesPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) {
 			return g.listClasses(ctx)
 		}),
-		"DELETE " + api.ClassesPath + "/{name}": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
-			return struct{}{}, g.endClass(ctx, request.PathValue("name"), 0)
-		}),
+		"GET " + classPath:      g.requireClassRole(g.getClassInfo, auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent),
+		"DELETE " + classPath:   g.requireClassRole(g.deleteClass, auth.RoleTeacher),
+		"GET " + boardPDFPath:   g.requireClassRole(g.getBoardPDF, auth.RoleTeacher, auth.RoleModerator),
 		"GET " + api.HealthPath: func(context.Context, *http.Request) (any, error) { return g.getHealth(), nil },
 		"GET " + api.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
 		"POST " + api.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
@@ -120,6 +123,9 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) {
 		return maxBodySize, attendanceTimeout
 	}
+	if request.Pattern == "GET "+boardPDFPath {
+		return maxBodySize, boardPDFTimeout
+	}
 	return maxBodySize, directoryTimeout
 }
 
@@ -133,7 +139,7 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		if request.URL.Path == api.JoinPath || strings.HasSuffix(request.Pattern, slidePath) || strings.Contains(request.Pattern, attendancePath) {
+		if _, path, _ := strings.Cut(request.Pattern, " "); slices.Contains(crossOriginPaths, path) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
 		if err != nil {
@@ -143,7 +149,7 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 			w.WriteHeader(refusal.Status)
 			reply = refusal
 		}
-		if file, isFile := reply.(csvReply); isFile {
+		if file, isFile := reply.(interface{ writeReply(http.ResponseWriter) }); isFile {
 			file.writeReply(w)
 			return
 		}

@@ -47,12 +47,29 @@ paths:
         "200": {description: The list, content: {application/json: {schema: {$ref: "#/components/schemas/ClassList"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}:
-    parameters: [$ref: "#/components/parameters/Name"]
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getClassInfo
+      summary: Read a class's schedule and state, also after the end. Everyone with a token of the class may call it too
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: At most a second old, content: {application/json: {schema: {$ref: "#/components/schemas/ClassInfo"}}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: endClass
-      summary: End a class
+      summary: End a class. Its teacher may call it too
+      security: [admin: [], person: []]
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/board.pdf:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getBoardPDF
+      summary: Read every page with its slide and strokes, also after the end. The class's teacher and moderators may call it too
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The file, content: {application/pdf: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/people/{user}:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/User"]
@@ -184,7 +201,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid_request, invalid_token, forbidden, not_found, refused, too_large, rate_limited, unavailable, internal]}
+        code: {type: string, enum: [invalid_request, invalid_token, forbidden, banned, removed, not_found, refused, too_large, rate_limited, unavailable, internal]}
         message: {type: string}
     Slide:
       type: object
@@ -323,6 +340,20 @@ components:
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/AuditRecord"}}
         next_page: {type: integer, description: Absent after the last page}
+    ClassInfo:
+      type: object
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        <<: *schedule
+        state: {type: string, enum: [scheduled, waiting, live, away, ended, unknown]}
+        teacher: {$ref: "#/components/schemas/Teacher"}
+    Teacher:
+      type: object
+      description: The teacher who is in the class now. Students are not told the ID
+      properties:
+        user: {$ref: "#/components/schemas/User"}
+        name: {type: string}
     ClassList:
       type: object
       properties:
@@ -412,7 +443,7 @@ components:
       properties:
         node: {type: string}
         session: {$ref: "#/components/schemas/Session"}
-        state: {type: string, enum: [active, standby, dismissed]}
+        state: {type: string, enum: [active, standby, dismissed, whep]}
         is_on_stage_path: {type: boolean}
         is_on_time: {type: boolean}
         is_teacher: {type: boolean}

@@ -97,7 +97,8 @@ func (g *Gateway) findPerson(ctx context.Context, request *http.Request) (any, e
 	if err != nil {
 		return nil, err
 	}
-	nodes := g.queryNodes(ctx, g.layout.Load().cluster, status.Query{Class: running.ID, User: user}, config.RoleCore, config.RoleRelay)
+	query := status.Query{Class: running.ID, User: user}
+	nodes := g.queryNodes(ctx, g.layout.Load().cluster, query, config.RoleCore, config.RoleRelay, config.RoleGateway)
 	person := api.PersonStatus{Connections: []status.Connection{}, SilentNodes: []string{}}
 	for _, node := range nodes {
 		if node.Report == nil {
@@ -107,6 +108,9 @@ func (g *Gateway) findPerson(ctx context.Context, request *http.Request) (any, e
 		}
 	}
 	person.Diagnosis = diagnosePerson(&person, nodes, describeClass(running, nodes).HasTeacher)
+	if index := slices.IndexFunc(person.Connections, func(c status.Connection) bool { return c.State == status.StateWHEP }); index >= 0 {
+		person.Diagnosis = "The page watches over WHEP through " + person.Connections[index].Node + ", which does not measure its link."
+	}
 	return person, nil
 }
 

@@ -50,7 +50,7 @@ func newUploadLimits() *uploadLimits {
 // runLimited calls run while it holds weight of limit.
 func runLimited[T any](ctx context.Context, limit *semaphore.Weighted, weight int64, run func() (T, error)) (result T, err error) {
 	if limit.Acquire(ctx, weight) != nil {
-		return result, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway was busy with other uploads for %v; repeat the request", uploadTimeout)
+		return result, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway was busy with other files until the timeout; repeat the request")
 	}
 	defer limit.Release(weight)
 	return run()

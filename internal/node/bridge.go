@@ -9,10 +9,10 @@ import (
 	"zuhra.academy/classroom/internal/gateway/bridge"
 )
 
-// startBridge adds WHIP and WHEP to a gateway that has a WebRTC address.
-func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, directory *directoryDriver) (getStats func() bridge.Stats, err error) {
+// startBridge adds WHIP and WHEP to a gateway that has a WebRTC address. Without one it returns a server that has no sessions.
+func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, directory *directoryDriver) (*bridge.Server, error) {
 	if !p.self.WebRTCAddress.IsValid() {
-		return func() bridge.Stats { return bridge.Stats{} }, nil
+		return &bridge.Server{}, nil
 	}
 	endpoints, err := bridge.Listen(bridge.Config{
 		Address: p.self.WebRTCAddress, ListenAddress: cmp.Or(p.self.WebRTCListenAddress, p.self.WebRTCAddress), Gateway: server, Logger: p.logger,
@@ -27,5 +27,5 @@ func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, dire
 		<-ctx.Done()
 		return endpoints.Close()
 	})
-	return endpoints.GetStats, nil
+	return endpoints, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
@@ -50,7 +51,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	})
 	port := p.mesh.GetPort(directoryPort)
 	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)
-	getBridgeStats, err := p.startBridge(ctx, server, directory)
+	endpoints, err := p.startBridge(ctx, server, directory)
 	if err != nil {
 		return role{}, err
 	}
@@ -77,8 +78,14 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	})
 	return role{
 		isReady: server.IsReady,
+		inspect: func(_ context.Context, query status.Query, report *status.Report) error {
+			if endpoints.IsWatching(query.Class, query.User) {
+				report.Connections = []status.Connection{{State: status.StateWHEP, Layer: -1}}
+			}
+			return nil
+		},
 		getStats: func(context.Context) (map[string]any, error) {
-			return map[string]any{"gateway": server.GetStats(), "bridge": getBridgeStats()}, nil
+			return map[string]any{"gateway": server.GetStats(), "bridge": endpoints.GetStats()}, nil
 		},
 		getStatus: func(context.Context) (any, error) { return flattenStats(server.GetStats()), nil },
 	}, p.startHTTPServer(ctx, "HTTP", p.self.GetHTTPListenAddress(), p.getHTTPSConfig(), server)
@@ -173,6 +180,12 @@ func (d *directoryDriver) SubmitRequest(ctx context.Context, route link.ClassRou
 		return gateway.ErrRefused
 	}
 	return err
+}
+
+func (d *directoryDriver) ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.LifecycleReport, error)) {
+		d.client.ReadLifecycle(now, route, done)
+	})
 }
 
 func (d *directoryDriver) WriteSlide(ctx context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error) {

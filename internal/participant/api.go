@@ -21,6 +21,8 @@ type Config struct {
 	// RelayDomains holds their failure domains. A relay that it lacks counts as independent of all others.
 	RelayDomains map[link.NodeID]link.Domain
 	Video        VideoPreference
+	// IsScheduled is set for a class with a scheduled start, whose teacher sends no frame before class.EventStart.
+	IsScheduled bool
 	// OutputDelay is the time that the driver's codecs and audio queue add. The limits of the delay include it.
 	OutputDelay time.Duration
 	// EpochStore, if set, lets a teacher who reloads while floor control has no quorum keep the video and the speakers.
@@ -102,6 +104,11 @@ type Status struct {
 	// ViewerCount is the number of students in the class, and OnTimeCount the number of those who
 	// missed at most 1% of the teacher's audio in the last seconds. Only the teacher gets them.
 	ViewerCount, OnTimeCount uint32
+	Lifecycle                Lifecycle
+	// HasQuorum reports that requests have lately had a path to a quorum of floor control.
+	HasQuorum bool
+	// HasGrant is set while the class has the student as a speaker. In PhaseInvited, Accept then continues an earlier session's turn.
+	HasGrant bool
 	// IsMuted is set while the teacher has muted this student.
 	IsMuted bool
 	// MissingPageCount is the number of the board's pages that are still loading.

@@ -22,6 +22,9 @@ type Participant struct {
 	hand     handPosition
 	outbox   class.Outbox
 	hearing  hearingMeter
+	evidence evidence
+	// proxiedViewerCount is the number of students who watch through a moderator's participant.
+	proxiedViewerCount uint32
 	// noQuorumUntil is the end of the last class.NoQuorumReport's lifetime.
 	noQuorumUntil timeline.Instant
 	// mutesVersion is that of the mutes that the player has.
@@ -79,6 +82,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	deadline := now.Add(wire.HeartbeatInterval)
 	if p.upstream.TakeRewind(now) {
 		p.player.Rewind()
+		p.evidence.forgetTimes()
 		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
 	p.applyMutes(now)
@@ -164,6 +168,7 @@ func (p *Participant) GetStatus(now timeline.Instant) Status {
 	}
 	status.Position = p.player.GetPosition()
 	p.addStateStatus(&status)
+	p.addLifecycleStatus(now, &status)
 	return status
 }
 
@@ -179,6 +184,7 @@ func (p *Participant) isTeacher() bool { return p.config.Identity.Role == link.R
 type upstreamOwner struct{ *Participant }
 
 func (o upstreamOwner) HandleFrame(now timeline.Instant, frame *wire.Frame) {
+	o.evidence.recordFrame(now, frame)
 	if !o.isTeacher() || frame.Stream.Slot != class.TeacherSlot {
 		o.player.HandleFrame(now, frame)
 	}
@@ -190,6 +196,7 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 		o.hand.handleInvitation(event.User == o.config.Identity.User)
 	}
 	if event.Kind != class.EventBoard {
+		o.evidence.lifecycle.Apply(event)
 		o.handoff.stage.Apply(event)
 		o.handoff.findSlot(now, &o.config.Identity, event.Stamp)
 	}
@@ -197,7 +204,7 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 
 func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
 	o.player.HandleSnapshot(now, header, snapshot)
-	o.handoff.stage = header.Stage
+	o.handoff.stage, o.evidence.lifecycle = header.Stage, header.Lifecycle
 	o.handoff.findSlot(now, &o.config.Identity, header.Stamp)
 }
 
@@ -207,6 +214,7 @@ func (o upstreamOwner) HandlePage(now timeline.Instant, page *class.PageImage) {
 
 func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
 	o.handCount = heartbeat.HandCount
+	o.evidence.recordHeartbeat(now, heartbeat)
 	o.player.HandleWatermark(heartbeat.Watermark)
 	o.hand.handleCount(now, heartbeat.HandCount)
 	if !o.isTeacher() {

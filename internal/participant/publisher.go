@@ -99,7 +99,7 @@ func (p *Participant) publishLastFrame(now timeline.Instant, frame *wire.Frame, 
 // publishFrame completes frame and buffers it. isIndependent is set for audio and keyframes.
 func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trackID wire.Track, capture timeline.Instant, isIndependent bool) bool {
 	holder := &p.handoff.holder
-	if p.isClosed || p.phase != PhaseOnStage || !p.isTeacher() && holder.Grant == 0 {
+	if p.isClosed || p.phase != PhaseOnStage || !p.isTeacher() && holder.Grant == 0 || p.isTeacher() && p.needsStart() {
 		return false
 	}
 	if p.publisher == nil {

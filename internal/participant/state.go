@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -77,9 +78,12 @@ func (p *Participant) reportState(now timeline.Instant) {
 	if p.isTeacher() {
 		p.upstream.SendMutes()
 	} else if source != nil {
-		audience.ViewerCount = 1
+		audience.ViewerCount = p.proxiedViewerCount
+		if p.config.Identity.Role == link.RoleStudent {
+			audience.ViewerCount = 1
+		}
 		if p.hearing.update(now, p.player.GetMissedFrameCount(), source.GetHeartbeatAge(now) > stream.MaxAudioAge) {
-			audience.OnTimeCount = 1
+			audience.OnTimeCount = audience.ViewerCount
 		}
 	}
 	p.upstream.ReportState(source, audience, false)

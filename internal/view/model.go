@@ -24,12 +24,21 @@ var (
 		class.EventQuizReveal:      "quizReveal",
 		class.EventQuestionPublish: "questionPublish",
 		class.EventQuestionHide:    "questionHide",
+		class.EventQuizCancel:      "quizCancel",
+
+		class.EventRemove:       "remove",
+		class.EventBan:          "ban",
+		class.EventUnban:        "unban",
+		class.EventSchedule:     "schedule",
+		class.EventStart:        "start",
+		class.EventHandsLowered: "handsLowered",
 	}
 	releaseReasonNames = []string{
 		class.ReleaseDemoted:      "demoted",
 		class.ReleaseLeft:         "left",
 		class.ReleaseExpired:      "expired",
 		class.ReleaseDisconnected: "disconnected",
+		class.ReleaseTeacherAway:  "teacherAway",
 	}
 )
 

@@ -63,6 +63,8 @@ const (
 	StateActive    = "active"
 	StateStandby   = "standby"
 	StateDismissed = "dismissed"
+	// StateWHEP is a connected WHEP session at a gateway, of which nothing is measured.
+	StateWHEP = "whep"
 )
 
 // Connection is one connection of a person, as its node sees it.

@@ -151,7 +151,7 @@ func (r *visitRecorder) extendGap(start, end timeline.Instant) {
 
 func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	count := min(len(r.changes), maxReportedChangeCount)
-	report := &floor.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now)}
+	report := &floor.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now), CountsLiveOnly: true}
 	for i := range report.Changes {
 		report.Changes[i].Time = r.clock.GetClassTime(timeline.Instant(report.Changes[i].Time))
 	}

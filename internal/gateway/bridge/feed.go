@@ -30,6 +30,7 @@ const (
 	eventQueueLength = 1024
 	// stillKeyframeInterval repeats the picture of a still screen, which a new viewer waits for.
 	stillKeyframeInterval = 2 * time.Second
+	statusInterval        = 250 * time.Millisecond
 	// A new event stream encodes the board while the feed's media waits, so their rate is limited.
 	subscriptionCost, subscriptionBurst = time.Second, 3 * time.Second
 )
@@ -65,6 +66,7 @@ type feed struct {
 	videoCodec  string
 	vp8         codecs.VP8Payloader
 	screen      view.Screen
+	presence    view.Presence
 	// stillKeyframe is the last picture that was forwarded if it is a keyframe, and otherwise nil.
 	stillKeyframe *client.Frame
 }
@@ -132,11 +134,33 @@ func (f *feed) runClient() {
 	}
 	f.source.Store(joined)
 	defer joined.Close()
-	select {
-	case <-joined.Done():
-		f.cancel(joined.Err())
-	case <-f.ctx.Done():
+	for ticks := time.Tick(statusInterval); f.ctx.Err() == nil; {
+		select {
+		case <-ticks:
+			f.exchangeStatus(joined)
+		case <-joined.Done():
+			f.cancel(joined.Err())
+		case <-f.ctx.Done():
+		}
 	}
+}
+
+// exchangeStatus tells the viewers the class's state, and the teacher their number. An error means that source has closed.
+func (f *feed) exchangeStatus(source *client.Client) {
+	status, err := source.GetStatus()
+	if err != nil {
+		return
+	}
+	f.mutex.Lock()
+	f.presence.Update(client.ReadClock(), status.Lifecycle, &f.model.State.Stage, f.broadcastEvent)
+	studentCount := 0
+	for v := range f.viewers {
+		if v.isStudent && v.peer.ConnectionState() == webrtc.PeerConnectionStateConnected {
+			studentCount++
+		}
+	}
+	f.mutex.Unlock()
+	_ = source.SetProxiedViewerCount(studentCount)
 }
 
 func (f *feed) applyPage(page *client.PageImage) {
@@ -158,8 +182,8 @@ func (f *feed) updateModel(stamp client.ClassTime, update func()) {
 	}
 	if len(f.model.State.Exclusions) > 0 {
 		for v := range f.viewers {
-			if f.isExcluded(v) {
-				v.cancel(errExcluded)
+			if err := f.checkExclusion(v); err != nil {
+				v.cancel(err)
 			}
 		}
 	}
@@ -171,9 +195,15 @@ func (f *feed) advancePosition(position client.ClassTime) {
 	}
 }
 
-func (f *feed) isExcluded(v *viewer) bool {
-	exclusion, isListed := f.model.State.Exclusions[v.owner.user]
-	return isListed && v.isStudent && exclusion.IsActive(f.position.Add(client.ReadClock().Sub(f.positionAt)))
+func (f *feed) checkExclusion(v *viewer) error {
+	switch exclusion, isListed := f.model.State.Exclusions[v.owner.user]; {
+	case !isListed || !v.isStudent || !exclusion.IsActive(f.position.Add(client.ReadClock().Sub(f.positionAt))):
+		return nil
+	case exclusion.IsBan:
+		return errBanned
+	default:
+		return errRemoved
+	}
 }
 
 // addViewer sends v media until its session or the feed ends.
@@ -190,8 +220,8 @@ func (f *feed) addViewer(ctx context.Context, v *viewer) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isExcluded(v) {
-		return newError(http.StatusForbidden, api.CodeForbidden, "%s", errExcluded)
+	if err := f.checkExclusion(v); err != nil {
+		return err
 	}
 	f.viewers[v] = struct{}{}
 	stop := context.AfterFunc(f.ctx, func() { v.cancel(context.Cause(f.ctx)) })
@@ -209,7 +239,8 @@ func (f *feed) addViewer(ctx context.Context, v *viewer) error {
 // getEndEvent returns the last event of a session that ended because of cause.
 func getEndEvent(cause error) []byte {
 	reason := "disconnected"
-	for known, name := range map[error]string{errClassEnded: "classEnded", errReplaced: "replaced", errExcluded: "removed"} {
+	names := map[error]string{errClassEnded: "classEnded", errReplaced: "replaced", errRemoved: "removed", errBanned: "banned"}
+	for known, name := range names {
 		if errors.Is(cause, known) {
 			reason = name
 		}
@@ -243,12 +274,14 @@ func (f *feed) subscribeEvents(v *viewer) <-chan []byte {
 	reader := view.Model{State: f.model.State, Emit: func(event []byte) { v.queueEvent(encodeEvent(event)) }}
 	reader.EmitState()
 	reader.Emit(f.screen.EncodeEvent())
+	f.presence.EmitState(reader.Emit)
 	return events
 }
 
 func (f *feed) forwardAudio(frame *client.Frame) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.presence.RecordAudio(client.ReadClock(), frame)
 	if f.screen.RecordAudio(frame) {
 		f.broadcastEvent(f.screen.EncodeEvent())
 	}

@@ -61,6 +61,10 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 		return "", err
 	}
 	context.AfterFunc(opened.ctx, teacher.Close)
+	if !teacher.GetClass().ScheduledStart.IsZero() {
+		// An encoder has no Start button. The request is repeated until it is answered or the session ends.
+		s.tasks.Go(func() { _ = teacher.StartClass(opened.ctx) })
+	}
 	p := &publisher{session: opened, server: s, teacher: teacher}
 	opened.peer.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
 		go drainSenderReports(receiver, track.RID())

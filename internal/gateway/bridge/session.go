@@ -20,7 +20,8 @@ import (
 var (
 	errDeleted    = errors.New("the peer deleted the session")
 	errReplaced   = errors.New("a newer session replaced this one")
-	errExcluded   = errors.New("the student is banned or was removed")
+	errBanned     = newError(http.StatusForbidden, api.CodeBanned, "the student is banned")
+	errRemoved    = newError(http.StatusForbidden, api.CodeRemoved, "the student was removed, and can return after %v", class.RemovalDuration)
 	errClassEnded = errors.New("the class has ended")
 )
 
@@ -110,6 +111,18 @@ func (s *Server) removeSession(removed *session) {
 	if s.byOwner[removed.owner] == removed {
 		delete(s.byOwner, removed.owner)
 	}
+}
+
+// IsWatching reports whether user has a connected WHEP session in the class with id.
+func (s *Server) IsWatching(id class.ID, user class.UserID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listed := range s.sessions {
+		if listed.owner.user == user && listed.viewer != nil && listed.viewer.feed.source.Load().GetClass().ID == id {
+			return listed.peer.ConnectionState() == webrtc.PeerConnectionStateConnected
+		}
+	}
+	return false
 }
 
 // answerOffer returns the complete answer, with the server's candidates.

@@ -106,6 +106,7 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 			CapLifts:      findCapLifts(client, a.link),
 		},
 		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt),
+		ClassStart:  toTrueTime(a.classPlan.Start),
 		ScenarioEnd: toTrueTime(plan.Scenario.Duration), DescribePath: a.describePath,
 		GetTrueTime: func(local timeline.Instant) timeline.Instant {
 			return a.clock.toTrue(local).Add(g.population.clockError)

@@ -98,6 +98,7 @@ const (
 	metricAnswersResumed
 	metricJoin
 	metricJoinRequest
+	metricClassStart
 	metricOverhead
 	metricPathAudio
 	metricPathViewers
@@ -227,6 +228,7 @@ func makeQuantile(target, name string, quantile, limitMs float64, options metric
 var (
 	freezeLimits = linkLimits{1, 2, 5, 10}
 	freezeGoals  = linkLimits{0.1, 0.3, 1, 3}
+	startLimits  = linkLimits{2000, 3000, 3000, 3000}
 	joinLimits   = linkLimits{1000, 3000, 3000, 3000}
 )
 
@@ -338,6 +340,9 @@ var metrics = [metricCount]metric{
 
 	metricJoin: {
 		target: "T16", name: "join_p99", reduction: reduceQuantile, quantile: 0.99, limit: joinLimits, goal: linkLimits{500},
+	},
+	metricClassStart: {
+		target: "T16", name: "class_start_p99", reduction: reduceQuantile, quantile: 0.99, limit: startLimits, mayLackSamples: true,
 	},
 	metricJoinRequest: {
 		target: "T16", name: "join_request_p99", reduction: reduceQuantile, quantile: 0.99, limit: joinLimits, reportOnly: true,

@@ -25,6 +25,8 @@ type RecorderConfig struct {
 	Video   participant.VideoPreference
 	// Start is the time at which the client begins to join. It is present from then, connected or not.
 	Start timeline.Instant
+	// ClassStart is the time at which the class's teacher begins to join.
+	ClassStart timeline.Instant
 	// ScenarioEnd and DescribePath, the oracle of T19, are 0 and nil outside a scenario.
 	ScenarioEnd  timeline.Instant
 	DescribePath func(start, end timeline.Instant) PathState
@@ -314,6 +316,7 @@ func (r *Recorder) Finish() {
 	}
 	r.evaluateCreep()
 	r.evaluateJoin()
+	r.evaluateClassStart()
 	if r.networkBytes > 0 {
 		overhead := Measure{Total: r.mediaBytes, Failed: r.networkBytes - min(r.mediaBytes, r.networkBytes)}
 		r.windows[0].group.Measures[metricOverhead].mergeMeasure(&overhead)
@@ -355,6 +358,20 @@ func (r *Recorder) evaluateJoin() {
 		v = excuseIf(r.config.Link.isRequestExcused(start, allowance))
 	}
 	r.addDuration(metricJoin, r.config.Start, d, v)
+}
+
+// evaluateClassStart measures a waiting student from the teacher's tap, so it includes the teacher's own join.
+func (r *Recorder) evaluateClassStart() {
+	start := r.config.ClassStart
+	limit := time.Duration(startLimits[getLimitIndex(r.config.Link.Class)]) * time.Millisecond
+	if r.config.Start >= start || r.end.Sub(start) <= limit {
+		return
+	}
+	d := neverDuration
+	if r.firstAudioTime != timeline.Never {
+		d = r.firstAudioTime.Sub(start)
+	}
+	r.addDuration(metricClassStart, start, d, failIf(d > limit))
 }
 
 // getTeacherStart returns the capture time of the teacher's first audio frame, or 0 without one.

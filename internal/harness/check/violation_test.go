@@ -289,6 +289,10 @@ var violations = []violation{
 	}},
 	{"strokes acknowledged slowly", []metricID{metricEventAnswer}, func(l *lesson) { l.teacher.delaySteps(time.Second, matchAnswer(20)) }},
 	{"slow join", []metricID{metricJoin}, func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 0, joinTime+1.02)) }},
+	{"slow start of the class", []metricID{metricClassStart, metricJoin}, func(l *lesson) {
+		l.viewer.config.ClassStart = getInstant(joinTime + 0.1)
+		l.viewer.deleteSteps(matchAudio(0, 0, joinTime+2.12))
+	}},
 	{"excess bytes", []metricID{metricOverhead}, func(l *lesson) { l.viewer.networkBytes = l.viewer.networkBytes * 3 / 2 }},
 	{"outage that ends before the due time", []metricID{metricTeacherAudio}, func(l *lesson) {
 		l.viewer.config.Link.Downlink = makeOutage(8, 8.9)

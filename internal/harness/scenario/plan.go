@@ -206,7 +206,7 @@ func (p *Plan) addClass(c *Class, random *rand.Rand) {
 	classPlan.Invitations = drawInvitations(&c.Stage, s.Duration, random)
 
 	teacher := p.addClient(link.RoleTeacher, random)
-	teacher.RegionIndex = slices.Index(s.Cluster.Regions, c.Region)
+	teacher.RegionIndex, teacher.JoinAt = slices.Index(s.Cluster.Regions, c.Region), c.Start
 	for range c.ViewerCount {
 		p.addClient(link.RoleStudent, random)
 	}

@@ -96,6 +96,8 @@ type Class struct {
 	Stage          Stage         `yaml:"stage"`
 	Storms         []Storm       `yaml:"storms"`
 	Quizzes        []Quiz        `yaml:"quizzes"`
+	// Start is when the teacher begins to join. Viewers who join earlier wait.
+	Start time.Duration `yaml:"start"`
 	// Joins spreads the viewers' joins over waves. The shares are relative.
 	Joins         []Wave         `yaml:"joins"`
 	Leaves        []Wave         `yaml:"leaves"`

@@ -159,6 +159,7 @@ func (v *validator) validateClass(path string, c *Class) {
 	for index, at := range c.HandAudits {
 		v.requireTime(fmt.Sprintf("%s.hand_audits[%d]", path, index), at)
 	}
+	v.requireTime(path+".start", c.Start)
 	if len(c.Joins) == 0 {
 		v.reject(path+".joins", "at least one wave is required")
 	}

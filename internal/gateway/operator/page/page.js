@@ -7,6 +7,7 @@ const layerNames = ["audio only", "low", "medium", "high"];
 
 const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
+let lookup;
 let cluster;
 let refreshTimer;
 
@@ -36,6 +37,7 @@ async function refreshCluster() {
     if (sessionStorage.getItem("token")) {
       cluster = await callAPI("/v1/status");
       renderCluster();
+      await refreshPerson();
       showFreshness(`Updated at ${new Date().toLocaleTimeString()}`, false);
     }
   } catch (error) {
@@ -86,7 +88,7 @@ function renderTotals() {
     Viewers: formatCount(audience.viewer_count),
     "On time": renderOnTime(audience),
     Classes: formatCount(cluster.classes.length),
-    "Nodes answering": renderRatio(cluster.nodes, (node) => node.report),
+    "Nodes answering": renderRatio(cluster.nodes.filter((node) => !node.is_drained), (node) => node.report),
     "Groups with a quorum": renderRatio(cluster.groups, (group) => group.leader),
   };
   getElement("totals").replaceChildren(...Object.entries(totals).map(([label, value]) =>
@@ -113,7 +115,8 @@ function renderClasses() {
 }
 
 function renderRegion([region, nodes]) {
-  const rows = nodes.map(({ name, machine, role, worker_count: workerCount, report }) => {
+  const rows = nodes.map(({ name, machine, role, worker_count: workerCount, is_drained: isDrained, report }) => {
+    if (isDrained) return [name, machine, "drained", "", "", "", ""];
     if (!report) return [name, machine, createVerdict(false, "no answer"), "", "", "", ""];
     const state = report.is_draining ? "draining" : report.is_ready ? "ready" : "not ready";
     const cpu = [createElement("meter", { value: report.cpu_cores / workerCount, high: 0.7, optimum: 0 }), report.cpu_cores.toFixed(2)];
@@ -129,20 +132,24 @@ function showPerson(diagnosis, connections) {
   getElement("diagnosis").textContent = diagnosis;
   fillTable(getElement("connections"), ["Node", "State", "Delay", "Round trip", "Loss", "Capacity", "Video", "Last packet"], connections.map((c) => {
     const stream = (text) => (c.state === "active" ? text : "–");
-    return [c.node, c.state, stream(`${c.delay_ms} ms`), stream(`${c.round_trip_ms} ms`), stream(`${c.loss_percent}%`), stream(`${formatCount(c.capacity_kbps)} kbit/s`), stream(layerNames[c.layer + 1]), `${c.silence_ms} ms ago`];
+    return [c.node, c.state, stream(`${c.delay_ms} ms`), stream(`${c.round_trip_ms} ms`), stream(`${c.loss_percent}%`), stream(`${formatCount(c.capacity_kbps)} kbit/s`), stream(layerNames[c.layer + 1]), c.state === "whep" ? "–" : `${c.silence_ms} ms ago`];
   }));
 }
 
-getElement("lookup").addEventListener("submit", async (event) => {
+/** Repeats the last lookup, so that its ages and its diagnosis stay current. */
+async function refreshPerson() {
+  const requested = lookup;
+  if (!requested) return;
+  const path = `/v1/classes/${encodeURIComponent(requested.className)}/people/${encodeURIComponent(requested.user)}`;
+  const person = await callAPI(path).catch((error) => ({ diagnosis: error.message, connections: [] }));
+  if (requested === lookup) showPerson(`${requested.user}: ${person.diagnosis}`, person.connections);
+}
+
+getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  const user = getElement("user").value.trim();
-  showPerson("Asking every core and relay…", []);
-  try {
-    const person = await callAPI(`/v1/classes/${encodeURIComponent(getSelectedClass().name)}/people/${encodeURIComponent(user)}`);
-    showPerson(`${user}: ${person.diagnosis}`, person.connections);
-  } catch (error) {
-    showPerson(error.message, []);
-  }
+  lookup = { className: getSelectedClass().name, user: getElement("user").value.trim() };
+  showPerson("Asking every node…", []);
+  refreshPerson();
 });
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -157,6 +164,7 @@ function applyFragment() {
     sessionStorage.setItem("token", getFragmentValue("token"));
     history.replaceState(null, "", location.pathname);
   }
+  lookup = undefined;
   showPerson("", []);
   if (cluster) renderClasses();
   refreshCluster();

@@ -1,0 +1,35 @@
+package core
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// TeacherGracePeriod keeps the stage through a reload of the teacher's page.
+const TeacherGracePeriod = 30 * time.Second
+
+// teacherAbsence is the time since a core took the epoch from the teacher. Its zero value means that there is none.
+type teacherAbsence struct {
+	startedAt timeline.Instant
+	epoch     class.EventIndex
+}
+
+// releaseUnmoderatedSlots frees the slots that were taken before the teacher's absence. A moderator has made each later invitation.
+func (h *hostedClass) releaseUnmoderatedSlots(now timeline.Instant) {
+	head, _ := h.stamping.sequencer.GetHead()
+	// Without a quorum this core may not have learned of the teacher's return.
+	if head.Epoch.Teacher == 0 || head.Epoch.IsHeldByTeacher() || !h.core.floor.HasQuorum(now, h.route.ID) {
+		h.absence = teacherAbsence{}
+		return
+	}
+	if h.absence.startedAt == 0 {
+		h.absence = teacherAbsence{startedAt: now, epoch: head.Epoch.Index}
+	}
+	for slot := class.Slot(1); slot < class.SlotCount && now.Sub(h.absence.startedAt) > TeacherGracePeriod; slot++ {
+		if h.stage[slot].Invitation < h.absence.epoch {
+			h.requestRelease(now, slot, class.ReleaseTeacherAway)
+		}
+	}
+}

@@ -1,0 +1,16 @@
+package client
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// ReadLifecycle reads a class's lifecycle. It includes every change that was acknowledged before the call.
+func (d *Directory) ReadLifecycle(now timeline.Instant, route link.ClassRoute, done func(floor.LifecycleReport, error)) {
+	request := class.Request{Kind: class.RequestReadLifecycle}
+	d.submitRequest(now, route, floor.Actor{}, request, func(_ timeline.Instant, result *floor.Result, err error) {
+		done(result.Lifecycle, err)
+	})
+}

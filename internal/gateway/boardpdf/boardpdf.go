@@ -1,0 +1,125 @@
+// Package boardpdf renders a class's board as a PDF: each page's slide, and its strokes as vector paths.
+package boardpdf
+
+import (
+	"bytes"
+	"fmt"
+	"image"
+	"image/color"
+	"image/jpeg"
+	"math"
+	"slices"
+	"strconv"
+
+	"codeberg.org/go-pdf/fpdf"
+	"github.com/disintegration/imaging"
+	_ "golang.org/x/image/webp" // Registers the decoder.
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+const (
+	// pageLength is the longer side of every page in points, as on A4.
+	pageLength = 842
+	// A stroke's width is in units of 1/strokeUnitCount of the page's width. web/src/page/board-view.ts draws the same.
+	strokeUnitCount = 1600
+	blankAspect     = 16.0 / 9
+	jpegQuality     = 80
+)
+
+// Render returns the pages of board that have a slide or a stroke, or one blank page. readSlide returns a JPEG, PNG or WebP file.
+func Render(title string, board *class.Board, readSlide func(class.SlideID) ([]byte, error)) ([]byte, error) {
+	document := fpdf.New("P", "pt", "A4", "")
+	document.SetTitle(title, true)
+	document.SetLineCapStyle("round")
+	document.SetLineJoinStyle("round")
+	for pageIndex := range uint16(board.GetPageCount()) {
+		slide, strokes := board.GetSlide(pageIndex), slices.Collect(board.GetStrokes(pageIndex))
+		if slide.ID == 0 && len(strokes) == 0 {
+			continue
+		}
+		size := getPageSize(slide)
+		document.AddPageFormat("P", size)
+		if slide.ID != 0 {
+			if err := drawSlide(document, slide.ID, size, readSlide); err != nil {
+				return nil, err
+			}
+		}
+		for _, stroke := range strokes {
+			drawStroke(document, stroke, size)
+		}
+	}
+	var file bytes.Buffer
+	err := document.Output(&file)
+	return file.Bytes(), err
+}
+
+func getPageSize(slide class.Slide) fpdf.SizeType {
+	aspect := blankAspect
+	if slide.ID != 0 {
+		aspect = float64(slide.Width) / float64(slide.Height)
+	}
+	return fpdf.SizeType{Wd: pageLength * min(aspect, 1), Ht: pageLength / max(aspect, 1)}
+}
+
+func drawSlide(document *fpdf.Fpdf, id class.SlideID, size fpdf.SizeType, readSlide func(class.SlideID) ([]byte, error)) error {
+	name, options := strconv.Itoa(int(id)), fpdf.ImageOptions{ImageType: "JPEG"}
+	if document.GetImageInfo(name) == nil {
+		file, err := readSlide(id)
+		if err != nil {
+			return err
+		}
+		if file, err = convertToJPEG(file); err != nil {
+			return fmt.Errorf("convert slide %d: %w", id, err)
+		}
+		document.RegisterImageOptionsReader(name, options, bytes.NewReader(file))
+	}
+	document.ImageOptions(name, 0, 0, size.Wd, size.Ht, false, options, 0, "")
+	return document.Error()
+}
+
+// convertToJPEG puts the image on white, as the board does. A PDF cannot hold WebP.
+func convertToJPEG(file []byte) ([]byte, error) {
+	decoded, format, err := image.Decode(bytes.NewReader(file))
+	if err != nil || format == "jpeg" {
+		return file, err
+	}
+	if video, isVideoRange := decoded.(*image.YCbCr); isVideoRange {
+		expandRange(video)
+	}
+	size := decoded.Bounds().Size()
+	var encoded bytes.Buffer
+	opaque := imaging.Overlay(imaging.New(size.X, size.Y, color.White), decoded, image.Point{}, 1)
+	err = jpeg.Encode(&encoded, opaque, &jpeg.Options{Quality: jpegQuality})
+	return encoded.Bytes(), err
+}
+
+// expandRange converts the samples of a lossy WebP image, whose luma spans 16 to 235, to the full range that image.YCbCr
+// assumes. Without it, white paper is grey.
+func expandRange(video *image.YCbCr) {
+	expandSamples := func(samples []uint8, origin, newOrigin, span float64) {
+		for index, sample := range samples {
+			samples[index] = uint8(min(max((float64(sample)-origin)*255/span+newOrigin+0.5, 0), 255))
+		}
+	}
+	expandSamples(video.Y, 16, 0, 219)
+	expandSamples(video.Cb, 128, 128, 224)
+	expandSamples(video.Cr, 128, 128, 224)
+}
+
+// drawStroke draws one path for each run of points with the same pressure. Half pressure gives the stroke's width.
+func drawStroke(document *fpdf.Fpdf, stroke *class.Stroke, size fpdf.SizeType) {
+	convertPoint := func(point class.Point) (x, y float64) {
+		return float64(point.X) * size.Wd / math.MaxUint16, float64(point.Y) * size.Ht / math.MaxUint16
+	}
+	document.SetDrawColor(int(stroke.Color>>16), int(stroke.Color>>8&0xFF), int(stroke.Color&0xFF))
+	for index := 0; index < len(stroke.Points); {
+		pressure := stroke.Points[index].Pressure
+		document.SetLineWidth(max(1.5, float64(stroke.Width)*(0.3+1.4*float64(pressure)/math.MaxUint8)) * size.Wd / strokeUnitCount)
+		document.MoveTo(convertPoint(stroke.Points[max(index-1, 0)]))
+		for ; index < len(stroke.Points) && stroke.Points[index].Pressure == pressure; index++ {
+			document.LineTo(convertPoint(stroke.Points[index]))
+		}
+		document.DrawPath("S")
+	}
+}

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func (d *fakeDirectory) ReadLifecycle(context.Context, link.ClassRoute) (floor.LifecycleReport, error) {
+	d.Lock()
+	defer d.Unlock()
+	d.lifecycleReadCount++
+	return d.lifecycle, d.err
+}
+
+func (d *fakeDirectory) setLifecycle(lifecycle class.Lifecycle) {
+	d.Lock()
+	defer d.Unlock()
+	d.lifecycle = floor.LifecycleReport{Lifecycle: lifecycle, Teacher: "t1"}
+}
+
+func TestWaitingStudentsShareReadsAndGetNoTeacherID(t *testing.T) {
+	f := newFixture(t)
+	f.directory.setLifecycle(class.Lifecycle{HasStarted: true, HasTeacher: true, TeacherName: "Zuhra"})
+	student, start := api.Client{GatewayURL: f.api.GatewayURL, AdminToken: f.signToken("physics", auth.RoleStudent)}, time.Now()
+	for range 100 {
+		info := requireValue(student.GetClassInfo(t.Context(), "physics"))
+		if info.State != api.StateLive || *info.Teacher != (api.Teacher{Name: "Zuhra"}) {
+			t.Fatalf("info = %+v with teacher %+v, expected a live class and only the name", info, info.Teacher)
+		}
+	}
+	if info := requireValue(f.api.GetClassInfo(t.Context(), "physics")); info.Teacher.User != "t1" {
+		t.Errorf("an admin's teacher = %+v, expected the ID t1", info.Teacher)
+	}
+	f.directory.Lock()
+	defer f.directory.Unlock()
+	// One read belongs to the check for an absence.
+	if limit := 2 + int(time.Since(start)/infoLifetime); f.directory.lifecycleReadCount > limit {
+		t.Errorf("lifecycleReadCount = %d, expected at most %d", f.directory.lifecycleReadCount, limit)
+	}
+}
+
+func TestClassEndsOnlyAfterOneWholeAbsence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := &fakeDirectory{classes: map[string]api.Class{"physics": {Name: "physics", ID: 1}}}
+		g := &Gateway{config: Config{Directory: directory}, classes: newClassCache(directory)}
+		go g.classes.run(t.Context())
+		go g.endAbandonedClasses(t.Context())
+		for _, step := range []struct {
+			lifecycle     class.Lifecycle
+			duration      time.Duration
+			expectedCount int
+		}{
+			{class.Lifecycle{}, time.Hour, 1},
+			{class.Lifecycle{NeedsStart: true, DepartureIndex: 3}, time.Hour, 1},
+			{class.Lifecycle{HasStarted: true, HasTeacher: true, DepartureIndex: 3}, time.Hour, 1},
+			{class.Lifecycle{HasStarted: true, DepartureIndex: 5}, 29 * time.Minute, 1},
+			// The teacher has come and gone between two reads.
+			{class.Lifecycle{HasStarted: true, DepartureIndex: 7}, 29 * time.Minute, 1},
+			{class.Lifecycle{HasStarted: true, DepartureIndex: 7}, 3 * time.Minute, 0},
+		} {
+			directory.setLifecycle(step.lifecycle)
+			time.Sleep(step.duration)
+			if count := len(requireValue(directory.ListClasses(t.Context()))); count != step.expectedCount {
+				t.Fatalf("%d classes run after %v of %+v, expected %d", count, step.duration, step.lifecycle, step.expectedCount)
+			}
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package participant
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// evidenceTimeout outlasts a failover and nearly every burst of loss, so that neither is shown as an outage.
+const evidenceTimeout = 2 * time.Second
+
+// ClassState is what a person can expect of the class now.
+type ClassState uint8
+
+// Class states.
+const (
+	// ClassConnecting lasts until playout starts.
+	ClassConnecting ClassState = iota
+	// ClassUnreachable means that nothing new comes from the cores or, for the teacher, that no core hears the teacher.
+	ClassUnreachable
+	// ClassWaiting lasts until the class starts.
+	ClassWaiting
+	ClassLive
+	// ClassAway means that the cores are heard, and the teacher is not.
+	ClassAway
+)
+
+// Lifecycle describes the class for display.
+type Lifecycle struct {
+	State ClassState
+	// NeedsStart is set until the teacher starts a class that has a scheduled start.
+	NeedsStart bool
+	// TeacherName is that of the newest teacher.
+	TeacherName string
+}
+
+// evidence holds what the log says about the class, and when each of its sources last proved to be alive. The log alone
+// would go on saying that the teacher is there while floor control has no quorum.
+type evidence struct {
+	lifecycle                                    class.Lifecycle
+	heartbeatTime, watermarkTime, teacherCapture timeline.ClassTime
+	// heartbeatAt, watermarkAt and teacherFrameAt are when those times last advanced. The others are when the fact was last observed.
+	heartbeatAt, watermarkAt, teacherFrameAt timeline.Instant
+	teacherCoreAt, quorumAt                  timeline.Instant
+}
+
+func (e *evidence) recordHeartbeat(now timeline.Instant, heartbeat *wire.Heartbeat) {
+	if heartbeat.Time <= e.heartbeatTime {
+		return
+	}
+	e.heartbeatTime, e.heartbeatAt = heartbeat.Time, now
+	if heartbeat.Watermark.Time > e.watermarkTime {
+		e.watermarkTime, e.watermarkAt = heartbeat.Watermark.Time, now
+	}
+	if heartbeat.TeacherCore != 0 {
+		e.teacherCoreAt = now
+	}
+	if heartbeat.HasQuorum {
+		e.quorumAt = now
+	}
+}
+
+// recordFrame ignores video, because a new subscription gets a cached keyframe of a teacher who has left.
+func (e *evidence) recordFrame(now timeline.Instant, frame *wire.Frame) {
+	if frame.Stream.Slot == class.TeacherSlot && frame.IsAudio() && frame.Capture > e.teacherCapture {
+		e.teacherCapture, e.teacherFrameAt = frame.Capture, now
+	}
+}
+
+// forgetTimes follows a step of the class clock to an earlier time.
+func (e *evidence) forgetTimes() { e.heartbeatTime, e.watermarkTime, e.teacherCapture = 0, 0, 0 }
+
+func isRecent(now, observedAt timeline.Instant) bool {
+	return observedAt != 0 && now.Sub(observedAt) <= evidenceTimeout
+}
+
+// needsStart does not wait for class.EventSchedule, because the teacher's audio would not either.
+func (p *Participant) needsStart() bool {
+	return (p.config.IsScheduled || p.evidence.lifecycle.NeedsStart) && !p.evidence.lifecycle.HasStarted
+}
+
+func (p *Participant) getClassState(now timeline.Instant) ClassState {
+	e := &p.evidence
+	switch {
+	case p.phase == PhaseConnecting || p.isTeacher() && e.teacherCoreAt == 0:
+		return ClassConnecting
+	case !isRecent(now, e.heartbeatAt) || p.isTeacher() && !isRecent(now, e.teacherCoreAt):
+		return ClassUnreachable
+	case p.needsStart():
+		return ClassWaiting
+	case p.isTeacher() || isRecent(now, e.teacherFrameAt) || e.lifecycle.HasTeacher && isRecent(now, e.watermarkAt):
+		return ClassLive
+	case e.lifecycle.HasStarted || e.teacherFrameAt != 0:
+		return ClassAway
+	default:
+		return ClassWaiting
+	}
+}
+
+func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
+	status.Lifecycle = Lifecycle{State: p.getClassState(now), NeedsStart: p.needsStart(), TeacherName: p.evidence.lifecycle.TeacherName}
+	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
+}
+
+// SetProxiedViewerCount makes a moderator's participant count as that many students in the teacher's audience.
+func (p *Participant) SetProxiedViewerCount(count uint32) { p.proxiedViewerCount = count }
