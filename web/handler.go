@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -73,6 +74,11 @@ func loadAssets(files fs.FS) handler {
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	name := r.URL.Path
+	// Some messengers encode the "#" of a join link, which makes its fragment a part of the path.
+	if fragment, isEncoded := strings.CutPrefix(name, "/#"); isEncoded {
+		http.Redirect(w, r, (&url.URL{Path: "/", Fragment: fragment}).String(), http.StatusFound)
+		return
+	}
 	if name == "/" {
 		name = "/index.html"
 	}

@@ -24,7 +24,7 @@ test("fallbacks", browserTestOptions, async (t) => {
   async function speakAndLeave(student: Person): Promise<void> {
     await teacher.promoteStudent(student);
     await teacher.waitUntilHeard("student", 6);
-    await student.clickButton("Leave stage");
+    await student.clickAndConfirm("Leave stage");
     await student.waitUntilText("#phase", "Live");
     await student.page.close();
   }
@@ -52,12 +52,24 @@ test("fallbacks", browserTestOptions, async (t) => {
     await student.page.close();
   });
 
-  await t.test("ICE-TCP carries watching and speaking where UDP is blocked", async () => {
-    const link = { lossRate: 1, roundTripTimeMs: 0, allowsTcp: true };
-    const student = await fixture.enterClass("student", "firewalled", { voice: "student", link });
-    await waitUntilPlaying(student);
-    await speakAndLeave(student);
-  });
+  await t.test(
+    "ICE-TCP carries watching, through the death of a relay, and speaking where UDP is blocked",
+    async () => {
+      const link = { lossRate: 1, roundTripTimeMs: 0, allowsTcp: true };
+      const student = await fixture.enterClass("student", "firewalled", { voice: "student", link });
+      await waitUntilPlaying(student);
+      const relay = (await student.readProbe("status"))?.node as number;
+      fixture.cluster.signalNodes(relay, "SIGKILL");
+      await waitUntil("the student has failed over", async () => (await student.readProbe("status"))?.node !== relay);
+      await student.waitUntilHeard("teacher", 6);
+      const shownCount = (await student.readProbe("shown")).length;
+      await waitUntil(
+        "pictures are shown again",
+        async () => (await student.readProbe("shown")).length >= shownCount + 5,
+      );
+      await speakAndLeave(student);
+    },
+  );
 
   await t.test("WHEP replaces the client, with the board and a notice", async () => {
     const student = await fixture.enterClass("student", "watcher", { missingApis: ["VideoDecoder"] });

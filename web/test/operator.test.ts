@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { browserTestOptions, launchBrowser } from "./support/browser";
 import { startCluster } from "./support/cluster";
+import { Fixture } from "./support/person";
 import { TIMEOUT_MS } from "./support/process";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
@@ -29,6 +30,17 @@ test("the operator's page shows the cluster, and markup stays text", browserTest
   await page.getByRole("button", { name: "Look up" }).click();
   await page.getByText(`${MARKUP}: No node has a connection`).waitFor();
 
+  const fixture = new Fixture(t, cluster, browser);
+  const student = await fixture.enterClass("student", "student", { isUnobserved: true });
+  await page.getByLabel("User ID").fill("student");
+  await page.getByRole("button", { name: "Look up" }).click();
+  await page.getByText("student: The client receives the teacher's audio on time").waitFor();
+  // The lookup follows the student with no further click.
+  await student.clickButton("Leave");
+  await page.getByText("student: No node has a connection").waitFor();
+  await fixture.enterClass("student", "student", { missingApis: ["VideoDecoder"], isUnobserved: true });
+  await page.getByText("student: The page watches over WHEP through gateway").waitFor();
+
   // Validation keeps markup out of these names, so the reply is altered on its way.
   await page.route("**/v1/status", async (route) => {
     const reply = await (await route.fetch()).text();
@@ -37,5 +49,7 @@ test("the operator's page shows the cluster, and markup stays text", browserTest
   await page.getByText(`Tree of ${MARKUP}`).waitFor();
   await page.getByText(`Region ${MARKUP}`).waitFor();
   assert.equal(await page.locator("img").count(), 0);
+  // A refresh must not outlive the cluster.
+  await page.unrouteAll({ behavior: "wait" });
   assert.deepEqual(errors, []);
 });

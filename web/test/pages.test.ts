@@ -164,6 +164,7 @@ test("the pages", browserTestOptions, async (t) => {
     await checkScreen(student, "student-hand-raised");
     await teacher.clickButton("Invite {name}", student);
     await student.waitUntilText(":focus h2", "The teacher invites you to speak");
+    await student.waitUntilCount('[aria-disabled="true"]', 0);
     await student.page.keyboard.press("Tab");
     await student.page.keyboard.press("Enter");
     await teacher.waitUntilText(".actions", /Amina Sadiq declined or left the stage\s+Invite Amina Sadiq\s+Saved/);
@@ -173,13 +174,13 @@ test("the pages", browserTestOptions, async (t) => {
 
   await t.test("a blocked microphone is explained, and a speaker's devices close with the stage", async () => {
     await student.page.evaluate(() => Object.assign(probe, { deviceError: "NotAllowedError" }));
-    await student.page.click("#hand");
+    await student.click("#hand");
     await teacher.clickButton("Invite {name}", student);
-    await student.page.click("#accept");
+    await student.click("#accept");
     await student.waitUntilText(".notice", /Microphone: access is blocked/);
     await student.page.evaluate(() => Object.assign(probe, { deviceError: "" }));
     await checkScreen(student, "student-invited");
-    await student.page.click("#accept");
+    await student.click("#accept");
     await student.waitUntilText("#own-state", /everyone can hear you/);
     await student.clickButton("Camera");
     await teacher.page.waitForSelector("#stage .has-video.is-speaking");
@@ -200,12 +201,14 @@ test("the pages", browserTestOptions, async (t) => {
     const names = [MARKUP_NAME, ...NAMES];
     await raiseHands(fixture, student, names);
     await teacher.waitUntilText(".hand .name", names.join("\n"));
+    await teacher.waitUntilCount('.hand [aria-disabled="true"]', 0);
     await teacher.page.evaluate(() => {
       for (const button of [...document.querySelectorAll<HTMLElement>(".hand .small")].slice(0, 7)) button.click();
     });
-    await teacher.waitUntilText(".actions", /Invite Priya Nair\s+Refused: all six places on stage are taken/);
+    await teacher.waitUntilText(".actions", /Invite Priya Nair\s+All six places on stage are taken/);
     for (const person of [teacher, student]) {
-      await person.waitUntilText("#stage .caption", names.slice(0, 6).join("\n"));
+      await person.waitUntilCount('#stage [data-state="invited"]', 6);
+      assert.deepEqual((await person.readText("#stage .caption")).split("\n").sort(), names.slice(0, 6).sort());
       assert.equal(await person.page.locator("img").count(), 0);
     }
     await checkScreen(teacher, "teacher-stage-full");
@@ -217,10 +220,10 @@ test("the pages", browserTestOptions, async (t) => {
     try {
       await teacher.drawStroke([0.4, 0.9], [0.4, 0.1]);
       await teacher.waitUntilText("#save-state", /^Pending: waiting/);
-      await teacher.page.locator(".hand .small").last().click();
+      await teacher.click(teacher.page.locator(".hand .small").last());
       await teacher.waitUntilText(
         ".actions p:first-child",
-        /Leila Karimi\s+(Refused: the servers cannot save|Pending: waiting)/,
+        /Leila Karimi\s+(The servers cannot save|Pending: waiting)/,
       );
       await checkScreen(teacher, "teacher-no-quorum");
     } finally {
@@ -232,11 +235,11 @@ test("the pages", browserTestOptions, async (t) => {
 
   await t.test("a moderator lowers all hands and bans a student", async () => {
     const moderator = await fixture.enterClass("moderator", "moderator", { isUnobserved: true });
-    await student.page.click("#hand");
+    await student.click("#hand");
     await student.waitUntilText("#own-state", "Your hand is raised");
-    await moderator.clickButton("Lower all");
+    await moderator.clickAndConfirm("Lower all", "Lower all hands");
     await student.waitUntilText("#hand", "Raise hand");
-    await student.page.click("#hand");
+    await student.click("#hand");
     await checkScreen(moderator, "moderator");
     await moderator.clickButton("More options for {name}", student);
     await checkScreen(moderator, "moderator-dialog");
@@ -253,7 +256,7 @@ test("the pages", browserTestOptions, async (t) => {
     await checkScreen(teacher, "class-ended");
     const visitor = new Person(await student.page.context().newPage(), student.front, "visitor");
     await visitor.page.goto(`${student.front.origin}/#token=invalid`);
-    await visitor.page.click("#join");
+    await visitor.click("#join");
     await visitor.waitUntilText("#error", /expired or is not valid/);
     await checkScreen(visitor, "invalid-link");
     await visitor.page.goto(student.front.origin);

@@ -63,7 +63,7 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
   await teacher.drawStroke([0.2, 0.9], [0.3, 0.4], [0.4, 0.2], [0.5, 0.4], [0.6, 0.9]);
 
   await t.test("the teacher writes a quiz, which needs a correct option", async () => {
-    await teacher.page.click("#tab-quiz");
+    await teacher.click("#tab-quiz");
     await teacher.clickButton("New quiz");
     await teacher.page.getByLabel("Question", { exact: true }).pressSequentially("x");
     // In a text field the shortcut undoes typing, not the stroke.
@@ -118,7 +118,7 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     await other.clickButton("Send answer");
     await other.waitUntilText("#quiz .quiz-state", /Your answer A is saved/);
     for (const person of [student, other]) assert.equal(await person.page.locator(".is-correct").count(), 0);
-    await teacher.clickButton("Close quiz");
+    await teacher.clickAndConfirm("Close quiz", "Show the result");
     await student.waitUntilText("#quiz .quiz-state", "Your answer B is correct.");
     await other.waitUntilText("#quiz .quiz-state", "You chose A. The correct answer is B.");
     await other.waitUntilText("#quiz .figure", "20%\n60%\n20%\n0%");
@@ -151,11 +151,11 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     await student.waitUntilText(".notice", "Your question was sent to the teacher.");
     await askQuestion(student, "And why not?");
     await student.clickButton("Send");
-    await student.waitUntilText("dialog .error", /wait 10 seconds/);
+    await student.waitUntilText("dialog .error", /Wait 10 seconds/);
     await student.clickButton("Cancel");
     for (const person of [teacher, moderator]) {
       await person.waitUntilText("#tab-questions .badge", "4");
-      await person.page.click("#tab-questions");
+      await person.click("#tab-questions");
       const expected = [...QUESTIONS.map(([, text]) => text), MARKUP_QUESTION];
       await person.waitUntilText("#waiting-questions .user-text", expected.join("\n"));
     }
@@ -164,8 +164,9 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
   });
 
   await t.test("the teacher publishes a question as text and invites its author", async () => {
-    await moderator.page.getByRole("button", { name: /^Dismiss the question of .Omar/ }).click();
-    await teacher.clickButton("Show the question of {name} to the class", student);
+    await moderator.click(moderator.page.getByRole("button", { name: /^Dismiss the question of .Omar/ }));
+    await moderator.confirm("Dismiss");
+    await teacher.clickAndConfirm("Show the question of {name} to the class", "Show", student);
     await other.waitUntilText("#published-question", `Amina Sadiq asks\n\n${MARKUP_QUESTION}`);
     await student.waitUntilText("#published-question h2", "Your question");
     for (const person of [teacher, moderator])
@@ -178,7 +179,7 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     await student.waitUntilText("#phase", "Invited");
     await teacher.clickButton("Hide");
     await other.waitUntilText("#published-question", "");
-    await moderator.clickButton("Dismiss all");
+    await moderator.clickAndConfirm("Dismiss all", "Dismiss all questions");
     await teacher.waitUntilText("#questions .empty", "No questions are waiting.");
   });
 

@@ -135,9 +135,11 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
 
   await t.test("a file that cannot be used gets a message that names the cause", async () => {
     const paper = writePdf("cut.pdf", 1);
+    const photo = await takePhoto(teacher.page, "cut.jpg", RED);
     for (const [file, expected] of [
       [writePdf("locked.pdf", 1, ENCRYPTION), /locked.pdf is protected by a password/],
       [{ ...paper, buffer: paper.buffer.subarray(0, 30) }, /cut.pdf is damaged/],
+      [{ ...photo, buffer: photo.buffer.subarray(0, photo.buffer.length / 7) }, /cut.jpg is damaged/],
       [{ name: "notes.docx", mimeType: "application/zip", buffer: Buffer.from("PK") }, /notes.docx .* not a PDF, JPEG/],
       [writePdf("book.pdf", 1020), /book.pdf has 1,020 pages, and the board has room for 1,016/],
     ] as const) {
@@ -227,9 +229,16 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
   });
 
   await t.test("the teacher removes a slide", async () => {
-    teacher.page.once("dialog", (dialog) => dialog.accept());
-    await teacher.clickButton("Remove the slide");
+    await teacher.clickAndConfirm("Remove the slide");
     await student.page.waitForSelector("#slide img", { state: "detached" });
+  });
+
+  await t.test("a PDF whose content is damaged is added with a warning", async () => {
+    const { buffer, ...file } = await printPaper(fixture.browser, 2);
+    for (let start = buffer.indexOf(" stream\n"); start >= 0; start = buffer.indexOf(" stream\n", start + 1))
+      buffer.fill(0x55, start + 8, start + 40);
+    await openFiles({ ...file, buffer });
+    await teacher.waitUntilText(".notice", /paper.pdf has blank pages: 2, from page 1\. .* damaged/);
     assert.deepEqual(fixture.errors, []);
   });
 });

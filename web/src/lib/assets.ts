@@ -1,9 +1,14 @@
 /** Locates and loads the library's other files. */
 
+import { startTimeout } from "./timeout";
+
 type AssetName = "classroom.wasm" | "worker.js" | "worklet.js" | "opus.js" | "pdf.js" | "pdf-worker.js";
 
 /** Each file's content hash, which build.mjs defines. A URL with it is cached without revalidation. */
 declare const ASSET_VERSIONS: Record<AssetName, string>;
+
+/** The module takes 80 s at 100 kbit/s. */
+const MODULE_TIMEOUT_MS = 120_000;
 
 let modulePromise: Promise<WebAssembly.Module> | undefined;
 
@@ -13,7 +18,8 @@ export function getAssetUrl(name: AssetName): URL {
 
 /** Downloads and compiles the WebAssembly client, once. Call it early to overlap that with the wait for a tap. */
 export function loadModule(): Promise<WebAssembly.Module> {
-  modulePromise ??= WebAssembly.compileStreaming(fetch(getAssetUrl("classroom.wasm"))).catch((error) => {
+  const fetchModule = () => fetch(getAssetUrl("classroom.wasm"), { signal: startTimeout(MODULE_TIMEOUT_MS).signal });
+  modulePromise ??= WebAssembly.compileStreaming(fetchModule()).catch((error) => {
     modulePromise = undefined;
     throw error;
   });

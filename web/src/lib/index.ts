@@ -1,10 +1,19 @@
 /** The browser client library. It creates no DOM node and reads no document, so any page or framework can embed it. */
 
+export type * from "../shared/lifecycle";
 export type * from "../shared/prompts";
 export type * from "../shared/types";
 export { loadModule } from "./assets";
-export { type AttendanceOptions, fetchAttendance } from "./attendance";
 export type { CameraSource } from "./camera";
+export {
+  type ClassInfo,
+  type ClassOptions,
+  type ClassOptions as AttendanceOptions,
+  endClass,
+  fetchAttendance,
+  fetchBoardPdf,
+  fetchClassInfo,
+} from "./classes";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";
 export { type JoinOptions, joinClass, type Session } from "./session";

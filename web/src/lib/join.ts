@@ -3,9 +3,17 @@
 import type { NodeEndpoint, ParticipantConfig } from "../shared/messages";
 import type { Role } from "../shared/types";
 import { type Credentials, type Endpoint, findFingerprint } from "./sdp";
+import { startTimeout } from "./timeout";
 
 interface Reply {
-  class: { name: string; id: number; shard: number; cores: number[]; start_unix_seconds: number };
+  class: {
+    name: string;
+    id: number;
+    shard: number;
+    cores: number[];
+    start_unix_seconds: number;
+    scheduled_start?: string;
+  };
   identity: { role: Role; user: string; name: string; session: string };
   ticket: string;
   ice_password: string;
@@ -61,6 +69,9 @@ export async function generateCertificate(): Promise<{ certificate: RTCCertifica
 /** Times the number of unanswered requests, the wait before the next gateway is asked too, as in Go's `api.JoinAny`. */
 const HEDGE_DELAY_MS = 300;
 
+/** Exceeds a gateway's own wait for floor control, and a TLS handshake at 40% loss. */
+export const JOIN_TIMEOUT_MS = 20_000;
+
 /** The codes of refusals that another gateway may not share. */
 const TRANSIENT_CODES = ["unavailable", "internal", "rate_limited"];
 
@@ -81,8 +92,8 @@ async function sendJoin(gatewayUrl: string | URL, body: string, signal: AbortSig
 export async function joinAny(
   gatewayUrls: readonly (string | URL)[],
   body: string,
+  controller = new AbortController(),
 ): Promise<{ gatewayUrl: string | URL; reply: Reply }> {
-  const controller = new AbortController();
   const remainingUrls = [...new Set(gatewayUrls)];
   const attempts = new Map<string | URL, Promise<Attempt>>();
   let failure: unknown;
@@ -109,7 +120,11 @@ export async function joinAny(
 
 export async function requestAdmission(gatewayUrls: readonly (string | URL)[], token: string): Promise<Admission> {
   const { certificate, fingerprint } = await generateCertificate();
-  const { gatewayUrl, reply } = await joinAny(gatewayUrls, JSON.stringify({ token, fingerprint }));
+  const { gatewayUrl, reply } = await joinAny(
+    gatewayUrls,
+    JSON.stringify({ token, fingerprint }),
+    startTimeout(JOIN_TIMEOUT_MS),
+  );
   const relays = reply.relays ?? [];
   return {
     gatewayUrl,
@@ -122,6 +137,7 @@ export async function requestAdmission(gatewayUrls: readonly (string | URL)[], t
       shard: reply.class.shard,
       cores: reply.class.cores,
       startUnixSeconds: reply.class.start_unix_seconds,
+      isScheduled: reply.class.scheduled_start !== undefined,
       role: reply.identity.role,
       user: reply.identity.user,
       name: reply.identity.name,

@@ -21,6 +21,11 @@ export interface JoinOptions {
   handleEvent(event: SessionEvent): void;
   /** Defaults to every layer and the speakers' video. */
   video?: VideoPreference;
+  /**
+   * Called if no running class has the token's name. The join is repeated when it resolves, and needs no new user gesture.
+   * Without it, the join fails with the code "not_found".
+   */
+  waitForClass?(): Promise<void>;
 }
 
 /** The time that the last datagrams get to leave before the connections close. */
@@ -28,6 +33,22 @@ const CLOSE_DELAY_MS = 100;
 
 /** The upstream lanes to a core, of 100 datagrams a second each: for the teacher's simulcast, and for a speaker. */
 const CORE_LANE_COUNTS: Record<Role, number> = { teacher: 6, student: 2, moderator: 1 };
+
+async function waitForAdmission({
+  gatewayUrl,
+  fallbackGatewayUrls = [],
+  token,
+  waitForClass,
+}: JoinOptions): Promise<Admission> {
+  for (;;) {
+    try {
+      return await requestAdmission([gatewayUrl, ...fallbackGatewayUrls], token);
+    } catch (error) {
+      if (!(error instanceof JoinError && error.code === "not_found") || waitForClass === undefined) throw error;
+      await waitForClass();
+    }
+  }
+}
 
 /**
  * Joins a class. Call it from a user gesture: without one the AudioContext stays suspended, and the
@@ -46,8 +67,7 @@ export async function joinClass(options: JoinOptions): Promise<Session> {
     });
     // Admission replaces the person's previous session, so it waits until this one can start.
     const [module, playerPort] = await Promise.all([loadModule(), audio.startPlayer(), workerPromise]);
-    const gatewayUrls = [options.gatewayUrl, ...(options.fallbackGatewayUrls ?? [])];
-    const admission = await requestAdmission(gatewayUrls, options.token);
+    const admission = await waitForAdmission(options);
     const { video = { layerCount: 3, students: true } } = options;
     const config = { ...admission.config, video };
     const command: Command = { type: "start", module, config, playerPort, opusUrl: getAssetUrl("opus.js").href };
@@ -144,6 +164,7 @@ export class Session {
    */
   setMicrophone(track: MediaStreamTrack | undefined): void {
     if (this.#isClosed || !getSupport().canSpeak) return;
+    this.#postCommand({ type: "setMicrophoneOn", isOn: track !== undefined });
     const port = this.#audio.setMicrophone(track, track !== undefined || this.role === "teacher");
     if (port !== undefined) this.#postCommand({ type: "attachRecorder", port }, [port]);
   }

@@ -2,7 +2,8 @@
 
 import { SLOT_COUNT } from "../shared/audio";
 import type { ClassEvent, EndReason } from "../shared/types";
-import { checkResponse } from "./join";
+import { checkResponse, JOIN_TIMEOUT_MS } from "./join";
+import { startTimeout } from "./timeout";
 import { type SlideAnnouncement, SlideLoader } from "./watch-slides";
 
 type GatewayEvent =
@@ -41,6 +42,7 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
       method: "POST",
       headers: { ...headers, "Content-Type": "application/sdp" },
       body: offer.sdp ?? "",
+      signal: startTimeout(JOIN_TIMEOUT_MS).signal,
     });
     await checkResponse(response);
     const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url).href;

@@ -2,7 +2,8 @@
 
 import type { Answer } from "../lib";
 import { createElement, setText } from "./dom";
-import { describeRefusal, getString } from "./strings";
+import { describeRefusal } from "./errors";
+import { getString } from "./strings";
 
 const MAX_ENTRY_COUNT = 20;
 const DELAY_NOTICE_MS = 2000;

@@ -66,6 +66,14 @@ export class BoardView {
     this.#drawStroke(stroke, stroke.points.length - points.length);
   }
 
+  getStroke(id: string): Stroke | undefined {
+    return this.#strokes.get(id);
+  }
+
+  isEmpty(): boolean {
+    return this.#strokes.size === 0;
+  }
+
   removeStroke(id: string): void {
     if (this.#strokes.delete(id)) this.#redraw();
   }

@@ -2,7 +2,8 @@
 
 import { openCamera, openMicrophone, type Role } from "../lib";
 import { createButton, setPressed } from "./dom";
-import { getErrorMessage, getString } from "./strings";
+import { type DeviceChoice, loadValue, storeValue } from "./storage";
+import { getString } from "./strings";
 
 export type DeviceKind = "microphone" | "camera";
 
@@ -12,32 +13,35 @@ export class CaptureDevice {
   track: MediaStreamTrack | undefined;
   /** The cause of the last failure, for the person, or "". */
   errorText = "";
-  handleChange: () => void = () => {};
+  /** What the person last chose, also in an earlier page. */
+  choice: DeviceChoice;
   readonly #role: Role;
-  #deviceId: string | undefined;
+  readonly #observers = new Set<() => void>();
   /** Identifies the newest call of `open` or `close`, because a permission prompt can outlast its purpose. */
   #generation = 0;
 
   constructor(kind: DeviceKind, role: Role) {
     this.kind = kind;
     this.#role = role;
+    this.choice = loadValue(kind) ?? {};
   }
 
-  async open(deviceId = this.#deviceId): Promise<void> {
+  /** Calls `handleChange` now and after each change, until `signal` aborts. */
+  observe(handleChange: () => void, signal?: AbortSignal): void {
+    this.#observers.add(handleChange);
+    signal?.addEventListener("abort", () => this.#observers.delete(handleChange));
+    handleChange();
+  }
+
+  async open(): Promise<void> {
     // A phone cannot open a second camera while the first is in use.
     this.track?.stop();
     const generation = ++this.#generation;
     try {
-      const track = await (this.kind === "camera" ? openCamera(this.#role, deviceId) : openMicrophone(deviceId));
+      const track = await this.#openTrack(this.choice.deviceId);
       if (generation !== this.#generation) return track.stop();
-      track.onended = () => {
-        this.#deviceId = undefined;
-        this.reportFailure(new Error(track.label));
-      };
-      this.#deviceId = deviceId;
-      this.track = track;
-      this.errorText = "";
-      this.handleChange();
+      track.onended = () => this.reportFailure(new Error(`${track.label} has ended`));
+      this.#setTrack(track, "");
     } catch (error) {
       if (generation === this.#generation) this.reportFailure(error);
     }
@@ -46,33 +50,53 @@ export class CaptureDevice {
   close(errorText = ""): void {
     this.#generation++;
     this.track?.stop();
-    this.track = undefined;
-    this.errorText = errorText;
-    this.handleChange();
+    this.#setTrack(undefined, errorText);
+  }
+
+  /** Changes to `deviceId`. A device that is off stays off. */
+  selectDevice(deviceId: string): void {
+    this.#storeChoice({ deviceId });
+    if (this.track !== undefined) void this.open();
   }
 
   reportFailure(error: unknown): void {
+    console.warn(error);
     const name = error instanceof Error ? error.name : "";
     const key = name === "NotAllowedError" ? "denied" : name === "NotFoundError" ? "missing" : "failed";
-    this.close(
-      getString(`device.${key}`, { device: getString(`device.${this.kind}`), detail: getErrorMessage(error) }),
-    );
+    this.close(getString(`device.${key}`, { device: getString(`device.${this.kind}`) }));
   }
 
-  /** Returns a toggle button. Its owner passes it to `renderButton` after each change. */
-  createToggle(): HTMLButtonElement {
-    const button = createButton(
-      "toggle",
-      getString(`device.${this.kind}`),
-      () => (this.track ? this.close() : this.open()),
-      this.kind,
-    );
+  createToggle(signal?: AbortSignal): HTMLButtonElement {
+    const toggleDevice = () => {
+      this.#storeChoice({ isOff: this.track !== undefined });
+      return this.track ? this.close() : this.open();
+    };
+    const button = createButton("toggle", getString(`device.${this.kind}`), toggleDevice, this.kind);
     button.id = this.kind;
+    this.observe(() => setPressed(button, this.track !== undefined), signal);
     return button;
   }
 
-  renderButton(button: HTMLButtonElement): void {
-    setPressed(button, this.track !== undefined);
+  /** A remembered device can have been unplugged, and the default one then replaces it. */
+  async #openTrack(deviceId: string | undefined): Promise<MediaStreamTrack> {
+    try {
+      return await (this.kind === "camera" ? openCamera(this.#role, deviceId) : openMicrophone(deviceId));
+    } catch (error) {
+      const isUnplugged = ["OverconstrainedError", "NotFoundError"].includes((error as Error).name);
+      if (deviceId === undefined || !isUnplugged) throw error;
+      return this.#openTrack(undefined);
+    }
+  }
+
+  #storeChoice(change: DeviceChoice): void {
+    this.choice = { ...this.choice, ...change };
+    storeValue(this.kind, this.choice);
+  }
+
+  #setTrack(track: MediaStreamTrack | undefined, errorText: string): void {
+    this.track = track;
+    this.errorText = errorText;
+    for (const handleChange of this.#observers) handleChange();
   }
 }
 

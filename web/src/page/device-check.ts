@@ -1,7 +1,8 @@
-/** The teacher's preview of the camera and the microphone before the class. */
+/** The choice of a camera and a microphone: with a preview before the class, and in a dialog during it. */
 
 import type { CaptureDevice, CaptureDevices } from "./capture";
-import { createButton, createElement, setText } from "./dom";
+import { showDialog } from "./dialog";
+import { createButton, createElement, createIconButton, setText } from "./dom";
 import { getString } from "./strings";
 import { Tile } from "./tile";
 
@@ -9,11 +10,55 @@ const METER_INTERVAL_MS = 80;
 /** The meter spans this many decibels below full scale. */
 const METER_RANGE_DB = 60;
 
+/** Returns a list of the browser's devices of one kind, which is current until `signal` aborts. */
+function createDeviceSelect(device: CaptureDevice, signal: AbortSignal): HTMLSelectElement {
+  const select = createElement("select", { "aria-label": getString(`device.${device.kind}`) });
+  select.onchange = () => device.selectDevice(select.value);
+  const listDevices = async () => {
+    const kind = device.kind === "camera" ? "videoinput" : "audioinput";
+    const choices = (await navigator.mediaDevices.enumerateDevices()).filter(
+      (info) => info.kind === kind && info.label,
+    );
+    const selectedId = device.track?.getSettings().deviceId ?? device.choice.deviceId;
+    select.replaceChildren(
+      ...choices.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === selectedId)),
+    );
+    select.disabled = choices.length === 0;
+    if (select.disabled) select.append(new Option(device.track?.label ?? getString("lobby.noDevice")));
+  };
+  navigator.mediaDevices.addEventListener("devicechange", listDevices, { signal });
+  device.observe(listDevices, signal);
+  return select;
+}
+
+/** Returns the button that changes the devices during the class. */
+export function createDeviceButton(devices: CaptureDevices): HTMLElement {
+  return createIconButton("settings", getString("device.choose"), () => {
+    const controller = new AbortController();
+    const fields = Object.values(devices).map((device) =>
+      createElement(
+        "label",
+        { class: "editor-field" },
+        getString(`device.${device.kind}`),
+        createDeviceSelect(device, controller.signal),
+      ),
+    );
+    const dialog = showDialog(
+      getString("device.choose"),
+      ...fields,
+      createButton("primary", getString("close"), () => dialog.close()),
+    );
+    dialog.className = "editor";
+    dialog.addEventListener("close", () => controller.abort());
+  });
+}
+
 export class DeviceCheck {
   readonly preview = new Tile();
   readonly form = createElement("div", { class: "device-form" });
   readonly #context = new AudioContext();
   readonly #analyser = new AnalyserNode(this.#context);
+  readonly #controller = new AbortController();
   readonly #timerId: number;
   #source: MediaStreamAudioSourceNode | undefined;
 
@@ -41,43 +86,35 @@ export class DeviceCheck {
       this.#analyser.getFloatTimeDomainData(samples);
       meter.value = Math.max(1 + (20 * Math.log10(Math.max(...samples, 1e-6))) / METER_RANGE_DB, meter.value - 0.1);
     }, METER_INTERVAL_MS);
-    // One prompt at a time.
-    void devices.microphone.open().then(() => devices.camera.open());
+    void this.#openDevices(devices);
+  }
+
+  /** Opens those that the teacher has not turned off, with one permission prompt at a time. */
+  async #openDevices(devices: CaptureDevices): Promise<void> {
+    for (const device of Object.values(devices)) if (!device.choice.isOff) await device.open();
   }
 
   /** Leaves the devices open for the class. */
   close(): void {
+    this.#controller.abort();
     clearInterval(this.#timerId);
     void this.#context.close();
   }
 
   #createField(device: CaptureDevice, showStream: (stream: MediaStream | undefined) => void): HTMLElement {
-    const select = createElement("select", { "aria-label": getString(`device.${device.kind}`) });
+    const { signal } = this.#controller;
     const errorText = createElement("p", { class: "error", role: "alert" });
-    const toggle = device.createToggle();
-    select.onchange = () => device.open(select.value);
-    const listDevices = async () => {
-      const kind = device.kind === "camera" ? "videoinput" : "audioinput";
-      const choices = (await navigator.mediaDevices.enumerateDevices()).filter(
-        (info) => info.kind === kind && info.label,
-      );
-      const selectedId = device.track?.getSettings().deviceId ?? select.value;
-      select.textContent = "";
-      select.append(
-        ...choices.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === selectedId)),
-      );
-      select.disabled = choices.length === 0;
-      if (select.disabled) select.append(new Option(device.track?.label ?? getString("lobby.noDevice")));
-    };
-    navigator.mediaDevices.addEventListener("devicechange", listDevices);
-    device.handleChange = () => {
-      device.renderButton(toggle);
+    device.observe(() => {
       setText(errorText, device.errorText);
       showStream(device.track && new MediaStream([device.track]));
-      void listDevices();
-    };
-    device.handleChange();
-    return createElement("div", { class: "field" }, toggle, select, errorText);
+    }, signal);
+    return createElement(
+      "div",
+      { class: "field" },
+      device.createToggle(signal),
+      createDeviceSelect(device, signal),
+      errorText,
+    );
   }
 
   #resumeContext(): void {

@@ -1,7 +1,9 @@
 /** The queue of raised hands. Only the rows in view are fetched and exist as elements, so its length costs nothing. */
 
 import type { Answer, Person } from "../lib";
-import { createButton, createElement, createIconButton, setText } from "./dom";
+import { SteadyList } from "./activation";
+import { createButton, createElement, setText } from "./dom";
+import { createPersonButtons, type PersonActions } from "./person-actions";
 import { formatNumber, getString } from "./strings";
 
 /** The height of `.hand` in pixels. */
@@ -12,31 +14,32 @@ const REFRESH_INTERVAL_MS = 2000;
 /** Each read is an entry in floor control's log, so a storm or a fast scroll causes few. */
 const MIN_FETCH_INTERVAL_MS = 200;
 
-export interface HandQueueActions {
+export interface HandQueueActions extends PersonActions {
   listHands(offset: number, after: number): Promise<Answer>;
-  invite(person: Person): Promise<boolean>;
-  lowerAll(): Promise<boolean>;
-  showOptions(person: Person): void;
+  lowerAll(): Promise<unknown>;
 }
 
 export class HandQueue {
   readonly element: HTMLElement;
   readonly #actions: HandQueueActions;
   readonly #countBadge = createElement("span", { id: "hand-count", class: "badge" });
-  readonly #emptyText = createElement("p", { class: "empty" }, getString("hands.empty"));
+  readonly #emptyText = createElement("p", { class: "empty" }, getString("list.loading"));
   readonly #list = createElement("ol");
+  readonly #steadyList = new SteadyList(this.#list);
   readonly #viewport = createElement("div", { class: "viewport" }, this.#list, this.#emptyText);
   readonly #lowerAllButton: HTMLButtonElement;
   /** By user. A row keeps its element when it moves, and with it the keyboard focus. */
   readonly #rows = new Map<string, HTMLElement>();
+  /** The counts of the last read and of the last status, or -1 before the first. */
   #handCount = -1;
-  #reportedCount = 0;
+  #reportedCount = -1;
+  #firstIndex = 0;
   #fetchedAtMs = 0;
   #isFetching = false;
   #isStale = false;
 
   constructor(actions: HandQueueActions) {
-    this.#actions = actions;
+    this.#actions = { ...actions, invite: (person) => actions.invite(person).then(() => this.refresh()) };
     this.#lowerAllButton = createButton("quiet", getString("hands.lowerAll"), () =>
       actions.lowerAll().then(() => this.refresh()),
     );
@@ -48,12 +51,13 @@ export class HandQueue {
       this.#viewport,
     );
     this.#viewport.onscroll = () => this.refresh();
-    this.#setLength(0);
+    this.#countBadge.hidden = this.#lowerAllButton.disabled = true;
   }
 
   /** Takes the count of each status report. */
   setReportedCount(handCount: number): void {
-    const isOld = handCount > 0 && performance.now() - this.#fetchedAtMs > REFRESH_INTERVAL_MS;
+    const isOld =
+      (handCount > 0 || this.#handCount !== 0) && performance.now() - this.#fetchedAtMs > REFRESH_INTERVAL_MS;
     if (handCount !== this.#reportedCount || isOld) void this.refresh();
     this.#reportedCount = handCount;
   }
@@ -80,16 +84,25 @@ export class HandQueue {
     const firstIndex = Math.max(Math.floor(scrollTop / ROW_HEIGHT) - OVERSCAN_ROW_COUNT, 0);
     const endIndex = Math.ceil((scrollTop + clientHeight) / ROW_HEIGHT) + OVERSCAN_ROW_COUNT;
     const hands: Person[] = [];
+    let handCount = 0;
     for (let after = 0; ; ) {
       const answer = await this.#actions.listHands(after === 0 ? firstIndex : 0, after);
       if (answer.outcome !== "accepted") return;
-      this.#setLength(answer.handCount);
+      handCount = answer.handCount;
       hands.push(...answer.hands);
       after = answer.nextAfter;
       if (after === 0 || firstIndex + hands.length >= endIndex) break;
     }
     // A hand that is raised again between two pages repeats its person.
-    this.#renderRows(firstIndex, [...new Map(hands.map((person) => [person.user, person])).values()]);
+    const people = new Map(hands.map((person) => [person.user, person]));
+    const departedRows = [...this.#rows].filter(([user]) => !people.has(user)).map(([, row]) => row);
+    // The rows of a list that the teacher scrolls move anyway.
+    if (firstIndex !== this.#firstIndex) this.#steadyList.release();
+    this.#firstIndex = firstIndex;
+    this.#steadyList.updateRows(departedRows, () => {
+      this.#setLength(handCount);
+      this.#renderRows(firstIndex, [...people.values()]);
+    });
   }
 
   #setLength(handCount: number): void {
@@ -97,17 +110,14 @@ export class HandQueue {
     this.#handCount = handCount;
     setText(this.#countBadge, formatNumber(handCount));
     this.#list.style.height = `${handCount * ROW_HEIGHT}px`;
+    this.#countBadge.hidden = false;
+    setText(this.#emptyText, getString("hands.empty"));
     this.#emptyText.hidden = handCount > 0;
     this.#lowerAllButton.disabled = handCount === 0;
   }
 
   #renderRows(firstIndex: number, hands: Person[]): void {
-    const users = new Set(hands.map(({ user }) => user));
-    for (const [user, row] of this.#rows) {
-      if (users.has(user)) continue;
-      row.remove();
-      this.#rows.delete(user);
-    }
+    for (const [user, row] of this.#rows) if (row.parentElement === null) this.#rows.delete(user);
     for (const [index, person] of hands.entries()) {
       const row = this.#rows.get(person.user) ?? this.#createRow(person);
       const position = firstIndex + index + 1;
@@ -120,23 +130,12 @@ export class HandQueue {
   }
 
   #createRow(person: Person): HTMLElement {
-    const { name } = person;
-    const inviteButton = createButton("small", getString("hands.invite"), async () => {
-      // Disabling the button would take the keyboard focus from it.
-      if (inviteButton.getAttribute("aria-busy") === "true") return;
-      inviteButton.setAttribute("aria-busy", "true");
-      await this.#actions.invite(person);
-      await this.refresh();
-      inviteButton.removeAttribute("aria-busy");
-    });
-    inviteButton.setAttribute("aria-label", getString("hands.inviteName", { name }));
     const row = createElement(
       "li",
       { class: "hand" },
       createElement("span", { class: "position" }),
-      createElement("span", { class: "name" }, createElement("bdi", {}, name)),
-      inviteButton,
-      createIconButton("more", getString("person.options", { name }), () => this.#actions.showOptions(person)),
+      createElement("span", { class: "name" }, createElement("bdi", {}, person.name)),
+      ...createPersonButtons(person, this.#actions),
     );
     this.#rows.set(person.user, row);
     return row;

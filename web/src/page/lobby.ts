@@ -1,87 +1,133 @@
-/** The screens before and after the class. */
+/** The screen before the class, and the frame of those that hold only a message. */
 
-import { JoinError, type Role } from "../lib";
+import type { ClassInfo } from "../lib";
+import { deferActivation, runBusy } from "./activation";
 import type { CaptureDevices } from "./capture";
 import { DeviceCheck } from "./device-check";
+import { confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
-import { getErrorMessage, getString } from "./strings";
+import { describeError } from "./errors";
+import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
+import { isSavingData, setSavingData } from "./reception";
+import { formatTime, getString } from "./strings";
 
-/** What the token says. It only selects the lobby; the servers verify it. */
-export interface Claims {
-  role: Role;
-  name: string;
-  className: string;
+export interface LobbyActions {
+  /** Runs inside a student's tap, and replaces the screen unless it rejects. */
+  enterClass(lobby: Lobby): Promise<void>;
+  showEndedClass(info: ClassInfo): void;
 }
 
 function createCard(title: string, ...children: HTMLElement[]): HTMLElement {
   const heading = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, title));
-  return createElement(
-    "div",
-    { class: "card" },
-    createElement("span", { class: "logo" }, createIcon("board")),
-    heading,
-    ...children,
-  );
+  const logo = createElement("span", { class: "logo" }, createIcon("board"));
+  return createElement("div", { class: "card" }, logo, heading, ...children);
 }
 
 export function showMessage(title: string, hint: string, ...buttons: HTMLElement[]): void {
   const card = createCard(title, createElement("p", {}, hint), ...buttons);
   showScreen(createElement("main", { class: "lobby" }, card));
+  deferActivation(card);
   card.querySelector("h1")?.focus();
 }
 
-export function describeJoinError(error: unknown): string {
-  const code = error instanceof JoinError ? error.code : "";
-  if (code === "invalid_token" || code === "not_found" || code === "forbidden") return getString(`error.${code}`);
-  return getString("error.other", { detail: getErrorMessage(error) });
+function createDataSaverOption(): HTMLElement {
+  const checkbox = createElement("input", { type: "checkbox" });
+  checkbox.checked = isSavingData();
+  checkbox.onchange = () => setSavingData(checkbox.checked);
+  const hint = createElement("small", {}, getString("dataSaver.hint"));
+  return createElement("label", { class: "option" }, checkbox, createElement("span", {}, getString("dataSaver"), hint));
 }
 
-/** `enterClass` runs inside the tap, and replaces the screen unless it rejects. */
-export function showLobby(
-  claims: Claims,
-  devices: CaptureDevices,
-  enterClass: (isSavingData: boolean) => Promise<void>,
-): void {
-  const check = claims.role === "teacher" ? new DeviceCheck(devices, claims.name) : undefined;
-  const dataSaver = createElement("input", { type: "checkbox" });
-  dataSaver.checked = (navigator as { connection?: { saveData?: boolean } }).connection?.saveData ?? false;
-  const dataSaverText = createElement(
-    "span",
-    {},
-    getString("dataSaver"),
-    createElement("small", {}, getString("dataSaver.hint")),
-  );
-  const errorText = createElement("p", { id: "error", class: "error", role: "alert" });
-  const joinLabel = getString(check ? "lobby.start" : "lobby.join");
-  const joinButton = createButton("primary", joinLabel, async () => {
-    if (joinButton.getAttribute("aria-busy") === "true") return;
-    joinButton.setAttribute("aria-busy", "true");
-    setButtonText(joinButton, getString("lobby.joining"));
-    setText(errorText, "");
-    try {
-      await enterClass(dataSaver.checked);
-      check?.close();
-    } catch (error) {
-      setText(errorText, describeJoinError(error));
-      joinButton.removeAttribute("aria-busy");
-      setButtonText(joinButton, joinLabel);
+export class Lobby {
+  readonly link: Link;
+  /** Undefined if the class does not exist yet, or the gateway did not answer. */
+  info: ClassInfo | undefined;
+  readonly #actions: LobbyActions;
+  readonly #devices: CaptureDevices;
+  readonly #check: DeviceCheck | undefined;
+  readonly #errorText = createElement("p", { id: "error", class: "error", role: "alert" });
+  readonly #waitText = createElement("p", { id: "wait", role: "status" });
+  readonly #joinButton = createButton("primary", "", () => runBusy(this.#joinButton, () => this.#joinClass()));
+
+  constructor(link: Link, info: ClassInfo | undefined, devices: CaptureDevices, actions: LobbyActions) {
+    this.link = link;
+    this.info = info;
+    this.#actions = actions;
+    this.#devices = devices;
+    this.#check = link.role === "teacher" ? new DeviceCheck(devices, link.name) : undefined;
+    this.#joinButton.id = "join";
+    this.#showJoinLabel();
+    const card = createCard(
+      info?.title || link.className || getString("title"),
+      createElement("p", { class: "greeting" }, link.name && getString("lobby.greeting", { name: link.name })),
+      createElement("p", { id: "class-state" }, this.#describeClass()),
+      createElement("p", {}, getString(this.#isPreparing() ? "lobby.prepareHint" : `lobby.${link.role}Hint`)),
+      this.#check?.form ?? createDataSaverOption(),
+      this.#joinButton,
+      // Text that appears under the button does not move it.
+      createElement("div", { class: "outcome" }, this.#errorText, this.#waitText),
+    );
+    const preview = this.#check ? [this.#check.preview.element] : [];
+    showScreen(createElement("main", { class: this.#check ? "lobby with-preview" : "lobby" }, ...preview, card));
+  }
+
+  /** Resolves once a class that could not be found exists. Rejects with a ClassEndedError if it has ended. */
+  async waitForClass(): Promise<void> {
+    this.info = await readClassInfo(this.link);
+    if (this.info?.state !== "ended") {
+      setButtonText(this.#joinButton, getString("lobby.waiting"));
+      setText(this.#waitText, getString("lobby.waitHint"));
+      this.info = await pollClassInfo(this.link, () => true);
     }
-  });
-  joinButton.id = "join";
-  const card = createCard(
-    claims.className || getString("title"),
-    createElement("p", { class: "greeting" }, claims.name && getString("lobby.greeting", { name: claims.name })),
-    createElement("p", {}, getString(`lobby.${claims.role}Hint`)),
-    check?.form ?? createElement("label", { class: "option" }, dataSaver, dataSaverText),
-    errorText,
-    joinButton,
-  );
-  showScreen(
-    createElement(
-      "main",
-      { class: check ? "lobby with-preview" : "lobby" },
-      ...(check ? [check.preview.element] : []),
-      card,
-    ),
-  );
+    if (this.info.state === "ended") throw new ClassEndedError();
+  }
+
+  #getOtherTeacher(): string | undefined {
+    const teacher = this.info?.teacher;
+    return this.#check && teacher && teacher.user !== this.link.user ? teacher.name : undefined;
+  }
+
+  #isPreparing(): boolean {
+    const hasNotStarted = this.info?.state === "scheduled" || this.info?.state === "waiting";
+    return this.link.role === "teacher" && hasNotStarted && this.info?.scheduledStart !== undefined;
+  }
+
+  #describeClass(): string {
+    const name = this.#getOtherTeacher();
+    if (name !== undefined) return getString("lobby.otherTeacher", { name });
+    const start = this.info?.state === "scheduled" ? this.info.scheduledStart : undefined;
+    return start ? getString("class.startsAt", { time: formatTime(start) }) : "";
+  }
+
+  #showJoinLabel(): void {
+    const teacherKey = this.#getOtherTeacher() ? "takeOver" : this.#isPreparing() ? "prepare" : "start";
+    setButtonText(this.#joinButton, getString(`lobby.${this.#check ? teacherKey : "join"}`));
+  }
+
+  /** Another teacher can have joined while this one checked the devices, so the gateway is asked again. */
+  async #confirmTakeover(): Promise<boolean> {
+    this.info = (await readClassInfo(this.link)) ?? this.info;
+    const name = this.#getOtherTeacher();
+    if (name === undefined) return true;
+    const [title, hint] = [getString("takeover.title", { name }), getString("takeover.hint", { name })];
+    return confirmAction(title, hint, getString("takeover.confirm"));
+  }
+
+  async #joinClass(): Promise<void> {
+    setButtonText(this.#joinButton, getString("lobby.joining"));
+    setText(this.#errorText, "");
+    try {
+      if (this.#check && !(await this.#confirmTakeover())) return;
+      await this.#actions.enterClass(this);
+      this.#check?.close();
+    } catch (error) {
+      if (!(error instanceof ClassEndedError)) return setText(this.#errorText, describeError(error));
+      this.#check?.close();
+      for (const device of Object.values(this.#devices)) device.close();
+      this.#actions.showEndedClass(this.info as ClassInfo);
+    } finally {
+      setText(this.#waitText, "");
+      this.#showJoinLabel();
+    }
+  }
 }

@@ -1,6 +1,7 @@
 /** The part of a student's screen that holds the quiz and the published question. */
 
 import type { Session, SessionEvent } from "../lib";
+import { deferActivation } from "./activation";
 import { createElement } from "./dom";
 import { showPublishedQuestion } from "./question-view";
 import { showQuizzes } from "./quiz-card";
@@ -9,8 +10,10 @@ import type { Room } from "./room";
 /** Returns the event handler. A browser that only watches has no `session`. */
 export function showPrompts(room: Room, session?: Session): (event: SessionEvent) => void {
   // The countdown, whose role is "timer", is not announced.
-  const container = createElement("div", { class: "prompts", "aria-live": "polite" });
+  const container = createElement("div", { class: "prompts", "aria-live": "polite", tabindex: "0" });
   room.side.prepend(container);
+  // A card that comes or goes moves the others.
+  new MutationObserver(() => deferActivation(container)).observe(container, { childList: true });
   const handlers = [showQuizzes(container, session), showPublishedQuestion(container, session?.user ?? "")];
   return (event) => {
     for (const handleEvent of handlers) handleEvent(event);

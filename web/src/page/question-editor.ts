@@ -2,12 +2,12 @@
 
 import type { Session, SessionEvent } from "../lib";
 import { createButton, createElement, setLabel, setText } from "./dom";
+import { describeRefusal } from "./errors";
 import type { Room } from "./room";
-import { describeRefusal, getString } from "./strings";
+import { getString } from "./strings";
 
 /** In UTF-16 code units, of which any 280 fit in internal/class.MaxQuestionSize. */
 const MAX_LENGTH = 280;
-const NOTICE_DURATION_MS = 5000;
 
 export class QuestionEditor {
   readonly button = createButton("secondary", getString("question.ask"), () => this.#dialog.showModal(), "question");
@@ -55,7 +55,6 @@ export class QuestionEditor {
   }
 
   async #sendQuestion(): Promise<void> {
-    if (this.#text.readOnly) return;
     this.#text.readOnly = true;
     this.#sendButton.setAttribute("aria-busy", "true");
     const request = { kind: "askQuestion", text: this.#text.value.trim() } as const;
@@ -66,7 +65,6 @@ export class QuestionEditor {
     if (refusal === undefined) this.#text.value = "";
     this.#render();
     this.#dialog.close();
-    this.#room.showNotice("question", refusal ?? getString("question.sent"));
-    setTimeout(() => this.#room.hideNotice("question"), NOTICE_DURATION_MS);
+    this.#room.notices.showBriefly("question", refusal ?? getString("question.sent"));
   }
 }

@@ -1,9 +1,12 @@
 /** The written questions that wait for the teacher or a moderator, oldest first, and the published one. */
 
-import type { FloorRequest, Person, Question, Session, SessionEvent } from "../lib";
+import type { FloorRequest, Question, Session, SessionEvent } from "../lib";
 import type { ActionLog } from "./action-log";
-import { createButton, createElement, createIconButton } from "./dom";
-import { createQuestionText } from "./question-view";
+import { deferActivation, SteadyList } from "./activation";
+import { confirmAction } from "./dialog";
+import { createButton, createElement, createIconButton, setText } from "./dom";
+import { createPersonButtons, type PersonActions } from "./person-actions";
+import { createQuestionText, limitLineCount } from "./question-view";
 import { getString } from "./strings";
 
 /** Each read is an entry in floor control's log. */
@@ -11,10 +14,8 @@ const READ_INTERVAL_MS = 1000;
 /** The list starts with this many questions, and "Show more" adds as many. */
 const BATCH_LENGTH = 20;
 
-export interface QuestionActions {
+export interface QuestionActions extends PersonActions {
   log: ActionLog;
-  invite(person: Person): Promise<boolean>;
-  showOptions(person: Person): void;
   showCount(waitingCount: number): void;
 }
 
@@ -24,14 +25,13 @@ export class QuestionPanel {
   readonly #actions: QuestionActions;
   readonly #published = createElement("ol", { id: "published-question" });
   readonly #list = createElement("ol", { id: "waiting-questions" });
-  readonly #emptyText = createElement("p", { class: "empty" }, getString("question.empty"));
+  readonly #steadyList = new SteadyList(this.#list);
+  readonly #emptyText = createElement("p", { class: "empty" }, getString("list.loading"));
   readonly #moreButton = createButton("quiet", getString("question.more"), () => {
     this.#maxLength += BATCH_LENGTH;
     this.#readAtMs = 0;
   });
-  readonly #dismissAllButton = createButton("quiet", getString("question.dismissAll"), () =>
-    this.#submit(getString("action.dismissAll"), { kind: "dismissQuestions", question: this.#lastId }),
-  );
+  readonly #dismissAllButton = createButton("quiet", getString("question.dismissAll"), () => this.#dismissAll());
   /** By ID. A row keeps its element, and with it the keyboard focus. */
   readonly #rows = new Map<number, HTMLElement>();
   /** A prefix of the list at the time when it had `#waitingCount` questions and `#lastId` was the newest. */
@@ -49,9 +49,11 @@ export class QuestionPanel {
       "section",
       { id: "questions", class: "panel" },
       createElement("header", {}, createElement("h2", {}, getString("question.title")), this.#dismissAllButton),
-      createElement("div", { class: "viewport" }, this.#published, this.#list, this.#emptyText, this.#moreButton),
+      createElement("div", { class: "viewport" }, this.#list, this.#emptyText, this.#moreButton),
+      // Above the list, it would move the rows.
+      this.#published,
     );
-    this.#render();
+    this.#moreButton.hidden = this.#dismissAllButton.disabled = true;
   }
 
   handleEvent(event: SessionEvent): void {
@@ -88,13 +90,14 @@ export class QuestionPanel {
   }
 
   #render(): void {
-    for (const [id, row] of this.#rows) {
-      if (this.#questions.some((question) => question.id === id)) continue;
-      row.remove();
-      this.#rows.delete(id);
-    }
-    for (const question of this.#questions) if (!this.#rows.has(question.id)) this.#addRow(question);
-    this.#emptyText.hidden = this.#waitingCount > 0;
+    const ids = new Set(this.#questions.map(({ id }) => id));
+    const departedRows = [...this.#rows].filter(([id]) => !ids.has(id)).map(([, row]) => row);
+    this.#steadyList.updateRows(departedRows, () => {
+      for (const [id, row] of this.#rows) if (row.parentElement === null) this.#rows.delete(id);
+      for (const question of this.#questions) if (!this.#rows.has(question.id)) this.#addRow(question);
+      setText(this.#emptyText, getString("question.empty"));
+      this.#emptyText.hidden = this.#waitingCount > 0;
+    });
     this.#moreButton.hidden = this.#waitingCount <= this.#maxLength;
     this.#dismissAllButton.disabled = this.#waitingCount === 0;
     this.#actions.showCount(this.#waitingCount);
@@ -105,16 +108,28 @@ export class QuestionPanel {
     this.#readAtMs = 0;
   }
 
+  /** Questions that arrive while the dialog is open stay. */
+  async #dismissAll(): Promise<void> {
+    const [label, question] = [getString("action.dismissAll"), this.#lastId];
+    if (await confirmAction(getString("question.dismissAllTitle"), getString("question.dismissAllHint"), label))
+      await this.#submit(label, { kind: "dismissQuestions", question });
+  }
+
+  /** The dialog quotes the question, so that nobody publishes or deletes another than they meant. */
+  async #decideQuestion(action: "publish" | "dismiss", { id, name, text }: Question): Promise<void> {
+    const [title, label] = [getString(`question.${action}Title`, { name }), getString(`question.${action}`)];
+    if (await confirmAction(title, limitLineCount(text), label, action === "publish" ? "primary" : "danger"))
+      await this.#submit(getString(`question.${action}Name`, { name }), { kind: `${action}Question`, question: id });
+  }
+
   #addRow(question: Question): void {
     const { id, name } = question;
-    const publishLabel = getString("question.publishName", { name });
     const publishButton = createButton("small", getString("question.publish"), () =>
-      this.#submit(publishLabel, { kind: "publishQuestion", question: id }),
+      this.#decideQuestion("publish", question),
     );
-    publishButton.setAttribute("aria-label", publishLabel);
-    const dismissLabel = getString("question.dismissName", { name });
-    const dismissButton = createIconButton("trash", dismissLabel, () =>
-      this.#submit(dismissLabel, { kind: "dismissQuestion", question: id }),
+    publishButton.setAttribute("aria-label", getString("question.publishName", { name }));
+    const dismissButton = createIconButton("trash", getString("question.dismissName", { name }), () =>
+      this.#decideQuestion("dismiss", question),
     );
     const row = this.#createRow(question, name, publishButton, dismissButton);
     this.#rows.set(id, this.#list.appendChild(row));
@@ -128,14 +143,11 @@ export class QuestionPanel {
     );
     const title = getString("question.published", { name: question.name });
     this.#published.append(this.#createRow(question, title, hideButton));
+    deferActivation(this.#published);
   }
 
   #createRow(question: Question, title: string, mainButton: HTMLElement, ...iconButtons: HTMLElement[]): HTMLElement {
-    const { name } = question;
-    const inviteButton = createButton("small", getString("hands.invite"), () => this.#actions.invite(question));
-    inviteButton.setAttribute("aria-label", getString("hands.inviteName", { name }));
-    const optionsLabel = getString("person.options", { name });
-    const optionsButton = createIconButton("more", optionsLabel, () => this.#actions.showOptions(question));
+    const [inviteButton, optionsButton] = createPersonButtons(question, this.#actions);
     return createElement(
       "li",
       { class: "question" },

@@ -4,8 +4,17 @@ import type { Question, SessionEvent } from "../lib";
 import { createElement } from "./dom";
 import { getString } from "./strings";
 
+/** Line breaks must not let a question fill the screen. */
+const MAX_LINE_COUNT = 8;
+
+/** Drops empty lines, and shows the line breaks beyond MAX_LINE_COUNT as a symbol. */
+export function limitLineCount(text: string): string {
+  const lines = text.split(/\s*\n\s*/);
+  return [...lines.splice(0, MAX_LINE_COUNT - 1), lines.join(" ↵ ")].join("\n").trim();
+}
+
 export function createQuestionText({ text }: Question): HTMLElement {
-  return createElement("p", { class: "user-text", dir: "auto" }, text);
+  return createElement("p", { class: "user-text", dir: "auto" }, limitLineCount(text));
 }
 
 /** Shows the published question in `container`, and returns the event handler. `user` is the viewer. */
@@ -18,6 +27,5 @@ export function showPublishedQuestion(container: HTMLElement, user: string): (ev
     const title = getString(question.user === user ? "question.yours" : "question.from", { name: question.name });
     element.replaceChildren(createElement("h2", {}, title), createQuestionText(question));
     container.append(element);
-    element.scrollIntoView({ block: "nearest" });
   };
 }

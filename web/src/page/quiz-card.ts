@@ -2,8 +2,10 @@
 
 import type { Answer, Quiz, Session, SessionEvent } from "../lib";
 import { createButton, createElement, createIconButton, setButtonText, setText } from "./dom";
+import { describeRefusal } from "./errors";
 import { getOptionLetter, QuizView } from "./quiz-view";
-import { describeRefusal, getString } from "./strings";
+import { loadValue, storeValue } from "./storage";
+import { getString } from "./strings";
 
 /** After this time the result gives its space back to the teacher's picture. */
 const RESULT_DURATION_MS = 30_000;
@@ -18,6 +20,7 @@ class QuizCard {
   /** The answer that floor control has recorded, or 0. */
   #recordedChoice = 0;
   #isSending = false;
+  #isLoading = false;
   #refusal: string | undefined;
 
   constructor(quiz: Quiz, session: Session | undefined) {
@@ -37,11 +40,13 @@ class QuizCard {
 
   /** Reads the answer that an earlier session of the student may have given. */
   loadAnswer(): void {
+    this.#isLoading = this.#session !== undefined;
     // Without it the student can still answer, and then learns the recorded choice.
     this.#session?.submitRequest({ kind: "readQuiz", quiz: this.view.quiz.id }).then(this.#showRecorded, () => {});
   }
 
   readonly #showRecorded = (answer: Answer): Answer => {
+    this.#isLoading = false;
     if (answer.choice) this.view.choice = this.#recordedChoice = answer.choice;
     this.render();
     return answer;
@@ -50,6 +55,7 @@ class QuizCard {
   async #sendAnswer(): Promise<void> {
     if (this.#session === undefined || this.#isSending) return;
     this.#isSending = true;
+    storeValue("answeredQuiz", { classId: this.#session.classId, quizId: this.view.quiz.id });
     this.render();
     const request = { kind: "answerQuiz", quiz: this.view.quiz.id, choice: this.view.choice } as const;
     this.#refusal = await describeRefusal(this.#session.submitRequest(request).then(this.#showRecorded));
@@ -79,6 +85,7 @@ class QuizCard {
     const { results } = this.view.quiz;
     const letter = getOptionLetter(this.#recordedChoice - 1);
     if (this.#isSending && letter === "") return ["pending", ""];
+    if (results !== undefined && this.#isLoading) return ["pending", ""];
     if (results !== undefined) {
       const state = letter === "" ? "unanswered" : results.correct === this.#recordedChoice ? "right" : "wrong";
       return [state, getString(`quiz.${state}`, { letter, correct: getOptionLetter(results.correct - 1) })];
@@ -98,20 +105,29 @@ export function showQuizzes(container: HTMLElement, session?: Session): (event: 
   return (event) => {
     if (event.type === "status") card?.render(event.positionUs);
     if (event.type === "event" && event.kind === "quizOpen") openedId = event.index;
+    // A snapshot can follow a cancellation, and is followed by its own quiz.
+    if (event.type === "snapshot" || (event.type === "event" && event.kind === "quizCancel")) {
+      card?.element.remove();
+      [card, openedId] = [undefined, 0];
+    }
     if (event.type !== "quiz") return;
+    const answered = loadValue("answeredQuiz");
+    const awaitsResult = answered?.quizId === event.id && answered.classId === session?.classId;
     if (event.id !== card?.view.quiz.id) {
       card?.element.remove();
-      // A student who joins after the result has no use for it.
-      card = event.phase === "revealed" ? undefined : new QuizCard(event, session);
+      // Of those who join after the result, only a student who answered has a use for it.
+      card = event.phase === "revealed" && !awaitsResult ? undefined : new QuizCard(event, session);
       if (card === undefined) return;
       container.prepend(card.element);
-      card.render();
-      card.element.scrollIntoView({ block: "nearest" });
       if (event.id !== openedId) card.loadAnswer();
     }
     const { element } = card;
     card.view.quiz = event;
     card.render();
-    if (event.phase === "revealed") setTimeout(() => element.remove(), RESULT_DURATION_MS);
+    if (event.phase !== "revealed") return;
+    setTimeout(() => {
+      element.remove();
+      if (loadValue("answeredQuiz")?.quizId === event.id) storeValue("answeredQuiz", undefined);
+    }, RESULT_DURATION_MS);
   };
 }

@@ -2,8 +2,9 @@
 
 import type { Session } from "../lib";
 import { createButton, createElement, createIconButton, setText } from "./dom";
+import { describeRefusal } from "./errors";
 import { getOptionLetter } from "./quiz-view";
-import { describeRefusal, getString, language } from "./strings";
+import { formatDuration, getString } from "./strings";
 
 /** The limits of internal/class/quiz.go. */
 const MIN_OPTION_COUNT = 2;
@@ -13,19 +14,13 @@ const DEFAULT_OPTION_COUNT = 4;
 const DURATIONS_S = [15, 30, 60, 120, 300, 0];
 const DEFAULT_DURATION_S = 60;
 
-function describeDuration(seconds: number): string {
-  if (seconds === 0) return getString("quiz.noLimit");
-  const [unit, value] = seconds < 60 ? ["second", seconds] : ["minute", seconds / 60];
-  return new Intl.NumberFormat(language, { style: "unit", unit, unitDisplay: "long" }).format(value);
-}
-
 export class QuizEditor {
   readonly dialog: HTMLDialogElement;
   readonly #session: Session;
   readonly #text = createElement("textarea", { rows: "2", dir: "auto", placeholder: getString("quiz.defaultText") });
   readonly #duration = createElement("select");
   readonly #errorText = createElement("p", { class: "error", role: "alert" });
-  readonly #openButton = createElement("button", { class: "primary" }, getString("quiz.open"));
+  readonly #openButton = createButton("primary", getString("quiz.open"), () => this.#openQuiz());
   readonly #addButton = createButton("quiet", getString("quiz.addOption"), () => this.#changeOptionCount(1), "plus");
   readonly #removeButton = createIconButton("close", getString("quiz.removeOption"), () => this.#changeOptionCount(-1));
   readonly #rows = Array.from({ length: MAX_OPTION_COUNT }, (_, index) => {
@@ -43,7 +38,14 @@ export class QuizEditor {
     this.#session = session;
     for (const seconds of DURATIONS_S) {
       const isDefault = seconds === DEFAULT_DURATION_S;
-      this.#duration.add(new Option(describeDuration(seconds), String(seconds * 1000), isDefault, isDefault));
+      this.#duration.add(
+        new Option(
+          seconds === 0 ? getString("quiz.noLimit") : formatDuration(seconds),
+          String(seconds * 1000),
+          isDefault,
+          isDefault,
+        ),
+      );
     }
     const form = createElement(
       "form",
@@ -67,10 +69,12 @@ export class QuizEditor {
       ),
     );
     form.oninput = () => setText(this.#errorText, "");
-    form.onsubmit = (event) => {
-      event.preventDefault();
-      if (this.#openButton.getAttribute("aria-busy") !== "true") void this.#openQuiz();
-    };
+    // The form has no submit button, so Enter cannot open a quiz that is half written.
+    for (const [index, { input }] of this.#rows.entries()) {
+      input.onkeydown = ({ key }) => {
+        if (key === "Enter") (this.#rows.slice(0, this.#optionCount)[index + 1]?.input ?? this.#duration).focus();
+      };
+    }
     this.dialog = createElement("dialog", { class: "editor", "aria-labelledby": "quiz-editor-title" }, form);
     this.#changeOptionCount(0);
   }

@@ -2,6 +2,8 @@
 
 import type { Quiz, QuizResults, Session, SessionEvent } from "../lib";
 import type { ActionLog } from "./action-log";
+import { deferActivation } from "./activation";
+import { chooseAction } from "./dialog";
 import { createButton, createElement, setText } from "./dom";
 import { QuizEditor } from "./quiz-editor";
 import { countAnswers, QuizView } from "./quiz-view";
@@ -13,6 +15,7 @@ const READ_INTERVAL_MS = 500;
 export class QuizPanel {
   readonly element: HTMLElement;
   readonly #session: Session;
+  readonly #log: ActionLog;
   readonly #title = createElement("h2", {}, getString("quiz.title"));
   readonly #summary = createElement("p", { id: "quiz-summary", class: "quiz-state" });
   readonly #body = createElement("div", { class: "viewport", tabindex: "0" });
@@ -24,33 +27,46 @@ export class QuizPanel {
 
   constructor(session: Session, log: ActionLog, dialogParent: HTMLElement) {
     this.#session = session;
+    this.#log = log;
     const editor = new QuizEditor(session);
     if (session.role === "teacher") dialogParent.append(editor.dialog);
     this.#newButton = createButton("small", getString("quiz.new"), () => editor.dialog.showModal(), "plus");
-    this.#closeButton = createButton("small", getString("quiz.close"), () => {
-      const request = { kind: "closeQuiz", quiz: this.#view?.quiz.id ?? 0 } as const;
-      void log.trackRequest(getString("quiz.close"), session.submitRequest(request));
-    });
-    this.#body.append(createElement("p", { class: "empty" }, getString("quiz.empty")));
+    this.#closeButton = createButton("small", getString("quiz.close"), () => this.#closeQuiz());
     const header = createElement("header", {}, this.#title, this.#newButton, this.#closeButton);
     this.element = createElement("section", { id: "quiz", class: "panel" }, header, this.#summary, this.#body);
-    this.#render();
+    this.#removeQuiz();
   }
 
   handleEvent(event: SessionEvent): void {
     if (event.type === "quiz") this.#showQuiz(event);
+    if (event.type === "snapshot" || (event.type === "event" && event.kind === "quizCancel")) this.#removeQuiz();
     if (event.type !== "status") return;
     this.#render(event.positionUs);
     if (!this.#isReading && performance.now() - this.#readAtMs >= READ_INTERVAL_MS) void this.#readResults();
   }
 
+  async #closeQuiz(): Promise<void> {
+    const quiz = this.#view?.quiz.id ?? 0;
+    const labels = { cancelQuiz: getString("quiz.discard"), closeQuiz: getString("quiz.reveal") };
+    const kind = await chooseAction(getString("quiz.closeTitle"), getString("quiz.closeHint"), labels, "closeQuiz");
+    if (kind !== undefined) await this.#log.trackRequest(labels[kind], this.#session.submitRequest({ kind, quiz }));
+  }
+
+  #removeQuiz(): void {
+    this.#view?.timer.remove();
+    this.#view = undefined;
+    this.#body.replaceChildren(createElement("p", { class: "empty" }, getString("quiz.empty")));
+    setText(this.#summary, "");
+    this.#render();
+  }
+
   #showQuiz(quiz: Quiz): void {
     if (quiz.id !== this.#view?.quiz.id) {
-      this.#view?.timer.remove();
+      this.#removeQuiz();
+      deferActivation(this.#closeButton);
       this.#view = new QuizView(quiz);
       this.#title.after(this.#view.timer);
       this.#body.replaceChildren(this.#view.element);
-      setText(this.#summary, "");
     }
     this.#view.quiz = quiz;
     this.#render();

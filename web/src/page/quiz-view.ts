@@ -42,10 +42,11 @@ export class QuizView {
       );
       return { element, input, figure, note };
     });
+    const isUntitled = quiz.text === getString("quiz.defaultText");
     this.element = createElement(
       "fieldset",
       { class: "quiz-options", disabled: "" },
-      createElement("legend", { class: "user-text", dir: "auto" }, quiz.text),
+      createElement("legend", { class: isUntitled ? "visually-hidden" : "user-text", dir: "auto" }, quiz.text),
       ...this.#rows.map(({ element }) => element),
     );
     this.element.classList.toggle(

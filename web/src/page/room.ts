@@ -1,90 +1,89 @@
 /** The part of the class's screen that every role has: the header, the whiteboard, the teacher and the stage. */
 
-import type { Phase, Role, SessionEvent, StageSlot, Status } from "../lib";
+import type { ClassInfo, SessionEvent, StageSlot } from "../lib";
+import { deferActivation } from "./activation";
 import { BoardArea } from "./board-area";
-import { createButton, createElement, createIconButton, setText, showScreen } from "./dom";
-import { formatShare, getString } from "./strings";
+import { ClassStateView } from "./class-state";
+import { createElement, createIconButton, setText, showScreen } from "./dom";
+import type { Link } from "./link";
+import { Notices } from "./notices";
+import { getString } from "./strings";
 import { Tile } from "./tile";
 
 const STUDENT_SLOT_COUNT = 6;
-/** Heartbeats arrive many times a second, so this long without a datagram is an outage. */
-const OUTAGE_TIMEOUT_MS = 2000;
 
 export interface RoomOptions {
-  className: string;
-  role: Role;
-  user: string;
+  link: Link;
+  info: ClassInfo | undefined;
   leave(): void;
 }
 
-function getQuality({ datagramAgeMs, lossRate, roundTripTimeMs }: Status) {
-  if (datagramAgeMs > OUTAGE_TIMEOUT_MS) return "offline";
-  if (lossRate > 0.15 || roundTripTimeMs > 400) return "poor";
-  return lossRate > 0.03 || roundTripTimeMs > 200 ? "fair" : "good";
+/** What a role adds to the room. */
+export interface RoleControls {
+  /** Gets each event after the room. */
+  handleEvent(event: SessionEvent): void;
+  /** Runs at a tap on Leave, and resolves with whether to go on. */
+  prepareLeave?(): Promise<boolean>;
+  /** Runs before the session closes. */
+  close?(): void;
 }
 
 export class Room {
+  readonly info: ClassInfo | undefined;
   readonly boardArea: BoardArea;
+  readonly notices = new Notices();
+  readonly state: ClassStateView;
   /** By slot. The first is the teacher's. */
   readonly tiles = Array.from({ length: 1 + STUDENT_SLOT_COUNT }, () => new Tile());
   readonly teacherTile = this.tiles[0] as Tile;
-  /** The containers that a role adds its own elements to. */
+  /** The containers that a role adds its own elements to. Those in `actions` keep their distance from the header's end. */
   readonly facts = createElement("div", { class: "facts" });
+  readonly actions = createElement("div", { class: "bar-actions" });
   readonly controls = createElement("div", { class: "controls" });
   readonly content = createElement("div", { class: "content" });
   readonly side = createElement("div", { class: "side" }, this.teacherTile.element);
   readonly element: HTMLElement;
   slots: StageSlot[] = [];
-  /** Whether this viewer's teacher shares a screen. `handleScreenChange` is called at each change. */
+  /** The slots that the teacher has muted. */
+  mutedSlots: number[] = [];
+  /** Whether this viewer sees the teacher's screen. */
   isScreenShared = false;
-  handleScreenChange: () => void = () => {};
-  /** Ends the teacher's own capture of a screen. */
-  handleScreenEnd: (errorMessage?: string) => void = () => {};
-  readonly #user: string;
-  readonly #phase = createElement("span", { id: "phase", class: "pill", role: "status" });
-  readonly #qualityText = createElement("span");
-  readonly #quality = createElement(
-    "span",
-    { id: "quality", class: "quality", hidden: "" },
-    createElement("i"),
-    createElement("i"),
-    createElement("i"),
-    this.#qualityText,
-  );
-  readonly #notices = createElement("div", { class: "notices", role: "alert" });
+  /** Called at each change of `isScreenShared` and of the class's state. */
+  handleTeacherChange: () => void = () => {};
+  readonly #link: Link;
+  readonly #main: HTMLElement;
   readonly #announcer = createElement("div", { class: "visually-hidden", "aria-live": "polite" });
   readonly #stage = createElement("section", { id: "stage", class: "stage", "aria-label": getString("stage.label") });
+  #isScreenReported = false;
+  #isOwnMicrophoneOn = false;
+  #silentSlots: number[] = [];
+  #page = 0;
 
-  constructor({ className, role, user, leave }: RoomOptions) {
-    this.#user = user;
+  constructor({ link, info, leave }: RoomOptions) {
+    this.#link = link;
+    this.info = info;
+    this.state = new ClassStateView(link.role, info, this.notices);
     this.teacherTile.element.id = "teacher";
-    this.teacherTile.setPerson(getString("teacher"), getString("video.none"));
-    this.boardArea = new BoardArea(role !== "teacher");
+    this.boardArea = new BoardArea(link.role !== "teacher");
     this.#stage.append(...this.tiles.slice(1).map(({ element }) => element));
     this.#showStage([]);
-    this.showPhase("connecting");
-    this.content.append(this.boardArea.element);
-    (role === "student" ? this.side : this.content).append(this.#stage);
-    const title = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, className));
-    const leaveButton = createIconButton("leave", getString("leave"), leave);
-    const header = createElement(
-      "header",
-      { class: "bar" },
-      title,
-      this.#phase,
-      this.facts,
-      this.#quality,
-      leaveButton,
-    );
+    this.notices.handleResize = () => deferActivation(this.#stage);
+    this.content.append(this.state.waitingRoom, this.boardArea.element);
+    (link.role === "student" ? this.side : this.content).append(this.#stage);
+    const title = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, info?.title ?? link.className));
+    this.actions.append(createIconButton("leave", getString("leave"), leave));
+    const { pill, quality } = this.state;
+    const header = createElement("header", { class: "bar" }, title, pill, quality, this.facts, this.actions);
     // It can scroll, so the keyboard must reach it.
-    const main = createElement("main", { tabindex: "0" }, this.content, this.side, this.#announcer);
-    const footer = createElement("footer", {}, this.#notices, this.controls);
-    this.element = createElement("div", { class: `room ${role}` }, header, main, footer);
+    this.#main = createElement("main", { tabindex: "0" }, this.content, this.side, this.#announcer);
+    const footer = createElement("footer", {}, this.notices.element, this.controls);
+    this.element = createElement("div", { class: `room ${link.role}` }, header, this.#main, footer);
     showScreen(this.element);
     title.focus();
   }
 
   handleEvent(event: SessionEvent): void {
+    this.state.handleEvent(event);
     switch (event.type) {
       case "picture":
         // Pictures trail the stage's events by the delay of the audio output.
@@ -97,12 +96,20 @@ export class Room {
         for (const [slot, tile] of this.tiles.entries()) tile.setLevel(event.levels[slot] ?? 0);
         break;
       case "mutes":
-        for (const [slot, tile] of this.tiles.entries()) if (slot > 0) tile.setMuted(event.slots.includes(slot));
+        this.mutedSlots = event.slots;
+        this.#showMicrophones();
+        break;
+      case "microphones":
+        this.#silentSlots = event.offSlots;
+        this.#showMicrophones();
         break;
       case "stage":
         this.#showStage(event.slots);
         break;
       case "board":
+        // A phone that was scrolled to the speakers would hide the top of the new page.
+        if (event.page !== this.#page && this.#link.role === "student") this.#main.scrollTo(0, 0);
+        this.#page = event.page;
         this.boardArea.showPage(event);
         break;
       case "draw":
@@ -112,55 +119,46 @@ export class Room {
         this.boardArea.addSlide(event.id, event.image);
         break;
       case "screen":
-        this.isScreenShared = event.isShared;
-        this.element.classList.toggle("is-screen-shared", event.isShared);
-        this.boardArea.setScreenShared(event.isShared);
-        setText(this.#announcer, event.isShared ? getString("screen.shared") : "");
-        this.handleScreenChange();
+        this.#isScreenReported = event.isShared;
+        this.#showTeacher();
         break;
-      case "phase":
-        this.showPhase(event.phase);
-        break;
-      case "status":
-        this.#showQuality(event);
-        break;
-      case "connectionFailure":
-        if (this.#phase.dataset.phase === "connecting") this.showNotice("unreachable", getString("notice.unreachable"));
+      case "lifecycle":
+        this.#showTeacher();
         break;
     }
   }
 
-  showPhase(phase: Phase): void {
-    this.#phase.dataset.phase = phase;
-    setText(this.#phase, getString(`phase.${phase}`));
-    this.hideNotice("unreachable");
+  /** Returns the slot that this person holds. */
+  findOwnSlot(): number | undefined {
+    const { role, user } = this.#link;
+    return role === "teacher" ? 0 : this.slots.find((entry) => role === "student" && entry.user === user)?.slot;
   }
 
-  /** Shows `text` above the controls, in place of the notice with the same `key`. */
-  showNotice(key: string, text: string, action?: { label: string; handleClick(): void }): void {
-    this.hideNotice(key);
-    const notice = createElement("p", { class: "notice", "data-key": key }, createElement("span", {}, text));
-    if (action !== undefined) notice.append(createButton("small", action.label, action.handleClick));
-    this.#notices.append(notice);
+  /** A person never receives their own voice, so their own tile follows the device. */
+  setOwnMicrophone(isOn: boolean): void {
+    this.#isOwnMicrophoneOn = isOn;
+    this.#showMicrophones();
   }
 
-  hideNotice(key: string): void {
-    this.#notices.querySelector(`[data-key="${key}"]`)?.remove();
+  #showMicrophones(): void {
+    for (const [slot, tile] of this.tiles.entries()) {
+      const isOff = slot === this.findOwnSlot() ? !this.#isOwnMicrophoneOn : this.#silentSlots.includes(slot);
+      tile.setMicrophone(this.mutedSlots.includes(slot) ? "muted" : isOff ? "off" : "on");
+    }
   }
 
-  #showQuality(status: Status): void {
-    if (status.phase === "connecting") return;
-    const quality = getQuality(status);
-    if (quality === "offline" && this.#quality.dataset.quality !== quality)
-      this.showNotice("offline", getString("quality.offline"));
-    else if (quality !== "offline") this.hideNotice("offline");
-    this.#quality.hidden = false;
-    this.#quality.dataset.quality = quality;
-    this.#quality.title = getString("quality.detail", {
-      delay: status.delayMs + status.outputDelayMs,
-      loss: formatShare(status.lossRate),
-    });
-    setText(this.#qualityText, getString(`quality.${quality}`));
+  /** The last picture of an absent teacher's screen would hide the board for good. */
+  #showTeacher(): void {
+    const { state } = this.state.lifecycle;
+    const isShared = this.#isScreenReported && state !== "away";
+    this.element.dataset.state = state;
+    if (isShared !== this.isScreenShared) {
+      this.isScreenShared = isShared;
+      this.element.classList.toggle("is-screen-shared", isShared);
+      this.boardArea.setScreenShared(isShared);
+      setText(this.#announcer, isShared ? getString("screen.shared") : "");
+    }
+    this.handleTeacherChange();
   }
 
   #showStage(slots: StageSlot[]): void {
@@ -170,15 +168,14 @@ export class Room {
       if (previous?.user !== current?.user) tile.showStream(undefined);
       if (current?.isSpeaking && !previous?.isSpeaking)
         setText(this.#announcer, getString("stage.joined", { name: current.name }));
-      tile.element.dataset.state = current === undefined ? "free" : current.isSpeaking ? "speaking" : "invited";
-      const hint = current?.isSpeaking ? "" : getString(current === undefined ? "stage.free" : "stage.invited");
-      tile.setPerson(
-        current?.user === this.#user ? getString("you") : (current?.name ?? ""),
-        hint,
-        current?.name ?? "",
-      );
+      const state = current === undefined ? "free" : current.isSpeaking ? "speaking" : "invited";
+      tile.element.dataset.state = state;
+      const name = current?.name ?? "";
+      const hint = state === "speaking" ? "" : getString(`stage.${state}`);
+      tile.setPerson(current?.user === this.#link.user ? getString("you") : name, hint, name);
     }
     this.slots = slots;
     this.#stage.classList.toggle("is-empty", slots.length === 0);
+    this.#showMicrophones();
   }
 }

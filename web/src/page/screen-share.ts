@@ -1,56 +1,70 @@
 /** The teacher's button that shares a screen, a window or a tab. */
 
-import { getSupport, openScreen, type Session } from "../lib";
+import { getSupport, openScreen, type Session, type SessionEvent } from "../lib";
 import { createButton, setPressed } from "./dom";
 import type { Room } from "./room";
-import { getErrorMessage, getString } from "./strings";
+import { getString } from "./strings";
 
-/** Returns the button. The capture ends with the room. */
-export function createScreenShareButton(session: Session, room: Room): HTMLElement {
-  const preview = room.boardArea.screenTile;
-  let sharedTrack: MediaStreamTrack | undefined;
+export class ScreenShare {
+  readonly button = createButton("tool", getString("screen.share"), () => this.#toggleSharing(), "screen");
+  readonly #session: Session;
+  readonly #room: Room;
+  readonly #handleChange: (isShared: boolean) => void;
+  #track: MediaStreamTrack | undefined;
 
-  function setTrack(track: MediaStreamTrack | undefined): void {
-    sharedTrack?.stop();
-    sharedTrack = track;
-    room.boardArea.setScreenShared(track !== undefined);
-    preview.showStream(track && new MediaStream([track]));
-    session.setScreen(track && { track, preview: preview.video });
-    setPressed(button, track !== undefined);
-    room.hideNotice("screen");
+  constructor(session: Session, room: Room, handleChange: (isShared: boolean) => void) {
+    this.#session = session;
+    this.#room = room;
+    this.#handleChange = handleChange;
+    this.button.id = "share-screen";
+    this.button.title = getString("screen.share");
+    this.button.hidden = !getSupport().canShareScreen;
+    setPressed(this.button, false);
+  }
+
+  handleEvent(event: SessionEvent): void {
+    if (event.type === "encoderFailure" && event.device === "screen") this.#reportFailure(event.message);
+  }
+
+  stop(): void {
+    this.#setTrack(undefined);
+  }
+
+  #setTrack(track: MediaStreamTrack | undefined): void {
+    const { boardArea, notices } = this.#room;
+    this.#track?.stop();
+    this.#track = track;
+    boardArea.setScreenShared(track !== undefined);
+    boardArea.screenTile.showStream(track && new MediaStream([track]));
+    this.#session.setScreen(track && { track, preview: boardArea.screenTile.video });
+    setPressed(this.button, track !== undefined);
+    this.#handleChange(track !== undefined);
+    notices.hide("screen");
     if (track === undefined) return;
     // The browser has a button of its own that ends the capture.
-    track.onended = () => setTrack(undefined);
-    const action = { label: getString("screen.stop"), handleClick: () => setTrack(undefined) };
-    room.showNotice("screen", getString("screen.sharing"), action);
+    track.onended = () => this.stop();
+    notices.show("screen", getString("screen.sharing"), {
+      label: getString("screen.stop"),
+      handleClick: () => this.stop(),
+    });
   }
 
-  function showFailure(error: unknown): void {
-    const action = { label: getString("notice.dismiss"), handleClick: () => room.hideNotice("screen") };
-    room.showNotice("screen", getString("screen.failed", { detail: getErrorMessage(error) }), action);
+  #reportFailure(error: unknown): void {
+    console.warn(error);
+    this.stop();
+    this.#room.notices.showMessage("screen", getString("screen.failed"));
   }
 
-  async function toggleSharing(): Promise<void> {
-    if (sharedTrack !== undefined) return setTrack(undefined);
+  async #toggleSharing(): Promise<void> {
+    if (this.#track !== undefined) return this.stop();
     try {
       const track = await openScreen();
-      if (room.element.isConnected) setTrack(track);
+      if (this.#room.element.isConnected) this.#setTrack(track);
       else track.stop();
     } catch (error) {
       // Closing the browser's dialog and a block by the operating system both give NotAllowedError.
       const isCancelled = error instanceof Error && error.name === "NotAllowedError" && !/system/i.test(error.message);
-      if (!isCancelled) showFailure(error);
+      if (!isCancelled) this.#reportFailure(error);
     }
   }
-
-  const button = createButton("tool", getString("screen.share"), toggleSharing, "screen");
-  button.id = "share-screen";
-  button.title = getString("screen.share");
-  button.hidden = !getSupport().canShareScreen;
-  setPressed(button, false);
-  room.handleScreenEnd = (errorMessage) => {
-    setTrack(undefined);
-    if (errorMessage !== undefined) showFailure(errorMessage);
-  };
-  return button;
 }

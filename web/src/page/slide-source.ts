@@ -1,7 +1,7 @@
 /** Turns the files that a teacher opens into one image for each page, sized for a phone's link. */
 
 import { getAssetUrl } from "../lib/assets";
-import { getErrorMessage, getString } from "./strings";
+import { getString } from "./strings";
 
 const MAX_FILE_MEBIBYTES = 200;
 /** A4 at 150 dpi, which keeps a subscript legible. */
@@ -38,6 +38,8 @@ const createCanvas: CanvasFactory = (width, height, maxScale) => {
 
 /** The element applies the EXIF orientation. */
 async function openImage(file: Blob): Promise<SlideSource> {
+  // The element loads a truncated file without an error, and shows its missing part as blank.
+  if (file.type !== "image/svg+xml") (await createImageBitmap(file)).close();
   const image = new Image();
   const close = () => URL.revokeObjectURL(image.src);
   await new Promise((resolve, reject) => {
@@ -74,7 +76,7 @@ export async function openSlideSource(file: File): Promise<SlideSource> {
   const { openPdf }: typeof import("./pdf") = await import(getAssetUrl("pdf.js").href);
   return openPdf(file).catch((error: Error) => {
     const key = error.name === "PasswordException" ? "slides.password" : "slides.damaged";
-    throw new SlideError(getString(key, { name, detail: getErrorMessage(error) }));
+    throw new SlideError(getString(key, { name }));
   });
 }
 
@@ -84,8 +86,18 @@ function encodeCanvas(canvas: HTMLCanvasElement, type: string, quality: number):
   );
 }
 
-/** Returns page `index` of `source` as an image file. */
-export async function renderSlide(source: SlideSource, index: number): Promise<Blob> {
+function isBlank(canvas: HTMLCanvasElement): boolean {
+  const { data } = (canvas.getContext("2d") as CanvasRenderingContext2D).getImageData(
+    0,
+    0,
+    canvas.width,
+    canvas.height,
+  );
+  return new Uint32Array(data.buffer).every((pixel) => pixel === 0xffffffff);
+}
+
+/** Returns page `index` of `source` as an image file. PDF.js renders a page whose content is damaged as blank. */
+export async function renderSlide(source: SlideSource, index: number): Promise<{ image: Blob; isBlank: boolean }> {
   const canvas = await source.renderPage(index, createCanvas);
   let image: Blob | undefined;
   for (const quality of QUALITIES) {
@@ -94,5 +106,5 @@ export async function renderSlide(source: SlideSource, index: number): Promise<B
     if (image.type !== "image/webp") image = await encodeCanvas(canvas, "image/jpeg", quality);
     if (image.size <= TARGET_SIZE) break;
   }
-  return image as Blob;
+  return { image: image as Blob, isBlank: isBlank(canvas) };
 }

@@ -1,11 +1,14 @@
 /** The teacher's button that adds the pages of PDFs and images to the board, one at a time. */
 
 import { JoinError, type Session } from "../lib";
-import { type BoardEditor, MAX_PAGE_COUNT } from "./board-editor";
+import { deferActivation } from "./activation";
+import { type BoardPages, MAX_PAGE_COUNT } from "./board-pages";
 import { createButton, createElement, createIconButton, setText } from "./dom";
+import { describeError } from "./errors";
+import { hasErrorCode } from "./link";
 import type { Room } from "./room";
 import { openSlideSource, renderSlide, SlideError } from "./slide-source";
-import { getErrorMessage, getString, language } from "./strings";
+import { getString, language } from "./strings";
 
 /** The waits before each repetition of an upload that the network or floor control did not answer. */
 const RETRY_DELAYS_MS = [1000, 3000, 6000];
@@ -18,7 +21,7 @@ export class SlideUpload {
   readonly element = createElement("div", { class: "group slide-upload" });
   readonly #session: Session;
   readonly #room: Room;
-  readonly #editor: BoardEditor;
+  readonly #pages: BoardPages;
   readonly #input = createElement("input", {
     id: "slide-files",
     type: "file",
@@ -32,10 +35,10 @@ export class SlideUpload {
   /** Undefined while nothing is uploaded. */
   #controller: AbortController | undefined;
 
-  constructor(session: Session, room: Room, editor: BoardEditor) {
+  constructor(session: Session, room: Room, pages: BoardPages) {
     this.#session = session;
     this.#room = room;
-    this.#editor = editor;
+    this.#pages = pages;
     this.#cancelButton.hidden = true;
     this.#openButton.title = getString("slides.hint");
     this.element.append(this.#input, this.#openButton, this.#progress, this.#cancelButton);
@@ -56,6 +59,7 @@ export class SlideUpload {
     this.#controller = controller;
     this.#openButton.hidden = controller !== undefined;
     this.#progress.hidden = this.#cancelButton.hidden = controller === undefined;
+    deferActivation(controller ? this.#cancelButton : this.#openButton);
     if (hadFocus) (controller ? this.#cancelButton : this.#openButton).focus();
   }
 
@@ -64,7 +68,7 @@ export class SlideUpload {
     if (this.#controller !== undefined || files.length === 0) return;
     const controller = new AbortController();
     this.#setController(controller);
-    this.#room.hideNotice("slides");
+    for (const key of ["slides", "blankSlides"]) this.#room.notices.hide(key);
     files.sort((a, b) => a.name.localeCompare(b.name, language, { numeric: true }));
     for (const [index, file] of files.entries()) {
       try {
@@ -74,16 +78,15 @@ export class SlideUpload {
         break;
       }
     }
-    this.#editor.releasePages();
+    this.#pages.releasePages();
     this.#setController(undefined);
   }
 
   #showFailure(name: string, error: unknown, skippedCount: number): void {
-    const key = error instanceof JoinError && error.code === "invalid_token" ? "slides.expired" : "slides.failed";
-    const text = error instanceof SlideError ? error.message : getString(key, { name, detail: getErrorMessage(error) });
+    const reason = hasErrorCode(error, "refused") ? getString("slides.full") : describeError(error);
+    const text = error instanceof SlideError ? error.message : getString("slides.failed", { name, reason });
     const skipped = skippedCount > 0 ? ` ${getString("slides.skipped", { count: skippedCount })}` : "";
-    const action = { label: getString("notice.dismiss"), handleClick: () => this.#room.hideNotice("slides") };
-    this.#room.showNotice("slides", text + skipped, action);
+    this.#room.notices.showMessage("slides", text + skipped);
   }
 
   async #addFile(file: File, showsFirstPage: boolean, signal: AbortSignal): Promise<void> {
@@ -92,20 +95,27 @@ export class SlideUpload {
     const source = await openSlideSource(file);
     try {
       const count = source.pageCount;
-      const firstPage = this.#editor.reservePages(count);
+      const blankPages: number[] = [];
+      const firstPage = this.#pages.reservePages(count);
       if (firstPage + count > MAX_PAGE_COUNT)
         throw new SlideError(getString("slides.tooManyPages", { name, count, free: MAX_PAGE_COUNT - firstPage }));
       for (let index = 0; index < count; index++) {
         setText(this.#progress, getString("slides.progress", { page: index + 1, count }));
-        const image = await renderSlide(source, index).catch((error) => {
-          throw new SlideError(
-            getString("slides.damagedPage", { name, page: index + 1, detail: getErrorMessage(error) }),
-          );
+        const { image, isBlank } = await renderSlide(source, index).catch((error) => {
+          console.warn(error);
+          throw new SlideError(getString("slides.damagedPage", { name, page: index + 1 }));
         });
+        if (isBlank) {
+          blankPages.push(index + 1);
+          this.#room.notices.showMessage(
+            "blankSlides",
+            getString("slides.blank", { name, count: blankPages.length, page: blankPages[0] as number }),
+          );
+        }
         const startMs = performance.now();
         await this.#uploadImage(firstPage + index, image, signal);
-        this.#editor.recordFilledPage(firstPage + index);
-        if (showsFirstPage && index === 0) void this.#editor.showPage(firstPage);
+        this.#pages.recordFilledPage(firstPage + index);
+        if (showsFirstPage && index === 0) void this.#pages.showPage(firstPage);
         // The upload shares the teacher's uplink with the sound, so it leaves that idle for half of the time.
         await sleep(Math.min(performance.now() - startMs, RETRY_DELAYS_MS[0] as number));
       }

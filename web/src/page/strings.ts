@@ -1,6 +1,5 @@
 /** Selects the language, and formats its strings and numbers. */
 
-import type { Answer } from "../lib";
 import { en } from "./locales/en";
 
 export type StringKey = keyof typeof en;
@@ -23,6 +22,19 @@ export function formatShare(share: number): string {
   return shareFormat.format(Math.floor(share * 1000) / 1000);
 }
 
+export function formatDuration(seconds: number): string {
+  const [unit, value] = seconds < 60 ? ["second", seconds] : ["minute", seconds / 60];
+  return new Intl.NumberFormat(language, { style: "unit", unit, unitDisplay: "long", maximumFractionDigits: 0 }).format(
+    value,
+  );
+}
+
+/** Writes `time` in the device's time zone, with its date unless that is today's. */
+export function formatTime(time = new Date()): string {
+  const isToday = time.toDateString() === new Date().toDateString();
+  return time.toLocaleString(language, { timeStyle: "short", ...(isToday ? {} : { dateStyle: "medium" }) });
+}
+
 /** Returns the string `key` with its placeholders filled. Text is isolated, because a name may run right to left. */
 export function getString(key: StringKey, values: Record<string, string | number> = {}): string {
   return catalog[key].replace(/\{(\w+)\}/g, (_, name: string) => {
@@ -31,17 +43,6 @@ export function getString(key: StringKey, values: Record<string, string | number
   });
 }
 
-export function getErrorMessage(error: unknown): string {
-  return error instanceof Error ? error.message : String(error);
-}
-
-/** Waits for `answerPromise`, and returns the description of its refusal or failure, or undefined if it was accepted. */
-export async function describeRefusal(answerPromise: Promise<Answer>): Promise<string | undefined> {
-  try {
-    const { outcome, refusal } = await answerPromise;
-    if (outcome === "accepted") return undefined;
-    return getString("action.refused", { reason: getString(`refusal.${refusal || "unknown"}`) });
-  } catch (error) {
-    return getString("action.refused", { reason: getErrorMessage(error) });
-  }
+export function isStringKey(key: string): key is StringKey {
+  return key in catalog;
 }

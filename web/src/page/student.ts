@@ -1,170 +1,195 @@
 /** The student's controls, from the raised hand over the invitation to the stage and back. */
 
-import { getSupport, type Phase, type Session, type SessionEvent } from "../lib";
+import { getSupport, type Phase, type Session, type SessionEvent, type Status } from "../lib";
+import { deferActivation } from "./activation";
 import type { CaptureDevices } from "./capture";
+import { createDeviceButton } from "./device-check";
+import { confirmAction } from "./dialog";
 import { createButton, createElement, setButtonText, setText } from "./dom";
+import { describeRefusal } from "./errors";
+import { OwnHand } from "./own-hand";
 import { showPrompts } from "./prompts";
 import { connectDevices } from "./publisher";
 import { QuestionEditor } from "./question-editor";
-import type { Room } from "./room";
-import { describeRefusal, getString } from "./strings";
+import type { RoleControls, Room } from "./room";
+import { getString } from "./strings";
 
-/** The hand count lags. Once it has had this long to include a raised hand, 0 means that all were lowered. */
-const HAND_COUNT_LAG_MS = 3000;
+/** Longer than other delays, because the button opens a microphone to the whole class. */
+const INVITATION_DELAY_MS = 1000;
+/** How long Leave waits for floor control to lower the hand and free the slot. */
+const LEAVE_TIMEOUT_MS = 3000;
 
-export class StudentControls {
+export class StudentControls implements RoleControls {
   readonly #session: Session;
   readonly #room: Room;
   readonly #devices: CaptureDevices;
+  readonly #hand: OwnHand;
   readonly #statusText = createElement("p", { id: "own-state", role: "status" });
   readonly #handButton = createButton("primary", "", () => this.#toggleHand(), "hand");
   readonly #acceptButton = createButton("primary", "", () => this.#acceptInvitation(), "microphone");
-  readonly #invitationTitle = createElement("h2", { id: "invitation-title" }, getString("invitation.title"));
+  readonly #deviceButton: HTMLElement;
   readonly #questionEditor: QuestionEditor;
   readonly #handlePromptEvent: (event: SessionEvent) => void;
-  /** Exactly one of these is shown. */
-  readonly #panels: Record<"audience" | "invited" | "onStage", HTMLElement>;
+  /** It appears above the audience's row, so that a tap that was meant for that row cannot hit it. */
+  readonly #invitation: HTMLElement;
+  readonly #audienceRow: HTMLElement;
+  readonly #stageRow: HTMLElement;
   #phase: Phase = "connecting";
-  /** When floor control accepted the raised hand, or undefined if the hand is down. */
-  #handRaisedAtMs: number | undefined;
-  #isHandPending = false;
-  #isAccepting = false;
-  #mutedSlots: number[] = [];
+  /** What the student has asked of floor control about the slot, until the phase changes. */
+  #pending: "accept" | "leave" | undefined;
+  #hasQuorum = true;
 
   constructor(session: Session, room: Room, devices: CaptureDevices, dataSaverButton: HTMLElement) {
     this.#session = session;
     this.#room = room;
     this.#devices = devices;
+    this.#hand = new OwnHand(session, () => this.#render());
     this.#questionEditor = new QuestionEditor(session, room);
     this.#handlePromptEvent = showPrompts(room, session);
     this.#handButton.id = "hand";
     this.#acceptButton.id = "accept";
-    const createRow = (...buttons: HTMLElement[]) => createElement("div", { class: "buttons" }, ...buttons);
-    const declineButton = createButton("secondary", getString("invitation.decline"), () => this.#leaveStage());
-    const hint = createElement(
-      "p",
-      { id: "invitation-hint" },
-      getString(getSupport().canSpeak ? "invitation.hint" : "notice.cannotSpeak"),
-    );
     this.#acceptButton.hidden = !getSupport().canSpeak;
-    this.#panels = {
-      audience: createRow(dataSaverButton, this.#handButton, this.#questionEditor.button),
-      invited: createElement(
-        "div",
-        {
-          class: "invitation",
-          role: "alertdialog",
-          tabindex: "-1",
-          "aria-labelledby": "invitation-title",
-          "aria-describedby": "invitation-hint",
-        },
-        createElement("div", {}, this.#invitationTitle, hint),
-        createRow(declineButton, this.#acceptButton),
-      ),
-      onStage: createRow(createButton("danger", getString("speaker.leave"), () => this.#leaveStage())),
-    };
-    const getOwnTile = () => room.tiles[this.#getOwnSlot() ?? -1];
-    this.#panels.onStage.prepend(
-      ...connectDevices({ session, room, devices, getOwnTile, handleMicrophoneChange: () => this.#render() }),
+    const createRow = (...buttons: HTMLElement[]) => createElement("div", { class: "buttons" }, ...buttons);
+    const title = createElement("h2", { id: "invitation-title" }, getString("invitation.title"));
+    const hintText = getString(getSupport().canSpeak ? "invitation.hint" : "notice.cannotSpeak");
+    const hint = createElement("p", { id: "invitation-hint" }, hintText);
+    const declineButton = createButton("secondary", getString("invitation.decline"), () => this.#leaveSlot());
+    this.#invitation = createElement(
+      "div",
+      {
+        class: "invitation",
+        role: "alertdialog",
+        tabindex: "-1",
+        "aria-labelledby": title.id,
+        "aria-describedby": hint.id,
+      },
+      createElement("div", {}, title, hint),
+      createRow(declineButton, this.#acceptButton),
     );
-    room.controls.append(this.#statusText, ...Object.values(this.#panels));
+    this.#audienceRow = createRow(dataSaverButton, this.#handButton, this.#questionEditor.button);
+    const leaveButton = createButton("danger", getString("speaker.leave"), () => this.#confirmStageExit());
+    this.#stageRow = createRow(...connectDevices({ session, room, devices }), leaveButton);
+    this.#deviceButton = createDeviceButton(devices);
+    room.actions.prepend(this.#deviceButton);
+    room.controls.append(this.#statusText, this.#invitation, this.#audienceRow, this.#stageRow);
+    devices.microphone.observe(() => this.#render());
   }
 
   handleEvent(event: SessionEvent): void {
     this.#questionEditor.handleEvent(event);
     this.#handlePromptEvent(event);
-    if (event.type === "phase") {
-      this.#changePhase(event.phase);
-    } else if (event.type === "mutes") {
-      this.#mutedSlots = event.slots;
-      this.#render();
-    } else if (event.type === "status" && event.handCount === 0 && this.#handRaisedAtMs !== undefined) {
-      if (performance.now() - event.datagramAgeMs - this.#handRaisedAtMs < HAND_COUNT_LAG_MS) return;
-      this.#handRaisedAtMs = undefined;
-      this.#render();
-    }
+    this.#hand.handleEvent(event);
+    if (event.type === "phase") this.#changePhase(event.phase);
+    else if (event.type === "status") this.#handleStatus(event);
+    else if (event.type === "event") this.#explainRelease(event);
+    else if (event.type !== "stage" && event.type !== "mutes" && event.type !== "lifecycle") return;
+    this.#render();
   }
 
-  #getOwnSlot(): number | undefined {
-    return this.#room.slots.find(({ user }) => user === this.#session.user)?.slot;
+  async prepareLeave(): Promise<boolean> {
+    const hasSlot = this.#hasSlot();
+    if (!hasSlot && !this.#hand.isRaised && !this.#hand.isPending) return true;
+    const hint = getString(hasSlot ? "leave.slotHint" : "leave.handHint");
+    if (!(await confirmAction(getString("leave.studentTitle"), hint, getString("leave")))) return false;
+    const timeout = new Promise((resolve) => setTimeout(resolve, LEAVE_TIMEOUT_MS));
+    await Promise.race([this.#hasSlot() ? this.#leaveSlot() : this.#hand.setRaised(false), timeout]);
+    return true;
   }
 
-  #getPanel(): HTMLElement {
-    return this.#panels[this.#phase === "invited" || this.#phase === "onStage" ? this.#phase : "audience"];
+  #hasSlot(): boolean {
+    return this.#phase === "invited" || this.#phase === "onStage";
+  }
+
+  #handleStatus({ phase, hasGrant, hasQuorum }: Status): void {
+    this.#hasQuorum = hasQuorum;
+    // A speaker who has reloaded the page goes on, with the devices off.
+    if (phase === "invited" && hasGrant) this.#session.acceptInvitation();
+  }
+
+  #explainRelease({ user, reason }: SessionEvent & { type: "event" }): void {
+    if (user === this.#session.user && reason !== undefined && reason !== "left" && reason !== "unknown")
+      this.#room.notices.showMessage("request", getString(`release.${reason}`));
   }
 
   #changePhase(phase: Phase): void {
-    const previousPanel = this.#getPanel();
-    const hadFocus = previousPanel.contains(document.activeElement);
+    const hadSlot = this.#hasSlot();
+    // A control that was hidden or disabled while its request was pending has passed the focus to the body.
+    const hadFocus = document.activeElement === document.body || this.#room.controls.contains(document.activeElement);
     this.#phase = phase;
-    const panel = this.#getPanel();
-    if (panel === previousPanel) return;
-    // An invitation takes the student out of the hand queue.
-    this.#handRaisedAtMs = undefined;
-    this.#isAccepting = false;
-    this.#room.hideNotice("request");
+    if (!hadSlot && !this.#hasSlot()) return;
+    this.#pending = undefined;
+    if (!hadSlot) {
+      this.#hand.handleInvitation();
+      this.#room.notices.hide("request");
+    }
     if (phase !== "onStage") for (const device of Object.values(this.#devices)) device.close();
     this.#render();
+    deferActivation(this.#room.controls, phase === "invited" ? INVITATION_DELAY_MS : undefined);
     // The invitation itself takes the focus, so that a key meant for the hand cannot open the microphone.
-    if (phase === "invited") panel.focus();
-    else if (hadFocus) (phase === "onStage" ? panel.querySelector("button") : this.#handButton)?.focus();
+    if (phase === "invited") this.#invitation.focus();
+    else if (hadFocus) (phase === "onStage" ? this.#stageRow.querySelector("button") : this.#handButton)?.focus();
   }
 
   #render(): void {
-    for (const panel of Object.values(this.#panels)) panel.hidden = panel !== this.#getPanel();
-    const isRaised = this.#handRaisedAtMs !== undefined;
-    setButtonText(
-      this.#handButton,
-      getString(this.#isHandPending ? "hand.sending" : isRaised ? "hand.lower" : "hand.raise"),
-    );
-    this.#handButton.className = isRaised ? "raised" : "primary";
-    this.#handButton.setAttribute("aria-busy", String(this.#isHandPending));
-    setButtonText(this.#acceptButton, getString(this.#isAccepting ? "invitation.preparing" : "invitation.accept"));
-    this.#acceptButton.setAttribute("aria-busy", String(this.#isAccepting));
-
-    const isMuted = this.#mutedSlots.includes(this.#getOwnSlot() ?? -1);
-    const speakerState = isMuted ? "muted" : this.#devices.microphone.track ? "live" : "microphoneOff";
     const isOnStage = this.#phase === "onStage";
-    this.#room.element.dataset.speaker = isOnStage ? speakerState : "";
-    setText(
-      this.#statusText,
-      isOnStage ? getString(`speaker.${speakerState}`) : isRaised ? getString("hand.raised") : "",
-    );
+    const { isRaised, isPending } = this.#hand;
+    const isSpeaker = this.#room.slots.some(({ user, isSpeaking }) => isSpeaking && user === this.#session.user);
+    this.#invitation.hidden = this.#phase !== "invited" || this.#pending === "leave" || isSpeaker;
+    this.#audienceRow.hidden = isOnStage;
+    this.#stageRow.hidden = this.#deviceButton.hidden = !isOnStage;
+    for (const button of this.#stageRow.querySelectorAll("button")) button.disabled = this.#pending === "leave";
+    setButtonText(this.#handButton, getString(isPending ? "hand.sending" : isRaised ? "hand.lower" : "hand.raise"));
+    this.#handButton.className = isRaised ? "raised" : "primary";
+    this.#handButton.disabled = this.#hasSlot();
+    this.#handButton.setAttribute("aria-busy", String(isPending));
+    const isAccepting = this.#pending === "accept";
+    setButtonText(this.#acceptButton, getString(isAccepting ? "invitation.preparing" : "invitation.accept"));
+    this.#acceptButton.setAttribute("aria-busy", String(isAccepting));
+    const state = this.#getOwnState();
+    this.#room.element.dataset.speaker = isOnStage ? state : "";
+    setText(this.#statusText, state && getString(`own.${state}`));
   }
 
-  /** Resolves with whether the request was accepted, and shows the reason if it was not. */
-  async #submit(kind: "raiseHand" | "lowerHand" | "leave"): Promise<boolean> {
-    this.#room.hideNotice("request");
-    const refusal = await describeRefusal(this.#session.submitRequest({ kind }));
-    if (refusal !== undefined) this.#room.showNotice("request", refusal);
-    return refusal === undefined;
+  #getOwnState() {
+    if (this.#pending === "leave") return "leaving";
+    if (this.#pending === "accept") return this.#hasQuorum ? "" : "acceptPending";
+    if (this.#hand.isPending && !this.#hasQuorum) return "handPending";
+    if (this.#phase !== "onStage") return this.#hand.isRaised && !this.#hasSlot() ? "handRaised" : "";
+    if (this.#room.state.lifecycle.state === "unreachable") return "unreachable";
+    if (this.#room.mutedSlots.includes(this.#room.findOwnSlot() ?? -1)) return "muted";
+    return this.#devices.microphone.track ? "live" : "microphoneOff";
   }
 
   async #toggleHand(): Promise<void> {
-    if (this.#isHandPending) return;
-    const isRaising = this.#handRaisedAtMs === undefined;
-    this.#isHandPending = true;
-    this.#render();
-    const isAccepted = await this.#submit(isRaising ? "raiseHand" : "lowerHand");
-    if (isAccepted) this.#handRaisedAtMs = isRaising ? performance.now() : undefined;
-    this.#isHandPending = false;
-    this.#render();
+    this.#room.notices.hide("request");
+    const refusal = await this.#hand.setRaised(!this.#hand.isRaised);
+    if (refusal !== undefined) this.#room.notices.showMessage("request", refusal);
   }
 
   async #acceptInvitation(): Promise<void> {
-    if (this.#isAccepting) return;
-    this.#isAccepting = true;
+    this.#pending = "accept";
     this.#render();
     // The end of the invitation closes the device, so a late permission leaves `track` undefined.
     await this.#devices.microphone.open();
     if (this.#devices.microphone.track !== undefined) return this.#session.acceptInvitation();
-    this.#isAccepting = false;
+    if (this.#pending === "accept") this.#pending = undefined;
     this.#render();
   }
 
+  async #confirmStageExit(): Promise<void> {
+    const label = getString("speaker.leave");
+    const isConfirmed = await confirmAction(getString("speaker.leaveTitle"), getString("speaker.leaveHint"), label);
+    if (isConfirmed && this.#hasSlot()) await this.#leaveSlot();
+  }
+
   /** The devices close at once, whether or not floor control can answer. */
-  #leaveStage(): void {
+  async #leaveSlot(): Promise<void> {
+    this.#pending = "leave";
     for (const device of Object.values(this.#devices)) device.close();
-    void this.#submit("leave");
+    const refusal = await describeRefusal(this.#session.submitRequest({ kind: "leave" }));
+    if (refusal === undefined || this.#pending !== "leave") return;
+    this.#pending = undefined;
+    this.#room.notices.showMessage("request", refusal);
+    this.#render();
   }
 }

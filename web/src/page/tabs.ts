@@ -5,6 +5,7 @@ import { formatNumber } from "./strings";
 
 export class Tabs<Key extends string> {
   readonly element = createElement("div", { class: "tabs", role: "tablist" });
+  handleSelect: (key: Key) => void = () => {};
   readonly #tabs = new Map<Key, { button: HTMLElement; badge: HTMLElement; panel: HTMLElement }>();
 
   constructor() {
@@ -40,6 +41,7 @@ export class Tabs<Key extends string> {
       button.tabIndex = key === selected ? 0 : -1;
       panel.hidden = key !== selected;
     }
+    this.handleSelect(selected);
   }
 
   showCount(key: Key, count: number): void {

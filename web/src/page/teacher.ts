@@ -1,51 +1,112 @@
 /** The teacher's screen. */
 
-import { getSupport, type Session, type SessionEvent } from "../lib";
+import { endClass, getSupport, type Session, type SessionEvent, type Status } from "../lib";
+import { deferActivation, runBusy } from "./activation";
 import { BoardEditor } from "./board-editor";
 import type { CaptureDevices } from "./capture";
-import { createElement, createIcon, setText } from "./dom";
+import { createDeviceButton } from "./device-check";
+import { confirmAction } from "./dialog";
+import { createButton, createElement, createIcon, setText } from "./dom";
+import { describeError } from "./errors";
+import type { Link } from "./link";
 import { Moderation } from "./moderation";
 import { connectDevices } from "./publisher";
-import type { Room } from "./room";
-import { createScreenShareButton } from "./screen-share";
+import type { RoleControls, Room } from "./room";
+import { ScreenShare } from "./screen-share";
 import { SlideUpload } from "./slide-upload";
-import { formatShare, getString } from "./strings";
+import { formatDuration, formatShare, getString } from "./strings";
 
 /** Below this share of students who hear on time, the figure is highlighted. */
 const LOW_ON_TIME_SHARE = 0.95;
 
-/** Adds the teacher's controls to `room`, and returns their event handler. */
-export function startTeacher(session: Session, room: Room, devices: CaptureDevices): (event: SessionEvent) => void {
-  session.setVideoPreference({ layerCount: 0, students: true });
-  const moderation = new Moderation(session, room);
-  const editor = new BoardEditor(session, room, moderation.log);
-  const screenButton = createScreenShareButton(session, room);
-  const upload = new SlideUpload(session, room, editor);
-  upload.element.append(screenButton);
-  editor.addTools(upload.element);
-  room.content.prepend(editor.toolbar);
+export class TeacherControls implements RoleControls {
+  readonly #link: Link;
+  readonly #session: Session;
+  readonly #room: Room;
+  readonly #moderation: Moderation;
+  readonly #editor: BoardEditor;
+  readonly #screenShare: ScreenShare;
+  readonly #viewerText = createElement("span", { id: "viewer-count" });
+  readonly #viewers = createElement("span", { class: "fact", hidden: "" }, createIcon("people"), this.#viewerText);
+  readonly #onTimeText = createElement("span", { id: "on-time" });
+  readonly #onTime = createElement("span", { class: "fact", hidden: "" }, createIcon("sound"), this.#onTimeText);
+  readonly #startButton = createButton("primary", getString("start.button"), () => this.#startClass());
+  readonly #endButton = createButton("danger", getString("end.button"), () => this.#endClass());
 
-  const tile = room.teacherTile;
-  tile.setPerson(getString("you"), getString("video.none"), session.name);
-  const handleMicrophoneChange = () => tile.setMuted(devices.microphone.track === undefined);
-  const toggles = connectDevices({ session, room, devices, getOwnTile: () => tile, handleMicrophoneChange });
-  tile.element.after(createElement("div", { class: "toggles" }, ...toggles));
-  if (!getSupport().canSpeak) room.showNotice("cannotSpeak", getString("notice.cannotSpeak"));
+  constructor(link: Link, session: Session, room: Room, devices: CaptureDevices) {
+    this.#link = link;
+    this.#session = session;
+    this.#room = room;
+    session.setVideoPreference({ layerCount: 0, students: true });
+    this.#moderation = new Moderation(session, room);
+    this.#editor = new BoardEditor(session, room, this.#moderation.log);
+    this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
+    const upload = new SlideUpload(session, room, this.#editor.pages);
+    upload.element.prepend(this.#screenShare.button);
+    this.#editor.toolbar.append(upload.element);
+    room.content.prepend(this.#editor.toolbar);
 
-  const viewerCount = createElement("span", { id: "viewer-count" });
-  const onTimeText = createElement("span", { id: "on-time" });
-  const onTime = createElement("span", { class: "fact", hidden: "" }, createIcon("sound"), onTimeText);
-  room.facts.append(createElement("span", { class: "fact" }, createIcon("people"), viewerCount), onTime);
+    room.teacherTile.setPerson(getString("you"), getString("video.none"), session.name);
+    const toggles = connectDevices({ session, room, devices });
+    room.teacherTile.element.after(createElement("div", { class: "toggles" }, ...toggles, createDeviceButton(devices)));
+    if (!getSupport().canSpeak) room.notices.show("cannotSpeak", getString("notice.cannotSpeak"));
+    this.#editor.changes.saveState.after(this.#viewers, this.#onTime);
+    this.#startButton.hidden = true;
+    room.actions.prepend(this.#startButton, this.#endButton);
+  }
 
-  return (event) => {
-    moderation.handleEvent(event);
-    editor.handleEvent(event);
-    if (event.type === "phase" && event.phase === "onStage") room.showPhase("audience");
-    if (event.type !== "status") return;
-    setText(viewerCount, getString("audience.count", { count: event.viewerCount }));
-    onTime.hidden = event.viewerCount === 0;
-    const share = event.onTimeCount / (event.viewerCount || 1);
-    onTime.classList.toggle("is-low", share < LOW_ON_TIME_SHARE);
-    setText(onTimeText, getString("audience.onTime", { share: formatShare(share) }));
-  };
+  handleEvent(event: SessionEvent): void {
+    this.#moderation.handleEvent(event);
+    this.#editor.handleEvent(event);
+    this.#screenShare.handleEvent(event);
+    if (event.type === "status") this.#showAudience(event);
+    if (event.type === "lifecycle" && event.needsStart === this.#startButton.hidden) {
+      this.#startButton.hidden = !event.needsStart;
+      this.#endButton.hidden = event.needsStart;
+      deferActivation(this.#room.actions);
+    }
+  }
+
+  prepareLeave(): Promise<boolean> {
+    const seconds = this.#room.info?.awayTimeoutSeconds;
+    const hasTimeout = seconds !== undefined && !this.#room.state.lifecycle.needsStart;
+    const timeout = hasTimeout ? ` ${getString("leave.timeoutHint", { duration: formatDuration(seconds) })}` : "";
+    return confirmAction(getString("leave.teacherTitle"), getString("leave.teacherHint") + timeout, getString("leave"));
+  }
+
+  close(): void {
+    this.#editor.changes.storePending();
+    this.#screenShare.stop();
+  }
+
+  /** The counts come over the connection, so they are withheld while it is lost. */
+  #showAudience({ viewerCount, onTimeCount }: Status): void {
+    const { state } = this.#room.state.lifecycle;
+    this.#viewers.hidden = state !== "live" && state !== "waiting";
+    setText(
+      this.#viewerText,
+      getString(state === "live" ? "audience.count" : "audience.waiting", { count: viewerCount }),
+    );
+    this.#onTime.hidden = state !== "live" || viewerCount === 0;
+    const share = onTimeCount / (viewerCount || 1);
+    this.#onTime.classList.toggle("is-low", share < LOW_ON_TIME_SHARE);
+    setText(this.#onTimeText, getString("audience.onTime", { share: formatShare(share) }));
+  }
+
+  async #startClass(): Promise<void> {
+    const label = getString("start.button");
+    if (!(await confirmAction(getString("start.title"), getString("start.hint"), label, "primary"))) return;
+    await runBusy(this.#startButton, () =>
+      this.#moderation.log.trackRequest(label, this.#session.submitRequest({ kind: "startClass" })),
+    );
+  }
+
+  /** The session learns of the end as every other does. */
+  async #endClass(): Promise<void> {
+    if (!(await confirmAction(getString("end.title"), getString("end.hint"), getString("end.button")))) return;
+    this.#room.notices.show("end", getString("end.pending"));
+    await runBusy(this.#endButton, () => endClass(this.#link)).catch((error) =>
+      this.#room.notices.showMessage("end", getString("end.failed", { reason: describeError(error) })),
+    );
+  }
 }

@@ -1,6 +1,6 @@
 /** One person's picture, name and voice activity. */
 
-import { createElement, createIcon, setText } from "./dom";
+import { createElement, createIcon, setLabel, setText } from "./dom";
 import { getString } from "./strings";
 
 /** Chromium's sink of VideoFrames. It costs half the CPU time of a canvas. */
@@ -20,11 +20,7 @@ export class Tile {
   readonly #avatar = createElement("span", { class: "avatar", "aria-hidden": "true" });
   readonly #hint = createElement("span", { class: "hint" });
   readonly #name = createElement("bdi");
-  readonly #mutedIcon = createElement(
-    "span",
-    { class: "muted", role: "img", "aria-label": getString("stage.muted"), hidden: "" },
-    createIcon("microphone"),
-  );
+  readonly #mutedIcon = createElement("span", { class: "muted", role: "img", hidden: "" }, createIcon("microphone"));
   readonly element = createElement(
     "div",
     { class: "tile" },
@@ -52,8 +48,9 @@ export class Tile {
     setText(this.#hint, hint);
   }
 
-  setMuted(isMuted: boolean): void {
-    this.#mutedIcon.hidden = !isMuted;
+  setMicrophone(state: "on" | "off" | "muted"): void {
+    this.#mutedIcon.hidden = state === "on";
+    if (state !== "on") setLabel(this.#mutedIcon, getString(`stage.${state}`));
   }
 
   /** Takes each report of the voice's level. */

@@ -1,5 +1,6 @@
 /** Magnifies the content of a scrolling element, by buttons, a pinch, or the wheel with Ctrl. */
 
+import { allowRepeats } from "./activation";
 import { createElement, createIconButton } from "./dom";
 import { getString } from "./strings";
 
@@ -12,7 +13,9 @@ const FOLLOW_DELAY_MS = 4000;
 export class Zoom {
   readonly #zoomOut = createIconButton("minus", getString("zoom.out"), () => this.#scaleBy(1 / STEP));
   readonly #zoomIn = createIconButton("plus", getString("zoom.in"), () => this.#scaleBy(STEP));
-  readonly controls = createElement("div", { class: "zoom group", hidden: "" }, this.#zoomOut, this.#zoomIn);
+  readonly controls = allowRepeats(
+    createElement("div", { class: "zoom group", hidden: "" }, this.#zoomOut, this.#zoomIn),
+  );
   readonly #viewport: HTMLElement;
   readonly #content: HTMLElement;
   #factor = 1;

@@ -14,6 +14,7 @@ export interface ParticipantConfig {
   shard: number;
   cores: number[];
   startUnixSeconds: number;
+  isScheduled: boolean;
   role: Role;
   user: string;
   name: string;
@@ -82,6 +83,7 @@ export type Command =
   | { type: "submit"; callId: number; request: FloorRequest }
   | { type: "accept" }
   | { type: "setMuted"; user: string; isMuted: boolean }
+  | { type: "setMicrophoneOn"; isOn: boolean }
   | { type: "attachRecorder"; port: MessagePort }
   | { type: "setCamera"; frames: ReadableStream<VideoFrame> | undefined; isScreen: boolean }
   | { type: "encodeCameraFrame"; frame: VideoFrame }

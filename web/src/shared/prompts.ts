@@ -36,7 +36,7 @@ export interface QuestionPage {
 
 export type PromptRequest =
   | { kind: "openQuiz"; text: string; options: string[]; correct: number; durationMs: number }
-  | { kind: "closeQuiz" | "readQuiz"; quiz: number }
+  | { kind: "closeQuiz" | "cancelQuiz" | "readQuiz"; quiz: number }
   | { kind: "answerQuiz"; quiz: number; choice: number }
   | { kind: "askQuestion"; text: string }
   /** "listQuestions" reads those after `question`, and "dismissQuestions" discards those up to it. */
@@ -55,7 +55,7 @@ export interface PromptAnswer {
 }
 
 export type PromptEvent =
-  /** The class's newest quiz, at each change and after a snapshot. */
+  /** The class's newest quiz, at each change and after a snapshot. An event of the kind "quizCancel" withdraws it. */
   | ({ type: "quiz" } & Quiz)
   /** Publishes `question`, or hides the published one. A "snapshot" hides it too. */
   | { type: "question"; question?: Question };

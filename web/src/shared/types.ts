@@ -1,5 +1,6 @@
 /** The library's public data types. cmd/classroom-wasm writes the notifications as JSON in these shapes. */
 
+import type { LifecycleEvent, LifecycleRequest } from "./lifecycle";
 import type { PromptAnswer, PromptEvent, PromptRefusal, PromptRequest } from "./prompts";
 
 export type Role = "student" | "teacher" | "moderator";
@@ -46,7 +47,8 @@ export type FloorRequest =
   | { kind: "invite" | "demote" | "remove" | "ban" | "unban"; user: string }
   | { kind: "listHands"; offset: number; after?: number }
   | { kind: "board"; operation: BoardOperation }
-  | PromptRequest;
+  | PromptRequest
+  | LifecycleRequest;
 
 export interface Person {
   user: string;
@@ -106,6 +108,10 @@ export interface Status {
   /** The number of upstream datagrams that the open connections dropped because their queues were full. */
   sendOverflowCount: number;
   handCount: number;
+  /** Whether requests have had a path to a quorum of floor control in the last 2 s. */
+  hasQuorum: boolean;
+  /** Whether the class has this student as a speaker. In the phase "invited", `acceptInvitation` then continues an earlier session's turn. */
+  hasGrant: boolean;
   /** The size of the audience and the number in it that hears on time. Only the teacher gets them. */
   viewerCount: number;
   onTimeCount: number;
@@ -127,6 +133,7 @@ export type EndReason = "classEnded" | "replaced" | "removed" | "banned";
 /** A change of the stage, the whiteboard, the quiz or the published question. */
 export type ClassEvent =
   | PromptEvent
+  | LifecycleEvent
   /** The class's state was replaced by that after event `index`. "stage" and "board" follow. */
   | { type: "snapshot"; index: number }
   /** The event `index` was applied. "stage", "board" or "draw" follows if it changed what is shown. */
@@ -147,10 +154,17 @@ export type ClassEvent =
         | "quizReveal"
         | "questionPublish"
         | "questionHide"
+        | "quizCancel"
+        | "remove"
+        | "ban"
+        | "unban"
+        | "schedule"
+        | "start"
+        | "handsLowered"
         | "unknown";
       /** Set for "release". */
       user?: string;
-      reason?: "demoted" | "left" | "expired" | "disconnected" | "unknown";
+      reason?: "demoted" | "left" | "expired" | "disconnected" | "teacherAway" | "unknown";
     }
   | { type: "stage"; slots: StageSlot[] }
   /** Replaces the shown page. While `isLoading` is set, another "board" event will bring its strokes. */

@@ -13,6 +13,8 @@ declare const self: DedicatedWorkerGlobalScope;
 const STATUS_INTERVAL_MS = 250;
 /** Caps the timer, because setTimeout overflows on a participant's "never". */
 const MAX_TIMER_DELAY_MS = 1000;
+/** A frame of digital silence. Listeners tell from its size that the teacher's microphone is off (internal/view/lifecycle.go). */
+const OPUS_SILENCE = Uint8Array.of(0xf8, 0xff, 0xfe);
 
 const channels = new Map<number, Channel>();
 /** The reports of the current task. */
@@ -20,6 +22,7 @@ let reports: Report[] = [];
 /** Undefined before "start", and after "close" or an error. */
 let participant: Participant | undefined;
 let media: Media;
+let isMicrophoneOn = false;
 let lastDatagramMs = 0;
 let timerId: number | undefined;
 let timerDeadlineMs = Infinity;
@@ -96,7 +99,8 @@ function startParticipant({ module, config, playerPort, opusUrl }: Command & { t
   media = new Media(config.role === "teacher", playerPort, opusUrl, {
     // An encoder can fail inside a step, and steps do not nest.
     emit: (event) => queueMicrotask(() => runStep(() => reports.push(event))),
-    publishAudio: (input) => runStep(() => participant?.publishAudio(input)),
+    publishAudio: (input) =>
+      runStep(() => participant?.publishAudio(isMicrophoneOn ? input : { ...input, payload: OPUS_SILENCE })),
     publishVideo(input) {
       let isSent = false;
       runStep(() => {
@@ -151,6 +155,9 @@ function executeCommand(command: Command): void {
       break;
     case "attachStreams":
       attachTransform(command.options, command);
+      break;
+    case "setMicrophoneOn":
+      isMicrophoneOn = command.isOn;
       break;
     case "attachRecorder":
       media.attachRecorder(command.port);

@@ -49,6 +49,7 @@ interface Exports {
     secondaryCore: number,
     spareCore: number,
     startUnixSeconds: number,
+    isScheduled: boolean,
   ): void;
   setRole(...role: Span): void;
   setPerson(session: bigint, ...userAndName: [...Span, ...Span]): void;
@@ -144,6 +145,7 @@ export class Participant {
       config.cores[1] ?? 0,
       config.cores[2] ?? 0,
       config.startUnixSeconds,
+      config.isScheduled,
     );
     wasm.setRole(...this.#writeBytes(encoder.encode(config.role)));
     wasm.setPerson(BigInt(config.session), ...this.#writeTextPair(config.user, config.name));

@@ -19,6 +19,7 @@ const queue = new HandQueue({
     return { outcome: "accepted", handCount: HAND_COUNT, hands, nextAfter } as Answer;
   },
   invite: async () => true,
+  unban: async () => true,
   lowerAll: async () => true,
   showOptions() {},
 });

@@ -1,6 +1,7 @@
 /** People who use the served pages through the mouse, with generated devices. */
 
-import type { Browser, BrowserContext, Page } from "playwright-core";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser, BrowserContext, Locator, Page } from "playwright-core";
 import type { Role } from "../../src/lib";
 import type { Probe, ProbeOptions } from "../probe/inject";
 import type { VoiceName } from "../probe/speech";
@@ -14,6 +15,9 @@ declare const probe: Probe;
 
 export const DESKTOP = { width: 1366, height: 768 };
 export const PHONE = { width: 390, height: 760 };
+/** Exceeds the time and the distance within which the page takes a second tap for a repetition. */
+const REPEAT_INTERVAL_MS = 550;
+const REPEAT_DISTANCE = 30;
 const probeScript = bundleScript("test/probe/inject.ts");
 
 export interface PersonOptions extends ProbeOptions {
@@ -69,6 +73,7 @@ export class Person {
   readonly page: Page;
   readonly front: Front;
   readonly name: string;
+  #lastClick = { x: 0, y: 0, timeMs: 0 };
 
   constructor(page: Page, front: Front, name: string) {
     this.page = page;
@@ -77,7 +82,7 @@ export class Person {
   }
 
   async joinClass(): Promise<void> {
-    await this.page.click("#join");
+    await this.click("#join");
     await this.waitUntilText("#phase", "Live");
   }
 
@@ -102,9 +107,51 @@ export class Person {
 
   /** Clicks the button whose accessible name is `label`, with "{name}" replaced by that of `subject`. */
   clickButton(label: string, subject?: Person): Promise<void> {
-    return this.page
-      .getByRole("button", { name: label.replace("{name}", `\u2068${subject?.name}\u2069`), exact: true })
-      .click();
+    const name = label.replace("{name}", `\u2068${subject?.name}\u2069`);
+    return this.click(this.page.getByRole("button", { name, exact: true }));
+  }
+
+  /** Clicks `target` as a separate tap, not as the second of a double tap. */
+  async click(target: string | Locator): Promise<void> {
+    const locator = typeof target === "string" ? this.page.locator(target) : target;
+    await locator.click({ trial: true });
+    const box = (await locator.boundingBox()) as DOMRect;
+    const [x, y] = [box.x + box.width / 2, box.y + box.height / 2];
+    const last = this.#lastClick;
+    if (Math.hypot(x - last.x, y - last.y) < REPEAT_DISTANCE)
+      await sleep(Math.max(last.timeMs + REPEAT_INTERVAL_MS - Date.now(), 0));
+    await locator.click();
+    this.#lastClick = { x, y, timeMs: Date.now() };
+  }
+
+  /** Clicks a button of the open dialog. */
+  confirm(label: string): Promise<void> {
+    return this.click(this.page.locator("dialog[open]").getByRole("button", { name: label, exact: true }));
+  }
+
+  async clickAndConfirm(label: string, confirmLabel = label, subject?: Person): Promise<void> {
+    await this.clickButton(label, subject);
+    await this.confirm(confirmLabel);
+  }
+
+  async waitUntilCount(selector: string, expected: number): Promise<void> {
+    await waitUntil(
+      `${this.name}'s page has ${expected} of ${selector}`,
+      async () => (await this.page.locator(selector).count()) === expected,
+    );
+  }
+
+  /** Opens a quiz about the board whose correct option is A. `edit` runs while the editor is open. */
+  async openQuiz(edit?: () => Promise<void>): Promise<void> {
+    await this.click("#tab-quiz");
+    await this.clickButton("New quiz");
+    await this.page.locator("dialog [type=radio]").first().check();
+    await edit?.();
+    await this.clickButton("Open quiz");
+  }
+
+  close(): Promise<void> {
+    return this.page.close();
   }
 
   /** Waits until the audio output has played `count` more syllables of `voice`. */
@@ -145,9 +192,9 @@ export class Person {
 
   /** Takes `student` from the audience to the stage. */
   async promoteStudent(student: Person): Promise<void> {
-    await student.page.click("#hand");
+    await student.click("#hand");
     await this.clickButton("Invite {name}", student);
-    await student.page.click("#accept");
+    await student.click("#accept");
     await student.waitUntilText("#phase", "On stage");
   }
 }

@@ -13,7 +13,7 @@ export async function checkScreen({ page }: Person, name: string): Promise<void>
   if (!(await page.evaluate(() => "axe" in globalThis))) await page.evaluate(`${axeCore.source};0`);
   const problems = await page.evaluate(async () => {
     const { violations } = await axe.run({ resultTypes: ["violations"] });
-    const isTooWide = [...document.querySelectorAll("html, main")].some(
+    const isTooWide = [...document.querySelectorAll("html, main, .controls, .controls button")].some(
       (element) => element.scrollWidth > element.clientWidth,
     );
     return [

@@ -1,0 +1,77 @@
+/** The requests about a whole class (docs/api.md), which need no session: its state, its end, and its files. */
+
+import type { Person } from "../shared/types";
+import { checkResponse } from "./join";
+import { startTimeout } from "./timeout";
+
+export interface ClassOptions {
+  gatewayUrl: string | URL;
+  /** A token of the class, or of an admin. */
+  token: string;
+  className: string;
+  /** Selects an earlier class with the same name. Defaults to the newest. */
+  classId?: number | undefined;
+}
+
+export interface ClassInfo {
+  id: number;
+  /** The class's name if it has no title. */
+  title: string;
+  /** A class that has one is not live until its teacher submits "startClass". */
+  scheduledStart: Date | undefined;
+  /** The teacher's absence after which the class ends. */
+  awayTimeoutSeconds: number;
+  /** "unknown" means that the class runs, and floor control did not answer. */
+  state: "scheduled" | "waiting" | "live" | "away" | "ended" | "unknown";
+  /** The teacher who is in the class now. */
+  teacher: Person | undefined;
+}
+
+/** Each timeout exceeds the gateway's own for that request. */
+const INFO_TIMEOUT_MS = 4000;
+const CHANGE_TIMEOUT_MS = 10_000;
+const FILE_TIMEOUT_MS = 300_000;
+
+async function requestClass(
+  { gatewayUrl, token, className, classId }: ClassOptions,
+  method: string,
+  path: string,
+  timeoutMs: number,
+): Promise<Response> {
+  const url = new URL(`/v1/classes/${encodeURIComponent(className)}${path}`, gatewayUrl);
+  if (classId !== undefined) url.searchParams.set("id", String(classId));
+  const headers = { Authorization: `Bearer ${token}` };
+  const response = await fetch(url, { method, headers, signal: startTimeout(timeoutMs).signal });
+  await checkResponse(response);
+  return response;
+}
+
+/** Rejects with a JoinError whose code is "not_found" until the class has been created. */
+export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> {
+  const reply = await (await requestClass(options, "GET", "", INFO_TIMEOUT_MS)).json();
+  return {
+    id: reply.id,
+    title: reply.title ?? reply.name,
+    scheduledStart: reply.scheduled_start && new Date(reply.scheduled_start),
+    awayTimeoutSeconds: reply.away_timeout_seconds,
+    state: reply.state,
+    teacher: reply.teacher,
+  };
+}
+
+/** Ends the class for everyone. Only its teacher may call it, and repeating the call is safe. */
+export async function endClass(options: ClassOptions): Promise<void> {
+  await requestClass(options, "DELETE", "", CHANGE_TIMEOUT_MS);
+}
+
+/** Returns a CSV file. Spreadsheets expect semicolons where the browser's language writes a decimal comma. */
+export async function fetchAttendance(options: ClassOptions): Promise<Blob> {
+  const hasDecimalComma = new Intl.NumberFormat(navigator.language).format(0.5).includes(",");
+  const path = `/attendance.csv?separator=${hasDecimalComma ? "semicolon" : "comma"}`;
+  return (await requestClass(options, "GET", path, FILE_TIMEOUT_MS)).blob();
+}
+
+/** Returns the slides and strokes of an ended class as a PDF file. */
+export async function fetchBoardPdf(options: ClassOptions): Promise<Blob> {
+  return (await requestClass(options, "GET", "/board.pdf", FILE_TIMEOUT_MS)).blob();
+}

@@ -1,0 +1,94 @@
+/** Says whether the class is live and how good the connection is, from the library's end-to-end evidence. */
+
+import type { ClassInfo, Lifecycle, Phase, Role, SessionEvent, Status } from "../lib";
+import { createElement, createIcon, setText } from "./dom";
+import type { Notices } from "./notices";
+import { formatShare, formatTime, getString } from "./strings";
+
+/** A join that takes longer than this is explained. */
+const SLOW_CONNECT_MS = 8000;
+
+function getQuality({ lossRate, roundTripTimeMs }: Status): "good" | "fair" | "poor" {
+  if (lossRate > 0.15 || roundTripTimeMs > 400) return "poor";
+  return lossRate > 0.03 || roundTripTimeMs > 200 ? "fair" : "good";
+}
+
+export class ClassStateView {
+  readonly pill = createElement("span", { id: "phase", class: "pill", role: "status" });
+  readonly quality: HTMLElement;
+  /** Takes the board's position until the class starts. */
+  readonly waitingRoom: HTMLElement;
+  lifecycle: Lifecycle = { state: "connecting", needsStart: false, teacherName: "" };
+  readonly #role: Role;
+  readonly #notices: Notices;
+  readonly #scheduledStart: Date | undefined;
+  readonly #qualityText = createElement("span");
+  readonly #waitingTitle = createElement("h2");
+  readonly #createdAtMs = performance.now();
+  #phase: Phase = "connecting";
+
+  constructor(role: Role, info: ClassInfo | undefined, notices: Notices) {
+    this.#role = role;
+    this.#notices = notices;
+    this.#scheduledStart = info?.scheduledStart;
+    const bars = [createElement("i"), createElement("i"), createElement("i")];
+    this.quality = createElement("span", { id: "quality", class: "quality", hidden: "" }, ...bars, this.#qualityText);
+    this.waitingRoom = createElement(
+      "section",
+      { id: "waiting-room", hidden: "" },
+      createElement("span", { class: "logo" }, createIcon("clock")),
+      this.#waitingTitle,
+      createElement("p", {}, getString("class.waitHint")),
+    );
+    this.#render();
+  }
+
+  handleEvent(event: SessionEvent): void {
+    if (event.type === "lifecycle") this.lifecycle = event;
+    else if (event.type === "phase") this.#phase = event.phase;
+    else if (event.type === "status") this.#showQuality(event);
+    else return;
+    this.#render();
+  }
+
+  #showQuality(status: Status): void {
+    const quality = getQuality(status);
+    this.quality.dataset.quality = quality;
+    const delay = status.delayMs + status.outputDelayMs;
+    this.quality.title = getString("quality.detail", { delay, loss: formatShare(status.lossRate) });
+    setText(this.#qualityText, getString(`quality.${quality}`));
+  }
+
+  #render(): void {
+    const { state } = this.lifecycle;
+    const hasSlot = this.#role === "student" && (this.#phase === "invited" || this.#phase === "onStage");
+    const key = hasSlot && state !== "unreachable" && state !== "connecting" ? (this.#phase as "invited") : state;
+    this.pill.dataset.phase = key;
+    setText(this.pill, getString(`phase.${key}`));
+    // The last measurements of a lost connection say nothing about it.
+    this.quality.hidden = state === "connecting" || state === "unreachable" || this.#qualityText.textContent === "";
+    this.waitingRoom.hidden = state !== "waiting" || this.#role === "teacher";
+    const start = this.#scheduledStart;
+    const isEarly = start !== undefined && start.getTime() > Date.now();
+    setText(this.#waitingTitle, getString(isEarly ? "class.startsAt" : "class.waiting", { time: formatTime(start) }));
+    const notice = this.#describeState();
+    if (notice === undefined) this.#notices.hide("state");
+    else this.#notices.show("state", notice);
+  }
+
+  #describeState(): string | undefined {
+    const isTeacher = this.#role === "teacher";
+    switch (this.lifecycle.state) {
+      case "connecting":
+        return performance.now() - this.#createdAtMs > SLOW_CONNECT_MS ? getString("notice.connecting") : undefined;
+      case "unreachable":
+        return getString(isTeacher ? "notice.teacherUnreachable" : "notice.unreachable");
+      case "away":
+        return getString("notice.away");
+      case "waiting":
+        return isTeacher ? getString("notice.preparing") : undefined;
+      case "live":
+        return undefined;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+/** The buttons with which a teacher or moderator saves the attendance and the board. */
+
+import { type ClassOptions, fetchAttendance, fetchBoardPdf } from "../lib";
+import { runBusy } from "./activation";
+import { createButton, createElement } from "./dom";
+import { describeError } from "./errors";
+import { hasErrorCode } from "./link";
+import { getString } from "./strings";
+
+/** The browser reads the file after the click has returned. */
+const FILE_LIFETIME_MS = 60_000;
+
+const FILES = {
+  attendance: { fetchFile: fetchAttendance, extension: "csv" },
+  board: { fetchFile: fetchBoardPdf, extension: "pdf" },
+};
+
+/** `showError` gets an empty message at the start of each attempt. */
+export function createDownloadButton(
+  kind: keyof typeof FILES,
+  style: string,
+  options: ClassOptions,
+  showError: (message: string) => void,
+): HTMLButtonElement {
+  const button = createButton(style, getString(`download.${kind}`), () => runBusy(button, saveFile), "download");
+  button.title = getString(`download.${kind}Hint`);
+
+  async function saveFile(): Promise<void> {
+    showError("");
+    try {
+      const href = URL.createObjectURL(await FILES[kind].fetchFile(options));
+      const date = new Date().toISOString().slice(0, 10);
+      createElement("a", { href, download: `${options.className} ${date}.${FILES[kind].extension}` }).click();
+      setTimeout(() => URL.revokeObjectURL(href), FILE_LIFETIME_MS);
+    } catch (error) {
+      showError(hasErrorCode(error, "not_found") ? getString("download.missing") : describeError(error));
+    }
+  }
+
+  return button;
+}

@@ -1,0 +1,55 @@
+/** The join link, and what the gateway says about its class. */
+
+import { type ClassInfo, type ClassOptions, fetchClassInfo, JoinError, type Role } from "../lib";
+
+/** The mean time between two questions about a class that does not exist yet. It is jittered, because thousands wait. */
+const POLL_INTERVAL_MS = 5000;
+
+/** What the token says only selects the lobby; the servers verify it. */
+export interface Link extends ClassOptions {
+  role: Role;
+  user: string;
+  name: string;
+}
+
+export class ClassEndedError extends Error {}
+
+export function parseLink(token: string): Link {
+  const link: Link = { gatewayUrl: location.origin, token, className: "", role: "student", user: "", name: "" };
+  try {
+    const text = atob((token.split(".")[1] ?? "").replace(/-/g, "+").replace(/_/g, "/"));
+    const claims = JSON.parse(new TextDecoder().decode(Uint8Array.from(text, (char) => char.charCodeAt(0))));
+    const role = claims.role === "teacher" || claims.role === "moderator" ? claims.role : "student";
+    const user = String(claims.sub ?? "");
+    return { ...link, role, user, name: String(claims.name ?? user), className: String(claims.class ?? "") };
+  } catch {
+    // The gateway explains what is wrong with the token.
+    return link;
+  }
+}
+
+export function hasErrorCode(error: unknown, code: string): boolean {
+  return error instanceof JoinError && error.code === code;
+}
+
+/** Resolves with undefined after any failure, because a person can join without the information. */
+export function readClassInfo(link: Link): Promise<ClassInfo | undefined> {
+  return fetchClassInfo(link).catch(() => undefined);
+}
+
+/** Resolves with the first information about the class that satisfies `isExpected`. Only an expired link rejects. */
+export async function pollClassInfo(
+  link: Link,
+  isExpected: (info: ClassInfo) => boolean,
+  intervalMs = POLL_INTERVAL_MS,
+): Promise<ClassInfo> {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, intervalMs * (0.5 + Math.random())));
+    try {
+      const info = await fetchClassInfo(link);
+      if (isExpected(info)) return info;
+    } catch (error) {
+      if (hasErrorCode(error, "invalid_token")) throw error;
+    }
+  }
+}

@@ -1,0 +1,61 @@
+/** The student's hand, as floor control has it. It is read again whenever something other than a tap may have changed it. */
+
+import type { Session, SessionEvent } from "../lib";
+import { describeRefusal } from "./errors";
+
+export class OwnHand {
+  isRaised = false;
+  isPending = false;
+  readonly #session: Session;
+  readonly #handleChange: () => void;
+  /** Counts the requests, so that the answer to an overtaken read is ignored. */
+  #generation = 0;
+  /** Whether the hand must be read before `isRaised` is trusted. An earlier session may have raised it. */
+  #isStale = true;
+  #isReading = false;
+
+  constructor(session: Session, handleChange: () => void) {
+    this.#session = session;
+    this.#handleChange = handleChange;
+  }
+
+  handleEvent(event: SessionEvent): void {
+    if (event.type === "snapshot" || (event.type === "event" && event.kind === "handsLowered")) {
+      this.#isStale ||= this.isRaised || this.isPending;
+      this.#generation++;
+    } else if (event.type === "status" && this.#isStale && !this.isPending && !this.#isReading) {
+      // While no hand is raised, a wave of joins costs floor control nothing.
+      if (this.isRaised || event.handCount > 0) void this.#readHand();
+    }
+  }
+
+  /** An invitation takes the student out of the queue. */
+  handleInvitation(): void {
+    this.#generation++;
+    this.#isStale = this.isPending;
+    this.isRaised = false;
+  }
+
+  /** Resolves with the description of a refusal, or with undefined. */
+  async setRaised(isRaised: boolean): Promise<string | undefined> {
+    const generation = ++this.#generation;
+    this.isPending = true;
+    this.#handleChange();
+    const refusal = await describeRefusal(this.#session.submitRequest({ kind: isRaised ? "raiseHand" : "lowerHand" }));
+    this.isPending = false;
+    if (refusal === undefined) [this.isRaised, this.#isStale] = [isRaised, generation !== this.#generation];
+    this.#handleChange();
+    return refusal;
+  }
+
+  async #readHand(): Promise<void> {
+    const generation = this.#generation;
+    this.#isReading = true;
+    // After a failure the next status tries again.
+    const answer = await this.#session.submitRequest({ kind: "readHand" }).catch(() => undefined);
+    this.#isReading = false;
+    if (answer?.outcome !== "accepted" || generation !== this.#generation) return;
+    [this.isRaised, this.#isStale] = [answer.hands.length > 0, false];
+    this.#handleChange();
+  }
+}

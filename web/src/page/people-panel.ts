@@ -1,0 +1,101 @@
+/** Finds any student by name, and lists the bans. */
+
+import type { Person, Session, SessionEvent } from "../lib";
+import { deferActivation, runBusy } from "./activation";
+import { createButton, createElement, setText } from "./dom";
+import { describeRefusal } from "./errors";
+import { createPersonButtons, type PersonActions } from "./person-actions";
+import { getString } from "./strings";
+
+/** Each search is an entry in floor control's log, so it waits for a pause in the typing. */
+const SEARCH_DELAY_MS = 300;
+/** In UTF-16 code units, of which any 20 fit in class.MaxNameSize. */
+const MAX_QUERY_LENGTH = 20;
+
+export class PeoplePanel {
+  readonly element: HTMLElement;
+  readonly #session: Session;
+  readonly #actions: PersonActions;
+  readonly #input = createElement("input", { type: "search", dir: "auto", autocomplete: "off" });
+  readonly #title = createElement("h2");
+  readonly #list = createElement("ol", { id: "people-list" });
+  readonly #hint = createElement("p", { class: "empty", role: "status" });
+  #timerId: number | undefined;
+  /** Identifies the newest read. */
+  #generation = 0;
+
+  constructor(session: Session, actions: PersonActions) {
+    this.#session = session;
+    this.#actions = actions;
+    this.#input.placeholder = getString("people.search");
+    this.#input.setAttribute("aria-label", this.#input.placeholder);
+    this.#input.oninput = () => {
+      clearTimeout(this.#timerId);
+      this.#timerId = setTimeout(() => this.refresh(), SEARCH_DELAY_MS);
+    };
+    this.element = createElement(
+      "section",
+      { id: "people", class: "panel" },
+      createElement("header", {}, this.#input),
+      this.#title,
+      createElement("div", { class: "viewport" }, this.#list, this.#hint),
+    );
+  }
+
+  handleEvent(event: SessionEvent): void {
+    const isBanChange = event.type === "event" && (event.kind === "ban" || event.kind === "unban");
+    if (isBanChange && !this.element.hidden && this.#input.value.trim() === "") void this.refresh();
+  }
+
+  /** Shows the students who match the search field, or else the banned ones. */
+  async refresh(): Promise<void> {
+    const generation = ++this.#generation;
+    const text = this.#input.value.trim().slice(0, MAX_QUERY_LENGTH);
+    const title = getString(text ? "people.matches" : "people.banned");
+    if (title !== this.#title.textContent) this.#list.textContent = "";
+    setText(this.#title, title);
+    setText(this.#hint, getString("list.loading"));
+    const people: Person[] = [];
+    for (;;) {
+      const user = people[people.length - 1]?.user ?? "";
+      const answerPromise = this.#session.submitRequest(
+        text ? { kind: "findStudents", text } : { kind: "listBans", user },
+      );
+      const refusal = await describeRefusal(answerPromise);
+      if (generation !== this.#generation) return;
+      if (refusal !== undefined) return setText(this.#hint, refusal);
+      const { hands, nextAfter } = await answerPromise;
+      people.push(...hands);
+      if (text || nextAfter === 0) return this.#render(people, text !== "", nextAfter !== 0);
+    }
+  }
+
+  #render(people: Person[], isSearch: boolean, hasMore: boolean): void {
+    if (this.#list.contains(document.activeElement)) this.#input.focus();
+    const rows = people.map((person) =>
+      createElement(
+        "li",
+        { class: "person" },
+        createElement(
+          "span",
+          { class: "name" },
+          createElement("bdi", {}, person.name),
+          createElement("small", {}, person.user),
+        ),
+        ...(isSearch ? createPersonButtons(person, this.#actions) : [this.#createUnbanButton(person)]),
+      ),
+    );
+    this.#list.replaceChildren(...rows);
+    deferActivation(this.#list);
+    const emptyText = getString(isSearch ? "people.noMatches" : "people.noBans");
+    setText(this.#hint, hasMore ? getString("people.more") : rows.length === 0 ? emptyText : "");
+  }
+
+  #createUnbanButton(person: Person): HTMLElement {
+    const button = createButton("small", getString("people.unban"), () =>
+      runBusy(button, () => this.#actions.unban(person)),
+    );
+    button.setAttribute("aria-label", getString("action.unban", { name: person.name }));
+    return button;
+  }
+}

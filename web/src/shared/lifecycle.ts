@@ -1,0 +1,28 @@
+/** The data types of a class's lifecycle, and of the requests that read people. */
+
+export interface Lifecycle {
+  /**
+   * "connecting" lasts until playout starts. "unreachable" means that nothing new has come from the class's cores for 2 s,
+   * "waiting" that the class has not started, and "away" that nothing comes from its teacher.
+   */
+  state: "connecting" | "unreachable" | "waiting" | "live" | "away";
+  /** Set until the teacher of a class with a scheduled start submits "startClass". Until then no frame is sent. */
+  needsStart: boolean;
+  /** That of the newest teacher, or "". */
+  teacherName: string;
+}
+
+export type LifecycleEvent =
+  | ({ type: "lifecycle" } & Lifecycle)
+  /** The slots of the teacher and of speakers from which no microphone has been heard for 1.5 s. It can include the own. */
+  | { type: "microphones"; offSlots: number[] };
+
+/** A read's answer has its people in `hands`. Its `nextAfter` is not 0 if more follow. */
+export type LifecycleRequest =
+  | { kind: "startClass" }
+  /** Reads the student's own hand if it is raised. */
+  | { kind: "readHand" }
+  /** Reads the students whose name or ID contains `text`. */
+  | { kind: "findStudents"; text: string }
+  /** Reads the banned students whose ID is above `user`, which is "" for the first page. */
+  | { kind: "listBans"; user: string };
