@@ -134,6 +134,8 @@ func (c *cappedCluster) drawStrokes(ctx context.Context, running api.Class) erro
 			draw.Points[index] = client.Point{X: uint16(rand.Uint32()), Y: uint16(rand.Uint32()), Pressure: uint8(rand.Uint32())}
 		}
 		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, 3*testTimeout)
+			defer cancel()
 			_, err := teacher.UpdateBoard(ctx, draw)
 			return err
 		})
