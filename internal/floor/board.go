@@ -2,6 +2,7 @@ package floor
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
@@ -17,40 +18,78 @@ type Encoding struct {
 	SizeBound int
 	// Encode may run on any goroutine, while the StateMachine applies entries.
 	Encode func() []byte
-	// Release must follow Encode, before the next Encoding of the same class is prepared.
-	Release func()
 }
 
 // NewFinishedEncoding returns an Encoding with nothing left to do.
 func NewFinishedEncoding(data []byte) Encoding {
-	return Encoding{SizeBound: len(data), Encode: func() []byte { return data }, Release: func() {}}
+	return Encoding{SizeBound: len(data), Encode: func() []byte { return data }}
 }
 
-// encodedBoard is the board of the finally stamped events. No decision reads it, so it stays encoded, and the
-// class holds each point once. A copy is a snapshot, because no byte is ever overwritten.
+// encodedBoard is the board of the finally stamped events. No decision reads it, so most of it stays on disk. A copy is a
+// snapshot, because no byte is ever overwritten, and because a later stored part includes a prefix of events.
 type encodedBoard struct {
-	// base is empty, or an encoded class.State of which only the board counts.
-	base []byte
-	// events holds the board events after base, each with its length.
+	// The board at baseIndex is that of the class's stored part if isStored is set, and otherwise of the encoded class.State base.
+	baseIndex class.EventIndex
+	isStored  bool
+	base      []byte
+	// events holds the index, the length and the encoding of each board event after baseIndex.
 	events []byte
 }
 
 func (b *encodedBoard) addEvent(event *class.Event) {
-	b.events = codec.AppendBytes(b.events, class.AppendEvent(nil, event))
+	b.events = codec.AppendBytes(codec.AppendUint(b.events, event.Index), class.AppendEvent(nil, event))
 }
 
-// appendState appends the encoded class.State header with this board in place of its own.
-func (b *encodedBoard) appendState(dst, header []byte) []byte {
-	var replayed class.State
-	if len(b.base) > 0 {
-		replayed = requireDecoded(class.DecodeState(b.base))
+func readBoardEvent(reader *codec.Reader) (class.EventIndex, []byte) {
+	return class.EventIndex(reader.ReadUint(math.MaxUint32)), reader.ReadBytes(reader.Len())
+}
+
+// ReleaseBoard frees what a part holds of its board, once LoadPart returns that part or a later one.
+func (s *Shard) ReleaseBoard(part *Part) {
+	state := s.classes[class.ID(part.ID)]
+	if state == nil || part.finalIndex < state.finalBoard.baseIndex {
+		return
 	}
-	for reader := codec.NewReader(b.events); reader.Len() > 0; {
-		replayed.Apply(new(requireDecoded(class.DecodeEvent(reader.ReadBytes(len(b.events))))))
+	events := state.finalBoard.events
+	for reader := codec.NewReader(events); reader.Len() > 0; events = events[len(events)-reader.Len():] {
+		if index, _ := readBoardEvent(&reader); index > part.finalIndex {
+			break
+		}
 	}
-	state := requireDecoded(class.DecodeState(header))
-	state.Board = replayed.Board
-	return class.AppendState(dst, &state)
+	*state.finalBoard = encodedBoard{baseIndex: part.finalIndex, isStored: true, events: slices.Clone(events)}
+}
+
+// prepareState returns the function, for any goroutine, that appends the encoded class.State header with board in place of its own.
+// That function returns nil if the stored part has meanwhile been archived or discarded.
+func (c *classState) prepareState(header []byte, board encodedBoard) func(dst []byte) []byte {
+	id, loadPart := PartID(c.id), c.shard.LoadPart
+	return func(dst []byte) []byte {
+		base := board.base
+		if board.isStored {
+			var (
+				stored struct {
+					IsArchived bool `cbor:"60,keyasint"`
+				}
+				err error
+			)
+			data := loadPart(id)
+			if base, err = decodeMode.UnmarshalFirst(data, &stored); data == nil || requireDecoded(stored, err).IsArchived {
+				return nil
+			}
+		}
+		var replayed class.State
+		if len(base) > 0 {
+			replayed = requireDecoded(class.DecodeState(base))
+		}
+		for reader := codec.NewReader(board.events); reader.Len() > 0; {
+			if index, event := readBoardEvent(&reader); index > replayed.Index {
+				replayed.Apply(new(requireDecoded(class.DecodeEvent(event))))
+			}
+		}
+		state := requireDecoded(class.DecodeState(header))
+		state.Board = replayed.Board
+		return class.AppendState(dst, &state)
+	}
 }
 
 func requireDecoded[T any](value T, err error) T {
@@ -81,7 +120,7 @@ func (c *classState) applyFinalEvent(event *class.Event) {
 	}
 }
 
-// restoreStates sets final, finalBoard and head to an encoded class.State.
+// restoreStates sets final, finalBoard and head to an encoded class.State, which it retains.
 func (c *classState) restoreStates(encoded []byte) (err error) {
 	if c.head, err = class.DecodeState(encoded); err != nil {
 		return err
@@ -91,7 +130,7 @@ func (c *classState) restoreStates(encoded []byte) (err error) {
 	}
 	c.final = requireDecoded(class.DecodeState(c.encodeHeadHeader()))
 	c.head.Board.OmitPoints()
-	c.finalBoard.base = slices.Clone(encoded)
+	c.finalBoard.baseIndex, c.finalBoard.base = c.final.Index, encoded
 	return nil
 }
 
@@ -102,30 +141,21 @@ func (c *classState) encodeHeadHeader() []byte {
 	return class.AppendState(nil, &head)
 }
 
-// prepareFinalState prepares the encoding of final and finalBoard after prefix. Release makes it the board's base.
+// prepareFinalState prepares the encoding of final and finalBoard after prefix.
 func (c *classState) prepareFinalState(prefix []byte) Encoding {
-	current, board, header := c.finalBoard, *c.finalBoard, class.AppendState(nil, &c.final)
-	var base []byte
-	return Encoding{
-		SizeBound: len(prefix) + len(header) + len(board.base) + len(board.events),
-		Encode: func() []byte {
-			data := board.appendState(prefix, header)
-			if base = board.base; len(board.events) > 0 {
-				base = slices.Clone(data[len(prefix):])
-			}
-			return data
-		},
-		Release: func() { current.base, current.events = base, slices.Clone(current.events[len(board.events):]) },
-	}
+	appendState := c.prepareState(class.AppendState(nil, &c.final), *c.finalBoard)
+	return Encoding{SizeBound: len(prefix) + c.head.Board.GetSize(), Encode: func() []byte { return appendState(prefix) }}
 }
 
 // prepareHeadState returns the function, for any goroutine, that encodes the state with every committed event.
 func (c *classState) prepareHeadState() func() []byte {
-	board, header := encodedBoard{c.finalBoard.base, slices.Clip(c.finalBoard.events)}, c.encodeHeadHeader()
+	board := *c.finalBoard
+	board.events = slices.Clip(board.events)
 	for i := range c.unstamped {
 		if event := &c.unstamped[i].Event.Event; event.Kind == class.EventBoard {
 			board.addEvent(event)
 		}
 	}
-	return func() []byte { return board.appendState(nil, header) }
+	appendState := c.prepareState(c.encodeHeadHeader(), board)
+	return func() []byte { return appendState(nil) }
 }

@@ -71,8 +71,8 @@ func TestHistoryCostsLittleMemoryAndNoTraffic(t *testing.T) {
 	runtime.KeepAlive(shard)
 }
 
-func TestFullClassHoldsEachPointOnceAndNoSlide(t *testing.T) {
-	for _, pointCount := range []int{1, 175} {
+func TestFullClassHoldsNoPointAndNoSlideInMemory(t *testing.T) {
+	for pointCount, maxSize := range map[int]int{1: class.MaxBoardSize, 175: class.MaxBoardSize / 5} {
 		before, shard := measureLiveHeap(), NewShard()
 		state := shard.getOrCreateClass(testRoute.ID, testRoute.Cores)
 		draw := class.BoardOperation{Kind: class.BoardDraw, Width: 1, Points: make([]class.Point, pointCount)}
@@ -87,9 +87,10 @@ func TestFullClassHoldsEachPointOnceAndNoSlide(t *testing.T) {
 			}
 		}
 		shard.TakeFileChanges()
-		shard.EncodePart(PartID(testRoute.ID))
+		part, _ := shard.PreparePart(PartID(testRoute.ID))
+		shard.ReleaseBoard(&part)
 		size := measureLiveHeap() - before
-		if t.Logf("strokes of %d points: %d MiB", pointCount, size>>20); size > class.MaxBoardSize*5/4 {
+		if t.Logf("strokes of %d points: %d MiB", pointCount, size>>20); size > maxSize {
 			t.Errorf("a full board with strokes of %d points and 16 MiB of slides take %d bytes", pointCount, size)
 		}
 		state.head.Board.Apply(&class.BoardOperation{Kind: class.BoardUndo})

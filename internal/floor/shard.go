@@ -32,6 +32,9 @@ type StateMachine interface {
 
 // Shard holds the classes of one group. A class comes into existence with its first command.
 type Shard struct {
+	// LoadPart returns the Data of a stored part, or nil if the replica is discarded. Any goroutine calls it after ReleaseBoard.
+	LoadPart func(id PartID) []byte
+
 	// A class is in one of these. An archived one is in classes only while an entry that names it is applied.
 	classes  map[class.ID]*classState
 	archives map[class.ID]archivedClass

@@ -279,8 +279,8 @@ func TestEncodingIgnoresTheEntriesAfterItsPreparation(t *testing.T) {
 	if !bytes.Equal(encoding.Encode(), expected) {
 		t.Error("the encoding includes a later entry")
 	}
-	if encoding.Release(); !bytes.Equal(EncodeBody(encodeParts(frozen)), EncodeBody(encodeParts(other))) {
-		t.Error("after its release the shard differs from one that was never frozen")
+	if !bytes.Equal(EncodeBody(encodeParts(frozen)), EncodeBody(encodeParts(other))) {
+		t.Error("the shard differs from one that prepared no encoding")
 	}
 }
 

@@ -17,6 +17,8 @@ type Part struct {
 	ID    PartID `cbor:"1,keyasint"`
 	Index uint64 `cbor:"2,keyasint"`
 	Data  []byte `cbor:"3,keyasint"`
+	// finalIndex is the last event in the board of Data. PreparePart and DecodePart set it.
+	finalIndex class.EventIndex
 }
 
 // partVersion is the position of a part in the log.
@@ -84,7 +86,6 @@ func (s *Shard) ListParts(afterIndex uint64) []PartID {
 // EncodePart implements StateMachine.
 func (s *Shard) EncodePart(id PartID) Part {
 	part, encoding := s.PreparePart(id)
-	defer encoding.Release()
 	part.Data = encoding.Encode()
 	return part
 }
@@ -92,7 +93,8 @@ func (s *Shard) EncodePart(id PartID) Part {
 // PreparePart is EncodePart in steps. The Encoding yields the part's Data.
 func (s *Shard) PreparePart(id PartID) (Part, Encoding) {
 	state := s.readClass(class.ID(id))
-	return Part{ID: id, Index: state.version.changedIndex}, state.prepareFinalState(EncodeBody(state.takeSnapshot()))
+	part := Part{ID: id, Index: state.version.changedIndex, finalIndex: state.final.Index}
+	return part, state.prepareFinalState(EncodeBody(state.takeSnapshot()))
 }
 
 // RestorePart implements StateMachine.
@@ -101,7 +103,7 @@ func (s *Shard) RestorePart(part *Part) (bool, error) {
 	return err == nil && install(), err
 }
 
-// DecodePart is the step of RestorePart that may run on any goroutine. install is the rest.
+// DecodePart is the step of RestorePart that may run on any goroutine. install is the rest. The shard retains part.Data.
 func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err error) {
 	var snapshot classSnapshot
 	final, err := decodeMode.UnmarshalFirst(part.Data, &snapshot)
@@ -112,6 +114,7 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 	if err != nil {
 		return nil, fmt.Errorf("restore class %d: %w", part.ID, err)
 	}
+	part.finalIndex = state.final.Index
 	state.id, state.version = class.ID(part.ID), partVersion{changedIndex: part.Index, restoredIndex: part.Index}
 	return func() bool {
 		if s.readClass(class.ID(part.ID)).version.changedIndex > part.Index {

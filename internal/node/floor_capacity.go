@@ -16,9 +16,9 @@ import (
 
 const (
 	capacityCheckInterval = 100 * time.Millisecond
-	// fullMemoryShare of the runtime's memory limit may be live. The rest is for the collector, for snapshots, and for what
-	// is never refused.
-	fullMemoryShare = 0.8
+	// Memory is full when less than either of these is left of the runtime's limit, but never below half of it. The rest is for
+	// the collector, for the snapshot or transfer of a full board, and for what is never refused.
+	minFreeMemoryShare, minFreeMemorySize = 0.25, 768 << 20
 	// collectionInterval makes an idle node notice that memory has been freed.
 	collectionInterval = 10 * time.Second
 	// A disk is full below both of these. The rest is for compactions, and for the running classes.
@@ -68,7 +68,8 @@ func (m *capacityMonitor) measureCapacity() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	measured := floorCapacity{LiveHeapBytes: int64(samples[0].Value.Uint64()), MemoryLimitBytes: debug.SetMemoryLimit(-1)}
-	if float64(measured.LiveHeapBytes) > fullMemoryShare*float64(measured.MemoryLimitBytes) {
+	limit := float64(measured.MemoryLimitBytes)
+	if reserve := min(max(minFreeMemoryShare*limit, minFreeMemorySize), limit/2); float64(measured.LiveHeapBytes) > limit-reserve {
 		measured.MemoryFull = 1
 	}
 	// The directory does not exist before the first start.

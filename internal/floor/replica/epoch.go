@@ -41,6 +41,7 @@ func (g *group) mayHaveDiverged(message *raftpb.Message) bool {
 func (n *Node) resetGroup(now timeline.Instant, old *group, term uint64) {
 	old.logger.Warn("discarding the replica's state, which a forced recovery may have overruled", slog.Uint64("applied_index", old.appliedIndex))
 	stored := newInitialLog(old.replicas, old.recovery.hasLostData)
+	old.isDiscarded.Store(true)
 	n.storage.deleteKeys(old.id, keyEntry, keyPart, keyFile)
 	n.storage.putLog(old.id, stored)
 	created, err := newGroup(n, old.id, old.replicas, stored)

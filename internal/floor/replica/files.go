@@ -177,7 +177,10 @@ func (s *service) sendResultWithData(to link.Address, result floor.Result) {
 			nextHop, message = encodeReply()
 		}
 		return work, func(now timeline.Instant) {
-			g.node.mesh.Send(nextHop, message)
+			// Without data, the class was archived during the encoding, and a repetition reads its file.
+			if source.Encode == nil || reply.Results[0].Data != nil {
+				g.node.mesh.Send(nextHop, message)
+			}
 			s.dataRequests[request] = now.Add(resendDelay + getTransferTimeout(len(message)))
 		}
 	}

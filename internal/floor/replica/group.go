@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -57,6 +58,8 @@ type group struct {
 
 	machine                   floor.StateMachine
 	appliedIndex, appliedTerm uint64
+	// isDiscarded tells the jobs that still run that resetGroup has replaced this replica.
+	isDiscarded atomic.Bool
 
 	recovery  recovery
 	snapshots snapshots
@@ -89,11 +92,14 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 		return nil, fmt.Errorf("configured replicas %v differ from the replicas %v on disk", voters, storedVoters)
 	}
 	g := &group{
-		node: node, id: id, replicas: floor.RankReplicas(id, replicas), machine: floor.NewShard(), log: raft.NewMemoryStorage(),
+		node: node, id: id, replicas: floor.RankReplicas(id, replicas), log: raft.NewMemoryStorage(),
 		logger: node.config.Logger.With(slog.Int("group", int(id))),
 	}
 	if id == floor.DirectoryGroup {
 		g.machine = floor.NewDirectory()
+	} else {
+		shard := floor.NewShard()
+		g.machine, shard.LoadPart = shard, g.newPartLoader()
 	}
 	g.peers = slices.DeleteFunc(slices.Clone(g.replicas), func(replica link.NodeID) bool { return replica == node.config.Self })
 	g.recovery, g.service, g.election.group, g.snapshots.group = newRecovery(g), newService(g), g, g
@@ -126,10 +132,11 @@ func (g *group) restoreLog(stored *storedLog) error {
 			return err
 		}
 		stored.parts[i].Data = nil
-	}
-	if shard, isShard := g.machine.(shardMachine); isShard {
-		// The disk has the files of its own parts.
-		shard.TakeFileChanges()
+		if shard, isShard := g.machine.(shardMachine); isShard {
+			// The disk has the board and the files of its own part.
+			shard.ReleaseBoard(&stored.parts[i])
+			shard.TakeFileChanges()
+		}
 	}
 	g.snapshots.adoptMetadata(stored.snapshot.GetMetadata())
 	if err := errors.Join(g.installSnapshot(stored.snapshot), g.log.Append(stored.entries)); err != nil {

@@ -30,6 +30,14 @@ func (d lyingDisk) StartWrite(now timeline.Instant, mutations []Mutation) {
 	d.unsynced = append(d.unsynced, mutations...)
 }
 
+// Scan reads through the cache.
+func (d lyingDisk) Scan(start, end []byte, visit func(key, value []byte) error) error {
+	cached := d.TakeCopy()
+	cached.unsynced = d.unsynced
+	cached.CompleteWrite()
+	return cached.Scan(start, end, visit)
+}
+
 func (lyingDisk) PollWrite(timeline.Instant) (bool, timeline.Instant) { return true, timeline.Never }
 
 // unfencedShard releases whoever holds the slot that a release names.

@@ -32,6 +32,7 @@ type shardMachine interface {
 	PreparePart(id floor.PartID) (floor.Part, floor.Encoding)
 	DecodePart(part *floor.Part) (install func() bool, err error)
 	ListEndedClasses() []class.ID
+	ReleaseBoard(part *floor.Part)
 	HasArchive(part *floor.Part) bool
 	TakeFileChanges() []floor.FileChange
 	GetSlideSize(read floor.SlideRead) int
@@ -214,7 +215,6 @@ func (s *service) startSnapshot(now timeline.Instant, id class.ID, target *watch
 		to, message = encodeReply()
 	}
 	return work, func(now timeline.Instant) {
-		encoding.Release()
 		s.group.node.mesh.Send(to, message)
 		target.pausedUntil = 0
 		if len(message) > maxAppendSize {

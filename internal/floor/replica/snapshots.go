@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -82,7 +84,6 @@ func (s *snapshots) detectBurst(now timeline.Instant) {
 func (s *snapshots) startWrite(timeline.Instant) (work func(), finish func(timeline.Instant)) {
 	g, batch, targetIndex := s.group, s.group.prepareParts(s.dirtyParts), s.targetIndex
 	return batch.encodeParts, func(timeline.Instant) {
-		batch.releaseParts()
 		g.runAfterFileChanges(func(now timeline.Instant) {
 			// A transfer may have ended this snapshot meanwhile.
 			if targetIndex == 0 || targetIndex != s.targetIndex {
@@ -98,13 +99,38 @@ func (s *snapshots) storeParts(parts []floor.Part) {
 	g, size := s.group, 0
 	for i := range parts {
 		size += len(parts[i].Data)
-		g.node.storage.putPart(g.id, &parts[i])
+		g.storePart(parts[i])
 	}
 	s.dirtyParts, s.writtenSize = s.dirtyParts[len(parts):], s.writtenSize+size
 	if len(s.dirtyParts) == 0 {
 		s.finishSnapshot()
 	}
 	g.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextWrite = now.Add(getPacingDelay(size)) })
+}
+
+// storePart takes ownership of part.Data.
+func (g *group) storePart(part floor.Part) {
+	g.node.storage.putPart(g.id, &part)
+	part.Data = nil
+	if shard, isShard := g.machine.(shardMachine); isShard {
+		g.node.storage.runWhenDurable(func(timeline.Instant) { shard.ReleaseBoard(&part) })
+	}
+}
+
+// newPartLoader returns floor.Shard.LoadPart. A replica that cannot read its board must not go on without it.
+func (g *group) newPartLoader() func(floor.PartID) []byte {
+	disk := g.node.storage.disk
+	return func(id floor.PartID) (data []byte) {
+		key := newPartKey(g.id, id)
+		err := disk.Scan(key, slices.Concat(key, []byte{0}), func(key, value []byte) error {
+			data = parsePart(key, value).Data
+			return nil
+		})
+		if err != nil || data == nil && !g.isDiscarded.Load() {
+			panic(fmt.Sprintf("replica: group %d cannot read its stored part %d: %v", g.id, id, err))
+		}
+		return data
+	}
 }
 
 func getPacingDelay(size int) time.Duration {
@@ -139,12 +165,6 @@ func (g *group) prepareParts(ids []floor.PartID) *partBatch {
 func (b *partBatch) encodeParts() {
 	for i := range b.parts {
 		b.parts[i].Data = b.encodings[i].Encode()
-	}
-}
-
-func (b *partBatch) releaseParts() {
-	for _, encoding := range b.encodings {
-		encoding.Release()
 	}
 }
 

@@ -236,10 +236,13 @@ func (s *storage) deleteLossFlag(id floor.Group) {
 	s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
 }
 
+func newPartKey(id floor.Group, part floor.PartID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part))
+}
+
 // putPart takes ownership of part.Data.
 func (s *storage) putPart(id floor.Group, part *floor.Part) {
-	key := binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part.ID))
-	s.mutations = append(s.mutations, Mutation{Key: key, Value: binary.BigEndian.AppendUint64(part.Data, part.Index)})
+	s.mutations = append(s.mutations, Mutation{Key: newPartKey(id, part.ID), Value: binary.BigEndian.AppendUint64(part.Data, part.Index)})
 }
 
 func (s *storage) putSnapshot(id floor.Group, snapshot *raftpb.Snapshot) {

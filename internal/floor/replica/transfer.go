@@ -116,10 +116,7 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 			response.Parts, response.HasMore = batch.parts, start+len(batch.parts) < len(ids)
 			message = floor.EncodeMessage(floor.MessageParts, g.id, response)
 		}
-		return work, func(now timeline.Instant) {
-			batch.releaseParts()
-			sendMessage(now)
-		}
+		return work, sendMessage
 	})
 }
 
@@ -242,7 +239,7 @@ func (t *transfer) installFirstPart() bool {
 	t.staged[0], t.staged, t.request.First = stagedPart{}, t.staged[1:], part.ID+1
 	if isRestored {
 		g.queueFileChanges()
-		g.runAfterFileChanges(func(timeline.Instant) { g.node.storage.putPart(g.id, &part.Part) })
+		g.runAfterFileChanges(func(timeline.Instant) { g.storePart(part.Part) })
 	}
 	return true
 }
