@@ -82,7 +82,13 @@ func setPerson(session uint64, user, name string) {
 // addRelay appends to the list of relays, before start.
 //
 //go:wasmexport addRelay
-func addRelay(node uint32) { config.Relays = append(config.Relays, link.NodeID(node)) }
+func addRelay(node, domain uint32) {
+	if config.RelayDomains == nil {
+		config.RelayDomains = map[link.NodeID]link.Domain{}
+	}
+	config.Relays = append(config.Relays, link.NodeID(node))
+	config.RelayDomains[link.NodeID(node)] = link.Domain(domain)
+}
 
 // start creates the participant, which dials in its first advance.
 //

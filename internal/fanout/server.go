@@ -24,8 +24,8 @@ const (
 	// CPU's caches. phaseStep visits every multiple of 5 ms in a scattered order.
 	phaseGroupSize = 64
 	phaseStep      = 35 * time.Millisecond
-	// idleTick is the longest time between two visits to a subscriber.
-	idleTick = time.Second
+	// idleTick is the longest time between two visits to a subscriber. A standby's next ping usually comes first.
+	idleTick = 2040 * time.Millisecond
 	// maxServedCount bounds the work between two receives to a few milliseconds.
 	maxServedCount = 128
 	// goldenRatio scatters consecutive numbers.

@@ -110,7 +110,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 		video &^= wire.GetSlotVideo(class.TeacherSlot)
 	}
 	p.routes.expectsCores = p.hand.isNearHead()
-	if p.routes.update(now, p.needsCores(), video, frameDeadline{delay: p.getDeadline(goal)}) {
+	if p.routes.update(now, p.needsCores(), video, p.getDeadline(goal)) {
 		p.outbox.RepeatAll(now)
 	}
 	if p.isTeacher() {

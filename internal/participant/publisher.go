@@ -166,7 +166,7 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 		feed.session.Policy.IsBackup = false
 		subscription := wire.Subscription{Active: true, Delay: stream.MaxAudioAge, Video: wire.AllVideo}
 		if b.videoFeed != feed {
-			subscription.From = b.moveVideo(now, feed)
+			subscription.From = b.moveVideo(now, feed, r.getMissedDuration(now))
 		}
 		feed.update(now, primary, &subscription)
 	}
@@ -215,13 +215,14 @@ func (f *coreFeed) update(now timeline.Instant, source *stream.Source, subscript
 
 // moveVideo makes next the video feed, and returns the position from which it continues the previous
 // one's tracks without a keyframe.
-func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed) (from wire.Position) {
+func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed, missedDuration time.Duration) (from wire.Position) {
 	previous := b.videoFeed
 	if b.videoFeed = next; previous == nil {
 		return from
 	}
 	next.session.Path.AssumeCapacity(previous.session.Path.GetCapacity())
-	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-previous.session.GetUndeliveredAge(now)-forwardingAllowance)
+	missedDuration = max(missedDuration, previous.session.GetUndeliveredAge(now))
+	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-missedDuration-forwardingAllowance)
 	from.StudentVideo = from.Video
 	previous.feed.Subscribe(now, &wire.Subscription{Active: true})
 	return from

@@ -39,12 +39,6 @@ const (
 	delayResolutionDivisor = 25
 )
 
-// frameDeadline is the playout delay that parents are told. isFixed is set if playout does not wait beyond it.
-type frameDeadline struct {
-	delay   time.Duration
-	isFixed bool
-}
-
 // routes turns the selection's choice of parents into their subscriptions.
 type routes struct {
 	upstream *stream.Upstream
@@ -56,10 +50,10 @@ type routes struct {
 	// coreSources holds every core that is dialed, and backupCores those that get a second copy of the published audio.
 	coreSources, backupCores []*stream.Source
 	primaryCore, standbyCore *stream.Source
-	// failedOverAt is when a failing primary was last replaced, or 0.
-	failedOverAt timeline.Instant
-	delay        time.Duration
-	isDelayFixed bool
+	// cutOffSince is when the standby core began to lack the primary's stream, or 0. missedSince keeps that value
+	// for the standby that has become the primary core.
+	cutOffSince, missedSince timeline.Instant
+	delay                    time.Duration
 }
 
 // getSource returns the source that carries the audio, or nil before one has delivered.
@@ -82,9 +76,6 @@ func (r *routes) getCoreSources() []*stream.Source { return r.coreSources }
 // getPrimaryCore returns the core that gets the published video, or nil.
 func (r *routes) getPrimaryCore() *stream.Source { return r.primaryCore }
 
-// getStandbyCore returns the best core after the primary one, or nil.
-func (r *routes) getStandbyCore() *stream.Source { return r.standbyCore }
-
 // getBackupCores returns the standby core, and any other that does not hear the primary one.
 func (r *routes) getBackupCores() []*stream.Source { return r.backupCores }
 
@@ -93,6 +84,15 @@ func (r *routes) getBackupCores() []*stream.Source { return r.backupCores }
 func (r *routes) isCutOffFromPrimary(core *stream.Source) bool {
 	teacherCore := r.primaryCore.GetHeartbeat().TeacherCore
 	return core.GetHeartbeat().Time != 0 && teacherCore != 0 && core.GetHeartbeat().TeacherCore != teacherCore
+}
+
+// getMissedDuration returns for how long before now the primary core may have missed the video that the previous
+// one acknowledged. It returns 0 if that is too long to repeat.
+func (r *routes) getMissedDuration(now timeline.Instant) time.Duration {
+	if r.missedSince == 0 || now.Sub(r.missedSince) > stream.MaxAudioAge {
+		return 0
+	}
+	return now.Sub(r.missedSince) + coreMaxAge + r.primaryCore.Session.Path.GetRoundTripTime()
 }
 
 // isPrimaryCoreLate reports whether the standby core's copies of audio may be the only ones on a clean link, so that
@@ -108,21 +108,13 @@ func (r *routes) isOnCore() bool { return r.isCore(r.current) }
 
 func (r *routes) isLossy() bool { return r.getSession() != nil && r.current.Session.IsLossy() }
 
-// isFailingOver reports whether missing frames are more likely a dead node's than a burst's.
-func (r *routes) isFailingOver(now timeline.Instant) bool {
-	isLate := r.isOnCore() && r.selector.IsPrimaryFailing() && !r.isLossy()
-	return isLate || r.failedOverAt != 0 && now.Sub(r.failedOverAt) < stream.MaxAudioAge
-}
-
-// update chooses the sources and sets their demands. It returns true if the requests have left a source
-// that may have lost some.
-func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, deadline frameDeadline) (repeatsRequests bool) {
+// update chooses the sources and sets their demands for the playout delay. It returns true if the requests
+// have left a source that may have lost some.
+func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, delay time.Duration) (repeatsRequests bool) {
 	r.updateCoreCandidates(now, needsCores)
-	if r.selector.Update(now, r.getConditions(needsCores)) && r.current != nil {
-		r.failedOverAt = now
-		if r.current.Session != nil {
-			r.current.Session.CancelRequests()
-		}
+	hasFailedOver := r.selector.Update(now, r.getConditions(needsCores))
+	if session := r.getSession(); hasFailedOver && session != nil {
+		session.CancelRequests()
 	}
 	primary := stream.GetSource(r.selector.GetPrimary())
 	if primary == nil {
@@ -131,17 +123,16 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	if r.current != nil || primary.GetHeartbeat().Time != 0 {
 		r.current = primary
 	}
-	r.findCores()
-	if (deadline.delay-r.delay).Abs() > deadline.delay/delayResolutionDivisor || deadline.isFixed && !r.isDelayFixed {
-		r.delay = deadline.delay
+	r.updateCores(now)
+	if (delay - r.delay).Abs() > delay/delayResolutionDivisor {
+		r.delay = delay
 	}
-	r.isDelayFixed = deadline.isFixed
 	for _, parent := range r.selector.GetParents() {
 		source := stream.GetSource(parent)
 		source.SetDemand(r.getDemand(now, parent, video))
 		source.SetSearching(r.selector.IsStranded())
 	}
-	return r.updateRequestSource(now, primary)
+	return r.updateRequestSource(now, hasFailedOver)
 }
 
 func (r *routes) getConditions(needsCores bool) selection.Conditions {
@@ -162,6 +153,22 @@ func (r *routes) getConditions(needsCores bool) selection.Conditions {
 	}
 	conditions.LateAge = max(conditions.LateAge, conditions.MaxAge)
 	return conditions
+}
+
+func (r *routes) updateCores(now timeline.Instant) {
+	previousPrimary, previousStandby := r.primaryCore, r.standbyCore
+	r.findCores()
+	if r.primaryCore != previousPrimary {
+		r.missedSince = 0
+		if r.primaryCore == previousStandby {
+			r.missedSince = r.cutOffSince
+		}
+	}
+	if r.primaryCore != previousPrimary || r.standbyCore == nil || !r.isCutOffFromPrimary(r.standbyCore) {
+		r.cutOffSince = 0
+	} else if r.cutOffSince == 0 {
+		r.cutOffSince = now
+	}
 }
 
 func (r *routes) findCores() {
@@ -187,8 +194,7 @@ func (r *routes) getDemand(now timeline.Instant, parent *selection.Parent, video
 	backup := stream.Demand{Active: true, IsBackup: true, Delay: r.delay}
 	switch {
 	case parent == r.selector.GetPrimary():
-		// After a failover playout waits for the missed frames, so the next core must not discard them as late.
-		return stream.Demand{Active: true, IsPrimary: true, Video: video, Delay: r.delay, IsDelayFixed: r.isDelayFixed && !r.isFailingOver(now)}
+		return stream.Demand{Active: true, IsPrimary: true, Video: video, Delay: r.delay}
 	case stream.GetSource(parent) == r.standbyCore && r.hasRoomForTwoCores() && !r.standbyCore.GetState().IsDraining:
 		// The stage's delay leaves no time to notice a dead core and ask another.
 		if !r.isPrimaryCoreLate(now) && parent != r.selector.GetTrial() {
@@ -210,7 +216,7 @@ func (r *routes) hasRoomForTwoCores() bool {
 }
 
 // updateRequestSource leaves the pending requests with a previous source that works, because it still answers them.
-func (r *routes) updateRequestSource(now timeline.Instant, primary *stream.Source) (repeatsRequests bool) {
+func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (repeatsRequests bool) {
 	previous := r.requestSource
 	if r.current != nil {
 		r.requestSource = stream.GetSource(r.selector.GetRequestParent())
@@ -218,5 +224,5 @@ func (r *routes) updateRequestSource(now timeline.Instant, primary *stream.Sourc
 	if previous == nil || previous == r.requestSource {
 		return false
 	}
-	return r.requestSource != primary || r.failedOverAt == now || !previous.GetHeartbeat().HasQuorum || !previous.IsResponsive(now)
+	return hasFailedOver || r.requestSource != r.current || !previous.GetHeartbeat().HasQuorum || !previous.IsResponsive(now)
 }

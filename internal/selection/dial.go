@@ -93,7 +93,7 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 	if now < s.standbyAt {
 		return nil
 	}
-	candidate := s.findUndialed(func(c *Candidate) bool { return c.Tier == TierTree && !(isWorking && c.isInDomainOf(first.Candidate)) })
+	candidate := s.findUndialed(func(c *Candidate) bool { return c.Tier == TierTree && (!isWorking || !c.isInDomainOf(first.Candidate)) })
 	if candidate == nil {
 		s.standbyAt = 0
 	}
@@ -103,7 +103,10 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 // planMove sets moveTarget for moveTimeout, after each delay in which a cheaper candidate has existed.
 func (s *Selector) planMove(now timeline.Instant) {
 	cost := s.primary.getCost()
-	isCheaper := func(c *Candidate) bool { return c.Tier == s.primary.Tier && !c.IsPassive && c.getCost() < cost }
+	isCheaper := func(c *Candidate) bool {
+		isWorse := c.parent != nil && c.parent.observed.IsOpen && c.parent.defects > s.primary.defects
+		return c.Tier == s.primary.Tier && c.getCost() < cost && !c.IsPassive && !isWorse
+	}
 	switch {
 	case cost == 0 || !slices.ContainsFunc(s.candidates, isCheaper):
 		s.moveTarget, s.moveAt = nil, 0
@@ -127,12 +130,11 @@ func (s *Selector) chooseMoveTarget(matches func(*Candidate) bool) (best *Candid
 	start := int(s.random.Uint64() % uint64(len(s.candidates)))
 	for offset := range s.candidates {
 		c := s.candidates[(start+offset)%len(s.candidates)]
-		if !matches(c) || c.parent != nil && !c.parent.isUsable() && best != nil {
-			continue
-		}
-		if best == nil || best.parent != nil && !best.parent.isUsable() || cmp.Or(
-			cmp.Compare(c.getRejectionTime(), best.getRejectionTime()), cmp.Compare(c.getCost(), best.getCost()), preferTrue(c.IsDialed(), best.IsDialed()),
-		) < 0 {
+		if matches(c) && (best == nil || cmp.Or(
+			cmp.Compare(c.getRejectionTime(), best.getRejectionTime()),
+			cmp.Compare(c.getCost(), best.getCost()),
+			preferTrue(c.IsDialed(), best.IsDialed()),
+		) < 0) {
 			best = c
 		}
 	}
@@ -175,7 +177,7 @@ func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
 	interval := dialInterval + s.scaleByLoss(dialIntervalPerLoss)
 	switch o := &p.observed; {
 	case o.IsOpen:
-		return s.state == StateSearching && o.HeartbeatAt == 0 && now.Sub(p.openedAt) < interval+o.RoundTripTime
+		return s.state == StateSearching && o.HeartbeatAt == 0 && now.Sub(p.openedAt) < interval/2+o.RoundTripTime
 	case !o.IsAnswered:
 		return now.Sub(p.dialedAt) < interval
 	case len(s.parents) > 1 && !p.IsPinned:

@@ -7,7 +7,7 @@ const (
 	// pollInterval is the longest time between two calls of Update while the process runs.
 	pollInterval = 20 * time.Millisecond
 	// evidenceLifetime outlasts the interval between two answers of an idle parent.
-	evidenceLifetime = 3 * time.Second
+	evidenceLifetime = 4 * time.Second
 	// minStaleAge exceeds the interval at which a teacher without media shows that it is there.
 	minStaleAge = 200 * time.Millisecond
 	// maxLag exceeds a relay's tick plus the difference between the delays of two healthy paths.

@@ -244,7 +244,7 @@ func (s *Selector) findState(now timeline.Instant) State {
 	isBetter := challenger != nil && challenger.defects < isDown &&
 		(challenger.defects < primary.defects || challenger.defects == primary.defects && s.isMoveTarget(challenger))
 	switch {
-	case isBetter && primary.defects >= isDown && challenger.hasHeartbeatWithin(now, s.conditions.MaxAge):
+	case isBetter && primary.defects >= isDown && s.isChallengerAhead(now):
 		return StateFailingOver
 	case isBetter && primary.defects < isDown && (s.failingSince == 0 || challenger.isUsable()):
 		return StateMoving
@@ -255,6 +255,12 @@ func (s *Selector) findState(now timeline.Instant) State {
 	default:
 		return StateSuspecting
 	}
+}
+
+// isChallengerAhead is false for a challenger that only repeats what a silent primary has already delivered.
+func (s *Selector) isChallengerAhead(now timeline.Instant) bool {
+	return s.challenger.hasHeartbeatWithin(now, s.conditions.MaxAge) &&
+		(!s.isPrimaryLate || s.challenger.observed.Heartbeat.Time > s.primary.observed.Heartbeat.Time)
 }
 
 func (s *Selector) hasLead(now timeline.Instant) bool {

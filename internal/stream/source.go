@@ -13,18 +13,21 @@ import (
 const (
 	// Pings measure the round trip and the clock, and keep an idle standby alive. They are frequent
 	// while an active connection is new or any connection is overdue.
-	pingInterval            = time.Second
+	pingInterval = time.Second
+	// standbyPingInterval is longer, because a relay has as many standbys as viewers.
+	standbyPingInterval     = 2 * time.Second
 	fastPingInterval        = 100 * time.Millisecond
 	fastPingCount           = 8
-	overdueSilence          = pingInterval + 400*time.Millisecond
 	promptKeepaliveInterval = 80 * time.Millisecond
 	lazyKeepaliveInterval   = 300 * time.Millisecond
 	redialDelay             = 200 * time.Millisecond
 	// SilenceTimeout is the time without a datagram after which either end gives up a connection.
 	// Failover does not wait for it.
 	SilenceTimeout = 6 * time.Second
-	// An idle connection is unresponsive after idleResponseTimeout, in which eleven pings are lost.
-	idleResponseTimeout = 2500 * time.Millisecond
+	// Beyond its ping interval, an idle connection is overdue after idleOverdueSilence. It is unresponsive after
+	// idleResponseTimeout, in which eleven pings are lost.
+	idleOverdueSilence  = 400 * time.Millisecond
+	idleResponseTimeout = 1500 * time.Millisecond
 	// An active connection is pinged from activeOverdueSilence on, and is unresponsive after a round trip
 	// more than the timeout for its kind of link.
 	activeOverdueSilence      = 200 * time.Millisecond
@@ -40,9 +43,9 @@ const (
 
 // Demand is what the owner of a Source wants from it. See wire.Subscription.
 type Demand struct {
-	Active, TeacherOnly, IsBackup, IsDelayFixed bool
-	Video                                       wire.VideoSet
-	Delay                                       time.Duration
+	Active, TeacherOnly, IsBackup bool
+	Video                         wire.VideoSet
+	Delay                         time.Duration
 	// IsPrimary marks the source whose measurements of the link are passed on to new sources.
 	IsPrimary bool
 }
@@ -108,7 +111,7 @@ func (s *Source) IsResponsive(now timeline.Instant) bool {
 		timeout = lossyResponseTimeout
 	}
 	isOverdue := (s.subscription.Active || s.owesAnswer) && min(silence, now.Sub(s.activeSince)) > timeout+s.Session.Path.GetRoundTripTime()
-	return !isOverdue && silence < idleResponseTimeout
+	return !isOverdue && silence < s.getIdlePingInterval()+idleResponseTimeout
 }
 
 // GetDemand returns the last value passed to SetDemand.
@@ -206,26 +209,37 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 	isNew := s.demand.Active && (s.pingCount < fastPingCount || !s.upstream.Clock.IsSet())
 	silence := s.Session.GetSilence(now)
 	// An overloaded parent is slow to answer, and reading more pings would leave it no time to send.
-	if (isNew || silence > overdueSilence || s.demand.Active && silence > activeOverdueSilence) && (!s.parentState.IsOverloaded || !s.upstream.Clock.IsSet()) {
+	isOverdue := silence > s.getIdlePingInterval()+idleOverdueSilence || s.demand.Active && silence > activeOverdueSilence
+	if (isNew || isOverdue) && (!s.parentState.IsOverloaded || !s.upstream.Clock.IsSet()) {
 		return s.pingedAt.Add(fastPingInterval)
 	}
 	if s.demand.Active {
 		// Heartbeats elicit no acknowledgement, and a parent withholds them from a silent child.
 		return min(s.pingedAt.Add(pingInterval), s.Session.flushedAt.Add(s.Session.getKeepaliveInterval()))
 	}
-	return s.pingedAt.Add(pingInterval)
+	if s.isSearching {
+		return s.pingedAt.Add(pingInterval / 2)
+	}
+	return s.pingedAt.Add(s.getIdlePingInterval())
+}
+
+func (s *Source) getIdlePingInterval() time.Duration {
+	if s.policy.IsProvisioned || s.policy.IsUrgent {
+		return pingInterval
+	}
+	return standbyPingInterval
 }
 
 func (s *Source) updateSubscription(now timeline.Instant) {
 	sent := &s.subscription
-	if (Demand{sent.Active, sent.TeacherOnly, sent.IsBackup, sent.IsDelayFixed, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand && !s.isBehind {
+	if (Demand{sent.Active, sent.TeacherOnly, sent.IsBackup, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand && !s.isBehind {
 		return
 	}
 	lossRate := s.upstream.GetLossRate()
 	s.Session.AssumeLoss(lossRate)
 	next := wire.Subscription{
 		Version: sent.Version + 1, Active: s.demand.Active, TeacherOnly: s.demand.TeacherOnly, IsBackup: s.demand.IsBackup,
-		Video: s.demand.Video, Delay: s.demand.Delay, IsDelayFixed: s.demand.IsDelayFixed,
+		Video: s.demand.Video, Delay: s.demand.Delay,
 		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.capacityKbps,
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
 	}

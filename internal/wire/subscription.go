@@ -66,8 +66,6 @@ type Subscription struct {
 	TeacherOnly bool
 	// IsBackup marks a subscription beside the one that carries the media. It does not move the teacher.
 	IsBackup bool
-	// IsDelayFixed is set if playout does not wait for a frame beyond Delay, so that later repairs are waste.
-	IsDelayFixed bool
 	// Video holds the acceptable tracks. A node receives all of them, a person one layer per slot.
 	Video VideoSet
 	// Delay is the subscriber's playout delay, which sets the deadlines of repairs.
@@ -87,14 +85,13 @@ const (
 	activeFlag = 1 << iota
 	teacherOnlyFlag
 	backupFlag
-	fixedDelayFlag
 	heldAudioFlag
 )
 
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup, s.IsDelayFixed, len(s.From.Held) > 0)), s.Video)
+	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0)), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(dst, s.CapacityKbps)
 	dst = codec.AppendUint(dst, max(s.From.Audio, 0))
@@ -114,13 +111,12 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 }
 
 func readSubscription(r *codec.Reader) Subscription {
-	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag|fixedDelayFlag|heldAudioFlag)
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag|heldAudioFlag)
 	subscription := Subscription{
 		Version:      version,
 		Active:       flags&activeFlag != 0,
 		TeacherOnly:  flags&teacherOnlyFlag != 0,
 		IsBackup:     flags&backupFlag != 0,
-		IsDelayFixed: flags&fixedDelayFlag != 0,
 		Video:        VideoSet(r.ReadUint(uint64(AllVideo))),
 		Delay:        readMilliseconds(r),
 		LossPercent:  uint8(r.ReadUint(100)),

@@ -151,40 +151,6 @@ func TestSpeakerPassesAPartitionBetweenTwoCoresByWayOfTheThird(t *testing.T) {
 	viewer.checkHears(teacher, speaker)
 }
 
-// subscriptionRecorder keeps the subscriptions that a client sends.
-type subscriptionRecorder struct {
-	link.Network
-	subscriptions []wire.Subscription
-}
-
-func (r *subscriptionRecorder) Send(conn link.ConnID, datagrams [][]byte) {
-	for _, datagram := range datagrams {
-		var chunk wire.Chunk
-		for _, reader, _ := wire.ReadHeader(datagram); reader.Len() > 0; {
-			if wire.ReadChunk(&reader, &chunk); chunk.Kind == wire.ChunkSubscription {
-				r.subscriptions = append(r.subscriptions, chunk.Subscription)
-			}
-		}
-	}
-	r.Network.Send(conn, datagrams)
-}
-
-// A core discards the frames that are older than a fixed delay, and playout would wait for them in vain.
-func TestSpeakerAsksTheNextCoreForLateFramesToo(t *testing.T) {
-	c, teacher := startClass(t, clusterOptions{})
-	speaker, _ := startSpeaker(c, teacher)
-	speaker.setLink(netem.Params{Delay: 15 * time.Millisecond, LossRate: 0.1})
-	c.RunFor(5 * time.Second)
-	recorder := &subscriptionRecorder{Network: speaker.network.Network}
-	speaker.network.Network = recorder
-	c.processes[firstCore].Kill()
-	c.RunFor(500 * time.Millisecond)
-	index := slices.IndexFunc(recorder.subscriptions, func(s wire.Subscription) bool { return s.Active && !s.IsBackup })
-	if index < 0 || recorder.subscriptions[index].IsDelayFixed {
-		t.Errorf("subscriptions = %+v, expected the one of the takeover to have no fixed delay", recorder.subscriptions)
-	}
-}
-
 func TestSpeakerReleasedWhileOfflineReturnsToTheAudience(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	speaker, _ := startSpeaker(c, teacher)

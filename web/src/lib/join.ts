@@ -142,7 +142,7 @@ export async function requestAdmission(gatewayUrls: readonly (string | URL)[], t
       user: reply.identity.user,
       name: reply.identity.name,
       session: reply.identity.session,
-      relays: relays.map((endpoint) => endpoint.node),
+      relays: relays.map(({ node, domain = 0 }) => ({ node, domain })),
     },
   };
 }

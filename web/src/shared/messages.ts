@@ -20,13 +20,16 @@ export interface ParticipantConfig {
   name: string;
   /** An unsigned 64-bit integer in decimal. */
   session: string;
-  relays: number[];
+  /** A domain of 0 is unknown. */
+  relays: { node: number; domain: number }[];
   video: VideoPreference;
 }
 
 /** A node as the join reply lists it. */
 export interface NodeEndpoint {
   node: number;
+  /** Equal for relays that are likely to fail together. */
+  domain?: number;
   address: string;
   tcp_address?: string;
   fingerprint: string;

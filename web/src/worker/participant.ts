@@ -53,7 +53,7 @@ interface Exports {
   ): void;
   setRole(...role: Span): void;
   setPerson(session: bigint, ...userAndName: [...Span, ...Span]): void;
-  addRelay(node: number): void;
+  addRelay(node: number, domain: number): void;
   start(layerCount: number, students: boolean): void;
   advance(now: number): number;
   handleOpen(now: number, connectionId: number): void;
@@ -149,7 +149,7 @@ export class Participant {
     );
     wasm.setRole(...this.#writeBytes(encoder.encode(config.role)));
     wasm.setPerson(BigInt(config.session), ...this.#writeTextPair(config.user, config.name));
-    for (const node of config.relays) wasm.addRelay(node);
+    for (const { node, domain } of config.relays) wasm.addRelay(node, domain);
     wasm.start(config.video.layerCount, config.video.students);
   }
 
