@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math/bits"
 	"slices"
 	"time"
@@ -35,6 +36,22 @@ const (
 type encodedPage struct {
 	class.PageImage
 	encodedAt, readAt timeline.Instant
+	// checksums[n] covers the fragments from 1 to n. It is shared, so that requests cannot make a node hash a page repeatedly.
+	checksums []uint32
+}
+
+// startsWith reports whether held describes fragments of this image, other than its last.
+func (p *encodedPage) startsWith(held wire.HeldFragments) bool {
+	if held.Count == 0 || held.Page != p.Page || (held.Count+1)*wire.MaxBodySize >= len(p.Data) {
+		return false
+	}
+	if p.checksums == nil {
+		p.checksums = []uint32{0}
+	}
+	for index := len(p.checksums); index <= held.Count; index++ {
+		p.checksums = append(p.checksums, crc32.Update(p.checksums[index-1], crc32.IEEETable, p.Data[index*wire.MaxBodySize:][:wire.MaxBodySize]))
+	}
+	return p.checksums[held.Count] == held.Checksum
 }
 
 // pageCache holds the pages on their way into and out of an eventLog's state.
@@ -118,7 +135,8 @@ func (b *Buffer) getPage(now timeline.Instant, page uint16, since class.EventInd
 			return nil
 		}
 	}
-	image := &encodedPage{class.PageImage{Page: page, Index: l.state.Index, Data: l.state.AppendPage([]byte{}, page)}, now, now}
+	image := &encodedPage{encodedAt: now, readAt: now}
+	image.PageImage = class.PageImage{Page: page, Index: l.state.Index, Data: l.state.AppendPage([]byte{}, page)}
 	cache.encoded, cache.newest[page] = append(cache.encoded, image), image
 	cache.releaseImages(now)
 	return image
@@ -132,12 +150,21 @@ type pageSender struct {
 	image         *encodedPage
 	fragmentIndex int
 	transfer      uint32
-	pacer         timeline.Bucket
+	// omittedCount is the number of fragments after the first that the subscriber has already.
+	omittedCount int
+	pacer        timeline.Bucket
 	// isShownInFlight is set from the last fragment of a shown page until all are acknowledged.
 	isShownInFlight bool
 }
 
 func (s *pageSender) isBusy() bool { return !s.request.Pages.IsEmpty() || s.isShownInFlight }
+
+func (s *pageSender) getResumedRequest() uint32 {
+	if s.omittedCount == 0 {
+		return 0
+	}
+	return s.request.Version
+}
 
 // RequestPages replaces the pages to send, if request is the newest.
 func (f *Feed) RequestPages(request *wire.PageRequest) {
@@ -178,13 +205,14 @@ func (f *Feed) queuePages(now timeline.Instant) {
 				return
 			}
 		}
-		const headerSize = 24
+		const headerSize = 32
 		f.session.QueueChunk(lane, wire.AppendPageFragment(make([]byte, 0, headerSize+len(data)), &wire.PageFragment{
 			Transfer: s.transfer, Page: s.image.Page, EventIndex: max(s.image.Index, s.request.Since),
-			TotalSize: len(s.image.Data), Index: s.fragmentIndex, Data: data,
+			TotalSize: len(s.image.Data), Index: s.fragmentIndex, ResumedRequest: s.getResumedRequest(), Data: data,
 		}), stream.OriginBulk)
 		s.image.readAt = now
-		if s.fragmentIndex++; isLast {
+		s.fragmentIndex = max(s.fragmentIndex, s.omittedCount) + 1
+		if isLast {
 			s.request.Pages.Remove(s.image.Page)
 			s.image = nil
 			if s.isShownInFlight = isShown && f.mode == ModeViewer; s.isShownInFlight {
@@ -234,8 +262,12 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 	}
 	image := f.buffer.getPage(now, page, s.request.Since)
 	if image != nil {
-		s.image, s.fragmentIndex = image, 0
+		s.image, s.fragmentIndex, s.omittedCount = image, 0, 0
 		s.transfer++
+		if image.startsWith(s.request.Held) {
+			// The subscriber keeps those fragments for one transfer only.
+			s.omittedCount, s.request.Held = s.request.Held.Count, wire.HeldFragments{}
+		}
 	}
 	return image != nil
 }

@@ -55,6 +55,9 @@ func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReport
 			source.reportAudience(wire.Audience{})
 		}
 		if source == primary {
+			if newest := source.Session.pages.newest; newest != nil && !source.replicated.pageRequest.Pages.IsEmpty() {
+				u.partialPage = newest
+			}
 			source.requestPages(&u.Merger.missingPages, u.Merger.snapshotIndex)
 		} else if !source.replicated.pageRequest.Pages.IsEmpty() {
 			source.sendPageRequest(class.PageSet{}, 0)
@@ -106,8 +109,11 @@ func (s *Source) requestPages(missing *class.PageSet, since class.EventIndex) {
 
 func (s *Source) sendPageRequest(pages class.PageSet, since class.EventIndex) {
 	request := wire.PageRequest{Version: s.replicated.pageRequest.Version + 1, Since: since, Pages: pages}
+	// The offer of an earlier request stands until this one is queued.
+	assembler := s.Session.pages
+	assembler.offerFragments(s.upstream.partialPage, &request)
 	if s.queueControl(wire.AppendPageRequest(nil, &request)) {
-		s.replicated.pageRequest = request
+		s.replicated.pageRequest, s.Session.pages = request, assembler
 	}
 }
 

@@ -41,7 +41,9 @@ type Upstream struct {
 	heartbeatTime timeline.ClassTime
 	lossRate      float64
 	capacityKbps  uint32
-	hasRewound    bool
+	// partialPage is the page in transfer, which the next parent continues.
+	partialPage *partialPage
+	hasRewound  bool
 }
 
 // NewUpstream returns an Upstream without sources.

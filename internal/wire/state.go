@@ -38,17 +38,31 @@ type PageRequest struct {
 	Version uint32
 	Since   class.EventIndex
 	Pages   class.PageSet
+	Held    HeldFragments
+}
+
+// HeldFragments describes the fragments from 1 to Count that a child has of an earlier image of Page, from any parent.
+// Strokes are appended to a page, so a later image mostly differs only in fragment 0 and at its end.
+type HeldFragments struct {
+	Page  uint16
+	Count int
+	// Checksum is the CRC-32 (IEEE) of their data.
+	Checksum uint32
 }
 
 // AppendPageRequest appends a ChunkPageRequest.
 func AppendPageRequest(dst []byte, request *PageRequest) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkPageRequest)), request.Version)
-	return codec.AppendBytes(codec.AppendUint(dst, request.Since), bytes.TrimRight(request.Pages[:], "\x00"))
+	dst = codec.AppendBytes(codec.AppendUint(dst, request.Since), bytes.TrimRight(request.Pages[:], "\x00"))
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, request.Held.Page), request.Held.Count), request.Held.Checksum)
 }
 
 func readPageRequest(r *codec.Reader) PageRequest {
 	request := PageRequest{Version: uint32(r.ReadUint(math.MaxUint32)), Since: readEventIndex(r)}
 	copy(request.Pages[:], r.ReadBytes(len(request.Pages)))
+	request.Held = HeldFragments{
+		Page: uint16(r.ReadUint(class.LastPage)), Count: int(r.ReadUint(MaxPageSize / MaxBodySize)), Checksum: uint32(r.ReadUint(math.MaxUint32)),
+	}
 	return request
 }
 
@@ -60,7 +74,9 @@ type PageFragment struct {
 	EventIndex class.EventIndex
 	TotalSize  int
 	Index      int
-	Data       []byte
+	// ResumedRequest is the Version of the request whose HeldFragments the transfer omits, or 0.
+	ResumedRequest uint32
+	Data           []byte
 }
 
 // AppendPageFragment appends a ChunkPageFragment.
@@ -70,7 +86,7 @@ func AppendPageFragment(dst []byte, fragment *PageFragment) []byte {
 	dst = codec.AppendUint(dst, fragment.EventIndex)
 	dst = codec.AppendUint(dst, fragment.TotalSize)
 	dst = codec.AppendUint(dst, fragment.Index)
-	return append(dst, fragment.Data...)
+	return append(codec.AppendUint(dst, fragment.ResumedRequest), fragment.Data...)
 }
 
 func readPageFragment(r *codec.Reader) PageFragment {
@@ -81,6 +97,7 @@ func readPageFragment(r *codec.Reader) PageFragment {
 		TotalSize:  int(r.ReadUint(MaxPageSize)),
 		Index:      int(r.ReadUint(MaxPageSize / MaxBodySize)),
 	}
+	fragment.ResumedRequest = uint32(r.ReadUint(math.MaxUint32))
 	remainingSize := fragment.TotalSize - fragment.Index*MaxBodySize
 	if remainingSize <= 0 && fragment.Index > 0 {
 		r.Fail()

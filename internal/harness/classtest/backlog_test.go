@@ -39,3 +39,20 @@ func TestClientThatIsBehindGetsTheShorterOfEventsAndSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestPageTransferContinuesAtTheNextParent(t *testing.T) {
+	const strokeCount = 600
+	c, teacher := startClass(t, clusterOptions{})
+	for index := range uint64(strokeCount) {
+		teacher.submitRequest(makeDraw(index, 0, 100))
+	}
+	c.RunFor(4 * time.Second)
+	// The page has 300 KB, which take this link over 6 s. It changes meanwhile, so the parents' images differ.
+	narrowLink := netem.Params{Delay: 30 * time.Millisecond, BitsPerSecond: 400_000, QueueDepth: 300 * time.Millisecond}
+	student := c.joinStudents(1, narrowLink)[0]
+	teacher.commitRequest(makeDraw(strokeCount, 0, 100))
+	c.RunFor(5 * time.Second)
+	student.failIf(!student.state.Board.IsPageMissing(0), "the page is complete before the failure", nil)
+	c.processes[firstRelay].Kill()
+	student.waitUntilBoardOf(teacher, 5*time.Second)
+}
