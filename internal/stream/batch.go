@@ -1,10 +1,19 @@
 package stream
 
 import (
+	"slices"
+
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// maxPaddingSize is the most that one datagram is padded to save a send. journal/relay-hot-path.md compares other limits.
+	maxPaddingSize = 256
+	// Chunks are not divided into segments below minSegmentSize, whose headers would cost more than a send.
+	minSegmentSize = link.MaxDatagramSize / 2
 )
 
 // batchWriter packs the selected chunks and shards into the host's batch, and records the packets in the session.
@@ -39,27 +48,92 @@ func (w *batchWriter) finishDatagram() {
 	w.datagram, w.packet = nil, nil
 }
 
-func (w *batchWriter) writeChunks() {
-	for _, chunk := range w.session.host.chunks {
-		if !w.hasRoom(len(chunk.data)) {
-			w.startDatagram()
+// fillDatagram moves the selected chunks that fit within size into the open datagram.
+func (w *batchWriter) fillDatagram(size int) {
+	s, remainingCount := w.session, 0
+	for _, chunk := range s.host.chunks {
+		if len(*w.datagram)+len(chunk.data) > size {
+			s.host.chunks[remainingCount] = chunk
+			remainingCount++
+			continue
 		}
 		*w.datagram = append(*w.datagram, chunk.data...)
 		if chunk.lane != laneCount {
-			w.session.addItem(w.packet, chunk.lane, chunk.index)
+			s.addItem(w.packet, chunk.lane, chunk.index)
 		}
+	}
+	s.host.chunks = s.host.chunks[:remainingCount]
+}
+
+// padDatagram extends the open datagram to segmentSize if that is cheap, and reports whether it has that size.
+func (w *batchWriter) padDatagram(segmentSize int) bool {
+	size := segmentSize - len(*w.datagram)
+	if size < 0 || size > maxPaddingSize {
+		return false
+	}
+	// A zero byte starts a ping, which extends to the end of the datagram.
+	*w.datagram = append(*w.datagram, make([]byte, size)...)
+	w.session.host.Stats.PaddingBytes += uint64(size)
+	return true
+}
+
+// writeChunks writes the remaining chunks in new datagrams, of segmentSize as far as they allow it.
+func (w *batchWriter) writeChunks(segmentSize int) {
+	for host := w.session.host; len(host.chunks) > 0; {
+		if len(host.chunks[0].data) > segmentSize-wire.HeaderSize {
+			segmentSize = link.MaxDatagramSize
+		} else if w.datagram != nil && segmentSize < link.MaxDatagramSize && !w.padDatagram(segmentSize) {
+			segmentSize = link.MaxDatagramSize
+		}
+		w.startDatagram()
+		w.fillDatagram(segmentSize)
 	}
 }
 
+func (w *batchWriter) writeShard(shard *selectedShard) {
+	*w.datagram = wire.AppendShard(*w.datagram, shard.Shard)
+	w.packet.block, w.packet.hasShard = shard.number, true
+}
+
+// writeShards writes the shards in their order of priority. The first may join the chunks before it.
 func (w *batchWriter) writeShards() {
 	for index := range w.session.host.shards {
 		shard := &w.session.host.shards[index]
-		if !w.hasRoom(wire.ShardHeaderSize+len(shard.Data)) || w.packet.hasShard {
+		if index > 0 || !w.hasRoom(wire.ShardHeaderSize+len(shard.Data)) {
 			w.startDatagram()
 		}
-		*w.datagram = wire.AppendShard(*w.datagram, shard.Shard)
-		w.packet.block, w.packet.hasShard = shard.number, true
+		w.writeShard(shard)
 	}
+}
+
+// writeSegments writes the batch so that it usually takes one segmented send, in which only the last datagram may
+// be shorter than the first. The largest shards go first, and the chunks fill the datagrams of the smaller ones.
+func (w *batchWriter) writeSegments() {
+	host, segmentSize := w.session.host, 0
+	slices.SortStableFunc(host.shards, func(a, b selectedShard) int { return len(b.Data) - len(a.Data) })
+	for index := range host.shards {
+		isSegment := index > 0 && w.padDatagram(segmentSize)
+		w.startDatagram()
+		w.writeShard(&host.shards[index])
+		switch {
+		case isSegment:
+		case index == len(host.shards)-1:
+			// The datagram has a send of its own.
+			segmentSize = link.MaxDatagramSize
+		default:
+			segmentSize = len(*w.datagram)
+		}
+		if len(*w.datagram) < segmentSize {
+			w.fillDatagram(segmentSize)
+		}
+	}
+	if len(host.chunks) > 0 && w.datagram != nil && segmentSize == link.MaxDatagramSize {
+		segmentSize = len(*w.datagram)
+	}
+	if segmentSize < minSegmentSize || len(host.batch)+len(host.chunks) > maxBatchSize {
+		segmentSize = link.MaxDatagramSize
+	}
+	w.writeChunks(segmentSize)
 }
 
 func (w *batchWriter) send() {

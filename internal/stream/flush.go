@@ -3,6 +3,7 @@ package stream
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -90,17 +91,12 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	c.selectAnnotations(annotations)
 
 	w := batchWriter{session: s, now: now}
-	// On a clean audience link the audio goes last: the shards have equal sizes, and only the last
-	// segment of a segmented send may be shorter. Elsewhere audio must not wait behind video.
-	if !c.isLossy && !s.Policy.IsUrgent && s.Path.GetQueueDelay(now) == 0 && s.Path.HasSample() {
+	// On stage and on a narrow link, audio must not wait behind video, and no byte is spare for padding.
+	if s.Policy.IsUrgent || s.IsNarrow() {
+		w.writeChunks(link.MaxDatagramSize)
 		w.writeShards()
-		if len(s.host.batch) > 1 {
-			w.finishDatagram()
-		}
-		w.writeChunks()
 	} else {
-		w.writeChunks()
-		w.writeShards()
+		w.writeSegments()
 	}
 	w.writePing()
 	w.send()

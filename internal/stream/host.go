@@ -16,7 +16,9 @@ const maxBatchSize = 48
 // Stats counts the traffic of a Host's sessions, and drops by reason.
 type Stats struct {
 	SentDatagrams, SentBytes uint64
-	ReceivedDatagrams        uint64
+	// PaddingBytes is the part of SentBytes that gives the datagrams of a batch one size.
+	PaddingBytes      uint64
+	ReceivedDatagrams uint64
 	// MalformedDatagrams counts datagrams that did not parse, and RefusedChunks what the peer may not send.
 	MalformedDatagrams, RefusedChunks uint64
 	// RepairedChunks and RepairShards count repeated audio or messages, and parity.
