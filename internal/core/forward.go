@@ -1,28 +1,61 @@
 package core
 
 import (
+	"bytes"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// HandleFrame implements stream.Sink. Its check of the grant only saves bandwidth, because clients enforce the stage.
+// maxHeldFrameCount is two seconds of a speaker's audio and video.
+const maxHeldFrameCount = 128
+
+// heldFrame is a frame of a speaker whose release has no stamp yet, and so may follow it.
+type heldFrame struct {
+	frame   wire.Frame
+	isLocal bool
+}
+
+// HandleFrame implements stream.Sink.
 func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	h.path.recordFrame(frame)
-	if frame.Stream.Slot != class.TeacherSlot {
-		timers := &h.slots[frame.Stream.Slot]
-		timers.heardAt = now
-		if h.isIngesting && !timers.limit.admitFrame(now, frame) {
-			h.core.refusedFrames++
-			return
-		}
-		// A frame from a peer may be ahead of its grant, so an unknown grant passes.
-		if g := h.findGrant(frame.Stream.Grant); g != nil && (frame.Capture >= g.until || h.isMuted(g, frame)) {
-			return
+	slot := frame.Stream.Slot
+	if slot == class.TeacherSlot {
+		h.channel.AddFrame(now, frame, h.isIngesting)
+		return
+	}
+	h.slots[slot].heardAt = now
+	switch held := &h.stamping.heldFrames[slot]; {
+	case h.isIngesting && !h.slots[slot].limit.admitFrame(now, frame) || len(*held) == maxHeldFrameCount:
+		h.core.refusedFrames++
+	case len(*held) > 0 || h.stamping.sequencer.IsReleasing(slot):
+		stored := heldFrame{*frame, h.isIngesting}
+		stored.frame.Payload = bytes.Clone(frame.Payload)
+		*held = append(*held, stored)
+	default:
+		h.forwardStudentFrame(now, frame, h.isIngesting)
+	}
+}
+
+func (h *hostedClass) releaseHeldFrames(now timeline.Instant) {
+	for slot, held := range &h.stamping.heldFrames {
+		if len(held) > 0 && !h.stamping.sequencer.IsReleasing(class.Slot(slot)) {
+			h.stamping.heldFrames[slot] = nil
+			for index := range held {
+				h.forwardStudentFrame(now, &held[index].frame, held[index].isLocal)
+			}
 		}
 	}
-	h.channel.AddFrame(now, frame, h.isIngesting)
+}
+
+// forwardStudentFrame stops a speaker at the release's stamp also for the clients that have yet to get it. A frame
+// from a peer may be ahead of its grant, so an unknown grant passes. Clients enforce the stage either way.
+func (h *hostedClass) forwardStudentFrame(now timeline.Instant, frame *wire.Frame, isLocal bool) {
+	if g := h.findGrant(frame.Stream.Grant); g == nil || frame.Capture < g.until && !h.isMuted(g, frame) {
+		h.channel.AddFrame(now, frame, isLocal)
+	}
 }
 
 // HandleHeartbeat implements stream.UpstreamOwner. Each core sends its children its own heartbeats.

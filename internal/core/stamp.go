@@ -30,6 +30,7 @@ type stampingState struct {
 	heardAt timeline.ClassTime
 	// teacherTime is the newest watermark of a teacher, and lastStamp the newest stamp of a forwarded event.
 	teacherTime, lastStamp timeline.ClassTime
+	heldFrames             [class.SlotCount][]heldFrame
 }
 
 // getEpoch returns the newest epoch that this core knows of.
@@ -100,6 +101,7 @@ func (h *hostedClass) advanceStamping(now timeline.Instant) {
 		reportAt = now
 	}
 	h.forwardStampedEvents(now)
+	h.releaseHeldFrames(now)
 	s.sequencer.TakeReports(func(epoch, previous class.EventIndex, stamp wire.Stamp) {
 		report := floor.StampReport{Class: h.route.ID, Epoch: epoch, Previous: previous, Index: stamp.Index, Stamp: stamp.Time}
 		h.core.floor.ReportStamp(report, reportAt)

@@ -122,6 +122,16 @@ func (s *Sequencer) IsWaitingFor(index class.EventIndex) bool {
 	return s.waiting.Len() > 0 && s.waiting.Front().event.Index <= index
 }
 
+// IsReleasing reports whether an event that frees slot waits for its stamp.
+func (s *Sequencer) IsReleasing(slot class.Slot) bool {
+	for index := s.waiting.Start(); index != s.waiting.End() && s.waiting.At(index).event.Index <= s.head.LastRelease; index++ {
+		if event := &s.waiting.At(index).event; event.Kind == class.EventRelease && event.Slot == slot {
+			return true
+		}
+	}
+	return false
+}
+
 // TakeReports calls report once for each new stamp of the current epoch, which is that of the events after previous.
 func (s *Sequencer) TakeReports(report func(epoch, previous class.EventIndex, stamp wire.Stamp)) {
 	previous := s.stamps.FinalIndex

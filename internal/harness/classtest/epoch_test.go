@@ -188,3 +188,20 @@ func TestFullStageHasSixSpeakersAtEveryTimeAcrossAPartition(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	viewer.checkRelease(viewer.state.Stage[first.Stream.Slot].Grant, first.Capture)
 }
+
+func TestNoSpeakerIsHeardAfterTheReleaseWhileItsStampIsDelayed(t *testing.T) {
+	c, teacher, speaker, _ := startSettledClass(t, clusterOptions{})
+	listener, _ := startSpeaker(c, teacher)
+	listener.allowsEarlyStamps = true
+	c.RunFor(3 * time.Second)
+	slot, _ := teacher.state.Stage.FindUser(speaker.identity.User)
+	grant := teacher.state.Stage[slot].Grant
+	sequence := teacher.submitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+	// A burst on the teacher's uplink begins between the request and its stamp.
+	c.RunFor(5 * time.Millisecond)
+	teacher.link.SetProfile(c.GetTime(), netem.Profile{Up: netem.Params{Outage: true}, Down: cleanLink})
+	teacher.link.SetProfile(c.GetTime()+400*time.Millisecond, netem.Profile{Up: cleanLink, Down: cleanLink})
+	c.RunFor(2 * time.Second)
+	listener.checkRelease(grant, teacher.answers[sequence].Stamp)
+	listener.checkEpochs()
+}
