@@ -25,9 +25,6 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// sessionResolution leaves the low 16 bits of a session number for the gateway's node ID.
-const sessionResolution = 16 * time.Microsecond
-
 // Config describes a gateway.
 type Config struct {
 	Cluster   *config.Cluster
@@ -48,6 +45,9 @@ type Stats struct {
 
 // Gateway is an http.Handler. It is safe for concurrent use.
 type Gateway struct {
+	// SessionClock must be merged with those of the other gateways.
+	SessionClock *SessionClock
+
 	config    Config
 	layout    atomic.Pointer[layout]
 	classes   *classCache
@@ -61,10 +61,9 @@ type Gateway struct {
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
 	renderings *semaphore.Weighted
 
-	mutex           sync.Mutex
-	balancer        *placement.Balancer
-	lastSessionTick int64
-	joinLimiter     joinLimiter
+	mutex       sync.Mutex
+	balancer    *placement.Balancer
+	joinLimiter joinLimiter
 
 	joins, refusedRequests atomic.Uint64
 }
@@ -72,14 +71,15 @@ type Gateway struct {
 // New returns a gateway. It knows no class until Run is called.
 func New(gatewayConfig Config) *Gateway {
 	g := &Gateway{
-		config:     gatewayConfig,
-		classes:    newClassCache(gatewayConfig.Directory),
-		startedAt:  time.Now(),
-		balancer:   placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
-		creation:   make(chan struct{}, 1),
-		uploads:    newUploadLimits(),
-		infos:      infoCache{entries: map[string]infoEntry{}},
-		renderings: semaphore.NewWeighted(1),
+		SessionClock: NewSessionClock(time.Now()),
+		config:       gatewayConfig,
+		classes:      newClassCache(gatewayConfig.Directory),
+		startedAt:    time.Now(),
+		balancer:     placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
+		creation:     make(chan struct{}, 1),
+		uploads:      newUploadLimits(),
+		infos:        infoCache{entries: map[string]infoEntry{}},
+		renderings:   semaphore.NewWeighted(1),
 	}
 	g.joinLimiter.seed = maphash.MakeSeed()
 	g.SetCluster(gatewayConfig.Cluster)
@@ -215,13 +215,11 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	return reply, nil
 }
 
-// assignSession returns a new session number and the relays. Session numbers of
-// different gateways are ordered as far as their wall clocks agree.
+// assignSession returns a new session number and the relays.
 func (g *Gateway) assignSession(joined api.Class, region string) (session uint64, relays []link.NodeID) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.lastSessionTick = max(g.lastSessionTick+1, time.Now().UnixNano()/int64(sessionResolution))
-	session = uint64(g.lastSessionTick)<<16 | uint64(g.config.Self.ID)
+	session = g.SessionClock.takeSession(g.config.Self.ID)
 	return session, g.balancer.AssignRelays(g.readClock(), joined.ID, region, session)
 }
 

@@ -22,9 +22,10 @@ import (
 
 // Mesh ports of a gateway. Load reports and summaries are encoded by placement.AppendReports.
 const (
-	directoryPort  = 0
-	loadReportPort = 1
-	visitPort      = 2
+	directoryPort    = 0
+	loadReportPort   = 1
+	visitPort        = 2
+	sessionClockPort = 3
 )
 
 const directoryQueueLength = 256
@@ -60,6 +61,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		switch port {
 		case directoryPort:
 			return directory.deliverMessage(directory.client, from, message)
+		case sessionClockPort:
+			return mergeSessionClock(server.SessionClock, message)
 		case visitPort:
 			return directory.deliverMessage(directory.visits, from, message)
 		}
@@ -71,6 +74,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		return true
 	})
 	p.startTask(ctx, directory.run)
+	p.startTask(ctx, func(ctx context.Context) error { return p.sendSessionClock(ctx, server.SessionClock) })
 	p.startTask(ctx, func(ctx context.Context) error { return p.sendLoadSummaries(ctx, server) })
 	p.startTask(ctx, func(ctx context.Context) error {
 		server.Run(ctx)
