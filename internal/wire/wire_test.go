@@ -27,6 +27,12 @@ var (
 		{Kind: ChunkReport, Report: Report{ClockOffset: -maxTime * time.Microsecond}},
 		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, UplinkDelay: 4 * time.Millisecond}},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Mark: math.MaxUint32}}},
+		{Kind: ChunkHead, Head: Head{
+			Epoch: class.Epoch{Index: 2, Stamp: maxTime, FinalIndex: 1, Holder: math.MaxUint64, Teacher: 3}, Index: 6, LastRelease: 5, FinalIndex: 4,
+		}},
+		{Kind: ChunkStamps, Stamps: Stamps{IsClaiming: true, PreviousEpoch: 1}},
+		{Kind: ChunkStamps, Stamps: Stamps{Epoch: 1, Watermark: Watermark{2, 3}, FinalIndex: 4, Recent: []Stamp{{5, 6}, {math.MaxUint32, maxTime}}}},
 		{Kind: ChunkSubscription, Subscription: Subscription{
 			Version: math.MaxUint32, Active: true, TeacherOnly: true, Video: AllVideo, Delay: time.Second, LossPercent: 100, CapacityKbps: 5,
 			From: Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4},
@@ -54,6 +60,10 @@ func encodeChunk(chunk *Chunk) []byte {
 		return AppendAck(nil, &chunk.Ack)
 	case ChunkReport:
 		return AppendReport(nil, chunk.Report)
+	case ChunkHead:
+		return AppendHead(nil, &chunk.Head)
+	case ChunkStamps:
+		return AppendStamps(nil, &chunk.Stamps)
 	case ChunkHeartbeat:
 		return AppendHeartbeat(nil, &chunk.Heartbeat)
 	case ChunkSubscription:
@@ -107,6 +117,7 @@ func TestOutOfRangeFieldsAreRejected(t *testing.T) {
 		"large audio":          {Kind: ChunkFrame, Frame: Frame{Payload: make([]byte, MaxAudioPayloadSize+1)}},
 		"long bitmap":          {Kind: ChunkAck, Ack: Ack{Bitmap: make([]byte, MaxAckBitmapSize+1)}},
 		"many arrivals":        {Kind: ChunkAck, Ack: Ack{Arrivals: make([]Arrival, MaxArrivalCount+1)}},
+		"stamps out of order":  {Kind: ChunkStamps, Stamps: Stamps{Recent: []Stamp{{2, 1}, {2, 3}}}},
 		"unknown track":        {Kind: ChunkSubscription, Subscription: Subscription{Video: AllVideo + 1}},
 		"no source shard":      {Kind: ChunkShard, Shard: Shard{Data: []byte{1}}},
 		"many source shards":   {Kind: ChunkShard, Shard: Shard{SourceCount: MaxSourceShardCount + 1, Data: []byte{1}}},
@@ -128,7 +139,7 @@ func TestDatagramLayoutIsStable(t *testing.T) {
 	datagram := AppendFrame(AppendHeader(nil, expectedHeader), &Frame{
 		Stream: StreamID{Slot: 2, Grant: 9, Incarnation: 1}, Sequence: 300, Capture: 10_000_000, Silent: true, Payload: []byte{0xf8},
 	})
-	if expected := "\x11\x00\x00\x01\x02\xc2\x09\x01\xac\x02\x80\xad\xe2\x04\x01\xf8"; string(datagram) != expected {
+	if expected := "\x21\x00\x00\x01\x02\xc2\x09\x01\xac\x02\x80\xad\xe2\x04\x01\xf8"; string(datagram) != expected {
 		t.Errorf("datagram = % x, expected % x", datagram, expected)
 	}
 	if header, _, err := ReadHeader(datagram); err != nil || header != expectedHeader {
