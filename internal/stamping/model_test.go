@@ -79,7 +79,7 @@ type modelEntry struct {
 // modelHolder is a teacher's session or a core.
 type modelHolder struct {
 	epoch, index, nextStamp int8
-	// The process started when the log had startIndex entries, so no earlier epoch names it.
+	// The epochs through startIndex name earlier processes.
 	startIndex int8
 }
 
@@ -142,11 +142,11 @@ func (m *model) receiveHead(s modelState, holder, index, clock int8) modelState 
 func (m *model) sendFrame(s modelState, holder, capture int8) modelState {
 	h := &s.holders[holder]
 	epoch, mark := h.epoch, h.index
-	if epoch == 0 {
-		epoch = noEpoch
+	for mark > epoch && (s.stamps[epoch][mark] == 0 || s.stamps[epoch][mark] > capture || m.mutation == frameKeepsOldMark) {
+		mark--
 	}
-	if m.mutation == frameKeepsOldMark {
-		mark = h.epoch
+	if epoch == 0 {
+		epoch, capture = noEpoch, 1
 	}
 	s.frames[epoch][mark] = max(s.frames[epoch][mark], capture)
 	if m.mutation != stampIgnoresFrames && h.epoch != 0 {
@@ -198,7 +198,12 @@ func (m *model) restartHolder(s modelState, holder int8) modelState {
 	case storeHasNoLock:
 		*h = s.holders[1-holder]
 	default:
-		*h = modelHolder{startIndex: s.length}
+		*h = modelHolder{}
+		for index, entry := range s.log {
+			if entry.kind == entryEpoch && entry.holder == holder {
+				h.startIndex = int8(index)
+			}
+		}
 	}
 	return s
 }
@@ -217,7 +222,8 @@ func (m *model) expandLog(s *modelState, visit visitor) {
 			visit("append", int8(kind), 0, next)
 		}
 	}
-	for holder := range int8(holderCount) {
+	// The holders are alike, so the first epoch is that of holder 0.
+	for holder := range min(holderCount, s.getEpochAt(s.length)+1) {
 		visit("claim", holder, s.now, m.claimEpoch(*s, holder, s.now))
 		visit("claim", holder, 1, m.claimEpoch(*s, holder, 1))
 	}
@@ -236,6 +242,7 @@ func (m *model) expand(s *modelState, visit visitor) {
 			visit("headAfterClockStep", holder, index, m.receiveHead(*s, holder, index, 1))
 		}
 		visit("frame", holder, s.now, m.sendFrame(*s, holder, s.now))
+		visit("frame", holder, 1, m.sendFrame(*s, holder, 1))
 		visit("watermark", holder, 0, m.sendWatermark(*s, holder))
 		visit("restart", holder, 0, m.restartHolder(*s, holder))
 	}

@@ -31,14 +31,16 @@ type reporter interface {
 }
 
 type testCluster struct {
-	t      reporter
-	kernel *kernel.Kernel
-	random *rand.Rand
-	config Config
-	nodes  map[link.NodeID]*Node
-	disks  map[link.NodeID]*MemoryDisk
-	cores  [2]*frontend
-	people []*person
+	// startsWithoutEpoch keeps the cores from opening the epoch that is otherwise event 1.
+	startsWithoutEpoch bool
+	t                  reporter
+	kernel             *kernel.Kernel
+	random             *rand.Rand
+	config             Config
+	nodes              map[link.NodeID]*Node
+	disks              map[link.NodeID]*MemoryDisk
+	cores              [2]*frontend
+	people             []*person
 	// faultRate is the probability that a message is lost, and again that it is duplicated or delayed.
 	faultRate float64
 	// maxMessageCount is 0 for no limit.
@@ -56,16 +58,11 @@ type testCluster struct {
 
 	// events holds every event that a core has received, and reports each core's stamps for it.
 	events  map[class.EventIndex]class.Event
-	reports map[class.EventIndex][]stampReport
+	reports map[class.EventIndex][]timeline.ClassTime
 	// jobDuration is the least time that a node's background job takes.
 	jobDuration time.Duration
 	// releases holds the requests of cores, by sequence.
 	releases []*trackedRequest
-}
-
-type stampReport struct {
-	core  *frontend
-	stamp timeline.ClassTime
 }
 
 // plannedCrash loses every message of a node after the next sendCount, and then calls kill.
@@ -80,7 +77,7 @@ func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, 
 		t: t, kernel: kernel.New(seed), random: rand.New(rand.NewPCG(seed, 1)),
 		nodes: make(map[link.NodeID]*Node), disks: make(map[link.NodeID]*MemoryDisk), crashes: make(map[link.NodeID]*plannedCrash),
 		receivers: make(map[link.NodeID]receiver),
-		events:    make(map[class.EventIndex]class.Event), reports: make(map[class.EventIndex][]stampReport),
+		events:    make(map[class.EventIndex]class.Event), reports: make(map[class.EventIndex][]timeline.ClassTime),
 	}
 	var replicas []link.NodeID
 	for region := range replicaCount {
@@ -101,7 +98,7 @@ func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, 
 	}
 	for i, id := range testRoute.Cores.GetNodes() {
 		c.cores[i] = c.addFrontend(id)
-		c.cores[i].isStamping = true
+		c.cores[i].isStamping = !c.startsWithoutEpoch
 		c.cores[i].watchClass(0)
 	}
 	c.kernel.RunFor(time.Second)
@@ -348,11 +345,12 @@ func (f *frontend) HandleEvent(now timeline.Instant, id class.ID, event *class.E
 		f.cluster.t.Fatalf("safety: event %+v was %+v before", unstamped, known)
 	}
 	f.cluster.events[event.Index] = unstamped
-	if f.isStamping && event.Stamp == 0 {
+	if f.isStamping && event.Stamp == 0 && f.state.Epoch.Index != 0 {
 		// The stamp is the reference time of the event's arrival.
 		f.arrivals[event.Index] = timeline.ClassTime(0).Add(f.cluster.kernel.GetTime())
-		f.cluster.reports[event.Index] = append(f.cluster.reports[event.Index], stampReport{core: f, stamp: f.arrivals[event.Index]})
-		f.ReportStamp(floor.StampReport{Class: id, Epoch: f.state.Epoch.Index, Index: event.Index, Stamp: f.arrivals[event.Index]}, now)
+		f.cluster.reports[event.Index] = append(f.cluster.reports[event.Index], f.arrivals[event.Index])
+		report := floor.StampReport{Class: id, Epoch: f.state.Epoch.Index, Previous: event.Index - 1, Index: event.Index, Stamp: f.arrivals[event.Index]}
+		f.ReportStamp(report, now)
 	}
 }
 
@@ -365,7 +363,12 @@ func (f *frontend) HandleSnapshot(_ timeline.Instant, _ class.ID, data []byte) {
 	f.snapshotCount++
 }
 
-func (*frontend) HandleProgress(timeline.Instant, *floor.Update) {}
+// HandleProgress opens the first epoch. Both cores then report stamps as if they were the holder's.
+func (f *frontend) HandleProgress(now timeline.Instant, update *floor.Update) {
+	if f.isStamping && f.state.Epoch.Index == 0 {
+		f.SendClaim(now, floor.EpochClaim{Class: update.Class, Holder: 1, Time: 1})
+	}
+}
 
 func (f *frontend) HandleHandCount(_ timeline.Instant, _ class.ID, count uint32) {
 	f.handCounts = append(f.handCounts, count)

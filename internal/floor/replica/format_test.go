@@ -37,10 +37,10 @@ func writeDiskSample(t *testing.T) {
 	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
 	teacher.requireAccepted(newDraw(1))
 	teacher.requireAccepted(newInvite("speaker"))
-	c.addPerson(link.RoleStudent, "speaker", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestAccept, Fence: 2})
+	c.addPerson(link.RoleStudent, "speaker", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestAccept, Fence: 3})
 	c.addPerson(link.RoleStudent, "first", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
 	quizID := addVersion2State(c, gateway)
-	c.cores[1].isStamping = false
+	c.cores[0].isStamping, c.cores[1].isStamping = false, false
 	teacher.submitRequest(newDraw(2))
 	held := newDraw(4)
 	held.Sequence, held.After = 5, 4
@@ -145,7 +145,8 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 		writeDiskSample(t)
 	}
 	for version := 1; version <= formatVersion; version++ {
-		c := newTestCluster(t, 1, 1, 0)
+		c := newTestCluster(t, 1, 1, 0, func(c *testCluster) { c.startsWithoutEpoch = true })
+		c.cores[0].isStamping = true
 		c.killNode(1)
 		c.disks[1] = readDiskSample(t, version)
 		c.startNode(1)
@@ -167,7 +168,7 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 		late.watchClass(0)
 		c.kernel.RunFor(time.Second)
 		strokes := slices.Collect(late.state.Board.GetStrokes(0))
-		if len(late.events) != 0 || len(strokes) != 4 || strokes[3].ID != 4 || late.state.Stage[1].User != "speaker" || late.state.Stage[1].Grant != 3 {
+		if len(late.events) != 0 || len(strokes) != 4 || strokes[3].ID != 4 || late.state.Stage[1].User != "speaker" || late.state.Stage[1].Grant != late.state.Stage[1].Invitation+1 {
 			t.Errorf("version %d: %d unstamped events, %d strokes, slot 1 is %+v", version, len(late.events), len(strokes), late.state.Stage[1])
 		}
 		if stored := binary.BigEndian.Uint16(c.disks[1].pairs[string(keyHeader)]); stored != formatVersion {

@@ -21,6 +21,8 @@ type modelInput struct {
 type modelSlot struct {
 	user              class.UserID
 	invitation, grant class.EventIndex
+	// release is the event that freed the slot.
+	release class.EventIndex
 }
 
 // stageModel is the sequential specification of a class's events. It shares no code with package floor.
@@ -44,7 +46,13 @@ func (m *stageModel) applyRequest(input modelInput) class.Refusal {
 		if findSlot("") < 0 {
 			return class.RefusalStageFull
 		}
-		m.slots[findSlot("")] = modelSlot{user: request.User, invitation: m.index + 1}
+		chosen := findSlot("")
+		for index, slot := range m.slots {
+			if slot.user == "" && slot.release < m.slots[chosen].release {
+				chosen = index
+			}
+		}
+		m.slots[chosen] = modelSlot{user: request.User, invitation: m.index + 1}
 	case class.RequestAccept:
 		slot := findSlot(input.user)
 		if slot < 0 || m.slots[slot].invitation != request.Fence {
@@ -58,7 +66,7 @@ func (m *stageModel) applyRequest(input modelInput) class.Refusal {
 		if findSlot(request.User) < 0 {
 			return class.RefusalNotOnStage
 		}
-		m.slots[findSlot(request.User)] = modelSlot{}
+		m.slots[findSlot(request.User)] = modelSlot{release: m.index + 1}
 	default:
 	}
 	m.index++
@@ -69,7 +77,7 @@ func stepStageModel(state, input, output any) (bool, any) {
 	model, call, answer := state.(stageModel), input.(modelInput), output.(*class.Answer)
 	if call.request.Kind == class.RequestRelease {
 		if slot := &model.slots[call.request.Slot-1]; max(slot.invitation, slot.grant) == call.request.Fence {
-			*slot = modelSlot{}
+			*slot = modelSlot{release: model.index + 1}
 			model.index++
 		}
 		return true, model
@@ -127,7 +135,7 @@ func (s *faultSchedule) requireLinearizableHistory() {
 	}
 	stageHistory = appendOperations(stageHistory, len(s.people), "", s.releases)
 	results := map[string]porcupine.CheckResult{
-		"stage": porcupine.CheckOperationsTimeout(porcupine.Model{Init: func() any { return stageModel{} }, Step: stepStageModel}, stageHistory, time.Minute),
+		"stage": porcupine.CheckOperationsTimeout(porcupine.Model{Init: func() any { return stageModel{index: 1} }, Step: stepStageModel}, stageHistory, time.Minute),
 		"hands": porcupine.CheckOperationsTimeout(porcupine.Model{
 			Init: func() any { return []class.UserID{} }, Step: stepHandModel,
 			Equal: func(a, b any) bool { return slices.Equal(a.([]class.UserID), b.([]class.UserID)) },

@@ -18,13 +18,13 @@ const raftRound = 2*oneWayDelay + syncLatency
 func TestStrokeReachesCoreAfterOneRoundAndIsAnsweredAfterTwo(t *testing.T) {
 	c := newTestCluster(t, 1, 5, 0)
 	stroke := c.addPerson(link.RoleTeacher, "teacher", c.cores[0]).requireAccepted(newDraw(1))
-	arrival := c.cores[0].arrivals[1].Sub(0) - stroke.submitted
+	arrival := c.cores[0].arrivals[2].Sub(0) - stroke.submitted
 	t.Logf("event after %v, answer after %v", arrival, stroke.latency)
 	if arrival > raftRound+time.Millisecond || stroke.latency < 2*raftRound || stroke.latency > 2*raftRound+3*time.Millisecond {
 		t.Errorf("event after %v and answer after %v, expected one and two rounds of %v", arrival, stroke.latency, raftRound)
 	}
-	if expected := max(c.cores[0].arrivals[1], c.cores[1].arrivals[1]); stroke.answer.Stamp != expected {
-		t.Errorf("final stamp is %d, expected the later report %d", stroke.answer.Stamp, expected)
+	if expected := min(c.cores[0].arrivals[2], c.cores[1].arrivals[2]); stroke.answer.Stamp != expected {
+		t.Errorf("final stamp is %d, expected the first report %d", stroke.answer.Stamp, expected)
 	}
 }
 
@@ -196,7 +196,7 @@ func TestLaggingFollowerAndLateWatcherGetSnapshots(t *testing.T) {
 		late.state.Index = max(test.next, 1) - 1
 		late.watchClass(test.next)
 		c.kernel.RunFor(200 * time.Millisecond)
-		if late.state.Index != 1500 || late.snapshotCount != test.snapshotCount {
+		if late.state.Index != 1501 || late.snapshotCount != test.snapshotCount {
 			t.Errorf("watch from %d: at index %d after %d snapshots", test.next, late.state.Index, late.snapshotCount)
 		}
 	}

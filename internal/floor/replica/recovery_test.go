@@ -61,7 +61,7 @@ func TestReplicaWithLostDataWaitsForTheOnlyOtherHolder(t *testing.T) {
 			}
 			c.kernel.GetNode(1).Resume()
 			c.waitUntil(3*time.Second, "answer", teacher.isIdle)
-			if c.requireEqualReplicas(); second.answer.Index != 2 {
+			if c.requireEqualReplicas(); second.answer.Index != 3 {
 				t.Errorf("the second stroke has index %d", second.answer.Index)
 			}
 		})
@@ -80,7 +80,7 @@ func TestWipedReplicaRejoinsWhileAnotherIsDown(t *testing.T) {
 	c.startNode(4)
 	t.Logf("caught up after %v", c.waitUntil(2*time.Second, "recovery", func() bool { return c.isServing(4) }))
 	c.killNode(c.findLeader())
-	if index := teacher.requireAccepted(newDraw(20)).answer.Index; index != 21 {
+	if index := teacher.requireAccepted(newDraw(20)).answer.Index; index != 22 {
 		t.Errorf("the next stroke has index %d", index)
 	}
 }
@@ -114,7 +114,7 @@ func TestOverrideEndsWaitForLastMember(t *testing.T) {
 	}
 	c.forceRecovery(2)
 	groups := slices.Clone(c.nodes[3].groups)
-	if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 2 || !slices.Equal(groups, c.nodes[3].groups) {
+	if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 || !slices.Equal(groups, c.nodes[3].groups) {
 		t.Errorf("the next stroke has index %d, or node 3 has discarded its state", index)
 	}
 	c.startNode(1)
@@ -142,7 +142,7 @@ func TestLossOfMajorityWaitsForOperator(t *testing.T) {
 				}
 			}
 			c.forceRecovery(1)
-			if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 2 {
+			if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 {
 				t.Errorf("the next stroke has index %d", index)
 			}
 		})

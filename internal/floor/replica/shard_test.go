@@ -271,7 +271,8 @@ func TestSnapshotsMoveOneClassAtATime(t *testing.T) {
 	c.startNode(3)
 	restartWhen("transfer in progress", func(g *group) bool { return g.transfer.offer != nil && g.transfer.request.First > 102 })
 	machine := c.nodes[3].groups[0].machine
-	if ids, partSize := machine.ListParts(0), len(machine.EncodePart(100).Data); len(ids) != classCount || maxWriteSize > 2*partSize {
+	// The class of testRoute has only its epoch.
+	if ids, partSize := machine.ListParts(0), len(machine.EncodePart(100).Data); len(ids) != classCount+1 || maxWriteSize > 2*partSize {
 		t.Errorf("%d classes of %d bytes, and a write of %d bytes", len(ids), partSize, maxWriteSize)
 	}
 }
@@ -297,7 +298,7 @@ func TestEndedClassLeavesMemory(t *testing.T) {
 	late, stroke := c.addFrontend(200), teacher.submitRequest(newDraw(1))
 	late.watchClass(0)
 	c.kernel.RunFor(time.Second)
-	if isStored() || stroke.answer.Refusal != class.RefusalClassEnded || !late.state.Ended || late.state.Index != 2 {
+	if isStored() || stroke.answer.Refusal != class.RefusalClassEnded || !late.state.Ended || late.state.Index != 3 {
 		t.Errorf("stored=%t, answer %+v, a late core has ended=%t at index %d", isStored(), stroke.answer, late.state.Ended, late.state.Index)
 	}
 }

@@ -19,6 +19,12 @@ type frameID struct {
 	sequence uint32
 }
 
+// releasedGrant is a slot's last holder, whose last words before end may follow the release.
+type releasedGrant struct {
+	holder class.SlotState
+	end    timeline.ClassTime
+}
+
 // person is a real participant. It publishes whenever it may, and fails the test if its output
 // breaks an invariant of playout.
 type person struct {
@@ -37,6 +43,8 @@ type person struct {
 	// allowsEarlyStamps is for partitions, in which only an event's final stamp orders it with the video.
 	allowsEarlyStamps bool
 	store             stamping.Store
+	// observeFrame, if set, receives each frame that is played or shown.
+	observeFrame func(*wire.Frame)
 
 	phase         participant.Phase
 	state         class.State
@@ -46,6 +54,7 @@ type person struct {
 	played, shown []wire.Frame
 	slides        map[class.SlideID]bool
 	seen          map[frameID]bool
+	released      [class.SlotCount]releasedGrant
 	lastCaptures  [class.SlotCount][2]timeline.ClassTime
 }
 
@@ -106,6 +115,9 @@ func (p *person) checkFrame(frame *wire.Frame) wire.Frame {
 	brief := *frame
 	brief.Payload = []byte{frame.Payload[0]}
 	id, holder := frameID{frame.Stream, frame.Sequence}, p.state.Stage[frame.Stream.Slot]
+	if released := &p.released[frame.Stream.Slot]; frame.IsAudio() && frame.Capture < released.end {
+		holder = released.holder
+	}
 	p.failIf(p.seen[id], "frame played twice", &brief)
 	p.failIf(bytes.Count(frame.Payload, brief.Payload) != len(frame.Payload), "corrupt payload", &brief)
 	p.failIf(frame.Stream.Grant != holder.Grant || frame.Stream.Slot != class.TeacherSlot && holder.Grant == 0, "frame without a grant", &brief)
@@ -118,6 +130,9 @@ func (p *person) checkOrder(frame *wire.Frame) {
 	last := &p.lastCaptures[frame.Stream.Slot][min(frame.Stream.Track, 1)]
 	p.failIf(frame.Capture <= *last, "frame out of order", frame)
 	*last = frame.Capture
+	if p.observeFrame != nil {
+		p.observeFrame(frame)
+	}
 }
 
 func (p *person) PlayAudio(_ timeline.Instant, frame *wire.Frame, rate float64) {
@@ -152,6 +167,9 @@ func (p *person) ApplyEvent(_ timeline.Instant, event *class.Event) {
 	// A frame of an earlier epoch precedes an epoch whatever its capture time.
 	isOrderedByTime := !p.allowsEarlyStamps && event.Kind != class.EventEpoch
 	p.failIf(isOrderedByTime && p.lastCaptures[class.TeacherSlot][1] >= event.Stamp, "event applied after a later frame", event)
+	if event.Kind == class.EventRelease {
+		p.released[event.Slot] = releasedGrant{p.state.Stage[event.Slot], event.Stamp}
+	}
 	p.state.Apply(event)
 	p.events = append(p.events, *event)
 }

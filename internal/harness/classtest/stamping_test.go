@@ -121,6 +121,7 @@ func TestViewerThatReachesBothSidesOfAPartitionShowsTheTeacherWhoseEventsItHas(t
 	first := len(viewer.shown)
 	c.RunFor(3 * time.Second)
 	viewer.failIf(countFramesOf(older, viewer.shown[first:]) > 0, "frames of the older session", countFramesOf(older, viewer.shown[first:]))
+	viewer.checkShowsVideo(newer)
 	c.setPartition(false, c.processes[firstCore], secondCore, floorNode)
 	older.waitUntilDismissed(wire.DismissalReplaced)
 	c.RunFor(3 * time.Second)
@@ -163,24 +164,27 @@ func TestSpeakerIsHeardIfTheQuorumIsLostJustAfterTheGrant(t *testing.T) {
 }
 
 func TestStrokesAreAcknowledgedPromptlyUnderRepeatedCoreKills(t *testing.T) {
-	const strokeInterval, strokesPerKill, maxLatency = 100 * time.Millisecond, 7, 1500 * time.Millisecond
-	c, teacher := startClass(t, clusterOptions{hasThirdCore: true})
-	teacher.allowsEarlyStamps = true
-	c.joinStudents(1, cleanLink)[0].allowsEarlyStamps = true
-	c.RunFor(3 * time.Second)
-	var sequences []uint32
-	for stroke := range 150 {
-		if stroke%strokesPerKill == 0 && stroke < 130 {
-			if node := teacher.getNode(); c.processes[node].IsRunning() {
-				c.processes[node].Kill()
-				c.Schedule(c.GetTime()+500*time.Millisecond, c.starters[node])
+	const strokeInterval, strokesPerKill, maxLatency = 100 * time.Millisecond, 3, 1500 * time.Millisecond
+	for _, downtime := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(downtime.String(), func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{hasThirdCore: true})
+			teacher.allowsEarlyStamps = true
+			c.joinStudents(1, cleanLink)[0].allowsEarlyStamps = true
+			c.RunFor(3 * time.Second)
+			var sequences []uint32
+			for stroke := range 150 {
+				running := slices.DeleteFunc(c.route.Cores.GetNodes(), func(id link.NodeID) bool { return !c.processes[id].IsRunning() })
+				if node := teacher.getNode(); stroke%strokesPerKill == 0 && stroke < 130 && len(running) > 1 && slices.Contains(running, node) {
+					c.processes[node].Kill()
+					c.Schedule(c.GetTime()+downtime, c.starters[node])
+				}
+				sequences = append(sequences, teacher.submitRequest(makeDraw(uint64(stroke), 0, 4)))
+				c.RunFor(strokeInterval)
+				if due := len(sequences) - int(maxLatency/strokeInterval); due >= 0 {
+					teacher.failIf(teacher.answers[sequences[due]].Outcome != class.OutcomeAccepted, "a stroke has waited for 1.5 s", due)
+				}
 			}
-		}
-		sequences = append(sequences, teacher.submitRequest(makeDraw(uint64(stroke), 0, 4)))
-		c.RunFor(strokeInterval)
-		if due := len(sequences) - int(maxLatency/strokeInterval); due >= 0 {
-			teacher.failIf(teacher.answers[sequences[due]].Outcome != class.OutcomeAccepted, "a stroke has waited for 1.5 s", due)
-		}
+		})
 	}
 }
 
@@ -227,13 +231,14 @@ func TestSpeakerRejoinsWithoutFloorControl(t *testing.T) {
 }
 
 func TestTeachersMoveToAPartitionedCoreShowsNoFrameBeforeItsEvent(t *testing.T) {
-	for _, delay := range []time.Duration{5, 20, 35, 50, 65} {
-		t.Run((delay * time.Millisecond).String(), func(t *testing.T) {
+	for _, delayMs := range []int{5, 20, 35, 50, 65} {
+		delay := time.Duration(delayMs) * time.Millisecond
+		t.Run(delay.String(), func(t *testing.T) {
 			c, teacher, viewer := startSplitClass(t)
 			teacher.allowsEarlyStamps = true
 			c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
 			sequence := teacher.submitRequest(makeDraw(1, 0, 4))
-			c.RunFor(delay * time.Millisecond)
+			c.RunFor(delay)
 			c.setPartition(true, teacher.process, firstCore)
 			c.RunFor(500 * time.Millisecond)
 			c.setPartition(false, teacher.process, firstCore)

@@ -1,0 +1,139 @@
+package stamping
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const start = timeline.ClassOrigin
+
+type memoryStore struct{ state []byte }
+
+func (s *memoryStore) Load() []byte      { return s.state }
+func (s *memoryStore) Save(state []byte) { s.state = state }
+
+// newHead returns the head just after the teacher's session has opened the epoch index.
+func newHead(index class.EventIndex, session uint64) *wire.Head {
+	return &wire.Head{Epoch: class.Epoch{Index: index, Stamp: start, FinalIndex: index - 1, Holder: session, Teacher: session}, Index: index}
+}
+
+func decodeStamps(t *testing.T, stamper *Stamper) *wire.Stamps {
+	t.Helper()
+	stamps, _ := stamper.GetStamps()
+	var chunk wire.Chunk
+	reader := codec.NewReader(wire.AppendStamps(nil, stamps))
+	if wire.ReadChunk(&reader, &chunk); reader.Err() != nil {
+		t.Fatalf("%+v does not decode: %v", stamps, reader.Err())
+	}
+	return &chunk.Stamps
+}
+
+// The real Stamper and Sequencer, with bursts of events, leading and lagging captures, lost messages and reloads.
+func TestEveryStampFollowsTheFramesAndWatermarksWithoutIt(t *testing.T) {
+	for seed := range uint64(50) {
+		random, store, head := rand.New(rand.NewPCG(seed, 0)), &memoryStore{}, newHead(1, 7)
+		stamper, classNow, next := NewStamper(7, store), start, class.EventIndex(2)
+		var sequencer Sequencer
+		sequencer.AddHead(head)
+		// bounds holds, for each mark, the time before which no later event may be stamped.
+		bounds := map[class.EventIndex]timeline.ClassTime{}
+		for step := range uint64(2000) {
+			classNow = classNow.Add(time.Duration(random.IntN(30)) * time.Millisecond)
+			if step > 0 && random.IntN(100) == 0 {
+				stamper = NewStamper(8+step, store)
+			}
+			if random.IntN(3) == 0 {
+				sequencer.AddEvent(1, &class.Event{Index: head.Index + 1, Kind: class.EventRelease})
+				head.Index, head.LastRelease = head.Index+1, head.Index+1
+			}
+			stamper.HandleHead(head)
+			capture := classNow.Add(time.Duration(random.IntN(400)-250) * time.Millisecond)
+			if mark := stamper.MarkFrame(classNow, capture); mark != 0 {
+				bounds[mark] = max(bounds[mark], capture+1)
+			}
+			stamps := decodeStamps(t, stamper)
+			bounds[stamps.Watermark.Mark] = max(bounds[stamps.Watermark.Mark], stamps.Watermark.Time)
+			// Some seeds lose nearly every message, and so exceed wire.MaxStampCount.
+			if random.IntN(1+int(seed*seed/8)) == 0 || step == 1999 {
+				sequencer.AddStamps(stamps)
+			}
+			for event := sequencer.TakeEvent(next); event != nil; event = sequencer.TakeEvent(next) {
+				bounds[next] = max(bounds[next], bounds[next-1])
+				if event.Stamp < bounds[next-1] {
+					t.Fatalf("seed %d: event %d has the stamp %d, expected at least %d", seed, next, event.Stamp, bounds[next-1])
+				}
+				head.FinalIndex, next = next, next+1
+			}
+		}
+		if next != head.Index+1 {
+			t.Fatalf("seed %d: %d of %d events have a stamp", seed, next-1, head.Index)
+		}
+	}
+}
+
+func TestOnlyARecentStateOfTheCurrentEpochIsResumed(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		head     *wire.Head
+		age      time.Duration
+		expected bool
+	}{
+		"the same epoch":              {newHead(3, 7), 5 * time.Second, true},
+		"a later epoch":               {newHead(4, 9), time.Second, false},
+		"that index in another class": {newHead(3, 9), time.Second, false},
+		"before a restart":            {newHead(3, 7), maxResumeAge, false},
+	} {
+		store := &memoryStore{}
+		first, second := NewStamper(7, store), NewStamper(8, store)
+		first.HandleHead(newHead(3, 7))
+		first.Advance(start)
+		second.HandleHead(testCase.head)
+		second.Advance(start.Add(testCase.age))
+		if stamps := decodeStamps(t, second); second.IsHolder(start.Add(testCase.age)) != testCase.expected || !stamps.IsClaiming {
+			t.Errorf("%s: the state is %+v, expected a claim, and that it holds the epoch: %t", name, stamps, testCase.expected)
+		}
+	}
+}
+
+func TestLogDecidesWhichSessionIsReplaced(t *testing.T) {
+	coreHead := newHead(3, 9)
+	coreHead.Epoch.Holder = 1 << 40
+	for name, testCase := range map[string]struct {
+		heads    []*wire.Head
+		expected bool
+	}{
+		"a higher number from before the join":      {[]*wire.Head{newHead(1, 9)}, false},
+		"a core after that session":                 {[]*wire.Head{newHead(1, 9), coreHead}, false},
+		"a lower number after this session's epoch": {[]*wire.Head{newHead(1, 5), newHead(2, 2)}, true},
+		"a core after a session that was not seen":  {[]*wire.Head{newHead(1, 5), coreHead}, true},
+		"a lower number that waited too":            {[]*wire.Head{newHead(1, 1), newHead(2, 2)}, false},
+		"a higher number that waited too":           {[]*wire.Head{newHead(1, 1), newHead(2, 9)}, true},
+		"an earlier epoch from a core that lags":    {[]*wire.Head{newHead(2, 5), newHead(1, 9)}, false},
+	} {
+		stamper := NewStamper(5, nil)
+		for _, head := range testCase.heads {
+			stamper.HandleHead(head)
+		}
+		if stamper.IsReplaced() != testCase.expected {
+			t.Errorf("%s: expected IsReplaced = %t", name, testCase.expected)
+		}
+	}
+}
+
+func TestHolderClaimsANewEpochAfterTheClassClockStepsBack(t *testing.T) {
+	stamper := NewStamper(7, nil)
+	stamper.HandleHead(newHead(1, 7))
+	stamper.Advance(start.Add(time.Hour))
+	if stamper.Advance(start); !decodeStamps(t, stamper).IsClaiming {
+		t.Fatal("the holder does not claim an epoch")
+	}
+	stamper.HandleHead(newHead(2, 7))
+	if stamper.Advance(start); decodeStamps(t, stamper).Watermark != (wire.Watermark{Time: start, Mark: 2}) {
+		t.Errorf("the state is %+v, expected a watermark of the new epoch and clock", decodeStamps(t, stamper))
+	}
+}
