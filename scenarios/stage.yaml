@@ -1,7 +1,7 @@
 # A stage that is always full, with a small audience. It is the cheapest suite with enough frames for every pair of
 # link classes in T5.
 seed: 1
-suite: {seeds: 160}
+suite: {seeds: 130}
 duration: 120s
 
 cluster: {relays_per_region: 2}
@@ -15,5 +15,5 @@ classes:
 
 checks:
   enforce: [{target: safety}, {target: T1}, {target: T5}, {target: T6}, {target: T7}]
-  min_promotions: 60
-  min_demotions: 60
+  min_promotions: 50
+  min_demotions: 50

@@ -48,6 +48,7 @@ func (s *Suite) AddRun(report *Report) string {
 func (s *Suite) AddError(seed uint64, err error) {
 	failure := newUpperBoundCheck("cluster", "run_error", "", 1, 0)
 	failure.Scope, failure.Note, failure.Safety = fmt.Sprint("seed ", seed), fmt.Sprintf("%.100q", err), true
+	failure.Worst.Seed = seed
 	s.runFailures = append(s.runFailures, failure)
 }
 
@@ -56,13 +57,7 @@ func (s *Suite) Finish() {
 	slices.SortFunc(s.Runs, func(a, b *Report) int { return cmp.Compare(a.Seed, b.Seed) })
 	slices.SortStableFunc(s.runFailures, func(a, b check.Check) int { return cmp.Compare(a.Worst.Seed, b.Worst.Seed) })
 	pooled := s.result.EvaluateSuite(s.scenario)
-	checks := slices.Clone(pooled)
-	for _, failure := range s.runFailures {
-		// A pooled count or maximum has failed too, and names the worst seed.
-		if !slices.ContainsFunc(pooled, func(c check.Check) bool { return c.HasFailed() && isSameRow(&c, &failure) }) {
-			checks = append(checks, failure)
-		}
-	}
+	checks := slices.Concat(pooled, s.listRunFailures(pooled))
 	s.Pooled = newReport(s.scenario, checks, s.result.Counters, nil)
 	s.Pooled.Scenario = fmt.Sprintf("%s pooled over %d seeds", s.scenario.Name, len(s.Runs))
 	s.Pooled.Series, s.Passed = s.result.Summary.GetSeries(), s.Pooled.Passed
@@ -75,6 +70,26 @@ func (s *Suite) Finish() {
 	}
 	s.Pooled.Inconclusive = !s.Passed && !s.Pooled.Void && pooledProcesses.wasLate() &&
 		!slices.ContainsFunc(checks, isSafetyFailure) && !slices.ContainsFunc(s.Runs, (*Report).hasFailedOnTime)
+}
+
+// listRunFailures returns each row that failed in some run, for its first seed. It leaves out a count or a maximum
+// that fails in pooled, where it names the worst seed.
+func (s *Suite) listRunFailures(pooled []check.Check) (failures []check.Check) {
+	var seedCounts []int
+	for _, failure := range s.runFailures {
+		isRepeated := func(c check.Check) bool { return c.HasFailed() && isSameRow(&c, &failure) }
+		if index := slices.IndexFunc(failures, isRepeated); index >= 0 {
+			seedCounts[index]++
+		} else if !slices.ContainsFunc(pooled, isRepeated) {
+			failures, seedCounts = append(failures, failure), append(seedCounts, 1)
+		}
+	}
+	for index, count := range seedCounts {
+		if count > 1 {
+			failures[index].Scope += fmt.Sprintf(" and %d more", count-1)
+		}
+	}
+	return failures
 }
 
 // hasFailedOnTime reports whether the run failed a row that decides in every run, with a generator that kept up.

@@ -63,6 +63,9 @@ func TestOneRunFailsASuite(t *testing.T) {
 		if suite.Passed || !findRow(suite.Pooled.Checks, name).HasFailed() || suite.Pooled.Void != (name == "own_drops") {
 			t.Errorf("%s: %s", name, suite.Pooled.FormatVerdict())
 		}
+		if scope := findRow(suite.Pooled.Checks, name).Scope; name == "promotions" && scope != "all classes, seed 1 and 1 more" {
+			t.Errorf("scope = %q, expected one row for both seeds", scope)
+		}
 	}
 }
 
