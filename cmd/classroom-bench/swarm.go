@@ -93,9 +93,15 @@ func (c *swarmCommand) Run(ctx context.Context) error {
 func (c *swarmCommand) shrinkSeeds(ctx context.Context, failedSeeds map[string][]uint64) error {
 	runs, ctx := errgroup.WithContext(ctx)
 	runs.SetLimit(c.Parallel)
-	for kind, seeds := range failedSeeds {
-		slices.Sort(seeds)
+	// One cause often fails several rows, so a seed is shrunk for its first kind only.
+	isShrunk := map[uint64]bool{}
+	for _, kind := range slices.Sorted(maps.Keys(failedSeeds)) {
+		seeds := slices.Sorted(slices.Values(failedSeeds[kind]))
 		for _, seed := range seeds[:min(c.Shrink, len(seeds))] {
+			if isShrunk[seed] {
+				continue
+			}
+			isShrunk[seed] = true
 			runs.Go(func() error {
 				shrunk, err := swarm.ShrinkCase(ctx, swarm.DrawCase(seed), kind, maxShrinkRunCount)
 				if err != nil {

@@ -35,9 +35,9 @@ func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffse
 		u.Clock = timeline.Clock{}
 	}
 	u.Clock.AddMeasurement(now, offset, uncertainty)
-	if !isNode && offset-uncertainty > u.Clock.GetOffset(now) {
-		// A first report that waited in a narrow link's queue set the clock too early, and playout
-		// would be late by as much until slewing has caught up.
+	if offset-uncertainty > u.Clock.GetOffset(now) {
+		// The clock is provably behind: it has stood still, or a first report waited in a queue. Playout here or
+		// below would be late by as much until slewing has caught up.
 		u.Clock.FinishSlewing(now)
 	}
 }

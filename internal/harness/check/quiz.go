@@ -20,6 +20,8 @@ type quizCall struct {
 	Quiz     class.EventIndex
 	Choice   class.Choice       `json:",omitempty"`
 	Position timeline.ClassTime `json:",omitempty"`
+	// SentClassTime is the class time of Sent, or 0 if the client has played nothing.
+	SentClassTime timeline.ClassTime `json:",omitempty"`
 	// Answered is timeline.Never for a request without a final answer.
 	Sent, Answered timeline.Instant
 	Refusal        class.Refusal     `json:",omitempty"`
@@ -38,10 +40,14 @@ func (r *Recorder) newQuizCall(now timeline.Instant, request *class.Request) *qu
 	if !request.Kind.IsQuiz() {
 		return nil
 	}
-	return &quizCall{
+	call := &quizCall{
 		User: r.config.User, Kind: request.Kind, Quiz: request.Fence, Choice: request.Choice, Position: request.Time,
 		Sent: now, Answered: timeline.Never, HadResults: request.Fence < r.events.revealIndex,
 	}
+	if r.hasClockOffset {
+		call.SentClassTime = timeline.ClassTime(now) + r.clockOffset
+	}
+	return call
 }
 
 // finishQuizCall records the final answer to call, which is nil if the client leaves without one.
@@ -221,7 +227,8 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 		v = failIf(call.Status == nil || call.Status.Choice != recorded || recorded == call.Choice)
 	case class.RefusalQuizClosed:
 		if v = verdictPassed; !isLate {
-			v = excuseIf(call.IsExcused)
+			// A client that has been suspended or cut off can still show the quiz when others see its result.
+			v = excuseIf(call.IsExcused || quiz.IsLate(call.SentClassTime.Add(deliveryTimeout-class.RevealDelay)))
 		}
 	}
 	a.measures[metricQuizAnswerErrors].addVerdict(v, sample)

@@ -261,7 +261,11 @@ func (r *Recorder) RecordHandQueue(started timeline.Instant, hands []class.Hand)
 	}
 	for user, hand := range record.data.Hands {
 		mayBeLowered := hand.Raised && hand.Requested <= record.data.HandsLowered
-		if hand.Known && hand.Changed <= started && !mayBeLowered {
+		// An invitation lowers the hand when it commits, which can be long after its request.
+		mayBeInvited := slices.ContainsFunc(r.requests, func(p pendingRequest) bool {
+			return p.kind == class.RequestInvite && p.expected.User == user && p.answered > hand.Requested
+		})
+		if hand.Known && hand.Changed <= started && !mayBeLowered && !mayBeInvited {
 			measure.addVerdict(failIf(hand.Raised != (listedCounts[user] > 0)), Sample{User: user})
 		}
 	}
