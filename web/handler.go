@@ -55,7 +55,7 @@ type asset struct {
 type handler map[string]asset
 
 // NewHandler returns a handler of the page at "/" and of its assets. It answers 503 if the binary was
-// built without them.
+// built without them. Directives that the caller has put in Content-Security-Policy precede its own.
 func NewHandler() http.Handler { return loadAssets(embedded) }
 
 func loadAssets(files fs.FS) handler {
@@ -102,7 +102,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	header.Set("Content-Type", contentType)
-	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("Content-Security-Policy", header.Get("Content-Security-Policy")+contentSecurityPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Vary", "Accept-Encoding")
 	// A gateway of another release must not store its content under this version's URL.

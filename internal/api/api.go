@@ -179,6 +179,8 @@ type Health struct {
 	DirectoryReachable bool `json:"directory_reachable"`
 	RelayCount         int  `json:"relay_count"`
 	LiveRelayCount     int  `json:"live_relay_count"`
+	// GatewayURLs lists the gateways that have a public URL, those of this region first.
+	GatewayURLs []string `json:"gateway_urls,omitempty"`
 }
 
 // Values of Error.Code.

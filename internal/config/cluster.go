@@ -79,6 +79,9 @@ type Node struct {
 	TLSKey         string `yaml:"tls_key,omitempty"`
 	// PlainHTTP turns TLS off, for a gateway behind a proxy that provides it.
 	PlainHTTP bool `yaml:"plain_http,omitempty"`
+	// PublicURL, if set, is the origin at which browsers reach this gateway and no other. Pages join through it
+	// when their own gateway fails.
+	PublicURL string `yaml:"public_url,omitempty"`
 	// WebRTCAddress, if set, is the UDP and TCP address at which WHIP and WHEP peers reach a gateway.
 	WebRTCAddress       netip.AddrPort `yaml:"webrtc_address"`
 	WebRTCListenAddress netip.AddrPort `yaml:"webrtc_listen_address"`

@@ -12,6 +12,9 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
+// originPattern admits only what a Content-Security-Policy can name as a source.
+var originPattern = regexp.MustCompile(`(?i)^https?://[a-z0-9.-]+(:[0-9]+)?/?$`)
+
 // Worker and shard indexes are mesh ports, which have eight bits.
 const (
 	maxWorkerCount = 128
@@ -140,12 +143,14 @@ func (n *Node) validate(prefix string, firstUses map[string]string) error {
 		return newFieldError(prefix+"worker_count", n.WorkerCount, "expected 1 to %d", maxWorkerCount)
 	}
 	switch {
-	case n.Role != RoleGateway && (n.TLSCertificate != "" || n.TLSKey != "" || n.PlainHTTP):
-		return newFieldError(prefix+"role", n.Role, "tls_certificate, tls_key and plain_http apply only to role gateway")
+	case n.Role != RoleGateway && (n.TLSCertificate != "" || n.TLSKey != "" || n.PlainHTTP || n.PublicURL != ""):
+		return newFieldError(prefix+"role", n.Role, "tls_certificate, tls_key, plain_http and public_url apply only to role gateway")
 	case (n.TLSCertificate == "") != (n.TLSKey == ""):
 		return newFieldError(prefix+"tls_key", n.TLSKey, "expected both or neither of tls_certificate and tls_key")
 	case n.PlainHTTP && n.TLSCertificate != "":
 		return newFieldError(prefix+"plain_http", n.PlainHTTP, "contradicts tls_certificate")
+	case n.PublicURL != "" && !originPattern.MatchString(n.PublicURL):
+		return newFieldError(prefix+"public_url", n.PublicURL, "expected an origin such as https://west.class.example.org")
 	}
 	if err := cmp.Or(requireUnique("id", "id", n.ID), requireUnique("name", "name", n.Name)); err != nil {
 		return err

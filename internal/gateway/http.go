@@ -45,7 +45,12 @@ func (g *Gateway) MountHandler(path string, handler http.Handler) {
 
 func (g *Gateway) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("/", g.config.Web)
+	mux.HandleFunc("/", func(w http.ResponseWriter, request *http.Request) {
+		if urls := g.listPublicURLs(); len(urls) > 0 {
+			w.Header().Set("Content-Security-Policy", "connect-src 'self' "+strings.Join(urls, " ")+"; ")
+		}
+		g.config.Web.ServeHTTP(w, request)
+	})
 	mux.Handle("GET "+operator.Path, operator.NewHandler())
 	mux.HandleFunc("GET "+api.OpenAPIPath, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/yaml")
@@ -113,7 +118,21 @@ func (g *Gateway) getHealth() api.Health {
 		DirectoryReachable: snapshot.classes != nil && snapshot.err == nil,
 		RelayCount:         len(g.layout.Load().topology.Relays),
 		LiveRelayCount:     g.GetStats().LiveRelayCount,
+		GatewayURLs:        g.listPublicURLs(),
 	}
+}
+
+// listPublicURLs starts with the gateways of this region, which assign the same relays as this one.
+func (g *Gateway) listPublicURLs() []string {
+	var local, remote []string
+	for _, node := range g.layout.Load().cluster.Nodes {
+		if node.PublicURL != "" && node.Region == g.config.Self.Region {
+			local = append(local, node.PublicURL)
+		} else if node.PublicURL != "" {
+			remote = append(remote, node.PublicURL)
+		}
+	}
+	return append(local, remote...)
 }
 
 func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Duration) {

@@ -284,6 +284,7 @@ components:
         directory_reachable: {type: boolean}
         relay_count: {type: integer}
         live_relay_count: {type: integer}
+        gateway_urls: {type: array, items: {type: string}, description: "The gateways with a public_url, those of this region first"}
     TokenRequest:
       type: object
       required: [class, role, user]

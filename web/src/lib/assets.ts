@@ -19,6 +19,12 @@ export function getAssetUrl(name: AssetName): URL {
 /** Downloads and compiles the WebAssembly client, once. Call it early to overlap that with the wait for a tap. */
 export function loadModule(): Promise<WebAssembly.Module> {
   const fetchModule = () => fetch(getAssetUrl("classroom.wasm"), { signal: startTimeout(MODULE_TIMEOUT_MS).signal });
+  // With these in the browser's cache, a join needs nothing more from a gateway that has died meanwhile.
+  for (const name of modulePromise ? [] : (["worker.js", "worklet.js"] as const)) {
+    fetch(getAssetUrl(name))
+      .then((response) => response.blob())
+      .catch(() => {});
+  }
   modulePromise ??= WebAssembly.compileStreaming(fetchModule()).catch((error) => {
     modulePromise = undefined;
     throw error;

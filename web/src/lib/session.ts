@@ -92,6 +92,8 @@ export class Session {
   readonly role: Role;
   readonly className: string;
   readonly classId: number;
+  /** The gateway that admitted the session. */
+  readonly gatewayUrl: string | URL;
   readonly slides: SlideStore;
   readonly #handleEvent: (event: SessionEvent) => void;
   readonly #admission: Admission;
@@ -116,6 +118,7 @@ export class Session {
     ({ user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
     this.classId = config.classId;
+    this.gatewayUrl = admission.gatewayUrl;
     this.slides = new SlideStore(admission.gatewayUrl, token, this.className);
     this.#handleEvent = handleEvent;
     this.#admission = admission;

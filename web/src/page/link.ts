@@ -10,6 +10,7 @@ export interface Link extends ClassOptions {
   role: Role;
   user: string;
   name: string;
+  fallbackGatewayUrls?: string[];
 }
 
 export class ClassEndedError extends Error {}
@@ -35,6 +36,16 @@ export function hasErrorCode(error: unknown, code: string): boolean {
 /** Resolves with undefined after any failure, because a person can join without the information. */
 export function readClassInfo(link: Link): Promise<ClassInfo | undefined> {
   return fetchClassInfo(link).catch(() => undefined);
+}
+
+/** Resolves with the other gateways that the page's own lists, or with none after any failure. */
+export async function fetchFallbackGatewayUrls(): Promise<string[]> {
+  try {
+    const health: { gateway_urls?: string[] } = await (await fetch("/v1/health")).json();
+    return (health.gateway_urls ?? []).filter((url) => new URL(url).origin !== location.origin);
+  } catch {
+    return [];
+  }
 }
 
 /** Resolves with the first information about the class that satisfies `isExpected`. Only an expired link rejects. */

@@ -6,7 +6,7 @@ import { type CaptureDevices, createCaptureDevices } from "./capture";
 import { createElement } from "./dom";
 import { createDownloadButton } from "./downloads";
 import { type ExitReason, showEnd } from "./end-screen";
-import { type Link, parseLink, pollClassInfo, readClassInfo } from "./link";
+import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassInfo, readClassInfo } from "./link";
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { getVideoPreference, manageReception } from "./reception";
@@ -42,7 +42,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
     video: getVideoPreference(INITIAL_PICTURE_WIDTH),
     waitForClass: () => lobby.waitForClass(),
   });
-  const link = { ...lobby.link, classId: session.classId };
+  const link = { ...lobby.link, gatewayUrl: session.gatewayUrl, classId: session.classId };
   const room = new Room({ link, info: lobby.info, leave: confirmAndLeave });
   const controls = startRole(link, session, room, devices);
   addEventListener("pagehide", () => leaveClass("left"));
@@ -90,6 +90,10 @@ async function openLink(link: Link): Promise<void> {
   const { canJoin, canWatch } = getSupport();
   if (!canJoin && !(canWatch && link.role === "student"))
     return showMessage(getString("browser.unsupported"), getString("browser.unsupportedHint"));
+  // The join does not wait for the list.
+  void fetchFallbackGatewayUrls().then((urls) => {
+    link.fallbackGatewayUrls = urls;
+  });
   const info = await readClassInfo(link);
   document.title = info?.title || link.className || getString("title");
   if (info?.state === "ended") return showEndedClass(link, info);

@@ -25,6 +25,8 @@ export interface Front {
   paths: string[];
   /** Returns the number of bytes sent to the browser, headers included. */
   getSentSize(): number;
+  /** Leaves every further request unanswered, as a machine that has died. */
+  stopAnswering(): void;
 }
 
 export function bundleScript(path: string): string {
@@ -75,13 +77,19 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
     response.once("close", () => reply.destroy());
   }
 
-  const server = createServer((request, response) => handleRequest(request, response).catch(() => response.destroy()));
+  let isAnswering = true;
+  const server = createServer((request, response) => {
+    if (isAnswering) handleRequest(request, response).catch(() => response.destroy());
+  });
   server.on("connection", (socket) => sockets.push(socket));
   await once(server.listen(0, "127.0.0.1"), "listening");
   scope.after(() => server.close().closeAllConnections());
   return {
     origin: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
     paths,
+    stopAnswering() {
+      isAnswering = false;
+    },
     getSentSize: () => sockets.reduce((sum, socket) => sum + socket.bytesWritten, 0),
   };
 }
