@@ -79,6 +79,10 @@ func (r *Recorder) evaluateEpochChange(now timeline.Instant, event *class.Event)
 	hasFault := slices.ContainsFunc(r.windows[1:], func(w window) bool { return overlapsRecent(w.interval) })
 	isExplained := event.User != "" && event.Holder != r.events.epoch.Holder || recent.containsTime(r.config.Start) ||
 		slices.ContainsFunc(r.pauses, overlapsRecent) || hasFault
+	if !isExplained && r.config.DescribePath != nil {
+		state := r.config.DescribePath(recent.start, now)
+		isExplained = state.HasFault || !state.IsAlive
+	}
 	for sent := recent.start; !isExplained && sent < now; sent = sent.Add(slotDuration) {
 		isExplained = r.config.Link.isRequestExcused(sent, minAbsence)
 	}

@@ -83,9 +83,12 @@ func (p *Pool) AddOutcome(outcome *Outcome, seed uint64) {
 	}
 }
 
-// EvaluateShares returns the enforced rows of T19's shares.
+// EvaluateShares returns the enforced rows that are shares.
 func (p *Pool) EvaluateShares() []check.Check {
-	rule := check.Rule{Target: "T19", Metrics: []string{"path_audio_on_time", "path_viewers_on_time"}}
-	rows := check.EvaluateSuite(p.result.Summary, check.Policy{Enforce: []check.Rule{rule}, LinkBases: map[string]string{customLink: customBase}})
+	rules := []check.Rule{
+		{Target: "T19", Metrics: []string{"path_audio_on_time", "path_viewers_on_time"}},
+		{Target: "convergence", Metrics: []string{"converged_video"}},
+	}
+	rows := check.EvaluateSuite(p.result.Summary, check.Policy{Enforce: rules, LinkBases: map[string]string{customLink: customBase}})
 	return slices.DeleteFunc(rows, func(row check.Check) bool { return !row.Enforced || row.SampleCount == 0 })
 }
