@@ -47,6 +47,12 @@ func TestHandlerSelectsAssetAndEncoding(t *testing.T) {
 	}
 }
 
+func TestHandlerRestoresAnEncodedFragment(t *testing.T) {
+	if location := requestAsset(t, handler{}, "/%23token=a.b", nil).Header().Get("Location"); location != "/#token=a.b" {
+		t.Errorf("Location = %q, expected /#token=a.b", location)
+	}
+}
+
 func TestHandlerReportsMissingBuild(t *testing.T) {
 	h := loadAssets(fstest.MapFS{"dist/.gitignore": {Data: []byte("*")}})
 	if code := requestAsset(t, h, "/", nil).Code; code != http.StatusServiceUnavailable {

@@ -381,6 +381,15 @@ func TestWHIPPublishesSimulcastThroughLoss(t *testing.T) {
 	}
 }
 
+func TestWHIPStartsAScheduledClass(t *testing.T) {
+	ctx, cluster, _ := startEmptyClass(t)
+	admin, schedule := cluster.GetAdminClient(), api.Schedule{ScheduledStart: time.Now().Add(time.Hour)}
+	requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "scheduled", Schedule: schedule}))
+	token := requireValue(cluster.IssueToken("scheduled", auth.RoleTeacher, "teacher", ""))
+	publishSimulcast(t, cluster.GetGatewayURL("")+api.WHIPPath, token)
+	waitUntil(t, "the class is live", func() bool { return requireValue(admin.GetClassInfo(ctx, "scheduled")).State == api.StateLive })
+}
+
 func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 	ctx, cluster, issueToken := startEmptyClass(t)
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")

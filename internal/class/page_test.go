@@ -80,6 +80,7 @@ func TestUnusablePageIsRefused(t *testing.T) {
 
 func TestLargestHeaderFitsOneChunk(t *testing.T) {
 	state := State{Index: math.MaxUint32, Stamp: MaxStamp}
+	state.Lifecycle = Lifecycle{DepartureIndex: math.MaxUint32, TeacherName: strings.Repeat("n", MaxNameSize)}
 	for slot := 1; slot < SlotCount; slot++ {
 		state.Stage[slot] = SlotState{UserID(strings.Repeat("u", MaxUserIDSize)), strings.Repeat("n", MaxNameSize), math.MaxUint32, math.MaxUint32, MaxStamp}
 		state.Mutes[slot] = Mute{math.MaxUint32, MaxStamp, true}

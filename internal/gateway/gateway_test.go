@@ -45,6 +45,7 @@ type fakeDirectory struct {
 
 	lifecycle          floor.LifecycleReport
 	lifecycleReadCount int
+	lifecycleErr       error
 }
 
 func (d *fakeDirectory) CreateClass(_ context.Context, record floor.ClassRecord) (api.Class, error) {

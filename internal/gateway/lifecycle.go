@@ -159,6 +159,8 @@ func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch awa
 	watch.checkAt = time.Now().Add(running.GetAwayTimeout() / awayCheckCount)
 	report, err := g.readLifecycle(ctx, running)
 	if err != nil {
+		// Without a quorum the teacher cannot return, so the timeout starts again.
+		watch.departure = 0
 		return watch
 	}
 	if !report.Lifecycle.IsAway() {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -17,18 +18,18 @@ func (d *fakeDirectory) ReadLifecycle(context.Context, link.ClassRoute) (floor.L
 	d.Lock()
 	defer d.Unlock()
 	d.lifecycleReadCount++
-	return d.lifecycle, d.err
+	return d.lifecycle, cmp.Or(d.lifecycleErr, d.err)
 }
 
-func (d *fakeDirectory) setLifecycle(lifecycle class.Lifecycle) {
+func (d *fakeDirectory) setLifecycle(lifecycle class.Lifecycle, err error) {
 	d.Lock()
 	defer d.Unlock()
-	d.lifecycle = floor.LifecycleReport{Lifecycle: lifecycle, Teacher: "t1"}
+	d.lifecycle, d.lifecycleErr = floor.LifecycleReport{Lifecycle: lifecycle, Teacher: "t1"}, err
 }
 
 func TestWaitingStudentsShareReadsAndGetNoTeacherID(t *testing.T) {
 	f := newFixture(t)
-	f.directory.setLifecycle(class.Lifecycle{HasStarted: true, HasTeacher: true, TeacherName: "Zuhra"})
+	f.directory.setLifecycle(class.Lifecycle{HasStarted: true, HasTeacher: true, TeacherName: "Zuhra"}, nil)
 	student, start := api.Client{GatewayURL: f.api.GatewayURL, AdminToken: f.signToken("physics", auth.RoleStudent)}, time.Now()
 	for range 100 {
 		info := requireValue(student.GetClassInfo(t.Context(), "physics"))
@@ -55,18 +56,21 @@ func TestClassEndsOnlyAfterOneWholeAbsence(t *testing.T) {
 		go g.endAbandonedClasses(t.Context())
 		for _, step := range []struct {
 			lifecycle     class.Lifecycle
+			err           error
 			duration      time.Duration
 			expectedCount int
 		}{
-			{class.Lifecycle{}, time.Hour, 1},
-			{class.Lifecycle{NeedsStart: true, DepartureIndex: 3}, time.Hour, 1},
-			{class.Lifecycle{HasStarted: true, HasTeacher: true, DepartureIndex: 3}, time.Hour, 1},
-			{class.Lifecycle{HasStarted: true, DepartureIndex: 5}, 29 * time.Minute, 1},
+			{class.Lifecycle{}, nil, time.Hour, 1},
+			{class.Lifecycle{NeedsStart: true, DepartureIndex: 3}, nil, time.Hour, 1},
+			{class.Lifecycle{HasStarted: true, HasTeacher: true, DepartureIndex: 3}, nil, time.Hour, 1},
+			{class.Lifecycle{HasStarted: true, DepartureIndex: 5}, nil, 29 * time.Minute, 1},
 			// The teacher has come and gone between two reads.
-			{class.Lifecycle{HasStarted: true, DepartureIndex: 7}, 29 * time.Minute, 1},
-			{class.Lifecycle{HasStarted: true, DepartureIndex: 7}, 3 * time.Minute, 0},
+			{class.Lifecycle{HasStarted: true, DepartureIndex: 7}, nil, 29 * time.Minute, 1},
+			{class.Lifecycle{}, context.DeadlineExceeded, 5 * time.Minute, 1},
+			{class.Lifecycle{HasStarted: true, DepartureIndex: 7}, nil, 29 * time.Minute, 1},
+			{class.Lifecycle{HasStarted: true, DepartureIndex: 7}, nil, 3 * time.Minute, 0},
 		} {
-			directory.setLifecycle(step.lifecycle)
+			directory.setLifecycle(step.lifecycle, step.err)
 			time.Sleep(step.duration)
 			if count := len(requireValue(directory.ListClasses(t.Context()))); count != step.expectedCount {
 				t.Fatalf("%d classes run after %v of %+v, expected %d", count, step.duration, step.lifecycle, step.expectedCount)

@@ -174,7 +174,7 @@ async function measureCrowd(scope: Scope): Promise<void> {
   console.log(
     `scrolling ${await teacher.readText("#hand-count")} hands: frame interval p50 ${getPercentile(intervals, 0.5)} ms, p99 ${getPercentile(intervals, 0.99)} ms`,
   );
-  await teacher.clickButton("Lower all");
+  await teacher.clickAndConfirm("Lower all", "Lower all hands");
   await teacher.clickButton("Clear page");
   const student = await fixture.enterClass("student", "browser-student", {
     voice: "student",

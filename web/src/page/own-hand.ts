@@ -24,8 +24,9 @@ export class OwnHand {
       this.#isStale ||= this.isRaised || this.isPending;
       this.#generation++;
     } else if (event.type === "status" && this.#isStale && !this.isPending && !this.#isReading) {
-      // While no hand is raised, a wave of joins costs floor control nothing.
+      // While no hand is raised, a wave of joins costs floor control nothing. The count arrives with `hasQuorum`.
       if (this.isRaised || event.handCount > 0) void this.#readHand();
+      else if (event.hasQuorum) this.#isStale = false;
     }
   }
 

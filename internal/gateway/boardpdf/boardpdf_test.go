@@ -1,0 +1,56 @@
+package boardpdf
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"image/jpeg"
+	"io/fs"
+	"testing"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// whiteWebP is a lossy image of 32 by 16 white pixels.
+var whiteWebP, _ = base64.StdEncoding.DecodeString("UklGRjAAAABXRUJQVlA4ICQAAACwAgCdASogABAAPpE6l0eloyIhMAgAsBIJaQAAeyAA/vhNAAA=")
+
+func newBoard() *class.Board {
+	board, slide := &class.Board{}, class.Slide{ID: 1, Width: 32, Height: 16}
+	board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: 0, Slide: slide})
+	board.Apply(&class.BoardOperation{Kind: class.BoardDraw, Page: 2, StrokeID: 1, Points: []class.Point{{X: 1}, {X: 9, Pressure: 9}}})
+	board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: 3, Slide: slide})
+	return board
+}
+
+func TestRenderOmitsEmptyPagesAndStoresASlideOnce(t *testing.T) {
+	for expectedPageCount, board := range map[int]*class.Board{1: {}, 3: newBoard()} {
+		file, err := Render("الفيزياء", board, func(class.SlideID) ([]byte, error) { return whiteWebP, nil })
+		pageCount, imageCount := bytes.Count(file, []byte("/Type /Page\n")), bytes.Count(file, []byte("/Subtype /Image"))
+		if err != nil || pageCount != expectedPageCount || imageCount > 1 {
+			t.Errorf("%d pages and %d images, expected %d and at most 1: %v", pageCount, imageCount, expectedPageCount, err)
+		}
+	}
+}
+
+func TestRenderFailsWithoutAReadableSlide(t *testing.T) {
+	if _, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return nil, fs.ErrNotExist }); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("err = %v, expected that of readSlide", err)
+	}
+	if _, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return whiteWebP[:24], nil }); err == nil {
+		t.Error("a truncated slide causes no error")
+	}
+}
+
+func TestWhiteWebPStaysWhite(t *testing.T) {
+	file, err := convertToJPEG(whiteWebP)
+	if err != nil {
+		t.Fatal(err)
+	}
+	decoded, err := jpeg.Decode(bytes.NewReader(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if red, green, blue, _ := decoded.At(8, 8).RGBA(); min(red, green, blue)>>8 < 253 {
+		t.Errorf("the color is %v, expected white", decoded.At(8, 8))
+	}
+}
