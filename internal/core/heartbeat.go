@@ -54,7 +54,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 	summary.reach, summary.livePeerCount = h.getReach(now), h.countPeers(now, inputTimeout)
 	h.hasSeenTeacher = h.hasSeenTeacher || summary.teacherCore != 0
 	h.channel.SetHeartbeat(&wire.Heartbeat{
-		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount, UplinkDelay: h.getUplinkDelay(now),
+		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount,
 		TeacherAge: classNow.Sub(h.path.completeAt), TeacherCore: summary.teacherCore, Epoch: summary.epoch,
 		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.getWatermark(),
 	})

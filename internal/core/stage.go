@@ -33,7 +33,6 @@ type person struct {
 	// accessUntil is when a student stops receiving from this core.
 	accessUntil timeline.Instant
 	isSilent    bool
-	uplink      uplinkMeter
 	// headSender and hasHeldEpoch belong to a teacher.
 	headSender   stream.LatestSender
 	hasHeldEpoch bool
@@ -148,10 +147,6 @@ func (h *hostedClass) HandlePublishedFrame(now timeline.Instant, subscriber *fan
 	if !h.upstream.Clock.IsSet() || age < -stamping.MaxCaptureLead || age > maxFrameAge || !h.isPublisher(&subscriber.Identity, frame) {
 		h.core.refusedFrames++
 		return
-	}
-	publisher := h.people[slices.IndexFunc(h.people, func(p *person) bool { return p.Subscriber == subscriber })]
-	if frame.IsAudio() && age < stream.MaxAudioAge {
-		publisher.uplink.addFrame(now, frame.Capture, age)
 	}
 	h.isIngesting = true
 	h.upstream.Merger.AddFrame(now, frame)

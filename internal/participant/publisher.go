@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -137,6 +138,7 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 
 // addFrame numbers frame as the next of track, and buffers it.
 func (b *publisher) addFrame(now timeline.Instant, frame *wire.Frame, track *publishedTrack) {
+	frame.IsFirst = track.lastCapture == 0 && frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot
 	frame.Sequence, track.lastCapture = track.next, frame.Capture
 	track.next++
 	b.buffer.AddFrame(now, frame, true)

@@ -50,7 +50,9 @@ type Frame struct {
 	// IsScreen marks the teacher's video of a shared screen, in which an empty Payload repeats the last
 	// picture, and the teacher's audio while a screen is shared.
 	IsScreen bool
-	Payload  []byte
+	// IsFirst marks the first frame of a student's audio stream, so that a listener knows whether earlier ones are missing.
+	IsFirst bool
+	Payload []byte
 }
 
 // IsAudio reports whether f belongs to an audio track.
@@ -59,15 +61,15 @@ func (f *Frame) IsAudio() bool { return f.Stream.Track == TrackAudio }
 // IsKeyframe reports whether f is video that depends on no other frame.
 func (f *Frame) IsKeyframe() bool { return !f.IsAudio() && f.ReferenceDistance == 0 }
 
-// A frame's first byte is 1, a flag (Silent or Discardable), IsScreen, the track (2 bits) and the
-// slot (3 bits). The leading 1 distinguishes it from a chunk type, so an audio frame is also a chunk.
+// A frame's first byte is 1, a flag (Silent or Discardable), a second flag (IsScreen or IsFirst), the track (2 bits) and
+// the slot (3 bits). The leading 1 distinguishes it from a chunk type, so an audio frame is also a chunk.
 const (
-	frameMarker = 0x80
-	frameFlag   = 0x40
-	frameScreen = 0x20
-	trackShift  = 3
-	trackMask   = 0x03
-	slotMask    = 0x07
+	frameMarker   = 0x80
+	frameFlag     = 0x40
+	frameRoleFlag = 0x20
+	trackShift    = 3
+	trackMask     = 0x03
+	slotMask      = 0x07
 )
 
 // AppendFrame appends the encoding of f.
@@ -76,8 +78,8 @@ func AppendFrame(dst []byte, f *Frame) []byte {
 	if f.Silent || f.Discardable {
 		first |= frameFlag
 	}
-	if f.IsScreen {
-		first |= frameScreen
+	if f.IsScreen || f.IsFirst {
+		first |= frameRoleFlag
 	}
 	dst = append(dst, first)
 	if f.Stream.Slot != class.TeacherSlot {
@@ -98,8 +100,9 @@ func ReadFrame(r *codec.Reader) Frame { return readFrameAfter(r.ReadByteValue(),
 
 func readFrameAfter(first byte, r *codec.Reader) Frame {
 	f := Frame{Stream: StreamID{Slot: class.Slot(first & slotMask), Track: Track(first >> trackShift & trackMask)}}
-	f.IsScreen = first&frameScreen != 0
-	if first&frameMarker == 0 || f.Stream.Slot >= class.SlotCount || f.IsScreen && f.Stream.Slot != class.TeacherSlot {
+	isMarked, isTeacher := first&frameRoleFlag != 0, f.Stream.Slot == class.TeacherSlot
+	f.IsScreen, f.IsFirst = isMarked && isTeacher, isMarked && !isTeacher
+	if first&frameMarker == 0 || f.Stream.Slot >= class.SlotCount || f.IsFirst && !f.IsAudio() {
 		r.Fail()
 	}
 	if f.Stream.Slot != class.TeacherSlot {

@@ -19,8 +19,6 @@ type Heartbeat struct {
 	// Watermark is the newest that the core has from the holder of an epoch.
 	Watermark Watermark
 	HandCount uint32
-	// UplinkDelay is the age by which nearly all audio of the current publishers reaches the core.
-	UplinkDelay time.Duration
 	// The remaining fields describe the sender's path, and each hop may rewrite them.
 
 	// TeacherAge is the time for which the path may have missed the teacher. It is near 0 while the core gets the
@@ -64,7 +62,7 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkHeartbeat)), h.Time)
 	dst = appendWatermark(codec.AppendUint(dst, h.EventIndex), h.Watermark)
 	dst = codec.AppendUint(dst, h.HandCount)
-	dst = codec.AppendUint(appendMilliseconds(dst, h.UplinkDelay), h.TeacherCore)
+	dst = codec.AppendUint(dst, h.TeacherCore)
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	return append(dst, byte(h.Reach)<<reachShift|h.HopCount<<hopCountShift|packFlags(h.HasChildren, h.HasQuorum))
 }
@@ -75,7 +73,6 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 		EventIndex:  readEventIndex(r),
 		Watermark:   readWatermark(r),
 		HandCount:   uint32(r.ReadUint(math.MaxUint32)),
-		UplinkDelay: readMilliseconds(r),
 		TeacherCore: link.NodeID(r.ReadUint(math.MaxUint16)),
 		TeacherAge:  readMilliseconds(r),
 		Epoch:       readEventIndex(r),

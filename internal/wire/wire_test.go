@@ -26,7 +26,7 @@ var (
 		{Kind: ChunkAck, Ack: Ack{Largest: math.MaxUint32, SentAt: maxTime, Bitmap: make([]byte, MaxAckBitmapSize), Arrivals: []Arrival{{0, 0}, {255, time.Hour}}}},
 		{Kind: ChunkReport, Report: Report{ClockOffset: -maxTime * time.Microsecond}},
 		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32}},
-		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, UplinkDelay: 4 * time.Millisecond}},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, TeacherAge: 4 * time.Millisecond}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Mark: math.MaxUint32}}},
 		{Kind: ChunkHead, Head: Head{
 			Epoch: class.Epoch{Index: 2, Stamp: maxTime, FinalIndex: 1, Holder: math.MaxUint64, Teacher: 3}, Index: 6, LastRelease: 5, FinalIndex: 4,

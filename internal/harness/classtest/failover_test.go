@@ -171,7 +171,8 @@ func TestFramesFromTheFutureDelayNoStamp(t *testing.T) {
 	raw := connectRaw(speaker.client, firstCore)
 	for index := range uint32(50) {
 		c.Schedule(c.GetTime()+time.Duration(index)*wire.AudioFrameDuration, func() {
-			raw.sendFrame(wire.Frame{Stream: id, Sequence: index, Capture: timeline.ClassTime(0).Add(110 * time.Millisecond)}, permittedMarker, 40)
+			frame := wire.Frame{Stream: id, Sequence: index, Capture: timeline.ClassTime(0).Add(110 * time.Millisecond), IsFirst: index == 0}
+			raw.sendFrame(frame, permittedMarker, 40)
 		})
 	}
 	c.RunFor(500 * time.Millisecond)

@@ -160,7 +160,8 @@ func TestSpeakerWhoRejoinsWhileNoCoreServesItHearsTheRelay(t *testing.T) {
 		c.RunFor(9 * time.Second)
 		student = c.join(link.RoleStudent, student.identity.User, badLink)
 		c.RunFor(time.Duration(attempt) * 50 * time.Millisecond)
-		teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: student.identity.User})
+		release := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: student.identity.User})
+		c.waitUntil("the student has applied its release", 6*time.Second, func() bool { return student.state.Index >= release.Index })
 		student.waitUntilPhase(participant.PhaseAudience)
 		student.waitUntilPlaying()
 	}

@@ -16,7 +16,7 @@ const (
 	maxStageTarget = StageLimit - 15*time.Millisecond
 	minStageTarget = 80 * time.Millisecond
 	// narrowStageTarget leaves a lossy link without room for redundancy the time for one round of feedback.
-	narrowStageTarget = 450 * time.Millisecond
+	narrowStageTarget = 475 * time.Millisecond
 
 	// minAudienceTarget covers the uplink of a speaker at 40% loss, so that a clean viewer's delay does
 	// not move with every change of the stage. maxAudienceTarget leaves room for one short stall.
@@ -53,14 +53,15 @@ func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duratio
 
 const (
 	// A link's loss is scored once per lossPeriod. A period adds up to 1 to the score, from one lost packet
-	// more than cleanLossRate explains, in full at fullLossExcess above that. Every period subtracts scoreDecay.
+	// more than cleanLossRate explains, in full at fullLossExcess above that. Any other period subtracts scoreDecay.
 	lossPeriod     = time.Second
 	cleanLossRate  = 0.015
 	fullLossExcess = 0.025
 	scoreDecay     = 0.12
-	// A score up to toleratedScore adds no delay, so no disturbance within two periods does, however severe.
-	// maxScore outlasts the intervals between bursts at 5% loss.
-	toleratedScore, maxScore = 2.0, 6.0
+	// A score up to toleratedScore adds no delay, so no disturbance within two periods does, however severe. Loss
+	// beyond that raises the score to adaptedScore at once, so that speech slows down only once. The delay falls
+	// again with the score from fullScore down. maxScore outlasts the intervals between bursts at 5% loss.
+	toleratedScore, fullScore, adaptedScore, maxScore = 2.0, 2.5, 3.2, 6.0
 	// initialScore lets a joiner on a lossy link adapt one period sooner.
 	initialScore = 1.0
 
@@ -100,7 +101,10 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 	}
 	excess := (float64(m.lostCount)-1)/float64(m.packetCount) - cleanLossRate
 	if evidence := min(excess/fullLossExcess, 1); evidence > 0 {
-		m.score = min(m.score+evidence, maxScore)
+		m.score += evidence
+		if m.score > toleratedScore {
+			m.score = min(max(m.score, adaptedScore), maxScore)
+		}
 	} else {
 		m.score = max(m.score-scoreDecay, 0)
 	}
@@ -108,7 +112,9 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 }
 
 // getLossiness returns a share from 0, for a clean link, to 1.
-func (m *LinkMeter) getLossiness() float64 { return min(max(m.score-toleratedScore, 0), 1) }
+func (m *LinkMeter) getLossiness() float64 {
+	return min(max((m.score-toleratedScore)/(fullScore-toleratedScore), 0), 1)
+}
 
 // isNarrow is true until an estimate is wide.
 func (m *LinkMeter) isNarrow() bool { return m.wideAt == 0 || m.now.Sub(m.wideAt) > narrowTimeout }

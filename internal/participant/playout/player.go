@@ -31,8 +31,12 @@ const (
 	maxStep = 3 * wire.AudioFrameDuration
 )
 
-// catchUpLead is how much the delay can fall before a parent has heard of it.
-const catchUpLead = 200 * time.Millisecond
+const (
+	// catchUpLead is how much the delay can fall before a parent has heard of it.
+	catchUpLead = 200 * time.Millisecond
+	// minCatchUpBuffer is about one round of repair.
+	minCatchUpBuffer = 150 * time.Millisecond
+)
 
 // Player buffers frames and events and presents them on time. It implements stream.Sink.
 type Player struct {
@@ -147,7 +151,7 @@ func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
 	teacher, previous := &p.voices[class.TeacherSlot], p.lead.position
 	wasWaiting := teacher.state == voiceWaiting
 	p.lead.position = max(p.lead.getPositionAfter(elapsed), p.classNow.Add(-p.goal.Limit))
-	p.lead.adjustRate(p.classNow.Add(-p.goal.Target), p.classNow.Add(-p.goal.Ceiling))
+	p.steerLead()
 	p.chooseStart(now)
 	p.advanceVoice(now, class.TeacherSlot, elapsed)
 	if !p.goal.IsStage && teacher.state != voiceIdle && (wasWaiting || teacher.state == voiceWaiting) {
@@ -157,6 +161,21 @@ func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
 		p.position = max(p.position, p.lead.position)
 	} else {
 		p.position = max(p.position, teacher.position)
+	}
+}
+
+// steerLead sets the lead's rate. It gains no time just before an overdue frame of the teacher, because that
+// frame's repair needs the time that is left.
+func (p *Player) steerLead() {
+	p.lead.adjustRate(p.classNow.Add(-p.goal.Target), p.classNow.Add(-p.goal.Ceiling))
+	teacher := &p.voices[class.TeacherSlot]
+	if p.lead.rate <= 1 || teacher.state == voiceIdle {
+		return
+	}
+	missing := teacher.getContiguousEnd()
+	isOverdue := p.classNow.Sub(missing) > max(p.goal.Target, teacher.path.getTarget(p.goal.Ceiling))
+	if isOverdue && missing.Sub(teacher.position) < minCatchUpBuffer {
+		p.lead.rate = 1
 	}
 }
 

@@ -95,12 +95,20 @@ func (v *voice) getEnd() timeline.ClassTime { return v.lastCapture.Add(wire.Audi
 
 func (v *voice) isStalled() bool { return v.state == voiceWaiting && v.position >= v.getEnd() }
 
-// expectsFrameBefore reports whether a frame that directly precedes next has yet to arrive, and would not be
-// older than oldest. A longer interval than the missing frames fill is a mute, whose frames never come.
-func (v *voice) expectsFrameBefore(next *wire.Frame, oldest timeline.ClassTime) bool {
-	distance := time.Duration(next.Sequence - v.lastSequence)
-	return v.lastCapture != 0 && next.Stream == v.lastStream && distance > 1 &&
-		next.Capture.Sub(v.lastCapture) < (distance+1)*wire.AudioFrameDuration && next.Capture.Sub(oldest) >= wire.AudioFrameDuration
+// expectsFrameBefore reports whether a frame that directly precedes next, the first queued frame of its voice, has
+// yet to arrive and would not be older than oldest.
+func (p *Player) expectsFrameBefore(next *wire.Frame, oldest timeline.ClassTime) bool {
+	v := &p.voices[next.Stream.Slot]
+	if next.Capture.Sub(oldest) < wire.AudioFrameDuration {
+		return false
+	}
+	if v.lastCapture == 0 || next.Stream != v.lastStream {
+		// A joiner is not sent the start of a grant that precedes its own.
+		return !next.IsFirst && p.gate.stage[next.Stream.Slot].Since >= p.startPosition
+	}
+	// A longer interval than the missing frames fill is a mute, whose frames never come.
+	distance := int64(next.Sequence - v.lastSequence)
+	return distance > 1 && next.Capture.Sub(v.lastCapture) < time.Duration(distance+1)*wire.AudioFrameDuration
 }
 
 // canTrim reports whether the voice is in a pause that goes on for another frame.
@@ -110,6 +118,19 @@ func (v *voice) canTrim() bool {
 	}
 	next := v.frames.Front()
 	return next.Silent && next.Stream == v.lastStream && next.Sequence == v.lastSequence+1
+}
+
+// getContiguousEnd returns the capture time of the first frame that the voice lacks.
+func (v *voice) getContiguousEnd() timeline.ClassTime {
+	end, sequence := v.getEnd(), v.lastSequence+1
+	for index := v.frames.Start(); index != v.frames.End(); index++ {
+		frame := v.frames.At(index)
+		if frame.Stream == v.lastStream && frame.Sequence != sequence {
+			break
+		}
+		end, sequence = frame.Capture.Add(wire.AudioFrameDuration), frame.Sequence+1
+	}
+	return end
 }
 
 // hasContiguousStart reports whether the queue begins with as many consecutive frames as a healthy one has at delay.
@@ -151,7 +172,7 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 	reach := max(p.getReach(v, elapsed), oldest)
 	for v.frames.Len() > 0 {
 		frame := v.frames.Front()
-		if v.expectsFrameBefore(frame, oldest) {
+		if p.expectsFrameBefore(frame, oldest) {
 			p.moveVoice(v, voiceWaiting, min(reach, v.getEnd()))
 			return
 		}
@@ -218,7 +239,7 @@ func (p *Player) moveVoice(v *voice, state voiceState, position timeline.ClassTi
 // trimSilence skips one silent frame of each voice that is a frame behind its target. The lead skips ahead
 // only if the voices that keep pace with it are all silent, so that they stay together.
 func (p *Player) trimSilence() {
-	mayTrimLead := p.classNow.Sub(p.lead.position)-p.goal.Target > largeError
+	mayTrimLead := p.lead.rate == fastRate
 	for slot := range p.voices {
 		v := &p.voices[slot]
 		mayTrimLead = mayTrimLead && (v.state == voiceIdle || v.canTrim() || p.lead.position.Sub(v.position) > largeError)

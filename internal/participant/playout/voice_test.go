@@ -2,6 +2,7 @@ package playout
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 				if index >= 100 {
 					at = max(at, getCapture(100).Add(target+80*time.Millisecond))
 				}
-				arrivals = append(arrivals, arrival{at: at, frame: &wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 1}, Sequence: uint32(index), Capture: getCapture(index)}})
+				arrivals = append(arrivals, arrival{at: at, frame: &wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 1}, Sequence: uint32(index), Capture: getCapture(index), IsFirst: index == 0}})
 			}
 			output, _ := playArrivals(t, arrivals, getCapture(frameCount).Add(target), func(timeline.ClassTime) Goal {
 				return makeGoal(target)
@@ -70,5 +71,80 @@ func TestLagStaysWithinTheLimitWhenFramesNeverArrive(t *testing.T) {
 	})
 	if count := len(output.heard[1]); count < frameCount*73/100 {
 		t.Errorf("%d frames of the speaker played, expected about %d", count, frameCount*3/4)
+	}
+}
+
+// makeStage returns the grants and the frames of the teacher and two speakers. getAge returns the age at which a frame
+// arrives, or a negative duration if it is never sent.
+func makeStage(frameCount int, getAge func(slot class.Slot, index int) time.Duration) (arrivals []arrival) {
+	for slot := range class.Slot(3) {
+		stream := wire.StreamID{Slot: slot, Grant: class.EventIndex(slot)}
+		if slot != class.TeacherSlot {
+			grant := &class.Event{Index: stream.Grant, Stamp: classStart, Kind: class.EventGrant, Slot: slot, User: "speaker"}
+			arrivals = append(arrivals, arrival{at: classStart, event: grant})
+		}
+		for index := range frameCount {
+			frame := &wire.Frame{Stream: stream, Sequence: uint32(index), Capture: getCapture(index), IsFirst: slot > 0 && index == 0}
+			if age := getAge(slot, index); age >= 0 {
+				arrivals = append(arrivals, arrival{at: frame.Capture.Add(age), frame: frame})
+			}
+		}
+	}
+	return arrivals
+}
+
+func getStageGoal(timeline.ClassTime) Goal { return makeGoal(minStageTarget) }
+
+// The second speaker's uplink has a burst of 400 ms every two seconds.
+func TestEachVoiceOnStageHasItsOwnDelay(t *testing.T) {
+	const frameCount, cleanAge = 1000, 90 * time.Millisecond
+	output, _ := playArrivals(t, makeStage(frameCount, func(slot class.Slot, index int) time.Duration {
+		if slot == 2 && index%100 >= 80 {
+			return cleanAge + time.Duration(100-index%100)*wire.AudioFrameDuration
+		}
+		return cleanAge
+	}), getCapture(frameCount+50), getStageGoal)
+	for slot, delays := range output.delays[:3] {
+		if len(delays) != frameCount {
+			t.Fatalf("%d frames of slot %d played, expected %d", len(delays), slot, frameCount)
+		}
+		if largest := slices.Max(delays); slot < 2 && largest > cleanAge+arrivalMargin+startError {
+			t.Errorf("clean slot %d played with a delay of up to %v, expected %v", slot, largest, cleanAge+arrivalMargin)
+		}
+	}
+	if recovered := output.delays[2][frameCount-25]; (recovered - maxStageTarget).Abs() > 2*startError {
+		t.Errorf("the late speaker's delay before its last burst is %v, expected %v", recovered, maxStageTarget)
+	}
+}
+
+func TestVoiceWaitsForItsFirstFrames(t *testing.T) {
+	const frameCount = 100
+	output, _ := playArrivals(t, makeStage(frameCount, func(slot class.Slot, index int) time.Duration {
+		if slot == 1 && index < 3 {
+			return 500 * time.Millisecond
+		}
+		return 90 * time.Millisecond
+	}), getCapture(frameCount+50), getStageGoal)
+	if count := len(output.heard[1]); count != frameCount {
+		t.Errorf("%d frames of the speaker played, expected %d", count, frameCount)
+	}
+}
+
+func TestPictureGoesOnAfterItsMicrophoneCloses(t *testing.T) {
+	const frameCount, age = 200, 90 * time.Millisecond
+	arrivals := makeStage(frameCount, func(slot class.Slot, index int) time.Duration {
+		if slot == 1 && index >= frameCount/2 {
+			return -1
+		}
+		return age
+	})
+	for index := range frameCount {
+		stream := wire.StreamID{Slot: 1, Grant: 1, Track: wire.GetVideoTrack(0)}
+		frame := &wire.Frame{Stream: stream, Sequence: uint32(index), Capture: getCapture(index)}
+		arrivals = append(arrivals, arrival{at: frame.Capture.Add(age), frame: frame})
+	}
+	output, _ := playArrivals(t, arrivals, getCapture(frameCount+50), getStageGoal)
+	if count := len(output.shown[1]); count < frameCount-5 {
+		t.Errorf("%d of %d video frames were shown, expected all but 5", count, frameCount)
 	}
 }

@@ -1,0 +1,44 @@
+package playout
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// collectTargets returns the audience's target after each of 60 seconds on a link of 100 packets a second.
+func collectTargets(getLostCount func(second int) uint32) (targets []time.Duration) {
+	var meter LinkMeter
+	player := NewPlayer(nil, self)
+	meter.AddSample(1, LinkSample{})
+	for second := range 60 {
+		now := timeline.Instant(1).Add(time.Duration(second+1) * time.Second)
+		meter.AddSample(now, LinkSample{PacketCount: 100, LostCount: getLostCount(second), RoundTripTime: 40 * time.Millisecond})
+		targets = append(targets, player.GetGoal(false, &meter, 0).Target)
+	}
+	return targets
+}
+
+func TestAudienceDelayFollowsOnlyPersistentLoss(t *testing.T) {
+	makeDisturbance := func(secondCount int) func(int) uint32 {
+		return func(second int) uint32 {
+			if second >= 20 && second < 20+secondCount {
+				return 80
+			}
+			return 1
+		}
+	}
+	if largest := slices.Max(collectTargets(makeDisturbance(2))); largest != minAudienceTarget {
+		t.Errorf("a disturbance of 2 s raised the target to %v, expected %v", largest, minAudienceTarget)
+	}
+	if targets := collectTargets(makeDisturbance(3)); targets[23] != maxAudienceTarget || targets[33] != minAudienceTarget {
+		t.Errorf("after a disturbance of 3 s the target is %v, and 10 s later %v, expected %v and %v",
+			targets[23], targets[33], maxAudienceTarget, minAudienceTarget)
+	}
+	bursts := collectTargets(func(second int) uint32 { return []uint32{15, 0, 0}[second%3] })
+	if least := slices.Min(bursts[6:]); least != maxAudienceTarget {
+		t.Errorf("5%% loss in bursts let the target fall to %v, expected %v", least, maxAudienceTarget)
+	}
+}
