@@ -169,7 +169,7 @@ func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch awa
 		watch.departure, watch.seenAt = report.Lifecycle.DepartureIndex, time.Now()
 	}
 	if report.HasEnded || watch.departure != 0 && time.Since(watch.seenAt) >= running.GetAwayTimeout() {
-		_ = g.endClass(ctx, running.Name, running.ID)
+		_ = g.endClass(context.WithValue(ctx, actorKey{}, floor.Actor{Role: "away_timeout"}), running.Name, running.ID)
 	}
 	return watch
 }

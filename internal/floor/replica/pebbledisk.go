@@ -20,6 +20,17 @@ import (
 // this size: at 32 MiB they took 250 MB, and a busy class needed most of an hour to fill them.
 const pebbleMemTableSize = 4 << 20
 
+// With Pebble's defaults, uploads and large parts stall the writes of all groups, and compactions write each slide twelve times.
+// journal/bulk-data.md has the measurements.
+const (
+	pebbleMaxMemTableCount = 32
+	pebbleCompactionDepth  = 32
+	pebbleMaxLevel0Depth   = 1000
+)
+
+// batchOverhead bounds the framing of one mutation in a Pebble batch, and that of the batch with its write count.
+const batchOverhead = 64
+
 // pebbleDisk is a Disk on Pebble. Each write and its fsync run on a goroutine of their own.
 type pebbleDisk struct {
 	directory string
@@ -81,12 +92,15 @@ func (d *pebbleDisk) openDatabase() (err error) {
 	d.corruptions = make(chan error, 1)
 	d.database, err = pebble.Open(d.getStorePath(), &pebble.Options{
 		// A fixed format keeps an upgrade of Pebble from changing the files.
-		FormatMajorVersion: pebble.FormatVirtualSSTables,
-		MemTableSize:       pebbleMemTableSize,
-		FS:                 d.files,
-		Merger:             sumMerger,
-		Logger:             libraryLogger{d.logger},
-		EventListener:      &pebble.EventListener{DataCorruption: d.recordCorruption},
+		FormatMajorVersion:          pebble.FormatVirtualSSTables,
+		MemTableSize:                pebbleMemTableSize,
+		MemTableStopWritesThreshold: pebbleMaxMemTableCount,
+		L0CompactionThreshold:       pebbleCompactionDepth,
+		L0StopWritesThreshold:       pebbleMaxLevel0Depth,
+		FS:                          d.files,
+		Merger:                      sumMerger,
+		Logger:                      libraryLogger{d.logger},
+		EventListener:               &pebble.EventListener{DataCorruption: d.recordCorruption},
 	})
 	if err != nil {
 		return err
@@ -149,7 +163,12 @@ func (d *pebbleDisk) StartWrite(_ timeline.Instant, mutations []Mutation) {
 }
 
 func (d *pebbleDisk) commitMutations(mutations []Mutation) error {
-	batch := d.database.NewBatch()
+	// A batch that grows by doubling would take four times the size of a large part.
+	size := batchOverhead
+	for _, mutation := range mutations {
+		size += len(mutation.Key) + len(mutation.Value) + len(mutation.End) + batchOverhead
+	}
+	batch := d.database.NewBatchWithSize(size)
 	err := d.countWrite(batch)
 	for _, mutation := range mutations {
 		if mutation.End == nil {

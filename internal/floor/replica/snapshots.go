@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,7 +13,6 @@ import (
 const (
 	// partBatchSize is the size at which no further part joins one write or one message.
 	partBatchSize = 256 << 10
-	partIndexSize = 8
 	// snapshotBytesPerSecond paces a snapshot, so that it takes a small share of the loop and the disk.
 	snapshotBytesPerSecond = 64 << 20
 	// The log is in a burst while more than burstSize bytes are applied per burstWindow, which is about
@@ -108,7 +106,7 @@ func (s *snapshots) storeParts(parts []floor.Part) {
 	g.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextWrite = now.Add(getPacingDelay(size)) })
 }
 
-// storePart takes ownership of part.Data.
+// storePart frees the memory of the part's board once the part is durable.
 func (g *group) storePart(part floor.Part) {
 	g.node.storage.putPart(g.id, &part)
 	part.Data = nil
@@ -120,16 +118,16 @@ func (g *group) storePart(part floor.Part) {
 // newPartLoader returns floor.Shard.LoadPart. A replica that cannot read its board must not go on without it.
 func (g *group) newPartLoader() func(floor.PartID) []byte {
 	disk := g.node.storage.disk
-	return func(id floor.PartID) (data []byte) {
-		key := newPartKey(g.id, id)
-		err := disk.Scan(key, slices.Concat(key, []byte{0}), func(key, value []byte) error {
-			data = parsePart(key, value).Data
-			return nil
-		})
-		if err != nil || data == nil && !g.isDiscarded.Load() {
+	return func(id floor.PartID) []byte {
+		var parts []floor.Part
+		err := disk.Scan(newPartKey(g.id, id), newPartEndKey(g.id, id), func(key, value []byte) error { return loadPartPair(&parts, key, value) })
+		if err == nil && len(parts) == 1 {
+			return parts[0].Data
+		}
+		if !g.isDiscarded.Load() {
 			panic(fmt.Sprintf("replica: group %d cannot read its stored part %d: %v", g.id, id, err))
 		}
-		return data
+		return nil
 	}
 }
 

@@ -135,11 +135,11 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 		return errors.New("group has no snapshot")
 	case key[0] == keyHardState:
 		return proto.Unmarshal(value, log.hardState)
-	case key[0] == keyPart && (len(key) == 6 || len(key) == 10) && len(value) >= 8:
-		if !l.omitsParts {
-			log.parts = append(log.parts, parsePart(key, value))
+	case key[0] == keyPart:
+		if l.omitsParts {
+			return checkPartPair(key, value)
 		}
-		return nil
+		return loadPartPair(&log.parts, key, value)
 	case key[0] == keyFile:
 		_, err := parseChunk(key, value)
 		return err
@@ -158,16 +158,6 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 		return fmt.Errorf("log has index %d where %d is expected", entry.GetIndex(), expected)
 	}
 	return nil
-}
-
-// parsePart accepts the longer key of a slide's part in format version 2.
-func parsePart(key, value []byte) floor.Part {
-	id := floor.PartID(binary.BigEndian.Uint32(key[2:]))
-	if len(key) == 10 {
-		id |= floor.PartID(binary.BigEndian.Uint32(key[6:])) << 32
-	}
-	dataSize := len(value) - partIndexSize
-	return floor.Part{ID: id, Index: binary.BigEndian.Uint64(value[dataSize:]), Data: slices.Clone(value[:dataSize])}
 }
 
 // upgradeLogs rewrites the shards' parts of an older format, in the write that sets the header.
@@ -234,15 +224,6 @@ func (s *storage) deleteKeys(id floor.Group, kinds ...byte) {
 
 func (s *storage) deleteLossFlag(id floor.Group) {
 	s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
-}
-
-func newPartKey(id floor.Group, part floor.PartID) []byte {
-	return binary.BigEndian.AppendUint32([]byte{keyPart, byte(id)}, uint32(part))
-}
-
-// putPart takes ownership of part.Data.
-func (s *storage) putPart(id floor.Group, part *floor.Part) {
-	s.mutations = append(s.mutations, Mutation{Key: newPartKey(id, part.ID), Value: binary.BigEndian.AppendUint64(part.Data, part.Index)})
 }
 
 func (s *storage) putSnapshot(id floor.Group, snapshot *raftpb.Snapshot) {

@@ -173,8 +173,6 @@ func (g *group) decodeResponse(body []byte, response *partResponse) (parts []sta
 	shard, isShard := g.machine.(shardMachine)
 	for i := 0; err == nil && i < len(response.Parts); i++ {
 		part := &response.Parts[i]
-		// The storage appends the part's index.
-		part.Data = slices.Grow(part.Data, partIndexSize)
 		install := func() (bool, error) { return g.machine.RestorePart(part) }
 		if isShard {
 			var installDecoded func() bool
