@@ -73,7 +73,8 @@ func (a *audit) auditStamps() {
 		}
 		final := record.getStamp()
 		_, isInherited := a.findStampEpoch(index)
-		a.evaluateEvent(metricStamps, index, final == 0 || final < previous || record.Event != nil && record.Event.Stamp > final && !isInherited ||
+		a.evaluateEvent(metricStamps, index, final == 0 || final < previous ||
+			record.Event != nil && record.Event.Stamp > final && !isInherited ||
 			slices.ContainsFunc(record.Acknowledgements, func(other acknowledgement) bool { return other.Stamp != final }))
 		a.evaluateEvent(metricLateEvents, index, displayed != 0 && displayed >= final && !isInherited)
 		previous = max(previous, final)

@@ -32,8 +32,12 @@ func TestDelayFromAPauseCountsOnlyUntilItIsRemoved(t *testing.T) {
 		script   voiceScript
 		expected uint64
 	}{
-		"within the deadline, before a stall": {voiceScript{pause: [2]int{90, 99}, getDelay: addStall(riseInPause, 100, 400*millisecond)}, 20},
-		"while recovering from a stall":       {voiceScript{pause: [2]int{130, 131}, getDelay: addStall(stallInSpeech, 130, 44*millisecond)}, 23},
+		"within the deadline, before a stall": {
+			voiceScript{pause: [2]int{90, 99}, getDelay: addStall(riseInPause, 100, 400*millisecond)}, 20,
+		},
+		"while recovering from a stall": {
+			voiceScript{pause: [2]int{130, 131}, getDelay: addStall(stallInSpeech, 130, 44*millisecond)}, 23,
+		},
 	} {
 		test.script.link = badLink
 		if failed := evaluateVoices(teacherListener, test.script)[metricStageAudio].Failed; failed != test.expected {
@@ -47,7 +51,9 @@ func TestDriftLeavesAVoiceOutOnlyFromAnExcusedStallUntilItHasRecovered(t *testin
 		"a blackout that the delay covers": {
 			link: Link{Uplink: makeOutage(3.02, 3.06)}, getDelay: addStall(getSteadyDelay, 100, 400*millisecond),
 		},
-		"a second stall after recovering": {link: stalledLink, getDelay: addStall(addStall(getSteadyDelay, 100, 400*millisecond), 203, 160*millisecond)},
+		"a second stall after recovering": {
+			link: stalledLink, getDelay: addStall(addStall(getSteadyDelay, 100, 400*millisecond), 203, 160*millisecond),
+		},
 	} {
 		m := evaluateVoices(RecorderConfig{}, voiceScript{getDelay: getSteadyDelay}, script)[metricVoiceDrift]
 		if m.Durations.countAbove(125) == 0 {

@@ -226,7 +226,8 @@ func (r *Recorder) evaluateUnansweredRequests(now timeline.Instant) {
 		}
 		if request.isFirstTap {
 			start := r.getTapStart(request.time, now)
-			if now.Sub(start) > deliveryTimeout && r.findQuorumLoss(interval{now.Add(-deliveryTimeout), now}) == nil && !r.leavesDuringFault() {
+			if now.Sub(start) > deliveryTimeout && r.findQuorumLoss(interval{now.Add(-deliveryTimeout), now}) == nil &&
+				!r.leavesDuringFault() {
 				r.addVerdict(metricHandErrors, request.time, excuseIf(r.config.Link.isRequestExcused(start, now.Sub(start))))
 			}
 			r.evaluateTap(request, now, false)
