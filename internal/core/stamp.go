@@ -34,18 +34,12 @@ type stampingState struct {
 }
 
 // getEpoch returns the newest epoch that this core knows of.
-func (h *hostedClass) getEpoch() class.EventIndex {
-	head, _ := h.stamping.sequencer.GetHead()
-	return head.Epoch.Index
-}
+func (h *hostedClass) getEpoch() class.EventIndex { return h.stamping.sequencer.Head.Epoch.Index }
 
 // getTeacherTime returns the time of the newest watermark that a teacher has sent to any core that this one hears, or 0.
 func (h *hostedClass) getTeacherTime() timeline.ClassTime { return h.stamping.teacherTime }
 
-func (h *hostedClass) getWatermark() wire.Watermark {
-	stamps, _ := h.stamping.sequencer.GetStamps()
-	return stamps.Watermark
-}
+func (h *hostedClass) getWatermark() wire.Watermark { return h.stamping.sequencer.Stamps.Watermark }
 
 // handleCommittedEvent receives floor control's events, in order.
 func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Event) {
@@ -83,7 +77,7 @@ func (h *hostedClass) HandleStamps(now timeline.Instant, sender *fanout.Subscrib
 	if stamps.Epoch == 0 || stamps.Epoch > h.getEpoch() || isInFuture || !h.stamping.sequencer.AddStamps(stamps) {
 		return
 	}
-	if head, _ := h.stamping.sequencer.GetHead(); head.Epoch.IsHeldByTeacher() {
+	if h.stamping.sequencer.Head.Epoch.IsHeldByTeacher() {
 		h.stamping.teacherTime = stamps.Watermark.Time
 	}
 }
@@ -96,8 +90,13 @@ func (h *hostedClass) sendClaim(now timeline.Instant, claim floor.EpochClaim) {
 // advanceStamping runs once the class clock is set.
 func (h *hostedClass) advanceStamping(now timeline.Instant) {
 	s, classNow := &h.stamping, h.upstream.Clock.GetClassTime(now)
+	if s.stamper != nil {
+		s.stamper.HandleHead(&s.sequencer.Head)
+		s.stamper.Advance(classNow)
+		s.sequencer.AddStamps(&s.stamper.Stamps)
+	}
 	reportAt := now.Add(reportDelay)
-	if h.stampAsHolder(classNow) || h.findTeacher() != nil {
+	if s.stamper != nil && s.stamper.IsHolder(classNow) || h.findTeacher() != nil {
 		reportAt = now
 	}
 	h.forwardStampedEvents(now)
@@ -109,20 +108,6 @@ func (h *hostedClass) advanceStamping(now timeline.Instant) {
 	h.core.floor.SetHolderTime(h.route.ID, h.getWatermark().Time)
 	h.claimEpochIfNeeded(now, classNow)
 	h.sendStampingState(now)
-}
-
-// stampAsHolder reports whether this core holds the epoch.
-func (h *hostedClass) stampAsHolder(classNow timeline.ClassTime) bool {
-	s := &h.stamping
-	if s.stamper == nil {
-		return false
-	}
-	head, _ := s.sequencer.GetHead()
-	s.stamper.HandleHead(head)
-	s.stamper.Advance(classNow)
-	stamps, _ := s.stamper.GetStamps()
-	s.sequencer.AddStamps(stamps)
-	return s.stamper.IsHolder(classNow)
 }
 
 func (h *hostedClass) forwardStampedEvents(now timeline.Instant) {
@@ -158,15 +143,14 @@ func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline
 // sendStampingState gives the head to the teachers, and the head and the stamps to the peers. So any path through the
 // cores connects the holder with floor control.
 func (h *hostedClass) sendStampingState(now timeline.Instant) {
-	head, headVersion := h.stamping.sequencer.GetHead()
-	stamps, stampsVersion := h.stamping.sequencer.GetStamps()
+	s := &h.stamping.sequencer
 	for _, p := range h.teachers {
-		if p.headSender.Send(now, &p.Session, p.carriesMedia(), headVersion, func() []byte { return wire.AppendHead(nil, head) }) {
+		if p.headSender.Send(now, &p.Session, p.carriesMedia(), s.HeadVersion, func() []byte { return wire.AppendHead(nil, &s.Head) }) {
 			h.core.server.Wake(now, p.Subscriber)
 		}
 	}
 	for _, p := range h.peers {
-		p.SendHead(now, headVersion, head)
-		p.SendStamps(now, true, stampsVersion, stamps)
+		p.SendHead(now, s.HeadVersion, &s.Head)
+		p.SendStamps(now, true, s.StampsVersion, &s.Stamps)
 	}
 }

@@ -23,9 +23,8 @@ func (h *hostedClass) findTeacher() *person {
 // dismissReplacedTeachers ends each session of a teacher that has lost the epoch to another. A client does so by
 // itself too, wherever it learns of that.
 func (h *hostedClass) dismissReplacedTeachers(now timeline.Instant) {
-	head, _ := h.stamping.sequencer.GetHead()
 	for _, p := range h.teachers {
-		if p.Identity.Session == head.Epoch.Teacher {
+		if p.Identity.Session == h.stamping.sequencer.Head.Epoch.Teacher {
 			p.hasHeldEpoch = true
 		} else if p.hasHeldEpoch {
 			h.core.server.Dismiss(now, p.Subscriber, wire.DismissalReplaced)

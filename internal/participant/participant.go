@@ -32,8 +32,9 @@ type Participant struct {
 	// Until networkDueAt, a viewer's Advance may only play. Any input resets it to 0. networkPolledAt is the
 	// last Advance that did more.
 	networkDueAt, networkPolledAt timeline.Instant
-	// stamper is nil for all but a teacher.
-	stamper *stamping.Stamper
+	// stamper is nil for all but a teacher, whose first Advance was at startedAt.
+	stamper   *stamping.Stamper
+	startedAt timeline.Instant
 	// publisher is nil until the first frame.
 	publisher *publisher
 

@@ -15,16 +15,19 @@ func (p *Participant) newStamper() *stamping.Stamper {
 
 // advanceStamping stamps the new events and tells every core.
 func (p *Participant) advanceStamping(now timeline.Instant) {
-	if p.stamper.IsReplaced() {
-		p.dismissal = wire.DismissalReplaced
-		return
+	if p.startedAt == 0 {
+		p.startedAt = now
 	}
 	if !p.upstream.Clock.IsSet() {
 		return
 	}
+	p.stamper.JoinedAt = p.upstream.Clock.GetClassTime(p.startedAt)
+	if p.stamper.IsReplaced() {
+		p.dismissal = wire.DismissalReplaced
+		return
+	}
 	p.stamper.Advance(p.upstream.Clock.GetClassTime(now))
-	stamps, version := p.stamper.GetStamps()
 	for _, source := range p.routes.getCoreSources() {
-		source.SendStamps(now, source == p.routes.getPrimaryCore(), version, stamps)
+		source.SendStamps(now, source == p.routes.getPrimaryCore(), p.stamper.Version, &p.stamper.Stamps)
 	}
 }

@@ -29,43 +29,35 @@ type waitingEvent struct {
 
 // Sequencer is a core's part: it follows the head of the log, and joins committed events with the holder's stamps.
 type Sequencer struct {
-	head wire.Head
-	// stamps is the newest state of any holder.
-	stamps wire.Stamps
-	// The versions count the changes of head and of stamps. headVersion is 0 until there is a head.
-	headVersion, stampsVersion uint32
+	// Head is the head of the log, and Stamps the newest state of any holder. Only the methods change them. The
+	// versions count those changes, so HeadVersion is 0 while the head is unknown.
+	Head                       wire.Head
+	Stamps                     wire.Stamps
+	HeadVersion, StampsVersion uint32
 	// reportedIndex is the last event whose stamp TakeReports has returned, or floor control has given.
 	reportedIndex class.EventIndex
 	waiting       ring.Queue[waitingEvent]
 	hasEnded      bool
 }
 
-// GetHead returns the head of the log, and a number that changes with it and is 0 while the head is unknown.
-func (s *Sequencer) GetHead() (head *wire.Head, version uint32) { return &s.head, s.headVersion }
-
-// GetStamps returns the newest state of any holder, and a number that changes with it.
-func (s *Sequencer) GetStamps() (stamps *wire.Stamps, version uint32) {
-	return &s.stamps, s.stampsVersion
-}
-
 // AddHead merges a peer's head.
 func (s *Sequencer) AddHead(head *wire.Head) {
-	if head.Index <= s.head.Index && s.headVersion != 0 {
+	if head.Index <= s.Head.Index && s.HeadVersion != 0 {
 		return
 	}
-	if head.Epoch.Index > s.head.Epoch.Index {
+	if head.Epoch.Index > s.Head.Epoch.Index {
 		s.AddStamps(new(getFirstStamps(&head.Epoch)))
 		s.reportedIndex = head.Epoch.Index
 	}
-	finalIndex := s.head.FinalIndex
-	s.head = *head
+	finalIndex := s.Head.FinalIndex
+	s.Head = *head
 	s.SetFinalIndex(finalIndex)
-	s.headVersion++
+	s.HeadVersion++
 }
 
 // SetFinalIndex records that the events through index have final stamps. The next head carries it.
 func (s *Sequencer) SetFinalIndex(index class.EventIndex) {
-	s.head.FinalIndex = max(s.head.FinalIndex, index)
+	s.Head.FinalIndex = max(s.Head.FinalIndex, index)
 }
 
 // AddSnapshot merges the header of a snapshot.
@@ -76,7 +68,7 @@ func (s *Sequencer) AddSnapshot(header *class.State) {
 
 // AddEvent merges the next event from floor control or from the peers. One without a stamp waits for TakeEvent.
 func (s *Sequencer) AddEvent(now timeline.Instant, event *class.Event) {
-	if head := s.head; event.Index == head.Index+1 {
+	if head := s.Head; event.Index == head.Index+1 {
 		head.Index = event.Index
 		head.Epoch.Apply(event)
 		if event.Kind.EndsGrant() {
@@ -92,12 +84,12 @@ func (s *Sequencer) AddEvent(now timeline.Instant, event *class.Event) {
 
 // AddStamps merges the state of a holder, and reports whether it is the newest.
 func (s *Sequencer) AddStamps(stamps *wire.Stamps) bool {
-	known := &s.stamps
+	known := &s.Stamps
 	order := cmp.Or(cmp.Compare(stamps.Epoch, known.Epoch), cmp.Compare(stamps.GetIndex(), known.GetIndex()),
 		cmp.Compare(stamps.Watermark.Time, known.Watermark.Time))
 	if order > 0 {
 		*known = wire.Stamps{Epoch: stamps.Epoch, Watermark: stamps.Watermark, FinalIndex: stamps.FinalIndex, Recent: slices.Clone(stamps.Recent)}
-		s.stampsVersion++
+		s.StampsVersion++
 	}
 	return order > 0
 }
@@ -107,12 +99,12 @@ func (s *Sequencer) TakeEvent(next class.EventIndex) *class.Event {
 	for s.waiting.Len() > 0 && s.waiting.Front().event.Index < next {
 		s.waiting.Pop()
 	}
-	index := slices.IndexFunc(s.stamps.Recent, func(stamp wire.Stamp) bool { return stamp.Index >= next })
-	if index < 0 || next <= s.stamps.FinalIndex || !s.IsWaitingFor(next) {
+	index := slices.IndexFunc(s.Stamps.Recent, func(stamp wire.Stamp) bool { return stamp.Index >= next })
+	if index < 0 || next <= s.Stamps.FinalIndex || !s.IsWaitingFor(next) {
 		return nil
 	}
 	event := s.waiting.Front().event
-	event.Stamp = s.stamps.Recent[index].Time
+	event.Stamp = s.Stamps.Recent[index].Time
 	s.waiting.Pop()
 	return &event
 }
@@ -124,7 +116,7 @@ func (s *Sequencer) IsWaitingFor(index class.EventIndex) bool {
 
 // IsReleasing reports whether an event that frees slot waits for its stamp.
 func (s *Sequencer) IsReleasing(slot class.Slot) bool {
-	for index := s.waiting.Start(); index != s.waiting.End() && s.waiting.At(index).event.Index <= s.head.LastRelease; index++ {
+	for index := s.waiting.Start(); index != s.waiting.End() && s.waiting.At(index).event.Index <= s.Head.LastRelease; index++ {
 		if event := &s.waiting.At(index).event; event.Kind == class.EventRelease && event.Slot == slot {
 			return true
 		}
@@ -134,11 +126,11 @@ func (s *Sequencer) IsReleasing(slot class.Slot) bool {
 
 // TakeReports calls report once for each new stamp of the current epoch, which is that of the events after previous.
 func (s *Sequencer) TakeReports(report func(epoch, previous class.EventIndex, stamp wire.Stamp)) {
-	previous := s.stamps.FinalIndex
-	for _, stamp := range s.stamps.Recent {
-		if s.stamps.Epoch == s.head.Epoch.Index && stamp.Index > s.reportedIndex && stamp.Index <= s.head.Index {
+	previous := s.Stamps.FinalIndex
+	for _, stamp := range s.Stamps.Recent {
+		if s.Stamps.Epoch == s.Head.Epoch.Index && stamp.Index > s.reportedIndex && stamp.Index <= s.Head.Index {
 			s.reportedIndex = stamp.Index
-			report(s.stamps.Epoch, previous, stamp)
+			report(s.Stamps.Epoch, previous, stamp)
 		}
 		previous = stamp.Index
 	}
@@ -146,13 +138,13 @@ func (s *Sequencer) TakeReports(report func(epoch, previous class.EventIndex, st
 
 // NeedsHolder reports whether a core should claim the epoch. heardAt is when other cores last heard the holder.
 func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline.ClassTime, hasSpeakers bool) bool {
-	silence := classNow.Sub(max(s.stamps.Watermark.Time, heardAt))
+	silence := classNow.Sub(max(s.Stamps.Watermark.Time, heardAt))
 	switch {
 	case s.waiting.Len() > 0:
 		return silence > holderTimeout || now.Sub(s.waiting.Front().receivedAt) > holderTimeout
 	case hasSpeakers:
 		return silence > holderTimeout
 	default:
-		return silence > absenceTimeout && s.head.Epoch.IsHeldByTeacher() && !s.hasEnded
+		return silence > absenceTimeout && s.Head.Epoch.IsHeldByTeacher() && !s.hasEnded
 	}
 }

@@ -37,13 +37,14 @@ type Stamper struct {
 	// head is the newest that any core has sent, valid if hasHead is set.
 	head    wire.Head
 	hasHead bool
-	// firstTeacher is the last teacher to hold an epoch before this session. wasTeacher is set once this session has.
-	firstTeacher uint64
-	wasTeacher   bool
+	// wasTeacher is set once this session has had an epoch.
+	wasTeacher bool
+	// JoinedAt is the class time at which a teacher's session started. Set it before Advance.
+	JoinedAt timeline.ClassTime
 
-	// stamps is the state of the last epoch held. version counts its changes.
-	stamps  wire.Stamps
-	version uint32
+	// Stamps is the state to send to the cores: that of the last epoch held, and the claim. Version counts its changes.
+	Stamps  wire.Stamps
+	Version uint32
 	// nextStamp is after every frame, and not before any watermark or stamp, of that epoch.
 	nextStamp timeline.ClassTime
 	renewedAt timeline.ClassTime
@@ -54,50 +55,44 @@ func NewStamper(id uint64, store Store) *Stamper { return &Stamper{id: id, store
 
 // HandleHead records head if it is the newest.
 func (s *Stamper) HandleHead(head *wire.Head) {
-	if !s.hasHead {
-		s.hasHead, s.firstTeacher = true, head.Epoch.Teacher
-	}
-	if head.Index > s.head.Index {
-		s.head, s.wasTeacher = *head, s.wasTeacher || head.Epoch.Teacher == s.id
+	if head.Index >= s.head.Index {
+		s.head, s.hasHead, s.wasTeacher = *head, true, s.wasTeacher || head.Epoch.Teacher == s.id
 	}
 }
 
 // IsReplaced reports whether another session of a teacher has taken over from this one. The log decides that. Only
-// between two sessions that wait for their first epoch at once does the higher number win.
+// against an epoch that opened while this session waited for its first does the higher number win.
 func (s *Stamper) IsReplaced() bool {
-	teacher := s.head.Epoch.Teacher
-	return teacher != s.id && (s.wasTeacher || teacher != s.firstTeacher && teacher > s.id)
+	epoch := &s.head.Epoch
+	return epoch.Teacher != s.id && (s.wasTeacher || epoch.IsHeldByTeacher() && epoch.Teacher > s.id && epoch.Stamp > s.JoinedAt)
 }
 
 // IsHolder reports whether the epoch is this stamper's. It is not after a step back of the class clock, which
 // would put its stamps in the future.
 func (s *Stamper) IsHolder(classNow timeline.ClassTime) bool {
-	return s.stamps.Epoch != 0 && s.stamps.Epoch == s.head.Epoch.Index && s.stamps.Watermark.Time.Sub(classNow) < timeline.StepThreshold
+	return s.Stamps.Epoch != 0 && s.Stamps.Epoch == s.head.Epoch.Index && s.Stamps.Watermark.Time.Sub(classNow) < timeline.StepThreshold
 }
-
-// GetStamps returns the state to send to the cores, and a number that changes with it.
-func (s *Stamper) GetStamps() (stamps *wire.Stamps, version uint32) { return &s.stamps, s.version }
 
 // Advance stamps the new events, and renews the watermark or the claim when that is due.
 func (s *Stamper) Advance(classNow timeline.ClassTime) {
 	if !s.hasHead {
 		return
 	}
-	epoch, index, isDue := &s.head.Epoch, s.stamps.GetIndex(), classNow.Sub(s.renewedAt).Abs() >= watermarkInterval
-	if epoch.Holder == s.id && epoch.Index > s.stamps.Epoch {
-		s.stamps, s.nextStamp = getFirstStamps(epoch), epoch.Stamp
-		s.stamps.Watermark.Time = min(epoch.Stamp, classNow)
-	} else if s.stamps.Epoch == 0 && isDue && s.store != nil {
+	epoch, index, isDue := &s.head.Epoch, s.Stamps.GetIndex(), classNow.Sub(s.renewedAt).Abs() >= watermarkInterval
+	if epoch.Holder == s.id && epoch.Index > s.Stamps.Epoch {
+		s.Stamps, s.nextStamp = getFirstStamps(epoch), epoch.Stamp
+		s.Stamps.Watermark.Time = min(epoch.Stamp, classNow)
+	} else if s.Stamps.Epoch == 0 && isDue && s.store != nil {
 		s.resumeEpoch(classNow)
 	}
 	isHolder := s.IsHolder(classNow)
 	isClaiming := (!isHolder || epoch.Holder != s.id) && !s.IsReplaced()
-	hasNews := isHolder && s.head.Index > index || isClaiming && (!s.stamps.IsClaiming || s.stamps.PreviousEpoch != epoch.Index)
+	hasNews := isHolder && s.head.Index > index || isClaiming && (!s.Stamps.IsClaiming || s.Stamps.PreviousEpoch != epoch.Index)
 	if !hasNews && !isDue {
 		return
 	}
-	s.stamps.IsClaiming, s.stamps.PreviousEpoch, s.renewedAt = isClaiming, epoch.Index, classNow
-	s.version++
+	s.Stamps.IsClaiming, s.Stamps.PreviousEpoch, s.renewedAt = isClaiming, epoch.Index, classNow
+	s.Version++
 	if isHolder {
 		s.stampHead(classNow)
 	}
@@ -112,7 +107,7 @@ func getFirstStamps(epoch *class.Epoch) wire.Stamps {
 }
 
 func (s *Stamper) stampHead(classNow timeline.ClassTime) {
-	stamps := &s.stamps
+	stamps := &s.Stamps
 	stamps.Watermark = wire.Watermark{Time: max(stamps.Watermark.Time, classNow), Mark: max(stamps.Watermark.Mark, s.head.LastRelease)}
 	s.nextStamp = max(s.nextStamp, stamps.Watermark.Time)
 	if s.head.Index > stamps.GetIndex() {
@@ -141,14 +136,14 @@ func (s *Stamper) resumeEpoch(classNow timeline.ClassTime) {
 	savedAt := saved.Stamps.Watermark.Time
 	if reader.Err() == nil && holder == s.head.Epoch.Holder && saved.Stamps.Epoch == s.head.Epoch.Index && classNow.Sub(savedAt) < maxResumeAge {
 		// MarkFrame keeps every frame, and so every stamp, within this time of the saved watermark.
-		s.stamps, s.nextStamp = saved.Stamps, max(savedAt.Add(watermarkInterval+MaxCaptureLead)+1, s.head.Epoch.Stamp)
+		s.Stamps, s.nextStamp = saved.Stamps, max(savedAt.Add(watermarkInterval+MaxCaptureLead)+1, s.head.Epoch.Stamp)
 	}
 }
 
 // MarkFrame returns the mark of a video frame that is about to be sent. No client shows a frame with the mark 0.
 func (s *Stamper) MarkFrame(classNow, capture timeline.ClassTime) class.EventIndex {
 	s.Advance(classNow)
-	recent := s.stamps.Recent
+	recent := s.Stamps.Recent
 	if len(recent) == 0 || capture.Sub(classNow) > MaxCaptureLead {
 		return 0
 	}

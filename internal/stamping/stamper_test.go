@@ -25,7 +25,7 @@ func newHead(index class.EventIndex, session uint64) *wire.Head {
 
 func decodeStamps(t *testing.T, stamper *Stamper) *wire.Stamps {
 	t.Helper()
-	stamps, _ := stamper.GetStamps()
+	stamps := &stamper.Stamps
 	var chunk wire.Chunk
 	reader := codec.NewReader(wire.AppendStamps(nil, stamps))
 	if wire.ReadChunk(&reader, &chunk); reader.Err() != nil {
@@ -92,6 +92,7 @@ func TestOnlyARecentStateOfTheCurrentEpochIsResumed(t *testing.T) {
 		first, second := NewStamper(7, store), NewStamper(8, store)
 		first.HandleHead(newHead(3, 7))
 		first.Advance(start)
+		second.JoinedAt = start + 1
 		second.HandleHead(testCase.head)
 		second.Advance(start.Add(testCase.age))
 		if stamps := decodeStamps(t, second); second.IsHolder(start.Add(testCase.age)) != testCase.expected || !stamps.IsClaiming {
@@ -105,17 +106,19 @@ func TestLogDecidesWhichSessionIsReplaced(t *testing.T) {
 	coreHead.Epoch.Holder = 1 << 40
 	for name, testCase := range map[string]struct {
 		heads    []*wire.Head
+		joinedAt timeline.ClassTime
 		expected bool
 	}{
-		"a higher number from before the join":      {[]*wire.Head{newHead(1, 9)}, false},
-		"a core after that session":                 {[]*wire.Head{newHead(1, 9), coreHead}, false},
-		"a lower number after this session's epoch": {[]*wire.Head{newHead(1, 5), newHead(2, 2)}, true},
-		"a core after a session that was not seen":  {[]*wire.Head{newHead(1, 5), coreHead}, true},
-		"a lower number that waited too":            {[]*wire.Head{newHead(1, 1), newHead(2, 2)}, false},
-		"a higher number that waited too":           {[]*wire.Head{newHead(1, 1), newHead(2, 9)}, true},
-		"an earlier epoch from a core that lags":    {[]*wire.Head{newHead(2, 5), newHead(1, 9)}, false},
+		"a higher number from before the join":      {[]*wire.Head{newHead(1, 9)}, start + 1, false},
+		"a core after that session":                 {[]*wire.Head{coreHead}, start - 1, false},
+		"a lower number after this session's epoch": {[]*wire.Head{newHead(1, 5), newHead(2, 2)}, start - 1, true},
+		"a core after a session that was not seen":  {[]*wire.Head{newHead(1, 5), coreHead}, start - 1, true},
+		"a lower number that waited too":            {[]*wire.Head{newHead(2, 2)}, start - 1, false},
+		"a higher number that waited too":           {[]*wire.Head{newHead(2, 9)}, start - 1, true},
+		"an earlier epoch from a core that lags":    {[]*wire.Head{newHead(2, 5), newHead(1, 9)}, start - 1, false},
 	} {
 		stamper := NewStamper(5, nil)
+		stamper.JoinedAt = testCase.joinedAt
 		for _, head := range testCase.heads {
 			stamper.HandleHead(head)
 		}

@@ -2,6 +2,7 @@
 
 import type { ModuleEvent, ParticipantConfig } from "../shared/messages";
 import type { FloorRequest, VideoPreference } from "../shared/types";
+import { EpochStore } from "./epoch-store";
 import { createWasiImports } from "./wasi";
 
 /** What the module calls. Implementations must not call back into the Participant. */
@@ -54,6 +55,7 @@ interface Exports {
   setRole(...role: Span): void;
   setPerson(session: bigint, ...userAndName: [...Span, ...Span]): void;
   addRelay(node: number, domain: number): void;
+  useEpochStore(): void;
   start(layerCount: number, students: boolean): void;
   advance(now: number): number;
   handleOpen(now: number, connectionId: number): void;
@@ -117,6 +119,7 @@ export class Participant {
     const getBuffer = () => this.#exports.memory.buffer;
     const copyBytes = (pointer: number, size: number) => getBuffer().slice(pointer, pointer + size);
     const readText = (pointer: number, size: number) => decoder.decode(new Uint8Array(getBuffer(), pointer, size));
+    const epochStore = new EpochStore();
     const instance = new WebAssembly.Instance(module, {
       wasi_snapshot_preview1: createWasiImports(getBuffer),
       classroom: {
@@ -130,6 +133,8 @@ export class Participant {
           frame.payload = new Uint8Array(copyBytes(...payload));
           host.emit(frame);
         },
+        loadEpochState: (...buffer: Span) => epochStore.load(new Uint8Array(getBuffer(), ...buffer)),
+        saveEpochState: (...state: Span) => epochStore.save(new Uint8Array(getBuffer(), ...state)),
         setError: (...message: Span) => {
           this.#lastError = readText(...message);
         },
@@ -150,6 +155,10 @@ export class Participant {
     wasm.setRole(...this.#writeBytes(encoder.encode(config.role)));
     wasm.setPerson(BigInt(config.session), ...this.#writeTextPair(config.user, config.name));
     for (const { node, domain } of config.relays) wasm.addRelay(node, domain);
+    if (config.role === "teacher") {
+      void epochStore.open();
+      wasm.useEpochStore();
+    }
     wasm.start(config.video.layerCount, config.video.students);
   }
 
