@@ -54,7 +54,10 @@ func (c *endedClassesCommand) Run(ctx context.Context, parent *classCommand) err
 		rows := []string{"NAME\tID\tCREATED\tENDED\tDELETED"}
 		for _, ended := range page.Classes {
 			created := formatInstant(time.Unix(int64(ended.StartUnixSeconds), 0))
-			rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%t", ended.Name, ended.ID, created, formatInstant(ended.EndedAt), ended.IsDeleted))
+			rows = append(
+				rows,
+				fmt.Sprintf("%s\t%d\t%s\t%s\t%t", ended.Name, ended.ID, created, formatInstant(ended.EndedAt), ended.IsDeleted),
+			)
 		}
 		if page.NextBefore != 0 {
 			rows = append(rows, fmt.Sprint("The next page is --before ", page.NextBefore))

@@ -46,7 +46,8 @@ func TestAuditNamesEachActorAndEndedClassesAreListedByPages(t *testing.T) {
 	}
 	requireOutput(t, cluster, "class audit daily --id 2", `create +registrar +admin`)
 	first := requireValue(admin.ListEndedClasses(ctx, "", 0))
-	if len(first.Classes) != floor.EndedPageLength || first.Classes[0].ID != floor.EndedPageLength+1 || first.Classes[0].EndedAt.Before(startedAt) {
+	if len(first.Classes) != floor.EndedPageLength || first.Classes[0].ID != floor.EndedPageLength+1 ||
+		first.Classes[0].EndedAt.Before(startedAt) {
 		t.Fatalf("the first page has %d classes, from %+v", len(first.Classes), first.Classes[0])
 	}
 	last := requireValue(admin.ListEndedClasses(ctx, "", first.NextBefore))

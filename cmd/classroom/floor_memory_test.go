@@ -13,8 +13,10 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -129,7 +131,12 @@ func (c *cappedCluster) drawStrokes(ctx context.Context, running api.Class) erro
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(32)
 	for id := uint64(1); id <= fullStrokeCount && ctx.Err() == nil; id++ {
-		draw := client.BoardOperation{Kind: client.BoardDraw, Page: uint16(id / 200), StrokeID: id, Points: make([]client.Point, fullStrokeLength)}
+		draw := client.BoardOperation{
+			Kind:     client.BoardDraw,
+			Page:     uint16(id / 200),
+			StrokeID: id,
+			Points:   make([]client.Point, fullStrokeLength),
+		}
 		for index := range draw.Points {
 			draw.Points[index] = client.Point{X: uint16(rand.Uint32()), Y: uint16(rand.Uint32()), Pressure: uint8(rand.Uint32())}
 		}
@@ -174,7 +181,12 @@ func (c *cappedCluster) recordStudents(classes []api.Class) {
 	for _, running := range classes {
 		for index := range fullStudentCount {
 			user := class.UserID(fmt.Sprintf("%016x-%019d", rand.Uint64(), index))
-			student := link.Identity{Class: running.GetRoute(), User: user, Name: fmt.Sprint("Дилноза Рахимова ", index), Session: rand.Uint64()}
+			student := link.Identity{
+				Class:   running.GetRoute(),
+				User:    user,
+				Name:    fmt.Sprint("Дилноза Рахимова ", index),
+				Session: rand.Uint64(),
+			}
 			relay.StartVisit(udp.Now(), link.ConnID(index), &student, &clock)
 		}
 	}
@@ -199,7 +211,9 @@ func TestFullClassesUnderAMemoryCap(t *testing.T) {
 	c, start := startCappedCluster(t), time.Now()
 	classes := make([]api.Class, *fullClassCount)
 	for index := range classes {
-		classes[index] = requireValue(c.GetAdminClient().CreateClass(t.Context(), api.CreateClassRequest{Name: fmt.Sprint("class ", index)}))
+		classes[index] = requireValue(
+			c.GetAdminClient().CreateClass(t.Context(), api.CreateClassRequest{Name: fmt.Sprint("class ", index)}),
+		)
 	}
 	c.recordStudents(classes)
 	c.logMemory("students", start)
@@ -218,8 +232,20 @@ func TestFullClassesUnderAMemoryCap(t *testing.T) {
 		requireSuccess(t, errors.Join(c.StartNode(node.ID), c.WaitUntilReady(t.Context(), node.ID)))
 		c.logMemory(phase, start)
 	}
+	start = time.Now()
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	backup := exec.CommandContext(t.Context(), binaryPath, "replica", "backup", floors[1].Name, backupPath, "--config", c.ConfigPath)
+	if output, err := backup.CombinedOutput(); err != nil {
+		t.Fatalf("backup: %v\n%s", err, output)
+	}
+	usage, _ := backup.ProcessState.SysUsage().(*syscall.Rusage)
+	c.logMemory(fmt.Sprintf("backup of %d MiB in %d MiB", requireValue(os.Stat(backupPath)).Size()>>20, usage.Maxrss>>10), start)
 	for _, running := range classes {
-		if report := requireValue(c.GetAdminClient().GetAttendance(t.Context(), running.Name, 0)); len(report.Students) != fullStudentCount {
+		if report := requireValue(
+			c.GetAdminClient().GetAttendance(t.Context(), running.Name, 0),
+		); len(
+			report.Students,
+		) != fullStudentCount {
 			t.Errorf("%s has %d students, expected %d", running.Name, len(report.Students), fullStudentCount)
 		}
 	}

@@ -60,7 +60,16 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 	if _, err := io.WriteString(output, byteOrderMark); err != nil {
 		return err
 	}
-	header := []string{"User", "Name", "First joined (UTC)", "Last seen (UTC)", a.getAttendedHeader(), "Questions asked", "Score", "Quizzes"}
+	header := []string{
+		"User",
+		"Name",
+		"First joined (UTC)",
+		"Last seen (UTC)",
+		a.getAttendedHeader(),
+		"Questions asked",
+		"Score",
+		"Quizzes",
+	}
 	for index, quiz := range a.Quizzes {
 		text := strings.Join(strings.Fields(quiz.Text), " ")
 		header = append(header, escapeCell("Quiz "+strconv.Itoa(index+1)+" (correct: "+formatOption(quiz.Correct)+"): "+text))
@@ -68,8 +77,16 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 	rows := [][]string{header}
 	for _, student := range a.Students {
 		row := []string{
-			escapeCell(string(student.User)), escapeCell(student.Name), formatTime(student.FirstJoined), formatTime(student.LastSeen),
-			strconv.Itoa(student.AttendedSeconds), strconv.Itoa(student.QuestionCount), strconv.Itoa(student.Score), strconv.Itoa(len(a.Quizzes)),
+			escapeCell(string(student.User)),
+			escapeCell(student.Name),
+			formatTime(student.FirstJoined),
+			formatTime(student.LastSeen),
+			strconv.Itoa(
+				student.AttendedSeconds,
+			),
+			strconv.Itoa(student.QuestionCount),
+			strconv.Itoa(student.Score),
+			strconv.Itoa(len(a.Quizzes)),
 		}
 		for _, answer := range student.Answers {
 			row = append(row, formatOption(answer))

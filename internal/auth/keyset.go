@@ -54,7 +54,8 @@ func startKeySet(ctx context.Context, url string, logger *slog.Logger) (*keySet,
 	s := &keySet{url: url, logger: logger, storage: jwkset.NewMemoryStorage(), wake: make(chan struct{}, 1)}
 	s.next = &keySetFetch{done: make(chan struct{})}
 	var err error
-	if s.selector, err = keyfunc.New(keyfunc.Options{Ctx: ctx, Storage: s.storage}); err != nil {
+	s.selector, err = keyfunc.New(keyfunc.Options{Ctx: ctx, Storage: s.storage})
+	if err != nil {
 		return nil, err
 	}
 	s.runFetch(ctx)

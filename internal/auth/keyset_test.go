@@ -40,7 +40,11 @@ func startProvider(t *testing.T, keys ...string) *testProvider {
 		fmt.Fprint(w, p.body.Load())
 	}))
 	t.Cleanup(server.Close)
-	if err := p.SetProvider(t.Context(), Provider{KeySetURL: server.URL, Audience: "classroom"}, slog.New(slog.DiscardHandler)); err != nil {
+	if err := p.SetProvider(
+		t.Context(),
+		Provider{KeySetURL: server.URL, Audience: "classroom"},
+		slog.New(slog.DiscardHandler),
+	); err != nil {
 		t.Fatal(err)
 	}
 	return p
@@ -85,8 +89,19 @@ func TestReplyWithoutSigningKeysKeepsThePreviousKeys(t *testing.T) {
 
 func TestOnlyUsableSigningKeysVerifyTokens(t *testing.T) {
 	t.Parallel()
-	p := startProvider(t, `{"kty":"EC","kid":"a","crv":"secp256k1","x":"AQ","y":"AQ"}`, `{"kty":"RSA","kid":"b","e":"AQAB"}`, `7`,
-		formatKey(1, `,"use":"sig"`), formatKey(2, `,"key_ops":["verify"]`), formatKey(3, `,"use":"enc"`), formatKey(4, `,"key_ops":["wrapKey"]`))
+	p := startProvider(
+		t,
+		`{"kty":"EC","kid":"a","crv":"secp256k1","x":"AQ","y":"AQ"}`,
+		`{"kty":"RSA","kid":"b","e":"AQAB"}`,
+		`7`,
+		formatKey(
+			1,
+			`,"use":"sig"`,
+		),
+		formatKey(2, `,"key_ops":["verify"]`),
+		formatKey(3, `,"use":"enc"`),
+		formatKey(4, `,"key_ops":["wrapKey"]`),
+	)
 	for seed := byte(1); seed <= 4; seed++ {
 		if err := p.verifyWithKey(t, seed); (err == nil) != (seed <= 2) || errors.Is(err, ErrKeySetUnavailable) {
 			t.Errorf("key %d: error = %v", seed, err)

@@ -67,7 +67,8 @@ func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logg
 	next := &providerKeys{Provider: provider, stop: stop}
 	if provider.KeySetURL != "" {
 		var err error
-		if next.keys, err = startKeySet(ctx, provider.KeySetURL, logger); err != nil {
+		next.keys, err = startKeySet(ctx, provider.KeySetURL, logger)
+		if err != nil {
 			stop()
 			return fmt.Errorf("use JWK Set %s: %w", provider.KeySetURL, err)
 		}
@@ -115,7 +116,13 @@ func parseToken(token string, now time.Time, getKey jwt.Keyfunc, options ...jwt.
 	if _, err := jwt.ParseWithClaims(token, &parsed, getKey, options...); err != nil {
 		return Claims{}, err
 	}
-	claims := Claims{Class: parsed.Class, Role: parsed.Role, User: class.UserID(parsed.Subject), Name: TruncateName(parsed.Name), Expiry: parsed.ExpiresAt.Time}
+	claims := Claims{
+		Class:  parsed.Class,
+		Role:   parsed.Role,
+		User:   class.UserID(parsed.Subject),
+		Name:   TruncateName(parsed.Name),
+		Expiry: parsed.ExpiresAt.Time,
+	}
 	if claims.Name == "" {
 		claims.Name = parsed.Subject
 	}

@@ -179,7 +179,10 @@ func (f *Feed) queueSlide(now timeline.Instant, id class.SlideID, chunks [][]byt
 	}
 	if f.mode != ModeNode {
 		cost = f.getSlideRate(now, isShown).GetTransmissionTime(wire.MaxBodySize)
-		window = min(max(int(slideWindowDuration/max(f.session.Path.GetCapacity().GetTransmissionTime(wire.MaxBodySize), 1)), minSlideWindow), window)
+		window = min(
+			max(int(slideWindowDuration/max(f.session.Path.GetCapacity().GetTransmissionTime(wire.MaxBodySize), 1)), minSlideWindow),
+			window,
+		)
 	}
 	next := s.nextFragments[id]
 	for ; next < len(chunks) && f.session.GetLaneLength(stream.LaneBulk) < window; next++ {

@@ -18,7 +18,13 @@ type archivedClass struct {
 }
 
 func (c *classState) getArchive() archivedClass {
-	return archivedClass{version: c.version, endIndex: c.head.Index, endStamp: c.final.Stamp, firstFile: c.firstFile, auditCount: c.auditCount}
+	return archivedClass{
+		version:    c.version,
+		endIndex:   c.head.Index,
+		endStamp:   c.final.Stamp,
+		firstFile:  c.firstFile,
+		auditCount: c.auditCount,
+	}
 }
 
 // expandArchive returns the state that answers late requests and watches.

@@ -103,7 +103,10 @@ func (c *classState) restoreReferences() error {
 	}
 	slices.SortFunc(c.students, func(a, b *member) int { return cmp.Compare(a.Row, b.Row) })
 	for index, student := range c.students {
-		hasUnknownRecorder := slices.ContainsFunc(student.Visits.Open, func(v openVisit) bool { return uint(v.RecorderIndex) >= uint(len(c.recorders)) })
+		hasUnknownRecorder := slices.ContainsFunc(
+			student.Visits.Open,
+			func(v openVisit) bool { return uint(v.RecorderIndex) >= uint(len(c.recorders)) },
+		)
 		if student.Row != index+1 || len(student.Choices) > len(c.quizzes) || hasUnknownRecorder {
 			return fmt.Errorf("student %q has an invalid row, answer or visit", student.User)
 		}

@@ -52,7 +52,12 @@ func (c *Command) getActor() Actor {
 }
 
 func (c *classState) recordAudit(action AuditAction, command *Command) {
-	record := AuditRecord{Action: action, Actor: command.getActor(), Student: command.Request.User, UnixSeconds: c.shard.conditions.UnixSeconds}
+	record := AuditRecord{
+		Action:      action,
+		Actor:       command.getActor(),
+		Student:     command.Request.User,
+		UnixSeconds: c.shard.conditions.UnixSeconds,
+	}
 	c.changeFiles(FileChange{Chunks: appendChunks(nil, FirstAuditFile+FileID(c.auditCount), EncodeBody(&record))})
 	c.auditCount++
 }

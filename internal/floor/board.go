@@ -122,7 +122,8 @@ func (c *classState) applyFinalEvent(event *class.Event) {
 
 // restoreStates sets final, finalBoard and head to an encoded class.State, which it retains.
 func (c *classState) restoreStates(encoded []byte) (err error) {
-	if c.head, err = class.DecodeState(encoded); err != nil {
+	c.head, err = class.DecodeState(encoded)
+	if err != nil {
 		return err
 	}
 	if missing := c.head.Board.GetMissingPages(); !missing.IsEmpty() {

@@ -1,7 +1,6 @@
 package floor
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 )
@@ -31,7 +30,7 @@ func (s *testShard) readFile(file FileID) []byte {
 		return result.Source.Encode()
 	}
 	var data []byte
-	for _, key := range slices.SortedFunc(maps.Keys(s.files), func(a, b [2]uint32) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(s.files), func(a, b [2]uint32) int { return slices.Compare(a[:], b[:]) }) {
 		if id := FileID(key[0]); id >= result.Source.First && id < result.Source.End {
 			data = append(data, s.files[key]...)
 		}

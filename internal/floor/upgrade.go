@@ -41,7 +41,11 @@ func UpgradeParts(parts []Part) (upgraded []Part, changes []FileChange, err erro
 		if stored.IsDeleted {
 			archived := classSnapshot{ID: change.Class, Cores: stored.Cores, IsArchived: true, FirstFile: FirstAuditFile}
 			for index, page := range stored.Report {
-				archived.FirstFile, change.Chunks = FirstAttendanceFile, appendChunks(change.Chunks, FirstAttendanceFile+FileID(index), page)
+				archived.FirstFile, change.Chunks = FirstAttendanceFile, appendChunks(
+					change.Chunks,
+					FirstAttendanceFile+FileID(index),
+					page,
+				)
 			}
 			part.Data, changes = slices.Concat(EncodeBody(&archived), state), append(changes, change)
 		}

@@ -29,7 +29,10 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 	if err != nil {
 		return nil, err
 	}
-	records, err := g.config.Directory.ListEndedClasses(ctx, floor.EndedQuery{Name: request.URL.Query().Get("name"), Before: class.ID(before)})
+	records, err := g.config.Directory.ListEndedClasses(
+		ctx,
+		floor.EndedQuery{Name: request.URL.Query().Get("name"), Before: class.ID(before)},
+	)
 	if err != nil {
 		return nil, newUnavailableError(err)
 	}
@@ -75,7 +78,11 @@ func (g *Gateway) readSlide(ctx context.Context, record floor.ClassRecord, id cl
 	return g.readFile(ctx, record, floor.FileID(id), fmt.Sprint("slide ", id))
 }
 
-func (g *Gateway) readAttendancePage(ctx context.Context, record floor.ClassRecord, pageIndex uint32) (page floor.AttendancePage, err error) {
+func (g *Gateway) readAttendancePage(
+	ctx context.Context,
+	record floor.ClassRecord,
+	pageIndex uint32,
+) (page floor.AttendancePage, err error) {
 	data, err := g.readFile(ctx, record, floor.FirstAttendanceFile+floor.FileID(pageIndex), "the attendance")
 	if err == nil {
 		err = floor.DecodeBody(data, &page)

@@ -38,7 +38,10 @@ type csvReply struct {
 func (r csvReply) writeReply(w http.ResponseWriter) {
 	date := time.Unix(int64(r.report.Class.StartUnixSeconds), 0).UTC().Format(time.DateOnly)
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": r.report.Class.Name + " " + date + ".csv"}))
+	w.Header().Set(
+		"Content-Disposition",
+		mime.FormatMediaType("attachment", map[string]string{"filename": r.report.Class.Name + " " + date + ".csv"}),
+	)
 	// Writing fails only if the client has gone.
 	_ = r.report.WriteCSV(w, r.separator)
 }
@@ -66,7 +69,12 @@ func (g *Gateway) getAttendanceCSV(ctx context.Context, request *http.Request) (
 	name := request.URL.Query().Get("separator")
 	separator, isKnown := csvSeparators[name]
 	if !isKnown {
-		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "separator" is %q, expected "comma" or "semicolon"`, name)
+		return nil, newError(
+			http.StatusBadRequest,
+			api.CodeInvalidRequest,
+			`parameter "separator" is %q, expected "comma" or "semicolon"`,
+			name,
+		)
 	}
 	report, err := g.readAttendance(ctx, request)
 	return csvReply{report, separator}, err
@@ -103,7 +111,13 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, gaps []
 		Quizzes: make([]api.QuizSummary, len(quizzes)), Students: make([]api.StudentAttendance, len(students)),
 	}
 	for index, quiz := range quizzes {
-		report.Quizzes[index] = api.QuizSummary{ID: quiz.ID, Text: quiz.Text, Options: quiz.Options, Correct: int(quiz.Correct), Counts: quiz.Counts[:len(quiz.Options)]}
+		report.Quizzes[index] = api.QuizSummary{
+			ID:      quiz.ID,
+			Text:    quiz.Text,
+			Options: quiz.Options,
+			Correct: int(quiz.Correct),
+			Counts:  quiz.Counts[:len(quiz.Options)],
+		}
 	}
 	getWallTime := func(classTime timeline.ClassTime) time.Time {
 		if classTime == 0 {
@@ -116,8 +130,15 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, gaps []
 	}
 	for index, student := range students {
 		row := api.StudentAttendance{
-			User: student.User, Name: student.Name, FirstJoined: getWallTime(student.JoinedAt), LastSeen: getWallTime(student.LeftAt),
-			AttendedSeconds: int(student.Attended.Round(time.Second).Seconds()), Answers: make([]int, len(quizzes)), QuestionCount: int(student.QuestionCount),
+			User:        student.User,
+			Name:        student.Name,
+			FirstJoined: getWallTime(student.JoinedAt),
+			LastSeen:    getWallTime(student.LeftAt),
+			AttendedSeconds: int(
+				student.Attended.Round(time.Second).Seconds(),
+			),
+			Answers:       make([]int, len(quizzes)),
+			QuestionCount: int(student.QuestionCount),
 		}
 		// A later page can have the answers to a quiz that was revealed after the first page was read.
 		for quizIndex, choice := range student.Choices[:min(len(student.Choices), len(quizzes))] {
@@ -138,7 +159,12 @@ func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (
 	}
 	err = g.config.Directory.DeleteClass(ctx, record)
 	if errors.Is(err, ErrRefused) {
-		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is running; end it before deleting its attendance", record.Name)
+		return nil, newError(
+			http.StatusConflict,
+			api.CodeRefused,
+			"class %q is running; end it before deleting its attendance",
+			record.Name,
+		)
 	} else if err != nil {
 		return nil, newUnavailableError(err)
 	}

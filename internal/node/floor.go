@@ -48,14 +48,23 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 			report.FullResource = capacity.getFullResource()
 			for _, group := range server.GetStatus() {
 				report.Replicas = append(report.Replicas, status.Replica{
-					Group: uint8(group.Group), Leader: group.Leader, Term: group.Term, IsServing: group.State == replica.StateServing, State: group.DescribeState(),
+					Group: uint8(
+						group.Group,
+					),
+					Leader:    group.Leader,
+					Term:      group.Term,
+					IsServing: group.State == replica.StateServing,
+					State:     group.DescribeState(),
 				})
 			}
 			return nil
 		},
 		isReady: func() bool {
 			groups := server.GetStatus()
-			return !slices.ContainsFunc(groups, func(group replica.GroupStatus) bool { return group.Leader == 0 || group.State != replica.StateServing })
+			return !slices.ContainsFunc(
+				groups,
+				func(group replica.GroupStatus) bool { return group.Leader == 0 || group.State != replica.StateServing },
+			)
 		},
 		getStats: func(context.Context) (map[string]any, error) {
 			stats := floorStats{ServerStats: server.GetStats(), Capacity: *capacity.latest.Load()}

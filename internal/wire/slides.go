@@ -68,7 +68,11 @@ func AppendSlideRequest(dst []byte, request *SlideRequest) []byte {
 // DecodeSlideRequest decodes the body of a ChunkSlideRequest. The result does not alias body.
 func DecodeSlideRequest(body []byte) (SlideRequest, error) {
 	r := codec.NewReader(body)
-	request := SlideRequest{Version: uint32(r.ReadUint(math.MaxUint32)), IsActive: r.ReadUint(1) == 1, Present: slices.Clone(r.ReadBytes(class.MaxSlideCount/8 + 1))}
+	request := SlideRequest{
+		Version:  uint32(r.ReadUint(math.MaxUint32)),
+		IsActive: r.ReadUint(1) == 1,
+		Present:  slices.Clone(r.ReadBytes(class.MaxSlideCount/8 + 1)),
+	}
 	return request, r.Err()
 }
 
@@ -79,7 +83,10 @@ func EncodeSlide(id class.SlideID, image []byte) (chunks [][]byte, keyChunk []by
 		fragment := PageFragment{Transfer: 1, Page: slidePageBase + uint16(id), TotalSize: len(image), Index: len(chunks), Data: data}
 		chunks = append(chunks, AppendPageFragment(nil, &fragment))
 	}
-	return chunks, AppendPageFragment(nil, &PageFragment{Transfer: 1, Page: slideKeyPageBase + uint16(id), TotalSize: len(key), Data: key[:]})
+	return chunks, AppendPageFragment(
+		nil,
+		&PageFragment{Transfer: 1, Page: slideKeyPageBase + uint16(id), TotalSize: len(key), Data: key[:]},
+	)
 }
 
 // GetSlideID returns the slide whose image or key the fragment belongs to, or 0 if it belongs to a page.

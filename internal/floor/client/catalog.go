@@ -12,7 +12,11 @@ import (
 // LookupClassByID reads the class with name and id, also if a newer class has that name. An id of 0
 // selects the newest.
 func (d *Directory) LookupClassByID(now timeline.Instant, name string, id class.ID, done func(floor.ClassRecord, error)) {
-	d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name, Route: link.ClassRoute{ID: id}}, omitTime(done))
+	d.proposeForClass(
+		now,
+		floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name, Route: link.ClassRoute{ID: id}},
+		omitTime(done),
+	)
 }
 
 // ListClasses reads the classes that have not ended, in order of creation. They are transferred only if they have changed.

@@ -107,7 +107,12 @@ func (d *Directory) EndClassByID(now timeline.Instant, name string, id class.ID,
 // the newest record in either case.
 func (d *Directory) ChangeCores(now timeline.Instant, record floor.ClassRecord, cores link.Cores, done func(floor.ClassRecord, error)) {
 	record.Route.Cores = cores
-	command := floor.DirectoryCommand{Operation: floor.DirectoryChangeCores, Name: record.Name, Route: record.Route, Generation: record.Generation}
+	command := floor.DirectoryCommand{
+		Operation:  floor.DirectoryChangeCores,
+		Name:       record.Name,
+		Route:      record.Route,
+		Generation: record.Generation,
+	}
 	d.proposeForClass(now, command, omitTime(done))
 }
 
@@ -118,7 +123,11 @@ func omitTime(done func(floor.ClassRecord, error)) func(timeline.Instant, floor.
 func (d *Directory) getShardCount() int { return len(d.trackers) - 1 }
 
 // proposeForClass proposes a command whose result is one record.
-func (d *Directory) proposeForClass(now timeline.Instant, command floor.DirectoryCommand, done func(timeline.Instant, floor.ClassRecord, error)) {
+func (d *Directory) proposeForClass(
+	now timeline.Instant,
+	command floor.DirectoryCommand,
+	done func(timeline.Instant, floor.ClassRecord, error),
+) {
 	if command.Name == "" || len(command.Name) > floor.MaxClassNameSize {
 		done(now, floor.ClassRecord{}, ErrClassName)
 		return
@@ -139,7 +148,11 @@ func (d *Directory) proposeForClass(now timeline.Instant, command floor.Director
 	})
 }
 
-func (d *Directory) proposeCommand(now timeline.Instant, command floor.DirectoryCommand, done func(timeline.Instant, *floor.DirectoryResult, error)) {
+func (d *Directory) proposeCommand(
+	now timeline.Instant,
+	command floor.DirectoryCommand,
+	done func(timeline.Instant, *floor.DirectoryResult, error),
+) {
 	d.lastToken++
 	command.Token = d.lastToken
 	d.startCall(now, &directoryCall{tracker: d.trackers[d.getShardCount()], token: command.Token, proposal: &command, done: done})

@@ -18,12 +18,22 @@ func (d *Directory) SubmitRequest(now timeline.Instant, route link.ClassRoute, r
 }
 
 // SubmitRequestAs is SubmitRequest on behalf of actor.
-func (d *Directory) SubmitRequestAs(now timeline.Instant, route link.ClassRoute, actor floor.Actor, request class.Request, done func(error)) {
+func (d *Directory) SubmitRequestAs(
+	now timeline.Instant,
+	route link.ClassRoute,
+	actor floor.Actor,
+	request class.Request,
+	done func(error),
+) {
 	d.submitRequest(now, route, actor, request, func(_ timeline.Instant, _ *floor.Result, err error) { done(err) })
 }
 
 func (d *Directory) submitRequest(
-	now timeline.Instant, route link.ClassRoute, actor floor.Actor, request class.Request, done func(timeline.Instant, *floor.Result, error),
+	now timeline.Instant,
+	route link.ClassRoute,
+	actor floor.Actor,
+	request class.Request,
+	done func(timeline.Instant, *floor.Result, error),
 ) {
 	if int(route.Shard) >= d.getShardCount() {
 		done(now, &floor.Result{}, ErrShard)

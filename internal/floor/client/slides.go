@@ -94,7 +94,8 @@ func (w *watch) handleSlideChunk(now timeline.Instant, chunk *floor.SlideChunk) 
 	if reader.slide == 0 || chunk.Read.Slide != reader.slide || chunk.Read.Offset != len(reader.data) || chunk.Size > class.MaxSlideSize {
 		return
 	}
-	if reader.data = append(reader.data, chunk.Data...); len(reader.data) < chunk.Size {
+	reader.data = append(reader.data, chunk.Data...)
+	if len(reader.data) < chunk.Size {
 		w.requestSlideChunk(now)
 		return
 	}

@@ -77,7 +77,10 @@ func TestArchivedClassSurvivesTheLossOfEachDisk(t *testing.T) {
 		return files
 	}
 	expected := readAll()
-	if state, err := class.DecodeState(expected[2]); err != nil || state.Board.FindVisibleStroke(0, 1) == nil || state.Board.GetSlide(1).ID != 2 {
+	if state, err := class.DecodeState(
+		expected[2],
+	); err != nil || state.Board.FindVisibleStroke(0, 1) == nil ||
+		state.Board.GetSlide(1).ID != 2 {
 		t.Fatalf("the board lacks its stroke or a slide: %v", err)
 	}
 
@@ -129,7 +132,10 @@ func TestFilesConvergeUnderRandomFaults(t *testing.T) {
 			}
 			gateway.commitRequest(route, class.Request{Kind: class.RequestEnd})
 			if leader := c.findLeader(); leader != 0 {
-				c.nodes[leader].groups[0].queueProposal(link.Address{Node: leader}, floor.EncodeBody(&floor.Batch{Archivals: []class.ID{route.ID}}))
+				c.nodes[leader].groups[0].queueProposal(
+					link.Address{Node: leader},
+					floor.EncodeBody(&floor.Batch{Archivals: []class.ID{route.ID}}),
+				)
 			}
 			if id%3 == 2 {
 				gateway.commitRequest(link.ClassRoute{ID: route.ID - 1}, class.Request{Kind: class.RequestDeleteAttendance})

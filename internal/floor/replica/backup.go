@@ -51,7 +51,11 @@ func writeBackup(output io.Writer, disk Disk) error {
 		return err
 	}
 	encoder := cbor.NewEncoder(compressor)
-	if err := disk.Scan(nil, []byte{keyFile + 1}, func(key, value []byte) error { return encoder.Encode(storedPair{key, value}) }); err != nil {
+	if err := disk.Scan(
+		nil,
+		[]byte{keyFile + 1},
+		func(key, value []byte) error { return encoder.Encode(storedPair{key, value}) },
+	); err != nil {
 		return err
 	}
 	return compressor.Close()

@@ -104,7 +104,10 @@ func (d *MemoryDisk) Scan(start, end []byte, visit func(key, value []byte) error
 	if d.isCorrupt {
 		return fmt.Errorf("%w: checksum mismatch", ErrDamaged)
 	}
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(d.pairs)), func(key string) bool { return key < string(start) || key >= string(end) })
+	keys := slices.DeleteFunc(
+		slices.Collect(maps.Keys(d.pairs)),
+		func(key string) bool { return key < string(start) || key >= string(end) },
+	)
 	slices.Sort(keys)
 	for _, key := range keys {
 		if err := visit([]byte(key), d.pairs[key]); err != nil {

@@ -36,7 +36,10 @@ func (s *storage) putPart(id floor.Group, part *floor.Part) {
 	size, number := binary.BigEndian.AppendUint32(nil, uint32(len(part.Data))), uint16(0)
 	for segment := range slices.Chunk(part.Data[firstSize:], partSegmentSize) {
 		number++
-		s.mutations = append(s.mutations, Mutation{Key: binary.BigEndian.AppendUint16(slices.Clip(key), number), Value: slices.Concat(size, segment)})
+		s.mutations = append(
+			s.mutations,
+			Mutation{Key: binary.BigEndian.AppendUint16(slices.Clip(key), number), Value: slices.Concat(size, segment)},
+		)
 	}
 }
 

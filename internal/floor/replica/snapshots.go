@@ -120,7 +120,11 @@ func (g *group) newPartLoader() func(floor.PartID) []byte {
 	disk := g.node.storage.disk
 	return func(id floor.PartID) []byte {
 		var parts []floor.Part
-		err := disk.Scan(newPartKey(g.id, id), newPartEndKey(g.id, id), func(key, value []byte) error { return loadPartPair(&parts, key, value) })
+		err := disk.Scan(
+			newPartKey(g.id, id),
+			newPartEndKey(g.id, id),
+			func(key, value []byte) error { return loadPartPair(&parts, key, value) },
+		)
 		if err == nil && len(parts) == 1 {
 			return parts[0].Data
 		}
