@@ -29,7 +29,7 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	s.planMove(now)
 	standby := s.planStandby(now, first, second)
 	if !slices.ContainsFunc(s.parents, func(p *Parent) bool { return s.isDialPending(now, p) }) {
-		s.dialCandidate(now, cmp.Or(s.findUndialed(func(c *Candidate) bool { return c.IsPinned }), s.findNeededCandidate(standby)))
+		s.dialCandidate(now, cmp.Or(s.findUndialed(func(c *Candidate) bool { return c.IsPinned }), s.findNeededCandidate(now, standby)))
 	}
 	// While the primary is in doubt the fault may be this node's own link, after which the existing
 	// connections recover soonest.
@@ -46,11 +46,11 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	}
 }
 
-func (s *Selector) findNeededCandidate(standby *Candidate) *Candidate {
+func (s *Selector) findNeededCandidate(now timeline.Instant, standby *Candidate) *Candidate {
 	switch {
 	case s.conditions.IsFinished:
 		return nil
-	case s.state == StateSearching:
+	case s.state == StateSearching || s.isSearchUrgent(now):
 		return s.findUndialed(func(*Candidate) bool { return true })
 	case s.moveTarget != nil && !s.moveTarget.IsDialed():
 		return s.moveTarget
@@ -172,20 +172,28 @@ func (s *Selector) findUndialed(matches func(*Candidate) bool) (best *Candidate)
 	return best
 }
 
-// isDialPending reports whether the next dial must wait for the outcome of p's.
+// isSearchUrgent reports whether the primary has failed for so long that a dial no longer waits for the previous outcome.
+func (s *Selector) isSearchUrgent(now timeline.Instant) bool {
+	return s.failingSince != 0 && s.leadingSince == 0 && now.Sub(s.failingSince) > urgentSearchDelay
+}
+
+// isDialPending reports whether the next dial must wait for p's.
 func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
-	interval := dialInterval + s.scaleByLoss(dialIntervalPerLoss)
-	switch o := &p.observed; {
+	interval, o := dialInterval+s.scaleByLoss(dialIntervalPerLoss), &p.observed
+	// A handshake takes two more round trips than the first answer.
+	wasQueued := p.answeredAt != 0 && cmp.Or(p.openedAt, now).Sub(p.answeredAt) > interval+2*p.answeredAt.Sub(p.dialedAt)
+	switch {
+	case wasQueued && o.IsOpen:
+		return s.failingSince != 0 && now.Sub(p.openedAt) < interval+o.RoundTripTime
+	case wasQueued && o.IsAnswered:
+		// The other nodes most likely have a queue too. A joiner goes on to its standby, which it needs anyway.
+		return len(s.parents) > 1 && !p.IsPinned && now.Sub(p.answeredAt) < handshakeTimeout
+	case s.isSearchUrgent(now):
+		return now.Sub(p.dialedAt) < interval/2
 	case o.IsOpen:
 		return s.state == StateSearching && o.HeartbeatAt == 0 && now.Sub(p.openedAt) < interval/2+o.RoundTripTime
-	case !o.IsAnswered:
-		return now.Sub(p.dialedAt) < interval
-	case len(s.parents) > 1 && !p.IsPinned:
-		// A node that answers has a queue of handshakes, and the others most likely have one too.
-		return now.Sub(p.answeredAt) < handshakeTimeout
 	default:
-		// The two further round trips of a handshake.
-		return now.Sub(p.answeredAt) < interval+2*p.answeredAt.Sub(p.dialedAt)
+		return o.IsAnswered || now.Sub(p.dialedAt) < interval
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	// dialInterval separates two dials while the first has no answer. Loss adds its share of dialIntervalPerLoss.
 	dialInterval        = 200 * time.Millisecond
 	dialIntervalPerLoss = 400 * time.Millisecond
+	// urgentSearchDelay leaves the time to dial nine candidates within 3 s of a failure.
+	urgentSearchDelay = 1100 * time.Millisecond
 	// dialTimeout ends an unanswered dial for a standby.
 	dialTimeout = 2500 * time.Millisecond
 	// handshakeTimeout bounds the wait for a node that answers a dial, because a browser does not report that it has stopped.
