@@ -152,7 +152,8 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 	if f.mutesVersion != f.buffer.mutesVersion && f.session.QueueChunk(stream.LaneMessages, f.buffer.mutes, stream.OriginControl) {
 		f.mutesVersion = f.buffer.mutesVersion
 	}
-	if l.first == 0 || f.nextEvent >= l.getEnd() {
+	// The teacher's audio waits for no event.
+	if l.first == 0 || f.nextEvent >= l.getEnd() || f.isTeacherOnly {
 		return
 	}
 	if f.isSnapshotShorter(now) {

@@ -83,7 +83,7 @@ func (f *Feed) GetAllowedVideo() wire.VideoSet { return f.allowed }
 // GetSendingVideo returns the tracks that are being sent.
 func (f *Feed) GetSendingVideo() wire.VideoSet { return f.sending }
 
-// Subscribe applies a subscription. Events that are already queued are still delivered.
+// Subscribe applies a subscription.
 func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) {
 	from, allowed := &subscription.From, subscription.Video
 	start := audioCursor{f.buffer.audio.Start(), from.Audio}
@@ -91,7 +91,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 		start.from = f.buffer.clock.GetClassTime(now).Add(-subscription.Delay)
 	}
 	if !f.isActive || f.isTeacherOnly {
-		f.stageAudio = start
+		f.stageAudio, f.nextEvent = start, max(f.nextEvent, from.NextEvent)
 	}
 	if !f.isActive || f.isTeacherOnly && !subscription.TeacherOnly {
 		f.held = from.Held
@@ -99,13 +99,10 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 	if !subscription.Active {
 		allowed = 0
 		if f.mode == ModeViewer {
-			f.session.CancelAudio()
+			f.cancelQueued()
 		}
 	} else if !f.isActive {
 		f.teacherAudio = start
-		if from.NextEvent > f.nextEvent {
-			f.nextEvent = from.NextEvent
-		}
 	}
 	if f.allowed == 0 && allowed != 0 {
 		f.resumeVideo(from.Decoding&allowed, from)
@@ -115,6 +112,15 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 		f.session.TakeLostVideo()
 	}
 	f.isActive, f.isTeacherOnly, f.allowed = subscription.Active, subscription.TeacherOnly, allowed
+}
+
+// cancelQueued leaves the link to the viewer's next parent. The viewer's position says where its events resume.
+func (f *Feed) cancelQueued() {
+	f.session.CancelAudio()
+	if f.session.GetLaneLength(stream.LaneEvents)+f.session.GetLaneLength(stream.LaneCatchUp) > 0 {
+		f.session.CancelEvents()
+		f.nextEvent = 0
+	}
 }
 
 // Update queues what has entered the buffer since the last call.

@@ -63,7 +63,9 @@ type Host struct {
 // NewHost returns a Host that sends on network.
 func NewHost(network link.Network) *Host { return &Host{Network: network} }
 
-func (h *Host) startBatch() { h.chunks, h.shards, h.batch = h.chunks[:0], h.shards[:0], h.batch[:0] }
+func (h *Host) startBatch() {
+	h.chunks, h.shards, h.candidates, h.batch = h.chunks[:0], h.shards[:0], h.candidates[:0], h.batch[:0]
+}
 
 // addDatagram appends an empty datagram to the batch and returns it.
 func (h *Host) addDatagram() *[]byte {

@@ -47,8 +47,16 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 	return repairRule{
 		now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
-		tick: plan.tick, minSpacing: max(burst/2, plan.tick) - tickTolerance,
+		tick: plan.tick, minSpacing: max(min(burst/2, s.getMaxSpacing()), plan.tick) - tickTolerance,
 	}
+}
+
+// getMaxSpacing bounds the wait for an overdue chunk after a burst. Every listener waits for a publisher.
+func (s *Session) getMaxSpacing() time.Duration {
+	if s.Policy.IsPublisher && !s.IsNarrow() {
+		return RepairInterval
+	}
+	return 2 * RepairInterval
 }
 
 // getChunkDelay returns the age by which a chunk should arrive.

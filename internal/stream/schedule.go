@@ -11,26 +11,31 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// A flush has one budget: the bytes that the bottleneck passes until the next flush. Video and bulk data
-// stop there. Data of higher priority may exceed it by these times, which the next flushes lack, so that
-// under a shortage the lower priorities stop first. The teacher's audio and messages have no limit.
+// A flush has one budget: the bytes that the bottleneck passes until the next flush. It is spent in the order of
+// priority. Video and bulk data stop at its end. The others may overdraw it by these times, which the next flushes
+// lack, so that a large chunk of low priority never blocks them. The teacher's new audio and messages have no limit.
 const (
 	copyAllowance       = 20 * time.Millisecond
-	stageAudioAllowance = 90 * time.Millisecond
-	// essentialAllowance is for events, and for the second copy of them and of the teacher's audio. Speakers
-	// thus cannot starve them when the estimate is too low for all voices.
-	essentialAllowance = stageAudioAllowance + 20*time.Millisecond
+	stageAudioAllowance = 40 * time.Millisecond
+	reservedAllowance   = 60 * time.Millisecond
+	noLimit             = time.Duration(-1)
 )
 
+// Parts of the path that are reserved ahead of the speakers. The speakers have the rest before any more is taken.
 const (
-	// The oldest unpacedCount events are sent whatever the queue.
-	unpacedCount = 4
-	// Catch-up data gets one part in shareDivisor of a full path. So does bulk data, unless audio fills the path.
-	shareDivisor        = 3
-	crowdedShareDivisor = 20
-	// datagramOverhead is the IP bytes of a datagram without chunks.
-	datagramOverhead = wire.HeaderSize + congestion.PacketOverhead
+	teacherCopyShare = 1.0 / 4
+	eventShare       = 0.6
+	// bulkShare is reserved ahead of video, and crowdedBulkShare applies while audio fills the path.
+	bulkShare, crowdedBulkShare = 1.0 / 3, 1.0 / 20
+	// reservationWindow is how long an unused reservation lasts.
+	reservationWindow = 100 * time.Millisecond
 )
+
+// datagramOverhead is the IP bytes of a datagram without chunks.
+const datagramOverhead = wire.HeaderSize + congestion.PacketOverhead
+
+// reservation is a token bucket for a share of the path. Its value is the time from which it admits a chunk.
+type reservation timeline.Instant
 
 // selectedChunk is a chunk of the next batch. Its lane is laneCount if it is never repeated.
 type selectedChunk struct {
@@ -50,6 +55,7 @@ type copyCandidate struct {
 type scheduler struct {
 	session *Session
 	flushPlan
+	rule repairRule
 	// spareTime is the part of the budget that the bottleneck's queue leaves. It is negative if that is overdrawn.
 	spareTime time.Duration
 	// size is the IP bytes selected, in datagramCount datagrams, of which the last with chunks has openSize bytes free.
@@ -62,7 +68,7 @@ func (c *scheduler) hasBudget(allowance time.Duration) bool {
 	if s.Policy.IsProvisioned {
 		return true
 	}
-	if allowance <= copyAllowance && s.Path.IsHolding(c.now) {
+	if allowance == 0 && s.Path.IsHolding(c.now) {
 		return false
 	}
 	// Less than half a datagram does not count, so that a shard can join the audio in it.
@@ -73,90 +79,111 @@ func (c *scheduler) hasBudget(allowance time.Duration) bool {
 	return float64(size) <= (c.spareTime+allowance).Seconds()*float64(s.Path.GetPacingRate())
 }
 
+// takeReserved reports whether r and the budget admit size bytes, and if so charges them to r.
+func (c *scheduler) takeReserved(r *reservation, share congestion.Rate, size int) bool {
+	if timeline.Instant(*r) > c.now || !c.hasBudget(reservedAllowance) {
+		return false
+	}
+	cost := (c.session.Path.GetCapacity() * share).GetTransmissionTime(size)
+	*r = reservation(max(timeline.Instant(*r), c.now.Add(-reservationWindow)).Add(cost))
+	return true
+}
+
 func (c *scheduler) selectBatch() {
 	s := c.session
-	c.selectMissing(LaneTeacherAudio)
-	c.selectMissing(LaneMessages)
-	c.selectMissing(LaneEvents)
-	c.selectShare(LaneCatchUp, &s.catchUpAt, shareDivisor)
-	c.selectMissing(LaneStageAudio)
-	if c.isRepairing {
-		c.selectCopies()
-	}
-	c.selectMissing(LaneCatchUp)
-	divisor := shareDivisor
+	c.findAllCopies()
+	c.selectMissing(LaneTeacherAudio, noLimit)
+	c.selectMissing(LaneMessages, noLimit)
+	c.selectCopies(c.admitReservedCopy)
+	c.selectReserved(LaneEvents, &s.eventReservation, eventShare)
+	c.selectReserved(LaneCatchUp, &s.eventReservation, eventShare)
+	c.selectMissing(LaneStageAudio, stageAudioAllowance)
+	c.selectMissing(LaneEvents, stageAudioAllowance)
+	c.selectCopies(func(copyCandidate, int) bool { return c.hasBudget(copyAllowance) })
+	c.selectMissing(LaneCatchUp, 0)
+	share := congestion.Rate(bulkShare)
 	if s.lanes[LaneBulk].items.Len() > 0 && !c.hasBudget(copyAllowance) {
-		divisor = crowdedShareDivisor
+		share = crowdedBulkShare
 	}
-	c.selectShare(LaneBulk, &s.bulkAt, divisor)
+	c.selectReserved(LaneBulk, &s.bulkReservation, share)
 	c.selectShards()
-	c.selectMissing(LaneBulk)
+	c.selectMissing(LaneBulk, 0)
+}
+
+// admitReservedCopy admits the copies that precede the speakers. Of the events, that is the second copy of
+// the oldest, for which all the others wait.
+func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
+	switch s := c.session; candidate.lane {
+	case LaneTeacherAudio:
+		return c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
+	case LaneEvents:
+		items := &s.lanes[LaneEvents].items
+		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
+			c.takeReserved(&s.eventReservation, eventShare, size)
+	default:
+		return candidate.lane == LaneMessages && c.hasBudget(reservedAllowance)
+	}
+}
+
+// findMissing reports whether lane has an item without a copy in flight, which is then at its scanFrom. Data without
+// a deadline waits until a new path is measured, because the first audio alone fills a narrow link's queue.
+func (c *scheduler) findMissing(lane Lane) bool {
+	return c.session.lanes[lane].findMissing() && (lane != LaneCatchUp && lane != LaneBulk || !c.session.isMeasuringPath())
 }
 
 // selectMissing selects, oldest first, the items of lane that have no copy in flight.
-func (c *scheduler) selectMissing(lane Lane) {
+func (c *scheduler) selectMissing(lane Lane, allowance time.Duration) {
 	queue := &c.session.lanes[lane]
-	for queue.findMissing() && c.admitMissing(lane) && c.selectItem(lane, queue.scanFrom, 1) {
+	for c.findMissing(lane) && (allowance == noLimit || c.hasBudget(allowance)) && c.selectItem(lane, queue.scanFrom, 1) {
 		queue.scanFrom++
 	}
 }
 
-func (c *scheduler) admitMissing(lane Lane) bool {
-	switch queue := &c.session.lanes[lane]; lane {
-	case LaneTeacherAudio, LaneMessages:
-		return true
-	case LaneEvents:
-		return queue.scanFrom-queue.items.Start() < unpacedCount || c.hasBudget(essentialAllowance)
-	case LaneStageAudio:
-		return c.hasBudget(stageAudioAllowance)
-	default:
-		return !c.session.isMeasuringPath() && c.hasBudget(0)
-	}
-}
-
-// selectShare gives lane one part in divisor of the path, whatever the budget. dueAt is when its next item is due.
-func (c *scheduler) selectShare(lane Lane, dueAt *timeline.Instant, divisor int) {
-	s := c.session
-	// The first audio alone fills a narrow link's queue, so a new path is measured first.
-	for queue := &s.lanes[lane]; queue.findMissing() && c.now >= *dueAt && !s.isMeasuringPath(); {
-		cost := s.Path.GetCapacity().GetTransmissionTime(divisor * len(queue.items.At(queue.scanFrom).chunk))
-		// The first call only starts the share.
-		if *dueAt != 0 && !c.selectItem(lane, queue.scanFrom, 1) {
+// selectReserved is selectMissing within a reservation. The oldest event is exempt, so that events advance even
+// while the teacher's audio alone exceeds the estimate.
+func (c *scheduler) selectReserved(lane Lane, r *reservation, share congestion.Rate) {
+	for queue := &c.session.lanes[lane]; c.findMissing(lane); queue.scanFrom++ {
+		isExempt := lane == LaneEvents && queue.scanFrom == queue.items.Start()
+		if !c.takeReserved(r, share, len(queue.items.At(queue.scanFrom).chunk)) && !isExempt || !c.selectItem(lane, queue.scanFrom, 1) {
 			return
 		}
-		*dueAt = max(*dueAt, c.now.Add(-c.tick)).Add(cost)
 	}
 }
 
-// selectCopies selects the copies that the repair rule wants, those of the items with the fewest in flight first.
-func (c *scheduler) selectCopies() {
+// selectCopies selects the candidates that admit accepts, and leaves the others for a later call.
+func (c *scheduler) selectCopies(admit func(candidate copyCandidate, size int) bool) {
+	s, remainingCount := c.session, 0
+	for _, candidate := range s.host.candidates {
+		item := s.lanes[candidate.lane].items.At(candidate.index)
+		if !admit(candidate, len(item.chunk)) || !c.selectItem(candidate.lane, candidate.index, c.rule.getCopyWeight(item)) {
+			s.host.candidates[remainingCount] = candidate
+			remainingCount++
+		}
+	}
+	s.host.candidates = s.host.candidates[:remainingCount]
+}
+
+// findAllCopies lists the copies that the repair rule wants, those of the items with the fewest in flight first.
+func (c *scheduler) findAllCopies() {
 	s := c.session
-	rule := s.newRepairRule(&c.flushPlan)
-	s.host.candidates = s.host.candidates[:0]
-	s.findCopies(&rule, LaneMessages)
-	// The first audio alone fills the queue of a narrow link, which would be taken for loss.
+	if !c.isRepairing {
+		return
+	}
+	c.rule = s.newRepairRule(&c.flushPlan)
+	s.findCopies(&c.rule, LaneMessages)
+	// On a new path, the queue of the first audio would be taken for loss.
 	if !s.Policy.IsBackup && (c.isLossy || !s.isMeasuringPath()) {
-		s.findCopies(&rule, LaneTeacherAudio)
-		s.findCopies(&rule, LaneEvents)
-		s.findCopies(&rule, LaneStageAudio)
+		s.findCopies(&c.rule, LaneTeacherAudio)
+		s.findCopies(&c.rule, LaneEvents)
+		s.findCopies(&c.rule, LaneStageAudio)
 	}
 	slices.SortStableFunc(s.host.candidates, func(a, b copyCandidate) int { return cmp.Compare(a.rank, b.rank) })
-	hasSpeakers := s.lanes[LaneStageAudio].items.Len() > 0
-	for _, candidate := range s.host.candidates {
-		item, allowance := s.lanes[candidate.lane].items.At(candidate.index), copyAllowance
-		if candidate.lane == LaneMessages || hasSpeakers && candidate.lane != LaneStageAudio && item.inFlightCount == 1 {
-			allowance = essentialAllowance
-		}
-		if c.hasBudget(allowance) {
-			c.selectItem(candidate.lane, candidate.index, rule.getCopyWeight(item))
-		}
-	}
 }
 
-// findCopies adds the candidates of lane to the host's. The speakers rank one copy behind the other lanes.
+// findCopies adds the candidates of lane to the host's. The speakers and events rank one copy behind the teacher.
 func (s *Session) findCopies(rule *repairRule, lane Lane) {
 	items, offset := &s.lanes[lane].items, float32(0)
-	if lane == LaneStageAudio {
+	if lane == LaneStageAudio || lane == LaneEvents {
 		offset = 1
 	}
 	for index := items.Start(); index != items.End(); index++ {

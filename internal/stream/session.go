@@ -58,8 +58,8 @@ type Session struct {
 	flushedAt  timeline.Instant
 	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
-	// catchUpAt and bulkAt are when the shares of LaneCatchUp and LaneBulk admit their next items.
-	catchUpAt, bulkAt timeline.Instant
+
+	teacherReservation, eventReservation, bulkReservation reservation
 
 	// sent holds packets whose outcome is not final. Those before timeoutCursor are not in flight.
 	sent          ring.Queue[sentPacket]

@@ -15,7 +15,7 @@ const (
 	// A new path is assumed to have the bursts of a mobile link, with the weight of priorBurstCount samples.
 	priorBurstDuration = 80 * time.Millisecond
 	priorCorrelation   = 0.5
-	priorBurstCount    = 4
+	priorBurstCount    = 8
 	// A correlation below minCorrelation is noise, and one above maxCorrelation comes from an outage.
 	minCorrelation, maxCorrelation = 0.15, 0.7
 )
