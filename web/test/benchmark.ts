@@ -6,14 +6,16 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
+import type { VoiceName } from "./probe/speech";
 import { binary, type Scope } from "./support/cluster";
 import type { Link } from "./support/front";
-import { getPercentile } from "./support/judge";
+import { getPercentile, judgeSpeech, type Verdict } from "./support/judge";
 import { runLesson } from "./support/lesson";
 import { DESKTOP, Fixture, type Person, PHONE } from "./support/person";
 import { waitUntil } from "./support/process";
 
 const SYLLABLE_COUNT = 100;
+const STAGE_DURATION_MS = 30_000;
 const CROWD_SIZE = 5000;
 const CPU_INTERVAL_MS = 10_000;
 const CAMERA = { width: 1280, frameRate: 30, isNumbered: true, paletteIndex: 0 };
@@ -53,6 +55,46 @@ function measureLesson(title: string, link: Link, throttlingRate = 1): Promise<v
     }
     await student.joinClass();
     await reportLesson(title, fixture, teacher, student);
+  });
+}
+
+/** Measures every direction between the teacher, a speaker on a clean link and a second speaker on `link`. */
+function measureStage(title: string, link: Link): Promise<void> {
+  return runInScope(async (scope) => {
+    const fixture = await Fixture.start(scope);
+    const enter = (voice: VoiceName, link: Link) =>
+      fixture.enterClass(voice === "teacher" ? voice : "student", voice, {
+        voice,
+        link,
+        camera: { ...CAMERA, width: voice === "teacher" ? 640 : 320, frameRate: 15 },
+      });
+    const people: Record<VoiceName, Person> = {
+      teacher: await enter("teacher", { lossRate: 0, roundTripTimeMs: 20 }),
+      student: await enter("student", { lossRate: 0, roundTripTimeMs: 40 }),
+      secondStudent: await enter("secondStudent", link),
+    };
+    await people.secondStudent.waitUntilHeard("teacher", 48);
+    for (const voice of ["student", "secondStudent"] as const) {
+      await people.teacher.promoteStudent(people[voice]);
+      await people.teacher.waitUntilHeard(voice, 12);
+    }
+    const startMs = Date.now();
+    await sleep(STAGE_DURATION_MS);
+    const verdicts: Record<string, Verdict> = {};
+    for (const [voice, speaker] of Object.entries(people) as [VoiceName, Person][]) {
+      for (const listener of Object.values(people).filter((person) => person !== speaker)) {
+        const [heard, spoken] = [await listener.readProbe("heard"), await speaker.readProbe("spoken")];
+        verdicts[`${voice} to ${listener.name}`] = judgeSpeech(
+          spoken,
+          heard,
+          voice,
+          startMs,
+          startMs + STAGE_DURATION_MS,
+        );
+      }
+    }
+    console.log(`stage with a clean student, and secondStudent at ${title}`);
+    console.table(verdicts);
   });
 }
 
@@ -189,6 +231,16 @@ const parts: Record<string, () => Promise<void>> = {
   clean: () => measureLesson("no loss, round trip 40 ms", { lossRate: 0, roundTripTimeMs: 40 }),
   loss20: () => measureLesson("20% loss, round trip 80 ms", { lossRate: 0.2, roundTripTimeMs: 80, seed }),
   loss40: () => measureLesson("40% loss, round trip 80 ms", { lossRate: 0.4, roundTripTimeMs: 80, seed }),
+  stage0: () => measureStage("no loss, round trip 80 ms", { lossRate: 0, roundTripTimeMs: 80 }),
+  stage20: () => measureStage("20% loss, round trip 80 ms", { lossRate: 0.2, roundTripTimeMs: 80, seed }),
+  stage40: () => measureStage("40% loss, round trip 80 ms", { lossRate: 0.4, roundTripTimeMs: 80, seed }),
+  stageBursts: () =>
+    measureStage("30% loss in bursts, round trip 80 ms", {
+      lossRate: 0,
+      burstLossRate: 0.3,
+      roundTripTimeMs: 80,
+      seed,
+    }),
   throttled: () => measureLesson("main thread throttled 4x, round trip 40 ms", { lossRate: 0, roundTripTimeMs: 40 }, 4),
   cpu180: () => runInScope((scope) => measureStudentCpu(scope, "320x180", PHONE)),
   cpu720: () => runInScope((scope) => measureStudentCpu(scope, "1280x720", { width: 940, height: 1200 })),

@@ -19,6 +19,7 @@ import (
 func main() {
 	var params netem.Params
 	flag.Float64Var(&params.LossRate, "loss", 0, "independent loss rate in each direction")
+	flag.Float64Var(&params.BurstLossRate, "burst-loss", 0, "loss rate in bursts in each direction")
 	flag.DurationVar(&params.Delay, "delay", 0, "delay in each direction")
 	seed := flag.Uint64("seed", 1, "seed of the loss trace")
 	flag.Parse()

@@ -1,6 +1,6 @@
 /**
  * Generated speech that can be read back after Opus and time scaling. A voice has a fixed pitch, and each
- * syllable of a sentence stresses the next harmonic. The two voices stress separate bands.
+ * syllable of a sentence stresses the next harmonic. The voices stress separate bands.
  */
 
 export const SYLLABLE_COUNT = 12;
@@ -14,6 +14,7 @@ export const AMPLITUDE = 0.2;
 export const VOICES = {
   teacher: { pitchHz: 125, firstHarmonic: 4 },
   student: { pitchHz: 187.5, firstHarmonic: 12 },
+  secondStudent: { pitchHz: 250, firstHarmonic: 19 },
 };
 
 export type VoiceName = keyof typeof VOICES;
@@ -33,7 +34,7 @@ export function generateSample(voice: VoiceName, timeMs: number): number {
   return AMPLITUDE * (0.4 * Math.sin(phase) + formant);
 }
 
-/** The analysis window: two pitch periods of the teacher, three of the student. */
+/** The analysis window: two pitch periods of the teacher, three or four of a student. */
 export const WINDOW_SIZE = 768;
 
 /** Returns the syllable of `voice` in `samples`, which are WINDOW_SIZE long at 48 kHz, or -1. */

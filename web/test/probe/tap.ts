@@ -40,8 +40,13 @@ registerProcessor(
       this.#unobservedLength += input.length;
       if (this.#unobservedLength < HOP_MS * SAMPLES_PER_MS) return true;
       this.#unobservedLength -= HOP_MS * SAMPLES_PER_MS;
-      const [teacher, student] = [detectSyllable("teacher", this.#window), detectSyllable("student", this.#window)];
-      this.#batch.push({ timeMs: Date.now(), teacher, student, peak: getPeak(this.#window) });
+      this.#batch.push({
+        timeMs: Date.now(),
+        teacher: detectSyllable("teacher", this.#window),
+        student: detectSyllable("student", this.#window),
+        secondStudent: detectSyllable("secondStudent", this.#window),
+        peak: getPeak(this.#window),
+      });
       if (this.#batch.length === BATCH_SIZE) this.port.postMessage(this.#batch.splice(0));
       return true;
     }

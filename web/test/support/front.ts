@@ -15,6 +15,7 @@ import { startServer } from "./process";
 /** A client's UDP path. ICE-TCP is withheld unless `allowsTcp` is set, and is not impaired. */
 export interface Link {
   lossRate: number;
+  burstLossRate?: number;
   roundTripTimeMs: number;
   seed?: number;
   allowsTcp?: boolean;
@@ -37,7 +38,12 @@ const tapScript = bundleScript("test/probe/tap.ts");
 
 /** Replaces the addresses of `endpoints` by those of a proxy that applies `link`. */
 async function impairEndpoints(scope: Scope, cluster: Cluster, endpoints: NodeEndpoint[], link: Link): Promise<void> {
-  const flags = [`-loss=${link.lossRate}`, `-delay=${link.roundTripTimeMs / 2}ms`, `-seed=${link.seed ?? 1}`];
+  const flags = [
+    `-loss=${link.lossRate}`,
+    `-burst-loss=${link.burstLossRate ?? 0}`,
+    `-delay=${link.roundTripTimeMs / 2}ms`,
+    `-seed=${link.seed ?? 1}`,
+  ];
   const proxy = await startServer<Record<string, string>>(join(cluster.directory, "impair"), [
     ...flags,
     ...endpoints.map(({ address }) => address),

@@ -1,7 +1,6 @@
 /** The lesson that the tests and the benchmark share: strokes, a promotion, a demotion and the kill of a relay. */
 
 import type { ShownFrame } from "../probe/inject";
-import type { VoiceName } from "../probe/speech";
 import { findSyllables, getPercentile, judgeSpeech } from "./judge";
 import type { Fixture, Person } from "./person";
 import { waitUntil } from "./process";
@@ -63,7 +62,7 @@ export async function runLesson({ fixture, teacher, student, syllableCount }: Le
 
   const speakers = { teacher, student };
   const [heard, teacherHeard] = [await student.readProbe("heard"), await teacher.readProbe("heard")];
-  const judge = async (voice: VoiceName, fromMs: number, toMs: number) =>
+  const judge = async (voice: keyof typeof speakers, fromMs: number, toMs: number) =>
     judgeSpeech(
       await speakers[voice].readProbe("spoken"),
       voice === "teacher" ? heard : teacherHeard,
