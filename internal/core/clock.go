@@ -16,8 +16,6 @@ const (
 	// childClockTimeout replaces it once a child has reported the class clock. It leaves a live peer time to
 	// supply a more exact one.
 	childClockTimeout = 400 * time.Millisecond
-	// teacherClockPeriod is the time in which a teacher reconnects to a restarted core, and may correct its clock.
-	teacherClockPeriod = 10 * time.Second
 	// maxTeacherClockLead bounds how far a teacher's client can put the clock ahead of the class's age.
 	maxTeacherClockLead = 24 * time.Hour
 )
@@ -27,11 +25,12 @@ func (h *hostedClass) recordChildClock(now timeline.Instant, subscriber *fanout.
 	reading := subscriber.Subscription.Clock
 	switch role := subscriber.Identity.Role; {
 	case role == link.RoleNode:
-		h.upstream.RaiseClock(now, reading)
+		h.upstream.RaiseClock(now, reading, timeline.StepThreshold)
 	case role != link.RoleTeacher || reading > h.estimateClassTime(now).Add(maxTeacherClockLead):
 		return
-	case now.Sub(h.createdAt) < teacherClockPeriod:
-		h.upstream.RaiseClock(now, reading)
+	default:
+		// The teacher's frames have these times, and would be refused or played late.
+		h.upstream.RaiseClock(now, reading, 0)
 	}
 	h.hasHeardChild = true
 	if offset := reading.Sub(timeline.ClassTime(now)); reading != 0 && (!h.childClock.IsSet() || offset > h.childClock.GetOffset(now)) {
@@ -49,7 +48,7 @@ func (h *hostedClass) estimateClassTime(now timeline.Instant) timeline.ClassTime
 // startClockIfDue starts the class clock if no peer has one: from a child's, or else at the class's age.
 func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	if h.upstream.Clock.IsSet() {
-		h.upstream.RaiseClock(now, h.stamping.lastStamp)
+		h.upstream.RaiseClock(now, h.stamping.lastStamp, timeline.StepThreshold)
 		return
 	}
 	// A peer that has acknowledged a packet without reporting a clock has none.

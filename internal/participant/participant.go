@@ -52,7 +52,7 @@ func New(config Config, network link.Network, output Output) *Participant {
 	p.upstream.HandleNotice, p.upstream.Slides.HandleSlide = p.handleNotice, config.HandleSlide
 	p.routes = newRoutes(p.upstream, &config)
 	if p.isTeacher() {
-		p.stamper = p.newStamper()
+		p.stamper, p.upstream.LeadsClock = p.newStamper(), true
 	}
 	return p
 }

@@ -86,7 +86,7 @@ func (c *relayedClass) countDemand(subscriber *fanout.Subscriber, subscription *
 // HandleSubscription implements fanout.Owner.
 func (c *relayedClass) HandleSubscription(now timeline.Instant, subscriber *fanout.Subscriber, previous *wire.Subscription) {
 	if subscriber.Identity.Role == link.RoleNode {
-		c.upstream.RaiseClock(now, subscriber.Subscription.Clock)
+		c.upstream.RaiseClock(now, subscriber.Subscription.Clock, timeline.StepThreshold)
 	}
 	c.countDemand(subscriber, previous, -1)
 	c.countDemand(subscriber, &subscriber.Subscription, 1)

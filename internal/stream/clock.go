@@ -6,15 +6,25 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
+// maxLeadError is how far the teacher's clock may be provably ahead of a core's, which refuses frames from the future.
+const maxLeadError = 20 * time.Millisecond
+
 // followClock adjusts the class clock to a parent's report. A node's clock never steps back: it
 // corrects the parent instead, so the class clock survives as long as any node holds it.
 func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffset time.Duration) {
 	path, isNode := &source.Session.Path, source.policy.IsProvisioned
-	if !path.HasSample() || u.Clock.IsSet() && (!source.demand.Active || source.demand.IsBackup) {
+	if !path.HasSample() {
 		return
 	}
 	// The offset is wrong by at most half of the round trip, which a paused parent inflates.
 	offset, uncertainty := path.GetPeerOffset()+parentOffset, path.GetMinRoundTripTime()/2
+	if u.LeadsClock && u.Clock.IsSet() && u.Clock.GetOffset(now)-offset > min(uncertainty+maxLeadError, timeline.StepThreshold) {
+		source.isBehind = true
+		return
+	}
+	if u.Clock.IsSet() && (!source.demand.Active || source.demand.IsBackup) {
+		return
+	}
 	isPrecise := uncertainty < timeline.StepThreshold/2
 	switch lead := offset - u.Clock.GetOffset(now); {
 	case !u.Clock.IsSet():
@@ -66,9 +76,10 @@ func (u *Upstream) TakeRewind(now timeline.Instant) bool {
 }
 
 // RaiseClock steps a running clock forward to classTime, a past reading of the class clock from a
-// trusted source, if it is far behind that.
-func (u *Upstream) RaiseClock(now timeline.Instant, classTime timeline.ClassTime) {
-	if u.Clock.IsSet() && classTime.Sub(u.Clock.GetClassTime(now)) > timeline.StepThreshold {
+// trusted source, if it is more than tolerance behind that.
+func (u *Upstream) RaiseClock(now timeline.Instant, classTime timeline.ClassTime, tolerance time.Duration) {
+	if u.Clock.IsSet() && classTime.Sub(u.Clock.GetClassTime(now)) > tolerance {
 		u.Clock.Adjust(now, classTime.Sub(timeline.ClassTime(now)))
+		u.Clock.FinishSlewing(now)
 	}
 }

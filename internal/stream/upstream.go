@@ -29,6 +29,8 @@ type Upstream struct {
 	Clock  timeline.Clock
 	// OwnsClock keeps a clock that is set from following the parents. The primary core sets it.
 	OwnsClock bool
+	// LeadsClock makes the teacher correct every core whose clock is behind, because capture times cannot go back.
+	LeadsClock bool
 	// HandleHead, if set, receives each head of the log that a core sends.
 	HandleHead func(head *wire.Head)
 	// HandleNotice, if set, receives each notice, possibly more than once.
