@@ -45,6 +45,8 @@ type classData struct {
 	End timeline.ClassTime
 
 	Hands map[class.UserID]handRecord
+	// InvitationAnswers holds the time of the final answer to each student's last invitation, or timeline.Never.
+	InvitationAnswers map[class.UserID]timeline.Instant
 	// HandsLowered is the last time at which a request to lower all hands could have taken effect.
 	HandsLowered timeline.Instant
 
@@ -162,6 +164,7 @@ func NewClassRecord(name string, media synth.Media) *ClassRecord {
 		Name: name, Media: media,
 		Played: map[uint64]playedRange{}, RequestCounts: map[uint64]int{},
 		SpeakerLinks: map[class.UserID]string{}, Hands: map[class.UserID]handRecord{},
+		InvitationAnswers: map[class.UserID]timeline.Instant{},
 	}}
 }
 
@@ -227,6 +230,9 @@ func (d *classData) mergeData(other *classData) {
 		if hand.Changed >= d.Hands[user].Changed {
 			d.Hands[user] = hand
 		}
+	}
+	for user, answered := range other.InvitationAnswers {
+		d.InvitationAnswers[user] = max(d.InvitationAnswers[user], answered)
 	}
 	d.HandsLowered = max(d.HandsLowered, other.HandsLowered)
 	d.QuizCalls = append(d.QuizCalls, other.QuizCalls...)

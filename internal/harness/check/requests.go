@@ -60,7 +60,7 @@ func (r *Recorder) RecordRequest(now timeline.Instant, sequence uint32, request 
 		case isHandRequest(request.Kind):
 			data.Hands[r.config.User] = handRecord{Raised: request.Kind == class.RequestRaiseHand, Requested: now, Changed: now}
 		case request.Kind == class.RequestInvite:
-			data.Hands[request.User] = handRecord{Requested: now, Changed: now}
+			data.Hands[request.User], data.InvitationAnswers[request.User] = handRecord{Requested: now, Changed: now}, timeline.Never
 		case request.Kind == class.RequestLowerAllHands:
 			data.HandsLowered = timeline.Never
 		}
@@ -138,6 +138,9 @@ func (r *Recorder) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 			r.addDuration(metricEventAnswer, request.time, now.Sub(request.time), verdictPassed)
 		}
 		request.answered = now
+		if request.kind == class.RequestInvite {
+			r.config.Class.updateData(func(data *classData) { data.InvitationAnswers[request.expected.User] = now })
+		}
 	}
 	if accepted && answer.Index != 0 {
 		r.config.Class.updateData(func(data *classData) {
@@ -263,9 +266,7 @@ func (r *Recorder) RecordHandQueue(started timeline.Instant, hands []class.Hand)
 	for user, hand := range record.data.Hands {
 		mayBeLowered := hand.Raised && hand.Requested <= record.data.HandsLowered
 		// An invitation lowers the hand when it commits, which can be long after its request.
-		mayBeInvited := slices.ContainsFunc(r.requests, func(p pendingRequest) bool {
-			return p.kind == class.RequestInvite && p.expected.User == user && p.answered > hand.Requested
-		})
+		mayBeInvited := record.data.InvitationAnswers[user] > hand.Requested
 		if hand.Known && hand.Changed <= started && !mayBeLowered && !mayBeInvited {
 			measure.addVerdict(failIf(hand.Raised != (listedCounts[user] > 0)), Sample{User: user})
 		}
