@@ -188,6 +188,11 @@ func (r *Recorder) observeResumption(f *expectedFrame) {
 			}
 			w.resumptions[p] = state
 		}
+		if p.Video && f.carried.teacherLayer < 0 {
+			// The wait ends with the link's ability to carry video. It fails only if it has already lasted too long.
+			r.evaluateResumption(w, p, neverDuration, 0)
+			continue
+		}
 		state.lastCapture = f.Capture
 		if len(state.ids) > 0 && f.mark.isPlayed() {
 			r.evaluateResumption(w, p, f.Capture.Sub(w.start), f.mark.getDelay())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // Times of the faults, in seconds. The student is on stage at nodeFaultTime.
@@ -240,6 +241,33 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 	for _, m := range metrics {
 		if m.isFaultMetric && !slices.Contains(covered, m.name) {
 			t.Errorf("no test case makes %s fail", m.name)
+		}
+	}
+}
+
+// liftedCap is too narrow for any video before the instant lift.
+type liftedCap struct {
+	outageTrace
+	lift timeline.Instant
+}
+
+func (c liftedCap) GetCapacity(at timeline.Instant) (bitsPerSecond, lossRate float64) {
+	if at < c.lift {
+		return 200_000, 0
+	}
+	return 0, 0
+}
+
+func TestVideoMustResumeOnlyOnALinkThatCarriesItAtTheFault(t *testing.T) {
+	// A link carries a layer 10 s after its cap has lifted.
+	for lift, isFailureExpected := range map[float64]bool{nodeFaultTime - 11: true, nodeFaultTime - 6: false} {
+		l := newFaultLesson(CohortAffected)
+		l.viewer.config.Link = Link{Class: "clean", Downlink: liftedCap{lift: getInstant(lift)}}
+		l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && matchCapture(0, nodeFaultTime, nodeFaultTime+4)(s) })
+		checks := Evaluate(l.computeSummary(), Policy{Enforce: faultRules})
+		hasFailed := slices.ContainsFunc(checks, func(c Check) bool { return c.Metric == "video_resumed_max" && !c.Passed && c.SampleCount > 0 })
+		if hasFailed != isFailureExpected {
+			t.Errorf("cap lifted at %v s: video_resumed_max failed = %v, expected %v", lift, hasFailed, isFailureExpected)
 		}
 	}
 }

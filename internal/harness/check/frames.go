@@ -102,7 +102,7 @@ func (e *frameEvaluator) evaluatePublication(p *publication, start, end timeline
 }
 
 func (e *frameEvaluator) evaluateFrame(f *expectedFrame) {
-	if len(e.windows) > 1 && (!f.publication.Video || f.carried.teacherLayer >= 0) {
+	if len(e.windows) > 1 {
 		e.observeResumption(f)
 	}
 	e.observeFinalFrame(f.publication, f.Capture, f.mark, f.carried)
