@@ -68,7 +68,7 @@ func writeDiskSample(t *testing.T) {
 	}
 }
 
-// archivedRoute is a class of the sample that has ended and whose content is deleted.
+// archivedRoute is a class of the sample that has ended and left memory.
 var archivedRoute = link.ClassRoute{ID: 9, Cores: testRoute.Cores}
 
 func recordVisit(c *testCluster, student *link.Identity, duration time.Duration) {
@@ -84,6 +84,13 @@ func recordVisit(c *testCluster, student *link.Identity, duration time.Duration)
 // addVersion2State adds an archived report, a slide, a visit, a published and a waiting question, and an open
 // quiz with one answer. It returns the quiz's ID.
 func addVersion2State(c *testCluster, gateway *testGateway) class.EventIndex {
+	// Visits count while the class has a teacher.
+	claims := []floor.EpochClaim{
+		{Class: archivedRoute.ID, Holder: 2, User: "teacher", Time: 1},
+		{Class: testRoute.ID, Previous: 1, Holder: 2, User: "teacher", Time: 1},
+	}
+	c.nodes[1].groups[0].queueProposal(link.Address{Node: 1}, floor.EncodeBody(&floor.Batch{Claims: claims}))
+	c.kernel.RunFor(time.Second)
 	recordVisit(c, &link.Identity{Class: archivedRoute, User: "graduate", Name: "Name of graduate"}, 7*time.Second)
 	gateway.host.Call(func(now timeline.Instant) {
 		gateway.SubmitRequest(now, archivedRoute, class.Request{Kind: class.RequestEnd}, func(error) {})
@@ -182,6 +189,12 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 			"Name of student:5s Name of second:2s Name of graduate:7s " + slideMarker
 		if described := describeVersion2State(gateway, teacher, &late.state); described != expected {
 			t.Errorf("version %d: the state is %q, expected %q", version, described, expected)
+		}
+		// Version 2 had deleted the board, and kept no audit record.
+		_, boardErr := gateway.readFile(archivedRoute, floor.BoardFile)
+		_, auditErr := gateway.readFile(archivedRoute, floor.FirstAuditFile)
+		if (boardErr == nil) != (version >= 3) || (auditErr == nil) != (version >= 3) {
+			t.Errorf("version %d: the archived board has error %v, and its audit record %v", version, boardErr, auditErr)
 		}
 	}
 }
