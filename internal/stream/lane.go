@@ -118,7 +118,8 @@ func (s *Session) QueueChunk(lane Lane, chunk []byte, origin timeline.Instant) b
 
 // trimLanes drops what is delivered, and the audio that would arrive too late to play.
 func (s *Session) trimLanes(now timeline.Instant) {
-	audioExpiry := now.Add(s.Path.GetRoundTripTime()/2 - MaxAudioAge)
+	// Fresh frames are sent whatever the round trip, because only their acknowledgements can correct it.
+	audioExpiry := now.Add(min(s.Path.GetRoundTripTime(), MaxAudioAge)/2 - MaxAudioAge)
 	for lane := range laneCount {
 		switch {
 		case lane.isAudio():
