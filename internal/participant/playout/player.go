@@ -29,6 +29,8 @@ const (
 	// maxStep bounds one advance of the position. A longer pause of the process becomes delay, which is
 	// caught up, instead of a burst of frames.
 	maxStep = 3 * wire.AudioFrameDuration
+	// maxResentAge exceeds the age of the cached keyframe from which a new subscription starts.
+	maxResentAge = 3 * time.Second
 )
 
 const (
@@ -62,6 +64,8 @@ type Player struct {
 	hasStarted    bool
 	// Frames captured before measuredFrom may have come by the audience's path, so their ages do not count.
 	measuredFrom timeline.ClassTime
+	// playedBeforeRewind keeps a new subscription's frames from playing twice.
+	playedBeforeRewind [class.SlotCount]playedStream
 }
 
 // NewPlayer returns a player that never plays the frames of the user self.
@@ -101,11 +105,30 @@ func (p *Player) GetDeadline() time.Duration {
 func (p *Player) GetMissedFrameCount() uint32 { return p.voices[class.TeacherSlot].missedCount }
 
 // Rewind restarts playout after the class clock has stepped back. It keeps the queued events.
-func (p *Player) Rewind() { *p = Player{output: p.output, gate: p.gate} }
+func (p *Player) Rewind() {
+	for slot := range p.voices {
+		if v := &p.voices[slot]; v.lastCapture != 0 {
+			p.playedBeforeRewind[slot] = playedStream{v.lastStream, max(v.lastCapture, p.pictures[slot].shownCapture)}
+		}
+	}
+	*p = Player{output: p.output, gate: p.gate, playedBeforeRewind: p.playedBeforeRewind}
+}
+
+// playedStream is how far the audio and the video of one publisher have played.
+type playedStream struct {
+	stream  wire.StreamID
+	capture timeline.ClassTime
+}
+
+// containsFrame leaves out the frames from far before, which are those of a publisher that has stepped back too.
+func (s *playedStream) containsFrame(frame *wire.Frame) bool {
+	age := s.capture.Sub(frame.Capture)
+	return frame.Stream.Grant == s.stream.Grant && frame.Stream.Incarnation == s.stream.Incarnation && age >= 0 && age < maxResentAge
+}
 
 // HandleFrame queues frame.
 func (p *Player) HandleFrame(now timeline.Instant, frame *wire.Frame) {
-	if !p.gate.recordFrame(frame) {
+	if !p.gate.recordFrame(frame) || p.playedBeforeRewind[frame.Stream.Slot].containsFrame(frame) {
 		return
 	}
 	v := &p.voices[frame.Stream.Slot]

@@ -20,6 +20,8 @@ const (
 	// startTransit is the age at which the newest frames of a healthy queue have arrived.
 	startTransit = 250 * time.Millisecond
 	startTimeout = 400 * time.Millisecond
+	// replacementTimeout is the silence of a stream after which the one that it has replaced plays again.
+	replacementTimeout = 400 * time.Millisecond
 )
 
 type voiceState uint8
@@ -43,6 +45,9 @@ type voice struct {
 	lastStream   wire.StreamID
 	lastSequence uint32
 	lastCapture  timeline.ClassTime
+	// replacedStream preceded lastStream, if hasReplacedStream is set.
+	replacedStream    wire.StreamID
+	hasReplacedStream bool
 	// delays holds those of the last frames, indexed by getHistoryIndex.
 	delays [historyLength]time.Duration
 	// mayTrim is set by a silent frame, and cleared by speech and by a trim. So a pause stays a pause.
@@ -85,9 +90,17 @@ func (v *voice) popFrame(classNow timeline.ClassTime) {
 	v.delays[getHistoryIndex(frame.Capture)] = classNow.Sub(frame.Capture)
 	if frame.Stream == v.lastStream && v.lastCapture != 0 {
 		v.missedCount += uint32(max(int32(frame.Sequence-v.lastSequence-1), 0))
+	} else if v.lastCapture != 0 {
+		v.replacedStream, v.hasReplacedStream = v.lastStream, true
 	}
 	v.lastStream, v.lastSequence, v.lastCapture, v.mayTrim = frame.Stream, frame.Sequence, frame.Capture, false
 	v.frames.Pop()
+}
+
+// isReplaced reports whether frame is of the stream that the playing one has replaced. Two sessions of a teacher both
+// publish until one is dismissed, and only one may sound.
+func (v *voice) isReplaced(frame *wire.Frame) bool {
+	return v.hasReplacedStream && frame.Stream == v.replacedStream && frame.Capture.Sub(v.lastCapture) < replacementTimeout
 }
 
 // getEnd returns the capture time of the frame that follows the last one.
@@ -172,6 +185,10 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 	reach := max(p.getReach(v, elapsed), oldest)
 	for v.frames.Len() > 0 {
 		frame := v.frames.Front()
+		if v.isReplaced(frame) {
+			v.frames.Pop()
+			continue
+		}
 		if p.expectsFrameBefore(frame, oldest) {
 			p.moveVoice(v, voiceWaiting, min(reach, v.getEnd()))
 			return
