@@ -56,6 +56,11 @@ func (r *Recorder) findSteadyPath(teacherStart, start, end timeline.Instant) (st
 	return state, since >= teacherStart && state.IsAlive && !state.IsDisturbed
 }
 
+// lacksPath reports whether no path lasted for the deliveryTimeout from start.
+func (r *Recorder) lacksPath(start timeline.Instant) bool {
+	return r.config.DescribePath != nil && !r.config.DescribePath(start, start.Add(deliveryTimeout)).IsAlive
+}
+
 // leavesDuringFault reports whether a session ends early, with a fault or without a steady path in the last
 // deliveryTimeout. The events and answers that it lacks then are late and not lost.
 func (r *Recorder) leavesDuringFault() bool {

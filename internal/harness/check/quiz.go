@@ -62,7 +62,7 @@ func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *
 	}
 	if call.Kind == class.RequestAnswerQuiz {
 		call.IsOverdue = d > writeDeadline && (answer != nil || !r.leavesDuringFault())
-		call.IsExcused = d > deliveryTimeout && r.config.Link.isRequestExcused(call.Sent, deliveryTimeout)
+		call.IsExcused = d > deliveryTimeout && (r.config.Link.isRequestExcused(call.Sent, deliveryTimeout) || r.lacksPath(call.Sent))
 		r.evaluateQuizDelay(now, call)
 	}
 	r.config.Class.updateData(func(data *classData) { data.QuizCalls = append(data.QuizCalls, *call) })
