@@ -45,6 +45,7 @@ var (
 const (
 	fullStrokeCount, fullStrokeLength = 50_000, 175
 	fullStudentCount                  = 30_000
+	catchUpTimeout                    = 10 * time.Minute
 )
 
 // cappedCluster has three floor nodes that must stay within floorMemoryMiB, and a last relay that the test plays.
@@ -229,7 +230,13 @@ func TestFullClassesUnderAMemoryCap(t *testing.T) {
 		if index == 1 {
 			requireSuccess(t, os.RemoveAll(c.Config.GetDataDirectory(node)))
 		}
-		requireSuccess(t, errors.Join(c.StartNode(node.ID), c.WaitUntilReady(t.Context(), node.ID)))
+		requireSuccess(t, c.StartNode(node.ID))
+		// One wait is too short for the transfer of gigabytes.
+		for err := c.WaitUntilReady(t.Context(), node.ID); err != nil; err = c.WaitUntilReady(t.Context(), node.ID) {
+			if c.GetFailures() != nil || time.Since(start) > catchUpTimeout {
+				t.Fatal(err)
+			}
+		}
 		c.logMemory(phase, start)
 	}
 	start = time.Now()

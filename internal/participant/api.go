@@ -29,7 +29,7 @@ type Config struct {
 	EpochStore stamping.Store
 	// HandleRenewal, if set, receives a fresh ticket or relay list. The driver uses it for later dials.
 	HandleRenewal func(notice *wire.Notice)
-	// HandleSlide, if set, receives the image of each slide once, usually before its page is shown, and may
+	// HandleSlide, if set, receives the image of each slide once, when its key has arrived, and may
 	// retain it. It must not call back into the Participant.
 	HandleSlide func(now timeline.Instant, id class.SlideID, image []byte)
 }

@@ -169,7 +169,7 @@ export type ClassEvent =
   | { type: "stage"; slots: StageSlot[] }
   /** Replaces the shown page. While `isLoading` is set, another "board" event will bring its strokes. */
   | { type: "board"; page: number; pageCount: number; isLoading: boolean; slide?: Slide; strokes: Stroke[] }
-  /** The content of a slide. It comes once, usually before its page is shown, so keep it. */
+  /** The content of a slide. It comes once, just before its page is shown or earlier to the teacher, so keep it. */
   | { type: "slide"; id: number; image: Blob }
   /** The teacher has started or stopped sharing a screen. A viewer without video is told too. */
   | { type: "screen"; isShared: boolean }
