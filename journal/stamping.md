@@ -1,5 +1,7 @@
 # Stamping: the model against the code
 
+[Epochs](epochs.md) replaced this design. Its code is at commit `278ff43`.
+
 The model proved five rules, but the cores followed them with three exceptions, all there to keep a grant's stamp from rising
 after its speaker had started. Seeded fault schedules found no violation. Each exception was a real hole, as was the timeout after
 which a core stamps for an unreachable peer. The cases came from comparing the code with the model's rules. Each is now a case of

@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	// holderTimeout is how long an event or a speaker may wait for the holder. With ClaimInterval it outlasts nearly
+	// holderTimeout is how long an event or a speaker may wait for a silent holder. With ClaimInterval it outlasts nearly
 	// all bursts of loss, and leaves 500 ms of class.WatermarkLifetime for the next epoch to reach the clients.
 	holderTimeout = 800 * time.Millisecond
+	// stampTimeout is how long an event may wait for a holder that is heard. A round trip on a narrow link with bursts of
+	// loss can take over 1 s, and acknowledgements must resume within 3 s of a fault.
+	stampTimeout = 2300 * time.Millisecond
 	// absenceTimeout ends the epoch of a silent teacher for whom nothing waits.
 	absenceTimeout = 5 * time.Second
 	// ClaimInterval is how long a core must have needed a holder, with a quorum, before each claim. In that time a
@@ -141,7 +144,7 @@ func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline
 	silence := classNow.Sub(max(s.Stamps.Watermark.Time, heardAt))
 	switch {
 	case s.waiting.Len() > 0:
-		return silence > holderTimeout || now.Sub(s.waiting.Front().receivedAt) > holderTimeout
+		return silence > holderTimeout || now.Sub(s.waiting.Front().receivedAt) > stampTimeout
 	case hasSpeakers:
 		return silence > holderTimeout
 	default:

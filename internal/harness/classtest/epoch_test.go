@@ -91,7 +91,11 @@ func TestEpochStaysWithATeacherOnALossyLink(t *testing.T) {
 	burstyLink := netem.Params{Delay: 80 * time.Millisecond, Jitter: 15 * time.Millisecond, BurstLossRate: 0.4, BurstDuration: 80 * time.Millisecond}
 	narrowLink := badLink
 	narrowLink.BitsPerSecond, narrowLink.QueueDepth = 400_000, 200*time.Millisecond
-	for name, params := range map[string]netem.Params{"independent loss": badLink, "bursts": burstyLink, "narrow": narrowLink} {
+	narrowBurstyLink := burstyLink
+	narrowBurstyLink.BitsPerSecond, narrowBurstyLink.QueueDepth = narrowLink.BitsPerSecond, narrowLink.QueueDepth
+	for name, params := range map[string]netem.Params{
+		"independent loss": badLink, "bursts": burstyLink, "narrow": narrowLink, "narrow with bursts": narrowBurstyLink,
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{hasThirdCore: true})
 			viewer := c.join(link.RoleStudent, "viewer", cleanLink)

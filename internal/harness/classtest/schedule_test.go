@@ -151,6 +151,27 @@ func (s *schedule) splitProcesses() {
 	s.blockPairs(sides[0], sides[1])
 }
 
+// isolateStudents leaves the students with one core and one relay, which reach nothing else.
+func (s *schedule) isolateStudents() {
+	core, relay := pickElement(s, s.route.Cores.GetNodes()...), pickElement(s, firstRelay, secondRelay)
+	var inside, outside []*kernel.Process
+	for _, id := range append(s.route.Cores.GetNodes(), floorNode, firstRelay, secondRelay) {
+		if id == core || id == relay {
+			inside = append(inside, s.processes[id])
+		} else {
+			outside = append(outside, s.processes[id])
+		}
+	}
+	for _, p := range s.people {
+		if p.identity.Role == link.RoleStudent {
+			inside = append(inside, p.process)
+		} else {
+			outside = append(outside, p.process)
+		}
+	}
+	s.blockPairs(outside, inside)
+}
+
 func (s *schedule) blockPairs(senders, receivers []*kernel.Process) {
 	isOneWay := s.random.IntN(4) == 0
 	setBlocked := func(isBlocked bool) {
@@ -169,7 +190,7 @@ func (s *schedule) injectFault() {
 	cores := s.route.Cores.GetNodes()
 	id := pickElement(s, slices.Concat(cores, cores, []link.NodeID{firstRelay, secondRelay})...)
 	node, teacher := s.processes[id], pickElement(s, s.teachers[max(len(s.teachers)-2, 0):]...)
-	switch s.random.IntN(10) {
+	switch s.random.IntN(12) {
 	case 0, 1:
 		s.splitProcesses()
 	case 2:
@@ -192,6 +213,8 @@ func (s *schedule) injectFault() {
 		}
 	case 8:
 		s.addTeacher(nil)
+	case 9, 10:
+		s.isolateStudents()
 	default:
 		teacher.process.Kill()
 	}

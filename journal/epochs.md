@@ -1,0 +1,74 @@
+# Stamping by epochs
+
+## The problem
+
+[Leases, barriers and marks](stamping.md) made each core prove a negative: no event that it lacks can get a stamp before this frame. Cores restart and
+forget, so each of three rounds of rules left a hole. Four faults remained. Each is now a test in `internal/harness/classtest/stamping_test.go` that
+fails on `278ff43`. All figures are simulated.
+
+| Fault | On `278ff43` | Now |
+|---|---|---|
+| The only core with a release restarts without quorum | The speaker plays for as long as floor control is down | At most 1.5 s |
+| Two sessions of the teacher across a partition | 75 frames of the older in 3 s, at a viewer with the newer's stroke | 0, and the newer's video within 3 s |
+| The later session has the lower number | It is dismissed | The earlier is |
+| The quorum is lost just after a grant | The speaker waits for it | Heard within 300 ms |
+| The teacher's core is killed every 300 ms, for 0.3 or 1.2 s | A stroke waits 2.7 or 2.3 s | 1.2 or 0.5 s. The rest is the request's own repeat after 1 s |
+
+## The design
+
+One holder stamps in each epoch, the epoch is an event, and clients enforce the result. `internal/stamping/doc.go` has the rules. These choices
+differ from the first sketch of it:
+
+| Question | Options | Choice |
+|---|---|---|
+| What proves that a speaker may play | A mark on every audio frame, and empty frames without media. Or a watermark that heartbeats carry | The watermark. It needs no media and no new kind of frame, and a core as holder sends it the same way |
+| Which events a speaker waits for | All through the mark, or only releases | Releases. A client that is behind on strokes still hears the stage |
+| What the holder receives | Events without stamps, or only the head of the log | The head. No stroke crosses a narrow downlink before its stamp, and each message is a whole state, so the newest copy is enough |
+| Who stamps what the last holder left | The new holder, or floor control with the claim | Floor control. A claim takes one round, and its stamp is the first watermark |
+| When a speaker starts | At the final stamp, or at the holder's | The holder's. This closes the fourth fault and saves a round |
+| A slot after a release | Delay the grant's stamp, or the request for it | The request, because a delayed stamp would delay every later event. Invitations take the slot that has been free longest, so only a full stage waits |
+| A reload without quorum | IndexedDB and a Web Lock. Saving at `pagehide`. A proof from all cores. A synchronous file in the worker | The file. Its write ends before the stamp leaves, and its handle is the lock. `pagehide` races with the worker, and a proof from cores has the restart hole again |
+| Session order for students | The join's class time in every subscription, or a shared clock at the gateways | The clock. It changes one place, where presence, cores and hands all compare the number. A lone gateway that restarts after its wall clock stepped back still misorders |
+
+The file is not flushed, which would put a disk's latency before every stamp. A state older than 30 s is not resumed, since it may be from before a power loss.
+
+**What it costs.** A client that is cut off from a release plays its speaker for up to 1.5 s. The old design was exact there, by delaying the acknowledgement. No design can be
+exact and also keep speakers on for 1.5 s without the teacher and the quorum, because the cut-off side cannot tell the two apart. A teacher who changes device without a
+quorum has only audio.
+
+| The commit against its parent, 12 seeds | Before | After |
+|---|---|---|
+| `lesson-small.yaml`: longest time until a clean speaker is heard | 409 ms | 348 ms |
+| The same under `random-node-faults.yaml` | 1,145 ms | 376 ms |
+| Answer to an event at p99, clean teacher: without faults; with them | 221; 666 ms | 221; 509 ms |
+| Bytes per media byte, clean links | 1.172 | 1.175 |
+
+The code shrank less than expected. The commit removes 841 lines and adds 795, without tests, comments, imports and the 91 lines that replay old logs. The gain is that
+the rule is in one package with three types, where it was in ten files of six packages.
+
+## What went wrong on the way
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A core that reaches floor control but not the teacher would take the epoch every second | Reading | Probes carry each core's newest watermark, and the leader returns the highest |
+| "A later stamp is always safe" was true for video, but gave one grant two stamps. After a failover a later report overtook a deferred one, and a speaker was heard 127 to 209 ms before the final stamp | The checker, in 3 scenarios | A report names the event before it, and applies only in order |
+| During a burst on the teacher's uplink, listeners on stage played frames from after a release's stamp | A test written for it. The lesson showed 0 of 146 | Cores hold a slot's frames while its release waits for a stamp |
+| One timeout of 1 s for a silent holder and for a waiting event. At 400 kbit/s and 40% loss in bursts, a live teacher lost the epoch 53 times in 30 minutes | A longer run than the test's | 2.5 s for an event while the holder is heard: 3 times. Without the cap, 1 and then 0. At 20% in bursts or 40% independent loss, 0 |
+| Of two sessions that both waited for a core, the older replaced the newer | The swarm, 5 of 800 seeds | A session yields to a higher number whose epoch opened after its own start |
+| With three sessions, a resent keyframe of a replaced one was decoded twice | Random schedules, 4 of 1,500 | The decoder refuses an older frame of another stream |
+| Discarding every frame with an old mark | Reading: a reloaded teacher's references would break | Such frames are decoded and not shown |
+
+## The model
+
+The model has no cores. Any message that was sent can arrive anywhere at any later time, which covers every restart and partition. Each check tries every prefix of the log
+as a client. It has two holders that can restart, and checks from every state that each can finish all stamps and reach a client.
+
+| Log entries, clock ticks | 3, 2 | 4, 1 | 3, 4 | 4, 2 | 5, 1 |
+|---|---|---|---|---|---|
+| States | 184,164 | 247,346 | 5.9 million | 7.0 million | 4.7 million |
+
+The first two take 2 s and run with the tests. No search found a violation, and each of 19 mutations gives one. Treating the holders as alike and normalizing a
+restart and the frames without an epoch cut the states to about a ninth. The model is not the code: it missed the overtaking report, since it asks only that a stamp is safe, and not that it is unique.
+
+`TestRandomSchedulesKeepOrder` runs the code, and evaluates frames by their author instead of their mark. It catches these planted bugs: a client that ignores epochs in
+31 of 100 schedules, a frame without its mark in 5 of 100, and a watermark that lasts 15 s in 1 of 200. That last needed a fault that isolates the students with one core.
