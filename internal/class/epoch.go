@@ -49,7 +49,8 @@ func AppendEpoch(dst []byte, epoch *Epoch) []byte {
 
 // ReadEpoch decodes an Epoch.
 func ReadEpoch(reader *codec.Reader) Epoch {
-	epoch := Epoch{Index: readIndex(reader), Stamp: readStamp(reader), FinalIndex: readIndex(reader), Holder: reader.ReadUint(math.MaxUint64)}
+	epoch := Epoch{Index: readIndex(reader), Stamp: readStamp(reader), FinalIndex: readIndex(reader)}
+	epoch.Holder = reader.ReadUint(math.MaxUint64)
 	epoch.Teacher = epoch.Holder ^ reader.ReadUint(math.MaxUint64)
 	return epoch
 }

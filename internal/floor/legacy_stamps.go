@@ -52,7 +52,8 @@ type legacyStamping struct {
 
 func (s *Shard) applyLegacyStamping(index uint64, origin link.Address, batch *Batch, output Output) {
 	for _, change := range batch.CoreChanges {
-		if state := s.classes[change.Class]; state != nil && state.version.admitEntry(index) && change.Generation > state.legacy.Generation {
+		state := s.classes[change.Class]
+		if state != nil && state.version.admitEntry(index) && change.Generation > state.legacy.Generation {
 			state.cores, state.legacy.Generation, state.legacy.NeedsConfirmation = change.Cores, change.Generation, true
 		}
 	}
@@ -63,7 +64,8 @@ func (s *Shard) applyLegacyStamping(index uint64, origin link.Address, batch *Ba
 		}
 	}
 	for _, report := range batch.Stamps {
-		if state := s.classes[report.Class]; state != nil && report.Epoch == 0 && state.head.Epoch.Index == 0 && state.version.admitEntry(index) {
+		state := s.classes[report.Class]
+		if state != nil && report.Epoch == 0 && state.head.Epoch.Index == 0 && state.version.admitEntry(index) {
 			state.recordLegacyReport(slices.Index(state.cores[:], origin.Node), report, output)
 		}
 	}

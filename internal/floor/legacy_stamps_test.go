@@ -57,8 +57,8 @@ func TestLegacyChangedCoresCountOnlyOnceTheTeacherHasConfirmedAnEvent(t *testing
 	for sequence := range uint32(2) {
 		s.applyRequest(teacher, newDraw(sequence+1, sequence, 1))
 	}
-	s.applyBatch(13, Batch{legacyBatch: legacyBatch{CoreChanges: []legacyCoreChange{{Class: testRoute.ID, Generation: 2, Cores: link.Cores{13, 12}}}}})
-	s.applyBatch(14, Batch{legacyBatch: legacyBatch{CoreChanges: []legacyCoreChange{{Class: testRoute.ID, Generation: 1, Cores: link.Cores{14, 12}}}}})
+	changes := []legacyCoreChange{{testRoute.ID, 2, link.Cores{13, 12}}, {testRoute.ID, 1, link.Cores{14, 12}}}
+	s.applyBatch(13, Batch{legacyBatch: legacyBatch{CoreChanges: changes}})
 	for _, step := range []struct {
 		core        link.NodeID
 		isConfirmed bool

@@ -88,7 +88,8 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 		if claim.Class == 0 || claim.Time > class.MaxStamp || len(claim.User) > class.MaxUserIDSize || len(claim.Name) > class.MaxNameSize {
 			continue
 		}
-		if state := s.getOrCreateClass(claim.Class, link.Cores{}); claim.Previous == state.head.Epoch.Index && state.version.admitEntry(index) {
+		state := s.getOrCreateClass(claim.Class, link.Cores{})
+		if claim.Previous == state.head.Epoch.Index && state.version.admitEntry(index) {
 			state.openEpoch(&claim, output)
 		}
 	}

@@ -57,7 +57,8 @@ func TestClaimAfterTheEndStampsWithoutAnEvent(t *testing.T) {
 	s.applyRequest(teacher, newDraw(1, 0, 1))
 	s.applyRequest(core, class.Request{Kind: class.RequestEnd})
 	requireStamps(t, "a claim", s.claimEpoch(1, 8, 300), 300)
-	if update := s.ReadUpdate(testRoute.ID, 3); update.FinalIndex != 3 || len(update.Events) != 1 || update.Events[0].Kind != class.EventEnd {
+	update := s.ReadUpdate(testRoute.ID, 3)
+	if update.FinalIndex != 3 || len(update.Events) != 1 || update.Events[0].Kind != class.EventEnd {
 		t.Errorf("the update is %+v, expected the end as the last event, with its final stamp", update)
 	}
 }

@@ -284,7 +284,8 @@ func (m *model) showsFrameEarly(s *modelState, applied int8) bool {
 	for epoch, captures := range &s.frames {
 		for mark, capture := range captures {
 			position := modelStamp{max(int8(epoch), s.getEpochAt(applied)), capture}
-			if capture != 0 && applied < s.finalIndex && m.canShowFrame(s, applied, int8(mark)) && !position.precedes(s.log[applied+1].final) {
+			isShown := capture != 0 && m.canShowFrame(s, applied, int8(mark))
+			if isShown && applied < s.finalIndex && !position.precedes(s.log[applied+1].final) {
 				return true
 			}
 		}
@@ -300,7 +301,9 @@ func (m *model) playsNonSpeaker(s *modelState, applied int8) bool {
 		return false
 	}
 	limit := m.getSpeakerLimit(s, applied)
-	if final := s.log[release].final; release <= s.finalIndex && (modelStamp{final.epoch, final.time + modelLifetime}).precedes(modelStamp{epoch, limit}) {
+	end := s.log[release].final
+	end.time += modelLifetime
+	if release <= s.finalIndex && end.precedes(modelStamp{epoch, limit}) {
 		return true
 	}
 	releaseStamp, grantStamp := s.getEarliestStamp(epoch, release), s.getEarliestStamp(epoch, grant)
@@ -385,7 +388,7 @@ func (m *model) search() (stateCount int, violation, trace string) {
 func TestModelKeepsOrderAndMakesProgress(t *testing.T) {
 	bounds := []modelBounds{{logLength: 3, lastTick: 2}, {logLength: 4, lastTick: 1}}
 	if *largeModel {
-		bounds = append(bounds, modelBounds{logLength: 3, lastTick: 4}, modelBounds{logLength: 4, lastTick: 2}, modelBounds{logLength: 5, lastTick: 1})
+		bounds = append(bounds, []modelBounds{{logLength: 3, lastTick: 4}, {logLength: 4, lastTick: 2}, {logLength: 5, lastTick: 1}}...)
 	}
 	for _, bound := range bounds {
 		stateCount, violation, trace := (&model{modelBounds: bound}).search()

@@ -91,7 +91,8 @@ func (s *Sequencer) AddStamps(stamps *wire.Stamps) bool {
 	order := cmp.Or(cmp.Compare(stamps.Epoch, known.Epoch), cmp.Compare(stamps.GetIndex(), known.GetIndex()),
 		cmp.Compare(stamps.Watermark.Time, known.Watermark.Time))
 	if order > 0 {
-		*known = wire.Stamps{Epoch: stamps.Epoch, Watermark: stamps.Watermark, FinalIndex: stamps.FinalIndex, Recent: slices.Clone(stamps.Recent)}
+		*known = *stamps
+		known.Recent, known.IsClaiming = slices.Clone(stamps.Recent), false
 		s.StampsVersion++
 	}
 	return order > 0

@@ -134,7 +134,8 @@ func (s *Stamper) resumeEpoch(classNow timeline.ClassTime) {
 	holder := reader.ReadUint(math.MaxUint64)
 	wire.ReadChunk(&reader, &saved)
 	savedAt := saved.Stamps.Watermark.Time
-	if reader.Err() == nil && holder == s.head.Epoch.Holder && saved.Stamps.Epoch == s.head.Epoch.Index && classNow.Sub(savedAt) < maxResumeAge {
+	isCurrent := reader.Err() == nil && holder == s.head.Epoch.Holder && saved.Stamps.Epoch == s.head.Epoch.Index
+	if isCurrent && classNow.Sub(savedAt) < maxResumeAge {
 		// MarkFrame keeps every frame, and so every stamp, within this time of the saved watermark.
 		s.Stamps, s.nextStamp = saved.Stamps, max(savedAt.Add(watermarkInterval+MaxCaptureLead)+1, s.head.Epoch.Stamp)
 	}

@@ -20,7 +20,8 @@ func (s *memoryStore) Save(state []byte) { s.state = state }
 
 // newHead returns the head just after the teacher's session has opened the epoch index.
 func newHead(index class.EventIndex, session uint64) *wire.Head {
-	return &wire.Head{Epoch: class.Epoch{Index: index, Stamp: start, FinalIndex: index - 1, Holder: session, Teacher: session}, Index: index}
+	epoch := class.Epoch{Index: index, Stamp: start, FinalIndex: index - 1, Holder: session, Teacher: session}
+	return &wire.Head{Epoch: epoch, Index: index}
 }
 
 func decodeStamps(t *testing.T, stamper *Stamper) *wire.Stamps {

@@ -92,8 +92,8 @@ func AppendStamps(dst []byte, stamps *Stamps) []byte {
 }
 
 func readStamps(r *codec.Reader) Stamps {
-	stamps := Stamps{Epoch: readEventIndex(r), Watermark: readWatermark(r), IsClaiming: r.ReadUint(1) == 1, PreviousEpoch: readEventIndex(r)}
-	stamps.FinalIndex = readEventIndex(r)
+	stamps := Stamps{Epoch: readEventIndex(r), Watermark: readWatermark(r)}
+	stamps.IsClaiming, stamps.PreviousEpoch, stamps.FinalIndex = r.ReadUint(1) == 1, readEventIndex(r), readEventIndex(r)
 	previous := Stamp{Index: stamps.FinalIndex}
 	for range r.ReadUint(MaxStampCount) {
 		stamp := Stamp{Index: previous.Index + readEventIndex(r), Time: previous.Time + readClassTime(r)}

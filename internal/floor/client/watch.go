@@ -76,7 +76,8 @@ func (c *Client) ReportStamp(report floor.StampReport, sendAt timeline.Instant) 
 	for index := len(watched.reports) - 1; index >= 0 && !watched.reports[index].isSent; index-- {
 		watched.reports[index].sendAt = min(watched.reports[index].sendAt, sendAt)
 	}
-	watched.reports, watched.reportAt = append(watched.reports, stampReport{StampReport: report, sendAt: sendAt}), min(watched.reportAt, sendAt)
+	watched.reports = append(watched.reports, stampReport{StampReport: report, sendAt: sendAt})
+	watched.reportAt = min(watched.reportAt, sendAt)
 }
 
 // SetHolderTime sets floor.Watch.HolderTime of a watched class.

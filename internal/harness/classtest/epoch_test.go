@@ -88,7 +88,9 @@ func TestReloadedTeachersVideoWaitsForTheEventsThatTheLastSessionStamped(t *test
 }
 
 func TestEpochStaysWithATeacherOnALossyLink(t *testing.T) {
-	burstyLink := netem.Params{Delay: 80 * time.Millisecond, Jitter: 15 * time.Millisecond, BurstLossRate: 0.4, BurstDuration: 80 * time.Millisecond}
+	burstyLink := netem.Params{
+		Delay: 80 * time.Millisecond, Jitter: 15 * time.Millisecond, BurstLossRate: 0.4, BurstDuration: 80 * time.Millisecond,
+	}
 	narrowLink := badLink
 	narrowLink.BitsPerSecond, narrowLink.QueueDepth = 400_000, 200*time.Millisecond
 	narrowBurstyLink := burstyLink

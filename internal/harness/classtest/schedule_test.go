@@ -73,7 +73,8 @@ func (s *schedule) addPerson(role link.Role, user class.UserID, config participa
 	p.allowsEarlyStamps, p.keyframeInterval, p.videoSize = true, 10, 20
 	p.observeFrame = func(frame *wire.Frame) {
 		if frame.Stream.Slot != class.TeacherSlot || !frame.IsAudio() {
-			s.frames = append(s.frames, putOutFrame{p, p.state.Index, p.state.Epoch.Index, frame.Stream.Grant, frame.Capture, frame.Payload[0]})
+			record := putOutFrame{p, p.state.Index, p.state.Epoch.Index, frame.Stream.Grant, frame.Capture, frame.Payload[0]}
+			s.frames = append(s.frames, record)
 		}
 	}
 	s.people = append(s.people, p)
@@ -202,7 +203,8 @@ func (s *schedule) injectFault() {
 			s.addUndo(s.starters[id])
 		}
 	case 5, 6:
-		if paused := pickElement(s, node, teacher.process, s.processes[floorNode], s.processes[floorNode]); paused.IsRunning() && !paused.IsPaused() {
+		paused := pickElement(s, node, teacher.process, s.processes[floorNode], s.processes[floorNode])
+		if paused.IsRunning() && !paused.IsPaused() {
 			paused.Pause()
 			s.addUndo(paused.Resume)
 		}

@@ -71,7 +71,7 @@ func (p *person) checkFinalStamp(author *person, answer class.Answer) {
 		p.failIf(isUnmarked, "unmarked frame after the final stamp", frame.Capture.Sub(answer.Stamp))
 	}
 	for _, applied := range p.events {
-		p.failIf(applied.Index == answer.Index && applied.Stamp > answer.Stamp, "stamp after the final stamp", applied.Stamp.Sub(answer.Stamp))
+		p.failIf(applied.Index == answer.Index && applied.Stamp > answer.Stamp, "stamp after the final stamp", applied)
 	}
 }
 
@@ -174,7 +174,8 @@ func TestStrokesAreAcknowledgedPromptlyUnderRepeatedCoreKills(t *testing.T) {
 			var sequences []uint32
 			for stroke := range 150 {
 				running := slices.DeleteFunc(c.route.Cores.GetNodes(), func(id link.NodeID) bool { return !c.processes[id].IsRunning() })
-				if node := teacher.getNode(); stroke%strokesPerKill == 0 && stroke < 130 && len(running) > 1 && slices.Contains(running, node) {
+				node := teacher.getNode()
+				if stroke%strokesPerKill == 0 && stroke < 130 && len(running) > 1 && slices.Contains(running, node) {
 					c.processes[node].Kill()
 					c.Schedule(c.GetTime()+downtime, c.starters[node])
 				}
