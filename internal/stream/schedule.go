@@ -115,7 +115,10 @@ func (c *scheduler) selectBatch() {
 func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	switch s := c.session; candidate.lane {
 	case LaneTeacherAudio:
-		return c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
+		// The speakers may make the teacher late, but must not make it lose a frame. The longer the receiver's
+		// delay, the less time follows the deadline.
+		isExpiring := c.now.Sub(s.lanes[LaneTeacherAudio].items.At(candidate.index).origin) > MaxAudioAge-s.Policy.Delay*2/3
+		return c.takeReserved(&s.teacherReservation, teacherCopyShare, size) || isExpiring && c.hasBudget(reservedAllowance)
 	case LaneEvents:
 		items := &s.lanes[LaneEvents].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&

@@ -14,9 +14,10 @@ const (
 	excessThreshold = 10 * time.Millisecond
 	// The bound of an overload may be another sender's doing, so it is short.
 	overloadDuration = 400 * time.Millisecond
-	// A path that passes under collapseShare of what is offered, and under staleShare of the rate that
-	// dispersion showed, has changed.
-	collapseShare, staleShare = 0.5, 0.25
+	// A second sender halves what the path passes for a moment, and a pause drains its queue. So the bound is at least
+	// transientShare of the peak, unless the path passes less than collapseShare of what is offered. Below staleShare
+	// of the peak, the path has changed.
+	transientShare, collapseShare, staleShare = 0.85, 0.4, 0.25
 
 	// A queue above ownQueueDelay that outlasts minCompetitionOverloadCount overloads and competitionOnset is another
 	// flow's, or a longer route. The sender then takes competingShare of the bottleneck, until it has seen no
@@ -89,18 +90,18 @@ func (e *Estimator) handleOverload(now timeline.Instant, sentSize uint32, predic
 	passedRate := min(
 		getRate(float64(sentSize), duration),
 		getRate(e.getPassedSize(2*sentSize, e.deliveredSize-w.deliveredSize), duration-w.longestGap+timingGuard))
-	// The passed rate says little if the sender offered no more, and much if it is a small share of that.
-	share := min(passedRate/getRate(float64(sentSize), max(predictedDuration, timingGuard)), 1)
 	limit := e.capacity
 	if w.firstSentAt > d.bound.until.Add(-overloadDuration) {
 		// These packets were sent under the previous bound.
 		limit *= safeShare
 	}
-	d.setBound(now, min(max(passedRate, e.capacity*share*share), limit))
 	e.peak = e.dispersion.limitRate(e.peak)
-	if d.bound.rate < e.peak*staleShare && share < collapseShare {
+	if passedRate >= collapseShare*getRate(float64(sentSize), max(predictedDuration, timingGuard)) {
+		passedRate = max(passedRate, e.peak*transientShare)
+	} else if passedRate < e.peak*staleShare {
 		e.dispersion.forget()
 	}
+	d.setBound(now, min(passedRate, limit))
 	e.competition.overloadCount++
 	if e.competition.overloadCount > minCompetitionOverloadCount {
 		e.peak *= safeShare
