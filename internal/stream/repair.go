@@ -20,13 +20,20 @@ const (
 	tickTolerance = 3 * time.Millisecond
 )
 
-// logMissRates holds, for each lane, the logarithm of the share of its chunks that may miss their deadline
-// on one hop. An event need not be safer than the video that waits for it.
-var logMissRates = [laneCount]float64{
-	LaneTeacherAudio: math.Log(1e-4),
-	LaneMessages:     math.Log(1e-4),
-	LaneEvents:       math.Log(0.05),
-	LaneStageAudio:   math.Log(1e-3),
+// missRates holds, for each lane, the logarithm of the share of its chunks that may miss their deadline on one hop.
+type missRates [laneCount]float64
+
+// An event need not be safer than the video that waits for it. A narrow link would have no room for video beside
+// the copies of all speakers.
+var (
+	wideMissRates   = newMissRates(1e-3)
+	narrowMissRates = newMissRates(1e-2)
+)
+
+func newMissRates(stageAudio float64) missRates {
+	return missRates{
+		LaneTeacherAudio: math.Log(1e-4), LaneMessages: math.Log(1e-4), LaneEvents: math.Log(0.05), LaneStageAudio: math.Log(stageAudio),
+	}
 }
 
 // repairRule decides when a chunk is repeated although no copy of it is known to be lost. Its inputs are
@@ -36,6 +43,7 @@ type repairRule struct {
 	// A chunk with the origin lastOrigin arrives exactly at its deadline if it is sent now.
 	lastOrigin  timeline.Instant
 	logLossRate float64
+	missRates   *missRates
 	// Copies that are much closer than correlationTime share their fate. It is 0 without bursts.
 	correlationTime time.Duration
 	// Copies closer than minSpacing, half a burst or one tick, are not worth their bytes.
@@ -44,8 +52,13 @@ type repairRule struct {
 
 func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 	logLossRate, burst := math.Log(max(plan.lossRate, minLossRate)), s.Path.GetBurstDuration()
+	rates := &wideMissRates
+	if s.IsNarrow() && !s.Policy.IsPublisher {
+		rates = &narrowMissRates
+	}
 	return repairRule{
-		now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
+		missRates: rates,
+		now:       plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
 		tick: plan.tick, minSpacing: max(min(burst/2, s.getMaxSpacing()), plan.tick) - tickTolerance,
 	}
@@ -79,7 +92,7 @@ func (r *repairRule) needsCopy(lane Lane, item *item) bool {
 	if elapsed < r.minSpacing {
 		return false
 	}
-	owedCount := time.Duration(math.Ceil(logMissRates[lane]/r.logLossRate - float64(item.independentCount)))
+	owedCount := time.Duration(math.Ceil(r.missRates[lane]/r.logLossRate - float64(item.independentCount)))
 	// The next flush is a tick away, so each time is rounded to the nearest flush.
 	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
 	return owedCount > 0 && slack <= owedCount*max(r.correlationTime, r.tick) && (elapsed+r.tick/2)*owedCount >= elapsed+slack

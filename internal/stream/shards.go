@@ -21,7 +21,7 @@ const (
 
 // Margins of surplus parity, by the number of further repair rounds that fit before the deadline.
 var (
-	referenceMargins   = [...]float64{1, 0, -0.5, -1}
+	referenceMargins   = [...]float64{1.5, 0.5, 0, -0.5}
 	uplinkMargins      = [...]float64{2, 1.5, 1, 0}
 	discardableMargins = [...]float64{0.5, 0, -0.5, -1}
 )
@@ -32,22 +32,23 @@ type selectedShard struct {
 	number uint32
 }
 
-// selectShards serves blocks by priority, then by deadline: first with the shards that they are known to
-// need, then with those that they may need.
+// selectShards serves blocks by priority, then by deadline: first with the shards that they are known to need, then
+// with those that they may need. The highest priority gets both before any other gets either.
 func (c *scheduler) selectShards() {
 	s := c.session
-	s.Path.IsLimiting = !c.selectShardPass(false)
-	isFull := s.Path.IsLimiting || c.isRepairing && !c.selectShardPass(true)
+	isFull := c.isLossy && (!c.selectShardPass(false, 1) || !c.selectShardPass(true, 1)) || !c.selectShardPass(false, PriorityCount)
+	s.Path.IsLimiting = isFull
+	isFull = isFull || c.isRepairing && !c.selectShardPass(true, PriorityCount)
 	if isFull && s.GetTick() == 0 {
 		drainDelay := s.Path.GetQueueDelay(c.now) + s.Path.GetPacingRate().GetTransmissionTime(c.size)
 		s.resumeAt = min(s.resumeAt, c.now.Add(max(drainDelay-untickedBudget/2, minResumeDelay)))
 	}
 }
 
-// selectShardPass returns false if the queue or the batch is full.
-func (c *scheduler) selectShardPass(isSpeculative bool) bool {
+// selectShardPass serves the priorities below end. It returns false if the queue or the batch is full.
+func (c *scheduler) selectShardPass(isSpeculative bool, end Priority) bool {
 	blocks := &c.session.blocks
-	for priority := Priority(0); priority < PriorityCount; {
+	for priority := Priority(0); priority < end; {
 		next := Priority(PriorityCount)
 		for number := blocks.Start(); number != blocks.End(); number++ {
 			switch sent := blocks.At(number); {

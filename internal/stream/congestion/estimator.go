@@ -181,6 +181,7 @@ func (e *Estimator) measureQueueDelay(now timeline.Instant, packet *SendRecord, 
 func (e *Estimator) applyDispersion(now timeline.Instant, packet *SendRecord, queueDelay time.Duration) {
 	limit, previous := e.dispersion.limitRate(e.peak), e.capacity
 	if limit >= e.peak*dispersionTolerance {
+		e.peak -= (e.peak - limit) / 64
 		return
 	}
 	e.peak, e.provedPeak = limit, min(e.provedPeak, limit)
