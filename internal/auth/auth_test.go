@@ -43,9 +43,9 @@ func verifyToken(key ed25519.PublicKey, token string, now time.Time) (Claims, er
 
 func TestTokenRoundTripTruncatesNameAtRuneBoundary(t *testing.T) {
 	key := newSigningKey(1)
-	claims := Claims{Class: "physics", Role: RoleTeacher, User: "u1", Name: "a" + strings.Repeat("ز", 40), Expiry: testTime.Add(time.Hour)}
+	claims := Claims{Class: "physics", Role: RoleTeacher, User: "u1", Name: "a" + strings.Repeat("ز", 120), Expiry: testTime.Add(time.Hour)}
 	verified, err := verifyToken(key.Public().(ed25519.PublicKey), requireValue(SignToken(key, claims)), testTime)
-	claims.Name = "a" + strings.Repeat("ز", 29)
+	claims.Name = "a" + strings.Repeat("ز", 99)
 	if err != nil || verified != claims || !utf8.ValidString(verified.Name) {
 		t.Errorf("claims = %+v, %v, expected %+v", verified, err, claims)
 	}
@@ -65,6 +65,9 @@ func TestVerifyTokenRefusesInvalidTokens(t *testing.T) {
 	if claims, err := verifyToken(publicKey, changeClaim("name", nil), testTime); err != nil || claims.Name != "u1" {
 		t.Fatalf("valid token without a name: claims = %+v, error = %v", claims, err)
 	}
+	if claims, err := verifyToken(publicKey, changeClaim("sub", uint64(1<<63+1)), testTime); err != nil || claims.User != "9223372036854775809" {
+		t.Errorf("numeric sub: claims = %+v, error = %v", claims, err)
+	}
 	for _, test := range []struct{ name, token, expected string }{
 		{"not a JWT", "abc", "malformed"},
 		{"other key", signClaims(jwt.SigningMethodEdDSA, newSigningKey(2), "name", nil), "signature is invalid"},
@@ -75,7 +78,8 @@ func TestVerifyTokenRefusesInvalidTokens(t *testing.T) {
 		{"unknown role", changeClaim("role", "node"), `"role" is "node"`},
 		{"no class", changeClaim("class", nil), `"class" is required`},
 		{"no user", changeClaim("sub", nil), "has 0 bytes"},
-		{"long user", changeClaim("sub", strings.Repeat("x", 49)), "has 49 bytes"},
+		{"long user", changeClaim("sub", strings.Repeat("x", 256)), "has 256 bytes"},
+		{"fractional user", changeClaim("sub", 1.5), "is 1.5, expected a string"},
 	} {
 		if _, err := verifyToken(publicKey, test.token, testTime); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error = %v, expected it to contain %q", test.name, err, test.expected)
@@ -88,7 +92,7 @@ func newLargestTicket() Ticket {
 		Identity: link.Identity{
 			Class: link.ClassRoute{ID: 1<<32 - 1, Shard: 7, Cores: link.Cores{65535, 2}, StartUnixSeconds: 1_799_999_000},
 			Role:  link.RoleStudent, Node: 9, Session: 1<<64 - 1,
-			User: class.UserID(strings.Repeat("u", class.MaxUserIDSize)), Name: strings.Repeat("n", class.MaxNameSize),
+			User: class.UserID(strings.Repeat("u", link.MaxTicketPersonSize-60)), Name: strings.Repeat("n", 60),
 		},
 		Expiry:      testTime.Add(time.Hour),
 		Certificate: GetFingerprint([]byte("certificate")).GetPrefix(),
@@ -97,9 +101,7 @@ func newLargestTicket() Ticket {
 
 func TestLargestTicketIsValidICEUsername(t *testing.T) {
 	sealer, ticket := newSealer(1), newLargestTicket()
-	oversized := ticket
-	oversized.Identity.Name += "truncated"
-	sealed := requireValue(sealer.Seal(oversized))
+	sealed := requireValue(sealer.Seal(ticket))
 	iceCharacters := regexp.MustCompile(`^[A-Za-z0-9+/]{22,255}$`)
 	password := sealer.GetICEPassword(sealed)
 	if !iceCharacters.MatchString(sealed) || !iceCharacters.MatchString(password) {
@@ -115,9 +117,15 @@ func TestLargestTicketIsValidICEUsername(t *testing.T) {
 	if password == newSealer(2).GetICEPassword(sealed) || password == sealer.GetICEPassword(requireValue(sealer.Seal(ticket))) {
 		t.Error("the ICE password does not depend on both the key and the ticket")
 	}
+	oversized := ticket
 	oversized.Identity.User += "u"
+	opened = requireValue(sealer.Open(requireValue(sealer.Seal(oversized)), testTime))
+	if identity := opened.Identity; !identity.IsDigest || identity.User != oversized.Identity.GetDigest() || identity.Name != "" {
+		t.Errorf("identity = %+v, expected the digest of a user ID and a name that do not fit", identity)
+	}
+	oversized.Identity.User = class.UserID(strings.Repeat("u", class.MaxUserIDSize+1))
 	if _, err := sealer.Seal(oversized); err == nil {
-		t.Error("Seal accepted a user ID of 49 bytes")
+		t.Error("Seal accepted a user ID of 256 bytes")
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 	fingerprintPrefixSize = 16
 	// icePasswordSize encodes to 24 characters; ICE requires at least 22.
 	icePasswordSize = 18
+	// digestUserSize is the UserSize of a ticket that holds link.Identity.GetDigest instead of the user ID and the name.
+	digestUserSize = 0xff
 )
 
 // Errors of TicketSealer.Open.
@@ -63,7 +65,7 @@ func (t *Ticket) MatchesCertificate(der []byte) bool {
 }
 
 // ticketHeader is the fixed-size start of a ticket's plaintext; the user ID and the name follow it.
-// With the key ID, nonce and tag, the largest ticket has 182 of the 191 bytes that fit.
+// With the key ID, nonce and tag, the largest ticket has all the 191 bytes that fit.
 type ticketHeader struct {
 	Class             link.ClassRoute
 	Role              link.Role
@@ -137,11 +139,16 @@ func (s *TicketSealer) findKey(sealed string) *ticketKey {
 	return &keys[0]
 }
 
-// Seal encrypts ticket into at most MaxTicketLength characters. It truncates an over-long name.
+// Seal encrypts ticket into at most MaxTicketLength characters. It replaces a user ID and a name that do not fit with
+// their digest.
 func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 	identity := ticket.Identity
 	if len(identity.User) > class.MaxUserIDSize {
 		return "", fmt.Errorf("user ID has %d bytes, expected at most %d", len(identity.User), class.MaxUserIDSize)
+	}
+	person, userSize := string(identity.User)+identity.Name, uint8(len(identity.User))
+	if !identity.FitsTicket() {
+		person, userSize = string(identity.GetDigest()), digestUserSize
 	}
 	plaintext, err := binary.Append(nil, binary.BigEndian, ticketHeader{
 		Class:             identity.Class,
@@ -150,12 +157,12 @@ func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 		Session:           identity.Session,
 		ExpiryUnixSeconds: uint32(ticket.Expiry.Unix()),
 		Certificate:       ticket.Certificate,
-		UserSize:          uint8(len(identity.User)),
+		UserSize:          userSize,
 	})
 	if err != nil {
 		return "", err
 	}
-	plaintext = append(append(plaintext, identity.User...), TruncateName(identity.Name)...)
+	plaintext = append(plaintext, person...)
 	key := &(*s.keys.Load())[0]
 	return ticketEncoding.EncodeToString(key.aead.Seal([]byte{key.id}, nil, plaintext, nil)), nil
 }
@@ -177,6 +184,10 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	}
 	var header ticketHeader
 	headerSize, err := binary.Decode(plaintext, binary.BigEndian, &header)
+	isDigest := header.UserSize == digestUserSize
+	if isDigest {
+		header.UserSize = sha256.Size
+	}
 	if err != nil || int(header.UserSize) > len(plaintext)-headerSize {
 		return Ticket{}, ErrTicketInvalid
 	}
@@ -187,12 +198,13 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	text := string(plaintext[headerSize:])
 	return Ticket{
 		Identity: link.Identity{
-			Class:   header.Class,
-			Role:    header.Role,
-			User:    class.UserID(text[:header.UserSize]),
-			Name:    text[header.UserSize:],
-			Node:    header.Node,
-			Session: header.Session,
+			Class:    header.Class,
+			Role:     header.Role,
+			User:     class.UserID(text[:header.UserSize]),
+			Name:     text[header.UserSize:],
+			IsDigest: isDigest,
+			Node:     header.Node,
+			Session:  header.Session,
 		},
 		Expiry:      expiry,
 		Certificate: header.Certificate,

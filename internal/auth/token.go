@@ -4,8 +4,10 @@ package auth
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -58,9 +60,24 @@ type Claims struct {
 
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Class string `json:"class,omitempty"`
-	Role  Role   `json:"role"`
-	Name  string `json:"name,omitempty"`
+	// User shadows RegisteredClaims.Subject.
+	User  subject `json:"sub"`
+	Class string  `json:"class,omitempty"`
+	Role  Role    `json:"role"`
+	Name  string  `json:"name,omitempty"`
+}
+
+// subject is the claim "sub". RFC 7519 makes it a string, but sign-ins also send a database's integer key.
+type subject string
+
+// UnmarshalJSON keeps the digits of an integer, which a float64 would round.
+func (s *subject) UnmarshalJSON(data []byte) error {
+	if strings.Trim(string(data), "0123456789") == "" {
+		*s = subject(data)
+	} else if json.Unmarshal(data, (*string)(s)) != nil {
+		return fmt.Errorf(`claim "sub" (user ID) is %.40s, expected a string or an unsigned integer`, data)
+	}
+	return nil
 }
 
 func (c *Claims) validate() error {
@@ -90,7 +107,8 @@ func signToken(key ed25519.PrivateKey, keyID string, claims Claims) (string, err
 		return "", errors.New(`claim "exp" is required`)
 	}
 	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwtClaims{
-		RegisteredClaims: jwt.RegisteredClaims{Subject: string(claims.User), ExpiresAt: jwt.NewNumericDate(claims.Expiry)},
+		RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(claims.Expiry)},
+		User:             subject(claims.User),
 		Class:            claims.Class,
 		Role:             claims.Role,
 		Name:             claims.Name,

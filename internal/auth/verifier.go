@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -119,12 +120,9 @@ func parseToken(token string, now time.Time, getKey jwt.Keyfunc, options ...jwt.
 	claims := Claims{
 		Class:  parsed.Class,
 		Role:   parsed.Role,
-		User:   class.UserID(parsed.Subject),
-		Name:   TruncateName(parsed.Name),
+		User:   class.UserID(parsed.User),
+		Name:   TruncateName(cmp.Or(parsed.Name, string(parsed.User))),
 		Expiry: parsed.ExpiresAt.Time,
-	}
-	if claims.Name == "" {
-		claims.Name = parsed.Subject
 	}
 	if err := claims.validate(); err != nil {
 		return Claims{}, err

@@ -26,10 +26,13 @@ const (
 )
 
 // MaxHandPageSize bounds the sum of GetEncodedSize over the hands of one answer, which end with a HandRange.
-const MaxHandPageSize = MaxEncodedSize - maxAnswerHeaderSize - 2*binary.MaxVarintLen32
+const MaxHandPageSize = maxListSize - maxAnswerHeaderSize - 2*binary.MaxVarintLen32
 
 // GetEncodedSize returns the number of bytes that h adds to an encoded answer.
-func (h *Hand) GetEncodedSize() int { return 2 + len(h.User) + len(h.Name) }
+func (h *Hand) GetEncodedSize() int { return getStringSize(string(h.User)) + getStringSize(h.Name) }
+
+// getStringSize returns the encoded size of a value of less than 16,384 bytes.
+func getStringSize(value string) int { return 1 + min(len(value)>>7, 1) + len(value) }
 
 // AppendEvent appends the encoding of event, with only the fields that its kind uses.
 func AppendEvent(dst []byte, event *Event) []byte {

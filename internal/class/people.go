@@ -3,7 +3,7 @@ package class
 import "errors"
 
 // ErrQuery is an error of Request.Validate.
-var ErrQuery = errors.New("request field Text must be plain text of 1 to 60 bytes, and User must have at most 48")
+var ErrQuery = errors.New("request field Text must be plain text of 1 to 200 bytes, and User must have at most 255")
 
 // Request kinds that read people into Answer.Hands. Answer.RemainingHands is not zero if more people follow.
 const (

@@ -12,8 +12,10 @@ import (
 const (
 	// MaxQuestionSize holds 280 UTF-16 code units of any script.
 	MaxQuestionSize = 840
-	// MaxQuestionPageSize bounds the sum of GetEncodedSize over the questions of one answer.
-	MaxQuestionPageSize = MaxEncodedSize - maxAnswerHeaderSize
+	// MaxQuestionPageSize bounds the sum of GetEncodedSize over the questions of one answer. It admits the largest question.
+	MaxQuestionPageSize = maxQuestionHeaderSize + MaxUserIDSize + MaxNameSize + MaxQuestionSize
+	// maxQuestionHeaderSize covers the ID and three lengths.
+	maxQuestionHeaderSize = 5 + 3*2
 )
 
 // Errors of Request.Validate.
@@ -45,7 +47,9 @@ type QuestionPage struct {
 }
 
 // GetEncodedSize returns an upper bound of the bytes that q adds to an encoded answer.
-func (q *Question) GetEncodedSize() int { return 9 + len(q.User) + len(q.Name) + len(q.Text) }
+func (q *Question) GetEncodedSize() int {
+	return maxQuestionHeaderSize + len(q.User) + len(q.Name) + len(q.Text)
+}
 
 // Apply makes q the question that event publishes, or zero if event hides it.
 func (q *Question) Apply(event *Event) {

@@ -23,12 +23,14 @@ const (
 	StudentSlotCount      = 6
 	SlotCount             = StudentSlotCount + 1
 
-	// MaxUserIDSize and MaxNameSize let both values fit in a ticket, which is an ICE username.
-	MaxUserIDSize = 48
-	MaxNameSize   = 60
+	// MaxUserIDSize is OpenID Connect's limit of "sub", and holds any e-mail address. MaxNameSize holds 100 Cyrillic letters.
+	MaxUserIDSize = 255
+	MaxNameSize   = 200
 
-	// MaxEncodedSize bounds an encoded event, request or answer.
-	MaxEncodedSize = 1000
+	// MaxEncodedSize bounds an encoded event, request, answer or state header.
+	MaxEncodedSize = 4000
+	// maxListSize bounds an answer that lists several people, so that it fits in one datagram.
+	maxListSize = 1000
 	// MaxStamp, about 71 years, keeps differences of stamps within a time.Duration.
 	MaxStamp timeline.ClassTime = 1 << 51
 	// MaxRequestWindow bounds the distance between the sequences of a session's unanswered requests.

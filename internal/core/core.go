@@ -87,6 +87,9 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 		_ = slices.ContainsFunc(c.classes, func(h *hostedClass) bool { return h.upstream.HandleOpen(now, conn) })
 		return
 	}
+	if c.server.DeferOpen(conn, peer) {
+		return
+	}
 	if peer = c.coreChanges.UpdateIdentity(peer); !slices.Contains(peer.Class.Cores[:], c.config.Self) {
 		c.host.Network.Close(conn)
 		return
@@ -102,6 +105,9 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 
 // HandleDatagram implements link.Machine.
 func (c *Core) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	if peer := c.server.CompleteOpen(conn, datagram); peer != nil {
+		c.HandleOpen(now, conn, peer)
+	}
 	if !c.server.HandleDatagram(now, conn, datagram) {
 		_ = slices.ContainsFunc(c.classes, func(h *hostedClass) bool { return h.upstream.HandleDatagram(now, conn, datagram) })
 	}

@@ -87,6 +87,7 @@ type Server struct {
 
 	host        *stream.Host
 	subscribers map[link.ConnID]*Subscriber
+	deferred    map[link.ConnID]link.Identity
 	wheel       wheel
 	// addedCount staggers subscribers across the tick.
 	addedCount int
@@ -94,7 +95,10 @@ type Server struct {
 
 // NewServer returns a server without subscribers.
 func NewServer(host *stream.Host) *Server {
-	return &Server{host: host, people: map[presence.Person][]*Subscriber{}, subscribers: map[link.ConnID]*Subscriber{}}
+	return &Server{
+		host: host, people: map[presence.Person][]*Subscriber{},
+		subscribers: map[link.ConnID]*Subscriber{}, deferred: map[link.ConnID]link.Identity{},
+	}
 }
 
 // AddSubscriber adds the accepted connection conn to channel, with an inactive subscription.
@@ -160,6 +164,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 
 // HandleClose reports whether conn belongs to a subscriber, and if so removes it.
 func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
+	delete(s.deferred, conn)
 	subscriber := s.subscribers[conn]
 	if subscriber == nil {
 		return false

@@ -117,6 +117,8 @@ func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
 		return isPerson
 	case wire.ChunkFrame, wire.ChunkShard:
 		return isPerson && s.channel.ingest != nil && !s.isSuspended
+	case wire.ChunkSegment:
+		return s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil
 	case wire.ChunkHead:
 		return s.Feed.IsLocalOnly
 	case wire.ChunkStamps:

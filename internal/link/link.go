@@ -68,7 +68,9 @@ type Identity struct {
 	// User and Name are set for people, Node for RoleNode.
 	User class.UserID
 	Name string
-	Node NodeID
+	// IsDigest is set if User holds only the result of GetDigest. The peer then sends its user ID and name.
+	IsDigest bool
+	Node     NodeID
 	// Session is unique for each join, and larger for a person's later join.
 	Session uint64
 	// Certificate is the start of the fingerprint to which the ticket is bound. A renewed ticket keeps it.

@@ -22,6 +22,7 @@ type Participant struct {
 	hand     handPosition
 	outbox   class.Outbox
 	hearing  hearingMeter
+	pictures pictureJoiner
 	evidence evidence
 	// proxiedViewerCount is the number of students who watch through a moderator's participant.
 	proxiedViewerCount uint32
@@ -50,6 +51,9 @@ func New(config Config, network link.Network, output Output) *Participant {
 	p := &Participant{config: config, output: output, player: playout.NewPlayer(output, config.Identity.User)}
 	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, upstreamOwner{p})
 	p.upstream.HandleNotice, p.upstream.Slides.HandleSlide = p.handleNotice, config.HandleSlide
+	if !config.Identity.FitsTicket() {
+		p.upstream.IdentityChunk = wire.AppendIdentity(nil, &config.Identity)
+	}
 	p.routes = newRoutes(p.upstream, &config)
 	if p.isTeacher() {
 		p.stamper, p.upstream.LeadsClock = p.newStamper(), true
@@ -186,7 +190,10 @@ type upstreamOwner struct{ *Participant }
 
 func (o upstreamOwner) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	o.evidence.recordFrame(now, frame)
-	if !o.isTeacher() || frame.Stream.Slot != class.TeacherSlot {
+	if o.isTeacher() && frame.Stream.Slot == class.TeacherSlot {
+		return
+	}
+	if frame = o.pictures.joinFrame(frame); frame != nil {
 		o.player.HandleFrame(now, frame)
 	}
 }

@@ -60,7 +60,7 @@ type publisher struct {
 // stage, is muted, or the payload is too large.
 func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire.StreamID, uint32, bool) {
 	frame := wire.Frame{Silent: input.Silent, IsScreen: p.isSharingScreen(now), Payload: input.Payload}
-	isSent := len(input.Payload) <= wire.MaxAudioPayloadSize && !p.isMuted() &&
+	isSent := len(input.Payload) <= wire.GetMaxAudioSize(p.getOwnSlot()) && !p.isMuted() &&
 		(p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true) || p.publishLastFrame(now, &frame, input.Capture))
 	return frame.Stream, frame.Sequence, isSent
 }
@@ -71,10 +71,32 @@ func (p *Participant) PublishVideo(now timeline.Instant, input VideoInput) (wire
 	return p.publishPicture(now, input, false)
 }
 
+// getOwnSlot returns a student's slot for every student, on stage or not.
+func (p *Participant) getOwnSlot() class.Slot {
+	if p.isTeacher() {
+		return class.TeacherSlot
+	}
+	return max(p.handoff.slot, 1)
+}
+
 func (p *Participant) publishPicture(now timeline.Instant, input VideoInput, isScreen bool) (wire.StreamID, uint32, bool) {
-	frame := wire.Frame{Discardable: input.Discardable && !input.Keyframe, IsScreen: isScreen, Payload: input.Payload}
-	isValid := len(input.Payload) <= wire.MaxVideoPayloadSize && (input.Layer == 0 || p.isTeacher() && input.Layer > 0 && input.Layer < wire.LayerCount)
-	isSent := isValid && p.publishFrame(now, &frame, wire.GetVideoTrack(input.Layer), input.Capture, input.Keyframe)
+	partSize, maxSize, layerCount := wire.MaxVideoPayloadSize, wire.MaxVideoPayloadSize, 1
+	if p.isTeacher() {
+		layerCount = wire.LayerCount
+	}
+	if len(input.Payload) > maxSize && p.isTeacher() && !isScreen {
+		partSize, maxSize, input.Discardable = wire.PicturePartSize, wire.MaxPictureSize, false
+	}
+	var frame wire.Frame
+	isSent := len(input.Payload) <= maxSize && input.Layer >= 0 && input.Layer < layerCount
+	for offset := 0; isSent && (offset == 0 || frame.IsPartial); offset += partSize {
+		end := min(offset+partSize, len(input.Payload))
+		frame = wire.Frame{
+			Discardable: input.Discardable && !input.Keyframe, IsScreen: isScreen,
+			IsPartial: end < len(input.Payload), Payload: input.Payload[offset:end],
+		}
+		isSent = p.publishFrame(now, &frame, wire.GetVideoTrack(input.Layer), input.Capture, input.Keyframe && offset == 0)
+	}
 	if isSent {
 		p.publisher.recordPicture(now, isScreen)
 	}

@@ -86,6 +86,9 @@ func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.I
 		_ = slices.ContainsFunc(w.classes, func(c *relayedClass) bool { return c.upstream.HandleOpen(now, conn) })
 		return
 	}
+	if w.server.DeferOpen(conn, peer) {
+		return
+	}
 	peer = w.coreChanges.UpdateIdentity(peer)
 	index := slices.IndexFunc(w.classes, func(c *relayedClass) bool { return c.id == peer.Class.ID })
 	if index < 0 {
@@ -99,6 +102,9 @@ func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.I
 
 // HandleDatagram implements link.Machine.
 func (w *Worker) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	if peer := w.server.CompleteOpen(conn, datagram); peer != nil {
+		w.HandleOpen(now, conn, peer)
+	}
 	if !w.server.HandleDatagram(now, conn, datagram) {
 		_ = slices.ContainsFunc(w.classes, func(c *relayedClass) bool { return c.upstream.HandleDatagram(now, conn, datagram) })
 	}

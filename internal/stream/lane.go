@@ -5,6 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/ring"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // Lane is a queue of small chunks that are repeated until acknowledged. A lower lane has priority.
@@ -112,7 +113,11 @@ func (s *Session) QueueChunk(lane Lane, chunk []byte, origin timeline.Instant) b
 	if lane.isAudio() {
 		s.audioRate.size += len(chunk)
 	}
-	s.lanes[lane].items.Push(item{chunk: chunk, origin: origin})
+	if len(chunk) > wire.MaxChunkSize {
+		s.lanes[lane].queueSegments(lane, chunk, origin)
+	} else {
+		s.lanes[lane].items.Push(item{chunk: chunk, origin: origin})
+	}
 	return true
 }
 

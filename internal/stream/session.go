@@ -81,6 +81,7 @@ type Session struct {
 	acknowledger acknowledger
 	assembler    blockAssembler
 	pages        pageAssembler
+	segments     segmentAssembler
 }
 
 // NewSession returns the session of the open connection conn.
@@ -143,11 +144,13 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 
 func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler Handler) (isValid bool) {
 	switch {
-	case chunk.Kind == wire.ChunkPing:
+	case chunk.Kind == wire.ChunkPing || chunk.Kind == wire.ChunkIdentity:
 	case chunk.Kind == wire.ChunkAck:
 		return s.handleAck(now, &chunk.Ack)
 	case !handler.AcceptsChunk(chunk.Kind):
 		s.host.Stats.RefusedChunks++
+	case chunk.Kind == wire.ChunkSegment:
+		return s.handleSegment(now, &chunk.Segment, handler)
 	case chunk.Kind == wire.ChunkShard:
 		return s.handleBlock(now, s.assembler.addShard(&chunk.Shard), handler)
 	case chunk.Kind == wire.ChunkPageFragment:

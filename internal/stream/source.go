@@ -265,6 +265,9 @@ func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
 	}
 	session := NewSession(now, s.upstream.host, s.conn, s.policy)
 	s.Session, s.activeSince = &session, now
+	if chunk := s.upstream.IdentityChunk; chunk != nil {
+		s.needsFlush = session.QueueChunk(LaneMessages, chunk, OriginControl)
+	}
 	if s.policy.IsUrgent && s.upstream.lossRate > CleanLossRate {
 		session.Path.AssumeCapacity(initialLossyUplink)
 	}

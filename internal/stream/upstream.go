@@ -31,6 +31,8 @@ type Upstream struct {
 	OwnsClock bool
 	// LeadsClock makes the teacher correct every core whose clock is behind, because capture times cannot go back.
 	LeadsClock bool
+	// IdentityChunk, if set, is the first message of each connection.
+	IdentityChunk []byte
 	// HandleHead, if set, receives each head of the log that a core sends.
 	HandleHead func(head *wire.Head)
 	// HandleNotice, if set, receives each notice, possibly more than once.

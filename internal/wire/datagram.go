@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -94,6 +95,7 @@ type Chunk struct {
 	Report       Report
 	Head         Head
 	Stamps       Stamps
+	Segment      Segment
 	// Body is the encoding of an event, a request, an answer, a snapshot or the mutes.
 	Body []byte
 }
@@ -119,7 +121,11 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Stamps = readStamps(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
-	case ChunkEvent, ChunkRequest, ChunkAnswer, ChunkSnapshot, ChunkMutes, ChunkNotice, ChunkSlideRequest:
+	case ChunkSegment:
+		chunk.Segment = readSegment(r)
+	case ChunkEvent, ChunkAnswer, ChunkSnapshot:
+		chunk.Body = r.ReadBytes(class.MaxEncodedSize)
+	case ChunkRequest, ChunkMutes, ChunkNotice, ChunkSlideRequest, ChunkIdentity:
 		chunk.Body = r.ReadBytes(MaxBodySize)
 	case ChunkAudience:
 		chunk.Audience = readAudience(r)

@@ -52,7 +52,9 @@ type Frame struct {
 	IsScreen bool
 	// IsFirst marks the first frame of a student's audio stream, so that a listener knows whether earlier ones are missing.
 	IsFirst bool
-	Payload []byte
+	// IsPartial marks video whose picture goes on in the next frame, which depends on this one.
+	IsPartial bool
+	Payload   []byte
 }
 
 // IsAudio reports whether f belongs to an audio track.
@@ -70,7 +72,17 @@ const (
 	trackShift    = 3
 	trackMask     = 0x03
 	slotMask      = 0x07
+	// partialFlag is added to the encoded ReferenceDistance.
+	partialFlag = 1 << 16
 )
+
+// GetMaxAudioSize returns the limit of the audio payloads of slot.
+func GetMaxAudioSize(slot class.Slot) int {
+	if slot == class.TeacherSlot {
+		return MaxTeacherAudioPayloadSize
+	}
+	return MaxAudioPayloadSize
+}
 
 // AppendFrame appends the encoding of f.
 func AppendFrame(dst []byte, f *Frame) []byte {
@@ -90,7 +102,11 @@ func AppendFrame(dst []byte, f *Frame) []byte {
 	dst = codec.AppendUint(dst, f.Capture)
 	if !f.IsAudio() {
 		dst = codec.AppendUint(dst, f.EventIndex)
-		dst = codec.AppendUint(dst, f.ReferenceDistance)
+		distance := uint32(f.ReferenceDistance)
+		if f.IsPartial {
+			distance |= partialFlag
+		}
+		dst = codec.AppendUint(dst, distance)
 	}
 	return codec.AppendBytes(dst, f.Payload)
 }
@@ -113,12 +129,16 @@ func readFrameAfter(first byte, r *codec.Reader) Frame {
 	f.Capture = readClassTime(r)
 	if f.IsAudio() {
 		f.Silent = first&frameFlag != 0
-		f.Payload = r.ReadBytes(MaxAudioPayloadSize)
+		f.Payload = r.ReadBytes(GetMaxAudioSize(f.Stream.Slot))
 		return f
 	}
 	f.Discardable = first&frameFlag != 0
 	f.EventIndex = readEventIndex(r)
-	f.ReferenceDistance = uint16(r.ReadUint(math.MaxUint16))
+	distance := r.ReadUint(partialFlag | math.MaxUint16)
+	f.ReferenceDistance, f.IsPartial = uint16(distance), distance&partialFlag != 0
+	if f.IsPartial && !isTeacher {
+		r.Fail()
+	}
 	f.Payload = r.ReadBytes(MaxVideoPayloadSize)
 	return f
 }

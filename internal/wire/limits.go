@@ -14,8 +14,7 @@ const (
 	HeaderSize = 5
 	// MaxChunkSize is the room for chunks in one datagram.
 	MaxChunkSize = link.MaxDatagramSize - HeaderSize
-	// MaxBodySize bounds an encoded event, request, answer or snapshot and a page fragment, so that each
-	// fits in one datagram.
+	// MaxBodySize bounds an encoded request, a notice and a page fragment, so that each fits in one datagram.
 	MaxBodySize = 1000
 
 	// LayerCount is the number of spatial video layers.
@@ -24,6 +23,8 @@ const (
 	AudioFrameDuration = 20 * time.Millisecond
 	// MaxAudioPayloadSize is 256 kbit/s, several times the rate of speech.
 	MaxAudioPayloadSize = 640
+	// MaxTeacherAudioPayloadSize admits any Opus packet that an encoder fits in an Ethernet frame.
+	MaxTeacherAudioPayloadSize = 1500
 
 	// ShardHeaderSize is the fixed overhead of a shard chunk. It is fixed so that the datagrams of a
 	// block have equal sizes.
@@ -36,6 +37,9 @@ const (
 	MaxBlockSize = MaxSourceShardCount * MaxShardSize
 	// MaxVideoPayloadSize lets any frame and its header fit in one block.
 	MaxVideoPayloadSize = MaxBlockSize - 64
+	// MaxPictureSize bounds a picture of the teacher's camera. One above MaxVideoPayloadSize travels as frames of
+	// PicturePartSize, each of which leaves more than half of its block's shard indexes for parity.
+	MaxPictureSize, PicturePartSize = 1 << 20, 128 << 10
 
 	// MaxPageSize bounds an encoded page, which can hold the whole board.
 	MaxPageSize = 64 << 20

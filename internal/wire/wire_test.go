@@ -39,6 +39,7 @@ var (
 		}},
 		{Kind: ChunkShard, Shard: Shard{Block: math.MaxUint16, Index: 255, SourceCount: MaxSourceShardCount, Data: make([]byte, MaxShardSize)}},
 		{Kind: ChunkEvent, Body: make([]byte, MaxBodySize)},
+		{Kind: ChunkSegment, Segment: Segment{Lane: 5, Number: math.MaxUint32, Index: 3, Count: 4, Data: make([]byte, MaxSegmentSize)}},
 		{Kind: ChunkRequest, Body: []byte{1}},
 		{Kind: ChunkAnswer, Body: []byte{2}},
 		{Kind: ChunkSnapshot, Body: []byte{3}},
@@ -68,6 +69,8 @@ func encodeChunk(chunk *Chunk) []byte {
 		return AppendHeartbeat(nil, &chunk.Heartbeat)
 	case ChunkSubscription:
 		return AppendSubscription(nil, &chunk.Subscription)
+	case ChunkSegment:
+		return AppendSegment(nil, &chunk.Segment)
 	case ChunkShard:
 		return AppendShard(nil, chunk.Shard)
 	case ChunkAudience:
@@ -114,7 +117,10 @@ func TestOutOfRangeFieldsAreRejected(t *testing.T) {
 		"slot 7":               {Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Slot: class.SlotCount}}},
 		"video as a chunk":     {Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Track: GetVideoTrack(0)}}},
 		"negative capture":     {Kind: ChunkFrame, Frame: Frame{Capture: -1}},
-		"large audio":          {Kind: ChunkFrame, Frame: Frame{Payload: make([]byte, MaxAudioPayloadSize+1)}},
+		"large audio":          {Kind: ChunkFrame, Frame: Frame{Payload: make([]byte, MaxTeacherAudioPayloadSize+1)}},
+		"large student audio":  {Kind: ChunkFrame, Frame: Frame{Stream: largestStream, Payload: make([]byte, MaxAudioPayloadSize+1)}},
+		"segment past end":     {Kind: ChunkSegment, Segment: Segment{Index: 2, Count: 2, Data: []byte{1}}},
+		"large event":          {Kind: ChunkEvent, Body: make([]byte, class.MaxEncodedSize+1)},
 		"long bitmap":          {Kind: ChunkAck, Ack: Ack{Bitmap: make([]byte, MaxAckBitmapSize+1)}},
 		"many arrivals":        {Kind: ChunkAck, Ack: Ack{Arrivals: make([]Arrival, MaxArrivalCount+1)}},
 		"stamps out of order":  {Kind: ChunkStamps, Stamps: Stamps{Recent: []Stamp{{2, 1}, {2, 3}}}},
@@ -124,7 +130,7 @@ func TestOutOfRangeFieldsAreRejected(t *testing.T) {
 		"empty shard":          {Kind: ChunkShard, Shard: Shard{SourceCount: 1}},
 		"fragment past end":    {Kind: ChunkPageFragment, Fragment: PageFragment{TotalSize: MaxBodySize, Index: 1, Data: []byte{1}}},
 		"large page":           {Kind: ChunkPageFragment, Fragment: PageFragment{TotalSize: MaxPageSize + 1, Data: make([]byte, MaxBodySize)}},
-		"large body":           {Kind: ChunkEvent, Body: make([]byte, MaxBodySize+1)},
+		"large body":           {Kind: ChunkRequest, Body: make([]byte, MaxBodySize+1)},
 		"unassigned chunk 127": {Kind: 127, Body: make([]byte, 20)},
 	} {
 		if _, err := decodeChunk(encodeChunk(&chunk)); err == nil {
