@@ -54,7 +54,7 @@ func DrawCase(seed uint64) Case {
 	s := c.mustParseScenario()
 	g.nodes = scenario.Expand(s).Nodes
 	c.root = addKeys(c.root, "faults", g.drawFaults(cluster))
-	duration := (findLastChange(c.mustParseScenario(), g.nodes) + settleDuration + time.Second).Truncate(time.Second)
+	duration := (findMinDuration(c.mustParseScenario(), g.nodes) + time.Second).Truncate(time.Second)
 	duration = max(duration, g.chaosEnd.Truncate(time.Second)+settleDuration)
 	c.root[1].Value = duration
 	for index := range classes {

@@ -13,6 +13,10 @@ import (
 const (
 	// settleDuration is the end of every case, in which nothing fails or changes. It outlasts a dial's timeout.
 	settleDuration = 14 * time.Second
+	// spareByteRate is what the narrowest reference link, 400 kbit/s at 40% loss, has left beside three voices and new strokes.
+	spareByteRate = 10_000
+	// strokeSize and pointSize, in bytes, approximate the encoding of a stroke's event.
+	strokeSize, pointSize = 20, 3
 	// maxKilledRelayCount leaves a live relay in every viewer's list.
 	maxKilledRelayCount = 4
 )
@@ -21,10 +25,27 @@ const (
 // It keeps both the generator and the shrinker from failures that are no fault of the product.
 func validateRecoverable(s *scenario.Scenario) error {
 	nodes := scenario.Expand(s).Nodes
-	if end := findLastChange(s, nodes); end+settleDuration > s.Duration {
-		return fmt.Errorf("the last change at %v is less than %v before the end at %v", end, settleDuration, s.Duration)
+	if end, minDuration := findLastChange(s, nodes), findMinDuration(s, nodes); s.Duration < minDuration {
+		return fmt.Errorf("the last change at %v needs a duration of %v, not %v", end, minDuration, s.Duration)
 	}
 	return validateSurvivors(s.Faults, nodes)
+}
+
+// findMinDuration adds to settleDuration the time that a lossy link needs for the largest board.
+func findMinDuration(s *scenario.Scenario, nodes []scenario.Node) time.Duration {
+	end, boardSize := findLastChange(s, nodes), 0.0
+	if _, hasClean := s.Links["clean"]; hasClean && len(s.Links) == 1 {
+		return end + settleDuration
+	}
+	for index := range s.Classes {
+		strokes := &s.Classes[index].Media.Strokes
+		strokeCount := strokes.Rate * end.Seconds()
+		for _, burst := range s.Classes[index].StrokeBursts {
+			strokeCount += float64(burst.Count)
+		}
+		boardSize = max(boardSize, strokeCount*float64(strokeSize+pointSize*(strokes.MinPointCount+strokes.MaxPointCount)/2))
+	}
+	return end + settleDuration + time.Duration(boardSize/spareByteRate)*time.Second
 }
 
 func findTargetNodes(t *scenario.Target, nodes []scenario.Node) []scenario.Node {
