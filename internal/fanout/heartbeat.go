@@ -27,7 +27,7 @@ func (c *Channel) HasHeardChild(now timeline.Instant, maxSilence time.Duration) 
 
 // PushHeartbeat sends subscriber the next heartbeat even if its subscription is inactive.
 func (s *Server) PushHeartbeat(now timeline.Instant, subscriber *Subscriber) {
-	if !subscriber.Feed.IsActive() && !subscriber.isDismissed && !subscriber.isUnverified {
+	if !subscriber.Feed.IsActive() && !subscriber.isDismissed && subscriber.verification == verified {
 		subscriber.needsHeartbeat = true
 		s.Wake(now, subscriber)
 	}

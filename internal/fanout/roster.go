@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ const (
 	announceDelay = 50 * time.Millisecond
 	// confirmationLifetime is how long after ConfirmEvents a student's media may start.
 	confirmationLifetime = 200 * time.Millisecond
+	// verificationTimeout is how long students wait for the class's bans before they get the teacher's audio without
+	// them. No node has the bans if all have restarted without a quorum, and audio never waits for floor control.
+	verificationTimeout = 1200 * time.Millisecond
 )
 
 // Admission connects a Server's people to the rest of the cluster. Every field is optional.
@@ -35,6 +39,16 @@ type Admission struct {
 	Visits VisitRecorder
 }
 
+// verification says what a subscriber may get while the channel lacks the class's bans.
+type verification uint8
+
+const (
+	verified verification = iota
+	// A student in roster.unverified gets nothing while unverified, and the teacher's audio once unverifiable.
+	unverified
+	unverifiable
+)
+
 // roster is a channel's share of admission.
 type roster struct {
 	// exclusions follows the newest event, not the delayed state from which snapshots are made.
@@ -43,6 +57,8 @@ type roster struct {
 	unenforced []class.UserID
 	// unverified holds the students whose media starts once exclusions is known to be complete and current.
 	unverified []*Subscriber
+	// waitingSince is when unverified last stopped being empty, or 0.
+	waitingSince timeline.Instant
 	// confirmedAt is when the channel last had every event of the class, or 0.
 	confirmedAt timeline.Instant
 	// announcement is sent to cores at announceAt, if it is not empty.
@@ -88,8 +104,8 @@ func (c *Channel) hasCurrentExclusions(now timeline.Instant) bool {
 
 // requireVerification withholds the media of a student who has just activated a subscription.
 func (s *Subscriber) requireVerification(previous *wire.Subscription) {
-	if s.Identity.Role == link.RoleStudent && s.Subscription.Active && !previous.Active && !s.isUnverified {
-		s.isUnverified = true
+	if s.Identity.Role == link.RoleStudent && s.Subscription.Active && !previous.Active && s.verification == verified {
+		s.verification = unverified
 		s.channel.roster.unverified = append(s.channel.roster.unverified, s)
 	}
 }
@@ -126,7 +142,7 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 }
 
 func (s *Server) removePerson(subscriber *Subscriber) {
-	if r := &subscriber.channel.roster; subscriber.isUnverified {
+	if r := &subscriber.channel.roster; subscriber.verification != verified {
 		r.unverified = slices.DeleteFunc(r.unverified, func(other *Subscriber) bool { return other == subscriber })
 	}
 	person := presence.GetPerson(&subscriber.Identity)
@@ -229,6 +245,32 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 	return true
 }
 
+// verifyStudents starts the media of the students who wait for the class's bans.
+func (s *Server) verifyStudents(now timeline.Instant, channel *Channel) {
+	r := &channel.roster
+	if len(r.unverified) == 0 {
+		r.waitingSince = 0
+		return
+	}
+	r.waitingSince = cmp.Or(r.waitingSince, now)
+	next := verified
+	if !channel.hasCurrentExclusions(now) {
+		if next = unverifiable; now.Sub(r.waitingSince) < verificationTimeout {
+			return
+		}
+	}
+	for _, subscriber := range r.unverified {
+		if subscriber.verification != next {
+			subscriber.verification = next
+			subscriber.applySubscription(now)
+			s.Wake(now, subscriber)
+		}
+	}
+	if next == verified {
+		r.unverified = nil
+	}
+}
+
 // updateRoster needs no deadline of its own, because heartbeats and pings advance every class.
 func (s *Server) updateRoster(now timeline.Instant, channel *Channel) {
 	r := &channel.roster
@@ -241,14 +283,7 @@ func (s *Server) updateRoster(now timeline.Instant, channel *Channel) {
 	if channel.clock.IsSet() {
 		r.unenforced = nil
 	}
-	if len(r.unverified) > 0 && channel.hasCurrentExclusions(now) {
-		for _, subscriber := range r.unverified {
-			subscriber.isUnverified = false
-			subscriber.applySubscription(now)
-			s.Wake(now, subscriber)
-		}
-		r.unverified = nil
-	}
+	s.verifyStudents(now, channel)
 	if len(r.announcement) > 0 && now >= r.announceAt {
 		for _, core := range r.cores {
 			if core != 0 {

@@ -50,9 +50,10 @@ type Subscriber struct {
 	reviewAt    timeline.Instant
 	isDismissed bool
 	// isAttending is set while a visit of the subscriber is recorded.
-	isAttending bool
-	// isUnverified is set while the subscriber is in roster.unverified, and isUncounted while audience is not in its channel's sums.
-	isUnverified, isUncounted bool
+	isAttending  bool
+	verification verification
+	// isUncounted is set while audience is not in its channel's sums.
+	isUncounted bool
 	// videoLimit is the video that overload control allows a viewer. It is 0 until the video is admitted.
 	videoLimit   wire.VideoSet
 	group        uint8
@@ -81,7 +82,10 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
-	subscription.Active = subscription.Active && !s.isSuspended && !s.isDismissed && !s.isUnverified
+	subscription.Active = subscription.Active && !s.isSuspended && !s.isDismissed && s.verification != unverified
+	if s.verification == unverifiable {
+		subscription.TeacherOnly, subscription.Video = true, 0
+	}
 	s.setAttending(now, subscription.Active && !subscription.IsBackup)
 	if !s.isImmediate() {
 		if !subscription.Active || subscription.Video == 0 {

@@ -2,6 +2,7 @@ package classtest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -177,4 +178,19 @@ func TestNodeThatHasJustJoinedTheClassSendsABannedStudentNothing(t *testing.T) {
 			classmate.checkHears(teacher)
 		})
 	}
+}
+
+func TestStudentGetsOnlyTheTeachersAudioWhileNoNodeHasTheBans(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	teacher.promoteStudent(c.joinStudents(1, cleanLink)[0])
+	c.processes[floorNode].Pause()
+	c.crashNodes(200*time.Millisecond, firstCore, secondCore, firstRelay, secondRelay)
+	raw := c.addObserver()
+	c.RunFor(4 * time.Second)
+	isOtherMedia := func(frame wire.Frame) bool { return !frame.IsAudio() || frame.Stream.Slot != class.TeacherSlot }
+	if len(raw.frames) < 100 || slices.ContainsFunc(raw.frames, isOtherMedia) {
+		t.Errorf("the relay sent %d frames, expected at least 100, all of the teacher's audio", len(raw.frames))
+	}
+	c.processes[floorNode].Resume()
+	c.waitUntil("the student gets other media", 10*time.Second, func() bool { return slices.ContainsFunc(raw.frames, isOtherMedia) })
 }
