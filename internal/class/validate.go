@@ -31,12 +31,7 @@ func (r *Request) Validate() error {
 			return ErrUser
 		}
 	case RequestAccept, RequestRelease:
-		if r.Fence == 0 {
-			return ErrFence
-		}
-		if r.Kind == RequestRelease && (!r.Slot.isStudent() || !r.Reason.isKnown()) {
-			return ErrRelease
-		}
+		return r.validateFenced()
 	case RequestMute:
 		if !r.Slot.isStudent() || r.Mute.Invitation == 0 {
 			return ErrMute
@@ -52,6 +47,16 @@ func (r *Request) Validate() error {
 		return r.validatePeopleRead()
 	default:
 		return r.validatePrompt()
+	}
+	return nil
+}
+
+func (r *Request) validateFenced() error {
+	if r.Fence == 0 {
+		return ErrFence
+	}
+	if r.Kind == RequestRelease && (!r.Slot.isStudent() || !r.Reason.isKnown()) {
+		return ErrRelease
 	}
 	return nil
 }

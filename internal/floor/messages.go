@@ -101,8 +101,8 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave, class.RequestAnswerQuiz,
 		class.RequestAskQuestion, class.RequestReadHand:
 		return role == link.RoleStudent
-	case class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz, class.RequestSchedule, class.RequestReadLifecycle,
-		class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance:
+	case class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz, class.RequestSchedule,
+		class.RequestReadLifecycle, class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance:
 		return role == link.RoleNode
 	case class.RequestReadQuiz:
 		return role != link.RoleNode

@@ -50,7 +50,7 @@ test("a lesson", browserTestOptions, async (t) => {
   await t.test("F8: a muted speaker leaves exact silence", async () => {
     await teacher.waitUntilHeard("student", 3);
     await teacher.clickButton("Mute {name}", student);
-    await teacher.page.waitForSelector("#stage .muted");
+    await teacher.page.waitForSelector("#stage .muted:visible");
     await student.waitUntilText("#own-state", /has muted you/);
     const mutedMs = Date.now();
     await student.waitUntilHeard("teacher", 18);

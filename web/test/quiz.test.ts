@@ -86,6 +86,7 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     await student.page.locator("#quiz input").first().focus();
     await student.page.keyboard.press("ArrowDown");
     await checkScreen(student, "student-quiz-open");
+    await student.waitUntilCount('[aria-disabled="true"]', 0);
     await student.page.keyboard.press("Tab");
     await student.page.keyboard.press("Enter");
     await student.waitUntilText("#quiz .quiz-state", /Your answer B is saved/);

@@ -33,7 +33,8 @@ func TestRenderOmitsEmptyPagesAndStoresASlideOnce(t *testing.T) {
 }
 
 func TestRenderFailsWithoutAReadableSlide(t *testing.T) {
-	if _, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return nil, fs.ErrNotExist }); !errors.Is(err, fs.ErrNotExist) {
+	_, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return nil, fs.ErrNotExist })
+	if !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("err = %v, expected that of readSlide", err)
 	}
 	if _, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return whiteWebP[:24], nil }); err == nil {

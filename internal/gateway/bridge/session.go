@@ -21,7 +21,7 @@ var (
 	errDeleted    = errors.New("the peer deleted the session")
 	errReplaced   = errors.New("a newer session replaced this one")
 	errBanned     = newError(http.StatusForbidden, api.CodeBanned, "the student is banned")
-	errRemoved    = newError(http.StatusForbidden, api.CodeRemoved, "the student was removed, and can return after %v", class.RemovalDuration)
+	errRemoved    = newError(http.StatusForbidden, api.CodeRemoved, "the student is removed for %v", class.RemovalDuration)
 	errClassEnded = errors.New("the class has ended")
 )
 
