@@ -166,15 +166,13 @@ func (m *Merger) releaseEvents(now timeline.Instant) {
 	}
 }
 
-// GetPosition returns where a new parent must start so that nothing from oldestNeeded on is missing.
+// GetPosition returns where a new parent must start so that nothing from oldestNeeded on is missing. Audio starts
+// there, less the frames that are held, because a voice may have begun of which no frame has arrived yet.
 func (m *Merger) GetPosition(oldestNeeded timeline.ClassTime) wire.Position {
 	oldestAudio := max(oldestNeeded.Add(-audioSlack), 0)
 	position := wire.Position{NextEvent: m.nextEvent, Audio: oldestAudio}
 	for slot := range class.Slot(class.SlotCount) {
 		if audio := m.getNewestStream(slot, wire.TrackAudio); audio != nil && audio.newestCapture >= oldestAudio {
-			if end := audio.getContiguousEnd(min(oldestNeeded, audio.newestCapture)); slot == class.TeacherSlot || end < position.Audio {
-				position.Audio = end
-			}
 			position.Held = append(position.Held, wire.HeldAudio{Slot: slot, Largest: audio.accepted.largest, Mask: audio.accepted.bits[0]})
 		}
 		var newest [wire.LayerCount]timeline.ClassTime
@@ -206,16 +204,4 @@ func (m *Merger) getNewestStream(slot class.Slot, track wire.Track) *streamState
 		return pair[1]
 	}
 	return pair[0]
-}
-
-// getContiguousEnd returns a capture time just before the first audio frame missing from oldestNeeded on.
-func (s *streamState) getContiguousEnd(oldestNeeded timeline.ClassTime) timeline.ClassTime {
-	distance := min(int(s.newestCapture.Sub(oldestNeeded)/wire.AudioFrameDuration)+1, windowSize-1)
-	for distance > 0 && s.accepted.contains(s.accepted.largest-uint32(distance)) {
-		distance--
-	}
-	if distance == 0 {
-		return s.newestCapture + 1
-	}
-	return max(s.newestCapture.Add(-time.Duration(distance+1)*wire.AudioFrameDuration), oldestNeeded)
 }

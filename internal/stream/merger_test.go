@@ -110,18 +110,20 @@ func TestMergerDeliversGaplessEventsAfterTheNewestSnapshot(t *testing.T) {
 }
 
 func TestPositionNeverSkipsAMissingAudioFrame(t *testing.T) {
-	for _, slot := range []class.Slot{class.TeacherSlot, 3} {
-		for missing := 6; missing <= 20; missing++ {
+	const frameCount, oldestNeeded = 40, 5
+	for slot := range class.Slot(2) {
+		for missing := oldestNeeded; missing < frameCount-1; missing++ {
 			merger := NewMerger(&recordingSink{})
-			for index := range 20 {
-				for _, each := range []class.Slot{class.TeacherSlot, 3} {
-					if each != slot || index != missing {
-						merger.AddFrame(1, &wire.Frame{Stream: wire.StreamID{Slot: each}, Sequence: uint32(index), Capture: getCapture(index)})
-					}
+			for index := range frameCount {
+				if index != missing {
+					merger.AddFrame(0, &wire.Frame{Stream: wire.StreamID{Slot: slot}, Sequence: uint32(index), Capture: getCapture(index)})
 				}
 			}
-			if from := merger.GetPosition(getCapture(5)).Audio; from > getCapture(missing) || from < getCapture(missing-1) {
-				t.Errorf("slot %d without frame %d: Audio = %d, expected just before %d", slot, missing, from, getCapture(missing))
+			position := merger.GetPosition(getCapture(oldestNeeded))
+			expected := wire.HeldAudio{Slot: slot, Largest: frameCount - 1, Mask: (1<<frameCount - 1) &^ (1 << (frameCount - 1 - missing))}
+			if position.Audio > getCapture(oldestNeeded) || !slices.Equal(position.Held, []wire.HeldAudio{expected}) {
+				t.Errorf("slot %d without frame %d: Audio = %d and Held = %v, expected at most %d and %v",
+					slot, missing, position.Audio, position.Held, getCapture(oldestNeeded), expected)
 			}
 		}
 	}

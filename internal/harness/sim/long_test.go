@@ -2,7 +2,9 @@ package sim_test
 
 import (
 	"flag"
+	"math"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,27 +14,50 @@ import (
 
 var lessonDuration = flag.Duration("lesson-duration", 3*time.Minute, "virtual duration of TestLongLessonHasNoCreep")
 
+// measureProductHeap returns the KiB in use that the product has allocated. It leaves out the checker's record of the class
+// and the simulated disks, which rightly grow with the lesson.
+func measureProductHeap() (size uint64) {
+	// The profile is as of the collection before the last.
+	runtime.GC()
+	runtime.GC()
+	count, _ := runtime.MemProfile(nil, false)
+	records := make([]runtime.MemProfileRecord, 2*count)
+	count, _ = runtime.MemProfile(records, false)
+	for index := range records[:count] {
+		record := &records[index]
+		frames := runtime.CallersFrames(record.Stack())
+		frame, hasMore := frames.Next()
+		for hasMore && !strings.HasPrefix(frame.Function, "zuhra.academy/") {
+			frame, hasMore = frames.Next()
+		}
+		if record.InUseObjects() > 0 && !strings.Contains(frame.Function, "/harness/") && !strings.Contains(frame.Function, "MemoryDisk") {
+			// An object is sampled with this probability.
+			probability := 1 - math.Exp(-float64(record.InUseBytes()/record.InUseObjects())/float64(runtime.MemProfileRate))
+			size += uint64(float64(record.InUseBytes()) / probability)
+		}
+	}
+	return size >> 10
+}
+
 // The test reads the process's heap, so it does not run in parallel with others.
 func TestLongLessonHasNoCreep(t *testing.T) {
 	loaded, err := scenario.Load("testdata/long-lesson.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 16 << 10
 	loaded.Duration = *lessonDuration
 	plan := scenario.Expand(loaded)
 	var heapSizes []uint64
 	result := runPlan(t, plan, sim.Options{ReportProgress: func(at time.Duration) {
 		if at >= *lessonDuration*time.Duration(len(heapSizes)+1)/4 {
-			var stats runtime.MemStats
-			runtime.GC()
-			runtime.ReadMemStats(&stats)
-			heapSizes = append(heapSizes, stats.HeapAlloc>>10)
+			heapSizes = append(heapSizes, measureProductHeap())
 		}
 	}})
 	expectChecksPass(t, plan, result)
 	t.Logf("heap after each quarter of %v: %v KiB", *lessonDuration, heapSizes)
-	// The checker's record of the class grows by about 2 KiB each second.
-	allowance := heapSizes[1]/5 + 2*uint64(lessonDuration.Seconds()/2)
+	allowance := heapSizes[1] / 5
 	if last := heapSizes[len(heapSizes)-1]; last > heapSizes[1]+allowance {
 		t.Errorf("the heap grew from %d KiB at half time to %d KiB, expected at most %d KiB more", heapSizes[1], last, allowance)
 	}

@@ -14,6 +14,8 @@ const (
 	tailRise, tailFall   = 10 * time.Millisecond, 200 * time.Microsecond
 	// arrivalMargin lets a voice absorb one more lost datagram than its estimates cover.
 	arrivalMargin = wire.AudioFrameDuration
+	// repairReserve is delay of which the parent is not told, for the rare frame that misses the announced deadline.
+	repairReserve = 30 * time.Millisecond
 )
 
 // arrivalMeter estimates the age at which one track's frames arrive.
@@ -56,12 +58,18 @@ func (m *pathMeter) addFrame(frame *wire.Frame, age time.Duration) {
 	}
 }
 
-// getTarget returns the delay at which the voice rarely stalls and its picture is in step. It covers the tails only up
-// to ceiling, beyond which occasional stalls cost a conversation less than a standing delay does.
-func (m *pathMeter) getTarget(ceiling time.Duration) time.Duration {
+// getDeadline returns the age by which nearly all frames arrive, video by the time that it is out of step. It covers
+// the tails only up to ceiling, beyond which occasional stalls cost a conversation less than a standing delay does.
+func (m *pathMeter) getDeadline(ceiling time.Duration) time.Duration {
 	if m.audio.sampleCount == 0 {
 		return ceiling
 	}
 	tail := max(m.audio.tail+arrivalMargin, m.video.tail-maxVideoLateness)
 	return max(min(tail, ceiling), m.audio.usual+arrivalMargin)
+}
+
+// getTarget returns the delay at which the voice plays.
+func (m *pathMeter) getTarget(ceiling time.Duration) time.Duration {
+	deadline := m.getDeadline(ceiling)
+	return max(deadline, min(deadline+repairReserve, ceiling))
 }

@@ -95,7 +95,7 @@ func (p *Player) GetDeadline() time.Duration {
 	delay, earliest := p.classNow.Sub(p.lead.position), p.goal.Ceiling
 	for slot := range p.voices {
 		if v := &p.voices[slot]; v.state != voiceIdle {
-			earliest = min(earliest, v.path.getTarget(p.goal.Ceiling))
+			earliest = min(earliest, v.path.getDeadline(p.goal.Ceiling))
 		}
 	}
 	return max(earliest, min(p.goal.Target, delay), delay-catchUpLead)
