@@ -86,6 +86,9 @@ type DirectoryCommand struct {
 	Creator    Actor              `cbor:"6,keyasint,omitzero"`
 	Digest     uint64             `cbor:"7,keyasint,omitempty"`
 	Ended      EndedQuery         `cbor:"8,keyasint,omitzero"`
+	// IsNameFolded makes DirectoryCreate compare names by FoldClassName. The logs of earlier formats lack it, and must
+	// replay with the same IDs.
+	IsNameFolded bool `cbor:"9,keyasint,omitempty"`
 }
 
 // DirectoryResult answers the DirectoryCommand with the same Token.
@@ -222,6 +225,9 @@ func (d *Directory) createClass(command *DirectoryCommand, conditions Conditions
 		index, exists = d.indexByName[command.Name]
 		exists = exists && !d.entries[index].Record.Ended
 	}
+	if !exists && command.IsNameFolded {
+		index, exists = d.findSimilarClass(command.Name)
+	}
 	if !exists && conditions.IsFull() {
 		result.IsFull = true
 		return
@@ -233,6 +239,16 @@ func (d *Directory) createClass(command *DirectoryCommand, conditions Conditions
 		d.addEntry(directoryEntry{Record: record, CreateToken: command.Token})
 	}
 	result.Records, result.IsConflict = []ClassRecord{d.entries[index].Record}, d.entries[index].CreateToken != command.Token
+}
+
+func (d *Directory) findSimilarClass(name string) (index int, exists bool) {
+	folded := FoldClassName(name)
+	for _, index := range d.running {
+		if FoldClassName(d.entries[index].Record.Name) == folded {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 func (d *Directory) addEntry(entry directoryEntry) {

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"maps"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -26,11 +26,6 @@ const (
 	// directoryTimeout bounds the wait of an HTTP request for floor control.
 	directoryTimeout = 5 * time.Second
 )
-
-// classNamePattern keeps a class's name usable as one segment of a URL path.
-var classNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM ._:-]*$`)
-
-const maxClassNameSize = 128
 
 // Directory is the replicated list of running classes. An error means that floor control did not
 // answer, so a change may or may not have been made. GetActor(ctx) goes into the audit record of a change.
@@ -144,16 +139,47 @@ func (c *classCache) findClass(ctx context.Context, name string) (api.Class, err
 	classes, err := c.refreshClasses(ctx)
 	entry, exists := classes[name]
 	if err == nil && !exists {
-		err = newClassNotFoundError(name)
+		err = describeMissingClass(name, classes)
 	}
 	return entry, err
 }
 
+const foldedDifferences = "letter case, spaces or the form of a character"
+
+func describeMissingClass(name string, running map[string]api.Class) error {
+	folded := floor.FoldClassName(name)
+	for other := range running {
+		if floor.FoldClassName(other) == folded {
+			return newError(http.StatusNotFound, api.CodeNotFound,
+				"no running class has the name %q; class %q differs from it only in %s", name, other, foldedDifferences)
+		}
+	}
+	return newClassNotFoundError(name)
+}
+
+// validateClassName keeps a name usable as one segment of a URL path, also behind a proxy that decodes it.
+func validateClassName(name string) error {
+	isForbidden := func(char rune) bool { return !unicode.IsGraphic(char) || char == '/' || char == '\\' }
+	var expected string
+	switch {
+	case len(name) > floor.MaxClassNameSize:
+		return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "name" has %d bytes, expected at most %d`,
+			len(name), floor.MaxClassNameSize)
+	case strings.TrimSpace(name) != name:
+		expected = "no space at its start or end"
+	case strings.ContainsFunc(name, isForbidden):
+		expected = "no slash, backslash or invisible character"
+	case !strings.ContainsFunc(name, func(char rune) bool { return unicode.In(char, unicode.L, unicode.N) }):
+		expected = "at least one letter or digit"
+	default:
+		return nil
+	}
+	return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "name" is %q, expected %s`, name, expected)
+}
+
 func (g *Gateway) createClass(ctx context.Context, request api.CreateClassRequest) (api.Class, error) {
-	if len(request.Name) > maxClassNameSize || !classNamePattern.MatchString(request.Name) {
-		return api.Class{}, newError(http.StatusBadRequest, api.CodeInvalidRequest,
-			`field "name" is %q, expected at most %d bytes of letters, digits, spaces and "._:-" that start with a letter or digit`,
-			request.Name, maxClassNameSize)
+	if err := validateClassName(request.Name); err != nil {
+		return api.Class{}, err
 	}
 	if err := g.validateRegion(request.Region); err != nil {
 		return api.Class{}, err
@@ -179,6 +205,11 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 		return api.Class{}, newStorageFullError()
 	} else if err != nil {
 		return api.Class{}, newUnavailableError(err)
+	}
+	if created.Name != request.Name {
+		return api.Class{}, newError(http.StatusConflict, api.CodeRefused,
+			"class %q is running, and %q differs from it only in %s; use that name, or another",
+			created.Name, request.Name, foldedDifferences)
 	}
 	if !created.ScheduledStart.IsZero() {
 		if err := g.config.Directory.SubmitRequest(ctx, created.GetRoute(), class.Request{Kind: class.RequestSchedule}); err != nil {

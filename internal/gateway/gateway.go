@@ -58,6 +58,8 @@ type Gateway struct {
 	statusCalls singleflight.Group
 	uploads     *uploadLimits
 	infos       infoCache
+	// Tests shorten these.
+	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
 	renderings *semaphore.Weighted
 
@@ -79,6 +81,8 @@ func New(gatewayConfig Config) *Gateway {
 		creation:     make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
 		infos:        infoCache{entries: map[string]infoEntry{}},
+		bodyTimeout:  bodyTimeout,
+		replyTimeout: replyTimeout,
 		renderings:   semaphore.NewWeighted(1),
 	}
 	g.joinLimiter.seed = maphash.MakeSeed()

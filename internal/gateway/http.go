@@ -23,6 +23,9 @@ import (
 // maxBodySize is many times the size of a join request with a long token.
 const maxBodySize = 16 << 10
 
+// maxClassReportCount bounds the boards and attendance reports of one class that are in memory.
+const maxClassReportCount = 2
+
 // crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
 var crossOriginPaths = []string{api.JoinPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath}
 
@@ -34,7 +37,16 @@ type apiHandler func(ctx context.Context, request *http.Request) (any, error)
 
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	g.mux.ServeHTTP(w, request)
+	writer := pacedWriter{w, g.replyTimeout}
+	// The server writes what is still buffered after the handler, and clears the deadline for the next request.
+	defer writer.extendDeadline()
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	request = request.WithContext(ctx)
+	request.Body = &pacedBody{
+		ReadCloser: request.Body, controller: http.NewResponseController(w), timeout: g.bodyTimeout, end: time.Now().Add(uploadTimeout),
+	}
+	g.mux.ServeHTTP(writer, request)
 }
 
 // MountHandler passes the requests for path, and for the paths below it, to handler.
@@ -78,6 +90,7 @@ func (g *Gateway) newMux() *http.ServeMux {
 // getOperations returns the JSON operations by their pattern. openapi.yaml describes each.
 func (g *Gateway) getOperations() map[string]apiHandler {
 	const personPath = api.ClassesPath + "/{name}/people/{user}"
+	limitReplies := newClassLimiter(maxClassReportCount).limitReplies
 	return map[string]apiHandler{
 		"POST " + api.JoinPath:    decodeBody(g.joinClass),
 		"POST " + api.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
@@ -86,7 +99,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		}),
 		"GET " + classPath:      g.requireClassRole(g.getClassInfo, auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent),
 		"DELETE " + classPath:   g.requireClassRole(g.deleteClass, auth.RoleTeacher),
-		"GET " + boardPDFPath:   g.requireClassRole(g.getBoardPDF, auth.RoleTeacher, auth.RoleModerator),
+		"GET " + boardPDFPath:   g.requireClassRole(limitReplies(g.getBoardPDF), auth.RoleTeacher, auth.RoleModerator),
 		"GET " + api.HealthPath: func(context.Context, *http.Request) (any, error) { return g.getHealth(), nil },
 		"GET " + api.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
 		"POST " + api.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
@@ -101,8 +114,8 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"PUT " + slidePath:    g.requireClassRole(g.putSlide, auth.RoleTeacher),
 		"DELETE " + slidePath: g.requireClassRole(g.deleteSlide, auth.RoleTeacher),
 
-		"GET " + attendancePath:    g.requireClassRole(g.getAttendance, auth.RoleTeacher, auth.RoleModerator),
-		"GET " + attendanceCSVPath: g.requireClassRole(g.getAttendanceCSV, auth.RoleTeacher, auth.RoleModerator),
+		"GET " + attendancePath:    g.requireClassRole(limitReplies(g.getAttendance), auth.RoleTeacher, auth.RoleModerator),
+		"GET " + attendanceCSVPath: g.requireClassRole(limitReplies(g.getAttendanceCSV), auth.RoleTeacher, auth.RoleModerator),
 		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
 
 		"GET " + api.EndedClassesPath: g.requireAdmin(g.listEndedClasses),
@@ -165,6 +178,7 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 			g.refusedRequests.Add(1)
 			refusal := &api.Error{Status: http.StatusInternalServerError, Code: api.CodeInternal, Message: err.Error()}
 			errors.As(err, &refusal)
+			refusal.SetHeaders(w.Header())
 			w.WriteHeader(refusal.Status)
 			reply = refusal
 		}

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
 	"math"
 	"net/http"
+	"os"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"time"
@@ -25,35 +28,37 @@ const (
 	slidePath = api.ClassesPath + "/{name}/pages/{page}/slide"
 	// uploadTimeout covers the body, the wait for other uploads, the conversion and the chunks.
 	uploadTimeout = 90 * time.Second
-	// maxBufferedUploadSize bounds the bodies in memory, and maxConversionCount the decoded images.
-	maxBufferedUploadSize = 256 << 20
-	maxConversionCount    = 2
+	// A class has maxClassUploadCount bodies in memory. Beyond smallUploadSize, which holds a page of a PDF, the bodies
+	// of all classes share maxBufferedUploadSize.
+	maxClassUploadCount   = 2
+	smallUploadSize       = 1 << 20
+	maxBufferedUploadSize = 128 << 20
+	// One image above smallPixelCount is decoded at a time, and the smaller ones have a queue of their own.
+	smallPixelCount, maxSmallConversionCount = 4_200_000, 2
 	// maxShardChunkCount bounds the chunks that a gateway has in one shard's log at a time, and so what a
 	// stroke of another class can wait behind.
 	maxShardChunkCount = 2
 )
 
+var errFileTooLarge = newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge,
+	"file exceeds the limit of %d MiB for one image", slideimage.MaxFileSize>>20)
+
 // uploadLimits is safe for concurrent use.
 type uploadLimits struct {
-	bufferedSize, conversions *semaphore.Weighted
-	shardChunks               [math.MaxUint8 + 1]*semaphore.Weighted
+	classes                                          *classLimiter
+	bufferedSize, smallConversions, largeConversions *semaphore.Weighted
+	shardChunks                                      [math.MaxUint8 + 1]*semaphore.Weighted
 }
 
 func newUploadLimits() *uploadLimits {
-	limits := &uploadLimits{bufferedSize: semaphore.NewWeighted(maxBufferedUploadSize), conversions: semaphore.NewWeighted(maxConversionCount)}
+	limits := &uploadLimits{
+		classes: newClassLimiter(maxClassUploadCount), bufferedSize: semaphore.NewWeighted(maxBufferedUploadSize),
+		smallConversions: semaphore.NewWeighted(maxSmallConversionCount), largeConversions: semaphore.NewWeighted(1),
+	}
 	for shard := range limits.shardChunks {
 		limits.shardChunks[shard] = semaphore.NewWeighted(maxShardChunkCount)
 	}
 	return limits
-}
-
-// runLimited calls run while it holds weight of limit.
-func runLimited[T any](ctx context.Context, limit *semaphore.Weighted, weight int64, run func() (T, error)) (result T, err error) {
-	if limit.Acquire(ctx, weight) != nil {
-		return result, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway was busy with other files until the timeout; repeat the request")
-	}
-	defer limit.Release(weight)
-	return run()
 }
 
 // requireClassRole admits an admin, and whoever has one of roles in the class that the path names.
@@ -85,27 +90,57 @@ func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	errTooLarge := newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, "file exceeds the limit of %d MiB for one image", slideimage.MaxFileSize>>20)
 	size := request.ContentLength
 	if size > slideimage.MaxFileSize {
-		return nil, errTooLarge
+		return nil, errFileTooLarge
 	} else if size < 0 {
 		size = slideimage.MaxFileSize
 	}
-	image, err := runLimited(ctx, g.uploads.bufferedSize, size, func() (slideimage.Image, error) {
-		file, err := io.ReadAll(request.Body)
-		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-			return slideimage.Image{}, errTooLarge
-		} else if err != nil {
-			return slideimage.Image{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, "cannot read the request body: %s", err)
+	release, err := g.uploads.classes.acquireSlot(ctx, running.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	image, err := runLimited(ctx, g.uploads.bufferedSize, max(size-smallUploadSize, 0), func() (slideimage.Image, error) {
+		file, err := readUpload(request.Body, size)
+		if err != nil {
+			return slideimage.Image{}, err
 		}
-		return runLimited(ctx, g.uploads.conversions, 1, func() (slideimage.Image, error) { return convertImage(file) })
+		return g.uploads.convertInTurn(ctx, file)
 	})
 	if err != nil {
 		return nil, err
 	}
 	id, err := g.storeSlide(ctx, running, page, image)
 	return api.Slide{ID: id, Width: image.Width, Height: image.Height, Size: len(image.Data)}, err
+}
+
+// readUpload allocates size bytes once, because a growing buffer would take several times the reserved memory.
+func readUpload(body io.Reader, size int64) ([]byte, error) {
+	file := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	_, err := file.ReadFrom(body)
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
+		return nil, errFileTooLarge
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, newError(http.StatusRequestTimeout, api.CodeInvalidRequest,
+			"the upload timed out after %d bytes, expected %d KiB in every %v and the whole within %v",
+			file.Len(), transferUnit>>10, bodyTimeout, uploadTimeout)
+	case err != nil:
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "cannot read the request body: %s", err)
+	}
+	return file.Bytes(), nil
+}
+
+func (l *uploadLimits) convertInTurn(ctx context.Context, file []byte) (slideimage.Image, error) {
+	if count := slideimage.GetPixelCount(file); count <= smallPixelCount || count > slideimage.MaxPixelCount {
+		return runLimited(ctx, l.smallConversions, 1, func() (slideimage.Image, error) { return convertImage(file) })
+	}
+	return runLimited(ctx, l.largeConversions, 1, func() (slideimage.Image, error) {
+		// The collector would otherwise keep these pixels until the next image has doubled the heap.
+		defer debug.FreeOSMemory()
+		return convertImage(file)
+	})
 }
 
 func convertImage(file []byte) (slideimage.Image, error) {

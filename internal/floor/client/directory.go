@@ -76,7 +76,7 @@ func (d *Directory) CreateRecord(now timeline.Instant, record floor.ClassRecord,
 		return
 	}
 	command := floor.DirectoryCommand{Operation: floor.DirectoryCreate, Name: record.Name, Route: record.Route, Schedule: record.Schedule}
-	command.Creator = record.Creator
+	command.Creator, command.IsNameFolded = record.Creator, true
 	d.proposeForClass(now, command, omitTime(done))
 }
 

@@ -41,6 +41,12 @@ type Image struct {
 	Width, Height uint16
 }
 
+// GetPixelCount reads only the header of file. It returns 0 for a file that Convert refuses without decoding it.
+func GetPixelCount(file []byte) int64 {
+	config, _, _ := image.DecodeConfig(bytes.NewReader(file))
+	return int64(config.Width) * int64(config.Height)
+}
+
 // Convert returns file itself if students can be sent it as it is. Otherwise it applies the EXIF
 // orientation, scales the image down, and encodes it as a JPEG without metadata, which can hold a location.
 func Convert(file []byte) (Image, error) {

@@ -1,0 +1,16 @@
+package floor
+
+import (
+	"strings"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+// apostrophes holds the characters that keyboards give for the one in Uzbek's O‘.
+var apostrophes = strings.NewReplacer("‘", "'", "’", "'", "ʻ", "'", "ʼ", "'", "`", "'")
+
+// FoldClassName is equal for names that differ only in letter case, spaces, apostrophes or Unicode normalization.
+func FoldClassName(name string) string {
+	return strings.Join(strings.Fields(apostrophes.Replace(cases.Fold().String(norm.NFKC.String(name)))), " ")
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"time"
+)
+
+// A client must move transferUnit bytes of a body or a reply in each timeout, or loses its connection. A phone at 40% loss
+// stalls for seconds, and the kernel accepts a reply in steps of a third of its buffer.
+const (
+	transferUnit = 32 << 10
+	bodyTimeout  = 10 * time.Second
+	replyTimeout = 30 * time.Second
+)
+
+// pacedWriter bounds the time for which a client that reads nothing holds its reply.
+type pacedWriter struct {
+	http.ResponseWriter
+	timeout time.Duration
+}
+
+// Unwrap serves http.ResponseController.
+func (w pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w pacedWriter) extendDeadline() {
+	// This fails only for a connection that has closed, which the next write reports.
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(w.timeout))
+}
+
+func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
+	for isFirst := true; err == nil && (isFirst || writtenSize < len(data)); isFirst = false {
+		w.extendDeadline()
+		var size int
+		size, err = w.ResponseWriter.Write(data[writtenSize:min(writtenSize+transferUnit, len(data))])
+		writtenSize += size
+	}
+	return writtenSize, err
+}
+
+// pacedBody bounds the time for which a client that sends nothing holds a buffer.
+type pacedBody struct {
+	io.ReadCloser
+	controller *http.ResponseController
+	timeout    time.Duration
+	// end is the deadline of the whole body.
+	end time.Time
+	// remainingSize is what must still arrive before the current deadline.
+	remainingSize int
+}
+
+func (b *pacedBody) Read(buffer []byte) (int, error) {
+	// Setting a deadline fails only for a connection that has closed, which the read reports.
+	if b.remainingSize <= 0 {
+		b.remainingSize = transferUnit
+		_ = b.controller.SetReadDeadline(time.Now().Add(min(b.timeout, time.Until(b.end))))
+	}
+	size, err := b.ReadCloser.Read(buffer)
+	b.remainingSize -= size
+	if err == io.EOF {
+		// The server goes on reading to detect a closed connection, and would cancel the request at the deadline.
+		_ = b.controller.SetReadDeadline(time.Time{})
+	}
+	return size, err
+}
