@@ -56,6 +56,7 @@ the rule is in one package with three types, where it was in ten files of six pa
 | One timeout of 1 s for a silent holder and for a waiting event. At 400 kbit/s and 40% loss in bursts, a live teacher lost the epoch 53 times in 30 minutes | A longer run than the test's | 2.5 s for an event while the holder is heard: 3 times. Without the cap, 1 and then 0. At 20% in bursts or 40% independent loss, 0 |
 | Of two sessions that both waited for a core, the older replaced the newer | The swarm, 5 of 800 seeds | A session yields to a higher number whose epoch opened after its own start |
 | With three sessions, a resent keyframe of a replaced one was decoded twice | Random schedules, 4 of 1,500 | The decoder refuses an older frame of another stream |
+| A session that continued after a later one had the same incarnation, so its video counted as old | Random schedules, 1 of 10,000 | The teacher has 16,381 incarnations, not 127. This makes it rare, not impossible |
 | Discarding every frame with an old mark | Reading: a reloaded teacher's references would break | Such frames are decoded and not shown |
 
 ## The model

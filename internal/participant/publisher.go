@@ -17,8 +17,9 @@ const (
 	// forwardingAllowance is the time from a capture until a core has the frame and has passed it on.
 	forwardingAllowance = 60 * time.Millisecond
 	maxOffsetError      = 2 * time.Millisecond
-	// incarnationCount keeps the incarnation to one byte on the wire.
-	incarnationCount = 127
+	// incarnationCount keeps a student's incarnation to one byte on the wire. The teacher's takes two, because an earlier
+	// session can continue after a later one, and with the same incarnation its frames would count as old.
+	incarnationCount, teacherIncarnationCount = 127, 16381
 	// A track's sequence numbers start at the class time in units of 10 ms, which outruns any frame rate
 	// that a core admits. So they follow those of an earlier session, even one with the same incarnation.
 	sequenceOriginDivisor = 10_000
@@ -131,6 +132,9 @@ func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trac
 	frame.Stream = wire.StreamID{
 		Slot: p.handoff.slot, Grant: holder.Grant, Track: trackID,
 		Incarnation: uint16(p.config.Identity.Session % incarnationCount),
+	}
+	if p.isTeacher() {
+		frame.Stream.Incarnation = uint16(p.config.Identity.Session % teacherIncarnationCount)
 	}
 	track := &p.publisher.tracks[trackID]
 	if track.stream != frame.Stream {
