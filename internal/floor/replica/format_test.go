@@ -199,6 +199,32 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 	}
 }
 
+// A replay can start a snapshot while the disk still has the keys of version 2.
+func TestBoardIsReadableDuringAnUpgrade(t *testing.T) {
+	config := Config{Self: 1, Shards: [][]link.NodeID{{1}}}
+	node, err := NewNode(config, readDiskSample(t, 2), nil, rand.New(rand.NewPCG(1, 1)))
+	requireSuccess(t, err)
+	if len(node.groups[0].machine.EncodePart(floor.PartID(testRoute.ID)).Data) == 0 {
+		t.Error("the class's part is empty")
+	}
+}
+
+func TestInterruptedUpgradeStartsAgain(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 0)
+	c.killNode(1)
+	c.disks[1] = readDiskSample(t, 2)
+	c.startNode(1)
+	c.waitUntil(time.Second, "the files are written", func() bool { return len(c.disks[1].listChunks()) > 0 })
+	c.killNode(1)
+	if version := c.disks[1].pairs[string(keyHeader)][1]; version != 2 {
+		t.Fatalf("the header has version %d, expected the upgrade to be incomplete", version)
+	}
+	c.startNode(1)
+	if slide, err := c.addGateway(50).readFile(testRoute, 1); string(slide) != slideMarker {
+		t.Errorf("the slide is %q: %v", slide, err)
+	}
+}
+
 func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 	for version := 1; version <= formatVersion; version++ {
 		disk := readDiskSample(t, version)

@@ -125,7 +125,8 @@ func (g *group) newPartLoader() func(floor.PartID) []byte {
 			newPartEndKey(g.id, id),
 			func(key, value []byte) error { return loadPartPair(&parts, key, value) },
 		)
-		if err == nil && len(parts) == 1 {
+		// Until an upgrade is durable, the parts of slides follow.
+		if err == nil && len(parts) > 0 && parts[0].ID == id {
 			return parts[0].Data
 		}
 		if !g.isDiscarded.Load() {

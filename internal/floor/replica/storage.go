@@ -21,6 +21,9 @@ import (
 // the older ones.
 const formatVersion = 3
 
+// upgradeChunkCount keeps one write of an upgrade near 8 MiB.
+const upgradeChunkCount = 256
+
 // stallTimeout is the duration of a write after which a node leaves its groups to the other replicas.
 const stallTimeout = time.Second
 
@@ -74,8 +77,10 @@ type storage struct {
 	disk      Disk
 	isWriting bool
 	// stallAt is stallTimeout after the start of the write in progress.
-	stallAt   timeline.Instant
-	mutations []Mutation
+	stallAt timeline.Instant
+	// upgradeWrites precede mutations. They only add files, so an interrupted upgrade starts again.
+	upgradeWrites [][]Mutation
+	mutations     []Mutation
 	// The callbacks of the write in progress precede those of the next, which holds mutations.
 	currentCallbacks, nextCallbacks []func(timeline.Instant)
 }
@@ -160,7 +165,8 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 	return nil
 }
 
-// upgradeLogs rewrites the shards' parts of an older format, in the write that sets the header.
+// upgradeLogs rewrites the shards' parts of an older format, in the write that sets the header. Their files, which can
+// exceed what one write holds, come before it.
 func (s *storage) upgradeLogs(loader *logLoader) error {
 	for _, id := range slices.Sorted(maps.Keys(loader.logs)) {
 		if loader.version == formatVersion || id == floor.DirectoryGroup {
@@ -174,11 +180,15 @@ func (s *storage) upgradeLogs(loader *logLoader) error {
 		for i := range parts {
 			s.putPart(id, &parts[i])
 		}
+		loader.logs[id].parts = parts
 		for i := range changes {
-			s.putMutations(encodeFileChange(id, &changes[i]))
+			last := len(s.upgradeWrites) - 1
+			if last < 0 || len(s.upgradeWrites[last]) >= upgradeChunkCount {
+				last, s.upgradeWrites = last+1, append(s.upgradeWrites, nil)
+			}
+			s.upgradeWrites[last] = append(s.upgradeWrites[last], encodeFileChange(id, &changes[i])...)
 			changes[i] = floor.FileChange{}
 		}
-		loader.logs[id].parts = parts
 	}
 	return nil
 }
@@ -277,6 +287,11 @@ func (s *storage) isStalled(now timeline.Instant) bool { return s.isWriting && n
 // flushWrites starts the next write if the disk is idle, and returns the instant of the next poll.
 // runCompletions must have left no callback that is due.
 func (s *storage) flushWrites(now timeline.Instant) timeline.Instant {
+	if !s.isWriting && len(s.upgradeWrites) > 0 {
+		s.disk.StartWrite(now, s.upgradeWrites[0])
+		s.isWriting, s.stallAt = true, now.Add(stallTimeout)
+		s.upgradeWrites[0], s.upgradeWrites = nil, s.upgradeWrites[1:]
+	}
 	if !s.isWriting {
 		if len(s.mutations) == 0 {
 			return timeline.Never
