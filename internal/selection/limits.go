@@ -20,6 +20,9 @@ const (
 	// The challenger's heartbeats must span the loss rate's share of failoverSpanPerLoss. A burst silences every
 	// parent, and at its end any of them can be heard first.
 	failoverSpanPerLoss = 300 * time.Millisecond
+	// For that span a link counts as losing assumedLossRate until it has been measured for measurementDuration.
+	assumedLossRate     = 0.4
+	measurementDuration = 3 * time.Second
 
 	// dialInterval separates two dials while the first has no answer. Loss adds its share of dialIntervalPerLoss.
 	dialInterval        = 200 * time.Millisecond

@@ -81,9 +81,9 @@ type Selector struct {
 
 	state State
 	// primary is nil only without candidates. challenger is the best other open parent, or nil.
-	primary, challenger *Parent
-	isPrimaryLate       bool
-	updatedAt           timeline.Instant
+	primary, challenger  *Parent
+	isPrimaryLate        bool
+	startedAt, updatedAt timeline.Instant
 	// Each of these is the start of a condition, and is 0 while that does not hold: the challenger is better, the
 	// primary is late or unusable, and the primary reaches no quorum.
 	leadingSince, failingSince, lacksQuorumSince timeline.Instant
@@ -203,7 +203,7 @@ func (s *Selector) GetRequestParent() *Parent {
 func (s *Selector) Update(now timeline.Instant, conditions Conditions) (hasFailedOver bool) {
 	s.conditions = conditions
 	if s.primary == nil {
-		s.primary = s.dialCandidate(now, s.findFirstCandidate())
+		s.primary, s.startedAt = s.dialCandidate(now, s.findFirstCandidate()), now
 	}
 	if s.primary == nil {
 		return false
@@ -274,7 +274,11 @@ func (s *Selector) isTakeoverDue(now timeline.Instant) bool {
 	}
 	lead := now.Sub(s.leadingSince)
 	if s.state == StateFailingOver {
-		span := s.scaleByLoss(failoverSpanPerLoss).Truncate(pollInterval)
+		lossRate := s.conditions.LossRate
+		if now.Sub(s.startedAt) < measurementDuration {
+			lossRate = assumedLossRate
+		}
+		span := time.Duration(lossRate * float64(failoverSpanPerLoss)).Truncate(pollInterval)
 		isConfirmed := span == 0 || s.challenger.observed.HeartbeatAt >= s.leadingSince.Add(span)
 		return !s.primary.observed.IsOpen || lead >= s.conditions.MaxAge/4 && isConfirmed
 	}

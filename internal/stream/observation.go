@@ -38,3 +38,8 @@ func (s *Source) Close() { s.upstream.RemoveSource(s) }
 func (s *Source) isReleased(now timeline.Instant) bool {
 	return s.policy.IsProvisioned || !s.IsResponsive(now) || !s.subscription.Active && s.Session.GetLaneLength(LaneMessages) == 0
 }
+
+// IsAckDue reports whether a Flush at now sends an acknowledgement in any case.
+func (s *Session) IsAckDue(now timeline.Instant) bool {
+	return s.acknowledger.dueAt != 0 && now >= s.acknowledger.dueAt
+}
