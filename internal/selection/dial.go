@@ -48,7 +48,7 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 
 func (s *Selector) findNeededCandidate(now timeline.Instant, standby *Candidate) *Candidate {
 	switch {
-	case s.conditions.IsFinished:
+	case s.conditions.IsFinished || s.isLinkCongested():
 		return nil
 	case s.state == StateSearching || s.isSearchUrgent(now):
 		return s.findUndialed(func(*Candidate) bool { return true })
@@ -83,7 +83,7 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 	if isWorking {
 		delay *= diversityDelayFactor
 	}
-	if slices.ContainsFunc(s.parents, func(p *Parent) bool { return !p.IsPinned && isDialing(now, p) }) {
+	if s.findBestDial(now) != nil {
 		s.standbyAt = 0
 		return nil
 	}
@@ -172,6 +172,12 @@ func (s *Selector) findUndialed(matches func(*Candidate) bool) (best *Candidate)
 	return best
 }
 
+// isLinkCongested reports whether the primary delivers through a long queue. A handshake repeats its flights without
+// backoff, and would keep that queue full.
+func (s *Selector) isLinkCongested() bool {
+	return s.failingSince == 0 && s.primary.observed.QueueDelay > maxLag
+}
+
 // isSearchUrgent reports whether the primary has failed for so long that a dial no longer waits for the previous outcome.
 func (s *Selector) isSearchUrgent(now timeline.Instant) bool {
 	return s.failingSince != 0 && s.leadingSince == 0 && now.Sub(s.failingSince) > urgentSearchDelay
@@ -201,15 +207,27 @@ func isDialing(now timeline.Instant, p *Parent) bool {
 	return p.openedAt == 0 && (now.Sub(p.dialedAt) < dialTimeout || p.observed.IsAnswered)
 }
 
+// findBestDial returns the first dial that is answered, or else the first of all. It leaves out pinned candidates.
+func (s *Selector) findBestDial(now timeline.Instant) (best *Parent) {
+	for _, p := range s.parents {
+		if !p.IsPinned && isDialing(now, p) && (best == nil || p.observed.IsAnswered && !best.observed.IsAnswered) {
+			best = p
+		}
+	}
+	return best
+}
+
 func (s *Selector) isSurplus(now timeline.Instant, p *Parent) bool {
 	switch {
-	case p.IsPinned || p == s.primary || p == s.GetTrial() || p.Candidate == s.moveTarget:
+	case p.IsPinned || p == s.primary || p == s.GetTrial():
+		return false
+	case !p.observed.IsOpen && s.isLinkCongested():
+		return true
+	case p.Candidate == s.moveTarget:
 		return false
 	case isDialing(now, p):
 		// Of the dials that a search has left, only the one that may become the standby goes on.
-		return s.incompleteAt != now || slices.ContainsFunc(s.parents[:slices.Index(s.parents, p)], func(other *Parent) bool {
-			return !other.IsPinned && other.openedAt == 0 && other.observed.IsAnswered
-		})
+		return s.incompleteAt != now || p != s.findBestDial(now)
 	default:
 		return p.observed.IsReleased && (!p.isUsable() || now.Sub(s.incompleteAt) >= s.config.SurplusLifetime)
 	}

@@ -51,9 +51,10 @@ type Observation struct {
 	// IsResponsive is set while the node answers, whether or not it has a path to a core.
 	IsResponsive bool
 	// IsReleased is set if closing the connection cannot leave the node sending.
-	IsReleased    bool
-	State         wire.ParentState
-	RoundTripTime time.Duration
+	IsReleased bool
+	State      wire.ParentState
+	// QueueDelay is the part of RoundTripTime above its minimum.
+	RoundTripTime, QueueDelay time.Duration
 	// ActiveSince is when the subscription was activated, or 0 while it is idle.
 	ActiveSince timeline.Instant
 	// Heartbeat is the newest of the connection, and is never nil. It first arrived at HeartbeatAt and last at

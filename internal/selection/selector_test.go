@@ -271,3 +271,15 @@ func TestFinishedClassDialsNoFallback(t *testing.T) {
 		t.Errorf("%d dials, expected none beside the first two", n.countDials())
 	}
 }
+
+func TestNoStandbyIsDialedThroughALongQueue(t *testing.T) {
+	n := newViewer(t, 4)
+	n.nodes[2].isDead, n.nodes[1].observation.QueueDelay = true, time.Second
+	if n.runFor(time.Minute); n.countDials() != 2 {
+		t.Fatalf("%d dials, expected none beside the first two", n.countDials())
+	}
+	n.nodes[1].observation.QueueDelay = 0
+	if n.runFor(time.Second); !n.nodes[4].isDialed {
+		t.Error("no standby was dialed after the queue had drained")
+	}
+}

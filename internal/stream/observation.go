@@ -24,6 +24,7 @@ func (s *Source) Observe(now timeline.Instant) selection.Observation {
 		return observation
 	}
 	observation.RoundTripTime = s.Session.Path.GetRoundTripTime()
+	observation.QueueDelay = observation.RoundTripTime - s.Session.Path.GetMinRoundTripTime()
 	if s.subscription.Active {
 		observation.ActiveSince = s.activeSince
 	}
