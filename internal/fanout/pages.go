@@ -172,6 +172,8 @@ func (f *Feed) RequestPages(request *wire.PageRequest) {
 		f.pages = &pageSender{}
 	}
 	if request.Version > f.pages.request.Version {
+		// The request says what is still missing, and is empty once another parent sends the pages.
+		f.session.CancelShownPage()
 		f.pages.request, f.pages.image = *request, nil
 		f.hasPagesToQueue = f.pages.isBusy()
 	}

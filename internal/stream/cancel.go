@@ -13,6 +13,9 @@ func (s *Session) CancelEvents() {
 	s.cancelChunks(LaneCatchUp, wire.ChunkEvent)
 }
 
+// CancelShownPage drops the unacknowledged page fragments of LaneCatchUp.
+func (s *Session) CancelShownPage() { s.cancelChunks(LaneCatchUp, wire.ChunkPageFragment) }
+
 func (s *Session) cancelChunks(lane Lane, kind wire.ChunkKind) {
 	items := &s.lanes[lane].items
 	for index := items.Start(); index != items.End(); index++ {

@@ -94,6 +94,11 @@ func (c *scheduler) selectBatch() {
 	c.findAllCopies()
 	c.selectMissing(LaneTeacherAudio, noLimit)
 	c.selectMissing(LaneMessages, noLimit)
+	if s.Path.IsDraining(c.now) && !s.Policy.IsProvisioned {
+		c.selectMissing(LaneEvents, stageAudioAllowance)
+		c.selectMissing(LaneStageAudio, stageAudioAllowance)
+		return
+	}
 	c.selectCopies(c.admitReservedCopy)
 	c.selectReserved(LaneEvents, &s.eventReservation, eventShare)
 	c.selectReserved(LaneCatchUp, &s.eventReservation, eventShare)
@@ -108,6 +113,7 @@ func (c *scheduler) selectBatch() {
 	c.selectReserved(LaneBulk, &s.bulkReservation, share)
 	c.selectShards()
 	c.selectMissing(LaneBulk, 0)
+	s.Path.IsLimiting = s.Path.IsLimiting || s.lanes[LaneStageAudio].findMissing() || s.lanes[LaneEvents].findMissing() || c.findMissing(LaneCatchUp)
 }
 
 // admitReservedCopy admits the copies that precede the speakers. Of the events, that is the second copy of

@@ -167,8 +167,8 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 // measureQueueDelay returns the packet's delay above that of the empty path.
 func (e *Estimator) measureQueueDelay(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant) time.Duration {
 	delay := arrivedAt.Sub(packet.SentAt)
-	if e.base.getMinimum()-delay > minBaseDrop && e.base.hasSample() && packet.SentAt.Sub(e.queue.holdUntil) < drainHold {
-		e.HoldUntil(now.Add(2 * drainHold))
+	if e.base.getMinimum()-delay > minBaseDrop && e.base.hasSample() && packet.SentAt.Sub(e.queue.drainUntil) < drainHold {
+		e.queue.drainUntil = max(e.queue.drainUntil, now.Add(2*drainHold))
 	}
 	e.base.addSample(now, delay)
 	if delay == e.base.getMinimum() {

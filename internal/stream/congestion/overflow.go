@@ -27,6 +27,8 @@ const (
 	overflowShare          = 0.9
 	overflowHold           = 150 * time.Millisecond
 	lossCheckpointInterval = 1500 * time.Millisecond
+	// A path that passes less than minPassedShare is more likely broken for a moment than that narrow.
+	minPassedShare = 0.125
 
 	// minQueueSpread is the range of delays, beyond jitter, that tells a queue from a policer.
 	minQueueSpread = 15 * time.Millisecond
@@ -121,7 +123,8 @@ func (e *Estimator) handleOverflow(now timeline.Instant, packet *SendRecord) {
 	d, run := &e.overflow, &e.overflow.run
 	// The loss that led to the detection was not random.
 	e.Loss, d.earlierLosses[1], d.detectedAt = d.earlierLosses[0], d.earlierLosses[0], now
-	rate := getRate(e.getPassedSize(run.sentSize, run.deliveredSize), packet.SentAt.Sub(run.start)) * overflowShare
+	passedSize := max(e.getPassedSize(run.sentSize, run.deliveredSize), minPassedShare*float64(run.sentSize))
+	rate := getRate(passedSize, packet.SentAt.Sub(run.start)) * overflowShare
 	e.peak = e.dispersion.limitRate(e.peak)
 	if run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter {
 		if now.Sub(d.policer.until) > maxPolicerDuration {

@@ -10,11 +10,12 @@ const (
 	// maxQueueDelay bounds the modelled queue, as a real queue is bounded, so that data which is sent
 	// regardless of it cannot block the rest for long.
 	maxQueueDelay = 400 * time.Millisecond
-	// A standing queue cannot be told from a longer path. So the sender holds back what can wait: for
-	// drainHold after the modelled queue has been busy for maxSaturation, and for twice that while it
-	// lowers the base delay.
-	drainHold     = 50 * time.Millisecond
-	maxSaturation = 1500 * time.Millisecond
+	// A standing queue cannot be told from a longer path. So the sender lets it drain: for drainHold after the
+	// modelled queue has been busy for maxSaturation, at most every minDrainInterval, and for twice drainHold while
+	// that lowers the base delay.
+	drainHold        = 50 * time.Millisecond
+	maxSaturation    = 1500 * time.Millisecond
+	minDrainInterval = 4 * time.Second
 	// maxBusyPeriod restarts the capacity sample, so that it reflects the recent path.
 	maxBusyPeriod = 600 * time.Millisecond
 	// cautiousShare is the pacing rate under Estimator.AvoidsQueue.
@@ -43,9 +44,9 @@ func (r *SendRecord) GetQueueDelay() time.Duration {
 // queueModel is the sender's view of the bottleneck's queue, which empties at drainAt.
 type queueModel struct {
 	drainAt, busyStart timeline.Instant
-	// idleAt is when the queue was last empty or drained by a hold.
-	idleAt, holdUntil   timeline.Instant
-	busySize, totalSize uint32
+	// idleAt is when the queue was last empty. holdUntil and drainUntil end IsHolding and IsDraining.
+	idleAt, holdUntil, drainUntil timeline.Instant
+	busySize, totalSize           uint32
 	// correctionMicroseconds totals what arrivals have added to the queue.
 	correctionMicroseconds uint32
 }
@@ -75,8 +76,13 @@ func (e *Estimator) GetPacingRate() Rate {
 // HoldUntil makes IsHolding true until at least end.
 func (e *Estimator) HoldUntil(end timeline.Instant) { e.queue.holdUntil = max(e.queue.holdUntil, end) }
 
-// IsHolding reports whether only data that cannot wait should be sent, so that the real queue drains.
-func (e *Estimator) IsHolding(now timeline.Instant) bool { return now < e.queue.holdUntil }
+// IsHolding reports whether video and bulk data should wait, so that the real queue is short.
+func (e *Estimator) IsHolding(now timeline.Instant) bool {
+	return now < max(e.queue.holdUntil, e.queue.drainUntil)
+}
+
+// IsDraining reports whether everything that can wait should, so that the real queue empties.
+func (e *Estimator) IsDraining(now timeline.Instant) bool { return now < e.queue.drainUntil }
 
 // GetQueueDelay returns how long a packet sent now is predicted to wait at the bottleneck.
 func (e *Estimator) GetQueueDelay(now timeline.Instant) time.Duration {
@@ -88,8 +94,8 @@ func (e *Estimator) RecordSend(now timeline.Instant, datagramSize int) SendRecor
 	q, size := &e.queue, datagramSize+PacketOverhead
 	if q.drainAt <= now {
 		q.idleAt = now
-	} else if now.Sub(q.idleAt) > maxSaturation {
-		q.idleAt, q.holdUntil = now, q.drainAt.Add(drainHold)
+	} else if now.Sub(q.idleAt) > maxSaturation && (q.drainUntil == 0 || now.Sub(q.drainUntil) > minDrainInterval) {
+		q.drainUntil = q.drainAt.Add(drainHold)
 	}
 	if q.drainAt <= now || now.Sub(q.busyStart) > maxBusyPeriod {
 		q.busyStart, q.busySize = now, 0
