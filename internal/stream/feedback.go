@@ -135,7 +135,7 @@ func (s *Session) requestPromptAcks(now timeline.Instant) {
 }
 
 func (s *Session) setPacketState(packet *sentPacket, state packetState) {
-	s.recordItemOutcomes(packet, packet.state == packetInFlight, state == packetDelivered)
+	s.recordItemOutcomes(packet, state)
 	if packet.hasShard && s.blocks.Contains(packet.block) {
 		s.blocks.At(packet.block).recordOutcome(packet.state, state)
 	}

@@ -84,6 +84,10 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.detectTimeouts(now)
 	s.trimLanes(now)
 	s.trimBlocks(now)
+	if s.timeoutCursor == s.sent.End() && s.sent.Len() > 0 && s.lanes[LaneCatchUp].items.Len()+s.lanes[LaneBulk].items.Len() > 0 {
+		// Only the acknowledgement of a later packet reports what the overdue ones lost.
+		s.QueuePing(0)
+	}
 	s.host.startBatch()
 	c := s.newScheduler(now)
 	s.flushedAt, s.resumeAt = now, now.Add(min(c.tick, RepairInterval))

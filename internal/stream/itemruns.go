@@ -20,11 +20,17 @@ func (s *Session) addItem(packet *sentPacket, lane Lane, index uint32) {
 	packet.runCount++
 }
 
-// recordItemOutcomes tells the lanes what became of the items of packet.
-func (s *Session) recordItemOutcomes(packet *sentPacket, wasInFlight, isDelivered bool) {
+// recordItemOutcomes tells the lanes that packet changes to state. A timeout is often only the loss of
+// acknowledgements, so items without a deadline stay in flight until they are reported.
+func (s *Session) recordItemOutcomes(packet *sentPacket, state packetState) {
 	for offset := range uint32(packet.runCount) {
-		run := s.itemRuns.At(packet.firstRun + offset)
-		s.lanes[run.lane].recordOutcome(run.base, uint64(run.mask), wasInFlight, isDelivered)
+		run, lastInFlight := s.itemRuns.At(packet.firstRun+offset), packetInFlight
+		if !run.lane.hasDeadline() {
+			lastInFlight = packetOverdue
+		}
+		if state > lastInFlight {
+			s.lanes[run.lane].recordOutcome(run.base, uint64(run.mask), packet.state <= lastInFlight, state == packetDelivered)
+		}
 	}
 }
 

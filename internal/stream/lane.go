@@ -30,6 +30,8 @@ const (
 
 func (l Lane) isAudio() bool { return l == LaneTeacherAudio || l == LaneStageAudio }
 
+func (l Lane) hasDeadline() bool { return l != LaneCatchUp && l != LaneBulk }
+
 // maxLaneLength bounds a lane. It holds more than a second of six speakers.
 const maxLaneLength = 512
 

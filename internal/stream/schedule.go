@@ -137,7 +137,7 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 // findMissing reports whether lane has an item without a copy in flight, which is then at its scanFrom. Data without
 // a deadline waits until a new path is measured, because the first audio alone fills a narrow link's queue.
 func (c *scheduler) findMissing(lane Lane) bool {
-	return c.session.lanes[lane].findMissing() && (lane != LaneCatchUp && lane != LaneBulk || !c.session.isMeasuringPath())
+	return c.session.lanes[lane].findMissing() && (lane.hasDeadline() || !c.session.isMeasuringPath())
 }
 
 // selectMissing selects, oldest first, the items of lane that have no copy in flight.
