@@ -13,8 +13,8 @@ const (
 	// maxWaitingFrameCount bounds the video frames of one stream that wait for a reference: one
 	// keyframe interval.
 	maxWaitingFrameCount = 64
-	// maxEventLead bounds how far ahead of the next event a held event may be. It exceeds what a parent
-	// can have in flight.
+	// maxEventLead bounds the held events, and separately those that are that far ahead of the next. It exceeds what a
+	// parent can have in flight.
 	maxEventLead = 4 * maxLaneLength
 	// A track counts as being decoded if it reaches within decodingSlack of the playout position and
 	// of its slot's newest track.
@@ -128,8 +128,8 @@ func (m *Merger) getStream(id wire.StreamID) *streamState {
 
 // AddEvent merges a stamped event and retains it.
 func (m *Merger) AddEvent(now timeline.Instant, event *class.Event) {
-	isInRange := event.Index >= m.nextEvent && event.Index-m.nextEvent < maxEventLead
-	if isInRange || m.nextEvent == 0 && len(m.heldEvents) < maxEventLead {
+	// An event far ahead has overtaken the snapshot before it, and its sender will not repeat it.
+	if event.Index >= m.nextEvent && (event.Index-m.nextEvent < maxEventLead || len(m.heldEvents) < maxEventLead) {
 		m.heldEvents[event.Index] = event
 		m.releaseEvents(now)
 	}
