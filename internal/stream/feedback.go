@@ -102,6 +102,9 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 		s.popPacket()
 	}
 	timeout := s.Path.GetRoundTripTime() + 2*s.Path.GetVariation() + lostAckAllowance
+	if s.isPeerAbsent(now) {
+		timeout += MaxAudioAge
+	}
 	sentBefore := now.Add(-timeout - wire.LazyAckDelay)
 	if promptBefore := now.Add(-timeout - wire.PromptAckDelay); now < s.promptUntil && s.promptSince < promptBefore {
 		sentBefore = promptBefore
@@ -114,6 +117,10 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 		s.markUndelivered(now, packet, packetOverdue)
 	}
 }
+
+// isPeerAbsent reports whether the peer has been silent for longer than any burst. It may have moved to another
+// connection over the same link, or its link may have a queue of seconds, so repairs would only fill that link.
+func (s *Session) isPeerAbsent(now timeline.Instant) bool { return s.GetSilence(now) > MaxAudioAge }
 
 func (s *Session) markUndelivered(now timeline.Instant, packet *sentPacket, state packetState) {
 	if packet.state >= state {

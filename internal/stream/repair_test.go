@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -33,6 +34,72 @@ func TestOverdueAudioIsRepairedUntilItExpires(t *testing.T) {
 		p.sender.session.QueueChunk(LaneStageAudio, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow().Add(-test.age))
 		if p.runFor(200*time.Millisecond, func() {}); isReceived != test.isExpected {
 			t.Errorf("age %v: isReceived = %t within 100 ms of a blackout's end, expected %t", test.age, isReceived, test.isExpected)
+		}
+	}
+}
+
+func TestAbsentPeerGetsEachFrameOnce(t *testing.T) {
+	p := newPair(netem.Params{Outage: true}, audience, 1)
+	session := &p.sender.session
+	session.AssumeLoss(0.3)
+	queueAudio := func() {
+		session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow())
+	}
+	p.runFor(MaxAudioAge+RepairInterval, queueAudio)
+	countBefore := session.host.Stats.RepairedChunks
+	if p.runFor(2*time.Second, queueAudio); countBefore == 0 || session.host.Stats.RepairedChunks != countBefore {
+		t.Errorf("%d repairs in the first second of silence and %d in all, expected no later one", countBefore, session.host.Stats.RepairedChunks)
+	}
+}
+
+// runAudio sends the teacher's audio for duration. It returns the share of frames that miss delay, and the copies per frame.
+func runAudio(params netem.Params, policy Policy, seed uint64, duration time.Duration) (missShare, copyCount float64) {
+	const warmupCount = 250
+	p := newPair(params, policy, seed)
+	session, sequence, onTime := &p.sender.session, uint32(0), map[uint32]bool{}
+	session.Path.AssumeCapacity(2000 * congestion.Kbps)
+	p.receiver.handle = func(chunk *wire.Chunk) {
+		if index := chunk.Frame.Sequence; index >= warmupCount && p.now-time.Duration(index)*wire.AudioFrameDuration <= policy.Delay {
+			onTime[index] = true
+		}
+	}
+	p.runFor(duration, func() {
+		session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{Sequence: sequence, Payload: makePayload(0, 80)}), p.sender.getNow())
+		sequence++
+	})
+	p.runFor(time.Second, nil)
+	return 1 - float64(len(onTime))/float64(sequence-warmupCount), 1 + float64(session.host.Stats.RepairedChunks)/float64(sequence)
+}
+
+func TestCopiesFollowTheDeadlineTheLossAndTheBursts(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	stage := Policy{Delay: 200 * time.Millisecond, IsUrgent: true}
+	for name, test := range map[string]struct {
+		params                     netem.Params
+		policy                     Policy
+		maxMissShare, maxCopyCount float64
+	}{
+		"clean audience":       {netem.Params{Delay: delay, LossRate: 0.005}, audience, 0, 1.05},
+		"independent audience": {netem.Params{Delay: delay, LossRate: 0.4}, audience, 0.0002, 2.5},
+		"bursty audience":      {netem.Params{Delay: delay, BurstLossRate: 0.3}, audience, 0.001, 4},
+		"clean stage":          {netem.Params{Delay: delay, LossRate: 0.005}, stage, 0, 3},
+		"independent stage":    {netem.Params{Delay: delay, LossRate: 0.3}, stage, 0.001, 8},
+	} {
+		missShare, copyCount := runAudio(test.params, test.policy, 1, 4*time.Minute)
+		if missShare > test.maxMissShare || copyCount > test.maxCopyCount {
+			t.Errorf("%s: missShare = %.4f with %.2f copies per frame, expected at most %.4f with %.2f",
+				name, missShare, copyCount, test.maxMissShare, test.maxCopyCount)
+		}
+		t.Logf("%s: missShare = %.4f with %.2f copies per frame", name, missShare, copyCount)
+	}
+}
+
+func TestBurstDurationIsMeasured(t *testing.T) {
+	for expected, params := range map[time.Duration]netem.Params{0: {LossRate: 0.3}, 80 * time.Millisecond: {BurstLossRate: 0.3}} {
+		p := newPair(params, audience, 1)
+		p.runFor(time.Minute, func() { p.sender.session.QueuePing(0) })
+		if duration := p.sender.session.Path.GetBurstDuration(); (duration - expected).Abs() > 25*time.Millisecond {
+			t.Errorf("GetBurstDuration() = %v, expected %v", duration, expected)
 		}
 	}
 }

@@ -104,7 +104,9 @@ func (c *scheduler) selectBatch() {
 	c.selectReserved(LaneCatchUp, &s.eventReservation, eventShare)
 	c.selectMissing(LaneStageAudio, stageAudioAllowance)
 	c.selectMissing(LaneEvents, stageAudioAllowance)
-	c.selectCopies(func(copyCandidate, int) bool { return c.hasBudget(copyAllowance) })
+	if !s.isPeerAbsent(c.now) {
+		c.selectCopies(func(copyCandidate, int) bool { return c.hasBudget(copyAllowance) })
+	}
 	c.selectMissing(LaneCatchUp, 0)
 	share := congestion.Rate(bulkShare)
 	if s.lanes[LaneBulk].items.Len() > 0 && !c.hasBudget(copyAllowance) {
@@ -124,7 +126,8 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 		// The speakers may make the teacher late, but must not make it lose a frame. The longer the receiver's
 		// delay, the less time follows the deadline.
 		isExpiring := c.now.Sub(s.lanes[LaneTeacherAudio].items.At(candidate.index).origin) > MaxAudioAge-s.Policy.Delay*2/3
-		return c.takeReserved(&s.teacherReservation, teacherCopyShare, size) || isExpiring && c.hasBudget(reservedAllowance)
+		return !s.isPeerAbsent(c.now) &&
+			(c.takeReserved(&s.teacherReservation, teacherCopyShare, size) || isExpiring && c.hasBudget(reservedAllowance))
 	case LaneEvents:
 		items := &s.lanes[LaneEvents].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
