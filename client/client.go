@@ -52,7 +52,8 @@ type Options struct {
 	// FallbackGatewayURLs are asked in order when the gateway fails, or has not answered within 300 ms.
 	FallbackGatewayURLs []string
 
-	// OnAudio plays frame now, time-scaled to last AudioFrameDuration / rate.
+	// OnAudio plays frame now, time-scaled to last AudioFrameDuration / rate. A frame without a payload stands for
+	// the rest of the previous one, which an encoder made 40 or 60 ms long.
 	OnAudio func(frame *Frame, rate float64)
 	// OnVideo decodes frame with the decoder of frame.Stream, and shows it if display is set.
 	OnVideo func(frame *Frame, display bool)

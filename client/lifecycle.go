@@ -75,8 +75,10 @@ func (c *Client) CancelQuiz(ctx context.Context, id EventIndex) error {
 	return err
 }
 
-// SetProxiedViewerCount adds count to the audience that the teacher is shown, for a moderator's client that passes the
+// SetProxiedAudience adds counts to the audience that the teacher is shown, for a moderator's client that passes the
 // class on to students.
-func (c *Client) SetProxiedViewerCount(count int) error {
-	return c.callParticipant(context.Background(), func(Instant) { c.participant.SetProxiedViewerCount(uint32(count)) })
+func (c *Client) SetProxiedAudience(viewerCount, onTimeCount int) error {
+	return c.callParticipant(context.Background(), func(Instant) {
+		c.participant.SetProxiedAudience(uint32(viewerCount), uint32(onTimeCount))
+	})
 }

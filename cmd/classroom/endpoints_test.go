@@ -120,7 +120,9 @@ func (*lossInterceptor) BindLocalStream(info *interceptor.StreamInfo, writer int
 	})
 }
 
-func newStockPeer(t *testing.T) *webrtc.PeerConnection {
+func newStockPeer(t *testing.T) *webrtc.PeerConnection { return newPeer(t, &lossInterceptor{}) }
+
+func newPeer(t *testing.T, factories ...interceptor.Factory) *webrtc.PeerConnection {
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetIPFilter(net.IP.IsLoopback)
@@ -128,7 +130,9 @@ func newStockPeer(t *testing.T) *webrtc.PeerConnection {
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	var media webrtc.MediaEngine
 	var interceptors interceptor.Registry
-	interceptors.Add(&lossInterceptor{})
+	for _, factory := range factories {
+		interceptors.Add(factory)
+	}
 	// No RTX: pion labels a simulcast layer's retransmissions as the layer itself.
 	opus, vp8 := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: 48000, Channels: 2}, webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8, ClockRate: 90000}
 	requireSuccess(t, media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: opus, PayloadType: 109}, webrtc.RTPCodecTypeAudio))
@@ -272,11 +276,6 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	// Layer 1 has no feed yet, so the ban must come from a snapshot.
 	if status, _, reply := sendEndpointRequest(t, http.MethodPost, url+"?layer=1", issueToken(auth.RoleStudent, "banned"), "application/sdp", createOffer(t, newPlayerPeer(t))); status != http.StatusForbidden {
 		t.Errorf("a banned student got status %d, %s", status, reply)
-	}
-	for fragment, expected := range map[string]int{"a=end-of-candidates\r\n": http.StatusNoContent, "a=ice-ufrag:restart\r\n": http.StatusUnprocessableEntity} {
-		if status, _, _ := sendEndpointRequest(t, http.MethodPatch, lowestLocation, "", "application/trickle-ice-sdpfrag", fragment); status != expected {
-			t.Errorf("PATCH %q: status %d, expected %d", fragment, status, expected)
-		}
 	}
 	for _, expected := range []int{http.StatusOK, http.StatusNotFound} {
 		if status, _, _ := sendEndpointRequest(t, http.MethodDelete, lowestLocation, "", "", ""); status != expected {
@@ -427,9 +426,7 @@ func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 }
 
 func TestWHIPFromFFmpeg(t *testing.T) {
-	if help, _ := exec.Command("ffmpeg", "-hide_banner", "-h", "muxer=whip").Output(); !strings.Contains(string(help), "-authorization") {
-		t.Skip("PATH has no ffmpeg with the whip muxer, which needs version 8")
-	}
+	skipWithoutWHIPMuxer(t)
 	ctx, cluster, issueToken := startEmptyClass(t)
 	var counts tally
 	// The source starts a tone at each keyframe. These belong to the callbacks until the client is done.

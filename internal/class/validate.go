@@ -6,7 +6,7 @@ import "errors"
 var (
 	ErrRequestKind = errors.New("request kind is unknown")
 	ErrOrdering    = errors.New("request fields After and Oldest must precede Sequence by less than 1024")
-	ErrUser        = errors.New("request field User must have 1 to 48 bytes")
+	ErrUser        = errors.New("request field User must have 1 to 255 bytes")
 	ErrFence       = errors.New("request field Fence must be an event index, from 1")
 	ErrRelease     = errors.New("release request needs a Slot from 1 to 6 and a known Reason")
 	ErrMute        = errors.New("mute request needs a Slot from 1 to 6 and an Invitation")

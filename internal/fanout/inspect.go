@@ -83,9 +83,10 @@ func (s *Subscriber) addToBranch(branch *status.Branch) {
 	case s.Identity.Role == link.RoleTeacher:
 		branch.HasTeacher = branch.HasTeacher || s.Feed.IsActive()
 	case s.audience.ViewerCount > 0 && s.Feed.IsActive():
-		branch.ViewerCount++
+		// A gateway's connection counts as all of its WHEP viewers.
+		branch.ViewerCount += int(s.audience.ViewerCount)
 		branch.OnTimeCount += int(s.audience.OnTimeCount)
-		branch.LayerCounts[s.getTeacherLayer()+1]++
+		branch.LayerCounts[s.getTeacherLayer()+1] += int(s.audience.ViewerCount)
 	default:
 		branch.StandbyCount++
 	}

@@ -27,7 +27,7 @@ const maxBodySize = 16 << 10
 const maxClassReportCount = 2
 
 // crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
-var crossOriginPaths = []string{api.JoinPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath}
+var crossOriginPaths = []string{api.JoinPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath}
 
 //go:embed openapi.yaml
 var openAPIDescription []byte
@@ -117,6 +117,8 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + attendancePath:    g.requireClassRole(limitReplies(g.getAttendance), auth.RoleTeacher, auth.RoleModerator),
 		"GET " + attendanceCSVPath: g.requireClassRole(limitReplies(g.getAttendanceCSV), auth.RoleTeacher, auth.RoleModerator),
 		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
+
+		"GET " + encoderPath: g.requireClassRole(g.getEncoder, auth.RoleTeacher, auth.RoleModerator),
 
 		"GET " + api.EndedClassesPath: g.requireAdmin(g.listEndedClasses),
 		"GET " + auditPath:            g.requireAdmin(g.getAuditPage),

@@ -133,6 +133,15 @@ paths:
       responses:
         "200": {description: UTF-8 with a byte order mark, content: {text/csv: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/encoder:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: getEncoder
+      summary: Read why the stream of the class's WHIP session does not play
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The session, content: {application/json: {schema: {$ref: "#/components/schemas/Encoder"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/audit:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
     get:
@@ -191,7 +200,7 @@ components:
     Done: {description: Done, content: {application/json: {schema: {type: object}}}}
     Error: {description: Refused, content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
   schemas:
-    User: {type: string, minLength: 1, maxLength: 48, description: "The academy's ID of a person, in at most 48 bytes"}
+    User: {type: string, minLength: 1, maxLength: 255, description: "The academy's ID of a person, in at most 255 bytes"}
     Role: {type: string, enum: [student, teacher, moderator]}
     Session: {type: string, pattern: "^[0-9]+$", description: Larger for a later join}
     Fingerprint: {type: string, description: "SHA-256 digest of a certificate, in hexadecimal as in SDP"}
@@ -392,6 +401,12 @@ components:
         worker_count: {type: integer}
         is_drained: {type: boolean, description: Set from a drain until the node runs again}
         report: {$ref: "#/components/schemas/Report"}
+    Encoder:
+      type: object
+      properties:
+        class: {type: integer}
+        has_video: {type: boolean}
+        problems: {type: array, items: {type: string}, description: Empty while the stream plays}
     Report:
       type: object
       nullable: true
@@ -405,6 +420,8 @@ components:
         sent_mbps: {type: number}
         has_failed_reload: {type: boolean}
         full_resource: {type: string, enum: [memory, disk]}
+        whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
+        encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}
         configuration: {type: string, description: A digest of the list of nodes}
         ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}
         drained_nodes: {type: array, items: {type: integer}, description: The nodes that a gateway knows to have been drained}

@@ -110,6 +110,9 @@ func describeClass(running api.Class, nodes []api.NodeStatus) api.ClassStatus {
 			}
 		}
 	}
+	if len(findEncoderProblems(&described, nodes)) > 0 {
+		described.OnTimeCount = 0
+	}
 	return described
 }
 
@@ -135,6 +138,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		if report.FullResource != "" {
 			addProblem("the %s of %s is full, so new classes and slides may be refused", report.FullResource, node.Name)
 		}
+		if report.WHEPRefusal != "" {
+			addProblem("%s takes no more WHEP viewers: %s", node.Name, report.WHEPRefusal)
+		}
 		if report.HasFailedReload {
 			addProblem("%s could not reload its configuration; its log has the cause", node.Name)
 		}
@@ -149,9 +155,17 @@ func findProblems(cluster *api.ClusterStatus) []string {
 			}
 		}
 	}
+	return append(problems, findClassProblems(cluster)...)
+}
+
+func findClassProblems(cluster *api.ClusterStatus) (problems []string) {
 	for _, running := range cluster.Classes {
+		for _, problem := range findEncoderProblems(&running, cluster.Nodes) {
+			problems = append(problems, fmt.Sprintf("in class %q, the encoder's stream does not play: %s", running.Name, problem))
+		}
 		if float64(running.OnTimeCount) < minOnTimeShare*float64(running.ViewerCount) {
-			addProblem("in class %q, %d of %d viewers are on time", running.Name, running.OnTimeCount, running.ViewerCount)
+			problems = append(problems,
+				fmt.Sprintf("in class %q, %d of %d viewers are on time", running.Name, running.OnTimeCount, running.ViewerCount))
 		}
 	}
 	return problems

@@ -51,7 +51,7 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 		"GroupStatus": api.GroupStatus{}, "NodeStatus": api.NodeStatus{}, "PersonStatus": api.PersonStatus{},
 		"Attendance": api.Attendance{}, "QuizSummary": api.QuizSummary{}, "StudentAttendance": api.StudentAttendance{},
 		"AttendanceGap": api.AttendanceGap{}, "EndedClass": api.EndedClass{}, "EndedClassPage": api.EndedClassPage{},
-		"AuditRecord": api.AuditRecord{}, "AuditPage": api.AuditPage{},
+		"AuditRecord": api.AuditRecord{}, "AuditPage": api.AuditPage{}, "Encoder": status.Encoder{},
 		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},
 	}
 	for name, value := range types {

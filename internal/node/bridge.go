@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/gateway"
@@ -15,8 +16,9 @@ func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, dire
 		return &bridge.Server{}, nil
 	}
 	endpoints, err := bridge.Listen(bridge.Config{
-		Address: p.self.WebRTCAddress, ListenAddress: cmp.Or(p.self.WebRTCListenAddress, p.self.WebRTCAddress), Gateway: server, Logger: p.logger,
-		Visits: &gatewayVisits{ctx: ctx, driver: directory},
+		Address: p.self.WebRTCAddress, ListenAddress: cmp.Or(p.self.WebRTCListenAddress, p.self.WebRTCAddress),
+		Gateway: server, Logger: p.logger, Visits: &gatewayVisits{ctx: ctx, driver: directory},
+		GetCPUTime: func() time.Duration { return takeUsageSample(ctx, role{}).cpuTime },
 	})
 	if err != nil {
 		return nil, err

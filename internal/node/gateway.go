@@ -83,6 +83,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	return role{
 		isReady: server.IsReady,
 		inspect: func(_ context.Context, query status.Query, report *status.Report) error {
+			endpoints.FillReport(report)
 			if endpoints.IsWatching(query.Class, query.User) {
 				report.Connections = []status.Connection{{State: status.StateWHEP, Layer: -1}}
 			}

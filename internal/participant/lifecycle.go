@@ -104,5 +104,7 @@ func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
 	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
 }
 
-// SetProxiedViewerCount makes a moderator's participant count as that many students in the teacher's audience.
-func (p *Participant) SetProxiedViewerCount(count uint32) { p.proxiedViewerCount = count }
+// SetProxiedAudience makes a moderator's participant count as viewerCount students, of whom at most onTimeCount are on time.
+func (p *Participant) SetProxiedAudience(viewerCount, onTimeCount uint32) {
+	p.proxied = wire.Audience{ViewerCount: viewerCount, OnTimeCount: min(onTimeCount, viewerCount)}
+}

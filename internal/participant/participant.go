@@ -24,8 +24,8 @@ type Participant struct {
 	hearing  hearingMeter
 	pictures pictureJoiner
 	evidence evidence
-	// proxiedViewerCount is the number of students who watch through a moderator's participant.
-	proxiedViewerCount uint32
+	// proxied counts the students who watch through a moderator's participant.
+	proxied wire.Audience
 	// noQuorumUntil is the end of the last class.NoQuorumReport's lifetime.
 	noQuorumUntil timeline.Instant
 	// mutesVersion is that of the mutes that the player has.

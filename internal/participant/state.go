@@ -78,12 +78,12 @@ func (p *Participant) reportState(now timeline.Instant) {
 	if p.isTeacher() {
 		p.upstream.SendMutes()
 	} else if source != nil {
-		audience.ViewerCount = p.proxiedViewerCount
+		audience = p.proxied
 		if p.config.Identity.Role == link.RoleStudent {
-			audience.ViewerCount = 1
+			audience.ViewerCount, audience.OnTimeCount = 1, 1
 		}
-		if p.hearing.update(now, p.player.GetMissedFrameCount(), source.GetHeartbeatAge(now) > stream.MaxAudioAge) {
-			audience.OnTimeCount = audience.ViewerCount
+		if !p.hearing.update(now, p.player.GetMissedFrameCount(), source.GetHeartbeatAge(now) > stream.MaxAudioAge) {
+			audience.OnTimeCount = 0
 		}
 	}
 	p.upstream.ReportState(source, audience, false)

@@ -97,6 +97,14 @@ type Replica struct {
 	State     string `json:"state"`
 }
 
+// Encoder is a teacher's WHIP session at a gateway.
+type Encoder struct {
+	Class    class.ID `json:"class"`
+	HasVideo bool     `json:"has_video"`
+	// Problems says why its audio or video does not play.
+	Problems []string `json:"problems"`
+}
+
 // Query is a gateway's request to one node.
 type Query struct {
 	// Drain makes a core or relay hand over its children and exit.
@@ -128,6 +136,10 @@ type Report struct {
 
 	// DrainedNodes holds the nodes that a gateway knows to have been stopped on purpose.
 	DrainedNodes []link.NodeID `json:"drained_nodes,omitempty"`
+
+	// WHEPRefusal says why a gateway takes no more WHEP viewers.
+	WHEPRefusal string    `json:"whep_refusal,omitempty"`
+	Encoders    []Encoder `json:"encoders,omitempty"`
 
 	Branches    []Branch     `json:"branches,omitempty"`
 	Replicas    []Replica    `json:"replicas,omitempty"`

@@ -192,7 +192,8 @@ func TestEventStreamsAreRateLimited(t *testing.T) {
 
 func TestViewersBeyondTheLimitAreRefused(t *testing.T) {
 	key := feedKey{className: "physics"}
-	s := &Server{ctx: t.Context(), maxViewerCount: 2, feeds: map[feedKey]*feed{key: {ctx: t.Context(), cancel: func(error) {}, referenceCount: 1}}}
+	s := &Server{ctx: t.Context(), load: loadMeter{coreCount: 64}}
+	s.feeds = map[feedKey]*feed{key: {ctx: t.Context(), cancel: func(error) {}, referenceCount: maxViewerCount - 1}}
 	_, firstErr := s.acquireFeed(context.WithoutCancel(t.Context()), key)
 	_, secondErr := s.acquireFeed(t.Context(), key)
 	if refusal, isRefusal := errors.AsType[*api.Error](secondErr); firstErr != nil || !isRefusal || refusal.Status != http.StatusServiceUnavailable {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pion/rtp"
@@ -18,7 +19,7 @@ const (
 	audioReorderTimeout = 30 * time.Millisecond
 	nackInterval        = 25 * time.Millisecond
 	// maxReorderCount exceeds the packets of the largest frame and of videoReorderTimeout.
-	maxReorderCount = 1024
+	maxReorderCount = 2048
 	// The capture clock follows the fastest packet of each clockWindow: by at most maxClockSlew, or at
 	// once if that packet was more than clockStepThreshold late.
 	clockWindow        = time.Second
@@ -112,6 +113,16 @@ type frameAssembler struct {
 	isSynchronized bool
 	payload        []byte
 	isDiscardable  bool
+	// lastTimestamp is that of the last frame, valid if hasReferences is set.
+	lastTimestamp uint32
+	defect        string
+}
+
+// takeDefect returns why a frame since the last call cannot play, or "".
+func (a *frameAssembler) takeDefect() string {
+	defect := a.defect
+	a.defect = ""
+	return defect
 }
 
 // discardReferences makes the assembler wait for a keyframe.
@@ -128,12 +139,20 @@ func (a *frameAssembler) addPacket(packet *rtp.Packet) (frame client.VideoInput,
 	if a.isSynchronized = a.isSynchronized || isStart; a.isSynchronized {
 		a.payload = append(a.payload, data...)
 	}
-	if err != nil || len(a.payload) > wire.MaxVideoPayloadSize {
+	isTooLarge := len(a.payload) > wire.MaxPictureSize
+	if isTooLarge {
+		a.defect = fmt.Sprintf("a video frame exceeds %d bytes; lower the resolution or limit the bitrate", wire.MaxPictureSize)
+	}
+	if err != nil || isTooLarge {
 		a.discardReferences()
 	}
 	if !packet.Marker {
 		return frame, false
 	}
+	if a.hasReferences && int32(packet.Timestamp-a.lastTimestamp) < 0 {
+		a.defect = "the video has B-frames; turn them off"
+	}
+	a.lastTimestamp = packet.Timestamp
 	frame = client.VideoInput{Payload: a.payload, Keyframe: bitstream.IsVP8Keyframe(a.payload), Discardable: a.isDiscardable}
 	isComplete = len(a.payload) > 0
 	if a.isH264 {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,10 +29,12 @@ const (
 	maxRTPPayloadSize = 1172
 	// eventQueueLength is half a minute of drawing. A page that falls further behind reconnects.
 	eventQueueLength = 1024
+	// updateQueueLength holds every page of a board, and the events meanwhile.
+	updateQueueLength = 8192
 	// stillKeyframeInterval repeats the picture of a still screen, which a new viewer waits for.
 	stillKeyframeInterval = 2 * time.Second
 	statusInterval        = 250 * time.Millisecond
-	// A new event stream encodes the board while the feed's media waits, so their rate is limited.
+	// A new event stream encodes the board while the feed's events wait, so their rate is limited.
 	subscriptionCost, subscriptionBurst = time.Second, 3 * time.Second
 )
 
@@ -53,11 +56,19 @@ type feed struct {
 	// referenceCount is guarded by Server.mutex.
 	referenceCount int
 
+	// connectedCount counts viewers, and lateCount those of them whose audio has lately waited too long.
+	connectedCount, lateCount atomic.Int64
+	// updates holds the changes of model, which take as long as a page is large and so have their own goroutine.
+	updates chan func()
+
+	// modelMutex is taken before mutex, and never for media.
+	modelMutex sync.Mutex
+	model      view.Model
+	isReady    bool
+
 	mutex   sync.Mutex
 	viewers map[*viewer]struct{}
-	model   view.Model
 	slides  map[client.SlideID]feedSlide
-	isReady bool
 	// position is the newest class time that has been played, and positionAt its local time.
 	position   client.ClassTime
 	positionAt client.Instant
@@ -71,22 +82,31 @@ type feed struct {
 	stillKeyframe *client.Frame
 }
 
+func (s *Server) newFeed(key feedKey) *feed {
+	f := &feed{
+		server: s, key: key, ready: make(chan struct{}), updates: make(chan func(), updateQueueLength),
+		viewers: map[*viewer]struct{}{}, slides: map[client.SlideID]feedSlide{}, vp8: codecs.VP8Payloader{EnablePictureID: true},
+	}
+	f.ctx, f.cancel = context.WithCancelCause(s.ctx)
+	f.model.Emit = func(event []byte) {
+		message := encodeEvent(event)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.broadcastMessage(message)
+	}
+	return f
+}
+
 // acquireFeed returns the feed of key, which lasts at least until ctx is canceled or its class ends.
 func (s *Server) acquireFeed(ctx context.Context, key feedKey) (*feed, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	viewerCount := 0
-	for _, f := range s.feeds {
-		viewerCount += f.referenceCount
-	}
-	if viewerCount >= s.maxViewerCount || s.ctx.Err() != nil {
-		return nil, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "this gateway is stopping or has reached its limit of %d WHEP viewers", s.maxViewerCount)
+	if err := cmp.Or(s.ctx.Err(), s.load.admitViewer(s.countViewers())); err != nil {
+		return nil, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "this gateway takes no more WHEP viewers: %s", err)
 	}
 	f := s.feeds[key]
 	if f == nil || f.ctx.Err() != nil {
-		f = &feed{server: s, key: key, ready: make(chan struct{}), viewers: map[*viewer]struct{}{}, vp8: codecs.VP8Payloader{EnablePictureID: true}}
-		f.ctx, f.cancel = context.WithCancelCause(s.ctx)
-		f.model.Emit, f.slides = f.broadcastEvent, map[client.SlideID]feedSlide{}
+		f = s.newFeed(key)
 		s.feeds[key] = f
 		s.tasks.Go(f.runClient)
 	}
@@ -114,17 +134,18 @@ func (f *feed) runClient() {
 		OnAudio: func(frame *client.Frame, _ float64) { f.forwardAudio(frame) },
 		OnVideo: func(frame *client.Frame, _ bool) { f.forwardVideo(frame) },
 		OnSnapshot: func(state *client.State) {
-			f.updateModel(state.Stamp, func() {
+			f.queueUpdate(state.Stamp, func() {
 				f.model.State = *state
 				f.model.EmitState()
 			})
 		},
-		OnEvent: func(event *client.Event) { f.updateModel(event.Stamp, func() { f.model.ApplyEvent(event) }) },
-		OnPage:  func(page *client.PageImage) { f.updateModel(0, func() { f.applyPage(page) }) },
+		OnEvent: func(event *client.Event) { f.queueUpdate(event.Stamp, func() { f.model.ApplyEvent(event) }) },
+		OnPage:  func(page *client.PageImage) { f.queueUpdate(0, func() { f.applyPage(page) }) },
 		OnSlide: f.addSlide, OnEncryptedSlide: f.addEncryptedSlide,
 		OnPhase: func(phase client.Phase) {
 			if phase == client.PhaseEnded {
-				f.cancel(errClassEnded)
+				// The last events are ahead of it in the queue.
+				f.queueUpdate(0, func() { f.cancel(errClassEnded) })
 			}
 		},
 	})
@@ -136,6 +157,8 @@ func (f *feed) runClient() {
 	defer joined.Close()
 	for ticks := time.Tick(statusInterval); f.ctx.Err() == nil; {
 		select {
+		case update := <-f.updates:
+			update()
 		case <-ticks:
 			f.exchangeStatus(joined)
 		case <-joined.Done():
@@ -151,16 +174,31 @@ func (f *feed) exchangeStatus(source *client.Client) {
 	if err != nil {
 		return
 	}
+	now := client.ReadClock()
+	var connectedCount, lateCount int64
+	var studentCount, onTimeCount int
+	f.modelMutex.Lock()
 	f.mutex.Lock()
-	f.presence.Update(client.ReadClock(), status.Lifecycle, &f.model.State.Stage, f.broadcastEvent)
-	studentCount := 0
+	f.presence.Update(now, status.Lifecycle, &f.model.State.Stage, f.broadcastEvent)
+	f.modelMutex.Unlock()
 	for v := range f.viewers {
-		if v.isStudent && v.peer.ConnectionState() == webrtc.PeerConnectionStateConnected {
-			studentCount++
+		if v.peer.ConnectionState() != webrtc.PeerConnectionStateConnected {
+			continue
+		}
+		isLate := v.isLate(now)
+		if connectedCount++; isLate {
+			lateCount++
+		}
+		if v.isStudent {
+			if studentCount++; !isLate {
+				onTimeCount++
+			}
 		}
 	}
 	f.mutex.Unlock()
-	_ = source.SetProxiedViewerCount(studentCount)
+	f.connectedCount.Store(connectedCount)
+	f.lateCount.Store(lateCount)
+	_ = source.SetProxiedAudience(studentCount, onTimeCount)
 }
 
 func (f *feed) applyPage(page *client.PageImage) {
@@ -169,12 +207,23 @@ func (f *feed) applyPage(page *client.PageImage) {
 	}
 }
 
+// queueUpdate never blocks, because the client's callbacks for audio wait for it.
+func (f *feed) queueUpdate(stamp client.ClassTime, update func()) {
+	select {
+	case f.updates <- func() { f.updateModel(stamp, update) }:
+	default:
+		f.cancel(fmt.Errorf("%d changes of the board are waiting", updateQueueLength))
+	}
+}
+
 // updateModel calls update, and then ends the sessions of excluded students.
 func (f *feed) updateModel(stamp client.ClassTime, update func()) {
+	f.modelMutex.Lock()
+	defer f.modelMutex.Unlock()
+	update()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.advancePosition(stamp)
-	update()
 	if !f.isReady && !f.model.State.Board.IsPageMissing(class.ExclusionsPage) {
 		f.isReady = true
 		// A snapshot is older than the newest bans, which playout applies within MaxDelay.
@@ -218,6 +267,8 @@ func (f *feed) addViewer(ctx context.Context, v *viewer) error {
 	case <-ctx.Done():
 		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "no relay delivered class %q within %v", f.key.className, requestTimeout)
 	}
+	f.modelMutex.Lock()
+	defer f.modelMutex.Unlock()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if err := f.checkExclusion(v); err != nil {
@@ -250,8 +301,9 @@ func getEndEvent(cause error) []byte {
 
 func encodeEvent(event []byte) []byte { return fmt.Appendf(nil, "data: %s\n\n", event) }
 
-func (f *feed) broadcastEvent(event []byte) {
-	message := encodeEvent(event)
+func (f *feed) broadcastEvent(event []byte) { f.broadcastMessage(encodeEvent(event)) }
+
+func (f *feed) broadcastMessage(message []byte) {
 	for v := range f.viewers {
 		v.queueEvent(message)
 	}
@@ -260,21 +312,27 @@ func (f *feed) broadcastEvent(event []byte) {
 // subscribeEvents replaces the event stream of v. The result is closed when that ends, and is nil if v
 // subscribes too often.
 func (f *feed) subscribeEvents(v *viewer) <-chan []byte {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	f.modelMutex.Lock()
+	defer f.modelMutex.Unlock()
 	if !v.subscriptions.Take(client.ReadClock(), subscriptionCost, subscriptionBurst) {
 		return nil
 	}
+	var messages [][]byte
+	reader := view.Model{State: f.model.State, Emit: func(event []byte) { messages = append(messages, encodeEvent(event)) }}
+	reader.EmitState()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	reader.Emit(f.screen.EncodeEvent())
+	f.presence.EmitState(reader.Emit)
 	v.closeEvents()
 	events := make(chan []byte, eventQueueLength)
 	v.events = events
 	if _, isListed := f.viewers[v]; !isListed {
 		v.closeEvents()
 	}
-	reader := view.Model{State: f.model.State, Emit: func(event []byte) { v.queueEvent(encodeEvent(event)) }}
-	reader.EmitState()
-	reader.Emit(f.screen.EncodeEvent())
-	f.presence.EmitState(reader.Emit)
+	for _, message := range messages {
+		v.queueEvent(message)
+	}
 	return events
 }
 
@@ -285,6 +343,9 @@ func (f *feed) forwardAudio(frame *client.Frame) {
 	if f.screen.RecordAudio(frame) {
 		f.broadcastEvent(f.screen.EncodeEvent())
 	}
+	if len(frame.Payload) == 0 {
+		return // The previous packet covers this frame.
+	}
 	f.broadcastFrame(&packetizedFrame{
 		codec: webrtc.MimeTypeOpus, slot: frame.Stream.Slot, capture: frame.Capture, isSilent: frame.Silent, payloads: [][]byte{frame.Payload},
 	})
@@ -294,7 +355,8 @@ func (f *feed) forwardAudio(frame *client.Frame) {
 func (f *feed) forwardVideo(frame *client.Frame) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if still := f.stillKeyframe; frame.IsScreen && len(frame.Payload) == 0 && still != nil && still.Stream == frame.Stream && frame.Capture.Sub(still.Capture) >= stillKeyframeInterval {
+	still, isRepeat := f.stillKeyframe, frame.IsScreen && len(frame.Payload) == 0
+	if isRepeat && still != nil && still.Stream == frame.Stream && frame.Capture.Sub(still.Capture) >= stillKeyframeInterval {
 		still.Capture, frame = frame.Capture, still
 	}
 	if frame.Stream.Slot != client.TeacherSlot || len(frame.Payload) == 0 {
@@ -323,6 +385,7 @@ func (f *feed) forwardVideo(frame *client.Frame) {
 
 func (f *feed) broadcastFrame(frame *packetizedFrame) {
 	f.advancePosition(frame.capture)
+	frame.queuedAt = client.ReadClock()
 	for v := range f.viewers {
 		if !v.queueFrame(frame) {
 			f.server.droppedFrames.Add(1)

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +22,7 @@ import (
 )
 
 const (
-	sdpMediaType = "application/sdp"
+	sdpMediaType, fragmentMediaType = "application/sdp", "application/trickle-ice-sdpfrag"
 	// entityTag identifies a session's ICE credentials, which never change.
 	entityTag = `"1"`
 	// maxOfferSize is five times Chromium's offer of one video and seven audio sections.
@@ -45,7 +47,7 @@ type handlerFunc func(w http.ResponseWriter, request *http.Request) error
 // ServeHTTP implements http.Handler. Credentials are bearer tokens, so any origin may call.
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", "Location, ETag")
+	w.Header().Set("Access-Control-Expose-Headers", "Location, ETag, Retry-After, WWW-Authenticate")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	s.mux.ServeHTTP(w, request)
@@ -74,6 +76,7 @@ func (s *Server) newMux() *http.ServeMux {
 				refusal := &api.Error{Status: http.StatusInternalServerError, Code: api.CodeInternal, Message: err.Error()}
 				errors.As(err, &refusal)
 				w.Header().Set("Content-Type", "application/json")
+				refusal.SetHeaders(w.Header())
 				w.WriteHeader(refusal.Status)
 				_ = json.NewEncoder(w).Encode(refusal) // Writing fails only if the client has gone.
 			}
@@ -114,12 +117,19 @@ func (s *Server) newOfferHandler(isPublisher bool, start func(context.Context, *
 		}
 		s.addSession(opened)
 		w.Header().Set("Content-Type", sdpMediaType)
-		w.Header().Set("Location", request.URL.Path+"/"+opened.id)
+		w.Header().Set("Location", getPathPrefix(request)+request.URL.Path+"/"+opened.id)
 		w.Header().Set("ETag", entityTag)
 		w.WriteHeader(http.StatusCreated)
 		_, _ = io.WriteString(w, answer) // If the client has gone, connectTimeout ends the session.
 		return nil
 	}
+}
+
+// getPathPrefix returns what a reverse proxy has removed from the path. Location must be an absolute path, because OBS
+// resolves no other reference.
+func getPathPrefix(request *http.Request) string {
+	prefix := url.URL{Path: path.Clean("/" + request.Header.Get("X-Forwarded-Prefix"))}
+	return strings.TrimSuffix(prefix.EscapedPath(), "/")
 }
 
 func (s *Server) readOffer(request *http.Request) (*offer, error) {
@@ -131,8 +141,8 @@ func (s *Server) readOffer(request *http.Request) (*offer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != sdpMediaType {
-		return nil, newError(http.StatusUnsupportedMediaType, api.CodeInvalidRequest, "Content-Type is %q, expected %q", mediaType, sdpMediaType)
+	if err := requireMediaType(request, sdpMediaType); err != nil {
+		return nil, err
 	}
 	body, err := io.ReadAll(request.Body)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
@@ -199,11 +209,36 @@ func (s *Server) deleteSession(_ http.ResponseWriter, request *http.Request) err
 	return err
 }
 
+func requireMediaType(request *http.Request, expected string) error {
+	if actual, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); actual != expected {
+		return newError(http.StatusUnsupportedMediaType, api.CodeInvalidRequest, "Content-Type is %q, expected %q", actual, expected)
+	}
+	return nil
+}
+
+// checkPrecondition follows RFC 9725, section 4.3.1. A proxy that compresses the answer makes its entity tag weak.
+func checkPrecondition(request *http.Request) error {
+	condition := strings.Join(request.Header.Values("If-Match"), ",")
+	if condition == "" {
+		return newError(http.StatusPreconditionRequired, api.CodeInvalidRequest, "expected the header If-Match with the session's ETag")
+	}
+	for tag := range strings.SplitSeq(condition, ",") {
+		// The RFC's example of an ICE restart quotes the asterisk.
+		if slices.Contains([]string{entityTag, "W/" + entityTag, "*", `"*"`}, strings.TrimSpace(tag)) {
+			return nil
+		}
+	}
+	return newError(http.StatusPreconditionFailed, api.CodeInvalidRequest, "If-Match is %.40s, expected %s", condition, entityTag)
+}
+
 // acceptCandidates ignores trickled candidates, since a lite agent learns the peer's addresses from its
 // checks. It refuses an ICE restart.
 func (s *Server) acceptCandidates(w http.ResponseWriter, request *http.Request) error {
 	found, err := s.findSession(request)
 	if err != nil {
+		return err
+	}
+	if err := cmp.Or(requireMediaType(request, fragmentMediaType), checkPrecondition(request)); err != nil {
 		return err
 	}
 	fragment, err := io.ReadAll(http.MaxBytesReader(w, request.Body, maxOfferSize))
@@ -219,7 +254,6 @@ func (s *Server) acceptCandidates(w http.ResponseWriter, request *http.Request) 
 	return nil
 }
 
-// streamEvents sends the stage and the board as server-sent events, starting with their whole state.
 func (s *Server) findViewer(request *http.Request) (*viewer, error) {
 	found, err := s.findSession(request)
 	if err != nil {
@@ -231,6 +265,7 @@ func (s *Server) findViewer(request *http.Request) (*viewer, error) {
 	return found.viewer, nil
 }
 
+// streamEvents sends the stage and the board as server-sent events, starting with their whole state.
 func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) error {
 	v, err := s.findViewer(request)
 	if err != nil {
@@ -241,6 +276,9 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "the session opens an event stream more than once in %v", subscriptionCost)
 	}
 	w.Header().Set("Content-Type", "text/event-stream")
+	// nginx would hold the events until its buffer is full, and other proxies would compress them.
+	w.Header().Set("X-Accel-Buffering", "no")
+	w.Header().Set("Cache-Control", "no-store, no-transform")
 	controller := http.NewResponseController(w)
 	keepalive := time.NewTicker(eventKeepaliveInterval)
 	defer keepalive.Stop()
@@ -252,9 +290,8 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 		case <-request.Context().Done():
 			isOpen = false
 		}
-		deadlineErr := controller.SetWriteDeadline(time.Now().Add(eventKeepaliveInterval))
 		_, writeErr := w.Write(message)
-		isOpen = isOpen && errors.Join(deadlineErr, writeErr, controller.Flush()) == nil
+		isOpen = isOpen && errors.Join(writeErr, controller.Flush()) == nil
 	}
 	return nil
 }

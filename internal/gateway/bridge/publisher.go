@@ -16,7 +16,6 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/wire"
-	"zuhra.academy/classroom/internal/wire/bitstream"
 )
 
 const (
@@ -31,6 +30,8 @@ type publisher struct {
 	*session
 	server  *Server
 	teacher *client.Client
+	// audio and video are nil if the offer lacks that section.
+	audio, video *trackHealth
 }
 
 func (s *Server) startPublisher(ctx context.Context, opened *session, received *offer) (string, error) {
@@ -66,6 +67,14 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 		s.tasks.Go(func() { _ = teacher.StartClass(opened.ctx) })
 	}
 	p := &publisher{session: opened, server: s, teacher: teacher}
+	if len(received.audio) > 0 {
+		p.audio = &trackHealth{kind: "audio", publishedAt: client.ReadClock()}
+	}
+	if len(received.video) > 0 {
+		p.video = &trackHealth{kind: "video", publishedAt: client.ReadClock()}
+	}
+	opened.publisher = p
+	s.tasks.Go(p.logProblems)
 	opened.peer.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
 		go drainSenderReports(receiver, track.RID())
 		if track.Kind() == webrtc.RTPCodecTypeAudio {
@@ -114,7 +123,9 @@ func drainSenderReports(receiver *webrtc.RTPReceiver, rid string) {
 }
 
 // readPackets passes the packets of track to handle in order, until the session ends.
-func (p *publisher) readPackets(track *webrtc.TrackRemote, timeout time.Duration, handle func(packet *rtp.Packet, capture client.Instant, followsLoss bool)) {
+func (p *publisher) readPackets(
+	track *webrtc.TrackRemote, timeout time.Duration, handle func(packet *rtp.Packet, capture client.Instant, followsLoss bool),
+) {
 	clock, buffer := captureClock{clockRate: int64(track.Codec().ClockRate)}, reorderBuffer{timeout: timeout}
 	for p.ctx.Err() == nil {
 		packet, _, err := track.ReadRTP()
@@ -134,19 +145,20 @@ func (p *publisher) readPackets(track *webrtc.TrackRemote, timeout time.Duration
 }
 
 func (p *publisher) forwardAudio(track *webrtc.TrackRemote) {
-	p.readPackets(track, audioReorderTimeout, func(packet *rtp.Packet, capture client.Instant, _ bool) {
-		var err error
-		switch duration := bitstream.GetOpusDuration(packet.Payload); {
-		case len(packet.Payload) == 0:
-		case duration != client.AudioFrameDuration || len(packet.Payload) > wire.MaxAudioPayloadSize:
-			err = fmt.Errorf("an Opus packet has %v in %d bytes, expected %v in at most %d bytes",
-				duration, len(packet.Payload), client.AudioFrameDuration, wire.MaxAudioPayloadSize)
-		default:
-			// A packet leaves its encoder one frame after its first sample.
-			_, err = p.teacher.PublishAudio(client.AudioInput{Capture: capture.Add(-duration), Silent: bitstream.IsOpusSilent(packet.Payload), Payload: packet.Payload})
-		}
-		if err != nil {
+	framer := opusFramer{emit: func(input client.AudioInput) {
+		switch isSent, err := p.teacher.PublishAudio(input); {
+		case err != nil:
 			p.cancel(err)
+		case isSent:
+			p.audio.recordFrame(client.ReadClock())
+		case len(input.Payload) > wire.MaxTeacherAudioPayloadSize:
+			p.audio.recordDefect(client.ReadClock(), "20 ms of audio exceed %d bytes; lower the bitrate", wire.MaxTeacherAudioPayloadSize)
+		}
+	}}
+	p.readPackets(track, audioReorderTimeout, func(packet *rtp.Packet, capture client.Instant, followsLoss bool) {
+		// A packet leaves its encoder after its last sample.
+		if len(packet.Payload) > 0 && !framer.addPacket(packet.Payload, capture, followsLoss) {
+			p.audio.recordDefect(client.ReadClock(), "an audio packet is not valid Opus")
 		}
 	})
 }
@@ -159,17 +171,22 @@ func (p *publisher) forwardVideo(track *webrtc.TrackRemote, layer int) {
 		if followsLoss {
 			assembler.discardReferences()
 		}
-		if frame, isComplete := assembler.addPacket(packet); isComplete {
+		frame, isComplete := assembler.addPacket(packet)
+		if defect := assembler.takeDefect(); defect != "" {
+			p.video.recordDefect(now, "%s", defect)
+		}
+		if isComplete {
 			frame.Capture, frame.Layer = capture, layer
 			if isSent, err := p.teacher.PublishVideo(frame); err != nil {
 				p.cancel(err)
 			} else if !isSent {
 				assembler.discardReferences()
-			} else if frame.Keyframe {
+			} else if p.video.recordFrame(now); frame.Keyframe {
 				keyframeAt = now
 			}
 		}
-		if packet.Marker && (!assembler.hasReferences || now.Sub(keyframeAt) >= keyframeInterval) && now.Sub(requestedAt) >= minKeyframeRequestInterval {
+		needsKeyframe := !assembler.hasReferences || now.Sub(keyframeAt) >= keyframeInterval
+		if packet.Marker && needsKeyframe && now.Sub(requestedAt) >= minKeyframeRequestInterval {
 			requestedAt = now
 			// A request that fails is repeated like one that is lost.
 			_ = p.peer.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{MediaSSRC: uint32(track.SSRC())}})

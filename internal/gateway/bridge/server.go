@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,8 +28,6 @@ import (
 )
 
 const (
-	// defaultMaxViewerCount bounds the memory and CPU that players take from a gateway's joins.
-	defaultMaxViewerCount = 2000
 	// flightInterval replaces DTLS's timeout of one second. ffmpeg ignores the first flight.
 	flightInterval = 100 * time.Millisecond
 	// connectTimeout bounds the time from the answer to a connected peer.
@@ -56,6 +55,8 @@ type Config struct {
 	Gateway                Gateway
 	Visits                 VisitRecorder
 	Logger                 *slog.Logger
+	// GetCPUTime returns the CPU time that the process has used.
+	GetCPUTime func() time.Duration
 }
 
 // Stats describes a Server.
@@ -63,7 +64,7 @@ type Stats struct {
 	// FeedCount is the number of connections to relays that the viewers share.
 	PublisherCount, ViewerCount, FeedCount int
 	RefusedRequests                        uint64
-	// DroppedFrames counts frames that found a viewer's queue full, and LostPackets the packets of
+	// DroppedFrames counts frames that waited too long for a viewer, and LostPackets the packets of
 	// publishers that did not arrive in time.
 	DroppedFrames, LostPackets uint64
 }
@@ -75,7 +76,6 @@ type Server struct {
 	udpMux                  ice.UDPMux
 	tcpMux                  ice.TCPMux
 	publisherAPI, viewerAPI *webrtc.API
-	maxViewerCount          int
 	// ctx is the parent of every session and feed, and tasks counts their goroutines.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -86,6 +86,7 @@ type Server struct {
 	sessions map[string]*session
 	byOwner  map[owner]*session
 	feeds    map[feedKey]*feed
+	load     loadMeter
 
 	refusedRequests, droppedFrames, lostPackets atomic.Uint64
 }
@@ -96,6 +97,10 @@ func Listen(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bind WebRTC address: %w", err)
 	}
+	wrapped, err := wrapSocket(socket, config.ListenAddress.Addr())
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("request the destination addresses of packets: %w", err), socket.Close())
+	}
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.ListenAddress))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("bind WebRTC address: %w", err), socket.Close())
@@ -103,9 +108,9 @@ func Listen(config Config) (*Server, error) {
 	// A session's failure is logged once, with its cause. pion's own messages would repeat it per packet.
 	loggers := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 	s := &Server{
-		config: config, maxViewerCount: defaultMaxViewerCount,
+		config: config, load: loadMeter{coreCount: float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))},
 		sessions: map[string]*session{}, byOwner: map[owner]*session{}, feeds: map[feedKey]*feed{},
-		udpMux: webrtc.NewICEUDPMux(loggers.NewLogger("udp"), socket),
+		udpMux: webrtc.NewICEUDPMux(loggers.NewLogger("udp"), wrapped),
 		tcpMux: ice.NewTCPMuxDefault(ice.TCPMuxParams{
 			Listener: listener, Logger: loggers.NewLogger("tcp"), ReadBufferSize: tcpReadPacketCount, WriteBufferSize: tcpWriteBufferSize,
 		}),
@@ -129,6 +134,7 @@ func Listen(config Config) (*Server, error) {
 	if err := errors.Join(publisherErr, viewerErr, socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize)); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure WebRTC: %w", err), s.Close())
 	}
+	s.tasks.Go(s.measureLoad)
 	return s, nil
 }
 
@@ -196,10 +202,8 @@ func (s *Server) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := Stats{
-		FeedCount: len(s.feeds), RefusedRequests: s.refusedRequests.Load(), DroppedFrames: s.droppedFrames.Load(), LostPackets: s.lostPackets.Load(),
-	}
-	for _, f := range s.feeds {
-		stats.ViewerCount += f.referenceCount
+		FeedCount: len(s.feeds), ViewerCount: s.countViewers(),
+		RefusedRequests: s.refusedRequests.Load(), DroppedFrames: s.droppedFrames.Load(), LostPackets: s.lostPackets.Load(),
 	}
 	for key := range s.byOwner {
 		if key.isPublisher {

@@ -42,8 +42,9 @@ type session struct {
 	hasConnected atomic.Bool
 	// stateChanged holds a value after a change of the peer's connection state.
 	stateChanged chan struct{}
-	// viewer is nil for a publisher.
-	viewer *viewer
+	// One of these is set before the session is listed.
+	viewer    *viewer
+	publisher *publisher
 }
 
 // openSession returns a session that is not yet listed.

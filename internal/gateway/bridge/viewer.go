@@ -25,6 +25,9 @@ import (
 const (
 	// frameQueueLength is about a second of frames. Video may fill only half, so audio is dropped last.
 	frameQueueLength = 128
+	// A frame is late after maxQueueDelay in the queue. Late audio marks its viewer for latenessLifetime, and late video is
+	// dropped, which leaves a saturated gateway's time to the audio.
+	maxQueueDelay, latenessLifetime = 200 * time.Millisecond, 3 * time.Second
 	// speakerHoldTime is how long a silent speaker keeps an audio track that another speaker needs.
 	speakerHoldTime = 300 * time.Millisecond
 )
@@ -34,6 +37,7 @@ type packetizedFrame struct {
 	codec                string
 	slot                 client.Slot
 	capture              client.ClassTime
+	queuedAt             client.Instant
 	isKeyframe, isSilent bool
 	payloads             [][]byte
 }
@@ -48,10 +52,30 @@ type viewer struct {
 	audio []*outputTrack
 	video *outputTrack
 
+	// lateUntil is a client.Instant.
+	lateUntil atomic.Int64
+	// isSkippingVideo belongs to writeFrames, and subscriptions is guarded by feed.modelMutex.
+	isSkippingVideo bool
+	subscriptions   timeline.Bucket
+
 	// The remaining fields are guarded by feed.mutex. events is nil without an event stream.
 	hasReferences bool
 	events        chan []byte
-	subscriptions timeline.Bucket
+}
+
+func (v *viewer) isLate(now client.Instant) bool { return int64(now) < v.lateUntil.Load() }
+
+// admitFrame reports whether a frame that leaves the queue at now is sent.
+func (v *viewer) admitFrame(now client.Instant, frame *packetizedFrame) bool {
+	isLate := now.Sub(frame.queuedAt) > maxQueueDelay
+	if frame.codec != webrtc.MimeTypeOpus {
+		v.isSkippingVideo = isLate || v.isSkippingVideo && !frame.isKeyframe
+		return !v.isSkippingVideo
+	}
+	if isLate {
+		v.lateUntil.Store(int64(now.Add(latenessLifetime)))
+	}
+	return true
 }
 
 func (s *Server) startViewer(ctx context.Context, opened *session, received *offer) (string, error) {
@@ -156,7 +180,9 @@ func (v *viewer) writeFrames() {
 	for {
 		select {
 		case frame := <-v.frames:
-			if track := v.selectTrack(frame); track != nil {
+			if !v.admitFrame(client.ReadClock(), frame) {
+				v.feed.server.droppedFrames.Add(1)
+			} else if track := v.selectTrack(frame); track != nil {
 				track.writeFrame(frame)
 			}
 		case <-v.ctx.Done():

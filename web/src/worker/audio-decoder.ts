@@ -86,9 +86,12 @@ export class AudioDecoders {
 
   /** `timerLatenessMs` is how long the worker has missed its timer, which is jitter and no gap. */
   playFrame(frame: DueAudio, timerLatenessMs: number): void {
-    // An empty chunk is a fatal error to Chromium's decoder.
-    if (frame.payload.length === 0) return;
     let stream = this.#streams.get(frame.slot);
+    // An empty frame stands for the rest of a longer packet. It would be a fatal error to Chromium's decoder.
+    if (frame.payload.length === 0) {
+      if (stream) stream.endMs = performance.now() + FRAME_DURATION_MS / frame.rate;
+      return;
+    }
     if (
       stream?.grant !== frame.grant ||
       stream.incarnation !== frame.incarnation ||

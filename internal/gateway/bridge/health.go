@@ -1,0 +1,101 @@
+package bridge
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api/status"
+)
+
+const (
+	// A track has a problem after outageTimeout without a published frame, and for defectLifetime after a frame that cannot play.
+	outageTimeout, defectLifetime = 4 * time.Second, 12 * time.Second
+	healthInterval                = time.Second
+)
+
+// trackHealth knows why a publisher's track does not play. It is safe for concurrent use.
+type trackHealth struct {
+	kind string
+
+	mutex                 sync.Mutex
+	publishedAt, defectAt client.Instant
+	defect                string
+}
+
+func (h *trackHealth) recordFrame(now client.Instant) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.publishedAt = now
+}
+
+func (h *trackHealth) recordDefect(now client.Instant, format string, arguments ...any) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.defect, h.defectAt = fmt.Sprintf(format, arguments...), now
+}
+
+// getProblem returns "" for a track that plays.
+func (h *trackHealth) getProblem(now client.Instant) string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case h.defect != "" && now.Sub(h.defectAt) < defectLifetime:
+		return h.defect
+	case now.Sub(h.publishedAt) > outageTimeout:
+		return fmt.Sprintf("no playable %s frame has arrived for %v", h.kind, outageTimeout)
+	default:
+		return ""
+	}
+}
+
+func (p *publisher) describeEncoder(now client.Instant) status.Encoder {
+	encoder := status.Encoder{Class: p.teacher.GetClass().ID, HasVideo: p.video != nil, Problems: []string{}}
+	for _, track := range []*trackHealth{p.audio, p.video} {
+		if track == nil {
+			continue
+		}
+		if problem := track.getProblem(now); problem != "" {
+			encoder.Problems = append(encoder.Problems, problem)
+		}
+	}
+	return encoder
+}
+
+// logProblems logs each change of the encoder's problems, until the session ends.
+func (p *publisher) logProblems() {
+	logger, logged := p.server.config.Logger.With("class", p.owner.className, "user", p.owner.user), "[]"
+	for ticks := time.Tick(healthInterval); ; {
+		select {
+		case <-ticks:
+		case <-p.ctx.Done():
+			return
+		}
+		switch problems := fmt.Sprintf("%q", p.describeEncoder(client.ReadClock()).Problems); problems {
+		case logged:
+		case "[]":
+			logged = problems
+			logger.Info("the WHIP encoder's stream plays again")
+		default:
+			logged = problems
+			logger.Warn("the WHIP encoder's stream does not play", "problems", problems)
+		}
+	}
+}
+
+// FillReport adds the server's encoders and load to report.
+func (s *Server) FillReport(report *status.Report) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listed := range s.sessions {
+		if listed.publisher != nil {
+			report.Encoders = append(report.Encoders, listed.publisher.describeEncoder(client.ReadClock()))
+		}
+	}
+	if count := s.countViewers(); count > 0 {
+		if err := s.load.admitViewer(count); err != nil {
+			report.WHEPRefusal = err.Error()
+		}
+	}
+}

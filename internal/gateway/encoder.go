@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+)
+
+const encoderPath = api.ClassesPath + "/{name}/encoder"
+
+// findEncoder returns the WHIP session of the class with id, or nil.
+func findEncoder(id class.ID, nodes []api.NodeStatus) *status.Encoder {
+	for _, node := range nodes {
+		if node.Report == nil {
+			continue
+		}
+		for _, encoder := range node.Report.Encoders {
+			if encoder.Class == id {
+				return &encoder
+			}
+		}
+	}
+	return nil
+}
+
+// findEncoderProblems returns why the viewers of a class lack the sound or the picture of its WHIP session.
+func findEncoderProblems(described *api.ClassStatus, nodes []api.NodeStatus) []string {
+	switch encoder := findEncoder(described.ID, nodes); {
+	case encoder == nil:
+		return nil
+	case len(encoder.Problems) == 0 && encoder.HasVideo && described.ViewerCount > 0 && described.LayerCounts[0] == described.ViewerCount:
+		return []string{"no viewer receives the video; its bitrate may exceed their links"}
+	default:
+		return encoder.Problems
+	}
+}
+
+// getEncoder tells a teacher what WHIP has no way to tell the encoder.
+func (g *Gateway) getEncoder(ctx context.Context, request *http.Request) (any, error) {
+	running, err := g.classes.findClass(ctx, request.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	if encoder := findEncoder(running.ID, g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, config.RoleGateway)); encoder != nil {
+		return encoder, nil
+	}
+	return nil, newError(http.StatusNotFound, api.CodeNotFound, "no gateway that answers has a WHIP session of class %q", running.Name)
+}
