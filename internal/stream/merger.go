@@ -42,6 +42,9 @@ type streamState struct {
 	id            wire.StreamID
 	accepted      window
 	newestCapture timeline.ClassTime
+	// forgottenUntil follows the newest capture time of the track's streams that were displaced. This stream may have
+	// been one of those, so its earlier frames may be duplicates. Cores would pass such frames around for ever.
+	forgottenUntil timeline.ClassTime
 	// waiting is sorted by sequence number.
 	waiting []wire.Frame
 }
@@ -73,7 +76,7 @@ func (m *Merger) GetNextEvent() class.EventIndex { return m.nextEvent }
 // AddFrame merges frame. It retains the payload of a video frame that arrives before its reference.
 func (m *Merger) AddFrame(now timeline.Instant, frame *wire.Frame) {
 	stream := m.getStream(frame.Stream)
-	if !stream.accepted.isNew(frame.Sequence) {
+	if !stream.accepted.isNew(frame.Sequence) || frame.Capture < stream.forgottenUntil {
 		return
 	}
 	if !stream.isDecodable(frame) {
@@ -120,9 +123,13 @@ func (m *Merger) getStream(id wire.StreamID) *streamState {
 		}
 	}
 	if pair[0] != nil && (pair[1] == nil || pair[1].newestCapture < pair[0].newestCapture) {
-		pair[1] = pair[0]
+		pair[0], pair[1] = pair[1], pair[0]
 	}
-	pair[0] = &streamState{id: id}
+	added := &streamState{id: id}
+	if displaced := pair[0]; displaced != nil {
+		added.forgottenUntil = max(displaced.newestCapture+1, displaced.forgottenUntil, pair[1].forgottenUntil)
+	}
+	pair[0] = added
 	return pair[0]
 }
 
