@@ -53,6 +53,9 @@ func (s *student) changeHand(now timeline.Instant) timeline.Instant {
 		if at := toTrueTime(s.hands[0].At); at > now {
 			return at
 		}
+		if len(s.hands) > 1 && toTrueTime(s.hands[1].At) < s.pausedUntil {
+			continue // Nobody taps a suspended device, so only the last change counts.
+		}
 		kind := class.RequestLowerHand
 		if s.hands[0].Raised {
 			kind = class.RequestRaiseHand

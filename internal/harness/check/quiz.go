@@ -32,6 +32,8 @@ type quizCall struct {
 	// deliveryTimeout, after which the quiz may be revealed.
 	IsOverdue bool `json:",omitempty"`
 	IsExcused bool `json:",omitempty"`
+	// MeetsClockStep is set if the class clock may have jumped over the close while the request was under way.
+	MeetsClockStep bool `json:",omitempty"`
 }
 
 func (c *quizCall) isAccepted() bool { return c.Answered != timeline.Never && c.Refusal == 0 }
@@ -61,6 +63,8 @@ func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *
 		call.Answered, call.Refusal, call.Status, call.Quiz = now, answer.Refusal, answer.Quiz, max(call.Quiz, answer.Index)
 	}
 	if call.Kind == class.RequestAnswerQuiz {
+		call.MeetsClockStep = r.config.DescribePath != nil &&
+			r.config.DescribePath(max(call.Sent.Add(-deliveryTimeout), r.ticketTime), now).HasClockStep
 		call.IsOverdue = d > writeDeadline && (answer != nil || !r.leavesDuringFault())
 		call.IsExcused = d > deliveryTimeout && (r.config.Link.isRequestExcused(call.Sent, deliveryTimeout) || r.lacksPath(call.Sent))
 		r.evaluateQuizDelay(now, call)
@@ -171,7 +175,7 @@ func collectEvidence(calls []*quizCall) (evidence map[studentChoice]choiceEviden
 				recorded[call.User] = key.choice
 			}
 		}
-		known.hasWaited = known.acknowledged.Sub(known.sent) > deliveryTimeout
+		known.hasWaited = known.hasWaited || call.MeetsClockStep || known.acknowledged.Sub(known.sent) > deliveryTimeout && call.isAccepted()
 		evidence[key] = known
 	}
 	return evidence, recorded
@@ -222,13 +226,13 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 	v := verdictFailed
 	switch call.Refusal {
 	case 0:
-		v = failIf(recorded != call.Choice || isLate && !isRepetition)
+		v = failIf(recorded != call.Choice || isLate && !isRepetition && !call.MeetsClockStep)
 	case class.RefusalAlreadyAnswered:
 		v = failIf(call.Status == nil || call.Status.Choice != recorded || recorded == call.Choice)
 	case class.RefusalQuizClosed:
 		if v = verdictPassed; !isLate {
 			// A client that has been suspended or cut off can still show the quiz when others see its result.
-			v = excuseIf(call.IsExcused || quiz.IsLate(call.SentClassTime.Add(deliveryTimeout-class.RevealDelay)))
+			v = excuseIf(call.IsExcused || call.MeetsClockStep || quiz.IsLate(call.SentClassTime.Add(deliveryTimeout-class.RevealDelay)))
 		}
 	}
 	a.measures[metricQuizAnswerErrors].addVerdict(v, sample)

@@ -190,6 +190,7 @@ func (in *Injector) listMediaTargets(o *occurrence, route link.ClassRoute) (targ
 // describeOutage returns what o takes from the paths of T19, from start until end.
 func describeOutage(o *occurrence, nodes []link.NodeID, start, end time.Duration) reachability.Outage {
 	outage := reachability.Outage{Start: start, End: end, Nodes: nodes, IsDown: o.interruptsService() && !o.IsPathFault()}
+	outage.StepsClock = o.Step > 0
 	if o.Action == scenario.ActionDrain {
 		outage.End += DrainTimeout
 	}

@@ -32,6 +32,8 @@ type Outage struct {
 	Peers         []link.NodeID `json:"peers"`
 	CutsClients   bool          `json:"cuts_clients"`
 	ClientRegions []string      `json:"client_regions"`
+	// StepsClock is set for a forward step, which the class clock follows.
+	StepsClock bool `json:"steps_clock"`
 }
 
 func (o *Outage) cutsClientsOf(region string) bool {
@@ -61,8 +63,8 @@ type Graph struct {
 	plan    *scenario.Plan
 	outages []Outage
 	// changeTimes holds the starts and ends of the outages, and disturbances the times of all changes for the worse.
-	changeTimes, disturbances []time.Duration
-	// faultStarts and faultEnds also cover floor nodes and gateways. All four lists are sorted.
+	changeTimes, disturbances, clockSteps []time.Duration
+	// faultStarts and faultEnds also cover floor nodes and gateways. All five lists are sorted.
 	faultStarts, faultEnds []time.Duration
 	// coreChanges and teachers are indexed like Plan.Classes. The latter has an element for each session.
 	coreChanges [][]coreChange
@@ -110,6 +112,9 @@ func (g *Graph) AddOutage(outage Outage) {
 	if !slices.ContainsFunc(outage.Nodes, isMediaNode) {
 		return
 	}
+	if outage.StepsClock {
+		g.clockSteps = insertTime(g.clockSteps, outage.Start)
+	}
 	g.outages = append(g.outages, outage)
 	g.changeTimes = insertTime(insertTime(g.changeTimes, outage.Start), outage.End)
 	g.disturbances = insertTime(g.disturbances, outage.Start)
@@ -150,8 +155,8 @@ func (g *Graph) getLastingCores(classIndex int, joinCores link.Cores, start, end
 	return lasting
 }
 
-func (g *Graph) isDisturbed(start, end time.Duration) bool {
-	return countTimesUntil(g.disturbances, start-1) != countTimesUntil(g.disturbances, end)
+func containsTimeBetween(times []time.Duration, start, end time.Duration) bool {
+	return countTimesUntil(times, start-1) != countTimesUntil(times, end)
 }
 
 func (g *Graph) hasFault(start, end time.Duration) bool {
