@@ -290,3 +290,15 @@ func TestSharedPollerKeepsItsSocketsApart(t *testing.T) {
 		t.Error("a socket without a remote address was opened")
 	}
 }
+
+func TestTCPDialThatIsAbandonedInAnOutageNeverArrives(t *testing.T) {
+	echo := dialProxiedEcho(t, "tcp")
+	echo.forward.SetOutage(true)
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", echo.conn.RemoteAddr().String())
+	requireNoError(t, err)
+	closeOnCleanup(t, conn)
+	echo.conn = conn
+	echo.expectRead(t, 2*silenceDuration, "", os.ErrDeadlineExceeded)
+	requireNoError(t, conn.(*net.TCPConn).CloseWrite())
+	echo.expectRead(t, testTimeout, "", io.EOF)
+}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -54,8 +55,9 @@ func (p *Proxy) ForwardTCP(forwarding Forwarding) (netip.AddrPort, error) {
 }
 
 func forwardConnection(ctx context.Context, source *net.TCPConn, forwarding *Forwarding) {
-	defer func() { _ = source.Close() }()
-	if !forwarding.Forward.waitForArrival(ctx, forwarding.Forward.getTime()) {
+	requests, isAbandoned := readChunks(source, forwarding.Forward)
+	defer discardChunks(source, requests)
+	if !forwarding.Forward.waitForConnection(ctx, isAbandoned) {
 		return
 	}
 	target, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, forwarding.Target)
@@ -69,22 +71,50 @@ func forwardConnection(ctx context.Context, source *net.TCPConn, forwarding *For
 		_ = target.Close()
 	})()
 	var directions sync.WaitGroup
-	directions.Go(func() { copyDelayed(ctx, target, source, forwarding.Forward) })
-	copyDelayed(ctx, source, target, forwarding.Reverse)
+	directions.Go(func() { copyDelayed(ctx, target, requests, forwarding.Forward) })
+	replies, _ := readChunks(target, forwarding.Reverse)
+	copyDelayed(ctx, source, replies, forwarding.Reverse)
 	directions.Wait()
 }
 
-// copyDelayed copies source to destination across path, and then passes on the end of the stream.
-func copyDelayed(ctx context.Context, destination, source *net.TCPConn, path *SharedPath) {
-	chunks := make(chan chunk, maxChunkCount)
+// readChunks reads source until its end, and then sets hasEnded.
+func readChunks(source *net.TCPConn, path *SharedPath) (_ <-chan chunk, hasEnded *atomic.Bool) {
+	chunks, hasEnded := make(chan chunk, maxChunkCount), new(atomic.Bool)
 	go func() {
 		defer close(chunks)
 		buffer := make([]byte, chunkSize)
 		for size := -1; size != 0; {
 			size, _ = source.Read(buffer)
+			hasEnded.Store(size == 0)
 			chunks <- chunk{readAt: path.getTime(), data: bytes.Clone(buffer[:size])}
 		}
 	}()
+	return chunks, hasEnded
+}
+
+// discardChunks ends the goroutine that reads source.
+func discardChunks(source *net.TCPConn, chunks <-chan chunk) {
+	_ = source.Close()
+	for range chunks {
+		continue
+	}
+}
+
+// waitForConnection is waitForArrival for a SYN, which a dialer that has given up no longer repeats. Otherwise the
+// end of a partition would deliver every dial of its duration at once.
+func (s *SharedPath) waitForConnection(ctx context.Context, isAbandoned *atomic.Bool) bool {
+	for sent := s.getTime(); ; sent += retransmissionTimeout {
+		if arrival, isDelivered := s.probe(sent); isDelivered {
+			return s.sleepUntil(ctx, arrival)
+		}
+		if !s.sleepUntil(ctx, sent+retransmissionTimeout) || isAbandoned.Load() {
+			return false
+		}
+	}
+}
+
+// copyDelayed writes chunks to destination across path, and then passes on the end of the stream.
+func copyDelayed(ctx context.Context, destination *net.TCPConn, chunks <-chan chunk, path *SharedPath) {
 	// After a failed write the loop only drains. The opposite direction reports the failure to source.
 	for c := range chunks {
 		switch {
