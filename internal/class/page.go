@@ -124,6 +124,8 @@ type PageImage struct {
 	Index EventIndex
 	// Data is the result of State.AppendPage. Nobody modifies it, so it may be retained.
 	Data []byte
+	// decoded, if set, is a board of this one page, which replaces Data and serves one State.ApplyPage.
+	decoded *Board
 }
 
 // deferredOperation changes a missing page. A zero operation discards the page's history.
@@ -187,9 +189,8 @@ func (s *State) ApplyPage(image *PageImage) error {
 		return ErrUnexpectedPage
 	}
 	// The page is replayed on a board of its own, because the other pages are at a later index.
-	var single Board
-	reader := codec.NewReader(image.Data)
-	if single.readPage(&reader); single.size > MaxBoardSize || !isExhausted(&reader) {
+	single := image.Decode().decoded
+	if single == nil {
 		return codec.ErrMalformed
 	}
 	for _, deferred := range b.pages[image.Page].deferred {

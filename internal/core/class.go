@@ -63,6 +63,7 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 	h.upstream = stream.NewUpstream(core.host, route, h)
 	h.upstream.OwnsClock = h.rank == 0
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
+	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.dialPeers()
 	core.floor.Watch(now, route, 0)

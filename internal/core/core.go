@@ -31,6 +31,8 @@ type Config struct {
 	GetEndpoint func(link.NodeID) wire.Endpoint
 	// GetGateways, if set, returns the gateways, which replace a core that they do not hear.
 	GetGateways func() []link.NodeID
+	// RunJob is optional. See fanout.Buffer.
+	RunJob fanout.JobRunner
 }
 
 // Stats describes a core.

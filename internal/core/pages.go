@@ -34,13 +34,8 @@ func (h *hostedClass) handleFloorSnapshot(now timeline.Instant, snapshot []byte)
 	if err := merger.AddSnapshot(now, snapshot); err != nil || merger.GetMissingPages().IsEmpty() {
 		return err
 	}
-	state, err := class.DecodeState(snapshot)
-	for page := uint16(0); err == nil && page <= class.LastPage; page++ {
-		if merger.GetMissingPages().Contains(page) {
-			merger.AddPage(now, &class.PageImage{Page: page, Index: state.Index, Data: state.AppendPage(nil, page)})
-		}
-	}
-	return err
+	h.core.config.RunJob.DecodePages(now, func() []*class.PageImage { return class.DecodePages(snapshot) }, merger.AddPage)
+	return nil
 }
 
 // reloadMissingPages covers a peer that fails between its snapshot and its last page.

@@ -68,6 +68,10 @@ type trackState struct {
 
 // Buffer holds the recent stream of one class. Video is in dependency order.
 type Buffer struct {
+	// RunJob, if set, decodes large boards, so that no class's audio waits for one.
+	RunJob        JobRunner
+	snapshotCount uint32
+
 	clock        *timeline.Clock
 	audio, video ring.Queue[entry]
 	// Entries of video before blockCursor have no shared blocks.

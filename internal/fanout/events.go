@@ -52,9 +52,10 @@ func (l *eventLog) getEvent(index class.EventIndex) *loggedEvent {
 	return l.events.At(l.events.Start() + uint32(index-l.first))
 }
 
-// SetSnapshot replaces the events with an encoded class.State.
+// SetSnapshot replaces the events with an encoded class.State, and retains it.
 func (b *Buffer) SetSnapshot(snapshot []byte) error {
-	state, err := class.DecodeState(snapshot)
+	b.snapshotCount++
+	state, err := b.decodeSnapshot(snapshot)
 	if err == nil {
 		b.events = eventLog{first: state.Index + 1, state: state, pages: pageCache{newestShown: state.Board.CurrentPage}}
 		b.updateSlideWindow()

@@ -98,8 +98,7 @@ func (c *pageCache) releaseImages(now timeline.Instant) {
 	}
 }
 
-// AddPage completes the last snapshot with page, and retains it.
-func (b *Buffer) AddPage(now timeline.Instant, page *class.PageImage) {
+func (b *Buffer) addDecodedPage(now timeline.Instant, page *class.PageImage) {
 	b.events.pages.arrived = append(b.events.pages.arrived, page)
 	b.updateState(now)
 }

@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/relay"
 	"zuhra.academy/classroom/internal/stream/congestion"
@@ -44,13 +45,25 @@ type mediaServer[Stats any] struct {
 	machines []mediaMachine[Stats]
 }
 
+// newJobRunner returns the runner of the machine on endpoint.
+func newJobRunner(ctx context.Context, endpoint *transport.Endpoint) fanout.JobRunner {
+	return func(work func(), finish func(timeline.Instant)) {
+		go func() {
+			work()
+			_ = endpoint.Call(ctx, finish) // This fails only when the node stops.
+		}()
+	}
+}
+
 func (p *process) startCore(ctx context.Context) (role, error) {
-	media, err := startMediaServer(ctx, p, coreWakeInterval, func(_ link.Address, network link.Network, mesh link.Mesh) mediaMachine[core.Stats] {
+	newMachine := func(_ link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[core.Stats] {
 		return core.New(core.Config{
 			Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
 			GetGateways: func() []link.NodeID { return p.getCluster().GetNodeIDs(config.RoleGateway) },
+			RunJob:      newJobRunner(ctx, network),
 		}, network, mesh)
-	})
+	}
+	media, err := startMediaServer(ctx, p, coreWakeInterval, newMachine)
 	if err != nil {
 		return role{}, err
 	}
@@ -58,7 +71,7 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 }
 
 func (p *process) startRelay(ctx context.Context) (role, error) {
-	media, err := startMediaServer(ctx, p, relayWakeInterval, func(self link.Address, network link.Network, mesh link.Mesh) mediaMachine[relay.Stats] {
+	newMachine := func(self link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[relay.Stats] {
 		return relay.NewWorker(relay.Config{
 			Self:        self,
 			Renew:       p.renewAdmission,
@@ -67,8 +80,10 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 			EgressLimit: p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
 			Floor:       p.getFloorConfig(),
 			GetParents:  func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },
+			RunJob:      newJobRunner(ctx, network),
 		}, network, mesh)
-	})
+	}
+	media, err := startMediaServer(ctx, p, relayWakeInterval, newMachine)
 	if err != nil {
 		return role{}, err
 	}
@@ -78,7 +93,7 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 
 func startMediaServer[Stats any](
 	ctx context.Context, p *process, wakeInterval time.Duration,
-	newMachine func(link.Address, link.Network, link.Mesh) mediaMachine[Stats],
+	newMachine func(link.Address, *transport.Endpoint, link.Mesh) mediaMachine[Stats],
 ) (*mediaServer[Stats], error) {
 	tcp, err := icetcp.Listen(ctx, p.self.GetMediaListenAddress())
 	if err != nil {

@@ -21,6 +21,8 @@ import (
 
 // Config describes a worker and its place in the cluster.
 type Config struct {
+	// RunJob is optional. See fanout.Buffer.
+	RunJob fanout.JobRunner
 	// Self.Port is the worker's index, below WorkerCount.
 	Self        link.Address
 	WorkerCount int
