@@ -34,7 +34,9 @@ const (
 type evidence struct {
 	time      timeline.ClassTime
 	arrivedAt timeline.Instant
-	epoch     uint64
+	// isStale is set if the parent that has shown time lacks the teacher.
+	isStale bool
+	epoch   uint64
 }
 
 func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
@@ -44,7 +46,7 @@ func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
 		}
 		heartbeat := p.observed.Heartbeat
 		if heartbeat.Time > best.time {
-			best.time, best.arrivedAt = heartbeat.Time, p.observed.HeartbeatAt
+			best.time, best.arrivedAt, best.isStale = heartbeat.Time, p.observed.HeartbeatAt, s.lacksTeacher(heartbeat)
 		}
 		best.epoch = max(best.epoch, uint64(heartbeat.Epoch))
 	}
@@ -92,14 +94,20 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 		return found
 	}
 	heartbeat := o.Heartbeat
+	// The far side of a partition can have a class clock that is ahead, which is no reason to leave the teacher.
+	isLagging := best.getLag(p) > maxLag && (!best.isStale || s.lacksTeacher(heartbeat))
 	return found |
-		includeIf(best.getLag(p) > maxLag || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
-		includeIf(heartbeat.TeacherAge > max(s.conditions.MaxAge, minStaleAge), isStale) |
+		includeIf(isLagging || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
+		includeIf(s.lacksTeacher(heartbeat), isStale) |
 		includeIf(uint64(heartbeat.Epoch) < best.epoch, hasOldEpoch) |
 		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
 		includeIf(heartbeat.Reach == wire.ReachNone, lacksAudience) |
 		includeIf(!heartbeat.HasQuorum, lacksQuorum) |
 		includeIf(heartbeat.Reach != wire.ReachCores, lacksPeers)
+}
+
+func (s *Selector) lacksTeacher(heartbeat *wire.Heartbeat) bool {
+	return heartbeat.TeacherAge > max(s.conditions.MaxAge, minStaleAge)
 }
 
 func includeIf(condition bool, member defects) defects {
