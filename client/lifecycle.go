@@ -8,9 +8,6 @@ import (
 	"zuhra.academy/classroom/internal/participant"
 )
 
-// ClassState is the State of Status.Lifecycle.
-type ClassState = participant.ClassState
-
 // Values of ClassState.
 const (
 	ClassConnecting  = participant.ClassConnecting

@@ -7,26 +7,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 )
 
-// Types of quizzes, written questions and attendance, which their own packages document.
-//
-//nolint:revive // One comment covers the aliases.
-type (
-	Quiz        = class.Quiz
-	QuizState   = class.QuizState
-	QuizPhase   = class.QuizPhase
-	QuizResults = class.QuizResults
-	Choice      = class.Choice
-
-	Question     = class.Question
-	QuestionID   = class.QuestionID
-	QuestionPage = class.QuestionPage
-
-	ClassID           = class.ID
-	Attendance        = api.Attendance
-	QuizSummary       = api.QuizSummary
-	StudentAttendance = api.StudentAttendance
-)
-
 // Values of QuizPhase.
 const (
 	QuizOpen     = class.QuizOpen

@@ -7,12 +7,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 )
 
-// Slide is the image under the strokes of a page. State.Board.GetSlide returns it.
-type Slide = class.Slide
-
-// SlideID names an image in one class. Options.OnSlide supplies its content.
-type SlideID = class.SlideID
-
 // BoardSetSlide is the BoardOperationKind of the event that SetSlide and RemoveSlide cause.
 const BoardSetSlide = class.BoardSetSlide
 

@@ -1,55 +1,10 @@
 package client
 
 import (
-	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/participant"
-	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/udp"
 	"zuhra.academy/classroom/internal/wire"
-)
-
-// Types of the state machine and the protocol, which their own packages document.
-//
-//nolint:revive // One comment covers the aliases.
-type (
-	Instant   = timeline.Instant
-	ClassTime = timeline.ClassTime
-
-	Frame           = wire.Frame
-	StreamID        = wire.StreamID
-	AudioInput      = participant.AudioInput
-	VideoInput      = participant.VideoInput
-	VideoPreference = participant.VideoPreference
-	Dismissal       = wire.Dismissal
-	Phase           = participant.Phase
-	Status          = participant.Status
-
-	UserID             = class.UserID
-	Slot               = class.Slot
-	State              = class.State
-	Event              = class.Event
-	PageImage          = class.PageImage
-	EventIndex         = class.EventIndex
-	EventKind          = class.EventKind
-	ReleaseReason      = class.ReleaseReason
-	BoardOperation     = class.BoardOperation
-	BoardOperationKind = class.BoardOperationKind
-	Stroke             = class.Stroke
-	Point              = class.Point
-	Hand               = class.Hand
-	Refusal            = class.Refusal
-
-	// Class is the directory's record of a class.
-	Class = api.Class
-	// Identity is the person that a token names.
-	Identity = api.Identity
-	// Fingerprint identifies a client's certificate, and JoinReply admits its holder.
-	Fingerprint = auth.Fingerprint
-	JoinReply   = api.Reply
-	// GatewayError is a gateway's refusal of a join, such as for an expired token.
-	GatewayError = api.Error
 )
 
 // Constants of the media formats.

@@ -1,0 +1,555 @@
+// The comments in this file are copied from the aliased types by: go test ./client -run Aliases -update
+
+package client
+
+import (
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Instant is a reading of one process's monotonic clock, in microseconds. Its origin is arbitrary,
+// so instants of different processes are not comparable. Drivers pass positive values.
+//
+//	type Instant int64
+//	func (t Instant) Add(d time.Duration) Instant
+//	func (t Instant) Sub(earlier Instant) time.Duration
+type Instant = timeline.Instant
+
+// ClassTime is a position on one class's media timeline, in microseconds. Capture times and event
+// stamps use it.
+//
+//	type ClassTime int64
+//	func (t ClassTime) Add(d time.Duration) ClassTime
+//	func (t ClassTime) Sub(earlier ClassTime) time.Duration
+type ClassTime = timeline.ClassTime
+
+// Frame is one encoded audio or video frame.
+//
+//	type Frame struct {
+//	    Stream   StreamID
+//	    Sequence uint32
+//	    // Capture is the time of the first sample. Only the publisher writes it.
+//	    Capture timeline.ClassTime
+//	    // EventIndex is, in the teacher's video, the mark: the last event stamped at or before Capture, or 0 without an epoch.
+//	    EventIndex class.EventIndex
+//	    // ReferenceDistance is Sequence minus the sequence number of the video frame that this one
+//	    // depends on, or 0 in a keyframe.
+//	    ReferenceDistance uint16
+//	    // Discardable marks video of the upper temporal layer, on which no frame depends.
+//	    Discardable bool
+//	    // Silent marks audio without speech, which playout may trim.
+//	    Silent bool
+//	    // IsScreen marks the teacher's video of a shared screen, in which an empty Payload repeats the last
+//	    // picture, and the teacher's audio while a screen is shared.
+//	    IsScreen bool
+//	    // IsFirst marks the first frame of a student's audio stream, so that a listener knows whether earlier ones are missing.
+//	    IsFirst bool
+//	    // IsPartial marks video whose picture goes on in the next frame, which depends on this one.
+//	    IsPartial bool
+//	    Payload   []byte
+//	}
+//	func (f *Frame) IsAudio() bool
+//	func (f *Frame) IsKeyframe() bool
+type Frame = wire.Frame
+
+// StreamID identifies a sequence of frames on every path.
+//
+//	type StreamID struct {
+//	    // Grant is the index of the event that granted Slot, or 0 for the teacher.
+//	    Grant class.EventIndex
+//	    // Incarnation distinguishes the runs of one publisher, such as a reloaded page.
+//	    Incarnation uint16
+//	    Slot        class.Slot
+//	    Track       Track
+//	}
+type StreamID = wire.StreamID
+
+// AudioInput is one encoded frame of wire.AudioFrameDuration from the microphone.
+//
+//	type AudioInput struct {
+//	    // Capture is the local time of the first sample.
+//	    Capture timeline.Instant
+//	    Silent  bool
+//	    Payload []byte
+//	}
+type AudioInput = participant.AudioInput
+
+// VideoInput is one encoded frame of one spatial layer from the camera.
+//
+//	type VideoInput struct {
+//	    Capture timeline.Instant
+//	    Layer   int
+//	    // A frame that is not a keyframe depends on the layer's previous frame that is not discardable.
+//	    Keyframe, Discardable bool
+//	    Payload               []byte
+//	}
+type VideoInput = participant.VideoInput
+
+// VideoPreference limits the video that a participant receives.
+//
+//	type VideoPreference struct {
+//	    // LayerCount is the number of the teacher's spatial layers that the screen can use, from 0 (no
+//	    // video) to wire.LayerCount.
+//	    LayerCount int
+//	    // Students enables the speakers' video.
+//	    Students bool
+//	}
+type VideoPreference = participant.VideoPreference
+
+// Dismissal is the reason why a node serves a session no longer.
+//
+//	type Dismissal uint8
+type Dismissal = wire.Dismissal
+
+// Phase is a participant's position in the handoff cycle.
+//
+//	type Phase uint8
+type Phase = participant.Phase
+
+// Status describes a participant for display.
+//
+//	type Status struct {
+//	    Phase Phase
+//	    // Dismissal is set if PhaseEnded is the end of this session, and not of the class.
+//	    Dismissal wire.Dismissal
+//	    // Delay is the time from capture to playout.
+//	    Delay time.Duration
+//	    // Position is the class time being played, or 0 before playout has started.
+//	    Position timeline.ClassTime
+//	    // RoundTripTime and LossRate describe the connection that carries the teacher's audio, and Node
+//	    // is its far end.
+//	    RoundTripTime time.Duration
+//	    LossRate      float64
+//	    Node          link.NodeID
+//	    HandCount     uint32
+//	    // ViewerCount is the number of students in the class, and OnTimeCount the number of those who
+//	    // missed at most 1% of the teacher's audio in the last seconds. Only the teacher gets them.
+//	    ViewerCount, OnTimeCount uint32
+//	    Lifecycle                Lifecycle
+//	    // HasQuorum reports that requests have lately had a path to a quorum of floor control.
+//	    HasQuorum bool
+//	    // HasGrant is set while the class has the student as a speaker. In PhaseInvited, Accept then continues an earlier session's turn.
+//	    HasGrant bool
+//	    // IsMuted is set while the teacher has muted this student.
+//	    IsMuted bool
+//	    // MissingPageCount is the number of the board's pages that are still loading.
+//	    MissingPageCount int
+//	}
+type Status = participant.Status
+
+// UserID is the academy's identifier of a person, of 1 to MaxUserIDSize bytes.
+//
+//	type UserID string
+type UserID = class.UserID
+
+// Slot identifies a publisher: TeacherSlot, or a student slot from 1 to StudentSlotCount.
+//
+//	type Slot uint8
+type Slot = class.Slot
+
+// State is the result of a prefix of a class's events. The zero value is a new class. A copy of a
+// State shares its Board's memory, so only one of the two may be used afterwards.
+//
+//	type State struct {
+//	    // Index is the index of the last applied event, and Stamp the highest stamp so far.
+//	    Index EventIndex
+//	    Stamp timeline.ClassTime
+//	    Ended bool
+//	    Epoch Epoch
+//	    Stage Stage
+//	    Mutes Mutes
+//	    Board Board
+//
+//	    Lifecycle Lifecycle
+//	    // Exclusions is part of every snapshot, so that a node also refuses a student who was banned while offline.
+//	    Exclusions Exclusions
+//	    Prompts    Prompts
+//	    // contains filtered or unexported fields
+//	}
+//	func (s *State) AppendPage(dst []byte, pageIndex uint16) []byte
+//	func (s *State) Apply(event *Event)
+//	func (s *State) ApplyPage(image *PageImage) error
+//	func (s *State) IsLive() bool
+type State = class.State
+
+// Event is one broadcast decision of floor control.
+//
+//	type Event struct {
+//	    Index EventIndex
+//	    // Stamp is the event's position on the timeline, or 0 before the holder of the epoch has stamped it.
+//	    Stamp  timeline.ClassTime
+//	    Kind   EventKind
+//	    Slot   Slot
+//	    User   UserID
+//	    Name   string
+//	    Reason ReleaseReason
+//	    Board  BoardOperation
+//	    // DiscardsHistories marks a draw that needs the capacity that the undo histories take. A board
+//	    // with missing pages cannot tell that by itself.
+//	    DiscardsHistories bool
+//	    Mute              Mute
+//	    // Holder and FinalIndex belong to EventEpoch.
+//	    Holder     uint64
+//	    FinalIndex EventIndex
+//	    // Quiz, Results and Question belong to the kinds that change Prompts. Nobody modifies their values.
+//	    Quiz     *Quiz
+//	    Results  *QuizResults
+//	    Question *Question
+//	}
+//	func (e *Event) Clone() Event
+type Event = class.Event
+
+// PageImage is one page, with its undo history, after the event with Index. It completes a state that
+// was decoded from a header at or before Index.
+//
+//	type PageImage struct {
+//	    Page  uint16
+//	    Index EventIndex
+//	    // Data is the result of State.AppendPage. Nobody modifies it, so it may be retained.
+//	    Data []byte
+//	    // contains filtered or unexported fields
+//	}
+//	func (p *PageImage) Decode() *PageImage
+type PageImage = class.PageImage
+
+// EventIndex is an event's position in its class's gapless sequence, from 1.
+//
+//	type EventIndex uint32
+type EventIndex = class.EventIndex
+
+// EventKind discriminates Event.
+//
+//	type EventKind uint8
+//	func (k EventKind) EndsGrant() bool
+//	func (k EventKind) GetExtraPage() (page uint16, hasPage bool)
+//	func (k EventKind) IsExclusion() bool
+//	func (k EventKind) IsPrompt() bool
+type EventKind = class.EventKind
+
+// ReleaseReason says why a slot became free.
+//
+//	type ReleaseReason uint8
+type ReleaseReason = class.ReleaseReason
+
+// BoardOperation is one change to the whiteboard.
+//
+//	type BoardOperation struct {
+//	    Kind     BoardOperationKind
+//	    Page     uint16
+//	    StrokeID uint64
+//	    // Color is 0xRRGGBB.
+//	    Color  uint32
+//	    Width  uint8
+//	    Slide  Slide
+//	    Points []Point
+//	}
+type BoardOperation = class.BoardOperation
+
+// BoardOperationKind discriminates BoardOperation.
+//
+//	type BoardOperationKind uint8
+type BoardOperationKind = class.BoardOperationKind
+
+// Stroke is one line on a page. Its first draw sets Color and Width.
+//
+//	type Stroke struct {
+//	    ID     uint64
+//	    Color  uint32
+//	    Width  uint8
+//	    Points []Point
+//	    // contains filtered or unexported fields
+//	}
+type Stroke = class.Stroke
+
+// Point is a pen sample. X and Y span the page from 0 to 65535.
+//
+//	type Point struct {
+//	    X, Y     uint16
+//	    Pressure uint8
+//	}
+type Point = class.Point
+
+// Hand is one entry of the hand queue.
+//
+//	type Hand struct {
+//	    User UserID
+//	    Name string
+//	}
+//	func (h *Hand) GetEncodedSize() int
+type Hand = class.Hand
+
+// Refusal is the cause of OutcomeRefused.
+//
+//	type Refusal uint8
+//	func (r Refusal) IsLocal() bool
+type Refusal = class.Refusal
+
+// Class is a class's name and route.
+//
+//	type Class struct {
+//	    Name             string
+//	    ID               class.ID
+//	    Shard            uint8
+//	    Cores            link.Cores
+//	    StartUnixSeconds uint32
+//	    Schedule
+//	}
+//	func (c Class) GetRoute() link.ClassRoute
+//	func (c Class) GetTitle() string
+type Class = api.Class
+
+// Identity is the person that a token names.
+//
+//	type Identity struct {
+//	    Role auth.Role
+//	    User class.UserID
+//	    Name string
+//	    // Session is a decimal string in JSON, because it exceeds the precision of a JavaScript number.
+//	    Session uint64
+//	}
+type Identity = api.Identity
+
+// Fingerprint is the SHA-256 digest of a DER-encoded certificate. Its text form is that of SDP:
+// hexadecimal bytes separated by colons.
+//
+//	type Fingerprint [sha256.Size]byte
+//	func (f Fingerprint) GetPrefix() FingerprintPrefix
+//	func (f Fingerprint) MarshalText() ([]byte, error)
+//	func (f Fingerprint) String() string
+//	func (f *Fingerprint) UnmarshalText(text []byte) error
+type Fingerprint = auth.Fingerprint
+
+// JoinReply is everything that a client needs to connect to any listed node.
+//
+//	type Reply struct {
+//	    Class    Class
+//	    Identity Identity
+//	    // Ticket is the node's ICE username fragment, and ICEPassword its ICE password.
+//	    Ticket      string
+//	    ICEPassword string
+//	    // Relays lists the active relay, the standby, then further candidates. A teacher uses them only to
+//	    // learn the replacements of cores that are all lost.
+//	    Relays []Endpoint
+//	    // Cores lists the primary core first.
+//	    Cores []Endpoint
+//	}
+//	func (r *Reply) FindEndpoint(node link.NodeID) (Endpoint, bool)
+//	func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort
+//	func (r *Reply) GetDialConfig(certificate tls.Certificate) transport.DialConfig
+//	func (r *Reply) GetIdentity() link.Identity
+//	func (r *Reply) GetParticipantConfig(video participant.VideoPreference) participant.Config
+type JoinReply = api.Reply
+
+// GatewayError is the body of every reply whose status is not 2xx.
+//
+//	type Error struct {
+//	    Status  int
+//	    Code    string
+//	    Message string
+//	}
+//	func (e *Error) Error() string
+//	func (e *Error) SetHeaders(header http.Header)
+type GatewayError = api.Error
+
+// Quiz is what students see of a multiple-choice question.
+//
+//	type Quiz struct {
+//	    Text    string
+//	    Options []string
+//	    // Duration is the class time from the opening to the close, or 0 if only a request closes the quiz.
+//	    Duration time.Duration
+//	}
+//	func (q *Quiz) Clone() *Quiz
+type Quiz = class.Quiz
+
+// QuizState is the newest quiz of a class. The zero value means that there has been none.
+//
+//	type QuizState struct {
+//	    // ID is the index of the EventQuizOpen.
+//	    ID    EventIndex
+//	    Quiz  Quiz
+//	    Phase QuizPhase
+//	    // ClosesAt is the playout position from which an answer is late, or 0 while that is not known.
+//	    ClosesAt timeline.ClassTime
+//	    Results  QuizResults
+//	}
+//	func (s *QuizState) Apply(event *Event)
+//	func (s *QuizState) IsInProgress() bool
+//	func (s *QuizState) IsLate(position timeline.ClassTime) bool
+type QuizState = class.QuizState
+
+// QuizPhase is a quiz's position in its life cycle.
+//
+//	type QuizPhase uint8
+type QuizPhase = class.QuizPhase
+
+// QuizResults is what students must not see while they can answer.
+//
+//	type QuizResults struct {
+//	    Correct Choice
+//	    // Counts holds the number of students who chose each option. Choice 1 is at index 0.
+//	    Counts [MaxOptionCount]uint32
+//	}
+type QuizResults = class.QuizResults
+
+// Choice is the number of an option, from 1. 0 means none.
+//
+//	type Choice uint8
+type Choice = class.Choice
+
+// Question is a student's written question.
+//
+//	type Question struct {
+//	    ID   QuestionID
+//	    User UserID
+//	    Name string
+//	    Text string
+//	}
+//	func (q *Question) Apply(event *Event)
+//	func (q *Question) GetEncodedSize() int
+type Question = class.Question
+
+// QuestionID numbers a class's written questions from 1, in the order of their log entries.
+//
+//	type QuestionID uint32
+type QuestionID = class.QuestionID
+
+// QuestionPage answers RequestListQuestions.
+//
+//	type QuestionPage struct {
+//	    // WaitingCount is the number of questions that are neither published nor dismissed, and LastID the ID of
+//	    // the newest question ever asked. While both are unchanged, so is the list.
+//	    WaitingCount uint32
+//	    LastID       QuestionID
+//	    // Questions is in ascending order of ID.
+//	    Questions []Question
+//	}
+type QuestionPage = class.QuestionPage
+
+// ClassID is the number that the directory assigns to a class. It is never reused, and 0 is invalid.
+//
+//	type ID uint32
+type ClassID = class.ID
+
+// Attendance is the reply to GET /v1/classes/NAME/attendance.
+//
+//	type Attendance struct {
+//	    Class    Class
+//	    HasEnded bool
+//	    // IsIncomplete reports that visits may be missing during Gaps, so that a time attended can be too short.
+//	    IsIncomplete bool
+//	    Gaps         []AttendanceGap
+//	    // Quizzes is in order of opening. It omits a quiz that can still be answered.
+//	    Quizzes []QuizSummary
+//	    // Students is in order of user ID.
+//	    Students []StudentAttendance
+//	}
+//	func (a *Attendance) WriteCSV(output io.Writer, separator rune) error
+type Attendance = api.Attendance
+
+// QuizSummary is a quiz and its results. Options are numbered from 1.
+//
+//	type QuizSummary struct {
+//	    ID      class.EventIndex
+//	    Text    string
+//	    Options []string
+//	    Correct int
+//	    // Counts holds the number of students who chose each option.
+//	    Counts []uint32
+//	}
+type QuizSummary = api.QuizSummary
+
+// StudentAttendance is what one student did in a class.
+//
+//	type StudentAttendance struct {
+//	    User class.UserID
+//	    Name string
+//	    // FirstJoined and LastSeen are zero until a node has reported the student.
+//	    FirstJoined     time.Time
+//	    LastSeen        time.Time
+//	    AttendedSeconds int
+//	    // Answers holds the chosen option of each of Attendance.Quizzes, or 0.
+//	    Answers []int
+//	    // Score is the number of correct answers.
+//	    Score         int
+//	    QuestionCount int
+//	}
+type StudentAttendance = api.StudentAttendance
+
+// Slide is the image under the strokes of a page, which takes its aspect ratio. The zero value is no image.
+//
+//	type Slide struct {
+//	    ID            SlideID
+//	    Width, Height uint16
+//	}
+//	func (s Slide) HasValidSize() bool
+type Slide = class.Slide
+
+// SlideID numbers the images of a class from 1. The content of an ID never changes.
+//
+//	type SlideID uint16
+type SlideID = class.SlideID
+
+// ClassState is what a person can expect of the class now.
+//
+//	type ClassState uint8
+type ClassState = participant.ClassState
+
+// Board is the whiteboard. The zero value is empty and shows page 0. The cost of an operation does
+// not depend on the number of strokes.
+//
+//	type Board struct {
+//	    CurrentPage uint16
+//	    // contains filtered or unexported fields
+//	}
+//	func (b *Board) Apply(operation *BoardOperation)
+//	func (b *Board) FindVisibleStroke(pageIndex uint16, id uint64) *Stroke
+//	func (b *Board) GetMissingPages() PageSet
+//	func (b *Board) GetPageCount() int
+//	func (b *Board) GetSize() int
+//	func (b *Board) GetSlide(pageIndex uint16) Slide
+//	func (b *Board) GetStrokes(pageIndex uint16) iter.Seq[*Stroke]
+//	func (b *Board) HasCapacity(operation *BoardOperation) bool
+//	func (b *Board) IsPageMissing(pageIndex uint16) bool
+//	func (b *Board) NeedsHistoryCapacity(operation *BoardOperation) bool
+//	func (b *Board) OmitPoints()
+type Board = class.Board
+
+// SlotState is the occupant of one student slot. A free slot has only Since.
+//
+//	type SlotState struct {
+//	    User UserID
+//	    Name string
+//	    // Invitation is the index of the EventInvite, and Grant that of the EventGrant or 0 before it.
+//	    Invitation, Grant EventIndex
+//	    // Since is the stamp of the newer of those two events, or the end of the slot's last grant if that is later.
+//	    Since timeline.ClassTime
+//	}
+//	func (s *SlotState) GetFence() EventIndex
+type SlotState = class.SlotState
+
+// Prompts is the text that a class shows beside the board: the newest quiz and the published question.
+// It travels as PromptsPage.
+//
+//	type Prompts struct {
+//	    Quiz QuizState
+//	    // Question is zero while none is published.
+//	    Question Question
+//	}
+//	func (p *Prompts) Apply(event *Event)
+type Prompts = class.Prompts
+
+// Lifecycle describes the class for display.
+//
+//	type Lifecycle struct {
+//	    State ClassState
+//	    // NeedsStart is set until the teacher starts a class that has a scheduled start.
+//	    NeedsStart bool
+//	    // TeacherName is that of the newest teacher.
+//	    TeacherName string
+//	}
+type Lifecycle = participant.Lifecycle
