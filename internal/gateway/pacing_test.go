@@ -124,3 +124,17 @@ func TestReportHoldsItsClassSlotUntilTheReplyIsWritten(t *testing.T) {
 	finishReply()
 	requireValue(requestReport("physics", time.Minute))
 }
+
+func TestLargeImagesAreDecodedInTurnAndDelayNoSmallOne(t *testing.T) {
+	limits := newUploadLimits()
+	limits.largeConversions.TryAcquire(1)
+	for side, expected := range map[int]error{2000: nil, 2100: errBusy} {
+		var file bytes.Buffer
+		requireValue(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, side, side))))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := limits.convertInTurn(ctx, file.Bytes()); !errors.Is(err, expected) {
+			t.Errorf("image of %d pixels a side: error = %v, expected %v", side, err, expected)
+		}
+	}
+}
