@@ -45,6 +45,8 @@ type frameRun struct {
 	count int
 	start timeline.Instant
 	delay time.Duration
+	// stallDuration is the sum of the holes between the frames.
+	stallDuration time.Duration
 }
 
 func (f *frameRun) addFrame(frame *playedFrame) {
@@ -148,8 +150,12 @@ func (r *Recorder) observeHandoffFrame(t *track, current *playedFrame, concealed
 	if !t.hasPlayed {
 		h.rateRun = frameRun{} // The teacher's new session follows a time without frames.
 	} else if h.active != nil {
-		if concealedCount > 0 || silence.getDuration() > maxGap {
+		// A process that was suspended hands over its overdue frames at once, and the output still sounds them in turn.
+		isResuming := isInAnyInterval(r.pauses, current.time.Add(-time.Millisecond))
+		if concealedCount > 0 || silence.getDuration() > maxGap || isResuming {
 			h.rateRun = frameRun{}
+		} else if h.rateRun.count > 0 && silence.getDuration() > recoveryTolerance {
+			h.rateRun.stallDuration += silence.getDuration()
 		}
 		r.observeRate(current)
 		r.observeSettling(current)
@@ -180,7 +186,8 @@ func (r *Recorder) observeRate(current *playedFrame) {
 			longest  = time.Duration(float64(content)/minRate) + maxGap
 		)
 		elapsed := current.time.Sub(run.start)
-		r.addVerdict(metricObservedRate, current.time, failIf(elapsed < shortest || elapsed > longest))
+		// A few stalls are no part of the rate. Any number of them would let a player slow down unseen.
+		r.addVerdict(metricObservedRate, current.time, failIf(elapsed < shortest || elapsed > longest+min(run.stallDuration, maxGap)))
 		*run = frameRun{}
 	}
 	run.addFrame(current)
