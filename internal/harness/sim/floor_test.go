@@ -8,13 +8,9 @@ import (
 	"zuhra.academy/classroom/internal/harness/sim"
 )
 
-func TestFloorFaultsMeetT9ToT12OnCleanLinks(t *testing.T) {
+func TestFloorFaultsMeetT9ToT12(t *testing.T) {
 	t.Parallel()
-	small := loadPlan(t, "../../../scenarios/floor-faults.yaml").Scenario.WithViewerCount(24)
-	// So few viewers are no sample of the lossy link classes.
-	small.Links = map[string]float64{"clean": 1}
-	plan := scenario.Expand(small)
-	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+	runOnOwnAndCleanLinks(t, loadPlan(t, "../../../scenarios/floor-faults.yaml").Scenario.WithViewerCount(24))
 }
 
 func TestRandomFloorFaultsLoseAndReorderNothing(t *testing.T) {

@@ -10,13 +10,15 @@ classes:
     stage: {start: 5s, interval: 1500ms, stay: 4s..6s}
 checks:
   enforce:
-    - {target: T1, links: [clean]}
-    - {target: T2, links: [clean]}
-    - {target: T4, links: [clean]}
-    - {target: T5, links: [clean]}
-    - {target: T6, links: [clean]}
-    - {target: T7, links: [clean]}
+    - {target: T1}
+    - {target: T2}
+    - {target: T3}
+    - {target: T4}
+    - {target: T5}
+    - {target: T6}
+    - {target: T7}
     - {target: T9}
     - {target: T10}
+    - {target: T16}
   min_promotions: 5
   min_demotions: 5

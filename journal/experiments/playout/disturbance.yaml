@@ -1,0 +1,12 @@
+# Clean viewers whose links lose most packets for under a second, once.
+seed: 1
+duration: 60s
+cluster: {relays_per_region: 1}
+links: {clean: 1}
+classes:
+  - name: audience
+    viewers: 20
+    stage: {interval: 0s}
+    interruptions: [{at: 20s, over: 5s, duration: 900ms, who: {role: viewers}, both: {loss: 0.7}}]
+checks:
+  enforce: [{target: T1}, {target: T4}]
