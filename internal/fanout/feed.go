@@ -151,7 +151,7 @@ func (f *Feed) Update(now timeline.Instant) {
 	case f.mode != ModeViewer || !f.session.HasLostUplink(now):
 		f.queueVideo(now)
 	}
-	if f.sending == 0 && !f.isTeacherOnly && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.Path.GetCapacity() < stageCapacity {
+	if f.sending == 0 && !f.isTeacherOnly && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.IsNarrow() {
 		f.session.ProbeCapacity(now)
 	}
 }

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// stageCapacity is enough for the audio of a full stage under any loss.
-	stageCapacity = 1200 * congestion.Kbps
 	// Limits of upgradeTimer, and the share of the budget that an upgrade may use while it runs.
 	minUpgradeDelay = time.Second
 	maxUpgradeDelay = 16 * time.Second
@@ -100,7 +98,7 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 		choose = congestion.ChoosePublisherVideo
 	}
 	budget, rates := f.session.GetVideoBudget(now), &f.buffer.rates
-	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.Path.GetLinkCapacity(now) < stream.NarrowCapacity {
+	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.Path.GetLinkCapacity(now) < stream.MinVideoCapacity {
 		// The first keyframe would delay the audio by most of a second.
 		budget.Rate = 0
 	}
@@ -114,7 +112,8 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 		f.upgrade.recordDowngrade(now)
 	} else if next > current && !f.upgrade.isAllowed(now) {
 		held := budget
-		if held.Rate *= heldBudgetShare; f.upgrade.duration > 2*minUpgradeDelay || choose(held, rates, f.allowed, f.choice).Tracks&wire.UpperLayers < next {
+		held.Rate *= heldBudgetShare
+		if f.upgrade.duration > 2*minUpgradeDelay || choose(held, rates, f.allowed, f.choice).Tracks&wire.UpperLayers < next {
 			choice = choose(budget, rates, f.allowed&^(next&^current), f.choice)
 		}
 	}
@@ -168,7 +167,8 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	started = choice.Tracks &^ f.choice.Tracks &^ f.sending
 	f.choice = choice
 	kept := choice.Tracks
-	if current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo; f.mode == ModeViewer && current&f.allowed&f.buffer.getLiveVideo() != 0 && target != 0 {
+	current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo
+	if f.mode == ModeViewer && current&f.allowed&f.buffer.getLiveVideo() != 0 && target != 0 {
 		if f.isBehindOnHigherLayer(now, choice) {
 			f.session.CancelBlocks(wire.UpperLayers, false)
 			started |= target

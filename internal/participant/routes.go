@@ -148,7 +148,7 @@ func (r *routes) getConditions(needsCores bool) selection.Conditions {
 	} else if r.selector.IsEveryParentOverloaded() {
 		conditions.MaxAge = slowLateAge
 	}
-	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.NarrowCapacity {
+	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.MinVideoCapacity {
 		conditions.MaxAge = slowLateAge
 	}
 	conditions.LateAge = max(conditions.LateAge, conditions.MaxAge)

@@ -109,7 +109,8 @@ func (a *acknowledger) takeAck(now timeline.Instant, host *Host) *wire.Ack {
 		ack.Bitmap[index] = byte(a.received.bits[index/8] >> (index % 8 * 8))
 	}
 	ack.Arrivals = ack.Arrivals[:0]
-	for index := a.arrivalCount - min(a.unackedCount+repeatedArrivalCount, a.arrivalCount, len(a.arrivals)); index < a.arrivalCount; index++ {
+	reportedCount := min(a.unackedCount+repeatedArrivalCount, a.arrivalCount, len(a.arrivals))
+	for index := a.arrivalCount - reportedCount; index < a.arrivalCount; index++ {
 		arrival := a.arrivals[index%len(a.arrivals)]
 		if distance := largest - arrival.packetNumber; distance < windowSize {
 			age := time.Duration(uint32(now)-arrival.time) * time.Microsecond

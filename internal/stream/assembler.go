@@ -32,7 +32,8 @@ func (a *blockAssembler) addShard(shard *wire.Shard) []byte {
 	}
 	index := slices.IndexFunc(a.partial, func(block partialBlock) bool { return block.number == number })
 	if index < 0 {
-		for len(a.partial) >= maxBlockCount || a.partialSize > maxPartialSize || len(a.partial) > 0 && !a.completed.isNew(a.partial[0].number) {
+		for len(a.partial) >= maxBlockCount || a.partialSize > maxPartialSize ||
+			len(a.partial) > 0 && !a.completed.isNew(a.partial[0].number) {
 			a.removeBlock(0)
 		}
 		size := int(shard.SourceCount) * len(shard.Data)

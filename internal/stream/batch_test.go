@@ -42,7 +42,10 @@ func TestTickTakesOneSegmentedSend(t *testing.T) {
 	for _, test := range []struct {
 		videoSizes []int
 		audioCount int
-	}{{[]int{4000}, 4}, {[]int{4000}, 24}, {[]int{700, 3300, 1900}, 8}, {[]int{2100, 500, 450}, 12}, {[]int{300}, 4}, {[]int{900}, 8}, {nil, 24}} {
+	}{
+		{[]int{4000}, 4}, {[]int{4000}, 24}, {[]int{700, 3300, 1900}, 8}, {[]int{2100, 500, 450}, 12},
+		{[]int{300}, 4}, {[]int{900}, 8}, {nil, 24},
+	} {
 		sizes := flushMedia(t, 5000*congestion.Kbps, test.videoSizes, test.audioCount)
 		last := len(sizes) - 1
 		if sizes[last] > sizes[0] || slices.ContainsFunc(sizes[:last], func(size int) bool { return size != sizes[0] }) {

@@ -109,7 +109,8 @@ func (s *Session) expireBlock(sent *sentBlock) {
 
 // getBacklogSize returns the bytes of the teacher's reference frames that have waited too long to be sent.
 func (s *Session) getBacklogSize(now timeline.Instant) (size int) {
-	for index := s.blocks.Start(); index != s.blocks.End() && now.Sub(s.blocks.At(index).queuedAt) > min(backlogAge, s.Policy.Delay*2/3); index++ {
+	queuedBefore := now.Add(-min(backlogAge, s.Policy.Delay*2/3))
+	for index := s.blocks.Start(); index != s.blocks.End() && s.blocks.At(index).queuedAt < queuedBefore; index++ {
 		if sent := s.blocks.At(index); sent.block != nil && sent.block.content.References&wire.GetSlotVideo(class.TeacherSlot) != 0 {
 			size += max(sent.block.encoder.GetSourceCount()-int(sent.sentCount), 0) * sent.block.encoder.GetShardSize()
 		}
@@ -125,7 +126,8 @@ func (s *Session) HasVideoBacklog(now timeline.Instant) bool { return s.getBackl
 func (s *Session) CancelBlocks(tracks wire.VideoSet, includeSent bool) {
 	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
 		sent := s.blocks.At(index)
-		if sent.block != nil && sent.block.content.Tracks&tracks != 0 && (includeSent || int(sent.sentCount) < sent.block.encoder.GetSourceCount()) {
+		if sent.block != nil && sent.block.content.Tracks&tracks != 0 &&
+			(includeSent || int(sent.sentCount) < sent.block.encoder.GetSourceCount()) {
 			s.lostVideo |= sent.openTracks
 			sent.block = nil
 		}

@@ -117,3 +117,33 @@ func TestEstimateRisesUnderABacklogOfSingleShards(t *testing.T) {
 		t.Errorf("the estimate is %.2f of the cap after 3 s", p.getCapacityShare())
 	}
 }
+
+func TestEstimateFollowsACollapsingCapAtOnce(t *testing.T) {
+	params := netem.Params{Delay: 25 * time.Millisecond, BitsPerSecond: 8e6, QueueDepth: 180 * time.Millisecond}
+	p := newPair(params, Policy{Delay: audienceDelay, Tick: RepairInterval}, 1)
+	sendAdaptiveVideo(p, 3*time.Second)
+	params.BitsPerSecond = 150e3
+	p.sender.path.SetParams(p.now, params)
+	if sendAdaptiveVideo(p, 600*time.Millisecond); p.getCapacityShare() > 2 {
+		t.Errorf("the estimate is %.1f times the cap 600 ms after its fall, expected at most 2", p.getCapacityShare())
+	}
+}
+
+// A rate this low forms no pairs of datagrams, so only the absence of a queue can refute it.
+func TestEstimateRisesWhileSpeakersWaitOnAnIdlePath(t *testing.T) {
+	params := netem.Params{Delay: 50 * time.Millisecond, BitsPerSecond: 150e3, QueueDepth: 400 * time.Millisecond}
+	p := newPair(params, Policy{Delay: 275 * time.Millisecond, IsUrgent: true}, 1)
+	session := &p.sender.session
+	sendAdaptiveVideo(p, 4*time.Second)
+	params.BitsPerSecond = 2e6
+	p.runFor(2*time.Second, nil)
+	p.sender.path.SetParams(p.now, params)
+	p.runFor(4*time.Second, func() {
+		for range 6 {
+			session.QueueChunk(LaneStageAudio, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
+		}
+	})
+	if count := session.GetLaneLength(LaneStageAudio); count > 60 {
+		t.Errorf("%d frames are queued at an estimate of %.2f of the cap, expected at most 60", count, p.getCapacityShare())
+	}
+}

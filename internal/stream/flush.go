@@ -95,8 +95,8 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	c.selectAnnotations(annotations)
 
 	w := batchWriter{session: s, now: now}
-	// On stage and on a narrow link, audio must not wait behind video, and no byte is spare for padding.
-	if s.Policy.IsUrgent || s.IsNarrow() {
+	// On stage and on a narrow or overfilled link, audio must not follow video, and no byte is spare for padding.
+	if s.Policy.IsUrgent || s.IsNarrow() || s.Path.IsDroppingTails() {
 		w.writeChunks(link.MaxDatagramSize)
 		w.writeShards()
 	} else {
@@ -128,7 +128,8 @@ func (s *Session) newScheduler(now timeline.Instant) scheduler {
 
 func (c *scheduler) selectAnnotations(annotations Annotations) {
 	s, now := c.session, c.now
-	chunks := append(s.host.scratch[:0], annotations.Heartbeat...)
+	chunks := s.host.scratch[:0]
+	chunks = append(chunks, annotations.Heartbeat...)
 	// An acknowledgement that is owed leaves early with any other data.
 	dueAt := s.acknowledger.dueAt
 	hasAck := dueAt != 0 && (now >= dueAt || c.datagramCount > 0 || s.pingSize > 0)
@@ -139,7 +140,8 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 	state := wire.ParentState{IsDraining: s.host.State.IsDraining || annotations.IsDraining, IsOverloaded: s.host.State.IsOverloaded}
 	if (hasAck || annotations.Heartbeat != nil && state != wire.ParentState{}) && annotations.Clock != nil && annotations.Clock.IsSet() {
 		chunks = wire.AppendReport(chunks, wire.Report{
-			ClockOffset: annotations.Clock.GetOffset(now), CapacityKbps: uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps), ParentState: state,
+			ClockOffset: annotations.Clock.GetOffset(now), ParentState: state,
+			CapacityKbps: uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
 		})
 	}
 	if len(chunks) > 0 {

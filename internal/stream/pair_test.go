@@ -102,6 +102,12 @@ func makePayload(sequence uint32, size int) []byte {
 
 func (p *pair) queueVideo(sequence uint32, size int) {
 	frame := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Sequence: sequence, Payload: makePayload(sequence, size)}
-	block := NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, BlockContent{Tracks: wire.GetVideoBit(0, 0), References: wire.GetVideoBit(0, 0)})
+	track := wire.GetVideoBit(0, 0)
+	block := NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, BlockContent{Tracks: track, References: track})
 	p.sender.session.QueueBlock(p.sender.getNow(), block, 0, p.sender.getNow().Add(p.sender.session.Policy.Delay))
+}
+
+func (p *pair) queueTeacherAudio(sequence uint32) {
+	chunk := wire.AppendFrame(nil, &wire.Frame{Sequence: sequence, Payload: makePayload(sequence, 80)})
+	p.sender.session.QueueChunk(LaneTeacherAudio, chunk, p.sender.getNow())
 }

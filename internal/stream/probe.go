@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// NarrowCapacity is the rate below which a few full datagrams delay audio by a round of repair.
-	NarrowCapacity = 250 * congestion.Kbps
+	// MinVideoCapacity is the rate below which a few full datagrams delay audio by a round of repair.
+	MinVideoCapacity = 250 * congestion.Kbps
 	// A probe is what the path is thought to carry in probeDuration.
 	probeDuration = 60 * time.Millisecond
 	probeInterval = 700 * time.Millisecond
@@ -22,7 +22,7 @@ const (
 	maxStartProbeCount = 5
 	// Until a probe has arrived, a viewer's path is paced at startCapacity. Probes after the first have
 	// repeatedProbeSize bytes, because a full queue may be what lost the first.
-	startCapacity     = 210 * congestion.Kbps
+	startCapacity     = 200 * congestion.Kbps
 	repeatedProbeSize = 400
 	pairInterval      = 200 * time.Millisecond
 )
@@ -33,9 +33,11 @@ func (s *Session) QueuePing(size int) { s.pingSize = max(s.pingSize, size, 1) }
 // ProbeCapacity queues a batch of padding if one is due. A path without video has no other batches that
 // could reveal its capacity.
 func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
-	if isQueued = now >= s.probeAt && s.Path.GetQueueDelay(now) == 0; isQueued {
+	isQueued = now >= s.probeAt && s.Path.GetQueueDelay(now) == 0
+	if isQueued {
 		s.QueuePing(int(float64(s.Path.GetCapacity()) * probeDuration.Seconds()))
-		if s.probeAt = now.Add(probeInterval); s.Policy.IsUrgent && s.audioRate.rate == 0 {
+		s.probeAt = now.Add(probeInterval)
+		if s.Policy.IsUrgent && s.audioRate.rate == 0 {
 			s.probeAt = now.Add(idleProbeInterval)
 		}
 	}
@@ -46,11 +48,13 @@ func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
 // for video. A connection that overfilled the queue from its start would never see the empty path.
 func (s *Session) ProbeNewPath(now timeline.Instant) (isUnknown bool) {
 	if !s.isPathUnknown() {
+		// The path stays known even if the estimator later discards its evidence.
+		s.startProbeCount = maxStartProbeCount + 1
 		return false
 	}
 	if now >= s.probeAt {
 		if s.startProbeCount == 0 {
-			s.Path.AssumeCapacity(startCapacity)
+			s.Path.SetInitialCapacity(startCapacity)
 			s.QueuePing(wire.MaxChunkSize)
 		}
 		s.QueuePing(repeatedProbeSize)
@@ -103,6 +107,6 @@ func (w *batchWriter) writePing() {
 func (s *Session) isMeasuringPath() bool { return s.startProbeCount > 0 && s.isPathUnknown() }
 
 func (s *Session) isPathUnknown() bool {
-	isAbove, isBelow := s.Path.CompareCapacity(NarrowCapacity)
+	isAbove, isBelow := s.Path.CompareCapacity(MinVideoCapacity)
 	return !isAbove && !isBelow && s.startProbeCount <= maxStartProbeCount
 }

@@ -92,10 +92,11 @@ func (r *repairRule) needsCopy(lane Lane, item *item) bool {
 	if elapsed < r.minSpacing {
 		return false
 	}
-	owedCount := time.Duration(math.Ceil(r.missRates[lane]/r.logLossRate - float64(item.independentCount)))
+	owedCount := math.Ceil(r.missRates[lane]/r.logLossRate - float64(item.independentCount))
 	// The next flush is a tick away, so each time is rounded to the nearest flush.
 	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
-	return owedCount > 0 && slack <= owedCount*max(r.correlationTime, r.tick) && (elapsed+r.tick/2)*owedCount >= elapsed+slack
+	canWait := float64(slack) > owedCount*float64(max(r.correlationTime, r.tick))
+	return owedCount > 0 && !canWait && float64(elapsed+r.tick/2)*owedCount >= float64(elapsed+slack)
 }
 
 // getCopyWeight returns the share of an independent copy that a copy of item sent now amounts to.

@@ -14,7 +14,8 @@ func TestCopiesOfAnEventNearItsDeadlineAreBounded(t *testing.T) {
 	p := newPair(netem.Params{Outage: true}, audience, 1)
 	session := &p.sender.session
 	session.AssumeLoss(0.3)
-	session.QueueChunk(LaneEvents, wire.AppendBody(nil, wire.ChunkEvent, make([]byte, 100)), p.sender.getNow().Add(-audienceDelay+300*time.Millisecond))
+	origin := p.sender.getNow().Add(-audienceDelay + 300*time.Millisecond)
+	session.QueueChunk(LaneEvents, wire.AppendBody(nil, wire.ChunkEvent, make([]byte, 100)), origin)
 	p.runFor(400*time.Millisecond, func() {})
 	if count := session.host.Stats.RepairedChunks; count < 3 || count > 8 {
 		t.Errorf("%d copies in 20 flushes, expected 3 to 8", count)
@@ -48,7 +49,7 @@ func TestAbsentPeerGetsEachFrameOnce(t *testing.T) {
 	p.runFor(MaxAudioAge+RepairInterval, queueAudio)
 	countBefore := session.host.Stats.RepairedChunks
 	if p.runFor(2*time.Second, queueAudio); countBefore == 0 || session.host.Stats.RepairedChunks != countBefore {
-		t.Errorf("%d repairs in the first second of silence and %d in all, expected no later one", countBefore, session.host.Stats.RepairedChunks)
+		t.Errorf("%d repairs in the first second and %d in all, expected no later one", countBefore, session.host.Stats.RepairedChunks)
 	}
 }
 
@@ -64,7 +65,7 @@ func runAudio(params netem.Params, policy Policy, seed uint64, duration time.Dur
 		}
 	}
 	p.runFor(duration, func() {
-		session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{Sequence: sequence, Payload: makePayload(0, 80)}), p.sender.getNow())
+		p.queueTeacherAudio(sequence)
 		sequence++
 	})
 	p.runFor(time.Second, nil)
@@ -80,10 +81,10 @@ func TestCopiesFollowTheDeadlineTheLossAndTheBursts(t *testing.T) {
 		maxMissShare, maxCopyCount float64
 	}{
 		"clean audience":       {netem.Params{Delay: delay, LossRate: 0.005}, audience, 0, 1.05},
-		"independent audience": {netem.Params{Delay: delay, LossRate: 0.4}, audience, 0.0002, 2.5},
-		"bursty audience":      {netem.Params{Delay: delay, BurstLossRate: 0.3}, audience, 0.001, 4},
+		"independent audience": {netem.Params{Delay: delay, LossRate: 0.4}, audience, 0.0002, 2.1},
+		"bursty audience":      {netem.Params{Delay: delay, BurstLossRate: 0.3}, audience, 0.001, 3},
 		"clean stage":          {netem.Params{Delay: delay, LossRate: 0.005}, stage, 0, 3},
-		"independent stage":    {netem.Params{Delay: delay, LossRate: 0.3}, stage, 0.001, 8},
+		"independent stage":    {netem.Params{Delay: delay, LossRate: 0.3}, stage, 0.001, 7},
 	} {
 		missShare, copyCount := runAudio(test.params, test.policy, 1, 4*time.Minute)
 		if missShare > test.maxMissShare || copyCount > test.maxCopyCount {

@@ -15,16 +15,16 @@ import (
 // priority. Video and bulk data stop at its end. The others may overdraw it by these times, which the next flushes
 // lack, so that a large chunk of low priority never blocks them. The teacher's new audio and messages have no limit.
 const (
-	copyAllowance       = 20 * time.Millisecond
-	stageAudioAllowance = 40 * time.Millisecond
-	reservedAllowance   = 60 * time.Millisecond
+	copyAllowance       = 10 * time.Millisecond
+	stageAudioAllowance = 25 * time.Millisecond
+	reservedAllowance   = 35 * time.Millisecond
 	noLimit             = time.Duration(-1)
 )
 
 // Parts of the path that are reserved ahead of the speakers. The speakers have the rest before any more is taken.
 const (
-	teacherCopyShare = 1.0 / 4
-	eventShare       = 0.6
+	teacherCopyShare, expiringCopyShare = 0.25, 0.7
+	eventShare                          = 0.6
 	// bulkShare is reserved ahead of video, and crowdedBulkShare applies while audio fills the path.
 	bulkShare, crowdedBulkShare = 1.0 / 3, 1.0 / 20
 	// reservationWindow is how long an unused reservation lasts.
@@ -109,13 +109,13 @@ func (c *scheduler) selectBatch() {
 	}
 	c.selectMissing(LaneCatchUp, 0)
 	share := congestion.Rate(bulkShare)
-	if s.lanes[LaneBulk].items.Len() > 0 && !c.hasBudget(copyAllowance) {
+	if s.lanes[LaneBulk].items.Len() > 0 && !c.hasBudget(stageAudioAllowance) {
 		share = crowdedBulkShare
 	}
 	c.selectReserved(LaneBulk, &s.bulkReservation, share)
 	c.selectShards()
 	c.selectMissing(LaneBulk, 0)
-	s.Path.IsLimiting = s.Path.IsLimiting || s.lanes[LaneStageAudio].findMissing() || s.lanes[LaneEvents].findMissing() || c.findMissing(LaneCatchUp)
+	s.Path.IsLimiting = s.Path.IsLimiting || c.findMissing(LaneStageAudio) || c.findMissing(LaneEvents) || c.findMissing(LaneCatchUp)
 }
 
 // admitReservedCopy admits the copies that precede the speakers. Of the events, that is the second copy of
@@ -125,9 +125,11 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	case LaneTeacherAudio:
 		// The speakers may make the teacher late, but must not make it lose a frame. The longer the receiver's
 		// delay, the less time follows the deadline.
-		isExpiring := c.now.Sub(s.lanes[LaneTeacherAudio].items.At(candidate.index).origin) > MaxAudioAge-s.Policy.Delay*2/3
-		return !s.isPeerAbsent(c.now) &&
-			(c.takeReserved(&s.teacherReservation, teacherCopyShare, size) || isExpiring && c.hasBudget(reservedAllowance))
+		share := congestion.Rate(teacherCopyShare)
+		if c.now.Sub(s.lanes[LaneTeacherAudio].items.At(candidate.index).origin) > MaxAudioAge-s.Policy.Delay*2/3 {
+			share = expiringCopyShare
+		}
+		return !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, share, size)
 	case LaneEvents:
 		items := &s.lanes[LaneEvents].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&

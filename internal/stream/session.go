@@ -11,9 +11,6 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// WideUplink is congestion.WideCapacity.
-const WideUplink = congestion.WideCapacity
-
 // Policy describes the receiver of a session's media.
 type Policy struct {
 	// Delay is the receiver's playout delay. Repairs aim to arrive within it.
@@ -154,7 +151,8 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 	case chunk.Kind == wire.ChunkShard:
 		return s.handleBlock(now, s.assembler.addShard(&chunk.Shard), handler)
 	case chunk.Kind == wire.ChunkPageFragment:
-		if chunk.Body = s.pages.addFragment(&chunk.Fragment); chunk.Body != nil {
+		chunk.Body = s.pages.addFragment(&chunk.Fragment)
+		if chunk.Body != nil {
 			handler.HandleChunk(now, chunk)
 		}
 	default:

@@ -19,7 +19,9 @@ const audienceDelay = 900 * time.Millisecond
 var (
 	audience  = Policy{Delay: audienceDelay}
 	cleanLink = netem.Params{Delay: 20 * time.Millisecond}
-	badLink   = netem.Params{Delay: 30 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.4, ReorderRate: 0.05, DuplicateRate: 0.02}
+	badLink   = netem.Params{
+		Delay: 30 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.4, ReorderRate: 0.05, DuplicateRate: 0.02,
+	}
 )
 
 // setFirstIndex starts an empty ring.Queue at index, which would otherwise take billions of pushes.
@@ -48,7 +50,8 @@ func checkDelivery(t *testing.T, p *pair) {
 			if isCounted {
 				audio[frame.Sequence] = true
 			}
-		case !frame.IsAudio() && bytes.Equal(frame.Payload, makePayload(frame.Sequence, getVideoSize(frame.Sequence))) && !video[frame.Sequence]:
+		case !frame.IsAudio() && !video[frame.Sequence] &&
+			bytes.Equal(frame.Payload, makePayload(frame.Sequence, getVideoSize(frame.Sequence))):
 			if isCounted {
 				video[frame.Sequence] = true
 			}
@@ -58,8 +61,9 @@ func checkDelivery(t *testing.T, p *pair) {
 	}
 	sequence, session := uint32(0), &p.sender.session
 	p.runFor(frameCount*wire.AudioFrameDuration, func() {
-		session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{Sequence: sequence, Payload: makePayload(sequence, 80)}), p.sender.getNow())
-		session.QueueChunk(LaneEvents, wire.AppendBody(nil, wire.ChunkEvent, binary.BigEndian.AppendUint32(nil, sequence)), p.sender.getNow())
+		p.queueTeacherAudio(sequence)
+		event := wire.AppendBody(nil, wire.ChunkEvent, binary.BigEndian.AppendUint32(nil, sequence))
+		session.QueueChunk(LaneEvents, event, p.sender.getNow())
 		if sequence%2 == 0 {
 			p.queueVideo(sequence, getVideoSize(sequence))
 		}
@@ -71,7 +75,8 @@ func checkDelivery(t *testing.T, p *pair) {
 		t.Errorf("%d of %d messages arrived; on time: %d of %d audio and %d of %d video frames",
 			len(messages), frameCount, len(audio), countedCount, len(video), countedCount/2)
 	}
-	if session.GetLaneLength(LaneEvents)+session.GetLaneLength(LaneTeacherAudio) != 0 || p.receiver.session.host.Stats.MalformedDatagrams+session.host.Stats.MalformedDatagrams != 0 {
+	if session.GetLaneLength(LaneEvents)+session.GetLaneLength(LaneTeacherAudio) != 0 ||
+		p.receiver.session.host.Stats.MalformedDatagrams+session.host.Stats.MalformedDatagrams != 0 {
 		t.Errorf("a lane is not empty or a datagram was malformed: %+v", session.host.Stats)
 	}
 }
@@ -138,9 +143,11 @@ func TestPeerThatNeverAcknowledgesCostsBoundedState(t *testing.T) {
 		p.queueVideo(0, 100)
 	})
 	if session.sent.Len() > maxSentCount || session.blocks.Len() > maxBlockCount || session.GetLaneLength(LaneEvents) > maxLaneLength {
-		t.Errorf("the session holds %d packets, %d blocks and %d messages", session.sent.Len(), session.blocks.Len(), session.GetLaneLength(LaneEvents))
+		t.Errorf("the session holds %d packets, %d blocks and %d messages",
+			session.sent.Len(), session.blocks.Len(), session.GetLaneLength(LaneEvents))
 	}
-	if stats := session.host.Stats; stats.OverflowedChunks == 0 || stats.ExpiredAudioFrames == 0 || stats.ExpiredBlocks == 0 || session.TakeLostVideo() == 0 {
+	stats := session.host.Stats
+	if stats.OverflowedChunks == 0 || stats.ExpiredAudioFrames == 0 || stats.ExpiredBlocks == 0 || session.TakeLostVideo() == 0 {
 		t.Errorf("a drop was not reported: %+v", stats)
 	}
 }
@@ -157,14 +164,17 @@ func TestPeerOffsetIsMeasured(t *testing.T) {
 // FuzzReceive injects datagrams, separated by "\xff\xff", into both ends of a session in full flow.
 func FuzzReceive(f *testing.F) {
 	separator := []byte{0xff, 0xff}
-	f.Add(wire.AppendAck(nil, &wire.Ack{Largest: 9, SentAt: 1 << 50, Bitmap: []byte{0x55, 3}, Arrivals: []wire.Arrival{{Distance: 0}, {Distance: 2, Age: time.Hour}}}))
+	f.Add(wire.AppendAck(nil, &wire.Ack{
+		Largest: 9, SentAt: 1 << 50, Bitmap: []byte{0x55, 3}, Arrivals: []wire.Arrival{{Distance: 0}, {Distance: 2, Age: time.Hour}},
+	}))
 	f.Add(bytes.Join([][]byte{
 		wire.AppendShard(nil, wire.Shard{Block: 900, Index: 200, SourceCount: 2, Data: []byte{1, 2}}),
 		wire.AppendShard(nil, wire.Shard{Block: 900, Index: 201, SourceCount: 2, Data: []byte{3, 4}}),
 		wire.AppendPageFragment(nil, &wire.PageFragment{Transfer: 2, TotalSize: 1001, Index: 1, Data: []byte{5}}),
 	}, separator))
 	f.Fuzz(func(_ *testing.T, input []byte) {
-		p := newPair(netem.Params{Delay: 10 * time.Millisecond, LossRate: 0.2}, Policy{Delay: audienceDelay, IsUrgent: len(input)%2 == 0}, 1)
+		policy := Policy{Delay: audienceDelay, IsUrgent: len(input)%2 == 0}
+		p := newPair(netem.Params{Delay: 10 * time.Millisecond, LossRate: 0.2}, policy, 1)
 		produce := func() {
 			p.queueVideo(0, 1500)
 			p.sender.session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow())

@@ -60,7 +60,8 @@ func (m *DelayMeter) AddRoundTrip(now timeline.Instant, forward, backward, queue
 	minimum := m.GetMinRoundTripTime()
 	sample := max(forward+backward-queueDelay, minimum)
 	// A peer that is sent little has few samples, and its first ones wait behind the joining burst.
-	if m.sampleCount = min(m.sampleCount+1, 8); m.sampleCount < 8 {
+	m.sampleCount = min(m.sampleCount+1, 8)
+	if m.sampleCount < 8 {
 		m.smoothed, m.variation = minimum, minimum/8
 		return hasStepped
 	}

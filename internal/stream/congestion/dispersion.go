@@ -20,6 +20,10 @@ const (
 	// slowRunLength consecutive gaps of slowGapRatio times the mean show a lower cap, and replace the mean.
 	slowGapRatio  = 2
 	slowRunLength = 4
+	// One reordered packet spoils a pair, so fewer than trustedPairCount refute no proved rate.
+	trustedPairCount = 4
+	// A mean older than dispersionLifetime stops no growth: a rate that is too low forms no pairs.
+	dispersionLifetime = time.Second
 )
 
 // dispersionMeter measures the bottleneck from the spacing at which neighbours in a batch arrive.
@@ -32,6 +36,9 @@ type dispersionMeter struct {
 	// mean decays, and slowRun holds the newest slowCount pairs, which were all slow.
 	mean, slowRun pairSum
 	slowCount     uint8
+	// pairCount counts the pairs in mean up to trustedPairCount. The last arrived at pairedAt.
+	pairCount uint8
+	pairedAt  timeline.Instant
 }
 
 // pairSum totals the sizes of pairs' second packets, and the gaps before them.
@@ -50,22 +57,25 @@ func (m *dispersionMeter) addPacket(packet *SendRecord, arrivedAt timeline.Insta
 	isPair = packet.SentAt == m.sentAt && packet.totalSize-size == m.totalSize && size >= minPairSize && arrivedAt >= m.arrivedAt
 	if isPair {
 		m.addPair(size, min(arrivedAt.Sub(m.arrivedAt), time.Second))
+		m.pairCount, m.pairedAt = min(m.pairCount+1, trustedPairCount), arrivedAt
 	}
 	m.sentAt, m.arrivedAt, m.totalSize = packet.SentAt, arrivedAt, packet.totalSize
 	return isPair
 }
 
 func (m *dispersionMeter) addPair(size uint32, gap time.Duration) {
-	if !m.hasSample() {
+	if m.pairCount < trustedPairCount {
 		m.mean.addPair(size, gap)
 		return
 	}
 	expected := m.mean.getRate().GetTransmissionTime(int(size))
 	if gap < slowGapRatio*expected {
 		m.slowRun, m.slowCount = pairSum{}, 0
-	} else if m.slowRun.addPair(size, gap); m.slowCount < slowRunLength-1 {
-		m.slowCount++
 	} else {
+		m.slowRun.addPair(size, gap)
+		m.slowCount++
+	}
+	if m.slowCount == slowRunLength {
 		m.mean, m.slowRun, m.slowCount = m.slowRun, pairSum{}, 0
 		return
 	}
@@ -74,7 +84,11 @@ func (m *dispersionMeter) addPair(size uint32, gap time.Duration) {
 	m.mean.addPair(size, min(gap, maxGapRatio*expected+timingGuard))
 }
 
-func (m *dispersionMeter) forget() { m.mean, m.slowRun, m.slowCount = pairSum{}, pairSum{}, 0 }
+func (m *dispersionMeter) forget() {
+	m.mean, m.slowRun, m.slowCount, m.pairCount = pairSum{}, pairSum{}, 0, 0
+}
+
+func (m *dispersionMeter) isStale() bool { return m.arrivedAt.Sub(m.pairedAt) > dispersionLifetime }
 
 func (m *dispersionMeter) hasSample() bool { return m.mean.size > 0 }
 

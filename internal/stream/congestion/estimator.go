@@ -95,16 +95,19 @@ func (e *Estimator) GetLinkCapacity(now timeline.Instant) Rate {
 	if e.competition.isEstablished(now) {
 		return e.capacity
 	}
-	return max(e.capacity, min(e.dispersion.limitRate(e.peak)*safeShare, e.overflow.policer.getRate(now)))
+	return max(e.capacity, min(e.getConfirmedPeak()*safeShare, e.overflow.policer.getRate(now)))
 }
 
 func (e *Estimator) updateCapacity(now timeline.Instant) {
-	congested := min(e.overload.bound.getRate(now), e.overflow.policer.getRate(now), e.competition.getRate(now, e.dispersion.limitRate(e.peak)))
-	e.capacity = max(min(e.peak, congested), minCapacity)
+	congested := min(e.overload.bound.getRate(now), e.overflow.policer.getRate(now))
+	e.capacity = max(min(e.peak, congested, e.competition.getRate(now, e.getConfirmedPeak())), minCapacity)
 }
 
 // SetProvisioned gives the path the highest capacity.
 func (e *Estimator) SetProvisioned() { e.capacity, e.peak = maxCapacity, maxCapacity }
+
+// SetInitialCapacity replaces the guess with which an unknown path starts.
+func (e *Estimator) SetInitialCapacity(capacity Rate) { e.capacity, e.peak = capacity, capacity }
 
 // AssumeCapacity starts from the capacity that another connection over the same link has measured.
 func (e *Estimator) AssumeCapacity(capacity Rate) {
@@ -177,11 +180,20 @@ func (e *Estimator) measureQueueDelay(now timeline.Instant, packet *SendRecord, 
 	return delay - e.base.getMinimum()
 }
 
+// getConfirmedPeak returns the peak, or the lower rate that the spacing of arrivals shows.
+func (e *Estimator) getConfirmedPeak() Rate {
+	if e.dispersion.pairCount < trustedPairCount {
+		return max(e.dispersion.limitRate(e.peak), min(e.provedPeak, e.peak))
+	}
+	return e.dispersion.limitRate(e.peak)
+}
+
 // applyDispersion lowers a peak that the spacing of arrivals refutes.
 func (e *Estimator) applyDispersion(now timeline.Instant, packet *SendRecord, queueDelay time.Duration) {
-	limit, previous := e.dispersion.limitRate(e.peak), e.capacity
-	if limit >= e.peak*dispersionTolerance {
-		e.peak -= (e.peak - limit) / 64
+	limit, previous := e.getConfirmedPeak(), e.capacity
+	if limit >= e.peak*dispersionTolerance && limit <= e.provedPeak {
+		// The peak is a maximum of noisy samples.
+		e.peak -= (e.peak - limit) / maxPairCount
 		return
 	}
 	e.peak, e.provedPeak = limit, min(e.provedPeak, limit)

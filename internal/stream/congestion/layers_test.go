@@ -45,7 +45,8 @@ func TestViewerChoiceDoesNotOscillateUnderASlightlyNoisyBudget(t *testing.T) {
 	for rate := 50 * Kbps; rate < 2000*Kbps; rate += 5 * Kbps {
 		var choice, settled Choice
 		for step := range 20 {
-			choice = ChooseViewerVideo(Budget{Rate: rate * (1 + Rate(step%2)*0.03)}, &referenceRates, wire.GetVideoSet(wire.LayerCount, false), choice)
+			budget := Budget{Rate: rate * (1 + Rate(step%2)*0.03)}
+			choice = ChooseViewerVideo(budget, &referenceRates, wire.GetVideoSet(wire.LayerCount, false), choice)
 			if step > 10 && choice != settled {
 				t.Fatalf("%.0f kbit/s: the choice alternates between %+v and %+v", rate/Kbps, choice, settled)
 			}

@@ -51,7 +51,8 @@ func (m *LossMeter) AddSample(now timeline.Instant, isLost bool) {
 	if isLost {
 		sample = 1
 	}
-	if m.periodCount++; now >= m.periodEnd {
+	m.periodCount++
+	if now >= m.periodEnd {
 		m.packetRate, m.periodCount, m.periodEnd = m.periodCount, 0, now.Add(time.Second)
 	}
 	m.sampleCount = min(m.sampleCount+1, max(slowLossWindow, slowLossSeconds*m.packetRate)-priorSampleCount)

@@ -112,6 +112,11 @@ func (d *overflowDetector) recordOutcome(packet *SendRecord, isLost bool) bool {
 	return true
 }
 
+// IsDroppingTails reports whether the last packets of a batch are likely to be lost first.
+func (e *Estimator) IsDroppingTails() bool {
+	return e.overflow.policerDuration > 0 || e.overflow.tailScore >= tailLossThreshold/4 || e.overload.isOverloaded
+}
+
 func (d *overflowDetector) checkpointLoss(now timeline.Instant, loss *LossMeter) {
 	if now >= d.lossCheckpointAt {
 		d.earlierLosses, d.lossCheckpointAt = [2]LossMeter{d.earlierLosses[1], *loss}, now.Add(lossCheckpointInterval)
@@ -125,7 +130,7 @@ func (e *Estimator) handleOverflow(now timeline.Instant, packet *SendRecord) {
 	e.Loss, d.earlierLosses[1], d.detectedAt = d.earlierLosses[0], d.earlierLosses[0], now
 	passedSize := max(e.getPassedSize(run.sentSize, run.deliveredSize), minPassedShare*float64(run.sentSize))
 	rate := getRate(passedSize, packet.SentAt.Sub(run.start)) * overflowShare
-	e.peak = e.dispersion.limitRate(e.peak)
+	e.peak = e.getConfirmedPeak()
 	if run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter {
 		if now.Sub(d.policer.until) > maxPolicerDuration {
 			d.policerDuration = 0

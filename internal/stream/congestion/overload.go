@@ -95,11 +95,12 @@ func (e *Estimator) handleOverload(now timeline.Instant, sentSize uint32, predic
 		// These packets were sent under the previous bound.
 		limit *= safeShare
 	}
-	e.peak = e.dispersion.limitRate(e.peak)
+	e.peak = e.getConfirmedPeak()
 	if passedRate >= collapseShare*getRate(float64(sentSize), max(predictedDuration, timingGuard)) {
 		passedRate = max(passedRate, e.peak*transientShare)
 	} else if passedRate < e.peak*staleShare {
 		e.dispersion.forget()
+		e.provedPeak = 0
 	}
 	d.setBound(now, min(passedRate, limit))
 	e.competition.overloadCount++

@@ -59,7 +59,11 @@ func (e *Estimator) raisePeak(now timeline.Instant, packet *SendRecord, arrivedA
 
 // growPeak follows a window without any queue. Under a backlog no batch may be large enough to prove more.
 func (e *Estimator) growPeak() {
-	if e.IsLimiting {
-		e.peak = max(e.peak, min(e.dispersion.limitRate(maxCapacity)*safeShare, e.capacity*maxGrowth))
+	if !e.IsLimiting {
+		return
 	}
+	if e.dispersion.isStale() {
+		e.dispersion.forget()
+	}
+	e.peak = max(e.peak, min(e.dispersion.limitRate(maxCapacity)*safeShare, e.capacity*maxGrowth))
 }
