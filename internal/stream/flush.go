@@ -66,8 +66,17 @@ func (s *Session) GetDeadline() timeline.Instant {
 	}
 	if pendingCount > 0 {
 		deadline = min(deadline, s.resumeAt)
+		if s.isPacedByAudio() {
+			deadline = s.resumeAt
+		}
 	}
 	return deadline
+}
+
+// isPacedByAudio reports whether each audio frame of a publisher carries the copies and the acknowledgement that are
+// due, because a narrow uplink has no room for further headers.
+func (s *Session) isPacedByAudio() bool {
+	return s.Policy.IsPublisher && s.GetTick() == wire.AudioFrameDuration
 }
 
 // GetVideoBudget returns the part of the path's capacity that audio and messages leave.
@@ -91,6 +100,9 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.host.startBatch()
 	c := s.newScheduler(now)
 	s.flushedAt, s.resumeAt = now, now.Add(min(c.tick, RepairInterval))
+	if s.isPacedByAudio() {
+		s.resumeAt = s.resumeAt.Add(tickTolerance)
+	}
 	c.selectBatch()
 	c.selectAnnotations(annotations)
 
@@ -113,8 +125,7 @@ func (s *Session) newScheduler(now timeline.Instant) scheduler {
 	if isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned && !s.Policy.HasLazyAcks || s.pingSize > 0 {
 		s.requestPromptAcks(now)
 	}
-	// A narrow, lossy link has no throughput to give up.
-	s.Path.AvoidsQueue = s.Policy.IsUrgent && (!isLossy || !s.IsNarrow())
+	s.Path.AvoidsQueue = s.Policy.IsUrgent
 	tick, budget := RepairInterval, untickedBudget
 	if period := s.GetTick(); period > 0 {
 		tick, budget = period, period-period/8

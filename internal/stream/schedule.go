@@ -115,7 +115,7 @@ func (c *scheduler) selectBatch() {
 	c.selectReserved(LaneBulk, &s.bulkReservation, share)
 	c.selectShards()
 	c.selectMissing(LaneBulk, 0)
-	s.Path.IsLimiting = s.Path.IsLimiting || c.findMissing(LaneStageAudio) || c.findMissing(LaneEvents) || c.findMissing(LaneCatchUp)
+	s.Path.IsLimitingChunks = c.findMissing(LaneStageAudio) || c.findMissing(LaneEvents) || c.findMissing(LaneCatchUp)
 }
 
 // admitReservedCopy admits the copies that precede the speakers. Of the events, that is the second copy of

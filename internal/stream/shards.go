@@ -33,11 +33,13 @@ type selectedShard struct {
 }
 
 // selectShards serves blocks by priority, then by deadline: first with the shards that they are known to need, then
-// with those that they may need. The highest priority gets both before any other gets either.
+// with those that they may need. The highest priority gets both before any other gets either, except at a
+// publisher, whose repeats would take the whole uplink.
 func (c *scheduler) selectShards() {
 	s := c.session
-	isFull := c.isLossy && (!c.selectShardPass(false, 1) || !c.selectShardPass(true, 1)) || !c.selectShardPass(false, PriorityCount)
-	s.Path.IsLimiting = isFull
+	isFull := c.isLossy && !s.Policy.IsPublisher && (!c.selectShardPass(false, 1) || !c.selectShardPass(true, 1)) ||
+		!c.selectShardPass(false, PriorityCount)
+	s.Path.IsLimitingVideo = isFull
 	isFull = isFull || c.isRepairing && !c.selectShardPass(true, PriorityCount)
 	if isFull && s.GetTick() == 0 {
 		drainDelay := s.Path.GetQueueDelay(c.now) + s.Path.GetPacingRate().GetTransmissionTime(c.size)

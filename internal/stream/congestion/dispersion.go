@@ -22,7 +22,7 @@ const (
 	slowRunLength = 4
 	// One reordered packet spoils a pair, so fewer than trustedPairCount refute no proved rate.
 	trustedPairCount = 4
-	// A mean older than dispersionLifetime stops no growth: a rate that is too low forms no pairs.
+	// A mean older than dispersionLifetime does not hold back audio or events: a rate that is too low forms no pairs.
 	dispersionLifetime = time.Second
 )
 

@@ -56,8 +56,8 @@ type Estimator struct {
 	Loss LossMeter
 	// AvoidsQueue gives up some throughput so that the real queue stays empty.
 	AvoidsQueue bool
-	// IsLimiting is set while data that is known to be needed waits for the estimate.
-	IsLimiting bool
+	// IsLimitingVideo and IsLimitingChunks are set while data that is known to be needed waits for the estimate.
+	IsLimitingVideo, IsLimitingChunks bool
 
 	// capacity is written only by updateCapacity.
 	capacity Rate

@@ -59,11 +59,10 @@ func (e *Estimator) raisePeak(now timeline.Instant, packet *SendRecord, arrivedA
 
 // growPeak follows a window without any queue. Under a backlog no batch may be large enough to prove more.
 func (e *Estimator) growPeak() {
-	if !e.IsLimiting {
-		return
-	}
-	if e.dispersion.isStale() {
+	if e.IsLimitingChunks && e.dispersion.isStale() {
 		e.dispersion.forget()
 	}
-	e.peak = max(e.peak, min(e.dispersion.limitRate(maxCapacity)*safeShare, e.capacity*maxGrowth))
+	if e.IsLimitingVideo || e.IsLimitingChunks {
+		e.peak = max(e.peak, min(e.dispersion.limitRate(maxCapacity)*safeShare, e.capacity*maxGrowth))
+	}
 }
