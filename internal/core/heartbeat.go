@@ -51,7 +51,8 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		return
 	}
 	summary := pathSummary{teacherCore: h.getTeacherCore(now), epoch: h.getEpoch(), hasQuorum: h.core.floor.ReachesQuorum(now, h.route)}
-	summary.reach, summary.livePeerCount = h.getReach(now), h.countPeers(now, inputTimeout)
+	summary.livePeerCount = h.countPeers(now, inputTimeout)
+	summary.reach = h.getReach(now, summary.livePeerCount)
 	h.hasSeenTeacher = h.hasSeenTeacher || summary.teacherCore != 0
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount,
@@ -92,9 +93,9 @@ func (h *hostedClass) getTeacherCore(now timeline.Instant) link.NodeID {
 }
 
 // getReach relies on a peer withholding its heartbeats from a core that it does not hear.
-func (h *hostedClass) getReach(now timeline.Instant) wire.Reach {
+func (h *hostedClass) getReach(now timeline.Instant, livePeerCount int) wire.Reach {
 	switch {
-	case h.countPeers(now, peerTimeout) > 0:
+	case livePeerCount > 0:
 		return wire.ReachCores
 	case h.channel.HasLiveNode(now):
 		return wire.ReachRelays

@@ -55,7 +55,9 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 		IsTeacher: r.isTeacher, MaxHopCount: wire.MaxHopCount, StandbyDelay: standbyDelay, MoveHoldTime: moveHoldTime,
 		SearchDelay: searchDelay, Seed: config.Identity.Session,
 	}
-	if !r.isTeacher {
+	if r.isTeacher {
+		policy.MoveHoldTime = teacherHoldTime
+	} else {
 		policy.TreeParentCount = 2
 	}
 	r.selector = selection.New(policy)

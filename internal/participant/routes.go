@@ -31,6 +31,8 @@ const (
 	standbyDelay                      = 1500 * time.Millisecond
 	// searchDelay outlasts a failover of the teacher, during which every parent of every viewer is late.
 	searchDelay = 600 * time.Millisecond
+	// teacherHoldTime is shorter, because no relay delays the cores' reports and the whole class's video waits.
+	teacherHoldTime = 200 * time.Millisecond
 
 	// hotStandbyCapacity leaves room for a second copy of every voice.
 	hotStandbyCapacity      = 1000 * congestion.Kbps
@@ -76,7 +78,7 @@ func (r *routes) getCoreSources() []*stream.Source { return r.coreSources }
 // getPrimaryCore returns the core that gets the published video, or nil.
 func (r *routes) getPrimaryCore() *stream.Source { return r.primaryCore }
 
-// getBackupCores returns the standby core, and any other that does not hear the primary one.
+// getBackupCores returns the standby core and, for the teacher, any other that does not hear the primary one.
 func (r *routes) getBackupCores() []*stream.Source { return r.backupCores }
 
 // isCutOffFromPrimary reports whether core lacks the teacher's stream from the primary core, so that
@@ -184,7 +186,7 @@ func (r *routes) findCores() {
 	primary := r.selector.FindBestInTier(selection.TierStage, nil)
 	r.primaryCore, r.standbyCore = stream.GetSource(primary), stream.GetSource(r.selector.FindBestInTier(selection.TierStage, primary))
 	for _, core := range r.coreSources {
-		if r.standbyCore != nil && core != r.primaryCore && (core == r.standbyCore || r.isCutOffFromPrimary(core)) {
+		if r.standbyCore != nil && core != r.primaryCore && (core == r.standbyCore || r.isTeacher && r.isCutOffFromPrimary(core)) {
 			r.backupCores = append(r.backupCores, core)
 		}
 	}

@@ -183,6 +183,15 @@ func (s *Selector) isSearchUrgent(now timeline.Instant) bool {
 	return s.failingSince != 0 && s.leadingSince == 0 && now.Sub(s.failingSince) > urgentSearchDelay
 }
 
+func (s *Selector) countHandshakes() (count int) {
+	for _, p := range s.parents {
+		if p.observed.IsAnswered && !p.IsPinned && s.updatedAt.Sub(p.answeredAt) < handshakeTimeout {
+			count++
+		}
+	}
+	return count
+}
+
 // isDialPending reports whether the next dial must wait for p's.
 func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
 	interval, o := dialInterval+s.scaleByLoss(dialIntervalPerLoss), &p.observed
@@ -195,7 +204,8 @@ func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
 		// The other nodes most likely have a queue too. A joiner goes on to its standby, which it needs anyway.
 		return len(s.parents) > 1 && !p.IsPinned && now.Sub(p.answeredAt) < handshakeTimeout
 	case s.isSearchUrgent(now):
-		return now.Sub(p.dialedAt) < interval/2
+		isUnanswered := !o.IsOpen && !o.IsAnswered
+		return now.Sub(p.dialedAt) < interval/2 || isUnanswered && now.Sub(p.dialedAt) < interval || s.countHandshakes() >= maxHandshakeCount
 	case o.IsOpen:
 		return s.state == StateSearching && o.HeartbeatAt == 0 && now.Sub(p.openedAt) < interval/2+o.RoundTripTime
 	default:

@@ -29,6 +29,8 @@ const (
 	dialIntervalPerLoss = 400 * time.Millisecond
 	// urgentSearchDelay leaves the time to dial nine candidates within 3 s of a failure.
 	urgentSearchDelay = 1100 * time.Millisecond
+	// maxHandshakeCount of them fit a phone's link at once.
+	maxHandshakeCount = 2
 	// dialTimeout ends an unanswered dial for a standby.
 	dialTimeout = 2500 * time.Millisecond
 	// handshakeTimeout bounds the wait for a node that answers a dial, because a browser does not report that it has stopped.
