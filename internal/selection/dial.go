@@ -204,8 +204,10 @@ func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
 		// The other nodes most likely have a queue too. A joiner goes on to its standby, which it needs anyway.
 		return len(s.parents) > 1 && !p.IsPinned && now.Sub(p.answeredAt) < handshakeTimeout
 	case s.isSearchUrgent(now):
-		isUnanswered := !o.IsOpen && !o.IsAnswered
-		return now.Sub(p.dialedAt) < interval/2 || isUnanswered && now.Sub(p.dialedAt) < interval || s.countHandshakes() >= maxHandshakeCount
+		if o.IsOpen || o.IsAnswered {
+			interval /= 2
+		}
+		return now.Sub(p.dialedAt) < interval || s.countHandshakes() >= maxHandshakeCount
 	case o.IsOpen:
 		return s.state == StateSearching && o.HeartbeatAt == 0 && now.Sub(p.openedAt) < interval/2+o.RoundTripTime
 	default:

@@ -89,7 +89,8 @@ type fakeNetwork struct {
 func newViewer(t *testing.T, relayCount int) *fakeNetwork {
 	n := newNetwork(t, Config{TreeParentCount: 2})
 	for index := range relayCount {
-		n.addNode(Candidate{Address: link.Address{Node: link.NodeID(index + 1)}, Domain: link.Domain(1 + index%2), Cost: uint8(min(index, 1) + index%2)})
+		address := link.Address{Node: link.NodeID(index + 1)}
+		n.addNode(Candidate{Address: address, Domain: link.Domain(1 + index%2), Cost: uint8(min(index, 1) + index%2)})
 	}
 	n.runFor(5 * time.Second)
 	n.expectPrimary(1)
@@ -106,7 +107,9 @@ func (n *fakeNetwork) addCores() {
 
 func newNetwork(t *testing.T, config Config) *fakeNetwork {
 	n := &fakeNetwork{t: t, now: timeline.Instant(0).Add(time.Minute), nodes: map[link.NodeID]*fakeNode{}}
-	n.policy = Conditions{MaxAge: 200 * time.Millisecond, LateAge: 200 * time.Millisecond, MoveDelay: 10 * time.Second, MaxMoveDelay: time.Minute}
+	n.policy = Conditions{
+		MaxAge: 200 * time.Millisecond, LateAge: 200 * time.Millisecond, MoveDelay: 10 * time.Second, MaxMoveDelay: time.Minute,
+	}
 	config.MaxHopCount, config.StandbyDelay, config.Seed = 2, time.Second, 1
 	config.MoveHoldTime, config.SearchDelay = 300*time.Millisecond, 600*time.Millisecond
 	config.Dial = func(c *Candidate) Connection {
@@ -123,7 +126,8 @@ func newNetwork(t *testing.T, config Config) *fakeNetwork {
 func (n *fakeNetwork) addNode(candidate Candidate) {
 	n.AddCandidate(candidate)
 	n.nodes[candidate.Address.Node] = &fakeNode{
-		network: n, handshakeDuration: 3 * roundTripTime, heartbeat: wire.Heartbeat{TeacherCore: 11, HasQuorum: true, Reach: wire.ReachCores},
+		network: n, handshakeDuration: 3 * roundTripTime,
+		heartbeat: wire.Heartbeat{TeacherCore: 11, HasQuorum: true, Reach: wire.ReachCores},
 	}
 }
 

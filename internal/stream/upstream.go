@@ -191,13 +191,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.HandleHead(&chunk.Head)
 		}
 	case wire.ChunkHeartbeat:
-		if source.demand.Active && !source.demand.IsBackup && chunk.Heartbeat.Time > u.heartbeatTime {
-			u.heartbeatTime = chunk.Heartbeat.Time
-			if source.demand.IsPrimary {
-				u.lossRate = source.Session.GetReceiveLoss().GetRate()
-			}
-			u.owner.HandleHeartbeat(now, source, &chunk.Heartbeat)
-		}
+		u.handleHeartbeat(now, source, &chunk.Heartbeat)
 	case wire.ChunkReport:
 		source.parentState, source.hasReport = chunk.Report.ParentState, true
 		u.followClock(now, source, chunk.Report.ClockOffset)
@@ -209,4 +203,16 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	if err != nil {
 		source.Session.CountMalformed()
 	}
+}
+
+// handleHeartbeat passes on the heartbeats of the parents that carry the media. The others' serve only the selection.
+func (u *Upstream) handleHeartbeat(now timeline.Instant, source *Source, heartbeat *wire.Heartbeat) {
+	if !source.demand.Active || source.demand.IsBackup || heartbeat.Time <= u.heartbeatTime {
+		return
+	}
+	u.heartbeatTime = heartbeat.Time
+	if source.demand.IsPrimary {
+		u.lossRate = source.Session.GetReceiveLoss().GetRate()
+	}
+	u.owner.HandleHeartbeat(now, source, heartbeat)
 }
