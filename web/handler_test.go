@@ -32,7 +32,8 @@ func TestHandlerSelectsAssetAndEncoding(t *testing.T) {
 	} {
 		response := requestAsset(t, h, test.target, http.Header{"Accept-Encoding": {test.accepted}})
 		header := response.Header()
-		if response.Body.String() != test.body || header.Get("Content-Encoding") != test.encoding || header.Get("Content-Type") != test.contentType {
+		if response.Body.String() != test.body || header.Get("Content-Encoding") != test.encoding ||
+			header.Get("Content-Type") != test.contentType {
 			t.Errorf("body = %q, header = %v, expected %+v", response.Body, header, test)
 		}
 		cached := http.Header{"Accept-Encoding": {test.accepted}, "If-None-Match": {header.Get("ETag")}}

@@ -36,7 +36,9 @@ func (c *tokenCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	token, err := signToken(cluster, auth.Claims{Class: c.Class, Role: c.Role, User: c.User, Name: c.Name, Expiry: time.Now().Add(c.Lifetime)})
+	token, err := signToken(cluster, auth.Claims{
+		Class: c.Class, Role: c.Role, User: c.User, Name: c.Name, Expiry: time.Now().Add(c.Lifetime),
+	})
 	if err != nil {
 		return err
 	}
@@ -60,7 +62,7 @@ type classCommand struct {
 
 	Attendance attendanceCommand   `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
 	Ended      endedClassesCommand `cmd:"" help:"List the ended classes, the newest first."`
-	Audit      auditCommand        `cmd:"" help:"Show who created, ended and deleted a class, and who removed, banned and unbanned students."`
+	Audit      auditCommand        `cmd:"" help:"Show who created, ended or deleted a class, and who excluded or readmitted students."`
 	Delete     deleteClassCommand  `cmd:"" help:"Delete the slides, board and attendance of an ended class."`
 }
 
@@ -70,7 +72,9 @@ func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*api.Client,
 		return nil, err
 	}
 	transport, err := cluster.NewGatewayTransport()
-	return &api.Client{GatewayURL: gateway.GetURL(), AdminToken: token, HTTPClient: &http.Client{Timeout: gatewayTimeout, Transport: transport}}, err
+	return &api.Client{
+		GatewayURL: gateway.GetURL(), AdminToken: token, HTTPClient: &http.Client{Timeout: gatewayTimeout, Transport: transport},
+	}, err
 }
 
 // callGateway runs call with an admin token against each gateway in turn, until one gives an answer.

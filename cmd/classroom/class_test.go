@@ -42,7 +42,9 @@ func joinClass(t *testing.T, cluster *localcluster.Cluster, region string, role 
 	return joinClassWithClient(t, cluster, region, role, user, nil)
 }
 
-func joinClassWithClient(t *testing.T, cluster *localcluster.Cluster, region string, role auth.Role, user client.UserID, httpClient *http.Client) *person {
+func joinClassWithClient(
+	t *testing.T, cluster *localcluster.Cluster, region string, role auth.Role, user client.UserID, httpClient *http.Client,
+) *person {
 	t.Helper()
 	return joinClassWithToken(t, cluster.GetGatewayURL(region), requireValue(cluster.IssueToken(className, role, user, "")), httpClient)
 }
@@ -170,7 +172,9 @@ func TestLesson(t *testing.T) {
 		student.waitForRecord(t, "plays video", func() bool { return student.videoCounts[teacherAuthor] > 10 })
 	}
 
-	stroke := client.BoardOperation{Kind: client.BoardDraw, StrokeID: 7, Color: 0x123456, Width: 3, Points: []client.Point{{X: 1, Y: 2}, {X: 300, Y: 400}}}
+	stroke := client.BoardOperation{
+		Kind: client.BoardDraw, StrokeID: 7, Color: 0x123456, Width: 3, Points: []client.Point{{X: 1, Y: 2}, {X: 300, Y: 400}},
+	}
 	_, err := viewer.UpdateBoard(ctx, stroke)
 	requireRefusal(t, err, client.RefusalForbidden)
 	requireRefusal(t, viewer.InviteStudent(ctx, "viewer"), client.RefusalForbidden)
@@ -215,7 +219,9 @@ func TestLesson(t *testing.T) {
 	})
 
 	requireSuccess(t, cluster.GetAdminClient().EndClass(ctx, className))
-	expected := []client.EventKind{client.EventBoard, client.EventInvite, client.EventGrant, client.EventMute, client.EventRelease, client.EventEnd}
+	expected := []client.EventKind{
+		client.EventBoard, client.EventInvite, client.EventGrant, client.EventMute, client.EventRelease, client.EventEnd,
+	}
 	for _, p := range []*person{teacher, speaker, viewer} {
 		requireSuccess(t, p.WaitForPhase(ctx, client.PhaseEnded))
 		p.waitForRecord(t, "applies the last event", func() bool { return p.state.Ended })
@@ -244,17 +250,22 @@ func TestClassSurvivesBadInputAndFloorOutage(t *testing.T) {
 
 	token := requireValue(cluster.IssueToken(className, auth.RoleStudent, "intruder", ""))
 	_, err := client.Join(ctx, cluster.GetGatewayURL(""), token[:len(token)-8]+"AAAAAAAA", client.Options{})
-	if refusal, isRefusal := errors.AsType[*client.GatewayError](err); !isRefusal || !strings.Contains(refusal.Message, "signature is invalid") {
+	if refusal, isRefusal := errors.AsType[*client.GatewayError](err); !isRefusal ||
+		!strings.Contains(refusal.Message, "signature is invalid") {
 		t.Errorf("Join with a modified token: error = %v, expected an invalid signature", err)
 	}
 
 	random := rand.NewChaCha8([32]byte{})
 	for _, node := range cluster.Config.Nodes {
 		sendRandomData(t, random, "tcp", node.ControlAddress.String(), 1)
-		waitUntil(t, node.Name+" rejects the connection", func() bool { return readMetric(t, &node, "classroom_mesh_rejected_connections_total") > 0 })
+		waitUntil(t, node.Name+" rejects the connection", func() bool {
+			return readMetric(t, &node, "classroom_mesh_rejected_connections_total") > 0
+		})
 		if node.MediaAddress.IsValid() {
 			sendRandomData(t, random, "udp", node.MediaAddress.String(), 256)
-			waitUntil(t, node.Name+" drops datagrams", func() bool { return readMetric(t, &node, `classroom_transport_drops_total{reason="malformed"}`) > 0 })
+			waitUntil(t, node.Name+" drops datagrams", func() bool {
+				return readMetric(t, &node, `classroom_transport_drops_total{reason="malformed"}`) > 0
+			})
 		}
 	}
 	viewer.waitForAudio(t, teacherAuthor)

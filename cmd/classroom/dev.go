@@ -101,7 +101,8 @@ func (c *devCommand) printLinks(cluster *localcluster.Cluster, teacherToken stri
 	linkPrefix := links.GatewayURL + "/#token="
 	links.TeacherURL = linkPrefix + teacherToken
 	for number := 1; number <= demoStudentCount; number++ {
-		token, err := cluster.IssueToken(demoClassName, auth.RoleStudent, class.UserID(fmt.Sprint("student-", number)), fmt.Sprint("Student ", number))
+		token, err := cluster.IssueToken(demoClassName, auth.RoleStudent, class.UserID(fmt.Sprint("student-", number)),
+			fmt.Sprint("Student ", number))
 		if err != nil {
 			return err
 		}

@@ -134,7 +134,8 @@ func newPeer(t *testing.T, factories ...interceptor.Factory) *webrtc.PeerConnect
 		interceptors.Add(factory)
 	}
 	// No RTX: pion labels a simulcast layer's retransmissions as the layer itself.
-	opus, vp8 := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: 48000, Channels: 2}, webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8, ClockRate: 90000}
+	opus, vp8 := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: 48000, Channels: 2},
+		webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8, ClockRate: 90000}
 	requireSuccess(t, media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: opus, PayloadType: 109}, webrtc.RTPCodecTypeAudio))
 	requireSuccess(t, media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: vp8, PayloadType: 120}, webrtc.RTPCodecTypeVideo))
 	requireSuccess(t, webrtc.RegisterDefaultInterceptors(&media, &interceptors))
@@ -160,7 +161,8 @@ func sendEndpointRequest(t *testing.T, method, url, token, contentType, body str
 	response, err := http.DefaultClient.Do(request)
 	requireSuccess(t, err)
 	defer response.Body.Close()
-	return response.StatusCode, requireValue(request.URL.Parse(response.Header.Get("Location"))).String(), string(requireValue(io.ReadAll(response.Body)))
+	return response.StatusCode, requireValue(request.URL.Parse(response.Header.Get("Location"))).String(),
+		string(requireValue(io.ReadAll(response.Body)))
 }
 
 // negotiateSession returns the session's URL.
@@ -204,12 +206,15 @@ func startPlayer(t *testing.T, url, token string) (checker *recordingChecker, lo
 		}
 	})
 	location = negotiateSession(t, peer, url, token)
-	response, err := http.DefaultClient.Do(requireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, location+"/events", nil))) //nolint:bodyclose // The goroutine closes it.
+	request := requireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, location+"/events", nil))
+	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The goroutine closes it.
 	requireSuccess(t, err)
 	go func() {
 		defer response.Body.Close()
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-			for _, part := range []string{`"type":"stage"`, `"type":"draw"`, `"id":"7"`, `"reason":"banned"`, `"reason":"replaced"`, `"reason":"classEnded"`} {
+			for _, part := range []string{
+				`"type":"stage"`, `"type":"draw"`, `"id":"7"`, `"reason":"banned"`, `"reason":"replaced"`, `"reason":"classEnded"`,
+			} {
 				if strings.HasPrefix(lines.Text(), "data: {") && strings.Contains(lines.Text(), part) {
 					checker.addCount(part)
 				}
@@ -242,7 +247,8 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, teacher.WaitForPhase(ctx, client.PhaseOnStage))
 	go func() { _ = demo.PublishRecording(t.Context(), teacher.Client) }() // It ends with an error when the test ends.
-	requireValue(teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardDraw, StrokeID: 7, Width: 3, Points: []client.Point{{X: 1, Y: 2}}}))
+	requireValue(teacher.UpdateBoard(ctx,
+		client.BoardOperation{Kind: client.BoardDraw, StrokeID: 7, Width: 3, Points: []client.Point{{X: 1, Y: 2}}}))
 
 	best, _ := startPlayer(t, url, issueToken(auth.RoleStudent, "best"))
 	banned, _ := startPlayer(t, url, issueToken(auth.RoleStudent, "banned"))
@@ -260,7 +266,8 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	}
 
 	drawCount := best.getCount(`"type":"draw"`)
-	requireValue(teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardDraw, StrokeID: 8, Width: 3, Points: []client.Point{{X: 3, Y: 4}}}))
+	requireValue(teacher.UpdateBoard(ctx,
+		client.BoardOperation{Kind: client.BoardDraw, StrokeID: 8, Width: 3, Points: []client.Point{{X: 3, Y: 4}}}))
 	best.waitForCount(t, `"type":"draw"`, drawCount+1)
 	speaker := requireValue(client.Join(ctx, cluster.GetGatewayURL(""), issueToken(auth.RoleStudent, "speaker"), client.Options{}))
 	defer speaker.Close()
@@ -274,7 +281,8 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	requireSuccess(t, teacher.BanStudent(ctx, "banned"))
 	banned.waitForCount(t, `"reason":"banned"`, 1)
 	// Layer 1 has no feed yet, so the ban must come from a snapshot.
-	if status, _, reply := sendEndpointRequest(t, http.MethodPost, url+"?layer=1", issueToken(auth.RoleStudent, "banned"), "application/sdp", createOffer(t, newPlayerPeer(t))); status != http.StatusForbidden {
+	if status, _, reply := sendEndpointRequest(t, http.MethodPost, url+"?layer=1", issueToken(auth.RoleStudent, "banned"),
+		"application/sdp", createOffer(t, newPlayerPeer(t))); status != http.StatusForbidden {
 		t.Errorf("a banned student got status %d, %s", status, reply)
 	}
 	for _, expected := range []int{http.StatusOK, http.StatusNotFound} {
@@ -289,9 +297,10 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 	waitUntil(t, "the gateway has no feed", func() bool { return readMetric(t, gateway, "classroom_bridge_feed_count") == 0 })
 	waitUntil(t, "the players, and no feed, have attended", func() bool {
 		students := requireValue(cluster.GetAdminClient().GetAttendance(ctx, className, 0)).Students
-		return slices.EqualFunc(students, []client.UserID{"banned", "best", "lowest", "speaker"}, func(student api.StudentAttendance, user client.UserID) bool {
-			return student.User == user && student.AttendedSeconds > 0 && student.LastSeen.Sub(student.FirstJoined) < 3*testTimeout
-		})
+		return slices.EqualFunc(students, []client.UserID{"banned", "best", "lowest", "speaker"},
+			func(student api.StudentAttendance, user client.UserID) bool {
+				return student.User == user && student.AttendedSeconds > 0 && student.LastSeen.Sub(student.FirstJoined) < 3*testTimeout
+			})
 	})
 }
 
@@ -299,12 +308,14 @@ func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
 func publishSimulcast(t *testing.T, url, token string) (keyframeRequests *tally) {
 	peer, rids := newStockPeer(t), []string{"low", "middle", "high"}
 	tracks, packetizers := map[int]*webrtc.TrackLocalStaticRTP{}, map[int]rtp.Packetizer{}
-	tracks[demo.AudioLayer] = requireValue(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus}, "audio", "teacher"))
+	tracks[demo.AudioLayer] = requireValue(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus},
+		"audio", "teacher"))
 	packetizers[demo.AudioLayer] = rtp.NewPacketizer(1100, 0, 0, &codecs.OpusPayloader{}, rtp.NewRandomSequencer(), 48000)
 	requireValue(peer.AddTrack(tracks[demo.AudioLayer]))
 	var sender *webrtc.RTPSender
 	for layer, rid := range slices.Backward(rids) {
-		tracks[layer] = requireValue(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8}, "video", "teacher", webrtc.WithRTPStreamID(rid)))
+		tracks[layer] = requireValue(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8}, "video",
+			"teacher", webrtc.WithRTPStreamID(rid)))
 		packetizers[layer] = rtp.NewPacketizer(1100, 0, 0, &codecs.VP8Payloader{}, rtp.NewRandomSequencer(), 90000)
 		if sender == nil {
 			sender = requireValue(peer.AddTrack(tracks[layer]))
@@ -356,17 +367,19 @@ func TestWHIPPublishesSimulcastThroughLoss(t *testing.T) {
 	var checkers []*recordingChecker
 	for layer := range client.LayerCount {
 		checker := newRecordingChecker(t)
-		student := requireValue(client.Join(ctx, cluster.GetGatewayURL(""), issueToken(auth.RoleStudent, client.UserID(strconv.Itoa(layer))), client.Options{
-			Video:   &client.VideoPreference{LayerCount: layer + 1},
-			OnAudio: func(frame *client.Frame, _ float64) { checker.checkFrame(frame.Payload) },
-			OnVideo: func(frame *client.Frame, _ bool) {
-				checker.checkFrame(frame.Payload)
-				// Without retransmissions, no frame this far behind a keyframe would have its references.
-				if recorded := checker.frames[string(frame.Payload)]; recorded.Layer == layer && recorded.Offset%(2*time.Second) > 1500*time.Millisecond {
-					checker.addCount("late in its group")
-				}
-			},
-		}))
+		student := requireValue(client.Join(ctx, cluster.GetGatewayURL(""),
+			issueToken(auth.RoleStudent, client.UserID(strconv.Itoa(layer))), client.Options{
+				Video:   &client.VideoPreference{LayerCount: layer + 1},
+				OnAudio: func(frame *client.Frame, _ float64) { checker.checkFrame(frame.Payload) },
+				OnVideo: func(frame *client.Frame, _ bool) {
+					checker.checkFrame(frame.Payload)
+					// Without retransmissions, no frame this far behind a keyframe would have its references.
+					if recorded := checker.frames[string(frame.Payload)]; recorded.Layer == layer &&
+						recorded.Offset%(2*time.Second) > 1500*time.Millisecond {
+						checker.addCount("late in its group")
+					}
+				},
+			}))
 		defer student.Close()
 		checkers = append(checkers, checker)
 	}
@@ -396,7 +409,8 @@ func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 	teacherToken, studentToken := issueToken(auth.RoleTeacher, "teacher"), issueToken(auth.RoleStudent, "student")
 	playOffer := createOffer(t, newPlayerPeer(t))
 	publisher := newStockPeer(t)
-	requireValue(publisher.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly}))
+	requireValue(publisher.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio,
+		webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly}))
 	publishOffer := createOffer(t, publisher)
 	for _, step := range []struct {
 		path, token, contentType, body string
@@ -415,9 +429,13 @@ func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 		{api.WHIPPath + "?layers=low", teacherToken, "application/sdp", publishOffer, 422, "RIDs"},
 		{api.WHEPPath, studentToken, "application/sdp", publishOffer, 422, "sendonly"},
 		{api.WHEPPath + "?layer=3", studentToken, "application/sdp", playOffer, 400, "expected 0 to 2"},
-		{api.WHEPPath, requireValue(cluster.IssueToken("unknown", auth.RoleStudent, "student", "")), "application/sdp", playOffer, 404, "unknown"},
+		{
+			api.WHEPPath, requireValue(cluster.IssueToken("unknown", auth.RoleStudent, "student", "")), "application/sdp", playOffer,
+			404, "unknown",
+		},
 	} {
-		status, _, reply := sendEndpointRequest(t, http.MethodPost, cluster.GetGatewayURL("")+step.path, step.token, step.contentType, step.body)
+		status, _, reply := sendEndpointRequest(t, http.MethodPost, cluster.GetGatewayURL("")+step.path, step.token,
+			step.contentType, step.body)
 		if status != step.expectedStatus || !strings.Contains(reply, step.expectedText) {
 			t.Errorf("POST %s: status %d, %.200s; expected %d and %q", step.path, status, reply, step.expectedStatus, step.expectedText)
 		}
@@ -453,14 +471,17 @@ func TestWHIPFromFFmpeg(t *testing.T) {
 	arguments := strings.Fields(`-loglevel warning -re -f lavfi -t 7
 		-i testsrc2=size=640x360:rate=30[out0];aevalsrc='sin(2000*t)*lt(mod(t,2),1)':s=48000:n=960[out1]
 		-c:v libx264 -preset ultrafast -tune zerolatency -g 60 -b:v 600k -c:a libopus -application lowdelay -ac 2 -f whip -authorization`)
-	output, err := exec.CommandContext(ctx, "ffmpeg", append(arguments, issueToken(auth.RoleTeacher, "teacher"), cluster.GetGatewayURL("")+api.WHIPPath)...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "ffmpeg",
+		append(arguments, issueToken(auth.RoleTeacher, "teacher"), cluster.GetGatewayURL("")+api.WHIPPath)...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("ffmpeg: %v\n%s", err, output)
 	}
 	counts.waitForCount(t, "20ms", 100)
 	counts.waitForCount(t, "keyframes", 1)
 	counts.waitForCount(t, "other frames", 30)
-	waitUntil(t, "the session has ended", func() bool { return readMetric(t, cluster.Config.GetNode(1), "classroom_bridge_publisher_count") == 0 })
+	waitUntil(t, "the session has ended", func() bool {
+		return readMetric(t, cluster.Config.GetNode(1), "classroom_bridge_publisher_count") == 0
+	})
 	student.Close()
 	<-student.Done()
 	for _, start := range toneStarts {

@@ -36,8 +36,11 @@ func (c *initCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s and %s. Export them to each machine, and start:\n\n", filepath.Join(c.Directory, config.FileName), cluster.SecretsDirectory)
-	return printNodes(slices.SortedStableFunc(slices.Values(cluster.Nodes), func(a, b config.Node) int { return strings.Compare(a.Machine, b.Machine) }))
+	fmt.Printf("Wrote %s and %s. Export them to each machine, and start:\n\n", filepath.Join(c.Directory, config.FileName),
+		cluster.SecretsDirectory)
+	return printNodes(slices.SortedStableFunc(slices.Values(cluster.Nodes), func(a, b config.Node) int {
+		return strings.Compare(a.Machine, b.Machine)
+	}))
 }
 
 // printTable aligns the tab-separated columns of rows on standard output.

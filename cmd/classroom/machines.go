@@ -87,7 +87,9 @@ func (c *keyCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := map[string]func(config.KeyKind) error{"add": cluster.AddKey, "use": cluster.UseKey, "retire": cluster.RetireKeys}[c.Step](c.Kind); err != nil {
+	if err := map[string]func(config.KeyKind) error{
+		"add": cluster.AddKey, "use": cluster.UseKey, "retire": cluster.RetireKeys,
+	}[c.Step](c.Kind); err != nil {
 		return err
 	}
 	fmt.Printf("Updated %s. Export it to every machine and reload every node before the next step.\n", cluster.SecretsDirectory)

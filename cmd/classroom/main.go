@@ -86,7 +86,8 @@ func main() {
 	ctx := watchStopSignals()
 	var arguments commandLine
 	parsed := kong.Parse(&arguments, kong.Name("classroom"), kong.Description("A live classroom platform."),
-		kong.Vars{"version": node.GetVersion()}, kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
+		kong.Vars{"version": node.GetVersion()}, kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)))
 	options := &slog.HandlerOptions{Level: arguments.LogLevel}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, options))
 	if arguments.LogFormat == "json" {

@@ -100,7 +100,8 @@ func TestBadCommandsGiveClearErrors(t *testing.T) {
 		t.Fatalf("init: %v\n%s", err, output)
 	}
 	valid := requireValue(os.ReadFile(filepath.Join(directory, config.FileName)))
-	requireSuccess(t, os.WriteFile(filepath.Join(directory, "bad.yaml"), bytes.Replace(valid, []byte("role: gateway"), []byte("role: proxy"), 1), 0o600))
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, "bad.yaml"),
+		bytes.Replace(valid, []byte("role: gateway"), []byte("role: proxy"), 1), 0o600))
 	requireSuccess(t, os.Remove(filepath.Join(directory, "secrets", "ticket.key")))
 	for arguments, expected := range map[string]string{
 		"relay relay-1 --config bad.yaml":     `bad.yaml: line 9: nodes[0].role is "proxy"`,
@@ -112,7 +113,8 @@ func TestBadCommandsGiveClearErrors(t *testing.T) {
 		"token --user u1":                     `"class" is required`,
 	} {
 		output, err := runCommand(t, directory, arguments)
-		if exit, hasExited := errors.AsType[*exec.ExitError](err); !hasExited || exit.ExitCode() != 1 || !strings.Contains(output, expected) {
+		if exit, hasExited := errors.AsType[*exec.ExitError](err); !hasExited || exit.ExitCode() != 1 ||
+			!strings.Contains(output, expected) {
 			t.Errorf("classroom %s: error = %v, output = %q, expected status 1 and %q", arguments, err, output, expected)
 		}
 	}
@@ -151,12 +153,15 @@ func TestDevRunsDemoClassAndStopsOnInterrupt(t *testing.T) {
 	})
 	requireSuccess(t, err)
 	defer student.Close()
-	waitUntil(t, "the student has audio, video and strokes", func() bool { return min(audioCount.Load(), videoCount.Load(), eventCount.Load()) > 3 })
+	waitUntil(t, "the student has audio, video and strokes", func() bool {
+		return min(audioCount.Load(), videoCount.Load(), eventCount.Load()) > 3
+	})
 
 	requireValue(runCommand(t, directory, "class create algebra --region south"))
 	requireValue(runCommand(t, directory, "class create biology"))
 	requireValue(runCommand(t, directory, "class end biology"))
-	if list := requireValue(runCommand(t, directory, "class list")); !regexp.MustCompile(`^NAME.*\nalgebra .*\ndemo .*$`).MatchString(list) {
+	if list := requireValue(runCommand(t, directory,
+		"class list")); !regexp.MustCompile(`^NAME.*\nalgebra .*\ndemo .*$`).MatchString(list) {
 		t.Errorf("class list = %q, expected algebra and demo", list)
 	}
 
@@ -191,7 +196,8 @@ func TestDevReportsPortInUse(t *testing.T) {
 func FuzzParseMachine(f *testing.F) {
 	f.Add("m1, north, [2001:db8::1], 192.0.2.1")
 	f.Fuzz(func(t *testing.T, text string) {
-		if machine, err := parseMachine(text); err == nil && (!machine.Address.IsValid() || machine.PublicAddress.IsValid() != (strings.Count(text, ",") == 3)) {
+		if machine, err := parseMachine(text); err == nil &&
+			(!machine.Address.IsValid() || machine.PublicAddress.IsValid() != (strings.Count(text, ",") == 3)) {
 			t.Errorf("%q gives %+v", text, machine)
 		}
 	})

@@ -142,7 +142,8 @@ func TestF14StudentReconnectsAfterTokenExpiryAndKeyRotationToAnAddedMachine(t *t
 	oldToken := requireValue(cluster.IssueToken(className, auth.RoleStudent, "late", ""))
 	// Gateways tolerate 30 s of clock skew, so this token is valid for two or three more seconds.
 	expiry := time.Now().Add(-27 * time.Second)
-	token := requireValue(auth.SignToken(requireValue(cluster.Config.LoadTokenSigningKey()), auth.Claims{Class: className, Role: auth.RoleStudent, User: "zuhra", Expiry: expiry}))
+	token := requireValue(auth.SignToken(requireValue(cluster.Config.LoadTokenSigningKey()),
+		auth.Claims{Class: className, Role: auth.RoleStudent, User: "zuhra", Expiry: expiry}))
 	student := joinClassWithToken(t, cluster.GetGatewayURL("north"), token, nil)
 	student.waitForAudio(t, teacherAuthor)
 	time.Sleep(time.Until(expiry.Add(31 * time.Second)))
@@ -179,19 +180,23 @@ func TestF14StudentReconnectsAfterTokenExpiryAndKeyRotationToAnAddedMachine(t *t
 func writeHTTPSCertificate(t *testing.T, directory string) auth.Fingerprint {
 	certificate := requireValue(auth.NewClientCertificate(time.Now()))
 	key := requireValue(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))
-	requireSuccess(t, os.WriteFile(filepath.Join(directory, "https.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o600))
-	requireSuccess(t, os.WriteFile(filepath.Join(directory, "https.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, "https.crt"),
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o600))
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, "https.key"),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	return auth.GetFingerprint(certificate.Leaf.Raw)
 }
 
 // readServedFingerprint connects as a browser does, and accepts whatever certificate it gets.
 func readServedFingerprint(t *testing.T, gateway *config.Node) auth.Fingerprint {
-	transport := &http.Transport{TLSClientConfig: &tls.Config{ServerName: "class.example", InsecureSkipVerify: true}, ForceAttemptHTTP2: true, DisableKeepAlives: true} //nolint:gosec // The caller compares the certificate.
+	tlsConfig := &tls.Config{ServerName: "class.example", InsecureSkipVerify: true} //nolint:gosec // The caller compares the certificate.
+	transport := &http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: true, DisableKeepAlives: true}
 	response, err := (&http.Client{Transport: transport}).Get(gateway.GetURL() + api.HealthPath)
 	requireSuccess(t, err)
 	defer response.Body.Close()
 	var health api.Health
-	if err := json.Unmarshal(requireValue(io.ReadAll(response.Body)), &health); err != nil || health.Node != gateway.Name || response.ProtoMajor != 2 {
+	if err := json.Unmarshal(requireValue(io.ReadAll(response.Body)), &health); err != nil || health.Node != gateway.Name ||
+		response.ProtoMajor != 2 {
 		t.Fatalf("health = %+v over %s, error = %v", health, response.Proto, err)
 	}
 	return auth.GetFingerprint(response.TLS.PeerCertificates[0].Raw)
@@ -203,7 +208,9 @@ func TestClassRunsOverIPv6AndHTTPSWhoseCertificateIsReloaded(t *testing.T) {
 		t.Skip("this machine has no IPv6 loopback address")
 	}
 	requireSuccess(t, listener.Close())
-	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binaryPath, Address: netip.IPv6Loopback()}))
+	cluster := requireValue(localcluster.Create(localcluster.Options{
+		Directory: t.TempDir(), Binary: binaryPath, Address: netip.IPv6Loopback(),
+	}))
 	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
 	requireSuccess(t, cluster.Start(t.Context()))
 	gateway := cluster.Config.GetNodes(config.RoleGateway)[0]

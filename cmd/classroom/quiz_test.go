@@ -70,10 +70,12 @@ func TestQuizQuestionAndAttendance(t *testing.T) {
 	requireSuccess(t, admin.EndClass(ctx, className))
 	report := requireValue(getAttendance(0))
 	student, least, most := report.Students[0], endingAt.Sub(playingAt)-time.Second, time.Since(joinedAt)+time.Second
-	if attended := time.Duration(student.AttendedSeconds) * time.Second; attended < least || attended > most || student.FirstJoined.Before(joinedAt.Add(-2*time.Second)) {
+	if attended := time.Duration(student.AttendedSeconds) * time.Second; attended < least || attended > most ||
+		student.FirstJoined.Before(joinedAt.Add(-2*time.Second)) {
 		t.Errorf("attendance = %+v, expected %v to %v from %v", student, least, most, joinedAt)
 	}
-	if other := report.Students[1]; len(report.Students) != 2 || !report.HasEnded || student.Score != 1 || other.Score != 0 || !slices.Equal(other.Answers, []int{3}) {
+	if other := report.Students[1]; len(report.Students) != 2 || !report.HasEnded || student.Score != 1 || other.Score != 0 ||
+		!slices.Equal(other.Answers, []int{3}) {
 		t.Errorf("report = %+v, expected one right and one wrong answer", report)
 	}
 
@@ -82,12 +84,21 @@ func TestQuizQuestionAndAttendance(t *testing.T) {
 		t.Errorf("the command printed %q and returned %v, expected a last row with one question and the answer C", file, err)
 	}
 
+	requireReportOutlivesItsName(t, admin, report.Class.ID, getAttendance)
+}
+
+func requireReportOutlivesItsName(
+	t *testing.T, admin *api.Client, id client.ClassID, getAttendance func(client.ClassID) (client.Attendance, error),
+) {
+	ctx := t.Context()
 	requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: className}))
-	if newest, earlier := requireValue(getAttendance(0)), requireValue(getAttendance(report.Class.ID)); len(newest.Students) != 0 || len(earlier.Students) != 2 {
-		t.Errorf("after the name is used again, the reports have %d and %d students, expected 0 and 2", len(newest.Students), len(earlier.Students))
+	if newest, earlier := requireValue(getAttendance(0)), requireValue(getAttendance(id)); len(newest.Students) != 0 ||
+		len(earlier.Students) != 2 {
+		t.Errorf("after the name is used again, the reports have %d and %d students, expected 0 and 2", len(newest.Students),
+			len(earlier.Students))
 	}
-	requireSuccess(t, admin.DeleteAttendance(ctx, className, report.Class.ID))
-	_, err = getAttendance(report.Class.ID)
+	requireSuccess(t, admin.DeleteAttendance(ctx, className, id))
+	_, err := getAttendance(id)
 	for code, err := range map[string]error{api.CodeNotFound: err, api.CodeRefused: admin.DeleteAttendance(ctx, className, 0)} {
 		if refusal, isRefusal := errors.AsType[*client.GatewayError](err); !isRefusal || refusal.Code != code {
 			t.Errorf("error = %v, expected code %s", err, code)

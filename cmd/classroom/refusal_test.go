@@ -27,13 +27,18 @@ func (*dialer) HandleClose(timeline.Instant, link.ConnID)                  {}
 
 func dialWithTicket(t *testing.T, node *config.Node, certificate tls.Certificate, sealer *auth.TicketSealer, ticket auth.Ticket) *dialer {
 	sealed, loop, machine := requireValue(sealer.Seal(ticket)), transport.NewLoop(requireValue(udp.NewPoller(udp.Options{}))), &dialer{}
-	endpoint := loop.NewEndpoint(transport.DialConfig{Certificate: certificate, Resolve: func(link.Address, link.ClassRoute) (transport.DialTarget, error) {
-		return transport.DialTarget{Address: node.MediaAddress, Ticket: sealed, Password: sealer.GetICEPassword(sealed), Fingerprint: node.Fingerprint}, nil
-	}})
+	endpoint := loop.NewEndpoint(transport.DialConfig{Certificate: certificate,
+		Resolve: func(link.Address, link.ClassRoute) (transport.DialTarget, error) {
+			return transport.DialTarget{
+				Address: node.MediaAddress, Ticket: sealed, Password: sealer.GetICEPassword(sealed), Fingerprint: node.Fingerprint,
+			}, nil
+		}})
 	endpoint.Attach(machine)
 	// The loop ends with the test.
 	go func() { _ = loop.Run(t.Context()) }()
-	requireSuccess(t, endpoint.Call(t.Context(), func(timeline.Instant) { endpoint.Dial(link.Address{Node: node.ID}, ticket.Identity.Class) }))
+	requireSuccess(t, endpoint.Call(t.Context(), func(timeline.Instant) {
+		endpoint.Dial(link.Address{Node: node.ID}, ticket.Identity.Class)
+	}))
 	return machine
 }
 
@@ -54,9 +59,11 @@ func TestBadCredentialsAreRefusedWhileTheClassCarriesOn(t *testing.T) {
 	}
 	expired, ofNode := valid, valid
 	expired.Expiry = time.Now().Add(-time.Second)
-	ofNode.Identity, ofNode.Certificate = link.Identity{Class: route, Role: link.RoleNode, Node: core.ID}, foreign.GetNode(core.ID).Fingerprint.GetPrefix()
+	ofNode.Identity, ofNode.Certificate = link.Identity{Class: route, Role: link.RoleNode, Node: core.ID},
+		foreign.GetNode(core.ID).Fingerprint.GetPrefix()
 
-	const badTickets, failedHandshakes = `classroom_transport_drops_total{reason="bad_ticket"}`, "classroom_transport_failed_handshakes_total"
+	const badTickets, failedHandshakes = `classroom_transport_drops_total{reason="bad_ticket"}`,
+		"classroom_transport_failed_handshakes_total"
 	refused := make(map[string]*dialer)
 	for _, test := range []struct {
 		name        string
@@ -83,17 +90,21 @@ func TestBadCredentialsAreRefusedWhileTheClassCarriesOn(t *testing.T) {
 	})
 	requireSuccess(t, err)
 	defer connection.Close()
-	waitUntil(t, "the mesh refuses the foreign node", func() bool { return readMetric(t, relay, "classroom_mesh_rejected_connections_total") > rejectedCount })
+	waitUntil(t, "the mesh refuses the foreign node", func() bool {
+		return readMetric(t, relay, "classroom_mesh_rejected_connections_total") > rejectedCount
+	})
 
 	claims := auth.Claims{Class: className, Role: auth.RoleTeacher, User: "zuhra", Expiry: time.Now().Add(time.Hour)}
-	_, err = client.Join(ctx, admin.GatewayURL, requireValue(auth.SignToken(requireValue(foreign.LoadTokenSigningKey()), claims)), client.Options{})
+	_, err = client.Join(ctx, admin.GatewayURL, requireValue(auth.SignToken(requireValue(foreign.LoadTokenSigningKey()), claims)),
+		client.Options{})
 	requireGatewayError(t, err, api.CodeInvalidToken)
 	_, err = (&api.Client{GatewayURL: admin.GatewayURL, AdminToken: requireValue(sealer.SignToken(claims))}).GetStatus(ctx)
 	requireGatewayError(t, err, api.CodeForbidden)
 
 	// The teacher of another class neither hears this one, nor replaces its teacher, nor draws on its board.
 	requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "chemistry"}))
-	stranger := joinClassWithToken(t, admin.GatewayURL, requireValue(cluster.IssueToken("chemistry", auth.RoleTeacher, "teacher", "")), http.DefaultClient)
+	stranger := joinClassWithToken(t, admin.GatewayURL, requireValue(cluster.IssueToken("chemistry", auth.RoleTeacher, "teacher", "")),
+		http.DefaultClient)
 	requireValue(stranger.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardClear}))
 	requireSuccess(t, stranger.BanStudent(ctx, "viewer"))
 	for range 3 {

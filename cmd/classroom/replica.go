@@ -100,7 +100,8 @@ func (c *replicaStatusCommand) Run(ctx context.Context) error {
 			if group.Group == floor.DirectoryGroup {
 				name = "directory"
 			}
-			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s", name, group.Leader, group.Term, group.AppliedIndex, group.DescribeState()))
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s", name, group.Leader, group.Term, group.AppliedIndex,
+				group.DescribeState()))
 		}
 		return printTable(rows)
 	})
@@ -131,7 +132,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = c.callNode(ctx, http.MethodGet, node.BackupPath, func(body io.Reader) error { return replica.VerifyBackup(io.TeeReader(body, file)) })
+	err = c.callNode(ctx, http.MethodGet, node.BackupPath, func(body io.Reader) error {
+		return replica.VerifyBackup(io.TeeReader(body, file))
+	})
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(c.File))
 	}
@@ -179,7 +182,8 @@ func (c *replaceCommand) Run() error {
 	if err := replaceNodeFields(c.Config, index, fields); err != nil {
 		return err
 	}
-	fmt.Printf("Updated %s. Copy it to every machine and send SIGHUP to every node. Then run `classroom floor %s` on %s.\n", c.Config, target.Name, c.Machine)
+	fmt.Printf("Updated %s. Copy it to every machine and send SIGHUP to every node. Then run `classroom floor %s` on %s.\n", c.Config,
+		target.Name, c.Machine)
 	return nil
 }
 

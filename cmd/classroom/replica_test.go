@@ -17,7 +17,9 @@ import (
 )
 
 func TestReplicaCommands(t *testing.T) {
-	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binaryPath, Nodes: localcluster.GetDefaultNodes()}))
+	cluster := requireValue(localcluster.Create(localcluster.Options{
+		Directory: t.TempDir(), Binary: binaryPath, Nodes: localcluster.GetDefaultNodes(),
+	}))
 	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
 	requireSuccess(t, cluster.Start(t.Context()))
 	directory, floors := filepath.Dir(cluster.ConfigPath), cluster.Config.GetNodes(config.RoleFloor)
@@ -31,7 +33,9 @@ func TestReplicaCommands(t *testing.T) {
 		t.Helper()
 		waitUntil(t, name+" is "+expected, func() bool {
 			output, err := runCommand(t, directory, "replica status "+name)
-			return err == nil && !slices.ContainsFunc(strings.Split(output, "\n")[1:], func(row string) bool { return !strings.HasSuffix(row, expected) })
+			return err == nil && !slices.ContainsFunc(strings.Split(output, "\n")[1:], func(row string) bool {
+				return !strings.HasSuffix(row, expected)
+			})
 		})
 	}
 	requireOutput("class create physics", "physics", false)

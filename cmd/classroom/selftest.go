@@ -59,7 +59,9 @@ func (c *selftestCommand) Run(ctx context.Context) (err error) {
 }
 
 // testGateway returns the columns of one row.
-func testGateway(ctx context.Context, cluster *config.Cluster, gateway *config.Node, name string, teacher *selftestPerson, strokeID uint64) (string, error) {
+func testGateway(
+	ctx context.Context, cluster *config.Cluster, gateway *config.Node, name string, teacher *selftestPerson, strokeID uint64,
+) (string, error) {
 	apiClient, err := newAdminClient(cluster, gateway)
 	if err != nil {
 		return "", err
@@ -86,7 +88,9 @@ func testGateway(ctx context.Context, cluster *config.Cluster, gateway *config.N
 			return err
 		}},
 		{"see a stroke", func() error {
-			_, err := teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardDraw, StrokeID: strokeID, Width: 1, Points: []client.Point{{}}})
+			_, err := teacher.UpdateBoard(ctx, client.BoardOperation{
+				Kind: client.BoardDraw, StrokeID: strokeID, Width: 1, Points: []client.Point{{}},
+			})
 			if err != nil {
 				return err
 			}
@@ -103,7 +107,8 @@ func testGateway(ctx context.Context, cluster *config.Cluster, gateway *config.N
 	if node := cluster.GetNode(viewing.Node); node != nil {
 		relay = node.Name
 	}
-	return fmt.Sprintf("%s\t%v\t%v\t%v\t%v\tpassed", relay, durations[0], viewing.Delay.Round(time.Millisecond), durations[2], durations[3]), nil
+	return fmt.Sprintf("%s\t%v\t%v\t%v\t%v\tpassed", relay, durations[0], viewing.Delay.Round(time.Millisecond), durations[2],
+		durations[3]), nil
 }
 
 func speakToTeacher(ctx context.Context, teacher, student *selftestPerson, user client.UserID) error {

@@ -33,7 +33,8 @@ func (p *person) waitForSlide(t *testing.T, page uint16, file []byte, strokeCoun
 	t.Helper()
 	p.waitForRecord(t, "shows the slide and its strokes", func() bool {
 		board := &p.state.Board
-		return board.CurrentPage == page && bytes.Equal(p.slides[board.GetSlide(page).ID], file) && len(slices.Collect(board.GetStrokes(page))) == strokeCount
+		return board.CurrentPage == page && bytes.Equal(p.slides[board.GetSlide(page).ID], file) &&
+			len(slices.Collect(board.GetStrokes(page))) == strokeCount
 	})
 }
 
@@ -120,7 +121,9 @@ func TestStillScreenReachesEachGoClientOnce(t *testing.T) {
 // 50 MB as fast as they can. Run it with -benchtime 1x.
 func BenchmarkStrokesDuringUploads(b *testing.B) {
 	const classCount, pageCount = 4, 550
-	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: b.TempDir(), Binary: binaryPath, Nodes: localcluster.GetDefaultNodes()}))
+	cluster := requireValue(localcluster.Create(localcluster.Options{
+		Directory: b.TempDir(), Binary: binaryPath, Nodes: localcluster.GetDefaultNodes(),
+	}))
 	b.Cleanup(func() { requireValue(0, cluster.Stop()) })
 	requireValue(0, cluster.Start(b.Context()))
 	admin := cluster.GetAdminClient()
@@ -138,7 +141,8 @@ func BenchmarkStrokesDuringUploads(b *testing.B) {
 		}()
 		for isRunning := true; isRunning; {
 			start := time.Now()
-			requireValue(teacher.UpdateBoard(b.Context(), client.BoardOperation{Kind: client.BoardDraw, StrokeID: 1, Points: []client.Point{{}}}))
+			requireValue(teacher.UpdateBoard(b.Context(),
+				client.BoardOperation{Kind: client.BoardDraw, StrokeID: 1, Points: []client.Point{{}}}))
 			latencies = append(latencies, time.Since(start))
 			select {
 			case <-done:

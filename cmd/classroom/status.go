@@ -83,7 +83,8 @@ func printStatus(cluster *api.ClusterStatus) error {
 		rows = append(rows, "", "CLASS\tHAS TEACHER\tVIEWERS\tON TIME\tVIDEO NONE/LOW/MEDIUM/HIGH")
 	}
 	for _, c := range cluster.Classes {
-		rows = append(rows, fmt.Sprintf("%s\t%t\t%d\t%s\t%v", c.Name, c.HasTeacher, c.ViewerCount, formatShare(c.OnTimeCount, c.ViewerCount), c.LayerCounts))
+		rows = append(rows, fmt.Sprintf("%s\t%t\t%d\t%s\t%v", c.Name, c.HasTeacher, c.ViewerCount,
+			formatShare(c.OnTimeCount, c.ViewerCount), c.LayerCounts))
 	}
 	return printTable(rows)
 }

@@ -25,7 +25,10 @@ func TestWriteCSV(t *testing.T) {
 	report := Attendance{
 		Quizzes: []QuizSummary{{Text: "Which is\nlarger; =x?", Correct: 2}, {Text: "单位", Correct: 6}},
 		Students: []StudentAttendance{
-			{User: "u1", Name: `Zuhra "Z", Rahimi`, FirstJoined: joined, LastSeen: joined.Add(time.Hour), AttendedSeconds: 3500, Answers: []int{2, 0}, Score: 1, QuestionCount: 3},
+			{
+				User: "u1", Name: `Zuhra "Z", Rahimi`, FirstJoined: joined, LastSeen: joined.Add(time.Hour), AttendedSeconds: 3500,
+				Answers: []int{2, 0}, Score: 1, QuestionCount: 3,
+			},
 			{User: "=u2", Name: "=cmd|' /c x'!A1", Answers: []int{1, 6}, Score: 1},
 		},
 	}

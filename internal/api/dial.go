@@ -18,7 +18,9 @@ func (r *Reply) GetDialConfig(certificate tls.Certificate) transport.DialConfig 
 			if !found {
 				return transport.DialTarget{}, fmt.Errorf("the join reply does not list node %d", target.Node)
 			}
-			return transport.DialTarget{Address: endpoint.Address, Ticket: r.Ticket, Password: r.ICEPassword, Fingerprint: endpoint.Fingerprint}, nil
+			return transport.DialTarget{
+				Address: endpoint.Address, Ticket: r.Ticket, Password: r.ICEPassword, Fingerprint: endpoint.Fingerprint,
+			}, nil
 		},
 	}
 }

@@ -51,7 +51,9 @@ func TestJoinAsksTheNextGatewayWhenOneFailsOrIsSlow(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var gateways []*api.Client
 			for host := range strings.FieldsSeq(hosts) {
-				gateways = append(gateways, &api.Client{GatewayURL: "http://" + host, HTTPClient: &http.Client{Transport: scriptedTransport{}}})
+				gateways = append(gateways, &api.Client{
+					GatewayURL: "http://" + host, HTTPClient: &http.Client{Transport: scriptedTransport{}},
+				})
 			}
 			start := time.Now()
 			reply, gateway, err := api.JoinAny(t.Context(), gateways, api.Request{})

@@ -65,7 +65,8 @@ func TestVerifyTokenRefusesInvalidTokens(t *testing.T) {
 	if claims, err := verifyToken(publicKey, changeClaim("name", nil), testTime); err != nil || claims.Name != "u1" {
 		t.Fatalf("valid token without a name: claims = %+v, error = %v", claims, err)
 	}
-	if claims, err := verifyToken(publicKey, changeClaim("sub", uint64(1<<63+1)), testTime); err != nil || claims.User != "9223372036854775809" {
+	if claims, err := verifyToken(publicKey, changeClaim("sub", uint64(1<<63+1)), testTime); err != nil ||
+		claims.User != "9223372036854775809" {
 		t.Errorf("numeric sub: claims = %+v, error = %v", claims, err)
 	}
 	for _, test := range []struct{ name, token, expected string }{

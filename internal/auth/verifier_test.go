@@ -21,7 +21,9 @@ import (
 )
 
 func signWithHeader(method jwt.SigningMethod, key any, keyID string, changes jwt.MapClaims) string {
-	claims := jwt.MapClaims{"class": "physics", "role": "student", "sub": "u1", "exp": testTime.Unix() + 60, "aud": "classroom", "iss": "academy"}
+	claims := jwt.MapClaims{
+		"class": "physics", "role": "student", "sub": "u1", "exp": testTime.Unix() + 60, "aud": "classroom", "iss": "academy",
+	}
 	for name, value := range changes {
 		claims[name] = value
 	}
@@ -42,21 +44,26 @@ func TestProviderKeysAreRotatedAndOutliveItsOutage(t *testing.T) {
 	defer provider.Close()
 	var verifier TokenVerifier
 	verifier.SetKeys(newSigningKey(1).Public())
-	if err := verifier.SetProvider(t.Context(), Provider{KeySetURL: provider.URL, Audience: "classroom", Issuer: "academy"}, slog.New(slog.DiscardHandler)); err != nil {
+	if err := verifier.SetProvider(t.Context(), Provider{KeySetURL: provider.URL, Audience: "classroom", Issuer: "academy"},
+		slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
 	}
 	checkToken := func(name, token, expected string) {
 		t.Helper()
-		if _, err := verifier.Verify(t.Context(), token, testTime); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+		if _, err := verifier.Verify(t.Context(), token, testTime); (err == nil) != (expected == "") ||
+			err != nil && !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error = %v, expected %q", name, err, expected)
 		}
 	}
-	oldToken, newToken := signWithHeader(jwt.SigningMethodRS256, oldKey, "old", nil), signWithHeader(jwt.SigningMethodES256, newKey, "new", nil)
+	oldToken, newToken := signWithHeader(jwt.SigningMethodRS256, oldKey, "old", nil),
+		signWithHeader(jwt.SigningMethodES256, newKey, "new", nil)
 	checkToken("provider's key", oldToken, "")
 	checkToken("configured key", signWithHeader(jwt.SigningMethodEdDSA, newSigningKey(1), "", jwt.MapClaims{"aud": "any"}), "")
-	checkToken("token for another service", signWithHeader(jwt.SigningMethodRS256, oldKey, "old", jwt.MapClaims{"aud": "payroll"}), "audience")
+	checkToken("token for another service",
+		signWithHeader(jwt.SigningMethodRS256, oldKey, "old", jwt.MapClaims{"aud": "payroll"}), "audience")
 	checkToken("token of another issuer", signWithHeader(jwt.SigningMethodRS256, oldKey, "old", jwt.MapClaims{"iss": "other"}), "issuer")
-	checkToken("expired token", signWithHeader(jwt.SigningMethodRS256, oldKey, "old", jwt.MapClaims{"exp": testTime.Unix() - 60}), "expired")
+	checkToken("expired token", signWithHeader(jwt.SigningMethodRS256, oldKey, "old", jwt.MapClaims{"exp": testTime.Unix() - 60}),
+		"expired")
 	checkToken("other key under the provider's ID", signWithHeader(jwt.SigningMethodES256, newKey, "old", nil), "signature is invalid")
 
 	publishKey("new", newKey.Public())
@@ -113,7 +120,8 @@ func FuzzVerifyToken(f *testing.F) {
 	verifier := TokenVerifier{Tickets: newSealer(1)}
 	verifier.SetKeys(newSigningKey(1).Public())
 	f.Fuzz(func(t *testing.T, token string) {
-		if _, err := verifier.Verify(t.Context(), token, testTime); err == nil && !strings.HasPrefix(token, valid[:strings.LastIndex(valid, ".")+1]) {
+		if _, err := verifier.Verify(t.Context(), token, testTime); err == nil &&
+			!strings.HasPrefix(token, valid[:strings.LastIndex(valid, ".")+1]) {
 			t.Errorf("token %q was accepted without having been signed", token)
 		}
 	})

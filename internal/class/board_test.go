@@ -54,7 +54,8 @@ func TestBoardOperations(t *testing.T) {
 		}
 	}
 	first := slices.Collect(board.GetStrokes(0))[0]
-	if len(first.Points) != 5 || board.CurrentPage != 1 || board.GetPageCount() != 2 || !slices.Equal(listStrokeIDs(&board, 1), []uint64{9}) {
+	if len(first.Points) != 5 || board.CurrentPage != 1 || board.GetPageCount() != 2 ||
+		!slices.Equal(listStrokeIDs(&board, 1), []uint64{9}) {
 		t.Errorf("stroke 1 has %d points, the page is %d of %d", len(first.Points), board.CurrentPage, board.GetPageCount())
 	}
 }
@@ -91,13 +92,20 @@ func TestFullBoardAcceptsDrawsAfterErase(t *testing.T) {
 
 func TestDecodedStateFollowsOriginal(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	kinds := []BoardOperationKind{BoardDraw, BoardDraw, BoardDraw, BoardDraw, BoardErase, BoardErase, BoardUndo, BoardUndo, BoardClear, BoardShowPage}
+	kinds := []BoardOperationKind{
+		BoardDraw, BoardDraw, BoardDraw, BoardDraw, BoardErase, BoardErase, BoardUndo, BoardUndo, BoardClear, BoardShowPage,
+	}
 	var original, restored State
 	for index := EventIndex(1); index <= 5000; index++ {
-		event := Event{Index: index, Stamp: 5, Kind: EventBoard, Board: newDraw(uint16(random.IntN(2)), random.Uint64N(12), 1+random.IntN(3))}
+		event := Event{
+			Index: index, Stamp: 5, Kind: EventBoard, Board: newDraw(uint16(random.IntN(2)), random.Uint64N(12), 1+random.IntN(3)),
+		}
 		event.Board.Kind = kinds[random.IntN(len(kinds))]
 		if index%7 == 0 {
-			event = Event{Index: index, Stamp: 6, Kind: EventInvite + EventKind(random.IntN(3)), Slot: Slot(1 + random.IntN(6)), User: "user", Name: "name"}
+			event = Event{
+				Index: index, Stamp: 6, Kind: EventInvite + EventKind(random.IntN(3)), Slot: Slot(1 + random.IntN(6)), User: "user",
+				Name: "name",
+			}
 		}
 		original.Apply(&event)
 		restored.Apply(&event)

@@ -15,7 +15,10 @@ var (
 	longestName = strings.Repeat("n", MaxNameSize)
 	largestDraw = newDraw(MaxPageCount-1, math.MaxUint64, MaxOperationPointCount)
 	// Each of its seven texts has a length of two bytes.
-	largestQuiz     = &Quiz{Text: strings.Repeat("q", MaxQuizSize-6*128), Options: slices.Repeat([]string{strings.Repeat("o", 128)}, 6), Duration: MaxQuizDuration}
+	largestQuiz = &Quiz{
+		Text: strings.Repeat("q", MaxQuizSize-6*128), Options: slices.Repeat([]string{strings.Repeat("o", 128)}, 6),
+		Duration: MaxQuizDuration,
+	}
 	largestQuestion = Question{ID: math.MaxUint32, User: longestUser, Name: longestName, Text: strings.Repeat("क", MaxQuestionSize/3)}
 
 	sampleEvents = []Event{
@@ -40,8 +43,14 @@ var (
 		{Sequence: 3, Kind: RequestListHands, Offset: 11_999},
 		{Sequence: 3, Kind: RequestListHands, Hands: HandRange{After: 7, Through: 900}},
 		{Sequence: 3, Kind: RequestAnswerQuiz, Fence: 1, Choice: 2, Time: 3, Receipt: Receipt{Time: 4, Signature: math.MaxUint64}},
-		{Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestBoard, Board: largestDraw},
-		{Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestOpenQuiz, Quiz: largestQuiz, Choice: 6},
+		{
+			Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestBoard,
+			Board: largestDraw,
+		},
+		{
+			Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestOpenQuiz,
+			Quiz: largestQuiz, Choice: 6,
+		},
 		{Sequence: 1, Kind: RequestAnswerQuiz, Fence: 7, Choice: 2, Time: MaxStamp},
 		{Sequence: 1, Kind: RequestReadQuiz, Fence: 7},
 		{Sequence: 1, Kind: RequestAskQuestion, Text: largestQuestion.Text, Time: MaxStamp},
@@ -60,7 +69,10 @@ var (
 )
 
 func newLargestAnswer() Answer {
-	answer := Answer{Sequence: math.MaxUint32, Outcome: OutcomeAccepted, Attempt: math.MaxUint32, Index: math.MaxUint32, Stamp: MaxStamp, HandCount: math.MaxUint32}
+	answer := Answer{
+		Sequence: math.MaxUint32, Outcome: OutcomeAccepted, Attempt: math.MaxUint32, Index: math.MaxUint32, Stamp: MaxStamp,
+		HandCount: math.MaxUint32,
+	}
 	hand := Hand{User: "u"}
 	answer.RemainingHands = HandRange{After: math.MaxUint32 - 1, Through: math.MaxUint32}
 	for range MaxHandPageSize / hand.GetEncodedSize() {
@@ -112,7 +124,10 @@ func TestValidateNamesTheCause(t *testing.T) {
 		{Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: "q", Options: []string{"a"}}}, ErrQuizOptions},
 		{Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: "q", Options: []string{"a", " "}}}, ErrText},
 		{Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: largestQuiz.Text + "q", Options: largestQuiz.Options}}, ErrQuizSize},
-		{Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: "q", Options: []string{"a", "b"}, Duration: time.Second}}, ErrQuizDuration},
+		{
+			Request{Kind: RequestOpenQuiz, Choice: 1, Quiz: &Quiz{Text: "q", Options: []string{"a", "b"}, Duration: time.Second}},
+			ErrQuizDuration,
+		},
 		{Request{Kind: RequestOpenQuiz, Choice: 3, Quiz: &Quiz{Text: "q", Options: []string{"a", "b"}}}, ErrChoice},
 		{Request{Kind: RequestAnswerQuiz, Choice: 1}, ErrFence},
 		{Request{Kind: RequestAnswerQuiz, Fence: 1}, ErrChoice},

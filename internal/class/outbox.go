@@ -76,7 +76,9 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	}
 	request.Board.Points, request.Quiz = slices.Clone(request.Board.Points), request.Quiz.Clone()
 	o.lastSequence = request.Sequence
-	o.entries = append(o.entries, outboxEntry{request: request, due: now, size: max(len(AppendRequest(nil, &request)), minTransmissionSize)})
+	o.entries = append(o.entries, outboxEntry{
+		request: request, due: now, size: max(len(AppendRequest(nil, &request)), minTransmissionSize),
+	})
 	return request.Sequence, nil
 }
 

@@ -66,7 +66,8 @@ func TestUnusablePageIsRefused(t *testing.T) {
 	joiner, _ := DecodeState(AppendStateHeader(nil, &original))
 	data := original.AppendPage(nil, 0)
 	for name, image := range map[string]PageImage{
-		"ahead of the state": {Index: 2, Data: data}, "not missing": {Page: 1, Index: 1, Data: data}, "truncated": {Index: 1, Data: data[:3]},
+		"ahead of the state": {Index: 2, Data: data}, "not missing": {Page: 1, Index: 1, Data: data},
+		"truncated": {Index: 1, Data: data[:3]},
 	} {
 		if joiner.ApplyPage(&image) == nil {
 			t.Errorf("a page that is %s was applied", name)
@@ -82,12 +83,15 @@ func TestLargestHeaderFitsOneChunk(t *testing.T) {
 	state := State{Index: math.MaxUint32, Stamp: MaxStamp}
 	state.Lifecycle = Lifecycle{DepartureIndex: math.MaxUint32, TeacherName: strings.Repeat("n", MaxNameSize)}
 	for slot := 1; slot < SlotCount; slot++ {
-		state.Stage[slot] = SlotState{UserID(strings.Repeat("u", MaxUserIDSize)), strings.Repeat("n", MaxNameSize), math.MaxUint32, math.MaxUint32, MaxStamp}
+		state.Stage[slot] = SlotState{
+			UserID(strings.Repeat("u", MaxUserIDSize)), strings.Repeat("n", MaxNameSize), math.MaxUint32, math.MaxUint32, MaxStamp,
+		}
 		state.Mutes[slot] = Mute{math.MaxUint32, MaxStamp, true}
 	}
 	state.Board.Apply(&BoardOperation{Kind: BoardShowPage, Page: MaxPageCount - 1})
 	encoded := AppendStateHeader(nil, &state)
-	if header, err := DecodeStateHeader(encoded); err != nil || len(encoded) > MaxEncodedSize || header.Mutes != state.Mutes || header.Board.missing.Len() != MaxPageCount {
+	if header, err := DecodeStateHeader(encoded); err != nil || len(encoded) > MaxEncodedSize || header.Mutes != state.Mutes ||
+		header.Board.missing.Len() != MaxPageCount {
 		t.Errorf("header of %d bytes decodes to %+v: %v", len(encoded), header, err)
 	}
 }
@@ -97,7 +101,8 @@ func TestMutesConvergeInAnyOrder(t *testing.T) {
 	for first := range ascending {
 		for second := range ascending {
 			merged := Mutes{2: ascending[first]}
-			if hasChanged := merged.Merge(&Mutes{2: ascending[second]}); merged[2] != ascending[max(first, second)] || hasChanged != (second > first) {
+			if hasChanged := merged.Merge(&Mutes{2: ascending[second]}); merged[2] != ascending[max(first, second)] ||
+				hasChanged != (second > first) {
 				t.Errorf("merge of %+v and %+v = %+v", ascending[first], ascending[second], merged[2])
 			}
 		}
@@ -117,7 +122,8 @@ func FuzzApplyPage(f *testing.F) {
 		state, _ := DecodeState(header)
 		state.Apply(&Event{Index: state.Index + 1, Kind: EventBoard, Board: BoardOperation{Kind: BoardUndo}})
 		wasMissing := state.Board.IsPageMissing(page)
-		if err := state.ApplyPage(&PageImage{Page: page, Index: original.Index, Data: data}); state.Board.IsPageMissing(page) != (wasMissing && err != nil) {
+		if err := state.ApplyPage(&PageImage{Page: page, Index: original.Index,
+			Data: data}); state.Board.IsPageMissing(page) != (wasMissing && err != nil) {
 			t.Errorf("page %d is missing: %t, after error %v", page, state.Board.IsPageMissing(page), err)
 		}
 	})

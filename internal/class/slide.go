@@ -44,7 +44,10 @@ func appendSlide(dst []byte, slide Slide) []byte {
 }
 
 func readSlide(reader *codec.Reader) Slide {
-	slide := Slide{ID: SlideID(reader.ReadUint(MaxSlideCount)), Width: uint16(reader.ReadUint(MaxSlideLength)), Height: uint16(reader.ReadUint(MaxSlideLength))}
+	slide := Slide{
+		ID: SlideID(reader.ReadUint(MaxSlideCount)), Width: uint16(reader.ReadUint(MaxSlideLength)),
+		Height: uint16(reader.ReadUint(MaxSlideLength)),
+	}
 	if !slide.isValid() {
 		reader.Fail()
 	}

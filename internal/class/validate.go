@@ -82,7 +82,8 @@ func (r ReleaseReason) isKnown() bool { return r >= ReleaseDemoted && r <= Relea
 // a quiz's answer because only the first counts, and a read because it changes nothing.
 func (k RequestKind) IsOrdered() bool {
 	switch k {
-	case RequestRaiseHand, RequestLowerHand, RequestRelease, RequestEnd, RequestMute, RequestAnswerQuiz, RequestReadQuiz, RequestListQuestions:
+	case RequestRaiseHand, RequestLowerHand, RequestRelease, RequestEnd, RequestMute, RequestAnswerQuiz, RequestReadQuiz,
+		RequestListQuestions:
 		return false
 	default:
 		return !k.IsPeopleRead()

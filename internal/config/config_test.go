@@ -57,7 +57,10 @@ func TestParseErrorsNameLineFieldAndValue(t *testing.T) {
 		{"worker_count: 2", "workers: 2", `line 19: nodes[3].workers: at "workers": unknown field`},
 		{"worker_count: 2", "worker_count: -1", `line 19: nodes[3].worker_count is "-1"`},
 		{"worker_count: 2", "region: south", `line 19: mapping key "region" already defined`},
-		{"worker_count: 2", "http_address: 127.0.0.1:9", `line 19: nodes[3].http_address is "127.0.0.1:9": the field does not apply to role relay`},
+		{
+			"worker_count: 2", "http_address: 127.0.0.1:9",
+			`line 19: nodes[3].http_address is "127.0.0.1:9": the field does not apply to role relay`,
+		},
 		{"127.0.0.1:7", "localhost", `line 17: nodes[3].media_address is "localhost": expected an IP address and a port`},
 		{"127.0.0.1:7", "127.0.0.1:5", `line 17: nodes[3].media_address is "127.0.0.1:5": duplicates nodes[2].media_address`},
 		{"127.0.0.1:7", "0.0.0.0:7", `line 17: nodes[3].media_address is "0.0.0.0:7": others dial this address`},
@@ -88,7 +91,9 @@ func FuzzParseCluster(f *testing.F) {
 func layOutMachines(regions ...string) []Node {
 	var machines []Machine
 	for index, region := range regions {
-		machines = append(machines, Machine{Name: fmt.Sprint("m", index), Region: region, Address: netip.AddrFrom4([4]byte{127, 0, 0, byte(index + 1)})})
+		machines = append(machines, Machine{
+			Name: fmt.Sprint("m", index), Region: region, Address: netip.AddrFrom4([4]byte{127, 0, 0, byte(index + 1)}),
+		})
 	}
 	return LayOutNodes(machines, 7000, 4)
 }
@@ -152,7 +157,8 @@ func TestInitializeWritesPrivateSecretsAndNeverOverwrites(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if (secrets.Tickets == nil) != (node.Role == RoleFloor) || slices.ContainsFunc(secrets.TokenKeys, signingKey.Public().(ed25519.PublicKey).Equal) != (node.Role == RoleGateway) {
+		if (secrets.Tickets == nil) != (node.Role == RoleFloor) ||
+			slices.ContainsFunc(secrets.TokenKeys, signingKey.Public().(ed25519.PublicKey).Equal) != (node.Role == RoleGateway) {
 			t.Errorf("%s did not load exactly the keys of its role", node.Name)
 		}
 	}
@@ -167,7 +173,9 @@ func TestLoadSecretsNamesTheFaultyFile(t *testing.T) {
 		"gateway-1.pem has node ID 2": func(c *Cluster) error {
 			return os.Rename(c.getSecretPath("floor-1.pem"), c.getSecretPath("gateway-1.pem"))
 		},
-		"gateway-1.pem: verify against ca.": func(c *Cluster) error { return os.Rename(foreign.getSecretPath("ca.crt"), c.getSecretPath("ca.crt")) },
+		"gateway-1.pem: verify against ca.": func(c *Cluster) error {
+			return os.Rename(foreign.getSecretPath("ca.crt"), c.getSecretPath("ca.crt"))
+		},
 	} {
 		cluster := initializeCluster(t, t.TempDir(), "a")
 		if err := damage(cluster); err != nil {

@@ -24,7 +24,9 @@ func (c *Cluster) NewGatewayTransport() (*http.Transport, error) {
 	dialer, tlsDialers := &net.Dialer{Timeout: gatewayDialTimeout}, make(map[string]*tls.Dialer)
 	for _, gateway := range c.GetNodes(RoleGateway) {
 		tlsDialers[gateway.HTTPAddress.String()] = &tls.Dialer{
-			NetDialer: dialer, Config: &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: auth.GetServerName(gateway.ID)},
+			NetDialer: dialer, Config: &tls.Config{
+				MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: auth.GetServerName(gateway.ID),
+			},
 		}
 	}
 	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -65,14 +65,17 @@ func (c *Cluster) newNode(machine Machine, role Role, firstPort uint16, relayWor
 		lastID = max(lastID, other.ID)
 		address := other.GetControlListenAddress().Addr()
 		if other.Machine == machine.Name || address == machine.Address || address.IsLoopback() && machine.Address.IsLoopback() {
-			nextPort = max(nextPort, 1+max(other.ControlAddress.Port(), other.MediaAddress.Port(), other.HTTPAddress.Port(), other.WebRTCAddress.Port(), other.DebugAddress.Port()))
+			nextPort = max(nextPort, 1+max(other.ControlAddress.Port(), other.MediaAddress.Port(), other.HTTPAddress.Port(),
+				other.WebRTCAddress.Port(), other.DebugAddress.Port()))
 		}
 	}
 	if lastID == math.MaxUint16 {
 		return Node{}, fmt.Errorf("the highest node ID is %d, so none is left", lastID)
 	}
 	node := Node{ID: lastID + 1, Role: role}
-	for number := len(c.GetNodes(role)) + 1; node.Name == "" || slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Name == node.Name }); number++ {
+	for number := len(c.GetNodes(role)) + 1; node.Name == "" || slices.ContainsFunc(c.Nodes, func(n Node) bool {
+		return n.Name == node.Name
+	}); number++ {
 		node.Name = fmt.Sprintf("%s-%d", role, number)
 	}
 	node.assignMachine(machine, relayWorkerCount, func() netip.AddrPort {
@@ -144,7 +147,8 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 		return nil, err
 	}
 	if !filepath.IsLocal(written.SecretsDirectory) {
-		return nil, fmt.Errorf("secrets_directory is %q, expected a relative path below the cluster file's directory", written.SecretsDirectory)
+		return nil, fmt.Errorf("secrets_directory is %q, expected a relative path below the cluster file's directory",
+			written.SecretsDirectory)
 	}
 	secretsDirectory := filepath.Join(directory, written.SecretsDirectory)
 	if err := os.MkdirAll(secretsDirectory, 0o700); err != nil {
@@ -182,5 +186,7 @@ func (n *Node) getSecretFiles() []string {
 		names = append(names, tokenPublicKeyFile)
 	}
 	// Files with absolute paths belong to the machine, such as those of an ACME client.
-	return append(names, slices.DeleteFunc([]string{n.TLSCertificate, n.TLSKey}, func(name string) bool { return name == "" || filepath.IsAbs(name) })...)
+	return append(names, slices.DeleteFunc([]string{n.TLSCertificate, n.TLSKey}, func(name string) bool {
+		return name == "" || filepath.IsAbs(name)
+	})...)
 }

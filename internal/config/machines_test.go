@@ -20,13 +20,18 @@ func TestAddedMachineIsExportedWithOnlyItsOwnSecrets(t *testing.T) {
 	directory := t.TempDir()
 	initializeCluster(t, directory, "a")
 	path := filepath.Join(directory, FileName)
-	edited := "# Ask Dilnoza before changing this.\n" + string(requireValue(os.ReadFile(path))) + "tokens: {jwks_url: 'https://id.example/keys', audience: classroom}\n"
+	edited := "# Ask Dilnoza before changing this.\n" + string(requireValue(os.ReadFile(path))) +
+		"tokens: {jwks_url: 'https://id.example/keys', audience: classroom}\n"
 	if err := os.WriteFile(path, []byte(strings.ReplaceAll(edited, "\n", "\r\n")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	requireValue(AddNodes(path, Machine{Name: "nat", Region: "west", Address: netip.MustParseAddr("10.0.0.9"), PublicAddress: netip.MustParseAddr("192.0.2.9")}, []Role{RoleRelay}, 7000, 8))
-	requireValue(AddNodes(path, Machine{Name: "six", Region: "west", Address: netip.MustParseAddr("2001:db8::1")}, []Role{RoleGateway, RoleCore}, 7000, 8))
-	if text := string(requireValue(os.ReadFile(path))); !strings.HasPrefix(text, "# Ask Dilnoza") || !strings.Contains(text, "secrets_directory: secrets") {
+	requireValue(AddNodes(path, Machine{
+		Name: "nat", Region: "west", Address: netip.MustParseAddr("10.0.0.9"), PublicAddress: netip.MustParseAddr("192.0.2.9"),
+	}, []Role{RoleRelay}, 7000, 8))
+	requireValue(AddNodes(path, Machine{Name: "six", Region: "west", Address: netip.MustParseAddr("2001:db8::1")},
+		[]Role{RoleGateway, RoleCore}, 7000, 8))
+	if text := string(requireValue(os.ReadFile(path))); !strings.HasPrefix(text, "# Ask Dilnoza") ||
+		!strings.Contains(text, "secrets_directory: secrets") {
 		t.Errorf("the file lost its comment or its relative path:\n%s", text)
 	}
 	for machine, expected := range map[string][]string{
@@ -49,14 +54,16 @@ func TestAddedMachineIsExportedWithOnlyItsOwnSecrets(t *testing.T) {
 	}
 	cluster := requireValue(Load(path))
 	relay, gateway := requireValue(cluster.FindNode("", "relay-2")), requireValue(cluster.FindNode("", "gateway-2"))
-	if relay.GetPublicMediaAddress().String() != "192.0.2.9:7000" || relay.GetMediaListenAddress().String() != "10.0.0.9:7000" || relay.WorkerCount != 8 {
+	if relay.GetPublicMediaAddress().String() != "192.0.2.9:7000" || relay.GetMediaListenAddress().String() != "10.0.0.9:7000" ||
+		relay.WorkerCount != 8 {
 		t.Errorf("relay behind NAT = %+v", relay)
 	}
 	if gateway.GetURL() != "https://[2001:db8::1]:7000" || cluster.Tokens.Audience != "classroom" {
 		t.Errorf("URL of a gateway off loopback = %s, tokens = %+v", gateway.GetURL(), cluster.Tokens)
 	}
 	before := requireValue(os.ReadFile(path))
-	if _, err := AddNodes(path, Machine{Name: "bad name", Region: "west", Address: netip.MustParseAddr("10.0.0.10")}, []Role{RoleRelay}, 7000, 1); err == nil || !slices.Equal(before, requireValue(os.ReadFile(path))) {
+	if _, err := AddNodes(path, Machine{Name: "bad name", Region: "west", Address: netip.MustParseAddr("10.0.0.10")}, []Role{RoleRelay},
+		7000, 1); err == nil || !slices.Equal(before, requireValue(os.ReadFile(path))) {
 		t.Errorf("an invalid machine: error = %v, or the file has changed", err)
 	}
 }

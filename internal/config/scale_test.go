@@ -19,7 +19,8 @@ func listMachinesInSixRegions(machineCount int) (machines []Machine) {
 
 func TestCoreCountFollowsTheSizing(t *testing.T) {
 	for machineCount, expected := range map[int]int{1: 2, 6: 6, 75: 6, 76: 12, 300: 24} {
-		cores, machineNames := (&Cluster{Nodes: LayOutNodes(listMachinesInSixRegions(machineCount), 7000, 1)}).GetNodes(RoleCore), map[string]bool{}
+		cores, machineNames := (&Cluster{Nodes: LayOutNodes(listMachinesInSixRegions(machineCount), 7000, 1)}).GetNodes(RoleCore),
+			map[string]bool{}
 		for _, core := range cores {
 			machineNames[core.Machine] = true
 		}

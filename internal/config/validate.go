@@ -92,7 +92,8 @@ func validateProvider(provider auth.Provider) error {
 		return newFieldError("tokens.jwks_url", provider.KeySetURL, "expected an https URL")
 	}
 	if host, _ := netip.ParseAddr(location.Hostname()); location.Scheme != "https" && (location.Scheme != "http" || !host.IsLoopback()) {
-		return newFieldError("tokens.jwks_url", provider.KeySetURL, "expected an https URL, because whoever can alter the keys can sign tokens")
+		return newFieldError("tokens.jwks_url", provider.KeySetURL,
+			"expected an https URL, because whoever can alter the keys can sign tokens")
 	}
 	return nil
 }
@@ -113,15 +114,26 @@ func (c *Cluster) validateGroup(path string, replicas []link.NodeID) error {
 	return nil
 }
 
-func (n *Node) validate(prefix string, firstUses map[string]string) error {
-	requireUnique := func(namespace, field string, value any) error {
-		key := fmt.Sprint(namespace, " ", value)
-		if firstUse, exists := firstUses[key]; exists {
-			return newFieldError(prefix+field, value, "duplicates %s", firstUse)
-		}
-		firstUses[key] = prefix + field
-		return nil
+// firstUses maps each value that must be unique, within its namespace, to the path of the field that has it.
+type firstUses map[string]string
+
+func (u firstUses) requireUnique(namespace, path string, value any) error {
+	key := fmt.Sprint(namespace, " ", value)
+	if firstUse, exists := u[key]; exists {
+		return newFieldError(path, value, "duplicates %s", firstUse)
 	}
+	u[key] = path
+	return nil
+}
+
+func (n *Node) validate(prefix string, uses firstUses) error {
+	return cmp.Or(
+		n.validateIdentity(prefix), n.validateRoleOptions(prefix),
+		uses.requireUnique("id", prefix+"id", n.ID), uses.requireUnique("name", prefix+"name", n.Name), n.validateAddresses(prefix, uses),
+	)
+}
+
+func (n *Node) validateIdentity(prefix string) error {
 	if n.ID == 0 {
 		return newFieldError(prefix+"id", n.ID, "expected 1 to 65535")
 	}
@@ -136,6 +148,10 @@ func (n *Node) validate(prefix string, firstUses map[string]string) error {
 	if n.Fingerprint == (auth.Fingerprint{}) {
 		return newFieldError(prefix+"fingerprint", "", "the field is required")
 	}
+	return nil
+}
+
+func (n *Node) validateRoleOptions(prefix string) error {
 	if n.WorkerCount != 0 && n.Role != RoleRelay {
 		return newFieldError(prefix+"worker_count", n.WorkerCount, "the field does not apply to role %s", n.Role)
 	}
@@ -152,10 +168,10 @@ func (n *Node) validate(prefix string, firstUses map[string]string) error {
 	case n.PublicURL != "" && !originPattern.MatchString(n.PublicURL):
 		return newFieldError(prefix+"public_url", n.PublicURL, "expected an origin such as https://west.class.example.org")
 	}
-	if err := cmp.Or(requireUnique("id", "id", n.ID), requireUnique("name", "name", n.Name)); err != nil {
-		return err
-	}
+	return nil
+}
 
+func (n *Node) validateAddresses(prefix string, uses firstUses) error {
 	hasMedia, hasHTTP := n.Role == RoleCore || n.Role == RoleRelay, n.Role == RoleGateway
 	for _, field := range []struct {
 		name              string
@@ -187,9 +203,10 @@ func (n *Node) validate(prefix string, firstUses map[string]string) error {
 			return newFieldError(path, field.address, "expected a port from 1 to 65535")
 		case field.namespace == "":
 		case field.address.Addr().IsUnspecified():
-			return newFieldError(path, field.address, "others dial this address, so it cannot be a wildcard; put the wildcard in the listen address")
+			return newFieldError(path, field.address,
+				"others dial this address, so it cannot be a wildcard; put the wildcard in the listen address")
 		default:
-			if err := requireUnique(field.namespace, field.name, field.address); err != nil {
+			if err := uses.requireUnique(field.namespace, path, field.address); err != nil {
 				return err
 			}
 		}

@@ -52,7 +52,9 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 		return
 	}
 	// A peer that has acknowledged a packet without reporting a clock has none.
-	mayHavePeerClock := h.rank > 0 || slices.ContainsFunc(h.peers, func(p peer) bool { return p.Session == nil || !p.Session.Path.HasSample() })
+	mayHavePeerClock := h.rank > 0 || slices.ContainsFunc(h.peers, func(p peer) bool {
+		return p.Session == nil || !p.Session.Path.HasSample()
+	})
 	timeout := time.Duration(h.rank+1) * clockAdoptionTimeout
 	if h.childClock.IsSet() {
 		timeout = childClockTimeout

@@ -45,7 +45,9 @@ func (h *hostedClass) recordMutes(now timeline.Instant) {
 		if mute.Invitation != 0 && mute.Invitation == h.stage[slot].Invitation && mute != recorder.submitted[slot] {
 			recorder.submitted[slot] = mute
 			recorder.requestCount++
-			request := class.Request{Kind: class.RequestMute, Sequence: muteSequenceFlag | recorder.requestCount, Slot: class.Slot(slot), Mute: mute}
+			request := class.Request{
+				Kind: class.RequestMute, Sequence: muteSequenceFlag | recorder.requestCount, Slot: class.Slot(slot), Mute: mute,
+			}
 			h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
 		}
 	}

@@ -27,7 +27,8 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	}
 	kind, isDue := class.RequestCloseQuiz, quiz.IsLate(classNow)
 	if quiz.Phase == class.QuizClosed {
-		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) && now.Sub(timer.withoutQuorumAt) >= revealQuorumDuration
+		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) &&
+			now.Sub(timer.withoutQuorumAt) >= revealQuorumDuration
 	}
 	// The floor client repeats a node's request until it is answered.
 	if isDue && (timer.submittedID != quiz.ID || timer.submittedKind != kind) {

@@ -63,7 +63,10 @@ func (h *hostedClass) updateGrants(now timeline.Instant, stamp timeline.ClassTim
 	h.grants = slices.DeleteFunc(h.grants, func(g grant) bool { return g.until < stamp.Add(-maxFrameAge) })
 	for slot, holder := range &h.stage {
 		if holder.Grant != 0 && h.findGrant(holder.Grant) == nil {
-			h.grants = append(h.grants, grant{index: holder.Grant, invitation: holder.Invitation, slot: class.Slot(slot), user: holder.User, from: holder.Since, until: math.MaxInt64})
+			h.grants = append(h.grants, grant{
+				index: holder.Grant, invitation: holder.Invitation, slot: class.Slot(slot), user: holder.User, from: holder.Since,
+				until: math.MaxInt64,
+			})
 			h.slots[slot].heardAt = now
 		}
 	}

@@ -46,7 +46,8 @@ func (s *testShard) readAttendance() *AttendancePage {
 			s.t.Fatal(err)
 		}
 		report.Gaps = append(report.Gaps, page.Gaps...)
-		report.PageCount, report.Quizzes, report.Students = page.PageCount, append(report.Quizzes, page.Quizzes...), append(report.Students, page.Students...)
+		report.PageCount, report.Quizzes, report.Students = page.PageCount, append(report.Quizzes, page.Quizzes...),
+			append(report.Students, page.Students...)
 	}
 	return report
 }
@@ -80,12 +81,15 @@ func TestVisitsCountOnceWhateverIsRepeated(t *testing.T) {
 
 func TestVisitsOfADeadRelay(t *testing.T) {
 	s := newTestShard(t)
-	s.applyBatch(21, newVisitBatch(1, 20, newVisitStart("failed over", 1, 10), newVisitStart("reloaded", 1, 10), newVisitStart("gone", 1, 10), newVisitStart("offline", 1, 10)))
-	s.applyBatch(22, newVisitBatch(1, 200, newVisitStart("failed over", 1, 28), newVisitStart("reloaded", 2, 50), newVisitStart("offline", 1, 150)))
+	s.applyBatch(21, newVisitBatch(1, 20, newVisitStart("failed over", 1, 10), newVisitStart("reloaded", 1, 10),
+		newVisitStart("gone", 1, 10), newVisitStart("offline", 1, 10)))
+	s.applyBatch(22, newVisitBatch(1, 200, newVisitStart("failed over", 1, 28), newVisitStart("reloaded", 2, 50),
+		newVisitStart("offline", 1, 150)))
 	s.applyBatch(23, newVisitBatch(1, 200, newVisitStart("failed over", 1, 190)))
 	s.requireAttended(map[class.UserID]int{"failed over": 190, "reloaded": 160, "gone": 10, "offline": 60})
 	// The relay was only cut off from floor control.
-	s.applyBatch(21, newVisitBatch(2, 200, newVisitEnd("failed over", 1, 23), newVisitEnd("reloaded", 1, 45), newVisitEnd("offline", 1, 25)))
+	s.applyBatch(21, newVisitBatch(2, 200, newVisitEnd("failed over", 1, 23), newVisitEnd("reloaded", 1, 45),
+		newVisitEnd("offline", 1, 25)))
 	s.requireAttended(map[class.UserID]int{"failed over": 185, "reloaded": 185, "gone": 190, "offline": 65})
 }
 

@@ -172,7 +172,8 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 	case request.Kind == class.RequestMute:
 		holder := &c.head.Stage[request.Slot]
 		if holder.Invitation == request.Mute.Invitation && request.Mute.IsNewerThan(c.head.Mutes[request.Slot]) {
-			c.appendEvent(class.Event{Kind: class.EventMute, Slot: request.Slot, User: holder.User, Name: holder.Name, Mute: request.Mute}, nil, output)
+			c.appendEvent(class.Event{Kind: class.EventMute, Slot: request.Slot, User: holder.User, Name: holder.Name, Mute: request.Mute},
+				nil, output)
 		}
 	case c.head.Stage[request.Slot].GetFence() == request.Fence:
 		c.appendEvent(c.newRelease(request.Slot, request.Reason), nil, output)

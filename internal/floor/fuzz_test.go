@@ -14,7 +14,9 @@ func FuzzRestorePart(f *testing.F) {
 		NewCommand(&teacher, &class.Request{Sequence: 2, Kind: class.RequestBan, User: "b"}),
 	}
 	proposal := EncodeBody(&Batch{Commands: commands, Stamps: []StampReport{{Class: 1, Index: 1, Stamp: 5, legacyConfirmation: confirmed}}})
-	for machine, seed := range map[StateMachine][]byte{NewShard(): proposal, NewDirectory(): EncodeBody(&DirectoryCommand{Token: 1, Operation: DirectoryCreate, Name: "a"})} {
+	for machine, seed := range map[StateMachine][]byte{
+		NewShard(): proposal, NewDirectory(): EncodeBody(&DirectoryCommand{Token: 1, Operation: DirectoryCreate, Name: "a"}),
+	} {
 		for index := range uint64(2) {
 			if err := machine.Apply(index+1, link.Address{Node: 11}, seed, &recordedOutput{}); err != nil {
 				f.Fatal(err)

@@ -69,7 +69,9 @@ func (c *classState) getHandCount() uint32 { return uint32(len(c.hands)) }
 
 // countHandsThrough returns the number of raised hands whose serial number is at most number.
 func (c *classState) countHandsThrough(number uint32) int {
-	index, isFound := slices.BinarySearchFunc(c.hands, number, func(m *member, number uint32) int { return cmp.Compare(m.HandNumber, number) })
+	index, isFound := slices.BinarySearchFunc(c.hands, number, func(m *member, number uint32) int {
+		return cmp.Compare(m.HandNumber, number)
+	})
 	if isFound {
 		index++
 	}

@@ -55,7 +55,8 @@ func (c *classState) addQuestion(student *member, request *class.Request) class.
 	switch {
 	case c.head.Exclusions[student.User].IsBan:
 		return class.RefusalForbidden
-	case student.WaitingQuestionCount >= MaxStudentQuestionCount || student.QuestionCount > 0 && request.Time.Sub(student.AskedAt).Abs() < QuestionInterval:
+	case student.WaitingQuestionCount >= MaxStudentQuestionCount ||
+		student.QuestionCount > 0 && request.Time.Sub(student.AskedAt).Abs() < QuestionInterval:
 		return class.RefusalTooManyQuestions
 	case len(c.questions) >= MaxQuestionCount:
 		return class.RefusalLimitReached
@@ -70,7 +71,9 @@ func (c *classState) addQuestion(student *member, request *class.Request) class.
 }
 
 func (c *classState) findQuestion(id class.QuestionID) (int, bool) {
-	return slices.BinarySearchFunc(c.questions, id, func(waiting waitingQuestion, id class.QuestionID) int { return cmp.Compare(waiting.ID, id) })
+	return slices.BinarySearchFunc(c.questions, id, func(waiting waitingQuestion, id class.QuestionID) int {
+		return cmp.Compare(waiting.ID, id)
+	})
 }
 
 func (c *classState) getQuestion(index int) class.Question {

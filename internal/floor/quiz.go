@@ -37,7 +37,9 @@ func (c *classState) startQuiz(request *class.Request) (class.Event, class.Refus
 	if count := len(c.quizzes); count > 0 {
 		c.quizzes[count-1].ClosesAt = c.getQuizClose(count - 1)
 	}
-	c.quizzes = append(c.quizzes, QuizRecord{ID: c.head.Index + 1, Text: request.Quiz.Text, Options: request.Quiz.Options, Correct: request.Choice})
+	c.quizzes = append(c.quizzes, QuizRecord{
+		ID: c.head.Index + 1, Text: request.Quiz.Text, Options: request.Quiz.Options, Correct: request.Choice,
+	})
 	return class.Event{Kind: class.EventQuizOpen, Quiz: request.Quiz}, 0
 }
 

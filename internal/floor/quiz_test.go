@@ -18,7 +18,10 @@ var moderator = link.Identity{Class: testRoute, Role: link.RoleModerator, User: 
 const testStamp timeline.ClassTime = 100
 
 func newOpenQuiz(duration time.Duration, correct class.Choice) class.Request {
-	return class.Request{Kind: class.RequestOpenQuiz, Choice: correct, Quiz: &class.Quiz{Text: "2 + 2?", Options: []string{"3", "4", "5"}, Duration: duration}}
+	return class.Request{
+		Kind: class.RequestOpenQuiz, Choice: correct,
+		Quiz: &class.Quiz{Text: "2 + 2?", Options: []string{"3", "4", "5"}, Duration: duration},
+	}
 }
 
 func newQuizAnswer(id class.EventIndex, choice class.Choice, position timeline.ClassTime) class.Request {
@@ -105,7 +108,8 @@ func TestOutputBeforeTheRevealDoesNotDependOnTheCorrectOption(t *testing.T) {
 		s.requireAnswer(teacher, class.Request{Kind: class.RequestCloseQuiz, Fence: id}, 0)
 		return EncodeBody(append(output,
 			Answer{s.requireAnswer(student, class.Request{Kind: class.RequestReadQuiz, Fence: id}, 0)},
-			class.AppendState(nil, &s.classes[testRoute.ID].final), s.ReadUpdate(testRoute.ID, 0), s.ReadUpdate(testRoute.ID, 1), s.readAttendance(),
+			class.AppendState(nil, &s.classes[testRoute.ID].final), s.ReadUpdate(testRoute.ID, 0), s.ReadUpdate(testRoute.ID, 1),
+			s.readAttendance(),
 		))
 	}
 	if first, second := collectOutput(1), collectOutput(2); !bytes.Equal(first, second) {
@@ -181,7 +185,8 @@ func TestQuestionsArePrivateUntilPublished(t *testing.T) {
 		s.requireAnswer(newStudent(user), request, 0)
 		s.requireAnswer(newStudent(user), request, 0)
 	}
-	if listed, update := s.listQuestions(), s.ReadUpdate(testRoute.ID, 0); listed != "1A 2B 3C 4D 5E 6F " || update.First != 1 || len(update.Events) > 0 || bytes.Contains(class.AppendState(nil, &s.classes[testRoute.ID].final), []byte("я")) {
+	if listed, update := s.listQuestions(), s.ReadUpdate(testRoute.ID, 0); listed != "1A 2B 3C 4D 5E 6F " || update.First != 1 ||
+		len(update.Events) > 0 || bytes.Contains(class.AppendState(nil, &s.classes[testRoute.ID].final), []byte("я")) {
 		t.Fatalf("questions are %q, and cores get %+v", listed, update)
 	}
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestPublishQuestion, Question: 1}, 0)

@@ -68,7 +68,8 @@ func (s *testShard) applyBatch(origin link.NodeID, batch Batch) []Result {
 			s.t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(EncodeBody(encodeParts(s)), EncodeBody(encodeParts(restored))) || !bytes.Equal(EncodeBody(outputs[0].results), EncodeBody(outputs[1].results)) {
+	if !bytes.Equal(EncodeBody(encodeParts(s)), EncodeBody(encodeParts(restored))) ||
+		!bytes.Equal(EncodeBody(outputs[0].results), EncodeBody(outputs[1].results)) {
 		s.t.Fatal("the restored shard diverges from the original")
 	}
 	s.files.applyChanges(s.TakeFileChanges())
@@ -210,7 +211,8 @@ func TestRolesAndAuthorsAreChecked(t *testing.T) {
 	s.requireAnswer(teacher, release, class.RefusalForbidden)
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestAccept, Fence: 1}, class.RefusalForbidden)
 	s.requireAnswer(core, newInvite("a"), class.RefusalForbidden)
-	s.requireAnswer(newStudent(strings.Repeat("a", class.MaxUserIDSize+1)), class.Request{Kind: class.RequestRaiseHand}, class.RefusalInvalid)
+	s.requireAnswer(newStudent(strings.Repeat("a", class.MaxUserIDSize+1)), class.Request{Kind: class.RequestRaiseHand},
+		class.RefusalInvalid)
 	if len(s.classes) != 0 {
 		t.Error("a refused command created a class")
 	}
@@ -249,9 +251,11 @@ func TestSessionStateIsBounded(t *testing.T) {
 	}
 	sessions := s.classes[testRoute.ID].members["a"].Sessions
 	if len(sessions) != maxSessionCount || len(sessions[0].Answers) != maxStudentWindow || len(sessions[0].Held) != maxStudentWindow {
-		t.Errorf("%d sessions, the first with %d answers and %d held commands", len(sessions), len(sessions[0].Answers), len(sessions[0].Held))
+		t.Errorf("%d sessions, the first with %d answers and %d held commands", len(sessions), len(sessions[0].Answers),
+			len(sessions[0].Held))
 	}
-	if results := s.applyRequest(newStudent("a"), class.Request{Sequence: 1, Kind: class.RequestLeave}); len(results) != 1 || results[0].Answer != nil {
+	if results := s.applyRequest(newStudent("a"), class.Request{Sequence: 1, Kind: class.RequestLeave}); len(results) != 1 ||
+		results[0].Answer != nil {
 		t.Errorf("request of a discarded session: results are %+v", results)
 	}
 }
@@ -261,7 +265,9 @@ func TestEncodingIgnoresTheEntriesAfterItsPreparation(t *testing.T) {
 	applyRequest := func(s *testShard, index uint64, request class.Request) {
 		request.Sequence, request.After, request.Oldest = uint32(index), uint32(index-1), 1
 		batch := Batch{Commands: []Command{NewCommand(&teacher, &request)}}
-		report := Batch{Stamps: []StampReport{{Class: testRoute.ID, Index: class.EventIndex(index), Stamp: timeline.ClassTime(100 * index), legacyConfirmation: confirmed}}}
+		report := Batch{Stamps: []StampReport{{
+			Class: testRoute.ID, Index: class.EventIndex(index), Stamp: timeline.ClassTime(100 * index), legacyConfirmation: confirmed,
+		}}}
 		for offset, proposal := range []*Batch{&batch, &report} {
 			if err := s.Apply(2*index+uint64(offset), link.Address{Node: 11}, EncodeBody(proposal), &recordedOutput{}); err != nil {
 				t.Fatal(err)
@@ -304,7 +310,8 @@ func TestRestoredPartIgnoresEntriesThatItIncludes(t *testing.T) {
 	applyDraws := func(shard *Shard, output Output) {
 		for sequence := uint32(1); sequence <= 3; sequence++ {
 			request := newDraw(sequence, 0, sequence)
-			if err := shard.Apply(uint64(sequence), link.Address{}, EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}), output); err != nil {
+			if err := shard.Apply(uint64(sequence), link.Address{}, EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}),
+				output); err != nil {
 				t.Fatal(err)
 			}
 			if part := shard.EncodePart(PartID(testRoute.ID)); shard == source && sequence == 2 {
@@ -330,7 +337,8 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 	applyDraw := func(sequence uint32) {
 		request := newDraw(sequence, 0, sequence)
 		request.Board.Points = make([]class.Point, class.MaxOperationPointCount)
-		if err := shard.Apply(uint64(sequence), link.Address{}, EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}), output); err != nil {
+		if err := shard.Apply(uint64(sequence), link.Address{}, EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}),
+			output); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -349,13 +357,16 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 	}
 	final := requireDecoded(class.DecodeState(shard.PrepareSnapshot(testRoute.ID).Encode()))
 	strokeCount := len(slices.Collect(final.Board.GetStrokes(0)))
-	if last := output.results[len(output.results)-1].Answer; last.Refusal != class.RefusalBoardFull || strokeCount != int(state.final.Index) {
+	if last := output.results[len(output.results)-1].Answer; last.Refusal != class.RefusalBoardFull ||
+		strokeCount != int(state.final.Index) {
 		t.Errorf("last answer is %+v, with %d strokes from %d events", last, strokeCount, state.final.Index)
 	}
 }
 
 func FuzzApply(f *testing.F) {
-	for _, request := range []class.Request{newDraw(1, 0, 0), {Sequence: 1, Kind: class.RequestInvite, User: "a"}, {Sequence: 1, Kind: class.RequestListHands}} {
+	for _, request := range []class.Request{
+		newDraw(1, 0, 0), {Sequence: 1, Kind: class.RequestInvite, User: "a"}, {Sequence: 1, Kind: class.RequestListHands},
+	} {
 		stamps, claims := []StampReport{{Class: 1, Epoch: 1, Index: 2, Stamp: 5}}, []EpochClaim{{Class: 1, Holder: 1, Time: 3}}
 		f.Add(EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}, Stamps: stamps, Claims: claims}))
 	}

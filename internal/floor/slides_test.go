@@ -21,7 +21,9 @@ func newImage(seed byte, size int) []byte {
 func newSlideWrites(page uint16, image []byte) (writes []SlideWrite) {
 	description := SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754}
 	for data := range slices.Chunk(image, ChunkSize) {
-		writes = append(writes, SlideWrite{Class: testRoute.ID, Cores: testRoute.Cores, Page: page, Image: description, Offset: len(writes) * ChunkSize, Data: data})
+		writes = append(writes, SlideWrite{
+			Class: testRoute.ID, Cores: testRoute.Cores, Page: page, Image: description, Offset: len(writes) * ChunkSize, Data: data,
+		})
 	}
 	return writes
 }
@@ -36,18 +38,24 @@ func TestPageGetsItsSlideOnceWithTheLastChunk(t *testing.T) {
 	for _, step := range []struct {
 		write, storedSize int
 		eventCount        class.EventIndex
-	}{{1, 0, 0}, {0, ChunkSize, 0}, {0, ChunkSize, 0}, {2, ChunkSize, 0}, {1, 2 * ChunkSize, 0}, {2, len(image), 1}, {2, len(image), 1}, {0, len(image), 1}} {
+	}{
+		{1, 0, 0}, {0, ChunkSize, 0}, {0, ChunkSize, 0}, {2, ChunkSize, 0}, {1, 2 * ChunkSize, 0}, {2, len(image), 1}, {2, len(image), 1},
+		{0, len(image), 1},
+	} {
 		result := s.applyWrite(writes[step.write])
-		if head := &s.classes[testRoute.ID].head; *result.Slide != (SlideProgress{ID: 1, StoredSize: step.storedSize}) || head.Index != step.eventCount {
+		if head := &s.classes[testRoute.ID].head; *result.Slide != (SlideProgress{ID: 1, StoredSize: step.storedSize}) ||
+			head.Index != step.eventCount {
 			t.Fatalf("step %+v: progress = %+v with %d events", step, result.Slide, head.Index)
 		}
 	}
 	board := &s.classes[testRoute.ID].head.Board
-	if result := s.applyWrite(newSlideWrites(5, image)[0]); result.Slide.StoredSize != len(image) || board.GetSlide(5) != board.GetSlide(3) {
+	if result := s.applyWrite(newSlideWrites(5, image)[0]); result.Slide.StoredSize != len(image) ||
+		board.GetSlide(5) != board.GetSlide(3) {
 		t.Errorf("the same image for another page: progress = %+v, slide = %+v", result.Slide, board.GetSlide(5))
 	}
 	s.applyWrite(SlideWrite{Class: testRoute.ID, Page: 3})
-	if board.GetSlide(3) != (class.Slide{}) || board.GetSlide(5) != (class.Slide{ID: 1, Width: 1240, Height: 1754}) || !bytes.Equal(s.readFile(1), image) {
+	if board.GetSlide(3) != (class.Slide{}) || board.GetSlide(5) != (class.Slide{ID: 1, Width: 1240, Height: 1754}) ||
+		!bytes.Equal(s.readFile(1), image) {
 		t.Errorf("after a removal the slides are %+v and %+v, or the image differs", board.GetSlide(3), board.GetSlide(5))
 	}
 }
@@ -91,7 +99,8 @@ func TestSlidesSurviveReplayOntoPartsOfAnyAge(t *testing.T) {
 		log = append(log, EncodeBody(&Batch{Slide: &write}))
 	}
 	end := class.Request{Kind: class.RequestEnd}
-	log = append(log, EncodeBody(&Batch{Commands: []Command{NewCommand(&core, &end)}}), EncodeBody(&Batch{Archivals: []class.ID{testRoute.ID}}))
+	log = append(log, EncodeBody(&Batch{Commands: []Command{NewCommand(&core, &end)}}),
+		EncodeBody(&Batch{Archivals: []class.ID{testRoute.ID}}))
 	log = append(log, EncodeBody(&Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: class.RequestDeleteAttendance})}}))
 	replay := func(shard *Shard, length int, files testFiles) *Shard {
 		for index, entry := range log[:length] {
@@ -112,7 +121,8 @@ func TestSlidesSurviveReplayOntoPartsOfAnyAge(t *testing.T) {
 				if _, err := restored.RestorePart(&encodeParts(replay(NewShard(), partLength, testFiles{}))[0]); err != nil {
 					t.Fatal(err)
 				}
-				if !bytes.Equal(EncodeBody(encodeParts(replay(restored, length, files))), expected) || !reflect.DeepEqual(files, expectedFiles) {
+				if !bytes.Equal(EncodeBody(encodeParts(replay(restored, length, files))), expected) ||
+					!reflect.DeepEqual(files, expectedFiles) {
 					t.Fatalf("%d entries replayed onto a part at %d and files at %d give another shard", length, partLength, filesLength)
 				}
 			}

@@ -112,11 +112,13 @@ func (c *classState) startVisit(recorderIndex int, change *VisitChange) {
 	}
 	c.enrollStudent(student)
 	for i := range student.Visits.Open {
-		if earlier := &student.Visits.Open[i]; earlier.Session == change.Session && earlier.ResumedAt <= c.recorders[earlier.RecorderIndex].Through {
+		if earlier := &student.Visits.Open[i]; earlier.Session == change.Session &&
+			earlier.ResumedAt <= c.recorders[earlier.RecorderIndex].Through {
 			earlier.ResumedAt = change.Time
 		}
 	}
-	student.Visits.Open = append(student.Visits.Open, openVisit{RecorderIndex: recorderIndex, Visit: change.Visit, Session: change.Session, Start: change.Time})
+	student.Visits.Open = append(student.Visits.Open,
+		openVisit{RecorderIndex: recorderIndex, Visit: change.Visit, Session: change.Session, Start: change.Time})
 }
 
 func (h *visitHistory) endVisit(recorderIndex int, change *VisitChange) {

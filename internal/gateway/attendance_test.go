@@ -39,7 +39,9 @@ func (d *fakeDirectory) ReadFile(_ context.Context, route link.ClassRoute, file 
 	}
 	return floor.EncodeBody([]floor.AttendancePage{
 		{
-			PageCount: 2, Quizzes: []floor.QuizRecord{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1}}},
+			PageCount: 2, Quizzes: []floor.QuizRecord{{
+				ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1},
+			}},
 			Gaps:     []floor.Gap{{Start: timeline.ClassOrigin.Add(2 * time.Minute), End: timeline.ClassOrigin.Add(3 * time.Minute)}},
 			Students: []floor.StudentRecord{{User: "b", Name: "Бобур", QuestionCount: 1}},
 		},
@@ -59,7 +61,10 @@ func (d *fakeDirectory) DeleteClass(context.Context, floor.ClassRecord) error { 
 func TestAttendanceJoinsPagesAndScores(t *testing.T) {
 	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()
 	expected := []api.StudentAttendance{
-		{User: "a", Name: "=1+1", FirstJoined: start.Add(time.Minute), LastSeen: start.Add(time.Hour), AttendedSeconds: 2000, Answers: []int{2}, Score: 1},
+		{
+			User: "a", Name: "=1+1", FirstJoined: start.Add(time.Minute), LastSeen: start.Add(time.Hour), AttendedSeconds: 2000,
+			Answers: []int{2}, Score: 1,
+		},
 		{User: "b", Name: "Бобур", Answers: []int{0}, QuestionCount: 1},
 	}
 	quizzes := []api.QuizSummary{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: []uint32{0, 1}}}
@@ -70,7 +75,8 @@ func TestAttendanceJoinsPagesAndScores(t *testing.T) {
 
 func TestReportWithAGapSaysSo(t *testing.T) {
 	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()
-	if !report.IsIncomplete || !reflect.DeepEqual(report.Gaps, []api.AttendanceGap{{Start: start.Add(2 * time.Minute), End: start.Add(3 * time.Minute)}}) {
+	if !report.IsIncomplete || !reflect.DeepEqual(report.Gaps,
+		[]api.AttendanceGap{{Start: start.Add(2 * time.Minute), End: start.Add(3 * time.Minute)}}) {
 		t.Errorf("is_incomplete = %t with the gaps %v", report.IsIncomplete, report.Gaps)
 	}
 	var file strings.Builder
@@ -88,8 +94,14 @@ func TestAttendanceIsAuthorizedAndValidated(t *testing.T) {
 		status      int
 		text        string
 	}{
-		{f.signToken("physics", auth.RoleTeacher), "physics/attendance.csv", http.StatusOK, "\r\na,'=1+1,2027-01-06 11:01:00,2027-01-06 12:00:00,2000,0,1,1,B\r\n"},
-		{f.signToken("physics", auth.RoleModerator), "physics/attendance.csv?id=2&separator=semicolon", http.StatusOK, "\r\nb;Бобур;;;0;1;0;1;\r\n"},
+		{
+			f.signToken("physics", auth.RoleTeacher), "physics/attendance.csv", http.StatusOK,
+			"\r\na,'=1+1,2027-01-06 11:01:00,2027-01-06 12:00:00,2000,0,1,1,B\r\n",
+		},
+		{
+			f.signToken("physics", auth.RoleModerator), "physics/attendance.csv?id=2&separator=semicolon", http.StatusOK,
+			"\r\nb;Бобур;;;0;1;0;1;\r\n",
+		},
 		{f.signToken("physics", auth.RoleStudent), "physics/attendance", http.StatusForbidden, "role student"},
 		{f.signToken("physics", auth.RoleStudent), "physics/attendance.csv", http.StatusForbidden, "role student"},
 		{f.signToken("chemistry", auth.RoleTeacher), "physics/attendance", http.StatusForbidden, "chemistry"},
@@ -100,12 +112,15 @@ func TestAttendanceIsAuthorizedAndValidated(t *testing.T) {
 		{admin, "physics/attendance?id=x", http.StatusBadRequest, "the ID of a class"},
 		{admin, "physics/attendance.csv?separator=tab", http.StatusBadRequest, "semicolon"},
 	} {
-		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.ClassesPath+"/"+test.path, nil), httptest.NewRecorder()
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.ClassesPath+"/"+test.path, nil),
+			httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+test.token)
 		f.ServeHTTP(response, request)
 		isFile := response.Header().Get("Content-Disposition") == `attachment; filename="physics 2027-01-06.csv"`
-		if response.Code != test.status || !strings.Contains(response.Body.String(), test.text) || isFile != (test.status == http.StatusOK) {
-			t.Errorf("%s: status %d, headers %v and body %q, expected %d and %q", test.path, response.Code, response.Header(), response.Body, test.status, test.text)
+		if response.Code != test.status || !strings.Contains(response.Body.String(), test.text) ||
+			isFile != (test.status == http.StatusOK) {
+			t.Errorf("%s: status %d, headers %v and body %q, expected %d and %q", test.path, response.Code, response.Header(),
+				response.Body, test.status, test.text)
 		}
 	}
 }

@@ -200,7 +200,8 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	}
 	route := link.ClassRoute{StartUnixSeconds: uint32(time.Now().Unix())}
 	route.Shard, route.Cores = g.layout.Load().topology.PlaceClass(request.Region, running)
-	created, err := g.config.Directory.CreateClass(ctx, floor.ClassRecord{Name: request.Name, Route: route, Schedule: schedule, Creator: GetActor(ctx)})
+	created, err := g.config.Directory.CreateClass(ctx,
+		floor.ClassRecord{Name: request.Name, Route: route, Schedule: schedule, Creator: GetActor(ctx)})
 	if errors.Is(err, floorclient.ErrFull) {
 		return api.Class{}, newStorageFullError()
 	} else if err != nil {

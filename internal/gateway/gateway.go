@@ -107,7 +107,8 @@ func (g *Gateway) SetCluster(cluster *config.Cluster) {
 		if node.MediaAddress.IsValid() {
 			address := node.GetPublicMediaAddress()
 			next.endpoints[node.ID] = api.Endpoint{
-				Node: node.ID, Region: node.Region, Domain: domains[node.ID], Address: address, TCPAddress: address, Fingerprint: node.Fingerprint,
+				Node: node.ID, Region: node.Region, Domain: domains[node.ID], Address: address, TCPAddress: address,
+				Fingerprint: node.Fingerprint,
 			}
 		}
 		if !slices.Contains(next.regions, node.Region) {
@@ -159,7 +160,9 @@ func (g *Gateway) GetLayout() (*placement.Topology, []placement.Node) {
 func (g *Gateway) GetStats() Stats {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return Stats{Joins: g.joins.Load(), RefusedRequests: g.refusedRequests.Load(), LiveRelayCount: g.balancer.GetLiveRelayCount(g.readClock())}
+	return Stats{
+		Joins: g.joins.Load(), RefusedRequests: g.refusedRequests.Load(), LiveRelayCount: g.balancer.GetLiveRelayCount(g.readClock()),
+	}
 }
 
 func (g *Gateway) readClock() timeline.Instant {
@@ -249,7 +252,8 @@ func (g *Gateway) verifyToken(ctx context.Context, token string) (auth.Claims, e
 
 func (g *Gateway) validateRegion(region string) error {
 	if region != "" && !slices.Contains(g.layout.Load().regions, region) {
-		return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "region" is %q, expected one of %v`, region, g.layout.Load().regions)
+		return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "region" is %q, expected one of %v`, region,
+			g.layout.Load().regions)
 	}
 	return nil
 }

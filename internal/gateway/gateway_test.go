@@ -92,7 +92,9 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	address := netip.MustParseAddr("127.0.0.1")
-	nodes := config.LayOutNodes([]config.Machine{{Name: "a", Region: "north", Address: address}, {Name: "b", Region: "south", Address: address}}, 7000, 1)
+	nodes := config.LayOutNodes([]config.Machine{
+		{Name: "a", Region: "north", Address: address}, {Name: "b", Region: "south", Address: address},
+	}, 7000, 1)
 	cluster := requireValue(config.Initialize(t.TempDir(), nodes, config.LayOutFloor(nodes, 2)))
 	for _, relay := range cluster.GetNodes(config.RoleRelay) {
 		relay.PublicMediaAddress = netip.AddrPortFrom(publicAddress, relay.MediaAddress.Port())
@@ -101,7 +103,10 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{directory: &fakeDirectory{classes: make(map[string]api.Class)}, signingKey: requireValue(cluster.LoadTokenSigningKey())}
 	tokens := &auth.TokenVerifier{Tickets: secrets.Tickets}
 	tokens.SetKeys(secrets.TokenKeys...)
-	f.Gateway = New(Config{Cluster: cluster, Self: cluster.GetNode(1), Tokens: tokens, Tickets: secrets.Tickets, Directory: f.directory, Web: http.NotFoundHandler()})
+	f.Gateway = New(Config{
+		Cluster: cluster, Self: cluster.GetNode(1), Tokens: tokens, Tickets: secrets.Tickets, Directory: f.directory,
+		Web: http.NotFoundHandler(),
+	})
 	go f.Run(t.Context())
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)
@@ -111,7 +116,8 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) signToken(className string, role auth.Role) string {
-	return requireValue(auth.SignToken(f.signingKey, auth.Claims{Class: className, Role: role, User: "u1", Name: "Zuhra", Expiry: time.Now().Add(time.Hour)}))
+	return requireValue(auth.SignToken(f.signingKey,
+		auth.Claims{Class: className, Role: role, User: "u1", Name: "Zuhra", Expiry: time.Now().Add(time.Hour)}))
 }
 
 func (f *fixture) joinAs(ctx context.Context, className string, role auth.Role, region string) (*api.Reply, error) {
@@ -132,7 +138,8 @@ func TestJoinReturnsTicketAndNodes(t *testing.T) {
 		reply := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, region))
 		ticket := requireValue(f.config.Tickets.Open(reply.Ticket, time.Now().Add(2*time.Hour)))
 		identity := ticket.Identity
-		if identity != reply.GetIdentity() || identity.Role != link.RoleStudent || identity.User != "u1" || identity.Name != "Zuhra" || identity.Class.ID != 1 {
+		if identity != reply.GetIdentity() || identity.Role != link.RoleStudent || identity.User != "u1" || identity.Name != "Zuhra" ||
+			identity.Class.ID != 1 {
 			t.Errorf("ticket has %+v, reply has %+v", identity, reply.GetIdentity())
 		}
 		if !ticket.MatchesCertificate([]byte("client")) || reply.ICEPassword != f.config.Tickets.GetICEPassword(reply.Ticket) {
@@ -158,7 +165,8 @@ func TestJoinAvoidsRelayWithoutReports(t *testing.T) {
 	f := newFixture(t)
 	reporter := f.config.Cluster.GetNodes(config.RoleRelay)[1].ID
 	f.HandleLoadReports(reporter, placement.Report{Relay: reporter})
-	if relays := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "north")).Relays; len(relays) != 2 || relays[0].Node != reporter || relays[1].Region != "north" {
+	if relays := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "north")).Relays; len(relays) != 2 ||
+		relays[0].Node != reporter || relays[1].Region != "north" {
 		t.Errorf("relays = %+v, expected the one in south to be active, and the silent one as a last resort", relays)
 	}
 }
@@ -195,7 +203,8 @@ func TestJoinFollowsCreatedAndEndedClasses(t *testing.T) {
 	if second := requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: "algebra"})); second.Shard != 0 {
 		t.Errorf("second class = %+v, expected the unused shard 0, because physics has the one that is led from the south", second)
 	}
-	if classes := requireValue(f.api.ListClasses(t.Context())); len(classes) != 2 || classes[0].Name != "algebra" || classes[1].Name != "physics" {
+	if classes := requireValue(f.api.ListClasses(t.Context())); len(classes) != 2 || classes[0].Name != "algebra" ||
+		classes[1].Name != "physics" {
 		t.Errorf("classes = %+v, expected algebra and physics", classes)
 	}
 }
@@ -241,8 +250,10 @@ func TestBadRequestsGetJSONErrors(t *testing.T) {
 		}
 		f.ServeHTTP(response, request)
 		var refusal api.Error
-		if err := json.Unmarshal(response.Body.Bytes(), &refusal); err != nil || response.Code != test.status || !strings.Contains(refusal.Message, test.message) {
-			t.Errorf("%s: status = %d, body = %s, expected %d and %q", test.operation, response.Code, response.Body, test.status, test.message)
+		if err := json.Unmarshal(response.Body.Bytes(), &refusal); err != nil || response.Code != test.status ||
+			!strings.Contains(refusal.Message, test.message) {
+			t.Errorf("%s: status = %d, body = %s, expected %d and %q", test.operation, response.Code, response.Body, test.status,
+				test.message)
 		}
 	}
 }
@@ -252,13 +263,18 @@ func BenchmarkJoin(b *testing.B) {
 	// Each join is of another user, because one user's joins are limited.
 	bodies := make([]string, b.N)
 	for index := range bodies {
-		claims := auth.Claims{Class: "physics", Role: auth.RoleStudent, User: class.UserID(strconv.Itoa(index)), Expiry: time.Now().Add(time.Hour)}
-		bodies[index] = string(requireValue(json.Marshal(api.Request{Token: requireValue(auth.SignToken(f.signingKey, claims)), Fingerprint: clientFingerprint})))
+		claims := auth.Claims{
+			Class: "physics", Role: auth.RoleStudent, User: class.UserID(strconv.Itoa(index)), Expiry: time.Now().Add(time.Hour),
+		}
+		bodies[index] = string(requireValue(json.Marshal(api.Request{
+			Token: requireValue(auth.SignToken(f.signingKey, claims)), Fingerprint: clientFingerprint,
+		})))
 	}
 	b.ResetTimer()
 	for _, body := range bodies {
 		response := httptest.NewRecorder()
-		if f.ServeHTTP(response, httptest.NewRequest(http.MethodPost, api.JoinPath, strings.NewReader(body))); response.Code != http.StatusOK {
+		if f.ServeHTTP(response, httptest.NewRequest(http.MethodPost, api.JoinPath,
+			strings.NewReader(body))); response.Code != http.StatusOK {
 			b.Fatal(response.Body)
 		}
 	}

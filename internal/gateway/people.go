@@ -45,7 +45,8 @@ func (g *Gateway) limitJoins(claims *auth.Claims) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !g.joinLimiter.buckets[index].Take(g.readClock(), joinCost, joinBurst) {
-		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "user %q joins more than once a second; wait and repeat the request", claims.User)
+		return newError(http.StatusTooManyRequests, api.CodeRateLimited,
+			"user %q joins more than once a second; wait and repeat the request", claims.User)
 	}
 	return nil
 }
@@ -59,7 +60,9 @@ func (g *Gateway) issueToken(_ context.Context, request api.TokenRequest) (api.T
 	if lifetime == 0 {
 		lifetime = defaultTokenLifetime
 	}
-	token, err := g.config.Tickets.SignToken(auth.Claims{Class: request.Class, Role: request.Role, User: request.User, Name: request.Name, Expiry: time.Now().Add(lifetime)})
+	token, err := g.config.Tickets.SignToken(auth.Claims{
+		Class: request.Class, Role: request.Role, User: request.User, Name: request.Name, Expiry: time.Now().Add(lifetime),
+	})
 	if err != nil {
 		return api.TokenReply{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, "%s", err)
 	}
@@ -70,7 +73,8 @@ func (g *Gateway) issueToken(_ context.Context, request api.TokenRequest) (api.T
 func (g *Gateway) parsePerson(ctx context.Context, request *http.Request) (api.Class, class.UserID, error) {
 	user := class.UserID(request.PathValue("user"))
 	if len(user) > class.MaxUserIDSize {
-		return api.Class{}, "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "user ID has %d bytes, expected 1 to %d", len(user), class.MaxUserIDSize)
+		return api.Class{}, "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "user ID has %d bytes, expected 1 to %d", len(user),
+			class.MaxUserIDSize)
 	}
 	running, err := g.classes.findClass(ctx, request.PathValue("name"))
 	return running, user, err
@@ -84,7 +88,8 @@ func (g *Gateway) newExclusionHandler(kind class.RequestKind) apiHandler {
 		}
 		err = g.config.Directory.SubmitRequest(ctx, running.GetRoute(), class.Request{Kind: kind, User: user})
 		if errors.Is(err, ErrRefused) {
-			return nil, newError(http.StatusConflict, api.CodeRefused, "class %q has ended, or already excludes %d students", running.Name, class.MaxExclusionCount)
+			return nil, newError(http.StatusConflict, api.CodeRefused, "class %q has ended, or already excludes %d students", running.Name,
+				class.MaxExclusionCount)
 		} else if err != nil {
 			return nil, newUnavailableError(err)
 		}
@@ -146,13 +151,16 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 	case isStale(branch.TeacherAudioAgeMs):
 		return "The teacher is connected but sends no audio. Check the teacher's microphone and uplink."
 	case isStale(active.SilenceMs):
-		return fmt.Sprintf("The client has sent nothing to %s for %d ms: its network is down, or its device is asleep.", active.Node, active.SilenceMs)
+		return fmt.Sprintf("The client has sent nothing to %s for %d ms: its network is down, or its device is asleep.", active.Node,
+			active.SilenceMs)
 	case active.IsTeacher:
 		return "This is the teacher, whose audio reaches " + active.Node + "."
 	case !active.IsOnTime:
-		return fmt.Sprintf("Audio reaches the client late or with gaps. Its link to %s has %d%% loss, a round trip of %d ms and about %d kbit/s.",
+		return fmt.Sprintf("Audio reaches the client late or with gaps. Its link to %s has %d%% loss, a round trip of %d ms and about "+
+			"%d kbit/s.",
 			active.Node, active.LossPercent, active.RoundTripMs, active.CapacityKbps)
 	default:
-		return fmt.Sprintf("The client receives the teacher's audio on time from %s. Check its volume and output device, and that the page was allowed to play sound.", active.Node)
+		return fmt.Sprintf("The client receives the teacher's audio on time from %s. Check its volume and output device, and that the "+
+			"page was allowed to play sound.", active.Node)
 	}
 }

@@ -68,8 +68,11 @@ func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHa
 		if err != nil {
 			return nil, err
 		}
-		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin && (!slices.Contains(roles, claims.Role) || claims.Class != name) {
-			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class, auth.RoleAdmin, roles, name)
+		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin &&
+			(!slices.Contains(roles, claims.Role) || claims.Class != name) {
+			return nil, newError(http.StatusForbidden, api.CodeForbidden,
+				"token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class,
+				auth.RoleAdmin, roles, name)
 		}
 		return handler(attachActor(ctx, &claims), request)
 	}
@@ -79,7 +82,8 @@ func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHa
 func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (api.Class, uint16, error) {
 	page, err := strconv.ParseUint(request.PathValue("page"), 10, 16)
 	if err != nil || page >= class.MaxPageCount {
-		return api.Class{}, 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "page is %q, expected an integer from 0 to %d", request.PathValue("page"), class.MaxPageCount-1)
+		return api.Class{}, 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "page is %q, expected an integer from 0 to %d",
+			request.PathValue("page"), class.MaxPageCount-1)
 	}
 	running, err := g.classes.findClass(ctx, request.PathValue("name"))
 	return running, uint16(page), err
@@ -190,11 +194,15 @@ func describeWriteError(className string, err error) error {
 	case refused.Refusal == class.RefusalClassEnded:
 		return newClassNotFoundError(className)
 	case refused.Refusal == class.RefusalBoardFull:
-		return newError(http.StatusConflict, api.CodeRefused, "class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount, class.MaxTotalSlideSize>>20)
+		return newError(http.StatusConflict, api.CodeRefused,
+			"class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount,
+			class.MaxTotalSlideSize>>20)
 	case refused.Refusal == class.RefusalStorageFull:
 		return newStorageFullError()
 	case refused.Refusal == class.RefusalRateLimited:
-		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "class %q has %d changes that no core has stamped; repeat the request after somebody has joined it", className, floor.MaxUnstampedCount)
+		return newError(http.StatusTooManyRequests, api.CodeRateLimited,
+			"class %q has %d changes that no core has stamped; repeat the request after somebody has joined it", className,
+			floor.MaxUnstampedCount)
 	default:
 		return err
 	}

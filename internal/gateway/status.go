@@ -33,7 +33,9 @@ func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query
 	var nodes []api.NodeStatus
 	for _, role := range roles {
 		for _, n := range cluster.GetNodes(role) {
-			nodes = append(nodes, api.NodeStatus{ID: n.ID, Name: n.Name, Role: string(role), Region: n.Region, Machine: n.Machine, WorkerCount: n.GetWorkerCount()})
+			nodes = append(nodes, api.NodeStatus{
+				ID: n.ID, Name: n.Name, Role: string(role), Region: n.Region, Machine: n.Machine, WorkerCount: n.GetWorkerCount(),
+			})
 		}
 	}
 	var group sync.WaitGroup
@@ -49,7 +51,8 @@ func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query
 func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 	reply, err, _ := g.statusCalls.Do("", func() (any, error) {
 		cluster := g.layout.Load().cluster
-		nodes := g.queryNodes(context.WithoutCancel(ctx), cluster, status.Query{}, config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay)
+		nodes := g.queryNodes(context.WithoutCancel(ctx), cluster, status.Query{}, config.RoleGateway, config.RoleFloor, config.RoleCore,
+			config.RoleRelay)
 		markDrainedNodes(nodes)
 		reply := api.ClusterStatus{Nodes: nodes, Classes: []api.ClassStatus{}}
 		for shard, replicas := range cluster.Floor.Shards {
@@ -147,7 +150,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		if index := slices.IndexFunc(report.Replicas, func(r status.Replica) bool { return !r.IsServing }); index >= 0 {
 			addProblem("%s is %s", node.Name, report.Replicas[index].State)
 		}
-		for _, field := range [][2]string{{"version", report.Version}, {"list of nodes", report.Configuration}, {"ticket keys", report.TicketKeys}} {
+		for _, field := range [][2]string{
+			{"version", report.Version}, {"list of nodes", report.Configuration}, {"ticket keys", report.TicketKeys},
+		} {
 			if reference, isSet := references[field[0]]; field[1] != "" && !isSet {
 				references[field[0]] = [2]string{node.Name, field[1]}
 			} else if field[1] != "" && field[1] != reference[1] {
@@ -179,7 +184,8 @@ func (g *Gateway) drainNode(ctx context.Context, name string) error {
 	}
 	node := &cluster.Nodes[index]
 	if !node.MediaAddress.IsValid() {
-		return newError(http.StatusBadRequest, api.CodeInvalidRequest, "node %s has role %s, expected core or relay; other roles stop without a drain", name, node.Role)
+		return newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			"node %s has role %s, expected core or relay; other roles stop without a drain", name, node.Role)
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()

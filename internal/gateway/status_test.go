@@ -32,7 +32,9 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 				continue
 			}
 			described = append(described, method+" "+path)
-			for token, expected := range map[string]int{"": http.StatusUnauthorized, f.signToken("physics", auth.RoleTeacher): http.StatusForbidden} {
+			for token, expected := range map[string]int{
+				"": http.StatusUnauthorized, f.signToken("physics", auth.RoleTeacher): http.StatusForbidden,
+			} {
 				request, response := httptest.NewRequestWithContext(t.Context(), method, path, nil), httptest.NewRecorder()
 				request.Header.Set("Authorization", "Bearer "+token)
 				if f.ServeHTTP(response, request); operation.Security == nil && response.Code != expected {
@@ -45,9 +47,12 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 		t.Errorf("described operations = %q, expected %q", described, served)
 	}
 	types := map[string]any{
-		"Error": api.Error{}, "JoinRequest": api.Request{}, "JoinReply": api.Reply{}, "Identity": api.Identity{}, "Endpoint": api.Endpoint{},
-		"Slide": api.Slide{}, "Health": api.Health{}, "TokenRequest": api.TokenRequest{}, "TokenReply": api.TokenReply{}, "CreateClassRequest": api.CreateClassRequest{},
-		"Class": api.Class{}, "ClassList": api.ClassList{}, "ClusterStatus": api.ClusterStatus{}, "ClassStatus": api.ClassStatus{},
+		"Error": api.Error{}, "JoinRequest": api.Request{}, "JoinReply": api.Reply{}, "Identity": api.Identity{},
+		"Endpoint": api.Endpoint{},
+		"Slide":    api.Slide{}, "Health": api.Health{}, "TokenRequest": api.TokenRequest{}, "TokenReply": api.TokenReply{},
+		"CreateClassRequest": api.CreateClassRequest{},
+		"Class":              api.Class{}, "ClassList": api.ClassList{}, "ClusterStatus": api.ClusterStatus{},
+		"ClassStatus": api.ClassStatus{},
 		"GroupStatus": api.GroupStatus{}, "NodeStatus": api.NodeStatus{}, "PersonStatus": api.PersonStatus{},
 		"Attendance": api.Attendance{}, "QuizSummary": api.QuizSummary{}, "StudentAttendance": api.StudentAttendance{},
 		"AttendanceGap": api.AttendanceGap{}, "EndedClass": api.EndedClass{}, "EndedClassPage": api.EndedClassPage{},
@@ -61,7 +66,8 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 				fields = append(fields, key)
 			}
 		}
-		if properties := slices.Sorted(maps.Keys(document.Components.Schemas[name].Value.Properties)); !slices.Equal(properties, slices.Sorted(slices.Values(fields))) {
+		if properties := slices.Sorted(maps.Keys(document.Components.Schemas[name].Value.Properties)); !slices.Equal(properties,
+			slices.Sorted(slices.Values(fields))) {
 			t.Errorf("schema %s has %q, expected %q", name, properties, fields)
 		}
 	}
@@ -83,7 +89,8 @@ func TestIssuedTokenJoinsUntilTheJoinsAreTooFrequent(t *testing.T) {
 		t.Errorf("after %d joins: error = %v, expected status 429 after 20 or more", count, err)
 	}
 	for _, invalid := range []api.TokenRequest{
-		{Role: auth.RoleAdmin, User: "m1"}, {Class: "physics", Role: auth.RoleStudent}, {Class: "physics", Role: auth.RoleStudent, User: "u", LifetimeSeconds: 1 << 40},
+		{Role: auth.RoleAdmin, User: "m1"}, {Class: "physics", Role: auth.RoleStudent},
+		{Class: "physics", Role: auth.RoleStudent, User: "u", LifetimeSeconds: 1 << 40},
 	} {
 		_, err := f.api.IssueToken(t.Context(), invalid)
 		if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Code != api.CodeInvalidRequest {
@@ -94,10 +101,13 @@ func TestIssuedTokenJoinsUntilTheJoinsAreTooFrequent(t *testing.T) {
 
 func TestOnlyJoinIsOpenToOtherOrigins(t *testing.T) {
 	f := newFixture(t)
-	for operation, expected := range map[string]string{"OPTIONS /v1/join": "*", "POST /v1/join": "*", "OPTIONS /v1/status": "", "GET /v1/classes": ""} {
+	for operation, expected := range map[string]string{
+		"OPTIONS /v1/join": "*", "POST /v1/join": "*", "OPTIONS /v1/status": "", "GET /v1/classes": "",
+	} {
 		method, path, _ := strings.Cut(operation, " ")
 		response := httptest.NewRecorder()
-		if f.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path, nil)); response.Header().Get("Access-Control-Allow-Origin") != expected {
+		if f.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path,
+			nil)); response.Header().Get("Access-Control-Allow-Origin") != expected {
 			t.Errorf("%s has headers %v, expected the allowed origin %q", operation, response.Header(), expected)
 		}
 	}
@@ -115,9 +125,12 @@ func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
 		"sent nothing":           func(r *status.Report, _ *bool) { r.Connections[0].SilenceMs = 4000 },
 		"has 45% loss":           func(r *status.Report, _ *bool) { r.Connections[0].IsOnTime, r.Connections[0].LossPercent = false, 45 },
 	} {
-		report, hasTeacher := &status.Report{Branches: []status.Branch{{}}, Connections: []status.Connection{{Node: "relay-1", State: status.StateActive, IsOnTime: true}}}, true
+		report, hasTeacher := &status.Report{
+			Branches: []status.Branch{{}}, Connections: []status.Connection{{Node: "relay-1", State: status.StateActive, IsOnTime: true}},
+		}, true
 		change(report, &hasTeacher)
-		if actual := diagnosePerson(&api.PersonStatus{Connections: report.Connections}, []api.NodeStatus{{}, {Report: report}}, hasTeacher); !strings.Contains(actual, expected) {
+		if actual := diagnosePerson(&api.PersonStatus{Connections: report.Connections}, []api.NodeStatus{{}, {Report: report}},
+			hasTeacher); !strings.Contains(actual, expected) {
 			t.Errorf("diagnosis = %q, expected %q", actual, expected)
 		}
 	}
@@ -125,11 +138,16 @@ func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
 
 func TestLeaderWithoutAMajorityIsNoQuorum(t *testing.T) {
 	newNode := func(name string, leader link.NodeID, version string) api.NodeStatus {
-		return api.NodeStatus{Name: name, Report: &status.Report{Version: version, Replicas: []status.Replica{{Leader: leader, IsServing: true}}}}
+		return api.NodeStatus{
+			Name: name, Report: &status.Report{Version: version, Replicas: []status.Replica{{Leader: leader, IsServing: true}}},
+		}
 	}
 	nodes := []api.NodeStatus{newNode("floor-1", 1, "v1"), newNode("floor-2", 0, "v2"), {Name: "floor-3", Machine: "m3"}}
 	cluster := api.ClusterStatus{Nodes: nodes, Groups: []api.GroupStatus{describeGroup("shard 0", 0, []link.NodeID{1, 2, 3}, nodes)}}
-	expected := []string{"shard 0 has no quorum: 2 of 3 replicas are serving", "floor-2 has version v2, but floor-1 has v1", "floor-3 on machine m3 does not answer"}
+	expected := []string{
+		"shard 0 has no quorum: 2 of 3 replicas are serving", "floor-2 has version v2, but floor-1 has v1",
+		"floor-3 on machine m3 does not answer",
+	}
 	if problems := findProblems(&cluster); !slices.Equal(problems, expected) {
 		t.Errorf("problems = %q, expected %q", problems, expected)
 	}
@@ -140,10 +158,12 @@ func TestLeaderWithoutAMajorityIsNoQuorum(t *testing.T) {
 
 func FuzzRequestBody(f *testing.F) {
 	server := newFixture(f)
-	f.Add(uint8(0), []byte(`{"token":"`+server.signToken("physics", auth.RoleStudent)+`","fingerprint":"`+auth.Fingerprint{1}.String()+`"}`))
+	f.Add(uint8(0), []byte(`{"token":"`+server.signToken("physics", auth.RoleStudent)+`","fingerprint":"`+
+		auth.Fingerprint{1}.String()+`"}`))
 	f.Add(uint8(1), []byte(`{"class":"physics","role":"student","user":"u","lifetime_seconds":5}`))
 	f.Fuzz(func(t *testing.T, operation uint8, body []byte) {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, []string{api.JoinPath, api.TokensPath}[operation%2], bytes.NewReader(body))
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, []string{api.JoinPath, api.TokensPath}[operation%2],
+			bytes.NewReader(body))
 		request.Header.Set("Authorization", "Bearer "+server.api.AdminToken)
 		response := httptest.NewRecorder()
 		if server.ServeHTTP(response, request); response.Code >= http.StatusInternalServerError {

@@ -11,7 +11,8 @@ func FuzzAnswerChallenge(f *testing.F) {
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		response := AnswerChallenge(datagram)
 		nonce, isResponse := ParseResponse(response)
-		if isResponse != (response != nil) || isResponse && !bytes.Equal(NewChallenge(nonce), datagram) || AnswerChallenge(response) != nil {
+		if isResponse != (response != nil) || isResponse && !bytes.Equal(NewChallenge(nonce), datagram) ||
+			AnswerChallenge(response) != nil {
 			t.Errorf("datagram %x has response %x", datagram, response)
 		}
 	})

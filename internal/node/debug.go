@@ -100,7 +100,8 @@ func getTransportMetrics(stats *transport.Stats) []prometheus.Metric {
 	var metrics []prometheus.Metric
 	drops := prometheus.NewDesc("classroom_transport_drops_total", "Packets and tasks dropped.", []string{"reason"}, nil)
 	for reason, count := range stats.Drops {
-		metrics = append(metrics, prometheus.MustNewConstMetric(drops, prometheus.CounterValue, float64(count), transport.DropReason(reason).String()))
+		metrics = append(metrics, prometheus.MustNewConstMetric(drops, prometheus.CounterValue, float64(count),
+			transport.DropReason(reason).String()))
 	}
 	buckets := make(map[float64]uint64)
 	var total uint64

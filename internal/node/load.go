@@ -75,7 +75,9 @@ func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats
 // load when those are down. More gateways thus cost a relay nothing, and each hears fewer relays.
 func selectReportTargets(gateways []*config.Node, relay *config.Node) (targets []link.NodeID) {
 	for side, count := range []int{2, 1} {
-		candidates := slices.DeleteFunc(slices.Clone(gateways), func(n *config.Node) bool { return (n.Region == relay.Region) != (side == 0) })
+		candidates := slices.DeleteFunc(slices.Clone(gateways), func(n *config.Node) bool {
+			return (n.Region == relay.Region) != (side == 0)
+		})
 		// A region's IDs can share a factor with the number of candidates.
 		start := int(crc32.ChecksumIEEE([]byte(relay.Name)) >> 1)
 		for offset := range min(count, len(candidates)) {

@@ -163,7 +163,8 @@ func (m *mediaServer[Stats]) getRole(name config.Role) role {
 			audience, audienceErr := m.getAudienceStats(ctx)
 			network := m.server.GetStats()
 			return map[string]any{
-				string(name): stats, "audience": audience, "transport": network, "tcp": m.tcp.GetStats(), "transport_arrays": getTransportMetrics(&network),
+				string(name): stats, "audience": audience, "transport": network, "tcp": m.tcp.GetStats(),
+				"transport_arrays": getTransportMetrics(&network),
 			}, errors.Join(err, audienceErr)
 		},
 		getStatus: func(ctx context.Context) (any, error) {

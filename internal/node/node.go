@@ -68,7 +68,9 @@ type role struct {
 
 // Run runs the node self until ctx is canceled, and then drains it and returns nil, or until it fails. It reads
 // its files again with each function in reloads.
-func Run(ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger, reloads <-chan func() (*config.Cluster, error)) error {
+func Run(
+	ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger, reloads <-chan func() (*config.Cluster, error),
+) error {
 	p := &process{self: self, logger: logger.With("node", self.Name)}
 	p.configureScheduling()
 	var err error
@@ -152,7 +154,9 @@ func (p *process) startTask(ctx context.Context, run func(context.Context) error
 	})
 }
 
-func (p *process) startHTTPServer(ctx context.Context, purpose string, address netip.AddrPort, tlsConfig *tls.Config, handler http.Handler) error {
+func (p *process) startHTTPServer(
+	ctx context.Context, purpose string, address netip.AddrPort, tlsConfig *tls.Config, handler http.Handler,
+) error {
 	listener, err := net.Listen("tcp", address.String())
 	if err != nil {
 		return fmt.Errorf("bind %s address: %w", purpose, err)

@@ -68,7 +68,8 @@ func (p *process) registerQueryPorts() {
 	q.requestDrain = sync.OnceFunc(func() { close(q.drainRequested) })
 	p.mesh.HandlePort(queryPort, func(from link.Address, _ uint8, data []byte) bool {
 		query := receivedQuery{from: from.Node}
-		if sender := p.settings.Load().nodes[from.Node]; sender == nil || sender.Role != config.RoleGateway || json.Unmarshal(data, &query.message) != nil {
+		if sender := p.settings.Load().nodes[from.Node]; sender == nil || sender.Role != config.RoleGateway ||
+			json.Unmarshal(data, &query.message) != nil {
 			return false
 		}
 		select {
@@ -162,7 +163,8 @@ func (p *process) answerQueries(ctx context.Context, started role) error {
 			if err := p.fillReport(ctx, started, query.message.Query, &report); err != nil {
 				continue
 			}
-			if err := p.sendQueryMessage(link.Address{Node: query.from, Port: reportPort}, queryMessage{ID: query.message.ID, Report: &report}); err != nil {
+			if err := p.sendQueryMessage(link.Address{Node: query.from, Port: reportPort},
+				queryMessage{ID: query.message.ID, Report: &report}); err != nil {
 				return err
 			}
 			if query.message.Query.Drain && p.startDrain != nil {
@@ -193,7 +195,9 @@ func (p *process) fillReport(ctx context.Context, started role, query status.Que
 func (m *mediaServer[Stats]) inspectMachines(ctx context.Context, query status.Query, report *status.Report) error {
 	parts := make([]status.Report, len(m.machines))
 	for index, machine := range m.machines {
-		if err := m.server.GetEndpoint(index).Call(ctx, func(now timeline.Instant) { parts[index] = machine.Inspect(now, query) }); err != nil {
+		if err := m.server.GetEndpoint(index).Call(ctx, func(now timeline.Instant) {
+			parts[index] = machine.Inspect(now, query)
+		}); err != nil {
 			return fmt.Errorf("inspect worker %d: %w", index, err)
 		}
 		report.Branches = status.MergeBranches(report.Branches, parts[index].Branches)

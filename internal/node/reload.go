@@ -39,7 +39,10 @@ type configStats struct {
 }
 
 func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
-	s := &settings{cluster: cluster, topology: cluster.GetTopology(), nodes: make(map[link.NodeID]*config.Node), publicCertificate: secrets.PublicCertificate}
+	s := &settings{
+		cluster: cluster, topology: cluster.GetTopology(), nodes: make(map[link.NodeID]*config.Node),
+		publicCertificate: secrets.PublicCertificate,
+	}
 	s.domains = s.topology.GetDomains()
 	s.gateways, s.floors = cluster.GetNodes(config.RoleGateway), cluster.GetNodes(config.RoleFloor)
 	digest := crc32.NewIEEE()
@@ -75,7 +78,9 @@ func (p *process) verifyMember(id link.NodeID, der []byte) error {
 
 func (p *process) getConfigStats() configStats {
 	current := p.settings.Load()
-	stats := configStats{Reloads: p.reloadCount.Load(), NodeCount: len(current.nodes), CertificateExpirySeconds: p.secrets.Certificate.Leaf.NotAfter.Unix()}
+	stats := configStats{
+		Reloads: p.reloadCount.Load(), NodeCount: len(current.nodes), CertificateExpirySeconds: p.secrets.Certificate.Leaf.NotAfter.Unix(),
+	}
 	if p.hasFailedReload.Load() {
 		stats.LastReloadFailed = 1
 	}

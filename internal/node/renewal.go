@@ -11,7 +11,9 @@ import (
 // renewAdmission returns a ticket sealed with the current key, and relays from the current cluster
 // file. It needs no gateway, so renewals go on while the control plane is down.
 func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
-	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{Identity: *identity, Expiry: time.Now().Add(auth.TicketLifetime), Certificate: identity.Certificate})
+	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
+		Identity: *identity, Expiry: time.Now().Add(auth.TicketLifetime), Certificate: identity.Certificate,
+	})
 	if err != nil {
 		p.logger.Error("cannot renew a ticket", "class", identity.Class.ID, "error", err)
 		return nil

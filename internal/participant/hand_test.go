@@ -23,7 +23,8 @@ func TestOnlyTheHeadOfTheHandQueueConnectsToTheCores(t *testing.T) {
 			}
 		}
 		if !hands[invitationCount].isNearHead() || nearCount > 2*handHeadLength {
-			t.Fatalf("after %d invitations %d students are near the head, and the first is %+v", invitationCount, nearCount, hands[invitationCount])
+			t.Fatalf("after %d invitations %d students are near the head, and the first is %+v", invitationCount, nearCount,
+				hands[invitationCount])
 		}
 		for index := range hands {
 			hands[index].handleInvitation(false)

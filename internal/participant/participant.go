@@ -167,7 +167,9 @@ func (p *Participant) SetVideoPreference(_ timeline.Instant, preference VideoPre
 
 // GetStatus describes the participant.
 func (p *Participant) GetStatus(now timeline.Instant) Status {
-	status := Status{Phase: p.phase, Dismissal: p.dismissal, Delay: p.getDelay(now), LossRate: p.upstream.GetLossRate(), HandCount: p.handCount}
+	status := Status{
+		Phase: p.phase, Dismissal: p.dismissal, Delay: p.getDelay(now), LossRate: p.upstream.GetLossRate(), HandCount: p.handCount,
+	}
 	if source := p.routes.getSource(); source != nil && source.Session != nil {
 		status.RoundTripTime, status.Node = source.Session.Path.GetRoundTripTime(), source.GetTarget().Node
 	}

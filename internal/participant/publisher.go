@@ -112,7 +112,8 @@ func (p *Participant) publishLastFrame(now timeline.Instant, frame *wire.Frame, 
 	}
 	track := &p.publisher.tracks[wire.TrackAudio]
 	frame.Capture = p.publisher.convertCapture(now, capture, wire.TrackAudio)
-	if gap := frame.Capture.Sub(track.lastCapture); frame.Capture >= p.handoff.releaseStamp || gap <= 0 || gap > wire.AudioFrameDuration*3/2 {
+	if gap := frame.Capture.Sub(track.lastCapture); frame.Capture >= p.handoff.releaseStamp || gap <= 0 ||
+		gap > wire.AudioFrameDuration*3/2 {
 		return false
 	}
 	frame.Stream = track.stream
@@ -121,13 +122,17 @@ func (p *Participant) publishLastFrame(now timeline.Instant, frame *wire.Frame, 
 }
 
 // publishFrame completes frame and buffers it. isIndependent is set for audio and keyframes.
-func (p *Participant) publishFrame(now timeline.Instant, frame *wire.Frame, trackID wire.Track, capture timeline.Instant, isIndependent bool) bool {
+func (p *Participant) publishFrame(
+	now timeline.Instant, frame *wire.Frame, trackID wire.Track, capture timeline.Instant, isIndependent bool,
+) bool {
 	holder := &p.handoff.holder
 	if p.isClosed || p.phase != PhaseOnStage || !p.isTeacher() && holder.Grant == 0 || p.isTeacher() && p.needsStart() {
 		return false
 	}
 	if p.publisher == nil {
-		p.publisher = &publisher{clock: &p.upstream.Clock, buffer: fanout.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{}}
+		p.publisher = &publisher{
+			clock: &p.upstream.Clock, buffer: fanout.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{},
+		}
 	}
 	frame.Stream = wire.StreamID{
 		Slot: p.handoff.slot, Grant: holder.Grant, Track: trackID,

@@ -118,7 +118,8 @@ func (b *Balancer) isFull(relay rankedRelay) bool {
 		domainCount = len(b.topology.Relays)
 	}
 	added := float64(load.estimateViewerCount()-load.ViewerCount) + standbyCost*float64(load.StandbyCount)/float64(max(domainCount-1, 1))
-	return load.IsOverloaded || load.Utilization*(1+added/float64(max(load.ViewerCount, minSampleCount*max(1, relay.WorkerCount)))) >= maxUtilization
+	return load.IsOverloaded || load.Utilization*(1+
+		added/float64(max(load.ViewerCount, minSampleCount*max(1, relay.WorkerCount)))) >= maxUtilization
 }
 
 // rankRelays puts hubs last, because an overloaded hub delays its whole region.

@@ -99,7 +99,8 @@ func (b *Balancer) HandleReport(now timeline.Instant, relay link.NodeID, reporte
 // HandleSummary records another gateway's TakeSummary, for the relays that do not report to this one.
 func (b *Balancer) HandleSummary(now timeline.Instant, summary []Report) {
 	for _, report := range summary {
-		if load := b.loads[report.Relay]; load != nil && !load.isHeard(now) && (load.reportedAt == 0 || now.Sub(load.reportedAt) > ReportInterval/2) {
+		if load := b.loads[report.Relay]; load != nil && !load.isHeard(now) &&
+			(load.reportedAt == 0 || now.Sub(load.reportedAt) > ReportInterval/2) {
 			b.updateLoad(now, load, report.Load)
 		}
 	}

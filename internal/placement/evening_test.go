@@ -161,7 +161,8 @@ func (e *evening) countStreams() (videoCounts, classCounts, childCounts []int) {
 		}
 	}
 	for _, relay := range e.topology.Relays {
-		videoCounts, classCounts, childCounts = append(videoCounts, videos[relay.ID]), append(classCounts, classes[relay.ID]), append(childCounts, children[relay.ID])
+		videoCounts, classCounts, childCounts = append(videoCounts, videos[relay.ID]), append(classCounts, classes[relay.ID]),
+			append(childCounts, children[relay.ID])
 	}
 	return videoCounts, classCounts, childCounts
 }
@@ -176,14 +177,17 @@ func TestEvening(t *testing.T) {
 	t.Parallel()
 	e, started := newEvening(*eveningSize), time.Now()
 	e.joinViewers(*eveningSize)
-	t.Logf("%d viewers, %d classes, %d relays: %v for each join", len(e.viewers), len(e.routes), len(e.topology.Relays), time.Since(started)/time.Duration(len(e.viewers)))
+	t.Logf("%d viewers, %d classes, %d relays: %v for each join", len(e.viewers), len(e.routes), len(e.topology.Relays),
+		time.Since(started)/time.Duration(len(e.viewers)))
 	var viewerCounts, standbyCounts []int
 	for _, relay := range e.topology.Relays {
-		viewerCounts, standbyCounts = append(viewerCounts, e.loads[relay.ID].ViewerCount), append(standbyCounts, e.loads[relay.ID].StandbyCount)
+		viewerCounts, standbyCounts = append(viewerCounts, e.loads[relay.ID].ViewerCount),
+			append(standbyCounts, e.loads[relay.ID].StandbyCount)
 	}
 	videoCounts, classCounts, childCounts := e.countStreams()
 	t.Logf("viewers of a relay: %s; standbys: %s", describeCounts(viewerCounts), describeCounts(standbyCounts))
-	t.Logf("classes of a relay with video: %s; with audio: %s; streams to other relays: %s", describeCounts(videoCounts), describeCounts(classCounts), describeCounts(childCounts))
+	t.Logf("classes of a relay with video: %s; with audio: %s; streams to other relays: %s", describeCounts(videoCounts),
+		describeCounts(classCounts), describeCounts(childCounts))
 	if slices.Max(standbyCounts) > 3*meanViewersPerRelay/2 {
 		t.Errorf("a relay has %d standbys, expected at most 1.5 times the mean", slices.Max(standbyCounts))
 	}
@@ -201,7 +205,8 @@ func TestEvening(t *testing.T) {
 			isDead = func(id link.NodeID) bool { return e.regions[id] == name }
 		}
 		displacedCount, coldCount, utilization := e.failRelays(isDead)
-		t.Logf("loss of %s: %d viewers displaced, %d without a standby, highest utilization %.2f", name, displacedCount, coldCount, utilization)
+		t.Logf("loss of %s: %d viewers displaced, %d without a standby, highest utilization %.2f", name, displacedCount,
+			coldCount, utilization)
 		if coldCount > 0 || utilization > 1 {
 			t.Errorf("after the loss of %s, expected a standby for every viewer and no relay above its capacity", name)
 		}

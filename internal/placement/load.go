@@ -37,7 +37,9 @@ func AppendReports(dst []byte, reports ...Report) []byte {
 		if report.IsDraining {
 			flags |= drainingFlag
 		}
-		for _, value := range [...]int{int(report.Relay), report.ViewerCount, report.StandbyCount, int(min(report.Utilization, 1) * utilizationScale), flags} {
+		for _, value := range [...]int{
+			int(report.Relay), report.ViewerCount, report.StandbyCount, int(min(report.Utilization, 1) * utilizationScale), flags,
+		} {
 			dst = codec.AppendUint(dst, max(value, 0))
 		}
 	}

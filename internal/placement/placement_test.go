@@ -19,7 +19,8 @@ func newTopology(regionCount, relaysPerRegion int) (*Topology, map[link.NodeID]N
 		region := fmt.Sprint("r", index)
 		topology.Cores = append(topology.Cores, Node{ID: link.NodeID(index + 1), Region: region, Machine: region})
 		for relay := range relaysPerRegion {
-			topology.Relays = append(topology.Relays, Node{ID: link.NodeID(100 + len(topology.Relays)), Region: region, Machine: fmt.Sprint(region, "-", relay/2)})
+			topology.Relays = append(topology.Relays,
+				Node{ID: link.NodeID(100 + len(topology.Relays)), Region: region, Machine: fmt.Sprint(region, "-", relay/2)})
 		}
 	}
 	for _, node := range slices.Concat(topology.Cores, topology.Relays) {
@@ -34,14 +35,17 @@ func TestPlaceClassBalancesShardsAndCores(t *testing.T) {
 	shardLoads, coreLoads := make(map[uint8]int), make(map[link.NodeID]int)
 	for range 36 {
 		shard, cores := topology.PlaceClass("", running)
-		if regions := (map[string]bool{nodes[cores[0]].Region: true, nodes[cores[1]].Region: true, nodes[cores[2]].Region: true}); len(regions) != 3 || regions[""] {
+		if regions := (map[string]bool{
+			nodes[cores[0]].Region: true, nodes[cores[1]].Region: true, nodes[cores[2]].Region: true,
+		}); len(regions) != 3 || regions[""] {
 			t.Fatalf("cores %v are not in three regions", cores)
 		}
 		running = append(running, link.ClassRoute{Shard: shard, Cores: cores})
 		shardLoads[shard]++
 		coreLoads[cores[0]]++
 	}
-	if maxShard, maxCore := slices.Max(slices.Collect(maps.Values(shardLoads))), slices.Max(slices.Collect(maps.Values(coreLoads))); maxShard != 12 || maxCore > 7 {
+	if maxShard, maxCore := slices.Max(slices.Collect(maps.Values(shardLoads))),
+		slices.Max(slices.Collect(maps.Values(coreLoads))); maxShard != 12 || maxCore > 7 {
 		t.Errorf("classes per shard = %v, per primary core = %v, expected 12 and at most 7", shardLoads, coreLoads)
 	}
 	if _, cores := topology.PlaceClass("r4", running); cores[0] != 5 {
@@ -73,7 +77,8 @@ func TestGetParentsBuildsTwoLevelTree(t *testing.T) {
 					first.Machine == second.Machine || !slices.Equal(parents[2:4], route.Cores[:2]) || slices.Contains(parents, relay.ID) ||
 					len(slices.Compact(slices.Sorted(slices.Values(parents)))) != len(parents) || len(parents) > 6+2*fallbackEdgeCount ||
 					slices.ContainsFunc(parents[4:6], func(id link.NodeID) bool { return !isHub(id) || nodes[id].Region == relay.Region }) {
-					t.Fatalf("edge %d has parents %v, expected its region's hubs on two machines, the cores, the other hubs, then a few edges", relay.ID, parents)
+					t.Fatalf("edge %d has parents %v, expected its region's hubs on two machines, the cores, the other hubs, then a few "+
+						"edges", relay.ID, parents)
 				}
 				if videoChildCounts[first.ID]++; videoChildCounts[first.ID] > (relaysPerRegion-1)/2 {
 					t.Fatalf("hub %d sends video to more than half of the edges", first.ID)
@@ -92,7 +97,8 @@ func TestSmallClassUsesOneRelayAndSpreadsStandbys(t *testing.T) {
 	actives, standbys := make(map[link.NodeID]int), make(map[link.NodeID]int)
 	for session := range uint64(packedViewersPerWorker) {
 		relays := balancer.AssignRelays(1, 7, "r2", session)
-		if nodes[relays[0]].Region != "r2" || nodes[relays[1]].Region == "r2" || len(slices.Compact(slices.Sorted(slices.Values(relays)))) != maxRelayCount {
+		if nodes[relays[0]].Region != "r2" || nodes[relays[1]].Region == "r2" ||
+			len(slices.Compact(slices.Sorted(slices.Values(relays)))) != maxRelayCount {
 			t.Fatalf("relays = %v, expected %d distinct ones, the first in r2 and the second elsewhere", relays, maxRelayCount)
 		}
 		actives[relays[0]]++

@@ -100,7 +100,9 @@ func (c *busyCluster) addViewers(count int, route link.ClassRoute) []*peerSessio
 		conn := link.ConnID(len(c.viewers) + 1)
 		viewer := c.addPeer(conn, stream.Policy{})
 		c.viewers = append(c.viewers, viewer)
-		c.worker.HandleOpen(c.now, conn, &link.Identity{Class: route, Role: link.RoleStudent, User: class.UserID(fmt.Sprint(conn)), Session: uint64(conn)})
+		c.worker.HandleOpen(c.now, conn, &link.Identity{
+			Class: route, Role: link.RoleStudent, User: class.UserID(fmt.Sprint(conn)), Session: uint64(conn),
+		})
 		viewer.QueueChunk(stream.LaneMessages, wire.AppendSubscription(nil, &subscription), stream.OriginControl)
 		viewer.Flush(c.now, stream.Annotations{})
 	}
@@ -126,10 +128,13 @@ func (c *busyCluster) runFor(duration time.Duration) {
 							frame.Payload = payload[:size*c.keyframeRatio]
 						}
 						track := wire.GetVideoBit(0, layer)
-						parent.QueueBlock(c.now, stream.NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, stream.BlockContent{Tracks: track, References: track}), 0, c.now.Add(time.Second))
+						parent.QueueBlock(c.now, stream.NewBlock([][]byte{wire.AppendFrame(nil, &frame)},
+							stream.BlockContent{Tracks: track, References: track}), 0, c.now.Add(time.Second))
 					}
 				}
-				parent.Flush(c.now, stream.Annotations{Heartbeat: wire.AppendHeartbeat(nil, &wire.Heartbeat{Time: frame.Capture}), Clock: &c.clock})
+				parent.Flush(c.now, stream.Annotations{
+					Heartbeat: wire.AppendHeartbeat(nil, &wire.Heartbeat{Time: frame.Capture}), Clock: &c.clock,
+				})
 			}
 		}
 		for _, viewer := range c.viewers {
@@ -149,7 +154,9 @@ func (c *busyCluster) runFor(duration time.Duration) {
 func newBusyCluster(hasCPUCost bool, egressLimit congestion.Rate) *busyCluster {
 	c := &busyCluster{now: 100e6, hasCPUCost: hasCPUCost, keyframeRatio: 1}
 	c.clock.Adjust(c.now, 0)
-	c.worker = NewWorker(Config{WorkerCount: 1, EgressLimit: egressLimit, GetParents: func(link.ClassRoute) []link.NodeID { return []link.NodeID{1} }}, c, nil)
+	c.worker = NewWorker(Config{WorkerCount: 1, EgressLimit: egressLimit, GetParents: func(link.ClassRoute) []link.NodeID {
+		return []link.NodeID{1}
+	}}, c, nil)
 	return c
 }
 

@@ -63,7 +63,8 @@ func (h *harness) Send(conn link.ConnID, datagrams [][]byte) {
 }
 
 func queueEmptySnapshot(parent *stream.Session) {
-	parent.QueueChunk(stream.LaneMessages, wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, &class.State{})), stream.OriginControl)
+	parent.QueueChunk(stream.LaneMessages, wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, &class.State{})),
+		stream.OriginControl)
 }
 
 func newHarness(viewerCount int) *harness {
@@ -121,7 +122,8 @@ func (h *harness) publishFrames(sequence uint32) {
 			frame.ReferenceDistance, frame.Payload = 1, h.payload[:4500]
 		}
 		track := wire.GetVideoBit(0, 0)
-		h.parent.QueueBlock(h.now, stream.NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, stream.BlockContent{Tracks: track, References: track}), 0, h.now.Add(time.Second))
+		h.parent.QueueBlock(h.now, stream.NewBlock([][]byte{wire.AppendFrame(nil, &frame)},
+			stream.BlockContent{Tracks: track, References: track}), 0, h.now.Add(time.Second))
 	}
 	h.parent.Flush(h.now, stream.Annotations{Heartbeat: wire.AppendHeartbeat(nil, &wire.Heartbeat{Time: frame.Capture}), Clock: &h.clock})
 }

@@ -90,7 +90,8 @@ func (m *Model) ApplyEvent(event *class.Event) {
 		m.emitPromptChange(event.Kind)
 	case event.Kind != class.EventBoard:
 		m.emitStage()
-	case !fits || (operation.Page != previousPage && operation.Kind != class.BoardShowPage && m.State.Board.GetPageCount() == previousPageCount):
+	case !fits || (operation.Page != previousPage && operation.Kind != class.BoardShowPage &&
+		m.State.Board.GetPageCount() == previousPageCount):
 		// The shown page and the page count are unchanged.
 	case operation.Kind == class.BoardDraw && operation.Page == previousPage:
 		m.emitDraw(operation)

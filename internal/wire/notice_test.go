@@ -21,7 +21,10 @@ func getLargestNotices() []Notice {
 	for range MaxNoticeRelayCount {
 		list.Relays = append(list.Relays, Endpoint{Node: 65535, Address: address, TCPAddress: address, Fingerprint: [32]byte{1, 31: 2}})
 	}
-	return []Notice{{Dismissal: DismissalBanned}, {Ticket: strings.Repeat("t", 255), Password: strings.Repeat("p", 24)}, list, {Generation: 1<<32 - 1, Cores: list.Relays[:3]}}
+	return []Notice{
+		{Dismissal: DismissalBanned}, {Ticket: strings.Repeat("t", 255), Password: strings.Repeat("p", 24)}, list,
+		{Generation: 1<<32 - 1, Cores: list.Relays[:3]},
+	}
 }
 
 func TestLargestNoticesFitInAChunk(t *testing.T) {

@@ -61,7 +61,8 @@ func readPageRequest(r *codec.Reader) PageRequest {
 	request := PageRequest{Version: uint32(r.ReadUint(math.MaxUint32)), Since: readEventIndex(r)}
 	copy(request.Pages[:], r.ReadBytes(len(request.Pages)))
 	request.Held = HeldFragments{
-		Page: uint16(r.ReadUint(class.LastPage)), Count: int(r.ReadUint(MaxPageSize / MaxBodySize)), Checksum: uint32(r.ReadUint(math.MaxUint32)),
+		Page: uint16(r.ReadUint(class.LastPage)), Count: int(r.ReadUint(MaxPageSize / MaxBodySize)),
+		Checksum: uint32(r.ReadUint(math.MaxUint32)),
 	}
 	return request
 }

@@ -134,7 +134,8 @@ func readSubscription(r *codec.Reader) Subscription {
 	if flags&heldAudioFlag != 0 {
 		for range r.ReadUint(class.SlotCount) {
 			subscription.From.Held = append(subscription.From.Held, HeldAudio{
-				Slot: class.Slot(r.ReadUint(class.SlotCount - 1)), Largest: uint32(r.ReadUint(math.MaxUint32)), Mask: r.ReadUint(math.MaxUint64),
+				Slot: class.Slot(r.ReadUint(class.SlotCount - 1)), Largest: uint32(r.ReadUint(math.MaxUint32)),
+				Mask: r.ReadUint(math.MaxUint64),
 			})
 		}
 	}

@@ -21,23 +21,42 @@ var (
 	}
 	// sampleChunks holds each kind of chunk with its largest fields.
 	sampleChunks = []Chunk{
-		{Kind: ChunkFrame, Frame: Frame{Stream: largestStream, Sequence: math.MaxUint32, Capture: maxTime, Silent: true, Payload: make([]byte, MaxAudioPayloadSize)}},
+		{
+			Kind: ChunkFrame, Frame: Frame{
+				Stream: largestStream, Sequence: math.MaxUint32, Capture: maxTime, Silent: true, Payload: make([]byte, MaxAudioPayloadSize),
+			},
+		},
 		{Kind: ChunkFrame, Frame: Frame{Sequence: 1, Capture: 2, Payload: []byte{3}}},
-		{Kind: ChunkAck, Ack: Ack{Largest: math.MaxUint32, SentAt: maxTime, Bitmap: make([]byte, MaxAckBitmapSize), Arrivals: []Arrival{{0, 0}, {255, time.Hour}}}},
+		{
+			Kind: ChunkAck, Ack: Ack{
+				Largest: math.MaxUint32, SentAt: maxTime, Bitmap: make([]byte, MaxAckBitmapSize),
+				Arrivals: []Arrival{{0, 0}, {255, time.Hour}},
+			},
+		},
 		{Kind: ChunkReport, Report: Report{ClockOffset: -maxTime * time.Microsecond}},
 		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, TeacherAge: 4 * time.Millisecond}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Mark: math.MaxUint32}}},
 		{Kind: ChunkHead, Head: Head{
-			Epoch: class.Epoch{Index: 2, Stamp: maxTime, FinalIndex: 1, Holder: math.MaxUint64, Teacher: 3}, Index: 6, LastRelease: 5, FinalIndex: 4,
+			Epoch: class.Epoch{Index: 2, Stamp: maxTime, FinalIndex: 1, Holder: math.MaxUint64, Teacher: 3}, Index: 6, LastRelease: 5,
+			FinalIndex: 4,
 		}},
 		{Kind: ChunkStamps, Stamps: Stamps{IsClaiming: true, PreviousEpoch: 1}},
-		{Kind: ChunkStamps, Stamps: Stamps{Epoch: 1, Watermark: Watermark{2, 3}, FinalIndex: 4, Recent: []Stamp{{5, 6}, {math.MaxUint32, maxTime}}}},
+		{
+			Kind: ChunkStamps, Stamps: Stamps{
+				Epoch: 1, Watermark: Watermark{2, 3}, FinalIndex: 4, Recent: []Stamp{{5, 6}, {math.MaxUint32, maxTime}},
+			},
+		},
 		{Kind: ChunkSubscription, Subscription: Subscription{
-			Version: math.MaxUint32, Active: true, TeacherOnly: true, Video: AllVideo, Delay: time.Second, LossPercent: 100, CapacityKbps: 5,
-			From: Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4},
+			Version: math.MaxUint32, Active: true, TeacherOnly: true, Video: AllVideo, Delay: time.Second, LossPercent: 100,
+			CapacityKbps: 5,
+			From:         Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4},
 		}},
-		{Kind: ChunkShard, Shard: Shard{Block: math.MaxUint16, Index: 255, SourceCount: MaxSourceShardCount, Data: make([]byte, MaxShardSize)}},
+		{
+			Kind: ChunkShard, Shard: Shard{
+				Block: math.MaxUint16, Index: 255, SourceCount: MaxSourceShardCount, Data: make([]byte, MaxShardSize),
+			},
+		},
 		{Kind: ChunkEvent, Body: make([]byte, MaxBodySize)},
 		{Kind: ChunkSegment, Segment: Segment{Lane: 5, Number: math.MaxUint32, Index: 3, Count: 4, Data: make([]byte, MaxSegmentSize)}},
 		{Kind: ChunkRequest, Body: []byte{1}},
@@ -46,7 +65,12 @@ var (
 		{Kind: ChunkMutes, Body: []byte{4}},
 		{Kind: ChunkAudience, Audience: Audience{Version: math.MaxUint32, ViewerCount: 30_000, OnTimeCount: 29_000}},
 		{Kind: ChunkPageRequest, PageRequest: PageRequest{Version: 1, Since: 2, Pages: class.PageSet{1, 0, 0x80}}},
-		{Kind: ChunkPageFragment, Fragment: PageFragment{Transfer: math.MaxUint32, Page: 255, EventIndex: math.MaxUint32, TotalSize: MaxPageSize, Index: 5, Data: make([]byte, MaxBodySize)}},
+		{
+			Kind: ChunkPageFragment, Fragment: PageFragment{
+				Transfer: math.MaxUint32, Page: 255, EventIndex: math.MaxUint32, TotalSize: MaxPageSize, Index: 5,
+				Data: make([]byte, MaxBodySize),
+			},
+		},
 		{Kind: ChunkPageFragment, Fragment: PageFragment{Transfer: 1, TotalSize: MaxBodySize + 1, Index: 1, Data: []byte{9}}},
 	}
 )
@@ -114,22 +138,23 @@ func TestLargestVideoFrameRoundTripsAndFitsABlock(t *testing.T) {
 
 func TestOutOfRangeFieldsAreRejected(t *testing.T) {
 	for name, chunk := range map[string]Chunk{
-		"slot 7":               {Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Slot: class.SlotCount}}},
-		"video as a chunk":     {Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Track: GetVideoTrack(0)}}},
-		"negative capture":     {Kind: ChunkFrame, Frame: Frame{Capture: -1}},
-		"large audio":          {Kind: ChunkFrame, Frame: Frame{Payload: make([]byte, MaxTeacherAudioPayloadSize+1)}},
-		"large student audio":  {Kind: ChunkFrame, Frame: Frame{Stream: largestStream, Payload: make([]byte, MaxAudioPayloadSize+1)}},
-		"segment past end":     {Kind: ChunkSegment, Segment: Segment{Index: 2, Count: 2, Data: []byte{1}}},
-		"large event":          {Kind: ChunkEvent, Body: make([]byte, class.MaxEncodedSize+1)},
-		"long bitmap":          {Kind: ChunkAck, Ack: Ack{Bitmap: make([]byte, MaxAckBitmapSize+1)}},
-		"many arrivals":        {Kind: ChunkAck, Ack: Ack{Arrivals: make([]Arrival, MaxArrivalCount+1)}},
-		"stamps out of order":  {Kind: ChunkStamps, Stamps: Stamps{Recent: []Stamp{{2, 1}, {2, 3}}}},
-		"unknown track":        {Kind: ChunkSubscription, Subscription: Subscription{Video: AllVideo + 1}},
-		"no source shard":      {Kind: ChunkShard, Shard: Shard{Data: []byte{1}}},
-		"many source shards":   {Kind: ChunkShard, Shard: Shard{SourceCount: MaxSourceShardCount + 1, Data: []byte{1}}},
-		"empty shard":          {Kind: ChunkShard, Shard: Shard{SourceCount: 1}},
-		"fragment past end":    {Kind: ChunkPageFragment, Fragment: PageFragment{TotalSize: MaxBodySize, Index: 1, Data: []byte{1}}},
-		"large page":           {Kind: ChunkPageFragment, Fragment: PageFragment{TotalSize: MaxPageSize + 1, Data: make([]byte, MaxBodySize)}},
+		"slot 7":              {Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Slot: class.SlotCount}}},
+		"video as a chunk":    {Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Track: GetVideoTrack(0)}}},
+		"negative capture":    {Kind: ChunkFrame, Frame: Frame{Capture: -1}},
+		"large audio":         {Kind: ChunkFrame, Frame: Frame{Payload: make([]byte, MaxTeacherAudioPayloadSize+1)}},
+		"large student audio": {Kind: ChunkFrame, Frame: Frame{Stream: largestStream, Payload: make([]byte, MaxAudioPayloadSize+1)}},
+		"segment past end":    {Kind: ChunkSegment, Segment: Segment{Index: 2, Count: 2, Data: []byte{1}}},
+		"large event":         {Kind: ChunkEvent, Body: make([]byte, class.MaxEncodedSize+1)},
+		"long bitmap":         {Kind: ChunkAck, Ack: Ack{Bitmap: make([]byte, MaxAckBitmapSize+1)}},
+		"many arrivals":       {Kind: ChunkAck, Ack: Ack{Arrivals: make([]Arrival, MaxArrivalCount+1)}},
+		"stamps out of order": {Kind: ChunkStamps, Stamps: Stamps{Recent: []Stamp{{2, 1}, {2, 3}}}},
+		"unknown track":       {Kind: ChunkSubscription, Subscription: Subscription{Video: AllVideo + 1}},
+		"no source shard":     {Kind: ChunkShard, Shard: Shard{Data: []byte{1}}},
+		"many source shards":  {Kind: ChunkShard, Shard: Shard{SourceCount: MaxSourceShardCount + 1, Data: []byte{1}}},
+		"empty shard":         {Kind: ChunkShard, Shard: Shard{SourceCount: 1}},
+		"fragment past end":   {Kind: ChunkPageFragment, Fragment: PageFragment{TotalSize: MaxBodySize, Index: 1, Data: []byte{1}}},
+		"large page": {Kind: ChunkPageFragment,
+			Fragment: PageFragment{TotalSize: MaxPageSize + 1, Data: make([]byte, MaxBodySize)}},
 		"large body":           {Kind: ChunkRequest, Body: make([]byte, MaxBodySize+1)},
 		"unassigned chunk 127": {Kind: 127, Body: make([]byte, 20)},
 	} {
@@ -187,7 +212,8 @@ func FuzzReadFrame(f *testing.F) {
 			return
 		}
 		reader = codec.NewReader(AppendFrame(nil, &frame))
-		if again := ReadFrame(&reader); !reflect.DeepEqual(again, frame) || frame.Stream.Slot >= class.SlotCount || frame.Stream.Track > LayerCount {
+		if again := ReadFrame(&reader); !reflect.DeepEqual(again, frame) || frame.Stream.Slot >= class.SlotCount ||
+			frame.Stream.Track > LayerCount {
 			t.Fatalf("frame %+v decodes again as %+v", frame, again)
 		}
 	})

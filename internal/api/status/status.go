@@ -52,7 +52,8 @@ func MergeBranches(branches, added []Branch) []Branch {
 		merged.StandbyCount += branch.StandbyCount
 		// Only the class's home worker has parents on other nodes.
 		if len(branch.Parents) > 0 {
-			merged.Parents, merged.HeartbeatAgeMs, merged.TeacherAudioAgeMs = branch.Parents, branch.HeartbeatAgeMs, branch.TeacherAudioAgeMs
+			merged.Parents, merged.HeartbeatAgeMs, merged.TeacherAudioAgeMs = branch.Parents, branch.HeartbeatAgeMs,
+				branch.TeacherAudioAgeMs
 		}
 	}
 	return branches

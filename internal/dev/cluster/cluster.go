@@ -297,7 +297,8 @@ func (c *Cluster) GetAdminClient() *api.Client {
 
 // IssueToken signs a token that is valid for a week.
 func (c *Cluster) IssueToken(className string, role auth.Role, user class.UserID, name string) (string, error) {
-	return auth.SignToken(c.signingKey, auth.Claims{Class: className, Role: role, User: user, Name: name, Expiry: time.Now().Add(tokenLifetime)})
+	return auth.SignToken(c.signingKey,
+		auth.Claims{Class: className, Role: role, User: user, Name: name, Expiry: time.Now().Add(tokenLifetime)})
 }
 
 // GetLogPath returns the file to which the node's output is appended.

@@ -75,7 +75,8 @@ func TestNodeIsPinnedPausedAndRestarted(t *testing.T) {
 
 func TestStartReportsTheLogOfAFailedNode(t *testing.T) {
 	cluster := createCluster(t, `echo "cannot run $2"; exit 3`, Options{})
-	if err := cluster.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "exit status 3") || !strings.Contains(err.Error(), "cannot run ") {
+	if err := cluster.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "exit status 3") ||
+		!strings.Contains(err.Error(), "cannot run ") {
 		t.Errorf("Start: error = %v, expected the exit status and the log", err)
 	}
 }

@@ -41,7 +41,9 @@ func RunTeacher(ctx context.Context, teacher *client.Client, isSynthetic bool) e
 }
 
 // PublishMedia publishes synthetic audio and video in real time until ctx is canceled or the client fails.
-func PublishMedia(ctx context.Context, publisher *client.Client, audioConfig synth.AudioConfig, videoConfig synth.VideoConfig, origin synth.Origin) error {
+func PublishMedia(
+	ctx context.Context, publisher *client.Client, audioConfig synth.AudioConfig, videoConfig synth.VideoConfig, origin synth.Origin,
+) error {
 	audio := synth.NewAudioSource(audioConfig, origin, uint64(origin.Author), client.ReadClock())
 	video := synth.NewVideoSource(videoConfig, origin, uint64(origin.Author), client.ReadClock())
 	for {
@@ -50,14 +52,17 @@ func PublishMedia(ctx context.Context, publisher *client.Client, audioConfig syn
 		}
 		if audio.GetDeadline() <= video.GetDeadline() {
 			frame := audio.GenerateFrame()
-			if _, err := publisher.PublishAudio(client.AudioInput{Capture: frame.Capture, Silent: frame.Silent, Payload: frame.Payload}); err != nil {
+			if _, err := publisher.PublishAudio(client.AudioInput{
+				Capture: frame.Capture, Silent: frame.Silent, Payload: frame.Payload,
+			}); err != nil {
 				return err
 			}
 			continue
 		}
 		for _, frame := range video.GenerateFrames() {
 			if _, err := publisher.PublishVideo(client.VideoInput{
-				Capture: frame.Capture, Layer: int(frame.Layer), Keyframe: frame.IsKeyframe(), Discardable: frame.Discardable, Payload: frame.Payload,
+				Capture: frame.Capture, Layer: int(frame.Layer), Keyframe: frame.IsKeyframe(), Discardable: frame.Discardable,
+				Payload: frame.Payload,
 			}); err != nil {
 				return err
 			}

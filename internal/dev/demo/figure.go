@@ -43,7 +43,8 @@ func drawFigure(ctx context.Context, teacher *client.Client) error {
 				operation := client.BoardOperation{Kind: client.BoardDraw, StrokeID: strokeID, Color: shape.color, Width: 4}
 				for index := range segmentPointCount {
 					x, y := shape.getPoint(float64(segment*segmentPointCount+index) / (segmentCount*segmentPointCount - 1))
-					operation.Points = append(operation.Points, client.Point{X: uint16(x * math.MaxUint16), Y: uint16(y * math.MaxUint16), Pressure: 160})
+					operation.Points = append(operation.Points,
+						client.Point{X: uint16(x * math.MaxUint16), Y: uint16(y * math.MaxUint16), Pressure: 160})
 				}
 				if _, err := teacher.UpdateBoard(ctx, operation); isFatal(err) {
 					return err

@@ -120,10 +120,13 @@ func PublishRecording(ctx context.Context, publisher *client.Client) error {
 			}
 			capture := start.Add(frame.Offset)
 			if frame.Layer == AudioLayer {
-				_, err = publisher.PublishAudio(client.AudioInput{Capture: capture, Silent: bitstream.IsOpusSilent(frame.Payload), Payload: frame.Payload})
+				_, err = publisher.PublishAudio(client.AudioInput{
+					Capture: capture, Silent: bitstream.IsOpusSilent(frame.Payload), Payload: frame.Payload,
+				})
 			} else {
 				_, err = publisher.PublishVideo(client.VideoInput{
-					Capture: capture, Layer: frame.Layer, Keyframe: bitstream.IsVP8Keyframe(frame.Payload), Discardable: frame.Discardable, Payload: frame.Payload,
+					Capture: capture, Layer: frame.Layer, Keyframe: bitstream.IsVP8Keyframe(frame.Payload), Discardable: frame.Discardable,
+					Payload: frame.Payload,
 				})
 			}
 			if err != nil {

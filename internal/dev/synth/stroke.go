@@ -63,7 +63,9 @@ func VerifyStroke(stroke *class.BoardOperation) bool {
 }
 
 func computeStrokeChecksum(counter uint32, stroke *class.BoardOperation) uint32 {
-	data := []byte{byte(stroke.Page >> 8), byte(stroke.Page), byte(stroke.Color >> 16), byte(stroke.Color >> 8), byte(stroke.Color), stroke.Width}
+	data := []byte{
+		byte(stroke.Page >> 8), byte(stroke.Page), byte(stroke.Color >> 16), byte(stroke.Color >> 8), byte(stroke.Color), stroke.Width,
+	}
 	for _, point := range stroke.Points {
 		data = append(data, byte(point.X>>8), byte(point.X), byte(point.Y>>8), byte(point.Y), point.Pressure)
 	}

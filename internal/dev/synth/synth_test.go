@@ -73,7 +73,8 @@ func TestVideoMatchesReferenceWorkload(t *testing.T) {
 		for _, frame := range source.GenerateFrames() {
 			expectHeader(t, &frame)
 			layer := frame.Layer
-			if frame.IsKeyframe() != (frame.Capture.Sub(testStart)%(2*time.Second) == 0) || !frame.IsKeyframe() && frame.Reference != references[layer] {
+			if frame.IsKeyframe() != (frame.Capture.Sub(testStart)%(2*time.Second) == 0) ||
+				!frame.IsKeyframe() && frame.Reference != references[layer] {
 				t.Fatalf("misplaced keyframe or reference: %+v", frame.Header)
 			}
 			frameCounts[layer]++

@@ -105,7 +105,9 @@ func TestHandsAreBatchedAndAnswersCached(t *testing.T) {
 	for _, batch := range s.batches {
 		sizes = append(sizes, len(batch.Commands))
 		for _, command := range batch.Commands {
-			results = append(results, floor.Result{Key: command.GetKey(), Answer: &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeAccepted}}})
+			results = append(results, floor.Result{
+				Key: command.GetKey(), Answer: &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeAccepted}},
+			})
 		}
 	}
 	if !slices.Equal(sizes, []int{1, 3, 1}) {
@@ -161,7 +163,8 @@ func TestStudentLimitAndLocalChecks(t *testing.T) {
 	other := student
 	other.User = "other"
 	s.Submit(s.now, 3, &other, class.Request{Sequence: 1, Kind: class.RequestRaiseHand})
-	if callCount := len(s.shards[0].calls); callCount != studentBurst+1 || len(s.answers) != studentBurst || s.answers[0].Refusal != class.RefusalRateLimited {
+	if callCount := len(s.shards[0].calls); callCount != studentBurst+1 || len(s.answers) != studentBurst ||
+		s.answers[0].Refusal != class.RefusalRateLimited {
 		t.Errorf("%d calls and %d answers", callCount, len(s.answers))
 	}
 	s.runFor(callLifetime + sweepInterval)
@@ -175,7 +178,9 @@ func TestWatchRepairsGapOnce(t *testing.T) {
 	s.Watch(s.now, testRoute, 1)
 	sendEvent := func(generation uint32, index class.EventIndex) {
 		event := floor.Event{Event: class.Event{Index: index, Kind: class.EventBoard, Board: class.BoardOperation{Kind: class.BoardUndo}}}
-		s.replyAsLeader(floor.Reply{Updates: []floor.Update{{Class: testRoute.ID, Generation: generation, First: index, Events: []floor.Event{event}}}})
+		s.replyAsLeader(floor.Reply{Updates: []floor.Update{{
+			Class: testRoute.ID, Generation: generation, First: index, Events: []floor.Event{event},
+		}}})
 	}
 	sendEvent(1, 1)
 	s.probes = nil
@@ -221,7 +226,9 @@ func TestCopiesOfARequestDoNotUseUpTheLimit(t *testing.T) {
 	}
 	s.answers = nil
 	key := floor.Key{Class: testRoute.ID, User: student.User, Session: student.Session, Sequence: 1}
-	s.replyAsLeader(floor.Reply{Results: []floor.Result{{Key: key, Answer: &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeAccepted}}}}})
+	s.replyAsLeader(floor.Reply{Results: []floor.Result{{
+		Key: key, Answer: &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeAccepted}},
+	}}})
 	for range 10 * studentBurst {
 		s.submitRequest(student, class.Request{Sequence: 1, Kind: class.RequestRaiseHand})
 	}

@@ -33,9 +33,13 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(floor.EncodeMessage(floor.MessageReply, 0, &floor.Reply{
 		Term: 1, IsLeader: true, HasQuorum: true,
 		Updates: []floor.Update{{Class: 1, First: 1, Events: []floor.Event{{Event: class.Event{Index: 1, Kind: class.EventEnd}}}}},
-		Results: []floor.Result{{Key: floor.Key{Class: 1, User: "a", Session: 1, Sequence: 1}, Answer: &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeAccepted}}}},
+		Results: []floor.Result{{
+			Key:    floor.Key{Class: 1, User: "a", Session: 1, Sequence: 1},
+			Answer: &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeAccepted}},
+		}},
 	}))
-	f.Add(floor.EncodeMessage(floor.MessageReply, floor.DirectoryGroup, &floor.Reply{Term: 1, IsLeader: true, Directory: []floor.DirectoryResult{{Token: 1}}}))
+	f.Add(floor.EncodeMessage(floor.MessageReply, floor.DirectoryGroup,
+		&floor.Reply{Term: 1, IsLeader: true, Directory: []floor.DirectoryResult{{Token: 1}}}))
 	config := Config{Shards: [][]link.NodeID{{1}}, Directory: []link.NodeID{1}}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		sink := &orderSink{t: t, next: 1}

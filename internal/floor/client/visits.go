@@ -104,7 +104,9 @@ func (v *visitRecorders) addChange(now timeline.Instant, recorder *visitRecorder
 
 // detectPause relies on the heartbeats, or a gateway's reads of the directory, that advance a node every second.
 func (v *visitRecorders) detectPause(now timeline.Instant) {
-	if now.Sub(v.runningAt) > minPause && slices.ContainsFunc(v.recorders, func(r *visitRecorder) bool { return r.openCount > 0 && r.changedAt <= v.runningAt }) {
+	if now.Sub(v.runningAt) > minPause && slices.ContainsFunc(v.recorders, func(r *visitRecorder) bool {
+		return r.openCount > 0 && r.changedAt <= v.runningAt
+	}) {
 		v.pausedAt, v.resumedAt = v.runningAt, now
 	}
 	v.runningAt = now
@@ -170,7 +172,8 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	} else {
 		r.reportAt, r.changes = now.Add(floor.VisitCheckpointInterval), nil
 	}
-	command := floor.NewCommand(&link.Identity{Class: r.route, Role: link.RoleNode}, &class.Request{Kind: class.RequestRecordAttendance, Sequence: r.sequence})
+	command := floor.NewCommand(&link.Identity{Class: r.route, Role: link.RoleNode},
+		&class.Request{Kind: class.RequestRecordAttendance, Sequence: r.sequence})
 	command.Session, command.Visits = r.id, report
 	shard.startCall(now, 0, command)
 	r.unanswered = shard.calls[command.GetKey()]

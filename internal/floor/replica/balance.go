@@ -66,7 +66,8 @@ func (e *election) observeRejection(now timeline.Instant, rejection *raftpb.Mess
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == rejection.GetFrom() {
 			match = progress.Match
-		} else if follower := e.followers[id]; follower != nil && now < follower.activeUntil && progress.Match > successorMatch && !g.recovery.isPeerRecovering(now, id) {
+		} else if follower := e.followers[id]; follower != nil && now < follower.activeUntil && progress.Match > successorMatch &&
+			!g.recovery.isPeerRecovering(now, id) {
 			successor, successorMatch = id, progress.Match
 		}
 	})

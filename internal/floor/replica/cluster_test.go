@@ -349,7 +349,9 @@ func (f *frontend) HandleEvent(now timeline.Instant, id class.ID, event *class.E
 		// The stamp is the reference time of the event's arrival.
 		f.arrivals[event.Index] = timeline.ClassTime(0).Add(f.cluster.kernel.GetTime())
 		f.cluster.reports[event.Index] = append(f.cluster.reports[event.Index], f.arrivals[event.Index])
-		report := floor.StampReport{Class: id, Epoch: f.state.Epoch.Index, Previous: event.Index - 1, Index: event.Index, Stamp: f.arrivals[event.Index]}
+		report := floor.StampReport{
+			Class: id, Epoch: f.state.Epoch.Index, Previous: event.Index - 1, Index: event.Index, Stamp: f.arrivals[event.Index],
+		}
 		f.ReportStamp(report, now)
 	}
 }
@@ -459,7 +461,9 @@ func (p *person) requireAccepted(request class.Request) *trackedRequest {
 }
 
 func newDraw(strokeID uint64) class.Request {
-	operation := class.BoardOperation{Kind: class.BoardDraw, StrokeID: strokeID, Width: 2, Points: []class.Point{{X: uint16(strokeID), Y: 1}}}
+	operation := class.BoardOperation{
+		Kind: class.BoardDraw, StrokeID: strokeID, Width: 2, Points: []class.Point{{X: uint16(strokeID), Y: 1}},
+	}
 	return class.Request{Kind: class.RequestBoard, Board: operation}
 }
 
@@ -475,7 +479,9 @@ type testGateway struct {
 
 func (c *testCluster) addGateway(id link.NodeID) *testGateway {
 	host := c.kernel.AddNode(id, 0, kernel.Clock{}).AddHost(3)
-	gateway := &testGateway{Directory: floorclient.NewDirectory(c.getClientConfig(), faultyMesh{c, host, id}, c.random.Uint64()), cluster: c, host: host}
+	gateway := &testGateway{
+		Directory: floorclient.NewDirectory(c.getClientConfig(), faultyMesh{c, host, id}, c.random.Uint64()), cluster: c, host: host,
+	}
 	c.receivers[id] = receiver{host: host, handler: gateway.Directory, port: 3}
 	host.Start(gateway.Directory)
 	return gateway
@@ -497,6 +503,8 @@ func (g *testGateway) createClass(name string) (floor.ClassRecord, error) {
 	})
 }
 
-func (g *testGateway) runByName(operation func(timeline.Instant, string, func(floor.ClassRecord, error)), name string) (floor.ClassRecord, error) {
+func (g *testGateway) runByName(
+	operation func(timeline.Instant, string, func(floor.ClassRecord, error)), name string,
+) (floor.ClassRecord, error) {
 	return runOperation(g, func(now timeline.Instant, done func(floor.ClassRecord, error)) { operation(now, name, done) })
 }

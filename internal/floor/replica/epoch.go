@@ -39,7 +39,8 @@ func (g *group) mayHaveDiverged(message *raftpb.Message) bool {
 // resetGroup replaces a replica with an empty one that follows the leader of term. The old replica has
 // acknowledged no entry of that term's epoch, so the new one needs no recovery.
 func (n *Node) resetGroup(now timeline.Instant, old *group, term uint64) {
-	old.logger.Warn("discarding the replica's state, which a forced recovery may have overruled", slog.Uint64("applied_index", old.appliedIndex))
+	old.logger.Warn("discarding the replica's state, which a forced recovery may have overruled",
+		slog.Uint64("applied_index", old.appliedIndex))
 	stored := newInitialLog(old.replicas, old.recovery.hasLostData)
 	old.isDiscarded.Store(true)
 	n.storage.deleteKeys(old.id, keyEntry, keyPart, keyFile)

@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	scheduleCount = flag.Uint64("schedules", 6, "number of seeded fault schedules that TestRandomFaults and TestWritesResumeAcrossRegions run")
-	firstSeed     = flag.Uint64("first-seed", 0, "seed of the first schedule of TestRandomFaults")
+	scheduleCount = flag.Uint64("schedules", 6,
+		"number of seeded fault schedules that TestRandomFaults and TestWritesResumeAcrossRegions run")
+	firstSeed = flag.Uint64("first-seed", 0, "seed of the first schedule of TestRandomFaults")
 )
 
 func TestRandomFaults(t *testing.T) {
@@ -150,7 +151,8 @@ func (s *faultSchedule) submitRandomRequest(step uint64) {
 func (s *faultSchedule) submitRelease(core *frontend) {
 	slot := class.Slot(1 + s.random.IntN(3))
 	if fence := core.state.Stage[slot].GetFence(); fence != 0 {
-		s.seenHolders = append(s.seenHolders, class.Request{Kind: class.RequestRelease, Slot: slot, Fence: fence, Reason: class.ReleaseExpired})
+		s.seenHolders = append(s.seenHolders,
+			class.Request{Kind: class.RequestRelease, Slot: slot, Fence: fence, Reason: class.ReleaseExpired})
 	}
 	// Each unanswered release doubles the states that the linearizability check visits.
 	unansweredCount := len(slices.DeleteFunc(slices.Clone(s.releases), func(r *trackedRequest) bool { return r.isCompleted }))
@@ -309,7 +311,8 @@ func (s *faultSchedule) requireCompleteLeader() {
 			return
 		}
 		events, expected := g.machine.(shardMachine).ReadUpdate(testRoute.ID, last).Events, s.events[last]
-		if len(events) == 0 || events[0].Kind != expected.Kind || events[0].User != expected.User || events[0].Board.StrokeID != expected.Board.StrokeID {
+		if len(events) == 0 || events[0].Kind != expected.Kind || events[0].User != expected.User ||
+			events[0].Board.StrokeID != expected.Board.StrokeID {
 			s.t.Fatalf("safety: the leader of term %d lacks event %d", s.maxLeaderTerm, last)
 		}
 	}
@@ -345,9 +348,12 @@ func (s *faultSchedule) requireAnswersMatchEvents() {
 		if !reflect.DeepEqual(event, seen) || (!isReleaseByCore && !isAnswered) {
 			s.t.Fatalf("safety: event %+v was %+v at the cores, and its accepted request is %+v", event, seen, cause)
 		}
-		isDerived := slices.ContainsFunc(s.reports[event.Index], func(stamp timeline.ClassTime) bool { return event.Stamp == max(previousStamp, stamp) })
+		isDerived := slices.ContainsFunc(s.reports[event.Index], func(stamp timeline.ClassTime) bool {
+			return event.Stamp == max(previousStamp, stamp)
+		})
 		if !isDerived {
-			s.t.Fatalf("safety: event %d has final stamp %d after %d, with reports %v", event.Index, event.Stamp, previousStamp, s.reports[event.Index])
+			s.t.Fatalf("safety: event %d has final stamp %d after %d, with reports %v", event.Index, event.Stamp, previousStamp,
+				s.reports[event.Index])
 		}
 		previousStamp = event.Stamp
 	}

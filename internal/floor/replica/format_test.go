@@ -97,7 +97,9 @@ func addVersion2State(c *testCluster, gateway *testGateway) class.EventIndex {
 	})
 	c.kernel.RunFor(EndedClassLifetime + time.Minute)
 	image := []byte(slideMarker)
-	write := floor.SlideWrite{Page: 1, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}, Data: image}
+	write := floor.SlideWrite{
+		Page: 1, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}, Data: image,
+	}
 	gateway.host.Call(func(now timeline.Instant) {
 		gateway.WriteSlide(now, testRoute, write, func(floor.SlideProgress, error) {})
 	})
@@ -158,7 +160,8 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 		c.disks[1] = readDiskSample(t, version)
 		c.startNode(1)
 		gateway := c.addGateway(50)
-		if record, err := gateway.runByName(gateway.LookupClass, "algebra"); err != nil || record.Route.ID != 1 || record.Route.Cores != testRoute.Cores {
+		if record, err := gateway.runByName(gateway.LookupClass, "algebra"); err != nil || record.Route.ID != 1 ||
+			record.Route.Cores != testRoute.Cores {
 			t.Errorf("version %d: record is %+v: %v", version, record, err)
 		}
 		teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
@@ -168,15 +171,18 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 		c.kernel.RunFor(time.Second)
 		teacher.identity.Session++
 		hands := teacher.requireAccepted(class.Request{Kind: class.RequestListHands}).answer.Hands
-		if expected := []class.Hand{{User: "first", Name: "Name of first"}, {User: "second", Name: "Name of second"}}; !slices.Equal(hands, expected) {
+		if expected := []class.Hand{{User: "first", Name: "Name of first"}, {User: "second", Name: "Name of second"}}; !slices.Equal(hands,
+			expected) {
 			t.Errorf("version %d: hands are %v", version, hands)
 		}
 		late := c.addFrontend(200)
 		late.watchClass(0)
 		c.kernel.RunFor(time.Second)
 		strokes := slices.Collect(late.state.Board.GetStrokes(0))
-		if len(late.events) != 0 || len(strokes) != 4 || strokes[3].ID != 4 || late.state.Stage[1].User != "speaker" || late.state.Stage[1].Grant != late.state.Stage[1].Invitation+1 {
-			t.Errorf("version %d: %d unstamped events, %d strokes, slot 1 is %+v", version, len(late.events), len(strokes), late.state.Stage[1])
+		if len(late.events) != 0 || len(strokes) != 4 || strokes[3].ID != 4 || late.state.Stage[1].User != "speaker" ||
+			late.state.Stage[1].Grant != late.state.Stage[1].Invitation+1 {
+			t.Errorf("version %d: %d unstamped events, %d strokes, slot 1 is %+v", version, len(late.events), len(strokes),
+				late.state.Stage[1])
 		}
 		if stored := binary.BigEndian.Uint16(c.disks[1].pairs[string(keyHeader)]); stored != formatVersion {
 			t.Errorf("version %d: the header has version %d after the start", version, stored)
@@ -251,7 +257,8 @@ func TestForeignStoreIsRefused(t *testing.T) {
 	} {
 		disk := readDiskSample(t, 1)
 		damage(disk.pairs)
-		if _, err := NewNode(Config{Self: 1, Shards: [][]link.NodeID{{1}}}, disk, nil, rand.New(rand.NewPCG(1, 1))); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := NewNode(Config{Self: 1, Shards: [][]link.NodeID{{1}}}, disk, nil, rand.New(rand.NewPCG(1, 1))); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}

@@ -80,7 +80,9 @@ func newInitialLog(replicas []link.NodeID, hasLostData bool) *storedLog {
 	metadata := &raftpb.SnapshotMetadata{
 		Index: new(initialPosition.Index), Term: new(initialPosition.Term), ConfState: &raftpb.ConfState{Voters: getVoters(replicas)},
 	}
-	return &storedLog{snapshot: &raftpb.Snapshot{Metadata: metadata}, hardState: &raftpb.HardState{Term: metadata.Term}, hasLostData: hasLostData}
+	return &storedLog{
+		snapshot: &raftpb.Snapshot{Metadata: metadata}, hardState: &raftpb.HardState{Term: metadata.Term}, hasLostData: hasLostData,
+	}
 }
 
 func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *storedLog) (*group, error) {
@@ -144,7 +146,9 @@ func (g *group) restoreLog(stored *storedLog) error {
 	}
 	g.lastPosition = g.getDurablePosition()
 	// The commit index is stored only along with other writes, so a snapshot can be ahead of it.
-	g.hardState = &raftpb.HardState{Term: stored.hardState.Term, Vote: stored.hardState.Vote, Commit: new(max(stored.hardState.GetCommit(), g.appliedIndex))}
+	g.hardState = &raftpb.HardState{
+		Term: stored.hardState.Term, Vote: stored.hardState.Vote, Commit: new(max(stored.hardState.GetCommit(), g.appliedIndex)),
+	}
 	if g.hardState.GetCommit() > g.lastPosition.Index {
 		return fmt.Errorf("commit index %d on disk exceeds the last index %d", g.hardState.GetCommit(), g.lastPosition.Index)
 	}

@@ -33,7 +33,8 @@ func newScriptedFollower(t *testing.T) *scriptedFollower {
 
 func (f *scriptedFollower) restartNode() {
 	var err error
-	if f.node, err = NewNode(Config{Self: 3, Shards: [][]link.NodeID{{1, 2, 3}}}, f.disk, f, rand.New(rand.NewPCG(1, uint64(f.now)))); err != nil {
+	if f.node, err = NewNode(Config{Self: 3, Shards: [][]link.NodeID{{1, 2, 3}}}, f.disk, f,
+		rand.New(rand.NewPCG(1, uint64(f.now)))); err != nil {
 		f.t.Fatal(err)
 	}
 	// The peers report the initial state twice, so what the node remembers comes from its disk alone.
@@ -79,7 +80,10 @@ func (f *scriptedFollower) exchangeMessage(from link.NodeID, term uint64, messag
 func TestVoteSurvivesRestart(t *testing.T) {
 	f := newScriptedFollower(t)
 	for _, candidate := range []link.NodeID{1, 2} {
-		response := f.exchangeMessage(candidate, 3, &raftpb.Message{Type: raftpb.MsgVote.Enum(), Context: make([]byte, incarnationSize), Index: new(uint64(1)), LogTerm: new(uint64(1))})
+		response := f.exchangeMessage(candidate, 3,
+			&raftpb.Message{
+				Type: raftpb.MsgVote.Enum(), Context: make([]byte, incarnationSize), Index: new(uint64(1)), LogTerm: new(uint64(1)),
+			})
 		if response.GetType() != raftpb.MsgVoteResp || response.GetReject() != (candidate == 2) {
 			t.Errorf("response to candidate %d is %v", candidate, response)
 		}
@@ -96,7 +100,8 @@ func TestOverwrittenEntriesStayDeletedAfterRestart(t *testing.T) {
 		for index := uint64(2); index <= step.lastIndex; index++ {
 			message.Entries = append(message.Entries, &raftpb.Entry{Term: &step.term, Index: &index})
 		}
-		if response := f.exchangeMessage(step.leader, step.term, message); response.GetIndex() != step.lastIndex || f.node.groups[0].lastPosition.Index != step.lastIndex {
+		if response := f.exchangeMessage(step.leader, step.term, message); response.GetIndex() != step.lastIndex ||
+			f.node.groups[0].lastPosition.Index != step.lastIndex {
 			t.Errorf("term %d: response is %v, and the restored log ends at %d", step.term, response, f.node.groups[0].lastPosition.Index)
 		}
 	}
@@ -106,7 +111,9 @@ func TestVoteForEarlierIncarnationIsIgnored(t *testing.T) {
 	f := newScriptedFollower(t)
 	g := f.node.groups[0]
 	deliver := func(kind raftpb.MessageType, incarnation uint64) {
-		body, err := proto.Marshal(&raftpb.Message{Type: &kind, From: new(uint64(1)), Term: new(uint64(3)), Context: binary.BigEndian.AppendUint64(nil, incarnation)})
+		body, err := proto.Marshal(&raftpb.Message{
+			Type: &kind, From: new(uint64(1)), Term: new(uint64(3)), Context: binary.BigEndian.AppendUint64(nil, incarnation),
+		})
 		if err != nil || !g.handleRaftMessage(f.now, 1, body) {
 			t.Fatalf("message of type %v is refused: %v", kind, err)
 		}

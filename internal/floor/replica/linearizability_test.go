@@ -135,7 +135,9 @@ func (s *faultSchedule) requireLinearizableHistory() {
 	}
 	stageHistory = appendOperations(stageHistory, len(s.people), "", s.releases)
 	results := map[string]porcupine.CheckResult{
-		"stage": porcupine.CheckOperationsTimeout(porcupine.Model{Init: func() any { return stageModel{index: 1} }, Step: stepStageModel}, stageHistory, time.Minute),
+		"stage": porcupine.CheckOperationsTimeout(porcupine.Model{Init: func() any {
+			return stageModel{index: 1}
+		}, Step: stepStageModel}, stageHistory, time.Minute),
 		"hands": porcupine.CheckOperationsTimeout(porcupine.Model{
 			Init: func() any { return []class.UserID{} }, Step: stepHandModel,
 			Equal: func(a, b any) bool { return slices.Equal(a.([]class.UserID), b.([]class.UserID)) },

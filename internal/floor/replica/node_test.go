@@ -60,7 +60,8 @@ func TestPromotionsWithoutQuorum(t *testing.T) {
 			c := newTestCluster(t, 5, 3, 0)
 			teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
 			invitation := teacher.requireAccepted(newInvite("speaker")).answer.Index
-			c.addPerson(link.RoleStudent, "speaker", c.cores[1]).requireAccepted(class.Request{Kind: class.RequestAccept, Fence: invitation})
+			c.addPerson(link.RoleStudent, "speaker",
+				c.cores[1]).requireAccepted(class.Request{Kind: class.RequestAccept, Fence: invitation})
 			victims := selectVictims(c, c.findLeader())
 			for _, id := range victims {
 				c.killNode(id)
@@ -89,7 +90,8 @@ func TestPromotionsWithoutQuorum(t *testing.T) {
 			c.kernel.RunFor(3 * time.Second)
 			stage := &c.cores[0].state.Stage
 			for i, promotion := range promotions {
-				if _, isOnStage := stage.FindUser(promotion.request.User); isOnStage != (promotion.answer.Outcome == class.OutcomeAccepted) {
+				_, isOnStage := stage.FindUser(promotion.request.User)
+				if isOnStage != (promotion.answer.Outcome == class.OutcomeAccepted) {
 					t.Errorf("promotion %d: answer %+v, on stage=%t", i, promotion.answer, isOnStage)
 				}
 			}

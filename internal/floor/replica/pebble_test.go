@@ -98,7 +98,9 @@ func TestFullDiskAcknowledgesNothingAndResumes(t *testing.T) {
 	isFull.Store(true)
 	c.submitStroke(2)
 	c.runUntil("a stalled node", func() bool {
-		return slices.ContainsFunc([]link.NodeID{1, 2, 3}, func(id link.NodeID) bool { return c.servers[id].GetStatus()[0].State == StateDiskStalled })
+		return slices.ContainsFunc([]link.NodeID{1, 2, 3}, func(id link.NodeID) bool {
+			return c.servers[id].GetStatus()[0].State == StateDiskStalled
+		})
 	})
 	if len(c.answers) > 0 || c.state.Index != 1 {
 		t.Fatalf("%d answers and %d events with full disks", len(c.answers), c.state.Index)
@@ -108,7 +110,9 @@ func TestFullDiskAcknowledgesNothingAndResumes(t *testing.T) {
 		t.Errorf("answer is %+v", answer)
 	}
 	c.runUntil("all writes resume", func() bool {
-		return !slices.ContainsFunc([]link.NodeID{1, 2, 3}, func(id link.NodeID) bool { return c.servers[id].disk.files.waitingCount.Load() > 0 })
+		return !slices.ContainsFunc([]link.NodeID{1, 2, 3}, func(id link.NodeID) bool {
+			return c.servers[id].disk.files.waitingCount.Load() > 0
+		})
 	})
 }
 

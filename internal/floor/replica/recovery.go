@@ -167,7 +167,8 @@ func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *re
 	if last := r.markers[peer]; last.incarnation != query.Incarnation || now >= last.repeatAt {
 		r.markers[peer] = proposedMarker{incarnation: query.Incarnation, repeatAt: now.Add(markerInterval)}
 		if g.election.isLeader {
-			g.queueProposal(link.Address{}, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(nil, uint16(peer)), query.Incarnation))
+			g.queueProposal(link.Address{}, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(nil, uint16(peer)),
+				query.Incarnation))
 		}
 	}
 }

@@ -184,7 +184,9 @@ func (m *recoveryModel) restartReplica(state recoveryState, self int, emit func(
 			staleCount++
 		}
 	}
-	state.replicas[self] = modelReplica{term: old.term, log: old.log, hasVoted: old.hasVoted, isStale: old.isStale, isWaiting: !m.skipsRecovery}
+	state.replicas[self] = modelReplica{
+		term: old.term, log: old.log, hasVoted: old.hasVoted, isStale: old.isStale, isWaiting: !m.skipsRecovery,
+	}
 	emit(modelStep{"restart", self, 0}, state)
 	for length := 0; staleCount <= m.replicaCount/2 && length <= old.log.getLength(); length++ {
 		log := old.log.getPrefix(length)
@@ -198,7 +200,9 @@ func (m *recoveryModel) restartReplica(state recoveryState, self int, emit func(
 // TestRecoveryModel checks that a term has one leader, and that no committed entry is lost.
 func TestRecoveryModel(t *testing.T) {
 	t.Parallel()
-	three := recoveryModel{replicaCount: 3, maxTerm: 2, maxLogLength: 2, maxRestartCount: 2, candidates: []int{0, 2}, restartable: []int{0, 1, 2}}
+	three := recoveryModel{
+		replicaCount: 3, maxTerm: 2, maxLogLength: 2, maxRestartCount: 2, candidates: []int{0, 2}, restartable: []int{0, 1, 2},
+	}
 	five := recoveryModel{replicaCount: 5, maxTerm: 2, maxLogLength: 2, maxRestartCount: 1, candidates: []int{0, 4}, restartable: []int{1}}
 	for _, test := range []struct {
 		name              string

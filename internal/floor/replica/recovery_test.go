@@ -56,7 +56,8 @@ func TestReplicaWithLostDataWaitsForTheOnlyOtherHolder(t *testing.T) {
 			c.setIsolated(3, false, false)
 			second := teacher.submitRequest(newDraw(2))
 			c.kernel.RunFor(5 * time.Second)
-			if status := c.getShardStatus(2); second.isCompleted || status.State != StateWaiting || !slices.Equal(status.WaitingFor, []link.NodeID{1}) {
+			if status := c.getShardStatus(2); second.isCompleted || status.State != StateWaiting ||
+				!slices.Equal(status.WaitingFor, []link.NodeID{1}) {
 				t.Fatalf("without node 1: completed=%t, status %+v", second.isCompleted, status)
 			}
 			c.kernel.GetNode(1).Resume()

@@ -62,7 +62,8 @@ func (m serverMesh) Send(to link.Address, message []byte) {
 
 func newServerCluster(t testing.TB, snapshotLogSize int) *serverCluster {
 	c := &serverCluster{
-		t: t, config: Config{Shards: [][]link.NodeID{{1, 2, 3}}, SnapshotLogSize: snapshotLogSize}, directory: t.TempDir(), files: vfs.Default,
+		t: t, config: Config{Shards: [][]link.NodeID{{1, 2, 3}}, SnapshotLogSize: snapshotLogSize}, directory: t.TempDir(),
+		files: vfs.Default,
 		start: time.Now(), servers: make(map[link.NodeID]*Server), inbox: make(chan inboundMessage, inboxSize),
 	}
 	t.Cleanup(func() { c.stopServers() })
@@ -220,8 +221,12 @@ func BenchmarkHandBurst(b *testing.B) {
 				leader := link.Address{Node: c.servers[1].GetStatus()[0].Leader}
 				var batch floor.Batch
 				for i := range handCount {
-					student := link.Identity{Class: singleCoreRoute, Role: link.RoleStudent, User: class.UserID(fmt.Sprint("student", i)), Name: "Student", Session: session}
-					batch.Commands = append(batch.Commands, floor.NewCommand(&student, &class.Request{Sequence: 1, Kind: class.RequestRaiseHand}))
+					student := link.Identity{
+						Class: singleCoreRoute, Role: link.RoleStudent, User: class.UserID(fmt.Sprint("student", i)), Name: "Student",
+						Session: session,
+					}
+					batch.Commands = append(batch.Commands,
+						floor.NewCommand(&student, &class.Request{Sequence: 1, Kind: class.RequestRaiseHand}))
 					if len(batch.Commands) == batchSize {
 						mesh.Send(leader, floor.EncodeMessage(floor.MessageProposal, 0, &batch))
 						batch.Commands = nil

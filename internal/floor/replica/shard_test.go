@@ -71,7 +71,8 @@ func TestWritesResumeAcrossRegions(t *testing.T) {
 		}
 		slices.Sort(strokes)
 		slices.Sort(hands)
-		t.Logf("round trips from %v: hand p50 %v, max %v; stroke p50 %v, max %v", test.minRoundTrip, hands[seedCount/2], hands[seedCount-1], strokes[seedCount/2], strokes[seedCount-1])
+		t.Logf("round trips from %v: hand p50 %v, max %v; stroke p50 %v, max %v", test.minRoundTrip, hands[seedCount/2], hands[seedCount-1],
+			strokes[seedCount/2], strokes[seedCount-1])
 		if strokes[seedCount-1] > test.strokeLimit || hands[seedCount-1] > test.handLimit {
 			t.Errorf("round trips from %v: an answer is late", test.minRoundTrip)
 		}
@@ -209,8 +210,10 @@ func TestStormDelaysNobodyElse(t *testing.T) {
 		grant := speaker.requireAccepted(class.Request{Kind: class.RequestAccept, Fence: invitation.answer.Index})
 		stroke, hand := teacher.requireAccepted(newDraw(uint64(i))), neighbor.requireAccepted(class.Request{Kind: class.RequestRaiseHand})
 		// A request waits for at most the sync in progress in each round, and a hand for its batch.
-		if max(invitation.latency, grant.latency, stroke.latency) > 2*(raftRound+syncLatency)+time.Millisecond || hand.latency > raftRound+8*time.Millisecond {
-			t.Errorf("invitation %v, grant %v, stroke %v, hand in another class %v", invitation.latency, grant.latency, stroke.latency, hand.latency)
+		if max(invitation.latency, grant.latency, stroke.latency) > 2*(raftRound+syncLatency)+time.Millisecond ||
+			hand.latency > raftRound+8*time.Millisecond {
+			t.Errorf("invitation %v, grant %v, stroke %v, hand in another class %v", invitation.latency, grant.latency, stroke.latency,
+				hand.latency)
 		}
 		c.kernel.RunFor(150 * time.Millisecond)
 	}
@@ -299,6 +302,7 @@ func TestEndedClassLeavesMemory(t *testing.T) {
 	late.watchClass(0)
 	c.kernel.RunFor(time.Second)
 	if isStored() || stroke.answer.Refusal != class.RefusalClassEnded || !late.state.Ended || late.state.Index != 3 {
-		t.Errorf("stored=%t, answer %+v, a late core has ended=%t at index %d", isStored(), stroke.answer, late.state.Ended, late.state.Index)
+		t.Errorf("stored=%t, answer %+v, a late core has ended=%t at index %d", isStored(), stroke.answer, late.state.Ended,
+			late.state.Index)
 	}
 }

@@ -27,7 +27,8 @@ func TestSnapshotWaitsForTheEndOfAStorm(t *testing.T) {
 			leader := c.nodes[c.findLeader()].groups[0]
 			hasSnapshot := func() bool { return leader.snapshots.metadata.GetIndex() > initialPosition.Index }
 			for i := 0; leader.snapshots.appliedSize < test.logSize && !hasSnapshot(); i++ {
-				c.addPerson(link.RoleStudent, class.UserID(fmt.Sprint("student", i)), c.cores[0]).submitRequest(class.Request{Kind: class.RequestRaiseHand})
+				c.addPerson(link.RoleStudent, class.UserID(fmt.Sprint("student", i)),
+					c.cores[0]).submitRequest(class.Request{Kind: class.RequestRaiseHand})
 				c.kernel.RunFor(handInterval)
 			}
 			if isPostponed := !hasSnapshot(); isPostponed != test.expectsPostponed {
@@ -58,7 +59,9 @@ func measureStrokesDuringSnapshot(b *testing.B, classCount floor.PartID, pointCo
 		c.alterNode = func(node *Node) {
 			for id := range classCount {
 				// A part from after the snapshot's index counts as changed.
-				if _, err := node.groups[0].machine.RestorePart(&floor.Part{ID: 100 + id, Index: initialPosition.Index + 1, Data: data}); err != nil {
+				if _, err := node.groups[0].machine.RestorePart(&floor.Part{
+					ID: 100 + id, Index: initialPosition.Index + 1, Data: data,
+				}); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -24,9 +24,13 @@ func encodeStorm(handCount int, session uint64) (batches [][]byte) {
 	for batchIndex := range stormBatchCount {
 		var batch floor.Batch
 		for i := handCount * batchIndex / stormBatchCount; i < handCount*(batchIndex+1)/stormBatchCount; i++ {
-			student := link.Identity{Class: singleCoreRoute, Role: link.RoleStudent, User: class.UserID(fmt.Sprint("student", i)), Name: "Student", Session: session}
+			student := link.Identity{
+				Class: singleCoreRoute, Role: link.RoleStudent, User: class.UserID(fmt.Sprint("student", i)), Name: "Student",
+				Session: session,
+			}
 			student.Class.ID += class.ID(i / stormClassSize)
-			batch.Commands = append(batch.Commands, floor.NewCommand(&student, &class.Request{Sequence: uint32(i + 1), Kind: class.RequestRaiseHand}))
+			batch.Commands = append(batch.Commands,
+				floor.NewCommand(&student, &class.Request{Sequence: uint32(i + 1), Kind: class.RequestRaiseHand}))
 		}
 		batches = append(batches, floor.EncodeMessage(floor.MessageProposal, 0, &batch))
 	}
@@ -57,7 +61,8 @@ func BenchmarkStormSize(b *testing.B) {
 					select {
 					case received := <-c.inbox:
 						for _, result := range c.decodeReply(received.data).Results {
-							if index := int(result.Key.Sequence - 1); result.Answer != nil && result.Answer.Outcome == class.OutcomeAccepted {
+							if index := int(result.Key.Sequence - 1); result.Answer != nil &&
+								result.Answer.Outcome == class.OutcomeAccepted {
 								latencies[index] = time.Since(start) - stormDuration*time.Duration(index)/time.Duration(handCount)
 								answerCount++
 							}

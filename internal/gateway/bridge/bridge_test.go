@@ -41,9 +41,10 @@ func TestReorderBufferWaitsForGapsUntilItsTimeout(t *testing.T) {
 		{720, 7, []int{7, 0}},
 	} {
 		var actual []int
-		buffer.addPacket(origin.Add(time.Duration(step.milliseconds)*time.Millisecond), &rtp.Packet{Header: rtp.Header{SequenceNumber: step.number}}, func(packet *rtp.Packet, lostCount int) {
-			actual = append(actual, int(packet.SequenceNumber), lostCount)
-		})
+		buffer.addPacket(origin.Add(time.Duration(step.milliseconds)*time.Millisecond),
+			&rtp.Packet{Header: rtp.Header{SequenceNumber: step.number}}, func(packet *rtp.Packet, lostCount int) {
+				actual = append(actual, int(packet.SequenceNumber), lostCount)
+			})
 		if !slices.Equal(actual, step.expected) {
 			t.Errorf("packet %d at %d ms released %v, expected %v", step.number, step.milliseconds, actual, step.expected)
 		}
@@ -65,7 +66,8 @@ func TestCaptureClockIgnoresJitterAndFollowsDriftWrapAndPause(t *testing.T) {
 			clock.addArrival(arrival, timestamp)
 			capture := clock.getCapture(timestamp)
 			if isSettled := index%pauseIndex > 110; capture > arrival || isSettled && capture.Sub(sent).Abs() > 5*time.Millisecond {
-				t.Fatalf("drift %v: packet %d has a capture time %v after its sending and %v before its arrival", drift, index, capture.Sub(sent), arrival.Sub(capture))
+				t.Fatalf("drift %v: packet %d has a capture time %v after its sending and %v before its arrival", drift, index,
+					capture.Sub(sent), arrival.Sub(capture))
 			}
 		}
 	}
@@ -123,7 +125,8 @@ func FuzzAssembler(f *testing.F) {
 	f.Fuzz(func(t *testing.T, isH264 bool, first, second []byte) {
 		assembler := frameAssembler{isH264: isH264}
 		assembler.addPacket(&rtp.Packet{Payload: first})
-		if frame, isComplete := assembler.addPacket(&rtp.Packet{Header: rtp.Header{Marker: true}, Payload: second}); isComplete && !frame.Keyframe {
+		if frame, isComplete := assembler.addPacket(&rtp.Packet{Header: rtp.Header{Marker: true}, Payload: second}); isComplete &&
+			!frame.Keyframe {
 			t.Fatalf("the first frame %x is not a keyframe", frame.Payload)
 		}
 	})
@@ -156,7 +159,10 @@ func TestSpeakersShareTheOfferedTracks(t *testing.T) {
 		slot          client.Slot
 		isSilent      bool
 		expectedIndex int
-	}{{0, 0, true, 0}, {0, 5, true, -1}, {0, 3, false, 1}, {200, 5, false, -1}, {400, 3, true, 1}, {400, 5, false, 1}, {420, 3, false, -1}} {
+	}{
+		{0, 0, true, 0}, {0, 5, true, -1}, {0, 3, false, 1}, {200, 5, false, -1}, {400, 3, true, 1}, {400, 5, false, 1},
+		{420, 3, false, -1},
+	} {
 		capture := client.ClassTime(origin.Add(time.Duration(step.milliseconds) * time.Millisecond))
 		track := v.selectTrack(&packetizedFrame{codec: webrtc.MimeTypeOpus, slot: step.slot, capture: capture, isSilent: step.isSilent})
 		if index := slices.Index(v.audio, track); index != step.expectedIndex {
@@ -196,15 +202,18 @@ func TestViewersBeyondTheLimitAreRefused(t *testing.T) {
 	s.feeds = map[feedKey]*feed{key: {ctx: t.Context(), cancel: func(error) {}, referenceCount: maxViewerCount - 1}}
 	_, firstErr := s.acquireFeed(context.WithoutCancel(t.Context()), key)
 	_, secondErr := s.acquireFeed(t.Context(), key)
-	if refusal, isRefusal := errors.AsType[*api.Error](secondErr); firstErr != nil || !isRefusal || refusal.Status != http.StatusServiceUnavailable {
+	if refusal, isRefusal := errors.AsType[*api.Error](secondErr); firstErr != nil || !isRefusal ||
+		refusal.Status != http.StatusServiceUnavailable {
 		t.Errorf("the errors are %v and %v, expected none and status 503", firstErr, secondErr)
 	}
 }
 
 func TestAnswerListsOnlyThePublicAddress(t *testing.T) {
-	actual := replaceCandidates("a=mid:0\r\na=candidate:7 1 udp 1 10.0.0.1 9 typ host\r\na=candidate:8 1 udp 1 10.0.0.2 9 typ host\r\na=end-of-candidates\r\n",
+	actual := replaceCandidates("a=mid:0\r\na=candidate:7 1 udp 1 10.0.0.1 9 typ host\r\na=candidate:8 1 udp 1 10.0.0.2 9 typ "+
+		"host\r\na=end-of-candidates\r\n",
 		netip.MustParseAddrPort("192.0.2.1:443"))
-	if strings.Contains(actual, "10.0.0.") || strings.Count(actual, " 192.0.2.1 443 ") != 2 || !strings.HasSuffix(actual, "passive\r\na=end-of-candidates\r\n") {
+	if strings.Contains(actual, "10.0.0.") || strings.Count(actual, " 192.0.2.1 443 ") != 2 ||
+		!strings.HasSuffix(actual, "passive\r\na=end-of-candidates\r\n") {
 		t.Errorf("the answer is %q", actual)
 	}
 }

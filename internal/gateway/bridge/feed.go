@@ -263,9 +263,11 @@ func (f *feed) addViewer(ctx context.Context, v *viewer) error {
 		if refusal, isRefusal := errors.AsType[*api.Error](context.Cause(f.ctx)); isRefusal {
 			return refusal
 		}
-		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "cannot receive class %q: %s", f.key.className, context.Cause(f.ctx))
+		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "cannot receive class %q: %s", f.key.className,
+			context.Cause(f.ctx))
 	case <-ctx.Done():
-		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "no relay delivered class %q within %v", f.key.className, requestTimeout)
+		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "no relay delivered class %q within %v", f.key.className,
+			requestTimeout)
 	}
 	f.modelMutex.Lock()
 	defer f.modelMutex.Unlock()
@@ -347,7 +349,8 @@ func (f *feed) forwardAudio(frame *client.Frame) {
 		return // The previous packet covers this frame.
 	}
 	f.broadcastFrame(&packetizedFrame{
-		codec: webrtc.MimeTypeOpus, slot: frame.Stream.Slot, capture: frame.Capture, isSilent: frame.Silent, payloads: [][]byte{frame.Payload},
+		codec: webrtc.MimeTypeOpus, slot: frame.Stream.Slot, capture: frame.Capture, isSilent: frame.Silent,
+		payloads: [][]byte{frame.Payload},
 	})
 }
 
@@ -379,7 +382,8 @@ func (f *feed) forwardVideo(frame *client.Frame) {
 		payloader = &codecs.H264Payloader{}
 	}
 	f.broadcastFrame(&packetizedFrame{
-		codec: f.videoCodec, capture: frame.Capture, isKeyframe: frame.IsKeyframe(), payloads: payloader.Payload(maxRTPPayloadSize, frame.Payload),
+		codec: f.videoCodec, capture: frame.Capture, isKeyframe: frame.IsKeyframe(),
+		payloads: payloader.Payload(maxRTPPayloadSize, frame.Payload),
 	})
 }
 

@@ -172,7 +172,8 @@ func (s *Server) readOffer(request *http.Request) (*offer, error) {
 func (o *offer) validateSections(maxAudioCount int, refusedDirection string) error {
 	if len(o.audio) > maxAudioCount || len(o.video) > 1 || len(o.audio)+len(o.video) == 0 {
 		return newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest,
-			"the offer has %d audio and %d video sections, expected at most %d and 1, and at least one section", len(o.audio), len(o.video), maxAudioCount)
+			"the offer has %d audio and %d video sections, expected at most %d and 1, and at least one section", len(o.audio), len(o.video),
+			maxAudioCount)
 	}
 	for _, section := range slices.Concat(o.audio, o.video) {
 		kind := section.MediaName.Media
@@ -185,7 +186,8 @@ func (o *offer) validateSections(maxAudioCount int, refusedDirection string) err
 			name, _, _ := strings.Cut(encoding, "/")
 			return attribute.Key == "rtpmap" && slices.Contains(codecs, name)
 		}) {
-			return newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest, "the offer's %s section has none of the codecs %v", kind, codecs)
+			return newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest, "the offer's %s section has none of the codecs %v",
+				kind, codecs)
 		}
 	}
 	return nil
@@ -273,7 +275,8 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 	}
 	events := v.feed.subscribeEvents(v)
 	if events == nil {
-		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "the session opens an event stream more than once in %v", subscriptionCost)
+		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "the session opens an event stream more than once in %v",
+			subscriptionCost)
 	}
 	w.Header().Set("Content-Type", "text/event-stream")
 	// nginx would hold the events until its buffer is full, and other proxies would compress them.

@@ -36,7 +36,8 @@ type publisher struct {
 
 func (s *Server) startPublisher(ctx context.Context, opened *session, received *offer) (string, error) {
 	if received.claims.Role != auth.RoleTeacher {
-		return "", newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s", received.claims.Role, auth.RoleTeacher)
+		return "", newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s", received.claims.Role,
+			auth.RoleTeacher)
 	}
 	if err := received.validateSections(1, "recvonly"); err != nil {
 		return "", err
@@ -102,7 +103,8 @@ func (o *offer) getLayerOrder() ([]string, error) {
 	}
 	if len(layers) > client.LayerCount || slices.ContainsFunc(layers, func(rid string) bool { return !slices.Contains(offered, rid) }) {
 		return nil, newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest,
-			`the layers are %q; expected the parameter "layers" to list at most %d of the offer's RIDs %q, lowest first`, layers, client.LayerCount, offered)
+			`the layers are %q; expected the parameter "layers" to list at most %d of the offer's RIDs %q, lowest first`, layers,
+			client.LayerCount, offered)
 	}
 	if len(layers) == 0 {
 		layers = []string{""}

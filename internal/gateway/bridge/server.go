@@ -123,7 +123,9 @@ func Listen(config Config) (*Server, error) {
 	settings.SetICEUDPMux(s.udpMux)
 	settings.SetICETCPMux(s.tcpMux)
 	settings.DisableActiveTCP(true)
-	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6, webrtc.NetworkTypeTCP4, webrtc.NetworkTypeTCP6})
+	settings.SetNetworkTypes([]webrtc.NetworkType{
+		webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6, webrtc.NetworkTypeTCP4, webrtc.NetworkTypeTCP6,
+	})
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.SetICETimeouts(disconnectedTimeout, failedTimeout, keepaliveInterval)
@@ -131,7 +133,8 @@ func Listen(config Config) (*Server, error) {
 	var publisherErr, viewerErr error
 	s.publisherAPI, publisherErr = newPublisherAPI(settings)
 	s.viewerAPI, viewerErr = newViewerAPI(settings)
-	if err := errors.Join(publisherErr, viewerErr, socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize)); err != nil {
+	if err := errors.Join(publisherErr, viewerErr, socket.SetReadBuffer(socketBufferSize),
+		socket.SetWriteBuffer(socketBufferSize)); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure WebRTC: %w", err), s.Close())
 	}
 	s.tasks.Go(s.measureLoad)
@@ -147,15 +150,20 @@ func registerCodecs(media *webrtc.MediaEngine, hasRetransmissionStreams bool) er
 	// Constrained baseline, baseline, main and high.
 	for _, profile := range []string{"42e01f", "42001f", "4d001f", "64001f"} {
 		codecs = append(codecs, webrtc.RTPCodecCapability{
-			MimeType: webrtc.MimeTypeH264, ClockRate: videoClockRate, SDPFmtpLine: "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=" + profile,
+			MimeType: webrtc.MimeTypeH264, ClockRate: videoClockRate,
+			SDPFmtpLine: "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=" + profile,
 		})
 	}
 	for index, codec := range codecs {
 		payloadType := webrtc.PayloadType(96 + 2*index)
-		err = errors.Join(err, media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: payloadType, RTPCodecCapability: codec}, webrtc.RTPCodecTypeVideo))
+		err = errors.Join(err, media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: payloadType, RTPCodecCapability: codec},
+			webrtc.RTPCodecTypeVideo))
 		if hasRetransmissionStreams {
-			repair := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeRTX, ClockRate: videoClockRate, SDPFmtpLine: fmt.Sprint("apt=", payloadType)}
-			err = errors.Join(err, media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: payloadType + 1, RTPCodecCapability: repair}, webrtc.RTPCodecTypeVideo))
+			repair := webrtc.RTPCodecCapability{
+				MimeType: webrtc.MimeTypeRTX, ClockRate: videoClockRate, SDPFmtpLine: fmt.Sprint("apt=", payloadType),
+			}
+			err = errors.Join(err, media.RegisterCodec(webrtc.RTPCodecParameters{PayloadType: payloadType + 1, RTPCodecCapability: repair},
+				webrtc.RTPCodecTypeVideo))
 		}
 	}
 	return err
@@ -173,7 +181,8 @@ func newPublisherAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
 		webrtc.ConfigureSimulcastExtensionHeaders(&media),
 		webrtc.ConfigureTWCCSender(&media, &interceptors),
 	)
-	return webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&interceptors)), err
+	return webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&interceptors)),
+		err
 }
 
 func newViewerAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
@@ -185,7 +194,8 @@ func newViewerAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
 		webrtc.ConfigureNackWithOptions(&media, &interceptors, nil, nack.ResponderSize(retransmissionHistorySize), nack.DisableCopy()),
 		webrtc.ConfigureRTCPReports(&interceptors),
 	)
-	return webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&interceptors)), err
+	return webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&interceptors)),
+		err
 }
 
 // Close ends every session and releases the port.
@@ -229,7 +239,9 @@ func replaceCandidates(answer string, address netip.AddrPort) string {
 			result.WriteString(line)
 		} else if !hasCandidates {
 			hasCandidates = true
-			fmt.Fprintf(&result, "a=candidate:1 1 udp 2130706431 %[1]s %[2]d typ host\r\na=candidate:2 1 tcp 1518280447 %[1]s %[2]d typ host tcptype passive\r\n",
+			fmt.Fprintf(&result,
+				"a=candidate:1 1 udp 2130706431 %[1]s %[2]d typ host\r\na=candidate:2 1 tcp 1518280447 %[1]s %[2]d typ host tcptype "+
+					"passive\r\n",
 				address.Addr(), address.Port())
 		}
 	}

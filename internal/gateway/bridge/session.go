@@ -53,7 +53,9 @@ func (s *Server) openSession(engine *webrtc.API, claims auth.Claims, isPublisher
 	if err != nil {
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
-	opened := &session{id: rand.Text(), owner: owner{claims.Class, claims.User, isPublisher}, peer: peer, stateChanged: make(chan struct{}, 1)}
+	opened := &session{
+		id: rand.Text(), owner: owner{claims.Class, claims.User, isPublisher}, peer: peer, stateChanged: make(chan struct{}, 1),
+	}
 	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
 	peer.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		switch state {

@@ -84,9 +84,12 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 	}
 	layer, err := strconv.Atoi(cmp.Or(received.query.Get("layer"), strconv.Itoa(client.LayerCount-1)))
 	if err != nil || layer < 0 || layer >= client.LayerCount {
-		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "layer" is %q, expected 0 to %d`, received.query.Get("layer"), client.LayerCount-1)
+		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "layer" is %q, expected 0 to %d`,
+			received.query.Get("layer"), client.LayerCount-1)
 	}
-	v := &viewer{session: opened, isStudent: received.claims.Role == auth.RoleStudent, frames: make(chan *packetizedFrame, frameQueueLength)}
+	v := &viewer{
+		session: opened, isStudent: received.claims.Role == auth.RoleStudent, frames: make(chan *packetizedFrame, frameQueueLength),
+	}
 	opened.viewer = v
 	if v.feed, err = s.acquireFeed(opened.ctx, feedKey{received.claims.Class, layer}); err != nil {
 		return "", err
@@ -103,7 +106,9 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 		return "", err
 	}
 	if source := v.feed.source.Load(); v.isStudent && source != nil {
-		go v.recordVisits(link.Identity{Class: source.GetClass().GetRoute(), Role: link.RoleStudent, User: received.claims.User, Name: received.claims.Name}, source)
+		go v.recordVisits(link.Identity{
+			Class: source.GetClass().GetRoute(), Role: link.RoleStudent, User: received.claims.User, Name: received.claims.Name,
+		}, source)
 	}
 	return answer, nil
 }
@@ -251,7 +256,8 @@ func (t *outputTrack) Bind(track webrtc.TrackLocalContext) (first webrtc.RTPCode
 	err = webrtc.ErrUnsupportedCodec
 	for _, codec := range slices.Backward(track.CodecParameters()) {
 		for _, name := range []string{webrtc.MimeTypeOpus, webrtc.MimeTypeVP8, webrtc.MimeTypeH264} {
-			if strings.EqualFold(codec.MimeType, name) && (name != webrtc.MimeTypeH264 || strings.Contains(codec.SDPFmtpLine, "packetization-mode=1")) {
+			if strings.EqualFold(codec.MimeType, name) &&
+				(name != webrtc.MimeTypeH264 || strings.Contains(codec.SDPFmtpLine, "packetization-mode=1")) {
 				binding.payloadTypes[name], first, err = uint8(codec.PayloadType), codec, nil
 			}
 		}

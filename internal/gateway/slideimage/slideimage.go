@@ -51,14 +51,16 @@ func GetPixelCount(file []byte) int64 {
 // orientation, scales the image down, and encodes it as a JPEG without metadata, which can hold a location.
 func Convert(file []byte) (Image, error) {
 	if bytes.HasPrefix(file, []byte("%PDF-")) {
-		return Image{}, errors.New("file is a PDF, expected one image for each page; the teacher's page renders a PDF, and so does pdftoppm")
+		return Image{},
+			errors.New("file is a PDF, expected one image for each page; the teacher's page renders a PDF, and so does pdftoppm")
 	}
 	config, format, err := image.DecodeConfig(bytes.NewReader(file))
 	if errors.Is(err, image.ErrFormat) || err == nil && !slices.Contains([]string{"jpeg", "png", "webp"}, format) {
 		return Image{}, errors.New("file is not a JPEG, PNG or WebP image")
 	}
 	if err == nil && int64(config.Width)*int64(config.Height) > MaxPixelCount {
-		return Image{}, fmt.Errorf("%w: it has %d x %d pixels, expected at most %d in all", ErrTooLarge, config.Width, config.Height, MaxPixelCount)
+		return Image{}, fmt.Errorf("%w: it has %d x %d pixels, expected at most %d in all", ErrTooLarge, config.Width, config.Height,
+			MaxPixelCount)
 	}
 	var decoded image.Image
 	if err == nil {
@@ -80,7 +82,9 @@ func Convert(file []byte) (Image, error) {
 // mayHaveMetadata looks for the markers of EXIF in JPEG, PNG and WebP, and for XMP. A match inside the
 // pixel data only costs a conversion.
 func mayHaveMetadata(file []byte) bool {
-	return slices.ContainsFunc([]string{"Exif\x00", "eXIf", "EXIF", "<x:xmpmeta"}, func(marker string) bool { return bytes.Contains(file, []byte(marker)) })
+	return slices.ContainsFunc([]string{"Exif\x00", "eXIf", "EXIF", "<x:xmpmeta"}, func(marker string) bool {
+		return bytes.Contains(file, []byte(marker))
+	})
 }
 
 func encodeJPEG(source image.Image) (Image, error) {

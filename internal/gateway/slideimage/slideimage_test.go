@@ -43,7 +43,8 @@ func encodePhoto(w io.Writer, source image.Image) error {
 	if err := jpeg.Encode(&plain, opaque, nil); err != nil {
 		return err
 	}
-	const segment = "\xFF\xE1\x00\x22Exif\x00\x00MM\x00\x2A\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00\x00\x00\x00\x00"
+	const segment = "\xFF\xE1\x00\x22Exif\x00\x00MM\x00\x2A\x00\x00\x00\x08" +
+		"\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00\x00\x00\x00\x00"
 	_, err := w.Write(slices.Concat(plain.Bytes()[:2], []byte(segment), plain.Bytes()[2:]))
 	return err
 }
@@ -56,12 +57,15 @@ func convertFile(t *testing.T, file []byte) (Image, [4]bool) {
 		t.Fatal(err)
 	}
 	decoded, _, err := image.Decode(bytes.NewReader(converted.Data))
-	if err != nil || decoded.Bounds().Size() != image.Pt(int(converted.Width), int(converted.Height)) || len(converted.Data) > class.MaxSlideSize {
-		t.Fatalf("the result of %d bytes is not an image of %d x %d pixels: %v", len(converted.Data), converted.Width, converted.Height, err)
+	if err != nil || decoded.Bounds().Size() != image.Pt(int(converted.Width), int(converted.Height)) ||
+		len(converted.Data) > class.MaxSlideSize {
+		t.Fatalf("the result of %d bytes is not an image of %d x %d pixels: %v", len(converted.Data), converted.Width,
+			converted.Height, err)
 	}
 	var isDark [4]bool
 	for index := range isDark {
-		gray, _ := color.GrayModel.Convert(decoded.At(int(converted.Width)*(1+index%2*2)/4, int(converted.Height)*(1+index/2*2)/4)).(color.Gray)
+		gray, _ := color.GrayModel.Convert(decoded.At(int(converted.Width)*(1+index%2*2)/4,
+			int(converted.Height)*(1+index/2*2)/4)).(color.Gray)
 		isDark[index] = gray.Y < 128
 	}
 	return converted, isDark
@@ -76,7 +80,8 @@ func TestSmallImageIsStoredUnchanged(t *testing.T) {
 
 func TestPhotoIsTurnedUprightAndLosesItsMetadata(t *testing.T) {
 	converted, isDark := convertFile(t, encodeFile(t, encodePhoto, newPage(400, 300)))
-	if converted.Width != 300 || converted.Height != 400 || isDark != [4]bool{false, true, false, false} || bytes.Contains(converted.Data, []byte("Exif")) {
+	if converted.Width != 300 || converted.Height != 400 || isDark != [4]bool{false, true, false, false} ||
+		bytes.Contains(converted.Data, []byte("Exif")) {
 		t.Errorf("result has %d x %d pixels and the dark quarters %v, or it has EXIF data", converted.Width, converted.Height, isDark)
 	}
 }

@@ -19,9 +19,12 @@ var (
 	// logicPackages run in the simulator, so they have no goroutine, socket, file or global randomness.
 	logicPackages = []string{
 		"api/status", "class", "codec", "core", "fanout", "fanout/presence", "floor", "floor/client", "link", "participant",
-		"participant/playout", "placement", "selection", "placement/reroute", "relay", "stamping", "stream", "stream/congestion", "stream/erasure", "timeline", "wire",
+		"participant/playout", "placement", "selection", "placement/reroute", "relay", "stamping", "stream", "stream/congestion",
+		"stream/erasure", "timeline", "wire",
 	}
-	ioPackages = []string{"net", "os", "sync", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/net", "golang.org/x/sync"}
+	ioPackages = []string{
+		"net", "os", "sync", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/net", "golang.org/x/sync",
+	}
 	// driverPackages do I/O on behalf of logic.
 	driverPackages     = []string{"transport", "node", "floor/replica", "gateway", "config", "auth", "dev/cluster", "client"}
 	productionPackages = []string{"cmd/classroom", "cmd/classroom-wasm", "client"}

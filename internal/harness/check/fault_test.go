@@ -265,7 +265,9 @@ func TestVideoMustResumeOnlyOnALinkThatCarriesItAtTheFault(t *testing.T) {
 		l.viewer.config.Link = Link{Class: "clean", Downlink: liftedCap{lift: getInstant(lift)}}
 		l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && matchCapture(0, nodeFaultTime, nodeFaultTime+4)(s) })
 		checks := Evaluate(l.computeSummary(), Policy{Enforce: faultRules})
-		hasFailed := slices.ContainsFunc(checks, func(c Check) bool { return c.Metric == "video_resumed_max" && !c.Passed && c.SampleCount > 0 })
+		hasFailed := slices.ContainsFunc(checks, func(c Check) bool {
+			return c.Metric == "video_resumed_max" && !c.Passed && c.SampleCount > 0
+		})
 		if hasFailed != isFailureExpected {
 			t.Errorf("cap lifted at %v s: video_resumed_max failed = %v, expected %v", lift, hasFailed, isFailureExpected)
 		}

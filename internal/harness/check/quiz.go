@@ -175,7 +175,8 @@ func collectEvidence(calls []*quizCall) (evidence map[studentChoice]choiceEviden
 				recorded[call.User] = key.choice
 			}
 		}
-		known.hasWaited = known.hasWaited || call.MeetsClockStep || known.acknowledged.Sub(known.sent) > deliveryTimeout && call.isAccepted()
+		known.hasWaited = known.hasWaited || call.MeetsClockStep ||
+			known.acknowledged.Sub(known.sent) > deliveryTimeout && call.isAccepted()
 		evidence[key] = known
 	}
 	return evidence, recorded

@@ -49,12 +49,15 @@ func TestClientThatReportsAlmostEverythingMissingGetsBoundedRepairs(t *testing.T
 			students := c.joinStudents(2, cleanLink)
 			greedy, classmate := students[0], students[1]
 			c.RunFor(10 * time.Second)
-			greedy.link.SetProfile(c.GetTime(), netem.Profile{Up: cleanLink, Down: netem.Params{Delay: cleanLink.Delay, LossRate: lossRate}})
+			greedy.link.SetProfile(c.GetTime(),
+				netem.Profile{Up: cleanLink, Down: netem.Params{Delay: cleanLink.Delay, LossRate: lossRate}})
 			greedyStart, classmateStart := greedy.link.Down.GetStats().SentBytes, classmate.link.Down.GetStats().SentBytes
 			for range 20 {
 				classmate.checkHears(teacher)
 			}
-			ratio := float64(greedy.link.Down.GetStats().SentBytes-greedyStart) / float64(classmate.link.Down.GetStats().SentBytes-classmateStart)
+			ratio := float64(
+				greedy.link.Down.GetStats().SentBytes-greedyStart,
+			) / float64(classmate.link.Down.GetStats().SentBytes-classmateStart)
 			if t.Logf("ratio %.2f", ratio); ratio > 3 {
 				t.Errorf("the client was sent %.1f times the bytes of a clean viewer of the top layer, expected at most 3", ratio)
 			}

@@ -94,7 +94,8 @@ func TestStudentCannotMakeATeachersRequests(t *testing.T) {
 	lastEvent := teacher.state.Index
 	for _, student := range []*person{viewer, speaker} {
 		for _, request := range []class.Request{
-			makeDraw(1, 0, 3), {Kind: class.RequestInvite, User: viewer.identity.User}, {Kind: class.RequestDemote, User: speaker.identity.User},
+			makeDraw(1, 0, 3), {Kind: class.RequestInvite, User: viewer.identity.User},
+			{Kind: class.RequestDemote, User: speaker.identity.User},
 			{Kind: class.RequestListHands}, {Kind: class.RequestLowerAllHands}, {Kind: class.RequestEnd},
 			{Kind: class.RequestRelease, Slot: id.Slot, Fence: id.Grant, Reason: class.ReleaseExpired},
 		} {
@@ -142,7 +143,8 @@ func TestSecondSessionReplacesTheFirst(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	speaker, _ := startSpeaker(c, teacher)
 	viewer := c.joinStudents(1, cleanLink)[0]
-	secondTeacher, secondSpeaker := c.join(link.RoleTeacher, "teacher", cleanLink), c.join(link.RoleStudent, speaker.identity.User, cleanLink)
+	secondTeacher, secondSpeaker := c.join(link.RoleTeacher, "teacher", cleanLink),
+		c.join(link.RoleStudent, speaker.identity.User, cleanLink)
 	if c.RunFor(2 * time.Second); secondSpeaker.tickCount > 0 {
 		t.Error("the second session was on stage without its own consent")
 	}
@@ -154,13 +156,15 @@ func TestSecondSessionReplacesTheFirst(t *testing.T) {
 		raw, stroke := connectRaw(teacher.client, node), makeDraw(1, 0, 1)
 		stroke.Sequence, stroke.Oldest = 1000, 1000
 		raw.host.Call(func(timeline.Instant) {
-			raw.source.Session.QueueChunk(stream.LaneMessages, wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &stroke)), stream.OriginControl)
+			raw.source.Session.QueueChunk(stream.LaneMessages, wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &stroke)),
+				stream.OriginControl)
 		})
 		raw.publishAs(wire.StreamID{Incarnation: 999}, forbiddenMarker)
 		raw.process.Kill()
 	}
 	if secondTeacher.state.Index != eventIndex || observer.countFrames(forbiddenMarker) > 0 {
-		t.Errorf("the replaced teacher added %d events and %d frames", secondTeacher.state.Index-eventIndex, observer.countFrames(forbiddenMarker))
+		t.Errorf("the replaced teacher added %d events and %d frames", secondTeacher.state.Index-eventIndex,
+			observer.countFrames(forbiddenMarker))
 	}
 	secondSpeaker.host.Call(secondSpeaker.Accept)
 	secondSpeaker.waitUntilPhase(participant.PhaseOnStage)

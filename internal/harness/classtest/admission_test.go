@@ -118,7 +118,8 @@ func TestModeratorManagesTheStageButCannotDrawOrPublish(t *testing.T) {
 	moderator.commitRequest(class.Request{Kind: class.RequestDemote, User: student.identity.User})
 	for author, requests := range map[*person][]class.Request{
 		moderator: {makeDraw(1, 0, 3), {Kind: class.RequestEnd}, {Kind: class.RequestRaiseHand}},
-		student:   {{Kind: class.RequestRemove, User: "observer"}, {Kind: class.RequestBan, User: "observer"}, {Kind: class.RequestUnban, User: "observer"}},
+		student: {{Kind: class.RequestRemove, User: "observer"}, {Kind: class.RequestBan, User: "observer"},
+			{Kind: class.RequestUnban, User: "observer"}},
 	} {
 		for _, request := range requests {
 			if answer := author.sendRequest(request); answer.Refusal != class.RefusalForbidden {

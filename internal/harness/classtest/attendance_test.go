@@ -63,7 +63,8 @@ func TestAttendanceAcrossReconnectsDevicesAndTheStage(t *testing.T) {
 	c.join(link.RoleStudent, "banned", cleanLink)
 	c.RunFor(8 * time.Second)
 	c.endClassAndCheckAttendance(map[class.UserID]time.Duration{
-		"speaker": -start, "two devices": -start, "lossy": -start, "reconnects": -start - 3*time.Second, "vanishes": 8 * time.Second, "banned": 8 * time.Second,
+		"speaker": -start, "two devices": -start, "lossy": -start, "reconnects": -start - 3*time.Second, "vanishes": 8 * time.Second,
+		"banned": 8 * time.Second,
 	})
 }
 

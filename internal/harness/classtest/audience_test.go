@@ -30,7 +30,10 @@ func TestTeacherSeesEveryViewerOnce(t *testing.T) {
 	teacher.waitUntilAudience(5, 5)
 
 	// This link is narrower than the audio.
-	students[1].link.SetProfile(c.GetTime(), netem.Profile{Up: cleanLink, Down: netem.Params{Delay: 15 * time.Millisecond, BitsPerSecond: 12_000, QueueDepth: 100 * time.Millisecond}})
+	students[1].link.SetProfile(c.GetTime(),
+		netem.Profile{
+			Up: cleanLink, Down: netem.Params{Delay: 15 * time.Millisecond, BitsPerSecond: 12_000, QueueDepth: 100 * time.Millisecond},
+		})
 	teacher.waitUntilAudience(5, 4)
 	students[1].process.Kill()
 	teacher.waitUntilAudience(4, 4)
@@ -98,7 +101,8 @@ func TestF3ClassWideChangesCauseNoReconnect(t *testing.T) {
 	c.RunFor(60 * time.Second)
 	for index, viewer := range viewers {
 		if count := viewer.network.dialCount; count != dialCounts[index] || count == 0 || viewer.state.Index != teacher.state.Index {
-			t.Errorf("%s dialed %d times, %d before the changes, and is at event %d of %d", viewer.identity.User, count, dialCounts[index], viewer.state.Index, teacher.state.Index)
+			t.Errorf("%s dialed %d times, %d before the changes, and is at event %d of %d", viewer.identity.User, count, dialCounts[index],
+				viewer.state.Index, teacher.state.Index)
 		}
 		var previous uint32
 		for _, frame := range viewer.played[playedCounts[index]:] {
@@ -133,7 +137,8 @@ func measureViewerTraffic(t *testing.T, viewerCount int) (downSize, upSize uint6
 	}
 	viewer.commitRequest(class.Request{Kind: class.RequestRaiseHand})
 	c.RunFor(2 * time.Second)
-	if hands, viewers := viewer.readStatus().HandCount, teacher.readStatus().ViewerCount; int(hands) != viewerCount || int(viewers) != viewerCount {
+	if hands, viewers := viewer.readStatus().HandCount, teacher.readStatus().ViewerCount; int(hands) != viewerCount ||
+		int(viewers) != viewerCount {
 		t.Errorf("%d hands and %d viewers were counted, expected %d", hands, viewers, viewerCount)
 	}
 	return viewer.link.Down.GetStats().SentBytes - down, viewer.link.Up.GetStats().SentBytes - up

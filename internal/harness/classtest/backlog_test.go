@@ -33,7 +33,8 @@ func TestClientThatIsBehindGetsTheShorterOfEventsAndSnapshot(t *testing.T) {
 			c.waitUntil("the student has the shown page", timeout, func() bool {
 				return student.state.Index >= last.Index && !student.state.Board.IsPageMissing(test.shownPage)
 			})
-			student.failIf(len(student.events) < strokeCount != test.needsSnapshot, "unexpected number of applied events", len(student.events))
+			student.failIf(len(student.events) < strokeCount != test.needsSnapshot, "unexpected number of applied events",
+				len(student.events))
 			student.checkHears(teacher)
 			student.waitUntilBoardOf(teacher, 2*time.Minute)
 		})

@@ -12,7 +12,9 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-var narrowLink = netem.Params{Delay: 40 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.25, BitsPerSecond: 400_000, QueueDepth: 200 * time.Millisecond}
+var narrowLink = netem.Params{
+	Delay: 40 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.25, BitsPerSecond: 400_000, QueueDepth: 200 * time.Millisecond,
+}
 
 func makeShowPage(page uint16) class.Request {
 	return class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: page}}
@@ -77,7 +79,9 @@ func TestF10JoinerAtMinute80HasEveryPageOf50000Strokes(t *testing.T) {
 	narrow.checkHears(teacher, speaker)
 	teacher.commitRequest(makeShowPage(3))
 	start = c.GetTime()
-	c.waitUntil("a page that the teacher returns to overtakes the others", 4*time.Second, func() bool { return !narrow.state.Board.IsPageMissing(3) })
+	c.waitUntil("a page that the teacher returns to overtakes the others", 4*time.Second, func() bool {
+		return !narrow.state.Board.IsPageMissing(3)
+	})
 	t.Logf("a page that the teacher returns to is there after %v", c.GetTime()-start)
 	narrow.checkHears(teacher, speaker)
 

@@ -121,7 +121,9 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 			worker := relay.NewWorker(relay.Config{
 				Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig, EgressLimit: options.egressLimit,
 				Renew: func(identity *link.Identity) []wire.Notice {
-					return []wire.Notice{{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}}}
+					return []wire.Notice{
+						{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}},
+					}
 				},
 				GetParents: func(route link.ClassRoute) []link.NodeID {
 					if options.hasDetours {

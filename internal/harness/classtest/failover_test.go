@@ -171,7 +171,9 @@ func TestFramesFromTheFutureDelayNoStamp(t *testing.T) {
 	raw := connectRaw(speaker.client, firstCore)
 	for index := range uint32(50) {
 		c.Schedule(c.GetTime()+time.Duration(index)*wire.AudioFrameDuration, func() {
-			frame := wire.Frame{Stream: id, Sequence: index, Capture: timeline.ClassTime(0).Add(110 * time.Millisecond), IsFirst: index == 0}
+			frame := wire.Frame{
+				Stream: id, Sequence: index, Capture: timeline.ClassTime(0).Add(110 * time.Millisecond), IsFirst: index == 0,
+			}
 			raw.sendFrame(frame, permittedMarker, 40)
 		})
 	}

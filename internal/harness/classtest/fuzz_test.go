@@ -73,13 +73,17 @@ func addFuzzSeeds(f *testing.F) {
 	request := makeDraw(1, 0, 2)
 	request.Sequence = 1
 	seed := bytes.Join([][]byte{
-		wire.AppendSubscription(nil, &wire.Subscription{Version: 1, Active: true, Video: wire.AllVideo, Delay: time.Second, From: wire.Position{Decoding: 1, Video: 1}}),
+		wire.AppendSubscription(nil, &wire.Subscription{
+			Version: 1, Active: true, Video: wire.AllVideo, Delay: time.Second, From: wire.Position{Decoding: 1, Video: 1},
+		}),
 		makeMediaChunks(wire.StreamID{Slot: 1, Grant: 2}, 100),
 		makeMediaChunks(wire.StreamID{}, 101),
 		wire.AppendAck(nil, &wire.Ack{Largest: 1, SentAt: 5, Bitmap: []byte{1}, Arrivals: []wire.Arrival{{}}}),
 		wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &request)),
-		wire.AppendBody(nil, wire.ChunkEvent, class.AppendEvent(nil, &class.Event{Index: 3, Stamp: 9e6, Kind: class.EventBoard, Board: request.Board})),
-		wire.AppendReport(wire.AppendHeartbeat(nil, &wire.Heartbeat{Time: 11e6}), wire.Report{ClockOffset: time.Millisecond, CapacityKbps: 900}),
+		wire.AppendBody(nil, wire.ChunkEvent,
+			class.AppendEvent(nil, &class.Event{Index: 3, Stamp: 9e6, Kind: class.EventBoard, Board: request.Board})),
+		wire.AppendReport(wire.AppendHeartbeat(nil, &wire.Heartbeat{Time: 11e6}),
+			wire.Report{ClockOffset: time.Millisecond, CapacityKbps: 900}),
 		wire.AppendBody(nil, wire.ChunkAnswer, class.AppendAnswer(nil, &class.Answer{Sequence: 1, Outcome: class.OutcomeAccepted})),
 	}, fuzzSeparator)
 	for sender := range uint8(4) {
@@ -111,7 +115,8 @@ func feedMachine(t *testing.T, machine link.Machine, sender uint8, input []byte)
 	machine.HandleOpen(now, parentConn, nil)
 	machine.Advance(now)
 	snapshot := class.AppendState(nil, &fuzzState)
-	receive(parentConn, wire.AppendReport(wire.AppendAck(nil, &wire.Ack{SentAt: now, Bitmap: []byte{1}, Arrivals: []wire.Arrival{{}}}), wire.Report{}))
+	receive(parentConn, wire.AppendReport(wire.AppendAck(nil, &wire.Ack{SentAt: now, Bitmap: []byte{1}, Arrivals: []wire.Arrival{{}}}),
+		wire.Report{}))
 	receive(parentConn, wire.AppendBody(nil, wire.ChunkSnapshot, snapshot))
 	for index, chunks := range bytes.SplitN(input, fuzzSeparator, 32) {
 		receive(inputConn, chunks)
@@ -125,7 +130,9 @@ func feedMachine(t *testing.T, machine link.Machine, sender uint8, input []byte)
 func FuzzRelay(f *testing.F) {
 	addFuzzSeeds(f)
 	f.Fuzz(func(t *testing.T, sender uint8, input []byte) {
-		config := relay.Config{WorkerCount: 1, Floor: floorConfig, GetParents: func(route link.ClassRoute) []link.NodeID { return route.Cores[:] }}
+		config := relay.Config{
+			WorkerCount: 1, Floor: floorConfig, GetParents: func(route link.ClassRoute) []link.NodeID { return route.Cores[:] },
+		}
 		feedMachine(t, relay.NewWorker(config, &nullNetwork{}, nullMesh{}), sender, input)
 	})
 }

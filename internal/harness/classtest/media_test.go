@@ -96,7 +96,8 @@ func TestF6SequenceWrapAt40PercentLoss(t *testing.T) {
 		}
 		return count
 	}
-	if audioCount, videoCount := countNearWrap(viewer.played), countNearWrap(viewer.shown); audioCount < countedCount*99/100 || videoCount < countedCount*9/10 {
+	if audioCount, videoCount := countNearWrap(viewer.played), countNearWrap(viewer.shown); audioCount < countedCount*99/100 ||
+		videoCount < countedCount*9/10 {
 		t.Errorf("of %d frames around the wrap, %d audio and %d video frames played", countedCount, audioCount, videoCount)
 	}
 }
@@ -113,7 +114,8 @@ func checkLesson(teacher, viewer *person) {
 	}
 	viewer.checkHears(teacher)
 	if !viewer.hasStateOf(teacher) || len(viewer.shown)-shownCount < 60 {
-		c.t.Errorf("the viewer has event %d of %d and showed %d of 75 frames", viewer.state.Index, teacher.state.Index, len(viewer.shown)-shownCount)
+		c.t.Errorf("the viewer has event %d of %d and showed %d of 75 frames", viewer.state.Index, teacher.state.Index,
+			len(viewer.shown)-shownCount)
 	}
 }
 
@@ -122,11 +124,14 @@ func TestF7OrderHoldsWhenTimesPass32Bits(t *testing.T) {
 		t.Run(fmt.Sprint(unit), func(t *testing.T) {
 			// Local clocks cross the boundary 4 s into the run, and so does class time, which starts at 10 s.
 			boundary := unit << 32
-			c, teacher := startClass(t, clusterOptions{age: boundary - 14*time.Second, clockOffset: boundary - kernel.Origin.Sub(0) - 4*time.Second})
+			c, teacher := startClass(t, clusterOptions{
+				age: boundary - 14*time.Second, clockOffset: boundary - kernel.Origin.Sub(0) - 4*time.Second,
+			})
 			viewer := c.joinStudents(1, cleanLink)[0]
 			c.RunUntil(3 * time.Second)
 			checkLesson(teacher, viewer)
-			if first, last := viewer.played[0].Capture.Sub(0), viewer.played[len(viewer.played)-1].Capture.Sub(0); first > boundary || last < boundary {
+			if first, last := viewer.played[0].Capture.Sub(0), viewer.played[len(viewer.played)-1].Capture.Sub(0); first > boundary ||
+				last < boundary {
 				t.Errorf("capture times %v to %v do not cross %v", first, last, boundary)
 			}
 		})

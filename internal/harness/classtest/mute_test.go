@@ -68,12 +68,15 @@ func TestCoresEnforceAMuteOnAClientThatIgnoresIt(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 			// A student's own newer version must not count.
 			raw.host.Call(func(timeline.Instant) {
-				raw.upstream.Merger.AddMutes(&class.Mutes{1: {Invitation: teacher.state.Stage[id.Slot].Invitation, Version: class.MaxStamp}})
+				raw.upstream.Merger.AddMutes(&class.Mutes{1: {Invitation: teacher.state.Stage[id.Slot].Invitation,
+					Version: class.MaxStamp}})
 				raw.upstream.SendMutes()
 			})
 			raw.publishAs(id, 200)
 			c.RunFor(time.Second)
-			hasAudio := slices.ContainsFunc(observer.frames, func(frame wire.Frame) bool { return frame.IsAudio() && frame.Payload[0] == 200 })
+			hasAudio := slices.ContainsFunc(observer.frames, func(frame wire.Frame) bool {
+				return frame.IsAudio() && frame.Payload[0] == 200
+			})
 			if hasAudio || observer.countFrames(200) == 0 {
 				t.Errorf("forwarded audio: %t, among %d frames; expected only video", hasAudio, observer.countFrames(200))
 			}
@@ -86,7 +89,9 @@ func TestMuteBelongsToOneInvitation(t *testing.T) {
 	speaker, _ := startSpeaker(c, teacher)
 	viewer := c.joinStudents(1, cleanLink)[0]
 	now := teacher.host.GetInstant()
-	if first, second := teacher.SetMuted(now, viewer.identity.User, true), viewer.SetMuted(now, speaker.identity.User, true); !errors.Is(first, participant.ErrNotOnStage) || !errors.Is(second, participant.ErrNotTeacher) {
+	if first, second := teacher.SetMuted(now, viewer.identity.User, true),
+		viewer.SetMuted(now, speaker.identity.User, true); !errors.Is(first, participant.ErrNotOnStage) ||
+		!errors.Is(second, participant.ErrNotTeacher) {
 		t.Errorf("errors = %v, %v", first, second)
 	}
 	teacher.setMuted(speaker, true)
@@ -154,7 +159,9 @@ func TestF2EveryReconnectPathKeepsAMute(t *testing.T) {
 			path.reconnect(s)
 			c.RunFor(8 * time.Second)
 			for _, p := range []*person{s.teacher, s.viewer} {
-				if slices.ContainsFunc(p.played, func(frame wire.Frame) bool { return frame.Stream.Slot == id.Slot && frame.Capture > mutedAt }) || !p.muted[id.Slot] {
+				if slices.ContainsFunc(p.played, func(frame wire.Frame) bool {
+					return frame.Stream.Slot == id.Slot && frame.Capture > mutedAt
+				}) || !p.muted[id.Slot] {
 					t.Errorf("%s heard the speaker, or has the mutes %v", p.identity.User, p.muted)
 				}
 			}

@@ -120,7 +120,8 @@ func (p *person) checkFrame(frame *wire.Frame) wire.Frame {
 	}
 	p.failIf(p.seen[id], "frame played twice", &brief)
 	p.failIf(bytes.Count(frame.Payload, brief.Payload) != len(frame.Payload), "corrupt payload", &brief)
-	p.failIf(frame.Stream.Grant != holder.Grant || frame.Stream.Slot != class.TeacherSlot && holder.Grant == 0, "frame without a grant", &brief)
+	p.failIf(frame.Stream.Grant != holder.Grant ||
+		frame.Stream.Slot != class.TeacherSlot && holder.Grant == 0, "frame without a grant", &brief)
 	p.failIf(holder.User == p.identity.User || brief.Payload[0] == byte(p.identity.Session), "own frame", &brief)
 	p.seen[id] = true
 	return brief
@@ -151,7 +152,8 @@ func (p *person) PlayVideo(_ timeline.Instant, frame *wire.Frame, display bool) 
 	if display {
 		p.checkOrder(&brief)
 		p.failIf(frame.EventIndex > p.state.Index, "frame shown before its event", &brief)
-		p.failIf(frame.Stream.Slot == class.TeacherSlot && p.state.Board.IsPageMissing(p.state.Board.CurrentPage), "frame shown without the current page", &brief)
+		p.failIf(frame.Stream.Slot == class.TeacherSlot &&
+			p.state.Board.IsPageMissing(p.state.Board.CurrentPage), "frame shown without the current page", &brief)
 		p.shown = append(p.shown, brief)
 	}
 }
@@ -261,7 +263,11 @@ func makeDraw(strokeID uint64, page uint16, pointCount int) class.Request {
 	for index := range points {
 		points[index] = class.Point{X: uint16(strokeID), Y: uint16(index)}
 	}
-	return class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardDraw, Page: page, StrokeID: strokeID, Width: 2, Points: points}}
+	return class.Request{
+		Kind: class.RequestBoard, Board: class.BoardOperation{
+			Kind: class.BoardDraw, Page: page, StrokeID: strokeID, Width: 2, Points: points,
+		},
+	}
 }
 
 func (p *person) hasStateOf(other *person) bool {

@@ -21,7 +21,9 @@ func (p *person) openQuiz(duration time.Duration) class.EventIndex {
 
 func (p *person) waitUntilQuizPhase(phase class.QuizPhase) {
 	p.cluster.t.Helper()
-	p.cluster.waitUntil(string(p.identity.User)+" sees the quiz's phase", 15*time.Second, func() bool { return p.state.Prompts.Quiz.Phase >= phase })
+	p.cluster.waitUntil(string(p.identity.User)+" sees the quiz's phase", 15*time.Second, func() bool {
+		return p.state.Prompts.Quiz.Phase >= phase
+	})
 }
 
 // tapOption submits an answer and does not wait for its outcome.
@@ -44,7 +46,8 @@ func TestEveryDelayGetsTheSameTimeToAnswer(t *testing.T) {
 	students := slices.Concat(c.joinStudents(2, cleanLink), c.joinStudents(2, badLink))
 	teacher.promoteStudent(students[0])
 	c.RunFor(5 * time.Second)
-	if near, far := students[0].GetStatus(students[0].host.GetInstant()).Delay, students[2].GetStatus(students[2].host.GetInstant()).Delay; far-near < 600*time.Millisecond {
+	if near, far := students[0].GetStatus(students[0].host.GetInstant()).Delay,
+		students[2].GetStatus(students[2].host.GetInstant()).Delay; far-near < 600*time.Millisecond {
 		t.Fatalf("the delays are %v and %v, expected a difference of 600 ms", near, far)
 	}
 	teacher.openQuiz(duration)
@@ -55,9 +58,11 @@ func TestEveryDelayGetsTheSameTimeToAnswer(t *testing.T) {
 			if openedAt[index] == 0 && student.state.Prompts.Quiz.ID != 0 {
 				openedAt[index] = c.GetTime()
 			}
-			if margin := student.getTimeUntilQuizClose(); openedAt[index] != 0 && sequences[index] == 0 && (margin <= 0 || index < 3 && margin < 40*time.Millisecond) {
+			if margin := student.getTimeUntilQuizClose(); openedAt[index] != 0 && sequences[index] == 0 &&
+				(margin <= 0 || index < 3 && margin < 40*time.Millisecond) {
 				sequences[index] = student.tapOption(correctChoice)
-				student.failIf((c.GetTime()-openedAt[index]-duration).Abs() > 150*time.Millisecond, "the time to answer differs from 5 s", c.GetTime()-openedAt[index])
+				student.failIf((c.GetTime()-openedAt[index]-duration).Abs() > 150*time.Millisecond, "the time to answer differs from 5 s",
+					c.GetTime()-openedAt[index])
 			}
 		}
 		return !slices.Contains(sequences, 0)
@@ -68,7 +73,8 @@ func TestEveryDelayGetsTheSameTimeToAnswer(t *testing.T) {
 		students[index].failIf(answer.Outcome == 0 || answer.Refusal != expected, "unexpected answer", answer)
 	}
 	results := students[3].state.Prompts.Quiz.Results
-	students[3].failIf(results != class.QuizResults{Correct: correctChoice, Counts: [class.MaxOptionCount]uint32{0, 3}}, "unexpected results", results)
+	students[3].failIf(results != class.QuizResults{Correct: correctChoice, Counts: [class.MaxOptionCount]uint32{0, 3}},
+		"unexpected results", results)
 }
 
 func TestLateJoinerAndSecondDeviceSeeTheQuizWithoutItsResults(t *testing.T) {
@@ -84,13 +90,15 @@ func TestLateJoinerAndSecondDeviceSeeTheQuizWithoutItsResults(t *testing.T) {
 	quiz := laptop.state.Prompts.Quiz
 	laptop.failIf(quiz.Quiz.Text != "2 + 2?" || quiz.Results != class.QuizResults{}, "unexpected quiz before the reveal", quiz)
 	answer := laptop.sendRequest(class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: correctChoice})
-	laptop.failIf(answer.Refusal != class.RefusalAlreadyAnswered || *answer.Quiz != class.QuizStatus{Choice: 3}, "unexpected answer", answer)
+	laptop.failIf(answer.Refusal != class.RefusalAlreadyAnswered ||
+		*answer.Quiz != class.QuizStatus{Choice: 3}, "unexpected answer", answer)
 
 	// Cores that have never seen the close must reveal the quiz.
 	c.restartNodes(firstCore, secondCore)
 	laptop.waitUntilQuizPhase(class.QuizRevealed)
 	results := laptop.state.Prompts.Quiz.Results
-	laptop.failIf(results != class.QuizResults{Correct: correctChoice, Counts: [class.MaxOptionCount]uint32{0, 0, 1}}, "unexpected results", results)
+	laptop.failIf(results != class.QuizResults{Correct: correctChoice, Counts: [class.MaxOptionCount]uint32{0, 0, 1}},
+		"unexpected results", results)
 }
 
 func TestRevealWaitsForAnswersThatWaitedForFloorControl(t *testing.T) {
@@ -112,7 +120,8 @@ func TestRevealWaitsForAnswersThatWaitedForFloorControl(t *testing.T) {
 	c.RunFor(time.Second)
 	setBlocked(false, firstRelay, secondRelay)
 	student.waitUntilQuizPhase(class.QuizRevealed)
-	student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "an answer from before the close is not accepted", student.answers[sequence])
+	student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "an answer from before the close is not accepted",
+		student.answers[sequence])
 }
 
 func TestQuestionReachesStudentsOnlyWhenPublished(t *testing.T) {

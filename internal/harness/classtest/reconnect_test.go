@@ -14,7 +14,8 @@ import (
 func TestColdViewerSkipsDeadCandidates(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{})
 	// The floor node and the gateway answer no dial.
-	viewer := c.joinWithConfig(link.RoleStudent, "zuhra", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay, floorNode, gatewayNode, secondRelay}})
+	viewer := c.joinWithConfig(link.RoleStudent, "zuhra", cleanLink,
+		participant.Config{Relays: []link.NodeID{firstRelay, floorNode, gatewayNode, secondRelay}})
 	viewer.waitUntilPlaying()
 	c.processes[firstRelay].Kill()
 	c.waitUntil("the viewer has moved", 1500*time.Millisecond, func() bool { return viewer.getNode() == secondRelay })
@@ -24,7 +25,8 @@ func TestColdViewerWaitsForARelayThatHasAnswered(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	c.joinAt("aziz", secondRelay).waitUntilPlaying()
 	c.processes[secondRelay].GetHosts()[0].SetCPUCost(kernel.CPUCost{Handshake: 4 * time.Second})
-	viewer := c.joinWithConfig(link.RoleStudent, "zuhra", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay, secondRelay, floorNode, gatewayNode}})
+	viewer := c.joinWithConfig(link.RoleStudent, "zuhra", cleanLink,
+		participant.Config{Relays: []link.NodeID{firstRelay, secondRelay, floorNode, gatewayNode}})
 	viewer.waitUntilPlaying()
 	c.processes[firstRelay].Kill()
 	c.waitUntil("the viewer has moved", 5*time.Second, func() bool { return viewer.getNode() == secondRelay })
@@ -92,7 +94,9 @@ func TestLossyViewerHasAnAnswerAndANewRelayWithin500Milliseconds(t *testing.T) {
 	killedAt := c.GetTime()
 	c.processes[firstRelay].Kill()
 	sequence := student.submitRequest(class.Request{Kind: class.RequestRaiseHand})
-	c.waitUntil("the hand is answered", 500*time.Millisecond, func() bool { return student.answers[sequence].Outcome == class.OutcomeAccepted })
+	c.waitUntil("the hand is answered", 500*time.Millisecond, func() bool {
+		return student.answers[sequence].Outcome == class.OutcomeAccepted
+	})
 	if c.RunUntil(killedAt + 500*time.Millisecond); student.getNode() != secondRelay {
 		t.Error("the student has not moved to its standby")
 	}

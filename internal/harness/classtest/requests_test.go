@@ -38,7 +38,8 @@ func TestQuizAnswerThatWaitedAtARelayCountsAfterTheReveal(t *testing.T) {
 			c.RunFor(2 * time.Second)
 			c.setPartition(false, c.processes[floorNode], firstRelay, secondRelay)
 			c.RunFor(2 * time.Second)
-			student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "the answer is not accepted", student.answers[sequence])
+			student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "the answer is not accepted",
+				student.answers[sequence])
 			counts := teacher.commitRequest(class.Request{Kind: class.RequestReadQuiz, Fence: id}).Quiz.Results.Counts
 			teacher.failIf(counts[correctChoice-1] != 1, "the answer is not counted", counts)
 		})
@@ -63,7 +64,8 @@ func TestHandIsAnsweredAsPendingWithoutQuorum(t *testing.T) {
 	c.setPartition(true, c.processes[floorNode], firstCore, secondCore, firstRelay, secondRelay)
 	sequence := student.submitRequest(class.Request{Kind: class.RequestRaiseHand})
 	c.RunFor(500 * time.Millisecond)
-	student.failIf(student.answers[sequence].Outcome != class.OutcomePending, "the hand is not pending after 500 ms", student.answers[sequence])
+	student.failIf(student.answers[sequence].Outcome != class.OutcomePending, "the hand is not pending after 500 ms",
+		student.answers[sequence])
 	c.setPartition(false, c.processes[floorNode], firstCore, secondCore, firstRelay, secondRelay)
 	c.RunFor(time.Second)
 	student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "the hand is not accepted", student.answers[sequence])

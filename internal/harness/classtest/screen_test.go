@@ -36,7 +36,9 @@ func (s *screen) publishFrames(now timeline.Instant, teacher *participant.Partic
 		if !isKeyframe && s.picture == s.publishedPicture {
 			size = 0
 		}
-		teacher.PublishScreen(now, participant.VideoInput{Capture: now, Layer: layer, Keyframe: isKeyframe, Payload: bytes.Repeat([]byte{s.picture}, size)})
+		teacher.PublishScreen(now, participant.VideoInput{
+			Capture: now, Layer: layer, Keyframe: isKeyframe, Payload: bytes.Repeat([]byte{s.picture}, size),
+		})
 	}
 	if s.publishedPicture = s.picture; isKeyframe {
 		s.keyframeAt = now
@@ -53,13 +55,15 @@ type screenView struct {
 
 func (p *person) playScreen(frame *wire.Frame, display bool) {
 	view, layer := &p.screenView, frame.Stream.Track.GetLayer()
-	p.failIf(!p.seen[frameID{frame.Stream, frame.Sequence - uint32(frame.ReferenceDistance)}] && !frame.IsKeyframe(), "frame without its reference", frame.Sequence)
+	p.failIf(!p.seen[frameID{frame.Stream, frame.Sequence - uint32(frame.ReferenceDistance)}] &&
+		!frame.IsKeyframe(), "frame without its reference", frame.Sequence)
 	p.seen[frameID{frame.Stream, frame.Sequence}] = true
 	if view.receivedSize += len(frame.Payload); len(frame.Payload) > 0 {
 		view.decoded[layer] = frame.Payload[0]
 	}
 	if display {
-		p.failIf(frame.EventIndex > p.state.Index || p.state.Board.IsPageMissing(p.state.Board.CurrentPage), "screen shown before its event or page", frame.EventIndex)
+		p.failIf(frame.EventIndex > p.state.Index ||
+			p.state.Board.IsPageMissing(p.state.Board.CurrentPage), "screen shown before its event or page", frame.EventIndex)
 		p.checkOrder(frame)
 		view.picture, view.layer = view.decoded[layer], layer
 	}
@@ -69,7 +73,9 @@ func (p *person) playScreen(frame *wire.Frame, display bool) {
 func (p *person) waitUntilScreenOf(teacher *person, timeout time.Duration) time.Duration {
 	p.cluster.t.Helper()
 	start := p.cluster.GetTime()
-	p.cluster.waitUntil(string(p.identity.User)+" shows the screen", timeout, func() bool { return p.screenView.picture == teacher.screen.picture })
+	p.cluster.waitUntil(string(p.identity.User)+" shows the screen", timeout, func() bool {
+		return p.screenView.picture == teacher.screen.picture
+	})
 	return p.cluster.GetTime() - start
 }
 
@@ -108,7 +114,8 @@ func TestF4StillScreenReachesAJoinerAtOnceAndThenCostsAlmostNothing(t *testing.T
 			c.RunFor(time.Minute)
 			kbps := (student.screenView.receivedSize - receivedSize) * 8 / 60_000
 			if kbps > 25 || student.screenView.layer < limits.minLayer {
-				t.Errorf("a still screen takes %d kbit/s on layer %d, expected at most 25 on layer %d or above", kbps, student.screenView.layer, limits.minLayer)
+				t.Errorf("a still screen takes %d kbit/s on layer %d, expected at most 25 on layer %d or above", kbps,
+					student.screenView.layer, limits.minLayer)
 			}
 			for range 5 {
 				teacher.screen.picture++
@@ -165,7 +172,9 @@ func TestAudioTellsAViewerWithoutVideoOfAShare(t *testing.T) {
 	teacher.promoteStudent(student)
 	student.screen = &screen{picture: 102}
 	c.RunFor(2 * time.Second)
-	if teacher.screenView.receivedSize > 0 || slices.ContainsFunc(teacher.played, func(frame wire.Frame) bool { return frame.IsScreen && frame.Stream.Slot != class.TeacherSlot }) {
+	if teacher.screenView.receivedSize > 0 || slices.ContainsFunc(teacher.played, func(frame wire.Frame) bool {
+		return frame.IsScreen && frame.Stream.Slot != class.TeacherSlot
+	}) {
 		t.Error("a student has shared a screen")
 	}
 }

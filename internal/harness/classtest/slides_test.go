@@ -24,7 +24,9 @@ var slideViewerCount = flag.Int("slide-viewers", 300, "audience for which floor 
 const slideSize = 100_000
 
 // worstLink is the low end of the reference workload's bad links.
-var worstLink = netem.Params{Delay: 40 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.4, BitsPerSecond: 400_000, QueueDepth: 200 * time.Millisecond}
+var worstLink = netem.Params{
+	Delay: 40 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.4, BitsPerSecond: 400_000, QueueDepth: 200 * time.Millisecond,
+}
 
 // makeSlideImage returns the image of a slide. The tests upload page N first as slide N+1.
 func makeSlideImage(id class.SlideID) []byte {
@@ -54,12 +56,16 @@ func (p *person) observePrefetch() map[class.SlideID]bool {
 func (c *cluster) uploadSlides(pageCount uint16) {
 	for page := range pageCount {
 		image := makeSlideImage(class.SlideID(page + 1))
-		write := floor.SlideWrite{Page: page, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754}}
+		write := floor.SlideWrite{
+			Page: page, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754},
+		}
 		for data := range slices.Chunk(image, floor.ChunkSize) {
 			write.Data = data
 			storedSize := write.Offset
 			c.gateway.Call(func(now timeline.Instant) {
-				c.directory.WriteSlide(now, c.route, write, func(progress floor.SlideProgress, _ error) { storedSize = progress.StoredSize })
+				c.directory.WriteSlide(now, c.route, write, func(progress floor.SlideProgress, _ error) {
+					storedSize = progress.StoredSize
+				})
 			})
 			c.waitUntil("the chunk is stored", time.Second, func() bool { return storedSize > write.Offset })
 			write.Offset = storedSize
@@ -75,7 +81,8 @@ func (p *person) turnPage(page uint16, student *person, timeout time.Duration) t
 	c.waitUntil("the page is shown", 2*time.Second, func() bool { return student.state.Board.CurrentPage == page })
 	start := c.GetTime()
 	c.waitUntil("the shown slide is there", timeout, func() bool { return student.hasSlideOf(page) })
-	student.failIf(student.state.Board.GetSlide(page).ID != class.SlideID(page+1), "page has another slide", student.state.Board.GetSlide(page))
+	student.failIf(student.state.Board.GetSlide(page).ID != class.SlideID(page+1), "page has another slide",
+		student.state.Board.GetSlide(page))
 	return c.GetTime() - start
 }
 
@@ -108,17 +115,20 @@ func TestSlidesArriveAheadOfThePageTurnAndBelowAudio(t *testing.T) {
 			c.waitUntil("the next slide is there", limits.pageDuration, func() bool { return prefetched[2] })
 			t.Logf("the next slide takes %v", c.GetTime()-start)
 			for page := uint16(1); page <= 4; page++ {
-				student.failIf(student.hasSlideOf(page) || !teacher.hasSlideOf(page), "only the teacher may have the key before the turn", page)
+				student.failIf(student.hasSlideOf(page) ||
+					!teacher.hasSlideOf(page), "only the teacher may have the key before the turn", page)
 				if wait := teacher.turnPage(page, student, 0); wait != 0 {
 					t.Errorf("page %d was shown %v before its slide", page, wait)
 				}
 				c.RunFor(limits.pageDuration)
 			}
-			t.Logf("%.1f of 25 pictures a second are shown meanwhile", float64(len(student.shown)-firstPicture)/(c.GetTime()-start).Seconds())
+			t.Logf("%.1f of 25 pictures a second are shown meanwhile",
+				float64(len(student.shown)-firstPicture)/(c.GetTime()-start).Seconds())
 			t.Logf("a jump to a distant page waits %v", teacher.turnPage(25, student, limits.jumpTimeout))
 			played := student.played[firstFrame:]
 			if missedCount := countMissedFrames(played); int(missedCount) > len(played)/1000 || prefetched[16] {
-				t.Errorf("%d of %d audio frames are missed, and a page far from any shown one has its slide=%t", missedCount, len(played), prefetched[16])
+				t.Errorf("%d of %d audio frames are missed, and a page far from any shown one has its slide=%t", missedCount, len(played),
+					prefetched[16])
 			}
 		})
 	}
@@ -142,7 +152,8 @@ func TestFloorControlSendsASlideOncePerCoreWhateverTheAudience(t *testing.T) {
 	}
 	const maxReadCount = 2 * 2 * (slideSize/floor.ChunkSize + 1)
 	if few, many := countReads(1), countReads(*slideViewerCount); few == 0 || few > maxReadCount || many != few {
-		t.Errorf("%d chunks are read for 1 student and %d for %d, expected the same and at most %d", few, many, *slideViewerCount, maxReadCount)
+		t.Errorf("%d chunks are read for 1 student and %d for %d, expected the same and at most %d", few, many, *slideViewerCount,
+			maxReadCount)
 	}
 }
 

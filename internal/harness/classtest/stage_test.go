@@ -21,7 +21,9 @@ func TestSeventhInvitationIsRefusedUntilASlotIsFree(t *testing.T) {
 		teacher.inviteStudent(student)
 		student.host.Call(student.Accept)
 	}
-	if answer := teacher.sendRequest(class.Request{Kind: class.RequestInvite, User: seventh.identity.User}); answer.Refusal != class.RefusalStageFull {
+	if answer := teacher.sendRequest(class.Request{
+		Kind: class.RequestInvite, User: seventh.identity.User,
+	}); answer.Refusal != class.RefusalStageFull {
 		t.Fatalf("answer to the seventh invitation = %+v", answer)
 	}
 	for _, student := range speakers {
@@ -75,7 +77,8 @@ func TestAbandonedSlotsAreFreedAndOthersKept(t *testing.T) {
 			return len(teacher.events) > eventCount && teacher.events[len(teacher.events)-1].Kind == class.EventRelease
 		})
 		event, elapsed := teacher.events[len(teacher.events)-1], c.GetTime()-start
-		if event.User != expected.student.identity.User || event.Reason != expected.reason || (elapsed-expected.timeout).Abs() > time.Second {
+		if event.User != expected.student.identity.User || event.Reason != expected.reason ||
+			(elapsed-expected.timeout).Abs() > time.Second {
 			t.Fatalf("event after %v = %+v, expected reason %d after %v", elapsed, event, expected.reason, expected.timeout)
 		}
 	}
@@ -92,16 +95,21 @@ func TestLateJoinerGetsTheBoardAndTheStage(t *testing.T) {
 	for strokeID := range uint64(30) {
 		teacher.commitRequest(makeDraw(strokeID, uint16(strokeID%3), 180))
 	}
-	teacher.commitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardErase, Page: 1, StrokeID: 4}})
+	teacher.commitRequest(class.Request{
+		Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardErase, Page: 1, StrokeID: 4},
+	})
 	c.RunFor(3 * time.Second)
 	joiners := []*person{c.join(link.RoleStudent, "clean", cleanLink), c.join(link.RoleStudent, "lossy", badLink)}
 	// These follow the snapshot, and the undo needs its history.
 	teacher.commitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardUndo, Page: 1}})
 	last := teacher.commitRequest(makeDraw(30, 0, 5))
 	for _, joiner := range joiners {
-		c.waitUntil("the joiner has the teacher's board", 10*time.Second, func() bool { return joiner.state.Index == last.Index && joiner.hasStateOf(teacher) })
+		c.waitUntil("the joiner has the teacher's board", 10*time.Second, func() bool {
+			return joiner.state.Index == last.Index && joiner.hasStateOf(teacher)
+		})
 		if strokeCount := len(slices.Collect(joiner.state.Board.GetStrokes(1))); strokeCount != 10 || len(joiner.events) > 5 {
-			t.Errorf("%s has %d strokes on page 1 after %d events, expected 10 from a snapshot", joiner.identity.User, strokeCount, len(joiner.events))
+			t.Errorf("%s has %d strokes on page 1 after %d events, expected 10 from a snapshot", joiner.identity.User, strokeCount,
+				len(joiner.events))
 		}
 		joiner.checkHears(teacher, speaker)
 	}
@@ -124,7 +132,8 @@ func TestEndOfClassEndsEveryoneAndFreesTheNodes(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	c.join(link.RoleStudent, "late", cleanLink).waitUntilPhase(participant.PhaseEnded)
 	c.waitUntil("no node has the class", 2*time.Minute, func() bool {
-		return c.cores[0].GetStats().ClassCount+c.cores[1].GetStats().ClassCount+c.relays[0].GetStats().ClassCount+c.relays[1].GetStats().ClassCount == 0
+		return c.cores[0].GetStats().ClassCount+c.cores[1].GetStats().ClassCount+c.relays[0].GetStats().ClassCount+
+			c.relays[1].GetStats().ClassCount == 0
 	})
 	for _, worker := range c.relays {
 		if stats := worker.GetStats(); stats.ViewerCount != 0 || stats.ConnectionCount != 0 {

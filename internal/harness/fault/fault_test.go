@@ -79,7 +79,8 @@ func (c *fakeCluster) SetPath(from, to link.NodeID, params netem.Params) {
 
 func startInjector(t *testing.T, faults ...string) (*Injector, *fakeCluster) {
 	t.Helper()
-	s, err := scenario.Parse([]byte("cluster: {relays_per_region: 3, machines_per_region: 4}\nclasses: [{viewers: 200}]\nfaults: [" + strings.Join(faults, ", ") + "]"))
+	s, err := scenario.Parse([]byte("cluster: {relays_per_region: 3, machines_per_region: 4}\nclasses: [{viewers: 200}]\nfaults: [" +
+		strings.Join(faults, ", ") + "]"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -146,7 +147,8 @@ func TestFaultTestsTheTargetsOfItsNodes(t *testing.T) {
 }
 
 func TestSecondKillHitsTheSiblingThatGainedMost(t *testing.T) {
-	in, c := startInjector(t, "{at: 1s, action: kill, target: {role: relay, select: busiest}}", "{at: 5s, action: kill, target: {role: relay, select: gained_most}}")
+	in, c := startInjector(t, "{at: 1s, action: kill, target: {role: relay, select: busiest}}",
+		"{at: 5s, action: kill, target: {role: relay, select: gained_most}}")
 	c.kernel.RunUntil(2 * time.Second)
 	c.viewerCounts[10], c.viewerCounts[11] = 80, 60
 	c.kernel.RunUntil(6 * time.Second)

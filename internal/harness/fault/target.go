@@ -59,17 +59,14 @@ func (in *Injector) selectNodes(index int) (targets, peers []*node, err error) {
 func (in *Injector) selectTarget(t scenario.Target, isCandidate func(*node) bool) ([]*node, error) {
 	classIndex := max(in.plan.FindClassIndex(t.Class), 0)
 	route := in.layout.Routes[classIndex]
-	var attachments []actor.Attachment
-	if t.Serves != "" || t.Standbys != "" {
-		attachments = slices.DeleteFunc(in.cluster.GetAttachments(), func(a actor.Attachment) bool {
-			return a.ClassIndex != classIndex && (t.Class != "" || t.Serves != "")
-		})
-	}
+	attachments := in.listAttachments(&t, classIndex)
 	isShardOnly := t.Class != "" || t.Select == scenario.SelectLeader || t.Select == scenario.SelectFollower
 	nodes := in.filterNodes(func(n *node) bool {
 		return isCandidate(n) && t.MatchesNode(n.Node) && (t.Tier == "" || t.Tier == in.getTier(n, route)) &&
 			(n.Role != scenario.RoleFloor || !isShardOnly || slices.Contains(in.layout.Shards[route.Shard], n.ID)) &&
-			(t.Serves == "" || slices.ContainsFunc(attachments, func(a actor.Attachment) bool { return a.Node == n.ID && a.Kind == t.Serves }))
+			(t.Serves == "" || slices.ContainsFunc(attachments, func(a actor.Attachment) bool {
+				return a.Node == n.ID && a.Kind == t.Serves
+			}))
 	})
 	if !t.TakesAllMatches() {
 		nodes = in.rankNodes(nodes, t.Select, int(route.Shard))
@@ -79,15 +76,8 @@ func (in *Injector) selectTarget(t scenario.Target, isCandidate func(*node) bool
 			nodes = nil
 		}
 	}
-	if primaries := nodes; t.Standbys != "" {
-		nodes = in.filterNodes(func(n *node) bool {
-			if slices.Contains(primaries, n) {
-				return t.Standbys == scenario.StandbysAlso
-			}
-			return isCandidate(n) && n.Role == scenario.RoleRelay && slices.ContainsFunc(attachments, func(a actor.Attachment) bool {
-				return a.Standby == n.ID && a.Node != 0 && slices.Contains(primaries, &in.nodes[a.Node-1])
-			})
-		})
+	if t.Standbys != "" {
+		nodes = in.selectStandbys(nodes, t.Standbys == scenario.StandbysAlso, attachments, isCandidate)
 	}
 	if selected := nodes; t.WholeMachine {
 		nodes = in.filterNodes(func(n *node) bool {
@@ -98,6 +88,30 @@ func (in *Injector) selectTarget(t scenario.Target, isCandidate func(*node) bool
 		return nil, fmt.Errorf("%w %+v", errNoTarget, t)
 	}
 	return nodes, nil
+}
+
+// selectStandbys returns the relays that are the standbys of the viewers of primaries.
+func (in *Injector) selectStandbys(
+	primaries []*node, includesPrimaries bool, attachments []actor.Attachment, isCandidate func(*node) bool,
+) []*node {
+	return in.filterNodes(func(n *node) bool {
+		if slices.Contains(primaries, n) {
+			return includesPrimaries
+		}
+		return isCandidate(n) && n.Role == scenario.RoleRelay && slices.ContainsFunc(attachments, func(a actor.Attachment) bool {
+			return a.Standby == n.ID && a.Node != 0 && slices.Contains(primaries, &in.nodes[a.Node-1])
+		})
+	})
+}
+
+// listAttachments returns the clients' connections that t depends on.
+func (in *Injector) listAttachments(t *scenario.Target, classIndex int) []actor.Attachment {
+	if t.Serves == "" && t.Standbys == "" {
+		return nil
+	}
+	return slices.DeleteFunc(in.cluster.GetAttachments(), func(a actor.Attachment) bool {
+		return a.ClassIndex != classIndex && (t.Class != "" || t.Serves != "")
+	})
 }
 
 // countTargets returns how many of the ranked nodes t takes. It exceeds their number if they do not suffice.

@@ -90,7 +90,8 @@ func TestDelayKeepsItsMeanAndOnlyTheStatedShareIsReordered(t *testing.T) {
 			if arrival < previousArrival {
 				overtakenCount++
 			}
-			totalDelay, maxDelay, previousArrival = totalDelay+arrival-time.Duration(index)*millisecond, max(maxDelay, arrival-time.Duration(index)*millisecond), arrival
+			totalDelay, maxDelay, previousArrival = totalDelay+arrival-time.Duration(index)*millisecond,
+				max(maxDelay, arrival-time.Duration(index)*millisecond), arrival
 		}
 		expectNear(t, "mean delay in ms", totalDelay.Seconds()*1000/packetCount, 60, 0.5)
 		expectNear(t, "share overtaken", overtakenCount/packetCount, reorderRate, reorderRate/10)

@@ -45,13 +45,16 @@ func TestPathNeedsAtMostThreeLiveHops(t *testing.T) {
 		outages []reachability.Outage
 		isAlive bool
 	}{
-		"one core down":                     {[]reachability.Outage{{Nodes: nodes{core1}, IsDown: true}}, true},
-		"only another class's core up":      {[]reachability.Outage{{Nodes: nodes{core1, core2}, IsDown: true}}, false},
-		"cores cut from clients":            {[]reachability.Outage{{Nodes: nodes{core1, core2}, CutsClients: true}}, false},
-		"listed relay cut from clients":     {[]reachability.Outage{{Nodes: nodes{relay1}, CutsClients: true}}, false},
-		"cut from another region's clients": {[]reachability.Outage{{Nodes: nodes{relay1}, CutsClients: true, ClientRegions: []string{"east"}}}, true},
-		"three hops":                        {[]reachability.Outage{cutCores, cutRelay2}, true},
-		"four hops":                         {[]reachability.Outage{cutCores, cutRelay2, {Nodes: nodes{relay1}, Peers: nodes{relay3}}}, false},
+		"one core down":                 {[]reachability.Outage{{Nodes: nodes{core1}, IsDown: true}}, true},
+		"only another class's core up":  {[]reachability.Outage{{Nodes: nodes{core1, core2}, IsDown: true}}, false},
+		"cores cut from clients":        {[]reachability.Outage{{Nodes: nodes{core1, core2}, CutsClients: true}}, false},
+		"listed relay cut from clients": {[]reachability.Outage{{Nodes: nodes{relay1}, CutsClients: true}}, false},
+		"cut from another region's clients": {[]reachability.Outage{{
+			Nodes: nodes{relay1}, CutsClients: true, ClientRegions: []string{"east"},
+		}}, true},
+		"three hops": {[]reachability.Outage{cutCores, cutRelay2}, true},
+		"four hops": {[]reachability.Outage{cutCores, cutRelay2, {Nodes: nodes{relay1}, Peers: nodes{relay3}}},
+			false},
 	} {
 		graph, viewer := newViewer(t, "")
 		for _, outage := range testCase.outages {
@@ -80,7 +83,8 @@ func TestOnePathMustLastForTheWholeInterval(t *testing.T) {
 		start, end int
 		expected   check.PathState
 	}{
-		{0, 2, check.PathState{}}, {1, 4, steady}, {4, 6, disturbed}, {4, 8, check.PathState{}}, {8, 11, steady}, {11, 13, check.PathState{}},
+		{0, 2, check.PathState{}}, {1, 4, steady}, {4, 6, disturbed}, {4, 8, check.PathState{}}, {8, 11, steady},
+		{11, 13, check.PathState{}},
 		{12, 19, steady}, {19, 22, check.PathState{}}, {24, 27, check.PathState{IsAlive: true, IsDisturbed: true}},
 		{29, 32, check.PathState{}}, {31, 35, steady},
 	} {

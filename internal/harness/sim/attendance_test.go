@@ -57,7 +57,8 @@ func TestAttendanceMatchesThePlanThroughFaults(t *testing.T) {
 			}
 			// A join's handshake precedes its visit.
 			differences := measureAttendanceErrors(t, scenario.Expand(loaded))
-			if len(differences) != loaded.Classes[0].ViewerCount || differences[0] < -1500*time.Millisecond || slices.Max(differences) > 500*time.Millisecond {
+			if len(differences) != loaded.Classes[0].ViewerCount || differences[0] < -1500*time.Millisecond ||
+				slices.Max(differences) > 500*time.Millisecond {
 				t.Errorf("the report differs from the plan by %v, expected -1.5 s to 0.5 s for each student", differences)
 			}
 		})

@@ -15,17 +15,18 @@ func TestFloorFaultsMeetT9ToT12(t *testing.T) {
 
 func TestRandomFloorFaultsLoseAndReorderNothing(t *testing.T) {
 	t.Parallel()
-	err := sim.RunSeeds(t.Context(), loadPlan(t, "testdata/floor-random.yaml").Scenario, []uint64{1, 2, 3, 4}, 1, func(plan *scenario.Plan, result *sim.Result, err error) {
-		if err != nil {
-			t.Errorf("seed %d: %v", plan.Scenario.Seed, err)
-			return
-		}
-		// A few taps on lossy links are no sample of a p99, so that row is held to its verdict.
-		expectChecksPass(t, plan, result, "resumed_hand_answer_p99")
-		if !check.HavePassed(result.Evaluate(plan)) {
-			t.Errorf("seed %d has a failed row", plan.Scenario.Seed)
-		}
-	})
+	err := sim.RunSeeds(t.Context(), loadPlan(t, "testdata/floor-random.yaml").Scenario, []uint64{1, 2, 3, 4}, 1,
+		func(plan *scenario.Plan, result *sim.Result, err error) {
+			if err != nil {
+				t.Errorf("seed %d: %v", plan.Scenario.Seed, err)
+				return
+			}
+			// A few taps on lossy links are no sample of a p99, so that row is held to its verdict.
+			expectChecksPass(t, plan, result, "resumed_hand_answer_p99")
+			if !check.HavePassed(result.Evaluate(plan)) {
+				t.Errorf("seed %d has a failed row", plan.Scenario.Seed)
+			}
+		})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -30,7 +30,8 @@ func measureProductHeap() (size uint64) {
 		for hasMore && !strings.HasPrefix(frame.Function, "zuhra.academy/") {
 			frame, hasMore = frames.Next()
 		}
-		if record.InUseObjects() > 0 && !strings.Contains(frame.Function, "/harness/") && !strings.Contains(frame.Function, "/floor/replica") {
+		if record.InUseObjects() > 0 && !strings.Contains(frame.Function, "/harness/") &&
+			!strings.Contains(frame.Function, "/floor/replica") {
 			// An object is sampled with this probability.
 			probability := 1 - math.Exp(-float64(record.InUseBytes()/record.InUseObjects())/float64(runtime.MemProfileRate))
 			size += uint64(float64(record.InUseBytes()) / probability)

@@ -160,7 +160,9 @@ func (s *simulation) joinClass(a *actor.Actor) {
 
 // RunSeeds simulates base once for each seed, on up to parallelism goroutines. It calls report for
 // one run at a time, in the order of completion, and returns only ctx's error.
-func RunSeeds(ctx context.Context, base *scenario.Scenario, seeds []uint64, parallelism int, report func(*scenario.Plan, *Result, error)) error {
+func RunSeeds(
+	ctx context.Context, base *scenario.Scenario, seeds []uint64, parallelism int, report func(*scenario.Plan, *Result, error),
+) error {
 	var runs errgroup.Group
 	var reportMutex sync.Mutex
 	runs.SetLimit(max(1, parallelism))

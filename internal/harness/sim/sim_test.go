@@ -39,7 +39,8 @@ func expectChecksPass(t *testing.T, plan *scenario.Plan, result *sim.Result, unm
 	checks := slices.DeleteFunc(result.Evaluate(plan), func(c check.Check) bool { return slices.Contains(unmetMetrics, c.Metric) })
 	for index := range checks {
 		if c := &checks[index]; c.HasFailed() || c.Enforced && !c.Passed && c.SampleCount > 0 {
-			t.Errorf("seed %d: %s %s (%s) = %v, expected %s %v. %s", plan.Scenario.Seed, c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
+			t.Errorf("seed %d: %s %s (%s) = %v, expected %s %v. %s", plan.Scenario.Seed, c.Target, c.Metric, c.Scope, c.Value, c.Comparison,
+				c.Limit, c.Note)
 		}
 	}
 }
@@ -94,17 +95,18 @@ func TestSeedDeterminesTraceAndChecks(t *testing.T) {
 
 	seed := plan.Scenario.Seed
 	var reportedSeeds []uint64
-	err := sim.RunSeeds(t.Context(), plan.Scenario, []uint64{seed, seed + 1}, 2, func(seeded *scenario.Plan, result *sim.Result, err error) {
-		reportedSeeds = append(reportedSeeds, seeded.Scenario.Seed)
-		switch isSameSeed := seeded.Scenario.Seed == seed; {
-		case err != nil:
-			t.Error(err)
-		case isSameSeed != (result.TraceHash == logged.TraceHash):
-			t.Errorf("trace hash of seed %d = %x, and of seed %d = %x", seeded.Scenario.Seed, result.TraceHash, seed, logged.TraceHash)
-		case isSameSeed && !reflect.DeepEqual(result.Evaluate(seeded), logged.Evaluate(plan)):
-			t.Error("two runs of one seed gave different checks")
-		}
-	})
+	err := sim.RunSeeds(t.Context(), plan.Scenario, []uint64{seed, seed + 1}, 2,
+		func(seeded *scenario.Plan, result *sim.Result, err error) {
+			reportedSeeds = append(reportedSeeds, seeded.Scenario.Seed)
+			switch isSameSeed := seeded.Scenario.Seed == seed; {
+			case err != nil:
+				t.Error(err)
+			case isSameSeed != (result.TraceHash == logged.TraceHash):
+				t.Errorf("trace hash of seed %d = %x, and of seed %d = %x", seeded.Scenario.Seed, result.TraceHash, seed, logged.TraceHash)
+			case isSameSeed && !reflect.DeepEqual(result.Evaluate(seeded), logged.Evaluate(plan)):
+				t.Error("two runs of one seed gave different checks")
+			}
+		})
 	if slices.Sort(reportedSeeds); err != nil || !slices.Equal(reportedSeeds, []uint64{seed, seed + 1}) {
 		t.Errorf("RunSeeds reported seeds %v and returned %v", reportedSeeds, err)
 	}
@@ -117,8 +119,9 @@ func TestEveryFaultAndInterruptionKeepsEventsRight(t *testing.T) {
 			"writes_resumed_max", "promotion_answer_max", "promotions_not_refused", "displaced_teacher_audio_on_time",
 			"bystander_teacher_audio_on_time", "speaker_heard_again_max",
 		},
-		"random-faults":      {"failure_teacher_audio_on_time"},
-		"every-interruption": {"layer_recovery_max", "competing_flow_share", "forbidden_requests_accepted", "forged_frames_sent", "hand_queue_errors"},
+		"random-faults": {"failure_teacher_audio_on_time"},
+		"every-interruption": {"layer_recovery_max", "competing_flow_share", "forbidden_requests_accepted", "forged_frames_sent",
+			"hand_queue_errors"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

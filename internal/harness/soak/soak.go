@@ -86,13 +86,15 @@ func (r *Result) GetFailures() []string {
 	var failures []string
 	for _, trend := range r.Trends {
 		if !trend.IsFlat() {
-			failures = append(failures, fmt.Sprintf("%s of %s grew from %.1f to %.1f", trend.Resource.Name, trend.Node, trend.Peaks[1], trend.Peaks[2]))
+			failures = append(failures, fmt.Sprintf("%s of %s grew from %.1f to %.1f", trend.Resource.Name, trend.Node, trend.Peaks[1],
+				trend.Peaks[2]))
 		}
 	}
 	// A cluster that serves nobody is flat too.
 	activity := r.Activity
 	if activity.SilentVisits*100 > activity.Visits {
-		failures = append(failures, fmt.Sprintf("%d of %d visits played no audio, expected at most 1%%", activity.SilentVisits, activity.Visits))
+		failures = append(failures, fmt.Sprintf("%d of %d visits played no audio, expected at most 1%%", activity.SilentVisits,
+			activity.Visits))
 	}
 	if activity.Visits == 0 || activity.Strokes == 0 || activity.Promotions == 0 || activity.EndedClasses == 0 {
 		failures = append(failures, fmt.Sprintf("activity is %+v, expected visits, strokes, promotions and ended classes", activity))

@@ -118,7 +118,9 @@ func (w *workload) runClass(ctx context.Context, name string, seatCount int) err
 	return nil
 }
 
-func (w *workload) joinClass(ctx context.Context, name string, role auth.Role, user client.UserID, options client.Options) (*client.Client, error) {
+func (w *workload) joinClass(
+	ctx context.Context, name string, role auth.Role, user client.UserID, options client.Options,
+) (*client.Client, error) {
 	token, err := w.cluster.IssueToken(name, role, user, "")
 	if err != nil {
 		return nil, err
@@ -181,7 +183,8 @@ func (w *workload) rotateSpeakers(ctx context.Context, teacher *client.Client) e
 		hands, _, err := teacher.ListFirstHands(ctx)
 		if err == nil && len(hands) > 0 {
 			invited = append(invited, hands[len(hands)-1].User)
-			err = errors.Join(ignoreRefusal(teacher.InviteStudent(ctx, hands[len(hands)-1].User)), ignoreRefusal(teacher.LowerAllHands(ctx)))
+			err = errors.Join(ignoreRefusal(teacher.InviteStudent(ctx, hands[len(hands)-1].User)),
+				ignoreRefusal(teacher.LowerAllHands(ctx)))
 		}
 		if err == nil && len(invited) > speakerCount {
 			err, invited = teacher.DemoteStudent(ctx, invited[0]), invited[1:]

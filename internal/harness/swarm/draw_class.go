@@ -34,7 +34,8 @@ func (g *generator) drawClass() object {
 		c = addKeys(c, "small_screen_share", g.IntN(2), "data_saver_share", drawElement(g, 0, 0.3, 1))
 	}
 	if g.drawLimit() {
-		c = addKeys(c, "talk", newObject("max_voices", g.drawInt(2, class.SlotCount), "turn", g.drawDuration(100*time.Millisecond, 3*time.Second)))
+		c = addKeys(c, "talk", newObject("max_voices", g.drawInt(2, class.SlotCount), "turn",
+			g.drawDuration(100*time.Millisecond, 3*time.Second)))
 	}
 	return c
 }
@@ -76,7 +77,8 @@ func (g *generator) drawVideo() object {
 	}
 	video := newObject("layers", layers)
 	if len(layers) > 0 && g.drawFeature() {
-		video = addKeys(video, "keyframe_interval", drawElement(g, time.Second, 2*time.Second), "keyframe_ratio", g.drawInt(1, min(frameRate-1, 12)),
+		video = addKeys(video, "keyframe_interval", drawElement(g, time.Second, 2*time.Second), "keyframe_ratio",
+			g.drawInt(1, min(frameRate-1, 12)),
 			"size_variation", g.drawShare(0, 0.9), "temporal_layer_count", g.drawInt(1, 2))
 	}
 	return video
@@ -85,7 +87,8 @@ func (g *generator) drawVideo() object {
 // drawStrokes stays below about 50 kbit/s, which the worst reference link carries beside the audio.
 func (g *generator) drawStrokes() object {
 	return drawElement(g, newObject("rate", 0), newObject("rate", 1), newObject("rate", 10), newObject("rate", 10),
-		newObject("rate", 10, "min_point_count", 100, "max_point_count", 100), newObject("rate", 60, "min_point_count", 1, "max_point_count", 8))
+		newObject("rate", 10, "min_point_count", 100, "max_point_count", 100),
+		newObject("rate", 60, "min_point_count", 1, "max_point_count", 8))
 }
 
 func formatRange(minimum, maximum time.Duration) string {
@@ -98,7 +101,8 @@ func (g *generator) drawStage() object {
 		return stage
 	}
 	if g.drawBool(0.7) {
-		stage = newObject("interval", g.drawDuration(300*time.Millisecond, 6*time.Second), "start", g.drawDuration(3*time.Second, 8*time.Second))
+		stage = newObject("interval", g.drawDuration(300*time.Millisecond, 6*time.Second), "start",
+			g.drawDuration(3*time.Second, 8*time.Second))
 	}
 	minStay := g.drawDuration(200*time.Millisecond, 20*time.Second)
 	stage = addKeys(stage, "stay", formatRange(minStay, 2*minStay), "leave_share", drawElement(g, 0, 0.3, 1))
@@ -144,7 +148,8 @@ func (g *generator) drawQuiz() object {
 func (g *generator) drawStudentInterruption() object {
 	interruption := newObject("at", g.drawTime(), "over", g.drawDuration(time.Millisecond, 2*time.Second), "who", g.drawWho(false))
 	if g.drawBool(0.3) {
-		return addKeys(interruption, "action", drawElement(g, "leave", "silent_leave", "second_device", "second_device", "forbidden_requests"))
+		return addKeys(interruption, "action",
+			drawElement(g, "leave", "silent_leave", "second_device", "second_device", "forbidden_requests"))
 	}
 	action := drawElement(g, "address_change", "pause", "rejoin", "restart", "forbidden_media")
 	return addKeys(interruption, "action", action, "duration", g.drawOutage())

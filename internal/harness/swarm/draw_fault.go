@@ -60,7 +60,8 @@ func (g *generator) drawLastingKeys() object {
 }
 
 func (g *generator) drawRole() scenario.NodeRole {
-	return drawElement(g, scenario.RoleCore, scenario.RoleCore, scenario.RoleRelay, scenario.RoleRelay, scenario.RoleFloor, scenario.RoleGateway)
+	return drawElement(g, scenario.RoleCore, scenario.RoleCore, scenario.RoleRelay, scenario.RoleRelay, scenario.RoleFloor,
+		scenario.RoleGateway)
 }
 
 func (g *generator) findNames(t scenario.Target) (names []string) {
@@ -145,7 +146,9 @@ func (g *generator) drawRegionSplit() []object {
 		return newObject("at", at, "action", "partition", "target", target, "cut", cut, "client_regions", convertToList(clientRegions),
 			"duration", duration)
 	}
-	return []object{newCut(newObject("region", region, "select", "all"), "all", otherRegions...), newCut(nameNodes(otherNames...), "clients", region)}
+	return []object{
+		newCut(newObject("region", region, "select", "all"), "all", otherRegions...), newCut(nameNodes(otherNames...), "clients", region),
+	}
 }
 
 func (g *generator) drawImpairedLink() object {

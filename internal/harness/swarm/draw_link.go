@@ -26,7 +26,8 @@ func (g *generator) drawLinkClass() object {
 		if lossRate := drawElement(g, 0, 0.05, 0.2, 0.39); g.drawFeature() {
 			params = addKeys(params, "loss", lossRate, "burst_loss", 0)
 		} else {
-			params = addKeys(params, "loss", 0, "burst_loss", lossRate, "burst_duration", g.drawDuration(20*time.Millisecond, 160*time.Millisecond))
+			params = addKeys(params, "loss", 0, "burst_loss", lossRate, "burst_duration",
+				g.drawDuration(20*time.Millisecond, 160*time.Millisecond))
 		}
 		return append(params, drawSubset(g, newObject(
 			"cap", g.drawBitrate(400_000, 5_000_000), "queue", g.drawDuration(50*time.Millisecond, time.Second), "policer", true,
@@ -67,7 +68,8 @@ func (g *generator) drawLinkChange() object {
 	case 0, 1:
 		return addKeys(change, direction, newObject("outage", true))
 	case 2:
-		return addKeys(change, drawElement(g, "competing_flows", "competing_uploads"), g.drawInt(1, 2), "both", newObject("cap", g.drawBitrate(500_000, 4_000_000)))
+		return addKeys(change, drawElement(g, "competing_flows", "competing_uploads"), g.drawInt(1, 2), "both",
+			newObject("cap", g.drawBitrate(500_000, 4_000_000)))
 	default:
 		return addKeys(change, direction, g.drawImpairment())
 	}

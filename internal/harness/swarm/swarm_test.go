@@ -36,9 +36,10 @@ func TestSeedDeterminesAValidCase(t *testing.T) {
 func TestUnrecoverableScenarioIsRejected(t *testing.T) {
 	t.Parallel()
 	for faults, expected := range map[string]string{
-		"{at: 5s, action: kill, target: {names: [core-1]}}":                                                               "",
-		"{at: 5s, action: pause, duration: 12s, target: {role: core}}":                                                    "the last change at 17s",
-		"{at: 5s, action: kill, target: {role: core, select: all}}":                                                       `2 of 2 nodes of the role "core"`,
+		"{at: 5s, action: kill, target: {names: [core-1]}}":            "",
+		"{at: 5s, action: pause, duration: 12s, target: {role: core}}": "the last change at 17s",
+		"{at: 5s, action: kill, target: {role: core, select: all}}":    `2 of 2 nodes of the role "core"`,
+
 		"{at: 5s, action: restart, duration: 1s, disk: wiped, target: {role: floor}}":                                     `3 of 3 nodes of the role "floor"`,
 		"{at: 5s, action: kill, target: {name: floor-1}}, {at: 6s, action: restart, duration: 1s, target: {role: floor}}": "killed member",
 	} {
@@ -61,7 +62,9 @@ func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
 	c := Case{newObject(
 		"seed", 1, "duration", 17*time.Second, "links", newObject("clean", 1, "bad", 1),
 		"classes", list{newObject("viewers", 4, "joins", list{newObject("share", 1)}, "data_saver_share", 0.5)},
-		"faults", list{newPause(0, "core-1"), newPause(0, "relay-1"), newPause(time.Millisecond, "relay-2"), newPause(time.Millisecond, "relay-1")},
+		"faults", list{
+			newPause(0, "core-1"), newPause(0, "relay-1"), newPause(time.Millisecond, "relay-2"), newPause(time.Millisecond, "relay-1"),
+		},
 	)}
 	shrunk, err := ShrinkCase(t.Context(), c, "error", 100)
 	if err != nil {
@@ -71,7 +74,8 @@ func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
 	if err != nil || !outcome.hasFailure("error") {
 		t.Fatalf("the shrunk case has the outcome %v and the error %v, expected a failed run", outcome, err)
 	}
-	if s := shrunk.mustParseScenario(); len(s.Faults) != 2 || s.GetViewerCount() != 1 || len(s.Links) != 1 || s.Classes[0].DataSaverShare != 0 {
+	if s := shrunk.mustParseScenario(); len(s.Faults) != 2 || s.GetViewerCount() != 1 || len(s.Links) != 1 ||
+		s.Classes[0].DataSaverShare != 0 {
 		t.Errorf("expected 2 faults, 1 viewer, 1 link class and no data savers:\n%s", shrunk.FormatFile())
 	}
 }

@@ -36,13 +36,17 @@ func TestNormalizeFrame(t *testing.T) {
 	}{
 		{name: "keyframe before any parameter set", input: joinUnits(idr)},
 		{name: "parameter sets alone", input: joinUnits(sps, pps)},
-		{name: "keyframe without parameter sets", input: joinUnits(delimiter, sei, idr, idr), expected: joinUnits(sps, pps, sei, idr, idr), isKeyframe: true},
+		{
+			name: "keyframe without parameter sets", input: joinUnits(delimiter, sei, idr, idr),
+			expected: joinUnits(sps, pps, sei, idr, idr), isKeyframe: true,
+		},
 		{name: "new SPS", input: joinUnits("\x67t", pps, idr), expected: joinUnits("\x67t", pps, idr), isKeyframe: true},
 		{name: "reference", input: joinUnits(reference), expected: joinUnits(reference)},
 		{name: "not a reference", input: joinUnits(nonReference), expected: joinUnits(nonReference), isDiscardable: true},
 	} {
 		frame, isValid := normalizer.NormalizeFrame([]byte(step.input))
-		if isValid != (step.expected != "") || isValid && (string(frame.Payload) != step.expected || frame.Keyframe != step.isKeyframe || frame.Discardable != step.isDiscardable) {
+		if isValid != (step.expected != "") || isValid &&
+			(string(frame.Payload) != step.expected || frame.Keyframe != step.isKeyframe || frame.Discardable != step.isDiscardable) {
 			t.Errorf("%s: frame %+v, valid %t; expected payload %q", step.name, frame, isValid, step.expected)
 		}
 	}

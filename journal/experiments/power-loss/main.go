@@ -98,7 +98,9 @@ func submitRequest(teacher *client.Client, id uint64) error {
 	if id%banInterval == 0 {
 		return teacher.BanStudent(ctx, client.UserID(fmt.Sprint(id)))
 	}
-	_, err := teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardDraw, StrokeID: id, Width: 1, Points: []client.Point{{X: uint16(id)}}})
+	_, err := teacher.UpdateBoard(ctx, client.BoardOperation{
+		Kind: client.BoardDraw, StrokeID: id, Width: 1, Points: []client.Point{{X: uint16(id)}},
+	})
 	return err
 }
 

@@ -177,7 +177,9 @@ func runClient(t *testing.T, run clientRun) (machineLog, wireLog []string, visit
 func TestBatcherChangesNoCallAndNoPacket(t *testing.T) {
 	// The runs end at different points of the machine's time.
 	const endLength = 40
-	profiles := []netem.Profile{{Up: netem.Params{Delay: time.Millisecond}, Down: netem.Params{Delay: 90 * time.Millisecond, DuplicateRate: 0.1}}}
+	profiles := []netem.Profile{{
+		Up: netem.Params{Delay: time.Millisecond}, Down: netem.Params{Delay: 90 * time.Millisecond, DuplicateRate: 0.1},
+	}}
 	for seed := range uint64(16) {
 		profiles = append(profiles, netem.DrawProfile(netem.Class(seed%netem.ClassCount), seed))
 	}
@@ -225,7 +227,8 @@ func TestStalledLoopMakesNoPacketEarlier(t *testing.T) {
 		delayedCount := 0
 		for datagram, at := range listArrivals(t, run) {
 			earliest := timely[datagram]
-			if sinceStall := earliest.Add(-delay).Sub(testStart) % time.Second; sinceStall < stall && earliest.Sub(testStart) > time.Second {
+			if sinceStall := earliest.Add(-delay).Sub(testStart) % time.Second; sinceStall < stall &&
+				earliest.Sub(testStart) > time.Second {
 				earliest, delayedCount = earliest.Add(stall-sinceStall), delayedCount+1
 			}
 			if at < earliest {

@@ -106,7 +106,8 @@ func TestPollerAppliesLinkInBothDirections(t *testing.T) {
 
 func TestPollerHoldsPacketsBeyondOneRotationAndPastClose(t *testing.T) {
 	const delay = 1100 * time.Millisecond
-	pair := openSocketPair(t, impair.NewAccess(netem.NewLink(netem.Profile{Up: netem.Params{Delay: delay}, Down: netem.Params{Delay: testDelay}}, 1)))
+	pair := openSocketPair(t,
+		impair.NewAccess(netem.NewLink(netem.Profile{Up: netem.Params{Delay: delay}, Down: netem.Params{Delay: testDelay}}, 1)))
 	start := udp.Now()
 	pair.poller.Send([]udp.Message{
 		{Socket: pair.impaired, Payload: []byte("sent before close")},
@@ -165,7 +166,10 @@ func dialProxiedEcho(t *testing.T, network string) proxiedEcho {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, proxy.Close()) })
 	target, stop := startEchoServer(t, network)
-	echo := proxiedEcho{forward: proxy.NewPath(netem.Params{Delay: testDelay}, 1), reverse: proxy.NewPath(netem.Params{Delay: testDelay}, 2), stopServer: stop}
+	echo := proxiedEcho{
+		forward: proxy.NewPath(netem.Params{Delay: testDelay}, 1), reverse: proxy.NewPath(netem.Params{Delay: testDelay}, 2),
+		stopServer: stop,
+	}
 	addForwarder := proxy.ForwardTCP
 	if network == "udp" {
 		addForwarder = proxy.ForwardUDP
@@ -234,7 +238,9 @@ func BenchmarkPollerReceive(b *testing.B) {
 	const segmentCount, segmentSize = 8, 1200
 	link := netem.NewLink(netem.Profile{Down: netem.Params{Delay: 20 * time.Millisecond, Jitter: 4 * time.Millisecond, LossRate: 0.01}}, 1)
 	pair := openSocketPair(b, impair.NewAccess(link))
-	messages := []udp.Message{{Socket: pair.plain, Remote: pair.impairedAddress, Payload: make([]byte, segmentCount*segmentSize), SegmentSize: segmentSize}}
+	messages := []udp.Message{{
+		Socket: pair.plain, Remote: pair.impairedAddress, Payload: make([]byte, segmentCount*segmentSize), SegmentSize: segmentSize,
+	}}
 	packetCount := 0
 	countPacket := func(*udp.Packet) { packetCount++ }
 	for b.Loop() {

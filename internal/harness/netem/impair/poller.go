@@ -290,7 +290,9 @@ func (p *Poller) releaseDuePackets(now timeline.Instant) {
 	p.messages = p.messages[:0]
 	for index := range p.duePackets {
 		if held := &p.duePackets[index]; held.isOutbound {
-			p.messages = append(p.messages, udp.Message{Socket: held.socket.id, Remote: held.remote, Local: held.local, Payload: held.payload})
+			p.messages = append(p.messages, udp.Message{
+				Socket: held.socket.id, Remote: held.remote, Local: held.local, Payload: held.payload,
+			})
 		}
 	}
 	p.Poller.Send(p.messages)

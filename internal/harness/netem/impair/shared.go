@@ -33,7 +33,9 @@ type sharedPoller struct {
 // NewSharedPoller returns a Poller whose sockets, which must be connected to IPv4 loopback addresses, are all
 // one socket of inner. Peers still see an address for each. One system call then serves many clients.
 func NewSharedPoller(inner udp.Poller) (udp.Poller, error) {
-	socket, address, err := inner.Open(udp.SocketConfig{Local: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), BufferSize: sharedBufferSize})
+	socket, address, err := inner.Open(udp.SocketConfig{
+		Local: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), BufferSize: sharedBufferSize,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,8 @@ func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 	}
 	for _, datagram := range datagrams {
 		if len(datagram) > link.MaxDatagramSize {
-			panic(fmt.Sprintf("kernel: %T sent a datagram of %d bytes, above link.MaxDatagramSize (%d)", n.timer, len(datagram), link.MaxDatagramSize))
+			panic(fmt.Sprintf("kernel: %T sent a datagram of %d bytes, above link.MaxDatagramSize (%d)", n.timer, len(datagram),
+				link.MaxDatagramSize))
 		}
 		if sender == nil || sender.state != stateOpen {
 			continue

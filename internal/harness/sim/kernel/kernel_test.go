@@ -180,8 +180,10 @@ func TestIdleConnectionStaysOpenUntilClose(t *testing.T) {
 	k.RunUntil(3 * kernel.IdleTimeout)
 	client.host.Call(func(timeline.Instant) { client.host.GetNetwork().Close(client.conn) })
 	k.RunFor(2 * kernel.IdleTimeout)
-	if expected := 3*kernel.IdleTimeout + kernel.LocalDelay; !slices.Equal(server.closeTimes, []time.Duration{expected}) || len(client.closeTimes) != 0 {
-		t.Errorf("close times = %v at the peer and %v at the closer, expected only %v at the peer", server.closeTimes, client.closeTimes, expected)
+	if expected := 3*kernel.IdleTimeout + kernel.LocalDelay; !slices.Equal(server.closeTimes, []time.Duration{expected}) ||
+		len(client.closeTimes) != 0 {
+		t.Errorf("close times = %v at the peer and %v at the closer, expected only %v at the peer", server.closeTimes,
+			client.closeTimes, expected)
 	}
 }
 
@@ -199,7 +201,8 @@ func TestPauseDelaysAndKeepsInput(t *testing.T) {
 	k.GetNode(1).Resume()
 	k.RunUntil(3 * time.Second)
 	if len(client.roundTrips) != 150 || slices.Max(client.roundTrips) < time.Second-sendInterval {
-		t.Errorf("%d echoes with a longest round trip of %v, expected 150 and about 1s", len(client.roundTrips), slices.Max(client.roundTrips))
+		t.Errorf("%d echoes with a longest round trip of %v, expected 150 and about 1s", len(client.roundTrips),
+			slices.Max(client.roundTrips))
 	}
 }
 
@@ -304,7 +307,8 @@ func runEchoTraffic(seed uint64, clientCount uint64, duration time.Duration) *ke
 }
 
 func TestSeedDeterminesTrace(t *testing.T) {
-	first, repeated, other := runEchoTraffic(1, 20, 5*time.Second), runEchoTraffic(1, 20, 5*time.Second), runEchoTraffic(2, 20, 5*time.Second)
+	first, repeated, other := runEchoTraffic(1, 20, 5*time.Second), runEchoTraffic(1, 20, 5*time.Second),
+		runEchoTraffic(2, 20, 5*time.Second)
 	if first.GetTraceHash() != repeated.GetTraceHash() || first.GetTraceHash() == other.GetTraceHash() {
 		t.Errorf("trace hashes of seeds 1, 1 and 2 = %x, %x and %x", first.GetTraceHash(), repeated.GetTraceHash(), other.GetTraceHash())
 	}
