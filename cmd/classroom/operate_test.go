@@ -102,14 +102,14 @@ func TestOperatorInspectsDrainsAndBans(t *testing.T) {
 	}
 	requireSuccess(t, cluster.StartNode(relay.ID))
 
-	// F13: the second tab is in another region, so its relays differ.
+	// The second tab is in another region, so its relays differ.
 	second := joinClass(t, cluster, "south", auth.RoleStudent, "zuhra")
 	viewer.requireDismissal(t, client.DismissalReplaced)
 	viewer.Close()
 	second.waitForAudio(t, teacherAuthor)
 	second.Close()
 
-	// F15: the ban of an absent student outlives a restart of every node that could remember it.
+	// The ban of an absent student outlives a restart of every node that could remember it.
 	requireOutput(t, cluster, "student ban physics zuhra", "^$")
 	for _, node := range cluster.Config.Nodes {
 		if node.Role != config.RoleGateway {
@@ -135,7 +135,7 @@ func TestOperatorInspectsDrainsAndBans(t *testing.T) {
 
 // Only a ticket that was renewed in the stream can reach the added relay: by then the token has expired,
 // both keys of the join are retired, and the gateways and the relays of the join are down.
-func TestF14StudentReconnectsAfterTokenExpiryAndKeyRotationToAnAddedMachine(t *testing.T) {
+func TestStudentReconnectsAfterTokenExpiryAndKeyRotationToAnAddedMachine(t *testing.T) {
 	// With four relays and the added one, every renewal lists them all.
 	nodes := localcluster.GetDefaultNodes()
 	ctx, cluster, teacher := startClassOnNodes(t, nodes[:len(nodes)-2])

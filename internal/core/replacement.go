@@ -23,7 +23,7 @@ func (c *Core) sendAliveMessages(now timeline.Instant) timeline.Instant {
 }
 
 // changeCores connects a hosted class to its new peers, or drops it if this core has lost its position.
-func (c *Core) changeCores(now timeline.Instant, change reroute.Change) {
+func (c *Core) changeCores(now timeline.Instant, change link.CoreChange) {
 	hosted := c.findClass(change.Class)
 	switch {
 	case hosted == nil || change.Generation == 0:

@@ -41,7 +41,7 @@ type blockBuilder struct {
 }
 
 func (f *Feed) newBlockBuilder(now timeline.Instant) blockBuilder {
-	return blockBuilder{feed: f, now: now, isSeparating: f.separatesStudents()}
+	return blockBuilder{feed: f, now: now, isSeparating: f.hasSeparateStudentBlocks()}
 }
 
 // classifyFrame returns the index of the open block that frame joins if blocks are separate, and its priority.

@@ -2,14 +2,13 @@ package fanout
 
 import (
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
 // ChangeCores tells the people of channel its new cores, and soon gives them tickets that name those.
-func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change reroute.Change) {
+func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change link.CoreChange) {
 	notice := wire.Notice{Generation: change.Generation}
 	for _, core := range change.Cores {
 		endpoint := wire.Endpoint{Node: core}
@@ -18,7 +17,7 @@ func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change rero
 		}
 		notice.Cores = append(notice.Cores, endpoint)
 	}
-	channel.roster.cores, channel.roster.coresNotice = change.Cores, wire.AppendNotice(nil, &notice)
+	channel.admissionState.cores, channel.admissionState.coresNotice = change.Cores, wire.AppendNotice(nil, &notice)
 	for _, subscriber := range s.subscribers {
 		if subscriber.channel == channel && subscriber.Identity.Role != link.RoleNode {
 			subscriber.Identity.Class.Cores = change.Cores
@@ -32,7 +31,7 @@ func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change rero
 
 // queueCoresNotice does nothing in a class that has its first cores.
 func (s *Subscriber) queueCoresNotice() {
-	if notice := s.channel.roster.coresNotice; notice != nil && !s.isDismissed {
+	if notice := s.channel.admissionState.coresNotice; notice != nil && !s.isDismissed {
 		s.Session.QueueChunk(stream.LaneMessages, notice, stream.OriginBulk)
 	}
 }

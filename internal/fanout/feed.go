@@ -77,9 +77,6 @@ func NewFeed(mode Mode, buffer *Buffer, session *stream.Session) Feed {
 // IsActive reports whether the subscription is active.
 func (f *Feed) IsActive() bool { return f.isActive }
 
-// GetAllowedVideo returns the tracks that the subscriber accepts.
-func (f *Feed) GetAllowedVideo() wire.VideoSet { return f.allowed }
-
 // GetSendingVideo returns the tracks that are being sent.
 func (f *Feed) GetSendingVideo() wire.VideoSet { return f.sending }
 
@@ -156,7 +153,7 @@ func (f *Feed) Update(now timeline.Instant) {
 	}
 }
 
-func (f *Feed) excludes(frame *entry) bool {
+func (f *Feed) isExcluded(frame *entry) bool {
 	return f.IsLocalOnly && !frame.isLocal && frame.track != 0 || f.IsPublisher && frame.grant == f.OwnGrant
 }
 
@@ -170,7 +167,8 @@ func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, lane stream
 	audio := &f.buffer.audio
 	for cursor.index = audio.ClampIndex(cursor.index); cursor.index != audio.End(); cursor.index++ {
 		frame := audio.At(cursor.index)
-		if isTeacher := frame.slot == class.TeacherSlot; isTeacher == (lane == stream.LaneTeacherAudio) && frame.capture >= cursor.from && !f.excludes(frame) && !f.isHeld(frame) {
+		if isTeacher := frame.slot == class.TeacherSlot; isTeacher == (lane == stream.LaneTeacherAudio) && frame.capture >= cursor.from &&
+			!f.isExcluded(frame) && !f.isHeld(frame) {
 			f.session.QueueChunk(lane, frame.encoded, f.buffer.getLocalTime(now, frame.capture))
 		}
 	}

@@ -30,7 +30,7 @@ func (s *Server) Inspect(now timeline.Instant, self link.NodeID, query status.Qu
 		}
 		indexes[inspected.Channel] = len(report.Branches)
 		report.Branches = append(report.Branches, inspected.describeBranch(now, self))
-		if exclusion, isListed := inspected.Channel.roster.exclusions[query.User]; isListed && exclusion.IsBan {
+		if exclusion, isListed := inspected.Channel.admissionState.exclusions[query.User]; isListed && exclusion.IsBan {
 			report.Exclusion = "banned"
 		} else if isListed && exclusion.IsActive(inspected.Upstream.Clock.GetClassTime(now)) {
 			report.Exclusion = "removed"

@@ -61,9 +61,9 @@ type channelLoad struct {
 	videoStarts timeline.Bucket
 }
 
-// governor sheds viewers' video when the server lacks CPU time or bandwidth, so that audio stays on
+// overloadController sheds viewers' video when the server lacks CPU time or bandwidth, so that audio stays on
 // time. It never limits nodes or the stage.
-type governor struct {
+type overloadController struct {
 	startedAt              timeline.Instant
 	minLag, previousMinLag time.Duration
 	// timelyAt is the end of the last period with a lag below overloadLag, or below admissionLag if a
@@ -79,14 +79,15 @@ type governor struct {
 
 // GetShedLevel returns the number of levels of video that the most limited class loses, from 0 to 4.
 func (s *Server) GetShedLevel() int {
-	return (s.governor.maxPressure + groupCount - 1) / groupCount
+	return (s.overloadController.maxPressure + groupCount - 1) / groupCount
 }
 
 // serveViewer serves an active viewer whose tick was due lag ago.
 func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber *Subscriber) {
-	g, load := &s.governor, &subscriber.channel.load
+	g, load := &s.overloadController, &subscriber.channel.load
 	g.minLag = min(g.minLag, lag)
-	if limit := videoLevels[(load.pressure+int(subscriber.group))/groupCount]; limit != subscriber.videoLimit && subscriber.Subscription.Video != 0 {
+	if limit := videoLevels[(load.pressure+int(subscriber.group))/groupCount]; limit != subscriber.videoLimit &&
+		subscriber.Subscription.Video != 0 {
 		if subscriber.videoLimit != 0 || g.admitVideoStart(now, lag, load) {
 			subscriber.setVideoLimit(now, limit)
 		} else {
@@ -107,7 +108,7 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 // admitVideoStart reports whether a viewer that is served lag late may start its video. A busy worker keeps
 // its order of viewers, so the last ones of a round are always late. They start at a lower rate, provided that
 // the worker caught up once in the previous period.
-func (g *governor) admitVideoStart(now timeline.Instant, lag time.Duration, load *channelLoad) bool {
+func (g *overloadController) admitVideoStart(now timeline.Instant, lag time.Duration, load *channelLoad) bool {
 	if lag < admissionLag {
 		return load.videoStarts.Take(now, videoStartCost, videoStartBurst)
 	}
@@ -140,7 +141,7 @@ func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {
 // controlLoad ends a period if it is due. Under overload the classes that cost at least the mean lose
 // video, so a small class keeps its video beside a large one.
 func (s *Server) controlLoad(now timeline.Instant) {
-	g := &s.governor
+	g := &s.overloadController
 	elapsed := now.Sub(g.startedAt)
 	if elapsed < controlPeriod {
 		return

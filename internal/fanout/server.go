@@ -58,11 +58,11 @@ type Ingest interface {
 type Channel struct {
 	*Buffer
 	// IsIsolated reports this node as draining to the children of this class.
-	IsIsolated bool
-	roster     roster
-	load       channelLoad
-	owner      Owner
-	ingest     Ingest
+	IsIsolated     bool
+	admissionState admissionState
+	load           channelLoad
+	owner          Owner
+	ingest         Ingest
 	// immediate holds the subscribers that are not held for a viewer's tick: nodes and the stage.
 	immediate                           []*Subscriber
 	servedVersion, servedHeartbeatCount uint32
@@ -82,8 +82,8 @@ type Server struct {
 	people    map[presence.Person][]*Subscriber
 
 	// EgressLimit is the rate above which viewers lose video, or 0.
-	EgressLimit congestion.Rate
-	governor    governor
+	EgressLimit        congestion.Rate
+	overloadController overloadController
 
 	host        *stream.Host
 	subscribers map[link.ConnID]*Subscriber
@@ -132,7 +132,7 @@ func (s *Server) GetSubscriberCount() int { return len(s.subscribers) }
 // for its media. One that was silent for a second before the current control period has left.
 func (s *Server) HasActiveSubscriber(matches func(*link.Identity) bool) bool {
 	for _, subscriber := range s.subscribers {
-		isPresent := subscriber.Session.GetSilence(s.governor.startedAt) < stream.MaxAudioAge
+		isPresent := subscriber.Session.GetSilence(s.overloadController.startedAt) < stream.MaxAudioAge
 		if isPresent && subscriber.Feed.IsActive() && !subscriber.Subscription.IsBackup && matches(&subscriber.Identity) {
 			return true
 		}
@@ -215,7 +215,7 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 
 // ServeChannel sends what channel has gained to the subscribers that are not held for a tick.
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
-	s.updateRoster(now, channel)
+	s.updateAdmission(now, channel)
 	hasChanged, hasHeartbeat := channel.servedVersion != channel.version, channel.servedHeartbeatCount != channel.heartbeatCount
 	if !hasChanged && !hasHeartbeat {
 		return

@@ -60,7 +60,7 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	blocks := f.newBlockBuilder(now)
 	for ; f.videoCursor != video.End(); f.videoCursor++ {
 		frame := video.At(f.videoCursor)
-		if f.excludes(frame) {
+		if f.isExcluded(frame) {
 			if f.IsLocalOnly {
 				// The peer has this frame from another core, so the track needs no keyframe if its publisher moves here.
 				f.sending |= frame.track
@@ -82,9 +82,11 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	blocks.finishBlocks()
 }
 
-// separatesStudents reports whether students' frames get blocks of their own, which can yield to the
+// hasSeparateStudentBlocks reports whether students' frames get blocks of their own, which can yield to the
 // teacher's. That costs more sends, which a clean audience link does not need.
-func (f *Feed) separatesStudents() bool { return f.session.IsLossy() || f.session.Policy.IsUrgent }
+func (f *Feed) hasSeparateStudentBlocks() bool {
+	return f.session.IsLossy() || f.session.Policy.IsUrgent
+}
 
 func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 	if f.mode == ModeNode {
@@ -102,7 +104,7 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 		// The first keyframe would delay the audio by most of a second.
 		budget.Rate = 0
 	}
-	budget.SeparatesStudents = f.separatesStudents()
+	budget.SeparatesStudents = f.hasSeparateStudentBlocks()
 	choice := choose(budget, rates, f.allowed, f.choice)
 	if choice == f.choice && choice.Tracks != 0 && f.mode == ModeViewer {
 		return choice
@@ -200,7 +202,7 @@ func (f *Feed) queueCachedFrames(now timeline.Instant, tracks wire.VideoSet) {
 		f.resumed &^= 1 << bit
 		for index := track.keyframe; index != f.videoCursor; index++ {
 			frame := video.At(index)
-			if frame.track != 1<<bit || f.excludes(frame) {
+			if frame.track != 1<<bit || f.isExcluded(frame) {
 				continue
 			}
 			isLate := now.Sub(f.buffer.getLocalTime(now, frame.capture)) > f.session.Policy.Delay/2

@@ -13,7 +13,7 @@ type VisitRecorder interface {
 
 // setAttending starts or ends a student's visit. It runs when a subscription changes, never for a datagram.
 func (s *Subscriber) setAttending(now timeline.Instant, isAttending bool) {
-	recorder := s.channel.roster.visits
+	recorder := s.channel.admissionState.visits
 	switch {
 	case isAttending == s.isAttending || recorder == nil || s.Identity.Role != link.RoleStudent:
 	case isAttending:

@@ -61,6 +61,13 @@ type ClassRoute struct {
 	StartUnixSeconds uint32
 }
 
+// CoreChange is the newest cores of a class. Generation counts its changes, so it is 0 for a class without one.
+type CoreChange struct {
+	Class      class.ID
+	Generation uint32
+	Cores      Cores
+}
+
 // Identity is the authenticated content of a peer's ticket. Every connection belongs to one class.
 type Identity struct {
 	Class ClassRoute

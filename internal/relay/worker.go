@@ -126,7 +126,7 @@ func (w *Worker) HandleMessage(now timeline.Instant, from link.Address, message 
 	}
 }
 
-func (w *Worker) changeCores(now timeline.Instant, change reroute.Change) {
+func (w *Worker) changeCores(now timeline.Instant, change link.CoreChange) {
 	for _, c := range w.classes {
 		if c.id == change.Class && change.Generation > 0 {
 			c.parents.selector.MapNodes(c.upstream.ChangeCores(now, change.Cores))

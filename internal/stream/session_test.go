@@ -91,7 +91,7 @@ func TestSessionDeliversUnderSeededLoss(t *testing.T) {
 	}
 }
 
-// F6. Block numbers have 16 bits on the wire, so each of these starts also wraps or changes their sign.
+// Block numbers have 16 bits on the wire, so each of these starts also wraps or changes their sign.
 func TestPacketAndBlockNumbersWrapAt40PercentLoss(t *testing.T) {
 	for _, first := range []uint32{1<<15 - 150, 1<<31 - 150, math.MaxUint32 - 150} {
 		p := newPair(badLink, audience, uint64(first))

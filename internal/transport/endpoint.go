@@ -32,9 +32,6 @@ func (l *Loop) NewEndpoint(config DialConfig) *Endpoint {
 	return &Endpoint{loop: l, config: config, deadline: timeline.Never, timerIndex: noTimerIndex}
 }
 
-// GetLoop returns the loop that runs e.
-func (e *Endpoint) GetLoop() *Loop { return e.loop }
-
 // Attach starts machine with a call of Advance. Only a link.Machine can have connections.
 func (e *Endpoint) Attach(machine link.Timer) {
 	e.loop.enqueue(&item{kind: itemControl, endpoint: e, task: func(timeline.Instant) {

@@ -1,4 +1,4 @@
-/** F9 on a simulated loudspeaker: a sound server of the test's own feeds the browser's output back to its microphone. */
+/** Echo on a simulated loudspeaker: a sound server of the test's own feeds the browser's output back to its microphone. */
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
@@ -25,7 +25,7 @@ const isMissing = spawnSync("pulseaudio", ["--version"]).error !== undefined && 
 const skip =
   browserTestOptions.skip || (isMissing && "pulseaudio is not on PATH") || (isFirefox && "it is written for Chromium");
 
-test("F9: a student on a loudspeaker sends no teacher speech back", { ...browserTestOptions, skip }, async (t) => {
+test("a student on a loudspeaker sends no teacher speech back", { ...browserTestOptions, skip }, async (t) => {
   const fixture = await Fixture.start(t);
   // The canceller cannot estimate the delay of the probe's periodic tones, so the teacher says real words.
   const recording = readFileSync("../internal/dev/demo/sample/speech.ogg", "base64");

@@ -37,7 +37,7 @@ test("a lesson", browserTestOptions, async (t) => {
     isFirefox ? {} : { profile: await launchTabbedProfile(t) },
   );
 
-  await t.test("F12: after the one tap, a later speaker is audible, also in a hidden tab", async () => {
+  await t.test("after the one tap, a later speaker is audible, also in a hidden tab", async () => {
     await listener.waitUntilStrokeCount(5);
     if (!isFirefox) {
       await (await listener.page.context().newPage()).bringToFront();
@@ -47,7 +47,7 @@ test("a lesson", browserTestOptions, async (t) => {
     await listener.waitUntilHeard("student", 6);
   });
 
-  await t.test("F8: a muted speaker leaves exact silence", async () => {
+  await t.test("a muted speaker leaves exact silence", async () => {
     await teacher.waitUntilHeard("student", 3);
     await teacher.clickButton("Mute {name}", student);
     await teacher.page.waitForSelector("#stage .muted:visible");
@@ -60,7 +60,7 @@ test("a lesson", browserTestOptions, async (t) => {
     await teacher.waitUntilHeard("student", 3);
   });
 
-  await t.test("F13: a second tab silences the first, and outlives it", async () => {
+  await t.test("a second tab silences the first, and outlives it", async () => {
     const second = new Person(await listener.page.context().newPage(), listener.front, "second tab");
     await second.page.goto(listener.page.url());
     await second.joinClass();

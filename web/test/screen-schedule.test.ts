@@ -34,7 +34,7 @@ test("a scrolling screen skips pictures to keep its bit rate", () => {
   assert.ok(getLongestGapMs(published) <= 200);
 });
 
-test("F4: a still screen is encoded once, and a change at once", () => {
+test("a still screen is encoded once, and a change at once", () => {
   const { published, encodedAtMs } = runSchedule((nowMs) => nowMs === 0 || nowMs === 31_000);
   assert.deepEqual([encodedAtMs[0], encodedAtMs[1], encodedAtMs.at(-1)], [0, 31_000, 33_000]);
   const keyframes = published.filter(({ isKeyframe }) => isKeyframe);

@@ -95,6 +95,7 @@ func (g importGraph) findViolations() (violations []string) {
 		forbidImports("a role imports another", []string{role}, others)
 	}
 	forbidImports("a client imports a server role", []string{"client", "cmd/classroom-wasm"}, roles)
+	forbidImports("the browser imports the control plane", []string{"cmd/classroom-wasm"}, []string{"floor", "placement"})
 	forbidImports("logic imports I/O", logicPackages, slices.Concat(ioPackages, driverPackages))
 	forbidImports("production code imports the test harness", productionPackages, []string{"harness"})
 	return violations
@@ -114,10 +115,11 @@ func TestImportDirections(t *testing.T) {
 
 func TestEachRuleDetectsAViolation(t *testing.T) {
 	for expected, graph := range map[string]importGraph{
-		"a role imports another: relay -> helper -> core":                 {"relay": {"helper"}, "helper": {"core"}},
-		"a client imports a server role: client -> gateway":               {"client": {"gateway"}},
-		"logic imports I/O: stream -> sync/atomic":                        {"stream": {"slices", "sync/atomic"}},
-		"production code imports the test harness: client -> harness/sim": {"client": {"harness/sim"}},
+		"a role imports another: relay -> helper -> core":                    {"relay": {"helper"}, "helper": {"core"}},
+		"a client imports a server role: client -> gateway":                  {"client": {"gateway"}},
+		"the browser imports the control plane: cmd/classroom-wasm -> floor": {"cmd/classroom-wasm": {"floor"}},
+		"logic imports I/O: stream -> sync/atomic":                           {"stream": {"slices", "sync/atomic"}},
+		"production code imports the test harness: client -> harness/sim":    {"client": {"harness/sim"}},
 	} {
 		if violations := graph.findViolations(); !slices.Equal(violations, []string{expected}) {
 			t.Errorf("violations = %q, expected %q", violations, expected)

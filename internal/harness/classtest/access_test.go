@@ -25,7 +25,7 @@ func startSpeaker(c *cluster, teacher *person) (*person, wire.StreamID) {
 	return speaker, wire.StreamID{Slot: slot, Grant: teacher.state.Stage[slot].Grant, Incarnation: 999}
 }
 
-func TestF1DemotedClientThatKeepsSendingReachesNobody(t *testing.T) {
+func TestDemotedClientThatKeepsSendingReachesNobody(t *testing.T) {
 	for name, node := range map[string]link.NodeID{"stamping core": firstCore, "other core": secondCore} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{})

@@ -28,7 +28,7 @@ func (c *cluster) joinAt(user class.UserID, relay link.NodeID) *person {
 	return c.joinWithConfig(link.RoleStudent, user, cleanLink, participant.Config{Relays: []link.NodeID{relay}})
 }
 
-func TestF13NewestSessionSilencesTheOlderOneOnAnotherRelay(t *testing.T) {
+func TestNewestSessionSilencesTheOlderOneOnAnotherRelay(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	first, classmate := c.joinAt("zuhra", firstRelay), c.joinAt("aziz", firstRelay)
 	first.waitUntilPlaying()
@@ -54,7 +54,7 @@ func TestF13NewestSessionSilencesTheOlderOneOnAnotherRelay(t *testing.T) {
 	classmate.checkHears(teacher)
 }
 
-func TestF15StudentBannedWhileOfflineIsRefusedByEveryNode(t *testing.T) {
+func TestStudentBannedWhileOfflineIsRefusedByEveryNode(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	moderator, classmate := c.join(link.RoleModerator, "moderator", cleanLink), c.joinAt("aziz", firstRelay)
 	banned := c.joinAt("zuhra", firstRelay)

@@ -67,7 +67,7 @@ func TestAudienceCountIsExactWhileViewersFailOver(t *testing.T) {
 	}
 }
 
-func TestF3ClassWideChangesCauseNoReconnect(t *testing.T) {
+func TestClassWideChangesCauseNoReconnect(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	speaker, _ := startSpeaker(c, teacher)
 	viewers := c.joinStudents(4, cleanLink)
@@ -144,7 +144,7 @@ func measureViewerTraffic(t *testing.T, viewerCount int) (downSize, upSize uint6
 	return viewer.link.Down.GetStats().SentBytes - down, viewer.link.Up.GetStats().SentBytes - up
 }
 
-func TestF17PerViewerTrafficIsFlatFrom300To30000Viewers(t *testing.T) {
+func TestPerViewerTrafficIsFlatFrom300To30000Viewers(t *testing.T) {
 	t.Parallel()
 	smallDown, smallUp := measureViewerTraffic(t, 300)
 	largeDown, largeUp := measureViewerTraffic(t, 30_000)

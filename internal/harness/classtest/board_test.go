@@ -54,7 +54,7 @@ func containsFrameOf(frames []wire.Frame, isTeacher bool) bool {
 	return slices.ContainsFunc(frames, func(frame wire.Frame) bool { return (frame.Stream.Slot == class.TeacherSlot) == isTeacher })
 }
 
-func TestF10JoinerAtMinute80HasEveryPageOf50000Strokes(t *testing.T) {
+func TestJoinerAtMinute80HasEveryPageOf50000Strokes(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{age: 80 * time.Minute})
 	teacher.fillBoard(250, 200)
 	speaker, _ := startSpeaker(c, teacher)

@@ -1,5 +1,5 @@
 // Package classtest tests whole classes in virtual time: real participants, relays, cores and floor
-// control on the simulator's kernel. Tests named F1, F4 and so on cover known failures of live classrooms.
+// control on the simulator's kernel.
 package classtest
 
 import (

@@ -16,7 +16,7 @@ import (
 )
 
 // The protocol has no keyframe request, so joiners must start from the relay's cache.
-func TestF4JoinersGetVideoWithoutReachingTheTeacher(t *testing.T) {
+func TestJoinersGetVideoWithoutReachingTheTeacher(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	teacher.keyframeInterval = 100
 	c.joinStudents(1, cleanLink)
@@ -40,7 +40,7 @@ func TestF4JoinersGetVideoWithoutReachingTheTeacher(t *testing.T) {
 	}
 }
 
-func TestF5HundredLayerSwitchesLoseNoFrameAndAddNoDelay(t *testing.T) {
+func TestHundredLayerSwitchesLoseNoFrameAndAddNoDelay(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	teacher.layerCount, teacher.keyframeInterval = wire.LayerCount, 4
 	viewer := c.joinStudents(1, cleanLink)[0]
@@ -68,7 +68,7 @@ func TestF5HundredLayerSwitchesLoseNoFrameAndAddNoDelay(t *testing.T) {
 }
 
 // Packet and block numbers wrap in the tests of package stream, and SRTP's in those of transport.
-func TestF6SequenceWrapAt40PercentLoss(t *testing.T) {
+func TestSequenceWrapAt40PercentLoss(t *testing.T) {
 	const frameCount, countedCount = 600, 300
 	c := startCluster(t, clusterOptions{})
 	teacher := connectRaw(c.addClient(link.RoleTeacher, "teacher", cleanLink), firstCore)
@@ -119,7 +119,7 @@ func checkLesson(teacher, viewer *person) {
 	}
 }
 
-func TestF7OrderHoldsWhenTimesPass32Bits(t *testing.T) {
+func TestOrderHoldsWhenTimesPass32Bits(t *testing.T) {
 	for _, unit := range []time.Duration{time.Microsecond, time.Second / 48000, time.Millisecond} {
 		t.Run(fmt.Sprint(unit), func(t *testing.T) {
 			// Local clocks cross the boundary 4 s into the run, and so does class time, which starts at 10 s.
@@ -138,7 +138,7 @@ func TestF7OrderHoldsWhenTimesPass32Bits(t *testing.T) {
 	}
 }
 
-func TestF7OrderHoldsAfterHoursOfPause(t *testing.T) {
+func TestOrderHoldsAfterHoursOfPause(t *testing.T) {
 	// After two minutes without clients the nodes have dropped the class and its clock.
 	for _, nodeLead := range []time.Duration{0, 2 * time.Minute} {
 		t.Run(fmt.Sprint(nodeLead), func(t *testing.T) {
@@ -166,7 +166,7 @@ func TestF7OrderHoldsAfterHoursOfPause(t *testing.T) {
 
 // The kernel has no addresses, so a change of network is an outage: one that the connections survive,
 // as they do when package transport migrates them, and one after which they are dialed again.
-func TestF11AudioResumesAndHandAndSlotAreKeptAfterANetworkChange(t *testing.T) {
+func TestAudioResumesAndHandAndSlotAreKeptAfterANetworkChange(t *testing.T) {
 	for _, outage := range []time.Duration{2 * time.Second, 8 * time.Second} {
 		t.Run(fmt.Sprint(outage), func(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{})
@@ -193,7 +193,7 @@ func TestF11AudioResumesAndHandAndSlotAreKeptAfterANetworkChange(t *testing.T) {
 	}
 }
 
-func TestF16EverythingWorksAtAnMTUOf1280(t *testing.T) {
+func TestEverythingWorksAtAnMTUOf1280(t *testing.T) {
 	// The link model counts an IPv4 header, which is 20 bytes shorter than IPv6's.
 	params := cleanLink
 	params.MTU = 1280 - 20

@@ -117,7 +117,7 @@ func (s *muteScene) reloadSpeaker() {
 	s.speaker.host.Call(s.speaker.Accept)
 }
 
-func TestF2EveryReconnectPathKeepsAMute(t *testing.T) {
+func TestEveryReconnectPathKeepsAMute(t *testing.T) {
 	for _, path := range []struct {
 		name      string
 		hasQuorum bool

@@ -87,7 +87,7 @@ func startScreenShare(t *testing.T) (*cluster, *person) {
 	return c, teacher
 }
 
-func TestF4StillScreenReachesAJoinerAtOnceAndThenCostsAlmostNothing(t *testing.T) {
+func TestStillScreenReachesAJoinerAtOnceAndThenCostsAlmostNothing(t *testing.T) {
 	for name, limits := range map[string]struct {
 		link netem.Params
 		// timeout applies to a joiner from its first audio, and to a change from its capture.

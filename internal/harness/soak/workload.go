@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// rosterSize is the number of students who take turns in one seat, so that the roster is finite.
-	rosterSize = 4
+	// rotationSize is the number of students who take turns in one seat, so that the students are a finite set.
+	rotationSize = 4
 	// Of every shortClassShare seats one is in the short class, and of every speakerShare one volunteers.
 	shortClassShare = 5
 	speakerShare    = 4
@@ -138,7 +138,7 @@ func (w *workload) visitClass(classContext context.Context, name string, seat in
 	if seat%10 == 0 {
 		video = client.VideoPreference{LayerCount: client.LayerCount, Students: true}
 	}
-	student, err := w.joinClass(ctx, name, auth.RoleStudent, client.UserID(fmt.Sprint("student-", seat*rosterSize+rand.N(rosterSize))),
+	student, err := w.joinClass(ctx, name, auth.RoleStudent, client.UserID(fmt.Sprint("student-", seat*rotationSize+rand.N(rotationSize))),
 		client.Options{Video: &video, OnAudio: func(*client.Frame, float64) { hasPlayed.Store(true) }})
 	if err == nil {
 		defer student.Close()

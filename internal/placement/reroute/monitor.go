@@ -144,7 +144,9 @@ func (m *Monitor) sendChanges() {
 	var message []byte
 	for _, record := range m.records {
 		if record.Generation > 0 {
-			message = appendChange(message, Change{Class: record.Route.ID, Generation: record.Generation, Cores: record.Route.Cores})
+			message = appendChange(message, link.CoreChange{
+				Class: record.Route.ID, Generation: record.Generation, Cores: record.Route.Cores,
+			})
 		}
 	}
 	if len(message) == 0 {

@@ -20,14 +20,7 @@ const (
 	entryLifetime = time.Hour
 )
 
-// Change is the newest cores of a class. Generation counts its changes, so it is 0 for a class without one.
-type Change struct {
-	Class      class.ID
-	Generation uint32
-	Cores      link.Cores
-}
-
-func appendChange(message []byte, change Change) []byte {
+func appendChange(message []byte, change link.CoreChange) []byte {
 	if len(message) == 0 {
 		message = append(message, changesMarker)
 	}
@@ -39,7 +32,7 @@ func appendChange(message []byte, change Change) []byte {
 }
 
 type tableEntry struct {
-	Change
+	link.CoreChange
 	heardAt timeline.Instant
 }
 
@@ -49,7 +42,7 @@ type Table struct {
 }
 
 // HandleMessage reports whether message is a list of changes, and if so calls applyChange for each new one.
-func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange func(timeline.Instant, Change)) bool {
+func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange func(timeline.Instant, link.CoreChange)) bool {
 	reader := codec.NewReader(message)
 	if reader.ReadByteValue() != changesMarker {
 		return false
@@ -59,7 +52,7 @@ func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange 
 	}
 	maps.DeleteFunc(t.entries, func(_ class.ID, entry tableEntry) bool { return now.Sub(entry.heardAt) > entryLifetime })
 	for reader.Len() > 0 {
-		change := Change{Class: class.ID(reader.ReadUint(math.MaxUint32)), Generation: uint32(reader.ReadUint(math.MaxUint32))}
+		change := link.CoreChange{Class: class.ID(reader.ReadUint(math.MaxUint32)), Generation: uint32(reader.ReadUint(math.MaxUint32))}
 		for index := range change.Cores {
 			change.Cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
 		}
@@ -73,7 +66,7 @@ func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange 
 }
 
 // GetChange returns the newest change of a class, or the zero value.
-func (t *Table) GetChange(id class.ID) Change { return t.entries[id].Change }
+func (t *Table) GetChange(id class.ID) link.CoreChange { return t.entries[id].CoreChange }
 
 // UpdateIdentity returns identity with the newest cores of its class.
 func (t *Table) UpdateIdentity(identity *link.Identity) *link.Identity {

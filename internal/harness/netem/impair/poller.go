@@ -108,10 +108,6 @@ func NewPoller(inner udp.Poller, origin timeline.Instant) *Poller {
 	return p
 }
 
-// SetOrigin replaces the origin. It must be called on the Poller's goroutine, before an impaired
-// socket opens.
-func (p *Poller) SetOrigin(origin timeline.Instant) { p.origin = origin }
-
 // Open implements udp.Poller.
 func (p *Poller) Open(config udp.SocketConfig) (udp.SocketID, netip.AddrPort, error) {
 	id, address, err := p.Poller.Open(config)

@@ -59,12 +59,6 @@ func (k *Kernel) AddClient(region int, clock Clock, accessLink *netem.Link, iden
 // GetNode returns the process of a node, or nil.
 func (k *Kernel) GetNode(id link.NodeID) *Process { return k.nodes[id] }
 
-// SetIdentity replaces the identity that later dials present.
-func (p *Process) SetIdentity(identity link.Identity) { p.identity = identity }
-
-// GetClock returns the process's clock.
-func (p *Process) GetClock() Clock { return p.clock }
-
 // IsRunning reports whether the process has a host, paused or not.
 func (p *Process) IsRunning() bool { return len(p.hosts) > 0 }
 

@@ -15,7 +15,7 @@ func TestBanHoldsWhileANewSnapshotLacksItsExclusions(t *testing.T) {
 		if err := channel.SetSnapshot(snapshot); err != nil {
 			t.Fatal(err)
 		}
-		if !channel.roster.exclusions["banned"].IsBan {
+		if !channel.admissionState.exclusions["banned"].IsBan {
 			t.Fatalf("no ban after a snapshot of %d bytes", len(snapshot))
 		}
 	}

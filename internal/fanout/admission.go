@@ -44,16 +44,16 @@ type verification uint8
 
 const (
 	verified verification = iota
-	// A student in roster.unverified gets nothing while unverified, and the teacher's audio once unverifiable.
+	// A student in admissionState.unverified gets nothing while unverified, and the teacher's audio once unverifiable.
 	unverified
 	unverifiable
 )
 
-// roster is a channel's share of admission.
-type roster struct {
+// admissionState is a channel's share of admission.
+type admissionState struct {
 	// exclusions follows the newest event, not the delayed state from which snapshots are made.
 	exclusions class.Exclusions
-	// unenforced holds the students whose exclusion has changed since the last updateRoster.
+	// unenforced holds the students whose exclusion has changed since the last updateAdmission.
 	unenforced []class.UserID
 	// unverified holds the students whose media starts once exclusions is known to be complete and current.
 	unverified []*Subscriber
@@ -75,8 +75,8 @@ type roster struct {
 func (c *Channel) AddEvent(now timeline.Instant, event *class.Event) {
 	c.Buffer.AddEvent(now, event)
 	if event.Kind.IsExclusion() {
-		c.roster.exclusions.Apply(event)
-		c.roster.unenforced = append(c.roster.unenforced, event.User)
+		c.admissionState.exclusions.Apply(event)
+		c.admissionState.unenforced = append(c.admissionState.unenforced, event.User)
 	}
 }
 
@@ -92,13 +92,13 @@ func (c *Channel) SetSnapshot(snapshot []byte) error {
 // ConfirmEvents reports that index is the class's newest event at now, according to a live node.
 func (c *Channel) ConfirmEvents(now timeline.Instant, index class.EventIndex) {
 	if index < c.events.getEnd() {
-		c.roster.confirmedAt = now
+		c.admissionState.confirmedAt = now
 	}
 }
 
 // hasCurrentExclusions is false until the channel has a snapshot, its exclusions and the events after it.
 func (c *Channel) hasCurrentExclusions(now timeline.Instant) bool {
-	return c.roster.confirmedAt != 0 && now.Sub(c.roster.confirmedAt) < confirmationLifetime && c.clock.IsSet() &&
+	return c.admissionState.confirmedAt != 0 && now.Sub(c.admissionState.confirmedAt) < confirmationLifetime && c.clock.IsSet() &&
 		!c.events.state.Board.IsPageMissing(class.ExclusionsPage) && !c.events.pages.hasNewExclusions
 }
 
@@ -106,19 +106,19 @@ func (c *Channel) hasCurrentExclusions(now timeline.Instant) bool {
 func (s *Subscriber) requireVerification(previous *wire.Subscription) {
 	if s.Identity.Role == link.RoleStudent && s.Subscription.Active && !previous.Active && s.verification == verified {
 		s.verification = unverified
-		s.channel.roster.unverified = append(s.channel.roster.unverified, s)
+		s.channel.admissionState.unverified = append(s.channel.admissionState.unverified, s)
 	}
 }
 
 // reloadExclusions keeps the known exclusions while a new snapshot's list is still on its way.
 func (c *Channel) reloadExclusions() {
 	if !c.events.state.Board.IsPageMissing(class.ExclusionsPage) {
-		c.roster.exclusions = maps.Clone(c.events.state.Exclusions)
+		c.admissionState.exclusions = maps.Clone(c.events.state.Exclusions)
 	}
 	for unapplied, index := &c.events.unapplied, c.events.unapplied.Start(); index != unapplied.End(); index++ {
-		c.roster.exclusions.Apply(*unapplied.At(index))
+		c.admissionState.exclusions.Apply(*unapplied.At(index))
 	}
-	c.roster.unenforced = slices.Sorted(maps.Keys(c.roster.exclusions))
+	c.admissionState.unenforced = slices.Sorted(maps.Keys(c.admissionState.exclusions))
 }
 
 // admitPerson lists a new connection, and dismisses it or the person's older sessions.
@@ -128,7 +128,8 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 		return
 	}
 	person, route := presence.GetPerson(&subscriber.Identity), &subscriber.Identity.Class
-	subscriber.channel.roster.id, subscriber.channel.roster.cores, subscriber.channel.roster.visits = route.ID, route.Cores, s.Admission.Visits
+	subscriber.channel.admissionState.id, subscriber.channel.admissionState.cores, subscriber.channel.admissionState.visits = route.ID,
+		route.Cores, s.Admission.Visits
 	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
 	s.people[person] = append(s.people[person], subscriber)
 	s.enforceExclusion(now, subscriber)
@@ -142,7 +143,7 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 }
 
 func (s *Server) removePerson(subscriber *Subscriber) {
-	if r := &subscriber.channel.roster; subscriber.verification != verified {
+	if r := &subscriber.channel.admissionState; subscriber.verification != verified {
 		r.unverified = slices.DeleteFunc(r.unverified, func(other *Subscriber) bool { return other == subscriber })
 	}
 	person := presence.GetPerson(&subscriber.Identity)
@@ -169,7 +170,7 @@ func (s *Server) dismissOlderSessions(now timeline.Instant, person presence.Pers
 
 func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) {
 	channel := subscriber.channel
-	exclusion, isListed := channel.roster.exclusions[subscriber.Identity.User]
+	exclusion, isListed := channel.admissionState.exclusions[subscriber.Identity.User]
 	switch {
 	case !isListed || subscriber.Identity.Role != link.RoleStudent:
 	case exclusion.IsBan:
@@ -198,7 +199,7 @@ func (s *Server) announceSession(now timeline.Instant, subscriber *Subscriber) {
 	if s.Admission.Mesh == nil || subscriber.isDismissed {
 		return
 	}
-	r := &subscriber.channel.roster
+	r := &subscriber.channel.admissionState
 	if len(r.announcement) == 0 {
 		r.announceAt = now.Add(announceDelay)
 	}
@@ -247,7 +248,7 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 
 // verifyStudents starts the media of the students who wait for the class's bans.
 func (s *Server) verifyStudents(now timeline.Instant, channel *Channel) {
-	r := &channel.roster
+	r := &channel.admissionState
 	if len(r.unverified) == 0 {
 		r.waitingSince = 0
 		return
@@ -271,9 +272,9 @@ func (s *Server) verifyStudents(now timeline.Instant, channel *Channel) {
 	}
 }
 
-// updateRoster needs no deadline of its own, because heartbeats and pings advance every class.
-func (s *Server) updateRoster(now timeline.Instant, channel *Channel) {
-	r := &channel.roster
+// updateAdmission needs no deadline of its own, because heartbeats and pings advance every class.
+func (s *Server) updateAdmission(now timeline.Instant, channel *Channel) {
+	r := &channel.admissionState
 	for _, user := range r.unenforced {
 		for _, subscriber := range s.people[presence.Person{Class: r.id, Role: link.RoleStudent, User: user}] {
 			s.enforceExclusion(now, subscriber)
