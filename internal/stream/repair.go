@@ -16,6 +16,8 @@ const (
 	narrowUplinkDelay = 250 * time.Millisecond
 	// minLossRate is assumed of a path that has shown less loss, so that its first losses find copies too.
 	minLossRate = 0.02
+	// waitMargin allows for copies that are correlationTime apart counting as only 0.63 of an independent one.
+	waitMargin = 1.5
 	// tickTolerance lets a copy leave with a flush that is slightly early.
 	tickTolerance = 3 * time.Millisecond
 )
@@ -26,8 +28,8 @@ type missRates [laneCount]float64
 // An event need not be safer than the video that waits for it. A narrow link would have no room for video beside
 // the copies of all speakers.
 var (
-	wideMissRates   = newMissRates(1e-3)
-	narrowMissRates = newMissRates(1e-2)
+	wideMissRates   = newMissRates(3e-4)
+	narrowMissRates = newMissRates(5e-3)
 )
 
 func newMissRates(stageAudio float64) missRates {
@@ -95,7 +97,7 @@ func (r *repairRule) needsCopy(lane Lane, item *item) bool {
 	owedCount := math.Ceil(r.missRates[lane]/r.logLossRate - float64(item.independentCount))
 	// The next flush is a tick away, so each time is rounded to the nearest flush.
 	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
-	canWait := float64(slack) > owedCount*float64(max(r.correlationTime, r.tick))
+	canWait := float64(slack) > owedCount*max(waitMargin*float64(r.correlationTime), float64(r.tick))
 	return owedCount > 0 && !canWait && float64(elapsed+r.tick/2)*owedCount >= float64(elapsed+slack)
 }
 

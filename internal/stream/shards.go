@@ -21,7 +21,7 @@ const (
 
 // Margins of surplus parity, by the number of further repair rounds that fit before the deadline.
 var (
-	referenceMargins   = [...]float64{1.5, 0.5, 0, -0.5}
+	referenceMargins   = [...]float64{1, 0, -0.5, -1}
 	uplinkMargins      = [...]float64{2, 1.5, 1, 0}
 	discardableMargins = [...]float64{0.5, 0, -0.5, -1}
 )
