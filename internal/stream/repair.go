@@ -42,10 +42,11 @@ func newMissRates(stageAudio float64) missRates {
 // the chunk's deadline, the loss rate and the burst duration. journal/repair.md compares other schemes.
 type repairRule struct {
 	now timeline.Instant
-	// A chunk with the origin lastOrigin arrives exactly at its deadline if it is sent now.
-	lastOrigin  timeline.Instant
-	logLossRate float64
-	missRates   *missRates
+	// A chunk with the origin lastOrigin arrives exactly at its deadline if it is sent now. Audio before
+	// expiringOrigin has no time left for a round of feedback.
+	lastOrigin, expiringOrigin timeline.Instant
+	logLossRate                float64
+	missRates                  *missRates
 	// Copies that are much closer than correlationTime share their fate. It is 0 without bursts.
 	correlationTime time.Duration
 	// Copies closer than minSpacing, half a burst or one tick, are not worth their bytes.
@@ -59,8 +60,8 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 		rates = &narrowMissRates
 	}
 	return repairRule{
-		missRates: rates,
-		now:       plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
+		missRates: rates, expiringOrigin: plan.now.Add(plan.oneWay + plan.round - MaxAudioAge),
+		now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
 		tick: plan.tick, minSpacing: max(min(burst/2, s.getMaxSpacing()), plan.tick) - tickTolerance,
 	}
@@ -100,6 +101,8 @@ func (r *repairRule) needsCopy(lane Lane, item *item) bool {
 	canWait := float64(slack) > owedCount*max(waitMargin*float64(r.correlationTime), float64(r.tick))
 	return owedCount > 0 && !canWait && float64(elapsed+r.tick/2)*owedCount >= float64(elapsed+slack)
 }
+
+func (r *repairRule) isExpiring(item *item) bool { return item.origin < r.expiringOrigin }
 
 // getCopyWeight returns the share of an independent copy that a copy of item sent now amounts to.
 func (r *repairRule) getCopyWeight(item *item) float32 {

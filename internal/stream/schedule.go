@@ -31,6 +31,9 @@ const (
 	reservationWindow = 100 * time.Millisecond
 )
 
+// expiringRankBonus moves audio in its last round ahead by this many copies: a lost word is worse than a late one.
+const expiringRankBonus = 3
+
 // datagramOverhead is the IP bytes of a datagram without chunks.
 const datagramOverhead = wire.HeaderSize + congestion.PacketOverhead
 
@@ -202,7 +205,11 @@ func (s *Session) findCopies(rule *repairRule, lane Lane) {
 	}
 	for index := items.Start(); index != items.End(); index++ {
 		if item := items.At(index); item.chunk != nil && item.inFlightCount > 0 && rule.needsCopy(lane, item) {
-			s.host.candidates = append(s.host.candidates, copyCandidate{index, item.independentCount + offset, lane})
+			rank := item.independentCount + offset
+			if lane.isAudio() && rule.isExpiring(item) {
+				rank -= expiringRankBonus
+			}
+			s.host.candidates = append(s.host.candidates, copyCandidate{index, rank, lane})
 		}
 	}
 }

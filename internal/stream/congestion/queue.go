@@ -19,7 +19,7 @@ const (
 	// maxBusyPeriod restarts the capacity sample, so that it reflects the recent path.
 	maxBusyPeriod = 600 * time.Millisecond
 	// cautiousShare is the pacing rate under Estimator.AvoidsQueue.
-	cautiousShare = 0.88
+	cautiousShare = 0.93
 )
 
 // SendRecord is what the estimator needs to know about a packet when its outcome is reported.
