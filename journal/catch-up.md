@@ -18,7 +18,7 @@ Simulated, six seeds of each scenario.
 | Old events and the shown page share one lane, ahead of video | 3 of 6 backlog seeds pass, and no joiner seed |
 | A snapshot when the shown page is shorter than the backlog | Nothing in these scenarios, where the strokes are on the shown page. After a page turn, a backlog of 500 KB at 400 kbit/s is gone within 3 s instead of 10 |
 | A page transfer continues at the next parent | The joiner was promoted after 18 s, and the core started the page again. In the test, a page that is 5 s into its transfer completes within 5 s of a relay's death, and did not before |
-| The share of the link | See [repair](repair.md) |
+| Events and catch-up have 0.6 of a full link ahead of the speakers ([repair](repair.md)) | 7 of 7 backlog seeds pass, and 6 of 14 joiner seeds |
 
 ## Wrong guesses
 
@@ -29,3 +29,9 @@ Simulated, six seeds of each scenario.
 
 Two parents encode a page at different events, so their images differ. Strokes are appended, though, so only the first fragment, which has their count, and the end change.
 The child sends the checksum of the fragments between. An erase or an undo among them restarts the transfer.
+
+## Still open
+
+The failing joiner seeds are those in which the joiner is promoted before its page is complete. The core's image is newer than the relay's, so it repeats the
+strokes that the client has had as events since its join: 500 KB instead of 340, of which the link delivers about 550 in the whole run. Each further move adds to it again.
+The fix is an image as of the client's snapshot. A parent can derive one by leaving out the strokes that later events created, if those events were only draws. It is not built.
