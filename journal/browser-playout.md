@@ -33,6 +33,10 @@ bound and shrank by 2%. On two busy cores one stall of the audio thread left a q
 stayed at 625 ms for the rest of the promotion. The mean is now capped at 50 ms plus half of the device's burst, and a
 surplus drains in proportion to its size: a stall of 240 ms is gone within 2 s (`voice.test.ts`, virtual time).
 
+That cap left 60 ms of recurring jitter uncovered, and the test was eased to 40 ms instead. The margin is now the second lowest of six one-second
+windows, up to 100 ms: jitter that recurs is covered, and a single pause is gone within 1.5 s. Since playout waits for late frames, a stall would have looked
+like jitter and been paid twice, so the worker reports each gap less its own timer's lateness.
+
 ## The browser's own delay counts against the limits
 
 On a lossy link the participant uses all the time there is, 900 ms in the audience and 287 ms on stage. The codec and the
@@ -82,6 +86,17 @@ loudspeaker had played under 1 s of it. Counting by the second showed two other 
 | Two browsers and the cluster use 175% of 200%, and the simulated loudspeaker drops 10 ms buffers. Each drop moves the echo's delay | The student's output rendered 77 to 99 blocks of 100 in many seconds | A device buffer of 2,048 samples | With both: no lost block, echo at -58 to -66 dBFS. With 1,024, -50 to -55 |
 
 The limits and the timing are unchanged. The test then passed 9 of 9 runs on two CPUs, three of them beside a busy loop. A real device that underruns will leak echo in the same way.
+
+**The first second.** Reopening the microphone while the teacher speaks returned peaks of -2 to -9 dBFS in 5 of 6 tries. Three suppressors were tried:
+
+| Suppressor | Result |
+|---|---|
+| Attenuate input below half of the output's peak (Geigel) | -7 and -8 dBFS in 2 of 6. The early echo is as loud as its source |
+| Silence the first 1.2 s after opening, while the output sounds | -20 dBFS in 1 of 10. If the teacher starts 2 s after the opening, above -31 dBFS in 9 of 10. The canceller needs sound, not time |
+| **Half-duplex until 1.2 s of audible output; the side that began first wins** | At most -40 dBFS in 22 openings of both kinds |
+
+The price: until the canceller has heard about two seconds of speech, a person who starts to talk over another, or within 0.5 s after, is not heard. A student's
+microphone opens at the acceptance, so part of that passes before the grant. A teacher who is already talking is never silenced.
 
 Playing through a loopback peer connection, which by Chromium's source Android needs without a platform canceller, was
 not built. It cannot be tested here, and it would add a jitter buffer to the stage delay.

@@ -6,7 +6,7 @@ A student leaves a path of 475 to 900 ms for one of under 300 ms, and returns, w
 a missed word, on a link that may fit only one copy of the stream. The design research (not reproduced) found that
 two native jitter buffers take 4 to 7 s to align and splice up to 37 ms off, so the client owns its playout.
 
-All figures are simulated.
+All figures are simulated. [A later design](playout.md) replaced the single position and the skipping on stage.
 
 ## Decisions
 

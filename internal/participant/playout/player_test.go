@@ -86,7 +86,9 @@ func (c *checker) ApplyEvent(_ timeline.Instant, event *class.Event) {
 }
 
 // playArrivals runs a player until end, and returns its output and its final delay.
-func playArrivals(t *testing.T, arrivals []arrival, end timeline.ClassTime, getGoal func(timeline.ClassTime) Goal) (*checker, time.Duration) {
+func playArrivals(
+	t *testing.T, arrivals []arrival, end timeline.ClassTime, getGoal func(timeline.ClassTime) Goal,
+) (*checker, time.Duration) {
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 	output := &checker{t: t, decoded: map[wire.StreamID]uint32{}}
 	player := NewPlayer(output, self)
@@ -120,7 +122,8 @@ func getCapture(index int) timeline.ClassTime {
 }
 
 func TestChangeOfDelaySkipsNoSpeech(t *testing.T) {
-	for _, targets := range [][2]time.Duration{{900 * time.Millisecond, 150 * time.Millisecond}, {150 * time.Millisecond, 900 * time.Millisecond}} {
+	const audience, stage = 900 * time.Millisecond, 150 * time.Millisecond
+	for _, targets := range [][2]time.Duration{{audience, stage}, {stage, audience}} {
 		for _, silentCount := range []int{0, 20} {
 			const frameCount = 300
 			var arrivals []arrival
@@ -134,7 +137,8 @@ func TestChangeOfDelaySkipsNoSpeech(t *testing.T) {
 				}
 				return makeGoal(targets[1])
 			})
-			speech := slices.DeleteFunc(output.heard[class.TeacherSlot], func(f wire.Frame) bool { return f.Silent || f.Sequence >= frameCount })
+			isExcluded := func(f wire.Frame) bool { return f.Silent || f.Sequence >= frameCount }
+			speech := slices.DeleteFunc(output.heard[class.TeacherSlot], isExcluded)
 			if expected := frameCount / 50 * (50 - silentCount); len(speech) != expected || (delay-targets[1]).Abs() > 50*time.Millisecond {
 				t.Errorf("targets %v: %d of %d speech frames played, and the delay after 5 s is %v", targets, len(speech), expected, delay)
 			}
@@ -159,7 +163,8 @@ func TestInvariantsHoldUnderRandomArrivals(t *testing.T) {
 			capture := getCapture(index)
 			if index%(grantLength/2) == 0 {
 				lastEvent++
-				event := &class.Event{Index: lastEvent, Stamp: capture, Kind: class.EventRelease, Slot: 1, User: users[index/grantLength%len(users)]}
+				user := users[index/grantLength%len(users)]
+				event := &class.Event{Index: lastEvent, Stamp: capture, Kind: class.EventRelease, Slot: 1, User: user}
 				if index%grantLength == 0 {
 					event.Kind = class.EventGrant
 				}
@@ -169,7 +174,10 @@ func TestInvariantsHoldUnderRandomArrivals(t *testing.T) {
 			sequence, grant := uint32(index), class.EventIndex(index/grantLength*2+1)
 			for _, frame := range []*wire.Frame{
 				{Sequence: sequence, Capture: capture, Silent: index%70 < 20},
-				{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Sequence: sequence, Capture: capture, EventIndex: lastEvent, ReferenceDistance: uint16(min(index%10, 1))},
+				{
+					Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Sequence: sequence, Capture: capture,
+					EventIndex: lastEvent, ReferenceDistance: uint16(min(index%10, 1)),
+				},
 				{Stream: wire.StreamID{Slot: 1, Grant: grant}, Sequence: sequence, Capture: capture},
 				{Stream: wire.StreamID{Slot: 1, Grant: grant + 2}, Sequence: sequence, Capture: capture + 1},
 				{Stream: wire.StreamID{Slot: 2, Grant: grant}, Sequence: sequence, Capture: capture},
@@ -182,7 +190,8 @@ func TestInvariantsHoldUnderRandomArrivals(t *testing.T) {
 		output, _ := playArrivals(t, arrivals, getCapture(frameCount+100), func(now timeline.ClassTime) Goal {
 			return makeGoal(time.Duration(300+now/3e6%2*500) * time.Millisecond)
 		})
-		if len(output.heard[0]) < frameCount/2 || len(output.shown[0]) < frameCount/2 || len(output.heard[1]) < frameCount/6 || output.state.Index != lastEvent {
+		if len(output.heard[0]) < frameCount/2 || len(output.shown[0]) < frameCount/2 ||
+			len(output.heard[1]) < frameCount/6 || output.state.Index != lastEvent {
 			t.Errorf("seed %d: %d teacher, %d video and %d student frames, and %d of %d events played",
 				seed, len(output.heard[0]), len(output.shown[0]), len(output.heard[1]), output.state.Index, lastEvent)
 		}

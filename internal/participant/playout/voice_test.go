@@ -22,9 +22,10 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 		"lag across a release": {102, 102},
 	} {
 		t.Run(name, func(t *testing.T) {
+			release := &class.Event{Index: 2, Stamp: getCapture(test.releaseIndex), Kind: class.EventRelease, Slot: 1, User: "speaker"}
 			arrivals := []arrival{
 				{at: classStart, event: &class.Event{Index: 1, Stamp: classStart, Kind: class.EventGrant, Slot: 1, User: "speaker"}},
-				{at: classStart, event: &class.Event{Index: 2, Stamp: getCapture(test.releaseIndex), Kind: class.EventRelease, Slot: 1, User: "speaker"}},
+				{at: classStart, event: release},
 			}
 			for index := range frameCount {
 				at := getCapture(index).Add(50 * time.Millisecond)
@@ -32,7 +33,9 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 				if index >= 100 {
 					at = max(at, getCapture(100).Add(target+80*time.Millisecond))
 				}
-				arrivals = append(arrivals, arrival{at: at, frame: &wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 1}, Sequence: uint32(index), Capture: getCapture(index), IsFirst: index == 0}})
+				stream := wire.StreamID{Slot: 1, Grant: 1}
+				frame := &wire.Frame{Stream: stream, Sequence: uint32(index), Capture: getCapture(index), IsFirst: index == 0}
+				arrivals = append(arrivals, arrival{at: at, frame: frame})
 			}
 			output, _ := playArrivals(t, arrivals, getCapture(frameCount).Add(target), func(timeline.ClassTime) Goal {
 				return makeGoal(target)
@@ -56,10 +59,12 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 func TestLagStaysWithinTheLimitWhenFramesNeverArrive(t *testing.T) {
 	const frameCount = 3000
 	random := rand.New(rand.NewPCG(1, 1))
-	arrivals := []arrival{{at: classStart, event: &class.Event{Index: 1, Stamp: classStart, Kind: class.EventGrant, Slot: 1, User: "speaker"}}}
+	grant := &class.Event{Index: 1, Stamp: classStart, Kind: class.EventGrant, Slot: 1, User: "speaker"}
+	arrivals := []arrival{{at: classStart, event: grant}}
 	for index := range frameCount {
 		for slot := range class.Slot(2) {
-			frame := &wire.Frame{Stream: wire.StreamID{Slot: slot, Grant: class.EventIndex(slot)}, Sequence: uint32(index), Capture: getCapture(index)}
+			stream := wire.StreamID{Slot: slot, Grant: class.EventIndex(slot)}
+			frame := &wire.Frame{Stream: stream, Sequence: uint32(index), Capture: getCapture(index)}
 			if random.IntN(100) >= []int{2, 25}[slot] {
 				arrivals = append(arrivals, arrival{at: frame.Capture.Add(100 * time.Millisecond), frame: frame})
 			}

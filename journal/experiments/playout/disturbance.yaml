@@ -7,6 +7,6 @@ classes:
   - name: audience
     viewers: 20
     stage: {interval: 0s}
-    interruptions: [{at: 20s, over: 5s, duration: 900ms, who: {role: viewers}, both: {loss: 0.7}}]
+    link_changes: [{at: 20s, duration: 900ms, who: {role: viewers}, both: {loss: 0.7}}]
 checks:
   enforce: [{target: T1}, {target: T4}]

@@ -1,0 +1,71 @@
+# A delay for each voice, and waiting for late speech
+
+## Problem
+
+[The first player](handoff.md) had one position for all voices, and skipped on stage what came after 290 ms. At 400,000 viewers the median on stage was
+284 ms even for clean listeners, narrow links played at 750 ms, and handoffs skipped 1,481 frames of speech. On real networks over 1% of
+the clean viewers went to 900 ms for 20 to 40 s.
+
+All figures are **simulated** unless they say otherwise. Most are from `experiments/playout/stage.yaml` on seeds from 7000: two classes of 15
+viewers, one of them without pauses, and about 80 handoffs a seed. Four figures in a row are for clean, fair, poor and bad listeners, each with its worst
+class of speaker. The [repair rule](repair.md) changed between the tables, so compare only within one. A single listener whose link collapses moves
+a row of frames by a point or more, and rows of handoffs on narrow links vary by about two points.
+
+## Design
+
+A lead position moves at the goal's delay, and each voice trails it by what its own arrivals need. Voices with no lead were rejected on paper: during a
+promotion each would trim its own pauses, so an answer could overtake its question by half a second. The lead trims only when all its voices are silent.
+
+The listener measures each voice. Before, the core predicted the slowest uplink and sent that in every heartbeat. The cost is that a lossy speaker's first burst
+always stalls, because nothing is known of it yet.
+
+The parent gets one deadline, the lowest. A deadline for each voice would save copies only at clean listeners, where they are few.
+
+## Skipping, waiting and a mix
+
+24 seeds, the same transport. Only the limit of the wait on stage differs (`experiments/playout/limit-the-wait.txt`).
+
+| | Skip at 290 ms | Wait to 500 ms, then skip | **Wait to 960 ms** |
+|---|---|---|---|
+| Teacher's audio within 1 s on stage, % (T1: 99.9) | 100, 99.74, 99.35, 98.98 | 100, 99.98, 99.90, 99.82 | 100, 99.999, 99.999, 99.999 |
+| Handoffs without a skip, wide, % (T6: 99) | 84.6, 76.5, 66.7, 68.3 | 98.6, 95.8, 89.4, 89.3 | 100, 100, 100, 98.5 |
+| The same, narrow (95) | 85.5, 78.4, 69.2, 59.4 | 96.7, 90.8, 84.4, 75.3 | 100, 98.5, 97.6, 92.7 |
+| Longest skip of the teacher, ms (200) | 360 | 340 | 20 |
+| Speech within 300 ms with no excuse, % | 98.3, 94.9, 93.8, 91.9 | 93.4, 84.3, 79.7, 74.0 | 93.1, 82.5, 77.8, 71.2 |
+| Handoffs without an avoidable gap, narrow, fair to bad, % | 100, 97.3, 94.6 | 100, 96.7, 92.0 | 98.2, 94.0, 89.3 |
+
+The mix pays nearly all of waiting's price in late speech, because most stalls are short, and still skips in a tenth of the handoffs.
+
+## Each change by itself
+
+| Change | Without | With | Seeds |
+|---|---|---|---|
+| A mark on a speaker's first frame. A listener could not know that the first frame to arrive was not the first | Handoffs without a skip: 96.8, 98.2, 97.9, 95.4% | 99.7, 99.9, 99.6, 99.4% | 36, 48 |
+| Trimming every second silent frame | Within 300 ms: 92.5, 81.5, 76.0, 72.3% | 93.1, 82.5, 77.8, 71.2%, which is noise. It shortens a promotion, not a stall in speech | 24 |
+| No catching up within 150 ms of an overdue frame of the teacher | Handoffs without a gap, fair to bad: 98.8, 97.8, 94.4% | 99.2, 98.9, 95.5% | 48 |
+| 30 ms of delay that the parent is not told of | Clean pairs at 94 ms, and a gap in 2 of 1,566 clean handoffs of `scenarios/handoff.yaml` | 126 ms | 12, 36 |
+| A new parent resumes at the position, less the held frames | It began after the newest frame held, and so missed the start of a new voice in 1 of those handoffs | | 12 |
+| One step to 900 ms, in place of a ramp with the score | Creep on fair links, p90: 57 ms (T4: 50) | 33 ms | 48 |
+
+**Late pictures.** With the voice earlier, more pictures are late for it. Showing one after a still of 300 ms, 400 ms or never put the drift's p99 at clean listeners
+at 164, 148 and 78 ms, and froze the teacher on bad links 9.0, 9.2 and 10.0% of the time (12 seeds). So late frames are rationed to one in 150.
+
+## The audience's delay
+
+The switch between clean and lossy looked at the mean loss, and held for 10 s after that had decayed. One bad second is a high mean for a long time. More delay helps only
+against loss that recurs, so the score now counts lossy seconds, each as at most one. In `experiments/playout/disturbance.yaml` 20 clean viewers lose 70% for 0.9 s.
+They spent 28.8 s each above 700 ms, and now 0.6 s, which is the stall itself.
+
+A delay that is a continuous function of the loss rate was the first plan. At 5% in bursts, half of all seconds have no loss, so any estimate that is quick enough for a
+joiner wanders, and with it the speed of speech. The delay therefore rises in one step, and only falls continuously.
+
+## What failed
+
+- **No catching up while any frame of the teacher is overdue.** It gained no more than the rule above, and bad links settled in 5.1 to 6.1 s at p99 instead of 3.8.
+- **Slowing the audience for a late speaker** (`experiments/playout/slow-audience.patch`). In `experiments/playout/clean-listener-drift.yaml`, over 40 seeds, it took the drift's p99
+  from 273 to 155 ms, and to 125 ms if the speaker's uplink also kept its queue empty. But on the ordinary stage the clean audience's p99 rose from 515 to 547 ms, and a clean
+  demotion took 6.1 s to settle, where T6 allows 5. Letting the added delay fade slowly gave 143 ms, and failed the creep on clean links with 82 ms.
+- **More early copies from that speaker** made it 294 ms, and no video from it 266 ms. Its uplink of 300 kbit/s is full of audio and acknowledgements, so frames that met no burst
+  reached the audience after 550 to 830 ms. With today's transport the scenario has 208 ms, and **still misses T7**. No bound shows that it must.
+- **The two-hour lesson's heap** seemed to grow by 21 MB in its second hour. That was the checker's record and the Raft log. Without those it is 10.1, 11.1, 11.5 and 8.0 MB
+  after each quarter.
