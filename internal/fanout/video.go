@@ -95,34 +95,54 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.ProbeNewPath(now) {
 		return f.choice
 	}
-	choose := congestion.ChooseViewerVideo
-	if f.mode == ModePublisher {
-		choose = congestion.ChoosePublisherVideo
+	budget := f.getVideoBudget(now)
+	choice := f.fitVideo(budget, f.allowed)
+	if choice == f.choice && choice.Tracks != 0 && f.mode == ModeViewer {
+		return choice
 	}
-	budget, rates := f.session.GetVideoBudget(now), &f.buffer.rates
+	live := f.buffer.getLiveVideo() & f.allowed
+	choice = f.limitUpgrade(now, budget, live, choice)
+	if live != 0 && (choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != live) {
+		f.session.ProbeCapacity(now)
+	}
+	return choice
+}
+
+func (f *Feed) getVideoBudget(now timeline.Instant) congestion.Budget {
+	budget := f.session.GetVideoBudget(now)
 	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.Path.GetLinkCapacity(now) < stream.MinVideoCapacity {
 		// The first keyframe would delay the audio by most of a second.
 		budget.Rate = 0
 	}
 	budget.SeparatesStudents = f.hasSeparateStudentBlocks()
-	choice := choose(budget, rates, f.allowed, f.choice)
-	if choice == f.choice && choice.Tracks != 0 && f.mode == ModeViewer {
+	return budget
+}
+
+// fitVideo returns the tracks of allowed that fit budget.
+func (f *Feed) fitVideo(budget congestion.Budget, allowed wire.VideoSet) congestion.Choice {
+	if f.mode == ModePublisher {
+		return congestion.ChoosePublisherVideo(budget, &f.buffer.rates, allowed, f.choice)
+	}
+	return congestion.ChooseViewerVideo(budget, &f.buffer.rates, allowed, f.choice)
+}
+
+// limitUpgrade returns choice, without a step up of the teacher's layer that the upgradeTimer forbids.
+func (f *Feed) limitUpgrade(
+	now timeline.Instant, budget congestion.Budget, live wire.VideoSet, choice congestion.Choice,
+) congestion.Choice {
+	current, next := f.choice.Tracks&live&wire.UpperLayers, choice.Tracks&wire.UpperLayers
+	if next < current {
+		f.upgrade.recordDowngrade(now)
+	}
+	if next <= current || f.upgrade.isAllowed(now) {
 		return choice
 	}
-	live := f.buffer.getLiveVideo() & f.allowed
-	if current, next := f.choice.Tracks&live&wire.UpperLayers, choice.Tracks&wire.UpperLayers; next < current {
-		f.upgrade.recordDowngrade(now)
-	} else if next > current && !f.upgrade.isAllowed(now) {
-		held := budget
-		held.Rate *= heldBudgetShare
-		if f.upgrade.duration > 2*minUpgradeDelay || choose(held, rates, f.allowed, f.choice).Tracks&wire.UpperLayers < next {
-			choice = choose(budget, rates, f.allowed&^(next&^current), f.choice)
-		}
+	held := budget
+	held.Rate *= heldBudgetShare
+	if f.upgrade.duration <= 2*minUpgradeDelay && f.fitVideo(held, f.allowed).Tracks&wire.UpperLayers >= next {
+		return choice
 	}
-	if live != 0 && (choice.Tracks == 0 || f.mode == ModePublisher && choice.Tracks != live) {
-		f.session.ProbeCapacity(now)
-	}
-	return choice
+	return f.fitVideo(budget, f.allowed&^(next&^current))
 }
 
 // upgradeTimer prevents oscillation: after a step down of the teacher's layer, a step up needs a wide margin for a time

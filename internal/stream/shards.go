@@ -10,9 +10,9 @@ import (
 
 const (
 	// A publisher repeats an unacknowledged block every uplinkRepeatInterval, which is half a typical burst,
-	// until it would arrive uplinkRepeatOvertime after its deadline.
+	// until it would arrive uplinkGracePeriod after its deadline.
 	uplinkRepeatInterval = 40 * time.Millisecond
-	uplinkRepeatOvertime = 100 * time.Millisecond
+	uplinkGracePeriod    = 100 * time.Millisecond
 	// minResumeDelay bounds the rate of flushes while video is held back.
 	minResumeDelay = 4 * time.Millisecond
 	// maxShardBatchSize leaves room in a batch for bulk data and annotations after the video.
@@ -81,7 +81,7 @@ func (c *scheduler) getShardCount(sent *sentBlock, isSpeculative bool) int {
 	// A burst erases every shard of a flush, and every viewer waits for a publisher. So its lowest layer is
 	// sent again and again, as far as the uplink is idle.
 	if c.isLossy && c.session.Policy.IsPublisher && sent.block.content.Tracks&wire.UpperLayers == 0 &&
-		c.now.Sub(sent.sentAt) >= uplinkRepeatInterval-tickTolerance && sent.deadline.Sub(c.now)+uplinkRepeatOvertime > c.oneWay {
+		c.now.Sub(sent.sentAt) >= uplinkRepeatInterval-tickTolerance && sent.deadline.Sub(c.now)+uplinkGracePeriod > c.oneWay {
 		return int(missingCount)
 	}
 	if !c.isLossy {

@@ -55,15 +55,19 @@ func TestEveryPairOfShardsRestoresABlockOfTwo(t *testing.T) {
 func TestPaddedBlockHasTheFewestEqualShards(t *testing.T) {
 	for size := 1; size <= wire.MaxBlockSize; size++ {
 		padded, count := GetPaddedSize(size, wire.MaxShardSize)
-		if padded < size || padded-size >= count || padded%count != 0 || padded/count > wire.MaxShardSize || (count-1)*wire.MaxShardSize >= size {
+		if padded < size || padded-size >= count || padded%count != 0 || padded/count > wire.MaxShardSize ||
+			(count-1)*wire.MaxShardSize >= size {
 			t.Fatalf("GetPaddedSize(%d) = %d, %d", size, padded, count)
 		}
 	}
 }
 
 // newLibraryCode returns the library's encoder of the same code, and the shards of source with empty parity.
-func newLibraryCode(tb testing.TB, source []byte, sourceCount, parityCount int, options ...reedsolomon.Option) (reedsolomon.Encoder, [][]byte) {
-	code, err := reedsolomon.New(sourceCount, parityCount, append(options, reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1))...)
+func newLibraryCode(
+	tb testing.TB, source []byte, sourceCount, parityCount int, options ...reedsolomon.Option,
+) (reedsolomon.Encoder, [][]byte) {
+	options = append(options, reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1))
+	code, err := reedsolomon.New(sourceCount, parityCount, options...)
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -102,7 +106,9 @@ func BenchmarkEncode(b *testing.B) {
 			})
 			b.Run(name+"library-exact", func(b *testing.B) { benchmarkLibraryEncode(b, source, sourceCount, parityCount) })
 		}
-		b.Run(fmt.Sprintf("k=%d/library-2k", sourceCount), func(b *testing.B) { benchmarkLibraryEncode(b, source, sourceCount, 2*sourceCount) })
+		b.Run(fmt.Sprintf("k=%d/library-2k", sourceCount), func(b *testing.B) {
+			benchmarkLibraryEncode(b, source, sourceCount, 2*sourceCount)
+		})
 	}
 }
 
