@@ -20,6 +20,8 @@ const (
 	// The challenger's heartbeats must span the loss rate's share of failoverSpanPerLoss. A burst silences every
 	// parent, and at its end any of them can be heard first.
 	failoverSpanPerLoss = 300 * time.Millisecond
+	// stageFailoverSpan is added for a core, whose shorter MaxAge a single burst often exceeds.
+	stageFailoverSpan = 3 * pollInterval
 	// For that span a link counts as losing assumedLossRate until it has been measured for measurementDuration.
 	assumedLossRate     = 0.4
 	measurementDuration = 3 * time.Second

@@ -279,12 +279,22 @@ func (s *Selector) isTakeoverDue(now timeline.Instant) bool {
 			lossRate = assumedLossRate
 		}
 		span := time.Duration(lossRate * float64(failoverSpanPerLoss)).Truncate(pollInterval)
+		if s.primary.Tier == TierStage {
+			span += stageFailoverSpan
+		}
 		isConfirmed := span == 0 || s.challenger.observed.HeartbeatAt >= s.leadingSince.Add(span)
-		return !s.primary.observed.IsOpen || lead >= s.conditions.MaxAge/4 && isConfirmed
+		return !s.primary.observed.IsOpen || s.hasChallengerLostPrimary() || lead >= s.conditions.MaxAge/4 && isConfirmed
 	}
 	// A tier and a drain are facts, where a path's other defects can be a matter of timing.
 	difference := s.primary.defects ^ s.challenger.defects
 	return difference >= isDraining && difference < isStale || lead >= s.config.MoveHoldTime
+}
+
+// hasChallengerLostPrimary reports whether the primary is the teacher's core, and the challenger no longer hears it
+// either. The primary's silence is then no burst of loss on this node's link.
+func (s *Selector) hasChallengerLostPrimary() bool {
+	node := s.primary.Address.Node
+	return s.primary.observed.Heartbeat.TeacherCore == node && s.challenger.observed.Heartbeat.TeacherCore != node
 }
 
 func (s *Selector) replacePrimary(now timeline.Instant) {

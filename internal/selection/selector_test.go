@@ -283,3 +283,13 @@ func TestNoStandbyIsDialedThroughALongQueue(t *testing.T) {
 		t.Error("no standby was dialed after the queue had drained")
 	}
 }
+
+func TestOneHeartbeatOfACoreThatHasLostThePrimaryIsEnough(t *testing.T) {
+	n := newNetwork(t, Config{IsTeacher: true})
+	n.policy.Tier, n.policy.LossRate = TierStage, 0.4
+	n.addCores()
+	n.runFor(5 * time.Second)
+	n.nodes[11].isDead, n.nodes[12].heartbeat.TeacherCore = true, 0
+	n.runFor(n.policy.MaxAge + roundTripTime + tickInterval)
+	n.expectPrimary(12)
+}
