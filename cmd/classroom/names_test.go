@@ -22,7 +22,7 @@ func TestOrdinaryClassNamesWorkAndSimilarOnesAreRefused(t *testing.T) {
 		}
 	}
 	for name, expected := range map[string]string{
-		"Physics": `class "physics" is running`, "physics ": "no space at its start or end",
+		"Physics": `class "physics" is running`, "physics" + " ": "no space at its start or end",
 		"phy\u200bsics": "invisible", "..": "letter or digit",
 	} {
 		if _, err := admin.CreateClass(ctx, api.CreateClassRequest{Name: name}); err == nil || !strings.Contains(err.Error(), expected) {

@@ -138,6 +138,22 @@ func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {
 	s.applySubscription(now)
 }
 
+// getPressureStep returns by how many groups of viewers the period that ends at now lowers video, or -1 to raise it.
+func (g *overloadController) getPressureStep(now timeline.Instant, egressLimit congestion.Rate) int {
+	// In a known overload, a deferred start means that some viewers have no video at all.
+	isStarving := g.timelyAt != now && g.hasDeferredStart && g.maxPressure > 0
+	switch {
+	case g.minLag >= severeLag || now.Sub(g.timelyAt) >= overloadTimeout || isStarving:
+		return int(min(g.minLag/lagPerStep, groupCount))
+	case egressLimit > 0 && g.egress > egressLimit:
+		return 1
+	case g.minLag < relaxedLag && (egressLimit == 0 || g.egress < relaxedEgressShare*egressLimit):
+		return -1
+	default:
+		return 0
+	}
+}
+
 // controlLoad ends a period if it is due. Under overload the classes that cost at least the mean lose
 // video, so a small class keeps its video beside a large one.
 func (s *Server) controlLoad(now timeline.Instant) {
@@ -151,18 +167,7 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	if g.minLag < admissionLag || g.minLag < overloadLag && !g.hasDeferredStart || len(g.loads) == 0 {
 		g.timelyAt = now
 	}
-	step := 0
-	switch {
-	case g.minLag >= severeLag || now.Sub(g.timelyAt) >= overloadTimeout:
-		step = int(min(g.minLag/lagPerStep, groupCount))
-	case g.timelyAt != now && g.hasDeferredStart && g.maxPressure > 0:
-		// The overload is known, and some viewers have no video at all.
-		step = int(min(g.minLag/lagPerStep, groupCount))
-	case s.EgressLimit > 0 && g.egress > s.EgressLimit:
-		step = 1
-	case g.minLag < relaxedLag && (s.EgressLimit == 0 || g.egress < relaxedEgressShare*s.EgressLimit):
-		step = -1
-	}
+	step := g.getPressureStep(now, s.EgressLimit)
 	var totalCost, classCount uint64
 	for _, load := range g.loads {
 		if load.pressure < maxPressure {

@@ -49,7 +49,8 @@ func (p *encodedPage) startsWith(held wire.HeldFragments) bool {
 		p.checksums = []uint32{0}
 	}
 	for index := len(p.checksums); index <= held.Count; index++ {
-		p.checksums = append(p.checksums, crc32.Update(p.checksums[index-1], crc32.IEEETable, p.Data[index*wire.MaxBodySize:][:wire.MaxBodySize]))
+		p.checksums = append(p.checksums, crc32.Update(p.checksums[index-1], crc32.IEEETable,
+			p.Data[index*wire.MaxBodySize:][:wire.MaxBodySize]))
 	}
 	return p.checksums[held.Count] == held.Checksum
 }

@@ -68,7 +68,8 @@ func (b *Buffer) addEmptyRepeat(now timeline.Instant, frame *wire.Frame, whole *
 	empty := *frame
 	empty.Payload, empty.ReferenceDistance = nil, 1
 	b.video.Push(entry{
-		encoded: wire.AppendFrame(nil, &empty), capture: frame.Capture, arrivedAt: now, track: whole.track, isLocal: whole.isLocal, repeat: repeatEmpty,
+		encoded: wire.AppendFrame(nil, &empty), capture: frame.Capture, arrivedAt: now, track: whole.track, isLocal: whole.isLocal,
+		repeat: repeatEmpty,
 	})
 	return repeatWhole
 }

@@ -98,7 +98,8 @@ func (s *Subscriber) replaceInSums(isUncounted bool, audience wire.Audience) {
 
 func (s *Subscriber) acceptsStateChunk(kind wire.ChunkKind) bool {
 	isMutesAccepted := s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil && !s.isSuspended
-	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest || kind == wire.ChunkMutes && isMutesAccepted
+	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest ||
+		kind == wire.ChunkMutes && isMutesAccepted
 }
 
 func (s *Subscriber) handleStateChunk(chunk *wire.Chunk) {

@@ -59,7 +59,8 @@ func TestMergerDeliversEachFrameOnceAfterItsReferenceAcrossSequenceWrap(t *testi
 		seen := map[[2]uint32]bool{}
 		for _, frame := range sink.frames {
 			track := uint32(frame.Stream.Track)
-			if seen[[2]uint32{track, frame.Sequence}] || frame.ReferenceDistance != 0 && !seen[[2]uint32{track, frame.Sequence - uint32(frame.ReferenceDistance)}] {
+			if seen[[2]uint32{track, frame.Sequence}] ||
+				frame.ReferenceDistance != 0 && !seen[[2]uint32{track, frame.Sequence - uint32(frame.ReferenceDistance)}] {
 				t.Fatalf("frame %+v is a duplicate or precedes its reference", frame)
 			}
 			seen[[2]uint32{track, frame.Sequence}] = true
@@ -76,7 +77,9 @@ func TestMergerKeepsOverlappingGrantsApart(t *testing.T) {
 	for range 2 {
 		for index := range 10 {
 			merger.AddFrame(1, &wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 2}, Sequence: uint32(index), Capture: getCapture(index)})
-			merger.AddFrame(1, &wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 5}, Sequence: uint32(index), Capture: getCapture(10 + index)})
+			merger.AddFrame(1, &wire.Frame{
+				Stream: wire.StreamID{Slot: 1, Grant: 5}, Sequence: uint32(index), Capture: getCapture(10 + index),
+			})
 		}
 	}
 	if len(sink.frames) != 20 {

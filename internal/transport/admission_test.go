@@ -65,9 +65,15 @@ func TestCertificatesAreChecked(t *testing.T) {
 		"student without fingerprint":  {func(f *fixture) { clear(f.admission.Fingerprint[:]) }, eventClose},
 		"server with another identity": {func(f *fixture) { f.target.Fingerprint = other }, eventClose},
 		"cluster nodes":                {useNodeTicket, eventOpen},
-		"dialer outside the cluster":   {func(f *fixture) { useNodeTicket(f); f.server.nodeCertificates.Store(dialingNode, other) }, eventClose},
-		"server outside the cluster":   {func(f *fixture) { useNodeTicket(f); f.server.nodeCertificates.Store(serverNode, other) }, eventClose},
-		"ticket of another node":       {func(f *fixture) { useNodeTicket(f); f.admission.Fingerprint[0] = 1 }, eventClose},
+		"dialer outside the cluster": {func(f *fixture) {
+			useNodeTicket(f)
+			f.server.nodeCertificates.Store(dialingNode, other)
+		}, eventClose},
+		"server outside the cluster": {func(f *fixture) {
+			useNodeTicket(f)
+			f.server.nodeCertificates.Store(serverNode, other)
+		}, eventClose},
+		"ticket of another node": {func(f *fixture) { useNodeTicket(f); f.admission.Fingerprint[0] = 1 }, eventClose},
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -215,7 +221,9 @@ func FuzzReceivePacket(f *testing.F) {
 	dialed, accepted := client.connectTo(f, server)
 	sendDatagrams(f, dialed, []byte("seed"))
 	server.events.expectDatagram(f, []byte("seed"))
-	for _, packet := range [][]byte{log.getPacket(packetSTUN), log.getPacket(packetDTLS), log.getPacket(packetSRTP), new(alertKeys).sealCloseNotify()} {
+	for _, packet := range [][]byte{
+		log.getPacket(packetSTUN), log.getPacket(packetDTLS), log.getPacket(packetSRTP), new(alertKeys).sealCloseNotify(),
+	} {
 		for _, size := range []int{0, 1, 12, 14, 20, 28, len(packet)} {
 			f.Add(packet[:size])
 		}

@@ -246,7 +246,8 @@ func TestWorkersConnectInProcess(t *testing.T) {
 
 	callOnLoop(t, dialer, func() { dialer.Dial(link.Address{Node: serverNode, Port: 1}, testRoute) })
 	dialed, accepted := dialerEvents.expectEvent(t, eventOpen), server.events.expectEvent(t, eventOpen)
-	if expected := (link.Identity{Class: testRoute, Role: link.RoleNode, Node: serverNode}); dialed.peer != nil || *accepted.peer != expected {
+	if expected := (link.Identity{Class: testRoute, Role: link.RoleNode, Node: serverNode}); dialed.peer != nil ||
+		*accepted.peer != expected {
 		t.Fatalf("peers are %v and %v, expected nil and %v", dialed.peer, accepted.peer, expected)
 	}
 	sendDatagrams(t, dialed, []byte("up"))

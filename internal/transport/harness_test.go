@@ -204,7 +204,8 @@ func (s *testServer) issueTicket(fingerprint [sha256.Size]byte) (DialTarget, Adm
 		Password:    fmt.Sprintf("password%016d", s.ticketCount),
 	}
 	s.tickets.Store(ticket, admission)
-	return DialTarget{Address: s.address, Ticket: ticket, Password: admission.Password, Fingerprint: getFingerprint(s.config.Certificate)}, admission
+	return DialTarget{Address: s.address, Ticket: ticket, Password: admission.Password, Fingerprint: getFingerprint(s.config.Certificate)},
+		admission
 }
 
 // testClient is a running Loop whose endpoints share one certificate and one event queue.
@@ -259,7 +260,8 @@ type filterPoller struct {
 func (p *filterPoller) Send(messages []udp.Message) {
 	for _, m := range messages {
 		for index := range m.CountSegments() {
-			if single := (udp.Message{Socket: m.Socket, Remote: m.Remote, Local: m.Local, Payload: m.GetSegment(index)}); p.keep(true, single.Payload) {
+			if single := (udp.Message{Socket: m.Socket, Remote: m.Remote, Local: m.Local, Payload: m.GetSegment(index)}); p.keep(true,
+				single.Payload) {
 				p.Poller.Send([]udp.Message{single})
 			}
 		}

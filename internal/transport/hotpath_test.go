@@ -44,10 +44,11 @@ func connectAudience(t testing.TB, viewerCount int, options udp.Options) *audien
 		requireNoError(t, server.Close())
 	})
 	a := &audience{worker: server.GetEndpoint(0)}
-	a.viewers = client.NewEndpoint(DialConfig{Certificate: client.certificate, Resolve: func(link.Address, link.ClassRoute) (DialTarget, error) {
-		target, _ := server.issueTicket(getFingerprint(client.certificate))
-		return target, nil
-	}})
+	a.viewers = client.NewEndpoint(DialConfig{Certificate: client.certificate,
+		Resolve: func(link.Address, link.ClassRoute) (DialTarget, error) {
+			target, _ := server.issueTicket(getFingerprint(client.certificate))
+			return target, nil
+		}})
 	a.receiveAtWorker, a.receiveAtViewers = a.worker.loop.receivePacket, client.receivePacket
 	a.worker.Attach(&a.workerMachine)
 	a.viewers.Attach(&a.viewersMachine)
@@ -124,7 +125,8 @@ func BenchmarkViewerSend(b *testing.B) {
 					viewers := a.workerMachine.opened[:min(remaining, benchmarkViewerCount)]
 					sendToAll(a.worker, viewers, datagrams)
 					b.StopTimer()
-					receiveUntil(b, a.viewers, a.receiveAtViewers, &a.viewersMachine, a.viewersMachine.datagramCount+len(viewers)*segmentCount)
+					receiveUntil(b, a.viewers, a.receiveAtViewers, &a.viewersMachine,
+						a.viewersMachine.datagramCount+len(viewers)*segmentCount)
 					b.StartTimer()
 				}
 				b.ReportMetric(float64(udp.Now().Sub(start)-b.Elapsed())/float64(b.N), "receiver-ns/op")

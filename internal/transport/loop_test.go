@@ -122,7 +122,8 @@ func TestStoppedLoopClosesConnectionsAndRefusesTasks(t *testing.T) {
 	cancel()
 	requireNoError(t, <-result)
 	server.events.expectEvent(t, eventClose)
-	if err := dialed.endpoint.Call(t.Context(), func(timeline.Instant) {}); !errors.Is(err, ErrStopped) || client.Post(func(timeline.Instant) {}) {
+	if err := dialed.endpoint.Call(t.Context(), func(timeline.Instant) {}); !errors.Is(err, ErrStopped) ||
+		client.Post(func(timeline.Instant) {}) {
 		t.Errorf("Call returned %v, expected ErrStopped and a refused Post", err)
 	}
 }

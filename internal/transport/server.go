@@ -99,7 +99,9 @@ func (s *Server) addWorker(cryptoSlots chan struct{}) error {
 		sharing = udp.PortShare
 	}
 	s.loops = append(s.loops, l)
-	socket, address, err := poller.Open(udp.SocketConfig{Local: s.address, Sharing: sharing, BufferSize: listenBufferSize, Tag: s.config.Tag})
+	socket, address, err := poller.Open(udp.SocketConfig{
+		Local: s.address, Sharing: sharing, BufferSize: listenBufferSize, Tag: s.config.Tag,
+	})
 	if errors.Is(err, udp.ErrPortSharingUnsupported) {
 		return nil // The first worker accepts everything; this one still dials and has in-process peers.
 	}

@@ -99,7 +99,8 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 // abortUnknownHandshake answers a client's second flight on a session that has had no ClientHello. The client began its
 // handshake with a process that has since restarted, and would otherwise repeat the flight until its timeout.
 func (l *Loop) abortUnknownHandshake(c *connection, packet *udp.Packet) {
-	if c.kind != kindAccepted || !startsWithMessage(packet.Payload, handshake.TypeCertificate) || !slices.Contains(c.addresses, packet.Remote) {
+	if c.kind != kindAccepted || !startsWithMessage(packet.Payload, handshake.TypeCertificate) ||
+		!slices.Contains(c.addresses, packet.Remote) {
 		return
 	}
 	if datagram := encodeHandshakeFailure(); len(datagram) <= len(packet.Payload) {

@@ -67,7 +67,8 @@ func TestReceiverSurvivesRolloverUnderLossAndReordering(t *testing.T) {
 	var window []sealed
 	for index := range 200_000 {
 		payload := []byte{byte(index), byte(index >> 8), byte(index >> 16)}
-		packet := sealWithReference(t, reference, rtp.Header{SequenceNumber: uint16(firstSequenceNumber + index), SSRC: 0xfedcba98}, payload)
+		packet := sealWithReference(t, reference,
+			rtp.Header{SequenceNumber: uint16(firstSequenceNumber + index), SSRC: 0xfedcba98}, payload)
 		// Everything before the first wrap is lost.
 		if index >= 10 && random.Float64() >= 0.4 {
 			window = append(window, sealed{packet, payload})

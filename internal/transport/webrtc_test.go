@@ -46,7 +46,8 @@ func connectPeer(t *testing.T, server *testServer) (*webrtc.PeerConnection, *web
 	t.Helper()
 	opus := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: 48000, Channels: 2}
 	var media webrtc.MediaEngine
-	requireNoError(t, media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: opus, PayloadType: firefoxPayloadType}, webrtc.RTPCodecTypeAudio))
+	requireNoError(t, media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: opus, PayloadType: firefoxPayloadType},
+		webrtc.RTPCodecTypeAudio))
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetIPFilter(net.IP.IsLoopback)

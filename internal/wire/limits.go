@@ -37,9 +37,10 @@ const (
 	MaxBlockSize = MaxSourceShardCount * MaxShardSize
 	// MaxVideoPayloadSize lets any frame and its header fit in one block.
 	MaxVideoPayloadSize = MaxBlockSize - 64
-	// MaxPictureSize bounds a picture of the teacher's camera. One above MaxVideoPayloadSize travels as frames of
-	// PicturePartSize, each of which leaves more than half of its block's shard indexes for parity.
-	MaxPictureSize, PicturePartSize = 1 << 20, 128 << 10
+	// MaxPictureSize bounds a picture of the teacher's camera.
+	MaxPictureSize = 1 << 20
+	// PicturePartSize divides a picture above MaxVideoPayloadSize into frames that leave half of a block's indexes for parity.
+	PicturePartSize = 128 << 10
 
 	// MaxPageSize bounds an encoded page, which can hold the whole board.
 	MaxPageSize = 64 << 20

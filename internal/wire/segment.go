@@ -10,7 +10,10 @@ import (
 const ChunkSegment ChunkKind = 28
 
 // MaxSegmentCount segments of MaxSegmentSize hold the largest chunk.
-const MaxSegmentCount, MaxSegmentSize = 4, MaxChunkSize - 16
+const (
+	MaxSegmentCount = 4
+	MaxSegmentSize  = MaxChunkSize - 16
+)
 
 // Segment is part Index of the Count parts of a chunk.
 type Segment struct {

@@ -31,7 +31,8 @@ func TestRegistryTellsTheHoldersOfOlderSessions(t *testing.T) {
 		{4 * AnnounceInterval, 4, zuhra, 5, nil},
 	} {
 		var told recipients
-		registry.HandleMessage(timeline.Instant(1).Add(step.elapsed), link.Address{Node: step.from}, AppendSession(nil, step.person, step.session), &told)
+		registry.HandleMessage(timeline.Instant(1).Add(step.elapsed), link.Address{Node: step.from},
+			AppendSession(nil, step.person, step.session), &told)
 		if !slices.Equal(told, step.expected) {
 			t.Errorf("step %d: nodes %v were told, expected %v", index, told, step.expected)
 		}

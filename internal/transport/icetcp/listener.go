@@ -46,7 +46,10 @@ func Listen(ctx context.Context, address netip.AddrPort) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("icetcp: %w", err)
 	}
-	return &Listener{listener: listener, admissionTimeout: defaultAdmissionTimeout, queueDelay: maxQueueDelay, maxConnectionCount: defaultMaxConnectionCount}, nil
+	return &Listener{
+		listener: listener, admissionTimeout: defaultAdmissionTimeout, queueDelay: maxQueueDelay,
+		maxConnectionCount: defaultMaxConnectionCount,
+	}, nil
 }
 
 // GetAddress returns the bound address.

@@ -14,7 +14,8 @@ func FuzzReadMessage(f *testing.F) {
 			t.Skip()
 		}
 		if received, err := readMessage(bytes.NewReader(data)); err == nil {
-			header := append(binary.BigEndian.AppendUint32(nil, uint32(len(received.payload))), received.sourcePort, received.destinationPort)
+			header := append(binary.BigEndian.AppendUint32(nil, uint32(len(received.payload))), received.sourcePort,
+				received.destinationPort)
 			if !bytes.HasPrefix(data, append(header, received.payload...)) {
 				t.Errorf("message %+v is not the start of %x", received, data)
 			}

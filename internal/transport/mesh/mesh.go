@@ -223,7 +223,10 @@ func (m *Mesh) getLane(key laneKey) *lane {
 	if !m.isPeer(key.node) || m.ctx.Err() != nil {
 		return nil
 	}
-	l := &lane{mesh: m, node: key.node, capacity: orderedQueueSize, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1), usedAt: time.Now()}
+	l := &lane{
+		mesh: m, node: key.node, capacity: orderedQueueSize, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1),
+		usedAt: time.Now(),
+	}
 	if key.bulk {
 		l.capacity = bulkQueueSize
 	}

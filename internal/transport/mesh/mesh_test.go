@@ -59,7 +59,9 @@ type testCluster struct {
 }
 
 func newTestCluster(t *testing.T) *testCluster {
-	return &testCluster{t: t, authority: requireValue(auth.NewAuthority(time.Now())), blackHole: listenTCP(t).Addr().(*net.TCPAddr).AddrPort()}
+	return &testCluster{
+		t: t, authority: requireValue(auth.NewAuthority(time.Now())), blackHole: listenTCP(t).Addr().(*net.TCPAddr).AddrPort(),
+	}
 }
 
 func listenTCP(t *testing.T) net.Listener {
@@ -296,5 +298,7 @@ func TestDialsToAnUnreachableNodeBackOffUnlessItIsPermanent(t *testing.T) {
 			sender.KeepConnected(2)
 		}
 	}
-	waitUntil(t, "the permanent peer has had many more dials", func() bool { return dialCounts[1].Load() > 0 && dialCounts[0].Load() > dialCounts[1].Load()+8 })
+	waitUntil(t, "the permanent peer has had many more dials", func() bool {
+		return dialCounts[1].Load() > 0 && dialCounts[0].Load() > dialCounts[1].Load()+8
+	})
 }

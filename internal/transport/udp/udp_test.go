@@ -65,7 +65,10 @@ func checkSegmentedExchange(t *testing.T, poller Poller, listen netip.AddrPort, 
 		payload[index] = byte(index % 251)
 	}
 	var expected [][]byte
-	messages := []Message{{Payload: payload[:5]}, {Payload: payload, SegmentSize: 1200}, {Payload: payload[:9], SegmentSize: 1200}, {Payload: payload[:640], SegmentSize: 10}}
+	messages := []Message{
+		{Payload: payload[:5]}, {Payload: payload, SegmentSize: 1200}, {Payload: payload[:9], SegmentSize: 1200},
+		{Payload: payload[:640], SegmentSize: 10},
+	}
 	for _, m := range messages {
 		for index := range m.CountSegments() {
 			expected = append(expected, m.GetSegment(index))
@@ -84,12 +87,14 @@ func checkSegmentedExchange(t *testing.T, poller Poller, listen netip.AddrPort, 
 		poller.Send(messages)
 		for index, packet := range receivePackets(t, poller, len(expected)) {
 			if packet.Socket != direction.to || packet.Remote != direction.source || !bytes.Equal(packet.Payload, expected[index]) {
-				t.Fatalf("packet %d is %d bytes from %v, expected %d from %v", index, len(packet.Payload), packet.Remote, len(expected[index]), direction.source)
+				t.Fatalf("packet %d is %d bytes from %v, expected %d from %v", index, len(packet.Payload), packet.Remote,
+					len(expected[index]), direction.source)
 			}
 		}
 	}
 	byteCount := uint64(2 * (5 + len(payload) + 9 + 640))
-	if actual, expected := poller.GetStats(), (Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}); actual != expected {
+	if actual, expected := poller.GetStats(),
+		(Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}); actual != expected {
 		t.Errorf("stats are %+v, expected %+v", actual, expected)
 	}
 }
