@@ -1,5 +1,7 @@
 # Failure detection and rerouting
 
+This describes `278ff43`. [source-selection.md](source-selection.md) replaces its detection and rerouting.
+
 ## Problem
 
 A node can die silently, pause, or lose one direction, and a burst of loss on a phone looks the same for 80 ms or more.
