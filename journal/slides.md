@@ -20,10 +20,12 @@ The first guess for the least prefetch rate was that of background pages. Simula
 | Least prefetch rate | Next slide | Pictures shown, of 25 a second |
 |---|---|---|
 | 16 kbit/s | over 30 s | not measured |
-| **32 kbit/s** | 23 s | 21.9 |
+| 32 kbit/s | 23 s | 21.9 |
+| **48 kbit/s** (a later commit) | 13.4 s | 21.1 |
 | 64 kbit/s | 10.5 s | 20.5 |
 
-A teacher stays on a page of a paper for minutes, so the rate that costs less video won. Without prefetch every turn is a jump: 0.4 s without the slide on a
+A teacher stays on a page of a paper for minutes, so 32 kbit/s won at first. But a failover starts a slide again, and at 40% loss some happen by
+mistake, so two transfers must fit into half a minute. Resuming a slide across parents is not built. Without prefetch every turn is a jump: 0.4 s without the slide on a
 clean link, and several on that one. The caps of 1 Mbit/s and 250 kbit/s are calculated: a whole audience starts at the same instant, and the board's
 burst of 24 fragments a tick would triple a relay's sends.
 

@@ -16,7 +16,7 @@ const (
 	// A whole audience starts on a slide at the same instant, so the rates bound what that adds to a
 	// relay's load.
 	maxShownRate, overloadedShownRate = 1000 * congestion.Kbps, 250 * congestion.Kbps
-	minPrefetchRate, maxPrefetchRate  = 32 * congestion.Kbps, 250 * congestion.Kbps
+	minPrefetchRate, maxPrefetchRate  = 48 * congestion.Kbps, 250 * congestion.Kbps
 	overloadedPrefetchRate            = 8 * congestion.Kbps
 	// The shown slide takes what media leave of a path, and at least this share of what audio leaves. More
 	// would freeze the teacher's video.
