@@ -70,7 +70,7 @@ func (e *Estimator) detectOverload(now timeline.Instant, packet *SendRecord, arr
 			}
 		case e.overload.isOverloaded:
 			excess -= e.handleOverload(now, packet.totalSize-w.sentSize, departure.Sub(w.departure))
-		case w.minExcess < e.jitter && now >= e.overload.bound.until:
+		case w.minExcess < e.jitter && now >= e.overload.bound.until && e.hasPassed(packet.totalSize-w.sentSize):
 			e.growPeak()
 		}
 		e.updateCapacity(now)
@@ -79,6 +79,12 @@ func (e *Estimator) detectOverload(now timeline.Instant, packet *SendRecord, arr
 		start: arrivedAt, departure: departure, firstSentAt: packet.SentAt, sentSize: packet.totalSize,
 		deliveredSize: e.deliveredSize, lastArrival: arrivedAt, minExcess: excess, count: 1,
 	}
+}
+
+// hasPassed reports whether random loss explains what the window lost of sentSize. A queue that has always been
+// full shows no delay, only drops.
+func (e *Estimator) hasPassed(sentSize uint32) bool {
+	return e.getPassedSize(sentSize, e.deliveredSize-e.overload.window.deliveredSize) >= float64(sentSize)
 }
 
 // handleOverload bounds the capacity after a window in which sentSize bytes were predicted to take
