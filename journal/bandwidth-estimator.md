@@ -138,3 +138,27 @@ In runs of 14 s, which weigh the join three times as much:
 | Pace at 200 kbit/s until measured. 140 gave 0.004 and 0.18, but cost the reference's bad links 0.013 points | 0.004 | 0.21 |
 
 Delaying the standby's handshake on narrow links changed nothing.
+
+## A cap that falls, and one minimum
+
+`cap-cut.yaml` lowers clean links to 150 kbit/s. Five detectors wrote one estimate, each with its own brakes against false alarms, so it took 1.3 s to come down
+from 7.6 Mbit/s, and 0.26% of the teacher's audio was lost. Now each detector sets a bound that expires and doubles away, and one function takes the minimum. A false
+alarm then costs only its expiry, so a bound can be as low as the evidence says.
+
+| Change, in order | Effect |
+|---|---|
+| Starting point, with the new [repair rule](repair.md#one-rule-in-place-of-four-modes) | Teacher lost in `cap-cut`: 0.48% |
+| An overload bounds the rate by what passed, leaving out the longest gap, which may be a burst | 0.11% |
+| A collapse discards the spacing of arrivals, and a queue is another flow's only if that spacing shows room | 0%. The sender had taken its own audio for a competitor, and half of the old rate for its share |
+| Above 40% passed, the bound is at least 85% of the peak | A second parent's burst had halved the rate for 0.8 s, in which speakers starved on an idle link. Speakers lost on narrow, bad links: 1.41 to 1.16% |
+| The peak decays toward the spacing of arrivals | As a maximum of noisy samples it had read 800 kbit/s as 880, which is wide. `narrow-phone-video` frozen: 16.7 to 15.2% |
+| Waiting audio, events or pages raise the peak too, and outlive a stale spacing; one pair refutes no proved rate | One reordered packet had cut 1.6 Mbit/s to 160 kbit/s, at which no pair formed again. Speakers lost on wide, bad links: 0.22 to 0.009%, all from one listener |
+| The peak grows only after a window whose losses are random | Behind a queue that had always been full, 160 kbit/s had grown to 1,480. Teacher lost at that cap and 20% loss: 0.143 to 0.074% (0.152% at commit 278ff43) |
+| A policer's bound is at least an eighth of what was offered | Two seconds in which large packets were dropped had left a bound of 7 kbit/s |
+| A known policer is detected at half the threshold | Its drops in the unit test fell from 16% to under 15% |
+| Audio goes first in a batch while tails are dropped | Teacher lost behind a lossy policer: 0.13 to 0.03% |
+
+A bound of `capacity × share²`, for the share of the offered rate that passed, was smooth and wrong: it punished every transient overload.
+
+What remains: a connection that starts behind a standing queue takes it for distance until a pause drains it. Loss is averaged over packets, so a link with 20
+packets a second remembers an outage for 15 s or more. `fanout.upgradeTimer` still guards against a shaper's bursts.

@@ -47,5 +47,21 @@ Considered and not built; the gains are estimates:
 | Encrypting straight from the shared block | 1 to 2% | The header differs per viewer, and `cipher.AEAD` takes one slice |
 | A clean tick of 120 ms | 18% below saturation | Failover would have to wait longer. Lag now lengthens the tick only when the CPU is short |
 | Audio in the last shard's datagram | 6% of the datagrams | It needs unequal shards, a change of the wire format |
-| Padding a lossy viewer's datagrams to one size | 19,000 to 7,500 messages a second with 300 lossy viewers, or 14% of the reference mix | Capped links pay for the bytes, and a message costs as much money as a few bytes of egress |
-| Audio last on lossy links too | 13% of the messages, 4% of the CPU time | Audio would wait behind up to 35 ms of video |
+
+## One segmented send for a lossy viewer's tick
+
+A lossy viewer's tick held shards of several blocks and a datagram of audio, all of different sizes, so it took 2.8 messages. Plain padding had been rejected for its bytes.
+Now the largest shards go first, audio and events fill the datagrams of the smaller ones, and a datagram is padded only if little is missing. Padding counts in the modelled queue.
+
+Simulated on `experiments/repair/audience.yaml`, one seed, per second of a lossy viewer:
+
+| Layout | Messages | Datagrams | IP kilobytes |
+|---|---|---|---|
+| Audio first, no padding | 70.3 | 128.7 | 119.3 |
+| Filled, no padding | 58.1 | 128.0 | 120.0 |
+| Filled, padding up to 128 bytes | 33.6 | 124.5 | 120.5 |
+| **Filled, up to 256 bytes** | 32.7 | 123.2 | 119.5 |
+| Filled, up to 600 bytes | 31.4 | 125.2 | 122.7 |
+
+The least is 25. The rest is narrow links, which keep their audio first. Over seven seeds, bytes per media byte rose by 0.7, 1.7 and 2.3% on fair, poor and bad links and not on
+clean ones; the teacher's audio and video did not change. Audio at the end of a batch is what a policer drops, so it goes first again once tails are lost. The CPU time saved was not measured.

@@ -17,7 +17,8 @@ All figures below are simulated.
 Every datagram has a packet number, and acknowledgements carry a bitmap of 500 ms or more, so a lost one
 costs only time. The sender records what each packet carried. Audio frames, events and requests are *items*,
 repeated whole. Video is in blocks, of which any k shards suffice, so a block's state is three counters.
-Schemes then differ only in two functions, `needsRepeat` and `getShardCount` in `internal/stream`. [handoff.md](handoff.md) has later changes to the copies of audio.
+Schemes then differ only in two functions, `needsCopy` and `getShardCount` in `internal/stream`. The next four sections describe the first scheme, with
+[later changes](handoff.md). [One rule](#one-rule-in-place-of-four-modes) has replaced it.
 
 Considered and not built:
 
@@ -91,10 +92,99 @@ the audio that it was meant to protect. Copies now have a budget of 80% of the e
 - **Never expiring audio on stage**, on the grounds that few frames are late. After a burst, their repairs
   delayed the fresh frames. They now expire at the listener's delay once it has settled.
 
+## One rule in place of four modes
+
+By commit 278ff43 the scheme had four modes, crossed with five flags, and four tables of six queue limits. Every mode approximated one calculation, which is
+now the rule: a frame is owed `log(miss rate) / log(loss rate)` independent copies before its deadline. In a two-state chain, a copy that follows the last
+by *t* counts as `1 − exp(−t / (burst × −ln loss))` of one. The tables became one budget, the tick, since each of their limits for video was the flush interval.
+
+The scenarios are in `experiments/repair/`: `links.yaml`, `audience.yaml`, `bad-stage.yaml` (half of the students on bad links) and `narrow-stage.yaml`
+(half at 470 or 750 kbit/s). `narrow-phone-video`, `cap-cut` and `event-backlog` are in the simulator's regression tests. Figures are failures in percent, pooled over
+14 to 42 seeds. Failures are heavy-tailed, so a difference below a fifth is noise. Playout and source selection changed meanwhile: compare only within a row.
+
+`links.yaml` on 28 fresh seeds (from 53000), commit 278ff43 and the rule at commit 0fe63fb:
+
+| | Independent | Bursts | Independent, capped | Bursts, capped |
+|---|---|---|---|---|
+| Teacher's audio lost: modes, rule | 0.0013, 0.0003 | 0.012, 0.012 | 0.001, 0 | 0.022, 0.016 |
+| Video frozen | 0, 0 | 0.40, 0.63 | 0.05, 0.19 | 1.68, 2.02 |
+| Bytes per media byte | 1.73, 1.77 | 2.14, 2.24 | 2.07, 2.02 | 2.44, 2.58 |
+
+The audio is as safe or safer. With bursts it takes 5% more bytes, padding included, and video freezes slightly longer. `scenarios/lossy-phones.yaml` (45 viewers, 35 seeds)
+plays 99.999, 99.998 and 99.994% of the teacher's audio on fair, poor and bad links, and freezes its video 0.27, 0.64 and 1.8% of the time.
+
+### When to send the copies
+
+`links.yaml`, with bursts and the cap: teacher audio lost, and bytes per media byte. The four modes had 0.024 and 2.48.
+
+| Schedule | Lost | Bytes | Bytes under independent loss (modes: 2.08) |
+|---|---|---|---|
+| Geometric: each copy after a fixed share of the time left | 0.100 | 2.28 | 1.94 |
+| Geometric, with no gap longer than a burst's correlation time | 0.034 | 2.43 | 1.97 |
+| **Wait while the copies would still fit, then spread them evenly** | 0.025 | 2.49 | 1.98 |
+
+A Lagrangian says that copies should get denser with age, because late ones are paid only for unacknowledged frames. That is right for the bytes, but in bursts
+the scarce resource is time: a wide early gap can never be made up. On stage the second schedule had 6.9% of handoffs with a gap on bad links, against 3.8%.
+
+### Each change by itself
+
+| Change | Effect |
+|---|---|
+| Control messages have a lane of their own | An answer no longer waits for a joiner's events. A prototype of it cut the slowest answer from 2,150 to 706 ms |
+| Overdue copies at most 40 ms apart, and 20 ms on a wide uplink, however long the bursts; a stronger prior on bursts | Bad speakers late at clean listeners: 0.108 to 0.022. Frozen teacher video on a bad stage link: 7.8 to 10.0 |
+| Copies are not held back while video is | Handoffs with a gap on narrow, bad links: 23.9 to 19.1 |
+| No copies while a new clean path is being measured | Teacher lost at a cap of 100 kbit/s: 1.05 to 0 |
+| Reserved shares instead of higher queue limits for the teacher's copies and events | Teacher lost in `event-backlog`: 3.15 to 0.62 |
+| A suspected failover fetches no events, a released parent drops its own, and only the oldest event has reserved copies | The same: 0.62 to 0.14. Events missing at the end of seven runs: 8,672 to 1,888 |
+| Events get 0.62 of the link instead of a half (0.6 was kept) | Events missing: 1,771 to 0 |
+| The teacher's reserved copies: a third, a fifth, a twelfth of the link (a quarter was kept) | On `narrow-stage`, speakers lost 1.10, 0.84, 0.91; handoffs with a gap 14.3, 16.8, 19.8 |
+| The teacher's frames exceed that share when they are about to expire | Teacher lost beside 35 strokes a second at 520 kbit/s: 0.25 to 0.08. Without a bound, speakers on `narrow-stage` lost 1.16 instead of 0.61 |
+| A miss rate of 1% instead of 0.1% for speakers on narrow links (0.5% was kept) | `narrow-phone-video` frozen: 12.4 to 9.7; speakers lost 0.19 to 0.23 |
+| The teacher's reference frames get their surplus parity before other video is sent | The same: 15.2 to 12.4. At a publisher it displaced discardable frames |
+| That exception for publishers, with one datagram for each audio frame on a narrow uplink | A bad speaker's frames late at clean listeners: 11.6 to 7.3 |
+| Pacing narrow stage links at 100, 93 and 88% of the estimate (93 was kept) | Drift of a speaker at 300 kbit/s: 258, 211, 190 ms. Speakers lost on narrow, bad links: 0.35, 0.36, 0.46 |
+| Copies start half as early again in bursts | Speakers lost at bad viewers: 0.026 to 0.020 on wide links, 0.42 to 0.37 on narrow ones, for 1% more bytes |
+| Audio in its last round ranks three copies ahead | Handoffs that skip speech on `narrow-stage`: 26.1 to 21.3 |
+| No copies to a peer that has been silent for a second | An abandoned connection had sent its client 1 Mbit/s of copies. Late frames around forged media: 13,142 to 9,342 |
+
+### A sliding-window erasure code
+
+`experiments/repair/sliding-window.patch` applies to commit 36c2048. It is a random linear code over GF(2⁸) on the unacknowledged frames of a lane, decoded by
+Gaussian elimination, beside the retransmission of what is reported missing. `SYMBOLS_PER_COPY` symbols replace each copy of the rule.
+
+On one hop with one voice of equal frames, 0.4 symbols do the work of a copy: 0.01% late at 30% independent loss and a deadline of 200 ms, where copies need 5 more per frame.
+Whole classes (`bad-stage.yaml`, 35 seeds, listeners on bad links) do not confirm it:
+
+| Failures, % | **Copies (kept)** | 0.35 symbols | 0.6 symbols | 0.4 symbols, only without bursts |
+|---|---|---|---|---|
+| Teacher lost | 0.002 | 0.037 | 0.010 | 0.003 |
+| Stage speech late, wide links | 0.31 | 2.04 | 1.39 | 0.45 |
+| Stage speech late, narrow links | 3.2 | 6.0 | 7.0 | 4.0 |
+| Speakers lost, narrow links | 0.54 | 1.20 | 2.21 | 0.64 |
+| Handoffs with a gap, wide links | 1.4 | 22.3 | 7.3 | 1.2 |
+| Teacher's video frozen | 7.9 | 8.5 | 15.6 | 8.4 |
+| Bytes per media byte | 3.31 | 3.32 | 3.76 | 3.34 |
+
+The likely causes, not measured apart: a symbol is as long as the longest frame of its window and lists its members, while many frames are silent and tiny; after a
+burst nothing decodes until as many symbols have arrived as frames were lost, while playout needs only the oldest; and the sender does not learn of decoded frames, so it
+repeats them too. Feedback on decoded frames might save the code under independent loss, but it would be a second mechanism in the browser's module for half of the lossy links.
+
+### Wrong guesses
+
+- **Measuring bursts between neighbouring packets.** The last packet of a tick and the first of the next leave a full link 5 ms apart, so bursts of 75 ms read as 130.
+  The meter now correlates the first packets of batches at least 30 ms apart.
+- **Priority by queue limits alone.** A class with a higher limit starves the next by keeping a queue, which also delays the teacher. Order within a flush does it without one.
+- **Ranking copies by the time that a frame has left.** Teacher lost 0.13 against 0.08 without it.
+- **A longer timeout while the peer is silent.** No gain, and the teacher's loss on narrow links went from 0.005 to 0.014.
+- **Larger parity margins** (1.5, 0.5, 0, −0.5) took a point off the freezes of narrow phones, but cost 6% more bytes on wide links with bursts.
+- **Pacing requests and answers** like events. A burst of 400 strokes on an unmeasured path then missed its 500 ms.
+
 ## What remains
 
-- A viewer on a bad link who is on stage loses 2 to 3% of the teacher's frames beyond those that are excused, because a burst longer
-  than the window cannot be repaired within 300 ms. Waiting for them would put the next 25 frames over the limit.
-- A speaker below 750 kbit/s on a bad link has little room for video after its audio.
-- A sliding-window code across audio frames would need about 3 units instead of 6 copies under independent
-  loss at 40% (computed). It does nothing for bursts, and was not built.
+- Narrow, bad listeners skip speech in 5 to 8% of handoffs, where 5% is allowed, and lose 0.4 to 0.8% of the speakers, where 0.5% is. The traces show a second parent's trial or
+  handshakes on a link that audio already fills.
+- A bad speaker's video plays 88 to 91% of its frames at bad listeners, against 90%.
+- `narrow-phone-video` freezes 10.0% of the time over 28 seeds, exactly its limit. Fewer copies of the speakers would buy a point, at the cost of speech.
+- At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth. Clean links cost 1.14, against 1.10.
+- With bursts on a speaker's uplink of 300 kbit/s, clean listeners hear it about 200 ms behind the teacher at p99, against 125 ms.
+- A joiner at 520 kbit/s and 37% loss, beside 35 strokes a second, gets 150 to 200 kbit/s for its page. In 8 of 14 seeds some joiner still lacked it after 48 s.
