@@ -9,7 +9,7 @@ import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser"
 import { CORNER_COLORS, takePhoto } from "./support/files";
 import { DESKTOP, Fixture, type Person } from "./support/person";
 import { waitUntil } from "./support/process";
-import { checkScreen } from "./support/screen";
+import { checkScreen, checkSizes } from "./support/screen";
 
 declare const probe: Probe;
 
@@ -81,8 +81,12 @@ test("the controls", { ...browserTestOptions, skip }, async (t) => {
     await student.page.setViewportSize({ width: 320, height: 568 });
     await checkScreen(student, "student-narrow");
     await student.page.setViewportSize({ width: 390, height: 760 });
+    await checkSizes(student, "student-speaker");
     await student.clickAndConfirm("Leave stage");
     await teacher.waitUntilCount('#stage [data-state="free"]', 6);
+    await checkSizes(student, "student-returned");
+    await checkSizes(teacher, "teacher-alone");
+    await checkSizes(teacher, "teacher-alone", { tablet: { width: 1024, height: 768 } });
   });
 
   await t.test("a double click invites one student, and Invite by keyboard keeps the focus", async () => {
