@@ -13,6 +13,8 @@ linters:
     - errorlint
     - gocheckcompilerdirectives
     - gocritic
+    - gocyclo
+    - lll
     - misspell
     - nilerr
     - nolintlint
@@ -25,6 +27,11 @@ linters:
   settings:
     gocritic:
       disabled-checks: [ifElseChain, singleCaseSwitch]
+    gocyclo:
+      min-complexity: 20
+    lll:
+      line-length: 140
+      tab-width: 4
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -9,17 +9,23 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Carrying datagrams to and from a browser](browser-carrier.md)
 - [Playing and publishing real media in a browser](browser-playout.md)
 - [Getting a browser's video to the core](browser-video-upload.md)
+- [Keeping bulk data on disk](bulk-data.md)
+- [A client that is behind](catch-up.md)
 - [How viewers are judged in bounded memory](checker-design.md)
-- [Replacing lost cores](core-replacement.md)
+- [A class's lifecycle, and what a page may claim](class-lifecycle.md)
 - [The control plane at 1,000 nodes](control-plane-scale.md)
+- [Replacing lost cores](core-replacement.md)
 - [Real media for the demo teacher](demo-media.md)
 - [Deployment, status and the soak](deployment.md)
+- [Stamping by epochs](epochs.md)
 - [Erasure code for video](erasure-code.md)
 - [Failure detection and rerouting](failure-detection.md)
 - [One scenario file for the simulator and for real processes](fault-injection.md)
+- [Figures of 278ff43](figures-278ff43.md)
 - [Restarting a replica on any disk](floor-recovery.md)
 - [Raft without I/O, with replayable elections](floor-replication.md)
 - [Ordering requests, and refusing them truthfully](floor-request-order.md)
+- [Gateways and ordinary input](gateway-guards.md)
 - [The hand-raise storm](hand-raise-storm.md)
 - [Handoff and playout](handoff.md)
 - [The late joiner's snapshot](late-joiner.md)
@@ -27,22 +33,30 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [The load generator](load-generator.md)
 - [Control mesh](mesh.md)
 - [Mutes and audience counts](mutes-and-audience.md)
+- [Fewer sends between nodes](node-link-pacing.md)
 - [Overload control](overload.md)
 - [Comparing with MediaMTX and Janus](peer-benchmark.md)
-- [Fewer sends between nodes](node-link-pacing.md)
 - [Placement](placement.md)
-- [The relay's hot path](relay-hot-path.md)
+- [A delay for each voice, and waiting for late speech](playout.md)
 - [Closing a quiz fairly, and keeping its answer secret](quizzes.md)
+- [The relay's hot path](relay-hot-path.md)
 - [Repair against a deadline](repair.md)
-- [Screen share, and a still screen](screen-share.md)
+- [Repeated taps, moving controls and reloads](repeated-taps.md)
 - [Running one scenario on many machines](scale-out.md)
+- [Screen share, and a still screen](screen-share.md)
 - [Simulator](simulator.md)
+- [Withholding prefetched slides](slide-keys.md)
 - [Storing and delivering slides](slides.md)
+- [One source selection, on end-to-end heartbeats](source-selection.md)
+- [Due times, recovering frames and verdicts on suites](stage-checks.md)
 - [Stamping: the model against the code, and leases](stamping.md)
 - [WHIP, WHEP and ICE-TCP](standard-endpoints.md)
+- [The swarm, and the oracle of T19](swarm.md)
 - [The length of a viewer's tick](tick-length.md)
 - [Tickets and the gateway's class list](tickets.md)
+- [Keys of other signers](token-keys.md)
 - [Transport: the send path, the event loop and handshakes](transport.md)
 - [Video on full and lossy links](video-scheduling.md)
+- [Requests that wait: listings, the outbox and quiz receipts](waiting-requests.md)
 - [Wake-ups, and the collapse under overload](wake-ups.md)
 - [Warm standby against cold reconnect](warm-standby.md)

@@ -70,7 +70,8 @@ func parseCluster(data []byte) (*Cluster, error) {
 	root := file.Docs[0].Body
 	// The decoder panics on a tagged scalar in place of a list, which would end a node at its reload.
 	if tags := ast.Filter(ast.TagType, root); len(tags) > 0 {
-		return nil, fmt.Errorf("line %d: YAML tags such as %q are not supported", tags[0].GetToken().Position.Line, tags[0].GetToken().Value)
+		return nil, fmt.Errorf("line %d: YAML tags such as %q are not supported", tags[0].GetToken().Position.Line,
+			tags[0].GetToken().Value)
 	}
 	if err := validateTextFields(root); err != nil {
 		return nil, err

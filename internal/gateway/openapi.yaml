@@ -301,7 +301,7 @@ components:
         class: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         user: {$ref: "#/components/schemas/User"}
-        name: {type: string, description: Cut to 60 bytes}
+        name: {type: string, description: Cut to 200 bytes}
         lifetime_seconds: {type: integer, minimum: 1, maximum: 604800, default: 43200}
     TokenReply:
       type: object

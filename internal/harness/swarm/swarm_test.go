@@ -40,7 +40,8 @@ func TestUnrecoverableScenarioIsRejected(t *testing.T) {
 		"{at: 5s, action: pause, duration: 12s, target: {role: core}}": "the last change at 17s",
 		"{at: 5s, action: kill, target: {role: core, select: all}}":    `2 of 2 nodes of the role "core"`,
 
-		"{at: 5s, action: restart, duration: 1s, disk: wiped, target: {role: floor}}":                                     `3 of 3 nodes of the role "floor"`,
+		"{at: 5s, action: restart, duration: 1s, disk: wiped, target: {role: floor}}": `3 of 3 nodes of the role "floor"`,
+
 		"{at: 5s, action: kill, target: {name: floor-1}}, {at: 6s, action: restart, duration: 1s, target: {role: floor}}": "killed member",
 	} {
 		s, err := scenario.Parse([]byte("duration: 30s\nclasses: [{viewers: 1}]\nfaults: [" + faults + "]"))
