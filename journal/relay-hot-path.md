@@ -65,3 +65,6 @@ Simulated on `experiments/repair/audience.yaml`, one seed, per second of a lossy
 
 The least is 25. The rest is narrow links, which keep their audio first. Over seven seeds, bytes per media byte rose by 0.7, 1.7 and 2.3% on fair, poor and bad links and not on
 clean ones; the teacher's audio and video did not change. Audio at the end of a batch is what a policer drops, so it goes first again once tails are lost. The CPU time saved was not measured.
+
+`BenchmarkViewerTick`, which has clean viewers and no system calls, was slower after the rewrite of the flush in seven of nine alternating pairs on a loaded machine: by about a quarter, or 0.5 to 1 µs a tick.
+The cause was not isolated. A session now has six lanes to prefetch instead of four, and selection and packing are two passes.

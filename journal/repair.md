@@ -181,6 +181,10 @@ repeats them too. Feedback on decoded frames might save the code under independe
 
 ## What remains
 
+- Speakers at bad listeners depend on the seeds. In `lossy-phones.yaml` the worst pair played 99.92% on wide links and 99.59% on narrow ones from seed 53000, and 99.80 and 99.14%
+  from seed 64000 at commit dd1c141, against 99.9 and 99.5%. On those seeds, the rule that the peak grows only after random losses raised the speakers' pooled loss from 0.06 to 0.12%
+  and from 0.51 to 0.62%. Its test passes only about every second window of a lossy link, so it needs a tolerance.
+- At 160 kbit/s and 20% loss the teacher loses 0.07 to 0.17% of its frames, by the set of seeds, mostly in the first seconds.
 - Narrow, bad listeners skip speech in 5 to 8% of handoffs, where 5% is allowed, and lose 0.4 to 0.8% of the speakers, where 0.5% is. The traces show a second parent's trial or
   handshakes on a link that audio already fills.
 - A bad speaker's video plays 88 to 91% of its frames at bad listeners, against 90%.
