@@ -47,7 +47,38 @@ teacher's copy of its audio to a core that is cut off is enough by itself. The p
 
 The files are in `internal/harness/sim/testdata/regressions/`.
 
-FAULTS
+| File | Fault |
+|---|---|
+| `clock-ahead-beyond-partition` | The class clock steps forward on the side of a partition that lacks the teacher. |
+| `clock-step-before-core-loss` | A core's clock steps by 255 ms, the teacher follows it, and the other core must then take the teacher's frames. |
+| `clock-step-before-isolation` | A core's clock steps by seconds just before it is cut off, so only the teacher can carry the new time to the other core. |
+| `clock-step` | The only core's clock steps by 3 s, which voids every measurement of its offset. |
+| `events-overtake-snapshot` | A viewer is far behind after a pause, and the events after its snapshot arrive before the snapshot. |
+| `own-queue-after-cap-cut` | A cut of the cap leaves a queue of 1.6 s. The search for another relay then kept that queue full with handshakes. |
+| `replay-after-rewind` | A viewer joins behind a long uplink queue, so its first class clock is ahead and must step back. |
+| `restart-during-core-handshake` | A core restarts twice, the second time during the handshakes of the teacher and the relays. |
+| `restart-during-standby-handshake` | A viewer's relay and the standby that it is dialing restart during the handshake. |
+| `restart-without-quorum` | Every core and relay restarts without a quorum, so no node has the class's bans. |
+| `silence-after-long-delay` | A round trip of over 2 s made the core discard all audio as late, so that nothing ever corrected its estimate. |
+| `slow-search` | The only live path ends at the ninth relay of the list, and each relay without a path held up the next dial. |
+| `three-teacher-sessions` | Three sessions of the teacher publish for a moment, and a merger has room for two streams of a track. |
+| `two-teachers-at-once` | Two sessions of the teacher publish while no quorum can order them. |
+| `two-waiting-teacher-sessions` | Two sessions of the teacher wait for a core, and the older one replaces the newer. |
+
+The table is compiled from those files, so it lacks faults that were fixed with another kind of test.
+
+## Still open
+
+On commit `dd1c141`, 4,976 of the 5,000 unused seeds from 9,000,000 pass (simulated). None of the failures is diagnosed.
+
+| Row | Seeds | Example |
+|---|---|---|
+| `unconverged_audio` | 9 | 9000136 |
+| `converged_video` | 8 | 9000367 |
+| `path_recovery_violations` | 5 | 9000116 |
+| `unconverged_board` | 1 | 9002472 |
+| `hand_queue_errors`, for a student who was paused just after an invitation | 1 | 9002853 |
+| `observed_rate_violations`, in a seed that also fails T19 | 1 | 9004549 |
 
 ## Faults of the checks and the generator
 
