@@ -68,3 +68,26 @@ clean ones; the teacher's audio and video did not change. Audio at the end of a 
 
 `BenchmarkViewerTick`, which has clean viewers and no system calls, was slower after the rewrite of the flush in seven of nine alternating pairs on a loaded machine: by about a quarter, or 0.5 to 1 µs a tick.
 The cause was not isolated. A session now has six lanes to prefetch instead of four, and selection and packing are two passes.
+
+## The profile after the new flush
+
+Measured at `a0b3807`, in one run on 8 CPUs of a shared AMD EPYC virtual machine, with GRO at the receivers:
+`bin/classroom-bench run scenarios/relay-load.yaml --profile --output-directory DIRECTORY`. The relay's profile has 5.47 s of samples in 12 s, for 1,000 viewers.
+
+| Cost | Share |
+|---|---|
+| Sends in the kernel, including the loopback receivers' part | 46% |
+| Encryption | 14% |
+| Polling, receiving and acknowledgements | 10% |
+| Selecting a batch (`selectBatch`) | 9% |
+| Writing datagrams (`writeSegments`) | 6% |
+| Prefetching sessions | 4% |
+| The rest | 11% |
+
+Sends and encryption are 60%, so logic alone cannot reach T17's goal. Its Must needs another 13% of the CPU time. A longer tick for clean viewers, fewer acknowledgements and
+shared plaintext batches have not been tried on this version.
+
+## EIO from a segmented send
+
+One `EIO` disabled `UDP_SEGMENT` on the whole socket until a restart, although Linux returns it by route. Now only the refused message is sent unsegmented, as for `EINVAL`.
+Where every route refuses, each segmented message costs one failed system call more. That cost was not measured.

@@ -272,10 +272,8 @@ func (p *epollPoller) transmit(s *socket, start, end int) (int, unix.Errno) {
 
 func (p *epollPoller) handleSendError(s *socket, m *Message, errno unix.Errno) {
 	if m.CountSegments() > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE) {
-		// EIO means that the device cannot segment. The others may concern this destination alone.
-		if errno == unix.EIO {
-			s.canSegment = false
-		}
+		// Each of these errors may concern one route alone (EIO: IPsec, or a device without checksum offload), so
+		// only this message is sent unsegmented.
 		p.sendSegments(s, m)
 		return
 	}

@@ -164,3 +164,19 @@ func TestIdlePollerWaitsForItsDeadlineAndThenReceives(t *testing.T) {
 		t.Errorf("Poll returned %v, and the runtime still watches a Poller that receives: %t", err, poller.(*epollPoller).parkFile != nil)
 	}
 }
+
+func TestEIOOfOneRouteKeepsSegmentationEnabled(t *testing.T) {
+	poller := newTestPoller(t, Options{}).(*epollPoller)
+	_, address := openTestSocket(t, poller, SocketConfig{Local: loopbackAny})
+	client, _ := openTestSocket(t, poller, SocketConfig{Remote: address})
+	s := poller.sockets[client]
+	if !s.canSegment {
+		t.Skip("the kernel lacks UDP_SEGMENT")
+	}
+	// No loopback route returns EIO, so the test passes the error to its handler.
+	poller.handleSendError(s, &Message{Socket: client, Payload: []byte("aabb"), SegmentSize: 2}, unix.EIO)
+	receivePackets(t, poller, 2)
+	if !s.canSegment {
+		t.Error("canSegment is false after one EIO, expected true")
+	}
+}
