@@ -162,3 +162,9 @@ A bound of `capacity × share²`, for the share of the offered rate that passed,
 
 What remains: a connection that starts behind a standing queue takes it for distance until a pause drains it. Loss is averaged over packets, so a link with 20
 packets a second remembers an outage for 15 s or more. `fanout.upgradeTimer` still guards against a shaper's bursts.
+
+## An estimate that audio alone fills
+
+A WHIP teacher with 510 kbit/s of audio sent no video for 2 to over 20 s, which failed 3 of 21 runs of `TestWHIPPlaysLargeFramesAndReportsLargerOnes` (measured). The estimate
+stood at 590 kbit/s, the modelled queue at 150 to 370 ms, and probes waited for an empty one. The first guess was the queue of one audio frame; allowing 40 ms still failed 1 of 16.
+A publisher without loss now probes whatever the modelled queue. A viewer still waits for an empty one.

@@ -33,7 +33,9 @@ func (s *Session) QueuePing(size int) { s.pingSize = max(s.pingSize, size, 1) }
 // ProbeCapacity queues a batch of padding if one is due. A path without video has no other batches that
 // could reveal its capacity.
 func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
-	isQueued = now >= s.probeAt && s.Path.GetQueueDelay(now) == 0
+	// Audio is sent whatever the estimate, so an estimate that is too low keeps the modelled queue full, and only a probe
+	// can raise it. A publisher's path that loses nothing has carried that audio.
+	isQueued = now >= s.probeAt && (s.Path.GetQueueDelay(now) == 0 || s.Policy.IsPublisher && !s.IsLossy())
 	if isQueued {
 		s.QueuePing(int(float64(s.Path.GetCapacity()) * probeDuration.Seconds()))
 		s.probeAt = now.Add(probeInterval)
