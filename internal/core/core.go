@@ -9,6 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
@@ -31,8 +32,8 @@ type Config struct {
 	GetEndpoint func(link.NodeID) wire.Endpoint
 	// GetGateways, if set, returns the gateways, which replace a core that they do not hear.
 	GetGateways func() []link.NodeID
-	// RunJob is optional. See fanout.Buffer.
-	RunJob fanout.JobRunner
+	// RunJob is optional. See feed.Buffer.
+	RunJob feed.JobRunner
 }
 
 // Stats describes a core.

@@ -43,8 +43,9 @@ func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
 	}
 	// An idle child learns the state of its standby from the answers to its pings, which costs no datagram.
 	answersPing := !s.Subscription.Active && !s.isSuspended && !s.isDismissed && s.Session.IsAckDue(now)
-	if answersPing || s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != s.channel.heartbeatCount && !hasLostUplink {
-		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = s.channel.heartbeat, s.channel.heartbeatCount, false
+	heartbeat, heartbeatCount := s.channel.GetHeartbeat()
+	if answersPing || s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != heartbeatCount && !hasLostUplink {
+		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = heartbeat, heartbeatCount, false
 	}
 	return annotations
 }

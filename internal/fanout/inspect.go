@@ -10,7 +10,6 @@ import (
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/wire"
 )
 
 // InspectedClass is one class of a Server's owner.
@@ -69,11 +68,8 @@ func (c *InspectedClass) describeBranch(now timeline.Instant, self link.NodeID) 
 		// A core makes its own heartbeats.
 		branch.HeartbeatAgeMs = 0
 	}
-	audio := &c.Channel.audio
-	for index := audio.End(); index != audio.Start() && branch.TeacherAudioAgeMs < 0; index-- {
-		if frame := audio.At(index - 1); frame.slot == class.TeacherSlot {
-			branch.TeacherAudioAgeMs = now.Sub(frame.arrivedAt).Milliseconds()
-		}
+	if arrivedAt, isFound := c.Channel.FindTeacherAudioArrival(); isFound {
+		branch.TeacherAudioAgeMs = now.Sub(arrivedAt).Milliseconds()
 	}
 	return branch
 }
@@ -86,19 +82,10 @@ func (s *Subscriber) addToBranch(branch *status.Branch) {
 		// A gateway's connection counts as all of its WHEP viewers.
 		branch.ViewerCount += int(s.audience.ViewerCount)
 		branch.OnTimeCount += int(s.audience.OnTimeCount)
-		branch.LayerCounts[s.getTeacherLayer()+1] += int(s.audience.ViewerCount)
+		branch.LayerCounts[s.Feed.GetTeacherLayer()+1] += int(s.audience.ViewerCount)
 	default:
 		branch.StandbyCount++
 	}
-}
-
-// getTeacherLayer returns the highest layer of the teacher's video that is sent, or -1.
-func (s *Subscriber) getTeacherLayer() int {
-	layer := wire.LayerCount - 1
-	for layer >= 0 && s.Feed.sending&s.Feed.allowed&wire.GetVideoBit(class.TeacherSlot, layer) == 0 {
-		layer--
-	}
-	return layer
 }
 
 func (s *Subscriber) describeConnection(now timeline.Instant) status.Connection {
@@ -107,7 +94,7 @@ func (s *Subscriber) describeConnection(now timeline.Instant) status.Connection 
 		Session: s.Identity.Session, State: status.StateStandby, IsOnStagePath: s.channel.ingest != nil,
 		IsTeacher: s.Identity.Role == link.RoleTeacher,
 		SilenceMs: s.Session.GetSilence(now).Milliseconds(),
-		Layer:     s.getTeacherLayer(),
+		Layer:     s.Feed.GetTeacherLayer(),
 	}
 	if s.isDismissed {
 		connection.State = status.StateDismissed

@@ -2,10 +2,10 @@ package fanout
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -26,7 +26,7 @@ const (
 	relaxedEgressShare = 0.85
 	// Above relaxedLag, a send carries at most laggingVideoSpan of the mean rate. That is the longest tick
 	// which sheds nothing, and a margin to catch up after a keyframe.
-	laggingVideoSpan = CleanTick + overloadLag + 15*time.Millisecond
+	laggingVideoSpan = feed.CleanTick + overloadLag + 15*time.Millisecond
 	// egressTimeConstant spans half of a keyframe interval.
 	egressTimeConstant = time.Second
 
@@ -122,11 +122,7 @@ func (s *Subscriber) getMaxShardCount(lag time.Duration) int {
 	if lag <= relaxedLag || s.Session.IsLossy() {
 		return 0
 	}
-	var rate congestion.Rate
-	for rest := uint32(s.Feed.GetSendingVideo()); rest != 0; rest &= rest - 1 {
-		bit := bits.TrailingZeros32(rest)
-		rate += s.channel.rates[bit/wire.LayerCount][bit%wire.LayerCount]
-	}
+	rate := s.channel.GetVideoRate(s.Feed.GetSendingVideo())
 	return int(float64(rate)*laggingVideoSpan.Seconds()/wire.MaxShardSize) + 1
 }
 

@@ -1,3 +1,5 @@
+// Package fanout serves the children of a relay worker or a core: who is admitted, when each subscriber is
+// served, and what is shed under overload. Package feed decides what each one gets.
 package fanout
 
 import (
@@ -6,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/cpu/prefetch"
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
@@ -15,11 +18,8 @@ import (
 )
 
 const (
-	// CleanTick is the period at which an audience viewer on a clean link is served. A send costs about
-	// the same whatever its size, so this sets the relay's cost per viewer.
-	CleanTick = 80 * time.Millisecond
-	// lossyTick divides CleanTick, so one phase staggers both. journal/tick-length.md compares other values.
-	lossyTick = CleanTick / 2
+	// lossyTick divides feed.CleanTick, so one phase staggers both. journal/tick-length.md compares other values.
+	lossyTick = feed.CleanTick / 2
 	// Viewers are staggered across the tick in groups, which share their blocks and find the code in the
 	// CPU's caches. phaseStep visits every multiple of 5 ms in a scattered order.
 	phaseGroupSize = 64
@@ -56,7 +56,8 @@ type Ingest interface {
 
 // Channel is one class on a Server.
 type Channel struct {
-	*Buffer
+	*feed.Buffer
+	clock *timeline.Clock
 	// IsIsolated reports this node as draining to the children of this class.
 	IsIsolated     bool
 	admissionState admissionState
@@ -72,7 +73,7 @@ type Channel struct {
 // NewChannel returns the channel of owner's class. ingest is nil on a relay. A channel with an ingest
 // serves its people on the stage path.
 func NewChannel(clock *timeline.Clock, owner Owner, ingest Ingest) *Channel {
-	return &Channel{Buffer: NewBuffer(clock), owner: owner, ingest: ingest}
+	return &Channel{Buffer: feed.NewBuffer(clock), clock: clock, owner: owner, ingest: ingest}
 }
 
 // Server serves the children of one relay worker or core.
@@ -106,19 +107,19 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	isNode := identity.Role == link.RoleNode
 	policy := stream.Policy{Delay: stream.MaxAudioAge, IsProvisioned: isNode, IsUrgent: !isNode && channel.ingest != nil}
 	subscriber := &Subscriber{Identity: *identity, Session: stream.NewSession(now, s.host, conn, policy), channel: channel}
-	mode := ModeViewer
+	mode := feed.ModeViewer
 	if isNode {
-		mode = ModeNode
+		mode = feed.ModeNode
 		isRelay := !slices.Contains(identity.Class.Cores[:], identity.Node)
 		subscriber.isPacedByHeartbeat, subscriber.Session.Policy.HasLazyAcks = isRelay && channel.ingest != nil, isRelay
 	}
-	subscriber.Feed = NewFeed(mode, channel.Buffer, &subscriber.Session)
+	subscriber.Feed = feed.NewFeed(mode, channel.Buffer, &subscriber.Session)
 	if subscriber.isImmediate() {
 		channel.immediate = append(channel.immediate, subscriber)
 	}
 	s.addedCount++
 	subscriber.group = uint8(uint32(s.addedCount) * goldenRatio >> 16 % groupCount)
-	subscriber.phase = time.Duration(s.addedCount/phaseGroupSize) * phaseStep % CleanTick
+	subscriber.phase = time.Duration(s.addedCount/phaseGroupSize) * phaseStep % feed.CleanTick
 	s.subscribers[conn] = subscriber
 	s.wheel.schedule(now, now.Add(idleTick), subscriber)
 	s.admitPerson(now, subscriber)
@@ -216,11 +217,13 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 // ServeChannel sends what channel has gained to the subscribers that are not held for a tick.
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	s.updateAdmission(now, channel)
-	hasChanged, hasHeartbeat := channel.servedVersion != channel.version, channel.servedHeartbeatCount != channel.heartbeatCount
+	version := channel.GetVersion()
+	_, heartbeatCount := channel.GetHeartbeat()
+	hasChanged, hasHeartbeat := channel.servedVersion != version, channel.servedHeartbeatCount != heartbeatCount
 	if !hasChanged && !hasHeartbeat {
 		return
 	}
-	channel.servedVersion, channel.servedHeartbeatCount = channel.version, channel.heartbeatCount
+	channel.servedVersion, channel.servedHeartbeatCount = version, heartbeatCount
 	for _, subscriber := range channel.immediate {
 		switch {
 		case !subscriber.Feed.IsActive() || subscriber.Session.GetTick() > 0:

@@ -42,15 +42,8 @@ func updateMedian(samples *[]uint32, sample uint32) uint32 {
 // ExchangeState passes upstream's mutes to the subscribers, and reports their audience and the missing
 // pages to the parent primary, which may be nil. The owner calls it before each Upstream.Advance.
 func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream, primary *stream.Source) {
-	if mutes, version := upstream.Merger.GetMutes(); version != c.mutesVersion {
-		c.mutes, c.mutesVersion = wire.AppendBody(nil, wire.ChunkMutes, class.AppendMutes(nil, mutes)), version
-		c.version++
-	}
-	if len(c.events.pages.arrived) > 0 {
-		c.updateState(now)
-	}
-	if c.events.pages.hasNewExclusions {
-		c.events.pages.hasNewExclusions = false
+	c.SetMutes(upstream.Merger.GetMutes())
+	if c.ApplyPages(now) {
 		c.reloadExclusions()
 	}
 	if sums := &c.audience; now.Sub(sums.refreshedAt) >= audienceInterval {
@@ -59,7 +52,7 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 			sums.total.ViewerCount = updateMedian(&sums.viewerSamples, sums.below.ViewerCount+sums.peer.ViewerCount)
 			sums.total.OnTimeCount = updateMedian(&sums.onTimeSamples, sums.below.OnTimeCount+sums.peer.OnTimeCount)
 		}
-		c.events.pages.releaseImages(now)
+		c.ReleasePageImages(now)
 	}
 	// Each core adds up the class for itself, so each peer gets this core's part.
 	upstream.ReportState(primary, c.audience.reported, c.ingest != nil)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
@@ -30,7 +31,7 @@ const (
 
 // Subscriber is one child connection: a viewer, a speaker or a node. It has no goroutine or timer.
 type Subscriber struct {
-	Feed    Feed
+	Feed    feed.Feed
 	Session stream.Session
 	// Subscription is the newest that the child has sent.
 	Subscription wire.Subscription
@@ -196,7 +197,7 @@ func (s *Subscriber) chooseTick() time.Duration {
 		// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
 		return lossyTick
 	default:
-		return CleanTick
+		return feed.CleanTick
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/core"
-	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/relay"
 	"zuhra.academy/classroom/internal/stream/congestion"
@@ -46,7 +46,7 @@ type mediaServer[Stats any] struct {
 }
 
 // newJobRunner returns the runner of the machine on endpoint.
-func newJobRunner(ctx context.Context, endpoint *transport.Endpoint) fanout.JobRunner {
+func newJobRunner(ctx context.Context, endpoint *transport.Endpoint) feed.JobRunner {
 	return func(work func(), finish func(timeline.Instant)) {
 		go func() {
 			work()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -38,13 +38,13 @@ type publishedTrack struct {
 // coreFeed sends the publisher's frames on one session to a core.
 type coreFeed struct {
 	session *stream.Session
-	feed    fanout.Feed
+	feed    feed.Feed
 }
 
 // publisher sends a participant's audio to both cores, and its video to the one it takes media from.
 type publisher struct {
 	clock    *timeline.Clock
-	buffer   *fanout.Buffer
+	buffer   *feed.Buffer
 	tracks   [1 + wire.LayerCount]publishedTrack
 	feeds    map[*stream.Source]*coreFeed
 	hasFrame bool
@@ -131,7 +131,7 @@ func (p *Participant) publishFrame(
 	}
 	if p.publisher == nil {
 		p.publisher = &publisher{
-			clock: &p.upstream.Clock, buffer: fanout.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{},
+			clock: &p.upstream.Clock, buffer: feed.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{},
 		}
 	}
 	frame.Stream = wire.StreamID{
@@ -195,13 +195,13 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 	}
 	b.hasFrame = false
 	primary := r.getPrimaryCore()
-	if feed := b.getFeed(r, primary); feed != nil {
-		feed.session.Policy.IsBackup = false
+	if outgoing := b.getFeed(r, primary); outgoing != nil {
+		outgoing.session.Policy.IsBackup = false
 		subscription := wire.Subscription{Active: true, Delay: stream.MaxAudioAge, Video: wire.AllVideo}
-		if b.videoFeed != feed {
-			subscription.From = b.moveVideo(now, feed, r.getMissedDuration(now))
+		if b.videoFeed != outgoing {
+			subscription.From = b.moveVideo(now, outgoing, r.getMissedDuration(now))
 		}
-		feed.update(now, primary, &subscription)
+		outgoing.update(now, primary, &subscription)
 	}
 	if now >= b.backupAt {
 		b.feedBackupCores(now, r)
@@ -214,16 +214,16 @@ func (b *publisher) feedBackupCores(now timeline.Instant, r *routes) {
 	primary := r.getPrimaryCore()
 	isFull := primary != nil && primary.Session != nil && primary.Session.IsLossy() && primary.Session.IsNarrow()
 	for _, source := range r.getBackupCores() {
-		feed := b.getFeed(r, source)
-		isOnlyPath := feed != nil && source.IsResponsive(now) && r.isCutOffFromPrimary(source)
-		if feed == nil || isFull && !isOnlyPath {
+		outgoing := b.getFeed(r, source)
+		isOnlyPath := outgoing != nil && source.IsResponsive(now) && r.isCutOffFromPrimary(source)
+		if outgoing == nil || isFull && !isOnlyPath {
 			continue
 		}
-		feed.session.Policy.IsBackup = !isOnlyPath && !r.isPrimaryCoreLate(now)
-		if feed.session.IsLossy() {
+		outgoing.session.Policy.IsBackup = !isOnlyPath && !r.isPrimaryCoreLate(now)
+		if outgoing.session.IsLossy() {
 			b.backupAt = now.Add(backupInterval)
 		}
-		feed.update(now, source, &wire.Subscription{Active: true, Delay: stream.MaxAudioAge})
+		outgoing.update(now, source, &wire.Subscription{Active: true, Delay: stream.MaxAudioAge})
 	}
 }
 
@@ -235,7 +235,7 @@ func (b *publisher) getFeed(r *routes, source *stream.Source) *coreFeed {
 	if b.feeds[source] == nil || b.feeds[source].session != source.Session {
 		source.Session.AssumeLoss(r.upstream.GetLossRate())
 		source.Session.Policy.IsPublisher = true
-		b.feeds[source] = &coreFeed{source.Session, fanout.NewFeed(fanout.ModePublisher, b.buffer, source.Session)}
+		b.feeds[source] = &coreFeed{source.Session, feed.NewFeed(feed.ModePublisher, b.buffer, source.Session)}
 	}
 	return b.feeds[source]
 }

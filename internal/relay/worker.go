@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
@@ -21,8 +22,8 @@ import (
 
 // Config describes a worker and its place in the cluster.
 type Config struct {
-	// RunJob is optional. See fanout.Buffer.
-	RunJob fanout.JobRunner
+	// RunJob is optional. See feed.Buffer.
+	RunJob feed.JobRunner
 	// Self.Port is the worker's index, below WorkerCount.
 	Self        link.Address
 	WorkerCount int

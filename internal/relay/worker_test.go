@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
@@ -156,7 +156,7 @@ func BenchmarkViewerTick(b *testing.B) {
 	h := newHarness(8000)
 	h.checkSteadyState(b)
 	for b.Loop() {
-		h.runFor(fanout.CleanTick)
+		h.runFor(feed.CleanTick)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(h.viewers)), "ns/viewer-tick")
 }

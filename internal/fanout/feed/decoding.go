@@ -1,4 +1,4 @@
-package fanout
+package feed
 
 import (
 	"zuhra.academy/classroom/internal/class"

@@ -1,4 +1,4 @@
-package fanout
+package feed
 
 import (
 	"time"
@@ -98,6 +98,9 @@ func (b *Buffer) applyOldEvents(now timeline.Instant) {
 		l.pages.recordChange(event)
 	}
 }
+
+// GetNextEventIndex returns the index of the event that AddEvent accepts next, or 0 before the first snapshot.
+func (b *Buffer) GetNextEventIndex() class.EventIndex { return b.events.getEnd() }
 
 // GetQuiz returns the class's newest quiz as of snapshotLag ago.
 func (b *Buffer) GetQuiz(now timeline.Instant) *class.QuizState {

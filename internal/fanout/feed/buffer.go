@@ -1,9 +1,10 @@
-// Package fanout is the sending side of a class: the recent frames and events, each subscriber's
-// position in them and choice of video, and the schedule on which subscribers are served. Relays,
-// cores and publishing clients share it.
-package fanout
+// Package feed decides what one child of a sender gets. A Buffer holds a class's recent frames, events, pages
+// and slides, and a Feed is one child's position in them and its choice of video. Relays, cores and
+// publishing clients share it.
+package feed
 
 import (
+	"math/bits"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -133,6 +134,39 @@ func (t *trackState) addFrame(now timeline.Instant, capture timeline.ClassTime, 
 func (b *Buffer) SetHeartbeat(heartbeat *wire.Heartbeat) {
 	b.heartbeat = wire.AppendHeartbeat(b.heartbeat[:0], heartbeat)
 	b.heartbeatCount++
+}
+
+// GetHeartbeat returns the newest encoded heartbeat, and the number of heartbeats so far.
+func (b *Buffer) GetHeartbeat() (chunk []byte, count uint32) { return b.heartbeat, b.heartbeatCount }
+
+// SetMutes replaces the mutes that subscribers get, if version differs from the last.
+func (b *Buffer) SetMutes(mutes *class.Mutes, version uint32) {
+	if version != b.mutesVersion {
+		b.mutes, b.mutesVersion = wire.AppendBody(nil, wire.ChunkMutes, class.AppendMutes(nil, mutes)), version
+		b.version++
+	}
+}
+
+// GetVersion returns a number that changes whenever subscribers have more to get than a heartbeat.
+func (b *Buffer) GetVersion() uint32 { return b.version }
+
+// GetVideoRate returns the sum of the mean rates of tracks.
+func (b *Buffer) GetVideoRate(tracks wire.VideoSet) (rate congestion.Rate) {
+	for rest := uint32(tracks); rest != 0; rest &= rest - 1 {
+		bit := bits.TrailingZeros32(rest)
+		rate += b.rates[bit/wire.LayerCount][bit%wire.LayerCount]
+	}
+	return rate
+}
+
+// FindTeacherAudioArrival returns when the teacher's newest audio frame arrived, if the buffer has one.
+func (b *Buffer) FindTeacherAudioArrival() (arrivedAt timeline.Instant, isFound bool) {
+	for index := b.audio.End(); index != b.audio.Start(); index-- {
+		if frame := b.audio.At(index - 1); frame.slot == class.TeacherSlot {
+			return frame.arrivedAt, true
+		}
+	}
+	return 0, false
 }
 
 // Trim releases what no subscriber can still use.

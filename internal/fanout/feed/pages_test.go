@@ -1,4 +1,4 @@
-package fanout
+package feed
 
 import (
 	"testing"
@@ -83,7 +83,7 @@ func TestViewersThatNeverAcknowledgePinBoundedMemory(t *testing.T) {
 		length != pageWindow {
 		t.Errorf("%d bytes are pinned, and %d fragments queued for one viewer", size, length)
 	}
-	if buffer.events.pages.releaseImages(now.Add(imageTimeout + time.Millisecond)); getPinnedSize() != 0 {
+	if buffer.ReleasePageImages(now.Add(imageTimeout + time.Millisecond)); getPinnedSize() != 0 {
 		t.Errorf("%d bytes are pinned after imageTimeout", getPinnedSize())
 	}
 }

@@ -10,7 +10,7 @@ import (
 func TestBanHoldsWhileANewSnapshotLacksItsExclusions(t *testing.T) {
 	var state class.State
 	state.Apply(&class.Event{Index: 1, Stamp: 1, Kind: class.EventBan, User: "banned"})
-	channel := Channel{Buffer: NewBuffer(&timeline.Clock{})}
+	channel := NewChannel(&timeline.Clock{}, nil, nil)
 	for _, snapshot := range [][]byte{class.AppendState(nil, &state), class.AppendStateHeader(nil, &state)} {
 		if err := channel.SetSnapshot(snapshot); err != nil {
 			t.Fatal(err)

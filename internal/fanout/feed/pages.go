@@ -1,4 +1,4 @@
-package fanout
+package feed
 
 import (
 	"cmp"
@@ -82,8 +82,9 @@ func (c *pageCache) recordChange(event *class.Event) {
 	}
 }
 
-// releaseImages releases the least recently read first, so that a slow reader outlasts idle images.
-func (c *pageCache) releaseImages(now timeline.Instant) {
+// ReleasePageImages releases the least recently read first, so that a slow reader outlasts idle images.
+func (b *Buffer) ReleasePageImages(now timeline.Instant) {
+	c := &b.events.pages
 	size := 0
 	for _, image := range c.encoded {
 		size += len(image.Data)
@@ -138,7 +139,7 @@ func (b *Buffer) getPage(now timeline.Instant, page uint16, since class.EventInd
 	image := &encodedPage{encodedAt: now, readAt: now}
 	image.PageImage = class.PageImage{Page: page, Index: l.state.Index, Data: l.state.AppendPage([]byte{}, page)}
 	cache.encoded, cache.newest[page] = append(cache.encoded, image), image
-	cache.releaseImages(now)
+	b.ReleasePageImages(now)
 	return image
 }
 

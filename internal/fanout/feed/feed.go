@@ -1,7 +1,8 @@
-package fanout
+package feed
 
 import (
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/stream"
@@ -9,6 +10,10 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+// CleanTick is the period at which an audience viewer on a clean link is served. A send costs about
+// the same whatever its size, so this sets the relay's cost per viewer.
+const CleanTick = 80 * time.Millisecond
 
 // Mode says who receives a feed, and so how its video is chosen.
 type Mode uint8
@@ -79,6 +84,15 @@ func (f *Feed) IsActive() bool { return f.isActive }
 
 // GetSendingVideo returns the tracks that are being sent.
 func (f *Feed) GetSendingVideo() wire.VideoSet { return f.sending }
+
+// GetTeacherLayer returns the highest layer of the teacher's video that is sent, or -1.
+func (f *Feed) GetTeacherLayer() int {
+	layer := wire.LayerCount - 1
+	for layer >= 0 && f.sending&f.allowed&wire.GetVideoBit(class.TeacherSlot, layer) == 0 {
+		layer--
+	}
+	return layer
+}
 
 // Subscribe applies a subscription.
 func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) {

@@ -1,0 +1,147 @@
+package api
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/transport"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Request is the body of POST /v1/join.
+type Request struct {
+	Token string `json:"token"`
+	// Fingerprint identifies the certificate that the client presents to every node.
+	Fingerprint auth.Fingerprint `json:"fingerprint"`
+	// Region defaults to the gateway's.
+	Region string `json:"region,omitempty"`
+}
+
+// Reply is everything that a client needs to connect to any listed node.
+type Reply struct {
+	Class    Class    `json:"class"`
+	Identity Identity `json:"identity"`
+	// Ticket is the node's ICE username fragment, and ICEPassword its ICE password.
+	Ticket      string `json:"ticket"`
+	ICEPassword string `json:"ice_password"`
+	// Relays lists the active relay, the standby, then further candidates. A teacher uses them only to
+	// learn the replacements of cores that are all lost.
+	Relays []Endpoint `json:"relays"`
+	// Cores lists the primary core first.
+	Cores []Endpoint `json:"cores"`
+}
+
+// Identity is the person that a token names.
+type Identity struct {
+	Role auth.Role    `json:"role"`
+	User class.UserID `json:"user"`
+	Name string       `json:"name"`
+	// Session is a decimal string in JSON, because it exceeds the precision of a JavaScript number.
+	Session uint64 `json:"session,string"`
+}
+
+// Endpoint is a media node as clients reach it.
+type Endpoint struct {
+	Node   link.NodeID `json:"node"`
+	Region string      `json:"region"`
+	// Domain is the failure domain of a relay. A client keeps its standby in another.
+	Domain  link.Domain    `json:"domain,omitempty"`
+	Address netip.AddrPort `json:"address"`
+	// TCPAddress accepts ICE-TCP, for networks that block UDP.
+	TCPAddress  netip.AddrPort   `json:"tcp_address,omitzero"`
+	Fingerprint auth.Fingerprint `json:"fingerprint"`
+}
+
+// GetIdentity returns the identity that the reply's ticket holds.
+func (r *Reply) GetIdentity() link.Identity {
+	return link.Identity{
+		Class:   r.Class.GetRoute(),
+		Role:    r.Identity.Role.GetLinkRole(),
+		User:    r.Identity.User,
+		Name:    r.Identity.Name,
+		Session: r.Identity.Session,
+	}
+}
+
+// GetParticipantConfig returns the configuration of the client's state machine, which then writes
+// renewals to r on its goroutine.
+func (r *Reply) GetParticipantConfig(video participant.VideoPreference) participant.Config {
+	config := participant.Config{Identity: r.GetIdentity(), Video: video, HandleRenewal: r.applyRenewal}
+	config.IsScheduled = !r.Class.ScheduledStart.IsZero()
+	config.RelayDomains = make(map[link.NodeID]link.Domain, len(r.Relays))
+	for _, relay := range r.Relays {
+		config.Relays = append(config.Relays, relay.Node)
+		config.RelayDomains[relay.Node] = relay.Domain
+	}
+	return config
+}
+
+// applyRenewal replaces the ticket, and adds or updates relays and cores.
+func (r *Reply) applyRenewal(notice *wire.Notice) {
+	if notice.Ticket != "" {
+		r.Ticket, r.ICEPassword = notice.Ticket, notice.Password
+	}
+	r.Relays, r.Cores = mergeEndpoints(r.Relays, notice.Relays), mergeEndpoints(r.Cores, notice.Cores)
+}
+
+func mergeEndpoints(endpoints []Endpoint, renewed []wire.Endpoint) []Endpoint {
+	for _, endpoint := range renewed {
+		address, err := netip.ParseAddrPort(endpoint.Address)
+		if err != nil {
+			continue
+		}
+		index := slices.IndexFunc(endpoints, func(known Endpoint) bool { return known.Node == endpoint.Node })
+		if index < 0 {
+			index, endpoints = len(endpoints), append(endpoints, Endpoint{Node: endpoint.Node})
+		}
+		endpoints[index].Address, endpoints[index].Fingerprint = address, endpoint.Fingerprint
+		// An empty TCPAddress does not parse, and gives the zero value.
+		endpoints[index].TCPAddress, _ = netip.ParseAddrPort(endpoint.TCPAddress)
+	}
+	return endpoints
+}
+
+// FindEndpoint returns the listed relay or core with the ID.
+func (r *Reply) FindEndpoint(node link.NodeID) (Endpoint, bool) {
+	for _, endpoints := range [][]Endpoint{r.Relays, r.Cores} {
+		for _, endpoint := range endpoints {
+			if endpoint.Node == node {
+				return endpoint, true
+			}
+		}
+	}
+	return Endpoint{}, false
+}
+
+// FindTCPAddress returns the TCPAddress of the listed node with udpAddress, or the zero value.
+func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort {
+	for _, endpoint := range slices.Concat(r.Relays, r.Cores) {
+		if endpoint.Address == udpAddress {
+			return endpoint.TCPAddress
+		}
+	}
+	return netip.AddrPort{}
+}
+
+// GetDialConfig returns the transport's configuration for a client that joined with the fingerprint
+// of certificate.
+func (r *Reply) GetDialConfig(certificate tls.Certificate) transport.DialConfig {
+	return transport.DialConfig{
+		Certificate: certificate,
+		Resolve: func(target link.Address, _ link.ClassRoute) (transport.DialTarget, error) {
+			endpoint, found := r.FindEndpoint(target.Node)
+			if !found {
+				return transport.DialTarget{}, fmt.Errorf("the join reply does not list node %d", target.Node)
+			}
+			return transport.DialTarget{
+				Address: endpoint.Address, Ticket: r.Ticket, Password: r.ICEPassword, Fingerprint: endpoint.Fingerprint,
+			}, nil
+		},
+	}
+}

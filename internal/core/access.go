@@ -1,0 +1,57 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// returnPeriod lets a student who has left the stage stretch back to the audience delay.
+const returnPeriod = 8 * time.Second
+
+// person is the connection of a teacher or a student.
+type person struct {
+	*fanout.Subscriber
+	// accessUntil is when a student stops receiving from this core.
+	accessUntil timeline.Instant
+	isSilent    bool
+	// headSender and hasHeldEpoch belong to a teacher.
+	headSender   stream.LatestSender
+	hasHeldEpoch bool
+}
+
+// hasEnded leaves clients time to receive the last event.
+func (h *hostedClass) hasEnded(now timeline.Instant) bool {
+	return h.endedAt != 0 && now.Sub(h.endedAt) > returnPeriod
+}
+
+// updateAccess serves the teacher and the students who hold a slot or are returning from one. Of two
+// sessions of one person, or of two teachers between whom the log has yet to decide, only the newer is served.
+func (h *hostedClass) updateAccess(now timeline.Instant) {
+	h.dismissReplacedTeachers(now)
+	for _, p := range h.people {
+		isTeacher := p.Identity.Role == link.RoleTeacher
+		p.isSilent = p.Session.HasLostUplink(now)
+		if slot, isOnStage := h.stage.FindUser(p.Identity.User); isOnStage && !isTeacher {
+			p.accessUntil = now.Add(returnPeriod)
+			if h.stage[slot].Grant != 0 {
+				p.Feed.IsPublisher, p.Feed.OwnGrant = true, h.stage[slot].Grant
+			}
+			h.slots[slot].heardAt = max(h.slots[slot].heardAt, now.Add(-p.Session.GetSilence(now)))
+		}
+		// Any student can connect, so only those with access cost a search.
+		p.SetSuspended(now, h.hasEnded(now) || !isTeacher && (now >= p.accessUntil || h.isAwaitingMutes(now)) || h.hasNewerSession(p))
+	}
+}
+
+func (h *hostedClass) hasNewerSession(p *person) bool {
+	return slices.ContainsFunc(h.people, func(other *person) bool {
+		mine, theirs := &p.Identity, &other.Identity
+		isSamePublisher := theirs.Role == mine.Role && (mine.Role == link.RoleTeacher || theirs.User == mine.User)
+		return isSamePublisher && theirs.Session > mine.Session && !other.IsDismissed()
+	})
+}

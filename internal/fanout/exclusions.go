@@ -1,0 +1,114 @@
+package fanout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// confirmationLifetime is how long after ConfirmEvents a student's media may start.
+	confirmationLifetime = 200 * time.Millisecond
+	// verificationTimeout is how long students wait for the class's bans before they get the teacher's audio without
+	// them. No node has the bans if all have restarted without a quorum, and audio never waits for floor control.
+	verificationTimeout = 1200 * time.Millisecond
+)
+
+// verification says what a subscriber may get while the channel lacks the class's bans.
+type verification uint8
+
+const (
+	verified verification = iota
+	// A student in admissionState.unverified gets nothing while unverified, and the teacher's audio once unverifiable.
+	unverified
+	unverifiable
+)
+
+// AddEvent is Buffer.AddEvent that also notes removals and bans.
+func (c *Channel) AddEvent(now timeline.Instant, event *class.Event) {
+	c.Buffer.AddEvent(now, event)
+	if event.Kind.IsExclusion() {
+		c.admissionState.exclusions.Apply(event)
+		c.admissionState.unenforced = append(c.admissionState.unenforced, event.User)
+	}
+}
+
+// SetSnapshot is Buffer.SetSnapshot that also notes removals and bans.
+func (c *Channel) SetSnapshot(snapshot []byte) error {
+	err := c.Buffer.SetSnapshot(snapshot)
+	if err == nil {
+		c.reloadExclusions()
+	}
+	return err
+}
+
+// ConfirmEvents reports that index is the class's newest event at now, according to a live node.
+func (c *Channel) ConfirmEvents(now timeline.Instant, index class.EventIndex) {
+	if index < c.GetNextEventIndex() {
+		c.admissionState.confirmedAt = now
+	}
+}
+
+// hasCurrentExclusions is false until the channel has a snapshot, its exclusions and the events after it.
+func (c *Channel) hasCurrentExclusions(now timeline.Instant) bool {
+	return c.admissionState.confirmedAt != 0 && now.Sub(c.admissionState.confirmedAt) < confirmationLifetime && c.clock.IsSet() &&
+		c.HasExclusions()
+}
+
+// requireVerification withholds the media of a student who has just activated a subscription.
+func (s *Subscriber) requireVerification(previous *wire.Subscription) {
+	if s.Identity.Role == link.RoleStudent && s.Subscription.Active && !previous.Active && s.verification == verified {
+		s.verification = unverified
+		s.channel.admissionState.unverified = append(s.channel.admissionState.unverified, s)
+	}
+}
+
+// reloadExclusions keeps the known exclusions while a new snapshot's list is still on its way.
+func (c *Channel) reloadExclusions() {
+	c.LoadExclusions(&c.admissionState.exclusions)
+	c.admissionState.unenforced = slices.Sorted(maps.Keys(c.admissionState.exclusions))
+}
+
+func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) {
+	channel := subscriber.channel
+	exclusion, isListed := channel.admissionState.exclusions[subscriber.Identity.User]
+	switch {
+	case !isListed || subscriber.Identity.Role != link.RoleStudent:
+	case exclusion.IsBan:
+		s.Dismiss(now, subscriber, wire.DismissalBanned)
+	case channel.clock.IsSet() && exclusion.IsActive(channel.clock.GetClassTime(now)):
+		s.Dismiss(now, subscriber, wire.DismissalRemoved)
+	}
+}
+
+// verifyStudents starts the media of the students who wait for the class's bans.
+func (s *Server) verifyStudents(now timeline.Instant, channel *Channel) {
+	r := &channel.admissionState
+	if len(r.unverified) == 0 {
+		r.waitingSince = 0
+		return
+	}
+	r.waitingSince = cmp.Or(r.waitingSince, now)
+	next := verified
+	if !channel.hasCurrentExclusions(now) {
+		if next = unverifiable; now.Sub(r.waitingSince) < verificationTimeout {
+			return
+		}
+	}
+	for _, subscriber := range r.unverified {
+		if subscriber.verification != next {
+			subscriber.verification = next
+			subscriber.applySubscription(now)
+			s.Wake(now, subscriber)
+		}
+	}
+	if next == verified {
+		r.unverified = nil
+	}
+}

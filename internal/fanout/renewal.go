@@ -1,0 +1,36 @@
+package fanout
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const renewalSpread = 2 * time.Second
+
+// Renew queues a fresh ticket and relay list for a person who has not been dismissed.
+func (s *Server) Renew(subscriber *Subscriber) {
+	if s.Admission.Renew == nil || subscriber.isDismissed {
+		return
+	}
+	for _, notice := range s.Admission.Renew(&subscriber.Identity) {
+		subscriber.Session.QueueChunk(stream.LaneMessages, wire.AppendNotice(nil, &notice), stream.OriginBulk)
+	}
+}
+
+// RenewAll renews every person within renewalSpread and a tick, after a change of keys or relays.
+func (s *Server) RenewAll(now timeline.Instant) {
+	for _, subscriber := range s.subscribers {
+		subscriber.scheduleRenewal(now)
+	}
+}
+
+// scheduleRenewal picks a time that is independent of the order of the calls.
+func (s *Subscriber) scheduleRenewal(now timeline.Instant) {
+	if s.Identity.Role != link.RoleNode && !s.isDismissed {
+		s.reviewAt = min(s.reviewAt, now.Add(time.Duration(uint32(s.Session.GetConn()))*time.Millisecond%renewalSpread))
+	}
+}
