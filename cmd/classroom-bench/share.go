@@ -95,7 +95,8 @@ func (c *mergeCommand) Run() error {
 	}
 	summaries := make([]*load.Summary, len(c.Summaries))
 	for index, path := range c.Summaries {
-		if summaries[index], err = load.LoadSummary(path); err != nil {
+		summaries[index], err = load.LoadSummary(path)
+		if err != nil {
 			return err
 		}
 	}

@@ -47,11 +47,13 @@ type devLinks struct {
 func (c *devCommand) Run(ctx context.Context, logger *slog.Logger, level slog.Level) (err error) {
 	options := localcluster.Options{Directory: c.Directory, Nodes: localcluster.GetDefaultNodes(), LogLevel: level.String()}
 	options.Nodes[0].HTTPPort = c.Port
-	if options.Binary, err = os.Executable(); err != nil {
+	options.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	if c.Directory == "" {
-		if options.Directory, err = os.MkdirTemp("", "classroom-dev-"); err != nil {
+		options.Directory, err = os.MkdirTemp("", "classroom-dev-")
+		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(options.Directory)

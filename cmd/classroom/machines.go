@@ -17,7 +17,8 @@ func parseMachine(text string) (config.Machine, error) {
 	machine := config.Machine{Name: fields[0], Region: fields[1]}
 	for index, address := range []*netip.Addr{&machine.Address, &machine.PublicAddress}[:len(fields)-2] {
 		var err error
-		if *address, err = netip.ParseAddr(strings.Trim(fields[2+index], "[]")); err != nil {
+		*address, err = netip.ParseAddr(strings.Trim(fields[2+index], "[]"))
+		if err != nil {
 			return machine, fmt.Errorf("machine %q has address %q, expected an IP address", machine.Name, fields[2+index])
 		}
 	}

@@ -61,7 +61,8 @@ func TestLocalRefusalCountsOnlyIfItCoversEveryAttempt(t *testing.T) {
 	if outbox.HandleAnswer(&refusal) {
 		t.Fatal("a refusal of the first of two attempts is reported")
 	}
-	if refusal.Attempt = 1; !outbox.HandleAnswer(&refusal) {
+	refusal.Attempt = 1
+	if !outbox.HandleAnswer(&refusal) {
 		t.Fatal("a refusal of both attempts is not reported")
 	}
 	requireDue(t, outbox, start, Request{Sequence: 2, Attempt: 2, Oldest: 2, Kind: RequestLeave})

@@ -97,7 +97,8 @@ func (s *QuizState) Apply(event *Event) {
 	case event.Kind == EventQuizCancel:
 		*s = QuizState{}
 	case event.Kind == EventQuizClose:
-		if s.Phase = QuizClosed; !s.IsLate(event.Stamp) {
+		s.Phase = QuizClosed
+		if !s.IsLate(event.Stamp) {
 			s.ClosesAt = event.Stamp
 		}
 	case event.Kind == EventQuizReveal:

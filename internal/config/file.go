@@ -34,7 +34,8 @@ func Load(path string) (*Cluster, error) {
 	}
 	for _, directory := range []*string{&cluster.SecretsDirectory, &cluster.DataDirectory} {
 		if !filepath.IsAbs(*directory) {
-			if *directory, err = filepath.Abs(filepath.Join(filepath.Dir(path), *directory)); err != nil {
+			*directory, err = filepath.Abs(filepath.Join(filepath.Dir(path), *directory))
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -62,7 +62,8 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 	if err != nil {
 		return nil, err
 	}
-	if secrets.Certificate, err = tls.X509KeyPair(data, data); err != nil {
+	secrets.Certificate, err = tls.X509KeyPair(data, data)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	der := secrets.Certificate.Certificate[0]
@@ -81,7 +82,8 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 		if err != nil {
 			return nil, err
 		}
-		if secrets.Tickets, err = auth.NewTicketSealer(keys...); err != nil {
+		secrets.Tickets, err = auth.NewTicketSealer(keys...)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -92,7 +94,8 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 		}
 	}
 	if node.TLSCertificate != "" {
-		if secrets.PublicCertificate, err = loadKeyPair(c.getSecretPath(node.TLSCertificate), c.getSecretPath(node.TLSKey)); err != nil {
+		secrets.PublicCertificate, err = loadKeyPair(c.getSecretPath(node.TLSCertificate), c.getSecretPath(node.TLSKey))
+		if err != nil {
 			return nil, fmt.Errorf("load tls_certificate %s and tls_key %s: %w", node.TLSCertificate, node.TLSKey, err)
 		}
 	}
@@ -152,7 +155,8 @@ func parsePEMFile[T any](path, blockType string, parse func([]byte) (T, error)) 
 	blocks, err := readPEMFile(path, blockType)
 	values := make([]T, len(blocks))
 	for index := 0; index < len(blocks) && err == nil; index++ {
-		if values[index], err = parse(blocks[index]); err != nil {
+		values[index], err = parse(blocks[index])
+		if err != nil {
 			return nil, fmt.Errorf("%s: block %d: %w", path, index+1, err)
 		}
 	}
@@ -242,7 +246,8 @@ func generateSecrets(nodes []Node) (map[string][]byte, error) {
 	appendBlock(authorityCertificateFile, pemCertificate, authority.Leaf.Raw, nil)
 	appendPrivateKey(authorityKeyFile, authority.PrivateKey)
 	for index := range nodes {
-		if files[nodes[index].Name+nodeFileExtension], err = issueNodeFile(authority, &nodes[index]); err != nil {
+		files[nodes[index].Name+nodeFileExtension], err = issueNodeFile(authority, &nodes[index])
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -84,7 +84,8 @@ func (s *Subscriber) replaceInSums(isUncounted bool, audience wire.Audience) {
 	if !s.isUncounted {
 		sum.ViewerCount, sum.OnTimeCount = sum.ViewerCount-s.audience.ViewerCount, sum.OnTimeCount-s.audience.OnTimeCount
 	}
-	if s.isUncounted, s.audience = isUncounted, audience; !isUncounted {
+	s.isUncounted, s.audience = isUncounted, audience
+	if !isUncounted {
 		sum.ViewerCount, sum.OnTimeCount = sum.ViewerCount+audience.ViewerCount, sum.OnTimeCount+audience.OnTimeCount
 	}
 }

@@ -208,7 +208,8 @@ func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
 
 func (s *Subscriber) queueAnswers() {
 	for len(s.answers) > 0 && s.Session.QueueChunk(stream.LaneMessages, s.answers[0], stream.OriginControl) {
-		if s.answers = s.answers[1:]; len(s.answers) == 0 {
+		s.answers = s.answers[1:]
+		if len(s.answers) == 0 {
 			s.answers = nil
 		}
 	}

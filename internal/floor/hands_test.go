@@ -44,7 +44,8 @@ func TestListingHasEveryHandThatStaysRaised(t *testing.T) {
 		if listedUsers[hand.User] {
 			t.Errorf("%s is listed twice", hand.User)
 		}
-		if listedUsers[hand.User] = true; !changedUsers[hand.User] {
+		listedUsers[hand.User] = true
+		if !changedUsers[hand.User] {
 			actual = append(actual, hand.User)
 		}
 	}

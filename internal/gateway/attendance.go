@@ -142,7 +142,8 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, gaps []
 		}
 		// A later page can have the answers to a quiz that was revealed after the first page was read.
 		for quizIndex, choice := range student.Choices[:min(len(student.Choices), len(quizzes))] {
-			if row.Answers[quizIndex] = int(choice); choice == quizzes[quizIndex].Correct {
+			row.Answers[quizIndex] = int(choice)
+			if choice == quizzes[quizIndex].Correct {
 				row.Score++
 			}
 		}

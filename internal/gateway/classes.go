@@ -97,7 +97,8 @@ func (c *classCache) readDirectory(ctx context.Context) {
 	list, err := c.directory.ListClasses(ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.snapshot.err = err; err == nil {
+	c.snapshot.err = err
+	if err == nil {
 		c.snapshot.classes = make(map[string]api.Class, len(list))
 		for _, entry := range list {
 			c.snapshot.classes[entry.Name] = entry

@@ -53,7 +53,8 @@ func (l *classLimiter) acquireSlot(ctx context.Context, className string) (relea
 	dropReference := func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if slots.referenceCount--; slots.referenceCount == 0 {
+		slots.referenceCount--
+		if slots.referenceCount == 0 {
 			delete(l.classes, className)
 		}
 	}

@@ -91,7 +91,8 @@ func describeGroup(name string, group floor.Group, replicas []link.NodeID, nodes
 		for _, replica := range node.Report.Replicas {
 			if floor.Group(replica.Group) == group && replica.IsServing {
 				described.ServingCount++
-				if votes[replica.Leader]++; 2*votes[replica.Leader] > len(replicas) {
+				votes[replica.Leader]++
+				if 2*votes[replica.Leader] > len(replicas) {
 					described.Leader = replica.Leader
 				}
 			}

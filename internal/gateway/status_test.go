@@ -151,7 +151,8 @@ func TestLeaderWithoutAMajorityIsNoQuorum(t *testing.T) {
 	if problems := findProblems(&cluster); !slices.Equal(problems, expected) {
 		t.Errorf("problems = %q, expected %q", problems, expected)
 	}
-	if nodes[1] = newNode("floor-2", 1, "v1"); describeGroup("shard 0", 0, []link.NodeID{1, 2, 3}, nodes).Leader != 1 {
+	nodes[1] = newNode("floor-2", 1, "v1")
+	if describeGroup("shard 0", 0, []link.NodeID{1, 2, 3}, nodes).Leader != 1 {
 		t.Error("two of three replicas name the leader, but the group has none")
 	}
 }

@@ -74,7 +74,8 @@ func Run(
 	p := &process{self: self, logger: logger.With("node", self.Name)}
 	p.configureScheduling()
 	var err error
-	if p.secrets, err = cluster.LoadSecrets(self); err != nil {
+	p.secrets, err = cluster.LoadSecrets(self)
+	if err != nil {
 		return fmt.Errorf("load secrets: %w", err)
 	}
 	p.settings.Store(newSettings(cluster, p.secrets))

@@ -39,7 +39,8 @@ func (h *handPosition) handleAnswer(now timeline.Instant, answer *class.Answer) 
 }
 
 func (h *handPosition) handleInvitation(isOwn bool) {
-	if h.position--; isOwn {
+	h.position--
+	if isOwn {
 		*h = handPosition{}
 	}
 }
@@ -48,7 +49,8 @@ func (h *handPosition) handleCount(now timeline.Instant, count uint32) {
 	if h.raisedAt == 0 || now.Sub(h.raisedAt) < handCountDelay {
 		return
 	}
-	if h.position = min(h.position, int(count)); count == 0 {
+	h.position = min(h.position, int(count))
+	if count == 0 {
 		*h = handPosition{}
 	}
 }

@@ -250,7 +250,8 @@ func (f *coreFeed) update(now timeline.Instant, source *stream.Source, subscript
 // one's tracks without a keyframe.
 func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed, missedDuration time.Duration) (from wire.Position) {
 	previous := b.videoFeed
-	if b.videoFeed = next; previous == nil {
+	b.videoFeed = next
+	if previous == nil {
 		return from
 	}
 	next.session.Path.AssumeCapacity(previous.session.Path.GetCapacity())

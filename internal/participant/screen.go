@@ -23,7 +23,8 @@ func (p *Participant) PublishScreen(now timeline.Instant, input VideoInput) (wir
 }
 
 func (b *publisher) recordPicture(now timeline.Instant, isScreen bool) {
-	if b.screenUntil = 0; isScreen {
+	b.screenUntil = 0
+	if isScreen {
 		b.screenUntil = now.Add(screenTimeout)
 	}
 }

@@ -153,7 +153,8 @@ func (e *evening) countStreams() (videoCounts, classCounts, childCounts []int) {
 	}
 	videos, classes, children := map[link.NodeID]int{}, map[link.NodeID]int{}, map[link.NodeID]int{}
 	for b, isVideo := range hasVideo {
-		if classes[b.relay]++; isVideo {
+		classes[b.relay]++
+		if isVideo {
 			videos[b.relay]++
 		}
 		for _, parent := range e.topology.GetParents(b.relay, e.routes[b.class-1])[:2] {

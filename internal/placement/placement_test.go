@@ -80,7 +80,8 @@ func TestGetParentsBuildsTwoLevelTree(t *testing.T) {
 					t.Fatalf("edge %d has parents %v, expected its region's hubs on two machines, the cores, the other hubs, then a few "+
 						"edges", relay.ID, parents)
 				}
-				if videoChildCounts[first.ID]++; videoChildCounts[first.ID] > (relaysPerRegion-1)/2 {
+				videoChildCounts[first.ID]++
+				if videoChildCounts[first.ID] > (relaysPerRegion-1)/2 {
 					t.Fatalf("hub %d sends video to more than half of the edges", first.ID)
 				}
 			}

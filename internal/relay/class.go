@@ -78,7 +78,8 @@ func (c *relayedClass) countDemand(subscriber *fanout.Subscriber, subscription *
 	for rest := uint32(subscription.Video); rest != 0; rest &= rest - 1 {
 		bit := bits.TrailingZeros32(rest)
 		c.demand &^= 1 << bit
-		if c.demandCounts[bit] += delta; c.demandCounts[bit] > 0 {
+		c.demandCounts[bit] += delta
+		if c.demandCounts[bit] > 0 {
 			c.demand |= 1 << bit
 		}
 	}

@@ -123,7 +123,8 @@ func (c *busyCluster) runFor(duration time.Duration) {
 				parent.QueueChunk(stream.LaneTeacherAudio, wire.AppendFrame(nil, &frame), c.now)
 				for layer, size := range []int{750, 2250, 6000} {
 					frame.Stream.Track, frame.Sequence, frame.Payload = wire.GetVideoTrack(layer), tick/40, payload[:size]
-					if frame.ReferenceDistance = uint16(min(frame.Sequence%50, 1)); tick%40 == 0 {
+					frame.ReferenceDistance = uint16(min(frame.Sequence%50, 1))
+					if tick%40 == 0 {
 						if frame.IsKeyframe() {
 							frame.Payload = payload[:size*c.keyframeRatio]
 						}

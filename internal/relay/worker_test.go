@@ -96,7 +96,8 @@ func (h *harness) runFor(duration time.Duration) {
 	const ackPeriod = int(wire.LazyAckDelay / time.Millisecond)
 	for range duration / time.Millisecond {
 		h.now = h.now.Add(time.Millisecond)
-		if h.stepCount++; h.stepCount%20 == 0 {
+		h.stepCount++
+		if h.stepCount%20 == 0 {
 			h.publishFrames(uint32(h.stepCount / 20))
 		}
 		for index := h.stepCount % ackPeriod; index < len(h.viewers); index += ackPeriod {

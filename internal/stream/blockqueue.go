@@ -56,7 +56,8 @@ func (b *sentBlock) recordOutcome(previous, next packetState) {
 	case packetOverdue:
 		b.overdueCount++
 	case packetDelivered:
-		if b.missingCount--; b.missingCount <= 0 {
+		b.missingCount--
+		if b.missingCount <= 0 {
 			b.block = nil
 		}
 	default:
@@ -71,7 +72,8 @@ func (s *Session) QueueBlock(now timeline.Instant, block *Block, priority Priori
 	}
 	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
 		sent := s.blocks.At(index)
-		if sent.openTracks &^= block.content.Keyframes; sent.openTracks&block.content.Tracks != 0 {
+		sent.openTracks &^= block.content.Keyframes
+		if sent.openTracks&block.content.Tracks != 0 {
 			sent.lastDeadline = max(sent.lastDeadline, deadline)
 		}
 	}

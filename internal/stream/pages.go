@@ -86,7 +86,8 @@ func (a *pageAssembler) addFragment(fragment *wire.PageFragment) []byte {
 	}
 	page.received[fragment.Index] = true
 	copy(page.data[fragment.Index*wire.MaxBodySize:], fragment.Data)
-	if page.missingCount--; page.missingCount > 0 {
+	page.missingCount--
+	if page.missingCount > 0 {
 		return nil
 	}
 	data := page.data

@@ -18,7 +18,8 @@ func TestChunksLargerThanADatagramArriveWholeAtHighLoss(t *testing.T) {
 	p, received, queuedCount := newPair(badLink, audience, 1), map[uint32]bool{}, uint32(0)
 	p.receiver.handle = func(chunk *wire.Chunk) {
 		number := binary.BigEndian.Uint32(chunk.Body)
-		if received[number] = true; !bytes.Equal(chunk.Body, getBody(number)) {
+		received[number] = true
+		if !bytes.Equal(chunk.Body, getBody(number)) {
 			t.Fatalf("event %d is corrupt", number)
 		}
 	}

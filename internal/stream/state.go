@@ -90,7 +90,8 @@ func (s *Source) reportAudience(audience wire.Audience) {
 
 // QueueAudience queues audience if its counts differ from those of sent, and then updates sent.
 func (s *Session) QueueAudience(sent *wire.Audience, audience wire.Audience) (isQueued bool) {
-	if audience.Version = sent.Version; audience == *sent {
+	audience.Version = sent.Version
+	if audience == *sent {
 		return false
 	}
 	audience.Version++

@@ -84,7 +84,8 @@ func DecodeNotice(body []byte) (Notice, error) {
 		Dismissal: Dismissal(r.ReadUint(uint64(DismissalBanned))),
 		Ticket:    string(r.ReadBytes(maxCredentialSize)), Password: string(r.ReadBytes(maxCredentialSize)),
 	}
-	if notice.Relays = readEndpoints(&r, MaxNoticeRelayCount); r.Len() > 0 {
+	notice.Relays = readEndpoints(&r, MaxNoticeRelayCount)
+	if r.Len() > 0 {
 		notice.Generation, notice.Cores = uint32(r.ReadUint(math.MaxUint32)), readEndpoints(&r, link.MaxCoreCount)
 		if notice.Generation == 0 || len(notice.Cores) != link.MaxCoreCount {
 			r.Fail()

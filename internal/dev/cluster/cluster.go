@@ -142,7 +142,8 @@ func Create(options Options) (*Cluster, error) {
 func (c *Cluster) initializeConfig() (err error) {
 	if c.options.Prepared != nil {
 		c.Config = c.options.Prepared.Clone()
-		if c.Config.DataDirectory, err = filepath.Abs(filepath.Join(c.options.Directory, "data")); err != nil {
+		c.Config.DataDirectory, err = filepath.Abs(filepath.Join(c.options.Directory, "data"))
+		if err != nil {
 			return err
 		}
 		return c.Config.Save(c.ConfigPath)
@@ -173,10 +174,12 @@ func (c *Cluster) writeFiles() (err error) {
 	if err := c.initializeConfig(); err != nil {
 		return err
 	}
-	if c.signingKey, err = c.Config.LoadTokenSigningKey(); err != nil {
+	c.signingKey, err = c.Config.LoadTokenSigningKey()
+	if err != nil {
 		return err
 	}
-	if c.adminToken, err = c.IssueToken("", auth.RoleAdmin, "admin", ""); err != nil {
+	c.adminToken, err = c.IssueToken("", auth.RoleAdmin, "admin", "")
+	if err != nil {
 		return err
 	}
 	return os.MkdirAll(filepath.Join(c.options.Directory, "logs"), 0o755)

@@ -105,7 +105,8 @@ func TestStrokesVerifyAndKeepTheirRate(t *testing.T) {
 		if !VerifyStroke(&stroke) {
 			t.Fatalf("VerifyStroke rejected %+v", stroke)
 		}
-		if stroke.Points[0].X++; VerifyStroke(&stroke) {
+		stroke.Points[0].X++
+		if VerifyStroke(&stroke) {
 			t.Fatalf("VerifyStroke accepted a modified point in %+v", stroke)
 		}
 	}

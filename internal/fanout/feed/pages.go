@@ -218,7 +218,8 @@ func (f *Feed) queuePages(now timeline.Instant) {
 		if isLast {
 			s.request.Pages.Remove(s.image.Page)
 			s.image = nil
-			if s.isShownInFlight = isShown && f.mode == ModeViewer; s.isShownInFlight {
+			s.isShownInFlight = isShown && f.mode == ModeViewer
+			if s.isShownInFlight {
 				return
 			}
 		}

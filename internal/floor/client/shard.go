@@ -226,7 +226,8 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 			if queued.command.Visits != nil {
 				target = &visits
 			}
-			if target.Commands = append(target.Commands, queued.command); len(target.Commands) == maxBatchCommandCount {
+			target.Commands = append(target.Commands, queued.command)
+			if len(target.Commands) == maxBatchCommandCount {
 				s.sendBatch(now, target)
 			}
 		}

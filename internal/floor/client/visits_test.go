@@ -21,7 +21,8 @@ func (s *scriptedShard) commitVisits(duration time.Duration) (reports []*floor.V
 				if (command.Visits != nil) != (batch.Commands[0].Visits != nil) {
 					s.t.Fatalf("a batch mixes visits and other commands: %+v", batch)
 				}
-				if reply.Results = append(reply.Results, floor.Result{Key: command.GetKey()}); command.Visits != nil {
+				reply.Results = append(reply.Results, floor.Result{Key: command.GetKey()})
+				if command.Visits != nil {
 					reports = append(reports, command.Visits)
 				}
 			}

@@ -244,14 +244,16 @@ type faultyMesh struct {
 
 func (m faultyMesh) Send(to link.Address, message []byte) {
 	c := m.cluster
-	if c.messageCount++; c.messageCount == c.maxMessageCount {
+	c.messageCount++
+	if c.messageCount == c.maxMessageCount {
 		c.t.Fatalf("the nodes have sent %d messages, which indicates a loop", c.messageCount)
 	}
 	if node := c.nodes[m.id]; node != nil && node.groups[0].election.isLeader {
 		c.maxLeaderTerm = max(c.maxLeaderTerm, node.groups[0].hardState.GetTerm())
 	}
 	if crash := c.crashes[m.id]; crash != nil {
-		if crash.sendCount--; crash.sendCount == -1 {
+		crash.sendCount--
+		if crash.sendCount == -1 {
 			c.kernel.Schedule(c.kernel.GetTime(), crash.kill)
 		}
 		if crash.sendCount < 0 {

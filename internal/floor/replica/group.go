@@ -264,7 +264,8 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 		}
 	case raftpb.MsgHeartbeat:
 		// The leader's commit index relies on acknowledgements that may come from an earlier incarnation.
-		if message.Commit = new(min(message.GetCommit(), g.matched.Index)); g.matched.Term != message.GetTerm() {
+		message.Commit = new(min(message.GetCommit(), g.matched.Index))
+		if g.matched.Term != message.GetTerm() {
 			message.Commit = nil
 		}
 	case raftpb.MsgSnap:

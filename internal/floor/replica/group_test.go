@@ -33,8 +33,9 @@ func newScriptedFollower(t *testing.T) *scriptedFollower {
 
 func (f *scriptedFollower) restartNode() {
 	var err error
-	if f.node, err = NewNode(Config{Self: 3, Shards: [][]link.NodeID{{1, 2, 3}}}, f.disk, f,
-		rand.New(rand.NewPCG(1, uint64(f.now)))); err != nil {
+	f.node, err = NewNode(Config{Self: 3, Shards: [][]link.NodeID{{1, 2, 3}}}, f.disk, f,
+		rand.New(rand.NewPCG(1, uint64(f.now))))
+	if err != nil {
 		f.t.Fatal(err)
 	}
 	// The peers report the initial state twice, so what the node remembers comes from its disk alone.
@@ -56,7 +57,8 @@ func (f *scriptedFollower) Send(_ link.Address, data []byte) {
 	if message.Kind != floor.MessageRaft {
 		return
 	}
-	if f.response = new(raftpb.Message); err != nil || proto.Unmarshal(message.Body, f.response) != nil {
+	f.response = new(raftpb.Message)
+	if err != nil || proto.Unmarshal(message.Body, f.response) != nil {
 		f.t.Fatalf("message %x is malformed", data)
 	}
 }

@@ -61,7 +61,8 @@ func (d *MemoryDisk) replaceValue(key string, value []byte) {
 	if _, isRecorded := d.undo[key]; !isRecorded {
 		d.undo[key] = d.pairs[key]
 	}
-	if d.pairs[key] = value; value == nil {
+	d.pairs[key] = value
+	if value == nil {
 		delete(d.pairs, key)
 	}
 }

@@ -146,11 +146,13 @@ func (m *recoveryModel) replicateLog(state recoveryState, self, other int, emit 
 		emit(modelStep{"reportMarker", self, other}, state)
 	case !follower.isWaiting && follower.term <= leader.term:
 		follower.adoptTerm(leader.term)
-		if follower.votes, follower.hasVoted = 0, true; !follower.log.hasPrefix(leader.log) {
+		follower.votes, follower.hasVoted = 0, true
+		if !follower.log.hasPrefix(leader.log) {
 			follower.log = leader.log
 		}
 		follower.updateCaughtUp()
-		if leader.match[other] = uint8(length); isCommitted(uint8(length)) && !state.committed.hasPrefix(leader.log) {
+		leader.match[other] = uint8(length)
+		if isCommitted(uint8(length)) && !state.committed.hasPrefix(leader.log) {
 			state.isViolation = !leader.log.hasPrefix(state.committed)
 			state.committed, state.commitTerm = leader.log, leader.term
 		}
@@ -180,7 +182,8 @@ func (m *recoveryModel) restartReplica(state recoveryState, self int, emit func(
 	old, staleCount := state.replicas[self], 1
 	state.restartCount++
 	for index := range state.replicas {
-		if state.replicas[index].markers[self] = 0; index != self && state.replicas[index].isStale {
+		state.replicas[index].markers[self] = 0
+		if index != self && state.replicas[index].isStale {
 			staleCount++
 		}
 	}

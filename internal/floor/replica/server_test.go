@@ -154,7 +154,8 @@ func (c *serverCluster) HandleEvent(now timeline.Instant, id class.ID, event *cl
 
 func (c *serverCluster) HandleSnapshot(_ timeline.Instant, _ class.ID, data []byte) {
 	var err error
-	if c.state, err = class.DecodeState(data); err != nil {
+	c.state, err = class.DecodeState(data)
+	if err != nil {
 		c.t.Fatal(err)
 	}
 }

@@ -67,7 +67,8 @@ func (g *group) getStatus() GroupStatus {
 	case r.isMajorityLost && status.Leader == 0:
 		status.State = StateMajorityLost
 	case r.isAdmitted:
-		if status.State = StateCatchingUp; status.Leader == 0 {
+		status.State = StateCatchingUp
+		if status.Leader == 0 {
 			status.WaitingFor = r.listMissingPeers()
 		}
 	default:

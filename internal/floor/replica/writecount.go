@@ -57,7 +57,8 @@ func (d *pebbleDisk) loadWriteCount() error {
 			return err
 		}
 	}
-	if d.writeCount = values[0]; values[0] != values[1] {
+	d.writeCount = values[0]
+	if values[0] != values[1] {
 		return fmt.Errorf("%d of %d writes are present", values[1], values[0])
 	}
 	return nil

@@ -136,7 +136,8 @@ func (a *frameAssembler) addPacket(packet *rtp.Packet) (frame client.VideoInput,
 		return frame, false // Padding.
 	}
 	data, isStart, err := a.depacketize(packet.Payload)
-	if a.isSynchronized = a.isSynchronized || isStart; a.isSynchronized {
+	a.isSynchronized = a.isSynchronized || isStart
+	if a.isSynchronized {
 		a.payload = append(a.payload, data...)
 	}
 	isTooLarge := len(a.payload) > wire.MaxPictureSize

@@ -114,7 +114,8 @@ func (s *Server) acquireFeed(ctx context.Context, key feedKey) (*feed, error) {
 	context.AfterFunc(ctx, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if f.referenceCount--; f.referenceCount == 0 {
+		f.referenceCount--
+		if f.referenceCount == 0 {
 			f.cancel(nil)
 			if s.feeds[key] == f {
 				delete(s.feeds, key)
@@ -374,7 +375,8 @@ func (f *feed) forwardVideo(frame *client.Frame) {
 	if frame.Stream != f.videoStream {
 		return
 	}
-	if f.stillKeyframe = nil; frame.IsKeyframe() {
+	f.stillKeyframe = nil
+	if frame.IsKeyframe() {
 		f.stillKeyframe = frame
 	}
 	var payloader rtp.Payloader = &f.vp8

@@ -33,7 +33,8 @@ func (f *opusFramer) addPacket(payload []byte, end client.Instant, followsLoss b
 			// A packet has one mode and bandwidth, so the decoder conceals the first frame after a change.
 			frame = nil
 		}
-		if f.pending.Frames = append(f.pending.Frames, frame); time.Duration(len(f.pending.Frames))*duration >= client.AudioFrameDuration {
+		f.pending.Frames = append(f.pending.Frames, frame)
+		if time.Duration(len(f.pending.Frames))*duration >= client.AudioFrameDuration {
 			f.flushPending()
 		}
 	}

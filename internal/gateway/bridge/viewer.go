@@ -91,7 +91,8 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 		session: opened, isStudent: received.claims.Role == auth.RoleStudent, frames: make(chan *packetizedFrame, frameQueueLength),
 	}
 	opened.viewer = v
-	if v.feed, err = s.acquireFeed(opened.ctx, feedKey{received.claims.Class, layer}); err != nil {
+	v.feed, err = s.acquireFeed(opened.ctx, feedKey{received.claims.Class, layer})
+	if err != nil {
 		return "", err
 	}
 	if err := v.addTracks(len(received.audio), len(received.video) > 0); err != nil {

@@ -1,26 +1,30 @@
-// Package architecture holds the test that enforces the import directions of the module.
+// Package architecture holds the tests of the whole source tree: import directions and style.
 package architecture
 
 import (
 	"go/build"
 	"io/fs"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 )
 
-const modulePrefix = "zuhra.academy/classroom/"
+const (
+	modulePrefix = "zuhra.academy/classroom/"
+	moduleRoot   = "../../.."
+)
 
-// Packages are named by their directory, without "internal/". A forbidden name includes its subdirectories.
+// Packages are named by their directory, without "internal/". Each name includes its subdirectories.
 var (
 	// Roles talk only through messages.
 	roles = []string{"core", "relay", "floor/replica", "gateway"}
 	// logicPackages run in the simulator, so they have no goroutine, socket, file or global randomness.
 	logicPackages = []string{
-		"api/status", "class", "codec", "core", "fanout", "fanout/presence", "floor", "floor/client", "link", "participant",
-		"participant/playout", "placement", "selection", "placement/reroute", "relay", "stamping", "stream", "stream/congestion",
-		"stream/erasure", "timeline", "wire",
+		"api/status", "class", "codec", "core", "fanout", "floor", "-floor/replica", "link", "participant", "placement", "relay",
+		"selection", "stamping", "stream", "timeline", "view", "wire",
 	}
 	ioPackages = []string{
 		"net", "os", "sync", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/net", "golang.org/x/sync",
@@ -40,36 +44,53 @@ func shortenPath(path string) string {
 	return path
 }
 
-func loadImportGraph(t *testing.T) importGraph {
-	const root = "../../../"
-	context := build.Default
-	context.UseAllFiles = true
-	graph := make(importGraph)
-	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.IsDir() || path == root {
+// listDirectories returns the module's source directories, relative to moduleRoot.
+func listDirectories(t *testing.T) (directories []string) {
+	err := fs.WalkDir(os.DirFS(moduleRoot), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || path == "." {
 			return err
 		}
 		if name := entry.Name(); name[0] == '.' || slices.Contains([]string{"node_modules", "testdata", "journal"}, name) {
 			return fs.SkipDir
 		}
-		// A directory without Go files gives an error and no imports.
-		imported, _ := context.ImportDir(path, 0)
-		name := shortenPath(modulePrefix + strings.TrimPrefix(path, root))
-		for _, importPath := range imported.Imports {
-			graph[name] = append(graph[name], shortenPath(importPath))
-		}
+		directories = append(directories, path)
 		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return directories
+}
+
+func loadImportGraph(t *testing.T) importGraph {
+	context := build.Default
+	context.UseAllFiles = true
+	graph := make(importGraph)
+	for _, directory := range listDirectories(t) {
+		// A directory without Go files gives an error and no imports.
+		imported, _ := context.ImportDir(filepath.Join(moduleRoot, directory), 0)
+		name := shortenPath(modulePrefix + directory)
+		for _, importPath := range imported.Imports {
+			graph[name] = append(graph[name], shortenPath(importPath))
+		}
+	}
 	return graph
+}
+
+// matchesPrefix reports whether name is one of prefixes or lies below one. A prefix after "-" is an exception.
+func matchesPrefix(name string, prefixes []string) (isMatch bool) {
+	for _, prefix := range prefixes {
+		if directory, isException := strings.CutPrefix(prefix, "-"); name == directory || strings.HasPrefix(name, directory+"/") {
+			isMatch = !isException
+		}
+	}
+	return isMatch
 }
 
 // findChain returns a chain of imports through the module's packages from start to a forbidden package.
 func (g importGraph) findChain(start string, forbidden []string, visited map[string]bool) []string {
 	for _, next := range g[start] {
-		if slices.ContainsFunc(forbidden, func(name string) bool { return next == name || strings.HasPrefix(next, name+"/") }) {
+		if matchesPrefix(next, forbidden) {
 			return []string{start, next}
 		}
 		if !visited[next] {
@@ -84,8 +105,8 @@ func (g importGraph) findChain(start string, forbidden []string, visited map[str
 
 func (g importGraph) findViolations() (violations []string) {
 	forbidImports := func(rule string, packages, forbidden []string) {
-		for _, name := range packages {
-			if chain := g.findChain(name, forbidden, make(map[string]bool)); chain != nil {
+		for _, name := range slices.Sorted(maps.Keys(g)) {
+			if chain := g.findChain(name, forbidden, make(map[string]bool)); chain != nil && matchesPrefix(name, packages) {
 				violations = append(violations, rule+": "+strings.Join(chain, " -> "))
 			}
 		}
@@ -96,6 +117,7 @@ func (g importGraph) findViolations() (violations []string) {
 	}
 	forbidImports("a client imports a server role", []string{"client", "cmd/classroom-wasm"}, roles)
 	forbidImports("the browser imports the control plane", []string{"cmd/classroom-wasm"}, []string{"floor", "placement"})
+	forbidImports("the browser imports a server", []string{"cmd/classroom-wasm"}, []string{"fanout", "-fanout/feed", "transport"})
 	forbidImports("logic imports I/O", logicPackages, slices.Concat(ioPackages, driverPackages))
 	forbidImports("production code imports the test harness", productionPackages, []string{"harness"})
 	return violations
@@ -104,7 +126,7 @@ func (g importGraph) findViolations() (violations []string) {
 func TestImportDirections(t *testing.T) {
 	graph := loadImportGraph(t)
 	for _, name := range slices.Concat(roles, logicPackages, driverPackages, productionPackages) {
-		if graph[name] == nil {
+		if graph[strings.TrimPrefix(name, "-")] == nil {
 			t.Errorf("the rules name package %s, which does not exist", name)
 		}
 	}
@@ -118,7 +140,8 @@ func TestEachRuleDetectsAViolation(t *testing.T) {
 		"a role imports another: relay -> helper -> core":                    {"relay": {"helper"}, "helper": {"core"}},
 		"a client imports a server role: client -> gateway":                  {"client": {"gateway"}},
 		"the browser imports the control plane: cmd/classroom-wasm -> floor": {"cmd/classroom-wasm": {"floor"}},
-		"logic imports I/O: stream -> sync/atomic":                           {"stream": {"slices", "sync/atomic"}},
+		"the browser imports a server: cmd/classroom-wasm -> fanout":         {"cmd/classroom-wasm": {"fanout/feed", "fanout"}},
+		"logic imports I/O: stream/erasure -> sync/atomic":                   {"stream/erasure": {"slices", "sync/atomic"}},
 		"production code imports the test harness: client -> harness/sim":    {"client": {"harness/sim"}},
 	} {
 		if violations := graph.findViolations(); !slices.Equal(violations, []string{expected}) {

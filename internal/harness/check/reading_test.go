@@ -56,7 +56,8 @@ func TestViewerSharePoolsTheEnforcedLinkClasses(t *testing.T) {
 	if !hasPassed() || hasPassed("bad") {
 		t.Error("5 late viewers of 1,000 must pass, and of the 100 in the only enforced link class must fail")
 	}
-	if summary.Groups[1].Measures[metricViewers].Failed++; hasPassed() {
+	summary.Groups[1].Measures[metricViewers].Failed++
+	if hasPassed() {
 		t.Error("6 late viewers of 1,000 passed")
 	}
 }

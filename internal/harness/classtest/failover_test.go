@@ -218,7 +218,8 @@ func TestClassClockSurvivesRestartsWithAWallClockBehind(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{age: time.Hour})
 			viewer := c.joinStudents(1, cleanLink)[0]
 			c.RunFor(5 * time.Second)
-			if c.wallClockStep = -10 * time.Minute; test.restartsTeacher {
+			c.wallClockStep = -10 * time.Minute
+			if test.restartsTeacher {
 				teacher.process.Kill()
 				teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
 			}

@@ -40,7 +40,8 @@ func (s *screen) publishFrames(now timeline.Instant, teacher *participant.Partic
 			Capture: now, Layer: layer, Keyframe: isKeyframe, Payload: bytes.Repeat([]byte{s.picture}, size),
 		})
 	}
-	if s.publishedPicture = s.picture; isKeyframe {
+	s.publishedPicture = s.picture
+	if isKeyframe {
 		s.keyframeAt = now
 	}
 }
@@ -58,7 +59,8 @@ func (p *person) playScreen(frame *wire.Frame, display bool) {
 	p.failIf(!p.seen[frameID{frame.Stream, frame.Sequence - uint32(frame.ReferenceDistance)}] &&
 		!frame.IsKeyframe(), "frame without its reference", frame.Sequence)
 	p.seen[frameID{frame.Stream, frame.Sequence}] = true
-	if view.receivedSize += len(frame.Payload); len(frame.Payload) > 0 {
+	view.receivedSize += len(frame.Payload)
+	if len(frame.Payload) > 0 {
 		view.decoded[layer] = frame.Payload[0]
 	}
 	if display {

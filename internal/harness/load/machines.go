@@ -168,7 +168,8 @@ func (l *layout) spreadOverRelays(plan *scenario.Plan, region string, viewers []
 	for index, node := range plan.Nodes {
 		if machineIndex := l.nodeMachines[index]; node.Role == scenario.RoleRelay && node.AddedBy == 0 &&
 			slices.Contains(l.machines[machineIndex].Roles, roleViewers) {
-			if machineRelays[machineIndex] = append(machineRelays[machineIndex], node.ID); node.Region == region {
+			machineRelays[machineIndex] = append(machineRelays[machineIndex], node.ID)
+			if node.Region == region {
 				regionRelays = append(regionRelays, node.ID)
 			}
 		}
@@ -245,7 +246,8 @@ func (l *layout) assignAddresses(ctx context.Context, plan *scenario.Plan, clust
 	hosts := make([]netip.Addr, len(l.machines))
 	for index, machine := range l.machines {
 		var err error
-		if hosts[index], err = resolveHost(ctx, machine.Host); err != nil {
+		hosts[index], err = resolveHost(ctx, machine.Host)
+		if err != nil {
 			return err
 		}
 	}

@@ -88,7 +88,8 @@ func (c faultCluster) DrainNode(id link.NodeID, handleExit func() error) {
 			c.Schedule(c.GetTime()+drainPollInterval, pollMachines)
 			return nil
 		}
-		if n.isDraining = false; n.disk != nil {
+		n.isDraining = false
+		if n.disk != nil {
 			n.disk.CompleteWrite()
 		}
 		n.process.Exit()

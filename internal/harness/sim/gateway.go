@@ -99,7 +99,8 @@ func (c *cluster) createClasses() ([]link.ClassRoute, error) {
 		routes[index].Shard, routes[index].Cores = c.topology.PlaceClass(classPlan.Region, routes[:index])
 		routes[index].StartUnixSeconds = startUnixSeconds - uint32(bootDuration.Seconds())
 		setResult := func(err error) {
-			if results[index] = err; err != nil {
+			results[index] = err
+			if err != nil {
 				results[index] = fmt.Errorf("create class %q: %w", classPlan.Name, err)
 			}
 		}

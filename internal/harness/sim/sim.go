@@ -86,10 +86,12 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (result *Res
 
 func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	var err error
-	if s.cluster, err = startCluster(s.kernel, s.plan); err != nil {
+	s.cluster, err = startCluster(s.kernel, s.plan)
+	if err != nil {
 		return nil, err
 	}
-	if s.routes, err = s.cluster.createClasses(); err != nil {
+	s.routes, err = s.cluster.createClasses()
+	if err != nil {
 		return nil, err
 	}
 	population := actor.NewPopulation(s.plan)

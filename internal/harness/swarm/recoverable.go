@@ -106,7 +106,8 @@ func validateSurvivors(faults []scenario.Fault, nodes []scenario.Node) error {
 			killsFloor = killsFloor || isFloor && isKilled
 			restartsFloor = restartsFloor || isFloor && slices.Contains(restartingActions, f.Action)
 		}
-		if totalCounts[node.Role]++; isLost {
+		totalCounts[node.Role]++
+		if isLost {
 			lostCounts[node.Role]++
 		}
 	}

@@ -64,7 +64,8 @@ func (c *checker) PlayVideo(now timeline.Instant, frame *wire.Frame, display boo
 	if !frame.IsKeyframe() && c.decoded[frame.Stream] != frame.Sequence-uint32(frame.ReferenceDistance) {
 		c.t.Fatalf("frame %+v lacks its reference", frame)
 	}
-	if c.decoded[frame.Stream] = frame.Sequence; display {
+	c.decoded[frame.Stream] = frame.Sequence
+	if display {
 		if c.checkFrame(now, frame, c.shown[frame.Stream.Slot]); frame.EventIndex > c.state.Index {
 			c.t.Fatalf("frame %+v was shown after only %d events", frame, c.state.Index)
 		}

@@ -119,8 +119,8 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 			continue
 		}
 		topology, _ := m.getLayout()
-		if running[index].Cores = topology.ReplaceCores(record.Route.Cores, lost, isLive,
-			running); running[index].Cores != record.Route.Cores {
+		running[index].Cores = topology.ReplaceCores(record.Route.Cores, lost, isLive, running)
+		if running[index].Cores != record.Route.Cores {
 			// After a failure or a conflict, the next list shows what to do.
 			m.ChangeCores(now, record, running[index].Cores, func(changed floor.ClassRecord, err error) {
 				if err == nil {

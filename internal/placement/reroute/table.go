@@ -57,7 +57,8 @@ func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange 
 			change.Cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
 		}
 		if known := t.entries[change.Class]; reader.Err() == nil && change.Generation >= known.Generation {
-			if t.entries[change.Class] = (tableEntry{change, now}); change.Generation > known.Generation {
+			t.entries[change.Class] = (tableEntry{change, now})
+			if change.Generation > known.Generation {
 				applyChange(now, change)
 			}
 		}

@@ -157,7 +157,8 @@ func (b *inbox) postPacket(s *stream, packet udp.Packet) {
 		return
 	}
 	s.inboxPacketCount++
-	if b.items = append(b.items, inboxItem{s, packet}); len(b.items) == 1 {
+	b.items = append(b.items, inboxItem{s, packet})
+	if len(b.items) == 1 {
 		b.poller.Wake()
 	}
 }

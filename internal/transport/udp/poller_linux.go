@@ -142,7 +142,8 @@ func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) err
 		}
 		eventCount, err = p.waitForEvents(getTimeout(deadline))
 	}
-	if p.polledAt, p.hasBacklog = Now(), eventCount == maxEventCount; eventCount > 0 {
+	p.polledAt, p.hasBacklog = Now(), eventCount == maxEventCount
+	if eventCount > 0 {
 		p.activeAt = p.polledAt
 	}
 	if errors.Is(err, unix.EINTR) {

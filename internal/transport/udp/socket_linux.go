@@ -34,7 +34,8 @@ func openSocket(config SocketConfig, options Options) (*socket, netip.AddrPort, 
 		family = unix.AF_INET6
 	}
 	var err error
-	if s.fd, err = unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
+	s.fd, err = unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
 		return nil, netip.AddrPort{}, fmt.Errorf("socket: %w", err)
 	}
 	s.setOptionalOptions(config, options)

@@ -45,7 +45,8 @@ func ParseOpus(packet []byte) (parsed OpusPacket, isValid bool) {
 	}
 	sizes, explicitSize := make([]int, count), 0
 	for index := range count - 1 {
-		if sizes[index] = max(reader.Len()-paddingSize, 0) / count; isVariable {
+		sizes[index] = max(reader.Len()-paddingSize, 0) / count
+		if isVariable {
 			sizes[index] = readOpusLength(&reader)
 		}
 		explicitSize += sizes[index]

@@ -42,7 +42,8 @@ func forwardTargets(targets []string, params netem.Params, seed uint64) error {
 		if err != nil {
 			return err
 		}
-		if addresses[text], err = proxy.ForwardUDP(impair.Forwarding{Target: target, Forward: uplink, Reverse: downlink}); err != nil {
+		addresses[text], err = proxy.ForwardUDP(impair.Forwarding{Target: target, Forward: uplink, Reverse: downlink})
+		if err != nil {
 			return err
 		}
 	}

@@ -153,10 +153,12 @@ func runClient(t *testing.T, run clientRun) (machineLog, wireLog []string, visit
 		}
 		logLength := len(machine.log)
 		_ = d.poller.Poll(d.now, func(packet *udp.Packet) {
-			if d.isAnswered = true; d.isClosed {
+			d.isAnswered = true
+			if d.isClosed {
 				return
 			}
-			if d.deadline = 0; packet.Payload[0] == alertMarker {
+			d.deadline = 0
+			if packet.Payload[0] == alertMarker {
 				d.isClosed = true
 				d.machine.HandleClose(d.now, testConn)
 			} else {

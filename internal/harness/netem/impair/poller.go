@@ -124,7 +124,8 @@ func (p *Poller) Open(config udp.SocketConfig) (udp.SocketID, netip.AddrPort, er
 // CloseSocket implements udp.Poller.
 func (p *Poller) CloseSocket(id udp.SocketID) {
 	if s := p.sockets[id]; s != nil {
-		if s.isClosed = true; s.outboundCount > 0 {
+		s.isClosed = true
+		if s.outboundCount > 0 {
 			return
 		}
 		delete(p.sockets, id)
@@ -147,7 +148,8 @@ func (p *Poller) Send(messages []udp.Message) {
 			packet.remote = s.remote
 		}
 		for segment := range message.CountSegments() {
-			switch packet.payload = message.GetSegment(segment); {
+			packet.payload = message.GetSegment(segment)
+			switch {
 			case s.isClosed:
 			case s.access.batcher == nil:
 				p.holdOutbound(now, s, packet)
@@ -207,7 +209,8 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 			p.holdPacket(arrival, held)
 		case s.hasKeys && isSRTP(packet.Payload):
 			// The packet is decrypted while it is cached, and the Batcher holds the datagram until it arrives.
-			if p.delivering = (inboundPacket{s, arrival}); isNewBurst {
+			p.delivering = (inboundPacket{s, arrival})
+			if isNewBurst {
 				b.prefetchForInsert()
 			}
 			p.receive(packet)
@@ -253,14 +256,16 @@ func (p *Poller) holdOutbound(now timeline.Instant, s *socket, packet heldPacket
 
 // finishOutbound ends the hold of one packet that s has sent.
 func (p *Poller) finishOutbound(s *socket) {
-	if s.outboundCount--; s.isClosed {
+	s.outboundCount--
+	if s.isClosed {
 		p.CloseSocket(s.id)
 	}
 }
 
 // holdPacket holds a copy of packet until due, and returns false if there is no room.
 func (p *Poller) holdPacket(due timeline.Instant, packet heldPacket) bool {
-	if packet.payload = p.copyPayload(packet.payload); packet.payload != nil {
+	packet.payload = p.copyPayload(packet.payload)
+	if packet.payload != nil {
 		p.wheel.addPacket(due, packet)
 	}
 	return packet.payload != nil

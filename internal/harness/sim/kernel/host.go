@@ -81,9 +81,10 @@ func (h *Host) advanceMachine() {
 	h.kernel.recordCall(h, eventTimer, nil)
 	now := h.GetInstant()
 	deadline := h.timer.Advance(now)
+	h.overdueAdvanceCount++
 	if deadline > now {
 		h.overdueAdvanceCount = 0
-	} else if h.overdueAdvanceCount++; h.overdueAdvanceCount > maxOverdueAdvanceCount {
+	} else if h.overdueAdvanceCount > maxOverdueAdvanceCount {
 		panic(fmt.Sprintf("kernel: at %v, Advance of %T returned %d consecutive deadlines that are not in the future (now %d, deadline %d)",
 			h.kernel.now, h.timer, maxOverdueAdvanceCount, now, deadline))
 	}
