@@ -56,11 +56,11 @@ func TestLongestUserIDsAndNamesComeBackUnchanged(t *testing.T) {
 	late := join(auth.RoleStudent, 6)
 	for _, student := range []*person{students[1], late} {
 		student.waitForRecord(t, "has the stage and the question", func() bool {
-			isSeated := func(slot class.SlotState, hand client.Hand) bool {
+			holdsSlot := func(slot class.SlotState, hand client.Hand) bool {
 				return slot.User == hand.User && slot.Name == hand.Name
 			}
 			published := student.state.Prompts.Question
-			return slices.EqualFunc(student.state.Stage[1:], expected, isSeated) && published.User == expected[0].User &&
+			return slices.EqualFunc(student.state.Stage[1:], expected, holdsSlot) && published.User == expected[0].User &&
 				published.Text == text
 		})
 	}

@@ -111,11 +111,11 @@ func LayOutFloor(nodes []Node, shardCount int) Floor {
 		}
 		return replicas
 	}
-	floor := Floor{Directory: getGroup(shardCount)}
+	groups := Floor{Directory: getGroup(shardCount)}
 	for shard := range shardCount {
-		floor.Shards = append(floor.Shards, getGroup(shard))
+		groups.Shards = append(groups.Shards, getGroup(shard))
 	}
-	return floor
+	return groups
 }
 
 // interleaveRegions returns the first element of each region, then the second of each, and so on.

@@ -111,7 +111,7 @@ func (s *Server) Dismiss(now timeline.Instant, subscriber *Subscriber, reason wi
 	s.host.Stats.DismissedConnections++
 	subscriber.isDismissed, subscriber.reviewAt = true, now.Add(dismissalLinger)
 	subscriber.applySubscription(now)
-	subscriber.Session.QueueChunk(stream.LaneMessages, wire.AppendNotice(nil, &wire.Notice{Dismissal: reason}), stream.OriginControl)
+	subscriber.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, &wire.Notice{Dismissal: reason}), stream.OriginControl)
 	s.Wake(now, subscriber)
 }
 

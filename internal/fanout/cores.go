@@ -32,6 +32,6 @@ func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change link
 // queueCoresNotice does nothing in a class that has its first cores.
 func (s *Subscriber) queueCoresNotice() {
 	if notice := s.channel.admissionState.coresNotice; notice != nil && !s.isDismissed {
-		s.Session.QueueChunk(stream.LaneMessages, notice, stream.OriginBulk)
+		s.Session.QueueChunk(stream.MessageQueue, notice, stream.OriginBulk)
 	}
 }

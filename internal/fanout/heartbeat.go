@@ -16,7 +16,7 @@ const maxUnackedAudioCount = 10
 func (c *Channel) HasLiveNode(now timeline.Instant) bool {
 	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {
 		return s.Identity.Role == link.RoleNode && s.Feed.IsActive() && !s.Session.HasLostUplink(now) &&
-			s.Session.GetLaneLength(stream.LaneTeacherAudio) < maxUnackedAudioCount
+			s.Session.GetQueueLength(stream.TeacherAudioQueue) < maxUnackedAudioCount
 	})
 }
 

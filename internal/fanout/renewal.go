@@ -17,7 +17,7 @@ func (s *Server) Renew(subscriber *Subscriber) {
 		return
 	}
 	for _, notice := range s.Admission.Renew(&subscriber.Identity) {
-		subscriber.Session.QueueChunk(stream.LaneMessages, wire.AppendNotice(nil, &notice), stream.OriginBulk)
+		subscriber.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, &notice), stream.OriginBulk)
 	}
 }
 

@@ -38,7 +38,7 @@ type Subscriber struct {
 	Identity     link.Identity
 
 	channel *Channel
-	// answers holds the chunks that wait for room in the session's lane.
+	// answers holds the chunks that wait for room in the session's queue.
 	answers [][]byte
 	// audience is what the child has reported or, for the teacher, what it has been sent.
 	audience wire.Audience
@@ -207,7 +207,7 @@ func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
 }
 
 func (s *Subscriber) queueAnswers() {
-	for len(s.answers) > 0 && s.Session.QueueChunk(stream.LaneMessages, s.answers[0], stream.OriginControl) {
+	for len(s.answers) > 0 && s.Session.QueueChunk(stream.MessageQueue, s.answers[0], stream.OriginControl) {
 		s.answers = s.answers[1:]
 		if len(s.answers) == 0 {
 			s.answers = nil

@@ -34,8 +34,8 @@ const (
 	// MessagePartRequest and MessageParts transfer a snapshot between replicas.
 	MessagePartRequest
 	MessageParts
-	// MessageDetour carries a Detour.
-	MessageDetour
+	// MessageForwarded carries a ForwardedMessage.
+	MessageForwarded
 	// MessageSlideRead carries a SlideRead.
 	MessageSlideRead MessageKind = 20
 	// MessageCapacity carries the Conditions of a full replica to its peers.
@@ -179,9 +179,9 @@ type Update struct {
 	HolderTime timeline.ClassTime `cbor:"30,keyasint,omitempty"`
 }
 
-// Detour is a probe, a proposal or a reply that passes through a follower, around a partition between
+// ForwardedMessage is a probe, a proposal or a reply that passes through a follower, around a partition between
 // a client and the leader. The follower sets Client.
-type Detour struct {
+type ForwardedMessage struct {
 	Client  link.Address `cbor:"1,keyasint"`
 	Message []byte       `cbor:"2,keyasint"`
 }
@@ -191,7 +191,7 @@ type Reply struct {
 	Term uint64 `cbor:"1,keyasint"`
 	// IsLeader is unset in the reply to a proposal that a follower discarded.
 	IsLeader bool `cbor:"2,keyasint,omitempty"`
-	// Sender is set if the reply takes a Detour.
+	// Sender is set if the reply takes a ForwardedMessage.
 	Sender link.NodeID `cbor:"30,keyasint,omitempty"`
 	// HasQuorum reports that the leader has recently heard from a majority.
 	HasQuorum bool              `cbor:"3,keyasint,omitempty"`

@@ -155,7 +155,7 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 			continue
 		}
 		chunk := wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &request))
-		source.Session.QueueChunk(stream.LaneMessages, chunk, stream.OriginControl)
+		source.Session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl)
 		source.RequestFlush()
 	}
 }

@@ -103,7 +103,7 @@ func (c *busyCluster) addViewers(count int, route link.ClassRoute) []*peerSessio
 		c.worker.HandleOpen(c.now, conn, &link.Identity{
 			Class: route, Role: link.RoleStudent, User: class.UserID(fmt.Sprint(conn)), Session: uint64(conn),
 		})
-		viewer.QueueChunk(stream.LaneMessages, wire.AppendSubscription(nil, &subscription), stream.OriginControl)
+		viewer.QueueChunk(stream.MessageQueue, wire.AppendSubscription(nil, &subscription), stream.OriginControl)
 		viewer.Flush(c.now, stream.Annotations{})
 	}
 	return c.viewers[len(c.viewers)-count:]
@@ -120,7 +120,7 @@ func (c *busyCluster) runFor(duration time.Duration) {
 		for _, parent := range c.parents {
 			if tick := uint32(c.now / 1000); tick%20 == 0 {
 				frame := wire.Frame{Sequence: tick / 20, Capture: timeline.ClassTime(c.now), Payload: payload[:80]}
-				parent.QueueChunk(stream.LaneTeacherAudio, wire.AppendFrame(nil, &frame), c.now)
+				parent.QueueChunk(stream.TeacherAudioQueue, wire.AppendFrame(nil, &frame), c.now)
 				for layer, size := range []int{750, 2250, 6000} {
 					frame.Stream.Track, frame.Sequence, frame.Payload = wire.GetVideoTrack(layer), tick/40, payload[:size]
 					frame.ReferenceDistance = uint16(min(frame.Sequence%50, 1))

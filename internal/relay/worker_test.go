@@ -63,7 +63,7 @@ func (h *harness) Send(conn link.ConnID, datagrams [][]byte) {
 }
 
 func queueEmptySnapshot(parent *stream.Session) {
-	parent.QueueChunk(stream.LaneMessages, wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, &class.State{})),
+	parent.QueueChunk(stream.MessageQueue, wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, &class.State{})),
 		stream.OriginControl)
 }
 
@@ -116,7 +116,7 @@ func (h *harness) runFor(duration time.Duration) {
 // publishFrames sends an audio frame, and with every second one a video frame.
 func (h *harness) publishFrames(sequence uint32) {
 	frame := wire.Frame{Sequence: sequence, Capture: timeline.ClassTime(h.now), Payload: h.payload[:80]}
-	h.parent.QueueChunk(stream.LaneTeacherAudio, wire.AppendFrame(nil, &frame), h.now)
+	h.parent.QueueChunk(stream.TeacherAudioQueue, wire.AppendFrame(nil, &frame), h.now)
 	if sequence%2 == 0 {
 		frame.Stream.Track, frame.Sequence, frame.Payload = wire.GetVideoTrack(0), sequence/2, h.payload
 		if frame.Sequence%50 != 1 {

@@ -80,7 +80,7 @@ func TestOutageOfTheOwnLinkChangesNoPrimary(t *testing.T) {
 	}
 }
 
-func TestFirstUpdateAfterAStallStartsNoTrial(t *testing.T) {
+func TestFirstUpdateAfterAStallStartsNoFailover(t *testing.T) {
 	n := newViewer(t, 2)
 	n.now = n.now.Add(350 * time.Millisecond)
 	if n.Update(n.now, n.policy); n.GetTrial() != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// ackHoldTime lets the rest of a batch, or a reordered packet, arrive before a prompt acknowledgement.
+	// ackHoldTime lets the rest of a batch, or a reordered packet, arrive before a immediate acknowledgement.
 	ackHoldTime = 4 * time.Millisecond
 	// ackCoverage is how far back, at least, a bitmap reaches: further than a burst of lost acknowledgements.
 	ackCoverage = 500 * time.Millisecond
@@ -38,8 +38,8 @@ type acknowledger struct {
 	settledCount, lostCount uint32
 	// dueAt is 0 while no acknowledgement is owed.
 	dueAt, sentAt timeline.Instant
-	// promptUntil keeps acknowledgements prompt after a gap, in case the first is lost.
-	promptUntil timeline.Instant
+	// immediateAckUntil keeps acknowledgements immediate after a gap, in case the first is lost.
+	immediateAckUntil timeline.Instant
 
 	// The bitmap reaches down to oldest, which was the largest packet one to two ackCoverage ago.
 	oldest, nextOldest uint32
@@ -79,17 +79,17 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 	a.arrivalCount++
 	a.unackedCount++
 	if lead > 1 {
-		a.promptUntil = now.Add(gapReportPeriod)
+		a.immediateAckUntil = now.Add(gapReportPeriod)
 	}
 	return true
 }
 
 // schedule makes an acknowledgement due.
-func (a *acknowledger) schedule(now timeline.Instant, isPrompt bool) {
-	dueAt := now.Add(wire.LazyAckDelay - wire.PromptAckDelay)
-	if isPrompt || now < a.promptUntil || a.unackedCount >= maxUnackedCount {
+func (a *acknowledger) schedule(now timeline.Instant, isImmediate bool) {
+	dueAt := now.Add(wire.LazyAckDelay - wire.ImmediateAckDelay)
+	if isImmediate || now < a.immediateAckUntil || a.unackedCount >= maxUnackedCount {
 		// Slightly more than one audio frame after the last, so that a publisher's next frame carries it.
-		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(wire.PromptAckDelay+ackHoldTime/2))
+		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(wire.ImmediateAckDelay+ackHoldTime/2))
 	}
 	if a.dueAt == 0 || dueAt < a.dueAt {
 		a.dueAt = dueAt

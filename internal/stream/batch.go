@@ -33,7 +33,7 @@ func (w *batchWriter) startDatagram() {
 	s := w.session
 	w.finishDatagram()
 	w.datagram = s.host.addDatagram()
-	*w.datagram = wire.AppendHeader(*w.datagram, wire.Header{PacketNumber: s.sent.End(), AckPromptly: w.now < s.promptUntil})
+	*w.datagram = wire.AppendHeader(*w.datagram, wire.Header{PacketNumber: s.sent.End(), ImmediateAck: w.now < s.immediateAckUntil})
 	w.packet = s.sent.Push(sentPacket{})
 }
 
@@ -58,8 +58,8 @@ func (w *batchWriter) fillDatagram(size int) {
 			continue
 		}
 		*w.datagram = append(*w.datagram, chunk.data...)
-		if chunk.lane != laneCount {
-			s.addItem(w.packet, chunk.lane, chunk.index)
+		if chunk.queueID != queueCount {
+			s.addItem(w.packet, chunk.queueID, chunk.index)
 		}
 	}
 	s.host.chunks = s.host.chunks[:remainingCount]

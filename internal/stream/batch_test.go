@@ -21,7 +21,7 @@ func flushMedia(t *testing.T, capacity congestion.Rate, videoSizes []int, audioC
 		p.queueVideo(0, size)
 	}
 	for range audioCount {
-		session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
+		session.QueueChunk(TeacherAudioQueue, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
 	}
 	session.Flush(p.sender.getNow(), Annotations{})
 	var expectedDelay time.Duration

@@ -140,10 +140,10 @@ func TestEstimateRisesWhileSpeakersWaitOnAnIdlePath(t *testing.T) {
 	p.sender.path.SetParams(p.now, params)
 	p.runFor(4*time.Second, func() {
 		for range 6 {
-			session.QueueChunk(LaneStageAudio, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
+			session.QueueChunk(StageAudioQueue, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
 		}
 	})
-	if count := session.GetLaneLength(LaneStageAudio); count > 60 {
+	if count := session.GetQueueLength(StageAudioQueue); count > 60 {
 		t.Errorf("%d frames are queued at an estimate of %.2f of the cap, expected at most 60", count, p.getCapacityShare())
 	}
 }

@@ -12,7 +12,7 @@ const (
 	// reorderWindow is how much later a packet must have been sent for its arrival to make an earlier
 	// packet's loss final. Repair does not wait for it.
 	reorderWindow = 60 * time.Millisecond
-	// lostAckAllowance lets several prompt acknowledgements be lost before a packet times out.
+	// lostAckAllowance lets several immediate acknowledgements be lost before a packet times out.
 	lostAckAllowance = 80 * time.Millisecond
 	// maxSentCount bounds the packets without a final outcome.
 	maxSentCount = 1024
@@ -106,8 +106,8 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 		timeout += MaxAudioAge
 	}
 	sentBefore := now.Add(-timeout - wire.LazyAckDelay)
-	if promptBefore := now.Add(-timeout - wire.PromptAckDelay); now < s.promptUntil && s.promptSince < promptBefore {
-		sentBefore = promptBefore
+	if overdueBefore := now.Add(-timeout - wire.ImmediateAckDelay); now < s.immediateAckUntil && s.immediateAckSince < overdueBefore {
+		sentBefore = overdueBefore
 	}
 	for s.timeoutCursor = s.sent.ClampIndex(s.timeoutCursor); s.timeoutCursor != s.sent.End(); s.timeoutCursor++ {
 		packet := s.sent.At(s.timeoutCursor)
@@ -128,17 +128,17 @@ func (s *Session) markUndelivered(now timeline.Instant, packet *sentPacket, stat
 	}
 	s.setPacketState(packet, state)
 	if packet.hasShard || packet.runCount > 0 {
-		s.requestPromptAcks(now)
+		s.requestImmediateAcks(now)
 	}
 }
 
-// requestPromptAcks makes packets ask for prompt acknowledgements until a repair sent now has been
+// requestImmediateAcks makes packets ask for immediate acknowledgements until a repair sent now has been
 // acknowledged or has timed out.
-func (s *Session) requestPromptAcks(now timeline.Instant) {
-	if now >= s.promptUntil {
-		s.promptSince = now
+func (s *Session) requestImmediateAcks(now timeline.Instant) {
+	if now >= s.immediateAckUntil {
+		s.immediateAckSince = now
 	}
-	s.promptUntil = now.Add(s.Path.GetRoundTripTime() + 2*lostAckAllowance)
+	s.immediateAckUntil = now.Add(s.Path.GetRoundTripTime() + 2*lostAckAllowance)
 }
 
 func (s *Session) setPacketState(packet *sentPacket, state packetState) {

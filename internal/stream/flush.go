@@ -61,8 +61,8 @@ func (s *Session) GetDeadline() timeline.Instant {
 		deadline = s.acknowledger.dueAt
 	}
 	pendingCount := s.blocks.Len()
-	for index := range s.lanes {
-		pendingCount += s.lanes[index].items.Len()
+	for index := range s.queues {
+		pendingCount += s.queues[index].items.Len()
 	}
 	if pendingCount > 0 {
 		deadline = min(deadline, s.resumeAt)
@@ -91,9 +91,9 @@ func (s *Session) GetVideoBudget(now timeline.Instant) congestion.Budget {
 // Flush sends, in one batch, the new data and the repairs that are due and fit the path.
 func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.detectTimeouts(now)
-	s.trimLanes(now)
+	s.trimQueues(now)
 	s.trimBlocks(now)
-	if s.timeoutCursor == s.sent.End() && s.sent.Len() > 0 && s.lanes[LaneCatchUp].items.Len()+s.lanes[LaneBulk].items.Len() > 0 {
+	if s.timeoutCursor == s.sent.End() && s.sent.Len() > 0 && s.queues[CatchUpQueue].items.Len()+s.queues[BulkQueue].items.Len() > 0 {
 		// Only the acknowledgement of a later packet reports what the overdue ones lost.
 		s.QueuePing(0)
 	}
@@ -123,7 +123,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 func (s *Session) newScheduler(now timeline.Instant) scheduler {
 	isLossy := s.IsLossy()
 	if isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned && !s.Policy.HasLazyAcks || s.pingSize > 0 {
-		s.requestPromptAcks(now)
+		s.requestImmediateAcks(now)
 	}
 	s.Path.AvoidsQueue = s.Policy.IsUrgent
 	tick, budget := RepairInterval, untickedBudget
@@ -132,8 +132,8 @@ func (s *Session) newScheduler(now timeline.Instant) scheduler {
 	}
 	roundTrip, queueDelay := s.Path.GetRoundTripTime()+s.Path.GetVariation(), s.Path.GetQueueDelay(now)
 	return scheduler{session: s, spareTime: budget - queueDelay, flushPlan: flushPlan{
-		now: now, lossRate: s.Path.Loss.GetRate(), isLossy: isLossy, isRepairing: now < s.promptUntil,
-		tick: tick, oneWay: roundTrip/2 + queueDelay, round: roundTrip + queueDelay + 2*wire.PromptAckDelay,
+		now: now, lossRate: s.Path.Loss.GetRate(), isLossy: isLossy, isRepairing: now < s.immediateAckUntil,
+		tick: tick, oneWay: roundTrip/2 + queueDelay, round: roundTrip + queueDelay + 2*wire.ImmediateAckDelay,
 	}}
 }
 
@@ -156,7 +156,7 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 		})
 	}
 	if len(chunks) > 0 {
-		c.selectChunk(selectedChunk{data: chunks, lane: laneCount})
+		c.selectChunk(selectedChunk{data: chunks, queueID: queueCount})
 	}
 	s.host.scratch = chunks
 }

@@ -24,7 +24,7 @@ func (l *LatestSender) Send(now timeline.Instant, session *Session, isPrimary bo
 	}
 	chunk := encode()
 	session.cancelMessages(wire.ChunkKind(chunk[0]))
-	if session.QueueChunk(LaneMessages, chunk, OriginControl) {
+	if session.QueueChunk(MessageQueue, chunk, OriginControl) {
 		*l = LatestSender{version, now}
 	}
 	return true

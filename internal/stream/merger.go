@@ -15,7 +15,7 @@ const (
 	maxWaitingFrameCount = 64
 	// maxEventLead bounds the held events, and separately those that are that far ahead of the next. It exceeds what a
 	// parent can have in flight.
-	maxEventLead = 4 * maxLaneLength
+	maxEventLead = 4 * maxQueueLength
 	// A track counts as being decoded if it reaches within decodingSlack of the playout position and
 	// of its slot's newest track.
 	decodingSlack = 150 * time.Millisecond

@@ -37,7 +37,7 @@ func (s *Source) Close() { s.upstream.RemoveSource(s) }
 // isReleased reports whether the parent knows that the subscription is inactive, cannot be told, or sends on a link
 // with room to spare. The transport's alert is not repeated until acknowledged, so closing alone may leave it sending.
 func (s *Source) isReleased(now timeline.Instant) bool {
-	return s.policy.IsProvisioned || !s.IsResponsive(now) || !s.subscription.Active && s.Session.GetLaneLength(LaneMessages) == 0
+	return s.policy.IsProvisioned || !s.IsResponsive(now) || !s.subscription.Active && s.Session.GetQueueLength(MessageQueue) == 0
 }
 
 // IsAckDue reports whether a Flush at now sends an acknowledgement in any case.

@@ -109,5 +109,5 @@ func (p *pair) queueVideo(sequence uint32, size int) {
 
 func (p *pair) queueTeacherAudio(sequence uint32) {
 	chunk := wire.AppendFrame(nil, &wire.Frame{Sequence: sequence, Payload: makePayload(sequence, 80)})
-	p.sender.session.QueueChunk(LaneTeacherAudio, chunk, p.sender.getNow())
+	p.sender.session.QueueChunk(TeacherAudioQueue, chunk, p.sender.getNow())
 }

@@ -25,8 +25,8 @@ func (s *Session) PrefetchForAck() {
 }
 
 func (s *Session) prefetchQueues(addedItemCount, addedBlockCount int) {
-	for index := range s.lanes {
-		items := &s.lanes[index].items
+	for index := range s.queues {
+		items := &s.queues[index].items
 		items.Prefetch(items.Start(), items.Len()+addedItemCount)
 	}
 	s.blocks.Prefetch(s.blocks.Start(), s.blocks.Len()+addedBlockCount)

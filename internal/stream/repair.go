@@ -22,8 +22,8 @@ const (
 	tickTolerance = 3 * time.Millisecond
 )
 
-// missRates holds, for each lane, the logarithm of the share of its chunks that may miss their deadline on one hop.
-type missRates [laneCount]float64
+// missRates holds, for each queue, the logarithm of the share of its chunks that may miss their deadline on one hop.
+type missRates [queueCount]float64
 
 // An event need not be safer than the video that waits for it. A narrow link would have no room for video beside
 // the copies of all speakers.
@@ -34,7 +34,7 @@ var (
 
 func newMissRates(stageAudio float64) missRates {
 	return missRates{
-		LaneTeacherAudio: math.Log(1e-4), LaneMessages: math.Log(1e-4), LaneEvents: math.Log(0.05), LaneStageAudio: math.Log(stageAudio),
+		TeacherAudioQueue: math.Log(1e-4), MessageQueue: math.Log(1e-4), EventQueue: math.Log(0.05), StageAudioQueue: math.Log(stageAudio),
 	}
 }
 
@@ -88,14 +88,14 @@ func (s *Session) getChunkDelay() time.Duration {
 }
 
 // needsCopy reports whether item, which has a copy in flight, gets another now. The item is owed as many
-// independent copies as its lane's miss rate requires. They wait for feedback while they would still fit later,
+// independent copies as its queue's miss rate requires. They wait for feedback while they would still fit later,
 // are spread evenly up to the deadline when they would not, and follow each other at minSpacing after it.
-func (r *repairRule) needsCopy(lane Lane, item *item) bool {
+func (r *repairRule) needsCopy(queueID QueueID, item *item) bool {
 	elapsed := r.now.Sub(item.sentAt)
 	if elapsed < r.minSpacing {
 		return false
 	}
-	owedCount := math.Ceil(r.missRates[lane]/r.logLossRate - float64(item.independentCount))
+	owedCount := math.Ceil(r.missRates[queueID]/r.logLossRate - float64(item.independentCount))
 	// The next flush is a tick away, so each time is rounded to the nearest flush.
 	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
 	canWait := float64(slack) > owedCount*max(waitMargin*float64(r.correlationTime), float64(r.tick))

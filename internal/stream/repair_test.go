@@ -15,7 +15,7 @@ func TestCopiesOfAnEventNearItsDeadlineAreBounded(t *testing.T) {
 	session := &p.sender.session
 	session.AssumeLoss(0.3)
 	origin := p.sender.getNow().Add(-audienceDelay + 300*time.Millisecond)
-	session.QueueChunk(LaneEvents, wire.AppendBody(nil, wire.ChunkEvent, make([]byte, 100)), origin)
+	session.QueueChunk(EventQueue, wire.AppendBody(nil, wire.ChunkEvent, make([]byte, 100)), origin)
 	p.runFor(400*time.Millisecond, func() {})
 	if count := session.host.Stats.RepairedChunks; count < 3 || count > 8 {
 		t.Errorf("%d copies in 20 flushes, expected 3 to 8", count)
@@ -32,7 +32,7 @@ func TestOverdueAudioIsRepairedUntilItExpires(t *testing.T) {
 		p.sender.setOutage(0, 100*time.Millisecond)
 		isReceived := false
 		p.receiver.handle = func(*wire.Chunk) { isReceived = true }
-		p.sender.session.QueueChunk(LaneStageAudio, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow().Add(-test.age))
+		p.sender.session.QueueChunk(StageAudioQueue, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow().Add(-test.age))
 		if p.runFor(200*time.Millisecond, func() {}); isReceived != test.isExpected {
 			t.Errorf("age %v: isReceived = %t within 100 ms of a blackout's end, expected %t", test.age, isReceived, test.isExpected)
 		}
@@ -44,7 +44,7 @@ func TestAbsentPeerGetsEachFrameOnce(t *testing.T) {
 	session := &p.sender.session
 	session.AssumeLoss(0.3)
 	queueAudio := func() {
-		session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow())
+		session.QueueChunk(TeacherAudioQueue, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow())
 	}
 	p.runFor(MaxAudioAge+RepairInterval, queueAudio)
 	countBefore := session.host.Stats.RepairedChunks

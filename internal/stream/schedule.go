@@ -40,18 +40,18 @@ const datagramOverhead = wire.HeaderSize + congestion.PacketOverhead
 // reservation is a token bucket for a share of the path. Its value is the time from which it admits a chunk.
 type reservation timeline.Instant
 
-// selectedChunk is a chunk of the next batch. Its lane is laneCount if it is never repeated.
+// selectedChunk is a chunk of the next batch. Its queue is queueCount if it is never repeated.
 type selectedChunk struct {
-	data  []byte
-	index uint32
-	lane  Lane
+	data    []byte
+	index   uint32
+	queueID QueueID
 }
 
 // copyCandidate is an item that the repair rule wants repeated. The lowest rank is the most likely to be missing.
 type copyCandidate struct {
-	index uint32
-	rank  float32
-	lane  Lane
+	index   uint32
+	rank    float32
+	queueID QueueID
 }
 
 // scheduler selects the content of one batch into the host's lists, in the order of priority.
@@ -95,73 +95,73 @@ func (c *scheduler) takeReserved(r *reservation, share congestion.Rate, size int
 func (c *scheduler) selectBatch() {
 	s := c.session
 	c.findAllCopies()
-	c.selectMissing(LaneTeacherAudio, noLimit)
-	c.selectMissing(LaneMessages, noLimit)
+	c.selectMissing(TeacherAudioQueue, noLimit)
+	c.selectMissing(MessageQueue, noLimit)
 	if s.Path.IsDraining(c.now) && !s.Policy.IsProvisioned {
-		c.selectMissing(LaneEvents, stageAudioAllowance)
-		c.selectMissing(LaneStageAudio, stageAudioAllowance)
+		c.selectMissing(EventQueue, stageAudioAllowance)
+		c.selectMissing(StageAudioQueue, stageAudioAllowance)
 		return
 	}
 	c.selectCopies(c.admitReservedCopy)
-	c.selectReserved(LaneEvents, &s.eventReservation, eventShare)
-	c.selectReserved(LaneCatchUp, &s.eventReservation, eventShare)
-	c.selectMissing(LaneStageAudio, stageAudioAllowance)
-	c.selectMissing(LaneEvents, stageAudioAllowance)
+	c.selectReserved(EventQueue, &s.eventReservation, eventShare)
+	c.selectReserved(CatchUpQueue, &s.eventReservation, eventShare)
+	c.selectMissing(StageAudioQueue, stageAudioAllowance)
+	c.selectMissing(EventQueue, stageAudioAllowance)
 	if !s.isPeerAbsent(c.now) {
 		c.selectCopies(func(copyCandidate, int) bool { return c.hasBudget(copyAllowance) })
 	}
-	c.selectMissing(LaneCatchUp, 0)
+	c.selectMissing(CatchUpQueue, 0)
 	share := congestion.Rate(bulkShare)
-	if s.lanes[LaneBulk].items.Len() > 0 && !c.hasBudget(stageAudioAllowance) {
+	if s.queues[BulkQueue].items.Len() > 0 && !c.hasBudget(stageAudioAllowance) {
 		share = crowdedBulkShare
 	}
-	c.selectReserved(LaneBulk, &s.bulkReservation, share)
+	c.selectReserved(BulkQueue, &s.bulkReservation, share)
 	c.selectShards()
-	c.selectMissing(LaneBulk, 0)
-	s.Path.IsLimitingChunks = c.findMissing(LaneStageAudio) || c.findMissing(LaneEvents) || c.findMissing(LaneCatchUp)
+	c.selectMissing(BulkQueue, 0)
+	s.Path.IsLimitingChunks = c.findMissing(StageAudioQueue) || c.findMissing(EventQueue) || c.findMissing(CatchUpQueue)
 }
 
 // admitReservedCopy admits the copies that precede the speakers. Of the events, that is the second copy of
 // the oldest, for which all the others wait.
 func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
-	switch s := c.session; candidate.lane {
-	case LaneTeacherAudio:
+	switch s := c.session; candidate.queueID {
+	case TeacherAudioQueue:
 		// The speakers may make the teacher late, but must not make it lose a frame. The longer the receiver's
 		// delay, the less time follows the deadline.
 		share := congestion.Rate(teacherCopyShare)
-		if c.now.Sub(s.lanes[LaneTeacherAudio].items.At(candidate.index).origin) > MaxAudioAge-s.Policy.Delay*2/3 {
+		if c.now.Sub(s.queues[TeacherAudioQueue].items.At(candidate.index).origin) > MaxAudioAge-s.Policy.Delay*2/3 {
 			share = expiringCopyShare
 		}
 		return !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, share, size)
-	case LaneEvents:
-		items := &s.lanes[LaneEvents].items
+	case EventQueue:
+		items := &s.queues[EventQueue].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
 			c.takeReserved(&s.eventReservation, eventShare, size)
 	default:
-		return candidate.lane == LaneMessages && c.hasBudget(reservedAllowance)
+		return candidate.queueID == MessageQueue && c.hasBudget(reservedAllowance)
 	}
 }
 
-// findMissing reports whether lane has an item without a copy in flight, which is then at its scanFrom. Data without
+// findMissing reports whether queue has an item without a copy in flight, which is then at its scanFrom. Data without
 // a deadline waits until a new path is measured, because the first audio alone fills a narrow link's queue.
-func (c *scheduler) findMissing(lane Lane) bool {
-	return c.session.lanes[lane].findMissing() && (lane.hasDeadline() || !c.session.isMeasuringPath())
+func (c *scheduler) findMissing(queueID QueueID) bool {
+	return c.session.queues[queueID].findMissing() && (queueID.hasDeadline() || !c.session.isMeasuringPath())
 }
 
-// selectMissing selects, oldest first, the items of lane that have no copy in flight.
-func (c *scheduler) selectMissing(lane Lane, allowance time.Duration) {
-	queue := &c.session.lanes[lane]
-	for c.findMissing(lane) && (allowance == noLimit || c.hasBudget(allowance)) && c.selectItem(lane, queue.scanFrom, 1) {
+// selectMissing selects, oldest first, the items of queue that have no copy in flight.
+func (c *scheduler) selectMissing(queueID QueueID, allowance time.Duration) {
+	queue := &c.session.queues[queueID]
+	for c.findMissing(queueID) && (allowance == noLimit || c.hasBudget(allowance)) && c.selectItem(queueID, queue.scanFrom, 1) {
 		queue.scanFrom++
 	}
 }
 
 // selectReserved is selectMissing within a reservation. The oldest event is exempt, so that events advance even
 // while the teacher's audio alone exceeds the estimate.
-func (c *scheduler) selectReserved(lane Lane, r *reservation, share congestion.Rate) {
-	for queue := &c.session.lanes[lane]; c.findMissing(lane); queue.scanFrom++ {
-		isExempt := lane == LaneEvents && queue.scanFrom == queue.items.Start()
-		if !c.takeReserved(r, share, len(queue.items.At(queue.scanFrom).chunk)) && !isExempt || !c.selectItem(lane, queue.scanFrom, 1) {
+func (c *scheduler) selectReserved(queueID QueueID, r *reservation, share congestion.Rate) {
+	for queue := &c.session.queues[queueID]; c.findMissing(queueID); queue.scanFrom++ {
+		isExempt := queueID == EventQueue && queue.scanFrom == queue.items.Start()
+		if !c.takeReserved(r, share, len(queue.items.At(queue.scanFrom).chunk)) && !isExempt || !c.selectItem(queueID, queue.scanFrom, 1) {
 			return
 		}
 	}
@@ -171,8 +171,8 @@ func (c *scheduler) selectReserved(lane Lane, r *reservation, share congestion.R
 func (c *scheduler) selectCopies(admit func(candidate copyCandidate, size int) bool) {
 	s, remainingCount := c.session, 0
 	for _, candidate := range s.host.candidates {
-		item := s.lanes[candidate.lane].items.At(candidate.index)
-		if !admit(candidate, len(item.chunk)) || !c.selectItem(candidate.lane, candidate.index, c.rule.getCopyWeight(item)) {
+		item := s.queues[candidate.queueID].items.At(candidate.index)
+		if !admit(candidate, len(item.chunk)) || !c.selectItem(candidate.queueID, candidate.index, c.rule.getCopyWeight(item)) {
 			s.host.candidates[remainingCount] = candidate
 			remainingCount++
 		}
@@ -187,42 +187,42 @@ func (c *scheduler) findAllCopies() {
 		return
 	}
 	c.rule = s.newRepairRule(&c.flushPlan)
-	s.findCopies(&c.rule, LaneMessages)
+	s.findCopies(&c.rule, MessageQueue)
 	// On a new path, the queue of the first audio would be taken for loss.
 	if !s.Policy.IsBackup && (c.isLossy || !s.isMeasuringPath()) {
-		s.findCopies(&c.rule, LaneTeacherAudio)
-		s.findCopies(&c.rule, LaneEvents)
-		s.findCopies(&c.rule, LaneStageAudio)
+		s.findCopies(&c.rule, TeacherAudioQueue)
+		s.findCopies(&c.rule, EventQueue)
+		s.findCopies(&c.rule, StageAudioQueue)
 	}
 	slices.SortStableFunc(s.host.candidates, func(a, b copyCandidate) int { return cmp.Compare(a.rank, b.rank) })
 }
 
-// findCopies adds the candidates of lane to the host's. The speakers and events rank one copy behind the teacher.
-func (s *Session) findCopies(rule *repairRule, lane Lane) {
-	items, offset := &s.lanes[lane].items, float32(0)
-	if lane == LaneStageAudio || lane == LaneEvents {
+// findCopies adds the candidates of queue to the host's. The speakers and events rank one copy behind the teacher.
+func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
+	items, offset := &s.queues[queueID].items, float32(0)
+	if queueID == StageAudioQueue || queueID == EventQueue {
 		offset = 1
 	}
 	for index := items.Start(); index != items.End(); index++ {
-		if item := items.At(index); item.chunk != nil && item.inFlightCount > 0 && rule.needsCopy(lane, item) {
+		if item := items.At(index); item.chunk != nil && item.inFlightCount > 0 && rule.needsCopy(queueID, item) {
 			rank := item.independentCount + offset
-			if lane.isAudio() && rule.isExpiring(item) {
+			if queueID.isAudio() && rule.isExpiring(item) {
 				rank -= expiringRankBonus
 			}
-			s.host.candidates = append(s.host.candidates, copyCandidate{index, rank, lane})
+			s.host.candidates = append(s.host.candidates, copyCandidate{index, rank, queueID})
 		}
 	}
 }
 
 // selectItem adds a copy that counts as weight independent ones. It returns false if the batch is full.
-func (c *scheduler) selectItem(lane Lane, index uint32, weight float32) bool {
+func (c *scheduler) selectItem(queueID QueueID, index uint32, weight float32) bool {
 	s := c.session
-	item := s.lanes[lane].items.At(index)
-	if !c.selectChunk(selectedChunk{item.chunk, index, lane}) {
+	item := s.queues[queueID].items.At(index)
+	if !c.selectChunk(selectedChunk{item.chunk, index, queueID}) {
 		return false
 	}
 	if item.origin == OriginControl {
-		s.requestPromptAcks(c.now)
+		s.requestImmediateAcks(c.now)
 	}
 	if item.sentAt != 0 {
 		s.host.Stats.RepairedChunks++
@@ -244,7 +244,7 @@ func (c *scheduler) selectChunk(chunk selectedChunk) bool {
 	}
 	c.openSize -= len(chunk.data)
 	c.size += size
-	if chunk.lane != LaneBulk {
+	if chunk.queueID != BulkQueue {
 		// Bulk data takes what video leaves, so it must not lower video's budget.
 		s.essentialRate.size += size
 	}

@@ -10,9 +10,9 @@ import (
 )
 
 // queueSegments queues a chunk that no datagram holds. Each segment is repeated by itself.
-func (l *lane) queueSegments(id Lane, chunk []byte, origin timeline.Instant) {
+func (l *chunkQueue) queueSegments(id QueueID, chunk []byte, origin timeline.Instant) {
 	parts := slices.Collect(slices.Chunk(chunk, wire.MaxSegmentSize))
-	segment := wire.Segment{Lane: uint8(id), Number: l.items.End(), Count: uint8(len(parts))}
+	segment := wire.Segment{QueueID: uint8(id), Number: l.items.End(), Count: uint8(len(parts))}
 	for index, part := range parts {
 		segment.Index, segment.Data = uint8(index), part
 		l.items.Push(item{chunk: wire.AppendSegment(nil, &segment), origin: origin})
@@ -20,9 +20,9 @@ func (l *lane) queueSegments(id Lane, chunk []byte, origin timeline.Instant) {
 }
 
 type partialChunk struct {
-	lane   uint8
-	number uint32
-	parts  [wire.MaxSegmentCount][]byte
+	queueID uint8
+	number  uint32
+	parts   [wire.MaxSegmentCount][]byte
 }
 
 // segmentAssembler restores chunks from their segments.
@@ -30,17 +30,17 @@ type segmentAssembler []partialChunk
 
 // addSegment returns the chunk that segment completes, or nil.
 func (a *segmentAssembler) addSegment(segment *wire.Segment) []byte {
-	// A lane's items span at most maxLaneLength, so the sender has given up an older chunk, or it is a duplicate's.
+	// A queue's items span at most maxQueueLength, so the sender has given up an older chunk, or it is a duplicate's.
 	*a = slices.DeleteFunc(*a, func(c partialChunk) bool {
-		return c.lane == segment.Lane && int32(segment.Number-c.number) > maxLaneLength+wire.MaxSegmentCount
+		return c.queueID == segment.QueueID && int32(segment.Number-c.number) > maxQueueLength+wire.MaxSegmentCount
 	})
-	index := slices.IndexFunc(*a, func(c partialChunk) bool { return c.lane == segment.Lane && c.number == segment.Number })
+	index := slices.IndexFunc(*a, func(c partialChunk) bool { return c.queueID == segment.QueueID && c.number == segment.Number })
 	if index < 0 {
 		// Only a peer that breaks the protocol reaches this bound.
-		if len(*a) == int(laneCount)*maxLaneLength {
+		if len(*a) == int(queueCount)*maxQueueLength {
 			*a = nil
 		}
-		index, *a = len(*a), append(*a, partialChunk{lane: segment.Lane, number: segment.Number})
+		index, *a = len(*a), append(*a, partialChunk{queueID: segment.QueueID, number: segment.Number})
 	}
 	parts := (*a)[index].parts[:segment.Count]
 	parts[segment.Index] = bytes.Clone(segment.Data)

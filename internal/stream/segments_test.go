@@ -25,11 +25,11 @@ func TestChunksLargerThanADatagramArriveWholeAtHighLoss(t *testing.T) {
 	}
 	p.runFor(2*time.Minute, func() {
 		chunk := wire.AppendBody(nil, wire.ChunkEvent, getBody(queuedCount))
-		if queuedCount < eventCount && p.sender.session.QueueChunk(LaneEvents, chunk, OriginControl) {
+		if queuedCount < eventCount && p.sender.session.QueueChunk(EventQueue, chunk, OriginControl) {
 			queuedCount++
 		}
 	})
-	if partialCount := len(p.receiver.session.segments); len(received) != eventCount || partialCount > maxLaneLength/2 {
+	if partialCount := len(p.receiver.session.segments); len(received) != eventCount || partialCount > maxQueueLength/2 {
 		t.Errorf("%d of %d events arrived, and %d partial chunks remain", len(received), eventCount, partialCount)
 	}
 }

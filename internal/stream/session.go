@@ -62,10 +62,10 @@ type Session struct {
 	sent          ring.Queue[sentPacket]
 	itemRuns      ring.Queue[itemRun]
 	timeoutCursor uint32
-	// Packets ask for prompt acknowledgements from promptSince to promptUntil.
-	promptSince, promptUntil timeline.Instant
+	// Packets ask for immediate acknowledgements from immediateAckSince to immediateAckUntil.
+	immediateAckSince, immediateAckUntil timeline.Instant
 
-	lanes       [laneCount]lane
+	queues      [queueCount]chunkQueue
 	blocks      ring.Queue[sentBlock]
 	parityLimit parityLimit
 	lostVideo   wire.VideoSet
@@ -134,7 +134,7 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 			return
 		}
 		if chunk.Kind.ElicitsAck() {
-			s.acknowledger.schedule(now, header.AckPromptly)
+			s.acknowledger.schedule(now, header.ImmediateAck)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func checkDelivery(t *testing.T, p *pair) {
 	p.runFor(frameCount*wire.AudioFrameDuration, func() {
 		p.queueTeacherAudio(sequence)
 		event := wire.AppendBody(nil, wire.ChunkEvent, binary.BigEndian.AppendUint32(nil, sequence))
-		session.QueueChunk(LaneEvents, event, p.sender.getNow())
+		session.QueueChunk(EventQueue, event, p.sender.getNow())
 		if sequence%2 == 0 {
 			p.queueVideo(sequence, getVideoSize(sequence))
 		}
@@ -75,9 +75,9 @@ func checkDelivery(t *testing.T, p *pair) {
 		t.Errorf("%d of %d messages arrived; on time: %d of %d audio and %d of %d video frames",
 			len(messages), frameCount, len(audio), countedCount, len(video), countedCount/2)
 	}
-	if session.GetLaneLength(LaneEvents)+session.GetLaneLength(LaneTeacherAudio) != 0 ||
+	if session.GetQueueLength(EventQueue)+session.GetQueueLength(TeacherAudioQueue) != 0 ||
 		p.receiver.session.host.Stats.MalformedDatagrams+session.host.Stats.MalformedDatagrams != 0 {
-		t.Errorf("a lane is not empty or a datagram was malformed: %+v", session.host.Stats)
+		t.Errorf("a queue is not empty or a datagram was malformed: %+v", session.host.Stats)
 	}
 }
 
@@ -98,8 +98,8 @@ func TestPacketAndBlockNumbersWrapAt40PercentLoss(t *testing.T) {
 		for _, session := range []*Session{&p.sender.session, &p.receiver.session} {
 			setFirstIndex(&session.sent, first)
 			setFirstIndex(&session.blocks, first)
-			for lane := range session.lanes {
-				setFirstIndex(&session.lanes[lane].items, first)
+			for queueID := range session.queues {
+				setFirstIndex(&session.queues[queueID].items, first)
 			}
 		}
 		checkDelivery(t, p)
@@ -124,7 +124,7 @@ func TestPageSurvivesLossAndAnOutage(t *testing.T) {
 	expected := makePayload(1, 60*wire.MaxBodySize+1)
 	for index, data := range slices.Collect(slices.Chunk(expected, wire.MaxBodySize)) {
 		fragment := wire.PageFragment{Transfer: 1, TotalSize: len(expected), Index: index, Data: data}
-		p.sender.session.QueueChunk(LaneBulk, wire.AppendPageFragment(nil, &fragment), OriginBulk)
+		p.sender.session.QueueChunk(BulkQueue, wire.AppendPageFragment(nil, &fragment), OriginBulk)
 	}
 	var pages [][]byte
 	p.receiver.handle = func(chunk *wire.Chunk) { pages = append(pages, chunk.Body) }
@@ -137,14 +137,14 @@ func TestPeerThatNeverAcknowledgesCostsBoundedState(t *testing.T) {
 	p := newPair(netem.Params{Outage: true}, audience, 1)
 	session := &p.sender.session
 	p.runFor(time.Minute, func() {
-		for lane := range laneCount {
-			session.QueueChunk(lane, wire.AppendBody(nil, wire.ChunkEvent, []byte{1}), p.sender.getNow())
+		for queueID := range queueCount {
+			session.QueueChunk(queueID, wire.AppendBody(nil, wire.ChunkEvent, []byte{1}), p.sender.getNow())
 		}
 		p.queueVideo(0, 100)
 	})
-	if session.sent.Len() > maxSentCount || session.blocks.Len() > maxBlockCount || session.GetLaneLength(LaneEvents) > maxLaneLength {
+	if session.sent.Len() > maxSentCount || session.blocks.Len() > maxBlockCount || session.GetQueueLength(EventQueue) > maxQueueLength {
 		t.Errorf("the session holds %d packets, %d blocks and %d messages",
-			session.sent.Len(), session.blocks.Len(), session.GetLaneLength(LaneEvents))
+			session.sent.Len(), session.blocks.Len(), session.GetQueueLength(EventQueue))
 	}
 	stats := session.host.Stats
 	if stats.OverflowedChunks == 0 || stats.ExpiredAudioFrames == 0 || stats.ExpiredBlocks == 0 || session.TakeLostVideo() == 0 {
@@ -177,7 +177,7 @@ func FuzzReceive(f *testing.F) {
 		p := newPair(netem.Params{Delay: 10 * time.Millisecond, LossRate: 0.2}, policy, 1)
 		produce := func() {
 			p.queueVideo(0, 1500)
-			p.sender.session.QueueChunk(LaneTeacherAudio, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow())
+			p.sender.session.QueueChunk(TeacherAudioQueue, wire.AppendFrame(nil, &wire.Frame{}), p.sender.getNow())
 		}
 		p.runFor(200*time.Millisecond, produce)
 		for _, chunks := range bytes.SplitN(input, separator, 16) {

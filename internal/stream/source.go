@@ -15,12 +15,12 @@ const (
 	// while an active connection is new or any connection is overdue.
 	pingInterval = time.Second
 	// standbyPingInterval is longer, because a relay has as many standbys as viewers.
-	standbyPingInterval     = 2 * time.Second
-	fastPingInterval        = 100 * time.Millisecond
-	fastPingCount           = 8
-	promptKeepaliveInterval = 80 * time.Millisecond
-	lazyKeepaliveInterval   = 300 * time.Millisecond
-	redialDelay             = 200 * time.Millisecond
+	standbyPingInterval    = 2 * time.Second
+	fastPingInterval       = 100 * time.Millisecond
+	fastPingCount          = 8
+	shortKeepaliveInterval = 80 * time.Millisecond
+	lazyKeepaliveInterval  = 300 * time.Millisecond
+	redialDelay            = 200 * time.Millisecond
 	// SilenceTimeout is the time without a datagram after which either end gives up a connection.
 	// Failover does not wait for it.
 	SilenceTimeout = 6 * time.Second
@@ -247,7 +247,7 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 		next.Clock, next.SentAt = s.upstream.Clock.GetClassTime(now), now
 	}
 	s.Session.cancelMessages(wire.ChunkSubscription)
-	if !s.Session.QueueChunk(LaneMessages, wire.AppendSubscription(nil, &next), OriginControl) {
+	if !s.Session.QueueChunk(MessageQueue, wire.AppendSubscription(nil, &next), OriginControl) {
 		return
 	}
 	if next.Active && !sent.Active {
@@ -266,7 +266,7 @@ func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
 	session := NewSession(now, s.upstream.host, s.conn, s.policy)
 	s.Session, s.activeSince = &session, now
 	if chunk := s.upstream.IdentityChunk; chunk != nil {
-		s.needsFlush = session.QueueChunk(LaneMessages, chunk, OriginControl)
+		s.needsFlush = session.QueueChunk(MessageQueue, chunk, OriginControl)
 	}
 	if s.policy.IsUrgent && s.upstream.lossRate > CleanLossRate {
 		session.Path.AssumeCapacity(initialLossyUplink)
@@ -299,7 +299,7 @@ func (s *Source) closeSpare() {
 // getKeepaliveInterval returns the longest time for which an active child sends nothing.
 func (s *Session) getKeepaliveInterval() time.Duration {
 	if s.Policy.IsUrgent || s.Policy.IsProvisioned {
-		return promptKeepaliveInterval
+		return shortKeepaliveInterval
 	}
 	return lazyKeepaliveInterval
 }

@@ -79,7 +79,7 @@ func (u *Upstream) SendMutes() {
 
 func (s *Source) queueControl(chunk []byte) bool {
 	s.RequestFlush()
-	return s.Session.QueueChunk(LaneMessages, chunk, OriginControl)
+	return s.Session.QueueChunk(MessageQueue, chunk, OriginControl)
 }
 
 func (s *Source) reportAudience(audience wire.Audience) {
@@ -95,7 +95,7 @@ func (s *Session) QueueAudience(sent *wire.Audience, audience wire.Audience) (is
 		return false
 	}
 	audience.Version++
-	if isQueued = s.QueueChunk(LaneMessages, wire.AppendAudience(nil, audience), OriginControl); isQueued {
+	if isQueued = s.QueueChunk(MessageQueue, wire.AppendAudience(nil, audience), OriginControl); isQueued {
 		*sent = audience
 	}
 	return isQueued

@@ -55,7 +55,7 @@ func TestEventsAreRepeatedWhileSpeakersFillTheEstimate(t *testing.T) {
 	p.receiver.setOutage(0, time.Minute)
 	queueSpeakers := func() {
 		for range 6 {
-			session.QueueChunk(LaneStageAudio, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
+			session.QueueChunk(StageAudioQueue, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
 		}
 	}
 	p.runFor(time.Second, queueSpeakers)
@@ -65,7 +65,7 @@ func TestEventsAreRepeatedWhileSpeakersFillTheEstimate(t *testing.T) {
 			copyCount++
 		}
 	}
-	session.QueueChunk(LaneEvents, wire.AppendBody(nil, wire.ChunkEvent, []byte{1}), p.sender.getNow().Add(-audienceDelay))
+	session.QueueChunk(EventQueue, wire.AppendBody(nil, wire.ChunkEvent, []byte{1}), p.sender.getNow().Add(-audienceDelay))
 	if p.runFor(delay+300*time.Millisecond, queueSpeakers); copyCount < 2 {
 		t.Errorf("%d copies of an overdue event arrived, expected at least 2 before its timeout", copyCount)
 	}

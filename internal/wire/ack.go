@@ -10,10 +10,10 @@ import (
 
 // Limits of acknowledgements.
 const (
-	// PromptAckDelay and LazyAckDelay bound the time for which a receiver holds an acknowledgement.
+	// ImmediateAckDelay and LazyAckDelay bound the time for which a receiver holds an acknowledgement.
 	// A gap in the packet numbers is always reported promptly.
-	PromptAckDelay = 20 * time.Millisecond
-	LazyAckDelay   = 250 * time.Millisecond
+	ImmediateAckDelay = 20 * time.Millisecond
+	LazyAckDelay      = 250 * time.Millisecond
 	// MaxAckBitmapSize covers 256 packets.
 	MaxAckBitmapSize = 32
 	// MaxArrivalCount bounds the arrival times in one acknowledgement.

@@ -18,20 +18,20 @@ var ErrVersion = errors.New("datagram has an unsupported protocol version")
 type Header struct {
 	// PacketNumber counts a connection's datagrams in one direction from 0. Repairs get new numbers.
 	PacketNumber uint32
-	// AckPromptly asks for an acknowledgement within PromptAckDelay instead of LazyAckDelay.
-	AckPromptly bool
+	// ImmediateAck asks for an acknowledgement within ImmediateAckDelay instead of LazyAckDelay.
+	ImmediateAck bool
 }
 
 const (
-	versionShift    = 4
-	ackPromptlyFlag = 0x01
+	versionShift     = 4
+	immediateAckFlag = 0x01
 )
 
 // AppendHeader appends the encoding of header.
 func AppendHeader(dst []byte, header Header) []byte {
 	first := byte(Version << versionShift)
-	if header.AckPromptly {
-		first |= ackPromptlyFlag
+	if header.ImmediateAck {
+		first |= immediateAckFlag
 	}
 	return binary.BigEndian.AppendUint32(append(dst, first), header.PacketNumber)
 }
@@ -44,7 +44,7 @@ func ReadHeader(datagram []byte) (Header, codec.Reader, error) {
 	if datagram[0]>>versionShift != Version {
 		return Header{}, codec.Reader{}, ErrVersion
 	}
-	header := Header{PacketNumber: binary.BigEndian.Uint32(datagram[1:]), AckPromptly: datagram[0]&ackPromptlyFlag != 0}
+	header := Header{PacketNumber: binary.BigEndian.Uint32(datagram[1:]), ImmediateAck: datagram[0]&immediateAckFlag != 0}
 	return header, codec.NewReader(datagram[HeaderSize:]), nil
 }
 

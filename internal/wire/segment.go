@@ -17,8 +17,8 @@ const (
 
 // Segment is part Index of the Count parts of a chunk.
 type Segment struct {
-	// Lane and Number identify the chunk. Number grows within each of the sender's lanes.
-	Lane         uint8
+	// QueueID and Number identify the chunk. Number grows within each of the sender's queues.
+	QueueID      uint8
 	Number       uint32
 	Index, Count uint8
 	Data         []byte
@@ -26,13 +26,13 @@ type Segment struct {
 
 // AppendSegment appends a ChunkSegment.
 func AppendSegment(dst []byte, segment *Segment) []byte {
-	dst = codec.AppendUint(append(dst, byte(ChunkSegment), segment.Lane), segment.Number)
+	dst = codec.AppendUint(append(dst, byte(ChunkSegment), segment.QueueID), segment.Number)
 	return codec.AppendBytes(append(dst, segment.Index, segment.Count), segment.Data)
 }
 
 func readSegment(r *codec.Reader) Segment {
 	segment := Segment{
-		Lane: r.ReadByteValue(), Number: uint32(r.ReadUint(math.MaxUint32)), Index: r.ReadByteValue(), Count: r.ReadByteValue(),
+		QueueID: r.ReadByteValue(), Number: uint32(r.ReadUint(math.MaxUint32)), Index: r.ReadByteValue(), Count: r.ReadByteValue(),
 		Data: r.ReadBytes(MaxSegmentSize),
 	}
 	if segment.Index >= segment.Count || segment.Count > MaxSegmentCount || len(segment.Data) == 0 {

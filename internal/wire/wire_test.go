@@ -58,7 +58,7 @@ var (
 			},
 		},
 		{Kind: ChunkEvent, Body: make([]byte, MaxBodySize)},
-		{Kind: ChunkSegment, Segment: Segment{Lane: 5, Number: math.MaxUint32, Index: 3, Count: 4, Data: make([]byte, MaxSegmentSize)}},
+		{Kind: ChunkSegment, Segment: Segment{QueueID: 5, Number: math.MaxUint32, Index: 3, Count: 4, Data: make([]byte, MaxSegmentSize)}},
 		{Kind: ChunkRequest, Body: []byte{1}},
 		{Kind: ChunkAnswer, Body: []byte{2}},
 		{Kind: ChunkSnapshot, Body: []byte{3}},
@@ -166,7 +166,7 @@ func TestOutOfRangeFieldsAreRejected(t *testing.T) {
 
 // The bytes are the example in docs/protocol.md.
 func TestDatagramLayoutIsStable(t *testing.T) {
-	expectedHeader := Header{PacketNumber: 258, AckPromptly: true}
+	expectedHeader := Header{PacketNumber: 258, ImmediateAck: true}
 	datagram := AppendFrame(AppendHeader(nil, expectedHeader), &Frame{
 		Stream: StreamID{Slot: 2, Grant: 9, Incarnation: 1}, Sequence: 300, Capture: 10_000_000, Silent: true, Payload: []byte{0xf8},
 	})

@@ -9,10 +9,10 @@ import type { Browser } from "playwright-core";
 import type { VoiceName } from "./probe/speech";
 import { binary, type Scope } from "./support/cluster";
 import type { Link } from "./support/front";
-import { getPercentile, judgeSpeech, type Verdict } from "./support/judge";
 import { runLesson } from "./support/lesson";
 import { DESKTOP, Fixture, type Person, PHONE } from "./support/person";
 import { waitUntil } from "./support/process";
+import { evaluateSpeech, getPercentile, type Verdict } from "./support/syllables";
 
 const SYLLABLE_COUNT = 100;
 const STAGE_DURATION_MS = 30_000;
@@ -84,7 +84,7 @@ function measureStage(title: string, link: Link): Promise<void> {
     for (const [voice, speaker] of Object.entries(people) as [VoiceName, Person][]) {
       for (const listener of Object.values(people).filter((person) => person !== speaker)) {
         const [heard, spoken] = [await listener.readProbe("heard"), await speaker.readProbe("spoken")];
-        verdicts[`${voice} to ${listener.name}`] = judgeSpeech(
+        verdicts[`${voice} to ${listener.name}`] = evaluateSpeech(
           spoken,
           heard,
           voice,

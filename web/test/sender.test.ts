@@ -6,7 +6,7 @@ import { DatagramSender, MAX_QUEUE_LENGTH, MAX_SPARE_FRAME_COUNT } from "../src/
 function createSender() {
   const writes: [number, number][] = [];
   const sender = new DatagramSender();
-  const addFrame = sender.addLane<{ index: number; data: ArrayBuffer }>((frame) => {
+  const addFrame = sender.addRtpSender<{ index: number; data: ArrayBuffer }>((frame) => {
     writes.push([frame.index, frame.data.byteLength]);
   });
   let frameCount = 0;
@@ -41,14 +41,14 @@ test("a full queue drops and counts its oldest datagrams", () => {
   );
 });
 
-test("lanes share one bucket, whose frames stop when it is full and start when it is half empty", () => {
+test("RTP senders share one bucket, whose frames stop when it is full and start when it is half empty", () => {
   const supplies: boolean[] = [];
   const writes: number[] = [];
   const sender = new DatagramSender((isSupplying) => supplies.push(isSupplying));
-  const lanes = [0, 1].map((lane) => sender.addLane(() => writes.push(lane)));
+  const transceivers = [0, 1].map((transceiver) => sender.addRtpSender(() => writes.push(transceiver)));
   for (let index = 0; index < MAX_SPARE_FRAME_COUNT; index++) {
     assert.deepEqual(supplies, []);
-    for (const addFrame of lanes) addFrame({ data: new ArrayBuffer(0) });
+    for (const addFrame of transceivers) addFrame({ data: new ArrayBuffer(0) });
   }
   for (let index = 0; index < MAX_SPARE_FRAME_COUNT; index++) sender.send(new ArrayBuffer(1));
   assert.deepEqual(supplies, [false]);

@@ -153,7 +153,7 @@ func (f *Feed) isSnapshotShorter(now timeline.Instant) bool {
 // a snapshot and the events after it.
 func (f *Feed) queueEvents(now timeline.Instant) {
 	l := &f.buffer.events
-	if f.mutesVersion != f.buffer.mutesVersion && f.session.QueueChunk(stream.LaneMessages, f.buffer.mutes, stream.OriginControl) {
+	if f.mutesVersion != f.buffer.mutesVersion && f.session.QueueChunk(stream.MessageQueue, f.buffer.mutes, stream.OriginControl) {
 		f.mutesVersion = f.buffer.mutesVersion
 	}
 	// The teacher's audio waits for no event.
@@ -164,16 +164,16 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 		var snapshot []byte
 		snapshot, f.nextEvent = f.buffer.getSnapshot(now, f.nextEvent)
 		f.session.CancelEvents()
-		f.session.QueueChunk(stream.LaneEvents, snapshot, stream.OriginControl)
+		f.session.QueueChunk(stream.EventQueue, snapshot, stream.OriginControl)
 	}
-	queuedCount := f.session.GetLaneLength(stream.LaneEvents) + f.session.GetLaneLength(stream.LaneCatchUp)
+	queuedCount := f.session.GetQueueLength(stream.EventQueue) + f.session.GetQueueLength(stream.CatchUpQueue)
 	for ; f.nextEvent < l.getEnd() && queuedCount < eventWindow; queuedCount++ {
 		event := l.getEvent(f.nextEvent)
-		lane, origin := stream.LaneEvents, f.buffer.getLocalTime(now, event.stamp)
+		queueID, origin := stream.EventQueue, f.buffer.getLocalTime(now, event.stamp)
 		if now.Sub(origin) > stream.MaxAudioAge {
-			lane, origin = stream.LaneCatchUp, stream.OriginBulk
+			queueID, origin = stream.CatchUpQueue, stream.OriginBulk
 		}
-		f.session.QueueChunk(lane, event.chunk, origin)
+		f.session.QueueChunk(queueID, event.chunk, origin)
 		f.nextEvent++
 	}
 }

@@ -128,7 +128,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 // cancelQueued leaves the link to the viewer's next parent. The viewer's position says where its events resume.
 func (f *Feed) cancelQueued() {
 	f.session.CancelAudio()
-	if f.session.GetLaneLength(stream.LaneEvents)+f.session.GetLaneLength(stream.LaneCatchUp) > 0 {
+	if f.session.GetQueueLength(stream.EventQueue)+f.session.GetQueueLength(stream.CatchUpQueue) > 0 {
 		f.session.CancelEvents()
 		f.nextEvent = 0
 	}
@@ -139,11 +139,11 @@ func (f *Feed) Update(now timeline.Instant) {
 	if !f.isActive {
 		return
 	}
-	f.queueAudio(now, &f.teacherAudio, stream.LaneTeacherAudio)
+	f.queueAudio(now, &f.teacherAudio, stream.TeacherAudioQueue)
 	// A silent viewer may have moved, and its link may not carry the class twice.
 	isAbsent := f.mode == ModeViewer && f.session.GetSilence(now) > stream.MaxAudioAge
 	if !f.isTeacherOnly && !isAbsent {
-		f.queueAudio(now, &f.stageAudio, stream.LaneStageAudio)
+		f.queueAudio(now, &f.stageAudio, stream.StageAudioQueue)
 	}
 	f.held = nil
 	f.queueEvents(now)
@@ -177,13 +177,14 @@ func (f *Feed) isHeld(frame *entry) bool {
 	})
 }
 
-func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, lane stream.Lane) {
+func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, queueID stream.QueueID) {
 	audio := &f.buffer.audio
 	for cursor.index = audio.ClampIndex(cursor.index); cursor.index != audio.End(); cursor.index++ {
 		frame := audio.At(cursor.index)
-		if isTeacher := frame.slot == class.TeacherSlot; isTeacher == (lane == stream.LaneTeacherAudio) && frame.capture >= cursor.from &&
+		isTeacher := frame.slot == class.TeacherSlot
+		if isTeacher == (queueID == stream.TeacherAudioQueue) && frame.capture >= cursor.from &&
 			!f.isExcluded(frame) && !f.isHeld(frame) {
-			f.session.QueueChunk(lane, frame.encoded, f.buffer.getLocalTime(now, frame.capture))
+			f.session.QueueChunk(queueID, frame.encoded, f.buffer.getLocalTime(now, frame.capture))
 		}
 	}
 }

@@ -30,11 +30,11 @@ func TestNewParentQueuesOnlyMissingAudioAndDropsItWhenReleased(t *testing.T) {
 	feed := NewFeed(ModeViewer, buffer, &session)
 	feed.Subscribe(now, &wire.Subscription{Active: true, From: merger.GetPosition(start)})
 	feed.Update(now)
-	if count := session.GetLaneLength(stream.LaneTeacherAudio); count != 5 {
+	if count := session.GetQueueLength(stream.TeacherAudioQueue); count != 5 {
 		t.Errorf("%d frames are queued, expected the 5 that are missing", count)
 	}
 	feed.Subscribe(now, &wire.Subscription{})
-	if count := session.GetLaneLength(stream.LaneTeacherAudio); count != 0 {
+	if count := session.GetQueueLength(stream.TeacherAudioQueue); count != 0 {
 		t.Errorf("%d frames are queued after the release, expected 0", count)
 	}
 }

@@ -185,18 +185,18 @@ func (f *Feed) queuePages(now timeline.Instant) {
 	s := f.pages
 	f.buffer.updateState(now)
 	if s.isShownInFlight {
-		if f.session.GetLaneLength(stream.LaneCatchUp) > 0 {
+		if f.session.GetQueueLength(stream.CatchUpQueue) > 0 {
 			return
 		}
 		s.isShownInFlight = false
 		f.restartLostVideo()
 	}
 	for range maxFragmentBurst {
-		isShown, lane := f.choosePage(now), stream.LaneBulk
+		isShown, queueID := f.choosePage(now), stream.BulkQueue
 		if isShown {
-			lane = stream.LaneCatchUp
+			queueID = stream.CatchUpQueue
 		}
-		if s.image == nil || f.session.GetLaneLength(lane) >= pageWindow {
+		if s.image == nil || f.session.GetQueueLength(queueID) >= pageWindow {
 			return
 		}
 		data := s.image.Data[s.fragmentIndex*wire.MaxBodySize:]
@@ -209,7 +209,7 @@ func (f *Feed) queuePages(now timeline.Instant) {
 			}
 		}
 		const headerSize = 32
-		f.session.QueueChunk(lane, wire.AppendPageFragment(make([]byte, 0, headerSize+len(data)), &wire.PageFragment{
+		f.session.QueueChunk(queueID, wire.AppendPageFragment(make([]byte, 0, headerSize+len(data)), &wire.PageFragment{
 			Transfer: s.transfer, Page: s.image.Page, EventIndex: max(s.image.Index, s.request.Since),
 			TotalSize: len(s.image.Data), Index: s.fragmentIndex, ResumedRequest: s.getResumedRequest(), Data: data,
 		}), stream.OriginBulk)

@@ -79,7 +79,7 @@ func TestViewersThatNeverAcknowledgePinBoundedMemory(t *testing.T) {
 	if feeds[0].pages.image.Data == nil {
 		t.Error("the image of a viewer that is reading was released")
 	}
-	if size, length := getPinnedSize(), feeds[0].session.GetLaneLength(stream.LaneCatchUp); size == 0 || size > maxImageCacheSize ||
+	if size, length := getPinnedSize(), feeds[0].session.GetQueueLength(stream.CatchUpQueue); size == 0 || size > maxImageCacheSize ||
 		length != pageWindow {
 		t.Errorf("%d bytes are pinned, and %d fragments queued for one viewer", size, length)
 	}

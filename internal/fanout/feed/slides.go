@@ -141,11 +141,11 @@ func (f *Feed) queueSlides(now timeline.Instant) {
 	f.slideVersion = cache.version
 }
 
-// queueSlideKeys reports whether the lane had room. A key precedes the event of its page turn, and waits behind no image.
+// queueSlideKeys reports whether the queue had room. A key precedes the event of its page turn, and waits behind no image.
 func (f *Feed) queueSlideKeys(ids []class.SlideID) bool {
 	for _, id := range ids {
 		if chunk := f.buffer.slides.keyChunks[id]; chunk != nil && !f.slides.sentKeys.Contains(id) {
-			if !f.session.QueueChunk(stream.LaneMessages, chunk, stream.OriginControl) {
+			if !f.session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl) {
 				return false
 			}
 			f.slides.sentKeys.Add(id)
@@ -185,11 +185,11 @@ func (f *Feed) queueSlide(now timeline.Instant, id class.SlideID, chunks [][]byt
 		)
 	}
 	next := s.nextFragments[id]
-	for ; next < len(chunks) && f.session.GetLaneLength(stream.LaneBulk) < window; next++ {
+	for ; next < len(chunks) && f.session.GetQueueLength(stream.BulkQueue) < window; next++ {
 		if !pacer.Take(now, cost, cost+CleanTick) {
 			break
 		}
-		f.session.QueueChunk(stream.LaneBulk, chunks[next], stream.OriginBulk)
+		f.session.QueueChunk(stream.BulkQueue, chunks[next], stream.OriginBulk)
 	}
 	if next == len(chunks) {
 		s.request.Present.Add(id)

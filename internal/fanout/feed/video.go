@@ -114,7 +114,7 @@ func (f *Feed) getVideoBudget(now timeline.Instant) congestion.Budget {
 		// The first keyframe would delay the audio by most of a second.
 		budget.Rate = 0
 	}
-	budget.SeparatesStudents = f.hasSeparateStudentBlocks()
+	budget.HasSeparateStudentBlocks = f.hasSeparateStudentBlocks()
 	return budget
 }
 

@@ -41,7 +41,7 @@ func (s *scriptedShard) Send(_ link.Address, data []byte) {
 	if message.Kind == floor.MessageProbe {
 		s.probes = append(s.probes, floor.Probe{})
 		err = floor.DecodeBody(message.Body, &s.probes[len(s.probes)-1])
-	} else if err == nil && message.Kind != floor.MessageDetour {
+	} else if err == nil && message.Kind != floor.MessageForwarded {
 		s.batches = append(s.batches, floor.Batch{})
 		err = floor.DecodeBody(message.Body, &s.batches[len(s.batches)-1])
 	}

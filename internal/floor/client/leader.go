@@ -16,9 +16,9 @@ const (
 	searchInterval = 50 * time.Millisecond
 	// leaderTimeout is the silence after which a client searches for another leader.
 	leaderTimeout = 200 * time.Millisecond
-	// detourDelay outlasts an election. After that silence a client also asks the followers to pass its probes on. It
+	// forwardingDelay outlasts an election. After that silence a client also asks the followers to pass its probes on. It
 	// tests the direct path every pathTestInterval while it uses one of them.
-	detourDelay      = 3 * leaderTimeout
+	forwardingDelay  = 3 * leaderTimeout
 	pathTestInterval = 500 * time.Millisecond
 	// quorumLifetime is how long a leader's report of a quorum lets promotions through. With the
 	// leader's own window, it keeps the refusal of promotions within 1 s of a loss of quorum.
@@ -34,8 +34,8 @@ type leaderTracker struct {
 	// leader is 0 while no leader is known.
 	leader link.NodeID
 	term   uint64
-	// detour is the follower that carries the messages to and from the leader, or 0.
-	detour       link.NodeID
+	// forwarder is the follower that carries the messages to and from the leader, or 0.
+	forwarder    link.NodeID
 	nextPathTest timeline.Instant
 	// searchAt is the instant from which the leader counts as silent.
 	searchAt    timeline.Instant
@@ -48,9 +48,9 @@ type leaderTracker struct {
 
 // handleReply reports whether the reply reveals a new leader, which lacks all unanswered proposals.
 func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, reply *floor.Reply) (isNewLeader bool) {
-	var detour link.NodeID
+	var forwarder link.NodeID
 	if reply.Sender != 0 {
-		from, detour = reply.Sender, from
+		from, forwarder = reply.Sender, from
 	}
 	if !reply.IsLeader {
 		if from == t.leader && reply.Term >= t.term {
@@ -62,11 +62,11 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 		return false
 	}
 	// A late reply through a follower does not end the use of a direct path that works.
-	startsDetour := detour != 0 && t.detour == 0 && (from != t.leader || now >= t.searchAt)
-	if startsDetour || t.detour != 0 {
-		t.detour = detour
+	startsForwarding := forwarder != 0 && t.forwarder == 0 && (from != t.leader || now >= t.searchAt)
+	if startsForwarding || t.forwarder != 0 {
+		t.forwarder = forwarder
 	}
-	isNewLeader = from != t.leader || reply.Term != t.term || startsDetour
+	isNewLeader = from != t.leader || reply.Term != t.term || startsForwarding
 	if isNewLeader && t.isActive && t.leader != 0 {
 		// The new leader may have announced itself without having this client's watches.
 		t.nextProbe = now
@@ -114,18 +114,18 @@ func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floo
 	}
 	message := floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{Watches: getWatches()})
 	if t.leader != 0 && now < t.searchAt {
-		t.sendMessage(t.detour, message)
-		if t.detour != 0 && now >= t.nextPathTest {
+		t.sendMessage(t.forwarder, message)
+		if t.forwarder != 0 && now >= t.nextPathTest {
 			t.nextPathTest = now.Add(pathTestInterval)
 			t.sendMessage(0, floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{}))
 		}
 		t.nextProbe = now.Add(probeInterval)
 		return t.nextProbe
 	}
-	triesDetours := t.detour != 0 || now.Sub(max(t.activeSince, t.searchAt.Add(-leaderTimeout))) >= detourDelay
+	triesForwarding := t.forwarder != 0 || now.Sub(max(t.activeSince, t.searchAt.Add(-leaderTimeout))) >= forwardingDelay
 	for _, replica := range t.replicas {
 		t.mesh.Send(link.Address{Node: replica}, slices.Clone(message))
-		if triesDetours && replica != t.leader {
+		if triesForwarding && replica != t.leader {
 			t.sendMessage(replica, message)
 		}
 	}
@@ -133,18 +133,19 @@ func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floo
 	return t.nextProbe
 }
 
-// sendMessage sends to the leader, through the follower detour unless that is 0.
-func (t *leaderTracker) sendMessage(detour link.NodeID, message []byte) {
-	if detour == 0 {
+// sendMessage sends to the leader, through forwarder unless that is 0.
+func (t *leaderTracker) sendMessage(forwarder link.NodeID, message []byte) {
+	if forwarder == 0 {
 		t.mesh.Send(link.Address{Node: t.leader}, message)
 	} else {
-		t.mesh.Send(link.Address{Node: detour}, floor.EncodeMessage(floor.MessageDetour, t.group, &floor.Detour{Message: message}))
+		envelope := floor.ForwardedMessage{Message: message}
+		t.mesh.Send(link.Address{Node: forwarder}, floor.EncodeMessage(floor.MessageForwarded, t.group, &envelope))
 	}
 }
 
 // sendProposal requires a known leader.
 func (t *leaderTracker) sendProposal(body any) {
-	t.sendMessage(t.detour, floor.EncodeMessage(floor.MessageProposal, t.group, body))
+	t.sendMessage(t.forwarder, floor.EncodeMessage(floor.MessageProposal, t.group, body))
 }
 
 func decodeReply(data []byte) (floor.Group, *floor.Reply, bool) {

@@ -203,8 +203,8 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 	case floor.MessageProposal, floor.MessageProbe:
 		g.service.observeDirectMessage(now, from)
 		return g.handleClientMessage(now, from, message)
-	case floor.MessageDetour:
-		return g.handleDetour(now, from, isPeer, message.Body)
+	case floor.MessageForwarded:
+		return g.handleForwarded(now, from, isPeer, message.Body)
 	case floor.MessageSlideRead:
 		return g.service.handleSlideRead(from, message.Body)
 	default:

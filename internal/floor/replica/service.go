@@ -53,8 +53,8 @@ type service struct {
 	// lack acknowledged events, and watchers wait.
 	isCurrent bool
 	// clients holds the expiry of each recent sender of a probe or proposal. They are told of a change of role.
-	clients map[link.Address]timeline.Instant
-	detours map[link.Address]detour
+	clients         map[link.Address]timeline.Instant
+	forwardingPaths map[link.Address]forwardingPath
 
 	// endTimes holds the instant at which this leader first saw each ended class.
 	endTimes          map[class.ID]timeline.Instant
@@ -83,7 +83,7 @@ type watcher struct {
 func newService(g *group) service {
 	return service{
 		group: g, watchers: make(map[class.ID][]*watcher), clients: make(map[link.Address]timeline.Instant),
-		detours: make(map[link.Address]detour), replies: make(map[link.Address]*floor.Reply),
+		forwardingPaths: make(map[link.Address]forwardingPath), replies: make(map[link.Address]*floor.Reply),
 		dataRequests: make(map[dataRequest]timeline.Instant),
 	}
 }
@@ -272,7 +272,7 @@ func (s *service) sendReplies(now timeline.Instant) {
 		maps.DeleteFunc(s.watchers, func(_ class.ID, watchers []*watcher) bool { return len(watchers) == 0 })
 		maps.DeleteFunc(s.clients, func(_ link.Address, expiry timeline.Instant) bool { return now >= expiry })
 		maps.DeleteFunc(s.dataRequests, func(_ dataRequest, expiry timeline.Instant) bool { return now >= expiry })
-		maps.DeleteFunc(s.detours, func(_ link.Address, route detour) bool { return now.Sub(route.usedAt) >= watchLifetime })
+		maps.DeleteFunc(s.forwardingPaths, func(_ link.Address, path forwardingPath) bool { return now.Sub(path.usedAt) >= watchLifetime })
 	}
 	g := s.group
 	if !s.isCurrent && g.election.isLeader && g.appliedTerm == g.hardState.GetTerm() {

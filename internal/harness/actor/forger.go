@@ -50,7 +50,7 @@ func (f *forger) sendFrames(now timeline.Instant) timeline.Instant {
 		}
 		for _, source := range f.upstream.GetSources() {
 			if source.Session != nil {
-				source.Session.QueueChunk(stream.LaneStageAudio, wire.AppendFrame(nil, &frame), local)
+				source.Session.QueueChunk(stream.StageAudioQueue, wire.AppendFrame(nil, &frame), local)
 				source.RequestFlush()
 				a.group.counters.ForgedFrameCount++
 			}

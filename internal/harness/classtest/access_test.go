@@ -156,7 +156,7 @@ func TestSecondSessionReplacesTheFirst(t *testing.T) {
 		raw, stroke := connectRaw(teacher.client, node), makeDraw(1, 0, 1)
 		stroke.Sequence, stroke.Oldest = 1000, 1000
 		raw.host.Call(func(timeline.Instant) {
-			raw.source.Session.QueueChunk(stream.LaneMessages, wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &stroke)),
+			raw.source.Session.QueueChunk(stream.MessageQueue, wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &stroke)),
 				stream.OriginControl)
 		})
 		raw.publishAs(wire.StreamID{Incarnation: 999}, forbiddenMarker)

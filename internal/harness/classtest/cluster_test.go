@@ -47,10 +47,10 @@ type clusterOptions struct {
 	age, clockOffset time.Duration
 	// mtu applies between nodes.
 	mtu int
-	// hasDetours makes each relay the other's fallback parent, as the hubs of two regions are.
-	hasDetours   bool
-	hasThirdCore bool
-	egressLimit  congestion.Rate
+	// hasFallbackParents makes each relay the other's fallback parent, as the hubs of two regions are.
+	hasFallbackParents bool
+	hasThirdCore       bool
+	egressLimit        congestion.Rate
 }
 
 type cluster struct {
@@ -126,7 +126,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 					}
 				},
 				GetParents: func(route link.ClassRoute) []link.NodeID {
-					if options.hasDetours {
+					if options.hasFallbackParents {
 						return append(route.Cores[:], firstRelay+secondRelay-id)
 					}
 					return route.Cores[:]

@@ -45,7 +45,7 @@ func (r *rawClient) sendFrame(frame wire.Frame, marker byte, size int) {
 		frame.Capture += r.upstream.Clock.GetClassTime(now)
 		frame.Payload = bytes.Repeat([]byte{marker}, size)
 		if encoded := wire.AppendFrame(nil, &frame); frame.IsAudio() {
-			r.source.Session.QueueChunk(stream.LaneStageAudio, encoded, now)
+			r.source.Session.QueueChunk(stream.StageAudioQueue, encoded, now)
 		} else {
 			r.source.Session.QueueBlock(now, stream.NewBlock([][]byte{encoded}, stream.BlockContent{}), 0, now.Add(time.Second))
 		}

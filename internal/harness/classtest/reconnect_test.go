@@ -53,7 +53,7 @@ func TestViewerAddsNoLoadWhileAnOverloadedRelayIsSlow(t *testing.T) {
 	viewer.checkNoTeacherAudioLost()
 }
 
-func TestClientsOwnStallStartsNoTrial(t *testing.T) {
+func TestClientsOwnStallStartsNoFailover(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{})
 	viewer := c.joinStudents(1, cleanLink)[0]
 	c.RunFor(6 * time.Second)

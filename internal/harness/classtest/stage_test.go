@@ -143,7 +143,7 @@ func TestEndOfClassEndsEveryoneAndFreesTheNodes(t *testing.T) {
 }
 
 func TestHubsWithLateHeartbeatsDoNotKeepAnEndedClassOnEachOther(t *testing.T) {
-	c, teacher := startClass(t, clusterOptions{hasDetours: true})
+	c, teacher := startClass(t, clusterOptions{hasFallbackParents: true})
 	viewer := c.joinStudents(1, cleanLink)[0]
 	c.gateway.Call(func(now timeline.Instant) { c.directory.EndClass(now, className, func(floor.ClassRecord, error) {}) })
 	teacher.waitUntilPhase(participant.PhaseEnded)

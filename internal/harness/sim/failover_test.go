@@ -51,9 +51,9 @@ func TestClassResumesOnOtherCoresAfterLosingAllOfItsOwn(t *testing.T) {
 	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
 }
 
-func TestVideoTakesADetourAroundAPartition(t *testing.T) {
+func TestVideoIsReroutedAroundAPartition(t *testing.T) {
 	t.Parallel()
-	plan := loadPlan(t, "testdata/detour.yaml")
+	plan := loadPlan(t, "testdata/reroute.yaml")
 	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// rotationSize is the number of students who take turns in one seat, so that the students are a finite set.
+	// rotationSize is the number of students who take turns on one client, so that the students are a finite set.
 	rotationSize = 4
 	// Of every shortClassShare seats one is in the short class, and of every speakerShare one volunteers.
 	shortClassShare = 5
@@ -65,14 +65,14 @@ func (w *workload) incrementCounter(counter *int) {
 
 // run returns nil once ctx is canceled.
 func (w *workload) run(ctx context.Context) error {
-	shortSeatCount := w.options.ViewerCount / shortClassShare
+	shortClientCount := w.options.ViewerCount / shortClassShare
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return w.runClass(ctx, "long", w.options.ViewerCount-shortSeatCount) })
+	group.Go(func() error { return w.runClass(ctx, "long", w.options.ViewerCount-shortClientCount) })
 	group.Go(func() error {
 		for number := 1; ctx.Err() == nil; number++ {
 			name := fmt.Sprint("short-", number)
 			classContext, cancel := context.WithTimeout(ctx, w.options.ClassDuration)
-			err := w.runClass(classContext, name, shortSeatCount)
+			err := w.runClass(classContext, name, shortClientCount)
 			cancel()
 			if err == nil {
 				err = w.cluster.GetAdminClient().EndClass(ctx, name)
@@ -89,7 +89,7 @@ func (w *workload) run(ctx context.Context) error {
 }
 
 // runClass returns nil once ctx is canceled.
-func (w *workload) runClass(ctx context.Context, name string, seatCount int) error {
+func (w *workload) runClass(ctx context.Context, name string, clientCount int) error {
 	if _, err := w.cluster.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: name}); err != nil {
 		return fmt.Errorf("create class %q: %w", name, err)
 	}
@@ -104,10 +104,10 @@ func (w *workload) runClass(ctx context.Context, name string, seatCount int) err
 	})
 	group.Go(func() error { return w.drawStrokes(groupContext, teacher) })
 	group.Go(func() error { return w.rotateSpeakers(groupContext, teacher) })
-	for seat := range seatCount {
+	for clientIndex := range clientCount {
 		group.Go(func() error {
 			for pause := rand.N(w.options.MeanStay / 2); sleep(groupContext, pause); pause = 0 {
-				w.visitClass(groupContext, name, seat)
+				w.visitClass(groupContext, name, clientIndex)
 			}
 			return nil
 		})
@@ -130,19 +130,20 @@ func (w *workload) joinClass(
 }
 
 // visitClass is one student's stay. A volunteer may leave in any phase, also in the middle of a handoff.
-func (w *workload) visitClass(classContext context.Context, name string, seat int) {
+func (w *workload) visitClass(classContext context.Context, name string, clientIndex int) {
 	ctx, cancel := context.WithTimeout(classContext, minStay+rand.N(2*max(w.options.MeanStay-minStay, time.Second)))
 	defer cancel()
 	var hasPlayed atomic.Bool
 	video := client.VideoPreference{LayerCount: 1}
-	if seat%10 == 0 {
+	if clientIndex%10 == 0 {
 		video = client.VideoPreference{LayerCount: client.LayerCount, Students: true}
 	}
-	student, err := w.joinClass(ctx, name, auth.RoleStudent, client.UserID(fmt.Sprint("student-", seat*rotationSize+rand.N(rotationSize))),
+	user := client.UserID(fmt.Sprint("student-", clientIndex*rotationSize+rand.N(rotationSize)))
+	student, err := w.joinClass(ctx, name, auth.RoleStudent, user,
 		client.Options{Video: &video, OnAudio: func(*client.Frame, float64) { hasPlayed.Store(true) }})
 	if err == nil {
 		defer student.Close()
-		if seat%speakerShare == 0 && student.RaiseHand(ctx) == nil &&
+		if clientIndex%speakerShare == 0 && student.RaiseHand(ctx) == nil &&
 			student.WaitForPhase(ctx, client.PhaseInvited) == nil && student.AcceptInvitation(ctx) == nil {
 			w.incrementCounter(&w.activity.Promotions)
 			// It returns only when the visit ends.

@@ -53,8 +53,8 @@ type Player struct {
 	// lead.position is 0 until playout starts. position is that of the events. Both only move forward.
 	lead     cursor
 	position timeline.ClassTime
-	voices   [class.SlotCount]voice
-	pictures [class.SlotCount]picture
+	voices   [class.SlotCount]audioQueue
+	pictures [class.SlotCount]videoQueue
 	// inStepCount is the number of video frames shown since the last late one.
 	inStepCount int
 

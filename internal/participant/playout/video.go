@@ -50,8 +50,8 @@ func (d *decoder) accept(frame *wire.Frame) bool {
 	return true
 }
 
-// picture is the video of one slot.
-type picture struct {
+// videoQueue is the video of one slot.
+type videoQueue struct {
 	frames        ring.Queue[wire.Frame]
 	decoders      [wire.LayerCount]decoder
 	newestCapture timeline.ClassTime
@@ -59,7 +59,7 @@ type picture struct {
 	shownCapture, shownAt timeline.ClassTime
 }
 
-func (v *picture) addFrame(frame *wire.Frame) {
+func (v *videoQueue) addFrame(frame *wire.Frame) {
 	if v.frames.Len() < maxQueueLength {
 		insertFrame(&v.frames, frame)
 		v.newestCapture = max(v.newestCapture, frame.Capture)

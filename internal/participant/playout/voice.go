@@ -35,8 +35,8 @@ const (
 	voiceWaiting
 )
 
-// voice is the audio of one slot. Its position is never ahead of the player's lead.
-type voice struct {
+// audioQueue is the audio of one slot. Its position is never ahead of the player's lead.
+type audioQueue struct {
 	cursor
 	state  voiceState
 	frames ring.Queue[wire.Frame]
@@ -56,7 +56,7 @@ type voice struct {
 	missedCount uint32
 }
 
-func (v *voice) addFrame(frame *wire.Frame) {
+func (v *audioQueue) addFrame(frame *wire.Frame) {
 	if frame.Capture > v.lastCapture && v.frames.Len() < maxQueueLength {
 		stored := *frame
 		stored.Payload = bytes.Clone(frame.Payload)
@@ -64,7 +64,7 @@ func (v *voice) addFrame(frame *wire.Frame) {
 	}
 }
 
-func (v *voice) dropFramesBefore(capture timeline.ClassTime) {
+func (v *audioQueue) dropFramesBefore(capture timeline.ClassTime) {
 	for v.frames.Len() > 0 && v.frames.Front().Capture < capture {
 		v.frames.Pop()
 	}
@@ -76,7 +76,7 @@ func getHistoryIndex(capture timeline.ClassTime) int {
 
 // getLateness returns how long ago the voice passed capture. A stall or a change of the rate makes that differ
 // from the distance to its position.
-func (v *voice) getLateness(capture, classNow timeline.ClassTime) time.Duration {
+func (v *audioQueue) getLateness(capture, classNow timeline.ClassTime) time.Duration {
 	distance := v.position.Sub(capture)
 	if v.state == voiceIdle || distance < wire.AudioFrameDuration || distance >= (historyLength-2)*wire.AudioFrameDuration {
 		return distance
@@ -85,7 +85,7 @@ func (v *voice) getLateness(capture, classNow timeline.ClassTime) time.Duration 
 }
 
 // popFrame removes the first frame, which begins at classNow.
-func (v *voice) popFrame(classNow timeline.ClassTime) {
+func (v *audioQueue) popFrame(classNow timeline.ClassTime) {
 	frame := v.frames.Front()
 	v.delays[getHistoryIndex(frame.Capture)] = classNow.Sub(frame.Capture)
 	if frame.Stream == v.lastStream && v.lastCapture != 0 {
@@ -99,14 +99,14 @@ func (v *voice) popFrame(classNow timeline.ClassTime) {
 
 // isReplaced reports whether frame is of the stream that the playing one has replaced. Two sessions of a teacher both
 // publish until one is dismissed, and only one may sound.
-func (v *voice) isReplaced(frame *wire.Frame) bool {
+func (v *audioQueue) isReplaced(frame *wire.Frame) bool {
 	return v.hasReplacedStream && frame.Stream == v.replacedStream && frame.Capture.Sub(v.lastCapture) < replacementTimeout
 }
 
 // getEnd returns the capture time of the frame that follows the last one.
-func (v *voice) getEnd() timeline.ClassTime { return v.lastCapture.Add(wire.AudioFrameDuration) }
+func (v *audioQueue) getEnd() timeline.ClassTime { return v.lastCapture.Add(wire.AudioFrameDuration) }
 
-func (v *voice) isStalled() bool { return v.state == voiceWaiting && v.position >= v.getEnd() }
+func (v *audioQueue) isStalled() bool { return v.state == voiceWaiting && v.position >= v.getEnd() }
 
 // expectsFrameBefore reports whether a frame that directly precedes next, the first queued frame of its voice, has
 // yet to arrive and would not be older than oldest.
@@ -125,7 +125,7 @@ func (p *Player) expectsFrameBefore(next *wire.Frame, oldest timeline.ClassTime)
 }
 
 // canTrim reports whether the voice is in a pause that goes on for another frame.
-func (v *voice) canTrim() bool {
+func (v *audioQueue) canTrim() bool {
 	if !v.mayTrim || v.frames.Len() == 0 {
 		return false
 	}
@@ -134,7 +134,7 @@ func (v *voice) canTrim() bool {
 }
 
 // getContiguousEnd returns the capture time of the first frame that the voice lacks.
-func (v *voice) getContiguousEnd() timeline.ClassTime {
+func (v *audioQueue) getContiguousEnd() timeline.ClassTime {
 	end, sequence := v.getEnd(), v.lastSequence+1
 	for index := v.frames.Start(); index != v.frames.End(); index++ {
 		frame := v.frames.At(index)
@@ -147,19 +147,19 @@ func (v *voice) getContiguousEnd() timeline.ClassTime {
 }
 
 // hasContiguousStart reports whether the queue begins with as many consecutive frames as a healthy one has at delay.
-func (v *voice) hasContiguousStart(delay time.Duration) bool {
+func (v *audioQueue) hasContiguousStart(delay time.Duration) bool {
 	count := uint32(max((delay-startTransit)/wire.AudioFrameDuration/2, 0))
 	last := v.frames.Start() + count
 	return v.frames.Contains(last) && v.frames.At(last).Sequence-v.frames.Front().Sequence == count
 }
 
 // getTargetPosition returns where v should be.
-func (p *Player) getTargetPosition(v *voice) timeline.ClassTime {
+func (p *Player) getTargetPosition(v *audioQueue) timeline.ClassTime {
 	return min(p.lead.position, p.classNow.Add(-v.path.getTarget(p.goal.Ceiling)))
 }
 
 // getReach returns how far v may move in elapsed. It takes v back to a frame that has arrived behind it.
-func (p *Player) getReach(v *voice, elapsed time.Duration) timeline.ClassTime {
+func (p *Player) getReach(v *audioQueue, elapsed time.Duration) timeline.ClassTime {
 	reach := min(v.getPositionAfter(elapsed), p.lead.position)
 	if v.frames.Len() == 0 {
 		return reach
@@ -244,7 +244,7 @@ func (p *Player) chooseStart(now timeline.Instant) {
 }
 
 // moveVoice moves v forward to position, and sets the rate with which it goes on from there.
-func (p *Player) moveVoice(v *voice, state voiceState, position timeline.ClassTime) {
+func (p *Player) moveVoice(v *audioQueue, state voiceState, position timeline.ClassTime) {
 	v.state, v.position = state, max(v.position, position, p.classNow.Add(-p.goal.Limit))
 	if target := p.getTargetPosition(v); target == p.lead.position && target.Sub(v.position) < time.Millisecond {
 		v.position, v.rate = max(v.position, target), p.lead.rate

@@ -47,8 +47,8 @@ type Budget struct {
 	// teacher's overdue video in a second.
 	Rate, Backlog Rate
 	LossRate      float64
-	// SeparatesStudents is set if students' frames travel in blocks of their own, behind the teacher's.
-	SeparatesStudents bool
+	// HasSeparateStudentBlocks is set if students' frames travel in blocks of their own, behind the teacher's.
+	HasSeparateStudentBlocks bool
 }
 
 // GetVideoCost returns the IP bytes sent per byte of video at lossRate: headers, the parity that
@@ -134,7 +134,7 @@ func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
 		bit := wire.GetVideoBit(slot, 0)
 		share := budget.getHeadroomShare(current.Tracks&bit != 0)
-		if budget.SeparatesStudents {
+		if budget.HasSeparateStudentBlocks {
 			share = getLeftoverShare(current.Tracks&bit != 0)
 		}
 		if allowed&bit == 0 || rates[slot][0] == 0 {

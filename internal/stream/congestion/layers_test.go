@@ -71,7 +71,7 @@ func TestLossMeterFollowsTheLinkInBothDirections(t *testing.T) {
 func TestLossyViewerTakesOneLayerLessForTheSpeakers(t *testing.T) {
 	students := wire.GetVideoBit(1, 0) | wire.GetVideoBit(3, 0)
 	// The middle layer fits alone, and the lowest with both students.
-	budget := Budget{Rate: 750 * Kbps, LossRate: 0.1, SeparatesStudents: true}
+	budget := Budget{Rate: 750 * Kbps, LossRate: 0.1, HasSeparateStudentBlocks: true}
 	for allowed, expected := range map[wire.VideoSet]wire.VideoSet{
 		wire.GetVideoSet(wire.LayerCount, false): wire.GetVideoBit(class.TeacherSlot, 1),
 		wire.GetVideoSet(wire.LayerCount, true):  wire.GetVideoBit(class.TeacherSlot, 0) | students,

@@ -99,7 +99,7 @@ type Stats struct {
 	Disconnections, RejectedConnections uint64
 }
 
-type laneKey struct {
+type senderKey struct {
 	node link.NodeID
 	bulk bool
 }
@@ -113,10 +113,10 @@ type Mesh struct {
 	group        sync.WaitGroup
 	portHandlers [1 << 8]Handler
 
-	// mutex guards lanes, and orders the start of a lane's goroutine before Close waits for group.
-	mutex sync.Mutex
-	lanes map[laneKey]*lane
-	peers atomic.Pointer[map[link.NodeID]netip.AddrPort]
+	// mutex guards senders, and orders the start of a peerSender's goroutine before Close waits for group.
+	mutex   sync.Mutex
+	senders map[senderKey]*peerSender
+	peers   atomic.Pointer[map[link.NodeID]netip.AddrPort]
 
 	sentMessages, receivedMessages                           atomic.Uint64
 	sentBytes, receivedBytes                                 atomic.Uint64
@@ -132,7 +132,7 @@ func Listen(config Config) (*Mesh, error) {
 		return nil, fmt.Errorf("bind control address: %w", err)
 	}
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
-	m := &Mesh{config: config, listener: listener, lanes: make(map[laneKey]*lane)}
+	m := &Mesh{config: config, listener: listener, senders: make(map[senderKey]*peerSender)}
 	m.peers.Store(&config.Peers)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
@@ -144,7 +144,7 @@ func (m *Mesh) HandlePort(port uint8, handler Handler) { m.portHandlers[port] = 
 // Start passes received messages to handler until Close.
 func (m *Mesh) Start(handler Handler) {
 	m.group.Go(func() { m.acceptConnections(handler) })
-	m.group.Go(m.closeIdleLanes)
+	m.group.Go(m.closeIdleSenders)
 }
 
 // Close drops queued messages, and returns once every goroutine of the mesh has ended.
@@ -161,14 +161,14 @@ func (m *Mesh) GetAddress() netip.AddrPort { return m.listener.Addr().(*net.TCPA
 
 // Connect keeps the connections to and from node open for good, so that no message waits for a handshake.
 func (m *Mesh) Connect(node link.NodeID) {
-	if l := m.getLane(laneKey{node: node}); l != nil {
+	if l := m.getSender(senderKey{node: node}); l != nil {
 		l.isPermanent.Store(true)
 	}
 }
 
 // KeepConnected is Connect for the next IdleTimeout.
 func (m *Mesh) KeepConnected(node link.NodeID) {
-	if l := m.getLane(laneKey{node: node}); l != nil {
+	if l := m.getSender(senderKey{node: node}); l != nil {
 		l.heldUntil.Store(new(time.Now().Add(m.config.IdleTimeout)))
 	}
 }
@@ -179,10 +179,10 @@ func (m *Mesh) SetPeers(peers map[link.NodeID]netip.AddrPort) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.peers.Store(&peers)
-	for key, l := range m.lanes {
+	for key, l := range m.senders {
 		if !m.isPeer(key.node) {
 			l.stop()
-			delete(m.lanes, key)
+			delete(m.senders, key)
 		}
 	}
 }
@@ -204,7 +204,7 @@ type sourcePort struct {
 
 func (s sourcePort) Send(to link.Address, payload []byte) {
 	if len(payload) > 0 && len(payload) <= MaxMessageSize {
-		if l := s.mesh.getLane(laneKey{node: to.Node, bulk: len(payload) > MaxOrderedSize}); l != nil {
+		if l := s.mesh.getSender(senderKey{node: to.Node, bulk: len(payload) > MaxOrderedSize}); l != nil {
 			l.enqueue(message{sourcePort: s.port, destinationPort: to.Port, payload: payload, queuedAt: time.Now()})
 			return
 		}
@@ -212,33 +212,33 @@ func (s sourcePort) Send(to link.Address, payload []byte) {
 	s.mesh.invalidDrops.Add(1)
 }
 
-// getLane returns the lane for key and starts it on first use. It returns nil for an unknown node.
-func (m *Mesh) getLane(key laneKey) *lane {
+// getSender returns the peerSender for key and starts it on first use. It returns nil for an unknown node.
+func (m *Mesh) getSender(key senderKey) *peerSender {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if l := m.lanes[key]; l != nil {
+	if l := m.senders[key]; l != nil {
 		l.usedAt = time.Now()
 		return l
 	}
 	if !m.isPeer(key.node) || m.ctx.Err() != nil {
 		return nil
 	}
-	l := &lane{
+	l := &peerSender{
 		mesh: m, node: key.node, capacity: orderedQueueSize, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1),
 		usedAt: time.Now(),
 	}
 	if key.bulk {
 		l.capacity = bulkQueueSize
 	}
-	m.lanes[key] = l
+	m.senders[key] = l
 	ctx, stop := context.WithCancel(m.ctx)
 	l.stop = stop
 	m.group.Go(func() { l.run(ctx) })
 	return l
 }
 
-// closeIdleLanes bounds a node's connections by the peers that it has work for, whatever the size of the cluster.
-func (m *Mesh) closeIdleLanes() {
+// closeIdleSenders bounds a node's connections by the peers that it has work for, whatever the size of the cluster.
+func (m *Mesh) closeIdleSenders() {
 	ticker := time.NewTicker(m.config.IdleTimeout / idleCheckCount)
 	defer ticker.Stop()
 	for {
@@ -248,10 +248,10 @@ func (m *Mesh) closeIdleLanes() {
 			return
 		}
 		m.mutex.Lock()
-		for key, l := range m.lanes {
+		for key, l := range m.senders {
 			if !l.isPermanent.Load() && time.Since(l.usedAt) > m.config.IdleTimeout {
 				l.stop()
-				delete(m.lanes, key)
+				delete(m.senders, key)
 			}
 		}
 		m.mutex.Unlock()
@@ -262,7 +262,7 @@ func (m *Mesh) closeIdleLanes() {
 func (m *Mesh) redialNow(node link.NodeID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if l := m.lanes[laneKey{node: node}]; l != nil {
+	if l := m.senders[senderKey{node: node}]; l != nil {
 		notify(l.redial)
 	}
 }

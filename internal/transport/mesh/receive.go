@@ -57,7 +57,7 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 		}
 		if len(received.payload) == 0 {
 			if received.destinationPort == holdPort {
-				m.getLane(laneKey{node: peer})
+				m.getSender(senderKey{node: peer})
 			}
 			continue
 		}

@@ -49,11 +49,11 @@ export class Carrier {
   }
 
   /**
-   * Connects to `endpoint`, with an upstream of 100 datagrams a second for each of `laneCount` lanes.
+   * Connects to `endpoint`, with an upstream of 100 datagrams a second for each of `rtpSenderCount` RTP senders.
    * The listener's `handleOpen` or `handleClose` follows.
    */
-  dial(connectionId: number, endpoint: Endpoint, credentials: Credentials, laneCount = 1): void {
-    this.#connect(connectionId, endpoint, credentials, laneCount).catch((error) =>
+  dial(connectionId: number, endpoint: Endpoint, credentials: Credentials, rtpSenderCount = 1): void {
+    this.#connect(connectionId, endpoint, credentials, rtpSenderCount).catch((error) =>
       this.#fail(connectionId, String(error)),
     );
   }
@@ -80,7 +80,12 @@ export class Carrier {
     for (const connectionId of this.#connections.keys()) this.close(connectionId);
   }
 
-  async #connect(connectionId: number, endpoint: Endpoint, credentials: Credentials, laneCount: number): Promise<void> {
+  async #connect(
+    connectionId: number,
+    endpoint: Endpoint,
+    credentials: Credentials,
+    rtpSenderCount: number,
+  ): Promise<void> {
     const connection = new RTCPeerConnection({
       certificates: [this.#certificate],
       bundlePolicy: "max-bundle",
@@ -108,9 +113,9 @@ export class Carrier {
     this.#attachTransform(receiver, { connectionId, direction: "receive" });
     // A bundled video section raises Chromium's UDP receive buffer, which a keyframe would overflow.
     connection.addTransceiver("video", { direction: "inactive" });
-    for (let index = 1; index < laneCount; index++) {
-      const lane = connection.addTransceiver(track, { direction: "sendonly" });
-      this.#attachTransform(lane.sender, { connectionId, direction: "send" });
+    for (let index = 1; index < rtpSenderCount; index++) {
+      const transceiver = connection.addTransceiver(track, { direction: "sendonly" });
+      this.#attachTransform(transceiver.sender, { connectionId, direction: "send" });
     }
 
     const offer = await connection.createOffer();

@@ -42,12 +42,12 @@ function formatAddress(address: string): string {
 
 /**
  * Returns the answer to `offer`, which has an audio section, an inactive video section, and an audio
- * section for each further lane. It negotiates no header extension, so that the RTP header has 12
+ * section for each further RTP sender. It negotiates no header extension, so that the RTP header has 12
  * bytes in both directions.
  */
 export function buildAnswer(offer: string, endpoint: Endpoint, credentials: Credentials): string {
   const mids = Array.from(offer.matchAll(/^a=mid:(\S+)/gm), (match) => match[1]);
-  const [audioMid, videoMid, ...laneMids] = mids;
+  const [audioMid, videoMid, ...extraMids] = mids;
   const opusType = findValue(offer, /^a=rtpmap:(\d+) opus\/48000/im);
   const vp8Type = findValue(offer, /^a=rtpmap:(\d+) VP8\/90000/im);
   const transportLines = [
@@ -88,7 +88,7 @@ export function buildAnswer(offer: string, endpoint: Endpoint, credentials: Cred
     `a=mid:${videoMid}`,
     "a=inactive",
     `a=rtpmap:${vp8Type} VP8/90000`,
-    ...laneMids.flatMap((mid) => [...audioLines, `a=mid:${mid}`, "a=recvonly"]),
+    ...extraMids.flatMap((mid) => [...audioLines, `a=mid:${mid}`, "a=recvonly"]),
     "",
   ].join("\r\n");
 }

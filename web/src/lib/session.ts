@@ -31,8 +31,8 @@ export interface JoinOptions {
 /** The time that the last datagrams get to leave before the connections close. */
 const CLOSE_DELAY_MS = 100;
 
-/** The upstream lanes to a core, of 100 datagrams a second each: for the teacher's simulcast, and for a speaker. */
-const CORE_LANE_COUNTS: Record<Role, number> = { teacher: 6, student: 2, moderator: 1 };
+/** The upstream RTP senders to a core, of 100 datagrams a second each: for the teacher's simulcast, and for a speaker. */
+const CORE_RTP_SENDER_COUNTS: Record<Role, number> = { teacher: 6, student: 2, moderator: 1 };
 
 async function waitForAdmission({
   gatewayUrl,
@@ -257,8 +257,10 @@ export class Session {
         if (endpoint === undefined) {
           this.#failConnection(report.connectionId, `node ${report.node} is not in the join reply`);
         } else {
-          const laneCount = this.#admission.config.cores.includes(report.node) ? CORE_LANE_COUNTS[this.role] : 1;
-          this.#carrier.dial(report.connectionId, endpoint, this.#admission.credentials, laneCount);
+          const rtpSenderCount = this.#admission.config.cores.includes(report.node)
+            ? CORE_RTP_SENDER_COUNTS[this.role]
+            : 1;
+          this.#carrier.dial(report.connectionId, endpoint, this.#admission.credentials, rtpSenderCount);
         }
         return;
       }

@@ -15,11 +15,11 @@ export class Channel {
     this.sender = new DatagramSender(setFrameSupply);
   }
 
-  /** Adds a lane to the sender. */
+  /** Sends datagrams through one more RTP sender. */
   attachSender(transformer: ReadableWritablePair): void {
     const writer = transformer.writable.getWriter();
     // A write fails only after the peer connection has closed, which the main thread reports.
-    const addFrame = this.sender.addLane<RTCEncodedAudioFrame>((frame) => writer.write(frame).catch(() => {}));
+    const addFrame = this.sender.addRtpSender<RTCEncodedAudioFrame>((frame) => writer.write(frame).catch(() => {}));
     void this.#readFrames(transformer, addFrame);
   }
 

@@ -5,14 +5,14 @@ export interface CarrierFrame {
   data: ArrayBuffer;
 }
 
-/** The largest burst that needs no wait for a frame, for each lane. A lane supplies 100 frames a second. */
+/** The largest burst that needs no wait for a frame, for each RTP sender. An RTP sender supplies 100 frames a second. */
 export const MAX_SPARE_FRAME_COUNT = 64;
 
-/** Bounds the queueing delay to 160 ms, for each lane. The protocol repeats whatever matters after that. */
+/** Bounds the queueing delay to 160 ms, for each RTP sender. The protocol repeats whatever matters after that. */
 export const MAX_QUEUE_LENGTH = 16;
 
 /**
- * Sends datagrams as the payloads of the carrier track's encoded frames. A lane is one RTP sender of
+ * Sends datagrams as the payloads of the carrier track's encoded frames. Each RTP sender encodes
  * that track, and a connection has several if it needs more than 100 datagrams a second.
  *
  * A sender transform can write only the frames that it has read, each once and in order. It need not
@@ -25,7 +25,7 @@ export class DatagramSender {
   /** At most one of `#spareFrames` and `#queue` is non-empty between calls. */
   readonly #spareFrames: ((datagram: ArrayBuffer) => void)[] = [];
   readonly #queue: ArrayBuffer[] = [];
-  #laneCount = 0;
+  #rtpSenderCount = 0;
   #needsFrames = true;
   readonly #setFrameSupply: (isSupplying: boolean) => void;
 
@@ -34,16 +34,16 @@ export class DatagramSender {
     this.#setFrameSupply = setFrameSupply;
   }
 
-  /** Adds a lane, and returns the function that accepts its encoded frames. */
-  addLane<Frame extends CarrierFrame>(writeFrame: (frame: Frame) => void): (frame: Frame) => void {
-    this.#laneCount++;
+  /** Adds an RTP sender, and returns the function that accepts its encoded frames. */
+  addRtpSender<Frame extends CarrierFrame>(writeFrame: (frame: Frame) => void): (frame: Frame) => void {
+    this.#rtpSenderCount++;
     return (frame) => {
       this.#spareFrames.push((datagram) => {
         frame.data = datagram;
         writeFrame(frame);
       });
       this.#flush();
-      if (this.#spareFrames.length > MAX_SPARE_FRAME_COUNT * this.#laneCount) this.#spareFrames.shift();
+      if (this.#spareFrames.length > MAX_SPARE_FRAME_COUNT * this.#rtpSenderCount) this.#spareFrames.shift();
     };
   }
 
@@ -51,7 +51,7 @@ export class DatagramSender {
   send(datagram: ArrayBuffer): void {
     this.#queue.push(datagram);
     this.#flush();
-    if (this.#queue.length > MAX_QUEUE_LENGTH * Math.max(this.#laneCount, 1)) {
+    if (this.#queue.length > MAX_QUEUE_LENGTH * Math.max(this.#rtpSenderCount, 1)) {
       // The oldest goes, because a newer acknowledgement supersedes it.
       this.#queue.shift();
       this.overflowCount++;
@@ -62,7 +62,7 @@ export class DatagramSender {
     while (this.#queue.length > 0 && this.#spareFrames.length > 0) {
       this.#spareFrames.shift()?.(this.#queue.shift() as ArrayBuffer);
     }
-    const capacity = MAX_SPARE_FRAME_COUNT * this.#laneCount;
+    const capacity = MAX_SPARE_FRAME_COUNT * this.#rtpSenderCount;
     if (
       this.#needsFrames ? capacity > 0 && this.#spareFrames.length >= capacity : this.#spareFrames.length < capacity / 2
     ) {

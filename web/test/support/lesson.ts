@@ -1,9 +1,9 @@
 /** The lesson that the tests and the benchmark share: strokes, a promotion, a demotion and the kill of a relay. */
 
 import type { ShownFrame } from "../probe/inject";
-import { findSyllables, getPercentile, judgeSpeech } from "./judge";
 import type { Fixture, Person } from "./person";
 import { waitUntil } from "./process";
+import { evaluateSpeech, findSyllables, getPercentile } from "./syllables";
 
 const STROKE_COUNT = 5;
 
@@ -62,8 +62,8 @@ export async function runLesson({ fixture, teacher, student, syllableCount }: Le
 
   const speakers = { teacher, student };
   const [heard, teacherHeard] = [await student.readProbe("heard"), await teacher.readProbe("heard")];
-  const judge = async (voice: keyof typeof speakers, fromMs: number, toMs: number) =>
-    judgeSpeech(
+  const evaluateVoice = async (voice: keyof typeof speakers, fromMs: number, toMs: number) =>
+    evaluateSpeech(
       await speakers[voice].readProbe("spoken"),
       voice === "teacher" ? heard : teacherHeard,
       voice,
@@ -76,13 +76,13 @@ export async function runLesson({ fixture, teacher, student, syllableCount }: Le
     .map(({ timeMs, captureMs }) => timeMs - captureMs);
   return {
     speech: {
-      audience: await judge("teacher", audienceMs, promotionMs),
-      promotion: await judge("teacher", promotionMs, stageMs),
-      stage: await judge("teacher", stageMs, demotionMs),
-      studentToTeacher: await judge("student", stageMs, demotionMs),
-      demotion: await judge("teacher", demotionMs, killMs),
-      relayKill: await judge("teacher", killMs, endMs),
-      wholeLesson: await judge("teacher", audienceMs, endMs),
+      audience: await evaluateVoice("teacher", audienceMs, promotionMs),
+      promotion: await evaluateVoice("teacher", promotionMs, stageMs),
+      stage: await evaluateVoice("teacher", stageMs, demotionMs),
+      studentToTeacher: await evaluateVoice("student", stageMs, demotionMs),
+      demotion: await evaluateVoice("teacher", demotionMs, killMs),
+      relayKill: await evaluateVoice("teacher", killMs, endMs),
+      wholeLesson: await evaluateVoice("teacher", audienceMs, endMs),
     },
     ownSyllableCount: findSyllables(heard, "student").length + findSyllables(teacherHeard, "teacher").length,
     video: {

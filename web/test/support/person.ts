@@ -8,8 +8,8 @@ import type { VoiceName } from "../probe/speech";
 import { launchBrowser } from "./browser";
 import { type Cluster, type Scope, startCluster } from "./cluster";
 import { bundleScript, type Front, type Link, startFront } from "./front";
-import { findSyllables } from "./judge";
 import { TIMEOUT_MS, waitUntil } from "./process";
+import { findSyllables } from "./syllables";
 
 declare const probe: Probe;
 

@@ -1,4 +1,4 @@
-/** Judges the sound that a page put out against what the speaker's page put in. */
+/** Evaluates the sound that a page put out against what the speaker's page put in. */
 
 import { HOP_MS, type Observation, type VoiceName } from "../probe/speech";
 
@@ -56,8 +56,8 @@ export interface Verdict {
   delayP99Ms: number;
 }
 
-/** Judges the syllables of `voice` that were heard from `startMs` to `endMs`. */
-export function judgeSpeech(
+/** Evaluates the syllables of `voice` that were heard from `startMs` to `endMs`. */
+export function evaluateSpeech(
   spoken: Observation[],
   heard: Observation[],
   voice: VoiceName,

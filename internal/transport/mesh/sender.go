@@ -21,8 +21,8 @@ type message struct {
 	queuedAt                    time.Time
 }
 
-// lane is a bounded queue of messages to one node and the goroutine that keeps a connection for it.
-type lane struct {
+// peerSender is a bounded queue of messages to one node and the goroutine that keeps a connection for it.
+type peerSender struct {
 	mesh         *Mesh
 	node         link.NodeID
 	capacity     int
@@ -39,7 +39,7 @@ type lane struct {
 	queuedSize int
 }
 
-func (l *lane) enqueue(m message) {
+func (l *peerSender) enqueue(m message) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	size := len(m.payload) + messageOverhead
@@ -58,7 +58,7 @@ func notify(channel chan<- struct{}) {
 	}
 }
 
-func (l *lane) newKeepalive() message {
+func (l *peerSender) newKeepalive() message {
 	if heldUntil := l.heldUntil.Load(); l.isPermanent.Load() || heldUntil != nil && time.Now().Before(*heldUntil) {
 		return message{destinationPort: holdPort}
 	}
@@ -66,7 +66,7 @@ func (l *lane) newKeepalive() message {
 }
 
 // takeQueue returns the queued messages and continues with the storage of spare.
-func (l *lane) takeQueue(spare []message) []message {
+func (l *peerSender) takeQueue(spare []message) []message {
 	clear(spare)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -75,7 +75,7 @@ func (l *lane) takeQueue(spare []message) []message {
 	return taken
 }
 
-func (l *lane) dropExpiredMessages() {
+func (l *peerSender) dropExpiredMessages() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	count := 0
@@ -86,7 +86,7 @@ func (l *lane) dropExpiredMessages() {
 	l.mesh.expiredDrops.Add(uint64(count))
 }
 
-func (l *lane) run(ctx context.Context) {
+func (l *peerSender) run(ctx context.Context) {
 	for {
 		connection := l.dialPeer(ctx)
 		if connection == nil {
@@ -106,7 +106,7 @@ func (l *lane) run(ctx context.Context) {
 }
 
 // dialPeer returns the first of overlapping dials to succeed, or nil once ctx is canceled.
-func (l *lane) dialPeer(ctx context.Context) *tls.Conn {
+func (l *peerSender) dialPeer(ctx context.Context) *tls.Conn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config := l.mesh.newTLSConfig(auth.GetServerName(l.node))
@@ -168,7 +168,7 @@ func (m *Mesh) dialTLS(ctx context.Context, address string, config *tls.Config) 
 }
 
 // useConnection sends until the connection fails or ctx is canceled, closes it, and returns the cause.
-func (l *lane) useConnection(ctx context.Context, connection *tls.Conn) error {
+func (l *peerSender) useConnection(ctx context.Context, connection *tls.Conn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	// Closing the TCP connection interrupts a blocked write; closing the TLS one would write an alert.
 	context.AfterFunc(ctx, func() { connection.NetConn().Close() })
@@ -216,7 +216,7 @@ func (m *progressMonitor) requestReport() {
 	}
 }
 
-func (l *lane) writeMessages(ctx context.Context, connection *tls.Conn, monitor *progressMonitor) error {
+func (l *peerSender) writeMessages(ctx context.Context, connection *tls.Conn, monitor *progressMonitor) error {
 	writer := bufio.NewWriterSize(connection, bufferSize)
 	// The first keepalive makes the peer dial back at once. A bufio.Writer keeps its first error for Flush.
 	writeMessage(writer, l.newKeepalive())

@@ -8,32 +8,32 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// Lane is a queue of small chunks that are repeated until acknowledged. A lower lane has priority.
-type Lane uint8
+// QueueID names a queue of small chunks that are repeated until acknowledged. A lower queue has priority.
+type QueueID uint8
 
-// Lanes.
+// Queues.
 const (
-	// LaneTeacherAudio and LaneStageAudio drop a frame once it is too late to play.
-	LaneTeacherAudio Lane = iota
-	// LaneMessages carries requests, answers, subscriptions and other control messages. They never expire.
-	LaneMessages
-	// LaneEvents carries new events and snapshots, which never expire.
-	LaneEvents
-	// LaneCatchUp carries what a receiver that is behind needs before it can show the class. It precedes
+	// TeacherAudioQueue and StageAudioQueue drop a frame once it is too late to play.
+	TeacherAudioQueue QueueID = iota
+	// MessageQueue carries requests, answers, subscriptions and other control messages. They never expire.
+	MessageQueue
+	// EventQueue carries new events and snapshots, which never expire.
+	EventQueue
+	// CatchUpQueue carries what a receiver that is behind needs before it can show the class. It precedes
 	// video, and has a share of a path that audio fills.
-	LaneCatchUp
-	LaneStageAudio
-	// LaneBulk carries the board's pages, so that no event waits behind one. They never expire.
-	LaneBulk
-	laneCount
+	CatchUpQueue
+	StageAudioQueue
+	// BulkQueue carries the board's pages, so that no event waits behind one. They never expire.
+	BulkQueue
+	queueCount
 )
 
-func (l Lane) isAudio() bool { return l == LaneTeacherAudio || l == LaneStageAudio }
+func (l QueueID) isAudio() bool { return l == TeacherAudioQueue || l == StageAudioQueue }
 
-func (l Lane) hasDeadline() bool { return l != LaneCatchUp && l != LaneBulk }
+func (l QueueID) hasDeadline() bool { return l != CatchUpQueue && l != BulkQueue }
 
-// maxLaneLength bounds a lane. It holds more than a second of six speakers.
-const maxLaneLength = 512
+// maxQueueLength bounds a queue. It holds more than a second of six speakers.
+const maxQueueLength = 512
 
 // Origins of chunks that have no position on the timeline.
 const (
@@ -54,14 +54,14 @@ type item struct {
 	inFlightCount    uint16
 }
 
-type lane struct {
+type chunkQueue struct {
 	items ring.Queue[item]
 	// Every undelivered item before scanFrom has a copy in flight, so a link without speculative
 	// repeats need not look at those.
 	scanFrom uint32
 }
 
-func (l *lane) recordOutcome(base uint32, mask uint64, wasInFlight, isDelivered bool) {
+func (l *chunkQueue) recordOutcome(base uint32, mask uint64, wasInFlight, isDelivered bool) {
 	for ; mask != 0; mask &= mask - 1 {
 		index := base + uint32(bits.TrailingZeros64(mask))
 		if !l.items.Contains(index) {
@@ -81,7 +81,7 @@ func (l *lane) recordOutcome(base uint32, mask uint64, wasInFlight, isDelivered 
 }
 
 // findMissing advances scanFrom to the oldest undelivered item without a copy in flight, and reports whether there is one.
-func (l *lane) findMissing() bool {
+func (l *chunkQueue) findMissing() bool {
 	for ; l.scanFrom != l.items.End(); l.scanFrom++ {
 		if item := l.items.At(l.scanFrom); item.chunk != nil && item.inFlightCount == 0 {
 			return true
@@ -91,7 +91,7 @@ func (l *lane) findMissing() bool {
 }
 
 // trim pops delivered items and those with an origin before expiredBefore, and counts the latter.
-func (l *lane) trim(expiredBefore timeline.Instant) (expiredCount uint64) {
+func (l *chunkQueue) trim(expiredBefore timeline.Instant) (expiredCount uint64) {
 	for l.items.Len() > 0 {
 		if front := l.items.Front(); front.chunk != nil {
 			if front.origin >= expiredBefore {
@@ -106,39 +106,39 @@ func (l *lane) trim(expiredBefore timeline.Instant) (expiredCount uint64) {
 }
 
 // QueueChunk queues an encoded chunk and retains it. origin is the local time of its position on the
-// timeline, OriginControl or OriginBulk. It returns false if the lane is full.
-func (s *Session) QueueChunk(lane Lane, chunk []byte, origin timeline.Instant) bool {
-	if s.GetLaneLength(lane) >= maxLaneLength {
+// timeline, OriginControl or OriginBulk. It returns false if the queue is full.
+func (s *Session) QueueChunk(queueID QueueID, chunk []byte, origin timeline.Instant) bool {
+	if s.GetQueueLength(queueID) >= maxQueueLength {
 		s.host.Stats.OverflowedChunks++
 		return false
 	}
-	if lane.isAudio() {
+	if queueID.isAudio() {
 		s.audioRate.size += len(chunk)
 	}
 	if len(chunk) > wire.MaxChunkSize {
-		s.lanes[lane].queueSegments(lane, chunk, origin)
+		s.queues[queueID].queueSegments(queueID, chunk, origin)
 	} else {
-		s.lanes[lane].items.Push(item{chunk: chunk, origin: origin})
+		s.queues[queueID].items.Push(item{chunk: chunk, origin: origin})
 	}
 	return true
 }
 
-// trimLanes drops what is delivered, and the audio that would arrive too late to play.
-func (s *Session) trimLanes(now timeline.Instant) {
+// trimQueues drops what is delivered, and the audio that would arrive too late to play.
+func (s *Session) trimQueues(now timeline.Instant) {
 	// Fresh frames are sent whatever the round trip, because only their acknowledgements can correct it.
 	audioExpiry := now.Add(min(s.Path.GetRoundTripTime(), MaxAudioAge)/2 - MaxAudioAge)
-	for lane := range laneCount {
+	for queueID := range queueCount {
 		switch {
-		case lane.isAudio():
-			s.host.Stats.ExpiredAudioFrames += s.lanes[lane].trim(audioExpiry)
+		case queueID.isAudio():
+			s.host.Stats.ExpiredAudioFrames += s.queues[queueID].trim(audioExpiry)
 		default:
-			s.lanes[lane].trim(OriginControl)
+			s.queues[queueID].trim(OriginControl)
 		}
 	}
 }
 
-// GetLaneLength returns the number of chunks from the oldest unacknowledged one on.
-func (s *Session) GetLaneLength(lane Lane) int {
-	s.lanes[lane].trim(OriginControl)
-	return s.lanes[lane].items.Len()
+// GetQueueLength returns the number of chunks from the oldest unacknowledged one on.
+func (s *Session) GetQueueLength(queueID QueueID) int {
+	s.queues[queueID].trim(OriginControl)
+	return s.queues[queueID].items.Len()
 }
