@@ -252,6 +252,7 @@ type BoardOperation = class.BoardOperation
 // BoardOperationKind discriminates BoardOperation.
 //
 //	type BoardOperationKind uint8
+//	func (k BoardOperationKind) ChangesPageImage() bool
 type BoardOperationKind = class.BoardOperationKind
 
 // Stroke is one line on a page. Its first draw sets Color and Width.
@@ -514,6 +515,7 @@ type ClassState = participant.ClassState
 //	func (b *Board) GetSlide(pageIndex uint16) Slide
 //	func (b *Board) GetStrokes(pageIndex uint16) iter.Seq[*Stroke]
 //	func (b *Board) HasCapacity(operation *BoardOperation) bool
+//	func (b *Board) IsPageDeleted(pageIndex uint16) bool
 //	func (b *Board) IsPageMissing(pageIndex uint16) bool
 //	func (b *Board) NeedsHistoryCapacity(operation *BoardOperation) bool
 //	func (b *Board) OmitPoints()

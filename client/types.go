@@ -63,11 +63,12 @@ const (
 
 // Values of BoardOperationKind.
 const (
-	BoardDraw     = class.BoardDraw
-	BoardErase    = class.BoardErase
-	BoardUndo     = class.BoardUndo
-	BoardClear    = class.BoardClear
-	BoardShowPage = class.BoardShowPage
+	BoardDraw       = class.BoardDraw
+	BoardErase      = class.BoardErase
+	BoardUndo       = class.BoardUndo
+	BoardClear      = class.BoardClear
+	BoardShowPage   = class.BoardShowPage
+	BoardDeletePage = class.BoardDeletePage
 )
 
 // Values of Refusal.

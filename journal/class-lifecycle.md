@@ -50,3 +50,16 @@ change back at the first frame, and they would free only CPU that the same viewe
 
 Disk formats 1 and 2 have no events that say when a class was live, so counting only live time would have erased their attendance on
 replay. The first visit report of a class carries `CountsLiveOnly`, and old reports lack it.
+
+## Deleting a page
+
+| Option | Verdict |
+|---|---|
+| Remove it, and shift the later pages | Pending strokes, uploads, page transfers and caches all name pages by index |
+| Blank last pages vanish by themselves | It needs no control, but a joiner cannot tell a blank page from one that it has not loaded |
+| **A set of deleted pages in the state's header** | Chosen. Indexes stay, and only the numbering skips. The strokes still count toward the board's limit |
+
+## A speaker whose uplink has failed
+
+Heartbeats went on arriving, so the page said "everyone can hear you" until the core closed the silent connection after 6 s. A speaker now
+needs an acknowledgement from some core within 2 s of a published frame.

@@ -59,11 +59,12 @@ var (
 		class.RequestListBans:     "listBans",
 	}
 	boardOperationNames = []string{
-		class.BoardDraw:     "draw",
-		class.BoardErase:    "erase",
-		class.BoardUndo:     "undo",
-		class.BoardClear:    "clear",
-		class.BoardShowPage: "showPage",
+		class.BoardDraw:       "draw",
+		class.BoardErase:      "erase",
+		class.BoardUndo:       "undo",
+		class.BoardClear:      "clear",
+		class.BoardShowPage:   "showPage",
+		class.BoardDeletePage: "deletePage",
 	}
 	outcomeNames = []string{
 		class.OutcomeAccepted: "accepted",

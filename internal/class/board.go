@@ -68,8 +68,8 @@ type page struct {
 type Board struct {
 	CurrentPage uint16
 
-	pages   []page
-	missing PageSet
+	pages            []page
+	missing, deleted PageSet
 	// size covers visible strokes and those that only an undo history retains.
 	size        int
 	omitsPoints bool
@@ -99,6 +99,9 @@ func (b *Board) GetSize() int { return b.size }
 
 // GetPageCount returns one more than the highest page that an operation has named.
 func (b *Board) GetPageCount() int { return max(len(b.pages), 1) }
+
+// IsPageDeleted reports whether a page is to be skipped. GetPageCount includes such pages.
+func (b *Board) IsPageDeleted(pageIndex uint16) bool { return b.deleted.Contains(pageIndex) }
 
 // GetStrokes yields the visible strokes of a page in drawing order. Callers must not modify them.
 func (b *Board) GetStrokes(pageIndex uint16) iter.Seq[*Stroke] {
@@ -164,6 +167,11 @@ func (b *Board) Apply(operation *BoardOperation) {
 		}
 	case BoardShowPage:
 		b.CurrentPage = operation.Page
+		b.deleted.Remove(operation.Page)
+	case BoardDeletePage:
+		if operation.Page != b.CurrentPage {
+			b.deleted.Add(operation.Page)
+		}
 	case BoardSetSlide:
 		target.slide = operation.Slide
 	}
@@ -242,7 +250,7 @@ func (b *Board) revertRecord(target *page) {
 	case BoardClear:
 		b.size -= target.current.size
 		target.current = record.layer
-	case BoardUndo, BoardShowPage, BoardSetSlide:
+	case BoardUndo, BoardShowPage, BoardSetSlide, BoardDeletePage:
 	}
 }
 

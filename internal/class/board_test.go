@@ -93,7 +93,7 @@ func TestFullBoardAcceptsDrawsAfterErase(t *testing.T) {
 func TestDecodedStateFollowsOriginal(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	kinds := []BoardOperationKind{
-		BoardDraw, BoardDraw, BoardDraw, BoardDraw, BoardErase, BoardErase, BoardUndo, BoardUndo, BoardClear, BoardShowPage,
+		BoardDraw, BoardDraw, BoardDraw, BoardDraw, BoardErase, BoardErase, BoardUndo, BoardUndo, BoardClear, BoardShowPage, BoardDeletePage,
 	}
 	var original, restored State
 	for index := EventIndex(1); index <= 5000; index++ {
@@ -121,6 +121,7 @@ func TestDecodedStateFollowsOriginal(t *testing.T) {
 			t.Fatalf("decoded size is %d, expected %d: %v", restored.Board.size, original.Board.size, err)
 		}
 		expected := State{Index: index, Stamp: original.Stamp, Stage: original.Stage, Board: Board{CurrentPage: original.Board.CurrentPage}}
+		expected.Board.deleted = original.Board.deleted
 		if header, err := DecodeStateHeader(encoded); err != nil || !reflect.DeepEqual(header, expected) {
 			t.Fatalf("header is %+v: %v", header, err)
 		}

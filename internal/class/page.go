@@ -128,6 +128,11 @@ type PageImage struct {
 	decoded *Board
 }
 
+// ChangesPageImage reports whether an operation of this kind changes its page, and not only the header of a State.
+func (k BoardOperationKind) ChangesPageImage() bool {
+	return k != BoardShowPage && k != BoardDeletePage
+}
+
 // deferredOperation changes a missing page. A zero operation discards the page's history.
 type deferredOperation struct {
 	index     EventIndex
@@ -167,7 +172,7 @@ func (b *Board) applyEvent(event *Event) {
 		}
 	}
 	operation := event.Board
-	if operation.Kind == BoardShowPage || !b.IsPageMissing(operation.Page) || int(operation.Page) >= len(b.pages) {
+	if !operation.Kind.ChangesPageImage() || !b.IsPageMissing(operation.Page) || int(operation.Page) >= len(b.pages) {
 		b.Apply(&operation)
 		return
 	}

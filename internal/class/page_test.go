@@ -89,6 +89,7 @@ func TestLargestHeaderFitsOneChunk(t *testing.T) {
 		state.Mutes[slot] = Mute{math.MaxUint32, MaxStamp, true}
 	}
 	state.Board.Apply(&BoardOperation{Kind: BoardShowPage, Page: MaxPageCount - 1})
+	state.Board.Apply(&BoardOperation{Kind: BoardDeletePage})
 	encoded := AppendStateHeader(nil, &state)
 	if header, err := DecodeStateHeader(encoded); err != nil || len(encoded) > MaxEncodedSize || header.Mutes != state.Mutes ||
 		header.Board.missing.Len() != MaxPageCount {
@@ -142,5 +143,23 @@ func TestTransferNumbersAreDistinctAndKeepTheExclusionsAt256(t *testing.T) {
 	}
 	if all.Len() != LastPage+1 || GetTransferNumber(ExclusionsPage) != 256 {
 		t.Errorf("the set has %d pages, and the exclusions have the number %d", all.Len(), GetTransferNumber(ExclusionsPage))
+	}
+}
+
+func TestDeletedPagesAreKnownWithoutTheirImages(t *testing.T) {
+	var state State
+	state.Board.Apply(&BoardOperation{Kind: BoardDeletePage, Page: 300})
+	state.Board.Apply(&BoardOperation{Kind: BoardDeletePage, Page: 2})
+	joiner, err := DecodeState(AppendStateHeader(nil, &state))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, operation := range []BoardOperation{{Kind: BoardDeletePage}, {Kind: BoardDeletePage, Page: 1}, {Kind: BoardShowPage, Page: 2}} {
+		joiner.Apply(&Event{Index: joiner.Index + 1, Kind: EventBoard, Board: operation})
+	}
+	for page, expected := range map[uint16]bool{0: false, 1: true, 2: false, 300: true} {
+		if joiner.Board.IsPageDeleted(page) != expected {
+			t.Errorf("IsPageDeleted(%d) = %v, expected %v", page, !expected, expected)
+		}
 	}
 }

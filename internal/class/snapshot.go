@@ -22,6 +22,8 @@ const (
 	hasEpochFlag
 	// hasLifecycleFlag says that the lifecycle comes next.
 	hasLifecycleFlag
+	// hasDeletedPagesFlag says that their PageSet comes next.
+	hasDeletedPagesFlag
 )
 
 // minEncodedStrokeSize covers a stroke's five fixed fields and one point, and maxStrokeHeaderSize the
@@ -85,6 +87,9 @@ func appendHeaderFields(dst []byte, state *State, hasPages bool) []byte {
 	if state.Lifecycle != (Lifecycle{}) {
 		flags |= hasLifecycleFlag
 	}
+	if !state.Board.deleted.IsEmpty() {
+		flags |= hasDeletedPagesFlag
+	}
 	if state.Epoch.Index == 0 {
 		dst = append(dst, flags)
 	} else {
@@ -93,12 +98,15 @@ func appendHeaderFields(dst []byte, state *State, hasPages bool) []byte {
 	if flags&hasLifecycleFlag != 0 {
 		dst = appendLifecycle(dst, &state.Lifecycle)
 	}
+	if flags&hasDeletedPagesFlag != 0 {
+		dst = append(dst, state.Board.deleted[:]...)
+	}
 	dst = codec.AppendUint(dst, state.Board.CurrentPage)
 	return codec.AppendUint(dst, len(state.Board.pages))
 }
 
 // DecodeStateHeader decodes an encoded State in constant time. It omits Exclusions, Prompts, and all of
-// Board but CurrentPage and the missing pages.
+// Board but CurrentPage and the missing and deleted pages.
 func DecodeStateHeader(data []byte) (State, error) {
 	reader := codec.NewReader(data)
 	state, _, _ := readStateHeader(&reader)
@@ -144,12 +152,15 @@ func readStateHeader(reader *codec.Reader) (state State, pageCount uint16, hasPr
 	hasPages := true
 	if version > 1 {
 		state.Mutes, hasPages = readMutes(reader), readBool(reader)
-		flags := reader.ReadUint(hasExclusionsFlag | hasPromptsFlag | hasEpochFlag | hasLifecycleFlag)
+		flags := reader.ReadUint(hasExclusionsFlag | hasPromptsFlag | hasEpochFlag | hasLifecycleFlag | hasDeletedPagesFlag)
 		if flags&hasEpochFlag != 0 {
 			state.Epoch = ReadEpoch(reader)
 		}
 		if flags&hasLifecycleFlag != 0 {
 			state.Lifecycle = readLifecycle(reader)
+		}
+		if flags&hasDeletedPagesFlag != 0 {
+			copy(state.Board.deleted[:], reader.ReadFixed(len(state.Board.deleted)))
 		}
 		if flags&hasExclusionsFlag != 0 {
 			state.Board.missing.Add(ExclusionsPage)

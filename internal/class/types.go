@@ -116,6 +116,9 @@ const (
 	BoardShowPage
 	// BoardSetSlide replaces the slide of Page. Floor control emits it after an upload; no request has it.
 	BoardSetSlide
+	// BoardDeletePage takes Page out of the board unless it is the current one. The other pages keep their indexes, and
+	// BoardShowPage restores it.
+	BoardDeletePage
 )
 
 // Point is a pen sample. X and Y span the page from 0 to 65535.

@@ -63,7 +63,7 @@ func (r *Request) validateFenced() error {
 
 func (o *BoardOperation) validate() error {
 	switch {
-	case o.Kind < BoardDraw || o.Kind > BoardSetSlide:
+	case o.Kind < BoardDraw || o.Kind > BoardDeletePage:
 		return ErrBoardKind
 	case o.Page >= MaxPageCount:
 		return ErrPage

@@ -1,9 +1,11 @@
 package participant
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -18,7 +20,7 @@ type ClassState uint8
 const (
 	// ClassConnecting lasts until playout starts.
 	ClassConnecting ClassState = iota
-	// ClassUnreachable means that nothing new comes from the cores or, for the teacher, that no core hears the teacher.
+	// ClassUnreachable means that nothing new comes from the cores or, for the teacher and speakers, that no core hears them.
 	ClassUnreachable
 	// ClassWaiting lasts until the class starts.
 	ClassWaiting
@@ -44,6 +46,8 @@ type evidence struct {
 	// heartbeatAt, watermarkAt and teacherFrameAt are when those times last advanced. The others are when the fact was last observed.
 	heartbeatAt, watermarkAt, teacherFrameAt timeline.Instant
 	teacherCoreAt, quorumAt                  timeline.Instant
+	// unackedSince is when the first frame was published after which no core has acknowledged anything, or 0.
+	unackedSince timeline.Instant
 }
 
 func (e *evidence) recordHeartbeat(now timeline.Instant, heartbeat *wire.Heartbeat) {
@@ -69,6 +73,26 @@ func (e *evidence) recordFrame(now timeline.Instant, frame *wire.Frame) {
 	}
 }
 
+func (p *Participant) recordPublication(now timeline.Instant) {
+	if !p.hasUnackedFrame() {
+		p.evidence.unackedSince = now
+	}
+}
+
+func (p *Participant) hasUnackedFrame() bool {
+	since := p.evidence.unackedSince
+	return since != 0 && !slices.ContainsFunc(p.routes.getCoreSources(), func(core *stream.Source) bool {
+		return core.Session != nil && core.Session.HasAckSince(since)
+	})
+}
+
+func (p *Participant) isUnheard(now timeline.Instant) bool {
+	if p.isTeacher() {
+		return !isRecent(now, p.evidence.teacherCoreAt)
+	}
+	return p.phase == PhaseOnStage && p.hasUnackedFrame() && !isRecent(now, p.evidence.unackedSince)
+}
+
 // forgetTimes follows a step of the class clock to an earlier time.
 func (e *evidence) forgetTimes() { e.heartbeatTime, e.watermarkTime, e.teacherCapture = 0, 0, 0 }
 
@@ -86,7 +110,7 @@ func (p *Participant) getClassState(now timeline.Instant) ClassState {
 	switch {
 	case p.phase == PhaseConnecting || p.isTeacher() && e.teacherCoreAt == 0:
 		return ClassConnecting
-	case !isRecent(now, e.heartbeatAt) || p.isTeacher() && !isRecent(now, e.teacherCoreAt):
+	case !isRecent(now, e.heartbeatAt) || p.isUnheard(now):
 		return ClassUnreachable
 	case p.needsStart():
 		return ClassWaiting

@@ -164,6 +164,7 @@ func (p *Participant) publishFrame(
 		}
 	}
 	p.publisher.addFrame(now, frame, track)
+	p.recordPublication(now)
 	return true
 }
 

@@ -52,6 +52,7 @@ type Session struct {
 	host       *Host
 	conn       link.ConnID
 	receivedAt timeline.Instant
+	ackedAt    timeline.Instant
 	flushedAt  timeline.Instant
 	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
@@ -95,6 +96,9 @@ func (s *Session) GetConn() link.ConnID { return s.conn }
 
 // GetSilence returns the time since the last valid datagram from the peer.
 func (s *Session) GetSilence(now timeline.Instant) time.Duration { return now.Sub(s.receivedAt) }
+
+// HasAckSince reports whether an acknowledgement has arrived after instant.
+func (s *Session) HasAckSince(instant timeline.Instant) bool { return s.ackedAt > instant }
 
 // GetReceiveLoss returns the loss of the peer's packets.
 func (s *Session) GetReceiveLoss() *congestion.LossMeter { return &s.acknowledger.loss }
@@ -143,6 +147,7 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 	switch {
 	case chunk.Kind == wire.ChunkPing || chunk.Kind == wire.ChunkIdentity:
 	case chunk.Kind == wire.ChunkAck:
+		s.ackedAt = now
 		return s.handleAck(now, &chunk.Ack)
 	case !handler.AcceptsChunk(chunk.Kind):
 		s.host.Stats.RefusedChunks++

@@ -90,7 +90,7 @@ func (m *Model) ApplyEvent(event *class.Event) {
 		m.emitPromptChange(event.Kind)
 	case event.Kind != class.EventBoard:
 		m.emitStage()
-	case !fits || (operation.Page != previousPage && operation.Kind != class.BoardShowPage &&
+	case !fits || (operation.Page != previousPage && operation.Kind.ChangesPageImage() &&
 		m.State.Board.GetPageCount() == previousPageCount):
 		// The shown page and the page count are unchanged.
 	case operation.Kind == class.BoardDraw && operation.Page == previousPage:
@@ -128,6 +128,13 @@ func (m *Model) emitBoard() {
 	w := m.writer.BeginEvent("board")
 	w.WriteInt("page", int64(board.CurrentPage))
 	w.WriteInt("pageCount", int64(board.GetPageCount()))
+	w.BeginArray("deletedPages")
+	for page := range uint16(board.GetPageCount()) {
+		if board.IsPageDeleted(page) {
+			w.WriteInt("", int64(page))
+		}
+	}
+	w.EndArray()
 	w.WriteBool("isLoading", board.IsPageMissing(board.CurrentPage))
 	if slide := board.GetSlide(board.CurrentPage); slide.ID != 0 {
 		w.BeginObject("slide")

@@ -148,6 +148,22 @@ test("the controls", { ...browserTestOptions, skip }, async (t) => {
     await student.waitUntilStrokeCount(4);
   });
 
+  await t.test("a deleted page is neither numbered nor turned to", async () => {
+    await teacher.clickButton("New page");
+    await student.waitUntilText("#page", "Page 3 of 3");
+    await teacher.clickButton("Previous page");
+    await teacher.clickAndConfirm("Delete page");
+    await student.waitUntilText("#page", "Page 2 of 2");
+    await student.waitUntilStrokeCount(0);
+    await teacher.clickButton("Previous page");
+    await student.waitUntilText("#page", "Page 1 of 2");
+    await teacher.clickButton("Next page");
+    await student.waitUntilText("#page", "Page 2 of 2");
+    await teacher.clickButton("Pen");
+    await teacher.drawStroke([0.5, 0.1], [0.5, 0.2]);
+    await student.waitUntilStrokeCount(1);
+  });
+
   await t.test("Enter opens no quiz, a quiz leaves the slide in view, and a discarded one does not count", async () => {
     await teacher.page.setInputFiles("#slide-files", await takePhoto(teacher.page, "page.jpg", CORNER_COLORS[2]));
     await student.page.waitForSelector("#slide img");

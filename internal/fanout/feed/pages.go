@@ -71,7 +71,7 @@ type pageCache struct {
 }
 
 func (c *pageCache) recordChange(event *class.Event) {
-	if event.Kind == class.EventBoard && event.Board.Kind != class.BoardShowPage {
+	if event.Kind == class.EventBoard && event.Board.Kind.ChangesPageImage() {
 		c.changedAt[event.Board.Page] = event.Index
 	}
 	if page, hasPage := event.Kind.GetExtraPage(); hasPage {

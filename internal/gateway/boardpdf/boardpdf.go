@@ -35,7 +35,7 @@ func Render(title string, board *class.Board, readSlide func(class.SlideID) ([]b
 	document.SetLineJoinStyle("round")
 	for pageIndex := range uint16(board.GetPageCount()) {
 		slide, strokes := board.GetSlide(pageIndex), slices.Collect(board.GetStrokes(pageIndex))
-		if slide.ID == 0 && len(strokes) == 0 {
+		if board.IsPageDeleted(pageIndex) || slide.ID == 0 && len(strokes) == 0 {
 			continue
 		}
 		size := getPageSize(slide)

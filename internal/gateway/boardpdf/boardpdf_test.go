@@ -19,10 +19,12 @@ func newBoard() *class.Board {
 	board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: 0, Slide: slide})
 	board.Apply(&class.BoardOperation{Kind: class.BoardDraw, Page: 2, StrokeID: 1, Points: []class.Point{{X: 1}, {X: 9, Pressure: 9}}})
 	board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: 3, Slide: slide})
+	board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: 4, Slide: slide})
+	board.Apply(&class.BoardOperation{Kind: class.BoardDeletePage, Page: 4})
 	return board
 }
 
-func TestRenderOmitsEmptyPagesAndStoresASlideOnce(t *testing.T) {
+func TestRenderOmitsEmptyAndDeletedPagesAndStoresASlideOnce(t *testing.T) {
 	for expectedPageCount, board := range map[int]*class.Board{1: {}, 3: newBoard()} {
 		file, err := Render("الفيزياء", board, func(class.SlideID) ([]byte, error) { return whiteWebP, nil })
 		pageCount, imageCount := bytes.Count(file, []byte("/Type /Page\n")), bytes.Count(file, []byte("/Subtype /Image"))

@@ -83,6 +83,24 @@ func TestLossyLinkNeverShowsTheTeacherAsAway(t *testing.T) {
 	}
 }
 
+func TestSpeakerIsToldOfALostUplinkOnly(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	speaker := c.join(link.RoleStudent, "speaker", badLink)
+	teacher.promoteStudent(speaker)
+	for range 100 {
+		c.RunFor(200 * time.Millisecond)
+		if state := speaker.getClassState(); state != participant.ClassLive {
+			t.Fatalf("state = %d at %v, expected a live class", state, c.GetTime())
+		}
+	}
+	for _, expected := range []participant.ClassState{participant.ClassUnreachable, participant.ClassLive} {
+		for _, node := range c.processes {
+			c.SetBlocked(speaker.process, node, expected == participant.ClassUnreachable)
+		}
+		c.waitUntilClassState(expected, speaker)
+	}
+}
+
 func TestBansAreListedByPages(t *testing.T) {
 	_, teacher := startClass(t, clusterOptions{})
 	var expected, listed []class.UserID

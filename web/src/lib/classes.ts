@@ -75,3 +75,8 @@ export async function fetchAttendance(options: ClassOptions): Promise<Blob> {
 export async function fetchBoardPdf(options: ClassOptions): Promise<Blob> {
   return (await requestClass(options, "GET", "/board.pdf", FILE_TIMEOUT_MS)).blob();
 }
+
+/** Returns why the class's WHIP encoder does not play. Rejects with the code "not_found" if the class has none. Not for students. */
+export async function fetchEncoderProblems(options: ClassOptions): Promise<string[]> {
+  return (await (await requestClass(options, "GET", "/encoder", CHANGE_TIMEOUT_MS)).json()).problems ?? [];
+}

@@ -13,6 +13,7 @@ export {
   fetchAttendance,
   fetchBoardPdf,
   fetchClassInfo,
+  fetchEncoderProblems,
 } from "./classes";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";

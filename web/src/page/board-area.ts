@@ -10,9 +10,15 @@ import { Zoom } from "./zoom";
 /** A page narrower than this is not shrunk to the height of a wide window, where it would be illegible. */
 const TALL_ASPECT = 1.2;
 
+/** Returns the indexes of the pages that people see, in order. */
+export function listPages(pageCount: number, deletedPages: readonly number[]): number[] {
+  return [...Array(pageCount).keys()].filter((page) => !deletedPages.includes(page));
+}
+
 interface Page {
   page: number;
   pageCount: number;
+  deletedPages: number[];
   isLoading: boolean;
   slide?: Slide;
   strokes: Stroke[];
@@ -29,7 +35,7 @@ export class BoardArea {
   /** By slide ID. The browser keeps the files, and only some of them decoded. */
   readonly #images = new Map<number, HTMLImageElement>();
   readonly #followsPen: boolean;
-  #page: Page = { page: 0, pageCount: 1, isLoading: false, strokes: [] };
+  #page: Page = { page: 0, pageCount: 1, deletedPages: [], isLoading: false, strokes: [] };
   #isScreenShared = false;
   #screenAspect = BOARD_ASPECT;
 
@@ -93,7 +99,7 @@ export class BoardArea {
   }
 
   #render(): void {
-    const { page, pageCount, isLoading, slide } = this.#page;
+    const { page, pageCount, deletedPages, isLoading, slide } = this.#page;
     const image = slide && this.#images.get(slide.id);
     if (this.#slideHolder.firstChild !== image) this.#slideHolder.replaceChildren(...(image ? [image] : []));
     const pageAspect = slide ? slide.width / slide.height : BOARD_ASPECT;
@@ -103,7 +109,8 @@ export class BoardArea {
     this.element.classList.toggle("is-screen", this.#isScreenShared);
     this.board.setAspect(pageAspect);
     this.#zoom.setEnabled(this.#isScreenShared || slide !== undefined);
-    const values = { page: page + 1, count: pageCount };
+    const pages = listPages(pageCount, deletedPages);
+    const values = { page: pages.indexOf(page) + 1, count: pages.length };
     const isSlideLoading = slide !== undefined && image === undefined;
     this.board.canvas.setAttribute("aria-label", getString(slide ? "slides.label" : "board.label", values));
     setText(

@@ -6,6 +6,7 @@ import { allowRepeats } from "./activation";
 import { BoardChanges } from "./board-changes";
 import { BoardPages } from "./board-pages";
 import { BoardPen } from "./board-pen";
+import { isRepeatable } from "./board-recovery";
 import { formatColor } from "./board-view";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
@@ -55,6 +56,8 @@ export class BoardEditor {
     document.onkeydown = (event) => this.#handleKey(event);
     this.pages.handleChange = () => this.#render();
     this.#render();
+    if (!this.changes.inherited.every(isRepeatable))
+      room.notices.showMessage("recovery", getString("board.notRepeated"));
     void this.#pen.startRecovery();
   }
 
@@ -75,7 +78,7 @@ export class BoardEditor {
     const { page, shownPage } = this.pages;
     const isTurning = page !== shownPage;
     this.#turnCover.hidden = !isTurning;
-    setText(this.#turnCover, getString("board.turning", { page: page + 1 }));
+    setText(this.#turnCover, getString("board.turning", { page: this.pages.getPageNumber() }));
     this.#undoButton.disabled = this.#clearButton.disabled = isTurning;
     this.#removeSlideButton.disabled = isTurning || !this.#hasSlide;
     this.#pen.renderOverlay();
@@ -83,7 +86,10 @@ export class BoardEditor {
 
   async #removeSlide(): Promise<void> {
     const page = this.pages.shownPage;
-    const [title, label] = [getString("slides.confirmRemoval", { page: page + 1 }), getString("slides.remove")];
+    const [title, label] = [
+      getString("slides.confirmRemoval", { page: this.pages.getPageNumber() }),
+      getString("slides.remove"),
+    ];
     if (!(await confirmAction(title, getString("slides.removalHint"), label))) return;
     const setState = this.#log.addEntry(label);
     setState("pending", getString("action.pending"));

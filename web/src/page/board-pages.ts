@@ -1,7 +1,9 @@
-/** The teacher's controls that turn and add pages. */
+/** The teacher's controls that turn, add and delete pages. */
 
 import type { SessionEvent } from "../lib";
+import { listPages } from "./board-area";
 import type { BoardChanges } from "./board-changes";
+import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel, setText } from "./dom";
 import { getString } from "./strings";
 
@@ -19,7 +21,9 @@ export class BoardPages {
   readonly #previousButton = createIconButton("previous", getString("board.previous"), () => this.turnPage(-1));
   readonly #nextButton = createIconButton("next", getString("board.next"), () => this.turnPage(1));
   readonly #numberInput = createElement("input", { id: "page-number", type: "number", min: "1", placeholder: "#" });
+  readonly #deleteButton = createIconButton("minus", getString("board.delete"), () => this.#deletePage());
   #pageCount = 1;
+  #deletedPages: number[] = [];
   #pendingTurnCount = 0;
   /** The page after those that an upload is filling, or 0. */
   #reservedEnd = 0;
@@ -36,10 +40,18 @@ export class BoardPages {
       if (key !== "Enter" || !Number.isInteger(number)) return;
       this.#numberInput.value = "";
       this.#numberInput.blur();
-      void this.showPage(Math.min(Math.max(number, 1), this.#getPageCount()) - 1);
+      const pages = this.#listPages();
+      void this.showPage(pages[Math.min(Math.max(number, 1), pages.length) - 1] as number);
     };
     const addButton = createIconButton("plus", getString("board.new"), () => this.#addPage());
-    this.controls = [this.#previousButton, this.#label, this.#nextButton, this.#numberInput, addButton];
+    this.controls = [
+      this.#previousButton,
+      this.#label,
+      this.#nextButton,
+      this.#numberInput,
+      addButton,
+      this.#deleteButton,
+    ];
     this.#render();
   }
 
@@ -47,6 +59,7 @@ export class BoardPages {
     if (event.type !== "board") return;
     this.shownPage = event.page;
     this.#pageCount = event.pageCount;
+    this.#deletedPages = event.deletedPages;
     if (this.#pendingTurnCount === 0) this.page = event.page;
     if (this.page === event.page)
       this.#isBlank = !event.isLoading && event.slide === undefined && event.strokes.length === 0;
@@ -58,8 +71,13 @@ export class BoardPages {
   }
 
   turnPage(step: number): void {
-    const page = this.page + step;
-    if (page >= 0 && page < this.#getPageCount()) void this.showPage(page);
+    const page = this.#listPages()[this.getPageNumber() - 1 + step];
+    if (page !== undefined) void this.showPage(page);
+  }
+
+  /** Returns the number by which people know `page`. */
+  getPageNumber(): number {
+    return this.#listPages().indexOf(this.page) + 1;
   }
 
   /** Resolves with the index of the turn's event, or 0 if it was refused. */
@@ -90,7 +108,16 @@ export class BoardPages {
     this.#reservedEnd = 0;
   }
 
-  /** A page cannot be deleted, so none is added after a blank one. */
+  async #deletePage(): Promise<void> {
+    const { page } = this;
+    const title = getString("board.confirmDeletion", { page: this.getPageNumber() });
+    if (!(await confirmAction(title, getString("board.deletionHint"), getString("board.delete")))) return;
+    // The current page cannot be deleted.
+    if (this.page === page) this.turnPage(page === this.#listPages().at(-1) ? -1 : 1);
+    await this.#changes.submitOperation({ kind: "deletePage", page });
+  }
+
+  /** A repeated tap adds no second blank page. */
   #addPage(): void {
     if (!this.#isOnBlankLastPage() && this.#getEnd() < MAX_PAGE_COUNT) void this.showPage(this.#getEnd());
   }
@@ -105,15 +132,20 @@ export class BoardPages {
     return Math.max(this.#pageCount, this.page + 1, this.#filledEnd);
   }
 
+  #listPages(): number[] {
+    return listPages(this.#getPageCount(), this.#deletedPages);
+  }
+
   #getEnd(): number {
     return Math.max(this.#getPageCount(), this.#reservedEnd);
   }
 
   #render(): void {
-    const count = this.#getPageCount();
-    setText(this.#label, getString("board.page", { page: this.page + 1, count }));
-    this.#previousButton.disabled = this.page === 0;
-    this.#nextButton.disabled = this.page + 1 === count;
+    const [page, count] = [this.getPageNumber(), this.#listPages().length];
+    setText(this.#label, getString("board.page", { page, count }));
+    this.#previousButton.disabled = page === 1;
+    this.#nextButton.disabled = page === count;
+    this.#deleteButton.disabled = count === 1 || this.page !== this.shownPage;
     this.handleChange();
   }
 }

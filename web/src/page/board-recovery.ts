@@ -4,6 +4,11 @@ import type { BoardOperation, Stroke } from "../lib";
 
 export type StrokeOperation = Extract<BoardOperation, { kind: "draw" | "erase" }>;
 
+/** Reports whether the effect of `operation` survives a reload. */
+export function isRepeatable({ kind }: BoardOperation): boolean {
+  return kind === "draw" || kind === "erase" || kind === "showPage";
+}
+
 /**
  * Returns the draws and erasures of `operations` that no later undo or clear reverts. An undo or a clear is itself never
  * repeated: it may have taken effect, and would then revert something else.

@@ -6,6 +6,7 @@ import type { CaptureDevices } from "./capture";
 import { DeviceCheck } from "./device-check";
 import { confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
+import { pollEncoderProblems } from "./encoder-problems";
 import { describeError } from "./errors";
 import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
 import { isSavingData, setSavingData } from "./reception";
@@ -57,6 +58,7 @@ export class Lobby {
     this.#check = link.role === "teacher" ? new DeviceCheck(devices, link.name) : undefined;
     this.#joinButton.id = "join";
     this.#showJoinLabel();
+    const encoderText = createElement("p", { id: "encoder", class: "error", role: "alert" });
     const card = createCard(
       info?.title || link.className || getString("title"),
       createElement("p", { class: "greeting" }, link.name && getString("lobby.greeting", { name: link.name })),
@@ -65,10 +67,12 @@ export class Lobby {
       this.#check?.form ?? createDataSaverOption(),
       this.#joinButton,
       // Text that appears under the button does not move it.
-      createElement("div", { class: "outcome" }, this.#errorText, this.#waitText),
+      createElement("div", { class: "outcome" }, this.#errorText, this.#waitText, encoderText),
     );
     const preview = this.#check ? [this.#check.preview.element] : [];
     showScreen(createElement("main", { class: this.#check ? "lobby with-preview" : "lobby" }, ...preview, card));
+    // A teacher who joined would replace the encoder, so this screen is the only one that can report on it.
+    if (this.#check) void pollEncoderProblems(link, card, (text) => setText(encoderText, text));
   }
 
   /** Resolves once a class that could not be found exists. Rejects with a ClassEndedError if it has ended. */

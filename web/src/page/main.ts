@@ -5,6 +5,7 @@ import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
 import { createElement } from "./dom";
 import { createDownloadButton } from "./downloads";
+import { pollEncoderProblems } from "./encoder-problems";
 import { type ExitReason, showEnd } from "./end-screen";
 import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassInfo, readClassInfo } from "./link";
 import { Lobby, showMessage } from "./lobby";
@@ -31,6 +32,9 @@ function startRole(link: Link, session: Session, room: Room, devices: CaptureDev
   const dataSaverButton = manageReception(room, (preference) => session.setVideoPreference(preference));
   if (session.role === "student") return new StudentControls(session, room, devices, dataSaverButton);
   room.teacherTile.element.after(createElement("div", { class: "toggles" }, dataSaverButton));
+  void pollEncoderProblems(link, room.element, (text) =>
+    text ? room.notices.show("encoder", text) : room.notices.hide("encoder"),
+  );
   return new Moderation(session, room);
 }
 

@@ -39,7 +39,7 @@ export interface Slide {
 export type BoardOperation =
   | { kind: "draw"; page: number; stroke: Stroke }
   | { kind: "erase"; page: number; strokeId: string }
-  | { kind: "undo" | "clear" | "showPage"; page: number };
+  | { kind: "undo" | "clear" | "showPage" | "deletePage"; page: number };
 
 /** A request to floor control. */
 export type FloorRequest =
@@ -168,7 +168,16 @@ export type ClassEvent =
     }
   | { type: "stage"; slots: StageSlot[] }
   /** Replaces the shown page. While `isLoading` is set, another "board" event will bring its strokes. */
-  | { type: "board"; page: number; pageCount: number; isLoading: boolean; slide?: Slide; strokes: Stroke[] }
+  | {
+      type: "board";
+      page: number;
+      pageCount: number;
+      /** The indexes below `pageCount` that are neither shown nor numbered. */
+      deletedPages: number[];
+      isLoading: boolean;
+      slide?: Slide;
+      strokes: Stroke[];
+    }
   /** The content of a slide. It comes once, just before its page is shown or earlier to the teacher, so keep it. */
   | { type: "slide"; id: number; image: Blob }
   /** The teacher has started or stopped sharing a screen. A viewer without video is told too. */

@@ -124,6 +124,13 @@ export const en = {
   "board.previous": "Previous page",
   "board.next": "Next page",
   "board.new": "New page",
+  "board.delete": "Delete page",
+  "board.confirmDeletion": "Delete page {page}?",
+  "board.deletionHint":
+    "Its slide and what you wrote on it leave the board and the PDF. Undo does not bring them back.",
+  "board.notRepeated":
+    "Your last undo, clear or deletion may not have been saved. Check the board, and repeat it if needed.",
+  "encoder.problems": "Students miss the encoder's sound or picture. Check its settings. Details: {problems}",
   "board.saving": "Saving…",
   "board.cannotSave": "Changes will be saved when the servers are back",
   "board.turning": "Turning to page {page}…",
