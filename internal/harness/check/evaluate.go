@@ -146,8 +146,8 @@ func (e *evaluator) groupLinks(m *metric, scope Scope) Scope {
 // listRowKeys returns the rows that include the samples of scope. Targets is set in one that pools windows.
 func (e *evaluator) listRowKeys(m *metric, scope Scope) (keys []rowKey) {
 	total := rowKey{Scope: e.groupLinks(m, scope)}
-	// The targets T11 to T15 say what holds in a window, and each of them includes T1.
-	if !e.isEnforced(m, &scope) || scope.Window != "" && !m.isFaultMetric && m.target != "T1" {
+	// A safety row of the whole run already fails for any violation in a window.
+	if !e.isEnforced(m, &scope) || scope.Window != "" && !m.isFaultMetric && (m.isSafetyMetric() || m.isReplacedIn(&scope)) {
 		total.role = roleReported
 	} else if scope.Window != "" && !m.isFaultMetric {
 		total.role = roleSecondary

@@ -58,8 +58,9 @@ type resumption struct {
 	// ids lists the metrics that still wait, and first is the first frame captured after the fault.
 	ids   []metricID
 	first publishedFrame
-	// lastCapture is the newest frame that was expected and not played.
+	// lastCapture is that of the newest missing frame that the link carried. isCarried describes the newest missing frame.
 	lastCapture timeline.Instant
+	isCarried   bool
 }
 
 func (s *Scope) hasTarget(target string) bool { return strings.Contains(s.Targets, target) }
@@ -167,7 +168,7 @@ func (r *Recorder) listResumptionMetrics(w *window, p *publication) (ids []metri
 	case p.Teacher:
 		addMetric(metricHearingAgain, cohort == CohortCold && w.hasTarget("T14"))
 	default:
-		addMetric(metricHeardAgain, r.config.Teacher && !p.Video && w.hasTarget("T15"))
+		addMetric(metricHeardAgain, !p.Video && w.hasTarget("T15"))
 	}
 	return ids
 }
@@ -182,25 +183,24 @@ func (r *Recorder) observeResumption(f *expectedFrame) {
 		}
 		state := w.resumptions[p]
 		if state == nil {
-			state = &resumption{ids: r.listResumptionMetrics(w, p), first: f.publishedFrame}
+			state = &resumption{ids: r.listResumptionMetrics(w, p), first: f.publishedFrame, isCarried: f.isCarried()}
 			if w.resumptions == nil {
 				w.resumptions = map[*publication]*resumption{}
 			}
 			w.resumptions[p] = state
 		}
-		if p.Video && f.carried.teacherLayer < 0 {
-			// The wait ends with the link's ability to carry video. It fails only if it has already lasted too long.
-			r.evaluateResumption(w, p, neverDuration, 0)
-			continue
-		}
-		state.lastCapture = f.Capture
 		if len(state.ids) > 0 && f.mark.isPlayed() {
 			r.evaluateResumption(w, p, f.Capture.Sub(w.start), f.mark.getDelay())
+		}
+		state.isCarried = f.isCarried()
+		if state.isCarried {
+			state.lastCapture = f.Capture
 		}
 	}
 }
 
-// evaluateResumption evaluates the first frame that was played, which was captured age after the fault.
+// evaluateResumption evaluates the first frame that was played, which was captured age after the fault. The whole wait
+// counts. It gives no sample only if the link carried the track neither up to that frame nor at any time after the deadline.
 func (r *Recorder) evaluateResumption(w *window, p *publication, age, delay time.Duration) {
 	state := w.resumptions[p]
 	for _, id := range state.ids {
@@ -211,7 +211,7 @@ func (r *Recorder) evaluateResumption(w *window, p *publication, age, delay time
 		if id == metricHeardAgain {
 			sample.User = p.User
 		}
-		if age >= neverDuration && state.lastCapture.Sub(w.start) <= deadline {
+		if (age >= neverDuration || !state.isCarried) && state.lastCapture.Sub(w.start) <= deadline {
 			continue
 		}
 		if sample.Duration > deadline {
@@ -265,7 +265,7 @@ var (
 	views = []view{
 		{"T11", "resumed_", "", []metricID{metricHandAnswer}},
 		{"T12", "quorumless_", CohortNoQuorum, slices.Concat(audioMetrics, stageMetrics)},
-		{"T12", "quorumless_", CohortNoQuorum, []metricID{metricTeacherFreeze, metricSpeakersDropped}},
+		{"T12", "quorumless_", CohortNoQuorum, []metricID{metricTeacherFreeze, metricTeacherFrames, metricSpeakersDropped}},
 		{"T13", "displaced_", CohortAffected, audioMetrics},
 		{"T13", "bystander_", CohortBystanders, bystanderMetrics},
 		{"T14", "unaffected_", CohortBystanders, bystanderMetrics},
@@ -306,4 +306,21 @@ var allMetrics = listMetrics()
 
 func (m *metric) appliesTo(scope *Scope) bool {
 	return !m.isFaultMetric || scope.hasTarget(m.target) && (m.cohort == "" || m.cohort == scope.Cohort)
+}
+
+// isReplacedIn reports whether one of T11 to T15 takes the place of m's target for the cohort of a window. Every other
+// target holds there as it does without a fault.
+func (m *metric) isReplacedIn(scope *Scope) bool {
+	switch {
+	case m.target == "T1":
+		return false
+	case scope.Cohort == CohortCold:
+		return true
+	case m.target == "T2" || m.target == "T3":
+		return scope.hasTarget("T15") || scope.hasTarget("T13") && scope.Cohort == CohortAffected
+	case m.target == "T8" || m.target == quizTarget:
+		return scope.hasTarget("T11") || scope.hasTarget("T12") || scope.hasTarget("T15")
+	default:
+		return false
+	}
 }

@@ -212,6 +212,13 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 			nil,
 		},
 		{
+			"speaker unheard in the audience for 1 s",
+			CohortBystanders,
+			func(l *lesson) { l.viewer.deleteSteps(matchCapture(1, nodeFaultTime, nodeFaultTime+0.3)) },
+			[]string{"speaker_heard_again_max"},
+			nil,
+		},
+		{
 			"speaker never heard again",
 			CohortBystanders,
 			func(l *lesson) { l.teacher.deleteSteps(matchCapture(1, nodeFaultTime, endTime)) },
@@ -258,9 +265,9 @@ func (c liftedCap) GetCapacity(at timeline.Instant) (bitsPerSecond, lossRate flo
 	return 0, 0
 }
 
-func TestVideoMustResumeOnlyOnALinkThatCarriesItAtTheFault(t *testing.T) {
+func TestVideoMustResumeOnlyOnALinkThatCarriesItAfterTheDeadline(t *testing.T) {
 	// A link carries a layer 10 s after its cap has lifted.
-	for lift, isFailureExpected := range map[float64]bool{nodeFaultTime - 11: true, nodeFaultTime - 6: false} {
+	for lift, isFailureExpected := range map[float64]bool{nodeFaultTime - 11: true, nodeFaultTime - 6: true, nodeFaultTime - 4: false} {
 		l := newFaultLesson(CohortAffected)
 		l.viewer.config.Link = Link{Class: "clean", Downlink: liftedCap{lift: getInstant(lift)}}
 		l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && matchCapture(0, nodeFaultTime, nodeFaultTime+4)(s) })
@@ -270,6 +277,35 @@ func TestVideoMustResumeOnlyOnALinkThatCarriesItAtTheFault(t *testing.T) {
 		})
 		if hasFailed != isFailureExpected {
 			t.Errorf("cap lifted at %v s: video_resumed_max failed = %v, expected %v", lift, hasFailed, isFailureExpected)
+		}
+	}
+}
+
+func TestWindowEnforcesEveryTargetThatItsFaultDoesNotReplace(t *testing.T) {
+	policy := Policy{Enforce: []Rule{{Target: "T2"}, {Target: "T5"}}}
+	for _, test := range []struct {
+		target, cohort, metric string
+		isEnforced             bool
+	}{
+		{"T15", CohortBystanders, "stage_audio_on_time", true},
+		{"T15", CohortBystanders, "teacher_video_frozen", false},
+		{"T13", CohortAffected, "teacher_video_frozen", false},
+		{"T11", CohortBystanders, "teacher_video_frozen", true},
+	} {
+		l := newLesson()
+		for _, c := range l.getClients() {
+			c.faults = []Window{{
+				Name: "kill", Cohort: test.cohort, Targets: []string{test.target},
+				Start: getInstant(nodeFaultTime), End: getInstant(nodeFaultTime + 10),
+			}}
+		}
+		l.viewer.deleteSteps(matchVideo(0, 15.1, 16.5))
+		l.teacher.delaySteps(151*time.Millisecond, matchAudio(1, 15, endTime))
+		isEnforced := slices.ContainsFunc(Evaluate(l.computeSummary(), policy), func(c Check) bool {
+			return c.Metric == test.metric && c.Window != "" && c.Enforced && !c.Passed
+		})
+		if isEnforced != test.isEnforced {
+			t.Errorf("%+v: an enforced row of the window missed its limit = %v", test, isEnforced)
 		}
 	}
 }

@@ -34,6 +34,18 @@ type expectedFrame struct {
 	carried     carriage
 }
 
+// isCarried reports whether the links of the client and of the publisher carry the track of f.
+func (f *expectedFrame) isCarried() bool {
+	switch p := f.publication; {
+	case p.Teacher:
+		return !p.Video || f.carried.teacherLayer >= 0
+	case p.Video:
+		return f.carried.studentVideo
+	default:
+		return f.carried.speakerAudio
+	}
+}
+
 // markRetention keeps the marks of evaluated frames, with which later ones are compared.
 const markRetention = 3 * time.Second
 
