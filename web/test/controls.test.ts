@@ -160,7 +160,7 @@ test("the controls", { ...browserTestOptions, skip }, async (t) => {
     await teacher.clickButton("Next page");
     await student.waitUntilText("#page", "Page 2 of 2");
     await teacher.clickButton("Pen");
-    await teacher.drawStroke([0.5, 0.1], [0.5, 0.2]);
+    await teacher.drawStroke([0.5, 0.3], [0.5, 0.7]);
     await student.waitUntilStrokeCount(1);
   });
 
