@@ -112,8 +112,9 @@ func TestLargestTicketIsValidICEUsername(t *testing.T) {
 	if err != nil || opened != ticket {
 		t.Errorf("Open = %+v, %v, expected %+v", opened, err, ticket)
 	}
-	if !opened.MatchesCertificate([]byte("certificate")) || opened.MatchesCertificate([]byte("other")) {
-		t.Error("MatchesCertificate does not distinguish the holder's certificate from another")
+	if opened.Certificate != GetFingerprint([]byte("certificate")).GetPrefix() ||
+		opened.Certificate == GetFingerprint([]byte("other")).GetPrefix() {
+		t.Error("the ticket does not distinguish the holder's certificate from another")
 	}
 	if password == newSealer(2).GetICEPassword(sealed) || password == sealer.GetICEPassword(requireValue(sealer.Seal(ticket))) {
 		t.Error("the ICE password does not depend on both the key and the ticket")

@@ -59,11 +59,6 @@ type Ticket struct {
 	Certificate FingerprintPrefix
 }
 
-// MatchesCertificate reports whether the ticket was issued for the DER-encoded certificate.
-func (t *Ticket) MatchesCertificate(der []byte) bool {
-	return GetFingerprint(der).GetPrefix() == t.Certificate
-}
-
 // ticketHeader is the fixed-size start of a ticket's plaintext; the user ID and the name follow it.
 // With the key ID, nonce and tag, the largest ticket has all the 191 bytes that fit.
 type ticketHeader struct {

@@ -142,7 +142,8 @@ func TestJoinReturnsTicketAndNodes(t *testing.T) {
 			identity.Class.ID != 1 {
 			t.Errorf("ticket has %+v, reply has %+v", identity, reply.GetIdentity())
 		}
-		if !ticket.MatchesCertificate([]byte("client")) || reply.ICEPassword != f.config.Tickets.GetICEPassword(reply.Ticket) {
+		if ticket.Certificate != auth.GetFingerprint([]byte("client")).GetPrefix() ||
+			reply.ICEPassword != f.config.Tickets.GetICEPassword(reply.Ticket) {
 			t.Error("the ticket is not bound to the certificate and the ICE password")
 		}
 		if identity.Session <= previousSession {

@@ -76,17 +76,13 @@ func TestCloseReachesThePeerOnly(t *testing.T) {
 	sendDatagrams(t, accepted, []byte("for the closed connection"))
 	callOnLoop(t, second.endpoint, func() { second.endpoint.Close(second.conn) })
 	client.events.expectEvent(t, eventClose)
-
-	dialed, _ = client.connectTo(t, server)
-	dialed.endpoint.Detach()
-	server.events.expectEvent(t, eventClose)
 }
 
 func TestSilentPeerExpires(t *testing.T) {
 	server, client := newTestServer(t, ServerConfig{}), startClient(t)
 	runInBackground(t, server.Run)
 	dialed, accepted := client.connectTo(t, server)
-	dialed.endpoint.DetachSilently()
+	callOnLoop(t, dialed.endpoint, func() { dialed.endpoint.loop.closeConnection(dialed.endpoint.firstConnection, notifyNobody) })
 	waitUntil(t, "the client has no connection", func() bool { return client.GetStats().ConnectionCount == 0 })
 	client.connectTo(t, server) // Fails if the server saw a close.
 

@@ -7,8 +7,8 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// Endpoint hosts one machine on a Loop and is that machine's link.Network. Attach, Detach,
-// DetachSilently, Post and Call may be called by any goroutine, and take effect in the order of the
+// Endpoint hosts one machine on a Loop and is that machine's link.Network. Attach, Post and
+// Call may be called by any goroutine, and take effect in the order of the
 // calls. The other methods may be called only on the loop's goroutine.
 type Endpoint struct {
 	loop   *Loop
@@ -22,7 +22,6 @@ type Endpoint struct {
 	deadline    timeline.Instant
 	timerIndex  int
 	isScheduled bool
-	isDetached  bool
 }
 
 var _ link.Network = (*Endpoint)(nil)
@@ -40,24 +39,8 @@ func (e *Endpoint) Attach(machine link.Timer) {
 	}}, nil)
 }
 
-// Detach stops the machine for good and closes its connections, telling their peers.
-func (e *Endpoint) Detach() { e.enqueueDetach(notifyPeer) }
-
-// DetachSilently is Detach without a packet to the peers, as when a device loses power.
-func (e *Endpoint) DetachSilently() { e.enqueueDetach(notifyNobody) }
-
-func (e *Endpoint) enqueueDetach(notify notification) {
-	e.loop.enqueueControl(func(timeline.Instant) {
-		e.timer, e.machine, e.isDetached = nil, nil, true
-		e.loop.timers.setDeadline(e, timeline.Never)
-		for e.firstConnection != nil {
-			e.loop.closeConnection(e.firstConnection, notify)
-		}
-	})
-}
-
 // Post queues task to run on the loop's goroutine, followed by the machine's Advance. It returns
-// false, without blocking, if the queue is full or the loop has stopped. After Detach, task is skipped.
+// false, without blocking, if the queue is full or the loop has stopped.
 func (e *Endpoint) Post(task func(now timeline.Instant)) bool {
 	return e.loop.enqueue(&item{kind: itemPost, endpoint: e, task: task}, nil)
 }
@@ -67,10 +50,6 @@ func (e *Endpoint) Post(task func(now timeline.Instant)) bool {
 func (e *Endpoint) Call(ctx context.Context, task func(now timeline.Instant)) error {
 	result := make(chan error, 1)
 	e.loop.enqueueControl(func(now timeline.Instant) {
-		if e.isDetached {
-			result <- ErrStopped
-			return
-		}
 		e.Schedule()
 		task(now)
 		result <- nil

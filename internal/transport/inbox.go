@@ -27,7 +27,7 @@ const (
 type item struct {
 	kind itemKind
 	task func(now timeline.Instant)
-	// endpoint, if set, is advanced after task, which is skipped once endpoint is detached.
+	// endpoint, if set, is advanced after task.
 	endpoint   *Endpoint
 	connection *connection
 	remote     netip.AddrPort
@@ -136,9 +136,6 @@ func (l *Loop) drainInbox() {
 
 func (l *Loop) runTask(entry *item) {
 	if e := entry.endpoint; e != nil {
-		if e.isDetached {
-			return
-		}
 		e.Schedule()
 	}
 	entry.task(l.now)

@@ -17,8 +17,8 @@ import (
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
-// ErrStopped is returned by Endpoint.Call when the loop has stopped or the endpoint is detached.
-var ErrStopped = errors.New("transport: the loop has stopped or the endpoint is detached")
+// ErrStopped is returned by Endpoint.Call when the loop has stopped.
+var ErrStopped = errors.New("transport: the loop has stopped")
 
 // Loop is an event loop: one goroutine that owns a udp.Poller, its connections and the machines of
 // its endpoints. Its exported methods may be called by any goroutine.

@@ -75,8 +75,14 @@ func TestBlockedLoopReportsLag(t *testing.T) {
 	client.connectTo(t, startServer(t, ServerConfig{}))
 	callOnLoop(t, e, func() { time.Sleep(blockDuration) })
 	waitUntil(t, "the lag is reported", func() bool { return client.TakeMaxLag() >= blockDuration })
-	if stats := client.GetStats(); stats.GetLagQuantile(1) < blockDuration {
-		t.Errorf("the largest lag bucket is %v, expected at least %v", stats.GetLagQuantile(1), blockDuration)
+	var largestBound time.Duration
+	for index, count := range client.GetStats().LagCounts {
+		if count > 0 {
+			largestBound = GetLagBound(index)
+		}
+	}
+	if largestBound < blockDuration {
+		t.Errorf("the largest lag bucket is %v, expected at least %v", largestBound, blockDuration)
 	}
 }
 
@@ -106,11 +112,6 @@ func TestPostIsBoundedOrderedAndFollowedByAdvance(t *testing.T) {
 	waitUntil(t, "Advance has followed the posts", func() bool { return countAtAdvance.Load() == maxQueuedPostCount })
 	e.Post(func(timeline.Instant) { runCount++ })
 	waitUntil(t, "Advance has followed a later post", func() bool { return countAtAdvance.Load() == maxQueuedPostCount+1 })
-
-	e.Detach()
-	if err := e.Call(t.Context(), func(timeline.Instant) { t.Error("a task ran after Detach") }); !errors.Is(err, ErrStopped) {
-		t.Errorf("Call returned %v, expected ErrStopped", err)
-	}
 }
 
 func TestStoppedLoopClosesConnectionsAndRefusesTasks(t *testing.T) {

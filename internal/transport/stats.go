@@ -91,21 +91,6 @@ func (s *Stats) Add(other *Stats) {
 	}
 }
 
-// GetLagQuantile returns the bound of the bucket that holds quantile (0 to 1), or 0 without samples.
-func (s *Stats) GetLagQuantile(quantile float64) time.Duration {
-	var total, cumulative uint64
-	for _, count := range s.LagCounts {
-		total += count
-	}
-	for index, count := range s.LagCounts {
-		cumulative += count
-		if count > 0 && float64(cumulative) >= quantile*float64(total) {
-			return GetLagBound(index)
-		}
-	}
-	return 0
-}
-
 type counters struct {
 	busyMicroseconds                                       atomic.Uint64
 	connectionCount, maxLag                                atomic.Int64

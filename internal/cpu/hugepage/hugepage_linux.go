@@ -1,8 +1,6 @@
 package hugepage
 
 import (
-	"errors"
-	"runtime"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -19,12 +17,4 @@ func AdviseHeap(size int) (err error) {
 		err = unix.Madvise(parts[len(parts)-1], unix.MADV_HUGEPAGE)
 	}
 	return err
-}
-
-// PopulateHeap also takes the page faults of that range now. The runtime returns the memory to the kernel
-// over time, unless automatic garbage collection is off.
-func PopulateHeap(size int) error {
-	defer runtime.GC()
-	memory := make([]byte, size)
-	return errors.Join(unix.Madvise(memory, unix.MADV_HUGEPAGE), unix.Madvise(memory, unix.MADV_POPULATE_WRITE))
 }

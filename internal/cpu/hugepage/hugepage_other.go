@@ -6,6 +6,3 @@ import "errors"
 
 // AdviseHeap is not supported on this system.
 func AdviseHeap(int) error { return errors.ErrUnsupported }
-
-// PopulateHeap is not supported on this system.
-func PopulateHeap(int) error { return errors.ErrUnsupported }

@@ -13,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -31,9 +32,9 @@ func (g *testGateway) commitRequest(route link.ClassRoute, request class.Request
 }
 
 // listChunks returns the data of every chunk on the disk, by key.
-func (d *MemoryDisk) listChunks() map[string]string {
+func listChunks(d *kernel.Disk) map[string]string {
 	chunks := make(map[string]string)
-	for key, value := range d.pairs {
+	for key, value := range d.Pairs {
 		if key[0] == keyFile {
 			chunks[key] = string(value[:len(value)-chunkTrailerSize])
 		}
@@ -46,7 +47,7 @@ func (c *testCluster) requireEqualFiles() {
 	c.requireEqualReplicas()
 	c.kernel.RunFor(time.Second)
 	for id, disk := range c.disks {
-		if chunks, expected := disk.listChunks(), c.disks[1].listChunks(); !maps.Equal(chunks, expected) {
+		if chunks, expected := listChunks(disk), listChunks(c.disks[1]); !maps.Equal(chunks, expected) {
 			c.t.Fatalf("safety: node %d has %d chunks that differ from the %d of node 1", id, len(chunks), len(expected))
 		}
 	}
@@ -89,7 +90,7 @@ func TestArchivedClassSurvivesTheLossOfEachDisk(t *testing.T) {
 		c.killNode(id)
 		c.disks[id].Wipe()
 		c.startNode(id)
-		c.waitUntil(10*time.Second, "some chunks are stored", func() bool { return len(c.disks[id].listChunks()) > 0 })
+		c.waitUntil(10*time.Second, "some chunks are stored", func() bool { return len(listChunks(c.disks[id])) > 0 })
 		c.killNode(id)
 		c.startNode(id)
 		c.requireEqualFiles()
@@ -106,8 +107,8 @@ func TestArchivedClassSurvivesTheLossOfEachDisk(t *testing.T) {
 	}
 	c.startNode(3)
 	c.requireEqualFiles()
-	if _, err := gateway.readFile(testRoute, floor.BoardFile); !errors.Is(err, floorclient.ErrNoFile) || len(c.disks[3].listChunks()) != 3 {
-		t.Errorf("after the deletion: error = %v with %d chunks, expected three audit records", err, len(c.disks[3].listChunks()))
+	if _, err := gateway.readFile(testRoute, floor.BoardFile); !errors.Is(err, floorclient.ErrNoFile) || len(listChunks(c.disks[3])) != 3 {
+		t.Errorf("after the deletion: error = %v with %d chunks, expected three audit records", err, len(listChunks(c.disks[3])))
 	}
 }
 

@@ -44,7 +44,7 @@ func (s *Server) WriteBackup(output io.Writer) error {
 	return writeBackup(output, s.disk)
 }
 
-func writeBackup(output io.Writer, disk Disk) error {
+func writeBackup(output io.Writer, disk link.Disk) error {
 	// Most bytes are slides, which are compressed already.
 	compressor, err := gzip.NewWriterLevel(output, gzip.BestSpeed)
 	if err != nil {
@@ -97,7 +97,7 @@ func RestoreBackups(config Config, dataDirectory string, backups ...io.Reader) e
 	if err != nil {
 		return err
 	}
-	if err := disk.Load(func(_, _ []byte) error { return errors.New("it holds data") }); err != nil {
+	if err := disk.Load([]byte{keyFile}, func(_, _ []byte) error { return errors.New("it holds data") }); err != nil {
 		return errors.Join(fmt.Errorf("data directory %s must be moved away first: %w", dataDirectory, err), disk.closeDatabase())
 	}
 	if err := restoreGroups(config, disk.commitMutations, backups); err != nil {
@@ -107,7 +107,7 @@ func RestoreBackups(config Config, dataDirectory string, backups ...io.Reader) e
 }
 
 // restoreGroups commits the header last, so that no node starts on the store of an interrupted restore.
-func restoreGroups(config Config, commit func([]Mutation) error, backups []io.Reader) error {
+func restoreGroups(config Config, commit func([]link.Mutation) error, backups []io.Reader) error {
 	var (
 		batch     storage
 		batchSize int
@@ -131,7 +131,7 @@ func restoreGroups(config Config, commit func([]Mutation) error, backups []io.Re
 				batch.putSnapshot(id, snapshot)
 				selected[id], missing[id], version = true, nil, min(version, loader.version)
 			} else if selected[id] {
-				batch.putMutations([]Mutation{{Key: pair.Key, Value: pair.Value}})
+				batch.putMutations([]link.Mutation{{Key: pair.Key, Value: pair.Value}})
 			}
 			if batchSize += len(pair.Value); batchSize < restoreBatchSize {
 				return nil

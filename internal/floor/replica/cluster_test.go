@@ -38,7 +38,7 @@ type testCluster struct {
 	random             *rand.Rand
 	config             Config
 	nodes              map[link.NodeID]*Node
-	disks              map[link.NodeID]*MemoryDisk
+	disks              map[link.NodeID]*kernel.Disk
 	cores              [2]*frontend
 	people             []*person
 	// faultRate is the probability that a message is lost, and again that it is duplicated or delayed.
@@ -53,7 +53,7 @@ type testCluster struct {
 	// faultKinds, if set, replaces the kinds of fault that a schedule draws for itself.
 	faultKinds []faultKind
 	// wrapDisk and alterNode, if set, plant a bug in each node that starts.
-	wrapDisk  func(*MemoryDisk) Disk
+	wrapDisk  func(*kernel.Disk) link.Disk
 	alterNode func(*Node)
 
 	// events holds every event that a core has received, and reports each core's stamps for it.
@@ -75,7 +75,7 @@ type plannedCrash struct {
 func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, options ...func(*testCluster)) *testCluster {
 	c := &testCluster{
 		t: t, kernel: kernel.New(seed), random: rand.New(rand.NewPCG(seed, 1)),
-		nodes: make(map[link.NodeID]*Node), disks: make(map[link.NodeID]*MemoryDisk), crashes: make(map[link.NodeID]*plannedCrash),
+		nodes: make(map[link.NodeID]*Node), disks: make(map[link.NodeID]*kernel.Disk), crashes: make(map[link.NodeID]*plannedCrash),
 		receivers: make(map[link.NodeID]receiver),
 		events:    make(map[class.EventIndex]class.Event), reports: make(map[class.EventIndex][]timeline.ClassTime),
 	}
@@ -83,7 +83,7 @@ func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, 
 	for region := range replicaCount {
 		id := link.NodeID(region + 1)
 		replicas = append(replicas, id)
-		c.disks[id] = NewMemoryDisk(syncLatency)
+		c.disks[id] = kernel.NewDisk(syncLatency)
 		c.kernel.AddNode(id, region, kernel.Clock{Offset: time.Duration(region) * time.Second})
 		for other := range region {
 			c.kernel.SetRegionParams(other, region, netem.Params{Delay: oneWayDelay})
@@ -131,7 +131,7 @@ func (c *testCluster) startNode(id link.NodeID) {
 		}
 		c.kernel.Schedule(c.kernel.GetTime()+c.jobDuration+time.Duration(c.random.Int64N(int64(syncLatency))), finishJob)
 	}
-	var disk Disk = c.disks[id]
+	var disk link.Disk = c.disks[id]
 	if c.wrapDisk != nil {
 		disk = c.wrapDisk(c.disks[id])
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
 )
 
 func TestDamagedSlideIsFoundByItsReadAndReplacesTheStore(t *testing.T) {
@@ -18,7 +19,7 @@ func TestDamagedSlideIsFoundByItsReadAndReplacesTheStore(t *testing.T) {
 	openDisk := func() (*pebbleDisk, error) {
 		disk, err := openPebbleDisk(directory, vfs.Default, slog.New(slog.DiscardHandler))
 		requireSuccess(t, err)
-		return disk, disk.Load(func(_, _ []byte) error { return nil })
+		return disk, disk.Load([]byte{keyFile}, func(_, _ []byte) error { return nil })
 	}
 	disk, _ := openDisk()
 	change := floor.FileChange{Class: 1, Index: 2}
@@ -35,13 +36,13 @@ func TestDamagedSlideIsFoundByItsReadAndReplacesTheStore(t *testing.T) {
 
 	disk, err = openDisk()
 	requireSuccess(t, err)
-	if _, err := readFiles(disk, 0, 1, 1, 2); !errors.Is(err, ErrDamaged) || len(disk.corruptions) != 1 {
+	if _, err := readFiles(disk, 0, 1, 1, 2); !errors.Is(err, link.ErrDamagedStore) || len(disk.corruptions) != 1 {
 		t.Errorf("the read has error %v, and the server is told %d times", err, len(disk.corruptions))
 	}
 	requireSuccess(t, disk.closeDatabase())
 	disk, err = openDisk()
-	if !errors.Is(err, ErrDamaged) {
+	if !errors.Is(err, link.ErrDamagedStore) {
 		t.Errorf("the next start has error %v", err)
 	}
-	requireSuccess(t, errors.Join(disk.Replace(nil), disk.Load(func(_, _ []byte) error { return nil }), disk.closeDatabase()))
+	requireSuccess(t, errors.Join(disk.Replace(nil), disk.Load([]byte{keyFile}, func(_, _ []byte) error { return nil }), disk.closeDatabase()))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -63,7 +64,7 @@ type faultSchedule struct {
 	// isFaulty holds the nodes with a fault in progress, and isStale those that have lost data and have
 	// not caught up. At most a minority is stale.
 	isFaulty, isStale map[link.NodeID]bool
-	oldCopies         map[link.NodeID]*MemoryDisk
+	oldCopies         map[link.NodeID]*kernel.Disk
 	// seenHolders holds the release of every slot holder that a core has seen.
 	seenHolders []class.Request
 }
@@ -76,7 +77,7 @@ func runFaultSchedule(t reporter, seed, stepCount uint64, options ...func(*testC
 	c.faultRate = []float64{0, 0.01, 0.05}[c.random.IntN(3)]
 	s := &faultSchedule{
 		testCluster: c, teacher: c.addPerson(link.RoleTeacher, "teacher", c.cores[0]),
-		isFaulty: make(map[link.NodeID]bool), isStale: make(map[link.NodeID]bool), oldCopies: make(map[link.NodeID]*MemoryDisk),
+		isFaulty: make(map[link.NodeID]bool), isStale: make(map[link.NodeID]bool), oldCopies: make(map[link.NodeID]*kernel.Disk),
 	}
 	for i := range 8 {
 		s.students = append(s.students, c.addPerson(link.RoleStudent, class.UserID(fmt.Sprint("student", i)), c.cores[i%2]))

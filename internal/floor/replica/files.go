@@ -52,7 +52,7 @@ func parseChunk(key, value []byte) (storedChunk, error) {
 	}, nil
 }
 
-func encodeFileChange(id floor.Group, change *floor.FileChange) (mutations []Mutation) {
+func encodeFileChange(id floor.Group, change *floor.FileChange) (mutations []link.Mutation) {
 	if change.EncodeChunks != nil {
 		change.Chunks = change.EncodeChunks()
 	}
@@ -63,10 +63,10 @@ func encodeFileChange(id floor.Group, change *floor.FileChange) (mutations []Mut
 			trailer[8] = 1
 		}
 		key := newChunkKey(id, change.Class, chunk.File, chunk.Number)
-		mutations = append(mutations, Mutation{Key: key, Value: slices.Concat(chunk.Data, trailer[:])})
+		mutations = append(mutations, link.Mutation{Key: key, Value: slices.Concat(chunk.Data, trailer[:])})
 	}
 	if change.DeleteBelow != 0 {
-		mutations = append(mutations, Mutation{Key: newFileKey(id, change.Class, 0), End: newFileKey(id, change.Class, change.DeleteBelow)})
+		mutations = append(mutations, link.Mutation{Key: newFileKey(id, change.Class, 0), End: newFileKey(id, change.Class, change.DeleteBelow)})
 	}
 	return mutations
 }
@@ -86,7 +86,7 @@ func (g *group) queueFileChanges() {
 			continue
 		}
 		g.node.fileJobs.addJob(g, func(timeline.Instant) (func(), func(timeline.Instant)) {
-			var mutations []Mutation
+			var mutations []link.Mutation
 			return func() { mutations = encodeFileChange(g.id, &change) }, func(timeline.Instant) { store.putMutations(mutations) }
 		})
 	}
@@ -119,7 +119,7 @@ func (g *group) queueFileRead(read func() error, finish func(timeline.Instant)) 
 	})
 }
 
-func scanChunks(disk Disk, start, end []byte, visit func(chunk *storedChunk) error) error {
+func scanChunks(disk link.Disk, start, end []byte, visit func(chunk *storedChunk) error) error {
 	return disk.Scan(start, end, func(key, value []byte) error {
 		chunk, err := parseChunk(key, value)
 		if err != nil {
@@ -130,7 +130,7 @@ func scanChunks(disk Disk, start, end []byte, visit func(chunk *storedChunk) err
 }
 
 // readFiles concatenates the files from first to end-1, and stops at one that is absent or incomplete.
-func readFiles(disk Disk, id floor.Group, owner class.ID, first, end floor.FileID) ([]byte, error) {
+func readFiles(disk link.Disk, id floor.Group, owner class.ID, first, end floor.FileID) ([]byte, error) {
 	var (
 		data         []byte
 		completeSize int

@@ -17,6 +17,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -133,18 +134,18 @@ func describeVersion2State(gateway *testGateway, teacher *person, state *class.S
 	return description + " " + string(slide)
 }
 
-func readDiskSample(t *testing.T, version int) *MemoryDisk {
+func readDiskSample(t *testing.T, version int) *kernel.Disk {
 	data, err := os.ReadFile(getSamplePath(version))
 	if err != nil {
 		t.Fatal(err)
 	}
-	disk := NewMemoryDisk(syncLatency)
+	disk := kernel.NewDisk(syncLatency)
 	for line := range bytes.Lines(data) {
 		var key, value []byte
 		if _, err := fmt.Sscanf(string(line), "%x %x", &key, &value); err != nil {
 			t.Fatal(err)
 		}
-		disk.pairs[string(key)] = value
+		disk.Pairs[string(key)] = value
 	}
 	return disk
 }
@@ -184,7 +185,7 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 			t.Errorf("version %d: %d unstamped events, %d strokes, slot 1 is %+v", version, len(late.events), len(strokes),
 				late.state.Stage[1])
 		}
-		if stored := binary.BigEndian.Uint16(c.disks[1].pairs[string(keyHeader)]); stored != formatVersion {
+		if stored := binary.BigEndian.Uint16(c.disks[1].Pairs[string(keyHeader)]); stored != formatVersion {
 			t.Errorf("version %d: the header has version %d after the start", version, stored)
 		}
 		if version < 2 {
@@ -220,9 +221,9 @@ func TestInterruptedUpgradeStartsAgain(t *testing.T) {
 	c.killNode(1)
 	c.disks[1] = readDiskSample(t, 2)
 	c.startNode(1)
-	c.waitUntil(time.Second, "the files are written", func() bool { return len(c.disks[1].listChunks()) > 0 })
+	c.waitUntil(time.Second, "the files are written", func() bool { return len(listChunks(c.disks[1])) > 0 })
 	c.killNode(1)
-	if version := c.disks[1].pairs[string(keyHeader)][1]; version != 2 {
+	if version := c.disks[1].Pairs[string(keyHeader)][1]; version != 2 {
 		t.Fatalf("the header has version %d, expected the upgrade to be incomplete", version)
 	}
 	c.startNode(1)
@@ -238,14 +239,14 @@ func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 		if err := writeBackup(&backup, disk); err != nil {
 			t.Fatal(err)
 		}
-		restored, config := NewMemoryDisk(0), Config{Self: 1, Shards: [][]link.NodeID{{1}, {1}}, Directory: []link.NodeID{1}}
-		err := restoreGroups(config, func(mutations []Mutation) error {
+		restored, config := kernel.NewDisk(0), Config{Self: 1, Shards: [][]link.NodeID{{1}, {1}}, Directory: []link.NodeID{1}}
+		err := restoreGroups(config, func(mutations []link.Mutation) error {
 			restored.StartWrite(0, mutations)
 			restored.CompleteWrite()
 			return nil
 		}, []io.Reader{&backup})
-		if err != nil || !reflect.DeepEqual(restored.pairs, disk.pairs) {
-			t.Errorf("version %d: the restored store's %d pairs differ from the original's: %v", version, len(restored.pairs), err)
+		if err != nil || !reflect.DeepEqual(restored.Pairs, disk.Pairs) {
+			t.Errorf("version %d: the restored store's %d pairs differ from the original's: %v", version, len(restored.Pairs), err)
 		}
 	}
 }
@@ -256,7 +257,7 @@ func TestForeignStoreIsRefused(t *testing.T) {
 		"no floor header":         func(pairs map[string][]byte) { delete(pairs, string(keyHeader)) },
 	} {
 		disk := readDiskSample(t, 1)
-		damage(disk.pairs)
+		damage(disk.Pairs)
 		if _, err := NewNode(Config{Self: 1, Shards: [][]link.NodeID{{1}}}, disk, nil, rand.New(rand.NewPCG(1, 1))); err == nil ||
 			!strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)

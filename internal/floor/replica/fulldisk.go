@@ -12,6 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// fullDiskRetryInterval is the period at which a write to a full disk is tried again.
+const fullDiskRetryInterval = 100 * time.Millisecond
+
 // retryingFS turns a full disk into a slow one: an operation that needs space blocks until there is some.
 // Pebble would end the process instead. A failed fsync is not repeated, because the kernel may have
 // discarded the pages.

@@ -108,7 +108,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	g.transfer.group, g.capacity = g, capacity{group: g, reports: make(map[link.NodeID]capacityReport)}
 	g.recovery.hasLostData = stored.hasLostData
 	if err := g.restoreLog(stored); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return nil, fmt.Errorf("%w: %w", link.ErrDamagedStore, err)
 	}
 	return g, g.startRaft()
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -19,14 +20,14 @@ import (
 // restart a replica in the short windows that these tests cover.
 type scriptedFollower struct {
 	t        *testing.T
-	disk     *MemoryDisk
+	disk     *kernel.Disk
 	node     *Node
 	now      timeline.Instant
 	response *raftpb.Message
 }
 
 func newScriptedFollower(t *testing.T) *scriptedFollower {
-	f := &scriptedFollower{t: t, disk: NewMemoryDisk(syncLatency), now: 1}
+	f := &scriptedFollower{t: t, disk: kernel.NewDisk(syncLatency), now: 1}
 	f.restartNode()
 	return f
 }

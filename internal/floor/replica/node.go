@@ -64,7 +64,7 @@ type Node struct {
 }
 
 // NewNode restores a node from disk. It initializes an empty disk, and replaces a damaged one.
-func NewNode(config Config, disk Disk, mesh link.Mesh, random *rand.Rand) (*Node, error) {
+func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (*Node, error) {
 	if len(config.Shards) > int(floor.DirectoryGroup) {
 		return nil, fmt.Errorf("shard count %d exceeds %d", len(config.Shards), floor.DirectoryGroup)
 	}
@@ -76,14 +76,14 @@ func NewNode(config Config, disk Disk, mesh link.Mesh, random *rand.Rand) (*Node
 	}
 	node := &Node{config: config, mesh: mesh, random: random, storage: &storage{disk: disk}, incarnation: random.Uint64() | 1}
 	loader := newLogLoader(config.Self)
-	err := disk.Load(loader.loadPair)
+	err := disk.Load([]byte{keyFile}, loader.loadPair)
 	if err == nil {
 		err = node.storage.upgradeLogs(loader)
 	}
 	if err == nil {
 		err = node.addGroups(loader.logs, false)
 	}
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, link.ErrDamagedStore) {
 		config.Logger.Error("replacing the damaged store; the replicas recover from their peers", slog.Any("error", err))
 		node.groups, node.storage = nil, &storage{disk: disk}
 		if err = node.addGroups(nil, true); err == nil {

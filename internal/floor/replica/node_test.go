@@ -172,7 +172,7 @@ func TestLaggingFollowerAndLateWatcherGetSnapshots(t *testing.T) {
 		c.kernel.RunFor(2 * time.Millisecond)
 	}
 	c.waitUntil(time.Second, "answers", teacher.isIdle)
-	if keyCount := len(c.disks[c.findLeader()].pairs); keyCount > 1000 {
+	if keyCount := len(c.disks[c.findLeader()].Pairs); keyCount > 1000 {
 		t.Errorf("the leader's disk has %d keys after compaction", keyCount)
 	}
 

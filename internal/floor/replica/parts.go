@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // A part is stored in segments, because Pebble holds a whole value in memory for each table that it reads or compacts. The first
@@ -31,14 +32,14 @@ func newPartEndKey(id floor.Group, part floor.PartID) []byte {
 func (s *storage) putPart(id floor.Group, part *floor.Part) {
 	key, firstSize := newPartKey(id, part.ID), min(len(part.Data), partSegmentSize)
 	s.mutations = append(s.mutations,
-		Mutation{Key: key, End: newPartEndKey(id, part.ID)},
-		Mutation{Key: key, Value: slices.Concat(part.Data[:firstSize], binary.BigEndian.AppendUint64(nil, part.Index))})
+		link.Mutation{Key: key, End: newPartEndKey(id, part.ID)},
+		link.Mutation{Key: key, Value: slices.Concat(part.Data[:firstSize], binary.BigEndian.AppendUint64(nil, part.Index))})
 	size, number := binary.BigEndian.AppendUint32(nil, uint32(len(part.Data))), uint16(0)
 	for segment := range slices.Chunk(part.Data[firstSize:], partSegmentSize) {
 		number++
 		s.mutations = append(
 			s.mutations,
-			Mutation{Key: binary.BigEndian.AppendUint16(slices.Clip(key), number), Value: slices.Concat(size, segment)},
+			link.Mutation{Key: binary.BigEndian.AppendUint16(slices.Clip(key), number), Value: slices.Concat(size, segment)},
 		)
 	}
 }

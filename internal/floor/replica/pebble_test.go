@@ -75,7 +75,7 @@ func TestStoreWithoutAnEarlierWriteIsDamaged(t *testing.T) {
 	for round := range 2 {
 		disk, err := openPebbleDisk(directory, vfs.Default, slog.New(slog.DiscardHandler))
 		requireSuccess(t, err)
-		if err := disk.Load(func(_, _ []byte) error { return nil }); errors.Is(err, ErrDamaged) != (round == 1) {
+		if err := disk.Load([]byte{keyFile}, func(_, _ []byte) error { return nil }); errors.Is(err, link.ErrDamagedStore) != (round == 1) {
 			t.Errorf("round %d: error is %v", round, err)
 		}
 		disk.writeCount++

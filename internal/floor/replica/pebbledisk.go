@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -61,7 +62,7 @@ func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbl
 		return nil, fmt.Errorf("lock floor data directory %s: %w", directory, err)
 	}
 	d.damage = markDamage(d.openDatabase())
-	if d.damage != nil && !errors.Is(d.damage, ErrDamaged) {
+	if d.damage != nil && !errors.Is(d.damage, link.ErrDamagedStore) {
 		return nil, errors.Join(fmt.Errorf("open floor data directory %s: %w", directory, d.damage), d.closeDatabase())
 	}
 	return d, nil
@@ -80,7 +81,7 @@ func (d *pebbleDisk) recordCorruption(info pebble.DataCorruptionInfo) {
 		err = flag.Close()
 	}
 	select {
-	case d.corruptions <- errors.Join(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details), err):
+	case d.corruptions <- errors.Join(fmt.Errorf("%w: %s: %w", link.ErrDamagedStore, info.Path, info.Details), err):
 	default:
 	}
 }
@@ -108,17 +109,17 @@ func (d *pebbleDisk) openDatabase() (err error) {
 	return d.loadWriteCount()
 }
 
-// markDamage wraps ErrDamaged around every error that comes from the store's content. An error of the
+// markDamage wraps link.ErrDamagedStore around every error that comes from the store's content. An error of the
 // operating system, such as a missing permission, says nothing about the content.
 func markDamage(err error) error {
 	if errno, isSystem := errors.AsType[syscall.Errno](err); err == nil || (isSystem && errno != syscall.ENOENT) {
 		return err
 	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
+	return fmt.Errorf("%w: %w", link.ErrDamagedStore, err)
 }
 
-func (d *pebbleDisk) Load(visit func(key, value []byte) error) error {
-	return d.Scan(nil, []byte{keyFile}, visit)
+func (d *pebbleDisk) Load(end []byte, visit func(key, value []byte) error) error {
+	return d.Scan(nil, end, visit)
 }
 
 // Scan sees a consistent state.
@@ -140,7 +141,7 @@ func (d *pebbleDisk) Scan(start, end []byte, visit func(key, value []byte) error
 }
 
 // Replace keeps the damaged store beside the new one, for the operator to inspect or delete.
-func (d *pebbleDisk) Replace(mutations []Mutation) error {
+func (d *pebbleDisk) Replace(mutations []link.Mutation) error {
 	if d.database != nil {
 		if err := d.database.Close(); err != nil {
 			d.logger.Warn("cannot close the damaged store", slog.Any("error", err))
@@ -157,12 +158,12 @@ func (d *pebbleDisk) Replace(mutations []Mutation) error {
 	return d.commitMutations(mutations)
 }
 
-func (d *pebbleDisk) StartWrite(_ timeline.Instant, mutations []Mutation) {
+func (d *pebbleDisk) StartWrite(_ timeline.Instant, mutations []link.Mutation) {
 	d.isDurable = false
 	d.writer.Go(func() { d.completions <- d.commitMutations(mutations) })
 }
 
-func (d *pebbleDisk) commitMutations(mutations []Mutation) error {
+func (d *pebbleDisk) commitMutations(mutations []link.Mutation) error {
 	// A batch that grows by doubling would take four times the size of a large part.
 	size := batchOverhead
 	for _, mutation := range mutations {

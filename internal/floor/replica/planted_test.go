@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -20,20 +21,20 @@ func (panicReporter) Helper() {}
 func (panicReporter) Fatalf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }
 
 // lyingDisk reports each write as durable at once, and empties its volatile cache every 200 ms.
-type lyingDisk struct{ *MemoryDisk }
+type lyingDisk struct{ *kernel.Disk }
 
-func (d lyingDisk) StartWrite(now timeline.Instant, mutations []Mutation) {
-	if now >= d.syncedAt {
+func (d lyingDisk) StartWrite(now timeline.Instant, mutations []link.Mutation) {
+	if now >= d.SyncedAt {
 		d.CompleteWrite()
-		d.syncedAt = now.Add(200 * time.Millisecond)
+		d.SyncedAt = now.Add(200 * time.Millisecond)
 	}
-	d.unsynced = append(d.unsynced, mutations...)
+	d.Unsynced = append(d.Unsynced, mutations...)
 }
 
 // Scan reads through the cache.
 func (d lyingDisk) Scan(start, end []byte, visit func(key, value []byte) error) error {
 	cached := d.TakeCopy()
-	cached.unsynced = d.unsynced
+	cached.Unsynced = d.Unsynced
 	cached.CompleteWrite()
 	return cached.Scan(start, end, visit)
 }
@@ -68,7 +69,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	bugs := map[string]func(c *testCluster){
 		"acknowledgement before fsync": func(c *testCluster) {
 			c.faultKinds = []faultKind{faultRestartAll}
-			c.wrapDisk = func(disk *MemoryDisk) Disk { return lyingDisk{disk} }
+			c.wrapDisk = func(disk *kernel.Disk) link.Disk { return lyingDisk{disk} }
 		},
 		"stale replica votes": func(c *testCluster) {
 			c.faultKinds = []faultKind{faultSplit}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -38,11 +39,11 @@ func TestFirstBootTakesFewRoundTrips(t *testing.T) {
 }
 
 func TestReplicaWithLostDataWaitsForTheOnlyOtherHolder(t *testing.T) {
-	for name, damage := range map[string]func(disk, oldCopy *MemoryDisk){
-		"empty":   func(disk, _ *MemoryDisk) { disk.Wipe() },
-		"old":     (*MemoryDisk).RestoreCopy,
-		"torn":    func(disk, _ *MemoryDisk) { disk.TearTail() },
-		"corrupt": func(disk, _ *MemoryDisk) { disk.Corrupt() },
+	for name, damage := range map[string]func(disk, oldCopy *kernel.Disk){
+		"empty":   func(disk, _ *kernel.Disk) { disk.Wipe() },
+		"old":     (*kernel.Disk).RestoreCopy,
+		"torn":    func(disk, _ *kernel.Disk) { disk.TearTail() },
+		"corrupt": func(disk, _ *kernel.Disk) { disk.Corrupt() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 2, 3, 0)
@@ -124,7 +125,7 @@ func TestOverrideEndsWaitForLastMember(t *testing.T) {
 }
 
 func TestLossOfMajorityWaitsForOperator(t *testing.T) {
-	for name, damage := range map[string]func(*MemoryDisk){"empty": (*MemoryDisk).Wipe, "corrupt": (*MemoryDisk).Corrupt} {
+	for name, damage := range map[string]func(*kernel.Disk){"empty": (*kernel.Disk).Wipe, "corrupt": (*kernel.Disk).Corrupt} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 6, 3, 0)
 			teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])

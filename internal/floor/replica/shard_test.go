@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -133,7 +134,7 @@ func TestSlowEncodingOfABoardDelaysNoStroke(t *testing.T) {
 			c.addFrontend(90).watchClass(0)
 			c.killNode(3)
 		case 200:
-			c.disks[3] = NewMemoryDisk(syncLatency)
+			c.disks[3] = kernel.NewDisk(syncLatency)
 			c.startNode(3)
 		}
 		if latency := teacher.requireAccepted(newDraw(1 + stroke)).latency; latency > campaignTimeout {
@@ -221,17 +222,17 @@ func TestStormDelaysNobodyElse(t *testing.T) {
 
 // sizeRecordingDisk records the largest write.
 type sizeRecordingDisk struct {
-	*MemoryDisk
+	*kernel.Disk
 	maxSize *int
 }
 
-func (d sizeRecordingDisk) StartWrite(now timeline.Instant, mutations []Mutation) {
+func (d sizeRecordingDisk) StartWrite(now timeline.Instant, mutations []link.Mutation) {
 	size := 0
 	for _, mutation := range mutations {
 		size += len(mutation.Value)
 	}
 	*d.maxSize = max(*d.maxSize, size)
-	d.MemoryDisk.StartWrite(now, mutations)
+	d.Disk.StartWrite(now, mutations)
 }
 
 // TestSnapshotsMoveOneClassAtATime interrupts a snapshot and a transfer, while every class changes.
@@ -240,7 +241,7 @@ func TestSnapshotsMoveOneClassAtATime(t *testing.T) {
 	const classCount, drawCount = 6, 300
 	var maxWriteSize int
 	c := newTestCluster(t, 4, 3, partBatchSize, func(c *testCluster) {
-		c.wrapDisk = func(disk *MemoryDisk) Disk { return sizeRecordingDisk{disk, &maxWriteSize} }
+		c.wrapDisk = func(disk *kernel.Disk) link.Disk { return sizeRecordingDisk{disk, &maxWriteSize} }
 	})
 	var sequence uint32
 	drawEverywhere := func() {

@@ -9,6 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -36,8 +37,8 @@ func (g *testGateway) uploadSlide(route link.ClassRoute, page uint16, between fu
 	}
 }
 
-func (d *MemoryDisk) containsSlide() (isFound bool) {
-	for _, value := range d.pairs {
+func containsSlide(d *kernel.Disk) (isFound bool) {
+	for _, value := range d.Pairs {
 		isFound = isFound || bytes.Contains(value, []byte(slideMarker))
 	}
 	return isFound
@@ -93,8 +94,8 @@ func TestAcknowledgedSlidesSurviveTheLossOfEachDiskAndAreDeletedWithTheirClass(t
 	submitRequest(class.RequestDeleteAttendance)
 	c.kernel.RunFor(time.Second)
 	for id, disk := range c.disks {
-		if parts := c.nodes[id].groups[0].machine.ListParts(0); len(parts) != 1 || disk.containsSlide() {
-			t.Errorf("after the deletion node %d has the parts %x, and on its disk a slide=%t", id, parts, disk.containsSlide())
+		if parts := c.nodes[id].groups[0].machine.ListParts(0); len(parts) != 1 || containsSlide(disk) {
+			t.Errorf("after the deletion node %d has the parts %x, and on its disk a slide=%t", id, parts, containsSlide(disk))
 		}
 	}
 }
@@ -112,7 +113,7 @@ func TestFollowerThatIsBehindFetchesOnlyNewSlides(t *testing.T) {
 		gateway.uploadSlide(testRoute, page, func() {})
 	}
 	writtenSize := 0
-	c.wrapDisk = func(disk *MemoryDisk) Disk { return sizeCountingDisk{disk, &writtenSize} }
+	c.wrapDisk = func(disk *kernel.Disk) link.Disk { return sizeCountingDisk{disk, &writtenSize} }
 	c.startNode(follower)
 	c.requireEqualReplicas()
 	if count := writtenSize / len(newSlideImage(0)); count < pageCount-oldCount || count >= oldCount {
@@ -121,13 +122,13 @@ func TestFollowerThatIsBehindFetchesOnlyNewSlides(t *testing.T) {
 }
 
 type sizeCountingDisk struct {
-	*MemoryDisk
+	*kernel.Disk
 	writtenSize *int
 }
 
-func (d sizeCountingDisk) StartWrite(now timeline.Instant, mutations []Mutation) {
+func (d sizeCountingDisk) StartWrite(now timeline.Instant, mutations []link.Mutation) {
 	for mutation := range slices.Values(mutations) {
 		*d.writtenSize += len(mutation.Value)
 	}
-	d.MemoryDisk.StartWrite(now, mutations)
+	d.Disk.StartWrite(now, mutations)
 }

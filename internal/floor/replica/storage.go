@@ -39,29 +39,6 @@ const (
 	keyFile
 )
 
-// ErrDamaged marks a store that cannot be read. A node replaces it with an empty one, and recovers.
-var ErrDamaged = errors.New("the store is damaged")
-
-// Mutation sets Key to Value or, if End is set, deletes the keys from Key up to but excluding End.
-type Mutation struct {
-	Key, Value, End []byte
-}
-
-// Disk is an ordered key-value store with asynchronous writes, of which one is in progress at a time.
-type Disk interface {
-	// Load passes every durable pair below keyFile to visit, in key order. The slices are valid only during the call.
-	Load(visit func(key, value []byte) error) error
-	// Scan does the same for the keys from start up to but excluding end. It is safe for concurrent use with writes.
-	Scan(start, end []byte, visit func(key, value []byte) error) error
-	// Replace sets a damaged store aside, and durably creates one with the pairs that mutations set.
-	Replace(mutations []Mutation) error
-	// StartWrite starts to apply mutations atomically and in order, and takes ownership of them.
-	StartWrite(now timeline.Instant, mutations []Mutation)
-	// PollWrite reports whether the last write is durable. If it is not, deadline is the instant at
-	// which to ask again, or Never if the disk wakes the driver itself.
-	PollWrite(now timeline.Instant) (isDurable bool, deadline timeline.Instant)
-}
-
 // storedLog is one group's durable state. entries follow snapshot without a gap.
 type storedLog struct {
 	snapshot    *raftpb.Snapshot
@@ -74,13 +51,13 @@ type storedLog struct {
 // storage implements the disk format and the group commit: whatever all groups write while one sync is
 // in progress shares the next.
 type storage struct {
-	disk      Disk
+	disk      link.Disk
 	isWriting bool
 	// stallAt is stallTimeout after the start of the write in progress.
 	stallAt timeline.Instant
 	// upgradeWrites precede mutations. They only add files, so an interrupted upgrade starts again.
-	upgradeWrites [][]Mutation
-	mutations     []Mutation
+	upgradeWrites [][]link.Mutation
+	mutations     []link.Mutation
 	// The callbacks of the write in progress precede those of the next, which holds mutations.
 	currentCallbacks, nextCallbacks []func(timeline.Instant)
 }
@@ -104,7 +81,7 @@ func (l *logLoader) loadPair(key, value []byte) error {
 		return l.loadHeader(key, value)
 	}
 	if err := l.loadGroupPair(key, value); err != nil {
-		return fmt.Errorf("%w: key %x: %w", ErrDamaged, key, err)
+		return fmt.Errorf("%w: key %x: %w", link.ErrDamagedStore, key, err)
 	}
 	return nil
 }
@@ -193,7 +170,9 @@ func (s *storage) upgradeLogs(loader *logLoader) error {
 	return nil
 }
 
-func (s *storage) putMutations(mutations []Mutation) { s.mutations = append(s.mutations, mutations...) }
+func (s *storage) putMutations(mutations []link.Mutation) {
+	s.mutations = append(s.mutations, mutations...)
+}
 
 func newEntryKey(id floor.Group, index uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{keyEntry, byte(id)}, index)
@@ -204,12 +183,12 @@ func (s *storage) putMessage(key []byte, message proto.Message) {
 	if err != nil {
 		panic(fmt.Sprintf("replica: cannot encode the value of key %x: %v", key, err))
 	}
-	s.mutations = append(s.mutations, Mutation{Key: key, Value: value})
+	s.mutations = append(s.mutations, link.Mutation{Key: key, Value: value})
 }
 
 func (s *storage) putHeader(version uint16, self link.NodeID) {
 	header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, version), uint16(self))
-	s.mutations = append(s.mutations, Mutation{Key: []byte{keyHeader}, Value: header})
+	s.mutations = append(s.mutations, link.Mutation{Key: []byte{keyHeader}, Value: header})
 }
 
 func (s *storage) putLog(id floor.Group, log *storedLog) {
@@ -220,7 +199,7 @@ func (s *storage) putLog(id floor.Group, log *storedLog) {
 		s.putPart(id, &log.parts[i])
 	}
 	if log.hasLostData {
-		s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, Value: []byte{1}})
+		s.mutations = append(s.mutations, link.Mutation{Key: []byte{keyLossFlag, byte(id)}, Value: []byte{1}})
 	}
 }
 
@@ -228,12 +207,12 @@ func (s *storage) putLog(id floor.Group, log *storedLog) {
 func (s *storage) deleteKeys(id floor.Group, kinds ...byte) {
 	for _, kind := range kinds {
 		end := append([]byte{kind, byte(id)}, bytes.Repeat([]byte{0xFF}, chunkKeySize)...)
-		s.mutations = append(s.mutations, Mutation{Key: []byte{kind, byte(id)}, End: end})
+		s.mutations = append(s.mutations, link.Mutation{Key: []byte{kind, byte(id)}, End: end})
 	}
 }
 
 func (s *storage) deleteLossFlag(id floor.Group) {
-	s.mutations = append(s.mutations, Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
+	s.mutations = append(s.mutations, link.Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
 }
 
 func (s *storage) putSnapshot(id floor.Group, snapshot *raftpb.Snapshot) {
@@ -253,7 +232,7 @@ func (s *storage) putEntries(id floor.Group, entries []*raftpb.Entry) {
 // deleteEntries deletes the indexes from first to last inclusive, if there are any.
 func (s *storage) deleteEntries(id floor.Group, first, last uint64) {
 	if first <= last {
-		s.mutations = append(s.mutations, Mutation{Key: newEntryKey(id, first), End: newEntryKey(id, last+1)})
+		s.mutations = append(s.mutations, link.Mutation{Key: newEntryKey(id, first), End: newEntryKey(id, last+1)})
 	}
 }
 

@@ -120,7 +120,7 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 	})
 }
 
-func (r *partResponse) readChunks(disk Disk, id floor.Group) error {
+func (r *partResponse) readChunks(disk link.Disk, id floor.Group) error {
 	var batchSize, scanSize int
 	for _, owner := range r.Request.Classes {
 		start := slices.MaxFunc([][]byte{newFileKey(id, owner, 0), r.Request.FirstKey}, bytes.Compare)
@@ -198,7 +198,7 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 	}
 	g.runAfterFileChanges(func(timeline.Instant) {
 		for _, pair := range response.Chunks {
-			g.node.storage.putMutations([]Mutation{{Key: pair.Key, Value: pair.Value}})
+			g.node.storage.putMutations([]link.Mutation{{Key: pair.Key, Value: pair.Value}})
 		}
 	})
 	for len(t.staged) > 0 && (t.staged[0].ID < incompleteClass || !t.needsFiles(&t.staged[0].Part)) {

@@ -91,7 +91,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	}
 	host := addHost(floorNode)
 	node, err := replica.NewNode(replica.Config{Self: floorNode, Shards: floorConfig.Shards, Directory: floorConfig.Directory},
-		replica.NewMemoryDisk(time.Millisecond), host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
+		kernel.NewDisk(time.Millisecond), host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
 	if err != nil {
 		t.Fatal(err)
 	}

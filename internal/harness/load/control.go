@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/harness/scrape"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -49,7 +49,7 @@ func (c *ownedCluster) sampleControl(ctx context.Context) []controlSample {
 			group.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 				defer cancel()
-				if metrics, err := localcluster.ReadMetrics(ctx, &node); err == nil {
+				if metrics, err := scrape.ReadMetrics(ctx, &node); err == nil {
 					samples[node.ID-1] = controlSample{
 						pid: pid, takenAt: time.Now(), connectionCount: int(metrics["classroom_mesh_connection_count"]),
 						byteCount:      metrics["classroom_mesh_sent_bytes_total"] + metrics["classroom_mesh_received_bytes_total"],

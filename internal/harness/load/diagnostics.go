@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"zuhra.academy/classroom/internal/config"
-	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/harness/scrape"
 )
 
 // saveDebugPages writes the page at path of every node to directory/NAME+extension. A node that does
@@ -17,7 +17,7 @@ func saveDebugPages(ctx context.Context, nodes []config.Node, path, directory, e
 	for index := range nodes {
 		node := &nodes[index]
 		group.Go(func() {
-			body, err := localcluster.FetchDebugPage(ctx, node, path)
+			body, err := scrape.FetchDebugPage(ctx, node, path)
 			if err == nil {
 				err = os.WriteFile(filepath.Join(directory, node.Name+extension), body, 0o644)
 			}

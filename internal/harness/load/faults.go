@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/fault"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/scrape"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -62,7 +62,7 @@ func hasRealFault(plan *scenario.Plan, matches func(*scenario.Fault) bool) bool 
 func (f *faultCluster) ReadNode(id link.NodeID) (fault.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(f.ctx, statusTimeout)
 	defer cancel()
-	body, err := localcluster.FetchDebugPage(ctx, f.cluster.GetNode(id), "/status")
+	body, err := scrape.FetchDebugPage(ctx, f.cluster.GetNode(id), "/status")
 	if err != nil {
 		return fault.NodeStatus{}, err
 	}

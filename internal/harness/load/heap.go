@@ -2,13 +2,15 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
-	"zuhra.academy/classroom/internal/cpu/hugepage"
+	"golang.org/x/sys/unix"
+
 	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
@@ -36,7 +38,7 @@ func manageHeap(ctx context.Context, plan *scenario.Plan, clients []assignedClie
 	// With equal sizes, all generators of a machine would collect at once.
 	size = baseHeapSize + int(float64(size)*(0.75+rand.Float64()/2)) //nolint:gosec // No secret.
 	debug.SetGCPercent(-1)
-	_ = hugepage.PopulateHeap(size) // Without it the generator is only slower.
+	_ = populateHeap(size) // Without it the generator is only slower.
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(samples)
 	// The rest is for fragmentation, and for what is allocated during a collection.
@@ -48,4 +50,12 @@ func manageHeap(ctx context.Context, plan *scenario.Plan, clients []assignedClie
 			}
 		}
 	}()
+}
+
+// populateHeap maps the next size bytes of the heap on huge pages now. The runtime returns the memory to the kernel
+// over time, unless automatic garbage collection is off.
+func populateHeap(size int) error {
+	defer runtime.GC()
+	memory := make([]byte, size)
+	return errors.Join(unix.Madvise(memory, unix.MADV_HUGEPAGE), unix.Madvise(memory, unix.MADV_POPULATE_WRITE))
 }

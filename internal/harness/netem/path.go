@@ -146,16 +146,16 @@ func (p *Path) ProbeBlackout(at time.Duration) (arrival time.Duration, isOpen bo
 	return delivery.Arrivals[0], delivery.Count > 0
 }
 
-// CountChances counts, up to limit, the probes at from, from+SlotDuration and so on that arrive by
+// CountDeliveryOpportunities counts, up to limit, the probes at from, from+SlotDuration and so on that arrive by
 // deadline.
-func (p *Path) CountChances(from, deadline time.Duration, limit int) int {
-	chanceCount := 0
-	for at := from; at <= deadline && chanceCount < limit; at += SlotDuration {
+func (p *Path) CountDeliveryOpportunities(from, deadline time.Duration, limit int) int {
+	opportunityCount := 0
+	for at := from; at <= deadline && opportunityCount < limit; at += SlotDuration {
 		if arrival, isDelivered := p.Probe(at); isDelivered && arrival <= deadline {
-			chanceCount++
+			opportunityCount++
 		}
 	}
-	return chanceCount
+	return opportunityCount
 }
 
 // passCap returns the time at which a packet of size bytes leaves the cap. A token bucket admits the

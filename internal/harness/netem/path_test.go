@@ -132,7 +132,7 @@ func TestMTUAndDuplication(t *testing.T) {
 	expectNear(t, "arrivals", float64(arrivalCount), 11000, 100)
 }
 
-func TestScheduledOutageRemovesChances(t *testing.T) {
+func TestScheduledOutageRemovesDeliveryOpportunities(t *testing.T) {
 	params := netem.Params{Delay: 50 * millisecond}
 	path := netem.NewPath(params, 1)
 	path.SetParams(2*time.Second, params)
@@ -147,8 +147,8 @@ func TestScheduledOutageRemovesChances(t *testing.T) {
 		{time.Second, 2049 * millisecond, 3, 0},
 		{time.Second, 2050 * millisecond, 3, 1},
 	} {
-		if actual := path.CountChances(test.from, test.deadline, test.limit); actual != test.expected {
-			t.Errorf("CountChances(%v, %v, %d) = %d, expected %d", test.from, test.deadline, test.limit, actual, test.expected)
+		if actual := path.CountDeliveryOpportunities(test.from, test.deadline, test.limit); actual != test.expected {
+			t.Errorf("CountDeliveryOpportunities(%v, %v, %d) = %d, expected %d", test.from, test.deadline, test.limit, actual, test.expected)
 		}
 	}
 }

@@ -44,9 +44,9 @@ type node struct {
 	wallClockOffset time.Duration
 	isDraining      bool
 	// diskCopies is keyed by the index of the fault that restores the copy.
-	diskCopies map[int]*replica.MemoryDisk
+	diskCopies map[int]*kernel.Disk
 
-	disk    *replica.MemoryDisk
+	disk    *kernel.Disk
 	replica *replica.Node
 	core    *core.Core
 	workers []*relay.Worker
@@ -137,7 +137,7 @@ func (c *cluster) startNode(n *node) error {
 
 func (c *cluster) startFloor(n *node) error {
 	if n.disk == nil {
-		n.disk = replica.NewMemoryDisk(diskSyncLatency)
+		n.disk = kernel.NewDisk(diskSyncLatency)
 	}
 	host := n.process.AddHost(0)
 	var err error

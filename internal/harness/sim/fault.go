@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/fault"
 	"zuhra.academy/classroom/internal/harness/netem"
@@ -126,7 +125,7 @@ func (c faultCluster) SetRegionCut(id link.NodeID, regionIndex int, isOutboundCu
 func (c faultCluster) CopyDisk(id link.NodeID, faultIndex int) error {
 	n := c.getNode(id)
 	if n.diskCopies == nil {
-		n.diskCopies = map[int]*replica.MemoryDisk{}
+		n.diskCopies = map[int]*kernel.Disk{}
 	}
 	n.diskCopies[faultIndex] = n.disk.TakeCopy()
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/harness/scrape"
 )
 
 const (
@@ -102,14 +103,14 @@ func (r *recorder) readResources(ctx context.Context, node *config.Node) ([]floa
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	// The collection that this request forces leaves only live objects on the heap.
-	if _, err := localcluster.FetchDebugPage(ctx, node, "/debug/pprof/heap?gc=1"); err != nil {
+	if _, err := scrape.FetchDebugPage(ctx, node, "/debug/pprof/heap?gc=1"); err != nil {
 		return nil, err
 	}
 	diskSize, err := measureDirectory(r.cluster.Config.GetDataDirectory(node))
 	if err != nil {
 		return nil, err
 	}
-	metrics, err := localcluster.ReadMetrics(ctx, node)
+	metrics, err := scrape.ReadMetrics(ctx, node)
 	if err != nil {
 		return nil, err
 	}

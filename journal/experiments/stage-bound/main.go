@@ -60,8 +60,8 @@ func reportPair(speakerClass, listenerClass netem.Class, random *rand.Rand) {
 			complete, deadline := capture+frameDuration, capture+stageDeadline
 			arrival := down.findArrival(up.findArrival(complete) + up.backbone + down.backbone)
 			playedAt = max(arrival, playedAt+frameDuration*4/5)
-			if up.trace.CountChances(complete, deadline-down.minDelay, 3) < 3 ||
-				down.trace.CountChances(complete+up.minDelay, deadline, 3) < 3 {
+			if up.trace.CountDeliveryOpportunities(complete, deadline-down.minDelay, 3) < 3 ||
+				down.trace.CountDeliveryOpportunities(complete+up.minDelay, deadline, 3) < 3 {
 				continue
 			}
 			judgedCount++

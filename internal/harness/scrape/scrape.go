@@ -1,4 +1,5 @@
-package cluster
+// Package scrape reads the debug pages and metrics of running nodes.
+package scrape
 
 import (
 	"bytes"
