@@ -68,7 +68,7 @@ func (c *Client) ListBans(ctx context.Context) (banned []Hand, err error) {
 
 // CancelQuiz withdraws a quiz that is not revealed, and discards its answers. Only the teacher or a moderator may call it.
 func (c *Client) CancelQuiz(ctx context.Context, id EventIndex) error {
-	_, err := c.submitRequest(ctx, class.Request{Kind: class.RequestCancelQuiz, Fence: id})
+	_, err := c.submitRequest(ctx, class.Request{Kind: class.RequestCancelQuiz, QuizID: id})
 	return err
 }
 

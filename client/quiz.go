@@ -24,13 +24,13 @@ func (c *Client) OpenQuiz(ctx context.Context, quiz Quiz, correct Choice) (Event
 
 // CloseQuiz closes the quiz with id if it is open. Only the teacher or a moderator may call it.
 func (c *Client) CloseQuiz(ctx context.Context, id EventIndex) error {
-	_, err := c.submitRequest(ctx, class.Request{Kind: class.RequestCloseQuiz, Fence: id})
+	_, err := c.submitRequest(ctx, class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
 	return err
 }
 
 // GetQuizResults returns the correct option and the answers so far. Only the teacher or a moderator may call it.
 func (c *Client) GetQuizResults(ctx context.Context, id EventIndex) (QuizResults, error) {
-	status, err := c.submitQuizRequest(ctx, class.Request{Kind: class.RequestReadQuiz, Fence: id})
+	status, err := c.submitQuizRequest(ctx, class.Request{Kind: class.RequestReadQuiz, QuizID: id})
 	if err == nil && status.Results.Correct == 0 {
 		err = &RefusedError{Refusal: RefusalForbidden}
 	}
@@ -40,13 +40,13 @@ func (c *Client) GetQuizResults(ctx context.Context, id EventIndex) (QuizResults
 // AnswerQuiz records the student's answer to the quiz with id, as chosen at the current playout position. Only
 // the first answer counts: another one gets RefusalAlreadyAnswered.
 func (c *Client) AnswerQuiz(ctx context.Context, id EventIndex, choice Choice) error {
-	_, err := c.submitRequest(ctx, class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: choice})
+	_, err := c.submitRequest(ctx, class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: choice})
 	return err
 }
 
 // GetQuizAnswer returns the student's recorded answer from any session, or 0.
 func (c *Client) GetQuizAnswer(ctx context.Context, id EventIndex) (Choice, error) {
-	status, err := c.submitQuizRequest(ctx, class.Request{Kind: class.RequestReadQuiz, Fence: id})
+	status, err := c.submitQuizRequest(ctx, class.Request{Kind: class.RequestReadQuiz, QuizID: id})
 	return status.Choice, err
 }
 

@@ -21,7 +21,7 @@ var _ = []any{setPromptFields, addQuizOption}
 func setPromptFields(quiz, choice, question, durationMs uint32, text string) {
 	text = strings.Clone(text)
 	promptFields = class.Request{
-		Fence: class.EventIndex(quiz), Choice: class.Choice(choice), Question: class.QuestionID(question), Text: text,
+		QuizID: class.EventIndex(quiz), Choice: class.Choice(choice), Question: class.QuestionID(question), Text: text,
 		Quiz: &class.Quiz{Text: text, Duration: time.Duration(durationMs) * time.Millisecond},
 	}
 }

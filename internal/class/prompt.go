@@ -29,7 +29,7 @@ const (
 	EventQuizCancel
 )
 
-// Request kinds of quizzes and written questions. Fence is the ID of the quiz.
+// Request kinds of quizzes and written questions.
 const (
 	// RequestOpenQuiz, from the teacher, opens Quiz, whose correct option is Choice.
 	RequestOpenQuiz RequestKind = iota + 48
@@ -148,9 +148,9 @@ func appendPromptRequest(dst []byte, request *Request) []byte {
 	case RequestOpenQuiz:
 		return appendQuiz(codec.AppendUint(dst, request.Choice), request.Quiz)
 	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestCancelQuiz:
-		return codec.AppendUint(dst, request.Fence)
+		return codec.AppendUint(dst, request.QuizID)
 	case RequestAnswerQuiz:
-		return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, request.Fence), request.Choice), request.Time)
+		return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, request.QuizID), request.Choice), request.Time)
 	case RequestAskQuestion, RequestFindStudents:
 		return codec.AppendBytes(codec.AppendUint(dst, request.Time), request.Text)
 	case RequestListQuestions, RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
@@ -165,9 +165,9 @@ func readPromptRequest(reader *codec.Reader, request *Request) {
 	case RequestOpenQuiz:
 		request.Choice, request.Quiz = readChoice(reader), readQuiz(reader)
 	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestCancelQuiz:
-		request.Fence = readIndex(reader)
+		request.QuizID = readIndex(reader)
 	case RequestAnswerQuiz:
-		request.Fence, request.Choice, request.Time = readIndex(reader), readChoice(reader), readStamp(reader)
+		request.QuizID, request.Choice, request.Time = readIndex(reader), readChoice(reader), readStamp(reader)
 	case RequestAskQuestion, RequestFindStudents:
 		request.Time, request.Text = readStamp(reader), string(reader.ReadBytes(MaxQuestionSize))
 	case RequestListQuestions, RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
@@ -186,8 +186,8 @@ func (r *Request) validatePrompt() error {
 			return ErrChoice
 		}
 	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestAnswerQuiz, RequestCancelQuiz:
-		if r.Fence == 0 {
-			return ErrFence
+		if r.QuizID == 0 {
+			return ErrQuizID
 		}
 		if r.Kind == RequestAnswerQuiz && (r.Choice == 0 || r.Choice > MaxOptionCount) {
 			return ErrChoice

@@ -210,6 +210,7 @@ type Request struct {
 	Mute   Mute
 
 	Quiz     *Quiz
+	QuizID   EventIndex
 	Choice   Choice
 	Question QuestionID
 	Text     string

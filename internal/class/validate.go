@@ -8,6 +8,7 @@ var (
 	ErrOrdering    = errors.New("request fields After and Oldest must precede Sequence by less than 1024")
 	ErrUser        = errors.New("request field User must have 1 to 255 bytes")
 	ErrFence       = errors.New("request field Fence must be an event index, from 1")
+	ErrQuizID      = errors.New("request field QuizID must be the ID of a quiz, from 1")
 	ErrRelease     = errors.New("release request needs a Slot from 1 to 6 and a known Reason")
 	ErrMute        = errors.New("mute request needs a Slot from 1 to 6 and an Invitation")
 	ErrBoardKind   = errors.New("board operation kind is unknown")

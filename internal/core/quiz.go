@@ -33,7 +33,7 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	// The floor client repeats a node's request until it is answered.
 	if isDue && (timer.submittedID != quiz.ID || timer.submittedKind != kind) {
 		timer.submittedID, timer.submittedKind = quiz.ID, kind
-		request := class.Request{Kind: kind, Sequence: uint32(kind), Fence: quiz.ID}
+		request := class.Request{Kind: kind, Sequence: uint32(kind), QuizID: quiz.ID}
 		h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
 	}
 }

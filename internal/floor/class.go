@@ -192,7 +192,7 @@ func (c *classState) executeRequest(call *routedCommand, output Output) class.An
 	case request.Kind == class.RequestOpenQuiz:
 		event, refusal = c.startQuiz(request)
 	case request.Kind == class.RequestCancelQuiz:
-		event, refusal = c.cancelQuiz(request.Fence)
+		event, refusal = c.cancelQuiz(request.QuizID)
 	case request.Kind == class.RequestStart && !c.head.Lifecycle.HasStarted:
 		event.Kind = class.EventStart
 	case request.Kind == class.RequestLowerAllHands && c.getHandCount() > 0:

@@ -4,6 +4,8 @@
 package floor
 
 import (
+	"cmp"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -69,8 +71,8 @@ type Command struct {
 func NewCommand(author *link.Identity, request *class.Request) Command {
 	command := Command{Class: author.Class.ID, Cores: author.Class.Cores, Role: author.Role, Request: Request{*request}}
 	if author.Role == link.RoleNode {
-		// A node has no session. Its requests are idempotent by their fence.
-		command.Session = uint64(request.Fence)
+		// A node has no session. Its requests are idempotent by their fence or quiz.
+		command.Session = uint64(cmp.Or(request.Fence, request.QuizID))
 	} else {
 		command.User, command.Name, command.Session = author.User, author.Name, author.Session
 	}

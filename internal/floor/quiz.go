@@ -59,7 +59,7 @@ func (c *classState) cancelQuiz(id class.EventIndex) (class.Event, class.Refusal
 // quiz is not in the phase before that.
 func (c *classState) decideQuizPhase(request *class.Request) class.Event {
 	switch quiz := &c.head.Prompts.Quiz; {
-	case quiz.ID != request.Fence:
+	case quiz.ID != request.QuizID:
 	case request.Kind == class.RequestCloseQuiz && quiz.Phase == class.QuizOpen:
 		return class.Event{Kind: class.EventQuizClose}
 	case request.Kind == class.RequestRevealQuiz && quiz.Phase == class.QuizClosed:
@@ -71,7 +71,7 @@ func (c *classState) decideQuizPhase(request *class.Request) class.Event {
 // applyQuizRequest applies RequestAnswerQuiz or RequestReadQuiz.
 func (c *classState) applyQuizRequest(author *member, command *Command) class.Answer {
 	request := &command.Request.Request
-	quizIndex := slices.IndexFunc(c.quizzes, func(quiz QuizRecord) bool { return quiz.ID == request.Fence })
+	quizIndex := slices.IndexFunc(c.quizzes, func(quiz QuizRecord) bool { return quiz.ID == request.QuizID })
 	if quizIndex < 0 || int(request.Choice) > len(c.quizzes[quizIndex].Options) {
 		return newRefusal(class.RefusalInvalid)
 	}
@@ -101,15 +101,15 @@ func (c *classState) getQuizClose(quizIndex int) timeline.ClassTime {
 func (c *classState) admitChoice(student *member, quizIndex int, request *class.Request) bool {
 	closesAt := c.getQuizClose(quizIndex)
 	isChosenInTime := closesAt == 0 || request.Time < closesAt
-	if current := &c.head.Prompts.Quiz; current.ID == request.Fence && current.IsInProgress() {
+	if current := &c.head.Prompts.Quiz; current.ID == request.QuizID && current.IsInProgress() {
 		return isChosenInTime
 	}
 	arrival := request.Receipt.Time
-	if isChosenInTime && closesAt != 0 && arrival != 0 && arrival < closesAt.Add(class.RevealDelay) && student.LateQuiz < request.Fence {
+	if isChosenInTime && closesAt != 0 && arrival != 0 && arrival < closesAt.Add(class.RevealDelay) && student.LateQuiz < request.QuizID {
 		return true
 	}
 	// A refusal is final, although another node may still hold a copy with an earlier receipt.
-	student.LateQuiz = max(student.LateQuiz, request.Fence)
+	student.LateQuiz = max(student.LateQuiz, request.QuizID)
 	return false
 }
 

@@ -25,13 +25,13 @@ func newOpenQuiz(duration time.Duration, correct class.Choice) class.Request {
 }
 
 func newQuizAnswer(id class.EventIndex, choice class.Choice, position timeline.ClassTime) class.Request {
-	return class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: choice, Time: position}
+	return class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: choice, Time: position}
 }
 
 func (s *testShard) finishQuiz(id class.EventIndex) {
 	s.t.Helper()
-	s.requireAnswer(core, class.Request{Kind: class.RequestCloseQuiz, Fence: id}, 0)
-	s.requireAnswer(core, class.Request{Kind: class.RequestRevealQuiz, Fence: id}, 0)
+	s.requireAnswer(core, class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, 0)
+	s.requireAnswer(core, class.Request{Kind: class.RequestRevealQuiz, QuizID: id}, 0)
 }
 
 func (s *testShard) getPrompts() *class.Prompts { return &s.classes[testRoute.ID].final.Prompts }
@@ -53,7 +53,7 @@ func TestOnlyTheFirstQuizAnswerCounts(t *testing.T) {
 	s.requireAnswer(newStudent("b"), newQuizAnswer(id, 2, testStamp), 0)
 	expected := class.QuizResults{Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1, 1}}
 	for _, reader := range []link.Identity{teacher, moderator} {
-		if results := s.requireAnswer(reader, class.Request{Kind: class.RequestReadQuiz, Fence: id}, 0).Quiz.Results; results != expected {
+		if results := s.requireAnswer(reader, class.Request{Kind: class.RequestReadQuiz, QuizID: id}, 0).Quiz.Results; results != expected {
 			t.Errorf("%s reads %+v, expected %+v", reader.User, results, expected)
 		}
 	}
@@ -70,15 +70,15 @@ func TestQuizClosesOnTheTimeline(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, closesAt := newTestShard(t), testStamp.Add(10*time.Second)
 			id := s.requireAnswer(teacher, newOpenQuiz(duration, 2), 0).Index
-			s.requireAnswer(core, class.Request{Kind: class.RequestRevealQuiz, Fence: id}, 0)
-			s.applyRequest(moderator, class.Request{Kind: class.RequestCloseQuiz, Fence: id})
+			s.requireAnswer(core, class.Request{Kind: class.RequestRevealQuiz, QuizID: id}, 0)
+			s.applyRequest(moderator, class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
 			s.requireUnstampedAnswer(newStudent("before the stamp"), newQuizAnswer(id, 1, closesAt-1))
 			s.reportStamp(11, id+1, closesAt.Add(duration/100), true)
 			s.requireAnswer(teacher, newOpenQuiz(0, 1), class.RefusalQuizInProgress)
 			s.requireAnswer(newStudent("delayed"), newQuizAnswer(id, 2, closesAt-1), 0)
 			s.requireAnswer(newStudent("late"), newQuizAnswer(id, 2, closesAt), class.RefusalQuizClosed)
 			// From its commit on, the reveal can reach a client.
-			s.applyRequest(core, class.Request{Kind: class.RequestRevealQuiz, Fence: id})
+			s.applyRequest(core, class.Request{Kind: class.RequestRevealQuiz, QuizID: id})
 			s.requireAnswer(newStudent("backdated"), newQuizAnswer(id, 2, testStamp), class.RefusalQuizClosed)
 			s.requireAnswer(teacher, newOpenQuiz(0, 1), 0)
 			s.requireAnswer(newStudent("backdated"), newQuizAnswer(id, 2, testStamp), class.RefusalQuizClosed)
@@ -105,9 +105,9 @@ func TestOutputBeforeTheRevealDoesNotDependOnTheCorrectOption(t *testing.T) {
 			Answer{s.requireAnswer(student, newQuizAnswer(id, 1, testStamp), 0)},
 			Answer{s.requireAnswer(student, newQuizAnswer(id, 2, testStamp), class.RefusalAlreadyAnswered)},
 		}
-		s.requireAnswer(teacher, class.Request{Kind: class.RequestCloseQuiz, Fence: id}, 0)
+		s.requireAnswer(teacher, class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, 0)
 		return EncodeBody(append(output,
-			Answer{s.requireAnswer(student, class.Request{Kind: class.RequestReadQuiz, Fence: id}, 0)},
+			Answer{s.requireAnswer(student, class.Request{Kind: class.RequestReadQuiz, QuizID: id}, 0)},
 			class.AppendState(nil, &s.classes[testRoute.ID].final), s.ReadUpdate(testRoute.ID, 0), s.ReadUpdate(testRoute.ID, 1),
 			s.readAttendance(),
 		))
@@ -125,10 +125,10 @@ func TestQuizAndQuestionRoles(t *testing.T) {
 		forbidden []link.Identity
 	}{
 		{newOpenQuiz(0, 1), []link.Identity{student, moderator, core}},
-		{class.Request{Kind: class.RequestCloseQuiz, Fence: id}, []link.Identity{student}},
-		{class.Request{Kind: class.RequestRevealQuiz, Fence: id}, []link.Identity{student, moderator, teacher}},
+		{class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, []link.Identity{student}},
+		{class.Request{Kind: class.RequestRevealQuiz, QuizID: id}, []link.Identity{student, moderator, teacher}},
 		{newQuizAnswer(id, 1, 0), []link.Identity{moderator, teacher, core}},
-		{class.Request{Kind: class.RequestReadQuiz, Fence: id}, []link.Identity{core}},
+		{class.Request{Kind: class.RequestReadQuiz, QuizID: id}, []link.Identity{core}},
 		{newQuestion("why?", 0), []link.Identity{moderator, teacher, core}},
 		{class.Request{Kind: class.RequestListQuestions}, []link.Identity{student, core}},
 		{class.Request{Kind: class.RequestPublishQuestion, Question: 1}, []link.Identity{student, core}},

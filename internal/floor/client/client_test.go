@@ -215,7 +215,7 @@ func TestCopiesOfARequestDoNotUseUpTheLimit(t *testing.T) {
 	for range 10 * studentBurst {
 		s.submitRequest(student, class.Request{Sequence: 1, Kind: class.RequestRaiseHand})
 	}
-	s.submitRequest(student, class.Request{Sequence: 2, Kind: class.RequestAnswerQuiz, Fence: 1, Choice: 1})
+	s.submitRequest(student, class.Request{Sequence: 2, Kind: class.RequestAnswerQuiz, QuizID: 1, Choice: 1})
 	if callCount := len(s.shards[0].calls); callCount != 2 || len(s.answers) > 0 {
 		t.Errorf("%d calls and the answers %+v, expected 2 calls and no refusal", callCount, s.answers)
 	}

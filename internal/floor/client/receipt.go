@@ -14,7 +14,7 @@ func (c *Client) getReceipt(command *floor.Command) class.Receipt {
 	request := &command.Request
 	sign := func(arrival timeline.ClassTime) []uint64 {
 		message := codec.AppendBytes(codec.AppendUint(nil, command.Class), command.User)
-		return c.sign(codec.AppendUint(codec.AppendUint(codec.AppendUint(message, request.Fence), request.Choice), arrival))
+		return c.sign(codec.AppendUint(codec.AppendUint(codec.AppendUint(message, request.QuizID), request.Choice), arrival))
 	}
 	if presented := request.Receipt; presented.Time != 0 && slices.Contains(sign(presented.Time), presented.Signature) {
 		return presented

@@ -52,7 +52,7 @@ func writeDiskSample(t *testing.T) {
 	c.nodes[1].config.SnapshotLogSize = defaultSnapshotLogSize
 	second := c.addPerson(link.RoleStudent, "second", c.cores[0])
 	second.requireAccepted(class.Request{Kind: class.RequestRaiseHand})
-	second.requireAccepted(class.Request{Kind: class.RequestAnswerQuiz, Fence: quizID, Choice: 1})
+	second.requireAccepted(class.Request{Kind: class.RequestAnswerQuiz, QuizID: quizID, Choice: 1})
 	second.requireAccepted(class.Request{Kind: class.RequestAskQuestion, Text: "In the log?"})
 	recordVisit(c, &second.identity, 2*time.Second)
 
@@ -112,14 +112,14 @@ func addVersion2State(c *testCluster, gateway *testGateway) class.EventIndex {
 	examiner.requireAccepted(class.Request{Kind: class.RequestPublishQuestion, Question: 1})
 	quiz := &class.Quiz{Text: "2 + 2?", Options: []string{"3", "4"}}
 	id := examiner.requireAccepted(class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: 2}).answer.Index
-	student.requireAccepted(class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: 2})
+	student.requireAccepted(class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: 2})
 	return id
 }
 
 // describeVersion2State returns what addVersion2State and the log after it have stored, given the class's state.
 func describeVersion2State(gateway *testGateway, teacher *person, state *class.State) string {
 	quiz := &state.Prompts.Quiz
-	results := teacher.requireAccepted(class.Request{Kind: class.RequestReadQuiz, Fence: quiz.ID}).answer.Quiz.Results
+	results := teacher.requireAccepted(class.Request{Kind: class.RequestReadQuiz, QuizID: quiz.ID}).answer.Quiz.Results
 	questions := teacher.requireAccepted(class.Request{Kind: class.RequestListQuestions}).answer.Questions.Questions
 	description := fmt.Sprint(quiz.Quiz, results, state.Prompts.Question, questions)
 	for _, route := range []link.ClassRoute{testRoute, archivedRoute} {

@@ -28,7 +28,7 @@ type quizHost struct {
 
 func (h *quizHost) performActions(now timeline.Instant) timeline.Instant {
 	quizzes := h.classPlan.Quizzes
-	at, request := h.actAt, class.Request{Kind: class.RequestReadQuiz, Fence: h.readID}
+	at, request := h.actAt, class.Request{Kind: class.RequestReadQuiz, QuizID: h.readID}
 	switch {
 	case h.sequence != 0:
 		return timeline.Never
@@ -136,7 +136,7 @@ func (t *quizTaker) performActions(now timeline.Instant) timeline.Instant {
 			return t.taps[0].at
 		}
 		position := t.participant.GetStatus(t.clock.toLocal(now)).Position
-		t.submitRequest(now, class.Request{Kind: class.RequestAnswerQuiz, Fence: t.id, Choice: t.taps[0].choice, Time: position})
+		t.submitRequest(now, class.Request{Kind: class.RequestAnswerQuiz, QuizID: t.id, Choice: t.taps[0].choice, Time: position})
 	}
 	return timeline.Never
 }

@@ -43,8 +43,8 @@ func (r *Recorder) newQuizCall(now timeline.Instant, request *class.Request) *qu
 		return nil
 	}
 	call := &quizCall{
-		User: r.config.User, Kind: request.Kind, Quiz: request.Fence, Choice: request.Choice, Position: request.Time,
-		Sent: now, Answered: timeline.Never, HadResults: request.Fence < r.events.revealIndex,
+		User: r.config.User, Kind: request.Kind, Quiz: request.QuizID, Choice: request.Choice, Position: request.Time,
+		Sent: now, Answered: timeline.Never, HadResults: request.QuizID < r.events.revealIndex,
 	}
 	if r.hasClockOffset {
 		call.SentClassTime = timeline.ClassTime(now) + r.clockOffset

@@ -118,7 +118,7 @@ func TestSlowQuizAnswerFailsTheLimitOfItsPeriod(t *testing.T) {
 			RecorderConfig{Class: NewClassRecord("physics", synth.Media{}), Summary: summary, User: "a", Link: Link{Class: "clean"}},
 		)
 		r.AddWindow(Window{Name: "kill", Targets: []string{"T11"}, Start: getInstant(10), End: getInstant(20)})
-		r.RecordRequest(getInstant(test.sent), 1, &class.Request{Kind: class.RequestAnswerQuiz, Fence: 1, Choice: 1})
+		r.RecordRequest(getInstant(test.sent), 1, &class.Request{Kind: class.RequestAnswerQuiz, QuizID: 1, Choice: 1})
 		r.HandleAnswer(getInstant(test.answered), &class.Answer{Sequence: 1, Outcome: class.OutcomeAccepted})
 		if c := findCheck(t, Evaluate(summary, Policy{}), test.expected); c.Passed != test.isPassed {
 			t.Errorf("answer from %v s to %v s: %+v, expected Passed to be %v", test.sent, test.answered, c, test.isPassed)

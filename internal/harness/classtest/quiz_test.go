@@ -30,7 +30,7 @@ func (p *person) waitUntilQuizPhase(phase class.QuizPhase) {
 func (p *person) tapOption(choice class.Choice) (sequence uint32) {
 	p.host.Call(func(now timeline.Instant) {
 		var err error
-		sequence, err = p.Submit(now, class.Request{Kind: class.RequestAnswerQuiz, Fence: p.state.Prompts.Quiz.ID, Choice: choice})
+		sequence, err = p.Submit(now, class.Request{Kind: class.RequestAnswerQuiz, QuizID: p.state.Prompts.Quiz.ID, Choice: choice})
 		p.failIf(err != nil, "Submit failed", err)
 	})
 	return sequence
@@ -83,13 +83,13 @@ func TestLateJoinerAndSecondDeviceSeeTheQuizWithoutItsResults(t *testing.T) {
 	c.RunFor(4 * time.Second)
 	phone := c.join(link.RoleStudent, "student", badLink)
 	phone.waitUntilQuizPhase(class.QuizOpen)
-	phone.commitRequest(class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: 3})
-	teacher.commitRequest(class.Request{Kind: class.RequestCloseQuiz, Fence: id})
+	phone.commitRequest(class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: 3})
+	teacher.commitRequest(class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
 	laptop := c.joinWithConfig(link.RoleStudent, "student", cleanLink, participant.Config{Relays: []link.NodeID{secondRelay}})
 	laptop.waitUntilQuizPhase(class.QuizClosed)
 	quiz := laptop.state.Prompts.Quiz
 	laptop.failIf(quiz.Quiz.Text != "2 + 2?" || quiz.Results != class.QuizResults{}, "unexpected quiz before the reveal", quiz)
-	answer := laptop.sendRequest(class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: correctChoice})
+	answer := laptop.sendRequest(class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: correctChoice})
 	laptop.failIf(answer.Refusal != class.RefusalAlreadyAnswered ||
 		*answer.Quiz != class.QuizStatus{Choice: 3}, "unexpected answer", answer)
 
@@ -107,7 +107,7 @@ func TestRevealWaitsForAnswersThatWaitedForFloorControl(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	id := teacher.openQuiz(0)
 	student.waitUntilQuizPhase(class.QuizOpen)
-	teacher.commitRequest(class.Request{Kind: class.RequestCloseQuiz, Fence: id})
+	teacher.commitRequest(class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
 	setBlocked := func(isBlocked bool, nodes ...link.NodeID) {
 		for _, node := range nodes {
 			c.SetBlocked(c.processes[node], c.processes[floorNode], isBlocked)

@@ -40,7 +40,7 @@ func TestQuizAnswerThatWaitedAtARelayCountsAfterTheReveal(t *testing.T) {
 			c.RunFor(2 * time.Second)
 			student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "the answer is not accepted",
 				student.answers[sequence])
-			counts := teacher.commitRequest(class.Request{Kind: class.RequestReadQuiz, Fence: id}).Quiz.Results.Counts
+			counts := teacher.commitRequest(class.Request{Kind: class.RequestReadQuiz, QuizID: id}).Quiz.Results.Counts
 			teacher.failIf(counts[correctChoice-1] != 1, "the answer is not counted", counts)
 		})
 	}
@@ -54,7 +54,7 @@ func TestBackdatedQuizAnswerIsRefusedAfterTheReveal(t *testing.T) {
 	// A client that has not started playout names position 0, which precedes the close.
 	student := c.join(link.RoleStudent, "late", cleanLink)
 	receipt := class.Receipt{Time: observer.state.Prompts.Quiz.ClosesAt - 1, Signature: 1}
-	answer := student.sendRequest(class.Request{Kind: class.RequestAnswerQuiz, Fence: id, Choice: correctChoice, Receipt: receipt})
+	answer := student.sendRequest(class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: correctChoice, Receipt: receipt})
 	student.failIf(answer.Refusal != class.RefusalQuizClosed, "an answer with a forged receipt is not refused", answer)
 }
 
