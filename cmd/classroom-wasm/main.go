@@ -69,7 +69,7 @@ func setClass(id, shard, primaryCore, secondaryCore, spareCore, startUnixSeconds
 // setRole sets the identity's role, before start.
 //
 //go:wasmexport setRole
-func setRole(role string) { config.Identity.Role = findValue[link.Role](roleNames, role) }
+func setRole(role string) { config.Identity.Role = view.FindValue[link.Role](view.RoleNames, role) }
 
 // setPerson sets the rest of the identity, before start.
 //
@@ -137,7 +137,7 @@ func handleClose(now float64, conn uint32) {
 //go:wasmexport setBoardOperation
 func setBoardOperation(page uint32, strokeID uint64, color, width uint32, kind string) {
 	boardOperation = class.BoardOperation{
-		Kind:     findValue[class.BoardOperationKind](boardOperationNames, kind),
+		Kind:     view.FindValue[class.BoardOperationKind](view.BoardOperationNames, kind),
 		Page:     uint16(page),
 		StrokeID: strokeID,
 		Color:    color,
@@ -158,7 +158,7 @@ func addPoint(x, y, pressure uint32) {
 func submit(now float64, offset, afterHand uint32, kind, user string) uint32 {
 	request := promptFields
 	promptFields = class.Request{}
-	request.Kind, request.User, request.Offset = findValue[class.RequestKind](requestNames, kind), class.UserID(strings.Clone(user)), offset
+	request.Kind, request.User, request.Offset = view.FindValue[class.RequestKind](view.RequestNames, kind), class.UserID(strings.Clone(user)), offset
 	request.Hands.After = afterHand
 	if request.Kind == class.RequestBoard {
 		request.Board = boardOperation

@@ -84,8 +84,8 @@ func (o *output) HandleMutes(_ timeline.Instant, muted [class.SlotCount]bool) {
 func (o *output) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 	w := beginEvent("answer")
 	w.WriteInt("sequence", int64(answer.Sequence))
-	w.WriteString("outcome", view.GetName(outcomeNames, answer.Outcome))
-	w.WriteString("refusal", view.GetName(refusalNames, answer.Refusal))
+	w.WriteString("outcome", view.GetName(view.OutcomeNames, answer.Outcome))
+	w.WriteString("refusal", view.GetName(view.RefusalNames, answer.Refusal))
 	w.WriteInt("index", int64(answer.Index))
 	w.WriteInt("stampUs", int64(answer.Stamp))
 	w.WriteInt("handCount", int64(answer.HandCount))
@@ -104,14 +104,14 @@ func (o *output) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 
 func (o *output) HandlePhase(_ timeline.Instant, phase participant.Phase) {
 	w := beginEvent("phase")
-	w.WriteString("phase", view.GetName(phaseNames, phase))
+	w.WriteString("phase", view.GetName(view.PhaseNames, phase))
 	emitEvent(w.EndEvent())
 }
 
 func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 	o.presence.Update(now, status.Lifecycle, &o.model.State.Stage, emitEvent)
 	w := beginEvent("status")
-	w.WriteString("phase", view.GetName(phaseNames, status.Phase))
+	w.WriteString("phase", view.GetName(view.PhaseNames, status.Phase))
 	w.WriteDecimal("delayMs", status.Delay.Seconds()*1000)
 	w.WriteInt("positionUs", int64(status.Position))
 	w.WriteInt("node", int64(status.Node))
@@ -127,7 +127,7 @@ func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 
 func emitEnd(dismissal wire.Dismissal) {
 	w := beginEvent("ended")
-	w.WriteString("reason", view.GetName(endReasonNames, dismissal))
+	w.WriteString("reason", view.GetName(view.EndReasonNames, dismissal))
 	emitEvent(w.EndEvent())
 }
 

@@ -10,6 +10,8 @@ import (
 const (
 	// MaxPageCount bounds BoardOperation.Page, which counts from 0.
 	MaxPageCount = 1024
+	// PageWidth is the width of a page in the unit of a stroke's width.
+	PageWidth = 1600
 	// MaxOperationPointCount lets a draw fit in MaxEncodedSize. A longer stroke takes several draws.
 	MaxOperationPointCount = 180
 	// MaxUndoDepth is the number of operations that each page can revert.

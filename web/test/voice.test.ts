@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { FRAME_DURATION_MS, FRAME_SIZE, getPeak, SAMPLE_RATE, SAMPLES_PER_MS } from "../src/shared/audio";
+import { FRAME_SIZE, getPeak, SAMPLE_RATE, SAMPLES_PER_MS } from "../src/shared/audio";
+import { FRAME_DURATION_MS } from "../src/shared/generated";
 import { CaptureClock } from "../src/worker/capture-clock";
 import { detectCodec } from "../src/worker/video-decoder";
 import { EchoSuppressor } from "../src/worklet/echo-suppressor";

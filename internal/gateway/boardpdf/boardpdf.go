@@ -20,11 +20,9 @@ import (
 
 const (
 	// pageLength is the longer side of every page in points, as on A4.
-	pageLength = 842
-	// A stroke's width is in units of 1/strokeUnitCount of the page's width. web/src/page/board-view.ts draws the same.
-	strokeUnitCount = 1600
-	blankAspect     = 16.0 / 9
-	jpegQuality     = 80
+	pageLength  = 842
+	blankAspect = 16.0 / 9
+	jpegQuality = 80
 )
 
 // Render returns the pages of board that have a slide or a stroke, or one blank page. readSlide returns a JPEG, PNG or WebP file.
@@ -115,7 +113,7 @@ func drawStroke(document *fpdf.Fpdf, stroke *class.Stroke, size fpdf.SizeType) {
 	document.SetDrawColor(int(stroke.Color>>16), int(stroke.Color>>8&0xFF), int(stroke.Color&0xFF))
 	for index := 0; index < len(stroke.Points); {
 		pressure := stroke.Points[index].Pressure
-		document.SetLineWidth(max(1.5, float64(stroke.Width)*(0.3+1.4*float64(pressure)/math.MaxUint8)) * size.Wd / strokeUnitCount)
+		document.SetLineWidth(max(1.5, float64(stroke.Width)*(0.3+1.4*float64(pressure)/math.MaxUint8)) * size.Wd / class.PageWidth)
 		document.MoveTo(convertPoint(stroke.Points[max(index-1, 0)]))
 		for ; index < len(stroke.Points) && stroke.Points[index].Pressure == pressure; index++ {
 			document.LineTo(convertPoint(stroke.Points[index]))

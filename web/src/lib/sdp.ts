@@ -1,5 +1,7 @@
 /** Builds a node's SDP answer locally, so that connecting needs no signalling. */
 
+import { NODE_SSRC } from "../shared/generated";
+
 /** A node's media endpoint. */
 export interface Endpoint {
   /** An IP literal and a UDP port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000". */
@@ -15,9 +17,6 @@ export interface Credentials {
   ticket: string;
   password: string;
 }
-
-/** The SSRC with which every node sends: transport.ServerSSRC. */
-const NODE_SSRC = 0x5a485241;
 
 /** The duration of a carrier frame in milliseconds, the shortest that browsers support. Each frame can carry one datagram. */
 const PACKET_TIME_MS = 10;

@@ -1,6 +1,6 @@
 /** Watching over WHEP with stock WebRTC, for browsers in which `joinClass` cannot run. */
 
-import { SLOT_COUNT } from "../shared/audio";
+import { SLOT_COUNT } from "../shared/generated";
 import type { ClassEvent, EndReason } from "../shared/types";
 import { checkResponse, JOIN_TIMEOUT_MS } from "./join";
 import { startTimeout } from "./timeout";

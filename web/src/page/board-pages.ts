@@ -1,14 +1,12 @@
 /** The teacher's controls that turn, add and delete pages. */
 
 import type { SessionEvent } from "../lib";
+import { MAX_PAGE_COUNT } from "../shared/generated";
 import { listPages } from "./board-area";
 import type { BoardChanges } from "./board-changes";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel, setText } from "./dom";
 import { getString } from "./strings";
-
-/** class.MaxPageCount. */
-export const MAX_PAGE_COUNT = 1024;
 
 export class BoardPages {
   readonly controls: HTMLElement[];

@@ -1,6 +1,7 @@
 /** The teacher's pen and eraser. A stroke appears at once on an overlay, until the class's own copy replaces it. */
 
 import type { Point, SessionEvent, Stroke } from "../lib";
+import { MAX_OPERATION_POINT_COUNT } from "../shared/generated";
 import type { BoardChanges } from "./board-changes";
 import type { BoardPages } from "./board-pages";
 import { getUnsavedPart, listSurvivingOperations } from "./board-recovery";
@@ -9,8 +10,6 @@ import { BOARD_ASPECT, BoardView, MAX_COORDINATE } from "./board-view";
 const ERASER_RADIUS = 14;
 /** Viewers see a stroke grow in steps of this duration. */
 const SEND_INTERVAL_MS = 60;
-/** class.MaxOperationPointCount. */
-const MAX_POINT_COUNT = 180;
 
 /** A stroke on the overlay. */
 interface PendingStroke {
@@ -223,7 +222,7 @@ export class BoardPen {
   #sendPoints(pending: PendingStroke): void {
     const { page, stroke } = pending;
     while (pending.sentCount < stroke.points.length) {
-      const points = stroke.points.slice(pending.sentCount, pending.sentCount + MAX_POINT_COUNT);
+      const points = stroke.points.slice(pending.sentCount, pending.sentCount + MAX_OPERATION_POINT_COUNT);
       pending.sentCount += points.length;
       pending.results.push(this.#changes.submitOperation({ kind: "draw", page, stroke: { ...stroke, points } }));
     }

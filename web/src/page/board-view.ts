@@ -1,13 +1,12 @@
 /** Draws strokes on a canvas at the screen's resolution. */
 
 import type { Point, Stroke } from "../lib";
+import { PAGE_WIDTH } from "../shared/generated";
 import { createElement } from "./dom";
 
 export const MAX_COORDINATE = 65535;
 /** The width of a page without a slide, divided by its height. */
 export const BOARD_ASPECT = 16 / 9;
-/** The page's width in the unit of a stroke's width. */
-const PAGE_WIDTH = 1600;
 /** Lets a phone zoom in on small writing, and bounds the memory on a large screen. */
 const MIN_CANVAS_WIDTH = 960;
 const MAX_CANVAS_PIXEL_COUNT = 2560 * 1440;

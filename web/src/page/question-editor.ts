@@ -1,13 +1,14 @@
 /** The dialog in which a student writes to the teacher. It keeps the draft until the question is saved. */
 
 import type { Session, SessionEvent } from "../lib";
+import { MAX_QUESTION_SIZE } from "../shared/generated";
 import { createButton, createElement, setLabel, setText } from "./dom";
 import { describeRefusal } from "./errors";
 import type { Room } from "./room";
 import { getString } from "./strings";
 
-/** In UTF-16 code units, of which any 280 fit in internal/class.MaxQuestionSize. */
-const MAX_LENGTH = 280;
+/** In UTF-16 code units, each of which takes at most 3 bytes of UTF-8. */
+const MAX_LENGTH = MAX_QUESTION_SIZE / 3;
 
 export class QuestionEditor {
   readonly button = createButton("secondary", getString("question.ask"), () => this.#dialog.showModal(), "question");

@@ -1,15 +1,12 @@
 /** The dialog in which the teacher writes a quiz. It keeps the draft until the quiz has opened. */
 
 import type { Session } from "../lib";
+import { MAX_OPTION_COUNT, MAX_QUIZ_SIZE, MIN_OPTION_COUNT } from "../shared/generated";
 import { createButton, createElement, createIconButton, setText } from "./dom";
 import { describeRefusal } from "./errors";
 import { getOptionLetter } from "./quiz-view";
 import { formatDuration, getString } from "./strings";
 
-/** The limits of internal/class/quiz.go. */
-const MIN_OPTION_COUNT = 2;
-const MAX_OPTION_COUNT = 6;
-const MAX_QUIZ_SIZE = 940;
 const DEFAULT_OPTION_COUNT = 4;
 const DURATIONS_S = [15, 30, 60, 120, 300, 0];
 const DEFAULT_DURATION_S = 60;

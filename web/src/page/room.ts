@@ -1,6 +1,7 @@
 /** The part of the class's screen that every role has: the header, the whiteboard, the teacher and the stage. */
 
 import type { ClassInfo, SessionEvent, StageSlot } from "../lib";
+import { SLOT_COUNT } from "../shared/generated";
 import { deferActivation } from "./activation";
 import { BoardArea } from "./board-area";
 import { ClassStateView } from "./class-state";
@@ -9,8 +10,6 @@ import type { Link } from "./link";
 import { Notices } from "./notices";
 import { getString } from "./strings";
 import { Tile } from "./tile";
-
-const STUDENT_SLOT_COUNT = 6;
 
 export interface RoomOptions {
   link: Link;
@@ -34,7 +33,7 @@ export class Room {
   readonly notices = new Notices();
   readonly state: ClassStateView;
   /** By slot. The first is the teacher's. */
-  readonly tiles = Array.from({ length: 1 + STUDENT_SLOT_COUNT }, () => new Tile());
+  readonly tiles = Array.from({ length: SLOT_COUNT }, () => new Tile());
   readonly teacherTile = this.tiles[0] as Tile;
   /** The containers that a role adds its own elements to. Those in `actions` keep their distance from the header's end. */
   readonly facts = createElement("div", { class: "facts" });
@@ -162,7 +161,7 @@ export class Room {
   }
 
   #showStage(slots: StageSlot[]): void {
-    for (let slot = 1; slot <= STUDENT_SLOT_COUNT; slot++) {
+    for (let slot = 1; slot < SLOT_COUNT; slot++) {
       const tile = this.tiles[slot] as Tile;
       const [previous, current] = [this.slots, slots].map((list) => list.find((entry) => entry.slot === slot));
       if (previous?.user !== current?.user) tile.showStream(undefined);

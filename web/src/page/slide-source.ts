@@ -1,13 +1,12 @@
 /** Turns the files that a teacher opens into one image for each page, sized for a phone's link. */
 
 import { getAssetUrl } from "../lib/assets";
+import { MAX_SLIDE_LENGTH } from "../shared/generated";
 import { getString } from "./strings";
 
 const MAX_FILE_MEBIBYTES = 200;
 /** A4 at 150 dpi, which keeps a subscript legible. */
 const PIXEL_COUNT = 2_200_000;
-/** class.MaxSlideLength. */
-const MAX_LENGTH = 4096;
 /** An image is encoded at the first of these qualities that stays within TARGET_SIZE, or else at the last. */
 const QUALITIES = [0.7, 0.45, 0.25];
 const TARGET_SIZE = 150_000;
@@ -26,7 +25,11 @@ export interface SlideSource {
 export class SlideError extends Error {}
 
 const createCanvas: CanvasFactory = (width, height, maxScale) => {
-  const scale = Math.min(maxScale, Math.sqrt(PIXEL_COUNT / (width * height)), MAX_LENGTH / Math.max(width, height));
+  const scale = Math.min(
+    maxScale,
+    Math.sqrt(PIXEL_COUNT / (width * height)),
+    MAX_SLIDE_LENGTH / Math.max(width, height),
+  );
   const canvas = document.createElement("canvas");
   canvas.width = Math.max(Math.round(width * scale), 1);
   canvas.height = Math.max(Math.round(height * scale), 1);

@@ -1,8 +1,9 @@
 /** The teacher's button that adds the pages of PDFs and images to the board, one at a time. */
 
 import { JoinError, type Session } from "../lib";
+import { MAX_PAGE_COUNT } from "../shared/generated";
 import { deferActivation } from "./activation";
-import { type BoardPages, MAX_PAGE_COUNT } from "./board-pages";
+import type { BoardPages } from "./board-pages";
 import { createButton, createElement, createIconButton, setText } from "./dom";
 import { describeError } from "./errors";
 import { hasErrorCode } from "./link";

@@ -1,11 +1,10 @@
 /** The audio format, and the messages between the worker and the AudioWorklet. */
 
+import { FRAME_DURATION_MS } from "./generated";
+
 export const SAMPLE_RATE = 48000;
 export const SAMPLES_PER_MS = SAMPLE_RATE / 1000;
-export const FRAME_DURATION_MS = 20;
 export const FRAME_SIZE = FRAME_DURATION_MS * SAMPLES_PER_MS;
-/** The teacher and six students. */
-export const SLOT_COUNT = 7;
 
 /** A decoded frame that is due. */
 export interface DecodedAudio {

@@ -1,11 +1,13 @@
 /** The data types of a class's lifecycle, and of the requests that read people. */
 
+import type { ClassState } from "./generated";
+
 export interface Lifecycle {
   /**
    * "connecting" lasts until playout starts. "unreachable" means that nothing new has come from the class's cores for 2 s,
    * "waiting" that the class has not started, and "away" that nothing comes from its teacher.
    */
-  state: "connecting" | "unreachable" | "waiting" | "live" | "away";
+  state: ClassState;
   /** Set until the teacher of a class with a scheduled start submits "startClass". Until then no frame is sent. */
   needsStart: boolean;
   /** That of the newest teacher, or "". */

@@ -1,5 +1,7 @@
 /** The data types of quizzes and written questions. Options are numbered from 1. */
 
+import type { QuizPhase } from "./generated";
+
 export interface QuizResults {
   correct: number;
   /** The number of students who chose each option. Elements beyond the quiz's options are 0. */
@@ -9,7 +11,7 @@ export interface QuizResults {
 export interface Quiz {
   /** The index of the event that opened it. */
   id: number;
-  phase: "open" | "closed" | "revealed";
+  phase: QuizPhase;
   text: string;
   options: string[];
   /** 0 if only a request closes the quiz. */

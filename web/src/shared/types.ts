@@ -1,11 +1,22 @@
 /** The library's public data types. cmd/classroom-wasm writes the notifications as JSON in these shapes. */
 
+import type {
+  BoardOperationKind,
+  EndReason,
+  EventKind,
+  Outcome,
+  Phase,
+  Refusal,
+  ReleaseReason,
+  RequestKind,
+} from "./generated";
 import type { LifecycleEvent, LifecycleRequest } from "./lifecycle";
 import type { PromptAnswer, PromptEvent, PromptRefusal, PromptRequest } from "./prompts";
 
-export type Role = "student" | "teacher" | "moderator";
+export type { EndReason, Phase, Role } from "./generated";
 
-export type Phase = "connecting" | "audience" | "invited" | "onStage" | "returning" | "ended";
+/** `Union` itself, which compiles only if Go knows each of its kinds. */
+type WithKinds<Kind, Union extends { kind: Kind }> = Union;
 
 /** Limits the video that a participant receives. */
 export interface VideoPreference {
@@ -36,19 +47,23 @@ export interface Slide {
   height: number;
 }
 
-export type BoardOperation =
+export type BoardOperation = WithKinds<
+  BoardOperationKind,
   | { kind: "draw"; page: number; stroke: Stroke }
   | { kind: "erase"; page: number; strokeId: string }
-  | { kind: "undo" | "clear" | "showPage" | "deletePage"; page: number };
+  | { kind: "undo" | "clear" | "showPage" | "deletePage"; page: number }
+>;
 
 /** A request to floor control. */
-export type FloorRequest =
+export type FloorRequest = WithKinds<
+  RequestKind,
   | { kind: "raiseHand" | "lowerHand" | "leave" | "lowerAllHands" }
   | { kind: "invite" | "demote" | "remove" | "ban" | "unban"; user: string }
   | { kind: "listHands"; offset: number; after?: number }
   | { kind: "board"; operation: BoardOperation }
   | PromptRequest
-  | LifecycleRequest;
+  | LifecycleRequest
+>;
 
 export interface Person {
   user: string;
@@ -59,22 +74,9 @@ export interface Person {
 export interface Answer extends PromptAnswer {
   sequence: number;
   /** Only "pending" is followed by another answer. */
-  outcome: "accepted" | "pending" | "refused";
+  outcome: Outcome;
   /** The cause of "refused", otherwise "". */
-  refusal:
-    | ""
-    | "forbidden"
-    | "invalid"
-    | "stageFull"
-    | "alreadyOnStage"
-    | "notOnStage"
-    | "noQuorum"
-    | "classEnded"
-    | "rateLimited"
-    | "boardFull"
-    | "storageFull"
-    | PromptRefusal
-    | "unknown";
+  refusal: Refusal | "" | "unknown";
   /** The index and final stamp of the event that the request caused, or 0. */
   index: number;
   stampUs: number;
@@ -127,9 +129,6 @@ export interface Picture {
   frame: VideoFrame;
 }
 
-/** "replaced" means that the same person has joined again, in another tab or on another device. */
-export type EndReason = "classEnded" | "replaced" | "removed" | "banned";
-
 /** A change of the stage, the whiteboard, the quiz or the published question. */
 export type ClassEvent =
   | PromptEvent
@@ -141,30 +140,10 @@ export type ClassEvent =
       type: "event";
       index: number;
       stampUs: number;
-      kind:
-        | "invite"
-        | "grant"
-        | "release"
-        | "board"
-        | "mute"
-        | "epoch"
-        | "end"
-        | "quizOpen"
-        | "quizClose"
-        | "quizReveal"
-        | "questionPublish"
-        | "questionHide"
-        | "quizCancel"
-        | "remove"
-        | "ban"
-        | "unban"
-        | "schedule"
-        | "start"
-        | "handsLowered"
-        | "unknown";
+      kind: EventKind | "unknown";
       /** Set for "release". */
       user?: string;
-      reason?: "demoted" | "left" | "expired" | "disconnected" | "teacherAway" | "unknown";
+      reason?: ReleaseReason | "unknown";
     }
   | { type: "stage"; slots: StageSlot[] }
   /** Replaces the shown page. While `isLoading` is set, another "board" event will bring its strokes. */
@@ -202,6 +181,6 @@ export type SessionEvent =
   | { type: "connectionFailure"; reason: string }
   /** The session goes on without sending from `device`. */
   | { type: "encoderFailure"; device: "microphone" | "camera" | "screen"; message: string }
-  /** The session has closed. */
+  /** The session has closed. "replaced" means that the same person has joined again elsewhere. */
   | { type: "ended"; reason: EndReason }
   | { type: "error"; message: string };

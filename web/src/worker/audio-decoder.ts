@@ -1,6 +1,7 @@
 /** Decodes each slot's Opus frames and passes the samples to the AudioWorklet. */
 
-import { type DecodedAudio, FRAME_DURATION_MS, SAMPLE_RATE } from "../shared/audio";
+import { type DecodedAudio, SAMPLE_RATE } from "../shared/audio";
+import { FRAME_DURATION_MS } from "../shared/generated";
 import type { DueAudio } from "../shared/messages";
 
 /** A change of the rate within a frame moves the next one by less. */

@@ -1,6 +1,7 @@
 /** Encodes the microphone's frames as Opus. */
 
-import { type CapturedAudio, FRAME_DURATION_MS, getPeak, SAMPLE_RATE } from "../shared/audio";
+import { type CapturedAudio, getPeak, SAMPLE_RATE } from "../shared/audio";
+import { FRAME_DURATION_MS } from "../shared/generated";
 import { CaptureClock } from "./capture-clock";
 import type { AudioInput } from "./participant";
 

@@ -10,8 +10,8 @@ import {
   getPeak,
   type PlayerReport,
   SAMPLES_PER_MS,
-  SLOT_COUNT,
 } from "../shared/audio";
+import { SLOT_COUNT } from "../shared/generated";
 import { EchoSuppressor } from "./echo-suppressor";
 import { Voice } from "./voice";
 

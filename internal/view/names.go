@@ -1,6 +1,4 @@
-//go:build wasip1
-
-package main
+package view
 
 import (
 	"slices"
@@ -11,16 +9,16 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// The host's names of enumerated values, so that their numbers are defined only in Go.
+// The browser library's names of enumerated values, so that their numbers are defined only in Go.
 var (
-	roleNames      = []string{link.RoleStudent: "student", link.RoleTeacher: "teacher", link.RoleModerator: "moderator"}
-	endReasonNames = []string{
+	RoleNames      = []string{link.RoleStudent: "student", link.RoleTeacher: "teacher", link.RoleModerator: "moderator"}
+	EndReasonNames = []string{
 		0:                      "classEnded",
 		wire.DismissalReplaced: "replaced",
 		wire.DismissalRemoved:  "removed",
 		wire.DismissalBanned:   "banned",
 	}
-	phaseNames = []string{
+	PhaseNames = []string{
 		participant.PhaseConnecting: "connecting",
 		participant.PhaseAudience:   "audience",
 		participant.PhaseInvited:    "invited",
@@ -28,7 +26,7 @@ var (
 		participant.PhaseReturning:  "returning",
 		participant.PhaseEnded:      "ended",
 	}
-	requestNames = []string{
+	RequestNames = []string{
 		class.RequestRaiseHand:     "raiseHand",
 		class.RequestLowerHand:     "lowerHand",
 		class.RequestInvite:        "invite",
@@ -58,7 +56,7 @@ var (
 		class.RequestFindStudents: "findStudents",
 		class.RequestListBans:     "listBans",
 	}
-	boardOperationNames = []string{
+	BoardOperationNames = []string{
 		class.BoardDraw:       "draw",
 		class.BoardErase:      "erase",
 		class.BoardUndo:       "undo",
@@ -66,12 +64,12 @@ var (
 		class.BoardShowPage:   "showPage",
 		class.BoardDeletePage: "deletePage",
 	}
-	outcomeNames = []string{
+	OutcomeNames = []string{
 		class.OutcomeAccepted: "accepted",
 		class.OutcomePending:  "pending",
 		class.OutcomeRefused:  "refused",
 	}
-	refusalNames = []string{
+	RefusalNames = []string{
 		class.RefusalForbidden:      "forbidden",
 		class.RefusalInvalid:        "invalid",
 		class.RefusalStageFull:      "stageFull",
@@ -91,5 +89,5 @@ var (
 	}
 )
 
-// findValue returns the value with the name, or 0, which fails validation.
-func findValue[T ~uint8](names []string, name string) T { return T(max(slices.Index(names, name), 0)) }
+// FindValue returns the value with the name, or 0, which fails validation.
+func FindValue[T ~uint8](names []string, name string) T { return T(max(slices.Index(names, name), 0)) }
