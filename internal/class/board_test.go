@@ -93,7 +93,8 @@ func TestFullBoardAcceptsDrawsAfterErase(t *testing.T) {
 func TestDecodedStateFollowsOriginal(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	kinds := []BoardOperationKind{
-		BoardDraw, BoardDraw, BoardDraw, BoardDraw, BoardErase, BoardErase, BoardUndo, BoardUndo, BoardClear, BoardShowPage, BoardDeletePage,
+		BoardDraw, BoardDraw, BoardDraw, BoardDraw, BoardErase, BoardErase, BoardUndo, BoardUndo,
+		BoardClear, BoardShowPage, BoardDeletePage,
 	}
 	var original, restored State
 	for index := EventIndex(1); index <= 5000; index++ {

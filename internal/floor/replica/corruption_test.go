@@ -44,5 +44,6 @@ func TestDamagedSlideIsFoundByItsReadAndReplacesTheStore(t *testing.T) {
 	if !errors.Is(err, link.ErrDamagedStore) {
 		t.Errorf("the next start has error %v", err)
 	}
-	requireSuccess(t, errors.Join(disk.Replace(nil), disk.Load([]byte{keyFile}, func(_, _ []byte) error { return nil }), disk.closeDatabase()))
+	requireSuccess(t, errors.Join(disk.Replace(nil), disk.Load([]byte{keyFile}, func(_, _ []byte) error { return nil }),
+		disk.closeDatabase()))
 }

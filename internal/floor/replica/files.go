@@ -66,7 +66,8 @@ func encodeFileChange(id floor.Group, change *floor.FileChange) (mutations []lin
 		mutations = append(mutations, link.Mutation{Key: key, Value: slices.Concat(chunk.Data, trailer[:])})
 	}
 	if change.DeleteBelow != 0 {
-		mutations = append(mutations, link.Mutation{Key: newFileKey(id, change.Class, 0), End: newFileKey(id, change.Class, change.DeleteBelow)})
+		mutations = append(mutations,
+			link.Mutation{Key: newFileKey(id, change.Class, 0), End: newFileKey(id, change.Class, change.DeleteBelow)})
 	}
 	return mutations
 }

@@ -148,7 +148,8 @@ func TestScheduledOutageRemovesDeliveryOpportunities(t *testing.T) {
 		{time.Second, 2050 * millisecond, 3, 1},
 	} {
 		if actual := path.CountDeliveryOpportunities(test.from, test.deadline, test.limit); actual != test.expected {
-			t.Errorf("CountDeliveryOpportunities(%v, %v, %d) = %d, expected %d", test.from, test.deadline, test.limit, actual, test.expected)
+			t.Errorf("CountDeliveryOpportunities(%v, %v, %d) = %d, expected %d",
+				test.from, test.deadline, test.limit, actual, test.expected)
 		}
 	}
 }

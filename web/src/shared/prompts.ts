@@ -1,6 +1,6 @@
 /** The data types of quizzes and written questions. Options are numbered from 1. */
 
-import type { QuizPhase } from "./generated";
+import type { QuizPhase, Refusal } from "./generated";
 
 export interface QuizResults {
   correct: number;
@@ -45,7 +45,10 @@ export type PromptRequest =
   | { kind: "listQuestions" | "publishQuestion" | "dismissQuestion" | "dismissQuestions"; question: number }
   | { kind: "hideQuestion" };
 
-export type PromptRefusal = "quizInProgress" | "quizClosed" | "alreadyAnswered" | "tooManyQuestions" | "limitReached";
+export type PromptRefusal = Extract<
+  Refusal,
+  "quizInProgress" | "quizClosed" | "alreadyAnswered" | "tooManyQuestions" | "limitReached"
+>;
 
 export interface PromptAnswer {
   /** After "answerQuiz" and "readQuiz", the student's recorded answer, or 0. */

@@ -11,7 +11,7 @@ import type {
   RequestKind,
 } from "./generated";
 import type { LifecycleEvent, LifecycleRequest } from "./lifecycle";
-import type { PromptAnswer, PromptEvent, PromptRefusal, PromptRequest } from "./prompts";
+import type { PromptAnswer, PromptEvent, PromptRequest } from "./prompts";
 
 export type { EndReason, Phase, Role } from "./generated";
 
