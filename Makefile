@@ -11,7 +11,7 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 SYSTEM_PACKAGES := ./cmd/... ./internal/harness/classtest ./internal/harness/load/... ./internal/harness/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
 
-.PHONY: build install dist run test test-unit test-system test-browser bench bench-clean bench-peers lint clean
+.PHONY: build install dist run test test-unit test-system test-browser check-promises bench bench-clean bench-peers lint clean
 .NOTPARALLEL:
 
 build: web-build
@@ -40,6 +40,11 @@ test-system:
 	go test -p 1 $(SYSTEM_PACKAGES)
 
 test-browser: build web-test
+
+# Needs nft, ip and /dev/net/tun. Pass flags as in `make check-promises ARGS="--seed 7"`.
+check-promises: build
+	$(GO_BUILD) -o bin/ ./promises
+	unshare --net --map-root-user bin/promises run $(ARGS)
 
 # Prints the headline number last: on-time viewers per server core, through one relay kill.
 bench: build

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// delayMark is the firewall mark of packets that are routed through the TUN device. A kernel need not have netem.
+	delayMark = 1
+	// delayQueueLength bounds the packets in flight for one value of delay.
+	delayQueueLength = 1 << 14
+	lossyDelay       = 40 * time.Millisecond
+	maxPacketSize    = 1<<16 - 1
+)
+
+// regionDelays holds the one-way delay between each pair of Regions.
+var regionDelays = [][]time.Duration{
+	{0, 10 * time.Millisecond, 20 * time.Millisecond},
+	{10 * time.Millisecond, 0, 30 * time.Millisecond},
+	{20 * time.Millisecond, 30 * time.Millisecond, 0},
+}
+
+type link struct{ dialer, listener Host }
+
+// mapDelays returns the one-way delay of each link that has one. The links of CleanClients have none.
+func (c *Cluster) mapDelays() map[link]time.Duration {
+	regionIndexes := map[Host]int{}
+	for index := range Regions {
+		regionIndexes[FirstTeachers+Host(index)] = index
+	}
+	for _, node := range c.Nodes {
+		regionIndexes[node.ID] = slices.Index(Regions, node.Region)
+	}
+	delays := map[link]time.Duration{}
+	for _, node := range c.Nodes {
+		delays[link{LossyClients, node.ID}] = lossyDelay
+		for dialer, regionIndex := range regionIndexes {
+			if delay := regionDelays[regionIndex][regionIndexes[node.ID]]; delay > 0 {
+				delays[link{dialer, node.ID}] = delay
+			}
+		}
+	}
+	return delays
+}
+
+// startDelayDevice routes packets with delayMark through a TUN device, and returns them to the kernel after their link's delay.
+// Its goroutines run until the process exits.
+func (c *Cluster) startDelayDevice() error {
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open /dev/net/tun: %w", err)
+	}
+	request, err := unix.NewIfreq("delay")
+	if err != nil {
+		return err
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+		return fmt.Errorf("create the TUN device: %w", err)
+	}
+	settings := map[string]string{"delay/route_localnet": "1", "delay/accept_local": "1", "delay/rp_filter": "0", "all/rp_filter": "0"}
+	for name, value := range settings {
+		if err := os.WriteFile("/proc/sys/net/ipv4/conf/"+name, []byte(value), 0); err != nil {
+			return err
+		}
+	}
+	script := fmt.Sprintf(`link set dev delay up mtu %d txqueuelen %d
+		route add default dev delay table 100
+		rule add pref 2 lookup local
+		rule del pref 0
+		rule add pref 1 fwmark %d lookup 100
+`, maxPacketSize, delayQueueLength, delayMark)
+	if _, err := runCommand(script, "ip", "-batch", "-"); err != nil {
+		return err
+	}
+	go delayPackets(os.NewFile(uintptr(descriptor), "delay"), c.mapDelays())
+	return nil
+}
+
+type delayedPacket struct {
+	due     time.Time
+	content []byte
+}
+
+func delayPackets(device *os.File, delays map[link]time.Duration) {
+	const destinationOffset = 16 // In the IPv4 header.
+	queues, buffer := map[time.Duration]chan delayedPacket{}, make([]byte, maxPacketSize)
+	for {
+		size, err := device.Read(buffer)
+		if err != nil {
+			panic(fmt.Errorf("read the TUN device: %w", err))
+		}
+		delay := delays[link{Host(buffer[destinationOffset+2]), Host(buffer[destinationOffset+3])}]
+		if queues[delay] == nil {
+			queues[delay] = make(chan delayedPacket, delayQueueLength)
+			go writePackets(device, queues[delay])
+		}
+		queues[delay] <- delayedPacket{time.Now().Add(delay), slices.Clone(buffer[:size])}
+	}
+}
+
+func writePackets(device *os.File, queue <-chan delayedPacket) {
+	for packet := range queue {
+		time.Sleep(time.Until(packet.due))
+		if _, err := device.Write(packet.content); err != nil {
+			panic(fmt.Errorf("write the TUN device: %w", err))
+		}
+	}
+}

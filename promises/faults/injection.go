@@ -1,0 +1,102 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"zuhra.academy/classroom/promises/cluster"
+)
+
+// injection offers the steps from which a fault is composed, and collects their targets and errors.
+type injection struct {
+	ctx     context.Context
+	cluster *cluster.Cluster
+	random  *rand.Rand
+	cuts    []cluster.Cut
+	targets []string
+	err     error
+}
+
+func (i *injection) addError(err error) { i.err = errors.Join(i.err, err) }
+
+func (i *injection) addTargets(action string, nodes []cluster.Node) {
+	for _, node := range nodes {
+		i.targets = append(i.targets, action+":"+node.Name)
+	}
+}
+
+func (i *injection) sleepBetween(minimum, maximum time.Duration) {
+	select {
+	case <-i.ctx.Done():
+	case <-time.After(minimum + time.Duration(i.random.Int64N(int64(maximum-minimum)))):
+	}
+}
+
+func (i *injection) pickNodes(role string, count int) []cluster.Node {
+	nodes := i.cluster.SelectNodes(role)
+	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	return nodes[:count]
+}
+
+// pickRegion returns the index of a random region, its nodes, and all other nodes.
+func (i *injection) pickRegion() (index int, inside, outside []cluster.Host) {
+	index = i.random.IntN(len(cluster.Regions))
+	inside = cluster.ListIDs(i.cluster.SelectNodes(cluster.Regions[index]))
+	return index, inside, subtractHosts(cluster.ListIDs(i.cluster.Nodes), inside)
+}
+
+func subtractHosts(hosts, excluded []cluster.Host) []cluster.Host {
+	return slices.DeleteFunc(hosts, func(host cluster.Host) bool { return slices.Contains(excluded, host) })
+}
+
+func (i *injection) addCuts(sources, destinations []cluster.Host) {
+	for _, from := range sources {
+		for _, to := range destinations {
+			i.cuts = append(i.cuts, cluster.Cut{From: from, To: to})
+		}
+	}
+}
+
+func (i *injection) cutOneWay(sources, destinations []cluster.Host) {
+	i.targets = append(i.targets, fmt.Sprintf("cut:%d->%d", sources, destinations))
+	i.addCuts(sources, destinations)
+	i.addError(i.cluster.SetCuts(i.cuts))
+}
+
+func (i *injection) cutBothWays(first, second []cluster.Host) {
+	i.targets = append(i.targets, fmt.Sprintf("cut:%d<->%d", first, second))
+	i.addCuts(first, second)
+	i.addCuts(second, first)
+	i.addError(i.cluster.SetCuts(i.cuts))
+}
+
+func (i *injection) killNodes(nodes []cluster.Node) {
+	i.addTargets("kill", nodes)
+	i.addError(i.cluster.StopNodes(syscall.SIGKILL, nodes))
+}
+
+// killSilently kills nodes so that no TCP reset or ICMP error reaches their peers.
+func (i *injection) killSilently(nodes []cluster.Node) {
+	i.cutBothWays(cluster.ListIDs(nodes), i.cluster.ListHosts())
+	i.killNodes(nodes)
+}
+
+func (i *injection) restartNodes(nodes []cluster.Node) {
+	i.killNodes(nodes)
+	i.addError(i.cluster.StartNodes(nodes))
+}
+
+func (i *injection) pauseNodes(nodes []cluster.Node) {
+	i.addTargets("pause", nodes)
+	i.addError(i.cluster.SignalNodes(syscall.SIGSTOP, nodes))
+}
+
+func (i *injection) drainNodes(nodes []cluster.Node) {
+	i.addTargets("drain", nodes)
+	i.addError(i.cluster.StopNodes(syscall.SIGTERM, nodes))
+}

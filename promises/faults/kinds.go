@@ -1,0 +1,119 @@
+package faults
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/promises/cluster"
+	"zuhra.academy/classroom/promises/history"
+)
+
+// Every Raft group has all five floor nodes as replicas.
+const (
+	minorityCount = 2
+	majorityCount = 3
+)
+
+type kind struct {
+	name   string
+	impact history.Impact
+	inject func(*injection)
+}
+
+var kinds = []kind{
+	{"kill-relay", history.Tolerated, func(i *injection) { i.killSilently(i.pickNodes("relay", 1)) }},
+	{"kill-core", history.Tolerated, func(i *injection) { i.killSilently(i.pickNodes("core", 1)) }},
+	{"kill-region", history.Tolerated, killRegion},
+	{"pause-relay", history.Tolerated, func(i *injection) { i.pauseNodes(i.pickNodes("relay", 1)) }},
+	{"pause-core", history.Tolerated, func(i *injection) { i.pauseNodes(i.pickNodes("core", 1)) }},
+	{"pause-minority", history.Tolerated, func(i *injection) { i.pauseNodes(i.pickNodes("floor", minorityCount)) }},
+	{"restart-core", history.Tolerated, func(i *injection) { i.restartNodes(i.pickNodes("core", 1)) }},
+	{"drain", history.Tolerated, func(i *injection) { i.drainNodes(slices.Concat(i.pickNodes("core", 1), i.pickNodes("relay", 1))) }},
+	{"empty-disks", history.Tolerated, eraseDisks},
+	{"old-disks", history.Tolerated, revertDisks},
+	{"isolate-region", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutBothWays(inside, outside) }},
+	{"cut-outbound", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutOneWay(inside, outside) }},
+	{"cut-inbound", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutOneWay(outside, inside) }},
+	{"cut-two-regions", history.Tolerated, cutTwoRegions},
+	{"kill-majority", history.NoQuorum, func(i *injection) { i.killNodes(i.pickNodes("floor", majorityCount)) }},
+	{"pause-majority", history.NoQuorum, func(i *injection) { i.pauseNodes(i.pickNodes("floor", majorityCount)) }},
+	{"restart-only-informed-core", history.AudioOnly, restartOnlyInformedCore},
+	{"stale-majority", history.AudioOnly, formStaleMajority},
+	{"split-teachers", history.Outage, splitTeachers},
+	{"full-restart", history.Outage, func(i *injection) { i.killNodes(i.cluster.Nodes) }},
+	{"overlapping", history.Outage, overlapFaults},
+}
+
+func killRegion(i *injection) {
+	index, _, _ := i.pickRegion()
+	i.killSilently(i.cluster.SelectNodes(cluster.Regions[index]))
+}
+
+func cutTwoRegions(i *injection) {
+	index, inside, _ := i.pickRegion()
+	i.cutBothWays(inside, cluster.ListIDs(i.cluster.SelectNodes(cluster.Regions[(index+1)%len(cluster.Regions)])))
+}
+
+func eraseDisks(i *injection) {
+	restartWithDisks(i, i.pickNodes("floor", minorityCount), i.cluster.EraseDisk)
+}
+
+func revertDisks(i *injection) {
+	nodes := i.pickNodes("floor", minorityCount)
+	restartWithDisks(i, nodes, i.cluster.CopyDisk)
+	i.sleepBetween(3*time.Second, 5*time.Second)
+	restartWithDisks(i, nodes, i.cluster.RevertDisk)
+}
+
+func restartWithDisks(i *injection, nodes []cluster.Node, changeDisk func(cluster.Node) error) {
+	i.killNodes(nodes)
+	for _, node := range nodes {
+		i.addError(changeDisk(node))
+	}
+	i.addError(i.cluster.StartNodes(nodes))
+}
+
+// formStaleMajority lets three replicas acknowledge writes, erases one of them and kills the other two. The three replicas
+// that then run all lack those writes, and lose them if the erased one votes.
+func formStaleMajority(i *injection) {
+	replicas := i.pickNodes("floor", minorityCount+majorityCount)
+	behind, erased, current := replicas[:2], replicas[2:3], replicas[3:]
+	i.cutBothWays(cluster.ListIDs(behind), cluster.ListIDs(i.cluster.Nodes))
+	i.sleepBetween(2*time.Second, 3*time.Second)
+	i.killNodes(current)
+	restartWithDisks(i, erased, i.cluster.EraseDisk)
+	i.addError(i.cluster.SetCuts(nil))
+}
+
+// restartOnlyInformedCore lets one core alone receive events, and restarts it while no core reaches floor control.
+func restartOnlyInformedCore(i *injection) {
+	informed, replicas := i.pickNodes("core", 1), cluster.ListIDs(i.cluster.SelectNodes("floor"))
+	i.cutBothWays(subtractHosts(cluster.ListIDs(i.cluster.SelectNodes("core")), cluster.ListIDs(informed)), replicas)
+	i.sleepBetween(2*time.Second, 4*time.Second)
+	i.cutBothWays(cluster.ListIDs(informed), replicas)
+	i.restartNodes(informed)
+}
+
+// splitTeachers isolates a region together with its teachers, so that a second session can start on the other side.
+// Students reach both sides.
+func splitTeachers(i *injection) {
+	index, inside, outside := i.pickRegion()
+	for other := range cluster.Regions {
+		if other != index {
+			outside = append(outside, cluster.FirstTeachers+cluster.Host(other))
+		}
+	}
+	i.cutBothWays(append(inside, cluster.FirstTeachers+cluster.Host(index)), outside)
+	i.sleepBetween(3*time.Second, 5*time.Second)
+}
+
+func overlapFaults(i *injection) {
+	roles := []string{"core", "core", "floor", "floor", "relay", "gateway"}
+	cutOutbound := func(nodes []cluster.Node) { i.cutOneWay(cluster.ListIDs(nodes), cluster.ListIDs(i.cluster.Nodes)) }
+	cutInbound := func(nodes []cluster.Node) { i.cutOneWay(cluster.ListIDs(i.cluster.Nodes), cluster.ListIDs(nodes)) }
+	steps := []func([]cluster.Node){i.killNodes, i.restartNodes, i.pauseNodes, cutOutbound, cutInbound}
+	for range 8 {
+		steps[i.random.IntN(len(steps))](i.pickNodes(roles[i.random.IntN(len(roles))], 1))
+		i.sleepBetween(0, time.Second)
+	}
+}

@@ -1,0 +1,80 @@
+package history
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/client"
+)
+
+// Operation names the client method of a Request.
+type Operation string
+
+// Values of Operation.
+const (
+	UpdateBoard   Operation = "UpdateBoard"
+	RaiseHand     Operation = "RaiseHand"
+	LowerHand     Operation = "LowerHand"
+	LowerAllHands Operation = "LowerAllHands"
+	ListHands     Operation = "ListHands"
+	Invite        Operation = "InviteStudent"
+	Accept        Operation = "AcceptInvitation"
+	Demote        Operation = "DemoteStudent"
+	Leave         Operation = "LeaveStage"
+	Ban           Operation = "BanStudent"
+	Unban         Operation = "UnbanStudent"
+	OpenQuiz      Operation = "OpenQuiz"
+	CloseQuiz     Operation = "CloseQuiz"
+	AnswerQuiz    Operation = "AnswerQuiz"
+	// Mute spans from SetMuted(true) to SetMuted(false) or to the end of the student's turn.
+	Mute Operation = "SetMuted"
+)
+
+// Outcome is the result of a Request.
+type Outcome string
+
+// Values of Outcome.
+const (
+	Accepted Outcome = "accepted"
+	Refused  Outcome = "refused"
+	Unknown  Outcome = "unknown"
+)
+
+// AppendOnlyPageCount is the number of pages, from page 0, on which the workload never erases, undoes or clears.
+const AppendOnlyPageCount = 3
+
+// QuizDuration is the duration of every quiz of the workload.
+const QuizDuration = 5 * time.Second
+
+// Request is one call of a client method and its result.
+type Request struct {
+	Operation  Operation
+	Session    int32
+	Start, End Time
+	Outcome    Outcome
+	Refusal    client.Refusal
+	Error      string
+	// User is the student whom the request concerns.
+	User client.UserID
+	// Index is the event of an UpdateBoard, the ID of a quiz, or the invitation of a Mute.
+	Index    client.EventIndex
+	Page     uint16
+	StrokeID uint64
+	Digest   uint32
+	Choice   client.Choice
+	// Position is the student's playout position just before AnswerQuiz.
+	Position client.ClassTime
+	Hands    []client.UserID
+}
+
+// GetLatestEffect returns the latest time at which the request can have taken effect.
+func (r *Request) GetLatestEffect() Time {
+	if r.Outcome == Unknown {
+		return Never
+	}
+	return r.End
+}
+
+// MayTakeEffect reports whether the request can have taken effect between from and to.
+func (r *Request) MayTakeEffect(from, to Time) bool {
+	return r.Outcome != Refused && r.Start <= to && r.GetLatestEffect() >= from
+}

@@ -1,0 +1,173 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/promises/history"
+)
+
+const (
+	audio = history.AudioTrack
+	video = 1
+)
+
+// plantedViolations maps each rule to changes of the fixture that it must report.
+var plantedViolations = map[string]map[string]func(fixture){
+	"one-order": {
+		"gap":               func(f fixture) { f.Sessions[viewerID].Events = slices.Delete(f.Sessions[viewerID].Events, 2, 3) },
+		"different content": func(f fixture) { f.Sessions[viewerID].Events[inviteIndex].User = "viewer" },
+		"older snapshot":    func(f fixture) { f.Sessions[viewerID].Events[auditIndex] = f.Sessions[viewerID].Events[0] },
+	},
+	"six-speakers": {
+		"seventh slot":   func(f fixture) { f.changeEvent(inviteIndex, func(event *history.Event) { event.Slot = 7 }) },
+		"wrong snapshot": func(f fixture) { f.Sessions[viewerID].Events[0].Snapshot[2].User = "viewer" },
+		"occupied slot": func(f fixture) {
+			f.changeEvent(quizIndex, func(event *history.Event) { event.Kind, event.Slot, event.User = client.EventInvite, 1, "viewer" })
+		},
+		"overlap in media": func(f fixture) {
+			f.changeEvent(quizIndex, func(event *history.Event) { event.Kind, event.Slot, event.User = client.EventRelease, 1, "speaker" })
+			f.changeEvent(banIndex, func(event *history.Event) { event.Kind, event.Slot, event.User = client.EventInvite, 1, "speaker" })
+			f.changeEvent(releaseIndex, func(event *history.Event) { event.Kind = client.EventGrant })
+			f.findFrame(viewerID, speakerID, audio, 25).Grant = releaseIndex
+		},
+	},
+	"only-speakers": {
+		"another student":       func(f fixture) { f.findFrame(viewerID, speakerID, audio, 15).Publisher = joinerID },
+		"before the grant":      func(f fixture) { f.findFrame(viewerID, speakerID, audio, 12).Capture-- },
+		"after the release":     func(f fixture) { f.addMedia(speakerID, toTime(40), toTime(40.1)) },
+		"1.5 s without release": func(f fixture) { f.findFrame(viewerID, speakerID, audio, 29).Capture = toClassTime(toTime(41.5)) },
+		"student in the slot 0": func(f fixture) { f.findFrame(viewerID, teacherID, audio, 15).Publisher = joinerID },
+	},
+	"consent": {
+		"other session accepted": func(f fixture) { f.findRequest(12).Session = viewerID },
+		"accepted later":         func(f fixture) { f.findRequest(12).Start = toTime(12.5) },
+	},
+	"durable-strokes": {
+		"lost":            func(f fixture) { delete(f.AuditStrokes, 1) },
+		"changed":         func(f fixture) { f.changeEvent(strokeIndex, func(event *history.Event) { event.Digest++ }) },
+		"never submitted": func(f fixture) { f.AuditStrokes[9] = 109 },
+		"refused":         func(f fixture) { f.findRequest(10).Outcome = history.Refused },
+		"reordered":       func(f fixture) { f.findRequest(10).Start = toTime(66) },
+		"doubled": func(f fixture) {
+			f.changeEvent(quizIndex, func(event *history.Event) { event.Kind, event.StrokeID = client.EventBoard, 1 })
+		},
+	},
+	"durable-changes": {
+		"lost":                  func(f fixture) { f.addRequest(45, history.Request{Operation: history.Invite, User: "speaker"}) },
+		"refused with an event": func(f fixture) { f.findRequest(11).Outcome = history.Refused },
+		"event before request":  func(f fixture) { f.findRequest(40).Start = toTime(66) },
+	},
+	"true-refusals": {"stage not full": func(f fixture) { f.findRequest(52).Refusal = client.RefusalStageFull }},
+	"events-before-frames": {
+		"mark not applied": func(f fixture) { f.findFrame(viewerID, teacherID, video, 9).Mark = strokeIndex },
+		"two stamps":       func(f fixture) { f.Sessions[viewerID].Events[strokeIndex].Stamp++ },
+		"replaced session": func(f fixture) { f.Sessions[teacherID].Number++ },
+		"frame at the stamp": func(f fixture) {
+			frame := f.findFrame(viewerID, teacherID, video, 10)
+			frame.Mark, frame.AppliedIndex = epochIndex, epochIndex
+		},
+		"frame after the acknowledgement": func(f fixture) { f.findFrame(viewerID, teacherID, video, 9).Captured = toTime(10.5) },
+	},
+	"intact-media": {
+		"corrupt":           func(f fixture) { f.findFrame(viewerID, teacherID, audio, 9).IsCorrupt = true },
+		"echo":              func(f fixture) { f.findFrame(speakerID, teacherID, audio, 15).Publisher = speakerID },
+		"repeated":          func(f fixture) { f.findFrame(viewerID, teacherID, audio, 9).Number-- },
+		"missing reference": func(f fixture) { f.findFrame(viewerID, teacherID, video, 9).Reference = 1 },
+		"rate":              func(f fixture) { f.findFrame(viewerID, teacherID, audio, 9).Rate = 1.3 },
+	},
+	"hands": {
+		"lost":         func(f fixture) { f.findRequest(22).Hands = nil },
+		"doubled":      func(f fixture) { f.findRequest(22).Hands = []client.UserID{"viewer", "viewer"} },
+		"never raised": func(f fixture) { f.findRequest(22).Hands = []client.UserID{"viewer", "joiner"} },
+		"lowered":      func(f fixture) { f.addRequest(21.5, history.Request{Operation: history.LowerAllHands}) },
+	},
+	"mutes": {
+		"known to the listener": func(f fixture) { f.findFrame(viewerID, speakerID, audio, 29).IsMuted = true },
+		"lost":                  func(f fixture) { f.addMedia(speakerID, toTime(35), toTime(35.1)) },
+	},
+	"bans": {
+		"media": func(f fixture) { playFrames(f.Sessions[bannedID], history.Payload{Captured: toTime(22), Number: 220}) },
+		"hand": func(f fixture) {
+			f.addRequest(23, history.Request{Operation: history.RaiseHand, Session: bannedID, User: "banned"})
+		},
+	},
+	"quizzes": {
+		"early results":   func(f fixture) { f.Sessions[viewerID].Events[quizIndex].LeaksResults = true },
+		"lost answer":     func(f fixture) { f.AuditAnswers[quizIndex]["viewer"] = 0 },
+		"never submitted": func(f fixture) { f.AuditAnswers[quizIndex]["joiner"] = 1 },
+		"refused in time": func(f fixture) {
+			f.addRequest(17, history.Request{
+				Operation: history.AnswerQuiz, Index: quizIndex, Refusal: client.RefusalQuizClosed, Position: toClassTime(toTime(17)),
+			})
+		},
+	},
+	"sessions": {
+		"two remain":            func(f fixture) { f.Sessions[joinerID].User = "viewer" },
+		"replaced by nobody":    func(f fixture) { f.Sessions[teacherID].Dismissal = client.DismissalReplaced },
+		"dismissed without ban": func(f fixture) { f.Sessions[viewerID].Dismissal = client.DismissalBanned },
+		"client error":          func(f fixture) { f.Sessions[viewerID].Failure = "socket error" },
+		"epoch without cause": func(f fixture) {
+			f.changeEvent(quizIndex, func(event *history.Event) { event.Kind = client.EventEpoch })
+		},
+	},
+	"convergence": {
+		"different board":    func(f fixture) { f.Sessions[viewerID].Final.BoardDigest++ },
+		"behind":             func(f fixture) { f.Sessions[viewerID].Final.Index-- },
+		"no acknowledgement": func(f fixture) { f.AuditIndex = 0 },
+	},
+	"no-quorum-no-writes": {"acknowledged": func(f fixture) { f.findRequest(52).Outcome = history.Accepted }},
+	"no-quorum-refusals":  {"late": func(f fixture) { f.findRequest(52).End = toTime(52.6) }},
+	"teacher-audio": {
+		"late":    func(f fixture) { f.findFrame(viewerID, teacherID, audio, 52).At = toTime(53.1) },
+		"missing": func(f fixture) { f.dropFrames(viewerID, teacherID, audio, 25, 26) },
+	},
+	"teacher-video":    {"frozen": func(f fixture) { f.dropFrames(viewerID, teacherID, video, 25, 29) }},
+	"speakers-stay-on": {"missing": func(f fixture) { f.dropFrames(teacherID, speakerID, audio, 25, 25.2) }},
+	"stage-delay":      {"late": func(f fixture) { f.findFrame(teacherID, speakerID, audio, 25).At = toTime(25.35) }},
+	"handoff":          {"skipped speech": func(f fixture) { f.dropFrames(speakerID, teacherID, audio, 12, 12.1) }},
+	"hand-latency":     {"late": func(f fixture) { f.findRequest(21).End = toTime(21.6) }},
+	"write-latency":    {"late": func(f fixture) { f.findRequest(10).End = toTime(13.1) }},
+	"join-latency":     {"late": func(f fixture) { f.dropFrames(joinerID, teacherID, audio, 8, 9) }},
+}
+
+func TestEveryRuleHasSamplesAndHoldsInACorrectHistory(t *testing.T) {
+	var report strings.Builder
+	if err := WriteReport(&report, newFixture().record); err != nil || strings.Count(report.String(), "\nheld ") != len(allRules) {
+		t.Fatalf("WriteReport returned %v: expected %d rules that held\n%s", err, len(allRules), report.String())
+	}
+}
+
+func TestEveryRuleReportsPlantedViolations(t *testing.T) {
+	for _, rule := range allRules {
+		if len(plantedViolations[rule.name]) == 0 {
+			t.Errorf("plantedViolations has no entry for rule %s", rule.name)
+		}
+		for name, plantViolation := range plantedViolations[rule.name] {
+			t.Run(rule.name+"/"+name, func(t *testing.T) {
+				f := newFixture()
+				plantViolation(f)
+				current := &result{rule: rule, groups: map[string]*group{}}
+				rule.check(newClass(f.record, f.Class), current)
+				if len(current.listFailedGroups()) == 0 {
+					t.Error("the rule held: expected a failure")
+				}
+			})
+		}
+	}
+}
+
+func TestLateRecorderMakesOnlyTimedFailuresInconclusive(t *testing.T) {
+	f := newFixture()
+	f.record.LateTimerCount = 2
+	plantedViolations["hands"]["lost"](f)
+	plantedViolations["hand-latency"]["late"](f)
+	var report strings.Builder
+	err := WriteReport(&report, f.record)
+	verdicts := strings.Join(strings.Fields(report.String()), " ")
+	if err == nil || !strings.Contains(verdicts, "FAILED hands") || !strings.Contains(verdicts, "INCONCLUSIVE hand-latency") {
+		t.Fatalf("WriteReport returned %v: expected hands to fail and hand-latency to be inconclusive\n%s", err, report.String())
+	}
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"zuhra.academy/classroom/promises/cluster"
+	"zuhra.academy/classroom/promises/faults"
+	"zuhra.academy/classroom/promises/rules"
+)
+
+type runCommand struct {
+	workloadFlags
+	Faults []string `help:"Kinds of faults, from: ${faults}. The default is all."`
+}
+
+// Run keeps the history and the nodes' logs in a temporary directory unless every promise held.
+func (c *runCommand) Run(ctx context.Context) error {
+	directory, err := os.MkdirTemp("", fmt.Sprintf("promises-%d-", c.Seed))
+	if err != nil {
+		return err
+	}
+	if err := c.recordAndCheck(ctx, directory); err != nil {
+		slog.Info("kept the history and the logs", "directory", directory)
+		return err
+	}
+	return os.RemoveAll(directory)
+}
+
+// recordAndCheck leaves nodes running after an early error. They get SIGKILL when this process exits.
+func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error {
+	local, err := cluster.Create(c.Binary, directory)
+	if err != nil {
+		return err
+	}
+	if err := local.Repair(ctx); err != nil {
+		return err
+	}
+	load, err := c.startWorkload(ctx, local.Config, true)
+	if err != nil {
+		return err
+	}
+	injected, faultError := faults.Schedule{Seed: c.Seed, Duration: c.Duration, Names: c.Faults, OnFault: load.NotifyFault}.Run(ctx, local)
+	record, auditError := load.Finish(ctx)
+	record.Faults = injected
+	return errors.Join(faultError, auditError, local.StopNodes(syscall.SIGKILL, local.Nodes),
+		record.WriteFile(filepath.Join(directory, "history.gob")), rules.WriteReport(os.Stdout, record))
+}

@@ -1,0 +1,110 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/promises/cluster"
+	"zuhra.academy/classroom/promises/history"
+)
+
+const (
+	// auditor is a student who joins only after the last request.
+	auditor client.UserID = "auditor"
+	// recoveryTime lets clients reconnect after the last fault, and convergenceTimeout bounds the wait for the last stroke.
+	recoveryTime       = 6 * time.Second
+	convergenceTimeout = 15 * time.Second
+)
+
+// auditAndEnd records the final state of every session, closes them, ends the class and reads its attendance report.
+func (c *class) auditAndEnd(ctx context.Context) error {
+	sleepFor(ctx, recoveryTime)
+	c.stopActors()
+	c.actors.Wait()
+	err := c.auditSessions(ctx)
+	for _, s := range c.sessions {
+		s.closeSession()
+	}
+	return errors.Join(err, c.auditAnswers(ctx))
+}
+
+func (c *class) auditSessions(ctx context.Context) error {
+	// The log decides between two sessions of the teacher, so the remaining one need not be the newest.
+	for _, s := range c.sessions {
+		if s.record.Role == history.Teacher {
+			c.record.AuditIndex = max(c.record.AuditIndex, s.submitOperation(c.generateStroke(c.newGenerator("audit"), 0)).Index)
+		}
+	}
+	joiner, err := c.joinSession(ctx, auditor, cluster.CleanClients, 0)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, convergenceTimeout)
+	defer cancel()
+	for _, s := range c.sessions {
+		s.record.Final = s.waitForIndex(ctx, c.record.AuditIndex)
+	}
+	c.record.AuditStrokes = map[uint64]uint32{}
+	_, operations := joiner.readBoard()
+	for _, operation := range operations {
+		if operation.Kind == client.BoardDraw && operation.Page < history.AppendOnlyPageCount {
+			c.record.AuditStrokes[operation.StrokeID] = computeDigest(operation)
+		}
+	}
+	return nil
+}
+
+// waitForIndex returns the state once it has index and all pages, or when ctx ends. It returns nil if the session ends.
+func (s *session) waitForIndex(ctx context.Context, index client.EventIndex) *history.FinalState {
+	for s.lifetime.Err() == nil {
+		state, _ := s.readBoard()
+		if state.Index >= index && state.MissingPageCount == 0 || !sleepFor(ctx, 50*time.Millisecond) {
+			return state
+		}
+	}
+	return nil
+}
+
+// readBoard returns the session's state, and the operations that would rebuild what its board shows.
+func (s *session) readBoard() (*history.FinalState, []client.BoardOperation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &history.FinalState{Index: s.state.Index}
+	operations := []client.BoardOperation{{Kind: client.BoardShowPage, Page: s.state.Board.CurrentPage}}
+	for page := range uint16(history.AppendOnlyPageCount + 1) {
+		if s.state.Board.IsPageMissing(page) {
+			state.MissingPageCount++
+			continue
+		}
+		for stroke := range s.state.Board.GetStrokes(page) {
+			operations = append(operations, client.BoardOperation{
+				Kind: client.BoardDraw, Page: page, StrokeID: stroke.ID, Color: stroke.Color, Width: stroke.Width, Points: stroke.Points,
+			})
+		}
+	}
+	state.BoardDigest = computeDigest(operations)
+	return state, operations
+}
+
+func (c *class) auditAnswers(ctx context.Context) error {
+	path := "/v1/classes/" + c.record.Name
+	if err := c.callAPI(ctx, http.MethodDelete, path, nil, &struct{}{}); err != nil {
+		return err
+	}
+	var report client.Attendance
+	if err := c.callAPI(ctx, http.MethodGet, path+"/attendance", nil, &report); err != nil {
+		return err
+	}
+	c.record.AuditAnswers = map[client.EventIndex]map[client.UserID]client.Choice{}
+	for index, quiz := range report.Quizzes {
+		answers := map[client.UserID]client.Choice{}
+		for _, student := range report.Students {
+			answers[student.User] = client.Choice(student.Answers[index])
+		}
+		c.record.AuditAnswers[quiz.ID] = answers
+	}
+	return nil
+}
