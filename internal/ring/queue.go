@@ -76,10 +76,3 @@ func (q *Queue[T]) Prefetch(index uint32, count int) {
 	prefetch.LoadSlice(first)
 	prefetch.LoadSlice(wrapped)
 }
-
-// ListStorage adds the storage of count elements from index on to list.
-func (q *Queue[T]) ListStorage(list *prefetch.List, index uint32, count int) {
-	first, wrapped := q.getStorage(index, count)
-	prefetch.AddSlice(list, first)
-	prefetch.AddSlice(list, wrapped)
-}

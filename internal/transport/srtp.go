@@ -39,7 +39,7 @@ type srtpCipher struct {
 // prefetchKeys prefetches the round keys and the hash table, to which aead points.
 func (c *srtpCipher) prefetchKeys() {
 	if state := reflect.ValueOf(c.aead); state.Kind() == reflect.Pointer {
-		prefetch.LoadRange(state.UnsafePointer(), state.Type().Elem().Size())
+		prefetch.LoadRange(state.Pointer(), state.Type().Elem().Size())
 	}
 }
 

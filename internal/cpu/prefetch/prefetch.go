@@ -10,17 +10,17 @@ const lineSize = 64
 
 // LoadValue prefetches *value.
 func LoadValue[T any](value *T) {
-	LoadRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
+	LoadRange(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
 // LoadSlice prefetches elements.
 func LoadSlice[T any](elements []T) {
 	if len(elements) > 0 {
-		LoadRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+		LoadRange(uintptr(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 	}
 }
 
 // LoadRange prefetches size bytes from start. The addresses need not be mapped.
-func LoadRange(start unsafe.Pointer, size uintptr) {
-	loadLines(uintptr(start)&^(lineSize-1), uintptr(start)+size)
+func LoadRange(start, size uintptr) {
+	loadLines(start&^(lineSize-1), start+size)
 }

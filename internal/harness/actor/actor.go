@@ -13,6 +13,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/hotmemory"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/reachability"
 	"zuhra.academy/classroom/internal/harness/scenario"
@@ -48,6 +49,7 @@ type Actor struct {
 
 	// participant is nil before Start and after the actor has left.
 	participant *participant.Participant
+	hotMemory   hotmemory.Client
 	network     observedNetwork
 	phase       participant.Phase
 	stage       class.Stage

@@ -3,15 +3,15 @@ package actor
 import (
 	"time"
 
-	"zuhra.academy/classroom/internal/cpu/prefetch"
+	"zuhra.academy/classroom/internal/harness/hotmemory"
 )
 
 // ListHotMemory adds what the actor touches in the next duration.
-func (a *Actor) ListHotMemory(list *prefetch.List, duration time.Duration) {
+func (a *Actor) ListHotMemory(list *hotmemory.List, duration time.Duration) {
 	if a.participant != nil {
-		prefetch.AddValue(list, a)
-		prefetch.AddValue(list, &a.client.LeaveAt)
-		a.participant.ListHotMemory(list, duration)
+		hotmemory.AddValue(list, a)
+		hotmemory.AddValue(list, &a.client.LeaveAt)
+		a.hotMemory.ListMemory(list, a.participant, duration)
 		a.recorder.ListHotMemory(list)
 	}
 }

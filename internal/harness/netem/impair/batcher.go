@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/cpu/prefetch"
+	"zuhra.academy/classroom/internal/harness/hotmemory"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -29,7 +30,7 @@ type Endpoint interface {
 type Machine interface {
 	link.Machine
 	// ListHotMemory adds the memory that the calls within duration from now are likely to touch.
-	ListHotMemory(list *prefetch.List, duration time.Duration)
+	ListHotMemory(list *hotmemory.List, duration time.Duration)
 }
 
 type eventKind uint8
@@ -75,7 +76,7 @@ type Batcher struct {
 	isRunning bool
 	// events is sorted by time, then by insertion.
 	events    []event
-	hotMemory prefetch.List
+	hotMemory hotmemory.List
 }
 
 // NewBatcher makes the Poller batch the client whose sockets have the tag access, which must be NewAccess of

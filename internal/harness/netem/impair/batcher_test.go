@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/cpu/prefetch"
+	"zuhra.academy/classroom/internal/harness/hotmemory"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -82,7 +82,7 @@ type loggingMachine struct {
 
 func (*loggingMachine) HandleOpen(timeline.Instant, link.ConnID, *link.Identity) {}
 
-func (*loggingMachine) ListHotMemory(*prefetch.List, time.Duration) {}
+func (*loggingMachine) ListHotMemory(*hotmemory.List, time.Duration) {}
 
 func (m *loggingMachine) HandleClose(now timeline.Instant, _ link.ConnID) {
 	m.log = append(m.log, fmt.Sprintf("%d: close", now))

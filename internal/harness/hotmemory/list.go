@@ -1,6 +1,15 @@
-package prefetch
+// Package hotmemory lists the memory that a load generator prefetches before it runs a client. A process with
+// thousands of clients otherwise spends its time on cache misses (journal/load-generator.md).
+package hotmemory
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"zuhra.academy/classroom/internal/cpu/prefetch"
+)
+
+// lineSize is the size of a cache line.
+const lineSize = 64
 
 // List holds address ranges. An owner fills it at the end of a visit, while the pointers that lead to the ranges
 // are cached, and loads it at the start of the next. It does not keep the memory alive.
@@ -13,9 +22,9 @@ func (l *List) Reset() { l.ranges = l.ranges[:0] }
 
 // Load prefetches every range.
 func (l *List) Load() {
-	LoadSlice(l.ranges)
+	prefetch.LoadSlice(l.ranges)
 	for _, r := range l.ranges {
-		loadLines(r.start, r.end)
+		prefetch.LoadRange(r.start, r.end-r.start)
 	}
 }
 
@@ -41,11 +50,6 @@ func AddSlice[T any](list *List, elements []T) {
 	if len(elements) > 0 {
 		list.addRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 	}
-}
-
-// AddString adds the bytes of text to list.
-func AddString[T ~string](list *List, text T) {
-	AddSlice(list, unsafe.Slice(unsafe.StringData(string(text)), len(text)))
 }
 
 // AddTail adds to list the storage of the next count elements that are appended to elements.
