@@ -555,3 +555,81 @@ type Prompts = class.Prompts
 //	    TeacherName string
 //	}
 type Lifecycle = participant.Lifecycle
+
+// Stage is the occupancy of the slots, indexed by Slot. The teacher's element stays zero.
+//
+//	type Stage [SlotCount]SlotState
+//	func (s *Stage) Apply(event *Event)
+//	func (s *Stage) FindUser(user UserID) (Slot, bool)
+type Stage = class.Stage
+
+// Epoch is the result of the EventEpoch events so far. The zero value has no holder.
+//
+//	type Epoch struct {
+//	    // Index, Stamp and FinalIndex are those of the newest.
+//	    Index      EventIndex
+//	    Stamp      timeline.ClassTime
+//	    FinalIndex EventIndex
+//	    // Holder identifies a session of a teacher or a process of a core, and Teacher the last such session.
+//	    Holder, Teacher uint64
+//	}
+//	func (e *Epoch) Apply(event *Event)
+//	func (e *Epoch) IsHeldByTeacher() bool
+type Epoch = class.Epoch
+
+// Mutes holds the newest Mute of each slot. The teacher's element stays zero.
+//
+//	type Mutes [SlotCount]Mute
+//	func (m *Mutes) Apply(event *Event) (hasChanged bool)
+//	func (m *Mutes) Merge(other *Mutes) (hasChanged bool)
+type Mutes = class.Mutes
+
+// Mute is the teacher's newest decision on the audio of one slot. Copies merge in any order, so it
+// takes effect without floor control.
+//
+//	type Mute struct {
+//	    // Invitation is the index of the slot's EventInvite. The mute does not apply to a later occupant.
+//	    Invitation EventIndex
+//	    // Version is the class time of the decision, so that a reloaded teacher's page continues the order.
+//	    Version timeline.ClassTime
+//	    IsMuted bool
+//	}
+//	func (m Mute) IsNewerThan(other Mute) bool
+//	func (m Mute) Silences(invitation EventIndex) bool
+type Mute = class.Mute
+
+// Exclusions holds the students whom relays and cores refuse. The zero value is empty.
+//
+//	type Exclusions map[UserID]Exclusion
+//	func (e *Exclusions) Apply(event *Event)
+type Exclusions = class.Exclusions
+
+// Exclusion is the newest removal or ban of one student.
+//
+//	type Exclusion struct {
+//	    // Since is the stamp of the event.
+//	    Since timeline.ClassTime
+//	    IsBan bool
+//	}
+//	func (e Exclusion) IsActive(classTime timeline.ClassTime) bool
+type Exclusion = class.Exclusion
+
+// Track is a publisher's audio or one spatial layer of its video.
+//
+//	type Track uint8
+//	func (t Track) GetLayer() int
+type Track = wire.Track
+
+// Endpoint is a media node as clients reach it.
+//
+//	type Endpoint struct {
+//	    Node   link.NodeID
+//	    Region string
+//	    // Domain is the failure domain of a relay. A client keeps its standby in another.
+//	    Domain  link.Domain
+//	    Address netip.AddrPort
+//	    // TCPAddress accepts ICE-TCP, for networks that block UDP.
+//	    TCPAddress  netip.AddrPort
+//	    Fingerprint auth.Fingerprint
+//	}
+type Endpoint = api.Endpoint
