@@ -2,7 +2,8 @@ BINARY := bin/classroom
 PREFIX ?= /usr/local
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 GO_BUILD = CGO_ENABLED=0 go build -ldflags "-X zuhra.academy/classroom/internal/node.version=$(VERSION)"
-ARCHIVE = dist/classroom-$(shell go env GOOS)-$(shell go env GOARCH).tar.gz
+DIST := dist
+ARCHIVE = $(DIST)/classroom-$(shell go env GOOS)-$(shell go env GOARCH).tar.gz
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 
@@ -11,7 +12,7 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 SYSTEM_PACKAGES := ./cmd/... ./internal/harness/classtest ./internal/harness/load/... ./internal/harness/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
 
-.PHONY: build install dist run test test-unit test-system test-browser check-promises bench bench-clean bench-peers lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-browser check-promises bench bench-clean bench-peers lint clean
 .NOTPARALLEL:
 
 build: web-build
@@ -21,11 +22,14 @@ install: build
 	install -D -m 755 -t "$(DESTDIR)$(PREFIX)/bin" bin/classroom bin/classroom-bench
 
 # The archive needs no library or other file. For another processor, pass GOARCH as in `make dist GOARCH=arm64`.
-dist: web-build
-	rm -rf dist/classroom
-	$(GO_BUILD) -trimpath -o dist/classroom/bin/ ./cmd/classroom ./cmd/classroom-bench
-	cp -R README.md deploy docs scenarios dist/classroom
-	tar -C dist --owner=0 --group=0 -czf $(ARCHIVE) classroom
+dist: web-build dist-files
+	$(GO_BUILD) -trimpath -o $(DIST)/classroom/bin/ ./cmd/classroom ./cmd/classroom-bench
+	tar -C $(DIST) --owner=0 --group=0 -czf $(ARCHIVE) classroom
+
+# Everything in the archive but the binaries. A test checks the links among these files.
+dist-files:
+	rm -rf $(DIST)/classroom && mkdir -p $(DIST)/classroom
+	cp -R --parents README.md CHANGELOG.md deploy docs scenarios $(wildcard journal/*.* promises/*.md) $(DIST)/classroom
 
 # Pass flags as in `make run ARGS="--port 9000"`.
 run: build

@@ -22,6 +22,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Failure detection and rerouting](failure-detection.md)
 - [One scenario file for the simulator and for real processes](fault-injection.md)
 - [Figures of 278ff43](figures-278ff43.md)
+- [Figures between 278ff43 and 5bdbaf3](figures-5bdbaf3.md)
 - [Restarting a replica on any disk](floor-recovery.md)
 - [Raft without I/O, with replayable elections](floor-replication.md)
 - [Ordering requests, and refusing them truthfully](floor-request-order.md)
@@ -29,6 +30,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [The hand-raise storm](hand-raise-storm.md)
 - [Handoff and playout](handoff.md)
 - [The late joiner's snapshot](late-joiner.md)
+- [The tree's boundaries, and the manual](layout.md)
 - [Link model](link-model.md)
 - [The load generator](load-generator.md)
 - [Control mesh](mesh.md)

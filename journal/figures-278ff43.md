@@ -5,7 +5,7 @@ These were measured before the rewrites of stamping, source selection, repair an
 ## Storms and floor faults
 
 With real clients, from the first tap to the answer. Measured on virtual machines of 8 AMD EPYC CPUs with
-[`classroom-bench share --local-relays`](../docs/benchmarks.md#several-machines): two relays on each machine with viewers, and two machines (four for the larger storms)
+[`classroom-bench share --local-relays`](../docs/testing.md#several-machines): two relays on each machine with viewers, and two machines (four for the larger storms)
 for all other roles. The scenario is `hand-raise-storm.yaml`, in which the large class has about four speakers and uses the data saver.
 
 | Hands in 2 s | Variant | Machines | p99, clean / fair / poor / bad | Run |
@@ -68,7 +68,7 @@ Every row is a valid run. At 8,800 viewers [most attempts were void](load-genera
 
 Cores and traffic are means over the run. Every delay includes 5 to 6 ms for the error between the clocks. In the first two runs, over 1% of the clean links' audio
 played at 900 ms instead of 500 for 20 to 40 s, which on six machines failed T4's limit on creep. Those runs predate the
-[rule](../docs/architecture.md#playout) that only persistent loss raises the delay.
+[rule](../docs/media.md#playout) that only persistent loss raises the delay.
 
 ### Six regions
 
@@ -168,7 +168,7 @@ of three minutes with its own seed, beside the search of the older commit on the
 | Command | Workload | Viewers per server core | Older commit |
 |---|---|---|---|
 | `make bench-clean` | Clean links, no fault | **1,484** (1,440, 1,484, 1,668) | 700 (three times), tag `baseline` |
-| `make bench` | Reference mix, storms and a relay's death; [what it enforces](../docs/failover.md#headline-number) | 635 with one seed; no audience passed with two | 594, 250 and none, commit `089de28`, which enforces less and has fewer hands |
+| `make bench` | Reference mix, storms and a relay's death; [what it enforces](../docs/testing.md#real-processes) | 635 with one seed; no audience passed with two | 594, 250 and none, commit `089de28`, which enforces less and has fewer hands |
 
 **`make bench` ends on a missed target, not on capacity.** Of its 12 trials, with 636 to 1,800 viewers, 10 missed T8 on poor or bad links: the p99 of a hand's answer was
 508 to 1,190 ms, also with a third of the CPU time idle. Four missed T1 on a lossy link class around the relay's death, and two missed T7. The CPUs are full near
@@ -340,7 +340,7 @@ machine's CPU time. Plan for 1,500 viewers a worker, or fewer where a relay must
 
 ## Performance: Other paths
 
-[scale.md](../docs/scale.md) has viewers against machines, and the rehearsal of the peak evening.
+[scale.md](../docs/performance.md#large-runs) has viewers against machines, and the rehearsal of the peak evening.
 `bin/classroom-bench run scenarios/core-load.yaml --generators 4` puts the stages of 40 classes, with clean links, on two cores that each host all of them. In one run, each took
 0.58 of a CPU. 99.86% of a core's timers ran within 4 ms of their deadline, and all within 8 ms. Stage audio had a median delay of 139 ms, within T5's goal of 150, and 99.995% was on
 time. An event's answer took 216 ms at p99. The three floor nodes took 0.34 to 0.45 of a CPU each.
@@ -351,7 +351,7 @@ A DTLS handshake takes about 0.8 ms of a relay's CPU time, and a join request 0.
 ## Quizzes
 
 `scenarios/quiz.yaml` has two quizzes in a class of 30,500 on the data saver. Each gets 30,000 answers in 5 s, plus second taps and late answers.
-The floor leader is killed in the middle of the second. [checks.md](../docs/checks.md#quizzes) defines the checks.
+The floor leader is killed in the middle of the second. [checks.md](../docs/targets.md) defines the checks.
 
 | p99 from the tap to the acknowledgement, ms | Clients | Clean | Fair | Poor | Bad | Bad, without excuses |
 |---|---|---|---|---|---|---|
@@ -363,7 +363,7 @@ The floor leader is killed in the middle of the second. [checks.md](../docs/chec
 | The same, the run that **failed** | 30,700 | 396 | 474 | **520** | **544** | 582 |
 | The same, from the kill on, the worse run | 30,700 | 579 | 675 | 707 | 778 | |
 
-The limits are 500 ms, and 3 s through the kill. In the simulator and on one machine, at most 0.7% of a link class's taps were [excused](../docs/checks.md#excuses). No run lost or doubled an answer,
+The limits are 500 ms, and 3 s through the kill. In the simulator and on one machine, at most 0.7% of a link class's taps were [excused](../docs/targets.md#excuses). No run lost or doubled an answer,
 showed a wrong histogram or leaked a result.
 
 - Simulated: `bin/classroom-bench sim scenarios/quiz.yaml`, the worse of two seeds, about 40 minutes each.
@@ -371,5 +371,5 @@ showed a wrong histogram or leaked a result.
   At 20,000 the load generator fell behind.
 - 25 VMs: `bin/classroom-bench share scenarios/quiz.yaml --local-relays --relays-per-region 22 …`, with 3 VMs of 4 cores for gateways, cores and the floor,
   and 22 of 8 cores for relays and viewers. Two runs of three were valid. Each had a stall of 140 to 370 ms in the second storm, probably from a
-  [snapshot](../docs/floor.md#snapshots). Snapshots now wait for the end of a storm. The one run since, on 27 VMs of 8 cores, was void (0.17% late timers). It met every
+  [snapshot](../docs/floor.md#disk-format-version-3). Snapshots now wait for the end of a storm. The one run since, on 27 VMs of 8 cores, was void (0.17% late timers). It met every
   limit even so: 149, 368, 428 and 468 ms without a fault, and at most 705 ms from the kill on.

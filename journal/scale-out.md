@@ -43,7 +43,7 @@ All on virtual machines with an MTU of 1,500, whose processors differ by up to a
 | 7 | The same without those three, 1,480 in five processes | 18 + 27 | Void: 0.16% and 128 ms |
 | 8 | `six-regions.yaml` | 30 | Void: the second clock probe's noise, 3.3 ms, exceeded an allowance that had been cut to 2.7. It went back to 4 ms plus the uncertainty, which is stricter on the delays |
 | 9 | 40,000 viewers, 1,030 per machine | 18 + 39 | Void: 0.49% and 422 ms, from six machines, most of which lost 0.7 to 3.5 CPUs |
-| 10 | The same without those six, 1,210 per machine | 18 + 33 | Void: 0.012%, but one loop lagged 134 ms. `docs/scale.md` reports this one |
+| 10 | The same without those six, 1,210 per machine | 18 + 33 | Void: 0.012%, but one loop lagged 134 ms. `docs/performance.md#large-runs` reports this one |
 | 11 | The same, with that machine given a lighter role | 18 + 33 | Void: 0.018%, and another machine lagged 143 ms. T8 was 638 to 837 ms on lossy links |
 | 12 | `thousand-nodes.yaml` | 252 | Valid. One viewer of 72 missed T1, by joining through the dead gateway |
 | 13 | `six-regions.yaml` | 30 | Valid. The cluster had 252 machines, so a partition took 1.5 to 5 s to reach all |

@@ -5,7 +5,7 @@ discarded late speech thus passed, and one that waited for it failed: of 4,555 s
 arrived within 1 s. Small rows also failed by chance. In 64 seeds of a small stage, 32 failed T5, and the median failed row was 4 s of one pair of links.
 Any generator lag over 100 ms voided a run, so all eight runs of the peak evening were void.
 
-[docs/checks.md](../docs/checks.md) has the rules. This entry has the choices that the targets' wording left open.
+[docs/targets.md](../docs/targets.md) has the rules. This entry has the choices that the targets' wording left open.
 
 ## What two players scored
 

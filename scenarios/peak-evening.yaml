@@ -1,7 +1,7 @@
 # The peak evening: 400,000 viewers in 40 classes on the reference workload, with 300 media nodes in six
 # regions. Everyone joins within 30 s, and three classes have a storm of 12,000 hands. Then relays with 8,000
 # viewers, the largest class's core and its floor leader die, and two regions lose their link.
-# docs/scale.md describes how to run it on many machines, and at a smaller size.
+# docs/performance.md#large-runs describes how to run it on many machines, and at a smaller size.
 seed: 1
 duration: 87s
 

@@ -1,6 +1,6 @@
 # Six regions of five machines: one for the gateway, the floor node and the core, three for relays, and one
 # for clients. The faults are those that can be injected from outside: a machine is destroyed, one is paused,
-# one is cut off, two regions lose their link, and a region's servers are lost. See docs/scale.md.
+# one is cut off, two regions lose their link, and a region's servers are lost. See docs/performance.md#large-runs.
 seed: 1
 suite: {seeds: 150, viewers: 300}
 duration: 78s

@@ -21,6 +21,6 @@ web-lint: web/node_modules/.package-lock.json
 web-test: web/node_modules/.package-lock.json
 	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" npm test --silent
 
-# Measures what real pages play. Name parts as in `make bench-browser ARGS="loss40 join"` (docs/web.md).
+# Measures what real pages play. Name parts as in `make bench-browser ARGS="loss40 join"` (web/test/benchmark.ts lists them).
 bench-browser: build
 	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" node --import tsx test/benchmark.ts $(ARGS)

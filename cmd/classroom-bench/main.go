@@ -1,5 +1,5 @@
 // Command classroom-bench runs scenarios on real processes or in the simulator, and checks what the
-// clients played against the targets. See docs/benchmarks.md.
+// clients played against the targets. See docs/testing.md.
 package main
 
 import (

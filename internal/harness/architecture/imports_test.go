@@ -1,4 +1,4 @@
-// Package architecture holds the tests of the whole source tree: import directions and style.
+// Package architecture holds the tests of the whole source tree: import directions, style and documents.
 package architecture
 
 import (

@@ -1,0 +1,95 @@
+package architecture
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// maxManualWordCount keeps docs/ a manual that one can read.
+const maxManualWordCount = 22_000
+
+var (
+	codeBlockPattern   = regexp.MustCompile("(?ms)^ *```.*?^ *```")
+	linkPattern        = regexp.MustCompile(`\]\(([^)#:\s]*)(?:#([^)]*))?\)`)
+	headingPattern     = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	punctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
+	sourcePathPattern  = regexp.MustCompile("`([a-z][a-z-]*/[a-z_/-]+\\.(?:go|ts))`")
+)
+
+// readDocuments returns the text of the Markdown files that match pattern, by path.
+func readDocuments(t *testing.T, pattern string) map[string]string {
+	paths, err := filepath.Glob(pattern)
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("%s matches no file: %v", pattern, err)
+	}
+	documents := make(map[string]string)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		documents[path] = string(text)
+	}
+	return documents
+}
+
+func hasAnchor(document, anchor string) bool {
+	headings := headingPattern.FindAllStringSubmatch(codeBlockPattern.ReplaceAllString(document, ""), -1)
+	return slices.ContainsFunc(headings, func(heading []string) bool {
+		return strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-") == anchor
+	})
+}
+
+func TestEveryLinkInTheArchiveResolves(t *testing.T) {
+	outputDirectory := t.TempDir()
+	command := exec.CommandContext(t.Context(), "make", "-C", moduleRoot, "dist-files", "DIST="+outputDirectory)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("make dist-files: %v\n%s", err, output)
+	}
+	documents := readDocuments(t, outputDirectory+"/classroom/*.md")
+	maps.Copy(documents, readDocuments(t, outputDirectory+"/classroom/*/*.md"))
+	for path, text := range documents {
+		for _, link := range linkPattern.FindAllStringSubmatch(codeBlockPattern.ReplaceAllString(text, ""), -1) {
+			target, anchor := path, link[2]
+			if link[1] != "" {
+				target = filepath.Join(filepath.Dir(path), link[1])
+			}
+			if _, err := os.Stat(target); err != nil || anchor != "" && !hasAnchor(documents[target], anchor) {
+				t.Errorf("%s: the link %s has no target", strings.TrimPrefix(path, outputDirectory+"/classroom/"), link[0][1:])
+			}
+		}
+	}
+}
+
+func TestManualIsShortAndNamesExistingSources(t *testing.T) {
+	wordCount := 0
+	for path, text := range readDocuments(t, moduleRoot+"/docs/*.md") {
+		wordCount += len(strings.Fields(text))
+		for _, source := range sourcePathPattern.FindAllStringSubmatch(text, -1) {
+			_, rootErr := os.Stat(filepath.Join(moduleRoot, source[1]))
+			if _, err := os.Stat(filepath.Join(moduleRoot, "internal", source[1])); err != nil && rootErr != nil {
+				t.Errorf("%s names %s, which does not exist", path, source[1])
+			}
+		}
+	}
+	if wordCount > maxManualWordCount {
+		t.Errorf("docs/ has %d words, expected at most %d", wordCount, maxManualWordCount)
+	}
+}
+
+func TestIndexesListEveryPage(t *testing.T) {
+	for _, directory := range []string{moduleRoot + "/docs/", moduleRoot + "/journal/"} {
+		documents := readDocuments(t, directory+"*.md")
+		for path := range documents {
+			if name := filepath.Base(path); name != "README.md" && !strings.Contains(documents[directory+"README.md"], "]("+name+")") {
+				t.Errorf("%sREADME.md has no link to %s", directory, name)
+			}
+		}
+	}
+}
