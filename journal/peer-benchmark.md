@@ -16,7 +16,7 @@ Wrong guess: that the peers would serve about 200 viewers per core, as in the de
 twice that, so the target of four times the faster peer is 1,800 rather than 800.
 
 Without GRO the kernel cuts a segmented send and queues each datagram, at 1.8 µs each, which no sender can avoid on loopback.
-That and the cipher's share of it bound the stream near 2,900 viewers per core ([performance.md](../docs/performance.md#roofline)), so
+That and the cipher's share of it bound the stream near 2,900 viewers per core ([performance.md](figures-278ff43.md#performance-roofline)), so
 ten times the faster peer, 4,500, is out of reach with such receivers. What ended the search earlier was video, which overload control shed
 after the backlog of a keyframe. [relay-hot-path.md](relay-hot-path.md) fixes that, and replaces this bound, which was computed for an older processor.
 

@@ -33,7 +33,7 @@ On a machine of 8 CPUs on which MediaMTX served 402, they gave 2,000, or 5.0.
 
 ## Why ten times is out of reach
 
-[performance.md](../docs/performance.md#roofline) has the final profile. Without GRO, the kernel's 62% of 308 µs already exceeds the 177 µs that ten times allows. About three quarters of that
+[performance.md](figures-278ff43.md#performance-roofline) has the final profile. Without GRO, the kernel's 62% of 308 µs already exceeds the 177 µs that ten times allows. About three quarters of that
 is in the receive softirq: `skb_segment`, an allocation and a queue lock per datagram, and the deferred frees of buffers that another CPU has read. A sender controls only the number of datagrams.
 With GRO, ten times would need logic that costs almost nothing.
 

@@ -232,7 +232,7 @@ var (
 	joinLimits   = linkLimits{1000, 3000, 3000, 3000}
 )
 
-// metrics is the list of checks. docs/targets.md defines each.
+// metrics is the list of checks. docs/targets.md defines their targets.
 var metrics = [metricCount]metric{
 	metricTeacherAudio: makeShare("T1", "teacher_audio_on_time", repeatLimit(99.9),
 		metric{goal: repeatLimit(99.99), sampling: perViewer}),

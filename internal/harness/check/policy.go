@@ -56,7 +56,7 @@ func (p *Policy) Validate() error {
 			if !hasMetric((&Rule{Target: rule.Target, Metrics: []string{name}}).coversMetric) {
 				failures = append(
 					failures,
-					fmt.Errorf("checks: target %q has no metric %q; docs/targets.md lists the metrics", rule.Target, name),
+					fmt.Errorf("checks: target %q has no metric %q; a run with --details lists the metrics", rule.Target, name),
 				)
 			}
 		}
@@ -64,7 +64,7 @@ func (p *Policy) Validate() error {
 	for _, key := range append(slices.Sorted(maps.Keys(p.Limits)), p.Optional...) {
 		name, _, _ := strings.Cut(key, "/")
 		if !hasMetric(func(m *metric) bool { return m.name == name }) {
-			failures = append(failures, fmt.Errorf("checks: unknown metric %q; docs/targets.md lists the metrics", name))
+			failures = append(failures, fmt.Errorf("checks: unknown metric %q; a run with --details lists the metrics", name))
 		}
 	}
 	return errors.Join(failures...)

@@ -2,7 +2,7 @@
 //
 // Each client has a Recorder, and the recorders of a class share a ClassRecord of what was published,
 // requested and acknowledged. Recorders reduce their observations into a Summary, summaries merge, and
-// Evaluate compares the result with the limits. docs/targets.md defines every check.
+// Evaluate compares the result with the limits. docs/targets.md defines the targets.
 //
 // Every timeline.Instant is true time, on the harness's clock, except in the methods of
 // participant.Output. The package does no I/O.
