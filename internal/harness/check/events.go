@@ -149,9 +149,9 @@ func computeDigest(data []byte) uint64 {
 	return digest.Sum64()
 }
 
-// evaluateLostEvents counts the events acknowledged deliveryTimeout before Leave that the client lacks.
+// evaluateLostEvents counts the events acknowledged by the delivery limit that the client lacks.
 func (r *Recorder) evaluateLostEvents() {
-	due := r.end.Add(-deliveryTimeout)
+	due := r.findDeliveryLimit()
 	if due.Sub(r.config.Start) < r.config.Link.getJoinAllowance() {
 		return
 	}
@@ -159,7 +159,7 @@ func (r *Recorder) evaluateLostEvents() {
 	record.mutex.RLock()
 	defer record.mutex.RUnlock()
 	v := excuseIf(r.config.Link.isDeliveryExcused(due, r.end))
-	if !r.events.missingPages.IsEmpty() && r.end.Sub(r.events.loadedAt) > pageTimeout {
+	if !r.events.missingPages.IsEmpty() && due.Add(deliveryTimeout).Sub(r.events.loadedAt) > pageTimeout {
 		r.addVerdict(metricLostEvents, r.events.loadedAt, v)
 	}
 	for index := int(r.events.index) + 1; index < len(record.data.Events); index++ {

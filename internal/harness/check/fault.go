@@ -138,17 +138,6 @@ func (r *Recorder) observeFaultRelease(now timeline.Instant, event *class.Event)
 	}
 }
 
-// findQuorumLoss returns the window without a quorum that overlaps span, or nil. The election after it takes up to
-// writeDeadline.
-func (r *Recorder) findQuorumLoss(span interval) *window {
-	for index := range r.windows[1:] {
-		if w := &r.windows[1+index]; w.hasTarget("T12") && w.start <= span.end && span.start.Add(-writeDeadline) < w.end {
-			return w
-		}
-	}
-	return nil
-}
-
 // requiresResumption reports whether T15 bounds the time until video and acknowledgements resume in w.
 func (r *Recorder) requiresResumption(w *window) bool {
 	return w.hasTarget("T15") && r.findQuorumLoss(interval{w.start, w.start.Add(writeDeadline)}) == nil

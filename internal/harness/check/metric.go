@@ -85,6 +85,7 @@ const (
 	metricNeedlessEpochs
 	metricEventAnswer
 	metricWritesResumed
+	metricHandsResumed
 	metricPromotionAnswer
 	metricPromotionsNotRefused
 	metricQuorumlessHandAnswer
@@ -319,6 +320,7 @@ var metrics = [metricCount]metric{
 	metricEventAnswer:    makeQuantile("T10", "event_answer_p99", 0.99, 500, metric{reportOnly: true}),
 
 	metricWritesResumed: makeQuantile("T11", "writes_resumed_max", 1, 3000, metric{goal: repeatLimit(500), isFaultMetric: true}),
+	metricHandsResumed:  makeQuantile("T11", "hands_resumed_max", 1, 3000, metric{goal: repeatLimit(500), mayLackSamples: true}),
 
 	metricPromotionAnswer:      makeQuantile("T12", "promotion_answer_max", 1, 500, metric{isFaultMetric: true}),
 	metricPromotionsNotRefused: {target: "T12", name: "promotions_not_refused", isFaultMetric: true},
@@ -370,7 +372,7 @@ var metrics = [metricCount]metric{
 
 	metricQuizAnswer:         makeQuantile(quizTarget, "quiz_answer_p99", 0.99, 500, metric{}),
 	metricQuizAnswerFailover: makeQuantile(quizTarget, "quiz_answer_failover_p99", 0.99, 3000, metric{mayLackSamples: true}),
-	metricQuizAnswerErrors:   {target: quizTarget, name: "quiz_answer_errors", classWide: true},
+	metricQuizAnswerErrors:   {target: quizTarget, name: "quiz_answer_errors", isSafety: true, classWide: true},
 	metricQuizHistogram:      {target: quizTarget, name: "quiz_histogram_errors", isSafety: true, classWide: true},
 	metricQuizLeaks:          {target: quizTarget, name: "quiz_leaks", isSafety: true, classWide: true},
 }

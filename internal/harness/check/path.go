@@ -61,14 +61,20 @@ func (r *Recorder) lacksPath(start timeline.Instant) bool {
 	return r.config.DescribePath != nil && !r.config.DescribePath(start, start.Add(deliveryTimeout)).IsAlive
 }
 
-// leavesDuringFault reports whether a session ends early, with a fault or without a steady path in the last
-// deliveryTimeout. The events and answers that it lacks then are late and not lost.
-func (r *Recorder) leavesDuringFault() bool {
-	if r.config.DescribePath == nil || r.end >= r.config.ScenarioEnd {
-		return false
+// findDeliveryLimit returns the latest time at which a message for the client is sure to arrive before Leave. It needs the
+// deliveryTimeout on a steady path, or the recovery time as well on any live one. A client that stays until the end of the
+// scenario is owed everything.
+func (r *Recorder) findDeliveryLimit() timeline.Instant {
+	const step = 100 * time.Millisecond
+	limit := r.end.Add(-deliveryTimeout)
+	for ; r.config.DescribePath != nil && r.end < r.config.ScenarioEnd && limit > r.config.Start; limit = limit.Add(-step) {
+		state, isSteady := r.findSteadyPath(0, limit, limit.Add(deliveryTimeout))
+		end := limit.Add(getRecoveryTime(state) + deliveryTimeout)
+		if isSteady || end <= r.end && r.config.DescribePath(limit, end).IsAlive {
+			break
+		}
 	}
-	state, isSteady := r.findSteadyPath(0, r.end.Add(-deliveryTimeout), r.end)
-	return !isSteady || state.HasFault
+	return limit
 }
 
 // evaluatePathFrame evaluates a frame of the teacher's audio, whose verdict by T1 is v.

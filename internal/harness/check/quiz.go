@@ -28,15 +28,18 @@ type quizCall struct {
 	Status         *class.QuizStatus `json:",omitempty"`
 	// HadResults is set if the client had applied the quiz's reveal when it sent the request.
 	HadResults bool `json:",omitempty"`
-	// IsOverdue is set if the request took longer than writeDeadline, and IsExcused if it is excused from
-	// deliveryTimeout, after which the quiz may be revealed.
-	IsOverdue bool `json:",omitempty"`
+	// IsExcused is set if a blackout or the lack of any path kept the request from every node for deliveryTimeout.
 	IsExcused bool `json:",omitempty"`
 	// MeetsClockStep is set if the class clock may have jumped over the close while the request was under way.
 	MeetsClockStep bool `json:",omitempty"`
 }
 
 func (c *quizCall) isAccepted() bool { return c.Answered != timeline.Never && c.Refusal == 0 }
+
+// mayFollowReveal reports whether the call was still unanswered when the reveal of quiz was due.
+func (c *quizCall) mayFollowReveal(quiz *class.QuizState) bool {
+	return c.MeetsClockStep || quiz.IsLate(max(c.SentClassTime, c.Position).Add(c.Answered.Sub(c.Sent)-class.RevealDelay))
+}
 
 func (r *Recorder) newQuizCall(now timeline.Instant, request *class.Request) *quizCall {
 	if !request.Kind.IsQuiz() {
@@ -65,30 +68,11 @@ func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *
 	if call.Kind == class.RequestAnswerQuiz {
 		call.MeetsClockStep = r.config.DescribePath != nil &&
 			r.config.DescribePath(max(call.Sent.Add(-deliveryTimeout), r.ticketTime), now).HasClockStep
-		call.IsOverdue = d > writeDeadline && (answer != nil || !r.leavesDuringFault())
 		call.IsExcused = d > deliveryTimeout && (r.config.Link.isRequestExcused(call.Sent, deliveryTimeout) || r.lacksPath(call.Sent))
-		r.evaluateQuizDelay(now, call)
+		wait := timedAnswer{interval{call.Sent, now}, answer != nil, metricQuizAnswer, metricQuizAnswerFailover}
+		r.timedAnswers = append(r.timedAnswers, wait)
 	}
 	r.config.Class.updateData(func(data *classData) { data.QuizCalls = append(data.QuizCalls, *call) })
-}
-
-// evaluateQuizDelay holds an answer to the limit of T8 or, if it overlaps the failure of a floor leader, to that of T11.
-func (r *Recorder) evaluateQuizDelay(now timeline.Instant, call *quizCall) {
-	id, deadline := metricQuizAnswer, answerDeadline
-	if slices.ContainsFunc(r.windows[1:], func(w window) bool { return w.hasTarget("T11") && w.start <= now && call.Sent < w.end }) {
-		id, deadline = metricQuizAnswerFailover, writeDeadline
-	}
-	d, v := now.Sub(call.Sent), verdictPassed
-	if call.Answered == timeline.Never {
-		if d <= deadline {
-			return
-		}
-		d = neverDuration
-	}
-	if d > deadline {
-		v = excuseIf(r.config.Link.isRequestExcused(call.Sent, deadline))
-	}
-	r.addDuration(id, call.Sent, d, v)
 }
 
 // computePageDigest ignores the close of a quiz, which comes from a stamp that may be provisional.
@@ -142,8 +126,8 @@ func (a *audit) auditQuizzes() {
 type choiceEvidence struct {
 	// sent is the first tap that was not refused, and acknowledged the first answer that named the choice, or Never.
 	sent, acknowledged timeline.Instant
-	// hasWaited is set if an answer took so long that floor control may have recorded the choice after the reveal.
-	hasWaited bool
+	// precedesReveal is set if floor control had recorded the choice before the reveal was due.
+	precedesReveal bool
 }
 
 type studentChoice struct {
@@ -152,8 +136,8 @@ type studentChoice struct {
 }
 
 // collectEvidence also returns the choice that each student's answers first named.
-func collectEvidence(calls []*quizCall) (evidence map[studentChoice]choiceEvidence, recorded map[class.UserID]class.Choice) {
-	evidence, recorded = map[studentChoice]choiceEvidence{}, map[class.UserID]class.Choice{}
+func collectEvidence(quiz *class.QuizState, calls []*quizCall) (map[studentChoice]choiceEvidence, map[class.UserID]class.Choice) {
+	evidence, recorded := map[studentChoice]choiceEvidence{}, map[class.UserID]class.Choice{}
 	for _, call := range calls {
 		if call.Kind != class.RequestAnswerQuiz {
 			continue
@@ -171,19 +155,18 @@ func collectEvidence(calls []*quizCall) (evidence map[studentChoice]choiceEviden
 		}
 		if call.isAccepted() || key.choice != call.Choice {
 			known.acknowledged = min(known.acknowledged, call.Answered)
+			known.precedesReveal = known.precedesReveal || !call.mayFollowReveal(quiz)
 			if recorded[call.User] == 0 {
 				recorded[call.User] = key.choice
 			}
 		}
-		known.hasWaited = known.hasWaited || call.MeetsClockStep ||
-			known.acknowledged.Sub(known.sent) > deliveryTimeout && call.isAccepted()
 		evidence[key] = known
 	}
 	return evidence, recorded
 }
 
 func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*quizCall) {
-	evidence, recorded := collectEvidence(calls)
+	evidence, recorded := collectEvidence(quiz, calls)
 	var correct class.Choice
 	for _, call := range calls {
 		switch call.Kind {
@@ -216,9 +199,6 @@ func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*q
 // student's first tap of this option.
 func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded class.Choice, firstSent timeline.Instant) {
 	if call.Answered == timeline.Never {
-		if call.IsOverdue {
-			a.measures[metricQuizAnswerErrors].addVerdict(excuseIf(call.IsExcused), Sample{User: call.User, Time: call.Sent})
-		}
 		return
 	}
 	sample, isRepetition, isLate := Sample{User: call.User, Time: call.Sent}, firstSent < call.Sent, quiz.IsLate(call.Position)
@@ -227,13 +207,14 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 	v := verdictFailed
 	switch call.Refusal {
 	case 0:
-		v = failIf(recorded != call.Choice || isLate && !isRepetition && !call.MeetsClockStep)
+		v = failIf(recorded != call.Choice || isLate && !isRepetition)
 	case class.RefusalAlreadyAnswered:
 		v = failIf(call.Status == nil || call.Status.Choice != recorded || recorded == call.Choice)
 	case class.RefusalQuizClosed:
 		if v = verdictPassed; !isLate {
-			// A client that has been suspended or cut off can still show the quiz when others see its result.
-			v = excuseIf(call.IsExcused || call.MeetsClockStep || quiz.IsLate(call.SentClassTime.Add(deliveryTimeout-class.RevealDelay)))
+			// No playout is further behind than liveDeadline, so a later tap is that of a suspended or disconnected client.
+			isStale := quiz.IsLate(call.SentClassTime.Add(-liveDeadline))
+			v = excuseIf(call.mayFollowReveal(quiz) && (call.IsExcused || call.MeetsClockStep || isStale))
 		}
 	}
 	a.measures[metricQuizAnswerErrors].addVerdict(v, sample)
@@ -244,7 +225,7 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 func matchesEvidence(results *class.QuizResults, evidence map[studentChoice]choiceEvidence, from, until timeline.Instant) bool {
 	var least, most [class.MaxOptionCount + 1]uint32
 	for key, known := range evidence {
-		if known.acknowledged < from && (from != timeline.Never || !known.hasWaited) {
+		if known.acknowledged < from && (from != timeline.Never || known.precedesReveal) {
 			least[key.choice]++
 		}
 		if known.sent != timeline.Never && known.sent <= until {

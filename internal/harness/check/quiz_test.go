@@ -5,7 +5,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/dev/synth"
-	"zuhra.academy/classroom/internal/timeline"
 )
 
 // The indexes of the calls of newQuizData.
@@ -81,9 +80,10 @@ func TestQuizAuditFindsEachViolation(t *testing.T) {
 			func(d *classData) { d.QuizCalls[callLastMoment].Refusal = class.RefusalQuizClosed }, metricQuizAnswerErrors,
 		},
 		"late answer accepted": {func(d *classData) { d.QuizCalls[callLate].Refusal = 0 }, metricQuizAnswerErrors},
-		"never answered": {func(d *classData) {
-			d.QuizCalls[callLate].Answered, d.QuizCalls[callLate].IsOverdue = timeline.Never, true
-		}, metricQuizAnswerErrors},
+		"slow answer lost before the reveal": {func(d *classData) {
+			d.QuizCalls[callFirst].Answered = getInstant(17)
+			d.Events[3].Event.Results.Counts[0]--
+		}, metricQuizHistogram},
 		"accepted after reveal": {func(d *classData) { d.QuizCalls[callAfterReveal].Refusal = 0 }, metricQuizLeaks},
 		"results in an answer":  {func(d *classData) { d.QuizCalls[callFirst].Status.Results.Correct = 2 }, metricQuizLeaks},
 		"revealed while open":   {func(d *classData) { d.Events[2].Event = nil }, metricQuizLeaks},
@@ -97,31 +97,6 @@ func TestQuizAuditFindsEachViolation(t *testing.T) {
 				test.expected == metricCount && measure.Failed > 0 {
 				t.Errorf("%s: %s has %d failures among %d samples", name, metrics[id].name, measure.Failed, measure.Total)
 			}
-		}
-	}
-}
-
-func TestSlowQuizAnswerFailsTheLimitOfItsPeriod(t *testing.T) {
-	for _, test := range []struct {
-		sent, answered float64
-		expected       metricID
-		isPassed       bool
-	}{
-		{5, 5.5, metricQuizAnswer, true},
-		{5, 5.6, metricQuizAnswer, false},
-		{21, 21.6, metricQuizAnswer, false},
-		{9.9, 12.9, metricQuizAnswerFailover, true},
-		{11, 14.1, metricQuizAnswerFailover, false},
-	} {
-		summary := new(Summary)
-		r := NewRecorder(
-			RecorderConfig{Class: NewClassRecord("physics", synth.Media{}), Summary: summary, User: "a", Link: Link{Class: "clean"}},
-		)
-		r.AddWindow(Window{Name: "kill", Targets: []string{"T11"}, Start: getInstant(10), End: getInstant(20)})
-		r.RecordRequest(getInstant(test.sent), 1, &class.Request{Kind: class.RequestAnswerQuiz, QuizID: 1, Choice: 1})
-		r.HandleAnswer(getInstant(test.answered), &class.Answer{Sequence: 1, Outcome: class.OutcomeAccepted})
-		if c := findCheck(t, Evaluate(summary, Policy{}), test.expected); c.Passed != test.isPassed {
-			t.Errorf("answer from %v s to %v s: %+v, expected Passed to be %v", test.sent, test.answered, c, test.isPassed)
 		}
 	}
 }

@@ -68,6 +68,8 @@ type Recorder struct {
 	handoff  handoffState
 	events   eventState
 	requests []pendingRequest
+	// timedAnswers holds the taps of hands and of quizzes until Finish.
+	timedAnswers []timedAnswer
 
 	path        pathRecord
 	convergence convergenceRecord
@@ -296,9 +298,9 @@ func (r *Recorder) Finish() {
 	}
 	r.tracks, r.handoff.pending = nil, nil
 	r.abandonRecovery(r.evaluatedUntil)
-	if !r.leavesDuringFault() {
-		r.evaluateLostEvents()
-	}
+	r.evaluateLostEvents()
+	r.evaluateLostAnswers()
+	r.evaluateAnswerTimes()
 	r.evaluatePaths()
 	r.evaluateConvergence()
 	for index := range r.windows[1:] {

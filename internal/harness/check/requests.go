@@ -36,6 +36,8 @@ type handRecord struct {
 	Known bool
 	// Requested is the time of the last such request, and Changed that of the last change to this record.
 	Requested, Changed timeline.Instant
+	// Sequence is that of the request if the student made it. Two changes can have the same time.
+	Sequence uint32
 }
 
 // RecordRequest notes a request that Submit accepted and numbered sequence.
@@ -58,7 +60,8 @@ func (r *Recorder) RecordRequest(now timeline.Instant, sequence uint32, request 
 		}
 		switch {
 		case isHandRequest(request.Kind):
-			data.Hands[r.config.User] = handRecord{Raised: request.Kind == class.RequestRaiseHand, Requested: now, Changed: now}
+			isRaised := request.Kind == class.RequestRaiseHand
+			data.Hands[r.config.User] = handRecord{Raised: isRaised, Requested: now, Changed: now, Sequence: sequence}
 		case request.Kind == class.RequestInvite:
 			data.Hands[request.User], data.InvitationAnswers[request.User] = handRecord{Requested: now, Changed: now}, timeline.Never
 		case request.Kind == class.RequestLowerAllHands:
@@ -168,7 +171,8 @@ func (r *Recorder) evaluateHandAnswer(now timeline.Instant, index int, accepted 
 		}
 	}
 	r.config.Class.updateData(func(data *classData) {
-		if hand := data.Hands[r.config.User]; accepted && hand.Requested == request.time && !r.handoff.holdsSlot {
+		hand := data.Hands[r.config.User]
+		if accepted && hand.Requested == request.time && hand.Sequence == request.sequence && !r.handoff.holdsSlot {
 			hand.Known, hand.Changed = true, now
 			data.Hands[r.config.User] = hand
 		}
@@ -184,59 +188,47 @@ func (r *Recorder) answerEarlierTaps(now timeline.Instant, index int) {
 	}
 }
 
-// getTapStart returns the time from which T8 applies to a tap that was open until end. After the failure of a floor
-// leader, that is the end of T11's writeDeadline.
-func (r *Recorder) getTapStart(tap, end timeline.Instant) timeline.Instant {
-	for index := range r.windows[1:] {
-		if w := &r.windows[1+index]; w.hasTarget("T11") && w.start <= min(end, tap.Add(answerDeadline)) {
-			tap = max(tap, w.start.Add(writeDeadline))
-		}
-	}
-	return tap
-}
-
 // evaluateTap evaluates a first tap at its final answer or, unless isAnswered, at Leave. T12 replaces T8 without a quorum.
 func (r *Recorder) evaluateTap(tap *pendingRequest, now timeline.Instant, isAnswered bool) {
-	tap.isFirstTap = false
-	start, end := r.getTapStart(tap.time, now), now
-	addSample := func(v verdict, sample Sample) {
-		r.updateMeasures(metricHandAnswer, tap.time, func(m *Measure) { m.addDuration(v, sample) })
+	tap.isFirstTap = !isAnswered
+	w := r.findQuorumLoss(interval{tap.time, min(now, tap.time.Add(answerDeadline))})
+	if w == nil {
+		r.timedAnswers = append(r.timedAnswers, timedAnswer{interval{tap.time, now}, isAnswered, metricHandAnswer, metricHandsResumed})
+		return
 	}
-	if w := r.findQuorumLoss(interval{tap.time, min(now, tap.time.Add(answerDeadline))}); w != nil {
-		start, end, isAnswered = tap.time, cmp.Or(tap.firstAnswer, now), tap.firstAnswer != 0
-		addSample = w.group.Measures[metricQuorumlessHandAnswer].addDuration
+	first := timedAnswer{interval: interval{tap.time, cmp.Or(tap.firstAnswer, now)}, isAnswered: tap.firstAnswer != 0}
+	if sample, v, isDue := r.evaluateWait(&first, interval{tap.time, tap.time.Add(answerDeadline)}); isDue {
+		w.group.Measures[metricQuorumlessHandAnswer].addDuration(v, sample)
 	}
-	d, v := max(end.Sub(start), 0), verdictPassed
-	if !isAnswered {
-		if d <= answerDeadline {
-			return
-		}
-		d = neverDuration
-	}
-	if d > answerDeadline {
-		v = excuseIf(r.config.Link.isRequestExcused(start, answerDeadline))
-	}
-	addSample(v, r.makeSample(tap.time, d))
 }
 
 func (r *Recorder) evaluateUnansweredRequests(now timeline.Instant) {
 	for index := range r.requests {
 		request := &r.requests[index]
-		age := now.Sub(request.time)
 		r.evaluateUnansweredPromotion(request)
 		if request.quiz != nil && request.answered == timeline.Never {
 			r.finishQuizCall(now, request.quiz, nil)
 		}
 		if request.isFirstTap {
-			start := r.getTapStart(request.time, now)
-			if now.Sub(start) > deliveryTimeout && r.findQuorumLoss(interval{now.Add(-deliveryTimeout), now}) == nil &&
-				!r.leavesDuringFault() {
-				r.addVerdict(metricHandErrors, request.time, excuseIf(r.config.Link.isRequestExcused(start, now.Sub(start))))
-			}
 			r.evaluateTap(request, now, false)
 		}
-		if request.expected != nil && request.answered == timeline.Never && age > deliveryTimeout {
+		if request.expected != nil && request.answered == timeline.Never && now.Sub(request.time) > deliveryTimeout {
 			r.addDuration(metricEventAnswer, request.time, neverDuration, verdictFailed)
+		}
+	}
+}
+
+// evaluateLostAnswers evaluates the taps of hands and of quizzes that had no final answer at Leave.
+func (r *Recorder) evaluateLostAnswers() {
+	for _, request := range r.requests {
+		id := metricHandErrors
+		if request.kind == class.RequestAnswerQuiz && request.answered == timeline.Never {
+			id = metricQuizAnswerErrors
+		} else if !request.isFirstTap {
+			continue
+		}
+		if r.isAnswerLost(request.time, request.firstAnswer != 0) {
+			r.addVerdict(id, request.time, excuseIf(r.config.Link.isRequestExcused(request.time, r.end.Sub(request.time))))
 		}
 	}
 	r.requests = nil
@@ -247,8 +239,7 @@ func (r *Recorder) dropAnsweredRequests(now timeline.Instant) {
 }
 
 // RecordHandQueue compares the hand queue with the hands that were acknowledged. hands holds all pages
-// of one listing, whose first request the teacher submitted at started. Hands that change during a
-// listing shift its pages, so list a queue that is at rest. If students record into other
+// of one listing, whose first request the teacher submitted at started. If students record into other
 // ClassRecords, call it after Merge; it then evaluates only the hands that never changed again.
 func (r *Recorder) RecordHandQueue(started timeline.Instant, hands []class.Hand) {
 	record := r.config.Class

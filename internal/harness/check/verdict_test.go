@@ -173,18 +173,18 @@ func TestT11AndT12ReplaceT8(t *testing.T) {
 		outcome     class.Outcome
 		expected    []string
 	}{
-		"answered 500 ms after writes must resume": {nodeFaultTime - 0.1, 3.599, class.OutcomeAccepted, nil},
-		"answered later":               {nodeFaultTime - 0.1, 3.602, class.OutcomeAccepted, []string{"hand_answer_p99"}},
-		"late before the leader fails": {nodeFaultTime - 0.6, 1, class.OutcomeAccepted, []string{"hand_answer_p99"}},
-		"refused with a quorum":        {nodeFaultTime + 5, 0.1, class.OutcomeRefused, []string{"hand_answer_errors"}},
-		"refused without a quorum":     {quorumLossTime + 1, 0.499, class.OutcomeRefused, nil},
-		"pending without a quorum":     {quorumLossTime + 1, 0.499, class.OutcomePending, nil},
-		"pending late":                 {quorumLossTime + 1, 0.502, class.OutcomePending, []string{"quorumless_hand_answer_p99"}},
+		"answered when writes must resume": {nodeFaultTime - 0.1, 3.099, class.OutcomeAccepted, nil},
+		"answered later":                   {nodeFaultTime - 0.1, 3.102, class.OutcomeAccepted, []string{"hands_resumed_max"}},
+		"late before the leader fails":     {nodeFaultTime - 0.6, 1, class.OutcomeAccepted, []string{"hand_answer_p99"}},
+		"refused with a quorum":            {nodeFaultTime + 5, 0.1, class.OutcomeRefused, []string{"hand_answer_errors"}},
+		"refused without a quorum":         {quorumLossTime + 1, 0.499, class.OutcomeRefused, nil},
+		"pending without a quorum":         {quorumLossTime + 1, 0.499, class.OutcomePending, nil},
+		"pending late":                     {quorumLossTime + 1, 0.502, class.OutcomePending, []string{"quorumless_hand_answer_p99"}},
 	} {
 		l := newFaultLesson(CohortBystanders)
 		l.viewer.addTap(test.at, test.latency, test.outcome)
 		var missed []string
-		for _, c := range Evaluate(l.computeSummary(), Policy{Enforce: []Rule{{Target: "T8"}, {Target: "T12"}}}) {
+		for _, c := range Evaluate(l.computeSummary(), Policy{Enforce: []Rule{{Target: "T8"}, {Target: "T11"}, {Target: "T12"}}}) {
 			if c.Enforced && !c.Passed {
 				missed = append(missed, c.Metric)
 			}

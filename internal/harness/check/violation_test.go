@@ -328,8 +328,8 @@ func TestEveryMetricHasAViolation(t *testing.T) {
 		}
 	}
 	for id := range metricCount {
-		// See TestFaultViolationFailsItsChecks, and quiz_test.go.
-		if !covered[id] && !metrics[id].isFaultMetric && metrics[id].target != quizTarget {
+		// See TestFaultViolationFailsItsChecks, answers_test.go and quiz_test.go.
+		if !covered[id] && !metrics[id].isFaultMetric && metrics[id].target != quizTarget && id != metricHandsResumed {
 			t.Errorf("no element of violations makes %s fail", metrics[id].name)
 		}
 	}
