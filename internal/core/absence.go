@@ -18,7 +18,7 @@ type teacherAbsence struct {
 
 // releaseUnmoderatedSlots frees the slots that were taken before the teacher's absence. A moderator has made each later invitation.
 func (h *hostedClass) releaseUnmoderatedSlots(now timeline.Instant) {
-	head := &h.stamping.sequencer.Head
+	head := &h.stamping.Head
 	// Without a quorum this core may not have learned of the teacher's return.
 	if head.Epoch.Teacher == 0 || head.Epoch.IsHeldByTeacher() || !h.core.floor.HasQuorum(now, h.route.ID) {
 		h.absence = teacherAbsence{}

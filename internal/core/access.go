@@ -19,9 +19,9 @@ type person struct {
 	// accessUntil is when a student stops receiving from this core.
 	accessUntil timeline.Instant
 	isSilent    bool
-	// headSender and hasHeldEpoch belong to a teacher.
-	headSender   stream.LatestSender
-	hasHeldEpoch bool
+	// stampingSender and hasHeldEpoch belong to a teacher.
+	stampingSender stream.LatestSender
+	hasHeldEpoch   bool
 }
 
 // hasEnded leaves clients time to receive the last event.

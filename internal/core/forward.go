@@ -30,7 +30,7 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	switch held := &h.stamping.heldFrames[slot]; {
 	case h.isIngesting && !h.slots[slot].limit.admitFrame(now, frame) || len(*held) == maxHeldFrameCount:
 		h.core.refusedFrames++
-	case len(*held) > 0 || h.stamping.sequencer.IsReleasing(slot):
+	case len(*held) > 0 || h.isReleasing(slot):
 		stored := heldFrame{*frame, h.isIngesting}
 		stored.frame.Payload = bytes.Clone(frame.Payload)
 		*held = append(*held, stored)
@@ -39,9 +39,15 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	}
 }
 
+// isReleasing reports whether the log has ended the grant that slot has in the forwarded events.
+func (h *hostedClass) isReleasing(slot class.Slot) bool {
+	grant, head := h.stage[slot].Grant, &h.stamping.Head
+	return grant != 0 && grant <= head.Index && grant != head.Grants[slot]
+}
+
 func (h *hostedClass) releaseHeldFrames(now timeline.Instant) {
 	for slot, held := range &h.stamping.heldFrames {
-		if len(held) > 0 && !h.stamping.sequencer.IsReleasing(class.Slot(slot)) {
+		if len(held) > 0 && !h.isReleasing(class.Slot(slot)) {
 			h.stamping.heldFrames[slot] = nil
 			for index := range held {
 				h.forwardStudentFrame(now, &held[index].frame, held[index].isLocal)
@@ -63,7 +69,6 @@ func (h *hostedClass) HandleHeartbeat(timeline.Instant, *stream.Source, *wire.He
 
 // HandleEvent implements stream.Sink. It receives each event once, with the stamp of the holder, of a peer or of floor control.
 func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
-	h.stamping.sequencer.AddEvent(now, event)
 	h.stamping.lastStamp = max(h.stamping.lastStamp, event.Stamp)
 	h.channel.AddEvent(now, event)
 	if event.Kind == class.EventEnd {
@@ -80,7 +85,6 @@ func (h *hostedClass) HandleSnapshot(now timeline.Instant, header *class.State, 
 	if h.channel.SetSnapshot(snapshot) != nil {
 		h.core.host.Stats.MalformedDatagrams++
 	}
-	h.stamping.sequencer.AddSnapshot(header)
 	h.stage, h.stamping.lastStamp = header.Stage, max(h.stamping.lastStamp, header.Stamp)
 	h.updateGrants(now, header.Stamp)
 }

@@ -57,7 +57,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 	h.channel.SetHeartbeat(&wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount,
 		TeacherAge: classNow.Sub(h.path.completeAt), TeacherCore: summary.teacherCore, Epoch: summary.epoch,
-		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.getWatermark(),
+		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.stamping.Stamps.Watermark,
 	})
 	h.pushChange(now, summary)
 }
@@ -65,7 +65,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 // updateCompleteness counts a frame's arrival and not its capture, so that a teacher's long uplink looks no staler.
 func (h *hostedClass) updateCompleteness(now timeline.Instant, classNow timeline.ClassTime) {
 	s := &h.path
-	if teacherTime := max(s.frameTime, h.getTeacherTime()); teacherTime > s.teacherTime {
+	if teacherTime := max(s.frameTime, h.stamping.teacherTime); teacherTime > s.teacherTime {
 		s.teacherTime, s.completeAt = teacherTime, classNow
 	}
 	// A peer passes on all of the teacher's audio that it gets.

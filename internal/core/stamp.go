@@ -1,11 +1,10 @@
 package core
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stamping"
@@ -15,70 +14,60 @@ import (
 
 // This file carries the messages of package stamping between floor control, the teacher and the peers.
 
-// reportDelay is how long a core leaves a report to the holder's own core, so that a stamp costs one log entry.
-const reportDelay = 300 * time.Millisecond
-
 // stampingState is a class's part in stamping on one core.
 type stampingState struct {
-	sequencer stamping.Sequencer
-	// stamper is nil until this core first claims an epoch, as id.
-	stamper *stamping.Stamper
-	id      uint64
-	// claimAt is when this core claims the epoch unless it stops needing a holder, or 0.
+	stamping.Sequencer
+	// stamper has no ID until this core first claims an epoch.
+	stamper stamping.Stamper
+	// claimAt is when this core claims the epoch unless it stops needing a holder.
 	claimAt timeline.Instant
 	// heardAt is the newest watermark of any core that reaches floor control.
 	heardAt timeline.ClassTime
 	// teacherTime is the newest watermark of a teacher, and lastStamp the newest stamp of a forwarded event.
 	teacherTime, lastStamp timeline.ClassTime
 	heldFrames             [class.SlotCount][]heldFrame
+	// chunk is reused for each encoding.
+	chunk []byte
 }
 
 // getEpoch returns the newest epoch that this core knows of.
-func (h *hostedClass) getEpoch() class.EventIndex { return h.stamping.sequencer.Head.Epoch.Index }
-
-// getTeacherTime returns the time of the newest watermark that a teacher has sent to any core that this one hears, or 0.
-func (h *hostedClass) getTeacherTime() timeline.ClassTime { return h.stamping.teacherTime }
-
-func (h *hostedClass) getWatermark() wire.Watermark { return h.stamping.sequencer.Stamps.Watermark }
+func (h *hostedClass) getEpoch() class.EventIndex { return h.stamping.Head.Epoch.Index }
 
 // handleCommittedEvent receives floor control's events, in order.
 func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Event) {
-	h.stamping.sequencer.AddEvent(now, &event)
-	if event.Stamp != 0 {
+	if event.Stamp == 0 {
+		h.stamping.AddEvent(now, &event)
+	} else {
 		h.upstream.Merger.AddEvent(now, &event)
 	}
 }
 
-// handleProgress asks floor control for the final stamps that have not come from the holder.
+// handleProgress takes floor control's head, and asks for the final stamps that have not come from the holder.
 func (h *hostedClass) handleProgress(now timeline.Instant, update *floor.Update) {
 	h.stamping.heardAt = update.HolderTime
-	h.stamping.sequencer.SetFinalIndex(update.FinalIndex)
+	h.stamping.AddHead(&update.Head.Head)
 	h.forwardStampedEvents(now)
-	if h.stamping.sequencer.IsWaitingFor(update.FinalIndex) {
+	if h.stamping.IsWaitingFor(update.Head.FinalIndex) {
 		h.core.floor.Watch(now, h.route, h.upstream.Merger.GetNextEvent())
 	}
 }
 
-// HandleHead implements fanout.Ingest.
-func (h *hostedClass) HandleHead(head *wire.Head) { h.stamping.sequencer.AddHead(head) }
-
-// HandleStamps implements fanout.Ingest. It ignores what no holder can have sent.
-func (h *hostedClass) HandleStamps(now timeline.Instant, sender *fanout.Subscriber, stamps *wire.Stamps) {
+// HandleStampingState implements fanout.Ingest. It ignores a teacher's head, and stamps that no holder can have sent.
+func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Identity, state *wire.StampingState) {
+	s, stamps := &h.stamping, &state.Stamps
+	if sender.Role == link.RoleNode {
+		s.AddHead(&state.Head)
+	}
 	if !h.upstream.Clock.IsSet() {
 		return
 	}
-	classNow := h.upstream.Clock.GetClassTime(now)
-	if identity := &sender.Identity; stamps.IsClaiming && identity.Role == link.RoleTeacher && stamps.PreviousEpoch >= h.getEpoch() {
-		claim := floor.EpochClaim{Previous: stamps.PreviousEpoch, Holder: identity.Session, User: identity.User, Name: identity.Name}
-		h.sendClaim(now, claim)
+	if claim := state.Claim; claim.Time != 0 && claim.Index >= h.getEpoch() {
+		h.sendClaim(now, floor.EpochClaim{Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name})
 	}
-	limit := classNow.Add(timeline.StepThreshold)
-	isInFuture := stamps.Watermark.Time > limit || slices.ContainsFunc(stamps.Recent, func(s wire.Stamp) bool { return s.Time > limit })
-	if stamps.Epoch == 0 || stamps.Epoch > h.getEpoch() || isInFuture || !h.stamping.sequencer.AddStamps(stamps) {
-		return
-	}
-	if h.stamping.sequencer.Head.Epoch.IsHeldByTeacher() {
-		h.stamping.teacherTime = stamps.Watermark.Time
+	limit := h.upstream.Clock.GetClassTime(now).Add(timeline.StepThreshold)
+	isInFuture := stamps.Time > limit || slices.ContainsFunc(stamps.Recent, func(stamp wire.Stamp) bool { return stamp.Time > limit })
+	if !isInFuture && s.AddStamps(stamps) && s.Head.Epoch.IsHeldByTeacher() {
+		s.teacherTime = stamps.Time
 	}
 }
 
@@ -90,67 +79,54 @@ func (h *hostedClass) sendClaim(now timeline.Instant, claim floor.EpochClaim) {
 // advanceStamping runs once the class clock is set.
 func (h *hostedClass) advanceStamping(now timeline.Instant) {
 	s, classNow := &h.stamping, h.upstream.Clock.GetClassTime(now)
-	if s.stamper != nil {
-		s.stamper.HandleHead(&s.sequencer.Head)
+	isHolder := s.stamper.ID != 0 && s.stamper.ID == s.Head.Epoch.Holder
+	if isHolder {
+		s.stamper.MergeState(&s.StampingState)
 		s.stamper.Advance(classNow)
-		s.sequencer.AddStamps(&s.stamper.Stamps)
-	}
-	reportAt := now.Add(reportDelay)
-	if s.stamper != nil && s.stamper.IsHolder(classNow) || h.findTeacher() != nil {
-		reportAt = now
+		s.AddStamps(&s.stamper.Output.Stamps)
 	}
 	h.forwardStampedEvents(now)
 	h.releaseHeldFrames(now)
-	s.sequencer.TakeReports(func(epoch, previous class.EventIndex, stamp wire.Stamp) {
-		report := floor.StampReport{Class: h.route.ID, Epoch: epoch, Previous: previous, Index: stamp.Index, Stamp: stamp.Time}
-		h.core.floor.ReportStamp(report, reportAt)
-	})
-	h.core.floor.SetHolderTime(h.route.ID, h.getWatermark().Time)
+	h.core.floor.ReportStamps(h.route.ID, &s.Stamps, isHolder || h.findTeacher() != nil)
 	h.claimEpochIfNeeded(now, classNow)
 	h.sendStampingState(now)
 }
 
 func (h *hostedClass) forwardStampedEvents(now timeline.Instant) {
-	for merger := &h.upstream.Merger; ; {
-		event := h.stamping.sequencer.TakeEvent(merger.GetNextEvent())
-		if event == nil {
-			return
-		}
+	merger := &h.upstream.Merger
+	for event := h.stamping.TakeEvent(merger.GetNextEvent()); event != nil; event = h.stamping.TakeEvent(merger.GetNextEvent()) {
 		h.core.stampedEvents++
 		merger.AddEvent(now, event)
 	}
 }
 
 func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline.ClassTime) {
-	s := &h.stamping
-	hasSpeakers := slices.ContainsFunc(h.stage[:], func(slot class.SlotState) bool { return slot.Grant != 0 })
-	switch {
-	case !s.sequencer.NeedsHolder(now, classNow, s.heardAt, hasSpeakers) || !h.core.floor.HasQuorum(now, h.route.ID):
+	switch s := &h.stamping; {
+	case !s.NeedsHolder(now, classNow, s.heardAt) || !h.core.floor.HasQuorum(now, h.route.ID):
 		s.claimAt = 0
 	case s.claimAt == 0:
 		s.claimAt = now.Add(stamping.ClaimInterval)
 	case now >= s.claimAt:
-		if s.stamper == nil {
-			// The time tells this process from an earlier one, whose epoch it must not continue.
-			s.id = uint64(classNow)<<16 | uint64(h.core.config.Self)
-			s.stamper = stamping.NewStamper(s.id, nil)
-		}
-		s.claimAt = 0
-		h.sendClaim(now, floor.EpochClaim{Previous: h.getEpoch(), Holder: s.id})
+		// The time tells this process from an earlier one, whose epoch it must not continue.
+		s.claimAt, s.stamper.ID = 0, cmp.Or(s.stamper.ID, uint64(classNow)<<16|uint64(h.core.config.Self))
+		h.sendClaim(now, floor.EpochClaim{Previous: h.getEpoch(), Holder: s.stamper.ID})
 	}
 }
 
-// sendStampingState gives the head to the teachers, and the head and the stamps to the peers. So any path through the
-// cores connects the holder with floor control.
+// sendStampingState tells the peers and the teachers, so that any path through the cores connects the holder with floor control.
+// A teacher has no use for stamps that are not sealed.
 func (h *hostedClass) sendStampingState(now timeline.Instant) {
-	s := &h.stamping.sequencer
+	s := &h.stamping
+	s.chunk = wire.AppendStampingState(s.chunk[:0], &s.StampingState)
+	for _, p := range h.peers {
+		p.SendStampingState(now, true, s.chunk)
+	}
+	if !s.Stamps.IsSealed {
+		s.chunk = wire.AppendStampingState(s.chunk[:0], &wire.StampingState{Head: s.Head})
+	}
 	for _, p := range h.teachers {
-		if p.headSender.Send(now, &p.Session, p.carriesMedia(), s.HeadVersion, func() []byte { return wire.AppendHead(nil, &s.Head) }) {
+		if p.stampingSender.Send(now, &p.Session, p.carriesMedia(), s.chunk) {
 			h.core.server.Wake(now, p.Subscriber)
 		}
-	}
-	for _, p := range h.peers {
-		p.SendHead(now, s.HeadVersion, &s.Head)
-		p.SendStamps(now, true, s.StampsVersion, &s.Stamps)
 	}
 }

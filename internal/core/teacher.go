@@ -24,7 +24,7 @@ func (h *hostedClass) findTeacher() *person {
 // itself too, wherever it learns of that.
 func (h *hostedClass) dismissReplacedTeachers(now timeline.Instant) {
 	for _, p := range h.teachers {
-		if p.Identity.Session == h.stamping.sequencer.Head.Epoch.Teacher {
+		if p.Identity.Session == h.stamping.Head.Epoch.Teacher {
 			p.hasHeldEpoch = true
 		} else if p.hasHeldEpoch {
 			h.core.server.Dismiss(now, p.Subscriber, wire.DismissalReplaced)

@@ -48,10 +48,8 @@ type Ingest interface {
 	HandlePublishedFrame(now timeline.Instant, subscriber *Subscriber, frame *wire.Frame)
 	// HandleMutes receives the mutes of the current teacher.
 	HandleMutes(mutes *class.Mutes)
-	// HandleHead receives another core's head of the log.
-	HandleHead(head *wire.Head)
-	// HandleStamps receives the stamps of a teacher or of another core.
-	HandleStamps(now timeline.Instant, sender *Subscriber, stamps *wire.Stamps)
+	// HandleStampingState receives the state of a teacher or of another core.
+	HandleStampingState(now timeline.Instant, sender *link.Identity, state *wire.StampingState)
 }
 
 // Channel is one class on a Server.

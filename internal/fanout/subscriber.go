@@ -124,9 +124,7 @@ func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
 		return isPerson && s.channel.ingest != nil && !s.isSuspended
 	case wire.ChunkSegment:
 		return s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil
-	case wire.ChunkHead:
-		return s.Feed.IsLocalOnly
-	case wire.ChunkStamps:
+	case wire.ChunkStamping:
 		return s.channel.ingest != nil && (s.Identity.Role == link.RoleTeacher || s.Feed.IsLocalOnly)
 	default:
 		return s.acceptsStateChunk(kind)
@@ -153,10 +151,8 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 		} else {
 			s.Session.CountMalformed()
 		}
-	case wire.ChunkHead:
-		s.channel.ingest.HandleHead(&chunk.Head)
-	case wire.ChunkStamps:
-		s.channel.ingest.HandleStamps(now, s, &chunk.Stamps)
+	case wire.ChunkStamping:
+		s.channel.ingest.HandleStampingState(now, &s.Identity, chunk.Stamping)
 	case wire.ChunkFrame:
 		s.channel.ingest.HandlePublishedFrame(now, s, &chunk.Frame)
 	default:

@@ -8,6 +8,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // A message starts with messageMarker, its MessageKind and its Group. The marker doubles as the
@@ -89,6 +91,19 @@ func (a Answer) MarshalBinary() ([]byte, error) { return class.AppendAnswer(nil,
 func (a *Answer) UnmarshalBinary(data []byte) (err error) {
 	a.Answer, err = class.DecodeAnswer(data)
 	return err
+}
+
+// Head embeds a wire.Head in CBOR.
+type Head struct{ wire.Head }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (h Head) MarshalBinary() ([]byte, error) { return wire.AppendHead(nil, &h.Head), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (h *Head) UnmarshalBinary(data []byte) error {
+	reader := codec.NewReader(data)
+	h.Head = wire.ReadHead(&reader)
+	return reader.Err()
 }
 
 // Event embeds a class.Event in CBOR.

@@ -174,9 +174,9 @@ type Update struct {
 	// First is the index of Events[0], or of the next event if there are no Events.
 	First  class.EventIndex `cbor:"4,keyasint"`
 	Events []Event          `cbor:"5,keyasint,omitempty"`
-	// FinalIndex is the last event with a final stamp.
-	FinalIndex class.EventIndex `cbor:"6,keyasint,omitempty"`
-	HandCount  uint32           `cbor:"7,keyasint,omitempty"`
+	// Head is the state after Events.
+	Head      Head   `cbor:"31,keyasint"`
+	HandCount uint32 `cbor:"7,keyasint,omitempty"`
 	// HolderTime is the highest Watch.HolderTime, so that a core that is cut off from the holder leaves it the epoch.
 	HolderTime timeline.ClassTime `cbor:"30,keyasint,omitempty"`
 }

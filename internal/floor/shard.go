@@ -3,6 +3,7 @@ package floor
 import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // Output receives the effects of applying log entries. Only a leader passes them on.
@@ -108,7 +109,13 @@ func (s *Shard) readClass(id class.ID) *classState {
 // retained, First is higher, and the update needs a Snapshot.
 func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
 	state := s.readClass(id)
-	update := Update{Class: id, First: next, FinalIndex: state.final.Index, HandCount: state.getHandCount()}
+	update := Update{Class: id, First: next, HandCount: state.getHandCount()}
+	update.Head.Head = wire.Head{
+		Index: state.head.Index, FinalIndex: state.final.Index, Epoch: state.final.Epoch, HasEnded: state.head.Ended,
+	}
+	for slot := range state.head.Stage {
+		update.Head.Grants[slot] = state.head.Stage[slot].Grant
+	}
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))
 	if next < firstRetained {
 		update.First = state.final.Index + 1

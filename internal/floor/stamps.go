@@ -26,14 +26,13 @@ type EpochClaim struct {
 	Name     string             `cbor:"6,keyasint,omitempty"`
 }
 
-// StampReport is the stamp that the holder of Epoch has given to the events after Previous, through Index. It applies only
-// once Previous is final, so that each event keeps the stamp with which it was forwarded.
+// StampReport is the stamp that the holder of Epoch has given to the events through Index. A batch has a class's reports in
+// order, from the first that may not be final, so that each event keeps the stamp with which it was forwarded.
 type StampReport struct {
-	Class    class.ID           `cbor:"1,keyasint"`
-	Index    class.EventIndex   `cbor:"2,keyasint"`
-	Stamp    timeline.ClassTime `cbor:"3,keyasint"`
-	Epoch    class.EventIndex   `cbor:"6,keyasint,omitempty"`
-	Previous class.EventIndex   `cbor:"7,keyasint,omitempty"`
+	Class class.ID           `cbor:"1,keyasint"`
+	Index class.EventIndex   `cbor:"2,keyasint"`
+	Stamp timeline.ClassTime `cbor:"3,keyasint"`
+	Epoch class.EventIndex   `cbor:"6,keyasint,omitempty"`
 	legacyConfirmation
 }
 
@@ -79,8 +78,7 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 	s.applyLegacyStamping(index, origin, batch, output)
 	for _, report := range batch.Stamps {
 		state := s.classes[report.Class]
-		isCurrent := state != nil && report.Epoch != 0 && report.Epoch == state.head.Epoch.Index
-		if isCurrent && report.Previous <= state.final.Index && state.version.admitEntry(index) {
+		if state != nil && report.Epoch != 0 && report.Epoch == state.head.Epoch.Index && state.version.admitEntry(index) {
 			state.finalizeEvents(report.Index, report.Stamp, output)
 		}
 	}

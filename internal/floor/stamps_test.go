@@ -35,8 +35,6 @@ func TestOnlyTheCurrentEpochStamps(t *testing.T) {
 	}
 	requireStamps(t, "no epoch", report(0, 2, 200))
 	requireStamps(t, "an event that is not committed", report(1, 6, 200))
-	overtaking := StampReport{Class: testRoute.ID, Epoch: 1, Previous: 3, Index: 4, Stamp: 220}
-	requireStamps(t, "a stamp that overtakes another", s.applyBatch(12, Batch{Stamps: []StampReport{overtaking}}))
 	requireStamps(t, "a stamp for two events", report(1, 3, 200), 200, 200)
 	requireStamps(t, "a repeated stamp", report(1, 3, 250))
 	requireStamps(t, "a stamp before the last", report(1, 4, 150), 200)
@@ -58,7 +56,7 @@ func TestClaimAfterTheEndStampsWithoutAnEvent(t *testing.T) {
 	s.applyRequest(core, class.Request{Kind: class.RequestEnd})
 	requireStamps(t, "a claim", s.claimEpoch(1, 8, 300), 300)
 	update := s.ReadUpdate(testRoute.ID, 3)
-	if update.FinalIndex != 3 || len(update.Events) != 1 || update.Events[0].Kind != class.EventEnd {
+	if update.Head.FinalIndex != 3 || len(update.Events) != 1 || update.Events[0].Kind != class.EventEnd {
 		t.Errorf("the update is %+v, expected the end as the last event, with its final stamp", update)
 	}
 }

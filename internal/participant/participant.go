@@ -34,8 +34,9 @@ type Participant struct {
 	// last Advance that did more.
 	networkDueAt, networkPolledAt timeline.Instant
 	// stamper is nil for all but a teacher, whose first Advance was at startedAt.
-	stamper   *stamping.Stamper
-	startedAt timeline.Instant
+	stamper       *stamping.Stamper
+	stampingChunk []byte
+	startedAt     timeline.Instant
 	// publisher is nil until the first frame.
 	publisher *publisher
 
@@ -56,7 +57,8 @@ func New(config Config, network link.Network, output Output) *Participant {
 	}
 	p.routes = newRoutes(p.upstream, &config)
 	if p.isTeacher() {
-		p.stamper, p.upstream.LeadsClock = p.newStamper(), true
+		p.stamper, p.upstream.LeadsClock = &stamping.Stamper{ID: config.Identity.Session, Store: config.EpochStore}, true
+		p.upstream.HandleStampingState = p.stamper.MergeState
 	}
 	return p
 }
@@ -180,8 +182,13 @@ func (p *Participant) GetStatus(now timeline.Instant) Status {
 }
 
 // Close closes every connection. The participant does nothing afterwards.
-func (p *Participant) Close(timeline.Instant) {
+func (p *Participant) Close(now timeline.Instant) {
 	p.isClosed = true
+	if p.stamper != nil {
+		p.stamper.SealEpoch()
+		p.sendStampingState(now)
+		p.upstream.Advance(now)
+	}
 	p.upstream.Close()
 }
 

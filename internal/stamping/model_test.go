@@ -39,17 +39,18 @@ const (
 	stampIgnoresFrames      mutation = "rule 2: a stamp may precede a frame that was sent"
 	stampIgnoresWatermarks  mutation = "rule 2: a stamp may precede a watermark that was sent"
 	frameKeepsOldMark       mutation = "rule 3: a frame lacks the mark of the last stamp"
-	watermarkOmitsRelease   mutation = "rule 3: a watermark does not name the last release"
+	watermarkKeepsGrant     mutation = "rule 3: a watermark names a grant whose release is stamped"
 	coreUsesEarlierStamp    mutation = "rule 4: an event may take the stamp of an earlier event"
 	commitsAnyEpoch         mutation = "rule 4: floor control takes a stamp of any epoch"
 	videoIgnoresMark        mutation = "rule 5: video is shown before its mark is applied"
 	videoIgnoresEpoch       mutation = "rule 5: video of an earlier epoch is shown"
 	videoNeedsNoEpoch       mutation = "rule 5: video of a session without an epoch is shown"
-	speakerIgnoresMark      mutation = "rule 6: a watermark counts before its mark is applied"
+	speakerIgnoresGrant     mutation = "rule 6: a watermark counts although it names no applied grant"
 	speakerIgnoresEpoch     mutation = "rule 6: a watermark of an earlier epoch counts"
 	speakerNeedsNoWatermark mutation = "rule 6: a speaker is played without a watermark"
 	grantStartsAtOnce       mutation = "rule 7: a grant starts within the lifetime of the release before it"
 	storesAfterUse          mutation = "rule 8: a holder saves its state after it has sent a stamp"
+	sealedEpochStamps       mutation = "rule 8: a session stamps in an epoch that is sealed"
 	storeHasNoLock          mutation = "rule 8: a second session resumes an epoch while the first is running"
 )
 
@@ -81,6 +82,7 @@ type modelHolder struct {
 	epoch, index, nextStamp int8
 	// The epochs through startIndex name earlier processes.
 	startIndex int8
+	isSealed   bool
 }
 
 // sentTimes holds a time for each epoch and event index. Times start at 1, and 0 means that nothing was sent.
@@ -91,7 +93,8 @@ type modelState struct {
 	// log is indexed from 1.
 	log     [maxLogLength + 1]modelEntry
 	holders [holderCount]modelHolder
-	// frames and watermarks hold the latest time for each mark, because a later one permits all that an earlier one does.
+	// frames holds the latest time for each mark, and watermarks that for each result of getSlotChange, because
+	// a later one permits all that an earlier one does.
 	stamps, frames, watermarks sentTimes
 }
 
@@ -103,6 +106,13 @@ func (s *modelState) getEpochAt(index int8) int8 {
 
 func (s *modelState) findEntry(kind entryKind) int8 {
 	return int8(max(slices.IndexFunc(s.log[:], func(entry modelEntry) bool { return entry.kind == kind }), 0))
+}
+
+// getSlotChange returns the last release or grant through index, or 0 while the first speaker has the slot.
+func (s *modelState) getSlotChange(index int8) int8 {
+	for ; index > 0 && s.log[index].kind != entryRelease && s.log[index].kind != entryGrant; index-- {
+	}
+	return index
 }
 
 type model struct {
@@ -130,9 +140,10 @@ func (m *model) claimEpoch(s modelState, holder, time int8) modelState {
 func (m *model) receiveHead(s modelState, holder, index, clock int8) modelState {
 	h, epoch := &s.holders[holder], s.getEpochAt(index)
 	if epoch > max(h.epoch, h.startIndex) && s.log[epoch].holder == holder {
-		h.epoch, h.index, h.nextStamp = epoch, epoch, s.log[epoch].final.time
+		h.epoch, h.index, h.nextStamp, h.isSealed = epoch, epoch, s.log[epoch].final.time, false
 	}
-	if h.epoch != 0 && index > h.index && (epoch == h.epoch || m.mutation == stampsPastEpoch) {
+	canStamp := h.epoch != 0 && (!h.isSealed || m.mutation == sealedEpochStamps)
+	if canStamp && index > h.index && (epoch == h.epoch || m.mutation == stampsPastEpoch) {
 		h.index, h.nextStamp = index, max(h.nextStamp, clock)
 		s.stamps[h.epoch][index] = h.nextStamp
 	}
@@ -149,7 +160,7 @@ func (m *model) sendFrame(s modelState, holder, capture int8) modelState {
 		epoch, capture = noEpoch, 1
 	}
 	s.frames[epoch][mark] = max(s.frames[epoch][mark], capture)
-	if m.mutation != stampIgnoresFrames && h.epoch != 0 {
+	if m.mutation != stampIgnoresFrames && h.epoch != 0 && !h.isSealed {
 		h.nextStamp = max(h.nextStamp, capture+1)
 	}
 	return s
@@ -160,12 +171,12 @@ func (m *model) sendWatermark(s modelState, holder int8) modelState {
 	if h.epoch == 0 {
 		return s
 	}
-	mark := h.epoch
-	if release := s.findEntry(entryRelease); release <= h.index && m.mutation != watermarkOmitsRelease {
-		mark = max(mark, release)
+	change := s.getSlotChange(h.index)
+	if m.mutation == watermarkKeepsGrant {
+		change = 0
 	}
-	s.watermarks[h.epoch][mark] = s.now
-	if m.mutation != stampIgnoresWatermarks {
+	s.watermarks[h.epoch][change] = s.now
+	if m.mutation != stampIgnoresWatermarks && !h.isSealed {
 		h.nextStamp = max(h.nextStamp, s.now)
 	}
 	return s
@@ -187,23 +198,33 @@ func (m *model) commitStamp(s modelState, epoch, index int8) modelState {
 	return s
 }
 
-// restartHolder loses the holder's memory. A reload that finds its saved state changes nothing in the model.
+// restartHolder loses the holder's memory.
 func (m *model) restartHolder(s modelState, holder int8) modelState {
-	h := &s.holders[holder]
-	switch m.mutation {
-	case restartKeepsEpoch:
-		*h = modelHolder{}
-	case storesAfterUse:
-		h.index = h.epoch
-	case storeHasNoLock:
-		*h = s.holders[1-holder]
-	default:
-		*h = modelHolder{}
-		for index, entry := range s.log {
-			if entry.kind == entryEpoch && entry.holder == holder {
-				h.startIndex = int8(index)
-			}
+	s.holders[holder] = modelHolder{}
+	for index, entry := range s.log {
+		if entry.kind == entryEpoch && entry.holder == holder && m.mutation != restartKeepsEpoch {
+			s.holders[holder].startIndex = int8(index)
 		}
+	}
+	return s
+}
+
+// reloadHolder ends a session, and gives the next its sealed state, from the Store or through a core.
+func (m *model) reloadHolder(s modelState, holder int8) modelState {
+	saved := s.holders[holder]
+	if m.mutation == storesAfterUse {
+		saved.index = saved.epoch
+	}
+	s = m.restartHolder(s, holder)
+	h := &s.holders[holder]
+	h.epoch, h.index, h.isSealed = saved.epoch, saved.index, saved.epoch != 0
+	return s
+}
+
+// shareSeal lets both holders continue one sealed epoch.
+func (m *model) shareSeal(s modelState, holder int8) modelState {
+	if h, other := &s.holders[holder], s.holders[1-holder]; other.epoch > h.epoch && (other.isSealed || m.mutation == storeHasNoLock) {
+		h.epoch, h.index, h.nextStamp, h.isSealed = other.epoch, other.index, 0, true
 	}
 	return s
 }
@@ -245,6 +266,8 @@ func (m *model) expand(s *modelState, visit visitor) {
 		visit("frame", holder, 1, m.sendFrame(*s, holder, 1))
 		visit("watermark", holder, 0, m.sendWatermark(*s, holder))
 		visit("restart", holder, 0, m.restartHolder(*s, holder))
+		visit("reload", holder, 0, m.reloadHolder(*s, holder))
+		visit("shareSeal", holder, 0, m.shareSeal(*s, holder))
 	}
 	for epoch := int8(1); epoch <= s.length; epoch++ {
 		for index := epoch + 1; index <= s.length; index++ {
@@ -268,10 +291,10 @@ func (m *model) getSpeakerLimit(s *modelState, applied int8) (limit int8) {
 	if epoch != 0 {
 		limit = s.log[epoch].final.time + modelLifetime
 	}
-	for _, times := range &s.watermarks {
-		for mark, time := range times {
-			hasEvents := int8(mark) <= applied || m.mutation == speakerIgnoresMark
-			if time != 0 && hasEvents && (int8(mark) >= epoch || m.mutation == speakerIgnoresEpoch) {
+	for watermarkEpoch, times := range &s.watermarks {
+		for change, time := range times {
+			namesGrant := int8(change) <= applied && s.log[change].kind != entryRelease || m.mutation == speakerIgnoresGrant
+			if time != 0 && namesGrant && (int8(watermarkEpoch) >= epoch || m.mutation == speakerIgnoresEpoch) {
 				limit = max(limit, time+modelLifetime)
 			}
 		}
@@ -324,19 +347,26 @@ func (s *modelState) getEarliestStamp(epoch, index int8) int8 {
 }
 
 // canProgress reports whether holder gets every event its final stamp, and its next frame and a speaker to a client, once its
-// messages arrive. The current holder needs no new epoch for that, and its media need no floor control.
+// messages arrive. The current holder needs no new epoch for that. Its media, and those of a sealed epoch, need no floor control.
 func (m *model) canProgress(s modelState, holder int8) bool {
 	s = m.receiveHead(s, holder, s.length, s.now)
-	if h := &s.holders[holder]; h.epoch == 0 || h.epoch != s.getEpochAt(s.length) && m.mutation != neverClaimsAgain {
+	h := &s.holders[holder]
+	if h.isSealed && h.index == s.length && !m.hasMedia(s, holder) {
+		return false
+	}
+	if h.epoch == 0 || h.isSealed || h.epoch != s.getEpochAt(s.length) && m.mutation != neverClaimsAgain {
 		if s.length == m.logLength {
 			return true
 		}
 		s = m.receiveHead(m.claimEpoch(s, holder, s.now), holder, s.length+1, s.now)
 	}
+	return m.hasMedia(s, holder) && m.commitStamp(s, h.epoch, h.index).finalIndex == s.length
+}
+
+func (m *model) hasMedia(s modelState, holder int8) bool {
 	s = m.sendWatermark(s, holder)
-	h := &s.holders[holder]
-	hasMedia := m.canShowFrame(&s, s.length, h.index) && m.getSpeakerLimit(&s, s.length) > s.now
-	return hasMedia && m.commitStamp(s, h.epoch, h.index).finalIndex == s.length
+	isSlotFree := s.log[s.getSlotChange(s.length)].kind == entryRelease
+	return m.canShowFrame(&s, s.length, s.holders[holder].index) && (isSlotFree || m.getSpeakerLimit(&s, s.length) > s.now)
 }
 
 // findViolation names the property that s breaks, or returns "".
@@ -403,10 +433,10 @@ func TestModelCatchesAMutationOfEachRule(t *testing.T) {
 	for mutated, expected := range map[mutation]string{
 		restartKeepsEpoch: "T10", epochLeavesEvents: "progress", neverClaimsAgain: "progress",
 		stampsPastEpoch: "T10", stampIgnoresFrames: "T10", stampIgnoresWatermarks: "T9",
-		frameKeepsOldMark: "T10", watermarkOmitsRelease: "T9", coreUsesEarlierStamp: "T10", commitsAnyEpoch: "T10",
+		frameKeepsOldMark: "T10", watermarkKeepsGrant: "T9", coreUsesEarlierStamp: "T10", commitsAnyEpoch: "T10",
 		videoIgnoresMark: "T10", videoIgnoresEpoch: "T10", videoNeedsNoEpoch: "T10",
-		speakerIgnoresMark: "T9", speakerIgnoresEpoch: "T9", speakerNeedsNoWatermark: "T9",
-		grantStartsAtOnce: "T9", storesAfterUse: "T10", storeHasNoLock: "T10",
+		speakerIgnoresGrant: "T9", speakerIgnoresEpoch: "T9", speakerNeedsNoWatermark: "T9",
+		grantStartsAtOnce: "T9", storesAfterUse: "T10", storeHasNoLock: "T10", sealedEpochStamps: "T9",
 	} {
 		t.Run(string(mutated), func(t *testing.T) {
 			t.Parallel()

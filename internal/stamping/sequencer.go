@@ -30,72 +30,38 @@ type waitingEvent struct {
 	receivedAt timeline.Instant
 }
 
-// Sequencer is a core's part: it follows the head of the log, and joins committed events with the holder's stamps.
+// Sequencer is a core's part, rule 4: it joins the committed events with the holder's stamps.
 type Sequencer struct {
-	// Head is the head of the log, and Stamps the newest state of any holder. Only the methods change them. The
-	// versions count those changes, so HeadVersion is 0 while the head is unknown.
-	Head                       wire.Head
-	Stamps                     wire.Stamps
-	HeadVersion, StampsVersion uint32
-	// reportedIndex is the last event whose stamp TakeReports has returned, or floor control has given.
-	reportedIndex class.EventIndex
-	waiting       ring.Queue[waitingEvent]
-	hasEnded      bool
+	// StampingState holds the newest head and the newest stamps. Only the methods change it.
+	wire.StampingState
+	waiting ring.Queue[waitingEvent]
 }
 
-// AddHead merges a peer's head.
+// AddHead merges a head from floor control or from a peer.
 func (s *Sequencer) AddHead(head *wire.Head) {
-	if head.Index <= s.Head.Index && s.HeadVersion != 0 {
-		return
+	if head.Index > s.Head.Index {
+		s.Head = *head
 	}
-	if head.Epoch.Index > s.Head.Epoch.Index {
-		s.AddStamps(new(getFirstStamps(&head.Epoch)))
-		s.reportedIndex = head.Epoch.Index
+	if head.Epoch.Index > s.Stamps.Epoch {
+		s.Stamps = newStamps(head)
 	}
-	finalIndex := s.Head.FinalIndex
-	s.Head = *head
-	s.SetFinalIndex(finalIndex)
-	s.HeadVersion++
 }
 
-// SetFinalIndex records that the events through index have final stamps. The next head carries it.
-func (s *Sequencer) SetFinalIndex(index class.EventIndex) {
-	s.Head.FinalIndex = max(s.Head.FinalIndex, index)
+// AddStamps merges the state of the current epoch's holder, and reports whether it is the newest.
+func (s *Sequencer) AddStamps(stamps *wire.Stamps) bool {
+	order := cmp.Or(cmp.Compare(stamps.Index, s.Stamps.Index), cmp.Compare(stamps.Time, s.Stamps.Time))
+	isNewest := stamps.Epoch != 0 && stamps.Epoch == s.Stamps.Epoch && order > 0
+	if isNewest {
+		s.Stamps = *stamps
+	}
+	return isNewest
 }
 
-// AddSnapshot merges the header of a snapshot.
-func (s *Sequencer) AddSnapshot(header *class.State) {
-	s.hasEnded = header.Ended
-	s.AddHead(&wire.Head{Epoch: header.Epoch, Index: header.Index, LastRelease: header.Index})
-}
-
-// AddEvent merges the next event from floor control or from the peers. One without a stamp waits for TakeEvent.
+// AddEvent keeps a committed event without a stamp for TakeEvent.
 func (s *Sequencer) AddEvent(now timeline.Instant, event *class.Event) {
-	if head := s.Head; event.Index == head.Index+1 {
-		head.Index = event.Index
-		head.Epoch.Apply(event)
-		if event.Kind.EndsGrant() {
-			head.LastRelease = event.Index
-		}
-		s.AddHead(&head)
-	}
-	s.hasEnded = s.hasEnded || event.Kind == class.EventEnd
-	if event.Stamp == 0 && (s.waiting.Len() == 0 || event.Index > s.waiting.At(s.waiting.End()-1).event.Index) {
+	if s.waiting.Len() == 0 || event.Index > s.waiting.At(s.waiting.End()-1).event.Index {
 		s.waiting.Push(waitingEvent{*event, now})
 	}
-}
-
-// AddStamps merges the state of a holder, and reports whether it is the newest.
-func (s *Sequencer) AddStamps(stamps *wire.Stamps) bool {
-	known := &s.Stamps
-	order := cmp.Or(cmp.Compare(stamps.Epoch, known.Epoch), cmp.Compare(stamps.GetIndex(), known.GetIndex()),
-		cmp.Compare(stamps.Watermark.Time, known.Watermark.Time))
-	if order > 0 {
-		*known = *stamps
-		known.Recent, known.IsClaiming = slices.Clone(stamps.Recent), false
-		s.StampsVersion++
-	}
-	return order > 0
 }
 
 // TakeEvent returns the event next with its stamp, or nil if it lacks either. It discards the waiting events before next.
@@ -118,37 +84,15 @@ func (s *Sequencer) IsWaitingFor(index class.EventIndex) bool {
 	return s.waiting.Len() > 0 && s.waiting.Front().event.Index <= index
 }
 
-// IsReleasing reports whether an event that frees slot waits for its stamp.
-func (s *Sequencer) IsReleasing(slot class.Slot) bool {
-	for index := s.waiting.Start(); index != s.waiting.End() && s.waiting.At(index).event.Index <= s.Head.LastRelease; index++ {
-		if event := &s.waiting.At(index).event; event.Kind == class.EventRelease && event.Slot == slot {
-			return true
-		}
-	}
-	return false
-}
-
-// TakeReports calls report once for each new stamp of the current epoch, which is that of the events after previous.
-func (s *Sequencer) TakeReports(report func(epoch, previous class.EventIndex, stamp wire.Stamp)) {
-	previous := s.Stamps.FinalIndex
-	for _, stamp := range s.Stamps.Recent {
-		if s.Stamps.Epoch == s.Head.Epoch.Index && stamp.Index > s.reportedIndex && stamp.Index <= s.Head.Index {
-			s.reportedIndex = stamp.Index
-			report(s.Stamps.Epoch, previous, stamp)
-		}
-		previous = stamp.Index
-	}
-}
-
 // NeedsHolder reports whether a core should claim the epoch. heardAt is when other cores last heard the holder.
-func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline.ClassTime, hasSpeakers bool) bool {
-	silence := classNow.Sub(max(s.Stamps.Watermark.Time, heardAt))
+func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline.ClassTime) bool {
+	silence := classNow.Sub(max(s.Stamps.Time, heardAt))
 	switch {
 	case s.waiting.Len() > 0:
 		return silence > holderTimeout || now.Sub(s.waiting.Front().receivedAt) > stampTimeout
-	case hasSpeakers:
+	case s.Head.Grants != wire.Grants{}:
 		return silence > holderTimeout
 	default:
-		return silence > absenceTimeout && s.Head.Epoch.IsHeldByTeacher() && !s.hasEnded
+		return silence > absenceTimeout && s.Head.Epoch.IsHeldByTeacher() && !s.Head.HasEnded
 	}
 }

@@ -1,8 +1,6 @@
 package stamping
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -15,9 +13,8 @@ const (
 	// MaxCaptureLead is how far a capture time may be ahead of the class clock. It allows for the error of a publisher's.
 	MaxCaptureLead    = 100 * time.Millisecond
 	watermarkInterval = 100 * time.Millisecond
-	// The holder repeats a stamp until it is final, and longer within these limits. A core that misses it asks floor control.
-	stampRetention   = 500 * time.Millisecond
-	maxRetainedCount = 8
+	// The holder repeats each stamp until it is final, and always the last retainedCount. A core that misses one asks floor control.
+	retainedCount = 4
 	// maxResumeAge excludes a saved state from before a restart of the device, which may lack its last writes.
 	maxResumeAge = 30 * time.Second
 )
@@ -30,121 +27,116 @@ type Store interface {
 	Save(state []byte)
 }
 
-// Stamper is a teacher's session or a core's process, which stamps while it holds the epoch.
+// Stamper is the part of a teacher's session or a core's process: rules 1, 2, 3 and 8.
 type Stamper struct {
-	id    uint64
-	store Store
-	// head is the newest that any core has sent, valid if hasHead is set.
-	head    wire.Head
-	hasHead bool
+	// ID is what class.Epoch.Holder names. Store may be nil.
+	ID    uint64
+	Store Store
+	// Output is the state to send to the cores: the stamps of the last epoch that this stamper has held, and its claim.
+	Output wire.StampingState
+
+	// head is the newest that any core has sent.
+	head wire.Head
 	// wasTeacher is set once this session has had an epoch.
 	wasTeacher bool
-	// JoinedAt is the class time at which a teacher's session started. Set it before Advance.
-	JoinedAt timeline.ClassTime
-
-	// Stamps is the state to send to the cores: that of the last epoch held, and the claim. Version counts its changes.
-	Stamps  wire.Stamps
-	Version uint32
-	// nextStamp is after every frame, and not before any watermark or stamp, of that epoch.
+	// nextStamp is after every frame, and not before any watermark or stamp, of the epoch of Output.
 	nextStamp timeline.ClassTime
 	renewedAt timeline.ClassTime
 }
 
-// NewStamper returns the stamper that class.Epoch.Holder names as id. store may be nil.
-func NewStamper(id uint64, store Store) *Stamper { return &Stamper{id: id, store: store} }
-
-// HandleHead records head if it is the newest.
-func (s *Stamper) HandleHead(head *wire.Head) {
-	if head.Index >= s.head.Index {
-		s.head, s.hasHead, s.wasTeacher = *head, true, s.wasTeacher || head.Epoch.Teacher == s.id
+// MergeState takes a core's head if it is the newest, and its stamps if they seal the current epoch.
+func (s *Stamper) MergeState(state *wire.StampingState) {
+	if state.Head.Index >= s.head.Index {
+		s.head, s.wasTeacher = state.Head, s.wasTeacher || state.Head.Epoch.Teacher == s.ID
+	}
+	if stamps := &state.Stamps; stamps.IsSealed && stamps.Epoch == s.head.Epoch.Index && stamps.Epoch > s.Output.Stamps.Epoch {
+		s.Output.Stamps = *stamps
 	}
 }
 
-// IsReplaced reports whether another session of a teacher has taken over from this one. The log decides that. Only
-// against an epoch that opened while this session waited for its first does the higher number win.
-func (s *Stamper) IsReplaced() bool {
+// IsReplaced reports whether another session of a teacher has taken over from this one, which started at joinedAt. The log
+// decides that. Only against an epoch that opened while this session waited for its first does the higher number win.
+func (s *Stamper) IsReplaced(joinedAt timeline.ClassTime) bool {
 	epoch := &s.head.Epoch
-	return epoch.Teacher != s.id && (s.wasTeacher || epoch.IsHeldByTeacher() && epoch.Teacher > s.id && epoch.Stamp > s.JoinedAt)
+	return epoch.Teacher != s.ID && (s.wasTeacher || epoch.IsHeldByTeacher() && epoch.Teacher > s.ID && epoch.Stamp > joinedAt)
 }
 
-// IsHolder reports whether the epoch is this stamper's. It is not after a step back of the class clock, which
-// would put its stamps in the future.
-func (s *Stamper) IsHolder(classNow timeline.ClassTime) bool {
-	return s.Stamps.Epoch != 0 && s.Stamps.Epoch == s.head.Epoch.Index && s.Stamps.Watermark.Time.Sub(classNow) < timeline.StepThreshold
-}
-
-// Advance stamps the new events, and renews the watermark or the claim when that is due.
+// Advance stamps the new events, and renews the watermark and the claim when that is due.
 func (s *Stamper) Advance(classNow timeline.ClassTime) {
-	if !s.hasHead {
+	epoch, stamps, claim := &s.head.Epoch, &s.Output.Stamps, &s.Output.Claim
+	if epoch.Holder == s.ID && epoch.Index > stamps.Epoch {
+		*stamps, s.nextStamp = newStamps(&s.head), epoch.Stamp
+		stamps.Time = min(epoch.Stamp, classNow)
+	}
+	// After a step back of the class clock, the epoch's stamps would be in the future.
+	isCurrent := stamps.Epoch != 0 && stamps.Epoch == epoch.Index && stamps.Time.Sub(classNow) < timeline.StepThreshold
+	isHolder := isCurrent && !stamps.IsSealed
+	hasNewEvents := isHolder && s.head.Index > stamps.Index
+	if !hasNewEvents && claim.Index == epoch.Index && classNow.Sub(s.renewedAt).Abs() < watermarkInterval {
 		return
 	}
-	epoch, index, isDue := &s.head.Epoch, s.Stamps.GetIndex(), classNow.Sub(s.renewedAt).Abs() >= watermarkInterval
-	if epoch.Holder == s.id && epoch.Index > s.Stamps.Epoch {
-		s.Stamps, s.nextStamp = getFirstStamps(epoch), epoch.Stamp
-		s.Stamps.Watermark.Time = min(epoch.Stamp, classNow)
-	} else if s.Stamps.Epoch == 0 && isDue && s.store != nil {
-		s.resumeEpoch(classNow)
+	s.renewedAt, *claim = classNow, wire.Stamp{Index: epoch.Index}
+	if !isHolder {
+		claim.Time = classNow
 	}
-	isHolder := s.IsHolder(classNow)
-	isClaiming := (!isHolder || epoch.Holder != s.id) && !s.IsReplaced()
-	hasNews := isHolder && s.head.Index > index || isClaiming && (!s.Stamps.IsClaiming || s.Stamps.PreviousEpoch != epoch.Index)
-	if !hasNews && !isDue {
+	if !isCurrent {
+		s.loadState(classNow)
 		return
 	}
-	s.Stamps.IsClaiming, s.Stamps.PreviousEpoch, s.renewedAt = isClaiming, epoch.Index, classNow
-	s.Version++
-	if isHolder {
-		s.stampHead(classNow)
+	stamps.Time = max(stamps.Time, classNow)
+	s.nextStamp = max(s.nextStamp, stamps.Time)
+	if hasNewEvents {
+		s.stampHead()
+	}
+	if s.Store != nil {
+		s.Store.Save(wire.AppendStampingState(nil, &wire.StampingState{Head: s.head, Stamps: *stamps}))
 	}
 }
 
-// getFirstStamps returns what floor control has stamped and promised with epoch.
-func getFirstStamps(epoch *class.Epoch) wire.Stamps {
+// newStamps returns what floor control has stamped and promised with the epoch of head.
+func newStamps(head *wire.Head) wire.Stamps {
+	epoch := &head.Epoch
 	return wire.Stamps{
-		Epoch: epoch.Index, Watermark: wire.Watermark{Time: epoch.Stamp, Mark: epoch.Index},
-		FinalIndex: epoch.FinalIndex, Recent: []wire.Stamp{{Index: epoch.Index, Time: epoch.Stamp}},
+		Watermark:  wire.Watermark{Epoch: epoch.Index, Time: epoch.Stamp, Grants: head.Grants},
+		FinalIndex: epoch.FinalIndex, Index: epoch.Index, Recent: []wire.Stamp{{Index: epoch.Index, Time: epoch.Stamp}},
 	}
 }
 
-func (s *Stamper) stampHead(classNow timeline.ClassTime) {
-	stamps := &s.Stamps
-	stamps.Watermark = wire.Watermark{Time: max(stamps.Watermark.Time, classNow), Mark: max(stamps.Watermark.Mark, s.head.LastRelease)}
-	s.nextStamp = max(s.nextStamp, stamps.Watermark.Time)
-	if s.head.Index > stamps.GetIndex() {
-		stamps.Recent = append(stamps.Recent, wire.Stamp{Index: s.head.Index, Time: s.nextStamp})
-	}
-	for len(stamps.Recent) > 1 {
-		oldest := stamps.Recent[0].Index
-		isRetained := len(stamps.Recent) <= maxRetainedCount && classNow.Sub(stamps.Recent[1].Time) < stampRetention
-		if isRetained || oldest > s.head.FinalIndex && len(stamps.Recent) <= wire.MaxStampCount {
-			break
-		}
-		// Beyond the limit, the next stamp stands in for one that is not final.
-		stamps.FinalIndex, stamps.Recent = max(stamps.FinalIndex, min(oldest, s.head.FinalIndex)), slices.Delete(stamps.Recent, 0, 1)
-	}
-	if s.store != nil {
-		s.store.Save(wire.AppendStamps(codec.AppendUint(nil, s.head.Epoch.Holder), stamps))
+func (s *Stamper) stampHead() {
+	stamps := &s.Output.Stamps
+	stamps.Index, stamps.Grants = s.head.Index, s.head.Grants
+	stamps.Recent = append(stamps.Recent, wire.Stamp{Index: s.head.Index, Time: s.nextStamp})
+	// Beyond wire.MaxStampCount, the next stamp stands in for one that is not final.
+	for len(stamps.Recent) > retainedCount && stamps.Recent[0].Index <= s.head.FinalIndex || len(stamps.Recent) > wire.MaxStampCount {
+		stamps.FinalIndex, stamps.Recent = max(stamps.FinalIndex, min(stamps.Recent[0].Index, s.head.FinalIndex)), stamps.Recent[1:]
 	}
 }
 
-// resumeEpoch continues the current epoch if the session before this one has saved it.
-func (s *Stamper) resumeEpoch(classNow timeline.ClassTime) {
+// loadState seals the current epoch if the session before this one has saved it. That session has ended, since this one has the Store.
+func (s *Stamper) loadState(classNow timeline.ClassTime) {
+	if s.Store == nil {
+		return
+	}
 	var saved wire.Chunk
-	reader := codec.NewReader(s.store.Load())
-	holder := reader.ReadUint(math.MaxUint64)
+	reader := codec.NewReader(s.Store.Load())
 	wire.ReadChunk(&reader, &saved)
-	savedAt := saved.Stamps.Watermark.Time
-	isCurrent := reader.Err() == nil && holder == s.head.Epoch.Holder && saved.Stamps.Epoch == s.head.Epoch.Index
-	if isCurrent && classNow.Sub(savedAt) < maxResumeAge {
-		// MarkFrame keeps every frame, and so every stamp, within this time of the saved watermark.
-		s.Stamps, s.nextStamp = saved.Stamps, max(savedAt.Add(watermarkInterval+MaxCaptureLead)+1, s.head.Epoch.Stamp)
+	state := saved.Stamping
+	if reader.Err() == nil && state != nil && state.Head.Epoch == s.head.Epoch && classNow.Sub(state.Stamps.Time) < maxResumeAge {
+		state.Stamps.IsSealed = true
+		s.MergeState(state)
 	}
+}
+
+// SealEpoch gives up stamping, so that another session can continue the epoch. The later time makes Output the newest state.
+func (s *Stamper) SealEpoch() {
+	s.Output.Stamps.IsSealed, s.Output.Claim.Time = true, 0
+	s.Output.Stamps.Time++
 }
 
 // MarkFrame returns the mark of a video frame that is about to be sent. No client shows a frame with the mark 0.
 func (s *Stamper) MarkFrame(classNow, capture timeline.ClassTime) class.EventIndex {
 	s.Advance(classNow)
-	recent := s.Stamps.Recent
+	recent := s.Output.Stamps.Recent
 	if len(recent) == 0 || capture.Sub(classNow) > MaxCaptureLead {
 		return 0
 	}

@@ -24,42 +24,41 @@ func newHead(index class.EventIndex, session uint64) *wire.Head {
 	return &wire.Head{Epoch: epoch, Index: index}
 }
 
+func (s *Stamper) mergeHead(head *wire.Head) { s.MergeState(&wire.StampingState{Head: *head}) }
+
 func decodeStamps(t *testing.T, stamper *Stamper) *wire.Stamps {
 	t.Helper()
-	stamps := &stamper.Stamps
+	stamps := &stamper.Output
 	var chunk wire.Chunk
-	reader := codec.NewReader(wire.AppendStamps(nil, stamps))
+	reader := codec.NewReader(wire.AppendStampingState(nil, stamps))
 	if wire.ReadChunk(&reader, &chunk); reader.Err() != nil {
 		t.Fatalf("%+v does not decode: %v", stamps, reader.Err())
 	}
-	return &chunk.Stamps
+	return &chunk.Stamping.Stamps
 }
 
-// The real Stamper and Sequencer, with bursts of events, leading and lagging captures, lost messages and reloads.
+// The real Stamper and Sequencer, with bursts of events, leading and lagging captures and lost messages.
 func TestEveryStampFollowsTheFramesAndWatermarksWithoutIt(t *testing.T) {
 	for seed := range uint64(50) {
 		random, store, head := rand.New(rand.NewPCG(seed, 0)), &memoryStore{}, newHead(1, 7)
-		stamper, classNow, next := NewStamper(7, store), start, class.EventIndex(2)
+		stamper, classNow, next := &Stamper{ID: 7, Store: store}, start, class.EventIndex(2)
 		var sequencer Sequencer
 		sequencer.AddHead(head)
 		// bounds holds, for each mark, the time before which no later event may be stamped.
 		bounds := map[class.EventIndex]timeline.ClassTime{}
-		for step := range uint64(2000) {
+		for step := range 2000 {
 			classNow = classNow.Add(time.Duration(random.IntN(30)) * time.Millisecond)
-			if step > 0 && random.IntN(100) == 0 {
-				stamper = NewStamper(8+step, store)
-			}
 			if random.IntN(3) == 0 {
 				sequencer.AddEvent(1, &class.Event{Index: head.Index + 1, Kind: class.EventRelease})
-				head.Index, head.LastRelease = head.Index+1, head.Index+1
+				head.Index++
 			}
-			stamper.HandleHead(head)
+			stamper.mergeHead(head)
 			capture := classNow.Add(time.Duration(random.IntN(400)-250) * time.Millisecond)
 			if mark := stamper.MarkFrame(classNow, capture); mark != 0 {
 				bounds[mark] = max(bounds[mark], capture+1)
 			}
 			stamps := decodeStamps(t, stamper)
-			bounds[stamps.Watermark.Mark] = max(bounds[stamps.Watermark.Mark], stamps.Watermark.Time)
+			bounds[stamps.Index] = max(bounds[stamps.Index], stamps.Time)
 			// Some seeds lose nearly every message, and so exceed wire.MaxStampCount.
 			if random.IntN(1+int(seed*seed/8)) == 0 || step == 1999 {
 				sequencer.AddStamps(stamps)
@@ -90,15 +89,27 @@ func TestOnlyARecentStateOfTheCurrentEpochIsResumed(t *testing.T) {
 		"before a restart":            {newHead(3, 7), maxResumeAge, false},
 	} {
 		store := &memoryStore{}
-		first, second := NewStamper(7, store), NewStamper(8, store)
-		first.HandleHead(newHead(3, 7))
+		first, second := &Stamper{ID: 7, Store: store}, &Stamper{ID: 8, Store: store}
+		first.mergeHead(newHead(3, 7))
 		first.Advance(start)
-		second.JoinedAt = start + 1
-		second.HandleHead(testCase.head)
+		second.mergeHead(testCase.head)
 		second.Advance(start.Add(testCase.age))
-		if stamps := decodeStamps(t, second); second.IsHolder(start.Add(testCase.age)) != testCase.expected || !stamps.IsClaiming {
-			t.Errorf("%s: the state is %+v, expected a claim, and that it holds the epoch: %t", name, stamps, testCase.expected)
+		if stamps := decodeStamps(t, second); stamps.IsSealed != testCase.expected || second.Output.Claim.Time == 0 {
+			t.Errorf("%s: the state is %+v, expected a claim, and that it continues the epoch: %t", name, stamps, testCase.expected)
 		}
+	}
+}
+
+func TestSessionThatContinuesASealedEpochStampsNothing(t *testing.T) {
+	first, second, head := &Stamper{ID: 7}, &Stamper{ID: 8}, newHead(3, 7)
+	first.mergeHead(head)
+	first.Advance(start)
+	first.SealEpoch()
+	head.Index++
+	second.MergeState(&wire.StampingState{Head: *head, Stamps: *decodeStamps(t, first)})
+	later := start.Add(time.Minute)
+	if mark, stamps := second.MarkFrame(later, later), decodeStamps(t, second); mark != 3 || stamps.Index != 3 || stamps.Time != later {
+		t.Errorf("the mark is %d and the state %+v, expected the index 3 and a new watermark", mark, stamps)
 	}
 }
 
@@ -118,26 +129,25 @@ func TestLogDecidesWhichSessionIsReplaced(t *testing.T) {
 		"a higher number that waited too":           {[]*wire.Head{newHead(2, 9)}, start - 1, true},
 		"an earlier epoch from a core that lags":    {[]*wire.Head{newHead(2, 5), newHead(1, 9)}, start - 1, false},
 	} {
-		stamper := NewStamper(5, nil)
-		stamper.JoinedAt = testCase.joinedAt
+		stamper := &Stamper{ID: 5}
 		for _, head := range testCase.heads {
-			stamper.HandleHead(head)
+			stamper.mergeHead(head)
 		}
-		if stamper.IsReplaced() != testCase.expected {
+		if stamper.IsReplaced(testCase.joinedAt) != testCase.expected {
 			t.Errorf("%s: expected IsReplaced = %t", name, testCase.expected)
 		}
 	}
 }
 
 func TestHolderClaimsANewEpochAfterTheClassClockStepsBack(t *testing.T) {
-	stamper := NewStamper(7, nil)
-	stamper.HandleHead(newHead(1, 7))
+	stamper := &Stamper{ID: 7}
+	stamper.mergeHead(newHead(1, 7))
 	stamper.Advance(start.Add(time.Hour))
-	if stamper.Advance(start); !decodeStamps(t, stamper).IsClaiming {
+	if stamper.Advance(start); stamper.Output.Claim.Time == 0 {
 		t.Fatal("the holder does not claim an epoch")
 	}
-	stamper.HandleHead(newHead(2, 7))
-	if stamper.Advance(start); decodeStamps(t, stamper).Watermark != (wire.Watermark{Time: start, Mark: 2}) {
+	stamper.mergeHead(newHead(2, 7))
+	if stamper.Advance(start); decodeStamps(t, stamper).Watermark != (wire.Watermark{Time: start, Epoch: 2}) {
 		t.Errorf("the state is %+v, expected a watermark of the new epoch and clock", decodeStamps(t, stamper))
 	}
 }

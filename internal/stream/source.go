@@ -75,7 +75,7 @@ type Source struct {
 	pingCount    int
 	replicated   sourceState
 
-	headSender, stampsSender LatestSender
+	stampingSender LatestSender
 	// isBehind is set when the parent has reported a clock that this node must correct.
 	isBehind bool
 
@@ -146,7 +146,7 @@ func (s *Source) IsDelivering(now timeline.Instant, maxAge time.Duration) bool {
 
 // AcceptsChunk implements Handler.
 func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
-	return kind != wire.ChunkSubscription && kind != wire.ChunkRequest && kind != wire.ChunkStamps
+	return kind != wire.ChunkSubscription && kind != wire.ChunkRequest
 }
 
 // HandleChunk implements Handler.

@@ -33,8 +33,8 @@ type Upstream struct {
 	LeadsClock bool
 	// IdentityChunk, if set, is the first message of each connection.
 	IdentityChunk []byte
-	// HandleHead, if set, receives each head of the log that a core sends.
-	HandleHead func(head *wire.Head)
+	// HandleStampingState, if set, receives each state that a core sends.
+	HandleStampingState func(state *wire.StampingState)
 	// HandleNotice, if set, receives each notice, possibly more than once.
 	HandleNotice func(now timeline.Instant, notice *wire.Notice)
 
@@ -186,9 +186,9 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		if notice, err = wire.DecodeNotice(chunk.Body); err == nil && u.HandleNotice != nil {
 			u.HandleNotice(now, &notice)
 		}
-	case wire.ChunkHead:
-		if u.HandleHead != nil {
-			u.HandleHead(&chunk.Head)
+	case wire.ChunkStamping:
+		if u.HandleStampingState != nil {
+			u.HandleStampingState(chunk.Stamping)
 		}
 	case wire.ChunkHeartbeat:
 		u.handleHeartbeat(now, source, &chunk.Heartbeat)

@@ -93,8 +93,7 @@ type Chunk struct {
 	PageRequest  PageRequest
 	Audience     Audience
 	Report       Report
-	Head         Head
-	Stamps       Stamps
+	Stamping     *StampingState
 	Segment      Segment
 	// Body is the encoding of an event, a request, an answer, a snapshot or the mutes.
 	Body []byte
@@ -115,10 +114,8 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Heartbeat = readHeartbeat(r)
 	case ChunkSubscription:
 		chunk.Subscription = readSubscription(r)
-	case ChunkHead:
-		chunk.Head = readHead(r)
-	case ChunkStamps:
-		chunk.Stamps = readStamps(r)
+	case ChunkStamping:
+		chunk.Stamping = readStampingState(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
 	case ChunkSegment:

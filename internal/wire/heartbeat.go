@@ -60,7 +60,7 @@ const hopCountShift, reachShift = 2, 5
 // AppendHeartbeat appends a ChunkHeartbeat.
 func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkHeartbeat)), h.Time)
-	dst = appendWatermark(codec.AppendUint(dst, h.EventIndex), h.Watermark)
+	dst = appendWatermark(codec.AppendUint(dst, h.EventIndex), &h.Watermark)
 	dst = codec.AppendUint(dst, h.HandCount)
 	dst = codec.AppendUint(dst, h.TeacherCore)
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)

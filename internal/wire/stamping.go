@@ -6,32 +6,37 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// Kinds of the chunks of package stamping. Each holds the whole of a value, so the newest copy applies.
 const (
-	// ChunkHead carries a Head from a core to the teacher or to another core.
-	ChunkHead ChunkKind = iota + 20
-	// ChunkStamps carries Stamps from the teacher or a core to a core.
-	ChunkStamps
+	// ChunkStamping carries a StampingState between a teacher and a core, or between two cores.
+	ChunkStamping ChunkKind = 20
+	// MaxStampCount bounds Stamps.Recent.
+	MaxStampCount = 64
 )
 
-// MaxStampCount bounds Stamps.Recent.
-const MaxStampCount = 64
-
-// Head describes a class's committed events through Index. The highest Index applies.
-type Head struct {
-	Epoch class.Epoch
-	Index class.EventIndex
-	// No event after LastRelease, through Index, ends a grant.
-	LastRelease class.EventIndex
-	// The events through FinalIndex, and possibly more, have final stamps.
-	FinalIndex class.EventIndex
+// StampingState is the only message of package stamping. It is the sender's whole state, so the newest copy is enough.
+type StampingState struct {
+	Head   Head
+	Stamps Stamps
+	// Claim, unless its Time is 0, asks for the epoch after the one with its Index.
+	Claim Stamp
 }
 
-// Watermark is the holder's promise that no event after Mark that ends a grant gets a stamp before Time.
-// Mark is at least the holder's epoch, and before the next one.
+// Grants holds the grant that is in force in each slot, or 0.
+type Grants [class.SlotCount]class.EventIndex
+
+// Head is the result of a class's committed events through Index. Those through FinalIndex have final stamps.
+type Head struct {
+	Index, FinalIndex class.EventIndex
+	Epoch             class.Epoch
+	Grants            Grants
+	HasEnded          bool
+}
+
+// Watermark is the promise of the holder of Epoch that it stamps no release of Grants before Time.
 type Watermark struct {
-	Time timeline.ClassTime
-	Mark class.EventIndex
+	Epoch  class.EventIndex
+	Time   timeline.ClassTime
+	Grants Grants
 }
 
 // Stamp gives Time to every event through Index that has no stamp yet.
@@ -40,48 +45,64 @@ type Stamp struct {
 	Time  timeline.ClassTime
 }
 
-// Stamps is the state of the holder of Epoch, which is 0 for a session that has held none.
+// Stamps is the state of an epoch's holder. The zero value belongs to no epoch.
 type Stamps struct {
-	Epoch     class.EventIndex
-	Watermark Watermark
-	// Recent holds the stamps of the events after FinalIndex, in ascending order. It is empty only if Epoch is 0.
-	FinalIndex class.EventIndex
-	Recent     []Stamp
-	// IsClaiming is set by a teacher who asks for the epoch after PreviousEpoch.
-	IsClaiming    bool
-	PreviousEpoch class.EventIndex
+	Watermark
+	// Recent holds the stamps of the events after FinalIndex, through Index. Nobody modifies its elements.
+	Recent            []Stamp
+	FinalIndex, Index class.EventIndex
+	// IsSealed promises that the epoch stamps no event after Index.
+	IsSealed bool
 }
 
-// GetIndex returns the last event that the holder has stamped.
-func (s *Stamps) GetIndex() class.EventIndex {
-	if len(s.Recent) == 0 {
-		return 0
+func appendGrants(dst []byte, grants *Grants) []byte {
+	maskOffset := len(dst)
+	dst = append(dst, 0)
+	for slot, grant := range grants {
+		if grant != 0 {
+			dst[maskOffset] |= 1 << slot
+			dst = codec.AppendUint(dst, grant)
+		}
 	}
-	return s.Recent[len(s.Recent)-1].Index
+	return dst
 }
 
-// AppendHead appends a ChunkHead.
+func readGrants(r *codec.Reader) (grants Grants) {
+	for slot, mask := 0, r.ReadUint(1<<class.SlotCount-1); mask != 0; slot, mask = slot+1, mask>>1 {
+		if mask&1 != 0 {
+			grants[slot] = readEventIndex(r)
+		}
+	}
+	return grants
+}
+
+// AppendHead appends the encoding of head.
 func AppendHead(dst []byte, head *Head) []byte {
-	dst = class.AppendEpoch(append(dst, byte(ChunkHead)), &head.Epoch)
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, head.Index), head.LastRelease), head.FinalIndex)
+	dst = class.AppendEpoch(codec.AppendUint(codec.AppendUint(dst, head.Index), head.FinalIndex), &head.Epoch)
+	return append(appendGrants(dst, &head.Grants), packFlags(head.HasEnded))
 }
 
-func readHead(r *codec.Reader) Head {
-	return Head{Epoch: class.ReadEpoch(r), Index: readEventIndex(r), LastRelease: readEventIndex(r), FinalIndex: readEventIndex(r)}
+// ReadHead decodes a Head.
+func ReadHead(r *codec.Reader) Head {
+	head := Head{Index: readEventIndex(r), FinalIndex: readEventIndex(r), Epoch: class.ReadEpoch(r), Grants: readGrants(r)}
+	head.HasEnded = r.ReadUint(1) == 1
+	return head
 }
 
-func appendWatermark(dst []byte, watermark Watermark) []byte {
-	return codec.AppendUint(codec.AppendUint(dst, watermark.Time), watermark.Mark)
+func appendWatermark(dst []byte, watermark *Watermark) []byte {
+	return appendGrants(codec.AppendUint(codec.AppendUint(dst, watermark.Epoch), watermark.Time), &watermark.Grants)
 }
 
 func readWatermark(r *codec.Reader) Watermark {
-	return Watermark{Time: readClassTime(r), Mark: readEventIndex(r)}
+	return Watermark{Epoch: readEventIndex(r), Time: readClassTime(r), Grants: readGrants(r)}
 }
 
-// AppendStamps appends a ChunkStamps. Each of the recent stamps is relative to the one before it.
-func AppendStamps(dst []byte, stamps *Stamps) []byte {
-	dst = appendWatermark(codec.AppendUint(append(dst, byte(ChunkStamps)), stamps.Epoch), stamps.Watermark)
-	dst = codec.AppendUint(append(dst, packFlags(stamps.IsClaiming)), stamps.PreviousEpoch)
+// AppendStampingState appends a ChunkStamping. Each of the recent stamps is relative to the one before it.
+func AppendStampingState(dst []byte, state *StampingState) []byte {
+	stamps := &state.Stamps
+	dst = AppendHead(append(dst, byte(ChunkStamping)), &state.Head)
+	dst = codec.AppendUint(codec.AppendUint(dst, state.Claim.Index), state.Claim.Time)
+	dst = append(appendWatermark(dst, &stamps.Watermark), packFlags(stamps.IsSealed))
 	dst = codec.AppendUint(codec.AppendUint(dst, stamps.FinalIndex), len(stamps.Recent))
 	previous := Stamp{Index: stamps.FinalIndex}
 	for _, stamp := range stamps.Recent {
@@ -91,9 +112,9 @@ func AppendStamps(dst []byte, stamps *Stamps) []byte {
 	return dst
 }
 
-func readStamps(r *codec.Reader) Stamps {
-	stamps := Stamps{Epoch: readEventIndex(r), Watermark: readWatermark(r)}
-	stamps.IsClaiming, stamps.PreviousEpoch, stamps.FinalIndex = r.ReadUint(1) == 1, readEventIndex(r), readEventIndex(r)
+func readStampingState(r *codec.Reader) *StampingState {
+	head, claim := ReadHead(r), Stamp{Index: readEventIndex(r), Time: readClassTime(r)}
+	stamps := Stamps{Watermark: readWatermark(r), IsSealed: r.ReadUint(1) == 1, FinalIndex: readEventIndex(r)}
 	previous := Stamp{Index: stamps.FinalIndex}
 	for range r.ReadUint(MaxStampCount) {
 		stamp := Stamp{Index: previous.Index + readEventIndex(r), Time: previous.Time + readClassTime(r)}
@@ -102,5 +123,6 @@ func readStamps(r *codec.Reader) Stamps {
 		}
 		stamps.Recent, previous = append(stamps.Recent, stamp), stamp
 	}
-	return stamps
+	stamps.Index = previous.Index
+	return &StampingState{Head: head, Stamps: stamps, Claim: claim}
 }

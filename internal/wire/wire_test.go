@@ -36,17 +36,18 @@ var (
 		{Kind: ChunkReport, Report: Report{ClockOffset: -maxTime * time.Microsecond}},
 		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, TeacherAge: 4 * time.Millisecond}},
-		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Mark: math.MaxUint32}}},
-		{Kind: ChunkHead, Head: Head{
-			Epoch: class.Epoch{Index: 2, Stamp: maxTime, FinalIndex: 1, Holder: math.MaxUint64, Teacher: 3}, Index: 6, LastRelease: 5,
-			FinalIndex: 4,
-		}},
-		{Kind: ChunkStamps, Stamps: Stamps{IsClaiming: true, PreviousEpoch: 1}},
-		{
-			Kind: ChunkStamps, Stamps: Stamps{
-				Epoch: 1, Watermark: Watermark{2, 3}, FinalIndex: 4, Recent: []Stamp{{5, 6}, {math.MaxUint32, maxTime}},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Epoch: math.MaxUint32, Grants: Grants{6: 9}}}},
+		{Kind: ChunkStamping, Stamping: &StampingState{Claim: Stamp{1, 2}}},
+		{Kind: ChunkStamping, Stamping: &StampingState{
+			Head: Head{
+				Epoch: class.Epoch{Index: 2, Stamp: maxTime, FinalIndex: 1, Holder: math.MaxUint64, Teacher: 3},
+				Index: 6, FinalIndex: 4, Grants: Grants{1: 3, 4: 5}, HasEnded: true,
 			},
-		},
+			Stamps: Stamps{
+				Watermark: Watermark{1, 2, Grants{2: 3}}, Recent: []Stamp{{5, 6}, {math.MaxUint32, maxTime}},
+				FinalIndex: 4, Index: math.MaxUint32, IsSealed: true,
+			},
+		}},
 		{Kind: ChunkSubscription, Subscription: Subscription{
 			Version: math.MaxUint32, Active: true, TeacherOnly: true, Video: AllVideo, Delay: time.Second, LossPercent: 100,
 			CapacityKbps: 5,
@@ -85,10 +86,8 @@ func encodeChunk(chunk *Chunk) []byte {
 		return AppendAck(nil, &chunk.Ack)
 	case ChunkReport:
 		return AppendReport(nil, chunk.Report)
-	case ChunkHead:
-		return AppendHead(nil, &chunk.Head)
-	case ChunkStamps:
-		return AppendStamps(nil, &chunk.Stamps)
+	case ChunkStamping:
+		return AppendStampingState(nil, chunk.Stamping)
 	case ChunkHeartbeat:
 		return AppendHeartbeat(nil, &chunk.Heartbeat)
 	case ChunkSubscription:
@@ -147,7 +146,7 @@ func TestOutOfRangeFieldsAreRejected(t *testing.T) {
 		"large event":         {Kind: ChunkEvent, Body: make([]byte, class.MaxEncodedSize+1)},
 		"long bitmap":         {Kind: ChunkAck, Ack: Ack{Bitmap: make([]byte, MaxAckBitmapSize+1)}},
 		"many arrivals":       {Kind: ChunkAck, Ack: Ack{Arrivals: make([]Arrival, MaxArrivalCount+1)}},
-		"stamps out of order": {Kind: ChunkStamps, Stamps: Stamps{Recent: []Stamp{{2, 1}, {2, 3}}}},
+		"stamps out of order": {Kind: ChunkStamping, Stamping: &StampingState{Stamps: Stamps{Recent: []Stamp{{2, 1}, {2, 3}}}}},
 		"unknown track":       {Kind: ChunkSubscription, Subscription: Subscription{Video: AllVideo + 1}},
 		"no source shard":     {Kind: ChunkShard, Shard: Shard{Data: []byte{1}}},
 		"many source shards":  {Kind: ChunkShard, Shard: Shard{SourceCount: MaxSourceShardCount + 1, Data: []byte{1}}},

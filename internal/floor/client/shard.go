@@ -128,7 +128,7 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 			s.enqueueCall(unanswered)
 		}
 		for _, watched := range s.watches {
-			watched.repeatReports()
+			watched.reportAt = 0
 		}
 	}
 	// Updates and results describe committed state, so they are valid from any replica.

@@ -8,10 +8,12 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
-// A class's claims cost at most 20 log entries a second, whatever a teacher's client sends.
 const (
+	reportInterval = 400 * time.Millisecond
+	// A class's claims cost at most 20 log entries a second, whatever a teacher's client sends.
 	claimCost  = 50 * time.Millisecond
 	claimBurst = 4 * claimCost
 )
@@ -26,20 +28,14 @@ type watch struct {
 	// nextHandCount coalesces the counts that arrive with a burst of events.
 	nextHandCount timeline.Instant
 
-	// reports is in index order and starts after finalIndex.
-	reports []stampReport
-	// reportAt is the earliest sendAt of reports.
-	reportAt timeline.Instant
+	// The stamps after finalIndex are reported at reportAt. Those before urgentEnd have been reported at once.
+	stamps    wire.Stamps
+	reportAt  timeline.Instant
+	urgentEnd class.EventIndex
 
 	claimLimit timeline.Bucket
 
 	slides slideReader
-}
-
-type stampReport struct {
-	floor.StampReport
-	sendAt timeline.Instant
-	isSent bool
 }
 
 // Watch delivers a class's committed events from index next to the Sink, in order and without gaps.
@@ -67,23 +63,14 @@ func (c *Client) Unwatch(id class.ID) {
 	}
 }
 
-// ReportStamp reports the next stamp of a watched class from sendAt on, until it is final. No earlier one starts later.
-func (c *Client) ReportStamp(report floor.StampReport, sendAt timeline.Instant) {
-	watched := c.watches[report.Class]
-	if watched == nil || report.Index <= watched.finalIndex {
-		return
-	}
-	for index := len(watched.reports) - 1; index >= 0 && !watched.reports[index].isSent; index-- {
-		watched.reports[index].sendAt = min(watched.reports[index].sendAt, sendAt)
-	}
-	watched.reports = append(watched.reports, stampReport{StampReport: report, sendAt: sendAt})
-	watched.reportAt = min(watched.reportAt, sendAt)
-}
-
-// SetHolderTime sets floor.Watch.HolderTime of a watched class.
-func (c *Client) SetHolderTime(id class.ID, holderTime timeline.ClassTime) {
+// ReportStamps reports the stamps of a watched class until they are final. So that a stamp costs one log entry, only the
+// holder's own core sets isUrgent. The others report once no stamp has become final for reportInterval.
+func (c *Client) ReportStamps(id class.ID, stamps *wire.Stamps, isUrgent bool) {
 	if watched := c.watches[id]; watched != nil {
-		watched.position.HolderTime = holderTime
+		watched.stamps, watched.position.HolderTime = *stamps, stamps.Time
+		if end := min(stamps.Index+1, watched.position.Next); isUrgent && end > watched.urgentEnd {
+			watched.reportAt, watched.urgentEnd = 0, end
+		}
 	}
 }
 
@@ -115,10 +102,10 @@ func (w *watch) restartUpdates(now timeline.Instant) {
 
 func (w *watch) handleUpdate(now timeline.Instant, update *floor.Update) {
 	id, client := update.Class, w.shard.client
-	w.finalIndex = max(w.finalIndex, update.FinalIndex)
-	for len(w.reports) > 0 && w.reports[0].Index <= w.finalIndex {
-		w.reports = w.reports[1:]
+	if index := update.Head.FinalIndex; w.reportAt != 0 && (index > w.finalIndex || index >= w.stamps.Index) {
+		w.reportAt = now.Add(reportInterval)
 	}
+	w.finalIndex = max(w.finalIndex, update.Head.FinalIndex)
 
 	if update.First > w.position.Next {
 		if update.Snapshot == nil {
@@ -147,26 +134,16 @@ func (w *watch) handleUpdate(now timeline.Instant, update *floor.Update) {
 	}
 }
 
-func (w *watch) repeatReports() {
-	w.reportAt = 0
-	for i := range w.reports {
-		w.reports[i].sendAt = 0
-	}
-}
-
 // appendDueReports needs no deadline of its own: a watch causes an Advance every probeInterval.
 func (w *watch) appendDueReports(now timeline.Instant, due []floor.StampReport) []floor.StampReport {
 	if now < w.reportAt {
 		return due
 	}
-	w.reportAt = timeline.Never
-	for i := range w.reports {
-		report := &w.reports[i]
-		if now >= report.sendAt {
-			due = append(due, report.StampReport)
-			report.sendAt, report.isSent = now.Add(retryInterval), true
+	w.reportAt = now.Add(reportInterval)
+	for _, stamp := range w.stamps.Recent {
+		if stamp.Index > w.finalIndex {
+			due = append(due, floor.StampReport{Class: w.position.Class, Epoch: w.stamps.Epoch, Index: stamp.Index, Stamp: stamp.Time})
 		}
-		w.reportAt = min(w.reportAt, report.sendAt)
 	}
 	return due
 }

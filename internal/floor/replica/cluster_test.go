@@ -14,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // The test cluster has one region per floor node. Clients are in region 0, as is the first leader of shard 0.
@@ -298,6 +299,7 @@ type frontend struct {
 	host       *kernel.Host
 	id         link.NodeID
 	isStamping bool
+	stamps     wire.Stamps
 
 	state         class.State
 	events        []class.Event
@@ -351,10 +353,9 @@ func (f *frontend) HandleEvent(now timeline.Instant, id class.ID, event *class.E
 		// The stamp is the reference time of the event's arrival.
 		f.arrivals[event.Index] = timeline.ClassTime(0).Add(f.cluster.kernel.GetTime())
 		f.cluster.reports[event.Index] = append(f.cluster.reports[event.Index], f.arrivals[event.Index])
-		report := floor.StampReport{
-			Class: id, Epoch: f.state.Epoch.Index, Previous: event.Index - 1, Index: event.Index, Stamp: f.arrivals[event.Index],
-		}
-		f.ReportStamp(report, now)
+		f.stamps.Epoch, f.stamps.Index = f.state.Epoch.Index, event.Index
+		f.stamps.Recent = append(f.stamps.Recent, wire.Stamp{Index: event.Index, Time: f.arrivals[event.Index]})
+		f.ReportStamps(id, &f.stamps, true)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 var singleCoreRoute = link.ClassRoute{ID: 1, Cores: link.Cores{100}}
@@ -149,7 +150,8 @@ func (c *serverCluster) HandleAnswer(_ timeline.Instant, _ link.ConnID, answer *
 
 func (c *serverCluster) HandleEvent(now timeline.Instant, id class.ID, event *class.Event) {
 	c.state.Apply(event)
-	c.client.ReportStamp(floor.StampReport{Class: id, Epoch: c.state.Epoch.Index, Index: event.Index, Stamp: timeline.ClassTime(now)}, now)
+	recent := []wire.Stamp{{Index: event.Index, Time: timeline.ClassTime(now)}}
+	c.client.ReportStamps(id, &wire.Stamps{Watermark: wire.Watermark{Epoch: c.state.Epoch.Index}, Index: event.Index, Recent: recent}, true)
 }
 
 func (c *serverCluster) HandleSnapshot(_ timeline.Instant, _ class.ID, data []byte) {

@@ -2,12 +2,14 @@ package classtest
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
@@ -57,7 +59,85 @@ func TestTeacherReloadsWithoutFloorControl(t *testing.T) {
 	viewer.checkShowsVideo(teacher)
 }
 
-func TestTeacherOnAnotherDeviceHasOnlyAudioUntilTheQuorumReturns(t *testing.T) {
+func TestNextSessionContinuesAClosedOneWithoutFloorControl(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.commitRequest(makeDraw(1, 0, 4))
+	c.processes[floorNode].Kill()
+	for range 2 {
+		teacher.host.Call(teacher.Close)
+		teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+		count := viewer.countHeard(4*time.Second, speaker)[0]
+		viewer.failIf(count < 170, "too few of the speaker's 200 frames, apart from the player's wait for the teacher", count)
+		viewer.checkHears(teacher, speaker)
+		viewer.checkShowsVideo(teacher)
+	}
+}
+
+func TestSpeakersGoOnWhileTheTeacherHasTwoDevicesWithoutFloorControl(t *testing.T) {
+	c, _, speaker, viewer := startSettledClass(t, clusterOptions{})
+	c.processes[floorNode].Kill()
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(20 * time.Second)
+	viewer.checkHears(teacher, speaker)
+}
+
+func TestOtherSpeakersGoOnWhenTheOnlyCoreWithAReleaseDiesWithoutQuorum(t *testing.T) {
+	c, teacher, viewer := startSplitClass(t)
+	students := c.joinStudents(2, cleanLink)
+	for _, student := range students {
+		student.allowsEarlyStamps = true
+		teacher.promoteStudent(student)
+	}
+	c.RunFor(2 * time.Second)
+	slot, _ := viewer.state.Stage.FindUser(students[0].identity.User)
+	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
+	answer := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: students[0].identity.User})
+	c.processes[floorNode].Kill()
+	c.processes[firstCore].Kill()
+	c.RunFor(5 * time.Second)
+	viewer.failIf(viewer.state.Index >= answer.Index, "the release has reached the viewer", viewer.state.Index)
+	viewer.checkHears(teacher, students[1])
+	viewer.checkRelease(viewer.state.Stage[slot].Grant, answer.Stamp.Add(maxReleaseDelay))
+}
+
+// runWithVanishedSession returns what a viewer plays whose side loses the first session without a message, and gets a second.
+func runWithVanishedSession(t *testing.T, hasRelease bool) []wire.Frame {
+	c, first, viewer := startSplitClass(t)
+	speaker, _ := startSpeaker(c, first)
+	speaker.allowsEarlyStamps = true
+	c.RunFor(2 * time.Second)
+	second := c.join(link.RoleTeacher, "teacher", cleanLink)
+	for _, process := range []*kernel.Process{c.processes[secondCore], c.processes[secondRelay], speaker.process, second.process} {
+		c.setPartition(true, process, firstCore, firstRelay, floorNode)
+	}
+	c.setPartition(true, first.process, secondCore, secondRelay)
+	var sequence uint32
+	if hasRelease {
+		sequence = first.submitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+	} else {
+		first.process.Kill()
+		c.processes[floorNode].Kill()
+	}
+	c.RunFor(3 * time.Second)
+	first.failIf(hasRelease && first.answers[sequence].Outcome != class.OutcomeAccepted, "the release is not accepted", first.answers)
+	counts := viewer.countHeard(time.Second, second, speaker)
+	viewer.failIf(counts[0] < 39 || counts[1] > 0, "expected only the teacher's audio", counts)
+	return viewer.played
+}
+
+// The viewer's side receives the same in both runs. So no protocol stops the speaker in one, and plays the speaker in the other.
+func TestCrashedSessionCannotBeToldFromOneThatReleasesTheSpeaker(t *testing.T) {
+	var afterRelease, afterCrash []wire.Frame
+	t.Run("runs", func(t *testing.T) {
+		t.Run("release", func(t *testing.T) { afterRelease = runWithVanishedSession(t, true) })
+		t.Run("crash", func(t *testing.T) { afterCrash = runWithVanishedSession(t, false) })
+	})
+	if !reflect.DeepEqual(afterRelease, afterCrash) {
+		t.Errorf("the viewer's output differs: %d frames after the release, %d after the crash", len(afterRelease), len(afterCrash))
+	}
+}
+
+func TestTeacherWhoseDeviceCrashesHasOnlyAudioUntilTheQuorumReturns(t *testing.T) {
 	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
 	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
 	teacher.process.Kill()

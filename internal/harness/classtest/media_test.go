@@ -77,9 +77,10 @@ func TestSequenceWrapAt40PercentLoss(t *testing.T) {
 	for index := range uint32(frameCount) {
 		// The first claim opens epoch 1, and the watermarks keep it.
 		teacher.host.Call(func(now timeline.Instant) {
-			watermark := wire.Watermark{Time: teacher.upstream.Clock.GetClassTime(now), Mark: 1}
-			stamps := wire.Stamps{Epoch: 1, Watermark: watermark, Recent: []wire.Stamp{{Index: 1, Time: 1}}, IsClaiming: true}
-			teacher.source.SendStamps(now, false, index+1, &stamps)
+			watermark := wire.Watermark{Epoch: 1, Time: teacher.upstream.Clock.GetClassTime(now)}
+			stamps := wire.Stamps{Watermark: watermark, Recent: []wire.Stamp{{Index: 1, Time: 1}}}
+			state := wire.StampingState{Stamps: stamps, Claim: wire.Stamp{Time: 1}}
+			teacher.source.SendStampingState(now, false, wire.AppendStampingState(nil, &state))
 		})
 		frame := wire.Frame{EventIndex: 1, Sequence: index + math.MaxUint32 - (frameCount - countedCount/2)}
 		teacher.sendFrame(frame, permittedMarker, 40)

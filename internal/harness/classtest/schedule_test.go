@@ -39,6 +39,8 @@ type putOutFrame struct {
 	capture        timeline.ClassTime
 	// author is the low byte of the publisher's session.
 	author byte
+	// isSealed is set if the holder of epoch had closed or reloaded its session.
+	isSealed bool
 }
 
 // schedule is a small class under faults, in which the teacher reloads and opens second sessions.
@@ -73,7 +75,10 @@ func (s *schedule) addPerson(role link.Role, user class.UserID, config participa
 	p.allowsEarlyStamps, p.keyframeInterval, p.videoSize = true, 10, 20
 	p.observeFrame = func(frame *wire.Frame) {
 		if frame.Stream.Slot != class.TeacherSlot || !frame.IsAudio() {
-			record := putOutFrame{p, p.state.Index, p.state.Epoch.Index, frame.Stream.Grant, frame.Capture, frame.Payload[0]}
+			isSealed := slices.ContainsFunc(s.teachers, func(teacher *person) bool {
+				return teacher.identity.Session == p.state.Epoch.Holder && teacher.phase == participant.PhaseEnded
+			})
+			record := putOutFrame{p, p.state.Index, p.state.Epoch.Index, frame.Stream.Grant, frame.Capture, frame.Payload[0], isSealed}
 			s.frames = append(s.frames, record)
 		}
 	}
@@ -86,7 +91,7 @@ func (s *schedule) addTeacher(previous *person) {
 	var config participant.Config
 	if previous != nil {
 		previous.process.Kill()
-		config.EpochStore = previous.store
+		config.EpochStore, previous.phase = previous.store, participant.PhaseEnded
 	}
 	// Sessions have distinct low bytes, and any order.
 	count := s.sessionCount
@@ -214,6 +219,10 @@ func (s *schedule) injectFault() {
 			s.addTeacher(teacher)
 		}
 	case 8:
+		if s.strokeCount%2 == 0 && teacher.isPresent() && !teacher.process.IsPaused() {
+			teacher.host.Call(teacher.Close)
+			teacher.phase = participant.PhaseEnded
+		}
 		s.addTeacher(nil)
 	case 9, 10:
 		s.isolateStudents()
@@ -333,7 +342,7 @@ func (s *schedule) checkEvents(log *finalLog) {
 }
 
 // checkFrames evaluates T9 and T10 without the frames' marks. A teacher's frame counts in the epoch of its client,
-// or in the first epoch of its author's device if that is later.
+// or in the first epoch of its author's device if that is later, unless the client's epoch is that of a closed session.
 func (s *schedule) checkFrames(log *finalLog) {
 	firstEpochs := map[byte]class.EventIndex{}
 	for _, event := range slices.Backward(log.events) {
@@ -344,6 +353,9 @@ func (s *schedule) checkFrames(log *finalLog) {
 	for _, frame := range s.frames {
 		if frame.grant == 0 {
 			first, next := firstEpochs[s.devices[frame.author]], frame.applied+1
+			if frame.isSealed {
+				first = frame.epoch
+			}
 			isLate := int(next) < len(log.events) && log.isAtOrAfter(max(first, frame.epoch), frame.capture, next, 0)
 			frame.client.failIf(first == 0 || isLate, "teacher's frame before its event", frame)
 			continue

@@ -87,7 +87,7 @@ func (p *Player) HandleSnapshot(_ timeline.Instant, header *class.State, snapsho
 	p.gate.events.Push(queuedEvent{stamp: header.Stamp, header: header, snapshot: snapshot})
 }
 
-// HandleWatermark lets speakers play for class.WatermarkLifetime after watermark, once its events are applied.
+// HandleWatermark lets the speakers that watermark names play for class.WatermarkLifetime after it.
 func (p *Player) HandleWatermark(watermark wire.Watermark) { p.gate.marks.AddWatermark(watermark) }
 
 // HandlePage applies page once playout has reached its index.
@@ -127,7 +127,7 @@ func (g *gate) applyEvents(now timeline.Instant, position timeline.ClassTime) {
 		g.board.recordEvent(&queued)
 		if queued.event == nil {
 			g.stage, g.hasEnded = queued.header.Stage, queued.header.Ended
-			g.marks.ApplySnapshot(queued.header)
+			g.marks.ApplySnapshot(queued.header.Index, queued.header.Epoch)
 			g.output.ApplySnapshot(now, queued.snapshot)
 		} else {
 			g.applyEvent(now, queued.event)
@@ -138,7 +138,7 @@ func (g *gate) applyEvents(now timeline.Instant, position timeline.ClassTime) {
 
 func (g *gate) applyEvent(now timeline.Instant, event *class.Event) {
 	if event.Kind == class.EventRelease && !g.muted[event.Slot] {
-		g.released[event.Slot] = releasedGrant{g.stage[event.Slot], min(event.Stamp, g.marks.GetSpeakerLimit())}
+		g.released[event.Slot] = releasedGrant{g.stage[event.Slot], min(event.Stamp, g.marks.GetSpeakerLimit(event.Slot))}
 	}
 	g.stage.Apply(event)
 	g.marks.ApplyEvent(event)
@@ -164,7 +164,7 @@ func (g *gate) admitFrame(_ timeline.Instant, frame *wire.Frame) admission {
 
 func (g *gate) admitSpeakerFrame(frame *wire.Frame) admission {
 	slot := frame.Stream.Slot
-	if g.marks.IsAhead(frame.Stream.Grant) || frame.Capture >= g.marks.GetSpeakerLimit() || g.hasQueuedChange(slot, frame.Capture) {
+	if g.marks.IsAhead(frame.Stream.Grant) || frame.Capture >= g.marks.GetSpeakerLimit(slot) || g.hasQueuedChange(slot, frame.Capture) {
 		return admissionWait
 	}
 	holder := &g.stage[slot]

@@ -101,7 +101,11 @@ func playArrivals(
 				player.HandleFrame(timeline.Instant(now), next.frame)
 			}
 		}
-		player.HandleWatermark(wire.Watermark{Time: now, Mark: max(output.state.Index, 1)})
+		watermark := wire.Watermark{Epoch: output.state.Epoch.Index, Time: now}
+		for slot := range watermark.Grants {
+			watermark.Grants[slot] = output.state.Stage[slot].Grant
+		}
+		player.HandleWatermark(watermark)
 		position := player.GetPosition()
 		deadline := timeline.ClassTime(player.Advance(timeline.Instant(now), now, getGoal(now)))
 		if player.GetPosition() < position || deadline <= now {
