@@ -108,7 +108,7 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 	if limit != limitPassed {
 		c.stats.RateLimitedRequests++
 	}
-	if limit == limitDrop {
+	if limit == limitDrop || c.answerFromCache(now, origin, key, request.Attempt) {
 		return
 	}
 	refusal := command.Check()
@@ -116,10 +116,8 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 		refusal = class.RefusalInvalid
 	}
 	if refusal != 0 {
-		c.sink.HandleAnswer(now, origin, &class.Answer{Sequence: key.Sequence, Outcome: class.OutcomeRefused, Refusal: refusal})
-		return
-	}
-	if c.answerFromCache(now, origin, key, request.Attempt) {
+		// The cache keeps the copies of this request from using up the rate of later ones.
+		c.deliverAnswer(now, origin, key, class.Answer{Outcome: class.OutcomeRefused, Refusal: refusal})
 		return
 	}
 	if request.Kind == class.RequestAnswerQuiz {
