@@ -137,7 +137,7 @@ func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fau
 			if !slices.ContainsFunc(in.layout.Shards, o.mayKeepQuorum) {
 				n.unavailableUntil = max(n.unavailableUntil, end)
 			}
-		} else if o.Action == scenario.ActionSlowDisk {
+		} else if o.Action == scenario.ActionSlowDisk || o.Action == scenario.ActionFullDisk {
 			ledShards = append(ledShards, in.readStatus(n).LedShards...)
 		}
 	}
