@@ -10,6 +10,7 @@ import (
 // partialPage is the newest transfer of one page. data is nil once it is complete.
 type partialPage struct {
 	page         uint16
+	eventIndex   class.EventIndex
 	transfer     uint32
 	data         []byte
 	received     []bool
@@ -40,8 +41,8 @@ func (a *pageAssembler) offerFragments(earlier *partialPage, request *wire.PageR
 	}
 	if count > 0 {
 		a.held = earlier.data[wire.MaxBodySize:][:count*wire.MaxBodySize]
-		request.Held = wire.HeldFragments{Page: earlier.page, Count: count, Checksum: crc32.ChecksumIEEE(a.held)}
 	}
+	request.Held = wire.HeldFragments{Page: earlier.page, EventIndex: earlier.eventIndex, Count: count, Checksum: crc32.ChecksumIEEE(a.held)}
 }
 
 // startTransfer returns nil for a transfer that resumes from other fragments than those on offer. A newer request then replaces it.
@@ -58,7 +59,10 @@ func (a *pageAssembler) startTransfer(fragment *wire.PageFragment) *partialPage 
 		a.pages, a.partialSize = map[uint16]*partialPage{}, 0
 	}
 	count := max((fragment.TotalSize+wire.MaxBodySize-1)/wire.MaxBodySize, 1)
-	page := &partialPage{fragment.Page, fragment.Transfer, make([]byte, fragment.TotalSize), make([]bool, count), count}
+	page := &partialPage{
+		page: fragment.Page, eventIndex: fragment.EventIndex, transfer: fragment.Transfer,
+		data: make([]byte, fragment.TotalSize), received: make([]bool, count), missingCount: count,
+	}
 	a.pages[fragment.Page] = page
 	a.partialSize += fragment.TotalSize
 	if isResumed {

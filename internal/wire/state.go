@@ -41,11 +41,12 @@ type PageRequest struct {
 	Held    HeldFragments
 }
 
-// HeldFragments describes the fragments from 1 to Count that a child has of an earlier image of Page, from any parent.
-// Strokes are appended to a page, so a later image mostly differs only in fragment 0 and at its end.
+// HeldFragments describes the fragments from 1 to Count that a child has of the image of Page at EventIndex, from any parent.
+// A parent that cannot rebuild that image sends a later one, which mostly differs only in fragment 0 and at its end.
 type HeldFragments struct {
-	Page  uint16
-	Count int
+	Page       uint16
+	EventIndex class.EventIndex
+	Count      int
 	// Checksum is the CRC-32 (IEEE) of their data.
 	Checksum uint32
 }
@@ -54,14 +55,15 @@ type HeldFragments struct {
 func AppendPageRequest(dst []byte, request *PageRequest) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkPageRequest)), request.Version)
 	dst = codec.AppendBytes(codec.AppendUint(dst, request.Since), bytes.TrimRight(request.Pages[:], "\x00"))
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, request.Held.Page), request.Held.Count), request.Held.Checksum)
+	dst = codec.AppendUint(codec.AppendUint(dst, request.Held.Page), request.Held.EventIndex)
+	return codec.AppendUint(codec.AppendUint(dst, request.Held.Count), request.Held.Checksum)
 }
 
 func readPageRequest(r *codec.Reader) PageRequest {
 	request := PageRequest{Version: uint32(r.ReadUint(math.MaxUint32)), Since: readEventIndex(r)}
 	copy(request.Pages[:], r.ReadBytes(len(request.Pages)))
 	request.Held = HeldFragments{
-		Page: uint16(r.ReadUint(class.LastPage)), Count: int(r.ReadUint(MaxPageSize / MaxBodySize)),
+		Page: uint16(r.ReadUint(class.LastPage)), EventIndex: readEventIndex(r), Count: int(r.ReadUint(MaxPageSize / MaxBodySize)),
 		Checksum: uint32(r.ReadUint(math.MaxUint32)),
 	}
 	return request

@@ -94,6 +94,9 @@ func (b *Buffer) applyOldEvents(now timeline.Instant) {
 		if now.Sub(b.getLocalTime(now, event.Stamp)) < snapshotLag && l.unapplied.Len() < maxEventCount {
 			return
 		}
+		if event.Kind == class.EventBoard && event.Board.Kind.ChangesPageImage() {
+			l.addCheckpoint(now, event.Board.Page)
+		}
 		l.state.Apply(event)
 		l.pages.recordChange(event)
 	}

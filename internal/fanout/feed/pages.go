@@ -64,6 +64,9 @@ type pageCache struct {
 	newest  [class.LastPage + 1]*encodedPage
 	// changedAt is the index of the last applied event that changed each page.
 	changedAt [class.LastPage + 1]class.EventIndex
+	// checkpoints is in order of encoding. rebuiltAt is when one was last replayed.
+	checkpoints []*checkpoint
+	rebuiltAt   timeline.Instant
 	// newestShown is the current page after the events that are not applied yet.
 	newestShown uint16
 	// hasNewExclusions is set when the state has got class.ExclusionsPage.
@@ -264,7 +267,14 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 	if !s.request.Pages.Contains(page) {
 		return false
 	}
-	image := f.buffer.getPage(now, page, s.request.Since)
+	var image *encodedPage
+	l, held := &f.buffer.events, &s.request.Held
+	if held.Page == page && held.EventIndex >= max(s.request.Since, 1) && held.EventIndex < l.pages.changedAt[page] {
+		image = l.rebuildPage(now, page, held.EventIndex)
+	}
+	if image == nil {
+		image = f.buffer.getPage(now, page, s.request.Since)
+	}
 	if image != nil {
 		s.image, s.fragmentIndex, s.omittedCount = image, 0, 0
 		s.transfer++
