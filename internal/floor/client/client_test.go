@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // These tests script the replicas. Package replica tests the client against real ones.
@@ -234,5 +235,31 @@ func TestCopiesOfARequestDoNotUseUpTheLimit(t *testing.T) {
 	}
 	if len(s.answers) != 1+studentBurst {
 		t.Errorf("%d answers, expected the first and %d repetitions", len(s.answers), studentBurst)
+	}
+}
+
+func TestCopiesOfAForbiddenRequestDoNotUseUpTheLimit(t *testing.T) {
+	s := newScriptedShard(t)
+	for range 2 * studentBurst {
+		s.submitRequest(student, class.Request{Sequence: 1, Kind: class.RequestLowerAllHands})
+	}
+	s.submitRequest(student, class.Request{Sequence: 2, Kind: class.RequestRaiseHand})
+	if callCount := len(s.shards[0].calls); callCount != 1 {
+		t.Errorf("%d calls, expected that of the hand", callCount)
+	}
+}
+
+// A stamp that overtook an earlier one would give that event a second stamp.
+func TestEachReportStartsAtTheFirstStampThatIsNotFinal(t *testing.T) {
+	s := newScriptedShard(t)
+	s.Watch(s.now, testRoute, 4)
+	s.replyAsLeader(floor.Reply{Updates: []floor.Update{{Class: testRoute.ID, First: 4, Head: floor.Head{Head: wire.Head{FinalIndex: 1}}}}})
+	stamps := wire.Stamps{Recent: []wire.Stamp{{Index: 1, Time: 1}}}
+	for stamps.Index = 2; stamps.Index < 4; stamps.Index++ {
+		stamps.Recent = append(stamps.Recent, wire.Stamp{Index: stamps.Index, Time: 1})
+		s.ReportStamps(testRoute.ID, &stamps, true)
+		if due := s.watches[testRoute.ID].appendDueReports(s.now, nil); len(due) != int(stamps.Index)-1 || due[0].Index != 2 {
+			t.Errorf("the reports are %+v, expected those from 2 through %d", due, stamps.Index)
+		}
 	}
 }
