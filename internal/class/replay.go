@@ -1,16 +1,16 @@
 package class
 
-// ReplayEvents returns the Data of the board's page p after events, which follow p.Index without a gap, or nil if p is malformed.
-func (p *PageImage) ReplayEvents(events []Event) []byte {
+// ReplayEvents returns the Data of a board page's image after events, which follow image.Index without a gap, or nil if it is malformed.
+func ReplayEvents(image *PageImage, events []Event) []byte {
 	var state State
-	state.Board.Apply(&BoardOperation{Kind: BoardShowPage, Page: p.Page})
-	state.Board.missing.Add(p.Page)
-	state.Index = p.Index
+	state.Board.Apply(&BoardOperation{Kind: BoardShowPage, Page: image.Page})
+	state.Board.missing.Add(image.Page)
+	state.Index = image.Index
 	for index := range events {
 		state.Apply(&events[index])
 	}
-	if state.ApplyPage(p) != nil {
+	if state.ApplyPage(image) != nil {
 		return nil
 	}
-	return state.AppendPage(nil, p.Page)
+	return state.AppendPage(nil, image.Page)
 }

@@ -42,7 +42,8 @@ func (a *pageAssembler) offerFragments(earlier *partialPage, request *wire.PageR
 	if count > 0 {
 		a.held = earlier.data[wire.MaxBodySize:][:count*wire.MaxBodySize]
 	}
-	request.Held = wire.HeldFragments{Page: earlier.page, EventIndex: earlier.eventIndex, Count: count, Checksum: crc32.ChecksumIEEE(a.held)}
+	checksum := crc32.ChecksumIEEE(a.held)
+	request.Held = wire.HeldFragments{Page: earlier.page, EventIndex: earlier.eventIndex, Count: count, Checksum: checksum}
 }
 
 // startTransfer returns nil for a transfer that resumes from other fragments than those on offer. A newer request then replaces it.

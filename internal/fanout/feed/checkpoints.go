@@ -66,7 +66,8 @@ func (l *eventLog) rebuildPage(now timeline.Instant, page uint16, index class.Ev
 		event, _ := class.DecodeEvent(chunk.Body) // AddEvent has encoded it.
 		events = append(events, event)
 	}
-	image := &encodedPage{PageImage: class.PageImage{Page: page, Index: index, Data: base.ReplayEvents(events)}, readAt: now}
+	data := class.ReplayEvents(&base.PageImage, events)
+	image := &encodedPage{PageImage: class.PageImage{Page: page, Index: index, Data: data}, readAt: now}
 	cache.encoded, cache.rebuiltAt = append(cache.encoded, image), now
 	return image
 }

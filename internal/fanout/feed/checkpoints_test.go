@@ -22,7 +22,7 @@ func TestRebuiltImageEqualsTheOriginalAfterAnyOperations(t *testing.T) {
 	if err := buffer.SetSnapshot(class.AppendState(nil, &state)); err != nil {
 		t.Fatal(err)
 	}
-	kinds := []class.BoardOperationKind{class.BoardDraw, class.BoardDraw, class.BoardDraw, class.BoardErase, class.BoardUndo, class.BoardClear}
+	kinds := []class.BoardOperationKind{class.BoardDraw, class.BoardDraw, class.BoardErase, class.BoardUndo, class.BoardClear}
 	for range eventCount {
 		event := makeStroke(state.Index+1, uint16(random.IntN(pageCount)))
 		event.Board.Kind, event.Board.StrokeID = kinds[random.IntN(len(kinds))], random.Uint64N(8)
