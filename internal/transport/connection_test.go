@@ -179,7 +179,7 @@ func TestFinalFlightIsReplayedOnRequest(t *testing.T) {
 			return true
 		}
 		lostCount++
-		return lostCount > (finalFlightRepeatCount+1)*serverFlightCopyCount
+		return lostCount > (finalFlightRepeatCount+1)*finalFlightCopyCount
 	})
 	client.connectTo(t, server)
 }

@@ -26,9 +26,9 @@ const (
 	answerLifetime = 5 * handshakeCheckInterval
 	// flightInterval is the DTLS retransmission timeout. It does not back off: loss is not congestion.
 	flightInterval = 100 * time.Millisecond
-	// Each DTLS datagram is sent this many times.
-	serverFlightCopyCount = 3
-	dialerFlightCopyCount = 2
+	// Each DTLS datagram is sent this many times. Only a server's final flight is small enough for three on a narrow link.
+	finalFlightCopyCount = 3
+	flightCopyCount      = 2
 	// finalFlightRepeatCount is how often a server repeats its last flight unasked, unless SRTP arrives.
 	finalFlightRepeatCount = 5
 	// amplificationFactor bounds the bytes sent to a ticket holder's address, per byte received from

@@ -50,7 +50,7 @@ func (l *Loop) advanceSetup(c *connection) {
 	case c.state == stateOpen:
 		// A browser's retransmission timer backs off, so the server does not wait to be asked.
 		if l.now >= s.nextRepeat {
-			l.sendCopies(c, c.finalFlight, serverFlightCopyCount)
+			l.sendCopies(c, c.finalFlight, finalFlightCopyCount)
 			s.nextRepeat = l.now.Add(flightInterval)
 			s.repeatCount++
 		}
@@ -114,7 +114,7 @@ func (l *Loop) receiveLateDTLS(c *connection, datagram []byte) {
 	switch {
 	case protocol.ContentType(datagram[0]) != protocol.ContentTypeAlert:
 		if len(c.finalFlight) > 0 {
-			l.sendCopies(c, c.finalFlight, min(serverFlightCopyCount, len(datagram)/len(c.finalFlight)))
+			l.sendCopies(c, c.finalFlight, min(finalFlightCopyCount, len(datagram)/len(c.finalFlight)))
 		}
 	case c.alertKeys.isClosingAlert(datagram):
 		l.closeConnection(c, notifyMachine)
@@ -129,9 +129,9 @@ func (l *Loop) sendFlight(c *connection, datagram []byte) {
 		return
 	}
 	c.setup.nextRepeat = l.now.Add(flightInterval)
-	copyCount := dialerFlightCopyCount
+	copyCount := flightCopyCount
 	if c.kind == kindAccepted {
-		copyCount = min(serverFlightCopyCount, c.setup.sendBudget/len(datagram))
+		copyCount = min(copyCount, c.setup.sendBudget/len(datagram))
 		c.setup.sendBudget -= copyCount * len(datagram)
 		if copyCount == 0 {
 			l.countDrop(DropAmplificationLimit)

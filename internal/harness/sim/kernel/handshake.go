@@ -20,6 +20,8 @@ const (
 	answerLifetime = 5 * slowCheckInterval
 	// finalFlightDuration is how long the acceptor repeats its last flight unless a datagram arrives.
 	finalFlightDuration = 550 * time.Millisecond
+	// amplificationFactor bounds the bytes that an acceptor sends during a handshake, per byte that it has received.
+	amplificationFactor = 3
 )
 
 // flight is a STUN or DTLS packet. Its content is not simulated.
@@ -47,7 +49,7 @@ var flightShapes = [...]struct {
 	flightCheck:            {280, 1, 50 * time.Millisecond},
 	flightCheckResponse:    {64, 1, 0},
 	flightClientHello:      {170, 2, 100 * time.Millisecond},
-	flightServerHello:      {700, 2, 100 * time.Millisecond}, // The amplification limit allows two of three copies.
+	flightServerHello:      {700, 2, 100 * time.Millisecond},
 	flightClientFinished:   {560, 2, 100 * time.Millisecond},
 	flightServerFinished:   {75, 3, 100 * time.Millisecond},
 	flightCloseAlert:       {39, 3, 0},
@@ -65,6 +67,8 @@ type handshake struct {
 	end     time.Duration
 	// checkAt is when a dialer that has had an answer sends its next check.
 	checkAt time.Duration
+	// sendBudget is the number of bytes that an acceptor may still send. It ends the flights to a dialer that has closed.
+	sendBudget int
 }
 
 // beginFlight sends f and repeats it until the handshake moves on.
@@ -103,8 +107,13 @@ func (e *endpoint) sendFlight(f flight) {
 	if e.peer == nil {
 		return
 	}
-	for range flightShapes[f].copyCount {
-		delivery := e.transmitPacket(flightShapes[f].size)
+	size, copyCount := flightShapes[f].size, flightShapes[f].copyCount
+	if e.identity != nil && e.state == stateHandshaking {
+		copyCount = min(copyCount, e.handshake.sendBudget/size)
+		e.handshake.sendBudget -= copyCount * size
+	}
+	for range copyCount {
+		delivery := e.transmitPacket(size)
 		for _, arrival := range delivery.Arrivals[:delivery.Count] {
 			e.peer.scheduleEvent(arrival, eventFlight).flight = f
 		}
@@ -131,6 +140,7 @@ func (e *endpoint) receiveFlight(f flight) {
 		return
 	}
 	e.lastArrival = now
+	h.sendBudget += amplificationFactor * flightShapes[f].size
 	switch {
 	case f == flightCloseAlert && e.state == stateOpen, f == flightHandshakeFailure && e.state == stateHandshaking:
 		e.failConnection()
