@@ -93,7 +93,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
 	p.applyMutes(now)
-	goal := p.getGoal()
+	goal := p.getGoal(now)
 	if p.upstream.Clock.IsSet() {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)
 	}

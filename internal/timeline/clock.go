@@ -20,9 +20,9 @@ type Clock struct {
 	isSet          bool
 	adjustedAt     Instant
 	offset, target time.Duration
-	// uncertainty is that of the best measurement, which was at measuredAt.
-	uncertainty time.Duration
-	measuredAt  Instant
+	// uncertainty is that of the best measurement, which was at measuredAt. The target may follow a later one.
+	uncertainty, targetUncertainty time.Duration
+	measuredAt                     Instant
 }
 
 // IsSet reports whether the clock has been adjusted at least once.
@@ -37,15 +37,23 @@ func (c *Clock) Adjust(now Instant, offset time.Duration) {
 	c.isSet, c.adjustedAt, c.target = true, now, offset
 }
 
-// AddMeasurement follows an offset that is within uncertainty of the truth. One that is far less certain
-// than the best, such as a measurement behind a queue, moves it only as far as it proves an error.
+// AddMeasurement follows an offset that is within uncertainty of the truth. One that is far less certain than the best,
+// such as a measurement behind a queue, moves it only as far as it proves an error. That error counts against the best.
 func (c *Clock) AddMeasurement(now Instant, offset, uncertainty time.Duration) {
+	nearest := min(max(c.target, offset-uncertainty), offset+uncertainty)
+	c.uncertainty += (nearest - c.target).Abs()
 	if best := c.uncertainty + now.Sub(c.measuredAt)/uncertaintyGrowthDivisor; !c.isSet || uncertainty <= best {
 		c.uncertainty, c.measuredAt = uncertainty, now
 	} else if uncertainty > best+pathAllowance {
-		offset = min(max(c.target, offset-uncertainty), offset+uncertainty)
+		offset, uncertainty = nearest, best
 	}
 	c.Adjust(now, offset)
+	c.targetUncertainty = uncertainty
+}
+
+// GetMaxLag returns how far the clock may be behind the one that it measures.
+func (c *Clock) GetMaxLag(now Instant) time.Duration {
+	return c.target + c.targetUncertainty - c.GetOffset(now)
 }
 
 // FinishSlewing steps to the offset that the clock is converging to.

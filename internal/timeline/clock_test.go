@@ -51,3 +51,20 @@ func TestBucketAdmitsItsBurstAndThenItsRate(t *testing.T) {
 		t.Errorf("takenCount = %d, expected a burst of 5 and 10 in the second", takenCount)
 	}
 }
+
+func TestUncertainMeasurementReplacesOnlyARefutedOne(t *testing.T) {
+	const uncertainty = 100 * time.Millisecond
+	for _, test := range []struct{ measured, expectedOffset, expectedMaxLag time.Duration }{
+		{-90 * time.Millisecond, 0, 10 * time.Millisecond},
+		{120 * time.Millisecond, 20 * time.Millisecond, 30 * time.Millisecond},
+		{time.Minute, time.Minute, uncertainty},
+	} {
+		var clock Clock
+		clock.AddMeasurement(1, 0, 10*time.Millisecond)
+		clock.AddMeasurement(1, test.measured, uncertainty)
+		clock.FinishSlewing(1)
+		if offset, maxLag := clock.GetOffset(1), clock.GetMaxLag(1); offset != test.expectedOffset || maxLag != test.expectedMaxLag {
+			t.Errorf("%+v: the offset is %v and the maximum lag %v", test, offset, maxLag)
+		}
+	}
+}

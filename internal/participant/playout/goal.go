@@ -22,6 +22,11 @@ const (
 	// not move with every change of the stage. maxAudienceTarget leaves room for one short stall.
 	minAudienceTarget = 475 * time.Millisecond
 	maxAudienceTarget = 900 * time.Millisecond
+	// toleratedClockLag is the error of the class clock at which maxAudienceTarget still plays within one second. It is
+	// also the uncertainty of the longest reference link, so only a queue or a longer link exceeds it.
+	toleratedClockLag = 80 * time.Millisecond
+	// minTransitAllowance covers the teacher's uplink, the tree, a relay's tick and the margin between target and limit.
+	minTransitAllowance = 400 * time.Millisecond
 	// repairAllowance, plus a round trip, is the time to repair a frame and to transmit a keyframe.
 	repairAllowance = 240 * time.Millisecond
 )
@@ -49,6 +54,16 @@ func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duratio
 	}
 	goal.Target = clean + time.Duration(link.getLossiness()*float64(lossy-clean))
 	return goal
+}
+
+// LimitByClockLag returns g with the delays that stay within one second if the class clock is behind by maxLag. By
+// that clock, frames take maxLag to cross the link, so the limit stays minTransitAllowance above it.
+func (g Goal) LimitByClockLag(maxLag time.Duration) Goal {
+	if excess := maxLag - toleratedClockLag; excess > 0 {
+		g.Limit = max(g.Limit-excess, min(maxLag+minTransitAllowance, g.Limit))
+		g.Target = min(g.Target, g.Limit-(MaxDelay-maxAudienceTarget))
+	}
+	return g
 }
 
 const (
