@@ -45,9 +45,6 @@ type audioQueue struct {
 	lastStream   wire.StreamID
 	lastSequence uint32
 	lastCapture  timeline.ClassTime
-	// replacedStream preceded lastStream, if hasReplacedStream is set.
-	replacedStream    wire.StreamID
-	hasReplacedStream bool
 	// delays holds those of the last frames, indexed by getHistoryIndex.
 	delays [historyLength]time.Duration
 	// mayTrim is set by a silent frame, and cleared by speech and by a trim. So a pause stays a pause.
@@ -90,17 +87,17 @@ func (v *audioQueue) popFrame(classNow timeline.ClassTime) {
 	v.delays[getHistoryIndex(frame.Capture)] = classNow.Sub(frame.Capture)
 	if frame.Stream == v.lastStream && v.lastCapture != 0 {
 		v.missedCount += uint32(max(int32(frame.Sequence-v.lastSequence-1), 0))
-	} else if v.lastCapture != 0 {
-		v.replacedStream, v.hasReplacedStream = v.lastStream, true
 	}
 	v.lastStream, v.lastSequence, v.lastCapture, v.mayTrim = frame.Stream, frame.Sequence, frame.Capture, false
 	v.frames.Pop()
 }
 
-// isReplaced reports whether frame is of the stream that the playing one has replaced. Two sessions of a teacher both
-// publish until one is dismissed, and only one may sound.
+// isReplaced reports whether frame is of a stream that started before the playing one. Two sessions of a teacher both
+// publish until one is dismissed, and only the newer may sound. A later stream has higher sequence numbers at the same time.
 func (v *audioQueue) isReplaced(frame *wire.Frame) bool {
-	return v.hasReplacedStream && frame.Stream == v.replacedStream && frame.Capture.Sub(v.lastCapture) < replacementTimeout
+	elapsed := frame.Capture.Sub(v.lastCapture)
+	return frame.Stream != v.lastStream && frame.Stream.Slot == class.TeacherSlot && elapsed < replacementTimeout &&
+		time.Duration(int32(frame.Sequence-v.lastSequence))*wire.AudioFrameDuration < elapsed
 }
 
 // getEnd returns the capture time of the frame that follows the last one.
