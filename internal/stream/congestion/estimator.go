@@ -174,7 +174,8 @@ func (e *Estimator) measureQueueDelay(now timeline.Instant, packet *SendRecord, 
 		e.queue.drainUntil = max(e.queue.drainUntil, now.Add(2*drainHold))
 	}
 	e.base.addSample(now, delay)
-	if delay == e.base.getMinimum() {
+	// While the clocks drift apart no packet matches the minimum, and a large baseSize would cancel every small probe.
+	if delay == e.base.getMinimum() || delay == e.base.current && uint32(packet.size) < e.baseSize {
 		e.baseSize = uint32(packet.size)
 	}
 	return delay - e.base.getMinimum()
