@@ -12,7 +12,7 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 SYSTEM_PACKAGES := ./cmd/... ./internal/harness/classtest ./internal/harness/load/... ./internal/harness/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
 
-.PHONY: build install dist dist-files run test test-unit test-system test-browser check-promises bench bench-clean bench-peers lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-swarm test-browser check-promises bench bench-clean bench-peers lint clean
 .NOTPARALLEL:
 
 build: web-build
@@ -35,13 +35,17 @@ dist-files:
 run: build
 	exec $(BINARY) dev $(ARGS)
 
-test: test-unit test-system test-browser
+test: test-unit test-system test-swarm test-browser
 
 test-unit:
 	go test -race $(UNIT_PACKAGES)
 
 test-system:
 	go test -p 1 $(SYSTEM_PACKAGES)
+
+# About one CPU-minute. Pass flags as in `make test-swarm ARGS="--seed 1000 --seeds 5000"`.
+test-swarm: build
+	bin/classroom-bench swarm --seed 1 --seeds 50 --shrink 0 $(ARGS)
 
 test-browser: build web-test
 

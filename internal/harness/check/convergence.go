@@ -87,11 +87,13 @@ func (r *Recorder) evaluateConvergence() {
 		if t.expected.end.Sub(t.expected.start) < finalDuration-liveDeadline-maxFreeze {
 			continue
 		}
-		id := metricUnconvergedVoices
+		id, speakerLink := metricUnconvergedVoices, ""
 		if t.publication.Video {
-			id = metricUnconvergedVideo
+			// As in T2's rows, a student's video has the limit of the worse of its two links.
+			id, speakerLink = metricUnconvergedVideo, t.publication.SpeakerLink
 		}
-		evaluate(id, t.minDelay > liveDeadline, Sample{User: r.config.User, Time: t.expected.start, Event: t.publication.Grant})
+		r.getSpeakerMeasure(&r.windows[0], id, speakerLink).addVerdict(
+			failIf(t.minDelay > liveDeadline), Sample{User: r.config.User, Time: t.expected.start, Event: t.publication.Grant})
 		if t.publication.Teacher && !t.publication.Video && r.hasLongCleanLink() {
 			evaluate(metricUnconvergedDelay, t.minDelay > r.getConvergedDelay(), r.makeSample(t.expected.start, t.minDelay))
 		}

@@ -368,7 +368,8 @@ var metrics = [metricCount]metric{
 	metricUnconvergedRequests: {target: convergenceTarget, name: "unconverged_requests", mayLackSamples: true},
 	metricUnconvergedStage:    {target: convergenceTarget, name: "unconverged_stage", mayLackSamples: true},
 	// T2 lets a lossy link freeze for a share of the time, and so for that share of the scenarios' ends.
-	metricUnconvergedVideo: makeShare(convergenceTarget, "converged_video", linkLimits{100, 98, 95, 90}, metric{mayLackSamples: true}),
+	metricUnconvergedVideo: makeShare(convergenceTarget, "converged_video", linkLimits{100, 98, 95, 90},
+		metric{grouping: byWorseLink, mayLackSamples: true}),
 
 	metricQuizAnswer:         makeQuantile(quizTarget, "quiz_answer_p99", 0.99, 500, metric{}),
 	metricQuizAnswerFailover: makeQuantile(quizTarget, "quiz_answer_failover_p99", 0.99, 3000, metric{mayLackSamples: true}),

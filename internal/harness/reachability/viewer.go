@@ -118,7 +118,7 @@ func (v *Viewer) RecordJoin(at time.Duration, cores link.Cores, relays []link.No
 func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 	g, classIndex := v.graph, v.client.ClassIndex
 	if start < v.joinedAt {
-		return check.PathState{}
+		return check.PathState{HasFault: g.hasFault(start, end)}
 	}
 	teacher := g.findTeacher(classIndex, start)
 	ends := endpoints{g.getLastingCores(classIndex, v.cores, start, end), teacher.client.RegionIndex, v.client.RegionIndex}

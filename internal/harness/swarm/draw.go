@@ -54,8 +54,12 @@ func DrawCase(seed uint64) Case {
 	s := c.mustParseScenario()
 	g.nodes = scenario.Expand(s).Nodes
 	c.root = addKeys(c.root, "faults", g.drawFaults(cluster))
-	duration := (findMinDuration(c.mustParseScenario(), g.nodes) + time.Second).Truncate(time.Second)
-	duration = max(duration, g.chaosEnd.Truncate(time.Second)+settleDuration)
+	duration := g.chaosEnd.Truncate(time.Second) + settleDuration
+	// The clients' links depend on the duration, and the time for the board on the links.
+	for s = c.mustParseScenario(); s.Duration != duration; {
+		s.Duration = duration
+		duration = max(duration, (findMinDuration(scenario.Expand(s)) + time.Second).Truncate(time.Second))
+	}
 	c.root[1].Value = duration
 	for index := range classes {
 		classes[index] = addKeys(classes[index].(object), "hand_audits", list{duration - 3*time.Second})

@@ -13,10 +13,11 @@ import (
 const (
 	// settleDuration is the end of every case, in which nothing fails or changes. It outlasts a dial's timeout.
 	settleDuration = 14 * time.Second
-	// spareByteRate is what the narrowest reference link, 400 kbit/s at 40% loss, has left beside three voices and new strokes.
-	spareByteRate = 10_000
+	// A link carries 1/capacityMargin of what passes its cap and its loss, as in T2. The board has what the voices and the new
+	// strokes leave of that, and at least minBoardShare.
+	capacityMargin, minBoardShare = 1.5, 0.2
 	// strokeSize and pointSize, in bytes, approximate the encoding of a stroke's event.
-	strokeSize, pointSize = 20, 3
+	strokeSize, pointSize = 20, 5
 	// maxKilledRelayCount leaves a live relay in every viewer's list.
 	maxKilledRelayCount = 4
 )
@@ -24,28 +25,33 @@ const (
 // validateRecoverable returns an error unless the promises cover s, and every client must converge by its end.
 // It keeps both the generator and the shrinker from failures that are no fault of the product.
 func validateRecoverable(s *scenario.Scenario) error {
-	nodes := scenario.Expand(s).Nodes
-	if end, minDuration := findLastChange(s, nodes), findMinDuration(s, nodes); s.Duration < minDuration {
+	plan := scenario.Expand(s)
+	if end, minDuration := findLastChange(s, plan.Nodes), findMinDuration(plan); s.Duration < minDuration {
 		return fmt.Errorf("the last change at %v needs a duration of %v, not %v", end, minDuration, s.Duration)
 	}
-	return validateSurvivors(s.Faults, nodes)
+	return validateSurvivors(s.Faults, plan.Nodes)
 }
 
-// findMinDuration adds to settleDuration the time that a lossy link needs for the largest board.
-func findMinDuration(s *scenario.Scenario, nodes []scenario.Node) time.Duration {
-	end, boardSize := findLastChange(s, nodes), 0.0
-	if _, hasClean := s.Links["clean"]; hasClean && len(s.Links) == 1 {
-		return end + settleDuration
-	}
-	for index := range s.Classes {
-		strokes := &s.Classes[index].Media.Strokes
+// findMinDuration adds to settleDuration the longest time that a client's downlink needs for its class's board.
+func findMinDuration(plan *scenario.Plan) time.Duration {
+	end, loadSeconds := findLastChange(plan.Scenario, plan.Nodes), 0.0
+	for index := range plan.Clients {
+		client := &plan.Clients[index]
+		c, downlink := &plan.Classes[client.ClassIndex], client.NewLink().Down.GetParams(end+settleDuration)
+		if downlink.BitsPerSecond == 0 {
+			continue
+		}
+		strokes := &c.Media.Strokes
 		strokeCount := strokes.Rate * end.Seconds()
-		for _, burst := range s.Classes[index].StrokeBursts {
+		for _, burst := range c.StrokeBursts {
 			strokeCount += float64(burst.Count)
 		}
-		boardSize = max(boardSize, strokeCount*float64(strokeSize+pointSize*(strokes.MinPointCount+strokes.MaxPointCount)/2))
+		meanSize := float64(strokeSize + pointSize*(strokes.MinPointCount+strokes.MaxPointCount)/2)
+		carriedRate := float64(downlink.BitsPerSecond) / 8 * (1 - downlink.GetMeanLossRate()) / capacityMargin
+		liveRate := float64(c.Talk.MaxVoices*c.Media.Audio.Bitrate)/8 + strokes.Rate*meanSize
+		loadSeconds = max(loadSeconds, strokeCount*meanSize/max(carriedRate-liveRate, carriedRate*minBoardShare))
 	}
-	return end + settleDuration + time.Duration(boardSize/spareByteRate)*time.Second
+	return end + settleDuration + time.Duration(loadSeconds)*time.Second
 }
 
 func findTargetNodes(t *scenario.Target, nodes []scenario.Node) []scenario.Node {
