@@ -108,6 +108,25 @@ checks:
 	}
 }
 
+func TestSharesShowSlidesEndAClassAndRestartADrainedNode(t *testing.T) {
+	t.Parallel()
+	path := writeScenario(t, `
+duration: 15s
+cluster: {regions: [west], cores: 1, floors: 1, relays_per_region: 2}
+links: {clean: 1}
+classes:
+  - {viewers: 2, joins: [{at: 0s, share: 1}], slide_interval: 6s, end: 12s, stage: {interval: 0s}}
+faults:
+  - {at: 2s, action: drain, duration: 100ms, target: {name: relay-1}}
+  - {at: 13s, action: pause, duration: 100ms, target: {name: relay-1}}
+`)
+	summaries := runShares(t, path, []string{"gateway+floor+core+teachers+viewers", "relay"})
+	report := runForReport(t, slices.Concat([]string{"merge", path}, summaries)...)
+	if p := report.Processes; report.Workload.SlideCount != 3 || len(p.Faults) != 2 || p.NodeFailure != "" {
+		t.Errorf("workload = %+v and processes = %+v, expected a slide at each client and both faults", report.Workload, p)
+	}
+}
+
 func TestExternalFaultIsEvaluatedButNotInjected(t *testing.T) {
 	t.Parallel()
 	path := writeScenario(t, `

@@ -10,9 +10,11 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// StrokeSource generates pen strokes on page 0. A stroke's ID holds a counter in its upper half and
+// StrokeSource generates pen strokes on Page. A stroke's ID holds a counter in its upper half and
 // the checksum of its content in its lower half.
 type StrokeSource struct {
+	Page uint16
+
 	config   StrokeConfig
 	random   *rand.Rand
 	counter  uint32
@@ -39,7 +41,7 @@ func (s *StrokeSource) GetDeadline() timeline.Instant { return s.deadline }
 func (s *StrokeSource) GenerateStroke() class.BoardOperation {
 	const stepLength, maxTurnRadians = 400, 0.6
 	stroke := class.BoardOperation{
-		Kind: class.BoardDraw, Color: s.random.Uint32() & 0x7f7f7f, Width: uint8(2 + s.random.IntN(4)),
+		Kind: class.BoardDraw, Page: s.Page, Color: s.random.Uint32() & 0x7f7f7f, Width: uint8(2 + s.random.IntN(4)),
 		Points: make([]class.Point, s.config.MinPointCount+s.random.IntN(s.config.MaxPointCount-s.config.MinPointCount+1)),
 	}
 	x, y, angle := s.random.Float64()*math.MaxUint16, s.random.Float64()*math.MaxUint16, s.random.Float64()*2*math.Pi

@@ -103,6 +103,7 @@ func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPr
 // Start hands the actor its join reply and its network. The driver calls Advance next.
 func (a *Actor) Start(now timeline.Instant, config participant.Config, network link.Network) {
 	config.Video = getVideoPreference(a.client)
+	config.HandleSlide = func(timeline.Instant, class.SlideID, []byte) { a.group.counters.SlideCount++ }
 	a.network, a.route = observedNetwork{Network: network}, config.Identity.Class
 	a.participant = participant.New(config, &a.network, &output{Recorder: a.recorder, actor: a})
 	a.recorder.RecordTicket(a.group.toTrue(now))
@@ -293,6 +294,8 @@ func (o *output) ApplyEvent(local timeline.Instant, event *class.Event) {
 		a.behavior.handleStageEvent(a.clock.toTrue(local), event)
 		a.stage.Apply(event)
 		a.actionAt = 0
+	} else if event.Board.Kind == class.BoardShowPage {
+		a.group.counters.PageTurnCount++
 	}
 }
 

@@ -25,6 +25,9 @@ type Counters struct {
 	InterruptionCount       int `json:"interruptions"`
 	FailedInterruptionCount int `json:"failed_interruptions"`
 	ForgedFrameCount        int `json:"forged_frames"`
+	// PageTurnCount and SlideCount count the turns and the images that clients got.
+	PageTurnCount int `json:"page_turns"`
+	SlideCount    int `json:"slides"`
 	// Competitions is indexed by link class.
 	Competitions [netem.ClassCount]Competition `json:"competitions_by_link"`
 	// EgressBytes is the IP bytes that servers sent toward clients, before loss.
@@ -62,6 +65,8 @@ func (c *Counters) Add(other *Counters) {
 	}
 	c.InterruptionCount += other.InterruptionCount
 	c.FailedInterruptionCount += other.FailedInterruptionCount
+	c.PageTurnCount += other.PageTurnCount
+	c.SlideCount += other.SlideCount
 	c.ForgedFrameCount += other.ForgedFrameCount
 	c.RejectedRequestCount += other.RejectedRequestCount
 	c.StartCount += other.StartCount
@@ -124,6 +129,15 @@ func newWorkloadCheck(metric, comparison string, value, limit float64, sampleCou
 		Target: WorkloadTarget, Metric: metric, Scope: "all classes", Comparison: comparison,
 		Value: value, Limit: limit, SampleCount: sampleCount,
 	})
+}
+
+// CheckSlides verifies that a run on real processes has carried its slides. A client may leave before an image arrives.
+func (c *Counters) CheckSlides() []check.Check {
+	if c.PageTurnCount == 0 {
+		return nil
+	}
+	share := float64(c.SlideCount) / float64(c.PageTurnCount)
+	return []check.Check{newWorkloadCheck("slides_per_page_turn", ">=", share, 0.99, uint64(c.PageTurnCount))}
 }
 
 // checkInterruptions verifies that the planned interruptions took place, and reports competing flows.

@@ -38,7 +38,20 @@ func (t *teacher) performActions(now timeline.Instant) timeline.Instant {
 	if t.strokes == nil {
 		return timeline.Never
 	}
-	return min(t.drawStrokes(now), t.moderator.performActions(now), t.quizzes.performActions(now))
+	return min(t.turnPages(now), t.drawStrokes(now), t.moderator.performActions(now), t.quizzes.performActions(now))
+}
+
+func (t *teacher) turnPages(now timeline.Instant) timeline.Instant {
+	turns := t.classPlan.PageTurns
+	page, _ := slices.BinarySearch(turns, (now + 1).Sub(trueOrigin))
+	if page != int(t.strokes.Page) {
+		t.strokes.Page = uint16(page)
+		t.submitRequest(now, class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: uint16(page)}})
+	}
+	if page == len(turns) {
+		return timeline.Never
+	}
+	return toTrueTime(turns[page])
 }
 
 func (t *teacher) drawStrokes(now timeline.Instant) timeline.Instant {

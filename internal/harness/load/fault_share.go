@@ -23,6 +23,8 @@ const (
 	// its time. They wait up to readingTimeout for each other's readings.
 	decisionLead   = time.Second
 	readingTimeout = 750 * time.Millisecond
+	// exitAllowance is the time that a drained process takes to exit.
+	exitAllowance = time.Second
 	// maxPendingActionCount is above the paths that a partition of 1,000 nodes changes at one machine.
 	maxPendingActionCount = 1 << 16
 )
@@ -224,6 +226,16 @@ func (f *faultShare) SetPaused(id link.NodeID, isPaused bool) error {
 
 func (f *faultShare) CrashNode(id link.NodeID) error {
 	return f.injectIf(f.isOwnNode(id), func() error { return f.faultCluster.CrashNode(id) })
+}
+
+// DrainNode takes the latest time of the exit if there are several machines, because only one sees the real one.
+func (f *faultShare) DrainNode(id link.NodeID, handleExit func() error) {
+	if f.lead == 0 {
+		f.faultCluster.DrainNode(id, handleExit)
+		return
+	}
+	_ = f.injectIf(f.isOwnNode(id), func() error { f.faultCluster.DrainNode(id, func() error { return nil }); return nil })
+	f.Schedule(f.stepTime+fault.DrainTimeout+exitAllowance, handleExit)
 }
 
 func (f *faultShare) StartNode(id link.NodeID) error {

@@ -37,12 +37,8 @@ func (c *coordinator) validateFaults() error {
 	switch {
 	case hasRealFault(c.plan, func(f *scenario.Fault) bool { return f.Action == scenario.ActionClockStep }):
 		return errClockStep
-	case len(c.Machines) > 0 && hasRealFault(c.plan, func(f *scenario.Fault) bool {
-		return f.After != nil || f.Action == scenario.ActionDrain
-	}):
-		return errors.New(
-			"a fault with the key after or the action drain requires the run command, because only one machine would know its time",
-		)
+	case len(c.Machines) > 0 && hasRealFault(c.plan, func(f *scenario.Fault) bool { return f.After != nil }):
+		return errors.New("a fault with the key after requires the run command, because only one machine would know its time")
 	case c.layout.hasRegions() && !c.ExternalFaults && hasRealFault(c.plan, isPathFault):
 		return errors.New(
 			"machines with regions have no proxies between their nodes: inject partition and impair from outside, with --external-faults",

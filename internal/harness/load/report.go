@@ -71,7 +71,11 @@ type ProcessReport struct {
 
 // NewReport evaluates result, which covers all of the plan's clients. processes is nil for a simulated run.
 func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessReport) *Report {
-	r := newReport(plan.Scenario, result.Evaluate(plan), result.Counters, processes)
+	checks := result.Evaluate(plan)
+	if processes != nil {
+		checks = append(checks, result.Counters.CheckSlides()...)
+	}
+	r := newReport(plan.Scenario, checks, result.Counters, processes)
 	r.Series, r.result = result.Summary.GetSeries(), result
 	return r
 }

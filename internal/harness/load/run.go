@@ -292,6 +292,9 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 		})
 	}
 	group.Go(func() error { return c.superviseCluster(groupContext, start) })
+	for index := 0; c.MachineIndex == 0 && index < len(c.plan.Classes); index++ {
+		group.Go(func() error { return gateways.administerClass(groupContext, index, start) })
+	}
 	group.Go(func() error { c.saveDiagnostics(groupContext, start); return nil })
 	group.Go(func() error { c.reportProgress(groupContext, start); return nil })
 	group.Go(func() error { return c.getMachine().measureLoad(groupContext, start, end) })

@@ -42,6 +42,8 @@ type ClassPlan struct {
 	SessionCount int
 	// Invitations is ordered by time.
 	Invitations []Invitation
+	// PageTurns holds the time at which each page after the first is shown.
+	PageTurns []time.Duration
 }
 
 // Client is one session of a person.
@@ -66,7 +68,7 @@ type Client struct {
 	LayerCount    int
 	ClockOffset   time.Duration
 	ClockDriftPPM float64
-	// LeaveAt is Scenario.Duration for a client that stays to the end.
+	// LeaveAt is Class.End or Scenario.Duration for a client that stays to the end.
 	JoinAt, LeaveAt time.Duration
 	Departure       Departure
 	// Steps is ordered by time.
@@ -203,7 +205,11 @@ func drawRoundTrips(s *Scenario) [][]time.Duration {
 func (p *Plan) addClass(c *Class, random *rand.Rand) {
 	s := p.Scenario
 	classPlan := ClassPlan{Class: c, Seed: random.Uint64(), Teacher: len(p.Clients)}
-	classPlan.Invitations = drawInvitations(&c.Stage, s.Duration, random)
+	end := cmp.Or(c.End, s.Duration)
+	classPlan.Invitations = drawInvitations(&c.Stage, end, random)
+	for at := c.Start + c.SlideInterval; c.SlideInterval > 0 && at < end; at += c.SlideInterval {
+		classPlan.PageTurns = append(classPlan.PageTurns, at)
+	}
 
 	teacher := p.addClient(link.RoleTeacher, random)
 	teacher.RegionIndex, teacher.JoinAt = slices.Index(s.Cluster.Regions, c.Region), c.Start
@@ -256,7 +262,7 @@ func (p *Plan) addClient(role link.Role, random *rand.Rand) *Client {
 		Seed: random.Uint64(), LinkClass: netem.Clean, LinkSeed: random.Uint64(), LayerCount: wire.LayerCount,
 		ClockOffset:   DurationRange{-clocks.MaxOffset, clocks.MaxOffset}.Draw(random),
 		ClockDriftPPM: (2*random.Float64() - 1) * clocks.MaxDriftPPM,
-		LeaveAt:       p.Scenario.Duration,
+		LeaveAt:       cmp.Or(p.Scenario.Classes[len(p.Classes)].End, p.Scenario.Duration),
 	})
 	return &p.Clients[len(p.Clients)-1]
 }

@@ -98,6 +98,10 @@ type Class struct {
 	Quizzes        []Quiz        `yaml:"quizzes"`
 	// Start is when the teacher begins to join. Viewers who join earlier wait.
 	Start time.Duration `yaml:"start"`
+	// End, if positive, is when everyone leaves. On real processes a gateway then ends the class.
+	End time.Duration `yaml:"end"`
+	// SlideInterval, if positive, is the time between two page turns. On real processes each new page has a slide.
+	SlideInterval time.Duration `yaml:"slide_interval"`
 	// Joins spreads the viewers' joins over waves. The shares are relative.
 	Joins         []Wave         `yaml:"joins"`
 	Leaves        []Wave         `yaml:"leaves"`

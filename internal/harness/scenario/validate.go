@@ -159,7 +159,7 @@ func (v *validator) validateClass(path string, c *Class) {
 	for index, at := range c.HandAudits {
 		v.requireTime(fmt.Sprintf("%s.hand_audits[%d]", path, index), at)
 	}
-	v.requireTime(path+".start", c.Start)
+	v.validateSchedule(path, c)
 	if len(c.Joins) == 0 {
 		v.reject(path+".joins", "at least one wave is required")
 	}
@@ -168,6 +168,20 @@ func (v *validator) validateClass(path string, c *Class) {
 	}
 	for index, wave := range c.Leaves {
 		v.validateWave(fmt.Sprintf("%s.leaves[%d]", path, index), wave, 1)
+	}
+}
+
+func (v *validator) validateSchedule(path string, c *Class) {
+	v.requireTime(path+".start", c.Start)
+	if c.End != 0 {
+		lastJoin := c.Start
+		for _, wave := range c.Joins {
+			lastJoin = max(lastJoin, wave.At+wave.Over)
+		}
+		requireRange(v, path+".end", c.End, lastJoin+time.Second, v.scenario.Duration)
+	}
+	if c.SlideInterval != 0 {
+		requireRange(v, path+".slide_interval", c.SlideInterval, max(time.Second, v.scenario.Duration/class.MaxPageCount), maxDuration)
 	}
 }
 
