@@ -7,9 +7,13 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// MaxDatagramSize is the largest datagram that a Network carries: 1,200 bytes of UDP payload less
+// MaxDatagramSize is the largest datagram that every path carries: 1,200 bytes of UDP payload less
 // the RTP header (12) and the AES-GCM tag (16).
 const MaxDatagramSize = 1172
+
+// LargeDatagramSize is the largest datagram that a Network accepts. It needs an MTU of 1,480 with IPv4 and
+// 1,500 with IPv6, so a sender probes the path first.
+const LargeDatagramSize = 1424
 
 // NodeID identifies a server process in the cluster configuration. 0 is invalid.
 type NodeID uint16

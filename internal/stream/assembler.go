@@ -30,19 +30,20 @@ func (a *blockAssembler) addShard(shard *wire.Shard) []byte {
 	if !a.completed.isNew(number) {
 		return nil
 	}
+	shardSize := len(shard.Data) + int(shard.OmittedSize)
 	index := slices.IndexFunc(a.partial, func(block partialBlock) bool { return block.number == number })
 	if index < 0 {
 		for len(a.partial) >= maxBlockCount || a.partialSize > maxPartialSize ||
 			len(a.partial) > 0 && !a.completed.isNew(a.partial[0].number) {
 			a.removeBlock(0)
 		}
-		size := int(shard.SourceCount) * len(shard.Data)
+		size := int(shard.SourceCount) * shardSize
 		a.partialSize += size
 		index = len(a.partial)
-		a.partial = append(a.partial, partialBlock{number, size, erasure.NewDecoder(int(shard.SourceCount), len(shard.Data))})
+		a.partial = append(a.partial, partialBlock{number, size, erasure.NewDecoder(int(shard.SourceCount), shardSize)})
 	}
 	decoder := &a.partial[index].decoder
-	if !decoder.HasShape(int(shard.SourceCount), len(shard.Data)) {
+	if !decoder.HasShape(int(shard.SourceCount), shardSize) {
 		return nil
 	}
 	block := decoder.AddShard(int(shard.Index), shard.Data)

@@ -82,7 +82,7 @@ func (w *batchWriter) writeChunks(segmentSize int) {
 	for host := w.session.host; len(host.chunks) > 0; {
 		if len(host.chunks[0].data) > segmentSize-wire.HeaderSize {
 			segmentSize = link.MaxDatagramSize
-		} else if w.datagram != nil && segmentSize < link.MaxDatagramSize && !w.padDatagram(segmentSize) {
+		} else if w.datagram != nil && segmentSize != link.MaxDatagramSize && !w.padDatagram(segmentSize) {
 			segmentSize = link.MaxDatagramSize
 		}
 		w.startDatagram()
@@ -99,7 +99,7 @@ func (w *batchWriter) writeShard(shard *selectedShard) {
 func (w *batchWriter) writeShards() {
 	for index := range w.session.host.shards {
 		shard := &w.session.host.shards[index]
-		if index > 0 || !w.hasRoom(wire.ShardHeaderSize+len(shard.Data)) {
+		if index > 0 || !w.hasRoom(shard.GetEncodedSize()) {
 			w.startDatagram()
 		}
 		w.writeShard(shard)

@@ -3,6 +3,7 @@ package stream
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -145,6 +146,9 @@ func (s *Session) setPacketState(packet *sentPacket, state packetState) {
 	s.recordItemOutcomes(packet, state)
 	if packet.hasShard && s.blocks.Contains(packet.block) {
 		s.blocks.At(packet.block).recordOutcome(packet.state, state)
+	}
+	if packet.GetDatagramSize() > link.MaxDatagramSize {
+		s.mtu.recordOutcome(packet.SentAt, state == packetDelivered)
 	}
 	packet.state = state
 }

@@ -92,6 +92,7 @@ func (s *Session) GetVideoBudget(now timeline.Instant) congestion.Budget {
 func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.detectTimeouts(now)
 	s.trimQueues(now)
+	s.replaceLargeBlocks()
 	s.trimBlocks(now)
 	if s.timeoutCursor == s.sent.End() && s.sent.Len() > 0 && s.queues[CatchUpQueue].items.Len()+s.queues[BulkQueue].items.Len() > 0 {
 		// Only the acknowledgement of a later packet reports what the overdue ones lost.
@@ -115,6 +116,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 		w.writeSegments()
 	}
 	w.writePing()
+	w.writeMTUProbe()
 	w.send()
 	s.audioRate.update(now)
 	s.essentialRate.update(now)

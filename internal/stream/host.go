@@ -9,7 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// maxBatchSize bounds the datagrams of one flush. 48 full datagrams fit in one segmented send, and
+// maxBatchSize bounds the datagrams of one flush. 48 full datagrams fit
 // in a browser's smallest receive buffer.
 const maxBatchSize = 48
 
@@ -70,7 +70,7 @@ func (h *Host) startBatch() {
 // addDatagram appends an empty datagram to the batch and returns it.
 func (h *Host) addDatagram() *[]byte {
 	if len(h.batch) == len(h.buffers) {
-		h.buffers = append(h.buffers, make([]byte, 0, link.MaxDatagramSize))
+		h.buffers = append(h.buffers, make([]byte, 0, link.LargeDatagramSize))
 	}
 	h.batch = append(h.batch, h.buffers[len(h.batch)])
 	return &h.batch[len(h.batch)-1]

@@ -26,6 +26,8 @@ type endpoint struct {
 	// inFlight holds what this end has sent, sorted by arrival.
 	inFlight []delivery
 	handle   func(*wire.Chunk)
+	// The path drops datagrams above mtu, unless that is 0, and oversizedCount counts them.
+	mtu, oversizedCount int
 }
 
 // pair is two sessions with unrelated clocks on one modelled link, in virtual time.
@@ -49,8 +51,12 @@ func (e *endpoint) getNow() timeline.Instant { return e.origin.Add(e.pair.now) }
 
 func (e *endpoint) Send(_ link.ConnID, datagrams [][]byte) {
 	for _, datagram := range datagrams {
-		if len(datagram) > link.MaxDatagramSize {
-			panic("datagram exceeds link.MaxDatagramSize")
+		if len(datagram) > link.LargeDatagramSize {
+			panic("datagram exceeds link.LargeDatagramSize")
+		}
+		if e.mtu > 0 && len(datagram) > e.mtu {
+			e.oversizedCount++
+			continue
 		}
 		result := e.path.Send(e.pair.now, len(datagram)+28)
 		for _, at := range result.Arrivals[:result.Count] {
@@ -103,7 +109,11 @@ func makePayload(sequence uint32, size int) []byte {
 func (p *pair) queueVideo(sequence uint32, size int) {
 	frame := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Sequence: sequence, Payload: makePayload(sequence, size)}
 	track := wire.GetVideoBit(0, 0)
-	block := NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, BlockContent{Tracks: track, References: track})
+	newBlock := NewBlock
+	if p.sender.session.UsesLargeBlocks() {
+		newBlock = NewLargeBlock
+	}
+	block := newBlock([][]byte{wire.AppendFrame(nil, &frame)}, BlockContent{Tracks: track, References: track})
 	p.sender.session.QueueBlock(p.sender.getNow(), block, 0, p.sender.getNow().Add(p.sender.session.Policy.Delay))
 }
 

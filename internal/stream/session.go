@@ -76,6 +76,7 @@ type Session struct {
 	startProbeCount          int
 	pingSize                 int
 
+	mtu          pathMTU
 	acknowledger acknowledger
 	assembler    blockAssembler
 	pages        pageAssembler

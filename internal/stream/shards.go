@@ -122,11 +122,9 @@ func (c *scheduler) selectBlock(number uint32, sent *sentBlock, shardCount int) 
 		if isParity {
 			s.host.Stats.RepairShards++
 		}
-		s.host.shards = append(s.host.shards, selectedShard{number: number, Shard: wire.Shard{
-			Block: uint16(number), Index: uint8(sent.sentCount), SourceCount: uint8(encoder.GetSourceCount()),
-			Data: encoder.GetShard(int(sent.sentCount)),
-		}})
-		c.size += datagramOverhead + wire.ShardHeaderSize + encoder.GetShardSize()
+		shard := sent.block.getShard(number, int(sent.sentCount))
+		s.host.shards = append(s.host.shards, selectedShard{shard, number})
+		c.size += datagramOverhead + shard.GetEncodedSize()
 		c.datagramCount++
 		sent.sentCount++
 		sent.sentAt = c.now

@@ -36,7 +36,7 @@ func TestDatagramsCrossInBothDirections(t *testing.T) {
 	// Runs that end by a shorter size, by a longer one, and by the limits of a message and the arena.
 	sizes := []int{1, 500, 500, 20, 20, 700, 800}
 	for range 130 {
-		sizes = append(sizes, link.MaxDatagramSize)
+		sizes = append(sizes, link.LargeDatagramSize)
 	}
 	for range 70 {
 		sizes = append(sizes, 9)
@@ -45,7 +45,7 @@ func TestDatagramsCrossInBothDirections(t *testing.T) {
 	for index, size := range sizes {
 		datagrams = append(datagrams, bytes.Repeat([]byte{byte(index)}, size))
 	}
-	invalid := [][]byte{{}, make([]byte, link.MaxDatagramSize+1)}
+	invalid := [][]byte{{}, make([]byte, link.LargeDatagramSize+1)}
 	sendDatagrams(t, dialed, append(invalid, datagrams...)...)
 	sendDatagrams(t, accepted, datagrams...)
 	for _, expected := range datagrams {

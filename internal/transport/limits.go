@@ -1,9 +1,14 @@
 package transport
 
-import "time"
+import (
+	"time"
 
-// MaxPacketSize is the largest UDP payload sent. With IPv6 and UDP headers it fits an MTU of 1,280.
-const MaxPacketSize = 1200
+	"zuhra.academy/classroom/internal/link"
+)
+
+// MaxPacketSize is the largest UDP payload sent. Until a path is probed, none exceeds 1,200 bytes, which fit
+// IPv6's smallest MTU.
+const MaxPacketSize = link.LargeDatagramSize + srtpOverhead
 
 // ServerSSRC is the SSRC of everything a server sends, so a browser can name it in its SDP answer.
 // One value serves all connections because each has its own keys.
@@ -34,7 +39,7 @@ const (
 	// amplificationFactor bounds the bytes sent to a ticket holder's address, per byte received from
 	// it, until the handshake has proved that the address receives. QUIC uses the same factor.
 	amplificationFactor = 3
-	// dtlsFragmentSize leaves room for the record and handshake headers within MaxPacketSize.
+	// dtlsFragmentSize leaves room for the record and handshake headers within 1,200 bytes.
 	dtlsFragmentSize = 1150
 	// A loop runs at most this many handshakes. Others wait, and their peers retransmit.
 	maxAcceptedHandshakeCount = 512

@@ -98,7 +98,7 @@ func (l *Loop) receiveSRTP(c *connection, packet *udp.Packet) (reason DropReason
 		c.finalFlight, c.setup = nil, nil
 		l.server.sessions.addSSRC(c, c.receiver.ssrc)
 	}
-	if len(payload) > link.MaxDatagramSize {
+	if len(payload) > link.LargeDatagramSize {
 		return DropMalformed, false
 	}
 	if len(payload) == link.ProbeSize && l.handleProbe(c, packet, payload) {

@@ -17,7 +17,7 @@ func (e *Endpoint) Send(conn link.ConnID, datagrams [][]byte) {
 	for len(datagrams) > 0 {
 		count := 1
 		switch {
-		case len(datagrams[0]) == 0 || len(datagrams[0]) > link.MaxDatagramSize:
+		case len(datagrams[0]) == 0 || len(datagrams[0]) > link.LargeDatagramSize:
 			l.countDrop(DropBadSize)
 		case c.kind == kindInProcess:
 			c.peer.loop.enqueue(&item{kind: itemDatagram, connection: c.peer}, datagrams[0])

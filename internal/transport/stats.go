@@ -30,7 +30,7 @@ const (
 	DropHandshakeLimit
 	// DropAmplificationLimit is a DTLS flight withheld from an address that has not proved itself.
 	DropAmplificationLimit
-	// DropBadSize is a datagram to send that is empty or larger than link.MaxDatagramSize.
+	// DropBadSize is a datagram to send that is empty or larger than link.LargeDatagramSize.
 	DropBadSize
 	// DropInboxFull is a posted function, or a packet from another worker, that found the inbox full.
 	DropInboxFull

@@ -190,13 +190,31 @@ type Shard struct {
 	Block       uint16
 	Index       uint8
 	SourceCount uint8
+	// OmittedSize counts the zero bytes that follow Data in the shard and are not sent.
+	OmittedSize uint16
 	Data        []byte
 }
 
-// AppendShard appends a ChunkShard of ShardHeaderSize + len(shard.Data) bytes.
+// omissionFlag is set in a shard's size field if OmittedSize follows.
+const omissionFlag = 0x8000
+
+// GetEncodedSize returns the number of bytes that AppendShard appends.
+func (s *Shard) GetEncodedSize() int {
+	if s.OmittedSize > 0 {
+		return ShardHeaderSize + OmissionHeaderSize + len(s.Data)
+	}
+	return ShardHeaderSize + len(s.Data)
+}
+
+// AppendShard appends a ChunkShard.
 func AppendShard(dst []byte, shard Shard) []byte {
 	dst = binary.BigEndian.AppendUint16(append(dst, byte(ChunkShard)), shard.Block)
-	dst = binary.BigEndian.AppendUint16(append(dst, shard.Index, shard.SourceCount), uint16(len(shard.Data)))
+	dst = append(dst, shard.Index, shard.SourceCount)
+	if size := uint16(len(shard.Data)); shard.OmittedSize > 0 {
+		dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, size|omissionFlag), shard.OmittedSize)
+	} else {
+		dst = binary.BigEndian.AppendUint16(dst, size)
+	}
 	return append(dst, shard.Data...)
 }
 
@@ -206,8 +224,15 @@ func readShard(r *codec.Reader) Shard {
 		return Shard{}
 	}
 	shard := Shard{Block: binary.BigEndian.Uint16(header), Index: header[2], SourceCount: header[3]}
-	shard.Data = r.ReadFixed(int(binary.BigEndian.Uint16(header[4:])))
-	if shard.SourceCount == 0 || shard.SourceCount > MaxSourceShardCount || len(shard.Data) == 0 {
+	size := binary.BigEndian.Uint16(header[4:])
+	if size&omissionFlag != 0 {
+		if omission := r.ReadFixed(OmissionHeaderSize); omission != nil {
+			shard.OmittedSize = binary.BigEndian.Uint16(omission)
+		}
+	}
+	shard.Data = r.ReadFixed(int(size &^ omissionFlag))
+	if shard.SourceCount == 0 || shard.SourceCount > MaxSourceShardCount || len(shard.Data) == 0 ||
+		len(shard.Data)+int(shard.OmittedSize) > LargeShardSize {
 		r.Fail()
 	}
 	return shard

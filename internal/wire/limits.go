@@ -31,6 +31,10 @@ const (
 	ShardHeaderSize = 7
 	// MaxShardSize fills a datagram.
 	MaxShardSize = MaxChunkSize - ShardHeaderSize
+	// LargeShardSize fills a datagram of link.LargeDatagramSize.
+	LargeShardSize = link.LargeDatagramSize - HeaderSize - ShardHeaderSize
+	// OmissionHeaderSize is added to the header of a shard with an OmittedSize.
+	OmissionHeaderSize = 2
 	// MaxSourceShardCount leaves at least 64 of the 256 shard indexes for parity.
 	MaxSourceShardCount = 192
 	// MaxBlockSize bounds the frames of one erasure-coded block.

@@ -84,6 +84,10 @@ test("the carrier", browserTestOptions, async (t) => {
     t.diagnostic(`${burst.length} datagrams: ${(await exchangeDatagrams(burst)).toFixed(1)} ms`);
   });
 
+  await t.test("carries datagrams of link.LargeDatagramSize", async () => {
+    await exchangeDatagrams([createDatagram(1424, 48)]);
+  });
+
   await t.test("receives a burst of the size of a keyframe", async (t) => {
     t.diagnostic(`48 datagrams: ${(await exchangeDatagrams([createDatagram(MAX_DATAGRAM_SIZE, 48)])).toFixed(1)} ms`);
   });

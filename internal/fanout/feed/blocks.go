@@ -101,7 +101,8 @@ func (b *blockBuilder) finishBlocks() {
 		}
 		// Cached frames are past their own deadline, but the frames that depend on them are not.
 		origin := max(buffer.getLocalTime(b.now, buffer.video.At(block.first).capture), b.now.Add(-session.Policy.Delay/2))
-		session.QueueBlock(b.now, buffer.getBlock(block.first, block.members), block.priority, origin.Add(session.Policy.Delay))
+		shared := buffer.getBlock(block.first, block.members, session.UsesLargeBlocks())
+		session.QueueBlock(b.now, shared, block.priority, origin.Add(session.Policy.Delay))
 		*block = openBlock{}
 	}
 }

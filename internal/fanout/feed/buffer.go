@@ -54,6 +54,7 @@ type entry struct {
 type sharedBlock struct {
 	members uint64
 	block   *stream.Block
+	isLarge bool
 }
 
 // trackState is what the buffer knows about one video track.
@@ -198,10 +199,10 @@ func trimEntries(entries *ring.Queue[entry], arrivedBefore timeline.Instant) {
 
 // getBlock returns the block of the video entries first+i for each bit i of members. Subscribers
 // that select the same frames share it, and so share its parity.
-func (b *Buffer) getBlock(first uint32, members uint64) *stream.Block {
+func (b *Buffer) getBlock(first uint32, members uint64, isLarge bool) *stream.Block {
 	head := b.video.At(first)
 	for _, shared := range head.blocks {
-		if shared.members == members {
+		if shared.members == members && shared.isLarge == isLarge {
 			return shared.block
 		}
 	}
@@ -219,10 +220,14 @@ func (b *Buffer) getBlock(first uint32, members uint64) *stream.Block {
 			}
 		}
 	}
-	block := stream.NewBlock(frames, content)
+	newBlock := stream.NewBlock
+	if isLarge {
+		newBlock = stream.NewLargeBlock
+	}
+	block := newBlock(frames, content)
 	clear(frames)
 	b.frameScratch = frames
-	head.blocks = append(head.blocks, sharedBlock{members, block})
+	head.blocks = append(head.blocks, sharedBlock{members, block, isLarge})
 	return block
 }
 

@@ -40,8 +40,8 @@ func (*nullNetwork) IsAnswered(link.ConnID) bool { return true }
 
 func (*nullNetwork) Send(_ link.ConnID, datagrams [][]byte) {
 	for _, datagram := range datagrams {
-		if len(datagram) > link.MaxDatagramSize {
-			panic("datagram exceeds link.MaxDatagramSize")
+		if len(datagram) > link.LargeDatagramSize {
+			panic("datagram exceeds link.LargeDatagramSize")
 		}
 	}
 }
@@ -102,7 +102,7 @@ func feedMachine(t *testing.T, machine link.Machine, sender uint8, input []byte)
 	receive := func(conn link.ConnID, chunks []byte) {
 		datagram := append(wire.AppendHeader(nil, wire.Header{PacketNumber: packetNumbers[conn]}), chunks...)
 		packetNumbers[conn]++
-		machine.HandleDatagram(now, conn, datagram[:min(len(datagram), link.MaxDatagramSize)])
+		machine.HandleDatagram(now, conn, datagram[:min(len(datagram), link.LargeDatagramSize)])
 		for count := 0; machine.Advance(now) <= now; count++ {
 			if count == 100 {
 				t.Fatal("Advance keeps returning a deadline that is not in the future")

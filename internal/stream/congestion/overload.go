@@ -35,7 +35,8 @@ type window struct {
 	start, departure        timeline.Instant
 	firstSentAt             timeline.Instant
 	sentSize, deliveredSize uint32
-	// longestGap is the longest time without an arrival.
+	// longestGap is the longest time without an arrival. It includes the transmission of gapEndSize bytes.
+	gapEndSize            uint32
 	lastArrival           timeline.Instant
 	longestGap, minExcess time.Duration
 	count                 int
@@ -56,7 +57,10 @@ func (e *Estimator) detectOverload(now timeline.Instant, packet *SendRecord, arr
 	w := &e.overload.window
 	departure := packet.SentAt.Add(packet.GetQueueDelay())
 	if w.start != 0 {
-		w.minExcess, w.longestGap = min(w.minExcess, excess), max(w.longestGap, arrivedAt.Sub(w.lastArrival))
+		if gap := arrivedAt.Sub(w.lastArrival); gap > w.longestGap {
+			w.longestGap, w.gapEndSize = gap, uint32(packet.size)
+		}
+		w.minExcess = min(w.minExcess, excess)
 		w.lastArrival = max(w.lastArrival, arrivedAt)
 		w.count++
 		if arrivedAt.Sub(w.start) < windowDuration || w.count < minWindowCount || int32(packet.totalSize-w.sentSize) <= 0 {
@@ -95,7 +99,7 @@ func (e *Estimator) handleOverload(now timeline.Instant, sentSize uint32, predic
 	// The longest gap may be a burst of loss after the bottleneck.
 	passedRate := min(
 		getRate(float64(sentSize), duration),
-		getRate(e.getPassedSize(2*sentSize, e.deliveredSize-w.deliveredSize), duration-w.longestGap+timingGuard))
+		getRate(e.getPassedSize(2*sentSize, e.deliveredSize-w.deliveredSize-w.gapEndSize), duration-w.longestGap+timingGuard))
 	limit := e.capacity
 	if w.firstSentAt > d.bound.until.Add(-overloadDuration) {
 		// These packets were sent under the previous bound.

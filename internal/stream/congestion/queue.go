@@ -41,6 +41,9 @@ func (r *SendRecord) GetQueueDelay() time.Duration {
 	return time.Duration(r.queueMicroseconds) * time.Microsecond
 }
 
+// GetDatagramSize returns the size that was passed to RecordSend.
+func (r *SendRecord) GetDatagramSize() int { return int(r.size) - PacketOverhead }
+
 // queueModel is the sender's view of the bottleneck's queue, which empties at drainAt.
 type queueModel struct {
 	drainAt, busyStart timeline.Instant

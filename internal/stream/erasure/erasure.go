@@ -86,7 +86,7 @@ func (d *Decoder) HasShape(sourceCount, shardSize int) bool {
 	return d.sourceCount == sourceCount && d.shardSize == shardSize
 }
 
-// AddShard copies a shard of the decoder's shard size. It returns the padded block with the shard
+// AddShard copies a shard, whose trailing zeros data may omit. It returns the padded block with the shard
 // that completes it, and nil otherwise.
 func (d *Decoder) AddShard(index int, data []byte) []byte {
 	if d.sourceCount == 1 {
@@ -100,7 +100,9 @@ func (d *Decoder) AddShard(index int, data []byte) []byte {
 	if index < d.sourceCount {
 		copy(d.getSourceShard(index), data)
 	} else {
-		d.parity = append(d.parity, parityShard{index, append([]byte(nil), data...)})
+		shard := make([]byte, d.shardSize)
+		copy(shard, data)
+		d.parity = append(d.parity, parityShard{index, shard})
 	}
 	if d.shardCount < d.sourceCount {
 		return nil

@@ -73,9 +73,9 @@ func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 		(*Host)(n).chargeTime(n.cpu.cost.Send + time.Duration(len(datagrams))*n.cpu.cost.Datagram)
 	}
 	for _, datagram := range datagrams {
-		if len(datagram) > link.MaxDatagramSize {
-			panic(fmt.Sprintf("kernel: %T sent a datagram of %d bytes, above link.MaxDatagramSize (%d)", n.timer, len(datagram),
-				link.MaxDatagramSize))
+		if len(datagram) > link.LargeDatagramSize {
+			panic(fmt.Sprintf("kernel: %T sent a datagram of %d bytes, above link.LargeDatagramSize (%d)", n.timer, len(datagram),
+				link.LargeDatagramSize))
 		}
 		if sender == nil || sender.state != stateOpen {
 			continue

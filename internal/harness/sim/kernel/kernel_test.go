@@ -286,10 +286,10 @@ func TestTimersFollowTheProcessClock(t *testing.T) {
 func TestOversizeDatagramPanics(t *testing.T) {
 	k := kernel.New(1)
 	startNode(k, 1, 0, 0)
-	startClient(k, nil).padding = link.MaxDatagramSize - 7
+	startClient(k, nil).padding = link.LargeDatagramSize - 7
 	defer func() {
 		if recover() == nil {
-			t.Error("a datagram of link.MaxDatagramSize+1 bytes did not panic")
+			t.Error("a datagram of link.LargeDatagramSize+1 bytes did not panic")
 		}
 	}()
 	k.RunUntil(time.Second)
