@@ -202,7 +202,7 @@ func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result
 		return nil, err
 	}
 	c.cluster, c.getMachine().NodeCount = c.owned.Config, len(c.owned.GetOwnNodes())
-	getPeakUtilization := watchUtilization(ctx, c.processes.ServerCPUs)
+	getPeakUtilization := WatchUtilization(ctx, c.processes.ServerCPUs)
 	result, err = c.runLesson(ctx, c.owned.ConfigPath)
 	c.processes.PeakUtilization = getPeakUtilization()
 	stopErr := c.owned.stop()

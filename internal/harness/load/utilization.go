@@ -10,9 +10,9 @@ import (
 // utilizationPeriod spans two keyframe intervals, because the load varies within one.
 const utilizationPeriod = 4 * time.Second
 
-// watchUtilization samples cpus until the returned function is called. That returns the largest share of
+// WatchUtilization samples cpus until the returned function is called. That returns the largest share of
 // a utilizationPeriod in which one of them was not idle, or 0 if the kernel does not report it.
-func watchUtilization(ctx context.Context, cpus []int) (getPeak func() float64) {
+func WatchUtilization(ctx context.Context, cpus []int) (getPeak func() float64) {
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan float64, 1)
 	go func() {

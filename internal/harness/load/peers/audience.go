@@ -17,6 +17,7 @@ import (
 	"github.com/pion/interceptor"
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
+	"golang.org/x/sync/errgroup"
 
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/udp"
@@ -34,8 +35,6 @@ type audience struct {
 	server  *server
 	frames  *frameLog
 	viewers []*viewer
-	// settledCount viewers have been present for a keyframe interval.
-	settledCount int
 
 	poller     udp.Poller
 	tasks      chan func()
@@ -88,14 +87,42 @@ func (a *audience) postTask(task func()) {
 
 func (a *audience) countDrops() uint64 { return a.queueDrops.Load() + a.poller.GetStats().ReceiveDrops }
 
-// measureDelivery lets a keyframe reach new viewers, then evaluates the frames of stepDuration.
-func (a *audience) measureDelivery(ctx context.Context) float64 {
-	if a.settledCount < len(a.viewers) {
-		a.settledCount = len(a.viewers)
-		sleepFor(ctx, stepDuration)
+// addViewers starts count joins evenly over duration, and returns when each viewer has received audio.
+func (a *audience) addViewers(ctx context.Context, count int, duration time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, duration+joinTimeout)
+	defer cancel()
+	var (
+		group errgroup.Group
+		mutex sync.Mutex
+	)
+	for index := range count {
+		group.Go(func() error {
+			sleepFor(ctx, duration*time.Duration(index)/time.Duration(count))
+			v, err := a.newViewer()
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			a.viewers = append(a.viewers, v)
+			mutex.Unlock()
+			if err := a.server.subscribe(ctx, index, v.peer); err != nil {
+				return err
+			}
+			select {
+			case <-v.hasAudio:
+				return nil
+			case <-ctx.Done():
+				return errors.New("no audio arrived")
+			}
+		})
 	}
+	return group.Wait()
+}
+
+// measureDelivery evaluates the frames of the next windowDuration.
+func (a *audience) measureDelivery(ctx context.Context) float64 {
 	first := a.frames.getCount()
-	sleepFor(ctx, stepDuration)
+	sleepFor(ctx, windowDuration)
 	end := a.frames.getCount()
 	for deadline := time.Now().Add(maxDelay); time.Now().Before(deadline) && a.frames.getDelivery(first, end, len(a.viewers)) < 1; {
 		time.Sleep(maxDelay / 20)

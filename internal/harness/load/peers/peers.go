@@ -7,19 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"slices"
-	"sync"
 	"text/tabwriter"
 	"time"
 
-	"github.com/prometheus/procfs"
-	"golang.org/x/sync/errgroup"
-
-	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/load"
-	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
 // Names of the servers.
@@ -34,14 +26,11 @@ const (
 	// minDelivery is the share of audio frames, and of video frames, that must arrive whole within maxDelay.
 	minDelivery = 0.995
 	maxDelay    = time.Second
-	// A standard server's audience starts with firstCount simultaneous joins and grows by growthPercent. Each
-	// size is evaluated over one keyframe interval after another, and fails only if it fails twice.
-	firstCount    = 50
-	growthPercent = 12
-	stepDuration  = 2 * time.Second
-	joinTimeout   = 15 * time.Second
-	// streamJoinCount viewers of the stream join at once. firstCount would measure the round trips.
-	streamJoinCount = 400
+	// windowDuration is that of the checker's window after a fault.
+	windowDuration = 10 * time.Second
+	// initialStandardCount is the audience per CPU at which the search for a standard server starts.
+	initialStandardCount = 350
+	joinTimeout          = 15 * time.Second
 )
 
 // Options describes a comparison. The scenario sets the media and the number of CPUs.
@@ -49,7 +38,7 @@ type Options struct {
 	load.Options
 	// Servers lists the names of the servers to measure.
 	Servers []string
-	// TimeLimit bounds the search for the stream's audience.
+	// TimeLimit bounds the search for one server's audience.
 	TimeLimit time.Duration
 }
 
@@ -66,8 +55,23 @@ type Result struct {
 	Limit string `json:"limit"`
 }
 
-// Compare measures each server in turn.
+// subject is a server under measurement. Each call starts its processes anew.
+type subject interface {
+	runTrial(ctx context.Context, viewerCount int) (*load.Report, error)
+	// runBurst lets a small audience join at one instant.
+	runBurst(ctx context.Context) (burstResult, error)
+}
+
+type burstResult struct {
+	viewerCount                     int
+	joinsPerSecond, peakMemoryBytes float64
+}
+
+// Compare measures each server in turn, with one search and the same times of joins and evaluation.
 func Compare(ctx context.Context, options Options) ([]Result, error) {
+	if s := options.Scenario; len(s.Classes) != 1 || len(s.Classes[0].Joins) != 1 || len(s.Faults) != 1 {
+		return nil, errors.New("the scenario must have one class, one wave of joins, and one fault that starts the evaluated window")
+	}
 	cpus, err := load.ReserveServerCPUs(options.Scenario.Cluster.CPUCount)
 	if err != nil {
 		return nil, err
@@ -75,12 +79,11 @@ func Compare(ctx context.Context, options Options) ([]Result, error) {
 	var results []Result
 	for _, name := range options.Servers {
 		result := Result{Server: name, CPUCount: len(cpus), Receivers: options.DescribeReceivers()}
+		var measured subject = &standardSubject{name: name, options: &options, cpus: cpus}
 		if name == Stream {
-			err = measureStream(ctx, options, &result)
-		} else {
-			err = measureStandardServer(ctx, &options, cpus, &result)
+			measured = newStreamSubject(options.Options)
 		}
-		if err != nil {
+		if err := measureSubject(ctx, measured, &options, &result); err != nil {
 			return nil, fmt.Errorf("measure %s: %w", name, err)
 		}
 		results = append(results, result)
@@ -88,73 +91,34 @@ func Compare(ctx context.Context, options Options) ([]Result, error) {
 	return results, nil
 }
 
-func measureStream(ctx context.Context, options Options, result *Result) error {
-	progress, run := options.Progress, options.Options
-	run.Progress = io.Discard
-	capacity, err := load.FindCapacity(ctx, options.Scenario.GetViewerCount(), options.TimeLimit, progress,
-		func(ctx context.Context, viewerCount int) (*load.Report, error) {
-			run.ViewerCount = viewerCount
-			report, err := load.Run(ctx, run)
-			if err == nil {
-				evaluateDelivery(report)
-			}
-			return report, err
-		})
+func measureSubject(ctx context.Context, measured subject, options *Options, result *Result) error {
+	fmt.Fprintf(options.Progress, "%s:\n", result.Server)
+	burst, err := measured.runBurst(ctx)
 	if err != nil {
 		return err
 	}
-	result.Limit = capacity.DescribeLimit()
+	initialCount := options.Scenario.GetViewerCount()
+	if result.Server != Stream {
+		initialCount = initialStandardCount * result.CPUCount
+	}
+	capacity, err := load.FindCapacity(ctx, initialCount, options.TimeLimit, options.Progress, measured.runTrial)
+	if err != nil {
+		return err
+	}
+	result.Limit, result.JoinsPerSecond = capacity.DescribeLimit(), burst.joinsPerSecond
 	if capacity.Best == nil {
 		return nil
 	}
 	result.ViewerCount = capacity.Best.ViewerCount
-
-	// Generators read the scenario from its file, so the burst needs a file of its own.
-	run.ScenarioPath, err = writeBurstScenario(options.ScenarioPath)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(run.ScenarioPath)
-	run.Scenario, err = scenario.Load(run.ScenarioPath)
-	if err != nil {
-		return err
-	}
-	run.ViewerCount = streamJoinCount
-	burst, err := load.Run(ctx, run)
-	if err != nil {
-		return err
-	}
-	for _, row := range slices.Concat(burst.Checks, burst.Reported) {
-		if row.Metric == "join_p99" && row.Class == "" && row.Value > 0 {
-			result.JoinsPerSecond = streamJoinCount / (row.Value/1000 + burst.Processes.Joins.MaxSeconds)
-		}
-	}
-	if added := result.ViewerCount - streamJoinCount; added > 0 {
-		result.BytesPerViewer = (sumPeakMemory(capacity.Best) - sumPeakMemory(burst)) / float64(added)
+	if added := result.ViewerCount - burst.viewerCount; added > 0 {
+		result.BytesPerViewer = (sumPeakMemory(capacity.Best) - burst.peakMemoryBytes) / float64(added)
 	}
 	return nil
 }
 
-// evaluateDelivery evaluates the stream like the other servers, after the joins: by the window that follows the
-// scenario's fault.
-func evaluateDelivery(report *load.Report) {
-	for _, metric := range []string{"teacher_audio_on_time", "teacher_video_on_time"} {
-		delivery := check.Check{
-			Target:     "T17",
-			Metric:     metric,
-			Scope:      "after the joins",
-			Unit:       "%",
-			Comparison: ">=",
-			Limit:      100 * minDelivery,
-		}
-		for _, row := range report.Reported {
-			if row.Metric == metric && row.Window != "" && row.SampleCount > delivery.SampleCount {
-				delivery.Value, delivery.SampleCount = row.ValueWithoutExcuses, row.SampleCount
-			}
-		}
-		delivery = check.NewBoundCheck(delivery)
-		report.Checks, report.Passed = append(report.Checks, delivery), report.Passed && delivery.Passed
-	}
+// newDeliveryCheck returns the check of one metric, without its value.
+func newDeliveryCheck(metric string) check.Check {
+	return check.Check{Target: "T17", Metric: metric, Scope: "after the joins", Unit: "%", Comparison: ">=", Limit: 100 * minDelivery}
 }
 
 func sumPeakMemory(report *load.Report) (size float64) {
@@ -162,118 +126,6 @@ func sumPeakMemory(report *load.Report) (size float64) {
 		size += float64(usage.PeakMemoryBytes)
 	}
 	return size
-}
-
-func measureStandardServer(ctx context.Context, options *Options, cpus []int, result *Result) (err error) {
-	directory, err := os.MkdirTemp("", "peers-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var ports localcluster.PortAllocator
-	defer ports.Release()
-	server, err := startServer(ctx, result.Server, options.ServerBinary, directory, cpus, &ports)
-	if err != nil {
-		return err
-	}
-	defer server.stop()
-	frames := new(frameLog)
-	audience, err := newAudience(ctx, server, frames, options.DisableGRO)
-	if err != nil {
-		return err
-	}
-	defer audience.close()
-	if err := server.publish(ctx, newPublisher(&options.Scenario.Classes[0].Media, options.Scenario.Seed, frames)); err != nil {
-		return fmt.Errorf("publish: %w", err)
-	}
-	return growAudience(ctx, audience, options.Progress, result)
-}
-
-func growAudience(ctx context.Context, audience *audience, progress io.Writer, result *Result) error {
-	var firstMemory float64
-	for count := firstCount; ; count += count * growthPercent / 100 {
-		start := time.Now()
-		if err := audience.addViewers(ctx, count-len(audience.viewers)); count == firstCount && err != nil {
-			return err
-		} else if err != nil {
-			result.Limit = fmt.Sprintf("a join failed at %d viewers: %v", count, err)
-			return ctx.Err()
-		}
-		if count == firstCount {
-			result.JoinsPerSecond = firstCount / time.Since(start).Seconds()
-		}
-		delivery := audience.measureDelivery(ctx)
-		if delivery < minDelivery {
-			delivery = audience.measureDelivery(ctx)
-		}
-		fmt.Fprintf(progress, "%s, %d viewers: %.2f%% delivered\n", result.Server, count, 100*delivery)
-		if delivery < minDelivery {
-			result.Limit = fmt.Sprintf("%d viewers failed", count)
-			if audience.countDrops() > 0 {
-				result.Limit = fmt.Sprintf("the load generator at %d viewers", count)
-			}
-			return ctx.Err()
-		}
-		memory, err := readResidentMemory(audience.server.pids)
-		if err != nil {
-			return err
-		}
-		result.ViewerCount = count
-		if count == firstCount {
-			firstMemory = memory
-		} else {
-			result.BytesPerViewer = (memory - firstMemory) / float64(count-firstCount)
-		}
-	}
-}
-
-func readResidentMemory(pids []int) (size float64, err error) {
-	for _, pid := range pids {
-		process, err := procfs.NewProc(pid)
-		if err != nil {
-			return 0, err
-		}
-		status, err := process.NewStatus()
-		if err != nil {
-			return 0, err
-		}
-		size += float64(status.VmHWM)
-	}
-	return size, nil
-}
-
-// addViewers returns when each of count new viewers has received audio.
-func (a *audience) addViewers(ctx context.Context, count int) error {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
-	defer cancel()
-	var (
-		group errgroup.Group
-		mutex sync.Mutex
-	)
-	first := len(a.viewers)
-	for index := first; index < first+count; index++ {
-		group.Go(func() error {
-			v, err := a.newViewer()
-			if err != nil {
-				return err
-			}
-			mutex.Lock()
-			a.viewers = append(a.viewers, v)
-			mutex.Unlock()
-			if err := a.server.subscribe(ctx, index, v.peer); err != nil {
-				return err
-			}
-			select {
-			case <-v.hasAudio:
-				return nil
-			case <-ctx.Done():
-				return errors.New("no audio arrived")
-			}
-		})
-	}
-	return group.Wait()
 }
 
 // PrintResults ends with the ratio of the stream's audience to the faster peer's, if both were measured.

@@ -27,6 +27,8 @@ import (
 const (
 	startTimeout = 10 * time.Second
 	streamName   = "lecture"
+	// keyframeInterval is that of the reference workload.
+	keyframeInterval = 2 * time.Second
 )
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -179,7 +181,7 @@ func (s *server) useWHIPAndWHEP(baseURL string, issueToken func(role auth.Role, 
 		}
 		go source.run(ctx, audio.WriteRTP, video.WriteRTP)
 		// A server offers the stream once it has seen both tracks.
-		sleepFor(ctx, stepDuration)
+		sleepFor(ctx, keyframeInterval)
 		return nil
 	}
 }
