@@ -46,7 +46,7 @@ func (s *Session) UsesLargeBlocks() bool { return s.mtu.isLarge && s.benefitsFro
 // benefitsFromLargeBlocks holds for a clean and wide audience link. Elsewhere, larger parity shards and
 // longer transmission times cost more than the saved datagrams.
 func (s *Session) benefitsFromLargeBlocks() bool {
-	return s.Policy.Tick > 0 && !s.Policy.IsUrgent && !s.IsLossy() && !s.IsNarrow()
+	return s.Policy.Tick > 0 && !s.Policy.IsUrgent && !s.IsLossy() && !s.IsNarrow() && !s.Path.IsDroppingTails()
 }
 
 // writeMTUProbe adds a large ping to a batch with video if one is due. It comes last and so has a send of its
