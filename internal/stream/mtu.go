@@ -68,12 +68,13 @@ func (w *batchWriter) writeMTUProbe() {
 }
 
 // replaceLargeBlocks queues the undelivered large blocks again, in shards that every path carries, once
-// large datagrams no longer arrive.
+// large datagrams no longer arrive, or would overfill the queue of a path that has become narrow.
 func (s *Session) replaceLargeBlocks() {
-	if s.mtu.isLarge || !s.mtu.hasLargeBlocks {
+	hadLargeBlocks := s.mtu.hasLargeBlocks
+	s.mtu.hasLargeBlocks = s.mtu.isLarge && !s.IsNarrow()
+	if !hadLargeBlocks || s.mtu.hasLargeBlocks {
 		return
 	}
-	s.mtu.hasLargeBlocks = false
 	for index, end := s.blocks.Start(), s.blocks.End(); index != end; index++ {
 		switch sent := s.blocks.At(index); {
 		case sent.block == nil || sent.block.encoder.GetShardSize() <= wire.MaxShardSize:
