@@ -179,12 +179,22 @@ func (in *Injector) copyDisks(faultIndex int) error {
 
 func (in *Injector) scheduleFault(index int, at time.Duration) {
 	in.hasFired[index] = true
+	in.scheduleAttempt(index, at, at+leaderTransferTimeout)
+}
+
+// A shard has no leader while leadership is transferred, so a fault that selects the leader waits this long for one.
+const leaderTransferTimeout, leaderPollInterval = 150 * time.Millisecond, 50 * time.Millisecond
+
+func (in *Injector) scheduleAttempt(index int, at, deadline time.Duration) {
 	f := &in.plan.Faults[index]
 	in.cluster.Schedule(at, func() error {
 		err := in.fireFault(index, at)
-		if errors.Is(err, errNoTarget) && f.IsOptional {
+		switch {
+		case errors.Is(err, errNoTarget) && f.IsOptional:
 			in.skipFault(f, at, errNoTarget.Error())
-		} else if err != nil {
+		case errors.Is(err, errNoTarget) && f.Target.Select == scenario.SelectLeader && at < deadline:
+			in.scheduleAttempt(index, at+leaderPollInterval, deadline)
+		case err != nil:
 			return fmt.Errorf("%s at %v: %w", f.Action, at, err)
 		}
 		return nil
