@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -17,8 +18,10 @@ const (
 	maxEventCount = 8192
 	// snapshotLifetime lets a wave of joiners share one snapshot, and so one encoding of each page.
 	snapshotLifetime = 2 * time.Second
-	// eventWindow bounds the events that a subscriber has not acknowledged.
-	eventWindow = 256
+	// eventWindow bounds a subscriber's queued items from the oldest unacknowledged one on. Its repair can take seconds, so
+	// small old events share an item. The window would otherwise pass fewer of them than a teacher draws.
+	eventWindow                             = 256
+	maxJoinedEventCount, maxJoinedEventSize = 4, 400
 )
 
 type loggedEvent struct {
@@ -172,11 +175,24 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 	queuedCount := f.session.GetQueueLength(stream.EventQueue) + f.session.GetQueueLength(stream.CatchUpQueue)
 	for ; f.nextEvent < l.getEnd() && queuedCount < eventWindow; queuedCount++ {
 		event := l.getEvent(f.nextEvent)
-		queueID, origin := stream.EventQueue, f.buffer.getLocalTime(now, event.stamp)
+		origin := f.buffer.getLocalTime(now, event.stamp)
 		if now.Sub(origin) > stream.MaxAudioAge {
-			queueID, origin = stream.CatchUpQueue, stream.OriginBulk
+			f.session.QueueChunk(stream.CatchUpQueue, f.takeOldEvents(), stream.OriginBulk)
+		} else {
+			f.session.QueueChunk(stream.EventQueue, event.chunk, origin)
+			f.nextEvent++
 		}
-		f.session.QueueChunk(queueID, event.chunk, origin)
+	}
+}
+
+// takeOldEvents returns the chunk of the next event, joined with those of the following ones that fit.
+func (f *Feed) takeOldEvents() []byte {
+	l := &f.buffer.events
+	chunks, end := l.getEvent(f.nextEvent).chunk, min(f.nextEvent+maxJoinedEventCount, l.state.Index+1)
+	f.nextEvent++
+	for f.nextEvent < end && len(chunks)+len(l.getEvent(f.nextEvent).chunk) <= maxJoinedEventSize {
+		chunks = slices.Concat(chunks, l.getEvent(f.nextEvent).chunk)
 		f.nextEvent++
 	}
+	return chunks
 }
