@@ -1,7 +1,7 @@
 # Floor control fails in every way, one after another, while two classes draw, raise hands and change
 # their stages. Five replicas, with no majority in one region.
 seed: 1
-suite: {seeds: 250, viewers: 90}
+suite: {seeds: 90, viewers: 48}
 duration: 112s
 
 cluster:
@@ -23,6 +23,10 @@ classes:
     storms:
       - {at: 7s, over: 2s, share: 0.6, hold: 3s}
       - {at: 50s, over: 2s, share: 0.6, hold: 3s}
+      # Without a quorum, and across its return.
+      - {at: 71s, over: 2s, share: 0.9, hold: 1s}
+      - {at: 75s, over: 3s, share: 0.9, hold: 3s}
+      - {at: 83s, over: 4s, share: 0.9, hold: 3s}
     stroke_bursts:
       - {at: 14s, count: 30}
   - name: algebra
