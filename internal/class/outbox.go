@@ -63,6 +63,8 @@ type outboxEntry struct {
 	size              int
 	transmissionCount uint32
 	isPending         bool
+	// replaced holds the sequences of the earlier changes of the hand that this one stands for.
+	replaced []uint32
 }
 
 // Add validates request, copies it, makes it due at now and returns its sequence.
@@ -76,10 +78,42 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	}
 	request.Board.Points, request.Quiz = slices.Clone(request.Board.Points), request.Quiz.Clone()
 	o.lastSequence = request.Sequence
+	replaced := o.removeUnsentHands(now, request.Kind)
 	o.entries = append(o.entries, outboxEntry{
-		request: request, due: now, size: max(len(AppendRequest(nil, &request)), minTransmissionSize),
+		request: request, due: now, replaced: replaced, size: max(len(AppendRequest(nil, &request)), minTransmissionSize),
 	})
 	return request.Sequence, nil
+}
+
+func isHandChange(kind RequestKind) bool { return kind == RequestRaiseHand || kind == RequestLowerHand }
+
+// removeUnsentHands lets a change of the hand replace those that have found no connection. Sent together after an
+// outage, they would exceed the student's rate, and the node would refuse the last, which alone matters.
+func (o *Outbox) removeUnsentHands(now timeline.Instant, kind RequestKind) (sequences []uint32) {
+	if !isHandChange(kind) {
+		return nil
+	}
+	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool {
+		isReplaced := isHandChange(entry.request.Kind) && entry.transmissionCount == 0 && now.Sub(entry.due) >= RepeatInterval &&
+			len(entry.replaced) < MaxRequestWindow
+		if isReplaced {
+			sequences = append(append(sequences, entry.replaced...), entry.request.Sequence)
+		}
+		return isReplaced
+	})
+	return sequences
+}
+
+// GetReplacedSequences returns the requests that share the answers of the unanswered request sequence.
+func (o *Outbox) GetReplacedSequences(sequence uint32) []uint32 {
+	if index := o.findEntry(sequence); index >= 0 {
+		return o.entries[index].replaced
+	}
+	return nil
+}
+
+func (o *Outbox) findEntry(sequence uint32) int {
+	return slices.IndexFunc(o.entries, func(entry outboxEntry) bool { return entry.request.Sequence == sequence })
 }
 
 // getTransmissionTime does not depend on the entry's size, so the oldest due entry is never passed by a smaller one.
@@ -119,7 +153,7 @@ func (o *Outbox) TakeDue(now timeline.Instant) []Request {
 // HandleAnswer reports whether the application should see answer: it is a request's final answer or
 // its first pending one. It can make another request due.
 func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {
-	index := slices.IndexFunc(o.entries, func(entry outboxEntry) bool { return entry.request.Sequence == answer.Sequence })
+	index := o.findEntry(answer.Sequence)
 	if index < 0 {
 		return false
 	}

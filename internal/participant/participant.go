@@ -245,7 +245,12 @@ func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) 
 	} else if answer.Outcome == class.OutcomeAccepted {
 		o.noQuorumUntil = 0
 	}
-	if o.outbox.HandleAnswer(answer) {
+	if replaced := o.outbox.GetReplacedSequences(answer.Sequence); o.outbox.HandleAnswer(answer) {
+		for _, sequence := range replaced {
+			shared := *answer
+			shared.Sequence = sequence
+			o.output.HandleAnswer(now, &shared)
+		}
 		o.handoff.handleAnswer(now, answer)
 		o.hand.handleAnswer(now, answer)
 		o.output.HandleAnswer(now, answer)

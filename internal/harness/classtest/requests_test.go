@@ -70,3 +70,24 @@ func TestHandIsAnsweredAsPendingWithoutQuorum(t *testing.T) {
 	c.RunFor(time.Second)
 	student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "the hand is not accepted", student.answers[sequence])
 }
+
+func TestEveryTapOfAnOutageIsAccepted(t *testing.T) {
+	const tapCount = 61
+	c, _ := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	c.setPartition(true, student.process, firstRelay, secondRelay)
+	c.RunFor(7 * time.Second)
+	var sequences []uint32
+	for index := range tapCount {
+		kind := []class.RequestKind{class.RequestRaiseHand, class.RequestLowerHand}[index%2]
+		sequences = append(sequences, student.submitRequest(class.Request{Kind: kind}))
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.setPartition(false, student.process, firstRelay, secondRelay)
+	c.RunFor(4 * time.Second)
+	for _, sequence := range sequences {
+		student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "a tap is not accepted", student.answers[sequence])
+	}
+	last := student.answers[sequences[tapCount-1]]
+	student.failIf(last.HandCount != 1, "the hand is not raised", last)
+}
