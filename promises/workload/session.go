@@ -26,6 +26,8 @@ type session struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	goroutines  sync.WaitGroup
+	// acceptance serializes AcceptInvitation, because concurrent calls share one grant.
+	acceptance sync.Mutex
 
 	mutex  sync.Mutex
 	record *history.Session

@@ -68,8 +68,12 @@ func (s *session) attendClass(ctx context.Context, random generator, duration ti
 
 // answerInvitation accepts most invitations, and ignores the others so that a frame without consent would show.
 func (s *session) answerInvitation(ctx context.Context, random generator) {
-	if random.drawPercent(85) && random.sleepBetween(ctx, 0, time.Second) && s.getPhase() == client.PhaseInvited {
-		s.submitRequest(history.Accept, s.record.User)
+	if random.drawPercent(85) && random.sleepBetween(ctx, 0, time.Second) {
+		s.acceptance.Lock()
+		if status, _ := s.GetStatus(); status.Phase == client.PhaseInvited {
+			s.submitRequest(history.Accept, s.record.User)
+		}
+		s.acceptance.Unlock()
 	}
 	if random.drawPercent(15) && random.sleepBetween(ctx, 0, 4*time.Second) {
 		s.submitRequest(history.Leave, s.record.User)
