@@ -47,7 +47,7 @@ func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error
 	}
 	injected, faultError := faults.Schedule{Seed: c.Seed, Duration: c.Duration, Names: c.Faults, OnFault: load.NotifyFault}.Run(ctx, local)
 	record, auditError := load.Finish(ctx)
-	record.Faults = injected
+	record.Faults, record.PacketLag = injected, local.GetPacketLag()
 	return errors.Join(faultError, auditError, local.StopNodes(syscall.SIGKILL, local.Nodes),
 		record.WriteFile(filepath.Join(directory, "history.gob")), rules.WriteReport(os.Stdout, record))
 }

@@ -9,8 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
+
+	"zuhra.academy/classroom/promises/history"
 )
 
 const readyTimeout = 30 * time.Second
@@ -23,6 +26,8 @@ type Cluster struct {
 	*Config
 	binary, directory string
 	processes         map[Host]*exec.Cmd
+	lagMutex          sync.Mutex
+	packetLag         history.Lag
 }
 
 // Create writes a cluster with 3 gateways, 5 floor replicas, 4 cores and 6 relays into directory, and starts no node.
@@ -97,7 +102,8 @@ func (c *Cluster) StartNodes(nodes []Node) error {
 		if err != nil {
 			return err
 		}
-		command := exec.Command(c.binary, "node", node.Name, "--config", c.getPath(node, ".yaml"))
+		// A starting node must not delay the emulated links of the others, so nodes have a lower priority.
+		command := exec.Command("nice", "-n", "5", c.binary, "node", node.Name, "--config", c.getPath(node, ".yaml"))
 		command.Stderr = logFile
 		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := errors.Join(command.Start(), logFile.Close()); err != nil {

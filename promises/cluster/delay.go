@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"zuhra.academy/classroom/promises/history"
 )
 
 const (
@@ -78,7 +80,7 @@ func (c *Cluster) startDelayDevice() error {
 	if _, err := runCommand(script, "ip", "-batch", "-"); err != nil {
 		return err
 	}
-	go delayPackets(os.NewFile(uintptr(descriptor), "delay"), c.mapDelays())
+	go c.delayPackets(os.NewFile(uintptr(descriptor), "delay"), c.mapDelays())
 	return nil
 }
 
@@ -87,7 +89,7 @@ type delayedPacket struct {
 	content []byte
 }
 
-func delayPackets(device *os.File, delays map[link]time.Duration) {
+func (c *Cluster) delayPackets(device *os.File, delays map[link]time.Duration) {
 	const destinationOffset = 16 // In the IPv4 header.
 	queues, buffer := map[time.Duration]chan delayedPacket{}, make([]byte, maxPacketSize)
 	for {
@@ -98,15 +100,25 @@ func delayPackets(device *os.File, delays map[link]time.Duration) {
 		delay := delays[link{Host(buffer[destinationOffset+2]), Host(buffer[destinationOffset+3])}]
 		if queues[delay] == nil {
 			queues[delay] = make(chan delayedPacket, delayQueueLength)
-			go writePackets(device, queues[delay])
+			go c.writePackets(device, queues[delay])
 		}
 		queues[delay] <- delayedPacket{time.Now().Add(delay), slices.Clone(buffer[:size])}
 	}
 }
 
-func writePackets(device *os.File, queue <-chan delayedPacket) {
+// GetPacketLag returns how late the delayed packets have been so far.
+func (c *Cluster) GetPacketLag() history.Lag {
+	c.lagMutex.Lock()
+	defer c.lagMutex.Unlock()
+	return c.packetLag
+}
+
+func (c *Cluster) writePackets(device *os.File, queue <-chan delayedPacket) {
 	for packet := range queue {
 		time.Sleep(time.Until(packet.due))
+		c.lagMutex.Lock()
+		c.packetLag.AddSample(time.Since(packet.due))
+		c.lagMutex.Unlock()
 		if _, err := device.Write(packet.content); err != nil {
 			panic(fmt.Errorf("write the TUN device: %w", err))
 		}

@@ -20,8 +20,8 @@ type History struct {
 	Origin  time.Time
 	Classes []*Class
 	Faults  []Fault
-	// LateTimerCount is the number of the recorder's TimerCount timers that fired at least 16 ms late.
-	TimerCount, LateTimerCount int
+	// TimerLag describes the recorder's timers, and PacketLag the packets that it delayed on emulated links.
+	TimerLag, PacketLag Lag
 }
 
 // Class is the record of one class.

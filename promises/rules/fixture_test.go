@@ -51,7 +51,7 @@ func newFixture() fixture {
 		AuditAnswers: map[client.EventIndex]map[client.UserID]client.Choice{quizIndex: {"viewer": 2}},
 	}}
 	f.record = &history.History{
-		Origin: time.Unix(0, 0), Classes: []*history.Class{f.Class}, TimerCount: 1000,
+		Origin: time.Unix(0, 0), Classes: []*history.Class{f.Class},
 		Faults: []history.Fault{{Name: "kill-majority", Impact: history.NoQuorum, Start: 50, Repair: 55, End: 55}},
 	}
 	for id, user := range []client.UserID{history.Teacher, "speaker", "viewer", "banned", "joiner"} {

@@ -7,13 +7,10 @@ import (
 	"zuhra.academy/classroom/promises/history"
 )
 
-// maxLateTimerShare is the share of late timers above which the failure of a timed rule is inconclusive.
-const maxLateTimerShare = 0.001
-
 // WriteReport checks record and writes the verdict on each promise. It returns an error if any failed or is inconclusive.
 func WriteReport(output io.Writer, record *history.History) error {
 	writeSummary(output, record)
-	isRecorderLate := float64(record.LateTimerCount) > maxLateTimerShare*float64(record.TimerCount)
+	isRecorderLate := record.TimerLag.IsExcessive() || record.PacketLag.IsExcessive()
 	var failedNames []string
 	for _, result := range checkHistory(record) {
 		sampleCount, failureCount := result.countSamples()
@@ -60,6 +57,6 @@ func writeSummary(output io.Writer, record *history.History) {
 		}
 	}
 	fmt.Fprintf(output, "requests: %v %v\n", operationCounts, outcomeCounts)
-	fmt.Fprintf(output, "seed %d: %d faults, %d sessions, %d requests, %d frames played, %d of %d recorder timers late\n",
-		record.Seed, len(record.Faults), sessionCount, requestCount, frameCount, record.LateTimerCount, record.TimerCount)
+	fmt.Fprintf(output, "seed %d: %d faults, %d sessions, %d requests, %d frames played; timers: %v; delayed packets: %v\n",
+		record.Seed, len(record.Faults), sessionCount, requestCount, frameCount, record.TimerLag, record.PacketLag)
 }

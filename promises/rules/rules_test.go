@@ -161,7 +161,7 @@ func TestEveryRuleReportsPlantedViolations(t *testing.T) {
 
 func TestLateRecorderMakesOnlyTimedFailuresInconclusive(t *testing.T) {
 	f := newFixture()
-	f.record.LateTimerCount = 2
+	f.record.TimerLag = history.Lag{Count: 1000, LateCount: 2}
 	plantedViolations["hands"]["lost"](f)
 	plantedViolations["hand-latency"]["late"](f)
 	var report strings.Builder

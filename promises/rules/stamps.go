@@ -63,13 +63,20 @@ func checkStamps(c *class, r *result) {
 		}
 		epoch, next := findEpoch(epochs, frame.Mark), collected[frame.AppliedIndex+1]
 		isCurrent := frame.Mark <= frame.AppliedIndex && epoch != nil && epoch == findEpoch(epochs, frame.AppliedIndex) &&
-			epoch.Holder == c.Sessions[frame.Publisher].Number
+			c.isFromHolder(frame, epoch)
 		// The acknowledgement bounds the stamp on the recorder's clock, so a product that reports late stamps cannot pass.
 		acknowledgedAt, isAcknowledged := acknowledgements[frame.AppliedIndex+1]
 		isNextDue := next.final <= frame.Capture || isAcknowledged && acknowledgedAt+maxStampLead <= frame.Captured
 		r.expectTrue(isCurrent && (next.epoch != epoch.Index || !isNextDue),
 			"%v showed %+v of epoch %+v; its next event has stamps %+v", sessionLabel{listener}, frame, epoch, next)
 	}
+}
+
+// isFromHolder reports whether frame is from the session that opened epoch, or from one that continued it after that had closed.
+func (c *class) isFromHolder(frame *history.Frame, epoch *history.Event) bool {
+	return slices.ContainsFunc(c.Sessions[:frame.Publisher+1], func(opener *history.Session) bool {
+		return opener.Number == epoch.Holder && (opener.ID == frame.Publisher || opener.Ended <= frame.Captured)
+	})
 }
 
 // findEpoch returns the last of epochs at or before index, or nil.

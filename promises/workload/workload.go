@@ -71,13 +71,9 @@ func (w *Workload) Finish(ctx context.Context) (*history.History, error) {
 
 func (w *Workload) readClock() history.Time { return time.Since(w.record.Origin) }
 
-// measureTimerLag counts late timers, by which the report tells an overloaded recorder from a slow cluster.
 func (w *Workload) measureTimerLag(ctx context.Context) {
-	const interval, limit = 5 * time.Millisecond, 16 * time.Millisecond
+	const interval = 5 * time.Millisecond
 	for due := w.readClock(); sleepFor(ctx, due-w.readClock()); due += interval {
-		w.record.TimerCount++
-		if w.readClock()-due >= limit {
-			w.record.LateTimerCount++
-		}
+		w.record.TimerLag.AddSample(w.readClock() - due)
 	}
 }
