@@ -37,6 +37,9 @@ func (i *injection) sleepBetween(minimum, maximum time.Duration) {
 	}
 }
 
+// outlastTimeouts extends a fault beyond the 15 s after which a slot expires, and the 20 s after which a core is replaced.
+func (i *injection) outlastTimeouts() { i.sleepBetween(20*time.Second, 25*time.Second) }
+
 func (i *injection) pickNodes(role string, count int) []cluster.Node {
 	nodes := i.cluster.SelectNodes(role)
 	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })

@@ -23,6 +23,7 @@ type kind struct {
 var kinds = []kind{
 	{"kill-relay", history.Tolerated, func(i *injection) { i.killSilently(i.pickNodes("relay", 1)) }},
 	{"kill-core", history.Tolerated, func(i *injection) { i.killSilently(i.pickNodes("core", 1)) }},
+	{"replace-core", history.Tolerated, func(i *injection) { i.killSilently(i.pickNodes("core", 1)); i.outlastTimeouts() }},
 	{"kill-region", history.Tolerated, killRegion},
 	{"pause-relay", history.Tolerated, func(i *injection) { i.pauseNodes(i.pickNodes("relay", 1)) }},
 	{"pause-core", history.Tolerated, func(i *injection) { i.pauseNodes(i.pickNodes("core", 1)) }},
@@ -37,9 +38,15 @@ var kinds = []kind{
 	{"cut-two-regions", history.Tolerated, cutTwoRegions},
 	{"kill-majority", history.NoQuorum, func(i *injection) { i.killNodes(i.pickNodes("floor", majorityCount)) }},
 	{"pause-majority", history.NoQuorum, func(i *injection) { i.pauseNodes(i.pickNodes("floor", majorityCount)) }},
+	{"long-quorum-loss", history.NoQuorum, func(i *injection) {
+		i.killSilently(i.pickNodes("floor", majorityCount))
+		i.outlastTimeouts()
+	}},
 	{"restart-only-informed-core", history.AudioOnly, restartOnlyInformedCore},
 	{"stale-majority", history.AudioOnly, formStaleMajority},
-	{"split-teachers", history.Outage, splitTeachers},
+	{"split-teachers", history.AnyPath, splitTeachers},
+	{"isolate-all-regions", history.AnyPath, isolateAllRegions},
+	{"kill-most-media-nodes", history.AnyPath, killMostMediaNodes},
 	{"full-restart", history.Outage, func(i *injection) { i.killNodes(i.cluster.Nodes) }},
 	{"overlapping", history.Outage, overlapFaults},
 }
@@ -52,6 +59,20 @@ func killRegion(i *injection) {
 func cutTwoRegions(i *injection) {
 	index, inside, _ := i.pickRegion()
 	i.cutBothWays(inside, cluster.ListIDs(i.cluster.SelectNodes(cluster.Regions[(index+1)%len(cluster.Regions)])))
+}
+
+func isolateAllRegions(i *injection) {
+	for _, region := range cluster.Regions[1:] {
+		inside := cluster.ListIDs(i.cluster.SelectNodes(region))
+		i.cutBothWays(inside, subtractHosts(cluster.ListIDs(i.cluster.Nodes), inside))
+	}
+	i.sleepBetween(3*time.Second, 5*time.Second)
+}
+
+// killMostMediaNodes leaves at least one core of each class, and two relays.
+func killMostMediaNodes(i *injection) {
+	i.killSilently(slices.Concat(i.pickNodes("core", 2), i.pickNodes("relay", 4)))
+	i.sleepBetween(3*time.Second, 5*time.Second)
 }
 
 func eraseDisks(i *injection) {

@@ -15,13 +15,15 @@ const (
 	Tolerated Impact = iota
 	// NoQuorum stops a majority of floor control, and nothing else.
 	NoQuorum
-	// AudioOnly leaves a path for the teacher's audio.
+	// AudioOnly leaves the media nodes no worse than Tolerated, but may cut them off from floor control.
 	AudioOnly
+	// AnyPath leaves some path for the teacher's audio, which clients may take 3 s to find.
+	AnyPath
 	// Outage may leave no path.
 	Outage
 )
 
-var impactNames = []string{"tolerated", "no-quorum", "audio-only", "outage"}
+var impactNames = []string{"tolerated", "no-quorum", "audio-only", "any-path", "outage"}
 
 func (i Impact) MarshalText() ([]byte, error) { return []byte(impactNames[i]), nil }
 

@@ -75,7 +75,7 @@ func checkHandLatency(c *class, r *result) {
 }
 
 func checkWriteLatency(c *class, r *result) {
-	exemptions := slices.Concat(c.teacherChanges, c.listFaults(history.NoQuorum, 0), c.listFaults(history.Outage, recoveryTime))
+	exemptions := slices.Concat(c.teacherChanges, c.listFaults(history.NoQuorum, 0), c.listFaults(history.AnyPath, recoveryTime))
 	for _, request := range c.selectOwed(recoveryTime, writes...) {
 		if !c.Sessions[request.Session].IsLossy && !exemptions.overlapsRange(request.Start, min(request.End, request.Start+recoveryTime)) {
 			c.expectAnswer(r, request, request.Outcome != history.Unknown, recoveryTime)

@@ -60,7 +60,8 @@ func (c *class) expectSpeech(r *result, owed []owedSpeech) {
 			if speech.publisher.User == listener.User {
 				continue
 			}
-			frameCount, missed := findMissedSpeech(speech, timely, exemptions)
+			searches := c.listPathSearches(speech.publisher, listener)
+			frameCount, missed := findMissedSpeech(speech, timely, slices.Concat(exemptions, searches))
 			r.addSamples(speech.groupName, frameCount, len(missed), func() string {
 				return fmt.Sprintf("%v missed %d frames of %v, captured from %v to %v",
 					sessionLabel{listener}, len(missed), sessionLabel{speech.publisher}, missed[0], missed[len(missed)-1])

@@ -84,6 +84,18 @@ func (c *class) listFailovers(duration time.Duration) (failovers intervals) {
 	return failovers
 }
 
+// listPathSearches returns the intervals of AnyPath faults in which listener need not hear publisher. A listener may stay with
+// a replaced session of the teacher until the repair.
+func (c *class) listPathSearches(publisher, listener *history.Session) (searches intervals) {
+	for _, fault := range c.listFaults(history.AnyPath, 0) {
+		if publisher.Joined+lossyRecoveryTime < fault.from {
+			fault.to = fault.from + playoutDeadline + injectionTime
+		}
+		searches = append(searches, interval{fault.from, fault.to + getRecoveryTime(listener)})
+	}
+	return searches
+}
+
 // findSessionEnd returns the time at which session ended, or at which its user requested a newer one.
 func (c *class) findSessionEnd(session *history.Session) history.Time {
 	for _, later := range c.Sessions[session.ID+1:] {

@@ -29,7 +29,7 @@ func checkQuizzes(c *class, r *result) {
 }
 
 func checkAnswers(c *class, r *result, answers []*history.Request) {
-	collected, outages := c.collectStamps(), c.listFaults(history.Outage, lossyRecoveryTime)
+	collected, outages := c.collectStamps(), c.listFaults(history.AnyPath, lossyRecoveryTime)
 	for _, answer := range answers {
 		recorded := c.AuditAnswers[answer.Index][answer.User]
 		switch {

@@ -13,7 +13,7 @@ import (
 )
 
 // requestTimeout exceeds the longest fault, so that few outcomes stay unknown.
-const requestTimeout = 30 * time.Second
+const requestTimeout = time.Minute
 
 // session is one client and its record.
 type session struct {
