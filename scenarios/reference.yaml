@@ -49,6 +49,8 @@ classes:
     stroke_bursts: [{at: 18s, count: 30}]              # example
     talk: {max_voices: 3, turn: 3s}                    # the teacher and the newest speakers, then others in turn
     start: 0s                                          # the teacher's join; earlier viewers wait
+    end: 0s                                            # if positive, everyone leaves, and a real gateway ends the class
+    slide_interval: 0s                                 # between page turns; on real processes each page has a slide of 150 KB
     joins: [{at: 1s, over: 5s, share: 1}]              # waves, with relative shares
     leaves: [{at: 25s, over: 10s, share: 0.05}]        # example
     storms:                  # example: hands go down after hold; 0s keeps them up
