@@ -77,18 +77,12 @@ checks:
 	}
 	// Both machines with viewers have announced the same fault, and its viewers have played on.
 	affected := report.Series[len(report.Series)-1]
-	if total := countViewers(
-		p.Faults[0].Name+": affected",
-	) + countViewers(
-		p.Faults[0].Name+": bystanders",
-	); total != 7 ||
+	if total := countViewers(p.Faults[0].Name+": affected") + countViewers(p.Faults[0].Name+": bystanders"); total != 7 ||
 		countViewers("affected") == 0 ||
 		!slices.ContainsFunc(affected.Points, func(point check.SeriesPoint) bool { return point.OnTimePercent > 0 }) {
 		t.Errorf("%d viewers are evaluated after %q, expected 7; series = %+v", total, p.Faults[0].Name, affected)
 	}
-	if content, err := os.ReadFile(
-		page,
-	); err != nil || !strings.Contains(string(content), p.Faults[0].Name) ||
+	if content, err := os.ReadFile(page); err != nil || !strings.Contains(string(content), p.Faults[0].Name) ||
 		!strings.Contains(string(content), "<polyline") {
 		t.Errorf("the HTML report lacks the fault or a plot: %v", err)
 	}
@@ -140,14 +134,8 @@ faults:
 `)
 	summaries := runShares(t, path, []string{"gateway+floor+core+teachers+viewers,west", "relay,west"}, "--external-faults")
 	start := runForReport(t, "merge", path, summaries[0], summaries[1]).Processes.Start
-	report := runForReport(
-		t,
-		"merge",
-		path,
-		summaries[0],
-		"--fault",
-		fmt.Sprintf("%.3f=lost, for good", float64(start.UnixMilli()+2500)/1000),
-	)
+	report := runForReport(t, "merge", path, summaries[0], "--fault",
+		fmt.Sprintf("%.3f=lost, for good", float64(start.UnixMilli()+2500)/1000))
 	p, last := report.Processes, report.Series[len(report.Series)-1]
 	if !slices.Equal(p.LostMachines, []int{1}) || len(p.Marks) != 1 || p.Marks[0].Name != "lost, for good" || p.Marks[0].Seconds < 2.49 ||
 		p.Marks[0].Seconds > 2.51 {

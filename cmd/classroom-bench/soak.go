@@ -39,16 +39,8 @@ func (c *soakCommand) Run(ctx context.Context) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tRESOURCE\tPEAK 1/3\tPEAK 2/3\tPEAK 3/3\tFLAT")
 	for _, trend := range result.Trends {
-		fmt.Fprintf(
-			table,
-			"%s\t%s\t%.1f\t%.1f\t%.1f\t%t\n",
-			trend.Node,
-			trend.Resource.Name,
-			trend.Peaks[0],
-			trend.Peaks[1],
-			trend.Peaks[2],
-			trend.IsFlat(),
-		)
+		fmt.Fprintf(table, "%s\t%s\t%.1f\t%.1f\t%.1f\t%t\n",
+			trend.Node, trend.Resource.Name, trend.Peaks[0], trend.Peaks[1], trend.Peaks[2], trend.IsFlat())
 	}
 	if err := table.Flush(); err != nil {
 		return err

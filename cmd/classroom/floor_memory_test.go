@@ -212,9 +212,8 @@ func TestFullClassesUnderAMemoryCap(t *testing.T) {
 	c, start := startCappedCluster(t), time.Now()
 	classes := make([]api.Class, *fullClassCount)
 	for index := range classes {
-		classes[index] = requireValue(
-			c.GetAdminClient().CreateClass(t.Context(), api.CreateClassRequest{Name: fmt.Sprint("class ", index)}),
-		)
+		classes[index] = requireValue(c.GetAdminClient().CreateClass(t.Context(),
+			api.CreateClassRequest{Name: fmt.Sprint("class ", index)}))
 	}
 	c.recordStudents(classes)
 	c.logMemory("students", start)
@@ -248,11 +247,8 @@ func TestFullClassesUnderAMemoryCap(t *testing.T) {
 	usage, _ := backup.ProcessState.SysUsage().(*syscall.Rusage)
 	c.logMemory(fmt.Sprintf("backup of %d MiB in %d MiB", requireValue(os.Stat(backupPath)).Size()>>20, usage.Maxrss>>10), start)
 	for _, running := range classes {
-		if report := requireValue(
-			c.GetAdminClient().GetAttendance(t.Context(), running.Name, 0),
-		); len(
-			report.Students,
-		) != fullStudentCount {
+		report := requireValue(c.GetAdminClient().GetAttendance(t.Context(), running.Name, 0))
+		if len(report.Students) != fullStudentCount {
 			t.Errorf("%s has %d students, expected %d", running.Name, len(report.Students), fullStudentCount)
 		}
 	}

@@ -81,9 +81,7 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 			escapeCell(student.Name),
 			formatTime(student.FirstJoined),
 			formatTime(student.LastSeen),
-			strconv.Itoa(
-				student.AttendedSeconds,
-			),
+			strconv.Itoa(student.AttendedSeconds),
 			strconv.Itoa(student.QuestionCount),
 			strconv.Itoa(student.Score),
 			strconv.Itoa(len(a.Quizzes)),

@@ -40,11 +40,8 @@ func startProvider(t *testing.T, keys ...string) *testProvider {
 		fmt.Fprint(w, p.body.Load())
 	}))
 	t.Cleanup(server.Close)
-	if err := p.SetProvider(
-		t.Context(),
-		Provider{KeySetURL: server.URL, Audience: "classroom"},
-		slog.New(slog.DiscardHandler),
-	); err != nil {
+	err := p.SetProvider(t.Context(), Provider{KeySetURL: server.URL, Audience: "classroom"}, slog.New(slog.DiscardHandler))
+	if err != nil {
 		t.Fatal(err)
 	}
 	return p

@@ -59,10 +59,8 @@ func TestHistoryCostsLittleMemoryAndNoTraffic(t *testing.T) {
 		t.Errorf("%d bytes per ended class, and polls with %d and %d records", classSize, len(first.Records), len(repeated.Records))
 	}
 	apply(directory, &DirectoryCommand{Operation: DirectoryChangeCores, Route: link.ClassRoute{ID: 1, Cores: link.Cores{7}}})
-	if changed := apply(
-		directory,
-		&DirectoryCommand{Operation: DirectoryList, Digest: first.Digest},
-	); changed.Records[0].Route.Cores[0] != 7 {
+	changed := apply(directory, &DirectoryCommand{Operation: DirectoryList, Digest: first.Digest})
+	if changed.Records[0].Route.Cores[0] != 7 {
 		t.Errorf("the poll after a change has %+v", changed.Records[0])
 	}
 

@@ -168,11 +168,7 @@ func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState
 		return nil, err
 	}
 	for i := range state.recent {
-		if index, expected := state.recent[i].Index, int64(
-			state.final.Index,
-		)-int64(
-			len(state.recent)-1-i,
-		); index == 0 ||
+		if index, expected := state.recent[i].Index, int64(state.final.Index)-int64(len(state.recent)-1-i); index == 0 ||
 			int64(index) != expected {
 			return nil, fmt.Errorf("recent event %d has index %d, expected %d", i, index, expected)
 		}

@@ -69,12 +69,8 @@ func (g *Gateway) getAttendanceCSV(ctx context.Context, request *http.Request) (
 	name := request.URL.Query().Get("separator")
 	separator, isKnown := csvSeparators[name]
 	if !isKnown {
-		return nil, newError(
-			http.StatusBadRequest,
-			api.CodeInvalidRequest,
-			`parameter "separator" is %q, expected "comma" or "semicolon"`,
-			name,
-		)
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "separator" is %q, expected "comma" or "semicolon"`,
+			name)
 	}
 	report, err := g.readAttendance(ctx, request)
 	return csvReply{report, separator}, err
@@ -130,15 +126,13 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, gaps []
 	}
 	for index, student := range students {
 		row := api.StudentAttendance{
-			User:        student.User,
-			Name:        student.Name,
-			FirstJoined: getWallTime(student.JoinedAt),
-			LastSeen:    getWallTime(student.LeftAt),
-			AttendedSeconds: int(
-				student.Attended.Round(time.Second).Seconds(),
-			),
-			Answers:       make([]int, len(quizzes)),
-			QuestionCount: int(student.QuestionCount),
+			User:            student.User,
+			Name:            student.Name,
+			FirstJoined:     getWallTime(student.JoinedAt),
+			LastSeen:        getWallTime(student.LeftAt),
+			AttendedSeconds: int(student.Attended.Round(time.Second).Seconds()),
+			Answers:         make([]int, len(quizzes)),
+			QuestionCount:   int(student.QuestionCount),
 		}
 		// A later page can have the answers to a quiz that was revealed after the first page was read.
 		for quizIndex, choice := range student.Choices[:min(len(student.Choices), len(quizzes))] {
@@ -160,12 +154,8 @@ func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (
 	}
 	err = g.config.Directory.DeleteClass(ctx, record)
 	if errors.Is(err, ErrRefused) {
-		return nil, newError(
-			http.StatusConflict,
-			api.CodeRefused,
-			"class %q is running; end it before deleting its attendance",
-			record.Name,
-		)
+		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is running; end it before deleting its attendance",
+			record.Name)
 	} else if err != nil {
 		return nil, newUnavailableError(err)
 	}

@@ -48,9 +48,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 			report.FullResource = capacity.getFullResource()
 			for _, group := range server.GetStatus() {
 				report.Replicas = append(report.Replicas, status.Replica{
-					Group: uint8(
-						group.Group,
-					),
+					Group:     uint8(group.Group),
 					Leader:    group.Leader,
 					Term:      group.Term,
 					IsServing: group.State == replica.StateServing,

@@ -78,9 +78,7 @@ func TestArchivedClassSurvivesTheLossOfEachDisk(t *testing.T) {
 		return files
 	}
 	expected := readAll()
-	if state, err := class.DecodeState(
-		expected[2],
-	); err != nil || state.Board.FindVisibleStroke(0, 1) == nil ||
+	if state, err := class.DecodeState(expected[2]); err != nil || state.Board.FindVisibleStroke(0, 1) == nil ||
 		state.Board.GetSlide(1).ID != 2 {
 		t.Fatalf("the board lacks its stroke or a slide: %v", err)
 	}

@@ -51,11 +51,8 @@ func writeBackup(output io.Writer, disk link.Disk) error {
 		return err
 	}
 	encoder := cbor.NewEncoder(compressor)
-	if err := disk.Scan(
-		nil,
-		[]byte{keyFile + 1},
-		func(key, value []byte) error { return encoder.Encode(storedPair{key, value}) },
-	); err != nil {
+	encodePair := func(key, value []byte) error { return encoder.Encode(storedPair{key, value}) }
+	if err := disk.Scan(nil, []byte{keyFile + 1}, encodePair); err != nil {
 		return err
 	}
 	return compressor.Close()

@@ -209,12 +209,8 @@ func (s *service) handleSlideRead(from link.Address, body []byte) bool {
 	if chunk.Size == 0 {
 		return true
 	}
-	disk, key := g.node.storage.disk, newChunkKey(
-		g.id,
-		chunk.Read.Class,
-		floor.FileID(chunk.Read.Slide),
-		uint16(chunk.Read.Offset/floor.ChunkSize),
-	)
+	disk := g.node.storage.disk
+	key := newChunkKey(g.id, chunk.Read.Class, floor.FileID(chunk.Read.Slide), uint16(chunk.Read.Offset/floor.ChunkSize))
 	g.queueFileRead(func() error {
 		return scanChunks(disk, key, slices.Concat(key, []byte{0}), func(stored *storedChunk) error {
 			chunk.Data = slices.Clone(stored.Data)

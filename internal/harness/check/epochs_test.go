@@ -94,11 +94,7 @@ func TestNextSpeakerOfASlotWaitsUntilEveryClientHasStoppedTheLast(t *testing.T) 
 	for index, kind := range slices.All(kinds) {
 		data.addEvent(&class.Event{Index: class.EventIndex(index + 1), Stamp: classClockOffset, Kind: kind, Slot: 1, User: "student"})
 	}
-	if first, second := data.findSpeakerStart(
-		2,
-	), data.findSpeakerStart(
-		5,
-	); first != classClockOffset ||
+	if first, second := data.findSpeakerStart(2), data.findSpeakerStart(5); first != classClockOffset ||
 		second.Sub(first) != maxReleaseDelay {
 		t.Errorf("the speakers may start at %d and %d", first, second)
 	}

@@ -34,14 +34,12 @@ func newQuizData() *classData {
 	}
 	newTap := func(user class.UserID, seconds float64, choice, recorded class.Choice, refusal class.Refusal) quizCall {
 		return quizCall{
-			User:     user,
-			Kind:     class.RequestAnswerQuiz,
-			Quiz:     1,
-			Choice:   choice,
-			Position: getClassTime(getInstant(seconds - 0.9)),
-			Sent: getInstant(
-				seconds,
-			),
+			User:       user,
+			Kind:       class.RequestAnswerQuiz,
+			Quiz:       1,
+			Choice:     choice,
+			Position:   getClassTime(getInstant(seconds - 0.9)),
+			Sent:       getInstant(seconds),
 			Answered:   getInstant(seconds + 0.1),
 			Refusal:    refusal,
 			Status:     &class.QuizStatus{Choice: recorded},

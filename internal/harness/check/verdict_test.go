@@ -97,10 +97,7 @@ func TestStageLimitsDependOnBothLinks(t *testing.T) {
 	} {
 		var summary Summary
 		summary.getGroup(Scope{Class: "physics", Link: test.listener, SpeakerLink: test.speaker}).Measures[test.id].Total = 1
-		if rows := listRows(
-			Evaluate(&summary, getLessonPolicy()),
-			metrics[test.id].name,
-		); len(rows) != 1 ||
+		if rows := listRows(Evaluate(&summary, getLessonPolicy()), metrics[test.id].name); len(rows) != 1 ||
 			rows[0].Limit != test.expected {
 			t.Errorf("%+v: rows = %+v", test, rows)
 		}

@@ -55,9 +55,8 @@ func TestClientThatReportsAlmostEverythingMissingGetsBoundedRepairs(t *testing.T
 			for range 20 {
 				classmate.checkHears(teacher)
 			}
-			ratio := float64(
-				greedy.link.Down.GetStats().SentBytes-greedyStart,
-			) / float64(classmate.link.Down.GetStats().SentBytes-classmateStart)
+			ratio := float64(greedy.link.Down.GetStats().SentBytes-greedyStart) /
+				float64(classmate.link.Down.GetStats().SentBytes-classmateStart)
 			if t.Logf("ratio %.2f", ratio); ratio > 3 {
 				t.Errorf("the client was sent %.1f times the bytes of a clean viewer of the top layer, expected at most 3", ratio)
 			}

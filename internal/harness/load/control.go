@@ -74,9 +74,7 @@ func (c *ownedCluster) watchControl(ctx context.Context) (record func()) {
 			// A node that has restarted is left out, because its counters include its start.
 			if first := firstSamples[index]; last.pid != 0 && last.pid == first.pid {
 				c.usages[index].Control = &ControlUsage{
-					BytesPerSecond: (last.byteCount - first.byteCount) / last.takenAt.Sub(
-						first.takenAt,
-					).Seconds(),
+					BytesPerSecond:  (last.byteCount - first.byteCount) / last.takenAt.Sub(first.takenAt).Seconds(),
 					ConnectionCount: last.connectionCount,
 					IsIdle: c.Config.GetNode(link.NodeID(index+1)).MediaAddress.IsValid() &&
 						last.mediaByteCount == first.mediaByteCount,

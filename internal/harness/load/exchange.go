@@ -209,13 +209,8 @@ func (e *exchange) waitForContributions(ctx context.Context, t *topic, r round) 
 		case <-timeout:
 			isLate = true
 		case <-ctx.Done():
-			return nil, fmt.Errorf(
-				"%s: expected %d other machines, got %v: %w",
-				r.name,
-				r.machineCount-1,
-				slices.Sorted(maps.Keys(contributions)),
-				ctx.Err(),
-			)
+			return nil, fmt.Errorf("%s: expected %d other machines, got %v: %w",
+				r.name, r.machineCount-1, slices.Sorted(maps.Keys(contributions)), ctx.Err())
 		}
 	}
 }

@@ -121,12 +121,8 @@ func (r *Report) makePlots() []plot {
 	plots := []plot{
 		r.makePlot("Teacher audio on time, by link class", byLink, onTimeAxis, getOnTime),
 		r.makePlot("Delay from capture to play, p99", byLink, delayAxis, getP99),
-		r.makePlot(
-			"Delay from capture to play, median",
-			byLink,
-			delayAxis,
-			func(p check.SeriesPoint) float64 { return float64(p.DelayP50Ms) },
-		),
+		r.makePlot("Delay from capture to play, median", byLink, delayAxis,
+			func(p check.SeriesPoint) float64 { return float64(p.DelayP50Ms) }),
 	}
 	if len(byFault) > 0 {
 		plots = append(plots,

@@ -22,9 +22,7 @@ const (
 )
 
 var machineRoles = []string{
-	string(
-		scenario.RoleGateway,
-	),
+	string(scenario.RoleGateway),
 	string(scenario.RoleFloor),
 	string(scenario.RoleCore),
 	string(scenario.RoleRelay),
@@ -82,12 +80,8 @@ func newLayout(plan *scenario.Plan, machines []Machine, usesLocalRelays bool) (*
 	regions := plan.Scenario.Cluster.Regions
 	for _, machine := range machines {
 		if (machine.Region != "") != l.hasRegions() || l.hasRegions() && !slices.Contains(regions, machine.Region) {
-			return nil, fmt.Errorf(
-				"machine %s has the region %q: expected one of %v on every machine, or none on any",
-				machine.Host,
-				machine.Region,
-				regions,
-			)
+			return nil, fmt.Errorf("machine %s has the region %q: expected one of %v on every machine, or none on any",
+				machine.Host, machine.Region, regions)
 		}
 	}
 	nodes, clients := make(map[slot][]int), make(map[slot][]int)
@@ -232,11 +226,8 @@ func resolveHost(ctx context.Context, host string) (netip.Addr, error) {
 
 // assignAddresses moves the nodes of cluster to their machines, on the ports after firstPort.
 func (l *layout) assignAddresses(ctx context.Context, plan *scenario.Plan, cluster *config.Cluster, firstPort uint16) error {
-	if !slices.EqualFunc(
-		cluster.Nodes,
-		plan.Nodes,
-		func(a config.Node, b scenario.Node) bool { return a.Name == b.Name && a.Region == b.Region },
-	) {
+	if !slices.EqualFunc(cluster.Nodes, plan.Nodes,
+		func(a config.Node, b scenario.Node) bool { return a.Name == b.Name && a.Region == b.Region }) {
 		return fmt.Errorf(
 			"the prepared cluster has other nodes (%d) than the scenario (%d): prepare it with the same scenario and flags",
 			len(cluster.Nodes),

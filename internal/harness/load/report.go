@@ -95,13 +95,8 @@ func (p *ProcessReport) getMachineChecks() []check.Check {
 	}
 	worst := slices.MaxFunc(p.Machines, func(a, b MachineReport) int { return cmp.Compare(a.ClockError, b.ClockError) })
 	clockError := newUpperBoundCheck(generatorTarget, "clock_error", "ms", 2*worst.ClockError.Seconds()*1000, p.ClockError.Seconds()*1000)
-	faultLag := newUpperBoundCheck(
-		generatorTarget,
-		"fault_lag",
-		"ms",
-		p.Health.MaxFaultLag.Seconds()*1000,
-		actor.MaxStartLag.Seconds()*1000,
-	)
+	faultLag := newUpperBoundCheck(generatorTarget, "fault_lag", "ms", p.Health.MaxFaultLag.Seconds()*1000,
+		actor.MaxStartLag.Seconds()*1000)
 	faultLag.Enforced = false
 	return []check.Check{clockError, faultLag}
 }

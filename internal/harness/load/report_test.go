@@ -76,12 +76,7 @@ func TestPlanGeneratorsRespectsTheDescriptorLimit(t *testing.T) {
 	for _, test := range []struct{ clientCount, processCount, loopCount int }{
 		{24, 1, 1}, {700, 1, 7}, {2003, 2, 7}, {10_000, 5, 3}, {200_000, 93, 1},
 	} {
-		if processCount, loopCount := planGenerators(
-			test.clientCount,
-			14,
-			20_000,
-			0,
-		); processCount != test.processCount ||
+		if processCount, loopCount := planGenerators(test.clientCount, 14, 20_000, 0); processCount != test.processCount ||
 			loopCount != test.loopCount {
 			t.Errorf("%+v: got %d processes of %d loops", test, processCount, loopCount)
 		}

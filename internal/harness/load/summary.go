@@ -80,13 +80,8 @@ func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) 
 				machine.Index,
 			)
 		case !s.Processes.Start.Equal(processes.Start):
-			return nil, fmt.Errorf(
-				"machine %d started at %v, and machine %d at %v",
-				machine.Index,
-				s.Processes.Start,
-				getMachine(first).Index,
-				processes.Start,
-			)
+			return nil, fmt.Errorf("machine %d started at %v, and machine %d at %v",
+				machine.Index, s.Processes.Start, getMachine(first).Index, processes.Start)
 		case position > 0 && machine.Index == getMachine(summaries[position-1]).Index:
 			return nil, fmt.Errorf("machine %d has two summaries", machine.Index)
 		case position > 0:
@@ -102,12 +97,8 @@ func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) 
 		}
 	}
 	if lost := processes.LostMachines; len(lost) > 0 && (lost[0] == 0 || clientCount < len(plan.Clients) || !processes.ExternalFaults) {
-		return nil, fmt.Errorf(
-			"the summaries of the machines %v are missing; the others cover %d of %d clients",
-			lost,
-			clientCount,
-			len(plan.Clients),
-		)
+		return nil, fmt.Errorf("the summaries of the machines %v are missing; the others cover %d of %d clients",
+			lost, clientCount, len(plan.Clients))
 	}
 	return NewReport(plan, result, &processes), nil
 }

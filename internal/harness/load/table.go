@@ -77,14 +77,8 @@ func (p *ProcessReport) printFaults(table io.Writer) {
 // printUsage lists each process or, of many, each role with its busiest process.
 func (r *Report) printUsage(table io.Writer, usages []Usage) {
 	printRow := func(usage Usage) {
-		fmt.Fprintf(
-			table,
-			"%s\t%.2f\t%.2f\t%.0f MB\n",
-			usage.Name,
-			usage.CPUSeconds,
-			usage.CPUSeconds/r.Seconds,
-			float64(usage.PeakMemoryBytes)/1e6,
-		)
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f MB\n",
+			usage.Name, usage.CPUSeconds, usage.CPUSeconds/r.Seconds, float64(usage.PeakMemoryBytes)/1e6)
 	}
 	fmt.Fprintln(table, "PROCESS\tCPU SECONDS\tCORES\tPEAK MEMORY")
 	roles := make(map[string][]Usage)
@@ -121,16 +115,9 @@ func (p *ProcessReport) groupMachines() (groups []machineGroup) {
 		}
 		g := &groups[index]
 		g.Count++
-		g.CPUCount, g.NodeCount, g.ClientCount = max(
-			g.CPUCount,
-			machine.CPUCount,
-		), max(
-			g.NodeCount,
-			machine.NodeCount,
-		), max(
-			g.ClientCount,
-			machine.ClientCount,
-		)
+		g.CPUCount = max(g.CPUCount, machine.CPUCount)
+		g.NodeCount = max(g.NodeCount, machine.NodeCount)
+		g.ClientCount = max(g.ClientCount, machine.ClientCount)
 		g.MaxLag = max(g.MaxLag, machine.MaxLag)
 		g.Mean.keepLargest(machine.Mean)
 		g.Peak.keepLargest(machine.Peak)
@@ -142,24 +129,10 @@ func (p *ProcessReport) printMachines(table io.Writer) {
 	fmt.Fprintln(table, "\nThe largest value among the machines, as the mean / the busiest second:")
 	fmt.Fprintln(table, "MACHINES\tROLES\tCPUS\tNODES\tCLIENTS\tBUSY CORES\tSTOLEN CORES\tMBIT/S OUT\tMBIT/S IN\tLAG")
 	for _, g := range p.groupMachines() {
-		fmt.Fprintf(
-			table,
-			"%d\t%s\t%d\t%d\t%d\t%.1f / %.1f\t%.1f / %.1f\t%.0f / %.0f\t%.0f / %.0f\t%v\n",
-			g.Count,
-			strings.Join(g.Roles, "+"),
-			g.CPUCount,
-			g.NodeCount,
-			g.ClientCount,
-			g.Mean.BusyCores,
-			g.Peak.BusyCores,
-			g.Mean.StolenCores,
-			g.Peak.StolenCores,
-			g.Mean.SentMbps,
-			g.Peak.SentMbps,
-			g.Mean.ReceivedMbps,
-			g.Peak.ReceivedMbps,
-			g.MaxLag.Round(time.Millisecond),
-		)
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%.1f / %.1f\t%.1f / %.1f\t%.0f / %.0f\t%.0f / %.0f\t%v\n", g.Count,
+			strings.Join(g.Roles, "+"), g.CPUCount, g.NodeCount, g.ClientCount, g.Mean.BusyCores, g.Peak.BusyCores, g.Mean.StolenCores,
+			g.Peak.StolenCores, g.Mean.SentMbps, g.Peak.SentMbps, g.Mean.ReceivedMbps, g.Peak.ReceivedMbps,
+			g.MaxLag.Round(time.Millisecond))
 	}
 }
 

@@ -40,13 +40,8 @@ func startJanus(ctx context.Context, directory string, cpus []int, ports *localc
 	if _, err := net.InterfaceByName(janusInterface); err != nil {
 		return nil, fmt.Errorf("find the interface %q, which `make bench-peers` creates: %w", janusInterface, err)
 	}
-	httpPort, audioPort, videoPort := int(
-		ports.AllocateAddress().Port(),
-	), int(
-		ports.AllocateAddress().Port(),
-	), int(
-		ports.AllocateAddress().Port(),
-	)
+	allocatePort := func() int { return int(ports.AllocateAddress().Port()) }
+	httpPort, audioPort, videoPort := allocatePort(), allocatePort(), allocatePort()
 	err := errors.Join(ports.GetError(),
 		linkJanusModule(directory, "plugins", "libjanus_streaming.so"), linkJanusModule(directory, "transports", "libjanus_http.so"))
 	for name, text := range janusFiles {

@@ -143,15 +143,8 @@ func PrintResults(output io.Writer, results []Result) error {
 		}
 	}
 	if stream.Server != "" && faster.ViewerCount > 0 {
-		fmt.Fprintf(
-			table,
-			"%d against %d viewers of %s, receivers %s; ratio to the faster peer: %.1f\n",
-			stream.ViewerCount,
-			faster.ViewerCount,
-			faster.Server,
-			stream.Receivers,
-			float64(stream.ViewerCount)/float64(faster.ViewerCount),
-		)
+		fmt.Fprintf(table, "%d against %d viewers of %s, receivers %s; ratio to the faster peer: %.1f\n", stream.ViewerCount,
+			faster.ViewerCount, faster.Server, stream.Receivers, float64(stream.ViewerCount)/float64(faster.ViewerCount))
 	}
 	return table.Flush()
 }
