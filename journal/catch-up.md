@@ -30,8 +30,27 @@ Simulated, six seeds of each scenario.
 Two parents encode a page at different events, so their images differ. Strokes are appended, though, so only the first fragment, which has their count, and the end change.
 The child sends the checksum of the fragments between. An erase or an undo among them restarts the transfer.
 
-## Still open
+## The same image at the next parent
 
-The failing joiner seeds are those in which the joiner is promoted before its page is complete. The core's image is newer than the relay's, so it repeats the
-strokes that the client has had as events since its join: 500 KB instead of 340, of which the link delivers about 550 in the whole run. Each further move adds to it again.
-The fix is an image as of the client's snapshot. A parent can derive one by leaving out the strokes that later events created, if those events were only draws. It is not built.
+The failing joiner seeds were those in which the joiner was promoted before its page was complete. The core's image was newer than the relay's, so it repeated the
+strokes that the client had had as events since its join: 500 KB instead of 340, of which the link delivers about 550 in the whole run.
+
+| Option | Result |
+|---|---|
+| Leave out the strokes that later events created | Not built. It works only if those events are all draws, and it cannot restore the undo records that they displaced |
+| The client splices its own copy of the later strokes into the image | Not built. The stream layer would have to keep events and know the board |
+| **Checkpoints:** encode a page before it changes, every 30 s, and replay the log from there to the client's image | Exact for every operation, and the client only names the index. 14 of 14 seeds pass, against 6 |
+
+A node rebuilds at most one image a second for a class, and none over 1 MiB. Otherwise it sends its newest, as before.
+
+## The window of events
+
+Swarm seed 120900 reported `lost_events`: after an outage a viewer stayed 600 events behind for 20 s, although its link had room for ten times their rate. The first guess was
+the estimator, which overfilled the link's policer threefold. That raised the loss to 75%, but the limit was the window. It held 256 events of about 45 bytes from the oldest
+unacknowledged one, whose repair took up to 3 s. A window of 500 passed the seed, but would also queue twice as many large strokes that a snapshot could replace.
+Now up to four small old events share an item.
+
+With 39% loss behind a policer, `small-event-backlog.yaml` failed 1 of 10 seeds before and none after. At 180 strokes a second, 1 of 10 failed both before and after.
+
+Seed 121358 failed on `d1fc049`, where a viewer on a full link of about 400 kbit/s with 39% loss never cleared its backlog. It has passed since `d648dfb`, as do 24 seeds of its file.
+The commit that fixed it was not isolated.

@@ -102,3 +102,22 @@ judged at the end. The teacher's link is "clean", which means "2 Mbit/s or more"
 class. Simulcast needs 1.5 × 1,832 ÷ 0.99 = 2.78 Mbit/s by the targets' own rule, and T3 judges by the viewer's
 link alone. The floor raises 12.6% of the draws (ln 1.5 ÷ ln 25) and can only add load. It leaves a teacher
 between 2 and 3 Mbit/s untested unless a scenario's `link_changes` sets such a cap.
+
+## Exemptions that were too wide
+
+A review found four rules more lenient than the targets. Each had been added to silence a false alarm of the swarm.
+
+| Rule | Now |
+|---|---|
+| A client that left during any fault skipped `lost_events` and the lost hands | It is owed what a live path could deliver, by the oracle of T19 |
+| A tap within 3 s of a leader's fault was timed from the end of those 3 s, so most were T8 passes of 0 ms | Until the class acknowledges a write again, it is a sample of `hands_resumed_max`. From then on T8 applies in full |
+| T12 applied for 3 s after the quorum's return | It ends with the return, and the rule above follows |
+| A quiz's answer had 3 s for 10 s after a leader's fault. One that took over 2 s could be missing from the histogram, and a late one could be accepted near a clock step | It is timed like a tap. It may be missing or refused only if it was unanswered when the reveal was due, or met a clock step. A late one is never accepted |
+
+A timely answer may still be refused if no node could be reached before the reveal. Accepting it would let a student answer with the result in hand.
+
+| Seed | Cause |
+|---|---|
+| 9002853, `hand_queue_errors` | The checker. A resumed client tapped and applied an old invitation in one microsecond, and records were matched by time |
+| 7100104, `hand_answer_errors` | The product. Copies of a forbidden request counted as new requests, so the next hand was refused for its rate |
+| 30000703, `hand_answer_errors` | The product. The taps of a long outage left together, and the last ones were refused for their rate. A tap now replaces those that found no connection |

@@ -73,3 +73,38 @@ restart and the frames without an epoch cut the states to about a ninth. The mod
 
 `TestRandomSchedulesKeepOrder` runs the code, and evaluates frames by their author instead of their mark. It catches these planted bugs: a client that ignores epochs in
 31 of 100 schedules, a frame without its mark in 5 of 100, and a watermark that lasts 15 s in 1 of 200. That last needed a fault that isolates the students with one core.
+
+## The second version
+
+The first version was no smaller than the leases, and stopped all speakers in two cases without a quorum although the teacher was sending.
+
+| Change | Gain by itself |
+|---|---|
+| A watermark names the grants in force, not the last release | A release that no surviving node has stops only its own speaker. The gate needs no list of watermarks that wait for events. It costs about 2 bytes for each speaker in a heartbeat |
+| A session that continues an epoch never stamps: the epoch is *sealed* | Any number of sessions may continue it, so the seal can travel through the cores. That covers another device, WHIP and the Go client after a close. A reload needs no bound on the old session's frames |
+| Floor control sends the head | Cores no longer derive it from events, snapshots and peers |
+| One message with the whole state, sent when its bytes change | One chunk kind, one handler and one sender, and no version counters |
+| A report is every stamp that is not final | No queue of reports with a timer each, and no rule against overtaking |
+
+| Rejected | Why |
+|---|---|
+| The core renews a sealed watermark while it gets the teacher's frames | A core that is cut off would play a released speaker for as long as it hears the teacher. The next session knows when the epoch has changed |
+| The next session takes over the right to stamp | Two of them can do so on the two sides of a partition |
+| The last release of each slot in the watermark | Six indexes in every heartbeat, also with an empty stage |
+| The teacher's client gives lost events back to the cores | It would keep the video on when the only core with an event dies, and the stage when all cores restart. But floor control would have to sign events and snapshots. Not built, so both cases remain in `docs/guarantees.md` |
+
+One mistake: the head first took its epoch from floor control's unstamped state, where that event has the stamp 0. Over 40 tests failed at once.
+
+`journal/experiments/count-stamping.sh` counts the size. Code excludes blank lines, comments and imports, and characters exclude white space.
+
+| Files that only stamp | Lines | Of code | Characters of code |
+|---|---|---|---|
+| `278ff43` | 1,100 | 766 | 24,998 |
+| First version | 1,266 | | |
+| Second version | 1,129 | 742 | 23,063 |
+| The replay of old logs, which both versions add | 93 | 66 | 2,451 |
+
+The leases also had much code in shared files, such as their messages. Over every production file that the two rewrites changed, the replay included,
+there are 55 fewer lines of code and 2,578 fewer characters. So it is smaller, by 7 to 10%. The browser's store adds 41 lines of TypeScript.
+
+With seals the model has 622,970 and 829,658 states in its first two sizes, and catches 20 mutations.

@@ -3,6 +3,7 @@ package stamping
 import (
 	"flag"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"testing"
@@ -394,25 +395,35 @@ func (m *model) search() (stateCount int, violation, trace string) {
 		first, second int8
 		parent        int32
 	}
-	states, visits := []modelState{{now: 1}}, []visit{{}}
-	seen := map[modelState]bool{states[0]: true}
-	for index := 0; index < len(states); index++ {
-		state := states[index]
+	queue, visits := []modelState{{now: 1}}, []visit{{}}
+	// Among 30 million states, two have the same hash with a probability of 0.002%.
+	seed := maphash.MakeSeed()
+	seen := map[uint64]bool{maphash.Comparable(seed, queue[0]): true}
+	for index := 0; len(queue) > 0; index, queue = index+1, queue[1:] {
+		state := queue[0]
 		if violation = m.findViolation(&state); violation != "" {
 			var steps []string
 			for step := visits[index]; step.action != ""; step = visits[step.parent] {
 				steps = append(steps, fmt.Sprintf("%s(%d,%d)", step.action, step.first, step.second))
 			}
 			slices.Reverse(steps)
-			return len(states), violation, strings.Join(steps, " ")
+			return len(visits), violation, strings.Join(steps, " ")
 		}
 		m.expand(&state, func(action string, first, second int8, next modelState) {
-			if next != state && !seen[next] {
-				seen[next], states, visits = true, append(states, next), append(visits, visit{action, first, second, int32(index)})
+			for holder := range next.holders {
+				if h := &next.holders[holder]; h.startIndex <= h.epoch {
+					h.startIndex = 0 // It has no effect then.
+				}
+			}
+			if next == state {
+				return
+			}
+			if hash := maphash.Comparable(seed, next); !seen[hash] {
+				seen[hash], queue, visits = true, append(queue, next), append(visits, visit{action, first, second, int32(index)})
 			}
 		})
 	}
-	return len(states), "", ""
+	return len(visits), "", ""
 }
 
 func TestModelKeepsOrderAndMakesProgress(t *testing.T) {
