@@ -80,7 +80,7 @@ The first version was no smaller than the leases, and stopped all speakers in tw
 
 | Change | Gain by itself |
 |---|---|
-| A watermark names the grants in force, not the last release | A release that no surviving node has stops only its own speaker. The gate needs no list of watermarks that wait for events. It costs about 2 bytes for each speaker in a heartbeat |
+| A watermark names the grants in force, not the last release | A release that no surviving node has stops only its own speaker. The gate keeps one entry for each slot, and no list of watermarks. It costs about 2 bytes for each speaker in a heartbeat |
 | A session that continues an epoch never stamps: the epoch is *sealed* | Any number of sessions may continue it, so the seal can travel through the cores. That covers another device, WHIP and the Go client after a close. A reload needs no bound on the old session's frames |
 | Floor control sends the head | Cores no longer derive it from events, snapshots and peers |
 | One message with the whole state, sent when its bytes change | One chunk kind, one handler and one sender, and no version counters |
@@ -93,7 +93,9 @@ The first version was no smaller than the leases, and stopped all speakers in tw
 | The last release of each slot in the watermark | Six indexes in every heartbeat, also with an empty stage |
 | The teacher's client gives lost events back to the cores | It would keep the video on when the only core with an event dies, and the stage when all cores restart. But floor control would have to sign events and snapshots. Not built, so both cases remain in `docs/guarantees.md` |
 
-One mistake: the head first took its epoch from floor control's unstamped state, where that event has the stamp 0. Over 40 tests failed at once.
+The head first took its epoch from floor control's unstamped state, where that event has the stamp 0. Over 40 tests failed at once.
+The gate first kept only the newest watermark, so a listener 900 ms behind never played a grant shorter than that. No test failed; a suite with
+rapid toggling lost 3 to 10% of the speakers' speech. The model asks that some watermark reaches a client, not which ones the client keeps.
 
 `journal/experiments/count-stamping.sh` counts the size. Code excludes blank lines, comments and imports, and characters exclude white space.
 

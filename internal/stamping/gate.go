@@ -6,11 +6,19 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// confirmation is what a watermark says about one slot.
+type confirmation struct {
+	epoch, grant class.EventIndex
+	time         timeline.ClassTime
+}
+
 // Gate is a client's part, rules 5 and 6: it decides which frames the applied events permit. The zero value has applied none.
 type Gate struct {
-	epoch     class.Epoch
-	applied   class.EventIndex
-	watermark wire.Watermark
+	epoch   class.Epoch
+	applied class.EventIndex
+	// latest holds each slot's last confirmation. One that waits for its grant is kept, because a client may
+	// apply a short grant only after the watermarks have ceased to name it.
+	latest [class.SlotCount]confirmation
 	// confirmedTimes holds, for each slot, the time of the newest watermark that has named an applied grant.
 	confirmedTimes [class.SlotCount]timeline.ClassTime
 }
@@ -28,15 +36,18 @@ func (g *Gate) ApplySnapshot(applied class.EventIndex, epoch class.Epoch) {
 		clear(g.confirmedTimes[:])
 	}
 	g.applied, g.epoch = applied, epoch
-	g.AddWatermark(g.watermark)
+	g.AddWatermark(wire.Watermark{})
 }
 
-// AddWatermark records a watermark from any path.
+// AddWatermark records a watermark from any path, and uses the confirmations whose grants are applied.
 func (g *Gate) AddWatermark(watermark wire.Watermark) {
-	g.watermark = watermark
 	for slot, grant := range &watermark.Grants {
-		if grant != 0 && grant <= g.applied && watermark.Epoch >= g.epoch.Index {
-			g.confirmedTimes[slot] = max(g.confirmedTimes[slot], watermark.Time)
+		latest := &g.latest[slot]
+		if grant != 0 && (latest.grant <= g.applied || grant <= latest.grant) {
+			*latest = confirmation{watermark.Epoch, grant, watermark.Time}
+		}
+		if latest.grant <= g.applied && latest.epoch >= g.epoch.Index {
+			g.confirmedTimes[slot] = max(g.confirmedTimes[slot], latest.time)
 		}
 	}
 }
