@@ -1,7 +1,7 @@
 # A stage that is always full, with a small audience. It is the cheapest suite with enough frames for every pair of
 # link classes in T5.
 seed: 1
-suite: {seeds: 130}
+suite: {seeds: 160}
 duration: 120s
 
 cluster: {relays_per_region: 2}

@@ -132,16 +132,52 @@ func TestStallsAndFailoverLengthenAHandoff(t *testing.T) {
 	}
 }
 
-func TestNarrowLinkSettlesWithinItsDeadline(t *testing.T) {
-	for link, expected := range map[*Link]bool{{Uplink: narrowTrace}: true, {Class: "bad"}: false} {
-		e, h := newHandoffEvaluator(*link)
-		e.handoff.phase = participant.PhaseInvited
-		for index := range settledFrameCount {
-			capture := getInstant(1).Add(time.Duration(index) * wire.AudioFrameDuration)
-			e.observeSettling(&playedFrame{capture: capture, time: capture.Add(narrowStageDeadline)})
+func TestPromotionSettlesOnlyWithinTheStageDeadline(t *testing.T) {
+	for _, test := range []struct {
+		link     Link
+		delay    time.Duration
+		expected bool
+	}{
+		{Link{Uplink: narrowTrace}, narrowStageDeadline, true},
+		{Link{Uplink: narrowTrace}, narrowStageDeadline + time.Millisecond, false},
+		{Link{Class: "bad"}, stageDeadline, true},
+		{Link{Class: "bad"}, stageDeadline + time.Millisecond, false},
+	} {
+		for _, phase := range []participant.Phase{participant.PhaseInvited, participant.PhaseOnStage} {
+			e, h := newHandoffEvaluator(test.link)
+			e.handoff.phase = phase
+			for index := range settledFrameCount {
+				capture := getInstant(1).Add(time.Duration(index) * wire.AudioFrameDuration)
+				e.observeSettling(&playedFrame{capture: capture, time: capture.Add(test.delay)})
+			}
+			if h.hasSettled() != test.expected {
+				t.Errorf("%+v in phase %d: settled = %v", test, phase, h.hasSettled())
+			}
 		}
-		if h.hasSettled() != expected {
-			t.Errorf("%+v: expected settled = %v", link, expected)
+	}
+}
+
+// Every frame declares minRate. The last stallCount frames of the run follow a hole of 30 ms.
+func TestObservedRateExcludesOnlyIsolatedStalls(t *testing.T) {
+	for _, test := range []struct {
+		rate                   float64
+		stallCount             int
+		expectedViolationCount uint64
+	}{{0.8, 0, 0}, {0.8, 2, 0}, {0.8, 3, 1}, {0.79, 0, 1}, {0.79, 1, 1}} {
+		e, _ := newHandoffEvaluator(Link{})
+		played := track{}
+		for index := range rateFrameCount + 2 {
+			stall := time.Duration(max(index-rateFrameCount-1+test.stallCount, 0)) * 30 * time.Millisecond
+			elapsed := time.Duration(index) * wire.AudioFrameDuration
+			frame := playedFrame{
+				capture: getInstant(1).Add(elapsed), time: getInstant(1.3).Add(time.Duration(float64(elapsed)/test.rate) + stall),
+				duration: time.Duration(float64(wire.AudioFrameDuration) / minRate),
+			}
+			e.observeHandoffFrame(&played, &frame, 0)
+			played.hasPlayed, played.last = true, frame
+		}
+		if measure := e.windows[0].group.Measures[metricObservedRate]; measure.Total != 1 || measure.Failed != test.expectedViolationCount {
+			t.Errorf("%+v: %d violations in %d runs", test, measure.Failed, measure.Total)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -18,8 +19,10 @@ const (
 	// stay within settledDelayRange, which is a rate within 5% of 1.
 	settledFrameCount = 25
 	settledDelayRange = 25 * time.Millisecond
-	// rateFrameCount is the length of the runs over which the play rate is observed.
+	// rateFrameCount is the length of the runs over which the play rate is observed. Up to maxStallCount holes in
+	// a run are stalls, and further ones lower its rate.
 	rateFrameCount = 50
+	maxStallCount  = rateFrameCount / 10
 )
 
 // handoffState follows the client's own slot, by the events that it applies.
@@ -45,8 +48,23 @@ type frameRun struct {
 	count int
 	start timeline.Instant
 	delay time.Duration
-	// stallDuration is the sum of the holes between the frames.
-	stallDuration time.Duration
+	// longestHoles holds the longest holes between the frames, in ascending order.
+	longestHoles [maxStallCount]time.Duration
+}
+
+func (f *frameRun) addHole(duration time.Duration) {
+	if f.count > 0 && duration > f.longestHoles[0] {
+		f.longestHoles[0] = duration
+		slices.Sort(f.longestHoles[:])
+	}
+}
+
+// getStallDuration returns the time in which the run had no output, up to two holes of maxGap.
+func (f *frameRun) getStallDuration() (total time.Duration) {
+	for _, duration := range f.longestHoles {
+		total += duration
+	}
+	return min(total, 2*maxGap)
 }
 
 func (f *frameRun) addFrame(frame *playedFrame) {
@@ -154,8 +172,8 @@ func (r *Recorder) observeHandoffFrame(t *track, current *playedFrame, concealed
 		isResuming := isInAnyInterval(r.pauses, current.time.Add(-time.Millisecond))
 		if concealedCount > 0 || silence.getDuration() > maxGap || isResuming {
 			h.rateRun = frameRun{}
-		} else if h.rateRun.count > 0 && silence.getDuration() > recoveryTolerance {
-			h.rateRun.stallDuration += silence.getDuration()
+		} else {
+			h.rateRun.addHole(silence.getDuration())
 		}
 		r.observeRate(current)
 		r.observeSettling(current)
@@ -175,19 +193,18 @@ func (h *handoffState) addHole(added hole) {
 	}
 }
 
-// observeRate compares the audio played in a run with the time that it took. The run's ends may be
-// displaced by maxGap, which is what the gap check tolerates.
+// observeRate compares the audio played in a run with the time that it took, less its stalls. The first frame may be
+// late by maxGap, which is what the gap check tolerates.
 func (r *Recorder) observeRate(current *playedFrame) {
 	run := &r.handoff.rateRun
 	if run.count == rateFrameCount {
 		const (
 			content  = rateFrameCount * wire.AudioFrameDuration
 			shortest = time.Duration(float64(content)/maxRate) - maxGap
-			longest  = time.Duration(float64(content)/minRate) + maxGap
+			longest  = time.Duration(float64(content) / minRate)
 		)
 		elapsed := current.time.Sub(run.start)
-		// A few stalls are no part of the rate. Any number of them would let a player slow down unseen.
-		r.addVerdict(metricObservedRate, current.time, failIf(elapsed < shortest || elapsed > longest+min(run.stallDuration, maxGap)))
+		r.addVerdict(metricObservedRate, current.time, failIf(elapsed < shortest || elapsed-run.getStallDuration() > longest))
 		*run = frameRun{}
 	}
 	run.addFrame(current)
@@ -198,17 +215,15 @@ func (r *Recorder) observeSettling(current *playedFrame) {
 	if h.active.hasSettled() {
 		return
 	}
-	kind := r.config.Link.getKind(current.capture)
-	isAtStageDelay, isInFinalPhase := h.active.isUp && delay <= kind.getStageDeadline(), h.phase == participant.PhaseAudience
+	isInRange := h.phase == participant.PhaseAudience && delay <= liveDeadline
 	if h.active.isUp {
-		// T5 bounds only the median of a narrow link, which has therefore also settled at any steady delay.
-		isInFinalPhase = h.phase == participant.PhaseOnStage && kind == kindNarrow
+		isInRange = delay <= r.config.Link.getKind(current.capture).getStageDeadline()
 	}
-	if !isAtStageDelay && (!isInFinalPhase || delay > liveDeadline) {
+	if !isInRange {
 		h.settleRun = frameRun{}
 		return
 	}
-	if !isAtStageDelay && (delay-h.settleRun.delay).Abs() > settledDelayRange {
+	if !h.active.isUp && (delay-h.settleRun.delay).Abs() > settledDelayRange {
 		h.settleRun = frameRun{}
 	}
 	h.settleRun.addFrame(current)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"zuhra.academy/classroom/internal/participant"
 )
 
 // These tests pin both sides of each reading that journal/checker-design.md discusses.
@@ -14,33 +12,6 @@ func expectVerdict(t *testing.T, name string, l *lesson, id metricID, expected b
 	t.Helper()
 	if c := findCheck(t, l.evaluateChecks(), id); c.Passed != expected {
 		t.Errorf("%s: expected Passed = %v: %+v", name, expected, c)
-	}
-}
-
-func TestSlowLinkSettlesAtAnySteadyDelayOnStage(t *testing.T) {
-	for _, testCase := range []struct {
-		name                string
-		bitsPerSecond       float64
-		isOnStage, expected bool
-	}{
-		{"below 1 Mbit/s", 999_000, true, true},
-		{"below 1 Mbit/s and never on stage", 999_000, false, false},
-		{"at 1 Mbit/s", 1_000_000, true, false},
-	} {
-		l := newLesson()
-		l.student.config.Link.Downlink = outageTrace{bitsPerSecond: testCase.bitsPerSecond}
-		l.student.deleteSteps(matchAudio(0, 0, 2*endTime))
-		l.student.steps = append(
-			l.student.steps,
-			slices.DeleteFunc(slices.Clone(l.viewer.steps), func(s step) bool { return !s.isAudio(0) })...)
-		if testCase.isOnStage {
-			l.student.steps = append(l.student.steps, step{time: getInstant(grantTime + 0.15), phase: participant.PhaseOnStage})
-		}
-		id := metricCleanSettleUp
-		if testCase.bitsPerSecond < minWideBitrate {
-			id = metricSettle
-		}
-		expectVerdict(t, testCase.name, l, id, testCase.expected)
 	}
 }
 
