@@ -46,8 +46,9 @@ type ClassTime = timeline.ClassTime
 //	    // IsScreen marks the teacher's video of a shared screen, in which an empty Payload repeats the last
 //	    // picture, and the teacher's audio while a screen is shared.
 //	    IsScreen bool
-//	    // IsFirst marks the first frame of a student's audio stream, so that a listener knows whether earlier ones are missing.
-//	    IsFirst bool
+//	    // PauseLength is, in a student's audio, the number of silent frames directly before this one. A listener does not
+//	    // wait for those. It is MaxPauseLength after a longer pause, and until the stream's first speech.
+//	    PauseLength uint8
 //	    // IsPartial marks video whose picture goes on in the next frame, which depends on this one.
 //	    IsPartial bool
 //	    Payload   []byte

@@ -33,6 +33,21 @@ type publishedTrack struct {
 	// reference is the last video frame that was not discardable, valid if hasReference is set.
 	reference    uint32
 	hasReference bool
+	// lastSpeech is the last audio frame that was not silent, valid if hasSpeech is set.
+	lastSpeech uint32
+	hasSpeech  bool
+}
+
+// countPause records the next audio frame, and returns its wire.Frame.PauseLength.
+func (t *publishedTrack) countPause(isSilent bool) (length uint8) {
+	length = wire.MaxPauseLength
+	if t.hasSpeech {
+		length = uint8(min(t.next-t.lastSpeech-1, wire.MaxPauseLength))
+	}
+	if !isSilent {
+		t.lastSpeech, t.hasSpeech = t.next, true
+	}
+	return length
 }
 
 // coreFeed sends the publisher's frames on one session to a core.
@@ -170,7 +185,9 @@ func (p *Participant) publishFrame(
 
 // addFrame numbers frame as the next of track, and buffers it.
 func (b *publisher) addFrame(now timeline.Instant, frame *wire.Frame, track *publishedTrack) {
-	frame.IsFirst = track.lastCapture == 0 && frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot
+	if frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot {
+		frame.PauseLength = track.countPause(frame.Silent)
+	}
 	frame.Sequence, track.lastCapture = track.next, frame.Capture
 	track.next++
 	b.buffer.AddFrame(now, frame, true)

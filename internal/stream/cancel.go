@@ -1,6 +1,9 @@
 package stream
 
-import "zuhra.academy/classroom/internal/wire"
+import (
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/wire"
+)
 
 // CancelRequests drops the unacknowledged requests. Repeating them to a dead parent would fill the uplink.
 func (s *Session) CancelRequests() { s.cancelMessages(wire.ChunkRequest) }
@@ -29,4 +32,19 @@ func (s *Session) cancelChunks(queueID QueueID, kind wire.ChunkKind) {
 func (s *Session) CancelAudio() {
 	s.queues[TeacherAudioQueue].trim(OriginBulk)
 	s.queues[StageAudioQueue].trim(OriginBulk)
+}
+
+// CancelHeldAudio drops the queued frames that the peer holds. Another parent may have delivered them.
+func (s *Session) CancelHeldAudio(held []wire.HeldAudio) {
+	for _, queueID := range []QueueID{TeacherAudioQueue, StageAudioQueue} {
+		items := &s.queues[queueID].items
+		for index := items.Start(); index != items.End(); index++ {
+			if item := items.At(index); item.chunk != nil {
+				reader := codec.NewReader(item.chunk)
+				if frame := wire.ReadFrame(&reader); wire.IsHeld(held, frame.Stream.Slot, frame.Sequence) {
+					item.chunk = nil
+				}
+			}
+		}
+	}
 }

@@ -52,6 +52,8 @@ type item struct {
 	// The inFlightCount copies in flight are as likely to be all lost as independentCount independent ones.
 	independentCount float32
 	inFlightCount    uint16
+	// isSentOnce makes the first copy count as delivered.
+	isSentOnce bool
 }
 
 type chunkQueue struct {
@@ -121,6 +123,13 @@ func (s *Session) QueueChunk(queueID QueueID, chunk []byte, origin timeline.Inst
 		s.queues[queueID].items.Push(item{chunk: chunk, origin: origin})
 	}
 	return true
+}
+
+// QueueAudio is QueueChunk for an audio frame. A frame with isSentOnce is not repaired.
+func (s *Session) QueueAudio(queueID QueueID, chunk []byte, origin timeline.Instant, isSentOnce bool) {
+	if items := &s.queues[queueID].items; s.QueueChunk(queueID, chunk, origin) {
+		items.At(items.End() - 1).isSentOnce = isSentOnce
+	}
 }
 
 // trimQueues drops what is delivered, and the audio that would arrive too late to play.

@@ -39,6 +39,23 @@ func TestOverdueAudioIsRepairedUntilItExpires(t *testing.T) {
 	}
 }
 
+func TestSilentAndHeldFramesOfStudentsAreNotRepaired(t *testing.T) {
+	p := newPair(cleanLink, audience, 1)
+	p.sender.setOutage(0, 100*time.Millisecond)
+	received := map[uint32]bool{}
+	p.receiver.handle = func(chunk *wire.Chunk) { received[chunk.Frame.Sequence] = true }
+	session, student := &p.sender.session, wire.StreamID{Slot: 1}
+	session.QueueChunk(TeacherAudioQueue, wire.AppendFrame(nil, &wire.Frame{Silent: true}), p.sender.getNow())
+	for sequence := uint32(1); sequence <= 3; sequence++ {
+		frame := wire.Frame{Stream: student, Sequence: sequence, Silent: sequence == 1}
+		session.QueueAudio(StageAudioQueue, wire.AppendFrame(nil, &frame), p.sender.getNow(), frame.IsSentOnce())
+	}
+	session.CancelHeldAudio([]wire.HeldAudio{{Slot: 1, Largest: 2, Mask: 0b101}})
+	if p.runFor(time.Second, func() {}); len(received) != 2 || !received[0] || !received[3] {
+		t.Errorf("received the sequence numbers %v, expected 0 and 3", received)
+	}
+}
+
 func TestAbsentPeerGetsEachFrameOnce(t *testing.T) {
 	p := newPair(netem.Params{Outage: true}, audience, 1)
 	session := &p.sender.session

@@ -224,6 +224,9 @@ func (c *scheduler) selectItem(queueID QueueID, index uint32, weight float32) bo
 	if item.origin == OriginControl {
 		s.requestImmediateAcks(c.now)
 	}
+	if item.isSentOnce {
+		item.chunk = nil
+	}
 	if item.sentAt != 0 {
 		s.host.Stats.RepairedChunks++
 	}

@@ -50,8 +50,9 @@ type Frame struct {
 	// IsScreen marks the teacher's video of a shared screen, in which an empty Payload repeats the last
 	// picture, and the teacher's audio while a screen is shared.
 	IsScreen bool
-	// IsFirst marks the first frame of a student's audio stream, so that a listener knows whether earlier ones are missing.
-	IsFirst bool
+	// PauseLength is, in a student's audio, the number of silent frames directly before this one. A listener does not
+	// wait for those. It is MaxPauseLength after a longer pause, and until the stream's first speech.
+	PauseLength uint8
 	// IsPartial marks video whose picture goes on in the next frame, which depends on this one.
 	IsPartial bool
 	Payload   []byte
@@ -63,8 +64,8 @@ func (f *Frame) IsAudio() bool { return f.Stream.Track == TrackAudio }
 // IsKeyframe reports whether f is video that depends on no other frame.
 func (f *Frame) IsKeyframe() bool { return !f.IsAudio() && f.ReferenceDistance == 0 }
 
-// A frame's first byte is 1, a flag (Silent or Discardable), a second flag (IsScreen or IsFirst), the track (2 bits) and
-// the slot (3 bits). The leading 1 distinguishes it from a chunk type, so an audio frame is also a chunk.
+// A frame's first byte is 1, a flag (Silent or Discardable), a second flag (IsScreen, or a PauseLength follows), the track
+// (2 bits) and the slot (3 bits). The leading 1 distinguishes it from a chunk type, so an audio frame is also a chunk.
 const (
 	frameMarker   = 0x80
 	frameFlag     = 0x40
@@ -75,6 +76,17 @@ const (
 	// partialFlag is added to the encoded ReferenceDistance.
 	partialFlag = 1 << 16
 )
+
+// MaxPauseLength is the value at which Frame.PauseLength saturates.
+const MaxPauseLength = math.MaxUint8
+
+// repairedSilenceInterval frames separate the silent ones that are repaired. They tell a listener that a pause goes on.
+const repairedSilenceInterval = 4
+
+// IsSentOnce reports whether f is silent audio of a student that no hop repairs.
+func (f *Frame) IsSentOnce() bool {
+	return f.Silent && f.Stream.Slot != class.TeacherSlot && f.Sequence%repairedSilenceInterval != 0
+}
 
 // GetMaxAudioSize returns the limit of the audio payloads of slot.
 func GetMaxAudioSize(slot class.Slot) int {
@@ -90,10 +102,13 @@ func AppendFrame(dst []byte, f *Frame) []byte {
 	if f.Silent || f.Discardable {
 		first |= frameFlag
 	}
-	if f.IsScreen || f.IsFirst {
+	if f.IsScreen || f.PauseLength > 0 {
 		first |= frameRoleFlag
 	}
 	dst = append(dst, first)
+	if f.PauseLength > 0 {
+		dst = append(dst, f.PauseLength)
+	}
 	if f.Stream.Slot != class.TeacherSlot {
 		dst = codec.AppendUint(dst, f.Stream.Grant)
 	}
@@ -117,8 +132,12 @@ func ReadFrame(r *codec.Reader) Frame { return readFrameAfter(r.ReadByteValue(),
 func readFrameAfter(first byte, r *codec.Reader) Frame {
 	f := Frame{Stream: StreamID{Slot: class.Slot(first & slotMask), Track: Track(first >> trackShift & trackMask)}}
 	isMarked, isTeacher := first&frameRoleFlag != 0, f.Stream.Slot == class.TeacherSlot
-	f.IsScreen, f.IsFirst = isMarked && isTeacher, isMarked && !isTeacher
-	if first&frameMarker == 0 || f.Stream.Slot >= class.SlotCount || f.IsFirst && !f.IsAudio() {
+	f.IsScreen = isMarked && isTeacher
+	hasPause := isMarked && !isTeacher
+	if hasPause {
+		f.PauseLength = r.ReadByteValue()
+	}
+	if first&frameMarker == 0 || f.Stream.Slot >= class.SlotCount || hasPause && (!f.IsAudio() || f.PauseLength == 0) {
 		r.Fail()
 	}
 	if f.Stream.Slot != class.TeacherSlot {

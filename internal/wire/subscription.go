@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -55,6 +56,11 @@ type HeldAudio struct {
 	Slot    class.Slot
 	Largest uint32
 	Mask    uint64
+}
+
+// IsHeld reports whether held lists the frame of slot with sequence.
+func IsHeld(held []HeldAudio, slot class.Slot, sequence uint32) bool {
+	return slices.ContainsFunc(held, func(h HeldAudio) bool { return h.Slot == slot && h.Mask>>(h.Largest-sequence)&1 != 0 })
 }
 
 // Subscription is the whole of what a child asks of its parent. The highest Version applies.

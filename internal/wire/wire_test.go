@@ -26,6 +26,7 @@ var (
 				Stream: largestStream, Sequence: math.MaxUint32, Capture: maxTime, Silent: true, Payload: make([]byte, MaxAudioPayloadSize),
 			},
 		},
+		{Kind: ChunkFrame, Frame: Frame{Stream: StreamID{Slot: 1}, PauseLength: MaxPauseLength, Payload: []byte{3}}},
 		{Kind: ChunkFrame, Frame: Frame{Sequence: 1, Capture: 2, Payload: []byte{3}}},
 		{
 			Kind: ChunkAck, Ack: Ack{

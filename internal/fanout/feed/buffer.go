@@ -45,6 +45,7 @@ type entry struct {
 	track                              wire.VideoSet
 	slot                               class.Slot
 	isKeyframe, isDiscardable, isLocal bool
+	isSentOnce                         bool
 	repeat                             repeatRole
 	// blocks holds the blocks that start with this frame.
 	blocks []sharedBlock
@@ -102,7 +103,7 @@ func (b *Buffer) AddFrame(now timeline.Instant, frame *wire.Frame, isLocal bool)
 	added := entry{
 		encoded: wire.AppendFrame(make([]byte, 0, len(frame.Payload)+32), frame), capture: frame.Capture, arrivedAt: now,
 		grant: frame.Stream.Grant, sequence: frame.Sequence, slot: frame.Stream.Slot,
-		isKeyframe: frame.IsKeyframe(), isDiscardable: frame.Discardable, isLocal: isLocal,
+		isKeyframe: frame.IsKeyframe(), isDiscardable: frame.Discardable, isLocal: isLocal, isSentOnce: frame.IsSentOnce(),
 	}
 	if frame.IsAudio() {
 		b.audio.Push(added)

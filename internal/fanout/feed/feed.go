@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -107,6 +106,9 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 	if !f.isActive || f.isTeacherOnly && !subscription.TeacherOnly {
 		f.held = from.Held
 	}
+	if f.mode == ModeViewer {
+		f.session.CancelHeldAudio(from.Held)
+	}
 	if !subscription.Active {
 		allowed = 0
 		if f.mode == ModeViewer {
@@ -171,20 +173,14 @@ func (f *Feed) isExcluded(frame *entry) bool {
 	return f.IsLocalOnly && !frame.isLocal && frame.track != 0 || f.IsPublisher && frame.grant == f.OwnGrant
 }
 
-func (f *Feed) isHeld(frame *entry) bool {
-	return slices.ContainsFunc(f.held, func(held wire.HeldAudio) bool {
-		return held.Slot == frame.slot && held.Mask>>(held.Largest-frame.sequence)&1 != 0
-	})
-}
-
 func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, queueID stream.QueueID) {
 	audio := &f.buffer.audio
 	for cursor.index = audio.ClampIndex(cursor.index); cursor.index != audio.End(); cursor.index++ {
 		frame := audio.At(cursor.index)
 		isTeacher := frame.slot == class.TeacherSlot
 		if isTeacher == (queueID == stream.TeacherAudioQueue) && frame.capture >= cursor.from &&
-			!f.isExcluded(frame) && !f.isHeld(frame) {
-			f.session.QueueChunk(queueID, frame.encoded, f.buffer.getLocalTime(now, frame.capture))
+			!f.isExcluded(frame) && !wire.IsHeld(f.held, frame.slot, frame.sequence) {
+			f.session.QueueAudio(queueID, frame.encoded, f.buffer.getLocalTime(now, frame.capture), frame.isSentOnce)
 		}
 	}
 }

@@ -172,7 +172,7 @@ func TestFramesFromTheFutureDelayNoStamp(t *testing.T) {
 	for index := range uint32(50) {
 		c.Schedule(c.GetTime()+time.Duration(index)*wire.AudioFrameDuration, func() {
 			frame := wire.Frame{
-				Stream: id, Sequence: index, Capture: timeline.ClassTime(0).Add(110 * time.Millisecond), IsFirst: index == 0,
+				Stream: id, Sequence: index, Capture: timeline.ClassTime(0).Add(110 * time.Millisecond), PauseLength: wire.MaxPauseLength,
 			}
 			raw.sendFrame(frame, permittedMarker, 40)
 		})

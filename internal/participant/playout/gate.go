@@ -162,6 +162,16 @@ func (g *gate) admitFrame(_ timeline.Instant, frame *wire.Frame) admission {
 	return admissionPlay
 }
 
+// admitDueAudio is admitFrame after the events for which frame would wait, so that a teacher's voice that
+// trails holds back no speaker.
+func (g *gate) admitDueAudio(now timeline.Instant, frame *wire.Frame) admission {
+	if decision := g.admitFrame(now, frame); decision != admissionWait {
+		return decision
+	}
+	g.applyEvents(now, frame.Capture)
+	return g.admitFrame(now, frame)
+}
+
 func (g *gate) admitSpeakerFrame(frame *wire.Frame) admission {
 	slot := frame.Stream.Slot
 	if g.marks.IsAhead(frame.Stream.Grant) || frame.Capture >= g.marks.GetSpeakerLimit(slot) || g.hasQueuedChange(slot, frame.Capture) {

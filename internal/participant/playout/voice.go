@@ -92,6 +92,36 @@ func (v *audioQueue) popFrame(classNow timeline.ClassTime) {
 	v.frames.Pop()
 }
 
+// lacksSilentFrame reports whether the voice's next frame is missing, and is known to be silent.
+func (v *audioQueue) lacksSilentFrame() bool {
+	if v.frames.Len() == 0 {
+		return false
+	}
+	next := v.frames.Front()
+	missingCount := next.Sequence - v.lastSequence - 1
+	return missingCount > 0 && missingCount <= uint32(next.PauseLength) && next.Stream == v.lastStream && v.getEnd() < next.Capture
+}
+
+// passSilentFrame is popFrame for the frame that lacksSilentFrame has reported.
+func (v *audioQueue) passSilentFrame(classNow timeline.ClassTime) {
+	v.lastSequence, v.lastCapture = v.lastSequence+1, v.getEnd()
+	v.delays[getHistoryIndex(v.lastCapture)], v.mayTrim = classNow.Sub(v.lastCapture), true
+}
+
+// trimFrame skips the next frame, which is silent. Speech that waits behind a student's pause ends it at once.
+func (v *audioQueue) trimFrame(classNow timeline.ClassTime) {
+	mayTrim := v.lastStream.Slot != class.TeacherSlot && !v.frames.At(v.frames.End()-1).Silent
+	if v.lacksSilentFrame() {
+		v.passSilentFrame(classNow)
+	} else {
+		v.popFrame(classNow)
+	}
+	v.position, v.mayTrim = v.position.Add(wire.AudioFrameDuration), mayTrim
+	if v.frames.Len() == 0 {
+		v.state = voiceWaiting
+	}
+}
+
 // isReplaced reports whether frame is of a stream that started before the playing one. Two sessions of a teacher both
 // publish until one is dismissed, and only the newer may sound. A later stream has higher sequence numbers at the same time.
 func (v *audioQueue) isReplaced(frame *wire.Frame) bool {
@@ -105,20 +135,20 @@ func (v *audioQueue) getEnd() timeline.ClassTime { return v.lastCapture.Add(wire
 
 func (v *audioQueue) isStalled() bool { return v.state == voiceWaiting && v.position >= v.getEnd() }
 
-// expectsFrameBefore reports whether a frame that directly precedes next, the first queued frame of its voice, has
+// expectsFrameBefore reports whether the frame before next and its pause, the first queued frame of its voice, has
 // yet to arrive and would not be older than oldest.
 func (p *Player) expectsFrameBefore(next *wire.Frame, oldest timeline.ClassTime) bool {
 	v := &p.voices[next.Stream.Slot]
-	if next.Capture.Sub(oldest) < wire.AudioFrameDuration {
+	if next.Capture.Sub(oldest) < (time.Duration(next.PauseLength)+1)*wire.AudioFrameDuration {
 		return false
 	}
 	if v.lastCapture == 0 || next.Stream != v.lastStream {
 		// A joiner is not sent the start of a grant that precedes its own.
-		return !next.IsFirst && p.gate.stage[next.Stream.Slot].Since >= p.startPosition
+		return p.gate.stage[next.Stream.Slot].Since >= p.startPosition
 	}
 	// A longer interval than the missing frames fill is a mute, whose frames never come.
 	distance := int64(next.Sequence - v.lastSequence)
-	return distance > 1 && next.Capture.Sub(v.lastCapture) < time.Duration(distance+1)*wire.AudioFrameDuration
+	return distance > int64(next.PauseLength)+1 && next.Capture.Sub(v.lastCapture) < time.Duration(distance+1)*wire.AudioFrameDuration
 }
 
 // canTrim reports whether the voice is in a pause that goes on for another frame.
@@ -127,7 +157,7 @@ func (v *audioQueue) canTrim() bool {
 		return false
 	}
 	next := v.frames.Front()
-	return next.Silent && next.Stream == v.lastStream && next.Sequence == v.lastSequence+1
+	return next.Silent && next.Stream == v.lastStream && next.Sequence == v.lastSequence+1 || v.lacksSilentFrame()
 }
 
 // getContiguousEnd returns the capture time of the first frame that the voice lacks.
@@ -168,7 +198,7 @@ func (p *Player) getReach(v *audioQueue, elapsed time.Duration) timeline.ClassTi
 	case v.state == voiceWaiting:
 		// The frame has only just arrived, and must last its whole duration.
 		return min(reach, next)
-	case v.position >= v.getEnd():
+	case v.position >= v.getEnd() && !v.lacksSilentFrame():
 		// Nothing sounds until next.
 		return max(reach, min(p.getTargetPosition(v), next))
 	}
@@ -190,11 +220,14 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 			p.moveVoice(v, voiceWaiting, min(reach, v.getEnd()))
 			return
 		}
+		for v.getEnd() <= reach && v.lacksSilentFrame() {
+			v.passSilentFrame(p.classNow)
+		}
 		if frame.Capture > reach {
 			p.moveVoice(v, voicePlaying, reach)
 			return
 		}
-		decision := p.gate.admitFrame(now, frame)
+		decision := p.gate.admitDueAudio(now, frame)
 		if decision == admissionWait {
 			p.moveVoice(v, voiceWaiting, frame.Capture)
 			return
@@ -262,12 +295,8 @@ func (p *Player) trimSilence() {
 		p.lead.position = p.lead.position.Add(wire.AudioFrameDuration)
 	}
 	for slot := range p.voices {
-		if v := &p.voices[slot]; v.canTrim() && p.getTargetPosition(v).Sub(v.position) >= wire.AudioFrameDuration {
-			v.popFrame(p.classNow)
-			v.position = v.position.Add(wire.AudioFrameDuration)
-			if v.frames.Len() == 0 {
-				v.state = voiceWaiting
-			}
+		for v := &p.voices[slot]; v.canTrim() && p.getTargetPosition(v).Sub(v.position) >= wire.AudioFrameDuration; {
+			v.trimFrame(p.classNow)
 		}
 	}
 }

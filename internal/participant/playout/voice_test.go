@@ -11,6 +11,14 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// getPauseLength returns that of a frame in a stream without silence.
+func getPauseLength(slot class.Slot, index int) uint8 {
+	if slot == class.TeacherSlot || index > 0 {
+		return 0
+	}
+	return wire.MaxPauseLength
+}
+
 // A burst holds the speaker's frames 100 to 124 until the first of them is 80 ms overdue.
 func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 	const frameCount, target = 200, 500 * time.Millisecond
@@ -34,7 +42,8 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 					at = max(at, getCapture(100).Add(target+80*time.Millisecond))
 				}
 				stream := wire.StreamID{Slot: 1, Grant: 1}
-				frame := &wire.Frame{Stream: stream, Sequence: uint32(index), Capture: getCapture(index), IsFirst: index == 0}
+				frame := &wire.Frame{Stream: stream, Sequence: uint32(index), Capture: getCapture(index)}
+				frame.PauseLength = getPauseLength(1, index)
 				arrivals = append(arrivals, arrival{at: at, frame: frame})
 			}
 			output, _ := playArrivals(t, arrivals, getCapture(frameCount).Add(target), func(timeline.ClassTime) Goal {
@@ -89,7 +98,8 @@ func makeStage(frameCount int, getAge func(slot class.Slot, index int) time.Dura
 			arrivals = append(arrivals, arrival{at: classStart, event: grant})
 		}
 		for index := range frameCount {
-			frame := &wire.Frame{Stream: stream, Sequence: uint32(index), Capture: getCapture(index), IsFirst: slot > 0 && index == 0}
+			frame := &wire.Frame{Stream: stream, Sequence: uint32(index), Capture: getCapture(index)}
+			frame.PauseLength = getPauseLength(slot, index)
 			if age := getAge(slot, index); age >= 0 {
 				arrivals = append(arrivals, arrival{at: frame.Capture.Add(age), frame: frame})
 			}
@@ -151,5 +161,62 @@ func TestPictureGoesOnAfterItsMicrophoneCloses(t *testing.T) {
 	output, _ := playArrivals(t, arrivals, getCapture(frameCount+50), getStageGoal)
 	if count := len(output.shown[1]); count < frameCount-5 {
 		t.Errorf("%d of %d video frames were shown, expected all but 5", count, frameCount)
+	}
+}
+
+// The first speaker pauses from frame 50 to 79. Of those, only frame 60 arrives, and the word before the pause is late.
+func TestVoiceWaitsForSpeechButNotForSilence(t *testing.T) {
+	const frameCount, pauseStart, pauseEnd = 100, 50, 80
+	arrivals := makeStage(frameCount, func(slot class.Slot, index int) time.Duration {
+		switch {
+		case slot == 1 && index == pauseStart-1:
+			return 500 * time.Millisecond
+		case slot == 1 && index >= pauseStart && index < pauseEnd && index != 60:
+			return -1
+		}
+		return 90 * time.Millisecond
+	})
+	for _, next := range arrivals {
+		if frame := next.frame; frame != nil && frame.Stream.Slot == 1 && frame.Sequence >= pauseStart && frame.Sequence <= pauseEnd {
+			frame.Silent, frame.PauseLength = frame.Sequence < pauseEnd, uint8(frame.Sequence-pauseStart)
+		}
+	}
+	output, _ := playArrivals(t, arrivals, getCapture(frameCount+50), getStageGoal)
+	speechCount := 0
+	for index, frame := range output.heard[1] {
+		if !frame.Silent {
+			speechCount++
+		}
+		if delay := output.delays[1][index]; frame.Sequence >= pauseEnd && delay > StageLimit {
+			t.Fatalf("frame %d played with a delay of %v, expected at most %v", frame.Sequence, delay, StageLimit)
+		}
+	}
+	if expected := frameCount - (pauseEnd - pauseStart); speechCount != expected {
+		t.Errorf("%d speech frames played, expected %d", speechCount, expected)
+	}
+}
+
+// The teacher's frame 45 stalls its voice for 600 ms, just before a grant.
+func TestTrailingTeacherDoesNotDelayANewSpeaker(t *testing.T) {
+	const frameCount, grantIndex = 100, 50
+	arrivals := makeStage(frameCount, func(slot class.Slot, index int) time.Duration {
+		switch {
+		case slot == class.TeacherSlot && index == grantIndex-5:
+			return 750 * time.Millisecond
+		case slot == 2 && index < grantIndex:
+			return -1
+		}
+		return 90 * time.Millisecond
+	})
+	for _, next := range arrivals {
+		if next.event != nil && next.event.Slot == 2 {
+			next.event.Stamp = getCapture(grantIndex)
+		} else if next.frame != nil && next.frame.Stream.Slot == 2 {
+			next.frame.PauseLength = getPauseLength(2, int(next.frame.Sequence)-grantIndex)
+		}
+	}
+	output, _ := playArrivals(t, arrivals, getCapture(frameCount+50), getStageGoal)
+	if delays := output.delays[2]; len(delays) != frameCount-grantIndex || slices.Max(delays) > StageLimit {
+		t.Errorf("the new speaker's delays are %v, expected %d of at most %v", delays, frameCount-grantIndex, StageLimit)
 	}
 }
