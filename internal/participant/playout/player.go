@@ -55,8 +55,8 @@ type Player struct {
 	position timeline.ClassTime
 	voices   [class.SlotCount]audioQueue
 	pictures [class.SlotCount]videoQueue
-	// inStepCount is the number of video frames shown since the last late one.
-	inStepCount int
+	// lateFrameDebt is the number of video frames in step that would balance the late ones shown.
+	lateFrameDebt int
 
 	// No audio before startPosition plays. hasStarted is set by the teacher's first frame, which was due at firstDueAt.
 	startPosition timeline.ClassTime

@@ -12,10 +12,13 @@ import (
 const (
 	// maxVideoLateness is how far a picture may trail its voice. A later frame is only decoded.
 	maxVideoLateness = 120 * time.Millisecond
-	// A late frame is shown all the same to end a freeze of minFreeze, if inStepCountPerLateFrame frames were in step
-	// since the last one, and in any case after maxFreeze. Many late frames in a row would show lips out of step.
-	minFreeze, maxFreeze    = 400 * time.Millisecond, 3 * time.Second
-	inStepCountPerLateFrame = 150
+	// A late frame is shown all the same if the picture has been still for minFreeze. Each costs lateFrameCost frames in
+	// step, and maxLateFrameDebt covers five seconds. So under 1% of a lesson's pictures show lips out of step.
+	minFreeze        = 350 * time.Millisecond
+	lateFrameCost    = 150
+	maxLateFrameDebt = 14 * lateFrameCost
+	// maxFreeze applies beyond that debt.
+	maxFreeze = 3 * time.Second
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
 	grantTimeout = time.Second
 )
@@ -55,7 +58,7 @@ type videoQueue struct {
 	frames        ring.Queue[wire.Frame]
 	decoders      [wire.LayerCount]decoder
 	newestCapture timeline.ClassTime
-	// The last frame shown had shownCapture, and was shown at the position shownAt.
+	// The last frame shown had shownCapture, and was shown at the class time shownAt.
 	shownCapture, shownAt timeline.ClassTime
 }
 
@@ -86,7 +89,7 @@ func (p *Player) advancePicture(now timeline.Instant, slot class.Slot) {
 		}
 		display := decision == admissionPlay && frame.Capture > picture.shownCapture && p.acceptTiming(frame)
 		if display {
-			picture.shownCapture, picture.shownAt = frame.Capture, position
+			picture.shownCapture, picture.shownAt = frame.Capture, p.classNow
 		}
 		p.output.PlayVideo(now, frame, display)
 	}
@@ -95,16 +98,21 @@ func (p *Player) advancePicture(now timeline.Instant, slot class.Slot) {
 // acceptTiming reports whether frame is to be shown at its present lateness, and if so counts it.
 func (p *Player) acceptTiming(frame *wire.Frame) bool {
 	v := &p.voices[frame.Stream.Slot]
-	freeze := v.position.Sub(p.pictures[frame.Stream.Slot].shownAt)
+	picture := &p.pictures[frame.Stream.Slot]
+	freeze := p.classNow.Sub(picture.shownAt)
 	switch {
 	case frame.IsScreen:
 		// A late picture of a screen is still better than the one before it.
 	case p.classNow.Sub(frame.Capture) > MaxDelay+expiryTolerance:
 		return false
 	case v.getLateness(frame.Capture, p.classNow) <= maxVideoLateness:
-		p.inStepCount++
-	case freeze >= minFreeze && p.inStepCount >= inStepCountPerLateFrame || freeze >= maxFreeze:
-		p.inStepCount = 0
+		p.lateFrameDebt = max(p.lateFrameDebt-1, 0)
+	case picture.frames.Len() > 1 && picture.frames.At(picture.frames.Start()+1).Capture <= v.position:
+		// A newer frame ends the freeze at the same time.
+		return false
+	case freeze >= minFreeze && p.lateFrameDebt+lateFrameCost <= maxLateFrameDebt:
+		p.lateFrameDebt += lateFrameCost
+	case freeze >= maxFreeze:
 	default:
 		return false
 	}

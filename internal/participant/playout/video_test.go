@@ -9,25 +9,46 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
-	const frameCount, inStepCount, delay, lateness = 700, 200, 400 * time.Millisecond, 2 * maxVideoLateness
+// playLatePictures returns the frames shown of a picture whose frames arrive out of step if isLate.
+func playLatePictures(t *testing.T, frameCount int, isLate func(index int) bool) []wire.Frame {
+	const delay, lateness = 400 * time.Millisecond, 2 * maxVideoLateness
 	arrivals := []arrival{{event: &class.Event{Index: 1, Stamp: 1, Kind: class.EventEpoch}}}
 	for index := range frameCount {
 		audio := wire.Frame{Sequence: uint32(index), Capture: getCapture(index)}
 		video := audio
 		video.Stream.Track, video.EventIndex = wire.GetVideoTrack(0), 1
 		videoAt := video.Capture
-		if index >= inStepCount {
+		if isLate(index) {
 			videoAt = videoAt.Add(delay + lateness)
 		}
 		arrivals = append(arrivals, arrival{at: audio.Capture, frame: &audio}, arrival{at: videoAt, frame: &video})
 	}
 	output, _ := playArrivals(t, arrivals, getCapture(frameCount), func(timeline.ClassTime) Goal { return makeGoal(delay) })
-	var intervals []time.Duration
-	for index, shown := inStepCount, output.shown[0]; index < len(shown); index++ {
-		intervals = append(intervals, shown[index].Capture.Sub(shown[index-1].Capture))
+	return output.shown[0]
+}
+
+func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
+	shown := playLatePictures(t, 200, func(int) bool { return true })
+	for index := 1; index < len(shown); index++ {
+		if interval := shown[index].Capture.Sub(shown[index-1].Capture); interval < minFreeze || interval > 500*time.Millisecond {
+			t.Errorf("late frames were shown %v apart, expected %v to 500ms", interval, minFreeze)
+		}
 	}
-	if len(intervals) != 4 || intervals[0] > minFreeze || (intervals[3]-maxFreeze).Abs() > wire.AudioFrameDuration {
-		t.Errorf("late frames were shown at intervals of %v, expected at most %v and then three of %v", intervals, minFreeze, maxFreeze)
+	if len(shown) < 10 {
+		t.Errorf("%d late frames were shown in 3.4 s, expected at least 10", len(shown))
+	}
+}
+
+// The picture is late for 2 s of every 10.
+func TestUnderOnePercentOfShownFramesAreLate(t *testing.T) {
+	isLate := func(index int) bool { return index%500 >= 400 }
+	shown, lateCount := playLatePictures(t, 15_000, isLate), 0
+	for _, frame := range shown {
+		if isLate(int(frame.Sequence)) {
+			lateCount++
+		}
+	}
+	if lateCount < len(shown)/200 || lateCount > len(shown)/100 {
+		t.Errorf("%d of %d shown frames were late, expected 0.5 to 1%%", lateCount, len(shown))
 	}
 }
