@@ -97,7 +97,8 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	if subscription.Active {
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
 		// Most likely the other parent is alive and is filling the same link.
-		isHotStandby := s.Session.Policy.IsUrgent && subscription.IsBackup && subscription.Delay >= stream.MaxAudioAge
+		isHotStandby := s.Session.Policy.IsUrgent && subscription.IsBackup &&
+			(subscription.Delay >= stream.MaxAudioAge || subscription.LossPercent > 100*stream.CleanLossRate)
 		s.Session.Policy.IsBackup = subscription.TeacherOnly || isHotStandby
 	}
 	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 && !s.Session.Policy.IsProvisioned {

@@ -19,6 +19,10 @@ const (
 	repeatedArrivalCount = 5
 	// gapReportPeriod spans the sender's next tick.
 	gapReportPeriod = 100 * time.Millisecond
+	// On a lossy link an acknowledgement is repeated every ackRepeatInterval, which exceeds the sender's tick, until
+	// ackRepeatDuration after the last media. The sender then tells a burst on its way from one on the way back.
+	ackRepeatInterval = 50 * time.Millisecond
+	ackRepeatDuration = 600 * time.Millisecond
 	// lossLag is the distance below the largest packet at which a missing packet counts as lost
 	// rather than reordered.
 	lossLag = 8
@@ -40,6 +44,8 @@ type acknowledger struct {
 	dueAt, sentAt timeline.Instant
 	// immediateAckUntil keeps acknowledgements immediate after a gap, in case the first is lost.
 	immediateAckUntil timeline.Instant
+	// repeatAt is 0 while no repeat is scheduled.
+	repeatAt, repeatUntil timeline.Instant
 
 	// The bitmap reaches down to oldest, which was the largest packet one to two ackCoverage ago.
 	oldest, nextOldest uint32
@@ -117,6 +123,9 @@ func (a *acknowledger) takeAck(now timeline.Instant, host *Host) *wire.Ack {
 			ack.Arrivals = append(ack.Arrivals, wire.Arrival{Distance: uint8(distance), Age: age})
 		}
 	}
-	a.dueAt, a.sentAt, a.unackedCount = 0, now, 0
+	a.dueAt, a.repeatAt, a.sentAt, a.unackedCount = 0, 0, now, 0
+	if now < a.repeatUntil && a.loss.IsLossy() {
+		a.repeatAt = now.Add(ackRepeatInterval)
+	}
 	return ack
 }

@@ -32,22 +32,37 @@ const PriorityCount = 5
 // sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
 type sentBlock struct {
 	// block is nil once the block is delivered or cancelled.
-	block                      *Block
-	queuedAt, sentAt, deadline timeline.Instant
+	block *Block
+	copyState
+	// unsentCopyCount shards are left of a copy of the block, which counts as copyWeight independent ones.
+	copyWeight         float32
+	unsentCopyCount    int16
+	hasLoss            bool
+	queuedAt, deadline timeline.Instant
 	// lastDeadline is the latest deadline of this block and of those that depend on it.
 	lastDeadline timeline.Instant
 	// openTracks holds the tracks whose next frame will depend on this block.
 	openTracks wire.VideoSet
 	// missingCount is the number of further shards that the receiver is not known to have. Of the shards
 	// that are not in flight, overdueCount have only timed out, and may have arrived.
-	missingCount, inFlightCount, overdueCount, sentCount int16
-	priority                                             Priority
+	missingCount, overdueCount, sentCount int16
+	priority                              Priority
+}
+
+func (b *sentBlock) addShard(now timeline.Instant) {
+	weight := float32(1)
+	if b.inFlightCount >= b.missingCount {
+		weight = b.copyWeight
+	}
+	b.sentCount++
+	b.unsentCopyCount = max(min(b.unsentCopyCount, b.missingCount)-1, 0)
+	b.addCopy(now, weight/float32(b.missingCount))
 }
 
 func (b *sentBlock) recordOutcome(previous, next packetState) {
 	switch previous {
 	case packetInFlight:
-		b.inFlightCount--
+		b.removeCopy()
 	case packetOverdue:
 		b.overdueCount--
 	default:
@@ -55,10 +70,14 @@ func (b *sentBlock) recordOutcome(previous, next packetState) {
 	switch next {
 	case packetOverdue:
 		b.overdueCount++
+	case packetMissing:
+		b.hasLoss = true
 	case packetDelivered:
 		b.missingCount--
 		if b.missingCount <= 0 {
 			b.block = nil
+		} else {
+			b.independentCount *= float32(b.missingCount+1) / float32(b.missingCount)
 		}
 	default:
 	}
@@ -79,7 +98,9 @@ func (s *Session) QueueBlock(now timeline.Instant, block *Block, priority Priori
 	}
 	s.blocks.Push(sentBlock{
 		block: block, openTracks: block.content.References, priority: priority,
-		queuedAt: now, deadline: deadline, lastDeadline: deadline, missingCount: int16(block.encoder.GetSourceCount()),
+		// The repair rule adds the delay again.
+		copyState: copyState{origin: deadline.Add(displayGracePeriod/2 - s.getChunkDelay())},
+		queuedAt:  now, deadline: deadline, lastDeadline: deadline, missingCount: int16(block.encoder.GetSourceCount()),
 	})
 }
 

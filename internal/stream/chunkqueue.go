@@ -46,12 +46,7 @@ const (
 type item struct {
 	// chunk is nil once the item is delivered or expired.
 	chunk []byte
-	// origin is the local time of a frame's capture or an event's stamp.
-	origin timeline.Instant
-	sentAt timeline.Instant
-	// The inFlightCount copies in flight are as likely to be all lost as independentCount independent ones.
-	independentCount float32
-	inFlightCount    uint16
+	copyState
 	// isSentOnce makes the first copy count as delivered.
 	isSentOnce bool
 }
@@ -71,8 +66,7 @@ func (l *chunkQueue) recordOutcome(base uint32, mask uint64, wasInFlight, isDeli
 		}
 		item := l.items.At(index)
 		if wasInFlight {
-			item.independentCount -= item.independentCount / float32(item.inFlightCount)
-			item.inFlightCount--
+			item.removeCopy()
 		}
 		if isDelivered {
 			item.chunk = nil
@@ -120,7 +114,7 @@ func (s *Session) QueueChunk(queueID QueueID, chunk []byte, origin timeline.Inst
 	if len(chunk) > wire.MaxChunkSize {
 		s.queues[queueID].queueSegments(queueID, chunk, origin)
 	} else {
-		s.queues[queueID].items.Push(item{chunk: chunk, origin: origin})
+		s.queues[queueID].items.Push(item{chunk: chunk, copyState: copyState{origin: origin}})
 	}
 	return true
 }
@@ -135,7 +129,7 @@ func (s *Session) QueueAudio(queueID QueueID, chunk []byte, origin timeline.Inst
 // trimQueues drops what is delivered, and the audio that would arrive too late to play.
 func (s *Session) trimQueues(now timeline.Instant) {
 	// Fresh frames are sent whatever the round trip, because only their acknowledgements can correct it.
-	audioExpiry := now.Add(min(s.Path.GetRoundTripTime(), MaxAudioAge)/2 - MaxAudioAge)
+	audioExpiry := now.Add(min(s.Path.GetRoundTripTime(), MaxAudioAge)/2 - MaxAudioAge + playoutMargin)
 	for queueID := range queueCount {
 		switch {
 		case queueID.isAudio():

@@ -15,6 +15,11 @@ const (
 	reorderWindow = 60 * time.Millisecond
 	// lostAckAllowance lets several immediate acknowledgements be lost before a packet times out.
 	lostAckAllowance = 80 * time.Millisecond
+	// repeatedAckAllowance is added while the peer repeats its acknowledgements. They report every loss, so their
+	// absence means a burst in the other direction.
+	repeatedAckAllowance = 120 * time.Millisecond
+	// tailLossMargin, plus the round trip's variation, covers the jitter of a packet that no later one has overtaken.
+	tailLossMargin = 15 * time.Millisecond
 	// maxSentCount bounds the packets without a final outcome.
 	maxSentCount = 1024
 )
@@ -46,9 +51,30 @@ func (s *Session) handleAck(now timeline.Instant, ack *wire.Ack) bool {
 	if int32(ack.Largest-s.sent.End()) >= 0 {
 		return false
 	}
-	if !s.sent.Contains(ack.Largest) {
-		return true
+	if s.sent.Contains(ack.Largest) {
+		s.recordArrivals(now, ack)
+		s.retirePackets(now, ack)
 	}
+	s.detectTailLoss(now, ack)
+	return true
+}
+
+// detectTailLoss marks the packets after ack.Largest as missing that would have arrived before ack was sent.
+func (s *Session) detectTailLoss(now timeline.Instant, ack *wire.Ack) {
+	if !s.IsLossy() || !s.Path.HasSample() {
+		return
+	}
+	departedBefore := ack.SentAt.Add(-s.transitDelay - tailLossMargin - s.Path.GetVariation())
+	for number := s.sent.ClampIndex(ack.Largest + 1); number != s.sent.End(); number++ {
+		packet := s.sent.At(number)
+		if packet.SentAt.Add(packet.GetQueueDelay()) > departedBefore {
+			return
+		}
+		s.markUndelivered(now, packet, packetMissing)
+	}
+}
+
+func (s *Session) recordArrivals(now timeline.Instant, ack *wire.Ack) {
 	arrivals := &s.host.arrivals
 	// The exchange with the least queueing gives the round trip, so a batch's own tail does not inflate it.
 	forward, queueDelay := time.Duration(timeline.Never), time.Duration(0)
@@ -62,6 +88,7 @@ func (s *Session) handleAck(now timeline.Instant, ack *wire.Ack) bool {
 	}
 	if forward != time.Duration(timeline.Never) {
 		s.Path.AddRoundTrip(now, forward, now.Sub(ack.SentAt), queueDelay)
+		s.transitDelay = forward - queueDelay
 	}
 	for number := s.sent.Start(); number != ack.Largest+1; number++ {
 		packet, distance := s.sent.At(number), ack.Largest-number
@@ -75,8 +102,6 @@ func (s *Session) handleAck(now timeline.Instant, ack *wire.Ack) bool {
 	for _, arrival := range ack.Arrivals {
 		arrivals[arrival.Distance] = 0
 	}
-	s.retirePackets(now, ack)
-	return true
 }
 
 // retirePackets removes the oldest packets whose outcome ack makes final.
@@ -103,6 +128,9 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 		s.popPacket()
 	}
 	timeout := s.Path.GetRoundTripTime() + 2*s.Path.GetVariation() + lostAckAllowance
+	if s.IsLossy() && s.audioRate.latest > 0 {
+		timeout += repeatedAckAllowance
+	}
 	if s.isPeerAbsent(now) {
 		timeout += MaxAudioAge
 	}

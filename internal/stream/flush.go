@@ -59,6 +59,8 @@ func (s *Session) GetDeadline() timeline.Instant {
 	deadline := timeline.Never
 	if s.acknowledger.dueAt != 0 {
 		deadline = s.acknowledger.dueAt
+	} else if s.acknowledger.repeatAt != 0 {
+		deadline = s.acknowledger.repeatAt
 	}
 	pendingCount := s.blocks.Len()
 	for index := range s.queues {
@@ -135,7 +137,7 @@ func (s *Session) newScheduler(now timeline.Instant) scheduler {
 	roundTrip, queueDelay := s.Path.GetRoundTripTime()+s.Path.GetVariation(), s.Path.GetQueueDelay(now)
 	return scheduler{session: s, spareTime: budget - queueDelay, flushPlan: flushPlan{
 		now: now, lossRate: s.Path.Loss.GetRate(), isLossy: isLossy, isRepairing: now < s.immediateAckUntil,
-		tick: tick, oneWay: roundTrip/2 + queueDelay, round: roundTrip + queueDelay + 2*wire.ImmediateAckDelay,
+		tick: tick, oneWay: s.Path.GetOneWayDelay() + queueDelay, round: roundTrip + queueDelay + 2*wire.ImmediateAckDelay,
 	}}
 }
 
@@ -146,7 +148,7 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 	// An acknowledgement that is owed leaves early with any other data.
 	dueAt := s.acknowledger.dueAt
 	hasAck := dueAt != 0 && (now >= dueAt || c.datagramCount > 0 || s.pingSize > 0)
-	if hasAck {
+	if repeatAt := s.acknowledger.repeatAt; hasAck || repeatAt != 0 && now >= repeatAt {
 		chunks = wire.AppendAck(chunks, s.acknowledger.takeAck(now, s.host))
 	}
 	// A child must learn of a drain or an overload sooner than its pings, one a second, are answered.

@@ -10,6 +10,8 @@ import (
 const (
 	// MaxAudioAge is the age after which no receiver plays a frame.
 	MaxAudioAge = time.Second
+	// playoutMargin is how much earlier playout gives a frame up.
+	playoutMargin = 25 * time.Millisecond
 	// A publisher's audio should reach the core at these ages, which leave the rest of the stage's deadline,
 	// 300 ms on wide links and 500 ms on narrow ones, to the next hops.
 	wideUplinkDelay   = 100 * time.Millisecond
@@ -18,61 +20,91 @@ const (
 	minLossRate = 0.02
 	// waitMargin allows for copies that are correlationTime apart counting as only 0.63 of an independent one.
 	waitMargin = 1.5
+	// maxBurstDuration bounds the spacing of copies, and so the wait for an overdue chunk after a burst.
+	maxBurstDuration = 80 * time.Millisecond
+	// A full link sends about one independent copy of a frame in fullLinkCopyInterval.
+	fullLinkCopyInterval = 150 * time.Millisecond
 	// tickTolerance lets a copy leave with a flush that is slightly early.
 	tickTolerance = 3 * time.Millisecond
 )
 
-// missRates holds, for each queue, the logarithm of the share of its chunks that may miss their deadline on one hop.
-type missRates [queueCount]float64
+// redundancy says how many copies the repair rule sends.
+type redundancy struct {
+	// logMissRate is the logarithm of the share of the data that may miss its deadline on one hop.
+	logMissRate float64
+	// Copies closer than burstShare of a burst's duration are not worth their bytes.
+	burstShare float64
+}
 
-// An event need not be safer than the video that waits for it. A narrow link would have no room for video beside
-// the copies of all speakers.
+func newRedundancy(missRate, burstShare float64) redundancy {
+	return redundancy{math.Log(missRate), burstShare}
+}
+
+// queueRedundancies holds the redundancy of each queue.
+type queueRedundancies [queueCount]redundancy
+
+// The copies of wideRedundancies or narrowRedundancies precede video. Those of fullRedundancies take what video leaves.
 var (
-	wideMissRates   = newMissRates(3e-4)
-	narrowMissRates = newMissRates(5e-3)
+	fullRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(3e-4, 0.5), newRedundancy(0.01, 0.5))
+	wideRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(3e-3, 0.5), newRedundancy(0.01, 0.75))
+	narrowRedundancies = newRedundancies(newRedundancy(3e-4, 0.5), newRedundancy(5e-3, 0.75), newRedundancy(0.05, 0.75))
+	// Every listener waits for a publisher, and a wide uplink has room for one voice many times over.
+	uplinkRedundancies = newRedundancies(newRedundancy(1e-4, 0.25), newRedundancy(3e-4, 0.25), redundancy{})
 )
 
-func newMissRates(stageAudio float64) missRates {
-	return missRates{
-		TeacherAudioQueue: math.Log(1e-4), MessageQueue: math.Log(1e-4), EventQueue: math.Log(0.05), StageAudioQueue: math.Log(stageAudio),
+func newRedundancies(teacher, speaker, event redundancy) queueRedundancies {
+	return queueRedundancies{
+		TeacherAudioQueue: teacher, StageAudioQueue: speaker, EventQueue: event, MessageQueue: newRedundancy(1e-4, 0.25),
 	}
+}
+
+// copyState is what the repair rule knows about a chunk or a block.
+type copyState struct {
+	// origin is the local time of a frame's capture or an event's stamp.
+	origin timeline.Instant
+	sentAt timeline.Instant
+	// The inFlightCount copies or shards in flight are as likely to fail as independentCount independent copies.
+	independentCount float32
+	inFlightCount    int16
+}
+
+func (c *copyState) addCopy(now timeline.Instant, weight float32) {
+	c.sentAt = now
+	c.inFlightCount++
+	c.independentCount += weight
+}
+
+func (c *copyState) removeCopy() {
+	c.independentCount -= c.independentCount / float32(c.inFlightCount)
+	c.inFlightCount--
 }
 
 // repairRule decides when a chunk is repeated although no copy of it is known to be lost. Its inputs are
 // the chunk's deadline, the loss rate and the burst duration. journal/repair.md compares other schemes.
 type repairRule struct {
 	now timeline.Instant
-	// A chunk with the origin lastOrigin arrives exactly at its deadline if it is sent now. Audio before
-	// expiringOrigin has no time left for a round of feedback.
-	lastOrigin, expiringOrigin timeline.Instant
-	logLossRate                float64
-	missRates                  *missRates
+	// A chunk with the origin lastOrigin arrives exactly at its deadline if it is sent now.
+	lastOrigin  timeline.Instant
+	logLossRate float64
+	required    *queueRedundancies
 	// Copies that are much closer than correlationTime share their fate. It is 0 without bursts.
-	correlationTime time.Duration
-	// Copies closer than minSpacing, half a burst or one tick, are not worth their bytes.
-	tick, minSpacing time.Duration
+	correlationTime     time.Duration
+	tick, burstDuration time.Duration
 }
 
 func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 	logLossRate, burst := math.Log(max(plan.lossRate, minLossRate)), s.Path.GetBurstDuration()
-	rates := &wideMissRates
-	if s.IsNarrow() && !s.Policy.IsPublisher {
-		rates = &narrowMissRates
+	required := &wideRedundancies
+	if s.IsNarrow() {
+		required = &narrowRedundancies
+	} else if s.Policy.IsPublisher {
+		required = &uplinkRedundancies
 	}
 	return repairRule{
-		missRates: rates, expiringOrigin: plan.now.Add(plan.oneWay + plan.round - MaxAudioAge),
-		now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
+		required: required, now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
-		tick: plan.tick, minSpacing: max(min(burst/2, s.getMaxSpacing()), plan.tick) - tickTolerance,
+		tick: plan.tick, burstDuration: min(burst, maxBurstDuration),
 	}
-}
-
-// getMaxSpacing bounds the wait for an overdue chunk after a burst. Every listener waits for a publisher.
-func (s *Session) getMaxSpacing() time.Duration {
-	if s.Policy.IsPublisher && !s.IsNarrow() {
-		return RepairInterval
-	}
-	return 2 * RepairInterval
 }
 
 // getChunkDelay returns the age by which a chunk should arrive.
@@ -88,24 +120,27 @@ func (s *Session) getChunkDelay() time.Duration {
 }
 
 // needsCopy reports whether item, which has a copy in flight, gets another now. The item is owed as many
-// independent copies as its queue's miss rate requires. They wait for feedback while they would still fit later,
-// are spread evenly up to the deadline when they would not, and follow each other at minSpacing after it.
-func (r *repairRule) needsCopy(queueID QueueID, item *item) bool {
+// independent copies as target's miss rate requires. They wait for feedback while they would still fit later,
+// are spread evenly up to the deadline when they would not, and follow each other as closely as target allows after it.
+func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 	elapsed := r.now.Sub(item.sentAt)
-	if elapsed < r.minSpacing {
+	if elapsed+tickTolerance < max(time.Duration(target.burstShare*float64(r.burstDuration))-r.tick/2, r.tick) {
 		return false
 	}
-	owedCount := math.Ceil(r.missRates[queueID]/r.logLossRate - float64(item.independentCount))
+	owedCount := math.Ceil(target.logMissRate/r.logLossRate - float64(item.independentCount))
 	// The next flush is a tick away, so each time is rounded to the nearest flush.
 	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
 	canWait := float64(slack) > owedCount*max(waitMargin*float64(r.correlationTime), float64(r.tick))
 	return owedCount > 0 && !canWait && float64(elapsed+r.tick/2)*owedCount >= float64(elapsed+slack)
 }
 
-func (r *repairRule) isExpiring(item *item) bool { return item.origin < r.expiringOrigin }
+// countRemainingCopies returns the independent copies that a full link can still send of item before it expires.
+func (r *repairRule) countRemainingCopies(item *copyState) float32 {
+	return max(float32(item.origin.Sub(r.now)+MaxAudioAge)/float32(fullLinkCopyInterval), 0)
+}
 
 // getCopyWeight returns the share of an independent copy that a copy of item sent now amounts to.
-func (r *repairRule) getCopyWeight(item *item) float32 {
+func (r *repairRule) getCopyWeight(item *copyState) float32 {
 	if r.correlationTime == 0 {
 		return 1
 	}

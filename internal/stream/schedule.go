@@ -13,7 +13,8 @@ import (
 
 // A flush has one budget: the bytes that the bottleneck passes until the next flush. It is spent in the order of
 // priority. Video and bulk data stop at its end. The others may overdraw it by these times, which the next flushes
-// lack, so that a large chunk of low priority never blocks them. The teacher's new audio and messages have no limit.
+// lack, so that a large chunk of low priority never blocks them. Messages, and the teacher's and a publisher's
+// new audio, have no limit.
 const (
 	copyAllowance       = 10 * time.Millisecond
 	stageAudioAllowance = 25 * time.Millisecond
@@ -23,16 +24,16 @@ const (
 
 // Parts of the path that are reserved ahead of the speakers. The speakers have the rest before any more is taken.
 const (
-	teacherCopyShare, expiringCopyShare = 0.25, 0.7
-	eventShare                          = 0.6
+	teacherCopyShare = 0.25
+	eventShare       = 0.6
 	// bulkShare is reserved ahead of video, and crowdedBulkShare applies while audio fills the path.
 	bulkShare, crowdedBulkShare = 1.0 / 3, 1.0 / 20
 	// reservationWindow is how long an unused reservation lasts.
 	reservationWindow = 100 * time.Millisecond
 )
 
-// expiringRankBonus moves audio in its last round ahead by this many copies: a lost word is worse than a late one.
-const expiringRankBonus = 3
+// spareCopyShare bounds the copies that follow the needed video, so that they leave room for its surplus parity.
+const spareCopyShare = 0.4
 
 // datagramOverhead is the IP bytes of a datagram without chunks.
 const datagramOverhead = wire.HeaderSize + congestion.PacketOverhead
@@ -52,6 +53,8 @@ type copyCandidate struct {
 	index   uint32
 	rank    float32
 	queueID QueueID
+	// isSpare marks a copy that follows video.
+	isSpare bool
 }
 
 // scheduler selects the content of one batch into the host's lists, in the order of priority.
@@ -97,6 +100,9 @@ func (c *scheduler) selectBatch() {
 	c.findAllCopies()
 	c.selectMissing(TeacherAudioQueue, noLimit)
 	c.selectMissing(MessageQueue, noLimit)
+	if s.Policy.IsPublisher {
+		c.selectMissing(StageAudioQueue, noLimit)
+	}
 	if s.Path.IsDraining(c.now) && !s.Policy.IsProvisioned {
 		c.selectMissing(EventQueue, stageAudioAllowance)
 		c.selectMissing(StageAudioQueue, stageAudioAllowance)
@@ -108,7 +114,7 @@ func (c *scheduler) selectBatch() {
 	c.selectMissing(StageAudioQueue, stageAudioAllowance)
 	c.selectMissing(EventQueue, stageAudioAllowance)
 	if !s.isPeerAbsent(c.now) {
-		c.selectCopies(func(copyCandidate, int) bool { return c.hasBudget(copyAllowance) })
+		c.selectCopies(func(candidate copyCandidate, _ int) bool { return !candidate.isSpare && c.hasBudget(copyAllowance) })
 	}
 	c.selectMissing(CatchUpQueue, 0)
 	share := congestion.Rate(bulkShare)
@@ -124,15 +130,12 @@ func (c *scheduler) selectBatch() {
 // admitReservedCopy admits the copies that precede the speakers. Of the events, that is the second copy of
 // the oldest, for which all the others wait.
 func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
+	if candidate.isSpare {
+		return false
+	}
 	switch s := c.session; candidate.queueID {
 	case TeacherAudioQueue:
-		// The speakers may make the teacher late, but must not make it lose a frame. The longer the receiver's
-		// delay, the less time follows the deadline.
-		share := congestion.Rate(teacherCopyShare)
-		if c.now.Sub(s.queues[TeacherAudioQueue].items.At(candidate.index).origin) > MaxAudioAge-s.Policy.Delay*2/3 {
-			share = expiringCopyShare
-		}
-		return !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, share, size)
+		return !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
 	case EventQueue:
 		items := &s.queues[EventQueue].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
@@ -172,7 +175,7 @@ func (c *scheduler) selectCopies(admit func(candidate copyCandidate, size int) b
 	s, remainingCount := c.session, 0
 	for _, candidate := range s.host.candidates {
 		item := s.queues[candidate.queueID].items.At(candidate.index)
-		if !admit(candidate, len(item.chunk)) || !c.selectItem(candidate.queueID, candidate.index, c.rule.getCopyWeight(item)) {
+		if !admit(candidate, len(item.chunk)) || !c.selectItem(candidate.queueID, candidate.index, c.rule.getCopyWeight(&item.copyState)) {
 			s.host.candidates[remainingCount] = candidate
 			remainingCount++
 		}
@@ -180,7 +183,8 @@ func (c *scheduler) selectCopies(admit func(candidate copyCandidate, size int) b
 	s.host.candidates = s.host.candidates[:remainingCount]
 }
 
-// findAllCopies lists the copies that the repair rule wants, those of the items with the fewest in flight first.
+// findAllCopies lists the copies that the repair rule requires, first those of the items that are the most likely
+// to expire undelivered.
 func (c *scheduler) findAllCopies() {
 	s := c.session
 	if !c.isRepairing {
@@ -204,14 +208,26 @@ func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
 		offset = 1
 	}
 	for index := items.Start(); index != items.End(); index++ {
-		if item := items.At(index); item.chunk != nil && item.inFlightCount > 0 && rule.needsCopy(queueID, item) {
-			rank := item.independentCount + offset
-			if queueID.isAudio() && rule.isExpiring(item) {
-				rank -= expiringRankBonus
-			}
-			s.host.candidates = append(s.host.candidates, copyCandidate{index, rank, queueID})
+		item := items.At(index)
+		if item.chunk == nil || item.inFlightCount == 0 {
+			continue
+		}
+		isRequired := rule.needsCopy(&item.copyState, rule.required[queueID])
+		if isRequired || rule.needsCopy(&item.copyState, fullRedundancies[queueID]) {
+			rank := item.independentCount + rule.countRemainingCopies(&item.copyState) + offset
+			s.host.candidates = append(s.host.candidates, copyCandidate{index, rank, queueID, !isRequired})
 		}
 	}
+}
+
+// selectSpareCopies follows the video that is known to be needed, so its bytes do not lower video's budget.
+func (c *scheduler) selectSpareCopies() {
+	s := c.session
+	essentialSize, isAbsent := s.essentialRate.size, s.isPeerAbsent(c.now)
+	c.selectCopies(func(_ copyCandidate, size int) bool {
+		return !isAbsent && c.hasBudget(0) && c.takeReserved(&s.spareReservation, spareCopyShare, size)
+	})
+	s.essentialRate.size = essentialSize
 }
 
 // selectItem adds a copy that counts as weight independent ones. It returns false if the batch is full.
@@ -230,9 +246,7 @@ func (c *scheduler) selectItem(queueID QueueID, index uint32, weight float32) bo
 	if item.sentAt != 0 {
 		s.host.Stats.RepairedChunks++
 	}
-	item.sentAt = c.now
-	item.inFlightCount++
-	item.independentCount += weight
+	item.addCopy(c.now, weight)
 	return true
 }
 

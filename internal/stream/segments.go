@@ -15,7 +15,7 @@ func (l *chunkQueue) queueSegments(id QueueID, chunk []byte, origin timeline.Ins
 	segment := wire.Segment{QueueID: uint8(id), Number: l.items.End(), Count: uint8(len(parts))}
 	for index, part := range parts {
 		segment.Index, segment.Data = uint8(index), part
-		l.items.Push(item{chunk: wire.AppendSegment(nil, &segment), origin: origin})
+		l.items.Push(item{chunk: wire.AppendSegment(nil, &segment), copyState: copyState{origin: origin}})
 	}
 }
 

@@ -57,12 +57,14 @@ type Session struct {
 	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
 
-	teacherReservation, eventReservation, bulkReservation reservation
+	teacherReservation, eventReservation, bulkReservation, spareReservation reservation
 
 	// sent holds packets whose outcome is not final. Those before timeoutCursor are not in flight.
 	sent          ring.Queue[sentPacket]
 	itemRuns      ring.Queue[itemRun]
 	timeoutCursor uint32
+	// transitDelay is the newest one-way delay beyond the modelled queue. It includes the offset of the peer's clock.
+	transitDelay time.Duration
 	// Packets ask for immediate acknowledgements from immediateAckSince to immediateAckUntil.
 	immediateAckSince, immediateAckUntil timeline.Instant
 
@@ -137,6 +139,9 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 		if reader.Err() != nil || !s.handleChunk(now, chunk, handler) {
 			s.host.Stats.MalformedDatagrams++
 			return
+		}
+		if chunk.Kind == wire.ChunkFrame {
+			s.acknowledger.repeatUntil = now.Add(ackRepeatDuration)
 		}
 		if chunk.Kind.ElicitsAck() {
 			s.acknowledger.schedule(now, header.ImmediateAck)

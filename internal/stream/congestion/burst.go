@@ -18,6 +18,9 @@ const (
 	priorBurstCount    = 8
 	// A correlation below minCorrelation is noise, and one above maxCorrelation comes from an outage.
 	minCorrelation, maxCorrelation = 0.15, 0.7
+	// Packets that are closer than minBurstGap nearly always share a burst, so a few of them show that there is none.
+	minAdjacentCorrelation = 0.3
+	priorAdjacentCount     = 3
 )
 
 // burstMeter measures how much more likely a packet is to be lost if one was lost a short time before.
@@ -29,9 +32,25 @@ type burstMeter struct {
 	sampleCount             uint8
 	gapSeconds, correlation float32
 	duration                time.Duration
+	// previousLossAt is when the previous packet was sent if it was lost, or 0. adjacentCount packets closely
+	// followed a loss, with the mean correlation adjacentCorrelation.
+	previousLossAt      timeline.Instant
+	adjacentCorrelation float32
+	adjacentCount       uint8
 }
 
 func (m *burstMeter) addOutcome(packet *SendRecord, isLost bool, loss *LossMeter) {
+	if m.previousLossAt != 0 && packet.SentAt.Sub(m.previousLossAt) < minBurstGap {
+		if m.adjacentCount == 0 {
+			m.adjacentCount, m.adjacentCorrelation = priorAdjacentCount, 1
+		}
+		m.adjacentCount = min(m.adjacentCount+1, burstWindow)
+		m.adjacentCorrelation += (getCorrelationSample(isLost, loss.GetRate()) - m.adjacentCorrelation) / float32(m.adjacentCount)
+	}
+	m.previousLossAt = 0
+	if isLost {
+		m.previousLossAt = packet.SentAt
+	}
 	gap := packet.SentAt.Sub(m.sentAt)
 	if !packet.IsFirst || gap < minBurstGap {
 		return
@@ -42,17 +61,21 @@ func (m *burstMeter) addOutcome(packet *SendRecord, isLost bool, loss *LossMeter
 	m.sentAt, m.isLost = packet.SentAt, isLost
 }
 
-func (m *burstMeter) addSample(gap time.Duration, isLost bool, lossRate float64) {
-	sample := float32(-lossRate / (1 - lossRate))
+// getCorrelationSample returns a value whose mean, over the packets that follow a loss, is their correlation with it.
+func getCorrelationSample(isLost bool, lossRate float64) float32 {
 	if isLost {
-		sample = 1
+		return 1
 	}
+	return float32(-lossRate / (1 - lossRate))
+}
+
+func (m *burstMeter) addSample(gap time.Duration, isLost bool, lossRate float64) {
 	if m.sampleCount == 0 {
 		m.sampleCount, m.gapSeconds, m.correlation = priorBurstCount, float32(gap.Seconds()), priorCorrelation
 	}
 	m.sampleCount = min(m.sampleCount+1, burstWindow)
 	m.gapSeconds += (float32(gap.Seconds()) - m.gapSeconds) / float32(m.sampleCount)
-	m.correlation += (sample - m.correlation) / float32(m.sampleCount)
+	m.correlation += (getCorrelationSample(isLost, lossRate) - m.correlation) / float32(m.sampleCount)
 	// In a two-state Markov chain with bursts of mean duration d, the correlation is exp(-gap / (d × (1 - lossRate))).
 	m.duration = 0
 	if m.correlation > minCorrelation {
@@ -64,7 +87,7 @@ func (m *burstMeter) addSample(gap time.Duration, isLost bool, lossRate float64)
 // GetBurstDuration returns the mean duration of a burst of loss, or 0 if losses are rare or independent.
 func (e *Estimator) GetBurstDuration() time.Duration {
 	switch {
-	case !e.Loss.IsLossy():
+	case !e.Loss.IsLossy() || e.bursts.adjacentCount > 0 && e.bursts.adjacentCorrelation < minAdjacentCorrelation:
 		return 0
 	case e.bursts.sampleCount == 0:
 		return priorBurstDuration

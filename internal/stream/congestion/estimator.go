@@ -90,6 +90,15 @@ func NewEstimator() Estimator {
 // GetCapacity returns the rate that the bottleneck passes, packets lost after it included.
 func (e *Estimator) GetCapacity() Rate { return e.capacity }
 
+// GetOneWayDelay returns the time in which most packets arrive, without the sender's own queue. Half of the round trip
+// would include the queue that the acknowledgements meet.
+func (e *Estimator) GetOneWayDelay() time.Duration {
+	if !e.HasSample() {
+		return initialRoundTripTime / 2
+	}
+	return e.GetMinRoundTripTime()/2 + 2*e.jitter
+}
+
 // GetLinkCapacity is GetCapacity without the bounds that another sender's burst can cause.
 func (e *Estimator) GetLinkCapacity(now timeline.Instant) Rate {
 	if e.competition.isEstablished(now) {

@@ -19,6 +19,8 @@ const (
 	closeFitShare      = 1.45
 	lossyCloseFitShare = 3
 	closeFitHysteresis = 0.03
+	// parityRoomPerLoss, times the loss rate, is the share of video's cost that surplus parity and a further speaker need.
+	parityRoomPerLoss = 2
 	// baseLayerShare is the share of a track's bytes without its discardable frames.
 	baseLayerShare = 0.65
 	// A track that only gets what is left over harms no other, and stopping it freezes it until a
@@ -89,7 +91,7 @@ func getLeftoverShare(isCurrent bool) Rate {
 func ChooseViewerVideo(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) Choice {
 	choice := fillBudget(budget, rates, allowed, current)
 	layer := bits.Len32(uint32(choice.Tracks&wire.GetSlotVideo(class.TeacherSlot))) - 1
-	if layer <= 0 || !choice.IsCrowded {
+	if layer <= 0 || !choice.IsCrowded && budget.hasRoomForParity(rates, choice.Tracks) {
 		return choice
 	}
 	bit, share := wire.GetVideoBit(class.TeacherSlot, layer), Rate(closeFitShare)
@@ -103,6 +105,20 @@ func ChooseViewerVideo(budget Budget, rates *TrackRates, allowed wire.VideoSet, 
 		return choice
 	}
 	return fillBudget(budget, rates, allowed&^bit, current)
+}
+
+// hasRoomForParity reports whether the students among tracks, whose frames have lost time on their uplinks, can
+// have more parity than the loss takes on average.
+func (b *Budget) hasRoomForParity(rates *TrackRates, tracks wire.VideoSet) bool {
+	if b.LossRate <= lossyHintRate || tracks&^wire.GetSlotVideo(class.TeacherSlot) == 0 {
+		return true
+	}
+	var total Rate
+	for rest := uint32(tracks); rest != 0; rest &= rest - 1 {
+		bit := bits.TrailingZeros32(rest)
+		total += rates[bit/wire.LayerCount][bit%wire.LayerCount]
+	}
+	return total*GetVideoCost(b.LossRate)*Rate(1+parityRoomPerLoss*b.LossRate) <= b.Rate
 }
 
 func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current Choice) (choice Choice) {
