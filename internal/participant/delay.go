@@ -9,23 +9,34 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
+// capacityTimeConstant keeps one high estimate from giving a narrow link the delay of a wide one.
+const capacityTimeConstant = time.Second
+
 // downlinkMeter feeds the measurements of successive sessions to one playout.LinkMeter.
 type downlinkMeter struct {
 	playout.LinkMeter
 	// The counts of session at the last sample.
 	session                *stream.Session
 	packetCount, lostCount uint32
+	// capacity is the mean of the parents' estimates until sampledAt.
+	capacity  congestion.Rate
+	sampledAt timeline.Instant
 }
 
 func (m *downlinkMeter) addSample(now timeline.Instant, session *stream.Session, capacity congestion.Rate) {
 	if session == nil {
 		return
 	}
+	if m.capacity == 0 {
+		m.capacity = capacity
+	}
+	m.capacity += (capacity - m.capacity) * congestion.Rate(min(float64(now.Sub(m.sampledAt))/float64(capacityTimeConstant), 1))
+	m.sampledAt = now
 	packetCount, lostCount := session.GetReceiveCounts()
 	if session == m.session {
 		m.AddSample(now, playout.LinkSample{
 			PacketCount: packetCount - m.packetCount, LostCount: lostCount - m.lostCount,
-			RoundTripTime: session.Path.GetRoundTripTime(), Capacity: capacity,
+			RoundTripTime: session.Path.GetRoundTripTime(), Capacity: m.capacity,
 		})
 	}
 	m.session, m.packetCount, m.lostCount = session, packetCount, lostCount

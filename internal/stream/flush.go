@@ -112,6 +112,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	w := batchWriter{session: s, now: now}
 	// On stage and on a narrow or overfilled link, audio must not follow video, and no byte is spare for padding.
 	if s.Policy.IsUrgent || s.IsNarrow() || s.Path.IsDroppingTails() {
+		w.splitChunks(&c)
 		w.writeChunks(link.MaxDatagramSize)
 		w.writeShards()
 	} else {

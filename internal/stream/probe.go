@@ -24,6 +24,8 @@ const (
 	// repeatedProbeSize bytes, because a full queue may be what lost the first.
 	startCapacity     = 200 * congestion.Kbps
 	repeatedProbeSize = 400
+	splitInterval     = 75 * time.Millisecond
+	minSplitSize      = 700
 	pairInterval      = 200 * time.Millisecond
 )
 
@@ -33,9 +35,10 @@ func (s *Session) QueuePing(size int) { s.pingSize = max(s.pingSize, size, 1) }
 // ProbeCapacity queues a batch of padding if one is due. A path without video has no other batches that
 // could reveal its capacity.
 func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
+	isIdle := s.Path.GetQueueDelay(now) == 0 && (!s.Path.IsConfirmed() || now.Sub(s.splitAt) >= probeInterval)
 	// Audio is sent whatever the estimate, so an estimate that is too low keeps the modelled queue full, and only a probe
 	// can raise it. A publisher's path that loses nothing has carried that audio.
-	isQueued = now >= s.probeAt && (s.Path.GetQueueDelay(now) == 0 || s.Policy.IsPublisher && !s.IsLossy())
+	isQueued = now >= s.probeAt && (isIdle || s.Policy.IsPublisher && !s.IsLossy())
 	if isQueued {
 		s.QueuePing(int(float64(s.Path.GetCapacity()) * probeDuration.Seconds()))
 		s.probeAt = now.Add(probeInterval)
@@ -75,6 +78,18 @@ func (c *scheduler) admitPair() bool {
 	}
 	s.pairAt = c.now.Add(pairInterval)
 	return true
+}
+
+// splitChunks starts a batch that would be one datagram with a third of it, now and then. A narrow link that audio fills has
+// no other pairs that measure it, and no room for padding.
+func (w *batchWriter) splitChunks(c *scheduler) {
+	s := w.session
+	if c.datagramCount == 1 && len(s.host.shards) == 0 && c.size >= minSplitSize && len(s.host.chunks[0].data) < c.size/3 &&
+		w.now >= s.splitAt && s.IsNarrow() {
+		s.splitAt = w.now.Add(splitInterval)
+		w.startDatagram()
+		w.fillDatagram(c.size/3 + wire.HeaderSize)
+	}
 }
 
 // writePing comes last, because a ping extends to the end of its datagram.

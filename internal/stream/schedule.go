@@ -124,7 +124,8 @@ func (c *scheduler) selectBatch() {
 	c.selectReserved(BulkQueue, &s.bulkReservation, share)
 	c.selectShards()
 	c.selectMissing(BulkQueue, 0)
-	s.Path.IsLimitingChunks = c.findMissing(StageAudioQueue) || c.findMissing(EventQueue) || c.findMissing(CatchUpQueue)
+	s.Path.IsLimitingChunks = c.findMissing(StageAudioQueue) || c.findMissing(EventQueue) || c.findMissing(CatchUpQueue) ||
+		slices.ContainsFunc(s.host.candidates, func(candidate copyCandidate) bool { return !candidate.isSpare })
 }
 
 // admitReservedCopy admits the copies that precede the speakers. Of the events, that is the second copy of

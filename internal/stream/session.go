@@ -74,7 +74,7 @@ type Session struct {
 	lostVideo   wire.VideoSet
 	// audioRate measures the audio that is queued, and essentialRate all that is sent but video and padding.
 	audioRate, essentialRate rateMeter
-	probeAt, pairAt          timeline.Instant
+	probeAt, pairAt, splitAt timeline.Instant
 	startProbeCount          int
 	pingSize                 int
 

@@ -90,6 +90,8 @@ func (m *dispersionMeter) forget() {
 
 func (m *dispersionMeter) isStale() bool { return m.arrivedAt.Sub(m.pairedAt) > dispersionLifetime }
 
+func (m *dispersionMeter) isCurrent() bool { return m.pairCount >= trustedPairCount && !m.isStale() }
+
 func (m *dispersionMeter) hasSample() bool { return m.mean.size > 0 }
 
 // limitRate returns the lower of rate and the bottleneck's rate.

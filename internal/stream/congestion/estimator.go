@@ -149,6 +149,11 @@ func (e *Estimator) CompareCapacity(rate Rate) (isAbove, isBelow bool) {
 	return e.provedPeak >= rate, e.dispersion.limitRate(rate) < rate
 }
 
+// IsConfirmed reports whether the recent spacing of arrivals shows about the estimate, so that a probe would find no more.
+func (e *Estimator) IsConfirmed() bool {
+	return e.dispersion.isCurrent() && e.dispersion.limitRate(maxCapacity)*dispersionTolerance < e.peak
+}
+
 // RecordDelivery records that a packet arrived. arrivedAt is on the peer's clock, or 0 if unknown.
 func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant) {
 	e.deliveredSize += uint32(packet.size)

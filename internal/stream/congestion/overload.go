@@ -86,9 +86,10 @@ func (e *Estimator) detectOverload(now timeline.Instant, packet *SendRecord, arr
 }
 
 // hasPassed reports whether random loss explains what the window lost of sentSize. A queue that has always been
-// full shows no delay, only drops.
+// full shows no delay, only drops. Half of the windows of a lossy link fail this test, so it
+// applies only if no spacing bounds the peak.
 func (e *Estimator) hasPassed(sentSize uint32) bool {
-	return e.getPassedSize(sentSize, e.deliveredSize-e.overload.window.deliveredSize) >= float64(sentSize)
+	return e.dispersion.isCurrent() || e.getPassedSize(sentSize, e.deliveredSize-e.overload.window.deliveredSize) >= float64(sentSize)
 }
 
 // handleOverload bounds the capacity after a window in which sentSize bytes were predicted to take
