@@ -15,8 +15,10 @@ const convergenceTarget = "convergence"
 const (
 	// finalDuration is the end of a scenario in which every client must be up to date.
 	finalDuration = 4 * time.Second
-	// convergedDelay is the Goal of T4, plus the round trip to a relay in another region, where a failover may leave a viewer.
-	convergedDelay = 650 * time.Millisecond
+	// convergedDelay is the Goal of T4 for a viewer whom a failover has left on a relay in another region. Its frames take half
+	// of maxRegionRoundTrip longer, and their repair a whole one. T4's Must is only one second.
+	convergedDelay     = 500*time.Millisecond + maxRegionRoundTrip*3/2
+	maxRegionRoundTrip = 100 * time.Millisecond
 	// lossMemory is the time for which a client may keep the delay of a lossy link after its last loss.
 	lossMemory = time.Minute
 )
