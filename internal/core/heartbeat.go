@@ -63,17 +63,21 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 }
 
 // updateCompleteness counts a frame's arrival and not its capture, so that a teacher's long uplink looks no staler.
+// A slow link from a peer does.
 func (h *hostedClass) updateCompleteness(now timeline.Instant, classNow timeline.ClassTime) {
 	s := &h.path
 	if teacherTime := max(s.frameTime, h.stamping.teacherTime); teacherTime > s.teacherTime {
 		s.teacherTime, s.completeAt = teacherTime, classNow
+		if h.findTeacher() == nil {
+			s.completeAt = min(classNow, teacherTime.Add(stream.TransitAllowance))
+		}
 	}
 	// A peer passes on all of the teacher's audio that it gets.
 	oldestHeardAt := classNow
 	for index := range h.peers {
 		if p := &h.peers[index]; p.IsDelivering(now, stream.MaxAudioAge) {
 			s.completeAt = max(s.completeAt, min(p.GetHeartbeat().Time.Add(-p.GetHeartbeat().TeacherAge), classNow))
-			oldestHeardAt = min(oldestHeardAt, classNow.Add(-p.GetHeartbeatAge(now)))
+			oldestHeardAt = min(oldestHeardAt, classNow.Add(-p.GetHeartbeatAge(now)), p.GetHeartbeat().Time.Add(stream.TransitAllowance))
 		} else {
 			oldestHeardAt = 0
 		}

@@ -34,6 +34,8 @@ const (
 	cleanResponseTimeout      = 400 * time.Millisecond
 	lossyResponseTimeout      = 700 * time.Millisecond
 	overloadedResponseTimeout = 1200 * time.Millisecond
+	// TransitAllowance is the time from a core to a node that does not count toward wire.Heartbeat.TeacherAge.
+	TransitAllowance = 300 * time.Millisecond
 	// CleanLossRate is the highest loss at which a new connection assumes a clean link.
 	CleanLossRate = 0.03
 	// initialLossyUplink applies until probes show more. It fits the narrowest phone beside its other
@@ -152,12 +154,21 @@ func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
 // HandleChunk implements Handler.
 func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 	if chunk.Kind == wire.ChunkHeartbeat && chunk.Heartbeat.Time >= s.heartbeat.Time {
+		s.addTransit(now, &chunk.Heartbeat)
 		if chunk.Heartbeat.Time > s.heartbeat.Time {
 			s.heartbeat, s.heartbeatAt = chunk.Heartbeat, now
 		}
 		s.repeatedAt = now
 	}
 	s.upstream.handleChunk(now, s, chunk)
+}
+
+// addTransit makes a path between nodes stale if it is too slow for live audio. A person's own queue would delay
+// every parent alike, so only nodes measure that.
+func (s *Source) addTransit(now timeline.Instant, heartbeat *wire.Heartbeat) {
+	if clock := &s.upstream.Clock; s.policy.IsProvisioned && clock.IsSet() {
+		heartbeat.TeacherAge = max(heartbeat.TeacherAge, clock.GetClassTime(now).Sub(heartbeat.Time)-TransitAllowance)
+	}
 }
 
 func (s *Source) advance(now timeline.Instant) timeline.Instant {
