@@ -12,7 +12,7 @@ const maxLeadError = 20 * time.Millisecond
 // followClock adjusts the class clock to a parent's report. A node's clock never steps back: it
 // corrects the parent instead, so the class clock survives as long as any node holds it.
 func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffset time.Duration) {
-	path, isNode := &source.Session.Path, source.policy.IsProvisioned
+	path := &source.Session.Path
 	if !path.HasSample() {
 		return
 	}
@@ -22,15 +22,23 @@ func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffse
 		source.isBehind = true
 		return
 	}
-	if u.Clock.IsSet() && (!source.demand.Active || source.demand.IsBackup) {
+	// The teacher may be the only link between two cores, and one that is far ahead would discard its frames.
+	isFollowed := source.demand.Active && !source.demand.IsBackup || u.LeadsClock && offset-u.Clock.GetOffset(now) > timeline.StepThreshold
+	if u.Clock.IsSet() && !isFollowed {
 		return
 	}
+	u.adjustClock(now, source, offset, uncertainty)
+}
+
+func (u *Upstream) adjustClock(now timeline.Instant, source *Source, offset, uncertainty time.Duration) {
+	isNode := source.policy.IsProvisioned
 	isPrecise := uncertainty < timeline.StepThreshold/2
 	switch lead := offset - u.Clock.GetOffset(now); {
 	case !u.Clock.IsSet():
 		if isNode && !isPrecise {
 			return
 		}
+		u.heartbeatTime = min(u.heartbeatTime, timeline.ClassTime(now.Add(offset)))
 	case lead.Abs() <= timeline.StepThreshold:
 		if u.OwnsClock {
 			return

@@ -210,6 +210,11 @@ func (u *Upstream) handleHeartbeat(now timeline.Instant, source *Source, heartbe
 	if !source.demand.Active || source.demand.IsBackup || heartbeat.Time <= u.heartbeatTime {
 		return
 	}
+	if u.Clock.IsSet() && heartbeat.Time.Sub(u.Clock.GetClassTime(now)) > timeline.StepThreshold {
+		// The parent's clock has stepped. If it fails before this clock follows, its time would outrank all other heartbeats.
+		source.pingCount = 0
+		return
+	}
 	u.heartbeatTime = heartbeat.Time
 	if source.demand.IsPrimary {
 		u.lossRate = source.Session.GetReceiveLoss().GetRate()
