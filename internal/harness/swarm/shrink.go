@@ -80,7 +80,8 @@ func listSmallerObjects(o object) (smaller list) {
 			replaceValue(index, simplest)
 		}
 	}
-	for index, item := range slices.Backward(o) {
+	// A smaller cluster and smaller classes make the runs cheaper that try each fault.
+	for index, item := range o {
 		for _, value := range listSmallerValues(item.Key, item.Value) {
 			replaceValue(index, value)
 		}
