@@ -25,6 +25,8 @@ type PathState struct {
 	IsDisturbed bool
 	// HasFault is set if a fault of any node was in force, and HasClockStep if one stepped a node's clock forward.
 	HasFault, HasClockStep bool
+	// MayMergeClocks is set if an outage ended after such a step, which may have reached the class only then.
+	MayMergeClocks bool
 }
 
 // pathRecord is one client's state for T19.
@@ -90,10 +92,12 @@ func (r *Recorder) evaluatePathFrame(p *publication, capture timeline.Instant, v
 	if state, isSteady := r.findSteadyPath(teacherStart, capture, capture.Add(liveDeadline)); isSteady {
 		r.getTally(&r.windows[0], tallyKey{id: metricPathAudio}).addVerdict(v, r.makeSample(capture, 0))
 		record.frameCounts[v]++
-		if state.IsClean {
+		// A step of the class clock empties the playout buffer. T19's shares count those frames, and convergence does not.
+		mustConverge := state.IsClean && !state.MayMergeClocks
+		if mustConverge {
 			record.cleanCounts[v]++
 		}
-		if state.IsClean && v == verdictFailed && record.firstCleanMiss == 0 {
+		if mustConverge && v == verdictFailed && record.firstCleanMiss == 0 {
 			record.firstCleanMiss = capture
 		}
 	}

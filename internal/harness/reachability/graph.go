@@ -159,6 +159,10 @@ func containsTimeBetween(times []time.Duration, start, end time.Duration) bool {
 	return countTimesUntil(times, start-1) != countTimesUntil(times, end)
 }
 
+func (g *Graph) hasChangeAfterClockStep(start, end time.Duration) bool {
+	return len(g.clockSteps) > 0 && g.clockSteps[0] < end && containsTimeBetween(g.changeTimes, max(start, g.clockSteps[0]), end)
+}
+
 func (g *Graph) hasFault(start, end time.Duration) bool {
 	return countTimesUntil(g.faultStarts, end) > countTimesUntil(g.faultEnds, start)
 }
