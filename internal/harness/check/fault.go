@@ -61,6 +61,8 @@ type resumption struct {
 	// lastCapture is that of the newest missing frame that the link carried. isCarried describes the newest missing frame.
 	lastCapture timeline.Instant
 	isCarried   bool
+	// audienceDelay is the delay at which a listener in the audience played the voice at the fault, and 0 on stage.
+	audienceDelay time.Duration
 }
 
 func (s *Scope) hasTarget(target string) bool { return strings.Contains(s.Targets, target) }
@@ -173,6 +175,9 @@ func (r *Recorder) observeResumption(f *expectedFrame) {
 		state := w.resumptions[p]
 		if state == nil {
 			state = &resumption{ids: r.listResumptionMetrics(w, p), first: f.publishedFrame, isCarried: f.isCarried()}
+			if !isInAnyInterval(r.handoff.stageIntervals, w.start) {
+				state.audienceDelay = f.track.audio.delay
+			}
 			if w.resumptions == nil {
 				w.resumptions = map[*publication]*resumption{}
 			}
@@ -198,7 +203,8 @@ func (r *Recorder) evaluateResumption(w *window, p *publication, age, delay time
 			sample.Duration = age
 		}
 		if id == metricHeardAgain {
-			sample.User = p.User
+			// In the audience the voice stops only when playout reaches the fault. T1 bounds what is lost.
+			sample.User, sample.Duration = p.User, max(sample.Duration-state.audienceDelay, age)
 		}
 		if (age >= neverDuration || !state.isCarried) && state.lastCapture.Sub(w.start) <= deadline {
 			continue

@@ -214,7 +214,7 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 		{
 			"speaker unheard in the audience for 1 s",
 			CohortBystanders,
-			func(l *lesson) { l.viewer.deleteSteps(matchCapture(1, nodeFaultTime, nodeFaultTime+0.3)) },
+			func(l *lesson) { l.viewer.deleteSteps(matchCapture(1, nodeFaultTime, nodeFaultTime+1.05)) },
 			[]string{"speaker_heard_again_max"},
 			nil,
 		},
