@@ -53,10 +53,10 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 			return upstream.AddSource(c.Address, stream.Policy{})
 		},
 		IsTeacher: r.isTeacher, MaxHopCount: wire.MaxHopCount, StandbyDelay: standbyDelay, MoveHoldTime: moveHoldTime,
-		SearchDelay: searchDelay, Seed: config.Identity.Session,
+		Seed: config.Identity.Session,
 	}
 	if r.isTeacher {
-		policy.MoveHoldTime = teacherHoldTime
+		policy.MoveHoldTime = coreHoldTime
 	} else {
 		policy.TreeParentCount = 2
 	}

@@ -16,23 +16,17 @@ const (
 	// relayMaxAge is two and a half ticks, and coreMaxAge five heartbeats.
 	relayMaxAge = 200 * time.Millisecond
 	coreMaxAge  = 100 * time.Millisecond
-	// Cores announce a lost peer unasked, so a lossy link on stage can outwait most of its bursts before a trial.
-	coreLateAgePerLoss = 2 * time.Second
-	maxLateLossRate    = 0.1
 	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
 	// between overloaded relays, whose ticks are longer than relayMaxAge.
 	slowLateAge = 600 * time.Millisecond
-	// suspectAge is two missed heartbeats, which a clean link hardly ever loses.
-	suspectAge = 50 * time.Millisecond
 
-	relayMoveDelay, maxRelayMoveDelay = 15 * time.Second, 2 * time.Minute
-	coreMoveDelay                     = 200 * time.Millisecond
-	moveHoldTime                      = 300 * time.Millisecond
-	standbyDelay                      = 1500 * time.Millisecond
-	// searchDelay outlasts a failover of the teacher, during which every parent of every viewer is late.
-	searchDelay = 600 * time.Millisecond
-	// teacherHoldTime is shorter, because no relay delays the cores' reports and the whole class's video waits.
-	teacherHoldTime = 200 * time.Millisecond
+	moveHoldTime = 300 * time.Millisecond
+	// coreHoldTime precedes a move between cores. It is shorter, because no relay delays their reports.
+	coreHoldTime = 200 * time.Millisecond
+	// relayMoveDelay and standbyDelay spread the handshakes of a relay's displaced viewers.
+	relayMoveDelay       = 15 * time.Second
+	maxRelayBackoffCount = 3
+	standbyDelay         = 1500 * time.Millisecond
 
 	// hotStandbyCapacity leaves room for a second copy of every voice.
 	hotStandbyCapacity      = 1000 * congestion.Kbps
@@ -101,14 +95,17 @@ func (r *routes) getMissedDuration(now timeline.Instant) time.Duration {
 // they need the redundancy of the primary's.
 func (r *routes) isPrimaryCoreLate(now timeline.Instant) bool {
 	core := r.primaryCore
-	return core != nil && core.Session != nil && !core.Session.IsLossy() && core.GetHeartbeatAge(now) > suspectAge
+	return core != nil && core.Session != nil && !core.Session.IsLossy() && core.GetHeartbeatAge(now) > coreMaxAge/2
 }
 
 func (r *routes) isCore(source *stream.Source) bool { return slices.Contains(r.coreSources, source) }
 
 func (r *routes) isOnCore() bool { return r.isCore(r.current) }
 
-func (r *routes) isLossy() bool { return r.getSession() != nil && r.current.Session.IsLossy() }
+// isLossy also holds for a new primary, whose session has yet to learn the loss.
+func (r *routes) isLossy() bool {
+	return r.upstream.GetLossRate() > stream.CleanLossRate || r.getSession() != nil && r.current.Session.IsLossy()
+}
 
 // update chooses the sources and sets their demands for the playout delay. It returns true if the requests
 // have left a source that may have lost some.
@@ -139,14 +136,17 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 
 func (r *routes) getConditions(needsCores bool) selection.Conditions {
 	conditions := selection.Conditions{
-		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxMoveDelay: maxRelayMoveDelay, LossRate: r.upstream.GetLossRate(),
+		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxBackoffCount: maxRelayBackoffCount, LossRate: r.upstream.GetLossRate(),
 	}
 	if needsCores {
 		conditions.Tier = selection.TierStage
 	}
 	if primary := r.selector.GetPrimary(); primary != nil && primary.Tier == selection.TierStage {
-		conditions.MaxAge, conditions.MoveDelay, conditions.MaxMoveDelay = coreMaxAge, coreMoveDelay, coreMoveDelay
-		conditions.LateAge = coreMaxAge + time.Duration(min(conditions.LossRate, maxLateLossRate)*float64(coreLateAgePerLoss))
+		conditions.MaxAge, conditions.MoveDelay, conditions.MaxBackoffCount = coreMaxAge, coreHoldTime, 0
+		if r.isLossy() {
+			// Cores announce a lost peer unasked, so the link can outwait most of its bursts before a trial.
+			conditions.LateAge = 3 * coreMaxAge
+		}
 	} else if r.selector.IsEveryParentOverloaded() {
 		conditions.MaxAge = slowLateAge
 	}
@@ -204,8 +204,9 @@ func (r *routes) getDemand(now timeline.Instant, parent *selection.Parent, video
 		}
 		return backup
 	case parent == r.selector.GetTrial():
-		// On a lossy link most suspicions are mistaken, and must be cheap.
-		backup.TeacherOnly = !r.selector.IsPrimaryFailing() || r.isLossy() && !r.selector.IsChallengerLeading()
+		// On a lossy link most suspicions are mistaken, and a narrow one has no room for them.
+		backup.TeacherOnly = !r.selector.IsPrimaryFailing() ||
+			r.isLossy() && r.upstream.GetCapacity() < congestion.WideCapacity && !r.selector.IsChallengerLeading()
 		return backup
 	default:
 		return stream.Demand{}

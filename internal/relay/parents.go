@@ -39,7 +39,7 @@ func newParentSet(upstream *stream.Upstream, self link.Address, candidates []lin
 			return upstream.AddSource(c.Address, stream.Policy{IsProvisioned: true})
 		},
 		MaxHopCount: maxParentHopCount, TreeParentCount: parentCount, SurplusLifetime: 2 * moveDelay,
-		MoveHoldTime: lateAge / 2, SearchDelay: lateAge, Seed: uint64(self.Node),
+		MoveHoldTime: lateAge / 2, Seed: uint64(self.Node),
 	}
 	s := &parentSet{ownHopCount: 1}
 	if len(candidates) == 1 && candidates[0].Node == self.Node {
@@ -61,7 +61,7 @@ func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) time
 		s.updateAt = now.Add(wire.HeartbeatInterval / 2)
 		s.updateCosts()
 		s.selector.Update(now, selection.Conditions{
-			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, MaxMoveDelay: moveDelay, IsFinished: s.hasEnded,
+			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, IsFinished: s.hasEnded,
 		})
 	} else if source := s.getVideoSource(); source == nil || source.GetDemand().Video == video {
 		return now.Add(wire.HeartbeatInterval * 3 / 2)

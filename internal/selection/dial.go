@@ -100,7 +100,7 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 	return candidate
 }
 
-// planMove sets moveTarget for moveTimeout, after each delay in which a cheaper candidate has existed.
+// planMove sets moveTarget for observationPeriod, after each delay in which a cheaper candidate has existed.
 func (s *Selector) planMove(now timeline.Instant) {
 	cost := s.primary.getCost()
 	isCheaper := func(c *Candidate) bool {
@@ -114,13 +114,13 @@ func (s *Selector) planMove(now timeline.Instant) {
 		if s.moveTarget != nil {
 			s.moveTarget.rejectedAt = now
 		}
-		delay := min(s.conditions.MoveDelay<<s.moveCount, s.conditions.MaxMoveDelay)
-		if delay < s.conditions.MaxMoveDelay {
+		delay := s.conditions.MoveDelay << min(s.moveCount, s.conditions.MaxBackoffCount)
+		if s.moveCount < s.conditions.MaxBackoffCount {
 			s.moveCount++
 		}
 		s.moveTarget, s.moveAt = nil, now.Add(s.drawDelay(delay))
 	case s.moveTarget == nil && now >= s.moveAt:
-		s.moveTarget, s.moveAt = s.chooseMoveTarget(isCheaper), now.Add(moveTimeout)
+		s.moveTarget, s.moveAt = s.chooseMoveTarget(isCheaper), now.Add(observationPeriod)
 	}
 }
 
@@ -194,7 +194,7 @@ func (s *Selector) countHandshakes() (count int) {
 
 // isDialPending reports whether the next dial must wait for p's.
 func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
-	interval, o := dialInterval+s.scaleByLoss(dialIntervalPerLoss), &p.observed
+	interval, o := dialInterval+getBurstAllowance(s.conditions.LossRate), &p.observed
 	// A handshake takes two more round trips than the first answer.
 	wasQueued := p.answeredAt != 0 && cmp.Or(p.openedAt, now).Sub(p.answeredAt) > interval+2*p.answeredAt.Sub(p.dialedAt)
 	switch {
@@ -216,7 +216,7 @@ func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
 }
 
 func isDialing(now timeline.Instant, p *Parent) bool {
-	return p.openedAt == 0 && (now.Sub(p.dialedAt) < dialTimeout || p.observed.IsAnswered)
+	return p.openedAt == 0 && (now.Sub(p.dialedAt) < observationPeriod || p.observed.IsAnswered)
 }
 
 // findBestDial returns the first dial that is answered, or else the first of all. It leaves out pinned candidates.

@@ -108,10 +108,10 @@ func (n *fakeNetwork) addCores() {
 func newNetwork(t *testing.T, config Config) *fakeNetwork {
 	n := &fakeNetwork{t: t, now: timeline.Instant(0).Add(time.Minute), nodes: map[link.NodeID]*fakeNode{}}
 	n.policy = Conditions{
-		MaxAge: 200 * time.Millisecond, LateAge: 200 * time.Millisecond, MoveDelay: 10 * time.Second, MaxMoveDelay: time.Minute,
+		MaxAge: 200 * time.Millisecond, LateAge: 200 * time.Millisecond, MoveDelay: 10 * time.Second, MaxBackoffCount: 3,
 	}
 	config.MaxHopCount, config.StandbyDelay, config.Seed = 2, time.Second, 1
-	config.MoveHoldTime, config.SearchDelay = 300*time.Millisecond, 600*time.Millisecond
+	config.MoveHoldTime = 300 * time.Millisecond
 	config.Dial = func(c *Candidate) Connection {
 		node := n.nodes[c.Address.Node]
 		node.dialCount++

@@ -103,7 +103,7 @@ func (p *Parent) getSilence(now timeline.Instant) time.Duration {
 
 // getHandshakeDuration stands for the round trip of a new connection, whose handshake can have filled a narrow link's queue.
 func (p *Parent) getHandshakeDuration() time.Duration {
-	if p.observed.HeartbeatAt != 0 || p.answeredAt == 0 || p.observed.ActiveSince.Sub(p.openedAt) > pollInterval {
+	if p.observed.HeartbeatAt != 0 || p.answeredAt == 0 || p.observed.ActiveSince.Sub(p.openedAt) > wire.HeartbeatInterval {
 		return 0
 	}
 	return min(p.openedAt.Sub(p.answeredAt), maxLag)

@@ -41,7 +41,7 @@ type evidence struct {
 
 func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
 	for _, p := range s.parents {
-		if !p.hasHeartbeatWithin(now, evidenceLifetime) {
+		if !p.hasHeartbeatWithin(now, observationPeriod) {
 			continue
 		}
 		heartbeat := p.observed.Heartbeat
@@ -80,7 +80,7 @@ func (s *Selector) hasMissedHeartbeats(now timeline.Instant, p *Parent, best *ev
 	// While the primary works, a short silence of another parent is no reason to replace that one.
 	isOvertaken := (p == s.primary || s.isPrimaryLate) && silence > maxAge && best.time.Sub(p.observed.Heartbeat.Time) > maxAge/2 &&
 		best.arrivedAt.Sub(max(p.observed.HeartbeatAt, p.observed.ActiveSince)) > maxAge/2
-	return isOvertaken || silence > max(2*maxAge, minResponseTimeout)+s.scaleByLoss(responseTimeoutPerLoss)
+	return isOvertaken || silence > 2*maxAge+3*getBurstAllowance(s.conditions.LossRate)
 }
 
 // findDefects assumes the best of a parent without a recent heartbeat. A trial then corrects that.
@@ -90,7 +90,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	found := includeIf(!o.IsResponsive || isCutOff, isDown) |
 		includeIf(p.Tier != s.conditions.Tier, isInOtherTier) |
 		includeIf(o.State.IsDraining, isDraining)
-	if !p.hasHeartbeatWithin(now, evidenceLifetime) {
+	if !p.hasHeartbeatWithin(now, observationPeriod) {
 		return found
 	}
 	heartbeat := o.Heartbeat

@@ -10,6 +10,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // State says what the selector is doing about its primary.
@@ -42,12 +43,11 @@ type Config struct {
 	// StandbyDelay precedes the dial of a missing standby. Like Conditions.MoveDelay, it is multiplied by
 	// a random factor from 1 to 3, because thousands of viewers lose the same relay.
 	StandbyDelay time.Duration
-	// SearchDelay is how long the primary fails before further candidates are dialed, if any other is connected.
-	SearchDelay time.Duration
 	// SurplusLifetime keeps a replacement connected after the parent that it replaced has recovered, in case that fails again.
 	SurplusLifetime time.Duration
 	// MoveHoldTime is how long a path must be better before it replaces one that works. It outlasts the difference
-	// between the times at which two paths report the same change, such as a lost quorum.
+	// between the times at which two paths report the same change, such as a lost quorum. Further candidates are dialed
+	// once every connected parent has failed for twice as long, which outlasts a move of the teacher.
 	MoveHoldTime time.Duration
 	// Seed differs between the children of one parent.
 	Seed uint64
@@ -60,9 +60,10 @@ type Conditions struct {
 	// A primary whose heartbeat is MaxAge old is down if another parent's is newer. At LateAge, which is
 	// no shorter, it is suspected without that evidence.
 	MaxAge, LateAge time.Duration
-	// MoveDelay precedes a move to a cheaper parent. It doubles with each attempt, up to MaxMoveDelay, so that
+	// MoveDelay precedes a move to a cheaper parent. It doubles with each attempt, at most MaxBackoffCount times, so that
 	// a flapping node draws few viewers back.
-	MoveDelay, MaxMoveDelay time.Duration
+	MoveDelay       time.Duration
+	MaxBackoffCount uint8
 	// LossRate is that of the owner's own link.
 	LossRate float64
 	// IsFinished ends the dialing of candidates that are not pinned.
@@ -224,7 +225,8 @@ func (s *Selector) Update(now timeline.Instant, conditions Conditions) (hasFaile
 // evaluateParents sets the challenger and the state.
 func (s *Selector) evaluateParents(now timeline.Instant) {
 	// After a stall of this process, timers can run before the socket is read. The first poll then proves nothing.
-	s.isPrimaryLate = !s.primary.observed.IsOpen || s.primary.getSilence(min(now, s.updatedAt.Add(pollInterval))) > s.conditions.LateAge
+	polledAt := min(now, s.updatedAt.Add(wire.HeartbeatInterval))
+	s.isPrimaryLate = !s.primary.observed.IsOpen || s.primary.getSilence(polledAt) > s.conditions.LateAge
 	s.rankParents(now)
 	challenger := s.findBest(func(p *Parent) bool { return p != s.primary })
 	if challenger != s.challenger {
@@ -250,7 +252,7 @@ func (s *Selector) findState(now timeline.Instant) State {
 		return StateMoving
 	case s.failingSince == 0:
 		return StateSteady
-	case challenger == nil || !challenger.isUsable() && now.Sub(s.failingSince) > s.config.SearchDelay:
+	case challenger == nil || !challenger.isUsable() && now.Sub(s.failingSince) > 2*s.config.MoveHoldTime:
 		return StateSearching
 	default:
 		return StateSuspecting
@@ -272,22 +274,26 @@ func (s *Selector) isTakeoverDue(now timeline.Instant) bool {
 	if s.leadingSince == 0 {
 		return false
 	}
-	lead := now.Sub(s.leadingSince)
 	if s.state == StateFailingOver {
-		lossRate := s.conditions.LossRate
-		if now.Sub(s.startedAt) < measurementDuration {
-			lossRate = assumedLossRate
-		}
-		span := time.Duration(lossRate * float64(failoverSpanPerLoss)).Truncate(pollInterval)
-		if s.primary.Tier == TierStage {
-			span += stageFailoverSpan
-		}
-		isConfirmed := span == 0 || s.challenger.observed.HeartbeatAt >= s.leadingSince.Add(span)
-		return !s.primary.observed.IsOpen || s.hasChallengerLostPrimary() || lead >= s.conditions.MaxAge/4 && isConfirmed
+		return !s.primary.observed.IsOpen || s.hasChallengerLostPrimary() || s.hasLeadOutlastedBurst(now)
 	}
 	// A tier and a drain are facts, where a path's other defects can be a matter of timing.
 	difference := s.primary.defects ^ s.challenger.defects
-	return difference >= isDraining && difference < isStale || lead >= s.config.MoveHoldTime
+	return difference >= isDraining && difference < isStale || now.Sub(s.leadingSince) >= s.config.MoveHoldTime
+}
+
+// hasLeadOutlastedBurst reports whether the challenger has been heard alone for long enough. A burst silences every
+// parent, and at its end any of them can be heard first.
+func (s *Selector) hasLeadOutlastedBurst(now timeline.Instant) bool {
+	lossRate := s.conditions.LossRate
+	if now.Sub(s.startedAt) < observationPeriod {
+		lossRate = assumedLossRate
+	}
+	span := getBurstAllowance(lossRate).Truncate(wire.HeartbeatInterval)
+	if s.primary.Tier == TierStage {
+		span += stageFailoverSpan
+	}
+	return now.Sub(s.leadingSince) >= s.conditions.MaxAge/4 && (span == 0 || s.challenger.observed.HeartbeatAt >= s.leadingSince.Add(span))
 }
 
 // hasChallengerLostPrimary reports whether the primary is the teacher's core, and the challenger no longer hears it
@@ -306,8 +312,8 @@ func (s *Selector) replacePrimary(now timeline.Instant) {
 	s.moveTarget, s.moveAt = nil, 0
 }
 
-func (s *Selector) scaleByLoss(duration time.Duration) time.Duration {
-	return time.Duration(s.conditions.LossRate * float64(duration))
+func getBurstAllowance(lossRate float64) time.Duration {
+	return time.Duration(lossRate * float64(burstAllowancePerLoss))
 }
 
 // updateStart keeps *since at the instant from which condition has held, or at 0.
