@@ -94,6 +94,7 @@ type Server struct {
 
 // NewServer returns a server without subscribers.
 func NewServer(host *stream.Host) *Server {
+	host.IsNode = true
 	return &Server{
 		host: host, people: map[presence.Person][]*Subscriber{},
 		subscribers: map[link.ConnID]*Subscriber{}, deferred: map[link.ConnID]link.Identity{},

@@ -7,7 +7,6 @@ import (
 	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
-	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -97,13 +96,11 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	if subscription.Active {
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
 		// Most likely the other parent is alive and is filling the same link.
-		isHotStandby := s.Session.Policy.IsUrgent && subscription.IsBackup &&
-			(subscription.Delay >= stream.MaxAudioAge || subscription.LossPercent > 100*stream.CleanLossRate)
-		s.Session.Policy.IsBackup = subscription.TeacherOnly || isHotStandby
+		s.Session.Policy.IsBackup = subscription.TeacherOnly ||
+			subscription.IsBackup && (subscription.Delay >= stream.MaxAudioAge || subscription.LossPercent > 100*stream.CleanLossRate)
 	}
 	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 && !s.Session.Policy.IsProvisioned {
-		s.Session.AssumeLoss(float64(subscription.LossPercent) / 100)
-		s.Session.Path.AssumeCapacity(congestion.Rate(subscription.CapacityKbps) * congestion.Kbps)
+		s.Session.AssumeLink(now, &subscription)
 		if clock := s.channel.clock; clock.IsSet() && subscription.Clock != 0 {
 			s.Session.Path.AssumePeerOffset(now, clock.GetOffset(now)-subscription.Clock.Sub(timeline.ClassTime(subscription.SentAt)))
 		}

@@ -277,5 +277,7 @@ func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed, missedDurati
 	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-missedDuration-forwardingAllowance)
 	from.StudentVideo = from.Video
 	previous.feed.Subscribe(now, &wire.Subscription{Active: true})
+	// The next core gets the same audio, and repairs for a dead one would fill the uplink.
+	previous.session.CancelAudio()
 	return from
 }

@@ -149,7 +149,9 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 
 // isPeerAbsent reports whether the peer has been silent for longer than any burst. It may have moved to another
 // connection over the same link, or its link may have a queue of seconds, so repairs would only fill that link.
-func (s *Session) isPeerAbsent(now timeline.Instant) bool { return s.GetSilence(now) > MaxAudioAge }
+func (s *Session) isPeerAbsent(now timeline.Instant) bool {
+	return s.GetSilence(now) > MaxAudioAge || !s.Policy.IsProvisioned && s.host.hasLostInput(now)
+}
 
 func (s *Session) markUndelivered(now timeline.Instant, packet *sentPacket, state packetState) {
 	if packet.state >= state {

@@ -157,7 +157,8 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 	if (hasAck || annotations.Heartbeat != nil && state != wire.ParentState{}) && annotations.Clock != nil && annotations.Clock.IsSet() {
 		chunks = wire.AppendReport(chunks, wire.Report{
 			ClockOffset: annotations.Clock.GetOffset(now), ParentState: state,
-			CapacityKbps: uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
+			CapacityKbps:  uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
+			EssentialKbps: uint32(s.essentialRate.rate / congestion.Kbps),
 		})
 	}
 	if len(chunks) > 0 {

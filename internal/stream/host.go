@@ -44,6 +44,9 @@ type Host struct {
 	Stats   Stats
 	// State is reported to every child.
 	State wire.ParentState
+	// IsNode marks a host whose peers include other nodes. receivedAt is the time of the last datagram from any peer.
+	IsNode     bool
+	receivedAt timeline.Instant
 
 	// chunks and shards are selected for the batch that is being built.
 	chunks     []selectedChunk
@@ -62,6 +65,11 @@ type Host struct {
 
 // NewHost returns a Host that sends on network.
 func NewHost(network link.Network) *Host { return &Host{Network: network} }
+
+// hasLostInput reports whether a node hears no peer at all. Unlike one peer's silence, that is no burst of loss.
+func (h *Host) hasLostInput(now timeline.Instant) bool {
+	return h.IsNode && now.Sub(h.receivedAt) > 2*shortKeepaliveInterval
+}
 
 func (h *Host) startBatch() {
 	h.chunks, h.shards, h.candidates, h.batch = h.chunks[:0], h.shards[:0], h.candidates[:0], h.batch[:0]

@@ -35,6 +35,9 @@ const (
 // spareCopyShare bounds the copies that follow the needed video, so that they leave room for its surplus parity.
 const spareCopyShare = 0.4
 
+// backupShare bounds the events and the speakers' audio from a parent beside the primary, which may be filling the link.
+const backupShare = 0.25
+
 // datagramOverhead is the IP bytes of a datagram without chunks.
 const datagramOverhead = wire.HeaderSize + congestion.PacketOverhead
 
@@ -102,6 +105,10 @@ func (c *scheduler) selectBatch() {
 	c.selectMissing(MessageQueue, noLimit)
 	if s.Policy.IsPublisher {
 		c.selectMissing(StageAudioQueue, noLimit)
+	} else if s.Policy.IsBackup {
+		c.selectReserved(StageAudioQueue, &s.eventReservation, backupShare)
+		c.selectReserved(EventQueue, &s.eventReservation, backupShare)
+		return
 	}
 	if s.Path.IsDraining(c.now) && !s.Policy.IsProvisioned {
 		c.selectMissing(EventQueue, stageAudioAllowance)

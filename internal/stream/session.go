@@ -112,6 +112,20 @@ func (s *Session) AssumeLoss(rate float64) {
 	s.acknowledger.loss.Assume(rate)
 }
 
+// AssumeLink starts from what subscription says about the child's link.
+func (s *Session) AssumeLink(now timeline.Instant, subscription *wire.Subscription) {
+	s.AssumeLoss(float64(subscription.LossPercent) / 100)
+	s.Path.AssumeCapacity(congestion.Rate(subscription.CapacityKbps) * congestion.Kbps)
+	if subscription.MinRoundTrip > 0 {
+		s.Path.AssumeDelays(now, subscription.MinRoundTrip, subscription.MinDownlinkDelay)
+	}
+}
+
+// AssumeEssentialRate withholds from video what audio and messages took on another connection over the same link.
+func (s *Session) AssumeEssentialRate(rate congestion.Rate) {
+	s.essentialRate.rate = max(s.essentialRate.rate, rate)
+}
+
 // IsLossy reports whether either direction is lossy. Both matter, because repair needs feedback.
 func (s *Session) IsLossy() bool { return s.Path.Loss.IsLossy() || s.acknowledger.loss.IsLossy() }
 
@@ -132,7 +146,7 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 	if !s.acknowledger.recordPacket(now, header.PacketNumber) {
 		return
 	}
-	s.receivedAt = now
+	s.receivedAt, s.host.receivedAt = now, now
 	chunk := &s.host.chunk
 	for reader.Len() > 0 {
 		wire.ReadChunk(&reader, chunk)

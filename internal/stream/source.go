@@ -251,7 +251,8 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 	next := wire.Subscription{
 		Version: sent.Version + 1, Active: s.demand.Active, TeacherOnly: s.demand.TeacherOnly, IsBackup: s.demand.IsBackup,
 		Video: s.demand.Video, Delay: s.demand.Delay,
-		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.capacityKbps,
+		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.report.CapacityKbps, EssentialKbps: s.upstream.report.EssentialKbps,
+		MinRoundTrip: s.Session.Path.GetMinRoundTripTime(), MinDownlinkDelay: s.Session.Path.GetMinBackwardDelay(),
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
 	}
 	if s.upstream.Clock.IsSet() {

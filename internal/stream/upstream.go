@@ -44,7 +44,8 @@ type Upstream struct {
 	sources       []*Source
 	heartbeatTime timeline.ClassTime
 	lossRate      float64
-	capacityKbps  uint32
+	// report is the primary source's last.
+	report wire.Report
 	// partialPage is the page in transfer, which the next parent continues.
 	partialPage *partialPage
 	hasRewound  bool
@@ -141,9 +142,22 @@ func (u *Upstream) HandleDatagram(now timeline.Instant, conn link.ConnID, datagr
 func (u *Upstream) Advance(now timeline.Instant) timeline.Instant {
 	deadline := timeline.Never
 	for _, source := range u.sources {
+		size, count := u.host.Stats.SentBytes, u.host.Stats.SentDatagrams
 		deadline = min(deadline, source.advance(now))
+		if sent := &u.host.Stats; sent.SentDatagrams != count && !source.demand.IsPrimary {
+			u.chargePrimary(now, int(sent.SentBytes-size+(sent.SentDatagrams-count)*congestion.PacketOverhead))
+		}
 	}
 	return deadline
+}
+
+// chargePrimary adds size IP bytes of another source to the primary's model of the uplink, which they share.
+func (u *Upstream) chargePrimary(now timeline.Instant, size int) {
+	for _, source := range u.sources {
+		if source.demand.IsPrimary && source.Session != nil {
+			source.Session.Path.RecordCrossTraffic(now, size)
+		}
+	}
 }
 
 // GetOldestPlayable returns the capture time before which no viewer plays a frame, or 0 if it is unknown.
@@ -156,7 +170,7 @@ func (u *Upstream) GetOldestPlayable(now timeline.Instant) timeline.ClassTime {
 
 // GetCapacity returns the primary source's estimate of the downlink, or 0 if there is none.
 func (u *Upstream) GetCapacity() congestion.Rate {
-	return congestion.Rate(u.capacityKbps) * congestion.Kbps
+	return congestion.Rate(u.report.CapacityKbps) * congestion.Kbps
 }
 
 // GetLossRate returns the loss on the downlink from the primary source.
@@ -196,7 +210,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		source.parentState, source.hasReport = chunk.Report.ParentState, true
 		u.followClock(now, source, chunk.Report.ClockOffset)
 		if source.demand.Active && source.demand.IsPrimary {
-			u.capacityKbps = chunk.Report.CapacityKbps
+			u.report = chunk.Report
 		}
 	default:
 	}

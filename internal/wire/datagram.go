@@ -147,8 +147,8 @@ func AppendBody(dst []byte, kind ChunkKind, body []byte) []byte {
 type Report struct {
 	// ClockOffset is the parent's class time minus its local time.
 	ClockOffset time.Duration
-	// CapacityKbps is the parent's estimate of the path to the child.
-	CapacityKbps uint32
+	// CapacityKbps is the parent's estimate of the path to the child, and EssentialKbps the part of it that precedes video.
+	CapacityKbps, EssentialKbps uint32
 	ParentState
 }
 
@@ -160,15 +160,26 @@ type ParentState struct {
 	IsOverloaded bool
 }
 
-// AppendReport appends a ChunkReport. The offset is biased by maxTime to make it unsigned.
+// appendOffset appends a difference between two clocks, biased by maxTime to make it unsigned.
+func appendOffset(dst []byte, offset time.Duration) []byte {
+	return codec.AppendUint(dst, offset.Microseconds()+maxTime)
+}
+
+func readOffset(r *codec.Reader) time.Duration {
+	return time.Duration(int64(r.ReadUint(2*maxTime))-maxTime) * time.Microsecond
+}
+
+// AppendReport appends a ChunkReport.
 func AppendReport(dst []byte, report Report) []byte {
-	dst = codec.AppendUint(append(dst, byte(ChunkReport)), report.ClockOffset.Microseconds()+maxTime)
-	return append(codec.AppendUint(dst, report.CapacityKbps), packFlags(report.IsDraining, report.IsOverloaded))
+	dst = appendOffset(append(dst, byte(ChunkReport)), report.ClockOffset)
+	dst = codec.AppendUint(codec.AppendUint(dst, report.CapacityKbps), report.EssentialKbps)
+	return append(dst, packFlags(report.IsDraining, report.IsOverloaded))
 }
 
 func readReport(r *codec.Reader) Report {
-	offset := time.Duration(int64(r.ReadUint(2*maxTime))-maxTime) * time.Microsecond
-	report := Report{ClockOffset: offset, CapacityKbps: uint32(r.ReadUint(math.MaxUint32))}
+	report := Report{
+		ClockOffset: readOffset(r), CapacityKbps: uint32(r.ReadUint(math.MaxUint32)), EssentialKbps: uint32(r.ReadUint(math.MaxUint32)),
+	}
 	flags := r.ReadUint(3)
 	report.IsDraining, report.IsOverloaded = flags&1 != 0, flags&2 != 0
 	return report

@@ -76,11 +76,14 @@ type Subscription struct {
 	Video VideoSet
 	// Delay is the subscriber's playout delay, which sets the deadlines of repairs.
 	Delay time.Duration
-	// LossPercent and CapacityKbps describe the subscriber's link as measured on an earlier connection,
-	// or are 0.
-	LossPercent  uint8
-	CapacityKbps uint32
-	From         Position
+	// LossPercent, and the two rates of the last Report, describe the subscriber's link as measured on an earlier
+	// connection, or are 0.
+	LossPercent                 uint8
+	CapacityKbps, EssentialKbps uint32
+	// MinRoundTrip and MinDownlinkDelay are from the subscriber's pings, because an idle parent measures nothing. The
+	// latter includes the offset of the two local clocks. A MinRoundTrip of 0 voids both.
+	MinRoundTrip, MinDownlinkDelay time.Duration
+	From                           Position
 	// Clock is the subscriber's class time at its local time SentAt, or 0. It restores the clock of a
 	// parent that has restarted, and lets a parent tell a queue from a long path.
 	Clock  timeline.ClassTime
@@ -99,7 +102,8 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
 	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0)), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
-	dst = codec.AppendUint(dst, s.CapacityKbps)
+	dst = codec.AppendUint(codec.AppendUint(dst, s.CapacityKbps), s.EssentialKbps)
+	dst = appendOffset(appendMilliseconds(dst, s.MinRoundTrip), s.MinDownlinkDelay)
 	dst = codec.AppendUint(dst, max(s.From.Audio, 0))
 	dst = codec.AppendUint(dst, s.From.NextEvent)
 	dst = codec.AppendUint(dst, s.From.Decoding)
@@ -119,14 +123,17 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 func readSubscription(r *codec.Reader) Subscription {
 	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag|heldAudioFlag)
 	subscription := Subscription{
-		Version:      version,
-		Active:       flags&activeFlag != 0,
-		TeacherOnly:  flags&teacherOnlyFlag != 0,
-		IsBackup:     flags&backupFlag != 0,
-		Video:        VideoSet(r.ReadUint(uint64(AllVideo))),
-		Delay:        readMilliseconds(r),
-		LossPercent:  uint8(r.ReadUint(100)),
-		CapacityKbps: uint32(r.ReadUint(math.MaxUint32)),
+		Version:          version,
+		Active:           flags&activeFlag != 0,
+		TeacherOnly:      flags&teacherOnlyFlag != 0,
+		IsBackup:         flags&backupFlag != 0,
+		Video:            VideoSet(r.ReadUint(uint64(AllVideo))),
+		Delay:            readMilliseconds(r),
+		LossPercent:      uint8(r.ReadUint(100)),
+		CapacityKbps:     uint32(r.ReadUint(math.MaxUint32)),
+		EssentialKbps:    uint32(r.ReadUint(math.MaxUint32)),
+		MinRoundTrip:     readMilliseconds(r),
+		MinDownlinkDelay: readOffset(r),
 		From: Position{
 			Audio:        readClassTime(r),
 			NextEvent:    readEventIndex(r),

@@ -118,6 +118,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 		f.teacherAudio = start
 	}
 	if f.allowed == 0 && allowed != 0 {
+		f.session.AssumeEssentialRate(congestion.Rate(subscription.EssentialKbps) * congestion.Kbps)
 		f.resumeVideo(from.Decoding&allowed, from)
 	} else if f.allowed != 0 && allowed == 0 {
 		// The subscriber's next parent resumes from what has arrived.

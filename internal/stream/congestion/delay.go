@@ -89,6 +89,9 @@ func (m *DelayMeter) GetMinRoundTripTime() time.Duration {
 	return max(m.forward.getMinimum()+m.backward.getMinimum(), 0)
 }
 
+// GetMinBackwardDelay returns the least delay of the peer's acknowledgements.
+func (m *DelayMeter) GetMinBackwardDelay() time.Duration { return m.backward.getMinimum() }
+
 // GetPeerOffset returns the peer's clock minus the local clock. It takes each direction's minimum
 // separately, so that it needs no single exchange without queueing in both.
 func (m *DelayMeter) GetPeerOffset() time.Duration {

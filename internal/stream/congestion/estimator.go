@@ -124,6 +124,12 @@ func (e *Estimator) AssumeCapacity(capacity Rate) {
 	e.capacity, e.provedPeak = e.peak, e.peak
 }
 
+// AssumeDelays takes the least round trip, and the least delay to the peer, that the peer has measured.
+func (e *Estimator) AssumeDelays(now timeline.Instant, roundTrip, forward time.Duration) {
+	e.AddRoundTrip(now, forward, roundTrip-forward, 0)
+	e.base.addSample(now, forward)
+}
+
 // AssumePeerOffset gives the peer's clock minus the local clock, as known from the class clock. A
 // connection that starts behind another's queue never sees the empty path, but with the offset the
 // delay of the acknowledgements bounds the base delay.

@@ -113,6 +113,10 @@ func (e *Estimator) handleOverload(now timeline.Instant, sentSize uint32, predic
 		e.dispersion.forget()
 		e.provedPeak = 0
 	}
+	if e.Loss.IsLossy() {
+		// Two bursts in one window look like a collapse.
+		passedRate = max(passedRate, limit*competingShare)
+	}
 	d.setBound(now, min(passedRate, limit))
 	e.competition.overloadCount++
 	if e.competition.overloadCount > minCompetitionOverloadCount {

@@ -49,6 +49,10 @@ func (e *Estimator) raisePeak(now timeline.Instant, packet *SendRecord, arrivedA
 		getRate(e.getPassedSize(packet.busySize, s.deliveredSize)-float64(e.baseSize), sinceSend),
 		getRate(e.getPassedSize(packet.busySize-s.firstBusySize, s.deliveredSize-s.firstDeliveredSize), sinceArrival),
 		maxCapacity)
+	if now < e.peerOffsetUntil {
+		// The previous parent's queue hides the base delay, and so makes a sample far too high.
+		rate = min(rate, e.peak)
+	}
 	e.provedPeak = max(e.provedPeak, rate)
 	if rate > e.capacity {
 		// Unlike a policer's bound, that of a queue ends with the proof that the queue passes more.

@@ -111,3 +111,8 @@ func (e *Estimator) RecordSend(now timeline.Instant, datagramSize int) SendRecor
 		busySize: q.busySize, totalSize: q.totalSize, correctionMicroseconds: q.correctionMicroseconds, size: uint16(size),
 	}
 }
+
+// RecordCrossTraffic adds size IP bytes of another connection over the same link to the modelled queue.
+func (e *Estimator) RecordCrossTraffic(now timeline.Instant, size int) {
+	e.queue.extend(now, e.GetPacingRate().GetTransmissionTime(size))
+}
