@@ -14,8 +14,8 @@ import (
 const (
 	// delayMark is the firewall mark of packets that are routed through the TUN device. A kernel need not have netem.
 	delayMark = 1
-	// delayQueueLength bounds the packets in flight for one value of delay.
-	delayQueueLength = 1 << 14
+	// delayQueueLength bounds the packets in flight on one link.
+	delayQueueLength = 1 << 12
 	lossyDelay       = 40 * time.Millisecond
 	maxPacketSize    = 1<<16 - 1
 )
@@ -91,18 +91,18 @@ type delayedPacket struct {
 
 func (c *Cluster) delayPackets(device *os.File, delays map[link]time.Duration) {
 	const destinationOffset = 16 // In the IPv4 header.
-	queues, buffer := map[time.Duration]chan delayedPacket{}, make([]byte, maxPacketSize)
+	queues, buffer := map[link]chan delayedPacket{}, make([]byte, maxPacketSize)
 	for {
 		size, err := device.Read(buffer)
 		if err != nil {
 			panic(fmt.Errorf("read the TUN device: %w", err))
 		}
-		delay := delays[link{Host(buffer[destinationOffset+2]), Host(buffer[destinationOffset+3])}]
-		if queues[delay] == nil {
-			queues[delay] = make(chan delayedPacket, delayQueueLength)
-			go c.writePackets(device, queues[delay])
+		key := link{Host(buffer[destinationOffset+2]), Host(buffer[destinationOffset+3])}
+		if queues[key] == nil {
+			queues[key] = make(chan delayedPacket, delayQueueLength)
+			go c.writePackets(device, queues[key])
 		}
-		queues[delay] <- delayedPacket{time.Now().Add(delay), slices.Clone(buffer[:size])}
+		queues[key] <- delayedPacket{time.Now().Add(delays[key]), slices.Clone(buffer[:size])}
 	}
 }
 

@@ -89,21 +89,43 @@ func (c *class) isReleaseByBan(event *history.Event) bool {
 }
 
 // requiresEvent reports whether the log must show an event of an accepted request. It need not if nobody observed some
-// event within the bounds, or if an AcceptInvitation continued the grant of an earlier session.
+// event within the bounds, or if the request changed nothing.
 func (c *class) requiresEvent(found bounds) bool {
 	for index := found.after + 1; index < found.before; index++ {
 		if c.log[index] == nil {
 			return false
 		}
 	}
+	switch request := found.request; request.Operation {
+	case history.Accept:
+		return !c.hasGrant(c.Sessions[request.Session], request.Start)
+	case history.Ban, history.Unban:
+		return c.isBanned(request.User, found.after) == (request.Operation == history.Unban)
+	default:
+		return true
+	}
+}
+
+// hasGrant reports whether the events that session had applied at the given time grant its user a slot.
+func (c *class) hasGrant(session *history.Session, at history.Time) bool {
 	var stage history.Stage
-	for _, event := range c.Sessions[found.request.Session].Events {
-		if event.At <= found.request.Start {
+	for _, event := range session.Events {
+		if event.At <= at {
 			stage = c.stages[event.Index]
 		}
 	}
-	slot := findSlot(stage, found.request.User)
-	return found.request.Operation != history.Accept || slot < 0 || stage[slot].Grant == 0
+	slot := findSlot(stage, session.User)
+	return slot > 0 && stage[slot].Grant != 0
+}
+
+// isBanned reports whether user is banned after the event with index.
+func (c *class) isBanned(user client.UserID, index client.EventIndex) (isBanned bool) {
+	for event := range c.iterateLog(client.EventBan, client.EventUnban) {
+		if event.User == user && event.Index <= index {
+			isBanned = event.Kind == client.EventBan
+		}
+	}
+	return isBanned
 }
 
 // matchRequests computes a maximum matching between requests and ascending indexes, and returns what is left of each.
