@@ -62,3 +62,4 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Requests that wait: listings, the outbox and quiz receipts](waiting-requests.md)
 - [Wake-ups, and the collapse under overload](wake-ups.md)
 - [Warm standby against cold reconnect](warm-standby.md)
+- [An independent check of the promises](promise-check.md)

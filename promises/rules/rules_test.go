@@ -57,7 +57,7 @@ var plantedViolations = map[string]map[string]func(fixture){
 	},
 	"durable-changes": {
 		"lost":                  func(f fixture) { f.addRequest(45, history.Request{Operation: history.Invite, User: "speaker"}) },
-		"lost unban":            func(f fixture) { f.addRequest(45, history.Request{Operation: history.Unban, User: "banned"}) },
+		"lost ban":              func(f fixture) { f.addRequest(45, history.Request{Operation: history.Ban, User: "viewer"}) },
 		"refused with an event": func(f fixture) { f.findRequest(11).Outcome = history.Refused },
 		"event before request":  func(f fixture) { f.findRequest(40).Start = toTime(66) },
 	},

@@ -1,0 +1,30 @@
+# An independent check of the promises
+
+Two earlier black-box checks found faults and were not kept. `promises/` is the third, written from the brief, the docs and `go doc ./client`.
+
+## Telling links apart on loopback
+
+Every process dials from 127.0.0.1, so a firewall cannot tell a relay from a client.
+
+| Option | Result |
+|---|---|
+| Match the socket's group ID | Not tried: `unshare --map-root-user` maps only one |
+| A namespace and a veth pair for each node | Not tried: it needs a holder process for each restarted node |
+| A copy of the cluster file for each node, in which node S reaches node D at 127.0.S.D | Chosen. A local route makes that the source too, so wildcard sockets answer from it without NAT |
+
+The kernel had no netem, so a TUN device delays the packets between regions and those of lossy clients, about 16,000 a second (measured).
+
+## Failures of the check itself
+
+| Seed | Report | Cause |
+|---|---|---|
+| 1 | A grant without an event; 470 ms on stage | A speaker who reloads resumes the grant without a request, and then settles like a handoff |
+| 12 | Two accepted invitations, one grant | Concurrent calls of `AcceptInvitation` share a grant. The workload now serializes them |
+| 12, 13 | Lossy viewers lost up to 0.5 s of speech when floor nodes restarted | The restarts starved the goroutines that delay packets: a queue of 2,605 in place of 300, and TCP timeouts on all links between regions. The recorder's timers showed nothing. The first guess, a packet storm, was wrong. Late packets now count as lag, and nodes run at a lower priority |
+| 13 | Video from a session that had opened no epoch | The product had just begun to continue a closed session's epoch. The rule allows that, and still requires every earlier event |
+| 22 | An unban without an event | The ban had never committed |
+
+## Does it see a real loss?
+
+With all five floor nodes returned to disks that were 4 s old, which the product says it cannot detect, seed 23 failed nine rules:
+352 samples of strokes, 23 of stage changes, 17 of hands and 30 of quiz answers (measured).
