@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -38,7 +39,8 @@ func (c *quizCall) isAccepted() bool { return c.Answered != timeline.Never && c.
 
 // mayFollowReveal reports whether the call was still unanswered when the reveal of quiz was due.
 func (c *quizCall) mayFollowReveal(quiz *class.QuizState) bool {
-	return c.MeetsClockStep || quiz.IsLate(max(c.SentClassTime, c.Position).Add(c.Answered.Sub(c.Sent)-class.RevealDelay))
+	sent := cmp.Or(c.SentClassTime, c.Position.Add(liveDeadline))
+	return c.MeetsClockStep || quiz.IsLate(sent.Add(c.Answered.Sub(c.Sent)-class.RevealDelay))
 }
 
 func (r *Recorder) newQuizCall(now timeline.Instant, request *class.Request) *quizCall {
@@ -118,7 +120,10 @@ func (a *audit) auditQuizzes() {
 	}
 	delete(calls, 0)
 	for _, id := range slices.Sorted(maps.Keys(calls)) {
-		a.auditQuiz(id, new(quizzes[id]), calls[id])
+		// metricLostEvents evaluates an opening that no client has applied, as at the end of a run.
+		if len(calls[id]) > 1 || calls[id][0].Kind != class.RequestOpenQuiz || a.findReplayEvent(id) != nil {
+			a.auditQuiz(id, new(quizzes[id]), calls[id])
+		}
 	}
 }
 
