@@ -57,3 +57,19 @@ largest pairs, lists of imports, constants and fields, and the like event handle
 - The protocol uses one line of `name:type` fields in place of a table for each chunk: 5,900 words became 3,500 with more content.
 - The scenario reference is `scenarios/reference.yaml`, so a test parses it.
 - Figures that nobody repeated are in [their own entry](figures-5bdbaf3.md).
+
+A model that had read the old pages but none of the source found, from the new ones alone, where a layer is chosen, a ban is enforced and a stroke is
+stamped. It stumbled over how an epoch is named, an event's second stamp, the word "head" and where a mute acts. The pages now say those.
+
+### Running the manual's commands
+
+They ran at `c1b5006` and `55c6c5a`, with the deployment's five machines as network namespaces on one busy host.
+
+| Commands | Result |
+|---|---|
+| Every `classroom` command of the pages, `make run`, `dist` and `install`, the Go module, `curl`, ffmpeg, `prepare`, `share` and `merge` | Succeeded |
+| The swarm, the deeper searches, `make bench-browser ARGS=clean` | Passed |
+| `run` and `sim` of `lesson.yaml`, and the example scenario | Ran, and reported missed targets |
+| `make bench-clean` for 90 s, and `FullClasses` with 2 classes in place of 40 | Passed |
+| `soak` for 60 s in place of an hour | Ran, and reported that the floor nodes' heap grew from 11 to 15 MiB. Its 1,801 strokes stay below the log's first compaction |
+| `install.sh`, `systemctl` and the container image | Not run: they change the host, or need systemd |
