@@ -158,7 +158,8 @@ func addPoint(x, y, pressure uint32) {
 func submit(now float64, offset, afterHand uint32, kind, user string) uint32 {
 	request := promptFields
 	promptFields = class.Request{}
-	request.Kind, request.User, request.Offset = view.FindValue[class.RequestKind](view.RequestNames, kind), class.UserID(strings.Clone(user)), offset
+	request.Kind = view.FindValue[class.RequestKind](view.RequestNames, kind)
+	request.User, request.Offset = class.UserID(strings.Clone(user)), offset
 	request.Hands.After = afterHand
 	if request.Kind == class.RequestBoard {
 		request.Board = boardOperation

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/check"
@@ -146,13 +147,19 @@ func (p *Population) AdoptRecord(classIndex int, merged *check.ClassRecord) {
 func (p *Population) Finish() *Result {
 	p.Leave()
 	result := &Result{Summary: new(check.Summary), Records: p.records}
+	var evaluations sync.WaitGroup
 	for _, g := range p.groups {
-		for _, a := range g.actors {
-			for _, listing := range a.deferredListings {
-				a.recorder.RecordHandQueue(listing.started, listing.hands)
+		evaluations.Go(func() {
+			for _, a := range g.actors {
+				for _, listing := range a.deferredListings {
+					a.recorder.RecordHandQueue(listing.started, listing.hands)
+				}
+				a.recorder.Finish()
 			}
-			a.recorder.Finish()
-		}
+		})
+	}
+	evaluations.Wait()
+	for _, g := range p.groups {
 		result.Summary.Merge(g.summary)
 		result.Counters.Add(&g.counters)
 	}

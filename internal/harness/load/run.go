@@ -30,8 +30,8 @@ const (
 	startDelay         = 300 * time.Millisecond
 	setupTimePerClient = 50 * time.Microsecond
 	printInterval      = 5 * time.Second
-	// outcomeTimeout bounds the time that generators take to close their records.
-	outcomeTimeout = 2 * time.Minute
+	// minOutcomeTimeout plus the scenario's duration bounds the time that generators take to evaluate their records.
+	minOutcomeTimeout = 2 * time.Minute
 	// setupTimeout bounds the time until all machines, nodes and generators are ready.
 	setupTimeout = 5 * time.Minute
 	// lingerTime keeps a machine's nodes running while the clients of other machines leave.
@@ -271,10 +271,10 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	}
 	end := start.Add(c.plan.Scenario.Duration)
 	timeout.Stop()
-	defer time.AfterFunc(
-		time.Until(end.Add(outcomeTimeout)),
-		func() { cancel(fmt.Errorf("the records were not complete within %v", outcomeTimeout)) },
-	).Stop()
+	outcomeTimeout := minOutcomeTimeout + c.plan.Scenario.Duration
+	defer time.AfterFunc(time.Until(end.Add(outcomeTimeout)), func() {
+		cancel(fmt.Errorf("the records were not complete within %v", outcomeTimeout))
+	}).Stop()
 	group, groupContext := errgroup.WithContext(ctx)
 	// After a failure, cancel kills the generators, which ends the reads of their records.
 	detachCancel := context.AfterFunc(groupContext, func() {
