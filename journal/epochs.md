@@ -82,6 +82,7 @@ The first version was no smaller than the leases, and stopped all speakers in tw
 |---|---|
 | A watermark names the grants in force, not the last release | A release that no surviving node has stops only its own speaker. The gate keeps one entry for each slot, and no list of watermarks. It costs about 2 bytes for each speaker in a heartbeat |
 | A session that continues an epoch never stamps: the epoch is *sealed* | Any number of sessions may continue it, so the seal can travel through the cores. That covers another device, WHIP and the Go client after a close. A reload needs no bound on the old session's frames |
+| Without a quorum, a core that is behind a relay subscribes to it (`core/recovery.go`, 50 lines outside the count below) | Speakers and video go on after all cores restart, and the video if only a relay has an event |
 | Floor control sends the head | Cores no longer derive it from events, snapshots and peers |
 | One message with the whole state, sent when its bytes change | One chunk kind, one handler and one sender, and no version counters |
 | A report is every stamp that is not final | No queue of reports with a timer each, and no rule against overtaking |
@@ -91,7 +92,7 @@ The first version was no smaller than the leases, and stopped all speakers in tw
 | The core renews a sealed watermark while it gets the teacher's frames | A core that is cut off would play a released speaker for as long as it hears the teacher. The next session knows when the epoch has changed |
 | The next session takes over the right to stamp | Two of them can do so on the two sides of a partition |
 | The last release of each slot in the watermark | Six indexes in every heartbeat, also with an empty stage |
-| The teacher's client gives lost events back to the cores | It would keep the video on when the only core with an event dies, and the stage when all cores restart. But floor control would have to sign events and snapshots. Not built, so both cases remain in `docs/guarantees.md` |
+| The teacher's client gives lost events back to the cores | It would keep the video on when every node with an event dies, and the stage when all cores and relays restart. But floor control would have to sign events and snapshots. Not built, so both cases remain in `docs/guarantees.md` |
 
 The head first took its epoch from floor control's unstamped state, where that event has the stamp 0. Over 40 tests failed at once.
 The gate first kept only the newest watermark, so a listener 900 ms behind never played a grant shorter than that. No test failed; a suite with

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ type hostedClass struct {
 	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
 	pagesReloadAt timeline.Instant
 	stamping      stampingState
+	recovery      relayRecovery
 	// isIngesting is set while the merger handles a frame straight from its publisher.
 	isIngesting bool
 
@@ -101,7 +103,7 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 		h.heartbeatAt = now.Add(wire.HeartbeatInterval)
 		h.runPeriodicTasks(now)
 	}
-	h.channel.ExchangeState(now, h.upstream, h.findLivePeer(now))
+	h.channel.ExchangeState(now, h.upstream, cmp.Or(h.recovery.source, h.findLivePeer(now)))
 	h.core.server.ServeChannel(now, h.channel)
 	return min(h.heartbeatAt, h.upstream.Advance(now))
 }
@@ -118,6 +120,7 @@ func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	h.reportLostQuorum(now)
 	h.advanceQuiz(now, classNow)
 	h.reloadMissingPages(now)
+	h.recoverFromRelay(now)
 	h.core.floor.ReadSlide(now, h.route.ID, h.channel.FindMissingSlide(), &h.upstream.Slides)
 	h.sendHeartbeat(now, classNow)
 }
@@ -148,6 +151,7 @@ func (h *hostedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Sub
 // HandleSubscription implements fanout.Owner. A core has every track whether or not a child wants it.
 func (h *hostedClass) HandleSubscription(now timeline.Instant, subscriber *fanout.Subscriber, _ *wire.Subscription) {
 	h.recordChildClock(now, subscriber)
+	h.recovery.recordSubscription(subscriber)
 }
 
 // HandleLeave implements fanout.Owner.

@@ -70,6 +70,7 @@ func (h *hostedClass) HandleHeartbeat(timeline.Instant, *stream.Source, *wire.He
 // HandleEvent implements stream.Sink. It receives each event once, with the stamp of the holder, of a peer or of floor control.
 func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	h.stamping.lastStamp = max(h.stamping.lastStamp, event.Stamp)
+	h.recovery.epoch.Apply(event)
 	h.channel.AddEvent(now, event)
 	if event.Kind == class.EventEnd {
 		h.endedAt = now
@@ -85,6 +86,7 @@ func (h *hostedClass) HandleSnapshot(now timeline.Instant, header *class.State, 
 	if h.channel.SetSnapshot(snapshot) != nil {
 		h.core.host.Stats.MalformedDatagrams++
 	}
+	h.recovery.epoch = header.Epoch
 	h.stage, h.stamping.lastStamp = header.Stage, max(h.stamping.lastStamp, header.Stamp)
 	h.updateGrants(now, header.Stamp)
 }

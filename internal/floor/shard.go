@@ -111,10 +111,8 @@ func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
 	state := s.readClass(id)
 	update := Update{Class: id, First: next, HandCount: state.getHandCount()}
 	update.Head.Head = wire.Head{
-		Index: state.head.Index, FinalIndex: state.final.Index, Epoch: state.final.Epoch, HasEnded: state.head.Ended,
-	}
-	for slot := range state.head.Stage {
-		update.Head.Grants[slot] = state.head.Stage[slot].Grant
+		Index: state.head.Index, FinalIndex: state.final.Index, Epoch: state.final.Epoch,
+		Grants: wire.ListGrants(&state.head.Stage), HasEnded: state.head.Ended,
 	}
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))
 	if next < firstRetained {

@@ -24,6 +24,14 @@ type StampingState struct {
 // Grants holds the grant that is in force in each slot, or 0.
 type Grants [class.SlotCount]class.EventIndex
 
+// ListGrants returns the grants of stage.
+func ListGrants(stage *class.Stage) (grants Grants) {
+	for slot := range stage {
+		grants[slot] = stage[slot].Grant
+	}
+	return grants
+}
+
 // Head is the result of a class's committed events through Index. Those through FinalIndex have final stamps.
 type Head struct {
 	Index, FinalIndex class.EventIndex

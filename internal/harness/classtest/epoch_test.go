@@ -100,6 +100,35 @@ func TestOtherSpeakersGoOnWhenTheOnlyCoreWithAReleaseDiesWithoutQuorum(t *testin
 	viewer.checkRelease(viewer.state.Stage[slot].Grant, answer.Stamp.Add(maxReleaseDelay))
 }
 
+func TestClassGoesOnAfterAllCoresRestartWithoutFloorControl(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.commitRequest(makeDraw(1, 0, 4))
+	c.RunFor(100 * time.Millisecond)
+	c.processes[floorNode].Kill()
+	c.crashNodes(200*time.Millisecond, firstCore, secondCore)
+	c.RunFor(4 * time.Second)
+	joiner := c.joinStudents(1, cleanLink)[0]
+	teacher.checkHears(speaker)
+	for _, student := range []*person{viewer, joiner} {
+		student.checkHears(teacher, speaker)
+		student.checkShowsVideo(teacher)
+	}
+}
+
+func TestVideoGoesOnIfOnlyARelayHasAnEventWithoutFloorControl(t *testing.T) {
+	c, teacher, viewer := startSplitClass(t)
+	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
+	c.setPartition(true, c.processes[secondRelay], firstRelay)
+	answer := teacher.commitRequest(makeDraw(1, 0, 4))
+	c.RunFor(100 * time.Millisecond)
+	c.processes[floorNode].Kill()
+	c.processes[firstCore].Kill()
+	c.setPartition(false, c.processes[firstRelay], secondCore)
+	viewer.checkFinalStamp(teacher, answer)
+	c.RunFor(2 * time.Second)
+	viewer.checkShowsVideo(teacher)
+}
+
 // runWithVanishedSession returns what a viewer plays whose side loses the first session without a message, and gets a second.
 func runWithVanishedSession(t *testing.T, hasRelease bool) []wire.Frame {
 	c, first, viewer := startSplitClass(t)
