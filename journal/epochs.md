@@ -97,6 +97,8 @@ The first version was no smaller than the leases, and stopped all speakers in tw
 The head first took its epoch from floor control's unstamped state, where that event has the stamp 0. Over 40 tests failed at once.
 The gate first kept only the newest watermark, so a listener 900 ms behind never played a grant shorter than that. No test failed; a suite with
 rapid toggling lost 3 to 10% of the speakers' speech. The model asks that some watermark reaches a client, not which ones the client keeps.
+A burst of loss can also take every watermark of a short grant, so a grant's own stamp now counts as one. That needs each event to have one stamp in its epoch:
+a holder with 64 stamps that are not final now waits, where it used to let the next stamp stand in for the oldest.
 
 `journal/experiments/count-stamping.sh` counts the size. Code excludes blank lines, comments and imports, and characters exclude white space.
 
@@ -110,4 +112,4 @@ rapid toggling lost 3 to 10% of the speakers' speech. The model asks that some w
 The leases also had much code in shared files, such as their messages. Over every production file that the two rewrites changed, the replay included,
 there are 55 fewer lines of code and 2,578 fewer characters. So it is smaller, by 7 to 10%. The browser's store adds 41 lines of TypeScript.
 
-With seals the model has 622,970 and 829,658 states in its first two sizes, and catches 20 mutations.
+With seals the model has 0.6, 0.8, 23.8, 25.3 and 16.5 million states in its five sizes and no violation, and catches 20 mutations.

@@ -19,7 +19,7 @@ type Gate struct {
 	// latest holds each slot's last confirmation. One that waits for its grant is kept, because a client may
 	// apply a short grant only after the watermarks have ceased to name it.
 	latest [class.SlotCount]confirmation
-	// confirmedTimes holds, for each slot, the time of the newest watermark that has named an applied grant.
+	// confirmedTimes holds, for each slot, the newest stamp of an applied grant, or time of a watermark that has named one.
 	confirmedTimes [class.SlotCount]timeline.ClassTime
 }
 
@@ -28,6 +28,9 @@ func (g *Gate) ApplyEvent(event *class.Event) {
 	epoch := g.epoch
 	epoch.Apply(event)
 	g.ApplySnapshot(event.Index, epoch)
+	if event.Kind == class.EventGrant {
+		g.confirmedTimes[event.Slot] = max(g.confirmedTimes[event.Slot], event.Stamp)
+	}
 }
 
 // ApplySnapshot records that the client has the events through applied, which end in epoch.

@@ -30,4 +30,6 @@ func TestWatermarkCountsOnceItsGrantIsApplied(t *testing.T) {
 	gate.ApplyEvent(&class.Event{Index: 5, Kind: class.EventEpoch, Stamp: 55})
 	gate.AddWatermark(wire.Watermark{Epoch: 1, Time: 70, Grants: wire.Grants{1: 4}})
 	expectLimit("a later epoch", 55)
+	gate.ApplyEvent(&class.Event{Index: 6, Kind: class.EventGrant, Slot: 1, Stamp: 80})
+	expectLimit("a grant whose watermarks were lost", 80)
 }

@@ -37,9 +37,9 @@ type Sequencer struct {
 	waiting ring.Queue[waitingEvent]
 }
 
-// AddHead merges a head from floor control or from a peer.
+// AddHead merges floor control's head or a peer's. A new FinalIndex alone is worth a message only to a holder that waits for it.
 func (s *Sequencer) AddHead(head *wire.Head) {
-	if head.Index > s.Head.Index {
+	if head.Index > s.Head.Index || head.FinalIndex > s.Head.FinalIndex && len(s.Stamps.Recent) == wire.MaxStampCount {
 		s.Head = *head
 	}
 	if head.Epoch.Index > s.Stamps.Epoch {

@@ -72,6 +72,10 @@ func (s *Stamper) Advance(classNow timeline.ClassTime) {
 	isCurrent := stamps.Epoch != 0 && stamps.Epoch == epoch.Index && stamps.Time.Sub(classNow) < timeline.StepThreshold
 	isHolder := isCurrent && !stamps.IsSealed
 	hasNewEvents := isHolder && s.head.Index > stamps.Index
+	for hasNewEvents && len(stamps.Recent) >= retainedCount && stamps.Recent[0].Index <= s.head.FinalIndex {
+		stamps.FinalIndex, stamps.Recent = stamps.Recent[0].Index, stamps.Recent[1:]
+	}
+	hasNewEvents = hasNewEvents && len(stamps.Recent) < wire.MaxStampCount
 	if !hasNewEvents && claim.Index == epoch.Index && classNow.Sub(s.renewedAt).Abs() < watermarkInterval {
 		return
 	}
@@ -86,7 +90,8 @@ func (s *Stamper) Advance(classNow timeline.ClassTime) {
 	stamps.Time = max(stamps.Time, classNow)
 	s.nextStamp = max(s.nextStamp, stamps.Time)
 	if hasNewEvents {
-		s.stampHead()
+		stamps.Index, stamps.Grants = s.head.Index, s.head.Grants
+		stamps.Recent = append(stamps.Recent, wire.Stamp{Index: s.head.Index, Time: s.nextStamp})
 	}
 	if s.Store != nil {
 		s.Store.Save(wire.AppendStampingState(nil, &wire.StampingState{Head: s.head, Stamps: *stamps}))
@@ -99,16 +104,6 @@ func newStamps(head *wire.Head) wire.Stamps {
 	return wire.Stamps{
 		Watermark:  wire.Watermark{Epoch: epoch.Index, Time: epoch.Stamp, Grants: head.Grants},
 		FinalIndex: epoch.FinalIndex, Index: epoch.Index, Recent: []wire.Stamp{{Index: epoch.Index, Time: epoch.Stamp}},
-	}
-}
-
-func (s *Stamper) stampHead() {
-	stamps := &s.Output.Stamps
-	stamps.Index, stamps.Grants = s.head.Index, s.head.Grants
-	stamps.Recent = append(stamps.Recent, wire.Stamp{Index: s.head.Index, Time: s.nextStamp})
-	// Beyond wire.MaxStampCount, the next stamp stands in for one that is not final.
-	for len(stamps.Recent) > retainedCount && stamps.Recent[0].Index <= s.head.FinalIndex || len(stamps.Recent) > wire.MaxStampCount {
-		stamps.FinalIndex, stamps.Recent = max(stamps.FinalIndex, min(stamps.Recent[0].Index, s.head.FinalIndex)), stamps.Recent[1:]
 	}
 }
 

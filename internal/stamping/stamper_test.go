@@ -48,7 +48,7 @@ func TestEveryStampFollowsTheFramesAndWatermarksWithoutIt(t *testing.T) {
 		bounds := map[class.EventIndex]timeline.ClassTime{}
 		for step := range 2000 {
 			classNow = classNow.Add(time.Duration(random.IntN(30)) * time.Millisecond)
-			if random.IntN(3) == 0 {
+			if random.IntN(3) == 0 && step < 1990 {
 				sequencer.AddEvent(1, &class.Event{Index: head.Index + 1, Kind: class.EventRelease})
 				head.Index++
 			}
@@ -59,8 +59,8 @@ func TestEveryStampFollowsTheFramesAndWatermarksWithoutIt(t *testing.T) {
 			}
 			stamps := decodeStamps(t, stamper)
 			bounds[stamps.Index] = max(bounds[stamps.Index], stamps.Time)
-			// Some seeds lose nearly every message, and so exceed wire.MaxStampCount.
-			if random.IntN(1+int(seed*seed/8)) == 0 || step == 1999 {
+			// Some seeds lose nearly every message, and so reach wire.MaxStampCount.
+			if random.IntN(1+int(seed*seed/8)) == 0 || step >= 1990 {
 				sequencer.AddStamps(stamps)
 			}
 			for event := sequencer.TakeEvent(next); event != nil; event = sequencer.TakeEvent(next) {
