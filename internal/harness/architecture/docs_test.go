@@ -19,7 +19,7 @@ var (
 	linkPattern        = regexp.MustCompile(`\]\(([^)#:\s]*)(?:#([^)]*))?\)`)
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
-	sourcePathPattern  = regexp.MustCompile("`([a-z][a-z-]*/[a-z_/-]+\\.(?:go|ts))`")
+	sourcePathPattern  = regexp.MustCompile("(?:`(\\w+)`\\s(?:in|of)\\s)?`([a-z][a-z-]*/[a-z_/-]+\\.(?:go|ts))`")
 )
 
 // readDocuments returns the text of the Markdown files that match pattern, by path.
@@ -72,9 +72,12 @@ func TestManualIsShortAndNamesExistingSources(t *testing.T) {
 	for path, text := range readDocuments(t, moduleRoot+"/docs/*.md") {
 		wordCount += len(strings.Fields(text))
 		for _, source := range sourcePathPattern.FindAllStringSubmatch(text, -1) {
-			_, rootErr := os.Stat(filepath.Join(moduleRoot, source[1]))
-			if _, err := os.Stat(filepath.Join(moduleRoot, "internal", source[1])); err != nil && rootErr != nil {
-				t.Errorf("%s names %s, which does not exist", path, source[1])
+			code, err := os.ReadFile(filepath.Join(moduleRoot, "internal", source[2]))
+			if err != nil {
+				code, err = os.ReadFile(filepath.Join(moduleRoot, source[2]))
+			}
+			if err != nil || !strings.Contains(string(code), source[1]) {
+				t.Errorf("%s names %s, which does not exist", path, source[0])
 			}
 		}
 	}
