@@ -18,11 +18,13 @@ The kernel had no netem, so a TUN device delays the packets between regions and 
 
 | Seed | Report | Cause |
 |---|---|---|
-| 1 | A grant without an event; 470 ms on stage | A speaker who reloads resumes the grant without a request, and then settles like a handoff |
+| 1, 28 | A grant without an event; 470 ms on stage | A speaker who reloads resumes the grant without a request, and then settles like a handoff |
 | 12 | Two accepted invitations, one grant | Concurrent calls of `AcceptInvitation` share a grant. The workload now serializes them |
 | 12, 13 | Lossy viewers lost up to 0.5 s of speech when floor nodes restarted | The restarts starved the goroutines that delay packets: a queue of 2,605 in place of 300, and TCP timeouts on all links between regions. The recorder's timers showed nothing. The first guess, a packet storm, was wrong. Late packets now count as lag, and nodes run at a lower priority |
 | 13 | Video from a session that had opened no epoch | The product had just begun to continue a closed session's epoch. The rule allows that, and still requires every earlier event |
 | 22 | An unban without an event | The ban had never committed |
+| 25 | Delayed packets up to 885 ms late | `os.File` serializes writes, so one preempted writer stalled every link. With plain writes, 0.02 to 0.04% were late in place of 0.2 to 3% |
+| 26 | A frame without consent | It ended 13 µs before `AcceptInvitation` and was published after it. The rule now compares the order of the two calls, with no tolerance |
 
 ## Does it see a real loss?
 

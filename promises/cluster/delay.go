@@ -80,7 +80,7 @@ func (c *Cluster) startDelayDevice() error {
 	if _, err := runCommand(script, "ip", "-batch", "-"); err != nil {
 		return err
 	}
-	go c.delayPackets(os.NewFile(uintptr(descriptor), "delay"), c.mapDelays())
+	go c.delayPackets(descriptor, c.mapDelays())
 	return nil
 }
 
@@ -89,11 +89,11 @@ type delayedPacket struct {
 	content []byte
 }
 
-func (c *Cluster) delayPackets(device *os.File, delays map[link]time.Duration) {
+func (c *Cluster) delayPackets(device int, delays map[link]time.Duration) {
 	const destinationOffset = 16 // In the IPv4 header.
 	queues, buffer := map[link]chan delayedPacket{}, make([]byte, maxPacketSize)
 	for {
-		size, err := device.Read(buffer)
+		size, err := unix.Read(device, buffer)
 		if err != nil {
 			panic(fmt.Errorf("read the TUN device: %w", err))
 		}
@@ -113,13 +113,14 @@ func (c *Cluster) GetPacketLag() history.Lag {
 	return c.packetLag
 }
 
-func (c *Cluster) writePackets(device *os.File, queue <-chan delayedPacket) {
+func (c *Cluster) writePackets(device int, queue <-chan delayedPacket) {
 	for packet := range queue {
 		time.Sleep(time.Until(packet.due))
 		c.lagMutex.Lock()
 		c.packetLag.AddSample(time.Since(packet.due))
 		c.lagMutex.Unlock()
-		if _, err := device.Write(packet.content); err != nil {
+		// An os.File would serialize the writers, and one that is preempted would stall every link.
+		if _, err := unix.Write(device, packet.content); err != nil {
 			panic(fmt.Errorf("write the TUN device: %w", err))
 		}
 	}

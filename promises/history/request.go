@@ -61,6 +61,8 @@ type Request struct {
 	StrokeID uint64
 	Digest   uint32
 	Choice   client.Choice
+	// LastPublished is the capture time of the last frame that the session had offered to its client before an Accept.
+	LastPublished Time
 	// Position is the student's playout position just before AnswerQuiz.
 	Position client.ClassTime
 	Hands    []client.UserID

@@ -98,7 +98,7 @@ func (c *class) requiresEvent(found bounds) bool {
 	}
 	switch request := found.request; request.Operation {
 	case history.Accept:
-		return !c.hasGrant(c.Sessions[request.Session], request.Start)
+		return !c.mayResumeGrant(found)
 	case history.Ban, history.Unban:
 		return c.isBanned(request.User, found.after) == (request.Operation == history.Unban)
 	default:
@@ -106,16 +106,26 @@ func (c *class) requiresEvent(found bounds) bool {
 	}
 }
 
-// hasGrant reports whether the events that session had applied at the given time grant its user a slot.
-func (c *class) hasGrant(session *history.Session, at history.Time) bool {
-	var stage history.Stage
-	for _, event := range session.Events {
-		if event.At <= at {
-			stage = c.stages[event.Index]
+// mayResumeGrant reports whether an AcceptInvitation can have continued a grant that an earlier session of its user requested.
+// The session knew of some index from its last applied event up to the upper bound.
+func (c *class) mayResumeGrant(found bounds) bool {
+	accept := found.request
+	accepts := c.selectEffective(accept.User, history.Accept)
+	if position := slices.Index(accepts, accept); position == 0 || accepts[position-1].Session == accept.Session {
+		return false
+	}
+	var index client.EventIndex
+	for _, event := range c.Sessions[accept.Session].Events {
+		if event.At <= accept.Start {
+			index = event.Index
 		}
 	}
-	slot := findSlot(stage, session.User)
-	return slot > 0 && stage[slot].Grant != 0
+	for ; index < found.before; index++ {
+		if slot := findSlot(c.stages[index], accept.User); slot > 0 && c.stages[index][slot].Grant != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // isBanned reports whether user is banned after the event with index.

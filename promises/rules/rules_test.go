@@ -43,7 +43,7 @@ var plantedViolations = map[string]map[string]func(fixture){
 	},
 	"consent": {
 		"other session accepted": func(f fixture) { f.findRequest(12).Session = viewerID },
-		"accepted later":         func(f fixture) { f.findRequest(12).Start = toTime(12.5) },
+		"accepted later":         func(f fixture) { f.findRequest(12).LastPublished = toTime(12) },
 	},
 	"durable-strokes": {
 		"lost":            func(f fixture) { delete(f.AuditStrokes, 1) },

@@ -150,8 +150,7 @@ func checkConsent(c *class, r *result) {
 			}
 		}
 		r.expectTrue(slices.ContainsFunc(accepts, func(accept *history.Request) bool {
-			return accept.Session == key.publisher && accept.Start <= first+client.AudioFrameDuration &&
-				accept.End >= invitedAt-playoutDeadline
+			return accept.Session == key.publisher && accept.LastPublished < first && accept.End >= invitedAt-playoutDeadline
 		}), "%v was played under grant %d from %v without AcceptInvitation", sessionLabel{c.Sessions[key.publisher]}, key.grant, first)
 	}
 }

@@ -49,6 +49,7 @@ func (s *session) publishMedia() {
 			header.Number = tick/ticksPerVideoFrame + 1
 			source.publishVideoFrames(header, clientStart.Add(offset))
 		}
+		s.lastPublished.Store(int64(header.Captured))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zuhra.academy/classroom/client"
@@ -28,6 +29,8 @@ type session struct {
 	goroutines  sync.WaitGroup
 	// acceptance serializes AcceptInvitation, because concurrent calls share one grant.
 	acceptance sync.Mutex
+	// lastPublished is the capture time of the last tick whose frames were all offered.
+	lastPublished atomic.Int64
 
 	mutex  sync.Mutex
 	record *history.Session
@@ -127,7 +130,7 @@ func (s *session) submitRequest(operation history.Operation, user client.UserID)
 	}
 	calls := map[history.Operation]func(context.Context) error{
 		history.RaiseHand: s.RaiseHand, history.LowerHand: s.LowerHand, history.LowerAllHands: s.LowerAllHands,
-		history.Accept: s.AcceptInvitation, history.Leave: s.LeaveStage,
+		history.Leave:  s.LeaveStage,
 		history.Invite: bindUser(s.InviteStudent), history.Demote: bindUser(s.DemoteStudent),
 		history.Ban: bindUser(s.BanStudent), history.Unban: bindUser(s.UnbanStudent),
 	}

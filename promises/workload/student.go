@@ -71,7 +71,8 @@ func (s *session) answerInvitation(ctx context.Context, random generator) {
 	if random.drawPercent(85) && random.sleepBetween(ctx, 0, time.Second) {
 		s.acceptance.Lock()
 		if status, _ := s.GetStatus(); status.Phase == client.PhaseInvited {
-			s.submitRequest(history.Accept, s.record.User)
+			request := &history.Request{Operation: history.Accept, User: s.record.User, LastPublished: history.Time(s.lastPublished.Load())}
+			s.recordCall(request, s.AcceptInvitation)
 		}
 		s.acceptance.Unlock()
 	}
