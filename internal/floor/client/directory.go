@@ -211,7 +211,7 @@ func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
 	}
 	for _, unanswered := range d.calls {
 		if now >= unanswered.retryAt && unanswered.tracker.leader != 0 {
-			unanswered.tracker.sendProposal(unanswered.proposal)
+			unanswered.tracker.sendProposal(now, unanswered.proposal)
 			unanswered.retryAt = now.Add(retryInterval)
 		}
 	}

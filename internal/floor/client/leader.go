@@ -23,6 +23,8 @@ const (
 	// quorumLifetime is how long a leader's report of a quorum lets promotions through. With the
 	// leader's own window, it keeps the refusal of promotions within 1 s of a loss of quorum.
 	quorumLifetime = 400 * time.Millisecond
+	// maxBroadcastSize is about 50 hands.
+	maxBroadcastSize = 4096
 )
 
 // leaderTracker finds and follows the leader of one group. It sends nothing while its owner is idle.
@@ -143,9 +145,18 @@ func (t *leaderTracker) sendMessage(forwarder link.NodeID, message []byte) {
 	}
 }
 
-// sendProposal requires a known leader.
-func (t *leaderTracker) sendProposal(body any) {
-	t.sendMessage(t.forwarder, floor.EncodeMessage(floor.MessageProposal, t.group, body))
+// sendProposal requires a known leader. One that has been silent, as in an idle period, may have been replaced. A small
+// proposal then goes to every replica, so that it need not wait for leaderTimeout and a search. Followers discard it.
+func (t *leaderTracker) sendProposal(now timeline.Instant, body any) {
+	message := floor.EncodeMessage(floor.MessageProposal, t.group, body)
+	if now.Sub(t.quorumAt) > leaderTimeout && len(message) <= maxBroadcastSize {
+		for _, replica := range t.replicas {
+			if replica != t.leader {
+				t.mesh.Send(link.Address{Node: replica}, slices.Clone(message))
+			}
+		}
+	}
+	t.sendMessage(t.forwarder, message)
 }
 
 func decodeReply(data []byte) (floor.Group, *floor.Reply, bool) {

@@ -22,7 +22,7 @@ const (
 	// 200 ms of the promised 500 for the round trip of an author in another region, and one repeat.
 	promotionTimeout = 280 * time.Millisecond
 	// pendingTimeout is the same for a person's other requests but strokes, whose authors also have lossy links.
-	pendingTimeout = 150 * time.Millisecond
+	pendingTimeout = 100 * time.Millisecond
 	// callLifetime is how long a person's request is retried after its author last repeated it.
 	callLifetime = 10 * class.RepeatInterval
 	// sweepInterval is the resolution of the four timers above.
@@ -245,7 +245,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 
 // sendBatch sends and empties batch.
 func (s *shardClient) sendBatch(now timeline.Instant, batch *floor.Batch) {
-	s.tracker.sendProposal(batch)
+	s.tracker.sendProposal(now, batch)
 	s.client.stats.SentBatches++
 	s.client.stats.SentCommands += uint64(len(batch.Commands))
 	s.nextBatch = now.Add(handBatchInterval)

@@ -82,7 +82,7 @@ func (c *Client) HasQuorum(now timeline.Instant, id class.ID) bool {
 // SendClaim proposes claim for a watched class. It neither waits for a quorum nor retries, because the claim may soon be needless.
 func (c *Client) SendClaim(now timeline.Instant, claim floor.EpochClaim) {
 	if watched := c.watches[claim.Class]; c.HasQuorum(now, claim.Class) && watched.claimLimit.Take(now, claimCost, claimBurst) {
-		watched.shard.tracker.sendProposal(&floor.Batch{Claims: []floor.EpochClaim{claim}})
+		watched.shard.tracker.sendProposal(now, &floor.Batch{Claims: []floor.EpochClaim{claim}})
 	}
 }
 
