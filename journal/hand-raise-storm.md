@@ -53,3 +53,14 @@ offset would let a teacher read a changing queue.
 Clients cannot be generated that fast, so `BenchmarkStormSize` sends relays' batches straight to three replicas. Its figures are in
 `docs/floor.md`. At 720,000 hands some are never answered within 10 s; the benchmark does not repeat them as a relay would, and the
 cause was not traced.
+
+## Hands after a change of leader
+
+Once the checker applied T8 from the first acknowledged write, `floor-faults.yaml` missed it on poor and bad links. The first guess was the copies of the answer. But without faults only
+0.32% of 12,076 taps on bad links were late, nearly all because of bursts. The clean links' p99 showed the cause: a relay without requests does not probe, so it sent its next hand to
+the old leader and waited 200 ms. A small proposal now goes to every replica while the leader is silent. In the same commit, a request is reported as pending after 100 ms instead of 150.
+
+| p99, ms (simulated, `--viewers 48 --seed 1000 --seeds 45`) | Clean | Fair | Poor | Bad |
+|---|---|---|---|---|
+| After a leader's fault: before; with the proposal to every replica | 399; 206 | 499; 332 | 507; 446 | 512; 486 |
+| Without a quorum: at 150 ms; at 100 ms | 265; 214 | 449; 445 | 496; 473 | 595; 482 |

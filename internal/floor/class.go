@@ -128,6 +128,8 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		call.sendAnswer(output, newRefusal(class.RefusalForbidden))
 	case kind.IsOrdered():
 		c.applyOrderedCommand(author, call, output)
+	case kind == class.RequestAnswerQuiz && c.isQuizTimeUnknown(command.Request.QuizID):
+		// The node repeats the request.
 	case kind.IsQuiz():
 		call.sendAnswer(output, c.applyQuizRequest(author, command))
 	case kind.IsPeopleRead():

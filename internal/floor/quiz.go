@@ -89,6 +89,13 @@ func (c *classState) applyQuizRequest(author *member, command *Command) class.An
 	return answer
 }
 
+// isQuizTimeUnknown reports whether the quiz id has a duration, and its opening no final stamp. No answer can be decided
+// then. Logs without epochs have accepted such answers.
+func (c *classState) isQuizTimeUnknown(id class.EventIndex) bool {
+	quiz := &c.head.Prompts.Quiz
+	return quiz.ID == id && quiz.Quiz.Duration != 0 && id > c.final.Index && c.head.Epoch.Index != 0
+}
+
 // getQuizClose returns the playout position from which an answer is late, or 0 while that has no final stamp.
 func (c *classState) getQuizClose(quizIndex int) timeline.ClassTime {
 	if stamped := &c.final.Prompts.Quiz; stamped.ID == c.quizzes[quizIndex].ID {

@@ -89,6 +89,20 @@ func TestQuizClosesOnTheTimeline(t *testing.T) {
 	}
 }
 
+func TestAnswerWaitsUntilATimedQuizHasItsFinalStamp(t *testing.T) {
+	const id, duration = 2, 10 * time.Second
+	s, late := newTestShard(t), newQuizAnswer(id, 1, testStamp.Add(duration))
+	s.claimEpoch(0, 7, 1)
+	opening := newOpenQuiz(duration, 1)
+	opening.Sequence, opening.Oldest = 1, 1
+	s.applyRequest(teacher, opening)
+	if results := s.applyRequest(newStudent("late"), late); len(results) != 0 {
+		t.Fatalf("the results before the stamp are %+v, expected none", results)
+	}
+	s.reportStamp(11, id, testStamp, true)
+	s.requireAnswer(newStudent("late"), late, class.RefusalQuizClosed)
+}
+
 // requireUnstampedAnswer requires that request is accepted, and stamps nothing.
 func (s *testShard) requireUnstampedAnswer(author link.Identity, request class.Request) {
 	s.t.Helper()
