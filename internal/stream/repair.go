@@ -11,7 +11,7 @@ const (
 	// MaxAudioAge is the age after which no receiver plays a frame.
 	MaxAudioAge = time.Second
 	// playoutMargin is how much earlier playout gives a frame up.
-	playoutMargin = 25 * time.Millisecond
+	playoutMargin = 20 * time.Millisecond
 	// A publisher's audio should reach the core at these ages, which leave the rest of the stage's deadline,
 	// 300 ms on wide links and 500 ms on narrow ones, to the next hops.
 	wideUplinkDelay   = 100 * time.Millisecond
@@ -134,9 +134,33 @@ func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 	return owedCount > 0 && !canWait && float64(elapsed+r.tick/2)*owedCount >= float64(elapsed+slack)
 }
 
-// countRemainingCopies returns the independent copies that a full link can still send of item before it expires.
-func (r *repairRule) countRemainingCopies(item *copyState) float32 {
-	return max(float32(item.origin.Sub(r.now)+MaxAudioAge)/float32(fullLinkCopyInterval), 0)
+// getHeadLength returns how many of the oldest undelivered frames of a queue a stalled listener on stage needs first:
+// about 60 ms of each voice. A narrow link has no room for their further copies.
+func (s *Session) getHeadLength(queueID QueueID) int {
+	switch {
+	case !queueID.isAudio() || !s.Policy.IsUrgent || !s.IsLossy() || s.IsNarrow():
+		return 0
+	case queueID == TeacherAudioQueue && s.Path.GetBurstDuration() == 0:
+		// The teacher's miss rate leaves no stalls under independent loss.
+		return 0
+	case queueID == StageAudioQueue && !s.Policy.IsPublisher:
+		return 8
+	default:
+		return 3
+	}
+}
+
+// needsHeadCopy is needsCopy for the head of a queue. From just before its deadline it gets any number of copies,
+// so that a stall ends with the blackout.
+func (r *repairRule) needsHeadCopy(item *copyState) bool {
+	return item.origin.Sub(r.lastOrigin) < 2*RepairInterval && r.now.Sub(item.sentAt)+tickTolerance >= RepairInterval
+}
+
+// getRank returns the logarithm, to the base of the loss rate, of the probability that a copy of item sent now is the only
+// one to arrive. It counts the copies in flight, and those that a full link can still send before the item expires.
+func (r *repairRule) getRank(item *copyState) float32 {
+	remainingCount := max(float32(item.origin.Sub(r.now)+MaxAudioAge)/float32(fullLinkCopyInterval), 0)
+	return item.independentCount + remainingCount + float32(math.Log(float64(r.getCopyWeight(item)))/r.logLossRate)
 }
 
 // getCopyWeight returns the share of an independent copy that a copy of item sent now amounts to.

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	eventShare       = 0.6
 	// bulkShare is reserved ahead of video, and crowdedBulkShare applies while audio fills the path.
 	bulkShare, crowdedBulkShare = 1.0 / 3, 1.0 / 20
+	// Beyond crowdedShare, audio and events leave video no room for the copies of a queue's head.
+	crowdedShare = 0.55
 	// reservationWindow is how long an unused reservation lasts.
 	reservationWindow = 100 * time.Millisecond
 )
@@ -143,7 +146,9 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	}
 	switch s := c.session; candidate.queueID {
 	case TeacherAudioQueue:
-		return !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
+		// While feedback could still repair the frame in time, a speaker's missing frame is worth more than its copy.
+		isInLastRound := s.queues[TeacherAudioQueue].items.At(candidate.index).origin <= c.rule.lastOrigin.Add(c.round)
+		return isInLastRound && !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
 	case EventQueue:
 		items := &s.queues[EventQueue].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
@@ -215,15 +220,19 @@ func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
 	if queueID == StageAudioQueue || queueID == EventQueue {
 		offset = 1
 	}
+	headCount, isCrowded := s.getHeadLength(queueID), s.essentialRate.rate > crowdedShare*s.Path.GetCapacity()
 	for index := items.Start(); index != items.End(); index++ {
 		item := items.At(index)
 		if item.chunk == nil || item.inFlightCount == 0 {
 			continue
 		}
+		headCount--
 		isRequired := rule.needsCopy(&item.copyState, rule.required[queueID])
 		if isRequired || rule.needsCopy(&item.copyState, fullRedundancies[queueID]) {
-			rank := item.independentCount + rule.countRemainingCopies(&item.copyState) + offset
+			rank := rule.getRank(&item.copyState) + offset
 			s.host.candidates = append(s.host.candidates, copyCandidate{index, rank, queueID, !isRequired})
+		} else if headCount >= 0 && rule.needsHeadCopy(&item.copyState) {
+			s.host.candidates = append(s.host.candidates, copyCandidate{index, math.MaxFloat32, queueID, isCrowded})
 		}
 	}
 }

@@ -10,13 +10,13 @@ import (
 const (
 	// MaxDelay is the longest delay at which anything plays. It leaves the rest of one second for the
 	// error of the class clock and for scheduling.
-	MaxDelay = 960 * time.Millisecond
+	MaxDelay = 975 * time.Millisecond
 	// StageLimit is the longest standing delay on a wide stage: 300 ms less the error of two class clocks.
 	StageLimit     = 290 * time.Millisecond
-	maxStageTarget = StageLimit - 15*time.Millisecond
+	maxStageTarget = StageLimit - 25*time.Millisecond
 	minStageTarget = 80 * time.Millisecond
 	// narrowStageTarget leaves a lossy link without room for redundancy the time for one round of feedback.
-	narrowStageTarget = 475 * time.Millisecond
+	narrowStageTarget = 470 * time.Millisecond
 
 	// minAudienceTarget covers the uplink of a speaker at 40% loss, so that a clean viewer's delay does
 	// not move with every change of the stage. maxAudienceTarget leaves room for one short stall.

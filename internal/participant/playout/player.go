@@ -38,6 +38,10 @@ const (
 	catchUpLead = 200 * time.Millisecond
 	// minCatchUpBuffer is about one round of repair.
 	minCatchUpBuffer = 150 * time.Millisecond
+	// The audience adds up to maxFollowDelay for a speaker who trails by more than toleratedTrail.
+	toleratedTrail, maxFollowDelay = 25 * time.Millisecond, 200 * time.Millisecond
+	// settleDuration is the time after leaving the stage in which the delay must become steady.
+	settleDuration = 5500 * time.Millisecond
 )
 
 // Player buffers frames and events and presents them on time. It implements stream.Sink.
@@ -55,7 +59,7 @@ type Player struct {
 	position timeline.ClassTime
 	voices   [class.SlotCount]audioQueue
 	pictures [class.SlotCount]videoQueue
-	// lateFrameDebt is the number of video frames in step that would balance the late ones shown.
+	// lateFrameDebt is the number of video frames in step that would balance the late ones shown. It can be negative.
 	lateFrameDebt int
 
 	// No audio before startPosition plays. hasStarted is set by the teacher's first frame, which was due at firstDueAt.
@@ -64,6 +68,8 @@ type Player struct {
 	hasStarted    bool
 	// Frames captured before measuredFrom may have come by the audience's path, so their ages do not count.
 	measuredFrom timeline.ClassTime
+	// followsSpeakersFrom is settleDuration after the last Advance on stage.
+	followsSpeakersFrom timeline.ClassTime
 	// playedBeforeRewind keeps a new subscription's frames from playing twice.
 	playedBeforeRewind [class.SlotCount]playedStream
 }
@@ -154,6 +160,9 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 			p.voices[slot].path = pathMeter{}
 		}
 	}
+	if goal.IsStage {
+		p.followsSpeakersFrom = classNow.Add(settleDuration)
+	}
 	elapsed := min(now.Sub(p.updatedAt), maxStep)
 	p.updatedAt, p.classNow, p.goal = now, classNow, goal
 
@@ -187,10 +196,26 @@ func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
 	}
 }
 
+// getLeadTarget returns the position toward which the lead steers. In the audience it falls back toward a speaker who
+// trails in speech, so that the voices meet again twice as soon.
+func (p *Player) getLeadTarget() timeline.ClassTime {
+	target := p.classNow.Add(-p.goal.Target)
+	if p.classNow < p.followsSpeakersFrom {
+		return target
+	}
+	oldest := p.classNow.Add(-max(min(p.goal.Target+maxFollowDelay, maxAudienceTarget+p.goal.Limit-MaxDelay), p.goal.Target))
+	for slot := 1; slot < len(p.voices); slot++ {
+		if v := &p.voices[slot]; v.state != voiceIdle && (!v.mayTrim || v.frames.Len() > 0) {
+			target = min(target, v.position.Add(toleratedTrail))
+		}
+	}
+	return max(target, oldest)
+}
+
 // steerLead sets the lead's rate. It gains no time just before an overdue frame of the teacher, because that
 // frame's repair needs the time that is left.
 func (p *Player) steerLead() {
-	p.lead.adjustRate(p.classNow.Add(-p.goal.Target), p.classNow.Add(-p.goal.Ceiling))
+	p.lead.adjustRate(p.getLeadTarget(), p.classNow.Add(-p.goal.Ceiling))
 	teacher := &p.voices[class.TeacherSlot]
 	if p.lead.rate <= 1 || teacher.state == voiceIdle {
 		return

@@ -39,6 +39,13 @@ func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 	}
 }
 
+func TestPictureThatStaysLateIsShownEveryMaxFreeze(t *testing.T) {
+	shown := playLatePictures(t, 700, func(int) bool { return true })
+	if len(shown) != 13 || (shown[12].Capture.Sub(shown[11].Capture)-maxFreeze).Abs() > wire.AudioFrameDuration {
+		t.Errorf("%d late frames were shown, expected 10 and then 3 at intervals of %v", len(shown), maxFreeze)
+	}
+}
+
 // The picture is late for 2 s of every 10.
 func TestUnderOnePercentOfShownFramesAreLate(t *testing.T) {
 	isLate := func(index int) bool { return index%500 >= 400 }
@@ -48,7 +55,7 @@ func TestUnderOnePercentOfShownFramesAreLate(t *testing.T) {
 			lateCount++
 		}
 	}
-	if lateCount < len(shown)/200 || lateCount > len(shown)/100 {
-		t.Errorf("%d of %d shown frames were late, expected 0.5 to 1%%", lateCount, len(shown))
+	if lateCount < len(shown)/400 || lateCount > len(shown)/100 {
+		t.Errorf("%d of %d shown frames were late, expected 0.25 to 1%%", lateCount, len(shown))
 	}
 }

@@ -54,8 +54,11 @@ func TestLateSpeakerLosesNoWordAndDoesNotInterruptTheTeacher(t *testing.T) {
 			}
 			for slot, delays := range output.delays[:2] {
 				for index, delay := range delays {
-					// The speaker has caught up 30 frames after the burst.
-					if (slot == 0 || index >= 130) && delay > target+startError {
+					if slot == 0 && index > 0 && delay-delays[index-1] > wire.AudioFrameDuration/4 {
+						t.Fatalf("the teacher's delay rose from %v to %v at frame %d, which is a stall", delays[index-1], delay, index)
+					}
+					// Both voices have caught up 30 frames after the burst.
+					if (index < 100 || index >= 130) && delay > target+startError {
 						t.Fatalf("frame %d of slot %d played with a delay of %v, expected %v", index, slot, delay, target)
 					}
 				}
