@@ -47,7 +47,7 @@ type queueRedundancies [queueCount]redundancy
 var (
 	fullRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(3e-4, 0.5), newRedundancy(0.01, 0.5))
 	wideRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(3e-3, 0.5), newRedundancy(0.01, 0.75))
-	narrowRedundancies = newRedundancies(newRedundancy(3e-4, 0.5), newRedundancy(5e-3, 0.75), newRedundancy(0.05, 0.75))
+	narrowRedundancies = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(5e-3, 0.75), newRedundancy(0.05, 0.75))
 	// Every listener waits for a publisher, and a wide uplink has room for one voice many times over.
 	uplinkRedundancies = newRedundancies(newRedundancy(1e-4, 0.25), newRedundancy(3e-4, 0.25), redundancy{})
 )

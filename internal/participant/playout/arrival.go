@@ -25,7 +25,7 @@ type arrivalMeter struct {
 	sampleCount int32
 }
 
-func (m *arrivalMeter) addSample(age time.Duration) {
+func (m *arrivalMeter) addSample(age, maxDelay time.Duration) {
 	m.usual = min(max(age, m.usual-usualFall), m.usual+usualRise)
 	m.sampleCount = min(m.sampleCount+1, 1<<20)
 	if m.sampleCount == 1 || age > m.tail && age < m.tail+tailRise {
@@ -36,7 +36,7 @@ func (m *arrivalMeter) addSample(age time.Duration) {
 		// The second term lets the tail forget a first sample that was late.
 		m.tail -= max(tailFall, (m.tail-age)/time.Duration(m.sampleCount))
 	}
-	m.tail = min(m.tail, maxStageTarget+maxVideoLateness)
+	m.tail = min(m.tail, maxDelay+maxVideoLateness)
 }
 
 // pathMeter measures the path from one publisher.
@@ -52,9 +52,9 @@ func (m *pathMeter) addFrame(frame *wire.Frame, age time.Duration) {
 	switch {
 	case frame.Stream.Grant < m.grant:
 	case frame.IsAudio():
-		m.audio.addSample(age)
+		m.audio.addSample(age, maxStageTarget)
 	case !frame.IsScreen:
-		m.video.addSample(age)
+		m.video.addSample(age, narrowStageTarget)
 	}
 }
 

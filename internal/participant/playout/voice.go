@@ -49,12 +49,17 @@ type audioQueue struct {
 	delays [historyLength]time.Duration
 	// mayTrim is set by a silent frame, and cleared by speech and by a trim. So a pause stays a pause.
 	mayTrim bool
+	// newestSpeech is the latest capture time of a received frame that is not silent.
+	newestSpeech timeline.ClassTime
 	// missedCount counts the sequence numbers that were passed over.
 	missedCount uint32
 }
 
 func (v *audioQueue) addFrame(frame *wire.Frame) {
 	if frame.Capture > v.lastCapture && v.frames.Len() < maxQueueLength {
+		if !frame.Silent {
+			v.newestSpeech = max(v.newestSpeech, frame.Capture)
+		}
 		stored := *frame
 		stored.Payload = bytes.Clone(frame.Payload)
 		insertFrame(&v.frames, &stored)
@@ -110,7 +115,7 @@ func (v *audioQueue) passSilentFrame(classNow timeline.ClassTime) {
 
 // trimFrame skips the next frame, which is silent. Speech that waits behind a student's pause ends it at once.
 func (v *audioQueue) trimFrame(classNow timeline.ClassTime) {
-	mayTrim := v.lastStream.Slot != class.TeacherSlot && !v.frames.At(v.frames.End()-1).Silent
+	mayTrim := v.lastStream.Slot != class.TeacherSlot && v.newestSpeech > v.lastCapture
 	if v.lacksSilentFrame() {
 		v.passSilentFrame(classNow)
 	} else {
@@ -180,9 +185,13 @@ func (v *audioQueue) hasContiguousStart(delay time.Duration) bool {
 	return v.frames.Contains(last) && v.frames.At(last).Sequence-v.frames.Front().Sequence == count
 }
 
-// getTargetPosition returns where v should be.
+// getTargetPosition returns where v should be. A student who pauses has the delay that the picture needs.
 func (p *Player) getTargetPosition(v *audioQueue) timeline.ClassTime {
-	return min(p.lead.position, p.classNow.Add(-v.path.getTarget(p.goal.Ceiling)))
+	delay := v.path.getTarget(p.goal.Ceiling)
+	if v.lastStream.Slot != class.TeacherSlot && v.newestSpeech < v.lastCapture {
+		delay = max(delay, v.path.video.tail-maxVideoLateness)
+	}
+	return min(p.lead.position, p.classNow.Add(-delay))
 }
 
 // getReach returns how far v may move in elapsed. It takes v back to a frame that has arrived behind it.
