@@ -55,6 +55,7 @@ type ClassTime = timeline.ClassTime
 //	}
 //	func (f *Frame) IsAudio() bool
 //	func (f *Frame) IsKeyframe() bool
+//	func (f *Frame) IsSentOnce() bool
 type Frame = wire.Frame
 
 // StreamID identifies a sequence of frames on every path.

@@ -135,15 +135,15 @@ func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 }
 
 // getHeadLength returns how many of the oldest undelivered frames of a queue a stalled listener on stage needs first:
-// about 60 ms of each voice. A narrow link has no room for their further copies.
+// about 60 ms of each voice. A narrow link has no room for their further copies, and a publisher's are as dense already.
 func (s *Session) getHeadLength(queueID QueueID) int {
 	switch {
-	case !queueID.isAudio() || !s.Policy.IsUrgent || !s.IsLossy() || s.IsNarrow():
+	case !queueID.isAudio() || !s.Policy.IsUrgent || s.Policy.IsPublisher || !s.IsLossy() || s.IsNarrow():
 		return 0
 	case queueID == TeacherAudioQueue && s.Path.GetBurstDuration() == 0:
 		// The teacher's miss rate leaves no stalls under independent loss.
 		return 0
-	case queueID == StageAudioQueue && !s.Policy.IsPublisher:
+	case queueID == StageAudioQueue:
 		return 8
 	default:
 		return 3

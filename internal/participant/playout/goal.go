@@ -37,7 +37,7 @@ type Goal struct {
 	Target, Ceiling time.Duration
 	// Limit is the delay up to which a voice waits for a missing frame.
 	Limit time.Duration
-	// IsStage frees the voices from the teacher's. In the audience they all stall with it.
+	// IsStage makes the voices independent. The audience slows down toward one that trails.
 	IsStage bool
 }
 

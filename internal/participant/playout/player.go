@@ -38,7 +38,7 @@ const (
 	catchUpLead = 200 * time.Millisecond
 	// minCatchUpBuffer is about one round of repair.
 	minCatchUpBuffer = 150 * time.Millisecond
-	// The audience adds up to maxFollowDelay for a speaker who trails by more than toleratedTrail.
+	// The audience adds up to maxFollowDelay for a voice that trails by more than toleratedTrail.
 	toleratedTrail, maxFollowDelay = 25 * time.Millisecond, 200 * time.Millisecond
 	// settleDuration is the time after leaving the stage in which the delay must become steady.
 	settleDuration = 5500 * time.Millisecond
@@ -68,8 +68,8 @@ type Player struct {
 	hasStarted    bool
 	// Frames captured before measuredFrom may have come by the audience's path, so their ages do not count.
 	measuredFrom timeline.ClassTime
-	// followsSpeakersFrom is settleDuration after the last Advance on stage.
-	followsSpeakersFrom timeline.ClassTime
+	// followsVoicesFrom is settleDuration after the last Advance on stage.
+	followsVoicesFrom timeline.ClassTime
 	// playedBeforeRewind keeps a new subscription's frames from playing twice.
 	playedBeforeRewind [class.SlotCount]playedStream
 }
@@ -161,7 +161,7 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 		}
 	}
 	if goal.IsStage {
-		p.followsSpeakersFrom = classNow.Add(settleDuration)
+		p.followsVoicesFrom = classNow.Add(settleDuration)
 	}
 	elapsed := min(now.Sub(p.updatedAt), maxStep)
 	p.updatedAt, p.classNow, p.goal = now, classNow, goal
@@ -180,15 +180,11 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 
 // advanceTeacher moves the lead, the teacher's voice and the position of the events.
 func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
-	teacher, previous := &p.voices[class.TeacherSlot], p.lead.position
-	wasWaiting := teacher.state == voiceWaiting
+	teacher := &p.voices[class.TeacherSlot]
 	p.lead.position = max(p.lead.getPositionAfter(elapsed), p.classNow.Add(-p.goal.Limit))
 	p.steerLead()
 	p.chooseStart(now)
 	p.advanceVoice(now, class.TeacherSlot, elapsed)
-	if !p.goal.IsStage && teacher.state != voiceIdle && (wasWaiting || teacher.state == voiceWaiting) {
-		p.lead.position = min(p.lead.position, max(previous, teacher.position))
-	}
 	if teacher.state == voiceIdle {
 		p.position = max(p.position, p.lead.position)
 	} else {
@@ -196,15 +192,15 @@ func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
 	}
 }
 
-// getLeadTarget returns the position toward which the lead steers. In the audience it falls back toward a speaker who
+// getLeadTarget returns the position toward which the lead steers. In the audience it falls back toward a voice that
 // trails in speech, so that the voices meet again twice as soon.
 func (p *Player) getLeadTarget() timeline.ClassTime {
 	target := p.classNow.Add(-p.goal.Target)
-	if p.classNow < p.followsSpeakersFrom {
+	if p.classNow < p.followsVoicesFrom {
 		return target
 	}
 	oldest := p.classNow.Add(-max(min(p.goal.Target+maxFollowDelay, maxAudienceTarget+p.goal.Limit-MaxDelay), p.goal.Target))
-	for slot := 1; slot < len(p.voices); slot++ {
+	for slot := range p.voices {
 		if v := &p.voices[slot]; v.state != voiceIdle && (!v.mayTrim || v.frames.Len() > 0) {
 			target = min(target, v.position.Add(toleratedTrail))
 		}
