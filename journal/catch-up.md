@@ -54,3 +54,17 @@ With 39% loss behind a policer, `small-event-backlog.yaml` failed 1 of 10 seeds 
 
 Seed 121358 failed on `d1fc049`, where a viewer on a full link of about 400 kbit/s with 39% loss never cleared its backlog. It has passed since `d648dfb`, as do 24 seeds of its file.
 The commit that fixed it was not isolated.
+
+## A policer that passes no page
+
+Swarm seed 30007506, run with other seeds, left a speaker without a page of 10 KB for 30 s. The core sent three times the policer's rate, so its bucket never had the tokens for
+a full datagram. The estimator looks for lost tails of batches, but the stage's batches have two or three packets, and their small tails passed. It now also scores each pair of
+neighbours of unequal size by which one was lost.
+
+| Simulated | Before | After |
+|---|---|---|
+| Seeds of that file with `lost_events`, of 20 | 2 | 0 |
+| `experiments/policed-stage.yaml`, 12 seeds: the teacher's audio on time on stage | 94.8% | 99.89% |
+| The same: bytes per media byte | 4.9 | 3.4 |
+
+On reference links, 16 seeds of 25 viewers gave the same rows of T1, T2, T3, T5 and T18 before and after.

@@ -18,6 +18,9 @@ const (
 	maxMassLossIncrement = 5
 	massLossThreshold    = 15
 	cleanBatchPenalty    = 0.25
+	// An empty token bucket passes small packets and drops their larger neighbours. The same random walk finds that in
+	// batches that are too short to have a tail. Each packet has two neighbours.
+	sizeLossThreshold = 2 * tailLossThreshold
 	// A run's delivered rate must span several batches, and must be recent.
 	minRunDuration = 200 * time.Millisecond
 	maxRunDuration = 2 * time.Second
@@ -46,9 +49,12 @@ type overflowRun struct {
 }
 
 // overflowDetector finds loss that the sender causes, at a token bucket or a full queue, from the
-// positions of the lost packets in their batches. It needs no estimate of delay or of random loss.
+// sizes of the lost packets and their positions in their batches.
+// It needs no estimate of delay or of random loss.
 type overflowDetector struct {
-	tailScore, massScore float32
+	tailScore, massScore, sizeScore float32
+	previousSize                    uint32
+	wasPreviousLost                 bool
 	// The batch whose outcomes are being reported.
 	isFirstLost               bool
 	lostCount, deliveredCount int16
@@ -71,11 +77,12 @@ func (d *overflowDetector) recordDelay(delay time.Duration) {
 // recordOutcome returns true when the evidence of run suffices.
 func (d *overflowDetector) recordOutcome(packet *SendRecord, isLost bool) bool {
 	if packet.IsFirst {
-		if d.tailScore == 0 && d.massScore == 0 || packet.SentAt.Sub(d.run.start) > maxRunDuration {
+		if d.tailScore == 0 && d.massScore == 0 && d.sizeScore == 0 || packet.SentAt.Sub(d.run.start) > maxRunDuration {
 			d.run = overflowRun{start: packet.SentAt, minDelay: time.Hour}
 		}
 		d.isFirstLost, d.lostCount, d.deliveredCount = isLost, 0, 0
 	}
+	d.compareSizes(uint32(packet.size), isLost)
 	d.run.sentSize += uint32(packet.size)
 	if isLost {
 		d.lostCount++
@@ -100,16 +107,35 @@ func (d *overflowDetector) recordOutcome(packet *SendRecord, isLost bool) bool {
 	case d.lostCount == 0:
 		d.tailScore = max(d.tailScore-cleanBatchPenalty, 0)
 	}
+	return d.takeEvidence(packet)
+}
+
+// takeEvidence reports whether a score suffices after the batch that ends with packet, and if so resets the scores.
+func (d *overflowDetector) takeEvidence(packet *SendRecord) bool {
 	threshold := float32(tailLossThreshold)
 	if d.policerDuration > 0 && packet.SentAt.Sub(d.policer.until) < maxPolicerDuration {
 		// A policer that the path has had is likely to be met again.
 		threshold /= 2
 	}
-	if d.tailScore < threshold && d.massScore < massLossThreshold || packet.SentAt.Sub(d.run.start) < minRunDuration {
+	isRandom := d.tailScore < threshold && d.massScore < massLossThreshold && d.sizeScore < sizeLossThreshold
+	if isRandom || packet.SentAt.Sub(d.run.start) < minRunDuration {
 		return false
 	}
-	d.tailScore, d.massScore = 0, 0
+	d.tailScore, d.massScore, d.sizeScore = 0, 0, 0
 	return true
+}
+
+func (d *overflowDetector) compareSizes(size uint32, isLost bool) {
+	switch {
+	case 2*max(size, d.previousSize) < 3*min(size, d.previousSize) || isLost && d.wasPreviousLost:
+	case isLost == d.wasPreviousLost:
+		d.sizeScore = max(d.sizeScore-cleanBatchPenalty, 0)
+	case isLost == (size > d.previousSize):
+		d.sizeScore++
+	default:
+		d.sizeScore = max(d.sizeScore-tailLossPenalty, 0)
+	}
+	d.previousSize, d.wasPreviousLost = size, isLost
 }
 
 // IsDroppingTails reports whether the last packets of a batch are likely to be lost first.

@@ -1,0 +1,28 @@
+package congestion
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+func TestLossThatDependsOnTheSizeIsAnOverflow(t *testing.T) {
+	for largeLossRate, expected := range map[float64]bool{0.4: false, 0.95: true} {
+		var detector overflowDetector
+		random, isDetected := rand.New(rand.NewPCG(1, 0)), false
+		for index := range 6000 {
+			packet := SendRecord{SentAt: timeline.Instant(1).Add(time.Duration(index) * 10 * time.Millisecond), IsFirst: true, IsLast: true}
+			lossRate := 0.4
+			packet.size = 300
+			if random.IntN(2) == 0 {
+				packet.size, lossRate = 1100, largeLossRate
+			}
+			isDetected = detector.recordOutcome(&packet, random.Float64() < lossRate) || isDetected
+		}
+		if isDetected != expected {
+			t.Errorf("large packets lose %v and small ones 0.4: detected = %t, expected %t", largeLossRate, isDetected, expected)
+		}
+	}
+}
