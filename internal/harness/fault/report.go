@@ -192,7 +192,7 @@ func describeOutage(o *occurrence, nodes []link.NodeID, start, end time.Duration
 	outage := reachability.Outage{Start: start, End: end, Nodes: nodes, IsDown: o.interruptsService() && !o.IsPathFault()}
 	outage.StepsClock = o.Step > 0
 	if o.Action == scenario.ActionDrain {
-		outage.End += DrainTimeout
+		outage.End, outage.ForcedExit = end+DrainTimeout, start+DrainTimeout
 	}
 	if o.Action == scenario.ActionPartition || !reachability.IsBackboneAlive(&o.Link) {
 		for _, peer := range o.peers {

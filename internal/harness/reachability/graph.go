@@ -34,6 +34,8 @@ type Outage struct {
 	ClientRegions []string      `json:"client_regions"`
 	// StepsClock is set for a forward step, which the class clock follows.
 	StepsClock bool `json:"steps_clock"`
+	// ForcedExit is when draining nodes exit although children depend on them, which is a kill. It is 0 for other faults.
+	ForcedExit time.Duration `json:"forced_exit"`
 }
 
 func (o *Outage) cutsClientsOf(region string) bool {
@@ -118,6 +120,9 @@ func (g *Graph) AddOutage(outage Outage) {
 	g.outages = append(g.outages, outage)
 	g.changeTimes = insertTime(insertTime(g.changeTimes, outage.Start), outage.End)
 	g.disturbances = insertTime(g.disturbances, outage.Start)
+	if outage.ForcedExit != 0 {
+		g.disturbances = insertTime(g.disturbances, outage.ForcedExit)
+	}
 	clear(g.reachable)
 }
 
