@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"math"
 	"time"
 
 	"zuhra.academy/classroom/internal/stream/congestion"
@@ -67,8 +68,9 @@ func (g Goal) LimitByClockLag(maxLag time.Duration) Goal {
 }
 
 const (
-	// A link's loss is scored once per lossPeriod. A period adds up to 1 to the score, from one lost packet
-	// more than cleanLossRate explains, in full at fullLossExcess above that. Any other period subtracts scoreDecay.
+	// A link's loss is scored once per lossPeriod. A period adds up to 1 to the score, from two standard deviations, and at least one
+	// packet, more than cleanLossRate explains, in full at fullLossExcess above that.
+	// Any other period subtracts scoreDecay.
 	lossPeriod     = time.Second
 	cleanLossRate  = 0.015
 	fullLossExcess = 0.025
@@ -114,7 +116,8 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 	if now < m.periodEnd || m.packetCount == 0 {
 		return
 	}
-	excess := (float64(m.lostCount)-1)/float64(m.packetCount) - cleanLossRate
+	expectedCount := cleanLossRate * float64(m.packetCount)
+	excess := (float64(m.lostCount) - expectedCount - max(2*math.Sqrt(expectedCount), 1)) / float64(m.packetCount)
 	if evidence := min(excess/fullLossExcess, 1); evidence > 0 {
 		m.score += evidence
 		if m.score > toleratedScore {
