@@ -227,14 +227,19 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 }
 
 // feedBackupCores sends the audio to the other cores. Their copy matters only if the primary fails, so it is sent
-// cheaply, and not at all on a lossy, narrow uplink: after a failover they get the last second from the buffer.
+// cheaply, and not at all on an uplink without room: after a failover they get the last second from the buffer. A core that
+// has no other source loses its copy only while that would make every core late.
 func (b *publisher) feedBackupCores(now timeline.Instant, r *routes) {
-	primary := r.getPrimaryCore()
-	isFull := primary != nil && primary.Session != nil && primary.Session.IsLossy() && primary.Session.IsNarrow()
+	var isFull, isOverfilled bool
+	if primary := r.getPrimaryCore(); primary != nil && primary.Session != nil {
+		s := primary.Session
+		isFull = s.IsLossy() && s.IsNarrow() || s.Path.GetCapacity() < stream.MinVideoCapacity
+		isOverfilled = s.IsOverfilled()
+	}
 	for _, source := range r.getBackupCores() {
 		outgoing := b.getFeed(r, source)
 		isOnlyPath := outgoing != nil && source.IsResponsive(now) && r.isCutOffFromPrimary(source)
-		if outgoing == nil || isFull && !isOnlyPath {
+		if outgoing == nil || isOverfilled || isFull && !isOnlyPath {
 			continue
 		}
 		outgoing.session.Policy.IsBackup = !isOnlyPath && !r.isPrimaryCoreLate(now)

@@ -150,7 +150,9 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 // isPeerAbsent reports whether the peer has been silent for longer than any burst. It may have moved to another
 // connection over the same link, or its link may have a queue of seconds, so repairs would only fill that link.
 func (s *Session) isPeerAbsent(now timeline.Instant) bool {
-	return s.GetSilence(now) > MaxAudioAge || !s.Policy.IsProvisioned && s.host.hasLostInput(now)
+	// A core is heard every 20 ms, and a publisher needs its uplink to reach the next one.
+	hasLostCore := s.Policy.IsPublisher && s.HasLostUplink(now) && s.timeoutCursor != s.sent.Start()
+	return s.GetSilence(now) > MaxAudioAge || hasLostCore || !s.Policy.IsProvisioned && s.host.hasLostInput(now)
 }
 
 func (s *Session) markUndelivered(now timeline.Instant, packet *sentPacket, state packetState) {

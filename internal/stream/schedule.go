@@ -132,7 +132,9 @@ func (c *scheduler) selectBatch() {
 		share = crowdedBulkShare
 	}
 	c.selectReserved(BulkQueue, &s.bulkReservation, share)
-	c.selectShards()
+	if s.GetSilence(c.now) <= MaxAudioAge {
+		c.selectShards()
+	}
 	c.selectMissing(BulkQueue, 0)
 	s.Path.IsLimitingChunks = c.findMissing(StageAudioQueue) || c.findMissing(EventQueue) || c.findMissing(CatchUpQueue) ||
 		slices.ContainsFunc(s.host.candidates, func(candidate copyCandidate) bool { return !candidate.isSpare })

@@ -132,6 +132,9 @@ func (s *Session) IsLossy() bool { return s.Path.Loss.IsLossy() || s.acknowledge
 // IsNarrow reports whether the path to the peer lacks the room for the stage's redundancy beside video.
 func (s *Session) IsNarrow() bool { return s.Path.GetCapacity() < congestion.WideCapacity }
 
+// IsOverfilled reports whether the queue to the peer alone takes half of the time in which audio can still play.
+func (s *Session) IsOverfilled() bool { return s.Path.GetMeasuredQueueDelay() > MaxAudioAge/2 }
+
 // CountMalformed counts a chunk whose body the handler could not decode.
 func (s *Session) CountMalformed() { s.host.Stats.MalformedDatagrams++ }
 

@@ -68,6 +68,8 @@ type Estimator struct {
 	// base is the one-way delay of an empty queue, and jitter the mean delay above it without a queue.
 	base   minimumFilter
 	jitter time.Duration
+	// measuredQueueDelay is that of the newest packet with a known arrival.
+	measuredQueueDelay time.Duration
 	// baseSize is the size of the packet that set the base, whose transmission time the base includes.
 	baseSize, deliveredSize uint32
 
@@ -168,6 +170,7 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 		return
 	}
 	queueDelay := e.measureQueueDelay(now, packet, arrivedAt)
+	e.measuredQueueDelay = queueDelay
 	e.overflow.recordDelay(queueDelay)
 	if e.dispersion.addPacket(packet, arrivedAt) {
 		e.applyDispersion(now, packet, queueDelay)
@@ -200,6 +203,9 @@ func (e *Estimator) measureQueueDelay(now timeline.Instant, packet *SendRecord, 
 	}
 	return delay - e.base.getMinimum()
 }
+
+// GetMeasuredQueueDelay returns the real queue of a round trip ago, which includes other senders' packets.
+func (e *Estimator) GetMeasuredQueueDelay() time.Duration { return e.measuredQueueDelay }
 
 // getConfirmedPeak returns the peak, or the lower rate that the spacing of arrivals shows.
 func (e *Estimator) getConfirmedPeak() Rate {
