@@ -28,12 +28,17 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	first, second := s.findTreeParents()
 	s.planMove(now)
 	standby := s.planStandby(now, first, second)
+	// A core serves a student only for some seconds after a release, so the return cannot wait for a dead relay's dial.
+	needsTree := first == nil && s.conditions.Tier == TierTree
+	if needsTree {
+		standby = s.findUndialed(func(c *Candidate) bool { return c.Tier == TierTree })
+	}
 	if !slices.ContainsFunc(s.parents, func(p *Parent) bool { return s.isDialPending(now, p) }) {
 		s.dialCandidate(now, cmp.Or(s.findUndialed(func(c *Candidate) bool { return c.IsPinned }), s.findNeededCandidate(now, standby)))
 	}
 	// While the primary is in doubt the fault may be this node's own link, after which the existing
 	// connections recover soonest.
-	if s.failingSince != 0 && !s.conditions.IsFinished {
+	if (s.failingSince != 0 || needsTree) && !s.conditions.IsFinished {
 		return
 	}
 	for index := len(s.parents) - 1; index >= 0; index-- {

@@ -160,7 +160,10 @@ func (s *Selector) IsPrimaryFailing() bool {
 
 // IsStranded reports whether a search has found no node that answers its dial. A parent that has restarted is then worth a redial.
 func (s *Selector) IsStranded() bool {
-	return s.state == StateSearching && s.updatedAt.Sub(s.failingSince) > dialInterval &&
+	// Each connected parent that is yet to be tried would otherwise postpone the redial by a trial.
+	hasFailedTrial := s.isSearchUrgent(s.updatedAt) &&
+		slices.ContainsFunc(s.parents, func(p *Parent) bool { return p != s.primary && p.failedAt > s.failingSince })
+	return (s.state == StateSearching || hasFailedTrial) && s.updatedAt.Sub(s.failingSince) > dialInterval &&
 		!slices.ContainsFunc(s.parents, func(p *Parent) bool { return p.observed.IsAnswered })
 }
 

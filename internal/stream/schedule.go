@@ -132,7 +132,7 @@ func (c *scheduler) selectBatch() {
 		share = crowdedBulkShare
 	}
 	c.selectReserved(BulkQueue, &s.bulkReservation, share)
-	if s.GetSilence(c.now) <= MaxAudioAge {
+	if !s.Policy.IsPublisher || s.GetSilence(c.now) <= MaxAudioAge {
 		c.selectShards()
 	}
 	c.selectMissing(BulkQueue, 0)
