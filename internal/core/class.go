@@ -63,7 +63,6 @@ type hostedClass struct {
 func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *hostedClass {
 	h := &hostedClass{core: core, route: route, rank: slices.Index(route.Cores[:], core.config.Self), createdAt: now, idleSince: now}
 	h.upstream = stream.NewUpstream(core.host, route, h)
-	h.upstream.OwnsClock = h.rank == 0
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
 	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide

@@ -40,6 +40,7 @@ func (h *hostedClass) updatePeers(now timeline.Instant) {
 	var newestEvent class.EventIndex
 	for index := range h.peers {
 		p := &h.peers[index]
+		p.IsClockPeer = !slices.Contains(h.route.Cores[:h.rank], p.GetTarget().Node)
 		if heartbeat := p.GetHeartbeat(); p.isAlive(now) {
 			newestEvent = max(newestEvent, heartbeat.EventIndex)
 			if heartbeat.HasChildren {

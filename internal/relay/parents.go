@@ -75,6 +75,7 @@ func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) time
 			demand.Active = false
 		}
 		source.SetDemand(demand)
+		source.IsClockPeer = parent != s.selector.GetPrimary()
 	}
 	return now.Add(wire.HeartbeatInterval * 3 / 2)
 }

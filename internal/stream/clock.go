@@ -40,7 +40,7 @@ func (u *Upstream) adjustClock(now timeline.Instant, source *Source, offset, unc
 		}
 		u.heartbeatTime = min(u.heartbeatTime, timeline.ClassTime(now.Add(offset)))
 	case lead.Abs() <= timeline.StepThreshold:
-		if u.OwnsClock {
+		if source.IsClockPeer {
 			return
 		}
 	case !isPrecise && (isNode || lead.Abs() < 2*uncertainty):

@@ -56,6 +56,9 @@ type Demand struct {
 type Source struct {
 	// Session is nil while the connection is not open.
 	Session *Session
+	// IsClockPeer keeps a clock that is set from following this parent, except in a step. Nodes that followed each
+	// other would sustain an error for ever, so each must follow a tree.
+	IsClockPeer bool
 
 	upstream *Upstream
 	policy   Policy

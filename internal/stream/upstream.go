@@ -27,8 +27,6 @@ type Upstream struct {
 	Merger Merger
 	Slides SlideReceiver
 	Clock  timeline.Clock
-	// OwnsClock keeps a clock that is set from following the parents. The primary core sets it.
-	OwnsClock bool
 	// LeadsClock makes the teacher correct every core whose clock is behind, because capture times cannot go back.
 	LeadsClock bool
 	// IdentityChunk, if set, is the first message of each connection.
