@@ -25,6 +25,8 @@ type PathState struct {
 	IsDisturbed bool
 	// HasFault is set if a fault of any node was in force, and HasClockStep if one stepped a node's clock forward.
 	HasFault, HasClockStep bool
+	// HasControlFault is HasFault for the cores and floor nodes.
+	HasControlFault bool
 	// MayMergeClocks is set if an outage ended after such a step, which may have reached the class only then.
 	MayMergeClocks bool
 }
@@ -109,12 +111,13 @@ func (r *Recorder) evaluatePathFrame(p *publication, capture timeline.Instant, v
 }
 
 // isCutOffWithOtherSession reports whether the client played, on time, what another session of the teacher than p's captured
-// at capture, while a fault may have delayed the new epoch. After the fault, T11 and then T19 each allow cleanRecoveryTime.
+// at capture, while a fault of a core or a floor node may have
+// delayed the new epoch. After the fault, T11 and then T19 each allow cleanRecoveryTime.
 func (r *Recorder) isCutOffWithOtherSession(p *publication, capture timeline.Instant) bool {
 	return slices.ContainsFunc(r.tracks, func(t *track) bool {
 		m := t.getMark(t.last.counter + uint32(capture.Sub(t.last.capture)/wire.AudioFrameDuration))
 		return t.played.AsTeacher && !t.isVideo && t.origin != p.Origin && (m.getDelay() <= liveDeadline || m&markJumped != 0)
-	}) && r.config.DescribePath(capture.Add(-2*cleanRecoveryTime), capture).HasFault
+	}) && r.config.DescribePath(capture.Add(-2*cleanRecoveryTime), capture).HasControlFault
 }
 
 // extendSilence adds a missed frame, and drops those at the start of the run that no single path connects with it.

@@ -66,8 +66,8 @@ type Graph struct {
 	outages []Outage
 	// changeTimes holds the starts and ends of the outages, and disturbances the times of all changes for the worse.
 	changeTimes, disturbances, clockSteps []time.Duration
-	// faultStarts and faultEnds also cover floor nodes and gateways. All five lists are sorted.
-	faultStarts, faultEnds []time.Duration
+	// faults also covers floor nodes and gateways, and controlFaults only cores and floor nodes. All lists are sorted.
+	faults, controlFaults intervals
 	// coreChanges and teachers are indexed like Plan.Classes. The latter has an element for each session.
 	coreChanges [][]coreChange
 	teachers    [][]*Viewer
@@ -102,16 +102,18 @@ func countTimesUntil(times []time.Duration, at time.Duration) int {
 
 // AddOutage records a fault at its start. One that hits neither a core nor a relay has no effect on any path.
 func (g *Graph) AddOutage(outage Outage) {
-	isMediaNode := func(id link.NodeID) bool {
-		role := g.plan.Nodes[id-1].Role
-		return role == scenario.RoleCore || role == scenario.RoleRelay
+	hitsRole := func(roles ...scenario.NodeRole) bool {
+		return slices.ContainsFunc(outage.Nodes, func(id link.NodeID) bool { return slices.Contains(roles, g.plan.Nodes[id-1].Role) })
 	}
 	end := outage.End
 	if end == Never {
 		end = outage.Start + killDuration
 	}
-	g.faultStarts, g.faultEnds = insertTime(g.faultStarts, outage.Start), insertTime(g.faultEnds, end)
-	if !slices.ContainsFunc(outage.Nodes, isMediaNode) {
+	g.faults.addInterval(outage.Start, end)
+	if hitsRole(scenario.RoleCore, scenario.RoleFloor) {
+		g.controlFaults.addInterval(outage.Start, end)
+	}
+	if !hitsRole(scenario.RoleCore, scenario.RoleRelay) {
 		return
 	}
 	if outage.StepsClock {
@@ -168,8 +170,15 @@ func (g *Graph) hasChangeAfterClockStep(start, end time.Duration) bool {
 	return len(g.clockSteps) > 0 && g.clockSteps[0] < end && containsTimeBetween(g.changeTimes, max(start, g.clockSteps[0]), end)
 }
 
-func (g *Graph) hasFault(start, end time.Duration) bool {
-	return countTimesUntil(g.faultStarts, end) > countTimesUntil(g.faultEnds, start)
+// intervals holds the starts and the ends of intervals, each sorted by itself.
+type intervals struct{ starts, ends []time.Duration }
+
+func (i *intervals) addInterval(start, end time.Duration) {
+	i.starts, i.ends = insertTime(i.starts, start), insertTime(i.ends, end)
+}
+
+func (i *intervals) overlapsInterval(start, end time.Duration) bool {
+	return countTimesUntil(i.starts, end) > countTimesUntil(i.ends, start)
 }
 
 // getReachableNodes reports, by ID, which nodes could pass the teacher's audio to a client from start to end.

@@ -95,3 +95,13 @@ func TestOnePathMustLastForTheWholeInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyCoresAndFloorNodesCanDelayAnEpoch(t *testing.T) {
+	for node, expected := range map[link.NodeID]bool{floor1: true, core1: true, relay2: false} {
+		graph, viewer := newViewer(t, "")
+		graph.AddOutage(reachability.Outage{Start: 5 * time.Second, End: 20 * time.Second, Nodes: nodes{node}, IsDown: true})
+		if state := viewer.DescribePath(10*time.Second, 11*time.Second); state.HasControlFault != expected || !state.HasFault {
+			t.Errorf("the state during a fault of node %d is %+v, expected HasFault, and HasControlFault = %v", node, state, expected)
+		}
+	}
+}

@@ -117,19 +117,21 @@ func (v *Viewer) RecordJoin(at time.Duration, cores link.Cores, relays []link.No
 // DescribePath describes the best path that lasted from start to end.
 func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 	g, classIndex := v.graph, v.client.ClassIndex
+	hasFault, hasControlFault := g.faults.overlapsInterval(start, end), g.controlFaults.overlapsInterval(start, end)
 	if start < v.joinedAt {
-		return check.PathState{HasFault: g.hasFault(start, end)}
+		return check.PathState{HasFault: hasFault, HasControlFault: hasControlFault}
 	}
 	teacher := g.findTeacher(classIndex, start)
 	ends := endpoints{g.getLastingCores(classIndex, v.cores, start, end), teacher.client.RegionIndex, v.client.RegionIndex}
 	reachable := g.getReachableNodes(ends, start, end)
 	state := check.PathState{
-		IsAlive:        slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
-		IsClean:        true,
-		IsDisturbed:    containsTimeBetween(g.disturbances, start, end),
-		HasClockStep:   containsTimeBetween(g.clockSteps, start, end),
-		HasFault:       g.hasFault(start, end),
-		MayMergeClocks: g.hasChangeAfterClockStep(start, end),
+		IsAlive:         slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
+		IsClean:         true,
+		IsDisturbed:     containsTimeBetween(g.disturbances, start, end),
+		HasClockStep:    containsTimeBetween(g.clockSteps, start, end),
+		HasFault:        hasFault,
+		HasControlFault: hasControlFault,
+		MayMergeClocks:  g.hasChangeAfterClockStep(start, end),
 	}
 	v.link.limitState(&state, start, end)
 	state.IsOwnLinkClean = state.IsClean
