@@ -157,7 +157,11 @@ func (e *Estimator) handleOverflow(now timeline.Instant, packet *SendRecord) {
 	passedSize := max(e.getPassedSize(run.sentSize, run.deliveredSize), minPassedShare*float64(run.sentSize))
 	rate := getRate(passedSize, packet.SentAt.Sub(run.start)) * overflowShare
 	e.peak = e.getConfirmedPeak()
-	if run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter {
+	// A bound that doubles meets its policer again at less than twice the rate. Far more loss is that of a broken path.
+	isBroken := d.policer.until != 0 && now.Sub(d.policer.until) < maxPolicerDuration && 4*run.deliveredSize < run.sentSize
+	if isBroken {
+		d.policer, d.policerDuration = bound{min(rate, e.capacity), now.Add(policerDoublingTime), time.Second}, 0
+	} else if run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter {
 		if now.Sub(d.policer.until) > maxPolicerDuration {
 			d.policerDuration = 0
 		}
