@@ -123,7 +123,10 @@ func (o *Outbox) getTransmissionTime(entry *outboxEntry) timeline.Instant {
 
 // TakeDue returns the requests to transmit now. The caller must send each to one node only: a node
 // refuses a request without the log only if it has seen all of its attempts.
-func (o *Outbox) TakeDue(now timeline.Instant) []Request {
+func (o *Outbox) TakeDue(now timeline.Instant) []Request { return o.TakeFirstDue(now, len(o.entries)) }
+
+// TakeFirstDue is TakeDue for at most maxCount requests.
+func (o *Outbox) TakeFirstDue(now timeline.Instant, maxCount int) []Request {
 	var due []Request
 	var oldest, previous uint32
 	for i := range o.entries {
@@ -133,7 +136,7 @@ func (o *Outbox) TakeDue(now timeline.Instant) []Request {
 		if isOrdered && oldest == 0 {
 			oldest = request.Sequence
 		}
-		if o.getTransmissionTime(entry) <= now {
+		if len(due) < maxCount && o.getTransmissionTime(entry) <= now {
 			o.getBudget(entry).charge(now, entry.size)
 			request.Attempt = entry.transmissionCount
 			if isOrdered {

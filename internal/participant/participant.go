@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"math"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant/playout"
@@ -9,6 +11,9 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+// requestShare is the part of an uplink without room for video that strokes and other requests take from the audio.
+const requestShare = 0.2
 
 // Participant is one person's client in one class. It implements link.Machine, and its driver calls
 // Advance after any other method.
@@ -26,6 +31,8 @@ type Participant struct {
 	evidence evidence
 	// proxied counts the students who watch through a moderator's participant.
 	proxied wire.Audience
+	// nextRequestAt paces the requests at requestShare.
+	nextRequestAt timeline.Instant
 	// noQuorumUntil is the end of the last class.NoQuorumReport's lifetime.
 	noQuorumUntil timeline.Instant
 	// mutesVersion is that of the mutes that the player has.
@@ -146,10 +153,14 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 
 func (p *Participant) sendRequests(now timeline.Instant) {
 	source := p.routes.getRequestSource()
-	if source == nil || source.Session == nil || now < p.outbox.GetDeadline() {
+	if source == nil || source.Session == nil || now < max(p.outbox.GetDeadline(), p.nextRequestAt) {
 		return
 	}
-	for _, request := range p.outbox.TakeDue(now) {
+	maxCount, isPaced := math.MaxInt, source.Session.Policy.IsPublisher && isAudioOnly(source.Session)
+	if isPaced {
+		maxCount = 1
+	}
+	for _, request := range p.outbox.TakeFirstDue(now, maxCount) {
 		if request.Kind.IsPromotion() && request.Attempt == 0 && now < p.noQuorumUntil {
 			refusal := class.NoQuorumReport
 			refusal.Sequence = request.Sequence
@@ -159,6 +170,9 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 		chunk := wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &request))
 		source.Session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl)
 		source.RequestFlush()
+		if isPaced {
+			p.nextRequestAt = now.Add((source.Session.Path.GetCapacity() * requestShare).GetTransmissionTime(len(chunk)))
+		}
 	}
 }
 

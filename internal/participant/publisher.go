@@ -233,8 +233,11 @@ func (b *publisher) feedBackupCores(now timeline.Instant, r *routes) {
 	var isFull, isOverfilled bool
 	if primary := r.getPrimaryCore(); primary != nil && primary.Session != nil {
 		s := primary.Session
-		isFull = s.IsLossy() && s.IsNarrow() || s.Path.GetCapacity() < stream.MinVideoCapacity
+		isFull = s.IsLossy() && s.IsNarrow() || isAudioOnly(s)
 		isOverfilled = s.IsOverfilled()
+		if isAudioOnly(s) && !isOverfilled {
+			s.ProbeCapacity(now)
+		}
 	}
 	for _, source := range r.getBackupCores() {
 		outgoing := b.getFeed(r, source)
@@ -248,6 +251,10 @@ func (b *publisher) feedBackupCores(now timeline.Instant, r *routes) {
 		}
 		outgoing.update(now, source, &wire.Subscription{Active: true, Delay: stream.MaxAudioAge})
 	}
+}
+
+func isAudioOnly(uplink *stream.Session) bool {
+	return uplink.Path.GetCapacity() < stream.MinVideoCapacity
 }
 
 // getFeed returns the feed on the current session of source, or nil if source cannot take frames yet.
