@@ -89,7 +89,7 @@ func TestOnePathMustLastForTheWholeInterval(t *testing.T) {
 		{29, 32, check.PathState{}}, {31, 35, steady},
 	} {
 		state := viewer.DescribePath(time.Duration(testCase.start)*time.Second, time.Duration(testCase.end)*time.Second)
-		state.IsOwnLinkClean, state.HasFault = false, false
+		state.IsOwnLinkClean, state.HasFault, state.HasControlFault = false, false, false
 		if state.IsAlive != testCase.expected.IsAlive || state.IsAlive && state != testCase.expected {
 			t.Errorf("from %d s to %d s: state = %+v, expected %+v", testCase.start, testCase.end, state, testCase.expected)
 		}
