@@ -89,7 +89,7 @@ func (r *Recorder) getTrack(origin synth.Origin, isVideo bool) *track {
 	if t := r.findTrack(origin, isVideo); t != nil {
 		return t
 	}
-	r.tracks = append(r.tracks, &track{origin: origin, isVideo: isVideo})
+	r.tracks = append(r.tracks, &track{origin: origin, isVideo: isVideo, references: r.idleReferences[origin]})
 	return r.tracks[len(r.tracks)-1]
 }
 
@@ -147,6 +147,9 @@ func (r *Recorder) dropIdleTracks() {
 	r.tracks = slices.DeleteFunc(r.tracks, func(t *track) bool {
 		if t.isExpected || t.hasOutput && t.outputCapture >= r.evaluatedUntil.Add(-evaluationLag) {
 			return false
+		}
+		if t.isVideo && t.played.AsTeacher {
+			r.idleReferences = map[synth.Origin][synth.MaxLayerCount]uint32{t.origin: t.references}
 		}
 		clear(r.recentTracks[:])
 		r.endFreeze(t, t.video.pendingDuration)
