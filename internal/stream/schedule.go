@@ -35,6 +35,9 @@ const (
 	reservationWindow = 100 * time.Millisecond
 )
 
+// shownPageShare is small, because a late page only delays the picture, and late speech is lost.
+const shownPageShare = 0.15
+
 // spareCopyShare bounds the copies that follow the needed video, so that they leave room for its surplus parity.
 const spareCopyShare = 0.4
 
@@ -178,6 +181,9 @@ func (c *scheduler) selectMissing(queueID QueueID, allowance time.Duration) {
 // while the teacher's audio alone exceeds the estimate.
 func (c *scheduler) selectReserved(queueID QueueID, r *reservation, share congestion.Rate) {
 	for queue := &c.session.queues[queueID]; c.findMissing(queueID); queue.scanFrom++ {
+		if queueID == CatchUpQueue && wire.ChunkKind(queue.items.At(queue.scanFrom).chunk[0]) == wire.ChunkPageFragment {
+			r, share = &c.session.bulkReservation, shownPageShare
+		}
 		isExempt := queueID == EventQueue && queue.scanFrom == queue.items.Start()
 		if !c.takeReserved(r, share, len(queue.items.At(queue.scanFrom).chunk)) && !isExempt || !c.selectItem(queueID, queue.scanFrom, 1) {
 			return

@@ -54,13 +54,14 @@ type selectedShard struct {
 }
 
 // selectShards serves blocks by priority, then by deadline: first with the shards that they are known to need, then
-// with those that they may need. A freeze takes repeated losses, so a repair of the highest priority gets both
+// with those that they may need, repairs first. A freeze takes repeated losses, so a repair of the highest priority gets both
 // before any other block gets either, except at a publisher, whose repeats would take the whole uplink.
 func (c *scheduler) selectShards() {
 	s := c.session
 	isFull := c.isLossy && !s.Policy.IsPublisher && (!c.selectShardPass(passNeeded, 1) || !c.selectShardPass(passAfterLoss, 1)) ||
 		!c.selectShardPass(passNeeded, PriorityCount)
 	s.Path.IsLimitingVideo = isFull
+	isFull = isFull || c.isLossy && !c.selectShardPass(passAfterLoss, PriorityCount)
 	c.selectSpareCopies()
 	isFull = isFull || c.isRepairing && !c.selectShardPass(passSurplus, PriorityCount)
 	if isFull && s.GetTick() == 0 {

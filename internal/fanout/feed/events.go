@@ -18,6 +18,7 @@ const (
 	maxEventCount = 8192
 	// snapshotLifetime lets a wave of joiners share one snapshot, and so one encoding of each page.
 	snapshotLifetime = 2 * time.Second
+	maxJoinEventAge  = snapshotLag + snapshotLifetime
 	// eventWindow bounds a subscriber's queued items from the oldest unacknowledged one on. Its repair can take seconds, so
 	// small old events share an item. The window would otherwise pass fewer of them than a teacher draws.
 	eventWindow                             = 256
@@ -176,11 +177,15 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 	for ; f.nextEvent < l.getEnd() && queuedCount < eventWindow; queuedCount++ {
 		event := l.getEvent(f.nextEvent)
 		origin := f.buffer.getLocalTime(now, event.stamp)
-		if now.Sub(origin) > stream.MaxAudioAge {
-			f.session.QueueChunk(stream.CatchUpQueue, f.takeOldEvents(), stream.OriginBulk)
-		} else {
+		switch age := now.Sub(origin); {
+		case age <= stream.MaxAudioAge:
 			f.session.QueueChunk(stream.EventQueue, event.chunk, origin)
 			f.nextEvent++
+		case age <= maxJoinEventAge && f.session.GetQueueLength(stream.StageAudioQueue) > 0:
+			// No speaker plays before the events that follow a joiner's snapshot.
+			f.session.QueueChunk(stream.EventQueue, f.takeOldEvents(), origin)
+		default:
+			f.session.QueueChunk(stream.CatchUpQueue, f.takeOldEvents(), stream.OriginBulk)
 		}
 	}
 }

@@ -174,6 +174,7 @@ func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arr
 	e.overflow.recordDelay(queueDelay)
 	if e.dispersion.addPacket(packet, arrivedAt) {
 		e.applyDispersion(now, packet, queueDelay)
+		e.followDispersion(now)
 	}
 	correction := e.queue.getCorrectionSince(packet)
 	excess := queueDelay - packet.GetQueueDelay() - correction

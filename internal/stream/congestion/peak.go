@@ -11,6 +11,8 @@ const (
 	timingGuard = 2 * time.Millisecond
 	// maxGrowth bounds the rise in one window of a peak that holds data back while the path is idle.
 	maxGrowth = 1.1
+	// maxPairGrowth bounds the rise for one pair of packets, whose spacing reordering can spoil.
+	maxPairGrowth = 2.5
 )
 
 // capacitySample follows the delivered packets of one busy period. Every batch is thus a probe: the period's
@@ -68,5 +70,14 @@ func (e *Estimator) growPeak() {
 	}
 	if e.IsLimitingVideo || e.IsLimitingChunks {
 		e.peak = max(e.peak, min(e.dispersion.limitRate(maxCapacity)*safeShare, e.capacity*maxGrowth))
+	}
+}
+
+// followDispersion raises a peak that holds audio back far below what the spacing of arrivals shows. Speech cannot
+// wait for growPeak: a new path starts at a rate that carries one voice.
+func (e *Estimator) followDispersion(now timeline.Instant) {
+	if rate := min(e.dispersion.limitRate(maxCapacity)*dispersionTolerance, e.peak*maxPairGrowth); e.IsLimitingChunks && rate > e.peak {
+		e.peak = rate
+		e.updateCapacity(now)
 	}
 }
