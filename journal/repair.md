@@ -179,16 +179,58 @@ repeats them too. Feedback on decoded frames might save the code under independe
 - **Larger parity margins** (1.5, 0.5, 0, −0.5) took a point off the freezes of narrow phones, but cost 6% more bytes on wide links with bursts.
 - **Pacing requests and answers** like events. A burst of 400 strokes on an unmeasured path then missed its 500 ms.
 
+## Losses by cause
+
+At commit 5bdbaf3, `scenarios/handoff.yaml --viewers 264 --seed 100 --seeds 8` failed 29 rows. A temporary trace logged every failed frame with its age at the core,
+at the listener and when due, beside the sender's state. The causes were, by size:
+
+| Row | Cause |
+|---|---|
+| Speakers lost in `handoff.yaml` | The harness. Its forging client also subscribed to both cores, so on stage its link carried the class three times: 2.2% lost in that class, 0.18% in the others |
+| Speakers lost in `lesson.yaml` and `bench.yaml` | Joins while students speak |
+| Speakers lost otherwise | The listener's downlink, 95%, nearly all below 750 kbit/s with bursts. The teacher's copies took 45% of such a link whenever acknowledgements were lost |
+| Students' video | Discardable frames that were never sent, behind a teacher layer that only just fitted; surplus parity in the same burst as its source; eight copies of audio on narrow uplinks |
+| Stage speech late | A speaker's first second, which waits for events; then links of 1 to 1.5 Mbit/s that copies fill |
+
+The forger no longer subscribes. Its frames still reach the cores (1,761 refused in one run, against 2,035), and without their check of the publisher T9 fails.
+
+The next rows use the 11 classes of `handoff.yaml` as runs of their own, like `experiments/repair/bad-class.yaml`, on 55 to 110 seeds. Each is the failures in percent
+without and with one change, between a bad speaker and a bad listener. Differences below a fifth in audio, and below 0.3 points in video, are noise.
+
+| Change | Effect |
+|---|---|
+| A lossy receiver repeats its acknowledgement every 50 ms. It then reports a burst while it lasts, and silence means a burst on the way back | Teacher's video missed 7.3 to 6.6, frozen 3.3 to 2.9; narrow handoffs with a gap 13.8 to 11.2; 2% fewer bytes |
+| Under bursts a block follows the audio's rule, with copies 60 ms apart. Students' frames get a margin of 1.7 in their last round | Students' video missed 11.2 to 10.5; teacher frozen 3.5 to 2.9 |
+| A lossy viewer takes one layer less unless all video fits 1 + 2 × loss times | Students' video missed 9.7 to 7.4; T3 98.2 to 97.6; 3% more bytes per media byte |
+| Surplus parity goes first to blocks that have lost a shard | Students' video missed 8.4 to 7.9 |
+| Copies are ranked by those in flight plus those that can still follow | Narrow stage speech late 5.2 to 4.7 |
+| The one-way delay comes from the least round trip. Half the mean included the queue that acknowledgements meet | Students' video missed 7.7 to 7.4 |
+| Adjacent packets show independent loss. The prior of 80 ms had lasted 3 s of a 5 s stay, at nine copies a frame | Not measured alone |
+| Two tiers: copies up to a required miss rate precede video, and further ones take 40% of the link after it | Not measured alone. With the first, second and fifth rows: students' video missed 14.5 to 10.5, teacher frozen 4.5 to 2.9 |
+| A narrow link's audio is split into pairs that measure it, in place of padding, and its peak grows up to their rate | Narrow stage speech late 4.7 to 4.0 |
+
+### Joiners
+
+`experiments/repair/joiners.yaml`, 48 seeds: speakers' frames lost at bad listeners, in percent.
+
+| Version | Wide | Narrow |
+|---|---|---|
+| Before: 200 kbit/s, growing by a tenth in each window without loss | 1.04 | 1.93 |
+| The peak follows half the rate of packet pairs while audio waits | 0.40 | 1.73 |
+| Three quarters of that rate, with the next two changes | 0.20 | 0.72 |
+| That row, but the events after the snapshot wait for the probe | 0.36 | 1.04 |
+| That row, but the shown page takes 60% of the link ahead of the speakers, not 15% | 0.24 | 1.17 |
+
+### Wrong guesses
+
+- **Mistaken trials of a second parent.** They fill the queue in nearly every trace of a loss, but only because both follow a long burst. Without any trial, narrow speakers lost 0.39 against 0.35.
+- **Spare copies every 20 ms for every frame.** Stage speech late 0.56 against 0.52, and students' video missed 8.6 against 7.4. Only overdue frames gain from them.
+- **Repairing discardable frames 250 ms longer on stage,** since their voice stalls too: 8.35 against 8.43.
+- **No probes while copies are refused.** Narrow speakers lost 0.23 against 0.26, but a joiner's estimate could then stay too low for video.
+- **Copies during the pause that drains the queue:** no change.
+
 ## What remains
 
-- Speakers at bad listeners depend on the seeds. In `lossy-phones.yaml` the worst pair played 99.92% on wide links and 99.59% on narrow ones from seed 53000, and 99.80 and 99.14%
-  from seed 64000 at commit dd1c141, against 99.9 and 99.5%. On those seeds, the rule that the peak grows only after random losses raised the speakers' pooled loss from 0.06 to 0.12%
-  and from 0.51 to 0.62%. Its test passes only about every second window of a lossy link, so it needs a tolerance.
-- At 160 kbit/s and 20% loss the teacher loses 0.07 to 0.17% of its frames, by the set of seeds, mostly in the first seconds.
-- Narrow, bad listeners skip speech in 5 to 8% of handoffs, where 5% is allowed, and lose 0.4 to 0.8% of the speakers, where 0.5% is. The traces show a second parent's trial or
-  handshakes on a link that audio already fills.
-- A bad speaker's video plays 88 to 91% of its frames at bad listeners, against 90%.
-- `narrow-phone-video` freezes 10.0% of the time over 28 seeds, exactly its limit. Fewer copies of the speakers would buy a point, at the cost of speech.
-- At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth. Clean links cost 1.14, against 1.10.
-- With bursts on a speaker's uplink of 300 kbit/s, clean listeners hear it about 200 ms behind the teacher at p99, against 125 ms.
-- A joiner at 520 kbit/s and 37% loss, beside 35 strokes a second, gets 150 to 200 kbit/s for its page. In 8 of 14 seeds some joiner still lacked it after 48 s.
+- At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth.
+- On stage a voice costs six to nine copies, so three voices fill a bad link of 1 Mbit/s. The erasure code was compared while independent loss was often taken for
+  bursts, and may deserve another trial.

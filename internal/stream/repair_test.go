@@ -121,3 +121,33 @@ func TestBurstDurationIsMeasured(t *testing.T) {
 		}
 	}
 }
+
+func TestIndependentLossIsRecognizedWithinTwoSeconds(t *testing.T) {
+	for seed := range uint64(10) {
+		p := newPair(netem.Params{LossRate: 0.3}, audience, seed)
+		p.sender.session.AssumeLoss(0.3)
+		p.runFor(2*time.Second, func() { p.sender.session.QueuePing(repeatedProbeSize) })
+		if duration := p.sender.session.Path.GetBurstDuration(); duration != 0 {
+			t.Errorf("seed %d: GetBurstDuration() = %v, expected 0", seed, duration)
+		}
+	}
+}
+
+// A backup sends no speculative copies, so each repair follows from a report or a timeout.
+func TestOnlyAnOutageTowardTheReceiverCausesRepairs(t *testing.T) {
+	const start, end = time.Second, 1200 * time.Millisecond
+	for _, isTowardReceiver := range []bool{true, false} {
+		p := newPair(netem.Params{Delay: 20 * time.Millisecond}, Policy{Delay: audienceDelay, IsBackup: true}, 1)
+		p.sender.session.AssumeLoss(0.3)
+		p.receiver.session.AssumeLoss(0.3)
+		if isTowardReceiver {
+			p.sender.setOutage(start, end)
+		} else {
+			p.receiver.setOutage(start, end)
+		}
+		p.runFor(end, func() { p.queueTeacherAudio(uint32(p.now / wire.AudioFrameDuration)) })
+		if count := p.sender.session.host.Stats.RepairedChunks; (count >= 4) != isTowardReceiver || !isTowardReceiver && count > 0 {
+			t.Errorf("isTowardReceiver = %t: %d repairs during the outage", isTowardReceiver, count)
+		}
+	}
+}
