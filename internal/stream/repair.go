@@ -88,8 +88,8 @@ type repairRule struct {
 	logLossRate float64
 	required    *queueRedundancies
 	// Copies that are much closer than correlationTime share their fate. It is 0 without bursts.
-	correlationTime     time.Duration
-	tick, burstDuration time.Duration
+	correlationTime                 time.Duration
+	tick, burstDuration, minSpacing time.Duration
 }
 
 func (s *Session) newRepairRule(plan *flushPlan) repairRule {
@@ -103,7 +103,7 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 	return repairRule{
 		required: required, now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
-		tick: plan.tick, burstDuration: min(burst, maxBurstDuration),
+		tick: plan.tick, burstDuration: min(burst, maxBurstDuration), minSpacing: max(plan.tick, min(burst, RepairInterval)),
 	}
 }
 
@@ -124,7 +124,7 @@ func (s *Session) getChunkDelay() time.Duration {
 // are spread evenly up to the deadline when they would not, and follow each other as closely as target allows after it.
 func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 	elapsed := r.now.Sub(item.sentAt)
-	if elapsed+tickTolerance < max(time.Duration(target.burstShare*float64(r.burstDuration))-r.tick/2, r.tick) {
+	if elapsed+tickTolerance < max(time.Duration(target.burstShare*float64(r.burstDuration))-r.tick/2, r.minSpacing) {
 		return false
 	}
 	owedCount := math.Ceil(target.logMissRate/r.logLossRate - float64(item.independentCount))

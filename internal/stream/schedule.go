@@ -35,8 +35,12 @@ const (
 	reservationWindow = 100 * time.Millisecond
 )
 
-// shownPageShare is small, because a late page only delays the picture, and late speech is lost.
-const shownPageShare = 0.15
+// A late page only delays the picture, and late speech is lost. So the shown page has shownPageShare, and gets
+// eventShare only if that has not delivered it within shownPageTimeout.
+const (
+	shownPageShare   = 0.15
+	shownPageTimeout = 6 * time.Second
+)
 
 // spareCopyShare bounds the copies that follow the needed video, so that they leave room for its surplus parity.
 const spareCopyShare = 0.4
@@ -107,6 +111,9 @@ func (c *scheduler) takeReserved(r *reservation, share congestion.Rate, size int
 func (c *scheduler) selectBatch() {
 	s := c.session
 	c.findAllCopies()
+	if s.queues[CatchUpQueue].items.Len() == 0 {
+		s.caughtUpAt = c.now
+	}
 	c.selectMissing(TeacherAudioQueue, noLimit)
 	c.selectMissing(MessageQueue, noLimit)
 	if s.Policy.IsPublisher {
@@ -181,7 +188,7 @@ func (c *scheduler) selectMissing(queueID QueueID, allowance time.Duration) {
 // while the teacher's audio alone exceeds the estimate.
 func (c *scheduler) selectReserved(queueID QueueID, r *reservation, share congestion.Rate) {
 	for queue := &c.session.queues[queueID]; c.findMissing(queueID); queue.scanFrom++ {
-		if queueID == CatchUpQueue && wire.ChunkKind(queue.items.At(queue.scanFrom).chunk[0]) == wire.ChunkPageFragment {
+		if queueID == CatchUpQueue && c.isNewPage(queue.items.At(queue.scanFrom)) {
 			r, share = &c.session.bulkReservation, shownPageShare
 		}
 		isExempt := queueID == EventQueue && queue.scanFrom == queue.items.Start()
@@ -189,6 +196,11 @@ func (c *scheduler) selectReserved(queueID QueueID, r *reservation, share conges
 			return
 		}
 	}
+}
+
+// isNewPage reports whether item is a fragment of the shown page, whose transfer has not yet lasted shownPageTimeout.
+func (c *scheduler) isNewPage(item *item) bool {
+	return wire.ChunkKind(item.chunk[0]) == wire.ChunkPageFragment && c.now.Sub(c.session.caughtUpAt) < shownPageTimeout
 }
 
 // selectCopies selects the candidates that admit accepts, and leaves the others for a later call.

@@ -54,6 +54,8 @@ type Session struct {
 	receivedAt timeline.Instant
 	ackedAt    timeline.Instant
 	flushedAt  timeline.Instant
+	// caughtUpAt is when CatchUpQueue was last empty.
+	caughtUpAt timeline.Instant
 	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
 
@@ -87,7 +89,7 @@ type Session struct {
 
 // NewSession returns the session of the open connection conn.
 func NewSession(now timeline.Instant, host *Host, conn link.ConnID, policy Policy) Session {
-	session := Session{Policy: policy, Path: congestion.NewEstimator(), host: host, conn: conn, receivedAt: now}
+	session := Session{Policy: policy, Path: congestion.NewEstimator(), host: host, conn: conn, receivedAt: now, caughtUpAt: now}
 	if policy.IsProvisioned {
 		session.Path.SetProvisioned()
 	}
