@@ -29,7 +29,7 @@ reaches a trivial failure, such as a fault that lasts until the end.
 
 **Shares are pooled, and silences are not.** A case has about 7 viewers, so T1's shares can fail only over many seeds. One viewer who hears
 nothing must fail its seed at once, or it cannot be shrunk. `unconverged_audio` asks 99% of every viewer on a clean path. That is stricter than
-T1, which asks it of 99.5% of them, and it found faults 7 and 9 below.
+T1, which asks it of 99.5% of them.
 
 **Cost** (measured, AMD EPYC, shared): about 1 CPU-second a seed. The profile is flat: cores 16%, floor nodes 11%, the collector 17%. The command
 lowers the collector's share with `GOGC=800`. Most seeds have little video, since bytes cost time and find little.
@@ -39,8 +39,8 @@ lowers the collector's share with `GOGC=800`. Most seeds have little video, sinc
 On commit `388a442`, with the old selection, 15 of the seeds 1 to 300 failed `path_recovery_violations`. Seeds 2 and 43 shrank to the
 isolated region: three regions, three viewers, and one fault, `{action: partition, target: {region: north, select: all}, duration: 4s}`.
 
-To put the fault back: `git apply journal/experiments/isolated-region.patch`, then `classroom-bench swarm --seeds 100`. Seeds 2 and 4 fail, and
-seed 2 shrinks to the same file. The first attempt only made the selection ignore the heartbeats' end-to-end fields, and all 100 seeds passed: the
+To put the fault back: `git apply journal/experiments/isolated-region.patch`, then `make test-swarm`, the 50 seeds that CI runs. On commit `9348eaf`
+seeds 2 and 4 fail, and seed 2 shrinks to the same file. The first attempt only made the selection ignore the heartbeats' end-to-end fields, and all 100 seeds passed: the
 teacher's copy of its audio to a core that is cut off is enough by itself. The patch removes both.
 
 ## Faults of the product
@@ -64,21 +64,35 @@ The files are in `internal/harness/sim/testdata/regressions/`.
 | `three-teacher-sessions` | Three sessions of the teacher publish for a moment, and a merger has room for two streams of a track. |
 | `two-teachers-at-once` | Two sessions of the teacher publish while no quorum can order them. |
 | `two-waiting-teacher-sessions` | Two sessions of the teacher wait for a core, and the older one replaces the newer. |
+| `abandoned-handshakes` | A fault of the simulator: an acceptor repeated its flight for 10 s to a dialer that had closed, because the amplification limit was not modelled. With the limit, the real transport's third copy of that flight failed T1 for 3.2% of 720 joiners on 100 kbit/s. Two copies: none. |
+| `join-behind-queue` | A standing queue put a joiner's class clock 110 ms behind, so a delay of 900 ms was really over 1 s. Playout now subtracts the clock's uncertainty above 80 ms. |
+| `clock-step-behind-queue` | A precise measurement that a step had refuted still outweighed the imprecise ones after it. |
+| `clock-step-beyond-partition` | A core whose clock was ahead discarded the teacher's copy as old, and only the teacher linked it to the others. The teacher now follows any core that is a step ahead. |
+| `hubs-follow-each-other` | Hubs that were each other's second parent kept an error of 200 ms for ever, so their viewers hid the speakers' video. Clocks now follow a tree. |
+| `probes-after-competition` | Under clock drift the size of the packet that had set the base delay was never updated, and cancelled every small probe: no video for ever. |
+| `video-after-heavy-loss` | Loss of 88% counted as a policer, whose bound grew to a minute. Video at the end, in 16 seeds: 93% of viewers before, 100% after. A first rule, for loss within the bound's own time, changed nothing. |
+| `two-teachers-at-join` | The session whose first frame arrived last counted as the newer. Sequence numbers now decide. |
+| `slow-relays` | Parents were compared only with each other, so two that were both 900 ms late looked healthy. Silence: 7.7 s before, 1.1 s after. |
+| `restart-of-only-path` | A restarted relay was redialed only after a trial of each of eight others. |
+| `return-to-dead-relays` | A released speaker dialed relays at the pace of a standby, and lost its core first. |
+| `narrow-teacher-uplink` | The copy for the second core filled an uplink of 125 kbit/s for as long as it lasted. Audio on time: 11% before, 97% without the copy, 100% with the next two changes. |
+| `strokes-on-narrow-uplink` | Requests had no limit beside the audio. Longest silence in 12 seeds: 6.7 s before, 0.3 s with a fifth of the link. An uplink without video was also never probed. |
+| `restart-on-narrow-uplink` | A publisher sent 870 kbit/s of repairs to a dead core, so its next handshake waited behind them. |
+| `delay-after-loss` | No fault. It shows the return of the delay, for which the swarm's quiet end is too short. |
 
-The table is compiled from those files, so it lacks faults that were fixed with another kind of test.
+Two faults have no file. On a link that lost 1%, chance kept the playout delay at 900 ms, so the loss meter now needs two standard deviations. And one
+heartbeat from a stepped clock could outrank all later ones; that was found by reading, and was a wrong guess at the cause of `clock-step-beyond-partition`.
+
+To find these with few CPUs, most sweeps drew 7 more faults for each seed, and link changes and the teacher's interruptions about twice as often.
+The simulator's profile is still flat (no function above 2%), so it was not made cheaper. The shrinker now reduces the classes before the
+single faults, which makes most of its runs cheap.
 
 ## Still open
 
-On commit `dd1c141`, 4,976 of the 5,000 unused seeds from 9,000,000 pass (simulated). None of the failures is diagnosed.
-
-| Row | Seeds | Example |
-|---|---|---|
-| `unconverged_audio` | 9 | 9000136 |
-| `converged_video` | 8 | 9000367 |
-| `path_recovery_violations` | 5 | 9000116 |
-| `unconverged_board` | 1 | 9002472 |
-| `hand_queue_errors`, for a student who was paused just after an invitation | 1 | 9002853 |
-| `observed_rate_violations`, in a seed that also fails T19 | 1 | 9004549 |
+- Where a forward step of a node's clock reaches the class, every viewer loses the 300 to 400 ms in its playout buffer. Not built: playing the buffer on
+  the old timeline, which would still lose the frames in flight.
+- If a partition starts within milliseconds of a core's replacement, the new core may not learn of it until the partition ends.
+- A cap that falls below 150 kbit/s in front of a queue of 2 s fills that queue before any feedback. The teacher is then late for up to 6 s.
 
 ## Faults of the checks and the generator
 
@@ -95,3 +109,12 @@ On commit `dd1c141`, 4,976 of the 5,000 unused seeds from 9,000,000 pass (simula
 | `hand_queue_errors` | A slow invitation lowered a hand that was raised after its request | The hand is unknown until the invitation is answered |
 | `needless_epoch_changes` | The teacher's link lost 91%, or a fault was older than 10 s | Both explain a change |
 | No viewer ever connected | The only relay was to be added on a trigger that never came | Additions have no trigger |
+| `converged_video` at a clean viewer | The speaker's link was bad | The row has the limit of the worse link, as T2's rows do |
+| `unconverged_board` on a full link | The generator assumed 3 bytes a point, and one spare rate for all links and lessons | 5 bytes, and each client's own link less its voices and strokes |
+| `unconverged_audio` with two teacher sessions | The viewer heard the replaced session before floor control could order them, as the targets allow | Excused if it played that session on time, until 6 s after a fault of a core or floor node |
+| `unconverged_audio` when a partition ends | A clock step reached the class only then | This row leaves out the 3 s after a change that follows a step. T19's rows still count the frames |
+| `unconverged_audio` 8 s into a drain | The node exited with children | The forced exit is a fault, like a kill |
+| `broken_references` after 30 s without the teacher | The checker had forgotten the track that another parent's cache continued | It keeps the references |
+
+`unconverged_delay` allows 650 ms where T4's Must is 1 s and its Goal 500 ms. A failover can leave a viewer on a relay that is 100 ms of round trip further
+away, which adds 50 ms to a frame and 100 ms to its repair.
