@@ -11,7 +11,6 @@ import (
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/parser"
 
 	"zuhra.academy/classroom/internal/auth"
 )
@@ -19,8 +18,6 @@ import (
 // unsetAddressPattern replaces the encoder's omitzero, which ignores unexported fields and so would omit
 // every netip.AddrPort.
 var unsetAddressPattern = regexp.MustCompile(`(?m)^ +\w+_address: ""\n`)
-
-const byteOrderMark = "\ufeff"
 
 // Load reads and validates the cluster file at path.
 func Load(path string) (*Cluster, error) {
@@ -61,18 +58,9 @@ func encodeYAML(value any) ([]byte, error) {
 }
 
 func parseCluster(data []byte) (*Cluster, error) {
-	file, err := parser.ParseBytes([]byte(strings.TrimPrefix(string(data), byteOrderMark)), 0)
+	root, err := ParseYAML(data, "the fields floor and nodes")
 	if err != nil {
 		return nil, describeYAMLError(nil, err)
-	}
-	if len(file.Docs) != 1 || file.Docs[0].Body == nil {
-		return nil, errors.New("expected exactly one YAML document with the fields floor and nodes")
-	}
-	root := file.Docs[0].Body
-	// The decoder panics on a tagged scalar in place of a list, which would end a node at its reload.
-	if tags := ast.Filter(ast.TagType, root); len(tags) > 0 {
-		return nil, fmt.Errorf("line %d: YAML tags such as %q are not supported", tags[0].GetToken().Position.Line,
-			tags[0].GetToken().Value)
 	}
 	if err := validateTextFields(root); err != nil {
 		return nil, err

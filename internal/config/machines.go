@@ -90,7 +90,7 @@ func appendNodes(path string, nodes []Node) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	document, err := parser.ParseBytes(bytes.TrimPrefix(data, []byte(byteOrderMark)), parser.ParseComments)
+	document, err := parser.ParseBytes([]byte(invisibleCharacters.Replace(string(data))), parser.ParseComments)
 	if err != nil {
 		return nil, err
 	}

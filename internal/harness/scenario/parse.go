@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -13,6 +12,8 @@ import (
 	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
 	"github.com/goccy/go-yaml/token"
+
+	"zuhra.academy/classroom/internal/config"
 )
 
 // maxFileSize is far above any real scenario, and bounds the parser's work.
@@ -55,14 +56,13 @@ func Parse(source []byte) (*Scenario, error) {
 	if len(source) > maxFileSize {
 		return nil, fmt.Errorf("the file has %d bytes, and the limit is %d", len(source), maxFileSize)
 	}
-	tokens := lexer.Tokenize(string(source))
-	// The format has no use for tags, and the decoder panics on a tagged scalar in place of a list.
-	if index := slices.IndexFunc(tokens, func(t *token.Token) bool { return t.Type == token.TagType }); index >= 0 {
-		return nil, &yaml.SyntaxError{Message: "YAML tags are not supported", Token: tokens[index]}
+	root, err := config.ParseYAML(source, "at least one class")
+	if err != nil {
+		return nil, err
 	}
 	s := getDefaultScenario()
-	if err := yaml.UnmarshalWithOptions(source, &s, decodeOptions...); err != nil {
-		return nil, addPosition(tokens, err)
+	if err := yaml.NodeToValue(root, &s, decodeOptions...); err != nil {
+		return nil, addPosition(lexer.Tokenize(string(source)), err)
 	}
 	if s.Links == nil {
 		s.Links = map[string]float64{"clean": 6, "fair": 1, "poor": 1, "bad": 1}

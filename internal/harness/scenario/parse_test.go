@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -132,4 +133,19 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("%d clients for %d viewers in %d classes", count, s.GetViewerCount(), len(s.Classes))
 		}
 	})
+}
+
+func TestEmptyKeysAndInvisibleCharactersChangeNothing(t *testing.T) {
+	expected, err := Parse([]byte("classes:\n  - viewers: 5\n    name: physics\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, source := range []string{
+		"seed:\nfaults:\nclasses:\n  - viewers: 5\n    small_screen_share:\n    stage:\n      interval:\n    name: physics\n",
+		"\ufeffclasses:\n\u00a0\u00a0-\u00a0viewers:\u00a05\n    name: physics\u00a0\n",
+	} {
+		if parsed, err := Parse([]byte(source)); err != nil || !reflect.DeepEqual(parsed, expected) {
+			t.Errorf("%q gives %+v, expected %+v: %v", source, parsed, expected, err)
+		}
+	}
 }
