@@ -46,7 +46,8 @@ func (t *teacher) turnPages(now timeline.Instant) timeline.Instant {
 	page, _ := slices.BinarySearch(turns, (now + 1).Sub(trueOrigin))
 	if page != int(t.strokes.Page) {
 		t.strokes.Page = uint16(page)
-		t.submitRequest(now, class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: uint16(page)}})
+		turn := class.BoardOperation{Kind: class.BoardShowPage, Page: t.strokes.Page}
+		t.submitRequest(now, class.Request{Kind: class.RequestBoard, Board: turn})
 	}
 	if page == len(turns) {
 		return timeline.Never
