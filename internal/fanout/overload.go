@@ -24,9 +24,9 @@ const (
 	// lengthens the tick.
 	relaxedLag         = 10 * time.Millisecond
 	relaxedEgressShare = 0.85
-	// Above relaxedLag, a send carries at most laggingVideoSpan of the mean rate. That is the longest tick
-	// which sheds nothing, and a margin to catch up after a keyframe.
-	laggingVideoSpan = feed.CleanTick + overloadLag + 15*time.Millisecond
+	// Above relaxedLag, a send carries the mean rate of at most a tick plus laggingVideoMargin. That is the longest
+	// interval which sheds nothing, and a margin to catch up after a keyframe.
+	laggingVideoMargin = overloadLag + 15*time.Millisecond
 	// egressTimeConstant spans half of a keyframe interval.
 	egressTimeConstant = time.Second
 
@@ -123,7 +123,11 @@ func (s *Subscriber) getMaxShardCount(lag time.Duration) int {
 		return 0
 	}
 	rate := s.channel.GetVideoRate(s.Feed.GetSendingVideo())
-	return int(float64(rate)*laggingVideoSpan.Seconds()/wire.MaxShardSize) + 1
+	shardSize := wire.MaxShardSize
+	if s.Session.UsesLargeBlocks() {
+		shardSize = wire.LargeShardSize
+	}
+	return int(float64(rate)*(max(s.Session.Policy.Tick, feed.CleanTick)+laggingVideoMargin).Seconds())/shardSize + 1
 }
 
 func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// lossyTick divides feed.CleanTick, so one phase staggers both. journal/tick-length.md compares other values.
-	lossyTick = feed.CleanTick / 2
 	// Viewers are staggered across the tick in groups, which share their blocks and find the code in the
 	// CPU's caches. phaseStep visits every multiple of 5 ms in a scattered order.
 	phaseGroupSize = 64
@@ -118,7 +116,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	}
 	s.addedCount++
 	subscriber.group = uint8(uint32(s.addedCount) * goldenRatio >> 16 % groupCount)
-	subscriber.phase = time.Duration(s.addedCount/phaseGroupSize) * phaseStep % feed.CleanTick
+	subscriber.phase = time.Duration(s.addedCount/phaseGroupSize) * phaseStep % phasePeriod
 	s.subscribers[conn] = subscriber
 	s.wheel.schedule(now, now.Add(idleTick), subscriber)
 	s.admitPerson(now, subscriber)
@@ -158,6 +156,8 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 		s.Wake(now, subscriber)
 	case subscriber.isImmediate() && !subscriber.isPacedByHeartbeat || !subscriber.Feed.IsActive():
 		s.wheel.schedule(now, min(subscriber.Session.GetDeadline(), now.Add(idleTick)), subscriber)
+	case subscriber.Session.HasNewLoss() && subscriber.needsEarlyVisit():
+		s.wheel.schedule(now, subscriber.alignToPhase(now, lossyTick), subscriber)
 	}
 	return true
 }

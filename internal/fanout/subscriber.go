@@ -181,21 +181,6 @@ func (s *Subscriber) isImmediate() bool {
 	return s.Session.Policy.IsProvisioned || s.Session.Policy.IsUrgent
 }
 
-// chooseTick returns stream.Policy.Tick.
-func (s *Subscriber) chooseTick() time.Duration {
-	switch policy := &s.Session.Policy; {
-	case policy.IsUrgent && policy.Delay > maxUngroupedDelay:
-		return wire.AudioFrameDuration
-	case s.isImmediate() || !s.Feed.IsActive():
-		return 0
-	case s.Session.IsLossy():
-		// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
-		return lossyTick
-	default:
-		return feed.CleanTick
-	}
-}
-
 // hasTimedOut ends media to a silent peer. An idle standby costs nothing, and the transport expires it.
 func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
 	return s.Session.GetSilence(now) > stream.SilenceTimeout && (s.Feed.IsActive() || s.Session.GetDeadline() != timeline.Never)
@@ -218,24 +203,4 @@ func (s *Subscriber) flush(now timeline.Instant) {
 		s.Session.QueueAudience(&s.audience, s.channel.audience.total)
 	}
 	s.Session.Flush(now, s.takeAnnotations(now))
-}
-
-// getDeadline returns when the subscriber is next served, after a visit that was late by lag.
-func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeline.Instant {
-	tick := s.Session.GetTick()
-	switch {
-	case !s.Feed.IsActive():
-		return min(s.Session.GetDeadline(), now.Add(idleTick))
-	case s.isImmediate() && tick > 0:
-		return now.Add(tick)
-	case s.isPacedByHeartbeat:
-		return now.Add(wire.HeartbeatInterval * 3 / 2)
-	case s.isImmediate():
-		return min(s.Session.GetDeadline(), now.Add(2*wire.HeartbeatInterval))
-	}
-	if lag > relaxedLag {
-		// Returning to the phase would add sends while the server lacks the time for them.
-		return now.Add(tick - relaxedLag)
-	}
-	return now.Add(tick - (time.Duration(now)*time.Microsecond+s.phase)%tick)
 }

@@ -16,6 +16,8 @@ const (
 	// relayMaxAge is two and a half ticks, and coreMaxAge five heartbeats.
 	relayMaxAge = 200 * time.Millisecond
 	coreMaxAge  = 100 * time.Millisecond
+	// longTickMaxAge likewise outlasts one lost heartbeat, at a relay's long tick.
+	longTickMaxAge = 2*wire.LongTick + 40*time.Millisecond
 	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
 	// between overloaded relays, whose ticks are longer than relayMaxAge.
 	slowLateAge = 600 * time.Millisecond
@@ -149,6 +151,8 @@ func (r *routes) getConditions(needsCores bool) selection.Conditions {
 		}
 	} else if r.selector.IsEveryParentOverloaded() {
 		conditions.MaxAge = slowLateAge
+	} else if source := stream.GetSource(primary); source != nil && source.Session != nil && source.Session.HasPeerLongTick() {
+		conditions.MaxAge = longTickMaxAge
 	}
 	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.MinVideoCapacity {
 		conditions.MaxAge = slowLateAge

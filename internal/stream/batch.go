@@ -33,7 +33,9 @@ func (w *batchWriter) startDatagram() {
 	s := w.session
 	w.finishDatagram()
 	w.datagram = s.host.addDatagram()
-	*w.datagram = wire.AppendHeader(*w.datagram, wire.Header{PacketNumber: s.sent.End(), ImmediateAck: w.now < s.immediateAckUntil})
+	*w.datagram = wire.AppendHeader(*w.datagram, wire.Header{
+		PacketNumber: s.sent.End(), ImmediateAck: w.now < s.immediateAckUntil, HasLongTick: s.Policy.Tick == wire.LongTick,
+	})
 	w.packet = s.sent.Push(sentPacket{})
 }
 

@@ -161,6 +161,7 @@ func (s *Session) markUndelivered(now timeline.Instant, packet *sentPacket, stat
 	}
 	s.setPacketState(packet, state)
 	if packet.hasShard || packet.runCount > 0 {
+		s.hasNewLoss = true
 		s.requestImmediateAcks(now)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	lossyStageTick = RepairInterval / 2
 	// untickedBudget is the budget of a session without a tick, which is flushed again as its queue drains.
 	untickedBudget = 8 * time.Millisecond
+	// maxBudget keeps a batch within a bottleneck queue of 100 ms, whatever the tick.
+	maxBudget = 70 * time.Millisecond
 	// minEssentialRate is the teacher's audio and the events, which a new session has not measured yet.
 	minEssentialRate = 64 * congestion.Kbps
 )
@@ -100,6 +102,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 		// Only the acknowledgement of a later packet reports what the overdue ones lost.
 		s.QueuePing(0)
 	}
+	s.hasNewLoss = false
 	s.host.startBatch()
 	c := s.newScheduler(now)
 	s.flushedAt, s.resumeAt = now, now.Add(min(c.tick, RepairInterval))
@@ -133,7 +136,7 @@ func (s *Session) newScheduler(now timeline.Instant) scheduler {
 	s.Path.AvoidsQueue = s.Policy.IsUrgent
 	tick, budget := RepairInterval, untickedBudget
 	if period := s.GetTick(); period > 0 {
-		tick, budget = period, period-period/8
+		tick, budget = period, min(period-period/8, maxBudget)
 	}
 	roundTrip, queueDelay := s.Path.GetRoundTripTime()+s.Path.GetVariation(), s.Path.GetQueueDelay(now)
 	return scheduler{session: s, spareTime: budget - queueDelay, flushPlan: flushPlan{

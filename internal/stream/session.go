@@ -56,6 +56,8 @@ type Session struct {
 	flushedAt  timeline.Instant
 	// caughtUpAt is when CatchUpQueue was last empty.
 	caughtUpAt timeline.Instant
+	// hasNewLoss is set if data has been found lost since the last flush.
+	hasNewLoss, hasPeerLongTick bool
 	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
 
@@ -137,6 +139,18 @@ func (s *Session) IsNarrow() bool { return s.Path.GetCapacity() < congestion.Wid
 // IsOverfilled reports whether the queue to the peer alone takes half of the time in which audio can still play.
 func (s *Session) IsOverfilled() bool { return s.Path.GetMeasuredQueueDelay() > MaxAudioAge/2 }
 
+// HasSpareCapacity reports whether the path is clean, wide and uncongested, and no bulk data waits for it.
+func (s *Session) HasSpareCapacity() bool {
+	return s.Path.Loss.IsClean() && !s.IsNarrow() && !s.Path.IsDroppingTails() &&
+		s.queues[CatchUpQueue].items.Len()+s.queues[BulkQueue].items.Len() == 0
+}
+
+// HasNewLoss reports whether data has been found lost since the last flush.
+func (s *Session) HasNewLoss() bool { return s.hasNewLoss }
+
+// HasPeerLongTick reports whether the peer's last datagram announced wire.LongTick.
+func (s *Session) HasPeerLongTick() bool { return s.hasPeerLongTick }
+
 // CountMalformed counts a chunk whose body the handler could not decode.
 func (s *Session) CountMalformed() { s.host.Stats.MalformedDatagrams++ }
 
@@ -152,6 +166,7 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 		return
 	}
 	s.receivedAt, s.host.receivedAt = now, now
+	s.hasPeerLongTick = header.HasLongTick
 	chunk := &s.host.chunk
 	for reader.Len() > 0 {
 		wire.ReadChunk(&reader, chunk)

@@ -205,7 +205,8 @@ func (s *Source) maintainConnection(now timeline.Instant) timeline.Instant {
 
 func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 	s.updateSubscription(now)
-	if now >= s.getPingDeadline(now) {
+	// A ping that is nearly due leaves with an acknowledgement, which saves the parent a datagram.
+	if now >= s.getPingDeadline(now) || s.Session.IsAckDue(now) && now.Sub(s.pingedAt) > pingInterval-wire.LazyAckDelay {
 		s.Session.QueuePing(0)
 		s.pingedAt, s.needsFlush = now, true
 		if s.demand.Active {

@@ -20,11 +20,14 @@ type Header struct {
 	PacketNumber uint32
 	// ImmediateAck asks for an acknowledgement within ImmediateAckDelay instead of LazyAckDelay.
 	ImmediateAck bool
+	// HasLongTick says that the next batch may follow only after LongTick.
+	HasLongTick bool
 }
 
 const (
 	versionShift     = 4
 	immediateAckFlag = 0x01
+	longTickFlag     = 0x02
 )
 
 // AppendHeader appends the encoding of header.
@@ -32,6 +35,9 @@ func AppendHeader(dst []byte, header Header) []byte {
 	first := byte(Version << versionShift)
 	if header.ImmediateAck {
 		first |= immediateAckFlag
+	}
+	if header.HasLongTick {
+		first |= longTickFlag
 	}
 	return binary.BigEndian.AppendUint32(append(dst, first), header.PacketNumber)
 }
@@ -44,7 +50,10 @@ func ReadHeader(datagram []byte) (Header, codec.Reader, error) {
 	if datagram[0]>>versionShift != Version {
 		return Header{}, codec.Reader{}, ErrVersion
 	}
-	header := Header{PacketNumber: binary.BigEndian.Uint32(datagram[1:]), ImmediateAck: datagram[0]&immediateAckFlag != 0}
+	header := Header{
+		PacketNumber: binary.BigEndian.Uint32(datagram[1:]), ImmediateAck: datagram[0]&immediateAckFlag != 0,
+		HasLongTick: datagram[0]&longTickFlag != 0,
+	}
 	return header, codec.NewReader(datagram[HeaderSize:]), nil
 }
 

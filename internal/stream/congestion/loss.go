@@ -87,5 +87,10 @@ func (m *LossMeter) GetRate() float64 {
 // GetSteadyRate is GetRate without its response to the last few bursts.
 func (m *LossMeter) GetSteadyRate() float64 { return float64(min(m.slow, maxLossRate)) }
 
+// IsClean reports whether enough packets have shown a low loss. A new link is neither clean nor lossy.
+func (m *LossMeter) IsClean() bool {
+	return m.sampleCount >= 2*fastLossWindow && m.GetRate() <= lossyExitRate
+}
+
 // IsLossy reports whether repair on request is too slow or too uncertain for this link.
 func (m *LossMeter) IsLossy() bool { return m.isLossy }

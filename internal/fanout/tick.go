@@ -1,0 +1,75 @@
+package fanout
+
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/fanout/feed"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// journal/tick-length.md compares other values.
+const (
+	// lossyTick divides the other ticks, so one phase staggers them all.
+	lossyTick = feed.CleanTick / 2
+	// phasePeriod is a multiple of every tick.
+	phasePeriod = 2 * wire.LongTick
+	// maxLongTickLoad is the share of its path that a viewer's video may take at the long tick. A batch then
+	// queues for no longer than one of feed.CleanTick does on a path that is half full.
+	maxLongTickLoad = 0.35
+)
+
+// chooseTick returns stream.Policy.Tick.
+func (s *Subscriber) chooseTick() time.Duration {
+	switch policy := &s.Session.Policy; {
+	case policy.IsUrgent && policy.Delay > maxUngroupedDelay:
+		return wire.AudioFrameDuration
+	case s.isImmediate() || !s.Feed.IsActive():
+		return 0
+	case s.Session.IsLossy():
+		// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
+		return lossyTick
+	case s.hasHeadroom():
+		return wire.LongTick
+	default:
+		return feed.CleanTick
+	}
+}
+
+// getDeadline returns when the subscriber is next served, after a visit that was late by lag.
+func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeline.Instant {
+	tick := s.Session.GetTick()
+	switch {
+	case !s.Feed.IsActive():
+		return min(s.Session.GetDeadline(), now.Add(idleTick))
+	case s.isImmediate() && tick > 0:
+		return now.Add(tick)
+	case s.isPacedByHeartbeat:
+		return now.Add(wire.HeartbeatInterval * 3 / 2)
+	case s.isImmediate():
+		return min(s.Session.GetDeadline(), now.Add(2*wire.HeartbeatInterval))
+	}
+	if lag > relaxedLag {
+		// Returning to the phase would add sends while the server lacks the time for them.
+		return now.Add(tick - relaxedLag)
+	}
+	if s.needsEarlyVisit() {
+		tick = lossyTick
+	}
+	return s.alignToPhase(now, tick)
+}
+
+// hasHeadroom reports whether a clean viewer's path takes the batches of a long tick without a long queue.
+func (s *Subscriber) hasHeadroom() bool {
+	return s.Session.HasSpareCapacity() && s.channel.GetVideoRate(s.Feed.GetSendingVideo()) <= maxLongTickLoad*s.Session.Path.GetCapacity()
+}
+
+// needsEarlyVisit reports whether a repair or the rest of a keyframe would otherwise wait for a long tick.
+func (s *Subscriber) needsEarlyVisit() bool {
+	return s.Session.Policy.Tick == wire.LongTick && (s.Session.HasNewLoss() || s.Session.Path.IsLimitingVideo)
+}
+
+// alignToPhase returns the subscriber's next instant in a series with this period.
+func (s *Subscriber) alignToPhase(now timeline.Instant, period time.Duration) timeline.Instant {
+	return now.Add(period - (time.Duration(now)*time.Microsecond+s.phase)%period)
+}
