@@ -19,9 +19,9 @@ import (
 
 const (
 	// Viewers are staggered across the tick in groups, which share their blocks and find the code in the
-	// CPU's caches. phaseStep visits every multiple of 5 ms in a scattered order.
+	// CPU's caches. phaseStep visits every multiple of 10 ms, a relay's wake interval, in a scattered order.
 	phaseGroupSize = 64
-	phaseStep      = 35 * time.Millisecond
+	phaseStep      = 70 * time.Millisecond
 	// idleTick is the longest time between two visits to a subscriber. A standby's next ping usually comes first.
 	idleTick = 2040 * time.Millisecond
 	// maxServedCount bounds the work between two receives to a few milliseconds.

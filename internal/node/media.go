@@ -24,7 +24,7 @@ import (
 // interval to the mean delay (journal/wake-ups.md).
 const (
 	coreWakeInterval  = 2 * time.Millisecond
-	relayWakeInterval = 5 * time.Millisecond
+	relayWakeInterval = 10 * time.Millisecond
 )
 
 // mediaMachine is a core or a relay worker.
