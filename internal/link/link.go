@@ -110,6 +110,12 @@ type Network interface {
 	Close(conn ConnID)
 }
 
+// Prefetcher is a Network whose sends are faster if they are announced.
+type Prefetcher interface {
+	// PrefetchConnection announces the connection of the Send after the next one. It has no effect other than timing.
+	PrefetchConnection(conn ConnID)
+}
+
 // Timer is the scheduling half of a state machine.
 type Timer interface {
 	// Advance does the work that is due at now and returns the next deadline. The driver calls it at

@@ -48,6 +48,9 @@ type Host struct {
 	IsNode     bool
 	receivedAt timeline.Instant
 
+	// prefetcher is Network, or nil.
+	prefetcher link.Prefetcher
+
 	// chunks and shards are selected for the batch that is being built.
 	chunks     []selectedChunk
 	shards     []selectedShard
@@ -64,7 +67,10 @@ type Host struct {
 }
 
 // NewHost returns a Host that sends on network.
-func NewHost(network link.Network) *Host { return &Host{Network: network} }
+func NewHost(network link.Network) *Host {
+	prefetcher, _ := network.(link.Prefetcher)
+	return &Host{Network: network, prefetcher: prefetcher}
+}
 
 // hasLostInput reports whether a node hears no peer at all. Unlike one peer's silence, that is no burst of loss.
 func (h *Host) hasLostInput(now timeline.Instant) bool {

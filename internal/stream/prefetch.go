@@ -9,6 +9,9 @@ const (
 
 // PrefetchForFlush prefetches the queue elements that queueing a tick's media and flushing it touch.
 func (s *Session) PrefetchForFlush() {
+	if s.host.prefetcher != nil {
+		s.host.prefetcher.PrefetchConnection(s.conn)
+	}
 	s.sent.Prefetch(s.sent.ClampIndex(s.timeoutCursor), 1)
 	s.sent.Prefetch(s.sent.End(), flushPacketCount)
 	s.itemRuns.Prefetch(s.itemRuns.End(), 1)

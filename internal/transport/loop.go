@@ -38,7 +38,8 @@ type Loop struct {
 	scheduled, advancing []*Endpoint
 	maintenance          maintenance
 
-	connections connectionTable
+	connections    connectionTable
+	prefetchedConn link.ConnID
 	// bySocket holds the dialed connections, byAddress the accepted ones.
 	bySocket  map[udp.SocketID]*connection
 	byAddress map[netip.AddrPort]*connection

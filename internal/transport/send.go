@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"unsafe"
+
+	"zuhra.academy/classroom/internal/cpu/prefetch"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
@@ -26,6 +29,18 @@ func (e *Endpoint) Send(conn link.ConnID, datagrams [][]byte) {
 			l.sendRun(c, datagrams[:count])
 		}
 		datagrams = datagrams[count:]
+	}
+}
+
+// PrefetchConnection implements link.Prefetcher. The keys follow one call later, when their address is in the cache.
+func (e *Endpoint) PrefetchConnection(conn link.ConnID) {
+	l := e.loop
+	if c := l.connections.find(l.prefetchedConn); c != nil {
+		c.sender.prefetchKeys()
+	}
+	l.prefetchedConn = conn
+	if index := int(getSlotIndex(conn)); index < len(l.connections.slots) {
+		prefetch.LoadRange(unsafe.Pointer(l.connections.slots[index]), unsafe.Offsetof(connection{}.receiver))
 	}
 }
 
