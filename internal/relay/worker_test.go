@@ -67,7 +67,9 @@ func queueEmptySnapshot(parent *stream.Session) {
 		stream.OriginControl)
 }
 
-func newHarness(viewerCount int) *harness {
+func newHarness(viewerCount int) *harness { return newHarnessWithCapacity(viewerCount, 10_000) }
+
+func newHarnessWithCapacity(viewerCount int, capacityKbps uint32) *harness {
 	h := &harness{
 		now: 100e6, viewers: make([]scriptedViewer, viewerCount), payload: make([]byte, 30_000),
 		ack: wire.Ack{Bitmap: bytes.Repeat([]byte{0xff}, 16), Arrivals: make([]wire.Arrival, 1)},
@@ -76,7 +78,9 @@ func newHarness(viewerCount int) *harness {
 	h.worker = NewWorker(Config{WorkerCount: 1, GetParents: func(link.ClassRoute) []link.NodeID { return []link.NodeID{1} }}, h, nil)
 	h.parent = stream.NewSession(h.now, stream.NewHost(parentNetwork{h}), 1, stream.Policy{Delay: time.Second, IsProvisioned: true})
 	queueEmptySnapshot(&h.parent)
-	subscription := wire.Subscription{Version: 1, Active: true, Video: wire.AllVideo, Delay: 400 * time.Millisecond, CapacityKbps: 10_000}
+	subscription := wire.Subscription{
+		Version: 1, Active: true, Video: wire.AllVideo, Delay: 400 * time.Millisecond, CapacityKbps: capacityKbps,
+	}
 	for index := range h.viewers {
 		h.worker.HandleOpen(h.now, link.ConnID(index+1), &link.Identity{Class: link.ClassRoute{ID: 1}, Role: link.RoleStudent})
 		h.worker.HandleDatagram(h.now, link.ConnID(index+1), wire.AppendSubscription(h.startDatagram(index), &subscription))

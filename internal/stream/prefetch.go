@@ -2,8 +2,8 @@ package stream
 
 // The numbers of elements that one flush typically adds to a session's queues.
 const (
-	flushPacketCount = 10
-	flushItemCount   = 4
+	flushPacketCount = 13
+	flushItemCount   = 6
 	flushBlockCount  = 1
 )
 
@@ -15,20 +15,27 @@ func (s *Session) PrefetchForFlush() {
 	s.sent.Prefetch(s.sent.ClampIndex(s.timeoutCursor), 1)
 	s.sent.Prefetch(s.sent.End(), flushPacketCount)
 	s.itemRuns.Prefetch(s.itemRuns.End(), 1)
-	s.prefetchQueues(flushItemCount, flushBlockCount)
+	s.blocks.Prefetch(s.blocks.Start(), s.blocks.Len()+flushBlockCount)
+	// Only a lossy session looks at the items in flight.
+	isLossy := s.IsLossy()
+	for _, queueID := range [...]QueueID{TeacherAudioQueue, StageAudioQueue, EventQueue} {
+		if items := &s.queues[queueID].items; isLossy {
+			items.Prefetch(items.Start(), items.Len()+flushItemCount/2)
+		} else {
+			items.Prefetch(items.Start(), 1)
+			items.Prefetch(items.End(), flushItemCount)
+		}
+	}
 }
 
 // PrefetchForAck prefetches the queue elements that an acknowledgement touches.
 func (s *Session) PrefetchForAck() {
 	s.sent.Prefetch(s.sent.Start(), s.sent.Len())
 	s.itemRuns.Prefetch(s.itemRuns.Start(), s.itemRuns.Len())
-	s.prefetchQueues(0, 0)
-}
-
-func (s *Session) prefetchQueues(addedItemCount, addedBlockCount int) {
 	for index := range s.queues {
-		items := &s.queues[index].items
-		items.Prefetch(items.Start(), items.Len()+addedItemCount)
+		if items := &s.queues[index].items; items.Len() > 0 {
+			items.Prefetch(items.Start(), items.Len())
+		}
 	}
-	s.blocks.Prefetch(s.blocks.Start(), s.blocks.Len()+addedBlockCount)
+	s.blocks.Prefetch(s.blocks.Start(), s.blocks.Len())
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/udp"
 )

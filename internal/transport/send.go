@@ -40,7 +40,7 @@ func (e *Endpoint) PrefetchConnection(conn link.ConnID) {
 	}
 	l.prefetchedConn = conn
 	if index := int(getSlotIndex(conn)); index < len(l.connections.slots) {
-		prefetch.LoadRange(unsafe.Pointer(l.connections.slots[index]), unsafe.Offsetof(connection{}.receiver))
+		prefetch.LoadRange(uintptr(unsafe.Pointer(l.connections.slots[index])), unsafe.Offsetof(connection{}.receiver))
 	}
 }
 

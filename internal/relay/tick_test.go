@@ -1,0 +1,44 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/fanout/feed"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// runUntilSend returns the time until the first viewer's next batch.
+func (h *harness) runUntilSend() time.Duration {
+	start := h.now
+	for h.viewers[0].largestSentAt <= start {
+		h.runFor(time.Millisecond)
+	}
+	return h.now.Sub(start)
+}
+
+func (h *harness) findLongestInterval() (longest time.Duration) {
+	for range 20 {
+		longest = max(longest, h.runUntilSend())
+	}
+	return longest
+}
+
+func TestTickIsLongOnlyOnAPathWithSpareCapacity(t *testing.T) {
+	for capacityKbps, expected := range map[uint32]time.Duration{10_000: wire.LongTick, 2_000: feed.CleanTick} {
+		if longest := newHarnessWithCapacity(1, capacityKbps).findLongestInterval(); longest != expected {
+			t.Errorf("at %d kbit/s the longest interval between batches is %v, expected %v", capacityKbps, longest, expected)
+		}
+	}
+}
+
+func TestRepairDoesNotWaitForALongTick(t *testing.T) {
+	h := newHarness(1)
+	h.runUntilSend()
+	// The packet before the newest is missing.
+	h.ack.Largest, h.ack.SentAt, h.ack.Arrivals[0].Age, h.ack.Bitmap[0] = h.viewers[0].largest, h.now, 0, 0xfd
+	h.worker.HandleDatagram(h.now, 1, wire.AppendAck(h.startDatagram(0), &h.ack))
+	if delay, count := h.runUntilSend(), h.worker.GetStats().RepairShards; delay > feed.CleanTick/2 || count != 1 {
+		t.Errorf("%d parity shards were sent after %v, expected 1 within %v", count, delay, feed.CleanTick/2)
+	}
+}
