@@ -121,7 +121,7 @@ func (p *fallbackPoller) startAttempt(s *fallbackSocket) {
 			return
 		}
 		context.AfterFunc(ctx, func() { conn.Close() })
-		connected := &stream{conn: conn, inbox: &p.inbox, queueDelay: maxQueueDelay}
+		connected := newStream(conn, &p.inbox, maxQueueDelay)
 		started.stream.Store(connected)
 		connected.readFrames(s.packet)
 	}()

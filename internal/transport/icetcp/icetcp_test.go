@@ -21,7 +21,7 @@ const testTimeout = 20 * time.Second
 
 var loopbackAny = netip.MustParseAddrPort("127.0.0.1:0")
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

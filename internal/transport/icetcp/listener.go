@@ -120,7 +120,7 @@ func (p *serverPoller) serveConnection(conn net.Conn) {
 	remote := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
 	// Only an IPv6 address can have a zone. STUN encodes an IPv4-mapped one as IPv4.
 	remote = netip.AddrPortFrom(netip.AddrFrom16(remote.Addr().As16()).WithZone(tcpZone), remote.Port())
-	s := &stream{conn: conn, inbox: &p.inbox, queueDelay: p.listener.queueDelay}
+	s := newStream(conn, &p.inbox, p.listener.queueDelay)
 	p.listener.streams.Store(remote, s)
 	defer p.listener.streams.CompareAndDelete(remote, s)
 	s.readFrames(udp.Packet{Socket: p.socket, Remote: remote})

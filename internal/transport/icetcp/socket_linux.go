@@ -16,3 +16,12 @@ func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
 	})
 	return errors.Join(err, optionErr)
 }
+
+// writeWithoutBlocking returns the number of bytes written. After an error that is 0, and the next write reports it.
+func writeWithoutBlocking(socket syscall.RawConn, data []byte) (size int) {
+	_ = socket.Write(func(descriptor uintptr) bool {
+		size, _ = unix.Write(int(descriptor), data)
+		return true
+	})
+	return max(size, 0)
+}

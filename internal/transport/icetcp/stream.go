@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"zuhra.academy/classroom/internal/ring"
@@ -24,7 +25,7 @@ const (
 	// stream protocol repeats what is still useful, audio first. See journal/standard-endpoints.md.
 	maxQueueDelay  = 60 * time.Millisecond
 	maxQueuedBytes = 256 << 10
-	// maxUnsentBytes bounds one write, and what the kernel holds unsent. Neither can be dropped any more.
+	// maxUnsentBytes bounds one write from the queue, and what the kernel holds unsent. Neither can be dropped any more.
 	maxUnsentBytes = 2 << 10
 	// maxInboxPacketCount bounds the packets of one connection that wait for its event loop.
 	maxInboxPacketCount = 512
@@ -47,8 +48,10 @@ type queuedFrame struct {
 
 // stream is one TCP connection.
 type stream struct {
-	conn  net.Conn
-	inbox *inbox
+	conn net.Conn
+	// socket is nil if conn has no descriptor.
+	socket syscall.RawConn
+	inbox  *inbox
 	// queueDelay is maxQueueDelay, except in tests.
 	queueDelay time.Duration
 	// inboxPacketCount is guarded by inbox.mutex.
@@ -61,21 +64,57 @@ type stream struct {
 	isWriting bool
 }
 
-// sendMessage queues the segments of message without blocking.
+func newStream(conn net.Conn, inbox *inbox, queueDelay time.Duration) *stream {
+	s := &stream{conn: conn, inbox: inbox, queueDelay: queueDelay}
+	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
+		s.socket, _ = tcp.SyscallConn() // After an error every message is queued.
+	}
+	return s
+}
+
+func appendFrame(destination, segment []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(destination, uint16(len(segment))), segment...)
+}
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeDirectly returns how many bytes of the framed message an idle socket accepts in one call. On a connection
+// that keeps up, that is all of them, so a batch needs no goroutine and no allocation.
+func (s *stream) writeDirectly(message *udp.Message) int {
+	if s.isWriting || s.socket == nil {
+		return 0
+	}
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	for index := range message.CountSegments() {
+		*buffer = appendFrame(*buffer, message.GetSegment(index))
+	}
+	return writeWithoutBlocking(s.socket, *buffer)
+}
+
+// sendMessage writes or queues the segments of message without blocking.
 func (s *stream) sendMessage(message *udp.Message) {
 	now := udp.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	writtenSize := s.writeDirectly(message)
+	// remainder completes a frame that is partly written, so it must not be dropped.
+	var remainder []byte
 	for index := range message.CountSegments() {
 		segment := message.GetSegment(index)
-		data := binary.BigEndian.AppendUint16(make([]byte, 0, lengthSize+len(segment)), uint16(len(segment)))
-		s.queue.Push(queuedFrame{append(data, segment...), now})
-		s.queuedBytes += lengthSize + len(segment)
+		if writtenSize <= 0 {
+			s.queue.Push(queuedFrame{appendFrame(nil, segment), now})
+			s.queuedBytes += lengthSize + len(segment)
+		} else if writtenSize < lengthSize+len(segment) {
+			remainder = appendFrame(nil, segment)[writtenSize:]
+		}
+		writtenSize -= lengthSize + len(segment)
 	}
 	s.dropExpiredFrames(now)
-	if !s.isWriting {
+	if !s.isWriting && writtenSize < 0 {
 		s.isWriting = true
-		go s.writeFrames()
+		go s.writeFrames(remainder)
 	}
 }
 
@@ -104,8 +143,12 @@ func (s *stream) takeFrames() (frames net.Buffers) {
 	return frames
 }
 
-func (s *stream) writeFrames() {
-	for frames := s.takeFrames(); frames != nil; frames = s.takeFrames() {
+func (s *stream) writeFrames(remainder []byte) {
+	frames := net.Buffers{remainder}
+	if remainder == nil {
+		frames = s.takeFrames()
+	}
+	for ; frames != nil; frames = s.takeFrames() {
 		if _, err := frames.WriteTo(s.conn); err != nil {
 			s.conn.Close()
 			return
