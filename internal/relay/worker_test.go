@@ -150,9 +150,10 @@ func TestSteadySendPathAllocatesNothingPerViewer(t *testing.T) {
 		h.checkSteadyState(t)
 		return testing.AllocsPerRun(2, func() { h.runFor(2 * time.Second) })
 	}
-	// Frames and blocks allocate once for all viewers. One allocation in each tick would add 8,000.
-	if few, many := countAllocations(100), countAllocations(300); many > few+20 {
-		t.Errorf("two seconds take %.0f allocations with 100 viewers and %.0f with 300", few, many)
+	// Frames and blocks allocate once for each phase, and 400 viewers have every phase that differs. One allocation
+	// in each tick would add 3,000.
+	if few, many := countAllocations(400), countAllocations(600); many > few+20 {
+		t.Errorf("two seconds take %.0f allocations with 400 viewers and %.0f with 600", few, many)
 	}
 }
 

@@ -190,7 +190,7 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	f.choice = choice
 	kept := choice.Tracks
 	current, target := f.sending&teacherVideo, choice.Tracks&teacherVideo
-	if f.mode == ModeViewer && current&f.allowed&f.buffer.getLiveVideo() != 0 && target != 0 {
+	if f.mode == ModeViewer && target != 0 && (current&f.allowed&f.buffer.getLiveVideo() != 0 || f.hasUnsentKeyframe(target)) {
 		if f.isBehindOnHigherLayer(now, choice) {
 			f.session.CancelBlocks(wire.UpperLayers, false)
 			started |= target
@@ -206,6 +206,13 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 	}
 	f.sending &= kept &^ f.session.TakeLostVideo()
 	return started
+}
+
+// hasUnsentKeyframe reports whether the newest keyframe of the teacher's track is among the frames of this update.
+// The previous layer then covers the frames before it.
+func (f *Feed) hasUnsentKeyframe(track wire.VideoSet) bool {
+	state := &f.buffer.tracks[class.TeacherSlot][bits.TrailingZeros32(uint32(track))]
+	return state.keyframeCapture != 0 && int32(state.keyframe-f.videoCursor) >= 0
 }
 
 // queueCachedFrames sends tracks from their newest keyframes up to the cursor. A viewer does not get
