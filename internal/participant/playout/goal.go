@@ -81,6 +81,8 @@ const (
 	toleratedScore, fullScore, adaptedScore, maxScore = 2.0, 2.5, 3.2, 6.0
 	// initialScore lets a joiner on a lossy link adapt one period sooner.
 	initialScore = 1.0
+	// unconfirmedDecay applies up to initialScore. A remainder of it would make a disturbance of two periods count as three.
+	unconfirmedDecay = 0.25
 
 	// narrowTimeout outlasts the dip of an estimate after an overload.
 	narrowTimeout = 6 * time.Second
@@ -123,8 +125,10 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 		if m.score > toleratedScore {
 			m.score = min(max(m.score, adaptedScore), maxScore)
 		}
+	} else if m.score <= initialScore {
+		m.score = max(m.score-unconfirmedDecay, 0)
 	} else {
-		m.score = max(m.score-scoreDecay, 0)
+		m.score -= scoreDecay
 	}
 	m.packetCount, m.lostCount, m.periodEnd = 0, 0, now.Add(lossPeriod)
 }
