@@ -27,6 +27,8 @@ const (
 	// Above relaxedLag, a send carries the mean rate of at most a tick plus laggingVideoMargin. That is the longest
 	// interval which sheds nothing, and a margin to catch up after a keyframe.
 	laggingVideoMargin = overloadLag + 15*time.Millisecond
+	// The server is saturated for saturationHold after two periods in which it never caught up.
+	saturationHold = 3 * time.Second
 	// egressTimeConstant spans half of a keyframe interval.
 	egressTimeConstant = time.Second
 
@@ -70,6 +72,7 @@ type overloadController struct {
 	// viewer waited for its video, which hasDeferredStart records.
 	timelyAt         timeline.Instant
 	hasDeferredStart bool
+	saturatedUntil   timeline.Instant
 	// loads holds the classes with a cost in this period.
 	loads       []*channelLoad
 	sentBytes   uint64
@@ -98,6 +101,7 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	if load.cost == 0 {
 		g.loads = append(g.loads, load)
 	}
+	subscriber.isServerSaturated = now < g.saturatedUntil
 	subscriber.Session.Policy.MaxShardCount = subscriber.getMaxShardCount(lag)
 	sentBytes := s.host.Stats.SentBytes
 	subscriber.flush(now)
@@ -127,7 +131,7 @@ func (s *Subscriber) getMaxShardCount(lag time.Duration) int {
 	if s.Session.UsesLargeBlocks() {
 		shardSize = wire.LargeShardSize
 	}
-	return int(float64(rate)*(max(s.Session.Policy.Tick, feed.CleanTick)+laggingVideoMargin).Seconds())/shardSize + 1
+	return int(float64(rate)*(max(s.getServedTick(), feed.CleanTick)+laggingVideoMargin).Seconds())/shardSize + 1
 }
 
 func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {
@@ -166,6 +170,9 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	g.egress += (rate - g.egress) * congestion.Rate(min(elapsed.Seconds()/egressTimeConstant.Seconds(), 1))
 	if g.minLag < admissionLag || g.minLag < overloadLag && !g.hasDeferredStart || len(g.loads) == 0 {
 		g.timelyAt = now
+	}
+	if len(g.loads) > 0 && g.previousMinLag != math.MaxInt64 && min(g.minLag, g.previousMinLag) >= relaxedLag {
+		g.saturatedUntil = now.Add(saturationHold)
 	}
 	step := g.getPressureStep(now, s.EgressLimit)
 	var totalCost, classCount uint64

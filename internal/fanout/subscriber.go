@@ -58,6 +58,8 @@ type Subscriber struct {
 	videoLimit   wire.VideoSet
 	group        uint8
 	subscribedAt timeline.Instant
+	// isServerSaturated is the state of overload control at a viewer's last visit.
+	isServerSaturated bool
 	// isPacedByHeartbeat marks a core's hub, which gets one send per heartbeat. No frame reaches the stage
 	// through it, and the tree below forwards those batches at once (journal/node-link-pacing.md).
 	isPacedByHeartbeat bool

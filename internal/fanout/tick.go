@@ -12,8 +12,11 @@ import (
 const (
 	// lossyTick divides the other ticks, so one phase staggers them all.
 	lossyTick = feed.CleanTick / 2
-	// phasePeriod is a multiple of every tick.
+	// phasePeriod is a multiple of every tick but saturatedTick.
 	phasePeriod = 2 * wire.LongTick
+	// saturatedTick replaces the long tick while the server lacks CPU time. It spends the viewers' tolerance for
+	// one lost heartbeat, before any of them loses video.
+	saturatedTick = 180 * time.Millisecond
 	// maxLongTickLoad is the share of its path that a viewer's video may take at the long tick. A batch then
 	// queues for no longer than one of feed.CleanTick does on a path that is half full.
 	maxLongTickLoad = 0.35
@@ -36,9 +39,17 @@ func (s *Subscriber) chooseTick() time.Duration {
 	}
 }
 
+// getServedTick returns the session's tick, lengthened if the server is saturated.
+func (s *Subscriber) getServedTick() time.Duration {
+	if s.isServerSaturated && s.Session.Policy.Tick == wire.LongTick {
+		return saturatedTick
+	}
+	return s.Session.GetTick()
+}
+
 // getDeadline returns when the subscriber is next served, after a visit that was late by lag.
 func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeline.Instant {
-	tick := s.Session.GetTick()
+	tick := s.getServedTick()
 	switch {
 	case !s.Feed.IsActive():
 		return min(s.Session.GetDeadline(), now.Add(idleTick))
@@ -55,6 +66,8 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 	}
 	if s.needsEarlyVisit() {
 		tick = lossyTick
+	} else if tick == saturatedTick {
+		return now.Add(tick - lag)
 	}
 	return s.alignToPhase(now, tick)
 }

@@ -17,7 +17,7 @@ const (
 	// MaxBodySize bounds an encoded request, a notice and a page fragment, so that each fits in one datagram.
 	MaxBodySize = 1000
 
-	// LongTick is the longest period at which a parent serves an active child.
+	// LongTick is the longest period at which a parent with CPU time to spare serves an active child.
 	LongTick = 120 * time.Millisecond
 
 	// LayerCount is the number of spatial video layers.

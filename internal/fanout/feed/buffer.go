@@ -19,7 +19,7 @@ const (
 	// videoRetention keeps the newest keyframe of an encoder with an interval of up to 4 s.
 	videoRetention = 4500 * time.Millisecond
 	// blockRetention is how long a frame's blocks stay shared. Every subscriber's tick is shorter.
-	blockRetention = 200 * time.Millisecond
+	blockRetention = 300 * time.Millisecond
 	// maxFrameCount bounds each log. Seven publishers need a quarter of it.
 	maxFrameCount = 4096
 	// rateTimeConstant spans two keyframe intervals, so that a keyframe moves a rate by about 4%.
