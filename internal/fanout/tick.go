@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/fanout/feed"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -20,22 +21,27 @@ const (
 	// maxLongTickLoad is the share of its path that a viewer's video may take at the long tick. A batch then
 	// queues for no longer than one of feed.CleanTick does on a path that is half full.
 	maxLongTickLoad = 0.35
+	// A lossy viewer below maxModerateLossRate who plays at minModerateLossDelay or later needs only half of its repair rounds.
+	maxModerateLossRate  = 0.2
+	minModerateLossDelay = 800 * time.Millisecond
 )
 
-// chooseTick returns stream.Policy.Tick.
-func (s *Subscriber) chooseTick() time.Duration {
+// chooseTick returns the Tick and HasLongTick of the session's policy.
+func (s *Subscriber) chooseTick() (tick time.Duration, isLong bool) {
 	switch policy := &s.Session.Policy; {
 	case policy.IsUrgent && policy.Delay > maxUngroupedDelay:
-		return wire.AudioFrameDuration
+		return wire.AudioFrameDuration, false
 	case s.isImmediate() || !s.Feed.IsActive():
-		return 0
+		return 0, false
+	case s.Session.IsLossy() && s.hasSpareRepairRounds():
+		return feed.CleanTick, true
 	case s.Session.IsLossy():
 		// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
-		return lossyTick
+		return lossyTick, false
 	case s.hasHeadroom():
-		return wire.LongTick
+		return wire.LongTick, true
 	default:
-		return feed.CleanTick
+		return feed.CleanTick, false
 	}
 }
 
@@ -75,6 +81,14 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 // hasHeadroom reports whether a clean viewer's path takes the batches of a long tick without a long queue.
 func (s *Subscriber) hasHeadroom() bool {
 	return s.Session.HasSpareCapacity() && s.channel.GetVideoRate(s.Feed.GetSendingVideo()) <= maxLongTickLoad*s.Session.Path.GetCapacity()
+}
+
+// hasSpareRepairRounds reports whether a lossy viewer's media is in time at twice lossyTick. Answers and a
+// standby's audio have no such slack.
+func (s *Subscriber) hasSpareRepairRounds() bool {
+	session := &s.Session
+	return max(session.Path.Loss.GetRate(), session.GetReceiveLoss().GetRate()) < maxModerateLossRate &&
+		session.Policy.Delay >= minModerateLossDelay && !s.Subscription.IsBackup && session.GetQueueLength(stream.MessageQueue) == 0
 }
 
 // needsEarlyVisit reports whether a repair or the rest of a keyframe would otherwise wait for a long tick.

@@ -46,6 +46,7 @@ type acknowledger struct {
 	immediateAckUntil timeline.Instant
 	// repeatAt is 0 while no repeat is scheduled.
 	repeatAt, repeatUntil timeline.Instant
+	hasPeerLongTick       bool
 
 	// The bitmap reaches down to oldest, which was the largest packet one to two ackCoverage ago.
 	oldest, nextOldest uint32
@@ -90,12 +91,20 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 	return true
 }
 
+// scaleInterval lengthens an interval between acknowledgements for a peer that acts on them less often.
+func (a *acknowledger) scaleInterval(interval time.Duration) time.Duration {
+	if a.hasPeerLongTick {
+		return 2 * interval
+	}
+	return interval
+}
+
 // schedule makes an acknowledgement due.
 func (a *acknowledger) schedule(now timeline.Instant, isImmediate bool) {
 	dueAt := now.Add(wire.LazyAckDelay - wire.ImmediateAckDelay)
 	if isImmediate || now < a.immediateAckUntil || a.unackedCount >= maxUnackedCount {
 		// Slightly more than one audio frame after the last, so that a publisher's next frame carries it.
-		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(wire.ImmediateAckDelay+ackHoldTime/2))
+		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(a.scaleInterval(wire.ImmediateAckDelay+ackHoldTime/2)))
 	}
 	if a.dueAt == 0 || dueAt < a.dueAt {
 		a.dueAt = dueAt
@@ -125,7 +134,7 @@ func (a *acknowledger) takeAck(now timeline.Instant, host *Host) *wire.Ack {
 	}
 	a.dueAt, a.repeatAt, a.sentAt, a.unackedCount = 0, 0, now, 0
 	if now < a.repeatUntil && a.loss.IsLossy() {
-		a.repeatAt = now.Add(ackRepeatInterval)
+		a.repeatAt = now.Add(a.scaleInterval(ackRepeatInterval))
 	}
 	return ack
 }

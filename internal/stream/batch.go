@@ -34,7 +34,7 @@ func (w *batchWriter) startDatagram() {
 	w.finishDatagram()
 	w.datagram = s.host.addDatagram()
 	*w.datagram = wire.AppendHeader(*w.datagram, wire.Header{
-		PacketNumber: s.sent.End(), ImmediateAck: w.now < s.immediateAckUntil, HasLongTick: s.Policy.Tick == wire.LongTick,
+		PacketNumber: s.sent.End(), ImmediateAck: w.now < s.immediateAckUntil, HasLongTick: s.Policy.HasLongTick,
 	})
 	w.packet = s.sent.Push(sentPacket{})
 }

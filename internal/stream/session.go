@@ -17,6 +17,8 @@ type Policy struct {
 	Delay time.Duration
 	// Tick is the period at which the owner flushes the session, or 0 if it follows GetDeadline.
 	Tick time.Duration
+	// HasLongTick is announced to the peer. See wire.Header.
+	HasLongTick bool
 	// IsPublisher marks a person's session to a core while it carries that person's media.
 	IsPublisher bool
 	// IsBackup is set if another path is expected to deliver the same audio and events, which are then
@@ -57,7 +59,7 @@ type Session struct {
 	// caughtUpAt is when CatchUpQueue was last empty.
 	caughtUpAt timeline.Instant
 	// hasNewLoss is set if data has been found lost since the last flush.
-	hasNewLoss, hasPeerLongTick bool
+	hasNewLoss bool
 	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
 
@@ -148,8 +150,8 @@ func (s *Session) HasSpareCapacity() bool {
 // HasNewLoss reports whether data has been found lost since the last flush.
 func (s *Session) HasNewLoss() bool { return s.hasNewLoss }
 
-// HasPeerLongTick reports whether the peer's last datagram announced wire.LongTick.
-func (s *Session) HasPeerLongTick() bool { return s.hasPeerLongTick }
+// HasPeerLongTick reports whether the peer's last datagram announced a long tick.
+func (s *Session) HasPeerLongTick() bool { return s.acknowledger.hasPeerLongTick }
 
 // CountMalformed counts a chunk whose body the handler could not decode.
 func (s *Session) CountMalformed() { s.host.Stats.MalformedDatagrams++ }
@@ -166,7 +168,7 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 		return
 	}
 	s.receivedAt, s.host.receivedAt = now, now
-	s.hasPeerLongTick = header.HasLongTick
+	s.acknowledger.hasPeerLongTick = header.HasLongTick
 	chunk := &s.host.chunk
 	for reader.Len() > 0 {
 		wire.ReadChunk(&reader, chunk)

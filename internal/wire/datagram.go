@@ -20,7 +20,8 @@ type Header struct {
 	PacketNumber uint32
 	// ImmediateAck asks for an acknowledgement within ImmediateAckDelay instead of LazyAckDelay.
 	ImmediateAck bool
-	// HasLongTick says that the next batch may follow only after LongTick.
+	// HasLongTick says that batches are further apart than usual for the link, at most LongTick. The receiver
+	// then waits longer for a heartbeat, and acknowledges less often.
 	HasLongTick bool
 }
 
