@@ -205,8 +205,9 @@ func (s *Source) maintainConnection(now timeline.Instant) timeline.Instant {
 
 func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 	s.updateSubscription(now)
-	// A ping that is nearly due leaves with an acknowledgement, which saves the parent a datagram.
-	if now >= s.getPingDeadline(now) || s.Session.IsAckDue(now) && now.Sub(s.pingedAt) > pingInterval-wire.LazyAckDelay {
+	// A ping that is nearly due leaves with a lazy acknowledgement, which saves the relay a datagram.
+	joinsAck := s.Session.HasPeerLongTick() && s.Session.IsAckDue(now) && now.Sub(s.pingedAt) > pingInterval-wire.LazyAckDelay
+	if now >= s.getPingDeadline(now) || joinsAck {
 		s.Session.QueuePing(0)
 		s.pingedAt, s.needsFlush = now, true
 		if s.demand.Active {
