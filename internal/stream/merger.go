@@ -19,6 +19,8 @@ const (
 	// A track counts as being decoded if it reaches within decodingSlack of the playout position and
 	// of its slot's newest track.
 	decodingSlack = 150 * time.Millisecond
+	// The teacher's lowest layer may be maxResumedLag further behind, because its rest costs less than its keyframe.
+	maxResumedLag = 1500 * time.Millisecond
 	// audioSlack is how far behind the playout position a speaker's frame still plays. It also covers a frame of
 	// the teacher whose capture precedes the time at which playout stalls for it.
 	audioSlack = 100 * time.Millisecond
@@ -192,9 +194,12 @@ func (m *Merger) GetPosition(oldestNeeded timeline.ClassTime) wire.Position {
 		if slot == class.TeacherSlot {
 			complete = &position.Video
 		}
-		threshold := max(oldestNeeded, slices.Max(newest[:])).Add(-decodingSlack)
 		for layer, capture := range newest {
-			if capture > 0 && capture >= threshold {
+			oldest := oldestNeeded
+			if slot == class.TeacherSlot && layer == 0 {
+				oldest = oldest.Add(-maxResumedLag)
+			}
+			if capture > 0 && capture >= max(oldest, slices.Max(newest[:])).Add(-decodingSlack) {
 				if *complete == 0 || capture < *complete {
 					*complete = capture
 				}

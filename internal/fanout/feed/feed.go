@@ -119,7 +119,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 	}
 	if f.allowed == 0 && allowed != 0 {
 		f.session.AssumeEssentialRate(congestion.Rate(subscription.EssentialKbps) * congestion.Kbps)
-		f.resumeVideo(from.Decoding&allowed, from)
+		f.resumeVideo(now, from.Decoding&allowed, from)
 	} else if f.allowed != 0 && allowed == 0 {
 		// The subscriber's next parent resumes from what has arrived.
 		f.session.CancelBlocks(wire.AllVideo, true)
@@ -165,7 +165,7 @@ func (f *Feed) Update(now timeline.Instant) {
 	case f.mode != ModeViewer || !f.session.HasLostUplink(now):
 		f.queueVideo(now)
 	}
-	if f.sending == 0 && !f.isTeacherOnly && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.IsNarrow() {
+	if f.sending == 0 && !f.session.Policy.IsBackup && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.IsNarrow() {
 		f.session.ProbeCapacity(now)
 	}
 }

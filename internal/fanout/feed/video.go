@@ -26,12 +26,16 @@ func getSiblings(set wire.VideoSet) wire.VideoSet {
 }
 
 // resumeVideo continues tracks that the subscriber got from another parent, without a keyframe.
-func (f *Feed) resumeVideo(tracks wire.VideoSet, from *wire.Position) {
+func (f *Feed) resumeVideo(now timeline.Instant, tracks wire.VideoSet, from *wire.Position) {
 	if teacher := tracks & teacherVideo; f.mode == ModeViewer && teacher != 0 {
 		tracks = tracks&^teacherVideo | 1<<(bits.Len32(uint32(teacher))-1)
 	}
 	f.choice, f.sending, f.resumed = congestion.Choice{Tracks: tracks}, tracks, tracks
 	f.teacherResumeAfter, f.studentResumeAfter = from.Video, from.StudentVideo
+	if tracks&wire.UpperLayers == 0 && now.Sub(f.buffer.getLocalTime(now, from.Video)) > f.session.Policy.Delay && f.mode != ModePublisher {
+		// The picture is frozen already, and a newer keyframe ends that sooner than the frames before it.
+		f.teacherResumeAfter = max(from.Video, f.buffer.tracks[class.TeacherSlot][0].keyframeCapture-1)
+	}
 	video := &f.buffer.video
 	for f.videoCursor = video.Start(); f.videoCursor != video.End(); f.videoCursor++ {
 		if frame := video.At(f.videoCursor); frame.track&tracks != 0 && !f.isResumedAfter(frame) {
