@@ -97,9 +97,7 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	}
 	if subscription.Active {
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
-		// Most likely the other parent is alive and is filling the same link.
-		s.Session.Policy.IsBackup = subscription.TeacherOnly ||
-			subscription.IsBackup && (subscription.Delay >= stream.MaxAudioAge || subscription.LossPercent > 100*stream.CleanLossRate)
+		s.Session.Policy.IsBackup = yieldsToPrimary(&subscription)
 	}
 	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 && !s.Session.Policy.IsProvisioned {
 		s.Session.AssumeLink(now, &subscription)
@@ -108,6 +106,13 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 		}
 	}
 	s.Feed.Subscribe(now, &subscription)
+}
+
+// yieldsToPrimary reports whether another parent is most likely alive and filling the same link. It is not if a clean
+// link asks a backup for every voice by a deadline, because such a link is hardly ever silent by chance.
+func yieldsToPrimary(subscription *wire.Subscription) bool {
+	isLossy := subscription.LossPercent > 100*stream.CleanLossRate
+	return subscription.TeacherOnly || subscription.IsBackup && (isLossy || subscription.Delay >= stream.MaxAudioAge)
 }
 
 // AcceptsChunk implements stream.Handler.

@@ -119,8 +119,9 @@ func (c *scheduler) selectBatch() {
 	if s.Policy.IsPublisher {
 		c.selectMissing(StageAudioQueue, noLimit)
 	} else if s.Policy.IsBackup {
-		c.selectReserved(StageAudioQueue, &s.eventReservation, backupShare)
-		c.selectReserved(EventQueue, &s.eventReservation, backupShare)
+		for _, queueID := range [...]QueueID{StageAudioQueue, EventQueue, CatchUpQueue, BulkQueue} {
+			c.selectReserved(queueID, &s.eventReservation, backupShare)
+		}
 		return
 	}
 	if s.Path.IsDraining(c.now) && !s.Policy.IsProvisioned {
