@@ -14,6 +14,8 @@ import (
 const (
 	// minDelay keeps a subscriber from asking for deadlines that no path meets.
 	minDelay = 60 * time.Millisecond
+	// A backup aims at minBackupDelay, so that it repeats only the frames that would otherwise be lost.
+	minBackupDelay = 900 * time.Millisecond
 	// A lossy viewer's video waits for answerHold after a request, so that the answer finds the queue empty.
 	answerHold = 150 * time.Millisecond
 	// A core's listener whose playout delay exceeds maxUngroupedDelay is served once for each audio frame,
@@ -98,6 +100,9 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	if subscription.Active {
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
 		s.Session.Policy.IsBackup = yieldsToPrimary(&subscription)
+		if s.Session.Policy.IsBackup {
+			s.Session.Policy.Delay = max(s.Session.Policy.Delay, minBackupDelay)
+		}
 	}
 	if subscription.Active && !s.Feed.IsActive() && subscription.CapacityKbps != 0 && !s.Session.Policy.IsProvisioned {
 		s.Session.AssumeLink(now, &subscription)

@@ -119,9 +119,7 @@ func (c *scheduler) selectBatch() {
 	if s.Policy.IsPublisher {
 		c.selectMissing(StageAudioQueue, noLimit)
 	} else if s.Policy.IsBackup {
-		for _, queueID := range [...]QueueID{StageAudioQueue, EventQueue, CatchUpQueue, BulkQueue} {
-			c.selectReserved(queueID, &s.eventReservation, backupShare)
-		}
+		c.selectBackupBatch()
 		return
 	}
 	if s.Path.IsDraining(c.now) && !s.Policy.IsProvisioned {
@@ -149,6 +147,20 @@ func (c *scheduler) selectBatch() {
 	c.selectMissing(BulkQueue, 0)
 	s.Path.IsLimitingChunks = c.findMissing(StageAudioQueue) || c.findMissing(EventQueue) || c.findMissing(CatchUpQueue) ||
 		slices.ContainsFunc(s.host.candidates, func(candidate copyCandidate) bool { return !candidate.isSpare })
+}
+
+// selectBackupBatch gives the teacher's audio its copies, and everything else backupShare of the link.
+func (c *scheduler) selectBackupBatch() {
+	s := c.session
+	c.selectCopies(c.admitReservedCopy)
+	for _, queueID := range [...]QueueID{StageAudioQueue, EventQueue, CatchUpQueue, BulkQueue} {
+		c.selectReserved(queueID, &s.eventReservation, backupShare)
+	}
+	if !s.IsNarrow() && !s.isPeerAbsent(c.now) {
+		c.selectCopies(func(candidate copyCandidate, size int) bool {
+			return !candidate.isSpare && c.takeReserved(&s.eventReservation, backupShare, size)
+		})
+	}
 }
 
 // admitReservedCopy admits the copies that precede the speakers. Of the events, that is the second copy of
@@ -227,7 +239,7 @@ func (c *scheduler) findAllCopies() {
 	c.rule = s.newRepairRule(&c.flushPlan)
 	s.findCopies(&c.rule, MessageQueue)
 	// On a new path, the queue of the first audio would be taken for loss.
-	if !s.Policy.IsBackup && (c.isLossy || !s.isMeasuringPath()) {
+	if (!s.Policy.IsBackup || !s.Policy.IsPublisher) && (c.isLossy || !s.isMeasuringPath()) {
 		s.findCopies(&c.rule, TeacherAudioQueue)
 		s.findCopies(&c.rule, EventQueue)
 		s.findCopies(&c.rule, StageAudioQueue)
