@@ -50,6 +50,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Withholding prefetched slides](slide-keys.md)
 - [Storing and delivering slides](slides.md)
 - [One source selection, on end-to-end heartbeats](source-selection.md)
+- [Several parents on one link](link-sharing.md)
 - [Due times, recovering frames and verdicts on suites](stage-checks.md)
 - [Stamping: the model against the code, and leases](stamping.md)
 - [WHIP, WHEP and ICE-TCP](standard-endpoints.md)

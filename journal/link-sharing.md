@@ -1,0 +1,64 @@
+# Several parents on one link
+
+## Problem
+
+After a region was cut off, video returned after up to 6.1 s on real processes, where T15 allows 3. The guess was that the new parent starts
+without the link's capacity, loss and layer. That was wrong: subscriptions already carried all three. Traces of the slowest viewers showed two other causes.
+
+1. Copies of the speakers' audio took 700 to 860 kbit/s of a 1 Mbit/s link, with or without a fault. [repair.md](repair.md) has that part.
+2. Every parent behaved as if the link were its own. A trial, a handoff or a parent that no longer heard its child doubled the load. The
+   queue then made the new primary look late, which started a trial of a third parent. One client had three senders at 409 kbit/s each on a link of 443.
+
+## Each change
+
+Simulated: `classroom-bench sim journal/experiments/source-selection-lossy.yaml --seeds 48`, which has only lossy links and a fault every 7 s.
+Each pair of rows differs only by the change named. Other work landed between pairs. A difference under 10% is noise. The columns are the percentages of
+the teacher's frames lost, of speech lost on wide and on narrow links, of narrow handoffs with a skip, and of the teacher's video frozen, then the number of about
+4,000 returns of video that took over 3 s.
+
+| Change | Teacher | Wide | Narrow | Skips | Frozen | Over 3 s |
+|---|---|---|---|---|---|---|
+| Before | 0.016 | 0.064 | 0.50 | 10.8 | 3.8 | 30 |
+| A node that hears no peer stops its repairs; a publisher drops the old core's queue and counts its other connections' bytes; a lossy link's estimate falls by half at most; fewer timers in the selection | 0.012 | 0.062 | 0.41 | 8.4 | 3.7 | 31 |
+| Also: the subscription carries the audio's rate and the least delays, and the estimate does not rise for 2 s | 0.014 | 0.042 | 0.45 | 8.4 | 3.5 | 31 |
+| Before | 0.017 | 0.038 | 0.40 | 8.6 | 4.2 | 38 |
+| A backup takes a quarter of the link, and in return sends the speakers at once on a wide one | 0.016 | 0.026 | 0.39 | 7.9 | 4.2 | 42 |
+| Before | 0.015 | 0.030 | 0.35 | 7.4 | 3.6 | 28 |
+| A backup sends no probes; a frozen picture resumes from its last frame or a newer keyframe | 0.014 | 0.024 | 0.33 | 6.2 | 3.5 | 24 |
+| Before | 0.017 | 0.023 | 0.29 | 6.5 | 3.7 | 34 |
+| A backup repeats the audio that is about to expire | 0.011 | 0.010 | 0.34 | 6.4 | 3.9 | 29 |
+
+The last change matters most for T13. Of 2,000 viewers on bad links whose relay dies, the teacher's frames of the next 4 s played for 99.87% without copies and
+99.97% with them.
+
+## Tried without gain
+
+| Option | Result |
+|---|---|
+| Count the hold time from the first sign of a defect, not from the challenger's first heartbeat | Narrow speech late on stage: 2.4 to 3.0% |
+| Ask for every voice as soon as the primary lacks the teacher's video | Narrow speech lost: 0.65 to 0.77% |
+| Ask a lossy link's challenger for the teacher only, until it takes over | Wide speech lost: 0.062 to 0.090% |
+| Ask for every voice on a wide link, with no limit on the rate | Two senders kept a queue of 340 ms for a second after a mistaken trial |
+| Ask for every voice on a narrow link too, within the quarter | Narrow speech lost: 0.39 to 0.45% |
+| Drop a track's late frames at its next keyframe | Frozen: 3.46 to 3.38% |
+
+## Speech against the picture
+
+`experiments/late-picture-reservation.patch` lets a late lowest layer go before the speakers' copies.
+
+| | Wide | Narrow | Wide handoffs with a skip | Frozen | Over 3 s |
+|---|---|---|---|---|---|
+| Without | 0.028 | 0.36 | 0.6 | 3.3 | 22 |
+| 35% of every link | 0.038 | 0.65 | 1.2 | 2.1 | 5 |
+| Only of links that carry video | 0.041 | 0.40 | 1.3 | 2.1 | 6 |
+| Only behind the audio that is about to expire (the patch) | 0.029 | 0.35 | 0.5 | 3.1 | 17 |
+
+Each picture is bought with speech, and T6 allows skips in 1% of handoffs. The design puts the speakers first, so none of these is in the product.
+
+## What the checker counts
+
+- A speaker must be heard again at every listener, not only at the teacher. In the audience the second counts from when playout reaches the fault.
+  Counted from the fault itself, a listener at 900 ms fails for any 80 ms of lost speech, which T1 allows. In the last run above, 56 of about 12,500 samples
+  miss by that count, and 14 by the one in use.
+- The wait for video counts in full. It gives no sample only if the link carried no video just before the picture returned, nor at any time after the 3 s.
+- In a fault's window every enforced target decides, except those that T11 to T15 replace.
