@@ -45,11 +45,11 @@ type queueRedundancies [queueCount]redundancy
 
 // The copies of wideRedundancies or narrowRedundancies precede video. Those of fullRedundancies take what video leaves.
 var (
-	fullRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(3e-4, 0.5), newRedundancy(0.01, 0.5))
-	wideRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(3e-3, 0.5), newRedundancy(0.01, 0.75))
+	fullRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-4, 0.5), newRedundancy(0.01, 0.5))
+	wideRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.01, 0.75))
 	narrowRedundancies = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(5e-3, 0.75), newRedundancy(0.05, 0.75))
 	// Every listener waits for a publisher, and a wide uplink has room for one voice many times over.
-	uplinkRedundancies = newRedundancies(newRedundancy(1e-4, 0.25), newRedundancy(3e-4, 0.25), redundancy{})
+	uplinkRedundancies = newRedundancies(newRedundancy(1e-4, 0.25), newRedundancy(1e-5, 0.25), redundancy{})
 )
 
 func newRedundancies(teacher, speaker, event redundancy) queueRedundancies {

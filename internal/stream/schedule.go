@@ -173,7 +173,8 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	case TeacherAudioQueue:
 		// While feedback could still repair the frame in time, a speaker's missing frame is worth more than its copy.
 		isInLastRound := s.queues[TeacherAudioQueue].items.At(candidate.index).origin <= c.rule.lastOrigin.Add(c.round)
-		return isInLastRound && !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
+		mayExpire := float64(candidate.rank)*c.rule.logLossRate > c.rule.required[TeacherAudioQueue].logMissRate
+		return isInLastRound && mayExpire && !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
 	case EventQueue:
 		items := &s.queues[EventQueue].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
@@ -247,11 +248,11 @@ func (c *scheduler) findAllCopies() {
 	slices.SortStableFunc(s.host.candidates, func(a, b copyCandidate) int { return cmp.Compare(a.rank, b.rank) })
 }
 
-// findCopies adds the candidates of queue to the host's. The speakers and events rank one copy behind the teacher.
+// findCopies adds the candidates of queue to the host's. The speakers and events rank half a copy behind the teacher.
 func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
 	items, offset := &s.queues[queueID].items, float32(0)
 	if queueID == StageAudioQueue || queueID == EventQueue {
-		offset = 1
+		offset = 0.5
 	}
 	headCount, isCrowded := s.getHeadLength(queueID), s.essentialRate.rate > crowdedShare*s.Path.GetCapacity()
 	for index := items.Start(); index != items.End(); index++ {
