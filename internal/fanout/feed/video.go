@@ -203,13 +203,15 @@ func (f *Feed) changeChoice(now timeline.Instant, choice congestion.Choice) (sta
 		}
 	}
 	if f.mode == ModePublisher && f.sending != 0 {
-		started = 0
+		started &^= wire.UpperLayers
 	}
 	if dropped := f.sending & wire.UpperLayers &^ kept; f.mode == ModePublisher && dropped != 0 {
 		f.session.CancelBlocks(dropped, true)
 	}
-	f.sending &= kept &^ f.session.TakeLostVideo()
-	return started
+	// The cancelled blocks may have held students' frames too.
+	lost := f.session.TakeLostVideo()
+	f.sending &= kept &^ lost
+	return started | lost&choice.Tracks&^teacherVideo
 }
 
 // hasUnsentKeyframe reports whether the newest keyframe of the teacher's track is among the frames of this update.
