@@ -123,3 +123,5 @@ A timely answer may still be refused if no node could be reached before the reve
 | 30000703, `hand_answer_errors` | The product. The taps of a long outage left together, and the last ones were refused for their rate. A tap now replaces those that found no connection |
 | 30002369 and 30005422, `quiz_histogram_errors` | The checker. It lacked the class time of a client that had played nothing, and expected a quiz that opened 93 ms before the end |
 | 30005993, `quiz_answer_errors` | The product. A timed quiz accepted late answers while its opening had no final stamp. They now wait for it |
+| 30010714, `quiz_answer_errors` | The product. The refusal of a late second tap also barred the timely first one, which it had overtaken |
+| 30013087, `quiz_answer_errors` | The product. A relay without the class clock signed no arrival time, and kept that empty receipt for later attempts |

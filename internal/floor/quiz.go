@@ -108,11 +108,11 @@ func (c *classState) getQuizClose(quizIndex int) timeline.ClassTime {
 func (c *classState) admitChoice(student *member, quizIndex int, request *class.Request) bool {
 	closesAt := c.getQuizClose(quizIndex)
 	isChosenInTime := closesAt == 0 || request.Time < closesAt
-	if current := &c.head.Prompts.Quiz; current.ID == request.QuizID && current.IsInProgress() {
+	if current := &c.head.Prompts.Quiz; !isChosenInTime || current.ID == request.QuizID && current.IsInProgress() {
 		return isChosenInTime
 	}
 	arrival := request.Receipt.Time
-	if isChosenInTime && closesAt != 0 && arrival != 0 && arrival < closesAt.Add(class.RevealDelay) && student.LateQuiz < request.QuizID {
+	if closesAt != 0 && arrival != 0 && arrival < closesAt.Add(class.RevealDelay) && student.LateQuiz < request.QuizID {
 		return true
 	}
 	// A refusal is final, although another node may still hold a copy with an earlier receipt.

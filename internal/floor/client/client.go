@@ -126,7 +126,7 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 	shard := c.shards[author.Class.Shard]
 	switch existing := shard.calls[key]; {
 	case existing != nil:
-		shard.repeatCall(now, existing, origin, &request)
+		shard.repeatCall(now, existing, origin, &command.Request.Request)
 	case limit == limitRefuse:
 		// Another node may have forwarded an earlier attempt, so only a first attempt is refused.
 		if request.Attempt == 0 {

@@ -96,6 +96,10 @@ func (s *shardClient) repeatCall(now timeline.Instant, repeated *call, origin li
 	if request.Attempt <= stored.Attempt {
 		return
 	}
+	if stored.Receipt.Time == 0 {
+		// The first attempt arrived before this node had the class clock.
+		stored.Receipt = request.Receipt
+	}
 	repeated.isRefusable = repeated.isRefusable && request.Attempt == stored.Attempt+1
 	if repeated.answerAt == timeline.Never {
 		// The pending answer may have been lost with the author's previous connection.
