@@ -39,6 +39,8 @@ const (
 	minPolicerDuration  = 6 * time.Second
 	maxPolicerDuration  = time.Minute
 	policerDoublingTime = 3 * time.Second
+	// A lower bound starves the events, so it lasts only if it is met again. Another sender may have emptied the bucket.
+	minUnconfirmedRate = 250 * Kbps
 )
 
 // overflowRun measures the traffic since the detector's scores were last 0.
@@ -158,10 +160,12 @@ func (e *Estimator) handleOverflow(now timeline.Instant, packet *SendRecord) {
 	rate := getRate(passedSize, packet.SentAt.Sub(run.start)) * overflowShare
 	e.peak = e.getConfirmedPeak()
 	// A bound that doubles meets its policer again at less than twice the rate. Far more loss is that of a broken path.
-	isBroken := d.policer.until != 0 && now.Sub(d.policer.until) < maxPolicerDuration && 4*run.deliveredSize < run.sentSize
-	if isBroken {
-		d.policer, d.policerDuration = bound{min(rate, e.capacity), now.Add(policerDoublingTime), time.Second}, 0
-	} else if run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter {
+	isRepeated := d.policer.until != 0 && now.Sub(d.policer.until) < maxPolicerDuration
+	isBroken := isRepeated && 4*run.deliveredSize < run.sentSize
+	isPolicer := run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter
+	if isBroken || isPolicer && !isRepeated && rate < minUnconfirmedRate {
+		d.policer, d.policerDuration = bound{min(rate, e.capacity), now.Add(time.Second), time.Second}, 0
+	} else if isPolicer {
 		if now.Sub(d.policer.until) > maxPolicerDuration {
 			d.policerDuration = 0
 		}
