@@ -48,6 +48,7 @@ const (
 type Player struct {
 	output Output
 	gate   gate
+	step   stepFilter
 
 	// The arguments of the last Advance.
 	updatedAt timeline.Instant
@@ -150,6 +151,7 @@ func (p *Player) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 
 // Advance steers toward goal, presents what is due, and returns the next deadline.
 func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal Goal) timeline.Instant {
+	classNow = p.deferClockStep(now, classNow)
 	if p.position == 0 {
 		p.lead, p.updatedAt = cursor{position: max(classNow.Add(-goal.Target), 1), rate: 1}, now
 		p.startPosition, p.measuredFrom = p.lead.position, classNow
