@@ -78,6 +78,7 @@ The files are in `internal/harness/sim/testdata/regressions/`.
 | `narrow-teacher-uplink` | The copy for the second core filled an uplink of 125 kbit/s for as long as it lasted. Audio on time: 11% before, 97% without the copy, 100% with the next two changes. |
 | `strokes-on-narrow-uplink` | Requests had no limit beside the audio. Longest silence in 12 seeds: 6.7 s before, 0.3 s with a fifth of the link. An uplink without video was also never probed. |
 | `restart-on-narrow-uplink` | A publisher sent 870 kbit/s of repairs to a dead core, so its next handshake waited behind them. |
+| `clocks-merge` | A forward step of the class clock emptied every playout buffer. Audio on time in 12 seeds: 99.49% before, 99.87% with the step deferred. The row first excused this, which was wrong. Restarting the clock from the last stamp would avoid the step, but attendance needs the class's age. |
 | `delay-after-loss` | No fault. It shows the return of the delay, for which the swarm's quiet end is too short. |
 
 Two faults have no file. On a link that lost 1%, chance kept the playout delay at 900 ms, so the loss meter now needs two standard deviations. And one
@@ -89,8 +90,7 @@ single faults, which makes most of its runs cheap.
 
 ## Still open
 
-- Where a forward step of a node's clock reaches the class, every viewer loses the 300 to 400 ms in its playout buffer. Not built: playing the buffer on
-  the old timeline, which would still lose the frames in flight.
+- A step of the class clock loses the frames in flight, about 70 ms.
 - If a partition starts within milliseconds of a core's replacement, the new core may not learn of it until the partition ends.
 - A cap that falls below 150 kbit/s in front of a queue of 2 s fills that queue before any feedback. The teacher is then late for up to 6 s.
 
@@ -112,7 +112,6 @@ single faults, which makes most of its runs cheap.
 | `converged_video` at a clean viewer | The speaker's link was bad | The row has the limit of the worse link, as T2's rows do |
 | `unconverged_board` on a full link | The generator assumed 3 bytes a point, and one spare rate for all links and lessons | 5 bytes, and each client's own link less its voices and strokes |
 | `unconverged_audio` with two teacher sessions | The viewer heard the replaced session before floor control could order them, as the targets allow | Excused if it played that session on time, until 6 s after a fault of a core or floor node |
-| `unconverged_audio` when a partition ends | A clock step reached the class only then | This row leaves out the 3 s after a change that follows a step. T19's rows still count the frames |
 | `unconverged_audio` 8 s into a drain | The node exited with children | The forced exit is a fault, like a kill |
 | `broken_references` after 30 s without the teacher | The checker had forgotten the track that another parent's cache continued | It keeps the references |
 

@@ -27,8 +27,6 @@ type PathState struct {
 	HasFault, HasClockStep bool
 	// HasControlFault is HasFault for the cores and floor nodes.
 	HasControlFault bool
-	// MayMergeClocks is set if an outage ended after such a step, which may have reached the class only then.
-	MayMergeClocks bool
 }
 
 // pathRecord is one client's state for T19.
@@ -94,12 +92,10 @@ func (r *Recorder) evaluatePathFrame(p *publication, capture timeline.Instant, v
 	if state, isSteady := r.findSteadyPath(teacherStart, capture, capture.Add(liveDeadline)); isSteady {
 		r.getTally(&r.windows[0], tallyKey{id: metricPathAudio}).addVerdict(v, r.makeSample(capture, 0))
 		record.frameCounts[v]++
-		// A step of the class clock empties the playout buffer. T19's shares count those frames, and convergence does not.
-		mustConverge := state.IsClean && !state.MayMergeClocks
-		if mustConverge {
+		if state.IsClean {
 			record.cleanCounts[v]++
 		}
-		if mustConverge && v == verdictFailed && record.firstCleanMiss == 0 {
+		if state.IsClean && v == verdictFailed && record.firstCleanMiss == 0 {
 			record.firstCleanMiss = capture
 		}
 	}

@@ -166,10 +166,6 @@ func containsTimeBetween(times []time.Duration, start, end time.Duration) bool {
 	return countTimesUntil(times, start-1) != countTimesUntil(times, end)
 }
 
-func (g *Graph) hasChangeAfterClockStep(start, end time.Duration) bool {
-	return len(g.clockSteps) > 0 && g.clockSteps[0] < end && containsTimeBetween(g.changeTimes, max(start, g.clockSteps[0]), end)
-}
-
 // intervals holds the starts and the ends of intervals, each sorted by itself.
 type intervals struct{ starts, ends []time.Duration }
 

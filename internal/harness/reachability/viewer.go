@@ -131,7 +131,6 @@ func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 		HasClockStep:    containsTimeBetween(g.clockSteps, start, end),
 		HasFault:        hasFault,
 		HasControlFault: hasControlFault,
-		MayMergeClocks:  g.hasChangeAfterClockStep(start, end),
 	}
 	v.link.limitState(&state, start, end)
 	state.IsOwnLinkClean = state.IsClean
