@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -39,10 +40,37 @@ func (m *arrivalMeter) addSample(age, maxDelay time.Duration) {
 	m.tail = min(m.tail, maxDelay+maxVideoLateness)
 }
 
+const (
+	// Frames that arrive with less than nearMissMargin to spare are one near miss for each nearMissDuration.
+	nearMissMargin, nearMissDuration = 50 * time.Millisecond, 500 * time.Millisecond
+	// One near miss is forgotten in each nearMissLifetime. An uplink that has room for its copies seldom exceeds
+	// toleratedNearMissCount, and a disturbance of the listener's link needs over two seconds.
+	nearMissLifetime       = 15 * time.Second
+	toleratedNearMissCount = 5
+)
+
+// nearMissMeter tells whether a voice keeps arriving too late for the audience's delay.
+type nearMissMeter struct {
+	// The last near miss began at startedAt, and all are forgotten at expiresAt.
+	startedAt, expiresAt timeline.ClassTime
+}
+
+func (m *nearMissMeter) addNearMiss(now timeline.ClassTime) {
+	if now.Sub(m.startedAt) > nearMissDuration {
+		m.startedAt = now
+		m.expiresAt = min(max(m.expiresAt, now).Add(nearMissLifetime), now.Add((toleratedNearMissCount+1)*nearMissLifetime))
+	}
+}
+
+func (m *nearMissMeter) isPersistent(now timeline.ClassTime) bool {
+	return m.expiresAt.Sub(now) > toleratedNearMissCount*nearMissLifetime
+}
+
 // pathMeter measures the path from one publisher.
 type pathMeter struct {
 	grant        class.EventIndex
 	audio, video arrivalMeter
+	nearMisses   nearMissMeter
 }
 
 func (m *pathMeter) addFrame(frame *wire.Frame, age time.Duration) {

@@ -145,7 +145,11 @@ func (p *Player) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 		p.pictures[frame.Stream.Slot].addFrame(frame)
 	}
 	if p.position != 0 && frame.Capture >= p.measuredFrom {
-		v.path.addFrame(frame, p.classNow.Add(now.Sub(p.updatedAt)).Sub(frame.Capture))
+		age := p.classNow.Add(now.Sub(p.updatedAt)).Sub(frame.Capture)
+		v.path.addFrame(frame, age)
+		if age > p.goal.Target-nearMissMargin && frame.IsAudio() && p.classNow >= p.followsVoicesFrom {
+			v.path.nearMisses.addNearMiss(p.classNow)
+		}
 	}
 }
 
@@ -195,7 +199,7 @@ func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
 }
 
 // getLeadTarget returns the position toward which the lead steers. In the audience it falls back toward a voice that
-// trails in speech, so that the voices meet again twice as soon.
+// trails in speech, so that the voices meet again twice as soon. It stays back for a voice that keeps stalling.
 func (p *Player) getLeadTarget() timeline.ClassTime {
 	target := p.classNow.Add(-p.goal.Target)
 	if p.classNow < p.followsVoicesFrom {
@@ -203,7 +207,11 @@ func (p *Player) getLeadTarget() timeline.ClassTime {
 	}
 	oldest := p.classNow.Add(-max(min(p.goal.Target+maxFollowDelay, maxAudienceTarget+p.goal.Limit-MaxDelay), p.goal.Target))
 	for slot := range p.voices {
-		if v := &p.voices[slot]; v.state != voiceIdle && (!v.mayTrim || v.frames.Len() > 0) {
+		switch v := &p.voices[slot]; {
+		case v.state == voiceIdle:
+		case v.path.nearMisses.isPersistent(p.classNow):
+			return oldest
+		case !v.mayTrim || v.frames.Len() > 0:
 			target = min(target, v.position.Add(toleratedTrail))
 		}
 	}

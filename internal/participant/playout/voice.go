@@ -144,12 +144,15 @@ func (v *audioQueue) isStalled() bool { return v.state == voiceWaiting && v.posi
 // yet to arrive and would not be older than oldest.
 func (p *Player) expectsFrameBefore(next *wire.Frame, oldest timeline.ClassTime) bool {
 	v := &p.voices[next.Stream.Slot]
-	if next.Capture.Sub(oldest) < (time.Duration(next.PauseLength)+1)*wire.AudioFrameDuration {
+	previous := next.Capture.Add(-(time.Duration(next.PauseLength) + 1) * wire.AudioFrameDuration)
+	if previous < oldest {
 		return false
 	}
 	if v.lastCapture == 0 || next.Stream != v.lastStream {
-		// A joiner is not sent the start of a grant that precedes its own.
-		return p.gate.stage[next.Stream.Slot].Since >= p.startPosition
+		// A joiner is sent every voice from its start. One that is first heard much later was muted until then.
+		sinceStart := previous.Sub(p.startPosition)
+		return p.gate.stage[next.Stream.Slot].Since >= p.startPosition ||
+			next.Stream.Slot != class.TeacherSlot && sinceStart >= 0 && sinceStart < MaxDelay
 	}
 	// A longer interval than the missing frames fill is a mute, whose frames never come.
 	distance := int64(next.Sequence - v.lastSequence)
