@@ -49,6 +49,9 @@ type gate struct {
 	released [class.SlotCount]releasedGrant
 	hasEnded bool
 	board    boardProgress
+	// newestGrants are those of the last watermark, which can be ahead of the events.
+	newestGrants [class.SlotCount]class.EventIndex
+	hasWatermark bool
 	// mutes apply on arrival, and muted is their effect on stage.
 	mutes class.Mutes
 	muted [class.SlotCount]bool
@@ -88,7 +91,10 @@ func (p *Player) HandleSnapshot(_ timeline.Instant, header *class.State, snapsho
 }
 
 // HandleWatermark lets the speakers that watermark names play for class.WatermarkLifetime after it.
-func (p *Player) HandleWatermark(watermark wire.Watermark) { p.gate.marks.AddWatermark(watermark) }
+func (p *Player) HandleWatermark(watermark wire.Watermark) {
+	p.gate.marks.AddWatermark(watermark)
+	p.gate.newestGrants, p.gate.hasWatermark = watermark.Grants, true
+}
 
 // HandlePage applies page once playout has reached its index.
 func (p *Player) HandlePage(now timeline.Instant, page *class.PageImage) {

@@ -40,12 +40,14 @@ type Goal struct {
 	Limit time.Duration
 	// IsStage makes the voices independent. The audience slows down toward one that trails.
 	IsStage bool
+	// IsLossy is set while loss adds delay.
+	IsLossy bool
 }
 
 // GetGoal returns the goal of a listener on link, whose output sounds a frame outputDelay after it is due.
 // Loss buys delay, because time is cheaper than redundancy.
 func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duration) Goal {
-	goal := Goal{Ceiling: maxStageTarget - outputDelay, Limit: MaxDelay - outputDelay, IsStage: isStage}
+	goal := Goal{Ceiling: maxStageTarget - outputDelay, Limit: MaxDelay - outputDelay, IsStage: isStage, IsLossy: link.getLossiness() > 0}
 	clean, lossy := minStageTarget, goal.Ceiling
 	if !isStage {
 		lossy = maxAudienceTarget - outputDelay
@@ -81,6 +83,8 @@ const (
 	toleratedScore, fullScore, adaptedScore, maxScore = 2.0, 2.5, 3.2, 6.0
 	// initialScore lets a joiner on a lossy link adapt one period sooner.
 	initialScore = 1.0
+	// In its first two periods, a joiner adapts at once to joinLostCount losses beyond joinLossRate.
+	joinLostCount, joinLossRate = 3, 0.04
 	// unconfirmedDecay applies up to initialScore. A remainder of it would make a disturbance of two periods count as three.
 	unconfirmedDecay = 0.25
 
@@ -98,16 +102,16 @@ type LinkSample struct {
 // LinkMeter summarizes a listener's downlink. It measures how persistent the loss is, not how severe, because
 // more delay helps only against loss that recurs.
 type LinkMeter struct {
-	score                  float64
-	packetCount, lostCount uint32
-	roundTripTime          time.Duration
-	periodEnd, wideAt, now timeline.Instant
+	score                           float64
+	packetCount, lostCount          uint32
+	roundTripTime                   time.Duration
+	periodEnd, joinEnd, wideAt, now timeline.Instant
 }
 
 // AddSample records sample.
 func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 	if m.periodEnd == 0 {
-		m.score, m.periodEnd = initialScore, now.Add(lossPeriod)
+		m.score, m.periodEnd, m.joinEnd = initialScore, now.Add(lossPeriod), now.Add(2*lossPeriod)
 	}
 	m.now, m.roundTripTime = now, sample.RoundTripTime
 	if sample.Capacity >= congestion.WideCapacity {
@@ -115,6 +119,9 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 	}
 	m.packetCount += sample.PacketCount
 	m.lostCount += sample.LostCount
+	if now < m.joinEnd && m.lostCount >= joinLostCount+uint32(joinLossRate*float64(m.packetCount)) {
+		m.score = max(m.score, adaptedScore)
+	}
 	if now < m.periodEnd || m.packetCount == 0 {
 		return
 	}

@@ -37,6 +37,9 @@ func TestAudienceDelayFollowsOnlyPersistentLoss(t *testing.T) {
 		t.Errorf("after a disturbance of 3 s the target is %v, and 10 s later %v, expected %v and %v",
 			targets[23], targets[33], maxAudienceTarget, minAudienceTarget)
 	}
+	if first := collectTargets(func(int) uint32 { return 10 })[0]; first != maxAudienceTarget {
+		t.Errorf("a joiner at 10%% loss has the target %v after 1 s, expected %v", first, maxAudienceTarget)
+	}
 	bursts := collectTargets(func(second int) uint32 { return []uint32{15, 0, 0}[second%3] })
 	if least := slices.Min(bursts[6:]); least != maxAudienceTarget {
 		t.Errorf("5%% loss in bursts let the target fall to %v, expected %v", least, maxAudienceTarget)

@@ -187,7 +187,11 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 // advanceTeacher moves the lead, the teacher's voice and the position of the events.
 func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
 	teacher := &p.voices[class.TeacherSlot]
-	p.lead.position = max(p.lead.getPositionAfter(elapsed), p.classNow.Add(-p.goal.Limit))
+	// Before the start, the delay rises without stretching anything.
+	isStarting := !p.hasStarted && !p.goal.IsStage && (p.firstDueAt != 0 || teacher.frames.Len() > 0)
+	if !isStarting || p.classNow.Sub(p.lead.position) >= p.goal.Target {
+		p.lead.position = max(p.lead.getPositionAfter(elapsed), p.classNow.Add(-p.goal.Limit))
+	}
 	p.steerLead()
 	p.chooseStart(now)
 	p.advanceVoice(now, class.TeacherSlot, elapsed)

@@ -17,9 +17,6 @@ const (
 	maxVideoLead = 300 * time.Millisecond
 	// historyLength frames cover maxVideoLateness at any rate.
 	historyLength = 16
-	// startTransit is the age at which the newest frames of a healthy queue have arrived.
-	startTransit = 250 * time.Millisecond
-	startTimeout = 400 * time.Millisecond
 	// replacementTimeout is the silence of a stream after which the one that it has replaced plays again.
 	replacementTimeout = 400 * time.Millisecond
 )
@@ -168,24 +165,17 @@ func (v *audioQueue) canTrim() bool {
 	return next.Silent && next.Stream == v.lastStream && next.Sequence == v.lastSequence+1 || v.lacksSilentFrame()
 }
 
-// getContiguousEnd returns the capture time of the first frame that the voice lacks.
+// getContiguousEnd returns the capture time of the first frame for which the voice would wait.
 func (v *audioQueue) getContiguousEnd() timeline.ClassTime {
 	end, sequence := v.getEnd(), v.lastSequence+1
 	for index := v.frames.Start(); index != v.frames.End(); index++ {
 		frame := v.frames.At(index)
-		if frame.Stream == v.lastStream && frame.Sequence != sequence {
+		if frame.Stream == v.lastStream && frame.Sequence-sequence > uint32(frame.PauseLength) {
 			break
 		}
 		end, sequence = frame.Capture.Add(wire.AudioFrameDuration), frame.Sequence+1
 	}
 	return end
-}
-
-// hasContiguousStart reports whether the queue begins with as many consecutive frames as a healthy one has at delay.
-func (v *audioQueue) hasContiguousStart(delay time.Duration) bool {
-	count := uint32(max((delay-startTransit)/wire.AudioFrameDuration/2, 0))
-	last := v.frames.Start() + count
-	return v.frames.Contains(last) && v.frames.At(last).Sequence-v.frames.Front().Sequence == count
 }
 
 // getTargetPosition returns where v should be. A student who pauses has the delay that the picture needs.
@@ -228,7 +218,7 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 			v.frames.Pop()
 			continue
 		}
-		if p.expectsFrameBefore(frame, oldest) {
+		if p.expectsFrameBefore(frame, max(oldest, p.startPosition)) {
 			p.moveVoice(v, voiceWaiting, min(reach, v.getEnd()))
 			return
 		}
@@ -265,24 +255,6 @@ func (p *Player) expectsAudio(slot class.Slot, oldest timeline.ClassTime) bool {
 	v := &p.voices[slot]
 	return v.lastCapture != 0 && v.getEnd() >= oldest && p.pictures[slot].newestCapture.Sub(v.getEnd()) < maxVideoLead &&
 		p.gate.expectsAudio(v.lastStream, v.getEnd())
-}
-
-// chooseStart drops the teacher's frames until one is on time and begins a run. A joiner's oldest frames have
-// little time for repair, and a start that breaks off at once is worse than a later one.
-func (p *Player) chooseStart(now timeline.Instant) {
-	teacher := &p.voices[class.TeacherSlot]
-	for !p.hasStarted && teacher.frames.Len() > 0 && teacher.frames.Front().Capture <= p.lead.position {
-		if p.firstDueAt == 0 {
-			p.firstDueAt = now
-		}
-		capture := teacher.frames.Front().Capture
-		isOnTime := p.goal.IsStage || p.lead.position.Sub(capture) <= wire.AudioFrameDuration/2
-		if isOnTime && teacher.hasContiguousStart(p.classNow.Sub(capture)) || now.Sub(p.firstDueAt) > startTimeout {
-			p.hasStarted, p.startPosition = true, capture
-		} else {
-			teacher.frames.Pop()
-		}
-	}
 }
 
 // moveVoice moves v forward to position, and sets the rate with which it goes on from there.
