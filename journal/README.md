@@ -45,6 +45,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Repair against a deadline](repair.md)
 - [Repeated taps, moving controls and reloads](repeated-taps.md)
 - [Running one scenario on many machines](scale-out.md)
+- [The evening, real placement and a long lesson](evening.md)
 - [Screen share, and a still screen](screen-share.md)
 - [Simulator](simulator.md)
 - [Withholding prefetched slides](slide-keys.md)

@@ -116,6 +116,7 @@ faults:
 `)
 	summaries := runShares(t, path, []string{"gateway+floor+core+teachers+viewers", "relay"})
 	report := runForReport(t, slices.Concat([]string{"merge", path}, summaries)...)
+	requireCorrectness(t, report, "event_request_mismatches")
 	if p := report.Processes; report.Workload.SlideCount != 3 || len(p.Faults) != 2 || p.NodeFailure != "" {
 		t.Errorf("workload = %+v and processes = %+v, expected a slide at each client and both faults", report.Workload, p)
 	}

@@ -43,7 +43,8 @@ func (a *audit) auditRequests() {
 		for _, acknowledged := range record.Acknowledgements {
 			a.evaluateEvent(metricEventContent, index, index == 0 || !matchesRequest(record.Event, acknowledged.Expected))
 		}
-		if record.Event != nil && isCountedKind(record.Event.Kind) {
+		// A slide's event comes from an upload, which no client requests.
+		if record.Event != nil && isCountedKind(record.Event.Kind) && record.Event.Board.Kind != class.BoardSetSlide {
 			digest := computeRequestDigest(record.Event)
 			eventCounts[digest]++
 			a.evaluateEvent(metricEventContent, index, eventCounts[digest] > a.RequestCounts[digest])

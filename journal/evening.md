@@ -1,0 +1,53 @@
+# The evening, real placement and a long lesson
+
+All runs are measured, once each, on shared virtual machines with an MTU of 1,500. Their network carries a few hundred Mbit/s for each machine and costs CPU time
+there. Figures for link classes are clean / fair / poor / bad. [Scale-out](scale-out.md) has the runs of release 278ff43.
+
+| # | Commit | Scenario | Machines, CPUs | Result |
+|---|---|---|---|---|
+| 1 | before 3128e39 | `peak-evening.yaml`, 25,000 viewers | 32, 256 | Void: without chrony the clocks drifted 10 ms apart. 24 rows fail, all on lossy links |
+| 2 | 3509730 | `waiting-room.yaml`, 30,000 viewers, 32 local relays | 18, 144 | Passes. 99% hear the teacher 755 / 1,180 / 1,236 / 1,275 ms after the start |
+| 3 | 3509730 | `lesson.yaml`; `hand-raise-storm.yaml` | 6, 48; 18, 144 | 4 and 6 rows fail, of the speakers' T1 and of T5. T8 holds |
+| 4 | 6f12cb4 | `long-lesson.yaml` with video, on local relays | 19, 136 | No report: see below |
+| 5 | 1a921ea | `lesson.yaml`, three seeds; the storm with a leader's death | 6, 48; 18, 144 | 3, 3, 3 and 2 rows fail, mostly T5. T8 is 215 / 390 / 435 / 461 ms, and writes resume after 730 ms |
+| 6 | 89fe179 | `placement.yaml` | 174, 1,068 | Void by the clocks of a few machines. 101 rows fail, none of safety |
+| 7 | 324f368 | `long-lesson.yaml`, 95% on the data saver | 56, 328 | Fails, mostly through one overloaded generator |
+| 8 | 0c17a63 | `lesson.yaml`, three seeds; `hand-raise-storm.yaml` | 6, 44; 23, 136 | One lesson passes, and two fail 2 and 1 rows of T5. The storm is inconclusive |
+
+## Real placement (6)
+
+100,000 viewers on the data saver, 300 media nodes, six regions, faults from outside. No join failed, and the slowest request took 165 ms.
+The relays that later gained most had 378 to 389 viewers before any fault, against a mean of 362.
+
+| Fault | Largest gain of a sibling | Teacher's audio of the affected viewers |
+|---|---|---|
+| A machine with four relays is destroyed | 42 viewers | Meets T1 in every link class |
+| A region's servers are cut off for 8 s | 145 | Clean voices drift by 228 ms at p99 |
+| A region's servers are destroyed | 343, on a relay that the partition had emptied | 99.84 / 99.69 / 99.47% on fair / poor / bad links; T1 asks for 99.9 |
+
+The last fault had a second dip 3 to 6 s later, while the relays' machines went from 215 to 450 Mbit/s. Over 1% of clean viewers also measured loss after the partition,
+and moved to 900 ms. Neither appears in the simulator or with 1,200 viewers on one machine, so the test network is the suspect. That is unproven:
+repeat it with 8 CPUs for each relay machine, not 4.
+
+Chrony was started before the regions' delays were set, and one machine ended 21 ms off. Set the delays first.
+
+## Fifteen minutes (4 and 7)
+
+Wrong guess: `--local-relays` would keep video off the network for a whole lesson. Renewals give each viewer the gateways' real choice, so after some minutes
+traffic crossed machines and overloaded them. Ignoring renewals would have removed what the run is for. Most viewers now use the data saver.
+
+The generators then needed over two minutes to evaluate their records, on one goroutine each, and the run gave up. Each loop now evaluates its own, and the
+timeout grows with the scenario.
+
+In run 7 all 45 nodes restarted in turn, two classes started and two ended. Delay crept by at most 11 ms at p90, and clean viewers stayed at 536 ms at p99.
+
+| Failure | Cause |
+|---|---|
+| 47 events without a request | The checker. They were the 47 slides, which come from uploads |
+| 3% of the viewers lost up to 12 s, twice | Both began at a page turn of the largest class that coincided with a relay's drain. One generator's machine received 877 Mbit/s and lagged by 465 ms |
+| T18: 1.49 and 3.74 bytes per media byte on clean and bad links | Audio alone has more header per byte, and slides count as overhead |
+| T5 between lossy pairs 98.0 to 99.3%; T8 508 and 525 ms on poor and bad links | The product |
+
+Each page turn doubles a data saver's traffic for 5 s, because everyone prefetches the slide after the next at 250 kbit/s. A lower rate for that slide would flatten
+the peak and slow down quick turns. It was not tried. Runs 6 and 7 also suggest that viewers behind one shared bottleneck take its loss for their own and add
+copies, which prolongs the overload. The link model has no shared bottleneck, so nothing tests that.
