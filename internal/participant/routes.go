@@ -16,8 +16,9 @@ const (
 	// relayMaxAge is two and a half ticks, and coreMaxAge five heartbeats.
 	relayMaxAge = 200 * time.Millisecond
 	coreMaxAge  = 100 * time.Millisecond
-	// longTickMaxAge likewise outlasts one lost heartbeat, at a relay's long tick.
-	longTickMaxAge = 2*wire.LongTick + 40*time.Millisecond
+	// longTickMaxAge likewise outlasts one lost heartbeat at a relay's long tick, and maxBatchInterval a saturated relay's tick.
+	longTickMaxAge   = 2*wire.LongTick + 40*time.Millisecond
+	maxBatchInterval = 220 * time.Millisecond
 	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
 	// between overloaded relays, whose ticks are longer than relayMaxAge.
 	slowLateAge = 600 * time.Millisecond
@@ -113,7 +114,7 @@ func (r *routes) isLossy() bool {
 // have left a source that may have lost some.
 func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, delay time.Duration) (repeatsRequests bool) {
 	r.updateCoreCandidates(now, needsCores)
-	hasFailedOver := r.selector.Update(now, r.getConditions(needsCores))
+	hasFailedOver := r.selector.Update(now, r.getConditions(now, needsCores))
 	if session := r.getSession(); hasFailedOver && session != nil {
 		session.CancelRequests()
 	}
@@ -136,7 +137,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	return r.updateRequestSource(now, hasFailedOver)
 }
 
-func (r *routes) getConditions(needsCores bool) selection.Conditions {
+func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.Conditions {
 	conditions := selection.Conditions{
 		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxBackoffCount: maxRelayBackoffCount, LossRate: r.upstream.GetLossRate(),
 	}
@@ -152,13 +153,23 @@ func (r *routes) getConditions(needsCores bool) selection.Conditions {
 	} else if r.selector.IsEveryParentOverloaded() {
 		conditions.MaxAge = slowLateAge
 	} else if source := stream.GetSource(primary); source != nil && source.Session != nil && source.Session.HasPeerLongTick() {
-		conditions.MaxAge = longTickMaxAge
+		conditions.MaxAge = r.getLongTickMaxAge(now, source)
 	}
 	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.MinVideoCapacity {
 		conditions.MaxAge = slowLateAge
 	}
 	conditions.LateAge = max(conditions.LateAge, conditions.MaxAge)
 	return conditions
+}
+
+// getLongTickMaxAge does not wait for a second tick after a whole batch with video is missing, because a clean link
+// hardly ever loses all of its datagrams.
+func (r *routes) getLongTickMaxAge(now timeline.Instant, primary *stream.Source) time.Duration {
+	if primary.Session.GetSilence(now) > maxBatchInterval && !r.isLossy() &&
+		r.upstream.Merger.HasTeacherVideoSince(primary.GetHeartbeat().Time.Add(-longTickMaxAge)) {
+		return relayMaxAge
+	}
+	return longTickMaxAge
 }
 
 func (r *routes) updateCores(now timeline.Instant) {

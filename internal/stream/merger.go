@@ -210,6 +210,16 @@ func (m *Merger) GetPosition(oldestNeeded timeline.ClassTime) wire.Position {
 	return position
 }
 
+// HasTeacherVideoSince reports whether a frame of the teacher's video was captured after capture.
+func (m *Merger) HasTeacherVideoSince(capture timeline.ClassTime) bool {
+	for layer := range wire.LayerCount {
+		if video := m.getNewestStream(class.TeacherSlot, wire.GetVideoTrack(layer)); video != nil && video.newestCapture > capture {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *Merger) getNewestStream(slot class.Slot, track wire.Track) *streamState {
 	pair := &m.streams[slot][track]
 	if pair[1] != nil && pair[1].newestCapture > pair[0].newestCapture {

@@ -120,6 +120,8 @@ func (s *Session) AssumeLoss(rate float64) {
 
 // AssumeLink starts from what subscription says about the child's link.
 func (s *Session) AssumeLink(now timeline.Instant, subscription *wire.Subscription) {
+	// What this session assumed or measured in an earlier trial is older, and has few samples.
+	s.Path.Loss, s.acknowledger.loss = congestion.LossMeter{}, congestion.LossMeter{}
 	s.AssumeLoss(float64(subscription.LossPercent) / 100)
 	s.Path.AssumeCapacity(congestion.Rate(subscription.CapacityKbps) * congestion.Kbps)
 	if subscription.MinRoundTrip > 0 {
