@@ -241,7 +241,7 @@ func (b *publisher) feedBackupCores(now timeline.Instant, r *routes) {
 	}
 	for _, source := range r.getBackupCores() {
 		outgoing := b.getFeed(r, source)
-		isOnlyPath := outgoing != nil && source.IsResponsive(now) && r.isCutOffFromPrimary(source)
+		isOnlyPath := outgoing != nil && outgoing.session.GetSilence(now) < lossyCoreLateAge && r.isCutOffFromPrimary(source)
 		if outgoing == nil || isOverfilled || isFull && !isOnlyPath {
 			continue
 		}
@@ -288,6 +288,11 @@ func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed, missedDurati
 	missedDuration = max(missedDuration, previous.session.GetUndeliveredAge(now))
 	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-missedDuration-forwardingAllowance)
 	from.StudentVideo = from.Video
+	if silence := previous.session.GetSilence(now); silence > coreMaxAge {
+		// A dead core has passed on what it acknowledged, and those frames would delay the missing ones.
+		missedDuration = max(missedDuration, silence+previous.session.Path.GetRoundTripTime(), previous.session.GetUndeliveredAudioAge(now))
+		from.Audio = b.clock.GetClassTime(now).Add(-missedDuration - forwardingAllowance)
+	}
 	previous.feed.Subscribe(now, &wire.Subscription{Active: true})
 	// The next core gets the same audio, and repairs for a dead one would fill the uplink.
 	previous.session.CancelAudio()

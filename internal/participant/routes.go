@@ -16,6 +16,8 @@ const (
 	// relayMaxAge is two and a half ticks, and coreMaxAge five heartbeats.
 	relayMaxAge = 200 * time.Millisecond
 	coreMaxAge  = 100 * time.Millisecond
+	// Cores announce a lost peer unasked, so a lossy link can outwait most of its bursts before it doubts one.
+	lossyCoreLateAge = 3 * coreMaxAge
 	// longTickMaxAge likewise outlasts one lost heartbeat at a relay's long tick, and maxBatchInterval a saturated relay's tick.
 	longTickMaxAge   = 2*wire.LongTick + 40*time.Millisecond
 	maxBatchInterval = 220 * time.Millisecond
@@ -147,8 +149,7 @@ func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.
 	if primary := r.selector.GetPrimary(); primary != nil && primary.Tier == selection.TierStage {
 		conditions.MaxAge, conditions.MoveDelay, conditions.MaxBackoffCount = coreMaxAge, coreHoldTime, 0
 		if r.isLossy() {
-			// Cores announce a lost peer unasked, so the link can outwait most of its bursts before a trial.
-			conditions.LateAge = 3 * coreMaxAge
+			conditions.LateAge = lossyCoreLateAge
 		}
 	} else if r.selector.IsEveryParentOverloaded() {
 		conditions.MaxAge = slowLateAge

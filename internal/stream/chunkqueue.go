@@ -2,6 +2,7 @@ package stream
 
 import (
 	"math/bits"
+	"time"
 
 	"zuhra.academy/classroom/internal/ring"
 	"zuhra.academy/classroom/internal/timeline"
@@ -144,4 +145,14 @@ func (s *Session) trimQueues(now timeline.Instant) {
 func (s *Session) GetQueueLength(queueID QueueID) int {
 	s.queues[queueID].trim(OriginControl)
 	return s.queues[queueID].items.Len()
+}
+
+// GetUndeliveredAudioAge returns the age of the oldest audio frame that is not acknowledged, or 0.
+func (s *Session) GetUndeliveredAudioAge(now timeline.Instant) (age time.Duration) {
+	for _, queueID := range [...]QueueID{TeacherAudioQueue, StageAudioQueue} {
+		if items := &s.queues[queueID].items; items.Len() > 0 {
+			age = max(age, now.Sub(items.Front().origin))
+		}
+	}
+	return age
 }
