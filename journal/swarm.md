@@ -110,6 +110,7 @@ single faults, which makes most of its runs cheap.
 | `needless_epoch_changes` | The teacher's link lost 91%, or a fault was older than 10 s | Both explain a change |
 | No viewer ever connected | The only relay was to be added on a trigger that never came | Additions have no trigger |
 | `converged_video` at a clean viewer | The speaker's link was bad | The row has the limit of the worse link, as T2's rows do |
+| `converged_video` of a lossy speaker | One freeze counted as independent failures of five listeners | Lossy rows are judged only on the pooled seeds |
 | `unconverged_board` on a full link | The generator assumed 3 bytes a point, and one spare rate for all links and lessons | 5 bytes, and each client's own link less its voices and strokes |
 | `unconverged_audio` with two teacher sessions | The viewer heard the replaced session before floor control could order them, as the targets allow | Excused if it played that session on time, until 6 s after a fault of a core or floor node |
 | `unconverged_audio` 8 s into a drain | The node exited with children | The forced exit is a fault, like a kill |

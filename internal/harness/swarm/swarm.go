@@ -65,9 +65,11 @@ func RunCase(ctx context.Context, c Case) (*Outcome, error) {
 	return outcome, nil
 }
 
-// hasFailed passes over rows without a judged sample, because each case leaves features out.
+// hasFailed passes over rows without a judged sample, because each case leaves features out. A row that allows a share of
+// failures is judged in the Pool: within one case, a single freeze of a speaker would count once for each listener.
 func hasFailed(row *check.Check) bool {
-	return row.HasFailed() && row.SampleCount > 0 && row.Target != actor.WorkloadTarget
+	isPooled := row.Metric == "converged_video" && row.Limit < 100
+	return row.HasFailed() && row.SampleCount > 0 && row.Target != actor.WorkloadTarget && !isPooled
 }
 
 // Pool holds the samples of many cases. The zero value is empty.
