@@ -39,8 +39,8 @@ const (
 	minPolicerDuration  = 6 * time.Second
 	maxPolicerDuration  = time.Minute
 	policerDoublingTime = 3 * time.Second
-	// A lower bound starves the events, so it lasts only if it is met again. Another sender may have emptied the bucket.
-	minUnconfirmedRate = 250 * Kbps
+	// A lower bound starves the events, and is mostly the result of heavy loss or another sender, so it lasts one second.
+	minLastingRate = 250 * Kbps
 )
 
 // overflowRun measures the traffic since the detector's scores were last 0.
@@ -163,7 +163,7 @@ func (e *Estimator) handleOverflow(now timeline.Instant, packet *SendRecord) {
 	isRepeated := d.policer.until != 0 && now.Sub(d.policer.until) < maxPolicerDuration
 	isBroken := isRepeated && 4*run.deliveredSize < run.sentSize
 	isPolicer := run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter
-	if isBroken || isPolicer && !isRepeated && rate < minUnconfirmedRate {
+	if isBroken || isPolicer && min(rate, e.capacity) < minLastingRate {
 		d.policer, d.policerDuration = bound{min(rate, e.capacity), now.Add(time.Second), time.Second}, 0
 	} else if isPolicer {
 		if now.Sub(d.policer.until) > maxPolicerDuration {
