@@ -70,8 +70,8 @@ func (g Goal) LimitByClockLag(maxLag time.Duration) Goal {
 }
 
 const (
-	// A link's loss is scored once per lossPeriod. A period adds up to 1 to the score, from two standard deviations, and at least one
-	// packet, more than cleanLossRate explains, in full at fullLossExcess above that.
+	// A link's loss is scored once per lossPeriod. A period adds up to 1 to the score, from two standard deviations, and at least 1.5
+	// packets, more than cleanLossRate explains, in full at fullLossExcess above that.
 	// Any other period subtracts scoreDecay.
 	lossPeriod     = time.Second
 	cleanLossRate  = 0.015
@@ -126,7 +126,7 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 		return
 	}
 	expectedCount := cleanLossRate * float64(m.packetCount)
-	excess := (float64(m.lostCount) - expectedCount - max(2*math.Sqrt(expectedCount), 1)) / float64(m.packetCount)
+	excess := (float64(m.lostCount) - expectedCount - max(2*math.Sqrt(expectedCount), 1.5)) / float64(m.packetCount)
 	if evidence := min(excess/fullLossExcess, 1); evidence > 0 {
 		m.score += evidence
 		if m.score > toleratedScore {
