@@ -71,6 +71,7 @@ The files are in `internal/harness/sim/testdata/regressions/`.
 | `hubs-follow-each-other` | Hubs that were each other's second parent kept an error of 200 ms for ever, so their viewers hid the speakers' video. Clocks now follow a tree. |
 | `probes-after-competition` | Under clock drift the size of the packet that had set the base delay was never updated, and cancelled every small probe: no video for ever. |
 | `video-after-heavy-loss` | Loss of 88% counted as a policer, whose bound grew to a minute. Video at the end, in 16 seeds: 93% of viewers before, 100% after. A first rule, for loss within the bound's own time, changed nothing. |
+| `events-after-small-mtu` | A false policer bound of 56 kbit/s starved the events for over 10 s. Any bound below 250 kbit/s now lasts a second. |
 | `two-teachers-at-join` | The session whose first frame arrived last counted as the newer. Sequence numbers now decide. |
 | `slow-relays` | Parents were compared only with each other, so two that were both 900 ms late looked healthy. Silence: 7.7 s before, 1.1 s after. |
 | `restart-of-only-path` | A restarted relay was redialed only after a trial of each of eight others. |
