@@ -208,6 +208,11 @@ without and with one change, between a bad speaker and a bad listener. Differenc
 | Adjacent packets show independent loss. The prior of 80 ms had lasted 3 s of a 5 s stay, at nine copies a frame | Not measured alone |
 | Two tiers: copies up to a required miss rate precede video, and further ones take 40% of the link after it | Not measured alone. With the first, second and fifth rows: students' video missed 14.5 to 10.5, teacher frozen 4.5 to 2.9 |
 | A narrow link's audio is split into pairs that measure it, in place of padding, and its peak grows up to their rate | Narrow stage speech late 4.7 to 4.0 |
+| On a wide stage link the speakers' miss rate is 0.1%, not 0.3%; they rank half a copy behind the teacher, whose reservation serves only frames that may expire | Stage speech late between wide, lossy links 0.17 to 0.12; teacher frozen 3.3 to 3.6. At 0.03%: 0.11 and 4.3 |
+| A narrow uplink's required miss rate is 2%, not 0.5% | With half of the students at 470 kbit/s, their video missed at the teacher 16.3 to 14.5 |
+| That, with copies 80 ms apart, not 60 (rejected) | 13.2, but drift in `clean-listener-drift` rose from 50 to 87 ms |
+| A narrow uplink is paced at all of its estimate, not 93% (rejected) | 16.3 to 14.6, but that drift rose to 131 ms. A deadline of 320 ms gave 14.4, and narrow stage speech late 6.0 against 5.5 |
+| Probes go on, every 250 ms, until a link that may be wide is clearly so | Data savers at 1.0 to 1.1 Mbit/s had played at the narrow delay. Their stage speech late: 0.69 to 0.10, or 0.16 at 700 ms |
 
 ### Joiners
 
@@ -227,10 +232,14 @@ without and with one change, between a bad speaker and a bad listener. Differenc
 - **Spare copies every 20 ms for every frame.** Stage speech late 0.56 against 0.52, and students' video missed 8.6 against 7.4. Only overdue frames gain from them.
 - **Repairing discardable frames 250 ms longer on stage,** since their voice stalls too: 8.35 against 8.43.
 - **No probes while copies are refused.** Narrow speakers lost 0.23 against 0.26, but a joiner's estimate could then stay too low for video.
+- **Assuming 25% loss for a joiner's first 80 packets.** Speakers lost on wide links 0.195 against 0.189.
 - **Copies during the pause that drains the queue:** no change.
 
 ## What remains
 
 - At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth.
+- A clean link whose cap falls to 400 kbit/s behind a queue of 2 s loses 1.3% of the teacher in a run of 30 s. Video fills the queue before an acknowledgement reports it, and the
+  model holds at most 400 ms.
+- A bad speaker below 550 kbit/s delivers about 70% of its video frames, and so decides the row of students' video.
 - On stage a voice costs six to nine copies, so three voices fill a bad link of 1 Mbit/s. The erasure code was compared while independent loss was often taken for
   bursts, and may deserve another trial.

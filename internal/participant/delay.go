@@ -12,6 +12,9 @@ import (
 // capacityTimeConstant keeps one high estimate from giving a narrow link the delay of a wide one.
 const capacityTimeConstant = time.Second
 
+// maxEstimateExcess bounds how far noise raises an estimate. A larger rise counts at once.
+const maxEstimateExcess = 1.12
+
 // downlinkMeter feeds the measurements of successive sessions to one playout.LinkMeter.
 type downlinkMeter struct {
 	playout.LinkMeter
@@ -27,9 +30,7 @@ func (m *downlinkMeter) addSample(now timeline.Instant, session *stream.Session,
 	if session == nil {
 		return
 	}
-	if m.capacity == 0 {
-		m.capacity = capacity
-	}
+	m.capacity = max(m.capacity, capacity/maxEstimateExcess)
 	m.capacity += (capacity - m.capacity) * congestion.Rate(min(float64(now.Sub(m.sampledAt))/float64(capacityTimeConstant), 1))
 	m.sampledAt = now
 	packetCount, lostCount := session.GetReceiveCounts()

@@ -42,7 +42,7 @@ func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
 	if isQueued {
 		s.QueuePing(int(float64(s.Path.GetCapacity()) * probeDuration.Seconds()))
 		s.probeAt = now.Add(probeInterval)
-		if s.Policy.IsUrgent && s.audioRate.rate == 0 {
+		if s.Policy.IsUrgent && (s.audioRate.rate == 0 || s.Path.MayBeWide()) {
 			s.probeAt = now.Add(idleProbeInterval)
 		}
 	}

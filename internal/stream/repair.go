@@ -49,7 +49,8 @@ var (
 	wideRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.01, 0.75))
 	narrowRedundancies = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(5e-3, 0.75), newRedundancy(0.05, 0.75))
 	// Every listener waits for a publisher, and a wide uplink has room for one voice many times over.
-	uplinkRedundancies = newRedundancies(newRedundancy(1e-4, 0.25), newRedundancy(1e-5, 0.25), redundancy{})
+	uplinkRedundancies       = newRedundancies(newRedundancy(1e-4, 0.25), newRedundancy(1e-5, 0.25), redundancy{})
+	narrowUplinkRedundancies = newRedundancies(newRedundancy(3e-4, 0.5), newRedundancy(0.02, 0.75), redundancy{})
 )
 
 func newRedundancies(teacher, speaker, event redundancy) queueRedundancies {
@@ -95,10 +96,13 @@ type repairRule struct {
 func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 	logLossRate, burst := math.Log(max(plan.lossRate, minLossRate)), s.Path.GetBurstDuration()
 	required := &wideRedundancies
-	if s.IsNarrow() {
-		required = &narrowRedundancies
-	} else if s.Policy.IsPublisher {
+	switch isNarrow := s.IsNarrow(); {
+	case s.Policy.IsPublisher && isNarrow:
+		required = &narrowUplinkRedundancies
+	case s.Policy.IsPublisher:
 		required = &uplinkRedundancies
+	case isNarrow:
+		required = &narrowRedundancies
 	}
 	return repairRule{
 		required: required, now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),

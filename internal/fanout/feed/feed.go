@@ -27,6 +27,9 @@ const (
 	ModePublisher
 )
 
+// probedStageCapacity is the estimate up to which a stage link without video is probed, so that a wide one is clearly wide.
+const probedStageCapacity = 1.15 * congestion.WideCapacity
+
 // audioCursor is the next index of the buffer's audio, and the capture time from which it is needed.
 type audioCursor struct {
 	index uint32
@@ -165,7 +168,8 @@ func (f *Feed) Update(now timeline.Instant) {
 	case f.mode != ModeViewer || !f.session.HasLostUplink(now):
 		f.queueVideo(now)
 	}
-	if f.sending == 0 && !f.session.Policy.IsBackup && f.session.Policy.IsUrgent && f.mode == ModeViewer && f.session.IsNarrow() {
+	if f.sending == 0 && !f.session.Policy.IsBackup && f.session.Policy.IsUrgent && f.mode == ModeViewer &&
+		f.session.Path.GetCapacity() < probedStageCapacity {
 		f.session.ProbeCapacity(now)
 	}
 }

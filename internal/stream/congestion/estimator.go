@@ -157,9 +157,16 @@ func (e *Estimator) CompareCapacity(rate Rate) (isAbove, isBelow bool) {
 	return e.provedPeak >= rate, e.dispersion.limitRate(rate) < rate
 }
 
-// IsConfirmed reports whether the recent spacing of arrivals shows about the estimate, so that a probe would find no more.
+// IsConfirmed reports whether the recent spacing of arrivals shows a narrow link of about the estimate, so that a probe
+// would find no more.
 func (e *Estimator) IsConfirmed() bool {
-	return e.dispersion.isCurrent() && e.dispersion.limitRate(maxCapacity)*dispersionTolerance < e.peak
+	return e.dispersion.isCurrent() && e.dispersion.limitRate(maxCapacity)*dispersionTolerance < e.peak &&
+		e.dispersion.limitRate(maxCapacity) < WideCapacity
+}
+
+// MayBeWide reports whether the spacing of arrivals shows a wide link, whose rate the peak has not reached yet.
+func (e *Estimator) MayBeWide() bool {
+	return e.dispersion.hasSample() && e.dispersion.limitRate(maxCapacity)*overflowShare > max(e.peak, WideCapacity)
 }
 
 // RecordDelivery records that a packet arrived. arrivedAt is on the peer's clock, or 0 if unknown.
