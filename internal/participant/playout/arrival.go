@@ -46,7 +46,7 @@ const (
 	// One near miss is forgotten in each nearMissLifetime. An uplink that has room for its copies seldom exceeds
 	// toleratedNearMissCount, and a disturbance of the listener's link needs over two seconds.
 	nearMissLifetime       = 15 * time.Second
-	toleratedNearMissCount = 4
+	toleratedNearMissCount = 7
 )
 
 // nearMissMeter tells whether a voice keeps arriving too late for the audience's delay.
