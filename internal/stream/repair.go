@@ -88,6 +88,8 @@ type repairRule struct {
 	lastOrigin  timeline.Instant
 	logLossRate float64
 	required    *queueRedundancies
+	// The copies of a queue's head begin headSlack before its deadline.
+	headSlack time.Duration
 	// Copies that are much closer than correlationTime share their fate. It is 0 without bursts.
 	correlationTime                 time.Duration
 	tick, burstDuration, minSpacing time.Duration
@@ -104,8 +106,14 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 	case isNarrow:
 		required = &narrowRedundancies
 	}
+	headSlack := 2 * RepairInterval
+	if !plan.isLossy {
+		// The blackout of a clean link is a change of address, which lasts a round trip.
+		headSlack = RepairInterval - s.Path.GetRoundTripTime()
+	}
 	return repairRule{
-		required: required, now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
+		headSlack: headSlack,
+		required:  required, now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
 		tick: plan.tick, burstDuration: min(burst, maxBurstDuration), minSpacing: max(plan.tick, min(burst, RepairInterval)),
 	}
@@ -142,9 +150,11 @@ func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 // about 60 ms of each voice. A narrow link has no room for their further copies, and a publisher's are as dense already.
 func (s *Session) getHeadLength(queueID QueueID) int {
 	switch {
-	case !queueID.isAudio() || !s.Policy.IsUrgent || s.Policy.IsPublisher || !s.IsLossy() || s.IsNarrow():
+	case !queueID.isAudio() || !s.Policy.IsUrgent || s.Policy.IsPublisher || s.IsNarrow():
 		return 0
-	case queueID == TeacherAudioQueue && s.Path.GetBurstDuration() == 0:
+	case queueID == StageAudioQueue && !s.IsLossy():
+		return 0
+	case queueID == TeacherAudioQueue && s.IsLossy() && s.Path.GetBurstDuration() == 0:
 		// The teacher's miss rate leaves no stalls under independent loss.
 		return 0
 	case queueID == StageAudioQueue:
@@ -157,7 +167,7 @@ func (s *Session) getHeadLength(queueID QueueID) int {
 // needsHeadCopy is needsCopy for the head of a queue. From just before its deadline it gets any number of copies,
 // so that a stall ends with the blackout.
 func (r *repairRule) needsHeadCopy(item *copyState) bool {
-	return item.origin.Sub(r.lastOrigin) < 2*RepairInterval && r.now.Sub(item.sentAt)+tickTolerance >= RepairInterval
+	return item.origin.Sub(r.lastOrigin) < r.headSlack && r.now.Sub(item.sentAt)+tickTolerance >= RepairInterval
 }
 
 // getRank returns the logarithm, to the base of the loss rate, of the probability that a copy of item sent now is the only

@@ -16,6 +16,8 @@ const (
 	StageLimit     = 290 * time.Millisecond
 	maxStageTarget = StageLimit - 25*time.Millisecond
 	minStageTarget = 80 * time.Millisecond
+	// coveredRoundTrip is the interruption that a voice's usual margins absorb.
+	coveredRoundTrip = 40 * time.Millisecond
 	// narrowStageTarget leaves a lossy link without room for redundancy the time for one round of feedback.
 	narrowStageTarget = 470 * time.Millisecond
 
@@ -38,6 +40,8 @@ type Goal struct {
 	Target, Ceiling time.Duration
 	// Limit is the delay up to which a voice waits for a missing frame.
 	Limit time.Duration
+	// TeacherReserve is further delay of the teacher's voice, up to Ceiling. A change of address costs a round trip.
+	TeacherReserve time.Duration
 	// IsStage makes the voices independent. The audience slows down toward one that trails.
 	IsStage bool
 	// IsLossy is set while loss adds delay.
@@ -48,6 +52,7 @@ type Goal struct {
 // Loss buys delay, because time is cheaper than redundancy.
 func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duration) Goal {
 	goal := Goal{Ceiling: maxStageTarget - outputDelay, Limit: MaxDelay - outputDelay, IsStage: isStage, IsLossy: link.getLossiness() > 0}
+	goal.TeacherReserve = min(max(link.roundTripTime-coveredRoundTrip, 0), coveredRoundTrip/2)
 	clean, lossy := minStageTarget, goal.Ceiling
 	if !isStage {
 		lossy = maxAudienceTarget - outputDelay

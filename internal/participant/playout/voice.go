@@ -181,7 +181,9 @@ func (v *audioQueue) getContiguousEnd() timeline.ClassTime {
 // getTargetPosition returns where v should be. A student who pauses has the delay that the picture needs.
 func (p *Player) getTargetPosition(v *audioQueue) timeline.ClassTime {
 	delay := v.path.getTarget(p.goal.Ceiling)
-	if v.lastStream.Slot != class.TeacherSlot && v.newestSpeech < v.lastCapture {
+	if v == &p.voices[class.TeacherSlot] {
+		delay = max(delay, min(delay+p.goal.TeacherReserve, p.goal.Ceiling))
+	} else if v.newestSpeech < v.lastCapture {
 		delay = max(delay, v.path.video.tail-maxVideoLateness)
 	}
 	return min(p.lead.position, p.classNow.Add(-delay))
