@@ -62,10 +62,43 @@ joiner wanders, and with it the speed of speech. The delay therefore rises in on
 ## What failed
 
 - **No catching up while any frame of the teacher is overdue.** It gained no more than the rule above, and bad links settled in 5.1 to 6.1 s at p99 instead of 3.8.
-- **Slowing the audience for a late speaker** (`experiments/playout/slow-audience.patch`). In `experiments/playout/clean-listener-drift.yaml`, over 40 seeds, it took the drift's p99
+- **Slowing the audience for a late speaker** (`experiments/playout/slow-audience.patch`). In `clean-listener-drift.yaml` (now a test), over 40 seeds, it took the drift's p99
   from 273 to 155 ms, and to 125 ms if the speaker's uplink also kept its queue empty. But on the ordinary stage the clean audience's p99 rose from 515 to 547 ms, and a clean
   demotion took 6.1 s to settle, where T6 allows 5. Letting the added delay fade slowly gave 143 ms, and failed the creep on clean links with 82 ms.
 - **More early copies from that speaker** made it 294 ms, and no video from it 266 ms. Its uplink of 300 kbit/s is full of audio and acknowledgements, so frames that met no burst
-  reached the audience after 550 to 830 ms. With today's transport the scenario has 208 ms, and **still misses T7**. No bound shows that it must.
+  reached the audience after 550 to 830 ms. The scenario then had 208 ms. [The second pass](#second-pass) meets T7.
 - **The two-hour lesson's heap** seemed to grow by 21 MB in its second hour. That was the checker's record and the Raft log. Without those it is 10.1, 11.1, 11.5 and 8.0 MB
   after each quarter.
+
+## Second pass
+
+A trace gave each failed frame its age at the core, on arrival and when due, with both links' queues and bytes by kind. Nearly every skip was on a link
+of 400 to 700 kbit/s that audio filled. The scenarios are in `experiments/playout/`. Figures are simulated counts, and a difference under a fifth is noise.
+The transport changed between rows.
+
+| Change | Scenario, seeds | Without | With |
+|---|---|---|---|
+| Students' silent frames are sent once. They were 30% of the audio's bytes | `mixed`, 24 | Narrow handoffs with a skip 47, gaps 64 | 31, 40 |
+| A subscription cancels the frames that it lists as held | `narrow`, 24 | Skips 191 | 172 |
+| The teacher's copies precede missing speech only in their last round | `narrow`, 24 | Skips 211, gaps 211 | 187, 166 |
+| A copy's rank includes its independence (measured with a weight of 1.5) | `narrow`, 24 | Skips 172, gaps 161 | 151, 146 |
+| The oldest undelivered frames are repeated every 20 ms, with 265 ms in place of 275 | `wide`, 16 | Late frames 426 | 263, for up to 2 points of video |
+| The same after a round trip on clean links | `address-changes`, 12 | Gaps 8 | 2 |
+| A pausing student has the delay that the picture needs | `mixed`, 24 | Students' video at clean listeners 92.3% | 93.0% |
+| The audience slows toward a voice that trails | `clean-listener-drift`, 60 | Drift p99 164 ms | 106 ms |
+| A joiner starts when every voice is buffered, and at 900 ms after three losses | `joins`, 12 | Drift p99 on bad links 257 ms; clean join p99 301 ms | 32 ms; 422 ms |
+
+Every fourth silent frame is still repaired, because a listener must learn within T15's second that a pausing speaker is back.
+
+**A voice that keeps stalling.** Holding the audience 200 ms back takes the drift to 53, 56, 82 and 89 ms after 3, 4, 5 and 6 near misses. But T4 counts that as creep: with
+five, clean viewers of `scenarios/bench.yaml` were over 50 ms above their first delay for 4.4% of the time, against 1.5% with slowing alone. It takes eight.
+
+**Late pictures.** One late frame for each 150 in step left freezes of 3 s. A debt of 14 late frames for every picture put the picture's drift at 154 ms
+beside a speaker whose video is always late. So only the teacher's picture may borrow.
+
+### What failed
+
+- **Moving between relay and core without a trial** (`move-without-trial.patch`). Four fifths of the skips had two senders on the link, yet skips went only from 162 to 159.
+- **Sending only every fourth silent frame to narrow links**, and **no timeouts while the peer is silent**: no gain in `narrow`.
+- **Head copies before all others.** They gained as much on links with room, but bad links of 1.25 Mbit/s fell from 99.16 to 98.90%. At a publisher they cost 3 points of video in one run.
+- **Letting a released speaker's picture finish.** The page has removed the tile by then, so only the checker would see those frames.
