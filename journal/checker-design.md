@@ -125,3 +125,4 @@ A timely answer may still be refused if no node could be reached before the reve
 | 30005993, `quiz_answer_errors` | The product. A timed quiz accepted late answers while its opening had no final stamp. They now wait for it |
 | 30010714, `quiz_answer_errors` | The product. The refusal of a late second tap also barred the timely first one, which it had overtaken |
 | 30013087, `quiz_answer_errors` | The product. A relay without the class clock signed no arrival time, and kept that empty receipt for later attempts |
+| 30040337 and 30040446, quiz rows | A node's monotonic clock jumped by minutes, the class clock followed, and the quiz was revealed early. Students who still had the old clock tapped over 2 s later. The exemption for a step now covers the quiz from its opening. This widens it, and `docs/guarantees.md` states the limit |

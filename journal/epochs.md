@@ -106,10 +106,10 @@ a holder with 64 stamps that are not final now waits, where it used to let the n
 |---|---|---|---|
 | `278ff43` | 1,100 | 766 | 24,998 |
 | First version | 1,266 | | |
-| Second version | 1,129 | 742 | 23,063 |
+| Second version | 1,148 | 757 | 23,550 |
 | The replay of old logs, which both versions add | 93 | 66 | 2,451 |
 
 The leases also had much code in shared files, such as their messages. Over every production file that the two rewrites changed, the replay included,
-there are 55 fewer lines of code and 2,578 fewer characters. So it is smaller, by 7 to 10%. The browser's store adds 41 lines of TypeScript.
+there are 55 fewer lines of code and 2,578 fewer characters. Later fixes added 15 and 487, so it is smaller by 5 to 8%. The browser's store adds 41 lines of TypeScript.
 
 With seals the model has 0.6, 0.8, 23.8, 25.3 and 16.5 million states in its five sizes and no violation, and catches 20 mutations.

@@ -31,7 +31,7 @@ type quizCall struct {
 	HadResults bool `json:",omitempty"`
 	// IsExcused is set if a blackout or the lack of any path kept the request from every node for deliveryTimeout.
 	IsExcused bool `json:",omitempty"`
-	// MeetsClockStep is set if the class clock may have jumped over the close while the request was under way.
+	// MeetsClockStep is set if the class clock may have jumped over the close since the quiz opened.
 	MeetsClockStep bool `json:",omitempty"`
 }
 
@@ -68,8 +68,9 @@ func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *
 		call.Answered, call.Refusal, call.Status, call.Quiz = now, answer.Refusal, answer.Quiz, max(call.Quiz, answer.Index)
 	}
 	if call.Kind == class.RequestAnswerQuiz {
+		openedAt := min(cmp.Or(r.events.quizOpenedAt, call.Sent), call.Sent)
 		call.MeetsClockStep = r.config.DescribePath != nil &&
-			r.config.DescribePath(max(call.Sent.Add(-deliveryTimeout), r.ticketTime), now).HasClockStep
+			r.config.DescribePath(max(openedAt.Add(-deliveryTimeout), r.ticketTime), now).HasClockStep
 		call.IsExcused = d > deliveryTimeout && (r.config.Link.isRequestExcused(call.Sent, deliveryTimeout) || r.lacksPath(call.Sent))
 		wait := timedAnswer{interval{call.Sent, now}, answer != nil, metricQuizAnswer, metricQuizAnswerFailover}
 		r.timedAnswers = append(r.timedAnswers, wait)
