@@ -15,8 +15,7 @@ type eventState struct {
 	released [class.SlotCount]releasedGrant
 	ended    bool
 	// revealIndex is that of the last applied class.EventQuizReveal, or 0.
-	revealIndex  class.EventIndex
-	quizOpenedAt timeline.Instant
+	revealIndex class.EventIndex
 	// The last snapshot had snapshotIndex. It or one of its pages was applied at loadedAt.
 	snapshotIndex class.EventIndex
 	loadedAt      timeline.Instant
@@ -60,9 +59,6 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 		r.addVerdict(metricLostEvents, now, verdictFailed)
 	}
 	e.index = event.Index
-	if event.Kind == class.EventQuizOpen {
-		e.quizOpenedAt = now
-	}
 	if event.Kind == class.EventQuizReveal {
 		e.revealIndex = event.Index
 	}

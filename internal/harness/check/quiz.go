@@ -68,7 +68,12 @@ func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *
 		call.Answered, call.Refusal, call.Status, call.Quiz = now, answer.Refusal, answer.Quiz, max(call.Quiz, answer.Index)
 	}
 	if call.Kind == class.RequestAnswerQuiz {
-		openedAt := min(cmp.Or(r.events.quizOpenedAt, call.Sent), call.Sent)
+		openedAt := call.Sent
+		r.config.Class.updateData(func(data *classData) {
+			for _, acknowledged := range data.getEvent(call.Quiz).Acknowledgements {
+				openedAt = min(openedAt, acknowledged.Time)
+			}
+		})
 		call.MeetsClockStep = r.config.DescribePath != nil &&
 			r.config.DescribePath(max(openedAt.Add(-deliveryTimeout), r.ticketTime), now).HasClockStep
 		call.IsExcused = d > deliveryTimeout && (r.config.Link.isRequestExcused(call.Sent, deliveryTimeout) || r.lacksPath(call.Sent))
