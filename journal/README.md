@@ -15,6 +15,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [A class's lifecycle, and what a page may claim](class-lifecycle.md)
 - [The control plane at 1,000 nodes](control-plane-scale.md)
 - [Replacing lost cores](core-replacement.md)
+- [The size of a viewer's datagrams](datagram-size.md)
 - [Real media for the demo teacher](demo-media.md)
 - [Deployment, status and the soak](deployment.md)
 - [Stamping by epochs](epochs.md)

@@ -22,3 +22,19 @@ after the backlog of a keyframe. [relay-hot-path.md](relay-hot-path.md) fixes th
 
 `--gro` gives every server's receivers `UDP_GRO`. Only a sender of segments gains from it, as from a network card that segments, so the judged figure
 stays the one without. Not built: steering loopback's receive processing to the generator's CPUs, which would measure the same thing less simply.
+
+## One search for all servers
+
+The peers' audience grew in steps of 12% and was evaluated over 2 s with one retry. Every server now goes through `load.FindCapacity`: new processes for each trial, joins over 10 s, a pause of 2 s,
+a window of 10 s and a resolution of 5%. A peer's pause starts only when its last join has completed. The receivers' socket options were alike already. The peers send packets of up to 1,200 bytes, and
+this product 1,452 after [a probe](datagram-size.md); at 1,200 its figure would be about 11% lower (extrapolated).
+
+Measured on 32 CPUs of an AMD EPYC (family 25), with the three searches side by side on separate CPUs and a time limit of 150 s. Brackets hold the next audience, which failed.
+
+| Run | MediaMTX | Janus | This product | Ratio |
+|---|---|---|---|---|
+| 1 | 514 (562) | 420 (439) | 3,360 (3,516) | 6.5 |
+| 2 | 579 (634) | 420 (439) | 3,210 (3,360) | 5.5 |
+| 3 | 553 (580) | 439 (460) | 2,930 (3,067) | 5.3 |
+
+The time limit left MediaMTX's first two searches at a resolution of 9%, so those ratios may be up to 4% too high. In runs 2 and 3, 3,360 viewers got 99.2 and 99.3% of the video.

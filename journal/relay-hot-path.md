@@ -91,3 +91,50 @@ shared plaintext batches have not been tried on this version.
 
 One `EIO` disabled `UDP_SEGMENT` on the whole socket until a restart, although Linux returns it by route. Now only the refused message is sent unsegmented, as for `EINVAL`.
 Where every route refuses, each segmented message costs one failed system call more. That cost was not measured.
+
+## Toward T17
+
+Separate runs of one binary differ by 8% even on a quiet machine, which hid every change. So each change got a switch that all processes flipped at random every second, and the logarithm of each second's
+CPU time was regressed on the switches, over 100 s on a busy machine. The standard error is 2 points.
+
+| Change | `peers.yaml`, 1,500 viewers, no GRO | `relay-load.yaml` |
+|---|---|---|
+| [Larger and fuller datagrams](datagram-size.md) | −11.4% | −0.9% |
+| [Clean tick of 120 ms](tick-length.md#a-tick-for-each-viewer) | −8.8% | −1.8% |
+| [No preemption](wake-ups.md#preemption-and-the-relays-interval) | −3.9% | −3.4% |
+| Wake interval of 10 ms | +0.2% | −3.3% |
+| Pings that leave with an acknowledgement | +0.7% | +1.1% |
+| Sending after 24 instead of 128 KB; rejected | +3.5% | −1.4% |
+
+Prefetching the next viewer's keys, and fewer queue elements, was not measured alone; the profile charged 2% to those misses.
+
+**The mix.** Relay CPU time per viewer-second after the joins, in nine pairs with `278ff43` that ran side by side: 334 against 430 µs (medians). The ratios were 0.70, 0.76, 0.77, 0.77, 0.78, 0.78, 0.80, 0.84 and 0.86.
+The three extreme ones are the last three pairs, which include later changes to repair. Over the whole run of 24 s, with its handshakes, the median ratio is 0.83, and the ratio of the medians 0.81. Egress fell from 457 to 433 MB per viewer-hour, mostly by other changes.
+
+| Share of a worker, measured | Mix, with GRO | `peers.yaml`, without |
+|---|---|---|
+| Kernel, sending, with the receivers' part | 33% | 52%, and 10% in interrupts that free their buffers |
+| Kernel, receiving and sleeping | 6% | 4% |
+| Encryption | 14% | 14% |
+| Acknowledgements | 17% | 9% |
+| Selecting and packing | 27% | 11% |
+
+**Roofline (extrapolated).** Kernel and cipher alone are 53% of the mix's 334 µs, or 0.41 of the release. The Goal of 0.45 would need almost free logic, and no function of the logic has more than 1.3%, apart from prefetching and copying.
+On `peers.yaml` they are 80% of the worker, which bounds the ratio near 7. Ten is out of reach, and 6.5 is not: it is missed.
+
+Tried or considered:
+
+- **Faster recovery from shedding, without cached frames** (`experiments/faster-video-recovery.patch`). A join costs 0.4 ms at the gateway and 0.65 ms at the relay, so the benchmark's joins take a third of its CPU, and the
+  guess was that the video shed then ended the search. With 3,300 viewers, 86, 61 and 99.5% of the video arrived, against 77, 75 and 99.9% without it, and the pressure oscillated. Rejected.
+- **AES-GCM with VAES** is the largest step left, about 10% in both workloads (estimated), which is what 6.5 lacks. No maintained Go library without cgo was found, and the project writes no cipher of its own.
+- **A shared plaintext batch** saves at most the 4% of `writeSegments`, and **prefetching across received packets** about 2%. Neither was built.
+
+**Workers.** With 2,000 viewers of the mix for each, three runs: 372, 368, 389 and 422 µs per viewer-second with 1, 2, 4 and 8 workers (medians; worst 381, 376, 399 and 436). The generator was late in these runs.
+
+**Starved servers collapse.** With 3,400 viewers of `bench-clean.yaml`, 13 servers on two CPUs of an oversubscribed host delivered 59 to 99% of the audio on time, and in one inspected run most handshakes failed. `278ff43` collapsed likewise.
+A relay with a CPU of its own kept the audio at twice its capacity.
+
+## ICE-TCP
+
+Each batch started a goroutine, which wrote 2 KB at a time. The loop now writes a batch to an idle socket in one call, and queues only what is refused. `BenchmarkSendBatch -cpu 1`, three alternating runs
+on a busy machine: 59, 53 and 43 µs before, and 14, 15 and 11 after. A whole relay of TCP viewers, and TCP behind a cap, were not measured again.

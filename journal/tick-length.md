@@ -25,3 +25,28 @@ of 8.0, 8.3 and 9.3. About half of that time does not depend on the viewers. The
 
 Viewers used to take the tick's milliseconds in turn, so a relay built up to 80 different blocks from the same frames. They
 now take it in groups of 64. That was measured only together with the fix of the collapse in [wake-ups.md](wake-ups.md).
+
+## A tick for each viewer
+
+Visits, sends and acknowledgements were over half of a relay's time on the reference mix, so `fanout/tick.go` now chooses from the path.
+
+| Path | Tick | Why it is safe |
+|---|---|---|
+| Clean, and video takes at most 35% of it | 120 ms | A batch is still limited to 70 ms of the link. A repair or the rest of a keyframe goes within 40 ms |
+| The same, while the worker is saturated | 180 ms | Below the client's timeout of 280 ms, but one lost heartbeat starts the standby |
+| Other clean paths | 80 ms | |
+| Loss below 20%, playing at 800 ms or later | 80 ms, with half of the acknowledgements | Such a link needs few repair rounds |
+| Other lossy paths, lossy standbys, pending answers | 40 ms | |
+
+A header flag announces a long tick, and only those viewers wait 280 instead of 200 ms for a heartbeat.
+
+| Change | Gain, measured | Cost, simulated |
+|---|---|---|
+| 120 ms | 9% on `peers.yaml`; 2 ± 2% on the mix | `lesson.yaml`, 10 seeds: clean delay p99 504 to 503 ms, a bad speaker's video at clean listeners 96.8 to 96.9%. `relay-loss.yaml`, 8 seeds: that video 94.6 to 94.2%, video back after 391 instead of 340 ms, no clean audio lost |
+| 80 ms at moderate loss | The mix's ratio to `278ff43` fell from 0.83 to 0.78, six pairs each | `bench.yaml`, 12 seeds, fair / poor: teacher's audio 99.998 / 99.996 to 99.996 / 99.995%, frozen 0.28 / 0.93 to 0.36 / 1.05%, displaced poor viewers 100 to 99.987%, bytes +0.2 / +0.8% |
+| 180 ms | Not separable from the machine's noise; 9% estimated from the visits | Measured at saturation: clean delay p99 about 540 instead of 500 ms |
+
+Rejected: fewer acknowledgements on every lossy link, which cost 1.8% of the bytes on bad links, whose rows have no margin. Not built: lazy acknowledgements every 370 ms,
+because two lost ones would then look like an absent peer.
+
+The longer tick exposed a fault: a switch to a lower layer dropped the old layer's frames before a keyframe of the same tick.

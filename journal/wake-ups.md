@@ -63,3 +63,10 @@ of the teacher's audio was on time, and egress fell to less than half. A relay t
 An iteration now reads up to 1,024 packets of a socket. With 3,000 viewers on a busy machine (one void run), 99.7% of the teacher's audio was on
 time while video was shed, the same relay repaired 34,000 chunks, and its buffer lost nothing. On the idle machine, 2,000 viewers then met T1 and T2
 in six of six runs, on 1.37 CPUs. Four of those runs failed T6 by one or two frames of one speaker.
+
+## Preemption, and the relay's interval
+
+A loop that waits in raw system calls never passes through the scheduler, so the runtime preempted it every 10 to 20 ms with a signal, and woke a second thread.
+`runtime.Gosched` wakes one too. `runtime.goyield`, which Go keeps for other modules, does not. It saves 3 to 4% of a loaded relay (measured).
+
+Relays now wake every 10 ms, which saves 3% on the mix and nothing on `peers.yaml`, and adds 2.5 ms to each relay hop. Cores stay at 2 ms, because their timers of 10 and 20 ms would be rounded up.

@@ -12,7 +12,7 @@ links: {ideal: 1}
 
 classes:
   - name: lecture
-    viewers: 2000
+    viewers: 2800
     small_screen_share: 0
     joins: [{at: 1s, over: 10s, share: 1}]
     stage: {interval: 0s}

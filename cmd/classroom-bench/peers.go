@@ -14,7 +14,7 @@ type peersCommand struct {
 	Servers   []string      `default:"mediamtx,janus,whep,stream" enum:"mediamtx,janus,whep,stream" help:"Servers to measure."`
 	Binary    string        `help:"The classroom executable. By default it is beside this one." placeholder:"FILE"`
 	GRO       bool          `help:"Receive from every server with UDP_GRO, which leaves segmentation to the receiver." name:"gro"`
-	TimeLimit time.Duration `default:"3m" help:"Start no trial that would end later than this after a server's first."`
+	TimeLimit time.Duration `default:"4m" help:"Start no trial that would end later than this after a server's first."`
 }
 
 func (c *peersCommand) Run(ctx context.Context) error {
