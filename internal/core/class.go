@@ -160,6 +160,7 @@ func (h *hostedClass) HandleLeave(now timeline.Instant, subscriber *fanout.Subsc
 		h.idleSince = now
 		hasLeft := func(p *person) bool { return p.Subscriber == subscriber }
 		h.people, h.teachers = slices.DeleteFunc(h.people, hasLeft), slices.DeleteFunc(h.teachers, hasLeft)
+		h.recovery.relays = slices.DeleteFunc(h.recovery.relays, func(relay *fanout.Subscriber) bool { return relay == subscriber })
 	}
 }
 

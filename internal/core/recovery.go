@@ -1,6 +1,9 @@
 package core
 
 import (
+	"slices"
+	"time"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
@@ -9,12 +12,14 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// relayTimeout outlasts the interval between the pings of an idle relay.
+const relayTimeout = 1500 * time.Millisecond
+
 // relayRecovery fetches, while floor control has no quorum, the events that only a relay still has. Without them, a core
 // that has restarted with all its peers would know no speaker.
 type relayRecovery struct {
-	// relay has had the events before nextEvent.
-	relay     link.NodeID
-	nextEvent class.EventIndex
+	// relays holds the connected relays that have subscribed.
+	relays []*fanout.Subscriber
 	// source is nil unless the core is behind a relay.
 	source *stream.Source
 	// epoch is that of the forwarded events.
@@ -22,19 +27,29 @@ type relayRecovery struct {
 }
 
 func (r *relayRecovery) recordSubscription(subscriber *fanout.Subscriber) {
-	identity, nextEvent := &subscriber.Identity, subscriber.Subscription.From.NextEvent
-	if identity.Role == link.RoleNode && !isPeer(identity) && nextEvent >= r.nextEvent {
-		r.relay, r.nextEvent = identity.Node, nextEvent
+	if subscriber.Identity.Role == link.RoleNode && !isPeer(&subscriber.Identity) && !slices.Contains(r.relays, subscriber) {
+		r.relays = append(r.relays, subscriber)
 	}
+}
+
+// findNewestRelay returns the responsive relay that has had the most events, those before nextEvent. Both are 0 if there is none.
+func (r *relayRecovery) findNewestRelay(now timeline.Instant) (relay link.NodeID, nextEvent class.EventIndex) {
+	for _, subscriber := range r.relays {
+		if next := subscriber.Subscription.From.NextEvent; next > nextEvent && subscriber.Session.GetSilence(now) < relayTimeout {
+			relay, nextEvent = subscriber.Identity.Node, next
+		}
+	}
+	return relay, nextEvent
 }
 
 func (h *hostedClass) recoverFromRelay(now timeline.Instant) {
 	r, merger := &h.recovery, &h.upstream.Merger
+	relay, nextEvent := r.findNewestRelay(now)
 	isNeeded := h.core.floor.HasLostQuorum(now, h.route) && h.subscriberCount > 0 &&
-		(merger.GetNextEvent() < r.nextEvent || r.source != nil && !merger.GetMissingPages().IsEmpty())
+		(merger.GetNextEvent() < nextEvent || r.source != nil && !merger.GetMissingPages().IsEmpty())
 	if r.source == nil {
 		if isNeeded {
-			r.source = h.upstream.AddSource(link.Address{Node: r.relay}, stream.Policy{IsProvisioned: true})
+			r.source = h.upstream.AddSource(link.Address{Node: relay}, stream.Policy{IsProvisioned: true})
 			r.source.SetDemand(stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge})
 		}
 		return
@@ -42,7 +57,7 @@ func (h *hostedClass) recoverFromRelay(now timeline.Instant) {
 	if next := merger.GetNextEvent(); next != 0 {
 		h.stamping.AddHead(&wire.Head{Index: next - 1, Epoch: r.epoch, Grants: wire.ListGrants(&h.stage), HasEnded: h.endedAt != 0})
 	}
-	if !isNeeded || r.source.GetTarget().Node != r.relay && !r.source.IsResponsive(now) {
+	if !isNeeded || r.source.GetTarget().Node != relay && !r.source.IsResponsive(now) {
 		h.upstream.RemoveSource(r.source)
 		r.source = nil
 	}

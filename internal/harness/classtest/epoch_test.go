@@ -320,3 +320,21 @@ func TestNoSpeakerIsHeardAfterTheReleaseWhileItsStampIsDelayed(t *testing.T) {
 	listener.checkRelease(grant, teacher.answers[sequence].Stamp)
 	listener.checkEpochs()
 }
+
+func TestRestartedCoresRecoverFromAnotherRelayIfTheFirstDies(t *testing.T) {
+	for _, relays := range [][]link.NodeID{{firstRelay, secondRelay}, {secondRelay, firstRelay}} {
+		t.Run(fmt.Sprint("relay ", relays[0], " dies"), func(t *testing.T) {
+			c, teacher, speaker, _ := startSettledClass(t, clusterOptions{})
+			viewer := c.joinWithConfig(link.RoleStudent, "viewer", cleanLink, participant.Config{Relays: relays[1:]})
+			c.RunFor(2 * time.Second)
+			c.processes[floorNode].Kill()
+			c.crashNodes(200*time.Millisecond, firstCore, secondCore)
+			// Both relays have subscribed again, and the cores do not yet know that the quorum is lost.
+			c.RunFor(900 * time.Millisecond)
+			c.processes[relays[0]].Kill()
+			c.RunFor(4 * time.Second)
+			viewer.checkHears(teacher, speaker)
+			viewer.checkShowsVideo(teacher)
+		})
+	}
+}
