@@ -102,3 +102,19 @@ beside a speaker whose video is always late. So only the teacher's picture may b
 - **Sending only every fourth silent frame to narrow links**, and **no timeouts while the peer is silent**: no gain in `narrow`.
 - **Head copies before all others.** They gained as much on links with room, but bad links of 1.25 Mbit/s fell from 99.16 to 98.90%. At a publisher they cost 3 points of video in one run.
 - **Letting a released speaker's picture finish.** The page has removed the tile by then, so only the checker would see those frames.
+
+### The browser
+
+`web/test/lesson.test.ts` on two CPUs failed 1 of 12 runs at commit 5bdbaf3 (measured). During the promotion the delay rose by 390 ms, and then 400 ms of speech were missing.
+That is the length at which the AudioWorklet took a stalled output for a suspended one and discarded its queue. It now keeps 900 ms and catches up.
+
+`make bench-browser ARGS="stage0 stage20 stage40"` at commit f1b4ec7, measured once on a busy machine. No syllable was skipped or repeated. Median and p99 in ms, output included:
+
+| Loss of the second student | 0% | 20% | 40% |
+|---|---|---|---|
+| Teacher to the clean student | 177, 189 | 171, 201 | 177, 197 |
+| Clean student to the teacher | 185, 196 | 157, 177 | 178, 207 |
+| Teacher to the second student | 190, 220 | 266, 287 | 272, 283 |
+| Second student to the teacher | 197, 217 | 209, 219 | 224, 254 |
+
+The simulated two-hour lesson passes its checks, with 10.2, 10.5, 10.9 and 7.7 MB of heap after each quarter.

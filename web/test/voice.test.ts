@@ -150,3 +150,19 @@ test("a keyframe identifies its codec", () => {
   assert.equal(detectCodec(Uint8Array.of(0, 0, 0, 1, 0x67, 0x42, 0xc0, 0x0b)), "avc1.42c00b");
   assert.equal(detectCodec(Uint8Array.of(0x50, 0x42, 0, 0x9d, 1, 0x2a)), "vp8");
 });
+
+test("an output that stalls for 500 ms discards no speech, and catches up", () => {
+  const voice = new Voice(QUANTUM_SIZE);
+  const samples = Float32Array.from({ length: FRAME_SIZE }, (_, index) => Math.sin((8 * Math.PI * index) / FRAME_SIZE));
+  const addFrames = (frameCount: number, isOutputRunning: boolean) => {
+    for (let index = 0; index < frameCount; index++) {
+      voice.addFrame(samples, 1, 0);
+      if (isOutputRunning) voice.mixInto(new Float32Array(FRAME_SIZE));
+    }
+  };
+  addFrames(100, true);
+  addFrames(25, false);
+  assert.ok(voice.queueLength > 400 * SAMPLES_PER_MS, `${voice.queueLength} samples are queued after the stall`);
+  addFrames(200, true);
+  assert.ok(voice.queueLength < 120 * SAMPLES_PER_MS, `${voice.queueLength} samples are queued 4 s later`);
+});

@@ -19,8 +19,8 @@ const MAX_RATE = 1.25;
 export const FADE_LENGTH = 50 * SAMPLES_PER_MS;
 /** The margin of the first frame, before anything is known about the jitter. */
 const INITIAL_MARGIN = 30 * SAMPLES_PER_MS;
-/** A longer queue means that the output was suspended, and is discarded. */
-const MAX_QUEUE_LENGTH = 400 * SAMPLES_PER_MS;
+/** A longer queue means that the output was suspended, and is discarded. A shorter stall is caught up. */
+const MAX_QUEUE_LENGTH = 900 * SAMPLES_PER_MS;
 /** An underrun this long ends a talk spurt: the next frame starts with INITIAL_MARGIN. */
 const IDLE_LENGTH = 250 * SAMPLES_PER_MS;
 /** Holds the longest queue, concealment before a frame, a frame of 120 ms and the history that a splice reads. */
