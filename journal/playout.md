@@ -91,7 +91,8 @@ The transport changed between rows.
 Every fourth silent frame is still repaired, because a listener must learn within T15's second that a pausing speaker is back.
 
 **A voice that keeps stalling.** Holding the audience 200 ms back takes the drift to 53, 56, 82 and 89 ms after 3, 4, 5 and 6 near misses. But T4 counts that as creep: with
-five, clean viewers of `scenarios/bench.yaml` were over 50 ms above their first delay for 4.4% of the time, against 1.5% with slowing alone. It takes eight.
+five, clean viewers of `scenarios/bench.yaml` were over 50 ms above their first delay for 4.4% of the time, against 1.5% with slowing alone. With eight, one repaired frame in 15 s
+kept a clean viewer back for good. So only real stalls count: it takes five, and one is forgotten every 6 s.
 
 **Late pictures.** One late frame for each 150 in step left freezes of 3 s. A debt of 14 late frames for every picture put the picture's drift at 154 ms
 beside a speaker whose video is always late. So only the teacher's picture may borrow.

@@ -41,36 +41,36 @@ func (m *arrivalMeter) addSample(age, maxDelay time.Duration) {
 }
 
 const (
-	// Frames that arrive with less than nearMissMargin to spare are one near miss for each nearMissDuration.
-	nearMissMargin, nearMissDuration = 50 * time.Millisecond, 500 * time.Millisecond
-	// One near miss is forgotten in each nearMissLifetime. An uplink that has room for its copies seldom exceeds
-	// toleratedNearMissCount, and a disturbance of the listener's link needs over two seconds.
-	nearMissLifetime       = 15 * time.Second
-	toleratedNearMissCount = 7
+	// Frames that arrive after the goal's delay are one stall for each stallDuration.
+	stallDuration = 500 * time.Millisecond
+	// One stall is forgotten in each stallLifetime. An uplink that has room for its copies seldom exceeds
+	// toleratedStallCount, and a disturbance of the listener's link needs over two seconds.
+	stallLifetime       = 6 * time.Second
+	toleratedStallCount = 4
 )
 
-// nearMissMeter tells whether a voice keeps arriving too late for the audience's delay.
-type nearMissMeter struct {
-	// The last near miss began at startedAt, and all are forgotten at expiresAt.
+// stallMeter tells whether a voice keeps arriving too late for the audience's delay.
+type stallMeter struct {
+	// The last stall began at startedAt, and all are forgotten at expiresAt.
 	startedAt, expiresAt timeline.ClassTime
 }
 
-func (m *nearMissMeter) addNearMiss(now timeline.ClassTime) {
-	if now.Sub(m.startedAt) > nearMissDuration {
+func (m *stallMeter) addStall(now timeline.ClassTime) {
+	if now.Sub(m.startedAt) > stallDuration {
 		m.startedAt = now
-		m.expiresAt = min(max(m.expiresAt, now).Add(nearMissLifetime), now.Add((toleratedNearMissCount+1)*nearMissLifetime))
+		m.expiresAt = min(max(m.expiresAt, now).Add(stallLifetime), now.Add((toleratedStallCount+1)*stallLifetime))
 	}
 }
 
-func (m *nearMissMeter) isPersistent(now timeline.ClassTime) bool {
-	return m.expiresAt.Sub(now) > toleratedNearMissCount*nearMissLifetime
+func (m *stallMeter) isPersistent(now timeline.ClassTime) bool {
+	return m.expiresAt.Sub(now) > toleratedStallCount*stallLifetime
 }
 
 // pathMeter measures the path from one publisher.
 type pathMeter struct {
 	grant        class.EventIndex
 	audio, video arrivalMeter
-	nearMisses   nearMissMeter
+	stalls       stallMeter
 }
 
 func (m *pathMeter) addFrame(frame *wire.Frame, age time.Duration) {

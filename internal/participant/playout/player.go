@@ -147,8 +147,8 @@ func (p *Player) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	if p.position != 0 && frame.Capture >= p.measuredFrom {
 		age := p.classNow.Add(now.Sub(p.updatedAt)).Sub(frame.Capture)
 		v.path.addFrame(frame, age)
-		if age > p.goal.Target-nearMissMargin && frame.IsAudio() && p.classNow >= p.followsVoicesFrom {
-			v.path.nearMisses.addNearMiss(p.classNow)
+		if age > p.goal.Target && frame.IsAudio() && p.classNow >= p.followsVoicesFrom {
+			v.path.stalls.addStall(p.classNow)
 		}
 	}
 }
@@ -213,7 +213,7 @@ func (p *Player) getLeadTarget() timeline.ClassTime {
 	for slot := range p.voices {
 		switch v := &p.voices[slot]; {
 		case v.state == voiceIdle:
-		case v.path.nearMisses.isPersistent(p.classNow):
+		case v.path.stalls.isPersistent(p.classNow):
 			return oldest
 		case !v.mayTrim || v.frames.Len() > 0:
 			target = min(target, v.position.Add(toleratedTrail))
