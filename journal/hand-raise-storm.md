@@ -64,3 +64,6 @@ the old leader and waited 200 ms. A small proposal now goes to every replica whi
 |---|---|---|---|---|
 | After a leader's fault: before; with the proposal to every replica | 399; 206 | 499; 332 | 507; 446 | 512; 486 |
 | Without a quorum: at 150 ms; at 100 ms | 265; 214 | 449; 445 | 496; 473 | 595; 482 |
+
+The seeds from 3000 confirm the hands (483 and 466 ms on bad links), but fail T12's rows of the teacher's video on bad links: frozen for 13.1% of the time, where the seeds
+from 1000 had 5.5%. In the worst case, `--seed 3023`, a student on stage with a full link of 925 kbit/s and 28% loss in bursts has no video for 14.6 s. This is open.
