@@ -113,3 +113,5 @@ The leases also had much code in shared files, such as their messages. Over ever
 there are 55 fewer lines of code and 2,578 fewer characters. Later fixes added 15 and 487, so it is smaller by 5 to 8%. The browser's store adds 41 lines of TypeScript.
 
 With seals the model has 0.6, 0.8, 23.8, 25.3 and 16.5 million states in its five sizes and no violation, and catches 20 mutations.
+Its log has no grant before the release, so it does not check that a grant's own stamp may count as a watermark. That rests on an argument: a release follows its
+grant in the log, and stamps do not decrease.
