@@ -233,10 +233,13 @@ without and with one change, between a bad speaker and a bad listener. Differenc
 - **Repairing discardable frames 250 ms longer on stage,** since their voice stalls too: 8.35 against 8.43.
 - **No probes while copies are refused.** Narrow speakers lost 0.23 against 0.26, but a joiner's estimate could then stay too low for video.
 - **Assuming 25% loss for a joiner's first 80 packets.** Speakers lost on wide links 0.195 against 0.189.
+- **A publisher's overdue discardable frames yield to fresh ones.** Video missed at the teacher 14.2 against 14.4.
 - **Copies during the pause that drains the queue:** no change.
 
 ## What remains
 
+- At commit 74445c6, `scenarios/handoff.yaml --viewers 264` on 12 seeds from 7100 misses three rows. A bad speaker's video plays 89.6% at bad listeners, against 90%.
+  Bad links cost 2.65 to 3.06 bytes per media byte by the seed, and four seeds exceed 3.0. Of narrow handoffs on fair links 97.5% have no gap, against 98%.
 - At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth.
 - A clean link whose cap falls to 400 kbit/s behind a queue of 2 s loses 1.3% of the teacher in a run of 30 s. Video fills the queue before an acknowledgement reports it, and the
   model holds at most 400 ms.
