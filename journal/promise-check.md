@@ -30,3 +30,10 @@ The kernel had no netem, so a TUN device delays the packets between regions and 
 
 With all five floor nodes returned to disks that were 4 s old, which the product says it cannot detect, seed 23 failed nine rules:
 352 samples of strokes, 23 of stage changes, 17 of hands and 30 of quiz answers (measured).
+
+## Results
+
+| Runs (measured) | Faults | Requests | Frames played | Result |
+|---|---|---|---|---|
+| Seeds 31 to 41 on 8 CPUs, commits `324f368` to `c787713` | 145 | 171,000 | 26.6 million | Every sampled rule held |
+| Seed 830 on ten virtual machines in three regions, commit `d4bda54`: power loss of a machine, a region and all, a pause, and two partitions | 6 | 15,009 | 2.6 million | Every sampled rule held. The two about a lost quorum had no samples |
