@@ -66,7 +66,7 @@ joiner wanders, and with it the speed of speech. The delay therefore rises in on
   from 273 to 155 ms, and to 125 ms if the speaker's uplink also kept its queue empty. But on the ordinary stage the clean audience's p99 rose from 515 to 547 ms, and a clean
   demotion took 6.1 s to settle, where T6 allows 5. Letting the added delay fade slowly gave 143 ms, and failed the creep on clean links with 82 ms.
 - **More early copies from that speaker** made it 294 ms, and no video from it 266 ms. Its uplink of 300 kbit/s is full of audio and acknowledgements, so frames that met no burst
-  reached the audience after 550 to 830 ms. The scenario then had 208 ms. [The second pass](#second-pass) meets T7.
+  reached the audience after 550 to 830 ms. The scenario then had 208 ms. [The second pass](#second-pass) lowers it.
 - **The two-hour lesson's heap** seemed to grow by 21 MB in its second hour. That was the checker's record and the Raft log. Without those it is 10.1, 11.1, 11.5 and 8.0 MB
   after each quarter.
 
@@ -93,6 +93,9 @@ Every fourth silent frame is still repaired, because a listener must learn withi
 **A voice that keeps stalling.** Holding the audience 200 ms back takes the drift to 53, 56, 82 and 89 ms after 3, 4, 5 and 6 near misses. But T4 counts that as creep: with
 five, clean viewers of `scenarios/bench.yaml` were over 50 ms above their first delay for 4.4% of the time, against 1.5% with slowing alone. With eight, one repaired frame in 15 s
 kept a clean viewer back for good. So only real stalls count: it takes five, and one is forgotten every 6 s.
+
+With that rule and the final transport, `clean-listener-drift.yaml` **still misses T7** on 40 seeds from 2000, with 157 ms, although the test's seeds 1 to 16 pass pooled. Counting near misses again gave
+138, 128 and 122 ms after five, four and three. The last fails T4's creep in an ordinary lesson, and keeps a clean viewer back after a fault. No bound shows that both cannot hold.
 
 **Late pictures.** One late frame for each 150 in step left freezes of 3 s. A debt of 14 late frames for every picture put the picture's drift at 154 ms
 beside a speaker whose video is always late. So only the teacher's picture may borrow.
