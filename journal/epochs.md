@@ -115,3 +115,6 @@ there are 55 fewer lines of code and 2,578 fewer characters. Later fixes added 1
 With seals the model has 0.6, 0.8, 23.8, 25.3 and 16.5 million states in its five sizes and no violation, and catches 20 mutations.
 Its log has no grant before the release, so it does not check that a grant's own stamp may count as a watermark. That rests on an argument: a release follows its
 grant in the log, and stamps do not decrease.
+
+Still open: in swarm seed 30045766 the teacher's newest session ends after an outage of its downlink, while the class goes on. The likely cause is that a core has taken
+its epoch, so an older session that never had one cannot tell that it came first, and claims. The ended session then fails `lost_events`.
