@@ -262,10 +262,13 @@ func (s *Selector) findState(now timeline.Instant) State {
 	}
 }
 
-// isChallengerAhead is false for a challenger that only repeats what a silent primary has already delivered.
+// isChallengerAhead is false for a challenger that only repeats what a silent primary has just delivered. After a longer
+// silence the times prove nothing, because the class clock may have restarted.
 func (s *Selector) isChallengerAhead(now timeline.Instant) bool {
 	return s.challenger.hasHeartbeatWithin(now, s.conditions.MaxAge) &&
-		(!s.isPrimaryLate || s.challenger.observed.Heartbeat.Time > s.primary.observed.Heartbeat.Time)
+		(!s.isPrimaryLate || s.challenger.observed.Heartbeat.Time > s.primary.observed.Heartbeat.Time ||
+			s.challenger.isUsable() && s.primary.observed.Heartbeat.Time.Sub(s.challenger.observed.Heartbeat.Time) > urgentSearchDelay &&
+				s.primary.getSilence(now) > urgentSearchDelay)
 }
 
 func (s *Selector) hasLead(now timeline.Instant) bool {
