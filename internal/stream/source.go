@@ -282,6 +282,8 @@ func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
 	}
 	session := NewSession(now, s.upstream.host, s.conn, s.policy)
 	s.Session, s.activeSince = &session, now
+	// A core that has restarted alone sends no heartbeat, and so gets no subscription, until it has the class clock.
+	s.isBehind = s.upstream.LeadsClock && s.upstream.Clock.IsSet()
 	if chunk := s.upstream.IdentityChunk; chunk != nil {
 		s.needsFlush = session.QueueChunk(MessageQueue, chunk, OriginControl)
 	}
