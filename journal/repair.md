@@ -240,6 +240,8 @@ without and with one change, between a bad speaker and a bad listener. Differenc
 
 - At commit 74445c6, `scenarios/handoff.yaml --viewers 264` on 12 seeds from 7100 misses three rows. A bad speaker's video plays 89.6% at bad listeners, against 90%.
   Bad links cost 2.65 to 3.06 bytes per media byte by the seed, and four seeds exceed 3.0. Of narrow handoffs on fair links 97.5% have no gap, against 98%.
+- At commit 10f0bcf with 200 viewers, `bench.yaml` (16 seeds from 7300) plays 99.886% of a bad speaker at wide, bad listeners, against 99.9%. `lesson.yaml` (12 seeds from 7400)
+  has 99.43% of that pair's stage speech on time, against 99.5%. `lossy-phones.yaml` passes (45 viewers, 48 seeds from 7200).
 - At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth.
 - A clean link whose cap falls to 400 kbit/s behind a queue of 2 s loses 1.3% of the teacher in a run of 30 s. Video fills the queue before an acknowledgement reports it, and the
   model holds at most 400 ms.
