@@ -52,6 +52,7 @@ func (t *publishedTrack) countPause(isSilent bool) (length uint8) {
 
 // coreFeed sends the publisher's frames on one session to a core.
 type coreFeed struct {
+	source  *stream.Source
 	session *stream.Session
 	feed    feed.Feed
 }
@@ -265,7 +266,7 @@ func (b *publisher) getFeed(r *routes, source *stream.Source) *coreFeed {
 	if b.feeds[source] == nil || b.feeds[source].session != source.Session {
 		source.Session.AssumeLoss(r.upstream.GetLossRate())
 		source.Session.Policy.IsPublisher = true
-		b.feeds[source] = &coreFeed{source.Session, feed.NewFeed(feed.ModePublisher, b.buffer, source.Session)}
+		b.feeds[source] = &coreFeed{source, source.Session, feed.NewFeed(feed.ModePublisher, b.buffer, source.Session)}
 	}
 	return b.feeds[source]
 }
@@ -288,9 +289,9 @@ func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed, missedDurati
 	missedDuration = max(missedDuration, previous.session.GetUndeliveredAge(now))
 	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-missedDuration-forwardingAllowance)
 	from.StudentVideo = from.Video
-	if silence := previous.session.GetSilence(now); silence > coreMaxAge {
-		// A dead core has passed on what it acknowledged, and those frames would delay the missing ones.
-		missedDuration = max(missedDuration, silence+previous.session.Path.GetRoundTripTime(), previous.session.GetUndeliveredAudioAge(now))
+	if s := previous.session; previous.source.GetHeartbeat().Reach == wire.ReachCores {
+		// That core has passed on what it acknowledged, and those frames would delay the missing ones.
+		missedDuration = max(missedDuration, s.GetSilence(now)+s.Path.GetRoundTripTime(), s.GetUndeliveredAudioAge(now))
 		from.Audio = b.clock.GetClassTime(now).Add(-missedDuration - forwardingAllowance)
 	}
 	previous.feed.Subscribe(now, &wire.Subscription{Active: true})

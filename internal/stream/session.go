@@ -118,11 +118,15 @@ func (s *Session) AssumeLoss(rate float64) {
 	s.acknowledger.loss.Assume(rate)
 }
 
+// replaceLoss is AssumeLoss for a session that was idle, whose own rates date from an earlier trial.
+func (s *Session) replaceLoss(rate float64) {
+	s.Path.Loss, s.acknowledger.loss = congestion.LossMeter{}, congestion.LossMeter{}
+	s.AssumeLoss(rate)
+}
+
 // AssumeLink starts from what subscription says about the child's link.
 func (s *Session) AssumeLink(now timeline.Instant, subscription *wire.Subscription) {
-	// What this session assumed or measured in an earlier trial is older, and has few samples.
-	s.Path.Loss, s.acknowledger.loss = congestion.LossMeter{}, congestion.LossMeter{}
-	s.AssumeLoss(float64(subscription.LossPercent) / 100)
+	s.replaceLoss(float64(subscription.LossPercent) / 100)
 	s.Path.AssumeCapacity(congestion.Rate(subscription.CapacityKbps) * congestion.Kbps)
 	if subscription.MinRoundTrip > 0 {
 		s.Path.AssumeDelays(now, subscription.MinRoundTrip, subscription.MinDownlinkDelay)

@@ -269,6 +269,9 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 	}
 	if next.Active && !sent.Active {
 		s.activeSince = now
+		if lossRate > CleanLossRate {
+			s.Session.replaceLoss(lossRate)
+		}
 	} else if !next.Active && sent.Active {
 		s.owesAnswer = min(s.Session.GetSilence(now), now.Sub(s.activeSince)) > activeOverdueSilence
 	}

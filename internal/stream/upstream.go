@@ -229,7 +229,7 @@ func (u *Upstream) handleHeartbeat(now timeline.Instant, source *Source, heartbe
 	}
 	u.heartbeatTime = heartbeat.Time
 	if source.demand.IsPrimary {
-		u.lossRate = source.Session.GetReceiveLoss().GetRate()
+		u.lossRate = source.Session.GetReceiveLoss().GetSteadyRate()
 	}
 	u.owner.HandleHeartbeat(now, source, heartbeat)
 }
