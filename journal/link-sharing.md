@@ -62,3 +62,19 @@ Each picture is bought with speech, and T6 allows skips in 1% of handoffs. The d
   miss by that count, and 14 by the one in use.
 - The wait for video counts in full. It gives no sample only if the link carried no video just before the picture returned, nor at any time after the 3 s.
 - In a fault's window every enforced target decides, except those that T11 to T15 replace.
+
+## Results
+
+Measured on 8 shared CPUs with `classroom-bench run scenarios/NAME.yaml --viewers N --seed S`. Four figures are for clean / fair / poor / bad links.
+
+| Scenario, viewers, seed | Result |
+|---|---|
+| `region-isolation`, 300, 21 | Fails. Video returns to the affected within 1.3 / 2.2 / 1.8 / 4.4 s, and to one bad bystander after 7.6 s. Speech in single windows: 99.894% wide, 99.42% narrow |
+| `region-isolation`, 300, 22 | Fails. Video within 1.2 / 2.0 / 2.2 / 2.5 s. Speech in one window: 99.892% |
+| `node-faults`, 300, 21 | Fails T15 only: 99.76% of the teacher's frames for the affected on bad links |
+| `rolling-restart`, 300, 21 | Passes, with no frame of the teacher lost on clean links |
+| `relay-loss`, 880, 21 | Inconclusive (late generator). Only the bystanders' T5 missed |
+| `cold-reconnect`, 880, 21 | Inconclusive (late generator). The bystanders' T5 and student video missed |
+
+The long freezes that were traced in the simulator are on links of 0.7 to 1.4 Mbit/s with a third lost, where the speakers' copies leave video under
+200 kbit/s with or without a fault.

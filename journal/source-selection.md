@@ -36,6 +36,24 @@ Moves and rates are read from the log of `--debug-client`, whose resolution is 1
 With the new repair as well, the last row is 0 / 1 / 1 / 7. A mistaken move counts twice, because the viewer returns home.
 The code did not shrink: 1,400 lines and 30 durations, against 943 and 35. It has five named states, one ranking and its own tests, and covers more faults.
 
+### With longer ticks and the later repair
+
+Simulated: `python3 journal/experiments/source-selection.py bin/classroom-bench 7000 14`. The seeds differ from those above.
+
+| | `278ff43` | New |
+|---|---|---|
+| Relay dies: mean time to the move, ms | 405 / 606 / 623 / 664 | 399 / 598 / 590 / 602 |
+| At rest: kbit/s down | 493 / 407 / 369 / 451 | 486 / 398 / 353 / 431 |
+| kbit/s up | 8.0 / 27.4 / 26.6 / 27.3 | 6.9 / 17.7 / 24.0 / 32.9 |
+| Datagrams a second, down and up | 70 / 98 / 94 / 105 | 53 / 74 / 83 / 109 |
+| Moves off a healthy relay, per 100 viewers in 53 s | 0 / 0 / 0 / 0 | 0 / 0 / 10.7 / 6.4 |
+
+A bad link sends more because it repeats its acknowledgements. The tick of 120 ms first slowed a clean viewer's move from 385 to 469 ms (seeds 2000 to 2009).
+Leaving after one whole batch with video is missing brought that back to 397.
+
+The selection now has 20 durations. One burst allowance replaced the scales of the loss rate, one observation period four timeouts, and
+the search delay is twice the hold time. [link-sharing.md](link-sharing.md) covers what happens on the link during a move.
+
 ## Each change by itself
 
 | Change | Before | After |
@@ -73,6 +91,6 @@ Tried without gain:
 
 ## Left
 
-- T15's 3 s for video is missed by a few viewers on narrow or bad links. They cannot catch up, and wait for a keyframe: 2 s, plus 0.9 s of playout delay.
+- T15's 3 s for video is missed by a few viewers on bad links. See [link-sharing.md](link-sharing.md#results).
 - Hands of viewers whose relay dies in a storm take 384 / 539 / 609 / 675 ms at p99 (`experiments/source-selection-storm.yaml`, 28 seeds). 200 ms of that is the detection.
 - A relay falls back to two edges of each region. A path that exists only through a third edge is not found.
