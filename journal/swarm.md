@@ -82,7 +82,8 @@ The files are in `internal/harness/sim/testdata/regressions/`.
 | `clocks-merge` | A forward step of the class clock emptied every playout buffer. Audio on time in 12 seeds: 99.49% before, 99.87% with the step deferred. The row first excused this, which was wrong. Restarting the clock from the last stamp would avoid the step, but attendance needs the class's age. |
 | `delay-after-loss` | No fault. It shows the return of the delay, for which the swarm's quiet end is too short. |
 
-Two faults have no file. On a link that lost 1%, chance kept the playout delay at 900 ms, so the loss meter now needs two standard deviations. And one
+Four faults have no file. A core that restarted alone got the class clock only from an active subscription. A silent parent outranked live ones
+whose class clock had restarted. On a link that lost 1%, chance kept the playout delay at 900 ms, so the loss meter now needs two standard deviations. And one
 heartbeat from a stepped clock could outrank all later ones; that was found by reading, and was a wrong guess at the cause of `clock-step-beyond-partition`.
 
 To find these with few CPUs, most sweeps drew 7 more faults for each seed, and link changes and the teacher's interruptions about twice as often.
@@ -91,6 +92,11 @@ single faults, which makes most of its runs cheap.
 
 ## Still open
 
+On commit `6440312`, 3,998 of the 4,000 unused seeds from 20,000,000 pass (simulated). Seed 20002688 fails `path_recovery_violations` and 20002928
+`unconverged_board`; neither is diagnosed. `journal/experiments/open-swarm-failures/` has the failures of the last sweep with more faults.
+
+- In `30045766.yaml`, the newest of four sessions of the teacher ends after an outage of its downlink. The other numbered files are not diagnosed.
+- After the class clock has restarted, a viewer that has stepped back can step forward again to a relay without a path.
 - A step of the class clock loses the frames in flight, about 70 ms.
 - If a partition starts within milliseconds of a core's replacement, the new core may not learn of it until the partition ends.
 - A cap that falls below 150 kbit/s in front of a queue of 2 s fills that queue before any feedback. The teacher is then late for up to 6 s.
