@@ -63,3 +63,16 @@ several runs per size. A pass is still one run, so a row that fails at random ca
 miss in most trials, at any utilization. In the simulator, with the old storm and 2,000 viewers, 3 of 18 rows of lossy link classes in six seeds missed, by at most 73 ms. Why real runs miss by more has not been found.
 
 The first version of those storms lowered the hands while the teacher was still reading the queue, which shifts its pages and fails the audit. The hands now stay up longer.
+
+## After the ticks for each viewer
+
+Measured on 32 CPUs of an AMD EPYC (family 25), old and new side by side on 16 CPUs each. Each search had three trials, so it is coarse. Values are viewers per server core, and brackets hold the next that failed.
+
+| Command, seeds | This version | Older commit |
+|---|---|---|
+| `bench-clean`, 901 to 903 | `c787713`: 1,415 (1,671), 1,500 (1,800), 1,449 (1,750) | `41219e1`: 550 (778), three times |
+| `bench`, 911 to 913 | `24f213a`: 700 (914), 494 (700), 494 (700) | `089de28`: 400 (565), 400 (565), 200 (282) |
+| `bench`, 801 to 803, five trials on 10 CPUs | `1bc1a0f`: 713 (855, inconclusive), 353 (500), 834 (1,000) | |
+
+Seeds 911 and 913 ended on T5 at bad listeners, and 912 on T7's picture drift after the kill (140 ms). In seeds 802 and 912, a bad speaker's video at clean listeners missed T2 (86 to 89%) with CPU time to spare.
+The long tick delays that video by 20 ms on average. A first attempt at `bench-clean`, with four searches at once, starved the baseline's generator, and gave 850 to 1,202 for this version.

@@ -111,6 +111,10 @@ Prefetching the next viewer's keys, and fewer queue elements, was not measured a
 **The mix.** Relay CPU time per viewer-second after the joins, in nine pairs with `278ff43` that ran side by side: 334 against 430 µs (medians). The ratios were 0.70, 0.76, 0.77, 0.77, 0.78, 0.78, 0.80, 0.84 and 0.86.
 The three extreme ones are the last three pairs, which include later changes to repair. Over the whole run of 24 s, with its handshakes, the median ratio is 0.83, and the ratio of the medians 0.81. Egress fell from 457 to 433 MB per viewer-hour, mostly by other changes.
 
+Five more pairs at `24f213a` gave 0.81, 0.79, 0.78, 0.81 and 0.84, or 335 against 419 µs, so the Must is not met with any margin.
+
+**Fixed cost,** in those runs, in millicores for three classes with 120 viewers: relays 186 to 152, cores 165 to 179, floor 164 to 171. That is 0.97 in all, against a Goal of half. Task switches are 17% of its profile and the floor's syncs 4%. Neither cores nor floor nodes were tuned.
+
 | Share of a worker, measured | Mix, with GRO | `peers.yaml`, without |
 |---|---|---|
 | Kernel, sending, with the receivers' part | 33% | 52%, and 10% in interrupts that free their buffers |
