@@ -87,6 +87,9 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 	s.incompleteAt = now
 	if isWorking {
 		delay *= diversityDelayFactor
+	} else if s.primary.defects&lacksTeacherVideo != 0 {
+		// Only another parent can show whether the primary is cut off.
+		delay = min(delay, dialInterval)
 	}
 	if s.findBestDial(now) != nil {
 		s.standbyAt = 0
