@@ -116,5 +116,6 @@ With seals the model has 0.6, 0.8, 23.8, 25.3 and 16.5 million states in its fiv
 Its log has no grant before the release, so it does not check that a grant's own stamp may count as a watermark. That rests on an argument: a release follows its
 grant in the log, and stamps do not decrease.
 
-Still open: in swarm seed 30045766 the teacher's newest session ends after an outage of its downlink, while the class goes on. The likely cause is that a core has taken
-its epoch, so an older session that never had one cannot tell that it came first, and claims. The ended session then fails `lost_events`.
+In swarm seed 30045766 the teacher's newest session ended. An older one, which had never had an epoch, missed the newest one's whole epoch and next saw a core's.
+It yielded only to an epoch that a teacher held, so it claimed, and won. Yielding to every core's epoch that names a higher number would bring back the gateways' clocks:
+a session that had ended long ago could dismiss a new one. A session now also yields if it has seen the named teacher change while it waited.

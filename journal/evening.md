@@ -13,6 +13,7 @@ there. Figures for link classes are clean / fair / poor / bad. [Scale-out](scale
 | 6 | 89fe179 | `placement.yaml` | 174, 1,068 | Void by the clocks of a few machines. 101 rows fail, none of safety |
 | 7 | 324f368 | `long-lesson.yaml`, 95% on the data saver | 56, 328 | Fails, mostly through one overloaded generator |
 | 8 | 0c17a63 | `lesson.yaml`, three seeds; `hand-raise-storm.yaml` | 6, 44; 23, 136 | One lesson passes, and two fail 2 and 1 rows of T5. The storm is inconclusive |
+| 9 | 24f213a | `peak-evening.yaml`, 40,000 viewers, three seeds, alternately with 278ff43 | 51, 408 | 9, 11 and 12 rows fail: 27 of video after a fault, 2 of T8, 2 of T6 and 1 of T5 |
 
 ## Real placement (6)
 
@@ -51,3 +52,16 @@ In run 7 all 45 nodes restarted in turn, two classes started and two ended. Dela
 Each page turn doubles a data saver's traffic for 5 s, because everyone prefetches the slide after the next at 250 kbit/s. A lower rate for that slide would flatten
 the peak and slow down quick turns. It was not tried. Runs 6 and 7 also suggest that viewers behind one shared bottleneck take its loss for their own and add
 copies, which prolongs the overload. The link model has no shared bottleneck, so nothing tests that.
+
+## CPU time against the release (9)
+
+One audience machine's summaries were not collected before the machines were released, so both versions are summed over the other 50.
+
+| Three seeds | 278ff43 | 24f213a | Ratio |
+|---|---|---|---|
+| Servers' ms per viewer-second | 1.545, 1.527, 1.537 | 1.334, 1.353, 1.349 | 0.86, 0.89, 0.88 |
+| Relays' CPU seconds | 3,167, 3,104, 3,161 | 2,575, 2,602, 2,617 | 0.83 |
+| Cores' and floor nodes' | 1,031, 1,046, 1,020 | 1,041, 1,068, 1,046 | 1.02 |
+| Egress, MB per viewer-hour | 495, 494, 495 | 479, 478, 478 | 0.97 |
+
+That misses 0.8. At this size, cores and floor nodes take 28% of the time, and they have gained nothing.

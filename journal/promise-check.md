@@ -39,3 +39,6 @@ With all five floor nodes returned to disks that were 4 s old, which the product
 | Seed 830 on ten virtual machines in three regions, commit `d4bda54`: power loss of a machine, a region and all, a pause, and two partitions | 6 | 15,009 | 2.6 million | Every sampled rule held. The two about a lost quorum had no samples |
 | Seed 42, commit `d2a52fc` | 13 | 15,047 | 2.4 million | `speakers-stay-on` failed. A clean viewer who joined 1.2 s before an inbound cut of its region kept the teacher's audio, but stayed on its relay for 3.6 s without events, video or speakers. The others there moved within 1 s |
 | Seed 43, commit `4308cbd` | 14 | 14,427 | 2.5 million | All 25 rules held |
+
+The finding of seed 42 was reproduced in the simulator: a fresh joiner has no standby yet. It now dials one at once while its parent lacks the teacher's video,
+which returns after 1.0 s instead of 4.0 (simulated).

@@ -95,7 +95,7 @@ single faults, which makes most of its runs cheap.
 On commit `6440312`, 3,998 of the 4,000 unused seeds from 20,000,000 pass (simulated). Seed 20002688 fails `path_recovery_violations` and 20002928
 `unconverged_board`; neither is diagnosed. `journal/experiments/open-swarm-failures/` has the failures of the last sweep with more faults.
 
-- In `30045766.yaml`, the newest of four sessions of the teacher ends after an outage of its downlink. The other numbered files are not diagnosed.
+- The numbered files are not diagnosed. Seed 30045766, in which the teacher's newest session ended, is fixed: see [epochs](epochs.md).
 - After the class clock has restarted, a viewer that has stepped back can step forward again to a relay without a path.
 - A step of the class clock loses the frames in flight, about 70 ms.
 - If a partition starts within milliseconds of a core's replacement, the new core may not learn of it until the partition ends.

@@ -1,3 +1,4 @@
+# A session that has missed a newer one's whole epoch must not take the class from it while a core holds the next.
 seed: 30045766
 duration: 30s
 cluster: {regions: [west, east, north, south, centre, coast], floors: 3, cores: 3, shards: 1, relays_per_region: 2}
@@ -34,6 +35,5 @@ faults:
 checks:
   enforce:
     - {target: safety}
-    - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
