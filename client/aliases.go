@@ -574,6 +574,8 @@ type Stage = class.Stage
 //	    FinalIndex EventIndex
 //	    // Holder identifies a session of a teacher or a process of a core, and Teacher the last such session.
 //	    Holder, Teacher uint64
+//	    // TeacherStamp is the stamp of the last epoch of Teacher.
+//	    TeacherStamp timeline.ClassTime
 //	}
 //	func (e *Epoch) Apply(event *Event)
 //	func (e *Epoch) IsHeldByTeacher() bool

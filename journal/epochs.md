@@ -118,4 +118,5 @@ grant in the log, and stamps do not decrease.
 
 In swarm seed 30045766 the teacher's newest session ended. An older one, which had never had an epoch, missed the newest one's whole epoch and next saw a core's.
 It yielded only to an epoch that a teacher held, so it claimed, and won. Yielding to every core's epoch that names a higher number would bring back the gateways' clocks:
-a session that had ended long ago could dismiss a new one. A session now also yields if it has seen the named teacher change while it waited.
+a session that had ended long ago could dismiss a new one. Yielding after seeing the named teacher change was tried, but a lagging core's head fakes that change.
+The state now keeps the stamp of the teacher's last epoch, which dates the takeover itself.

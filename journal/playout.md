@@ -122,3 +122,8 @@ That is the length at which the AudioWorklet took a stalled output for a suspend
 | Second student to the teacher | 197, 217 | 209, 219 | 224, 254 |
 
 The simulated two-hour lesson passes its checks, with 10.2, 10.5, 10.9 and 7.7 MB of heap after each quarter.
+
+## Two tests depend on their traces
+
+`drift-after-failover.yaml` and `TestCleanListenersStayInStepWithAStallingSpeaker` pass on their seeds, but T7 does not hold there on others. An encoding that
+added one byte to each head made both fail (126 and 176 ms). They guard against large regressions only.

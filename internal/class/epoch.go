@@ -24,6 +24,8 @@ type Epoch struct {
 	FinalIndex EventIndex
 	// Holder identifies a session of a teacher or a process of a core, and Teacher the last such session.
 	Holder, Teacher uint64
+	// TeacherStamp is the stamp of the last epoch of Teacher.
+	TeacherStamp timeline.ClassTime
 }
 
 // IsHeldByTeacher reports whether the holder is a teacher's session.
@@ -36,7 +38,7 @@ func (e *Epoch) Apply(event *Event) {
 	}
 	e.Index, e.Stamp, e.FinalIndex, e.Holder = event.Index, event.Stamp, event.FinalIndex, event.Holder
 	if event.User != "" {
-		e.Teacher = event.Holder
+		e.Teacher, e.TeacherStamp = event.Holder, event.Stamp
 	}
 }
 
@@ -44,7 +46,11 @@ func (e *Epoch) Apply(event *Event) {
 func AppendEpoch(dst []byte, epoch *Epoch) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, epoch.Index), epoch.Stamp), epoch.FinalIndex)
 	// The two are usually equal, which then costs one byte.
-	return codec.AppendUint(codec.AppendUint(dst, epoch.Holder), epoch.Holder^epoch.Teacher)
+	dst = codec.AppendUint(codec.AppendUint(dst, epoch.Holder), epoch.Holder^epoch.Teacher)
+	if epoch.Holder == epoch.Teacher {
+		return dst
+	}
+	return codec.AppendUint(dst, epoch.TeacherStamp)
 }
 
 // ReadEpoch decodes an Epoch.
@@ -52,5 +58,9 @@ func ReadEpoch(reader *codec.Reader) Epoch {
 	epoch := Epoch{Index: readIndex(reader), Stamp: readStamp(reader), FinalIndex: readIndex(reader)}
 	epoch.Holder = reader.ReadUint(math.MaxUint64)
 	epoch.Teacher = epoch.Holder ^ reader.ReadUint(math.MaxUint64)
+	epoch.TeacherStamp = epoch.Stamp
+	if epoch.Holder != epoch.Teacher {
+		epoch.TeacherStamp = readStamp(reader)
+	}
 	return epoch
 }

@@ -37,8 +37,8 @@ type Stamper struct {
 
 	// head is the newest that any core has sent.
 	head wire.Head
-	// wasTeacher is set once this session has had an epoch, and hasSeenTakeover once it has seen any session replace another.
-	wasTeacher, hasSeenTakeover bool
+	// wasTeacher is set once this session has had an epoch.
+	wasTeacher bool
 	// nextStamp is after every frame, and not before any watermark or stamp, of the epoch of Output.
 	nextStamp timeline.ClassTime
 	renewedAt timeline.ClassTime
@@ -47,7 +47,6 @@ type Stamper struct {
 // MergeState takes a core's head if it is the newest, and its stamps if they seal the current epoch.
 func (s *Stamper) MergeState(state *wire.StampingState) {
 	if state.Head.Index >= s.head.Index {
-		s.hasSeenTakeover = s.hasSeenTakeover || s.head.Epoch.Teacher != 0 && s.head.Epoch.Teacher != state.Head.Epoch.Teacher
 		s.head, s.wasTeacher = state.Head, s.wasTeacher || state.Head.Epoch.Teacher == s.ID
 	}
 	if stamps := &state.Stamps; stamps.IsSealed && stamps.Epoch == s.head.Epoch.Index && stamps.Epoch > s.Output.Stamps.Epoch {
@@ -59,8 +58,7 @@ func (s *Stamper) MergeState(state *wire.StampingState) {
 // decides that. Only against an epoch that opened while this session waited for its first does the higher number win.
 func (s *Stamper) IsReplaced(joinedAt timeline.ClassTime) bool {
 	epoch := &s.head.Epoch
-	isConcurrent := epoch.Stamp > joinedAt && (epoch.IsHeldByTeacher() || s.hasSeenTakeover)
-	return epoch.Teacher != s.ID && (s.wasTeacher || isConcurrent && epoch.Teacher > s.ID)
+	return epoch.Teacher != s.ID && (s.wasTeacher || epoch.Teacher > s.ID && epoch.TeacherStamp > joinedAt)
 }
 
 // Advance stamps the new events, and renews the watermark and the claim when that is due.

@@ -20,7 +20,7 @@ func (s *memoryStore) Save(state []byte) { s.state = state }
 
 // newHead returns the head just after the teacher's session has opened the epoch index.
 func newHead(index class.EventIndex, session uint64) *wire.Head {
-	epoch := class.Epoch{Index: index, Stamp: start, FinalIndex: index - 1, Holder: session, Teacher: session}
+	epoch := class.Epoch{Index: index, Stamp: start, FinalIndex: index - 1, Holder: session, Teacher: session, TeacherStamp: start}
 	return &wire.Head{Epoch: epoch, Index: index}
 }
 
@@ -115,7 +115,7 @@ func TestSessionThatContinuesASealedEpochStampsNothing(t *testing.T) {
 
 func TestLogDecidesWhichSessionIsReplaced(t *testing.T) {
 	coreHead := newHead(3, 9)
-	coreHead.Epoch.Holder = 1 << 40
+	coreHead.Epoch.Holder, coreHead.Epoch.TeacherStamp = 1<<40, start-2
 	for name, testCase := range map[string]struct {
 		heads    []*wire.Head
 		joinedAt timeline.ClassTime
@@ -123,6 +123,8 @@ func TestLogDecidesWhichSessionIsReplaced(t *testing.T) {
 	}{
 		"a higher number from before the join":      {[]*wire.Head{newHead(1, 9)}, start + 1, false},
 		"a core after that session":                 {[]*wire.Head{coreHead}, start - 1, false},
+		"the same after a lagging core's head":      {[]*wire.Head{newHead(1, 2), coreHead}, start - 1, false},
+		"a core after a higher number that waited":  {[]*wire.Head{coreHead}, start - 3, true},
 		"a lower number after this session's epoch": {[]*wire.Head{newHead(1, 5), newHead(2, 2)}, start - 1, true},
 		"a core after a session that was not seen":  {[]*wire.Head{newHead(1, 5), coreHead}, start - 1, true},
 		"a lower number that waited too":            {[]*wire.Head{newHead(2, 2)}, start - 1, false},
