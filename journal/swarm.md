@@ -125,3 +125,10 @@ On commit `6440312`, 3,998 of the 4,000 unused seeds from 20,000,000 pass (simul
 
 `unconverged_delay` allows 650 ms where T4's Must is 1 s and its Goal 500 ms. A failover can leave a viewer on a relay that is 100 ms of round trip further
 away, which adds 50 ms to a frame and 100 ms to its repair.
+
+## The last run
+
+On 9b81b61, `swarm --seed 50000000 --seeds 5000` passes 4,998 seeds. These two are not diagnosed:
+
+- Seed 50001300: path_recovery_violations (all classes, clean: student-2, at 7.931s, 8400 ms)
+- Seed 50002548: quiz_histogram_errors (all classes: event 4)
