@@ -25,3 +25,18 @@ Measured on `scenarios/lesson.yaml` with 200 viewers: CPU seconds of three concu
 | `GOGC=800` | 21.2, 21.5, 19.1 | 3.98 million | 3%; left to the environment |
 
 The expectation was that the binary heap would dominate and need a calendar queue. It takes 3%. The profile is flat: the kernel and the link model take about a sixth, the participants with their checks about 40%, and the relays about 27%. The kernel alone takes 0.5 µs per event with 100 clients and 0.6 to 1.9 µs with 2,000, which suggests cache misses on each client's state. Many small scenarios in parallel are therefore the fastest way to cover seeds.
+
+## Speed
+
+A viewer-second costs 2.5 ms with 45 viewers and 4.5 ms with 200, on a loaded machine. The profile is flat: no function has over 3%, clients take
+45%, relays and cores 35%, the checker 10% and the kernel 8%. Side by side, one run each of `lesson.yaml`:
+
+| Option | CPU seconds |
+|---|---|
+| 200 viewers, two seeds | 74.8 |
+| `GOGC=400` | 76.8 |
+| That, and huge pages | 69.7 |
+| That, and `go build -pgo` with a profile from `--cpu-profile` | 63.3 |
+| 100 viewers, three seeds, without and with huge pages alone | 44.5 and 46.1 |
+
+None is kept. A suite gets cheaper by a smaller audience, since its scarce samples are handoffs and pairs on stage.
