@@ -180,3 +180,18 @@ seconds in which every loop's handshakes compete with the loops. Not tried: fewe
 - **The 47 to 53% of `cold-reconnect.yaml` was a fault of the product.** In a nearly valid run (0.5% late), 38% of the cold viewers were still silent after 11 s, beside relays that used under a core each.
   A client tried one dead relay every 2.5 s, out of only five. Its checks of dead relays also took 5% of the generator, and now slow down after a second.
 - That scenario kills every relay to which *any* displaced viewer has a standby: 5 or 7 of the 10 on a quiet machine, and all 10 on a starved one, where more viewers have moved.
+
+## A loop that ran all timers and read a fifth of its sockets
+
+One `Poll` read at most 128 sockets, and a loop has about 600. Each iteration still ran every client that was due. So under lag a packet waited
+for several iterations, its client took the relay for dead and activated the standby, and the loop had twice the sockets to read. The limit is now 4,096.
+
+Measured at 8,800 viewers on one machine of 32 CPUs, one run each. The host stole about 1 CPU before the change and 0.2 after it, so the gain by itself is uncertain.
+
+| | Before | After |
+|---|---|---|
+| `relay-loss.yaml`: displaced clean viewers' audio; late timers | 76%; 18% | 100%, and no failed row; 4% |
+| Its traffic before and after the kills | 9.3 and 12.7 Gbit/s | 9.9 and 10.7 |
+| `cold-reconnect.yaml`: clean audio 5 s after the kill | 27% | 97% |
+
+With `--shared-sockets`, which leaves a loop one socket, the old code did not collapse either.

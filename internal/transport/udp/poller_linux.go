@@ -20,8 +20,9 @@ import (
 const (
 	// maxEventCount sockets and maxReadCount reads of each bound one Poll, so that timers run in between.
 	// A relay must take in more acknowledgements than its sends of one iteration cause. Otherwise they
-	// queue, and it repairs what has arrived (journal/wake-ups.md).
-	maxEventCount    = 128
+	// queue, and it repairs what has arrived (journal/wake-ups.md). Likewise a loop that runs every client's timers
+	// must read every client's socket, or the clients take their relays for dead.
+	maxEventCount    = 4096
 	maxReadCount     = 32
 	receiveBatchSize = 32
 	// receiveBufferSize holds the largest coalesced run. Pages that no packet reaches stay unmapped.

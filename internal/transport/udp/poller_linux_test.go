@@ -180,3 +180,21 @@ func TestEIOOfOneRouteKeepsSegmentationEnabled(t *testing.T) {
 		t.Error("canSegment is false after one EIO, expected true")
 	}
 }
+
+func TestOnePollReadsEverySocketOfALoadGeneratorsLoop(t *testing.T) {
+	const socketCount = 600
+	poller := newTestPoller(t, Options{})
+	sender, _ := openTestSocket(t, poller, SocketConfig{Local: loopbackAny})
+	for range socketCount {
+		id, address := openTestSocket(t, poller, SocketConfig{Local: loopbackAny})
+		poller.Send([]Message{{Socket: sender, Remote: address, Payload: []byte{1}}})
+		descriptors := []unix.PollFd{{Fd: int32(poller.(*epollPoller).sockets[id].fd), Events: unix.POLLIN}}
+		for deadline := Now().Add(testTimeout); descriptors[0].Revents == 0 && Now() < deadline; {
+			_, _ = unix.Poll(descriptors, 1)
+		}
+	}
+	packetCount := 0
+	if err := poller.Poll(Now(), func(*Packet) { packetCount++ }); err != nil || packetCount != socketCount {
+		t.Fatalf("one Poll read %d packets, expected %d: %v", packetCount, socketCount, err)
+	}
+}
