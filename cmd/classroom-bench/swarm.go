@@ -24,23 +24,28 @@ const (
 	maxShrinkRunCount = 400
 	// swarmGCPercent saves a fifth of the CPU time, because a run's heap is only a few megabytes.
 	swarmGCPercent = 800
+	maxIntensity   = 10
 )
 
 type swarmCommand struct {
-	Seed     uint64 `default:"1" help:"First seed." placeholder:"N"`
-	Seeds    int    `default:"1" help:"Run this many consecutive seeds." placeholder:"COUNT"`
-	Parallel int    `help:"Seeds to run at once. The default is the number of CPUs." placeholder:"COUNT"`
-	Output   string `default:"swarm-failures" help:"Write the scenario files of failed seeds to this directory." placeholder:"DIRECTORY"`
-	Shrink   int    `default:"1" help:"Shrink this many seeds for each kind of failure." placeholder:"COUNT"`
-	Print    bool   `help:"Print the scenario file of --seed, and run nothing."`
+	Seed      uint64 `default:"1" help:"First seed." placeholder:"N"`
+	Seeds     int    `default:"1" help:"Run this many consecutive seeds." placeholder:"COUNT"`
+	Intensity int    `default:"1" help:"Draw more faults and interruptions, from 1 to 10." placeholder:"LEVEL"`
+	Parallel  int    `help:"Seeds to run at once. The default is the number of CPUs." placeholder:"COUNT"`
+	Output    string `default:"swarm-failures" help:"Write the scenario files of failed seeds to this directory." placeholder:"DIRECTORY"`
+	Shrink    int    `default:"1" help:"Shrink this many seeds for each kind of failure." placeholder:"COUNT"`
+	Print     bool   `help:"Print the scenario file of --seed, and run nothing."`
 }
 
 func (c *swarmCommand) Run(ctx context.Context) error {
 	if c.Seeds < 1 || c.Parallel < 0 || c.Shrink < 0 {
 		return fmt.Errorf("--seeds is %d, --parallel %d and --shrink %d, expected positive counts", c.Seeds, c.Parallel, c.Shrink)
 	}
+	if c.Intensity < 1 || c.Intensity > maxIntensity {
+		return fmt.Errorf("--intensity is %d, expected 1 to %d", c.Intensity, maxIntensity)
+	}
 	if c.Print {
-		_, err := fmt.Print(swarm.DrawCase(c.Seed).FormatFile())
+		_, err := fmt.Print(swarm.DrawCase(c.Seed, c.Intensity).FormatFile())
 		return err
 	}
 	c.Parallel = cmp.Or(c.Parallel, runtime.GOMAXPROCS(0))
@@ -53,7 +58,7 @@ func (c *swarmCommand) Run(ctx context.Context) error {
 	runs.SetLimit(c.Parallel)
 	for seed := c.Seed; seed-c.Seed < uint64(c.Seeds) && runCtx.Err() == nil; seed++ {
 		runs.Go(func() error {
-			drawn := swarm.DrawCase(seed)
+			drawn := swarm.DrawCase(seed, c.Intensity)
 			outcome, err := swarm.RunCase(runCtx, drawn)
 			if err != nil {
 				return err
@@ -103,7 +108,7 @@ func (c *swarmCommand) shrinkSeeds(ctx context.Context, failedSeeds map[string][
 			}
 			isShrunk[seed] = true
 			runs.Go(func() error {
-				shrunk, err := swarm.ShrinkCase(ctx, swarm.DrawCase(seed), kind, maxShrinkRunCount)
+				shrunk, err := swarm.ShrinkCase(ctx, swarm.DrawCase(seed, c.Intensity), kind, maxShrinkRunCount)
 				if err != nil {
 					return err
 				}

@@ -1,7 +1,7 @@
 package participant
 
 import (
-	"math"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
@@ -12,8 +12,12 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// requestShare is the part of an uplink without room for video that strokes and other requests take from the audio.
-const requestShare = 0.2
+// A publisher's requests may take minRequestShare of an uplink without room for video, and all capacity beyond that.
+// They may run ahead of that rate by requestBurst.
+const (
+	minRequestShare = 0.2
+	requestBurst    = 50 * time.Millisecond
+)
 
 // Participant is one person's client in one class. It implements link.Machine, and its driver calls
 // Advance after any other method.
@@ -31,7 +35,7 @@ type Participant struct {
 	evidence evidence
 	// proxied counts the students who watch through a moderator's participant.
 	proxied wire.Audience
-	// nextRequestAt paces the requests at requestShare.
+	// nextRequestAt paces a publisher's requests.
 	nextRequestAt timeline.Instant
 	// noQuorumUntil is the end of the last class.NoQuorumReport's lifetime.
 	noQuorumUntil timeline.Instant
@@ -153,14 +157,8 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 
 func (p *Participant) sendRequests(now timeline.Instant) {
 	source := p.routes.getRequestSource()
-	if source == nil || source.Session == nil || now < max(p.outbox.GetDeadline(), p.nextRequestAt) {
-		return
-	}
-	maxCount, isPaced := math.MaxInt, source.Session.Policy.IsPublisher && isAudioOnly(source.Session)
-	if isPaced {
-		maxCount = 1
-	}
-	for _, request := range p.outbox.TakeFirstDue(now, maxCount) {
+	for source != nil && source.Session != nil && now >= max(p.outbox.GetDeadline(), p.nextRequestAt) {
+		request := p.outbox.TakeFirstDue(now, 1)[0]
 		if request.Kind.IsPromotion() && request.Attempt == 0 && now < p.noQuorumUntil {
 			refusal := class.NoQuorumReport
 			refusal.Sequence = request.Sequence
@@ -170,8 +168,10 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 		chunk := wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &request))
 		source.Session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl)
 		source.RequestFlush()
-		if isPaced {
-			p.nextRequestAt = now.Add((source.Session.Path.GetCapacity() * requestShare).GetTransmissionTime(len(chunk)))
+		if source.Session.Policy.IsPublisher {
+			capacity := source.Session.Path.GetCapacity()
+			rate := capacity - (1-minRequestShare)*min(capacity, stream.MinVideoCapacity)
+			p.nextRequestAt = max(p.nextRequestAt, now.Add(-requestBurst)).Add(rate.GetTransmissionTime(len(chunk)))
 		}
 	}
 }

@@ -24,6 +24,10 @@ type relayedClass struct {
 	channel  *fanout.Channel
 	parents  *parentSet
 
+	// heartbeat is the last that was forwarded. It is marked as stale at heartbeatExpiry, which is then 0.
+	heartbeat       wire.Heartbeat
+	heartbeatExpiry timeline.Instant
+
 	subscriberCount int
 	idleSince       timeline.Instant
 	// demandCounts holds, for each track, the number of active children that accept it.
@@ -52,11 +56,20 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
 	deadline := c.parents.updateDemand(now, c.demand)
+	c.expireHeartbeat(now)
 	if source := c.parents.getVideoSource(); source != nil {
 		c.channel.ExchangeState(now, c.upstream, source)
 	}
 	c.worker.server.ServeChannel(now, c.channel)
 	return min(deadline, c.upstream.Advance(now))
+}
+
+// expireHeartbeat keeps a new or idle child from taking the last heartbeat of a lost path for a fresh one.
+func (c *relayedClass) expireHeartbeat(now timeline.Instant) {
+	if c.heartbeatExpiry != 0 && now >= c.heartbeatExpiry {
+		c.heartbeatExpiry, c.heartbeat.TeacherAge = 0, stream.MaxAudioAge
+		c.channel.SetHeartbeat(&c.heartbeat)
+	}
 }
 
 func (c *relayedClass) closeIfIdle(now timeline.Instant) bool {
@@ -133,9 +146,9 @@ func (c *relayedClass) HandlePage(now timeline.Instant, page *class.PageImage) {
 // HandleHeartbeat implements stream.UpstreamOwner.
 func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
 	c.channel.ConfirmEvents(now, heartbeat.EventIndex)
-	forwarded := c.parents.mergeHeartbeat(now, heartbeat)
-	forwarded.HasQuorum = forwarded.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
-	c.channel.SetHeartbeat(&forwarded)
+	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)
+	c.heartbeat.HasQuorum = c.heartbeat.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
+	c.channel.SetHeartbeat(&c.heartbeat)
 }
 
 // HandleAnswer implements stream.UpstreamOwner. Requests do not travel up the tree, so no answer comes down.

@@ -36,6 +36,7 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	if !slices.ContainsFunc(s.parents, func(p *Parent) bool { return s.isDialPending(now, p) }) {
 		s.dialCandidate(now, cmp.Or(s.findUndialed(func(c *Candidate) bool { return c.IsPinned }), s.findNeededCandidate(now, standby)))
 	}
+	s.closeExcessHandshakes()
 	// While the primary is in doubt the fault may be this node's own link, after which the existing
 	// connections recover soonest.
 	if (s.failingSince != 0 || needsTree) && !s.conditions.IsFinished {
@@ -193,11 +194,25 @@ func (s *Selector) isSearchUrgent(now timeline.Instant) bool {
 
 func (s *Selector) countHandshakes() (count int) {
 	for _, p := range s.parents {
-		if p.observed.IsAnswered && !p.IsPinned && s.updatedAt.Sub(p.answeredAt) < handshakeTimeout {
+		if s.isHandshaking(p) {
 			count++
 		}
 	}
 	return count
+}
+
+func (s *Selector) isHandshaking(p *Parent) bool {
+	return p.observed.IsAnswered && !p.IsPinned && s.updatedAt.Sub(p.answeredAt) < handshakeTimeout
+}
+
+// closeExcessHandshakes enforces maxHandshakeCount when an outage of this node's own link ends, and every dial of the
+// search is answered at once.
+func (s *Selector) closeExcessHandshakes() {
+	for index := len(s.parents) - 1; index >= 0 && s.countHandshakes() > maxHandshakeCount; index-- {
+		if p := s.parents[index]; p != s.primary && s.isHandshaking(p) {
+			s.closeParent(p)
+		}
+	}
 }
 
 // isDialPending reports whether the next dial must wait for p's.

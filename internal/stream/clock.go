@@ -78,6 +78,7 @@ func (u *Upstream) TakeRewind(now timeline.Instant) bool {
 		if source.Session != nil {
 			u.host.Network.Close(source.conn)
 			source.handleClose(now, source.conn)
+			source.dialAt = now
 		}
 	}
 	return true

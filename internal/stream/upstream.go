@@ -46,6 +46,7 @@ type Upstream struct {
 	report wire.Report
 	// partialPage is the page in transfer, which the next parent continues.
 	partialPage *partialPage
+	deferred    deferredSnapshot
 	hasRewound  bool
 }
 
@@ -138,7 +139,7 @@ func (u *Upstream) HandleDatagram(now timeline.Instant, conn link.ConnID, datagr
 
 // Advance dials, subscribes, pings and acknowledges, and returns the next deadline.
 func (u *Upstream) Advance(now timeline.Instant) timeline.Instant {
-	deadline := timeline.Never
+	deadline := u.applyDeferredSnapshot(now)
 	for _, source := range u.sources {
 		size, count := u.host.Stats.SentBytes, u.host.Stats.SentDatagrams
 		deadline = min(deadline, source.advance(now))
@@ -185,7 +186,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.Merger.AddEvent(now, &event)
 		}
 	case wire.ChunkSnapshot:
-		err = u.Merger.AddSnapshot(now, slices.Clone(chunk.Body))
+		err = u.handleSnapshot(now, source, slices.Clone(chunk.Body))
 	case wire.ChunkMutes, wire.ChunkAudience, wire.ChunkPageFragment:
 		err = u.handleStateChunk(now, source, chunk)
 	case wire.ChunkAnswer:

@@ -15,23 +15,27 @@ const (
 	limitProbability = 0.2
 	// firstChangeTime lets some faults meet a class that is still starting.
 	firstChangeTime = time.Second
+	// faultsPerIntensity about doubles the mean number of faults.
+	faultsPerIntensity = 7
 )
 
 // generator draws one case. Each seed leaves out about half of the features, because features suppress each
 // other's faults: a class that loses its cores every second never fills its hand queue.
 type generator struct {
 	*rand.Rand
-	regions []string
-	nodes   []scenario.Node
+	intensity int
+	regions   []string
+	nodes     []scenario.Node
 	// Faults and other changes start before chaosEnd, and last up to maxOutage.
 	chaosEnd, maxOutage time.Duration
 	// focusTimes attract half of the changes, so that they overlap within milliseconds.
 	focusTimes []time.Duration
 }
 
-// DrawCase returns the case of seed.
-func DrawCase(seed uint64) Case {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, randomStream))}
+// DrawCase returns the case of seed. Each step of intensity above 1 adds faultsPerIntensity faults, and another chance
+// of each kind of change to a class.
+func DrawCase(seed uint64, intensity int) Case {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, randomStream)), intensity: intensity}
 	g.chaosEnd, g.maxOutage = g.drawDuration(7*time.Second, 16*time.Second), 9*time.Second
 	if g.drawBool(0.08) {
 		g.maxOutage = 40 * time.Second // It outlasts the replacement of a core and a connection's idle timeout.
@@ -80,6 +84,11 @@ func (g *generator) drawBool(probability float64) bool { return g.Float64() < pr
 // drawFeature reports whether the seed has a feature, and drawLimit whether it pushes one to its limit.
 func (g *generator) drawFeature() bool { return g.drawBool(0.5) }
 func (g *generator) drawLimit() bool   { return g.drawBool(limitProbability) }
+
+// drawChange is drawBool with one attempt for each step of intensity.
+func (g *generator) drawChange(probability float64) bool {
+	return g.drawBool(1 - math.Pow(1-probability, float64(g.intensity)))
+}
 
 func (g *generator) drawInt(minimum, maximum int) int { return minimum + g.IntN(maximum-minimum+1) }
 

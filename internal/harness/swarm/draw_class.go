@@ -14,7 +14,7 @@ func (g *generator) drawClass() object {
 	}
 	c := newObject("viewers", viewerCount, "region", drawElement(g, g.regions...), "media", g.drawMedia(), "stage", g.drawStage())
 	addList := func(key string, maxCount int, draw func() object) {
-		if g.drawBool(0.4) {
+		if g.drawChange(0.4) {
 			c = addKeys(c, key, g.drawList(maxCount, draw))
 		}
 	}
@@ -24,7 +24,7 @@ func (g *generator) drawClass() object {
 	addList("quizzes", 1, g.drawQuiz)
 	addList("link_changes", 4, g.drawLinkChange)
 	addList("interruptions", 4, g.drawStudentInterruption)
-	if g.drawBool(0.35) {
+	if g.drawChange(0.35) {
 		c = appendToKey(c, "interruptions", g.drawList(3, g.drawTeacherInterruption))
 	}
 	if g.drawLimit() {

@@ -13,7 +13,7 @@ func (g *generator) drawFaults(cluster object) list {
 		g.drawProcessFault, g.drawProcessFault, g.drawKill, g.drawDiskFault, g.drawClockStep, g.drawAddition)
 	var faults list
 	var parsed []scenario.Fault
-	for range drawElement(g, 0, 1, 2, 3, 4, 5, 6, 8, 12, 20) {
+	for range drawElement(g, 0, 1, 2, 3, 4, 5, 6, 8, 12, 20) + (g.intensity-1)*faultsPerIntensity {
 		fault := g.addTiming(drawElement(g, kinds...)())
 		alone := Case{newObject("duration", time.Hour, "cluster", cluster, "classes", list{newObject("viewers", 1)}, "faults", list{fault})}
 		s, err := alone.parseScenario()

@@ -12,12 +12,12 @@ func TestSeedDeterminesAValidCase(t *testing.T) {
 	t.Parallel()
 	actions := map[string]bool{}
 	for seed := range uint64(150) {
-		c := DrawCase(seed)
+		c := DrawCase(seed, 1)
 		s, err := c.parseScenario()
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if seed < 10 && c.FormatFile() != DrawCase(seed).FormatFile() {
+		if seed < 10 && c.FormatFile() != DrawCase(seed, 1).FormatFile() {
 			t.Errorf("seed %d gave two different files", seed)
 		}
 		for index := range s.Faults {

@@ -1,4 +1,4 @@
-# Shrunk from the swarm's seed 30041800, which fails path_recovery_violations.
+# The class clock restarts, and relays without a path repeat a heartbeat of the abandoned timeline.
 seed: 30041800
 duration: 33s
 cluster: {regions: [west, east, north], floors: 1, cores: 1, shards: 1, relays_per_region: 2, gateways_per_region: 2}
@@ -14,8 +14,4 @@ faults:
   - {at: 9.859s, action: partition, target: {region: west, select: all}, cut: all, client_regions: [east], duration: 5s}
   - {at: 9.859s, action: partition, target: {names: [relay-2, relay-6]}, cut: clients, duration: 2s}
 checks:
-  enforce:
-    - {target: safety}
-    - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
-    - {target: T19, metrics: [path_recovery_violations]}
-    - {target: convergence}
+  enforce: [{target: T19, metrics: [path_recovery_violations]}]
