@@ -37,6 +37,8 @@ const (
 	// timerResolution is that of a browser's timers and of the link model, 1 ms. It lets one wake-up of a
 	// loop serve many clients (journal/load-generator.md).
 	timerResolution timeline.Instant = 1000
+	// clientsPerStageLoop keeps such a loop idle most of the time, so that its timers are late by about timerResolution.
+	clientsPerStageLoop = 32
 )
 
 // GeneratorOptions is a generator's share of a run. The tags describe its command line.
@@ -155,7 +157,7 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	population := actor.NewPopulation(g.plan)
 	population.SetClockError(g.clockError)
 	origin := udp.Now().Add(time.Until(g.start))
-	for range g.options.LoopCount + 1 {
+	for range g.options.LoopCount + g.countStageLoops() {
 		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO, WakeInterval: timerResolution.Sub(0)})
 		if err == nil && g.options.SharedSockets {
 			inner, err = impair.NewSharedPoller(inner)
@@ -233,11 +235,23 @@ func finishPopulation(population *actor.Population, encoder *json.Encoder, merge
 	return population.Finish(), nil
 }
 
-// getLoop keeps the teachers and the volunteers on the last loop, so that the audience's bursts of
+// countStageLoops returns the number of loops for the teachers and the volunteers. They take at most half of the CPUs.
+func (g *generator) countStageLoops() int {
+	clientCount := 0
+	for _, assigned := range g.clients {
+		if isOnStageLoop(&g.plan.Clients[assigned.Index]) {
+			clientCount++
+		}
+	}
+	return max(min(clientCount/clientsPerStageLoop, runtime.NumCPU()/2), 1)
+}
+
+// getLoop keeps the teachers and the volunteers on the last loops, so that the audience's bursts of
 // work do not count against the stage's short deadlines.
 func (g *generator) getLoop(client *scenario.Client, position int) *clientLoop {
 	if isOnStageLoop(client) {
-		return g.loops[g.options.LoopCount]
+		stageLoops := g.loops[g.options.LoopCount:]
+		return stageLoops[position%len(stageLoops)]
 	}
 	return g.loops[position%g.options.LoopCount]
 }
@@ -368,7 +382,7 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 	outcome.Health.closeSecond(g.loops)
 	for index, loop := range g.loops {
 		health := loop.getHealth()
-		if index == g.options.LoopCount {
+		if index >= g.options.LoopCount {
 			health.MaxStageLag = health.MaxLag
 		}
 		outcome.Health.add(health)
