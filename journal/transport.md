@@ -91,3 +91,14 @@ but omits the first four bytes.
   emptied a full buffer also asks `SO_MEMINFO`.
 - A socket that sets `SO_REUSEPORT` before `bind` can silently share another server's port. The first worker sets it afterwards.
 - On a connected socket, an ICMP error fails the next send without attempting it, so that send is retried once.
+
+## Repeats that lengthened the queue of handshakes
+
+In a cold reconnect of 8,000 viewers, a flight waits for seconds at either end. Each waiting client repeated it 20 times a second, and the server answered
+in kind. In a profile of those seconds, the clients' sends took more CPU time than both ends' cryptography: 15% against 9% of 32 CPUs.
+
+A flight that is unanswered for 1 s is now repeated every 500 ms. Starting after 600 ms was rejected by calculation: bursts at 40% loss erase six rounds
+for 1% of flights, and ten rounds for 0.04%.
+
+Measured, `cold-reconnect.yaml` on one machine, hearing again at p99, clean / bad: 4.0 / 8.3, 5.1 / 7.5 and 5.5 / 7.7 s before, and 4.0 / 4.7 s after,
+in one run in which only two relays survived. `docs/performance.md` has the current figures.

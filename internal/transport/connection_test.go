@@ -282,3 +282,25 @@ func TestChecksOfADeadTargetSlowDown(t *testing.T) {
 		t.Errorf("requests in each second = %v, expected 20 and then 5", countsBySecond)
 	}
 }
+
+func TestUnansweredFlightSlowsDown(t *testing.T) {
+	server := startServer(t, ServerConfig{})
+	helloCount, start := 0, time.Now()
+	roundDuration := make(chan time.Duration, 1)
+	client := startFilteredClient(t, func(isOutbound bool, datagram []byte) bool {
+		if !isOutbound || !startsWithMessage(datagram, handshake.TypeClientHello) {
+			return true
+		}
+		helloCount++
+		if helloCount == 13*flightCopyCount {
+			roundDuration <- time.Since(start)
+		}
+		return false
+	})
+	target, _ := server.issueTicket(getFingerprint(client.certificate))
+	client.dialTarget(target, DialConfig{})
+	waitUntil(t, "the client has sent 13 rounds", func() bool { return len(roundDuration) > 0 })
+	if duration, expected := <-roundDuration, fastCheckDuration+3*slowFlightInterval/2; duration < expected {
+		t.Errorf("13 rounds took %v, expected at least %v", duration, expected)
+	}
+}

@@ -129,7 +129,7 @@ func (l *Loop) drainInbox() {
 		case itemDatagram:
 			l.deliverDatagram(c, payload)
 		case itemFlight:
-			l.sendFlight(c, payload)
+			l.beginFlight(c, payload)
 		}
 	}
 }

@@ -29,8 +29,9 @@ const (
 	consentInterval        = 2500 * time.Millisecond
 	// answerLifetime is how long a dial counts as answered after a response, in which five requests follow.
 	answerLifetime = 5 * handshakeCheckInterval
-	// flightInterval is the DTLS retransmission timeout. It does not back off: loss is not congestion.
-	flightInterval = 100 * time.Millisecond
+	// flightInterval is the DTLS retransmission timeout. It does not back off for fastCheckDuration, because loss is
+	// not congestion. A flight that is still unanswered then waits in a queue, which repeats would lengthen.
+	flightInterval, slowFlightInterval = 100 * time.Millisecond, 500 * time.Millisecond
 	// Each DTLS datagram is sent this many times. Only a server's final flight is small enough for three on a narrow link.
 	finalFlightCopyCount = 3
 	flightCopyCount      = 2

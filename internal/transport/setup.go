@@ -22,8 +22,8 @@ type setup struct {
 	pipe *handshakePipe
 	// isCheckAnswered is set when a dialer may start DTLS.
 	isCheckAnswered bool
-	// nextRepeat is when the last flight is sent again.
-	nextRepeat timeline.Instant
+	// The last flight was first sent at flightStart, and is sent again at nextRepeat.
+	flightStart, nextRepeat timeline.Instant
 
 	// The remaining fields are a server's.
 	identity *link.Identity
@@ -123,12 +123,19 @@ func (l *Loop) receiveLateDTLS(c *connection, datagram []byte) {
 	}
 }
 
-// sendFlight sends a datagram that c's handshake wrote.
-func (l *Loop) sendFlight(c *connection, datagram []byte) {
-	if c.state != stateHandshaking {
-		return
+// beginFlight sends a datagram that c's handshake has just written.
+func (l *Loop) beginFlight(c *connection, datagram []byte) {
+	if c.state == stateHandshaking {
+		c.setup.flightStart = l.now
+		l.sendFlight(c, datagram)
 	}
+}
+
+func (l *Loop) sendFlight(c *connection, datagram []byte) {
 	c.setup.nextRepeat = l.now.Add(flightInterval)
+	if l.now.Sub(c.setup.flightStart) >= fastCheckDuration {
+		c.setup.nextRepeat = l.now.Add(slowFlightInterval)
+	}
 	copyCount := flightCopyCount
 	if c.kind == kindAccepted {
 		copyCount = min(copyCount, c.setup.sendBudget/len(datagram))

@@ -16,6 +16,8 @@ const (
 	consentInterval = 2500 * time.Millisecond
 	// A dialer that has had no answer for fastCheckDuration repeats its check at slowCheckInterval.
 	fastCheckDuration, slowCheckInterval = time.Second, 200 * time.Millisecond
+	// slowFlightInterval is the same for a DTLS flight.
+	slowFlightInterval = 500 * time.Millisecond
 	// Checks go on at slowCheckInterval during the handshake, and an answer counts for answerLifetime.
 	answerLifetime = 5 * slowCheckInterval
 	// finalFlightDuration is how long the acceptor repeats its last flight unless a datagram arrives.
@@ -62,9 +64,9 @@ type handshake struct {
 	// target and ticket are set on the dialer.
 	target *Process
 	ticket link.Identity
-	// current is the flight that the endpoint repeats, before the time end.
-	current flight
-	end     time.Duration
+	// current is the flight that the endpoint repeats, from the time start until before end.
+	current    flight
+	start, end time.Duration
 	// checkAt is when a dialer that has had an answer sends its next check.
 	checkAt time.Duration
 	// sendBudget is the number of bytes that an acceptor may still send. It ends the flights to a dialer that has closed.
@@ -79,11 +81,15 @@ func (e *endpoint) beginFlight(f flight) {
 			e.attachAcceptor(host)
 		}
 	}
-	e.handshake.current = f
-	e.sendFlight(f)
 	now, interval := e.host.kernel.now, flightShapes[f].interval
+	if f != e.handshake.current {
+		e.handshake.current, e.handshake.start = f, now
+	}
+	e.sendFlight(f)
 	if f == flightCheck && DialTimeout-(e.handshake.end-now) >= fastCheckDuration {
 		interval = slowCheckInterval
+	} else if f != flightCheck && now-e.handshake.start >= fastCheckDuration {
+		interval = slowFlightInterval
 	}
 	e.scheduleEvent(now+interval, eventRetransmit).flight = f
 }
