@@ -55,6 +55,13 @@ against 0.1 to 0.2% and 1.6 to 2.2% without slides (two valid runs each, and one
 In Chromium at 40% loss and a round trip of 80 ms, five turns showed the next slide 0.90 to 0.94 s after the key, which is the playout delay. Five jumps took
 1.0 to 1.9 s; the test file repeated its pages, so some of those slides may have been cached (measured, one run).
 
+### A burst at each page turn
+
+At a turn, every viewer started on the slide after the next at 250 kbit/s. That doubled the traffic of an audience on the data saver for 5 s, and overloaded
+a machine in a long run ([evening](evening.md)). A lower rate would keep each viewer on short ticks for five times as long. So each student now waits for
+a fixed random delay of up to 20 s, which cuts the burst to a quarter (calculated). The shown and the next slide never wait.
+The cost: two turns within 5 s can now find the second slide incomplete, which then arrives like a jump.
+
 ## Storage
 
 | Option | Verdict |

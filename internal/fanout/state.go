@@ -96,7 +96,7 @@ func (s *Subscriber) acceptsStateChunk(kind wire.ChunkKind) bool {
 		kind == wire.ChunkMutes && isMutesAccepted
 }
 
-func (s *Subscriber) handleStateChunk(chunk *wire.Chunk) {
+func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
 	switch chunk.Kind {
 	case wire.ChunkAudience:
 		if chunk.Audience.Version > s.audience.Version {
@@ -106,7 +106,7 @@ func (s *Subscriber) handleStateChunk(chunk *wire.Chunk) {
 		s.Feed.RequestPages(&chunk.PageRequest)
 	case wire.ChunkSlideRequest:
 		if request, err := wire.DecodeSlideRequest(chunk.Body); err == nil {
-			s.Feed.RequestSlides(&request, s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher)
+			s.Feed.RequestSlides(now, &request, s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher)
 		} else {
 			s.Session.CountMalformed()
 		}

@@ -167,7 +167,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 	case wire.ChunkFrame:
 		s.channel.ingest.HandlePublishedFrame(now, s, &chunk.Frame)
 	default:
-		s.handleStateChunk(chunk)
+		s.handleStateChunk(now, chunk)
 	}
 }
 

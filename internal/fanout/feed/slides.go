@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,6 +29,10 @@ const (
 	// personWindowLength is the number of slideOffsets that a person gets. A node gets all, so that it has
 	// a slide before its viewers need it.
 	personWindowLength = 4
+	// After a page turn, a student gets the first urgentWindowLength slides at once, and the others after a
+	// delay of up to maxPrefetchDelay. Otherwise each turn would double the traffic of an audience on the data saver.
+	urgentWindowLength = 2
+	maxPrefetchDelay   = 20 * time.Second
 )
 
 // slideOffsets lists the pages whose slides are sent, relative to the shown page and in order of priority.
@@ -111,12 +116,25 @@ type slideSender struct {
 	// nextFragments holds the position in each slide that is partly queued. An interrupted one resumes there.
 	nextFragments             map[class.SlideID]int
 	shownPacer, prefetchPacer timeline.Bucket
+	// prefetchAt is prefetchDelay after the urgent slides became those of urgentWindow.
+	urgentWindow  [urgentWindowLength]class.SlideID
+	prefetchAt    timeline.Instant
+	prefetchDelay time.Duration
+}
+
+// isPrefetchDue reports whether the slides of window beyond the urgent ones may be sent.
+func (s *slideSender) isPrefetchDue(now timeline.Instant, window []class.SlideID) bool {
+	if urgent := [urgentWindowLength]class.SlideID(window); urgent != s.urgentWindow {
+		s.urgentWindow, s.prefetchAt = urgent, now.Add(s.prefetchDelay)
+	}
+	return s.getsAllKeys || now >= s.prefetchAt
 }
 
 // RequestSlides replaces the subscriber's request, if request is the newest.
-func (f *Feed) RequestSlides(request *wire.SlideRequest, getsAllKeys bool) {
+func (f *Feed) RequestSlides(now timeline.Instant, request *wire.SlideRequest, getsAllKeys bool) {
 	if f.slides == nil || request.Version > f.slides.request.Version {
-		f.slides, f.slideVersion = &slideSender{request: *request, getsAllKeys: getsAllKeys}, 0
+		delay := time.Duration(rand.NewPCG(uint64(now), 0).Uint64() % uint64(maxPrefetchDelay))
+		f.slides, f.slideVersion = &slideSender{request: *request, getsAllKeys: getsAllKeys, prefetchDelay: delay}, 0
 	}
 }
 
@@ -133,8 +151,12 @@ func (f *Feed) queueSlides(now timeline.Instant) {
 	if f.pages != nil && f.pages.isShownInFlight {
 		return
 	}
+	isPrefetchDue := s.isPrefetchDue(now, window)
 	for index, id := range window {
-		if chunks := cache.chunks[id]; chunks != nil && !s.request.Present.Contains(id) && !f.queueSlide(now, id, chunks, index == 0) {
+		if s.request.Present.Contains(id) || cache.chunks[id] == nil {
+			continue
+		}
+		if index >= urgentWindowLength && !isPrefetchDue || !f.queueSlide(now, id, cache.chunks[id], index == 0) {
 			return
 		}
 	}

@@ -134,6 +134,28 @@ func TestSlidesArriveAheadOfThePageTurnAndBelowAudio(t *testing.T) {
 	}
 }
 
+func TestAudienceSpreadsThePrefetchAfterAPageTurn(t *testing.T) {
+	const studentCount = 12
+	c, teacher := startClass(t, clusterOptions{})
+	c.uploadSlides(4)
+	var arrivals []time.Duration
+	var student *person
+	for range studentCount {
+		student = c.joinStudents(1, cleanLink)[0]
+		student.ObserveEncryptedSlides(func(_ timeline.Instant, id class.SlideID, _ []byte) {
+			if id == 4 {
+				arrivals = append(arrivals, c.GetTime())
+			}
+		})
+	}
+	c.RunFor(30 * time.Second)
+	teacher.turnPage(1, student, 0)
+	c.waitUntil("everyone has the slide after the next", 25*time.Second, func() bool { return len(arrivals) == studentCount })
+	if spread := arrivals[studentCount-1] - arrivals[0]; spread < 8*time.Second {
+		t.Errorf("the slide reached all students within %v, expected at least 8s", spread)
+	}
+}
+
 func TestFloorControlSendsASlideOncePerCoreWhateverTheAudience(t *testing.T) {
 	t.Parallel()
 	countReads := func(studentCount int) uint64 {
