@@ -149,3 +149,18 @@ func TestBackupRestoresCluster(t *testing.T) {
 		t.Errorf("answer after the restore is %+v", answer)
 	}
 }
+
+func TestWriteToANewDataDirectorySurvivesPowerLoss(t *testing.T) {
+	const directory = "/data/floor-1"
+	files := vfs.NewCrashableMem()
+	for expectedCount := range uint64(2) {
+		disk, err := openPebbleDisk(directory, files, slog.New(slog.DiscardHandler))
+		requireSuccess(t, err)
+		if disk.writeCount != expectedCount {
+			t.Errorf("writeCount = %d, expected %d", disk.writeCount, expectedCount)
+		}
+		requireSuccess(t, disk.commitMutations(nil))
+		files = files.CrashClone(vfs.CrashCloneCfg{})
+		requireSuccess(t, disk.closeDatabase())
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -53,7 +54,7 @@ type pebbleDisk struct {
 func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbleDisk, error) {
 	d := &pebbleDisk{directory: filepath.Clean(directory), logger: logger, completions: make(chan error, 1)}
 	d.files = &retryingFS{FS: files, logger: logger}
-	err := d.files.MkdirAll(d.directory, 0o700)
+	err := createDurableDirectory(d.files, d.directory)
 	if err == nil {
 		// This lock outlasts Pebble's own, which a damaged store does not hold.
 		d.lock, err = d.files.Lock(filepath.Join(d.directory, "NODE-LOCK"))
@@ -66,6 +67,26 @@ func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbl
 		return nil, errors.Join(fmt.Errorf("open floor data directory %s: %w", directory, d.damage), d.closeDatabase())
 	}
 	return d, nil
+}
+
+// createDurableDirectory syncs the parent of each directory that it creates. Pebble syncs no further than the nearest
+// ancestor of its store that already exists.
+func createDurableDirectory(files vfs.FS, directory string) error {
+	parentPath := filepath.Dir(directory)
+	if _, err := files.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parentPath == directory {
+		return err
+	}
+	if err := createDurableDirectory(files, parentPath); err != nil {
+		return err
+	}
+	if err := files.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	parent, err := files.OpenDir(parentPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func (d *pebbleDisk) getStorePath() string { return filepath.Join(d.directory, "store") }
