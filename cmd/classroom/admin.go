@@ -102,16 +102,22 @@ type createClassCommand struct {
 	Name   string `arg:"" help:"Name that tokens use for the class."`
 	Region string `help:"The teacher's region, which gets the primary core."`
 
-	Title       string        `help:"Title that the pages show in place of the name."`
-	Start       time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students then wait until the teacher starts the class."`
-	AwayTimeout time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
+	Title        string        `help:"Title that the pages show in place of the name."`
+	Start        time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students then wait until the teacher starts the class."`
+	AwayTimeout  time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
+	StartTimeout time.Duration `help:"The same before the class has started. The default is 3h after --start, or else 168h."`
 }
 
 func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {
-	if c.AwayTimeout != 0 && c.AwayTimeout < time.Second {
-		return fmt.Errorf("--away-timeout is %v, expected at least 1s", c.AwayTimeout)
+	for flag, timeout := range map[string]time.Duration{"--away-timeout": c.AwayTimeout, "--start-timeout": c.StartTimeout} {
+		if timeout != 0 && timeout < time.Second {
+			return fmt.Errorf("%s is %v, expected at least 1s", flag, timeout)
+		}
 	}
-	schedule := api.Schedule{Title: c.Title, ScheduledStart: c.Start, AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds())}
+	schedule := api.Schedule{
+		Title: c.Title, ScheduledStart: c.Start,
+		AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds()), StartTimeoutSeconds: uint32(c.StartTimeout.Seconds()),
+	}
 	return parent.callGateway(func(apiClient *api.Client) error {
 		created, err := apiClient.CreateClass(ctx, api.CreateClassRequest{Name: c.Name, Region: c.Region, Schedule: schedule})
 		if err != nil {

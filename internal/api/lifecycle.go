@@ -19,6 +19,8 @@ type Schedule struct {
 	ScheduledStart time.Time `json:"scheduled_start,omitzero"`
 	// AwayTimeoutSeconds is the teacher's absence after which the class ends. 0 selects DefaultAwayTimeout.
 	AwayTimeoutSeconds uint32 `json:"away_timeout_seconds,omitempty"`
+	// StartTimeoutSeconds is the time in StateWaiting without a teacher after which the class ends. 0 selects a default.
+	StartTimeoutSeconds uint32 `json:"start_timeout_seconds,omitempty"`
 }
 
 // DefaultAwayTimeout outlasts a power cut at the teacher's home and a change of device.
@@ -30,6 +32,24 @@ func (s Schedule) GetAwayTimeout() time.Duration {
 		return DefaultAwayTimeout
 	}
 	return time.Duration(s.AwayTimeoutSeconds) * time.Second
+}
+
+// The defaults of Schedule.StartTimeoutSeconds. A class without a scheduled start may have been created days ahead.
+const (
+	defaultScheduledStartTimeout   = 3 * time.Hour
+	defaultUnscheduledStartTimeout = 7 * 24 * time.Hour
+)
+
+// GetStartTimeout returns how long a class that has not started waits for a teacher.
+func (s Schedule) GetStartTimeout() time.Duration {
+	switch {
+	case s.StartTimeoutSeconds != 0:
+		return time.Duration(s.StartTimeoutSeconds) * time.Second
+	case s.ScheduledStart.IsZero():
+		return defaultUnscheduledStartTimeout
+	default:
+		return defaultScheduledStartTimeout
+	}
 }
 
 // GetTitle returns the title of c, or else its name.

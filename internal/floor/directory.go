@@ -33,9 +33,10 @@ type ClassRecord struct {
 
 // Schedule is stored for the gateways. api.Schedule documents its fields.
 type Schedule struct {
-	Title              string `cbor:"1,keyasint,omitempty"`
-	StartUnixSeconds   int64  `cbor:"2,keyasint,omitempty"`
-	AwayTimeoutSeconds uint32 `cbor:"3,keyasint,omitempty"`
+	Title               string `cbor:"1,keyasint,omitempty"`
+	StartUnixSeconds    int64  `cbor:"2,keyasint,omitempty"`
+	AwayTimeoutSeconds  uint32 `cbor:"3,keyasint,omitempty"`
+	StartTimeoutSeconds uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // DirectoryOperation discriminates DirectoryCommand.

@@ -15,6 +15,8 @@ type LifecycleReport struct {
 	// Teacher is the user whose name is Lifecycle.TeacherName.
 	Teacher  class.UserID `cbor:"2,keyasint,omitempty"`
 	HasEnded bool         `cbor:"3,keyasint,omitempty"`
+	// UnixSeconds is the wall clock of the shard's leader.
+	UnixSeconds uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // lifecycleHistory is what floor control keeps of a class's lifecycle beside class.State.
@@ -28,7 +30,9 @@ type lifecycleHistory struct {
 }
 
 func (c *classState) readLifecycle() LifecycleReport {
-	return LifecycleReport{Lifecycle: c.head.Lifecycle, Teacher: c.lifecycle.Teacher, HasEnded: c.head.Ended}
+	return LifecycleReport{
+		Lifecycle: c.head.Lifecycle, Teacher: c.lifecycle.Teacher, HasEnded: c.head.Ended, UnixSeconds: c.shard.conditions.UnixSeconds,
+	}
 }
 
 // recordTeacher takes each new event.

@@ -46,6 +46,7 @@ type fakeDirectory struct {
 	lifecycle          floor.LifecycleReport
 	lifecycleReadCount int
 	lifecycleErr       error
+	clockOffset        time.Duration
 }
 
 func (d *fakeDirectory) CreateClass(_ context.Context, record floor.ClassRecord) (api.Class, error) {

@@ -22,8 +22,6 @@ const (
 	infoLifetime = time.Second
 	// lifecycleTimeout bounds the wait for a shard, because a teacher's join follows the reply.
 	lifecycleTimeout = time.Second
-	// awayCheckCount is the number of times that a gateway reads a class's lifecycle within its away timeout.
-	awayCheckCount = 30
 )
 
 type infoEntry struct {
@@ -123,53 +121,4 @@ func (g *Gateway) deleteClass(ctx context.Context, request *http.Request) (any, 
 		return nil, err
 	}
 	return struct{}{}, g.endClass(ctx, request.PathValue("name"), class.ID(id))
-}
-
-// awayWatch is one gateway's observation of a class. It measures the absence on its own monotonic clock, so no wall clock
-// can end a class.
-type awayWatch struct {
-	checkAt time.Time
-	// departure is the class.Lifecycle.DepartureIndex of the absence that was first seen at seenAt, or 0.
-	departure class.EventIndex
-	seenAt    time.Time
-}
-
-// endAbandonedClasses runs until ctx is canceled. Every gateway does so, because ending a class twice is harmless.
-func (g *Gateway) endAbandonedClasses(ctx context.Context) {
-	watches := map[class.ID]awayWatch{}
-	for ticks := time.Tick(refreshInterval); ; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
-		previous := watches
-		watches = map[class.ID]awayWatch{}
-		for _, running := range g.classes.getSnapshot().classes {
-			watches[running.ID] = g.checkAbsence(ctx, running, previous[running.ID])
-		}
-	}
-}
-
-// checkAbsence also completes an end that reached the class's shard and not the directory. The next check repeats what fails.
-func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch awayWatch) awayWatch {
-	if time.Now().Before(watch.checkAt) {
-		return watch
-	}
-	watch.checkAt = time.Now().Add(running.GetAwayTimeout() / awayCheckCount)
-	report, err := g.readLifecycle(ctx, running)
-	if err != nil {
-		// Without a quorum the teacher cannot return, so the timeout starts again.
-		watch.departure = 0
-		return watch
-	}
-	if !report.Lifecycle.IsAway() {
-		watch.departure = 0
-	} else if watch.departure != report.Lifecycle.DepartureIndex {
-		watch.departure, watch.seenAt = report.Lifecycle.DepartureIndex, time.Now()
-	}
-	if report.HasEnded || watch.departure != 0 && time.Since(watch.seenAt) >= running.GetAwayTimeout() {
-		_ = g.endClass(context.WithValue(ctx, actorKey{}, floor.Actor{Role: "away_timeout"}), running.Name, running.ID)
-	}
-	return watch
 }

@@ -18,6 +18,7 @@ func (d *fakeDirectory) ReadLifecycle(context.Context, link.ClassRoute) (floor.L
 	d.Lock()
 	defer d.Unlock()
 	d.lifecycleReadCount++
+	d.lifecycle.UnixSeconds = uint32(time.Now().Add(d.clockOffset).Unix())
 	return d.lifecycle, cmp.Or(d.lifecycleErr, d.err)
 }
 
@@ -45,6 +46,43 @@ func TestWaitingStudentsShareReadsAndGetNoTeacherID(t *testing.T) {
 	// One read belongs to the check for an absence.
 	if limit := 2 + int(time.Since(start)/infoLifetime); f.directory.lifecycleReadCount > limit {
 		t.Errorf("lifecycleReadCount = %d, expected at most %d", f.directory.lifecycleReadCount, limit)
+	}
+}
+
+func TestClassThatNeverStartsEndsAfterItsStartTimeout(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, test := range map[string]struct {
+		timeoutSeconds uint32
+		// The teacher prepares the class until teacherLeavesAfter.
+		startsAfter, teacherLeavesAfter, leaderClockOffset, expectedLifetime time.Duration
+	}{
+		"no schedule":          {expectedLifetime: 7 * day},
+		"own timeout":          {timeoutSeconds: 600, expectedLifetime: 10 * time.Minute},
+		"schedule":             {startsAfter: 4 * time.Hour, expectedLifetime: 7 * time.Hour},
+		"teacher prepares":     {startsAfter: time.Hour, teacherLeavesAfter: 5 * time.Hour, expectedLifetime: 8 * time.Hour},
+		"fast gateway's clock": {startsAfter: time.Hour, leaderClockOffset: -5 * time.Hour, expectedLifetime: 9 * time.Hour},
+		"fast leader's clock":  {startsAfter: 4 * time.Hour, leaderClockOffset: day, expectedLifetime: 7 * time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			running, createdAt := api.Class{Name: "physics", ID: 1}, time.Now()
+			running.StartTimeoutSeconds = test.timeoutSeconds
+			if test.startsAfter != 0 {
+				running.ScheduledStart = createdAt.Add(test.startsAfter)
+			}
+			directory := &fakeDirectory{classes: map[string]api.Class{running.Name: running}, clockOffset: test.leaderClockOffset}
+			g := &Gateway{config: Config{Directory: directory}, classes: newClassCache(directory)}
+			for watch := (absenceWatch{}); len(directory.classes) > 0 && time.Since(createdAt) < 8*day; {
+				time.Sleep(time.Until(watch.checkAt))
+				directory.setLifecycle(class.Lifecycle{HasTeacher: time.Since(createdAt) < test.teacherLeavesAfter}, nil)
+				// Nothing refreshes the class list, for which an end waits.
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				watch = g.checkAbsence(ctx, running, watch)
+				cancel()
+			}
+			if excess := time.Since(createdAt) - test.expectedLifetime; excess < 0 || excess > 2*time.Minute {
+				t.Errorf("%s: the class ran for %v, expected %v", name, time.Since(createdAt), test.expectedLifetime)
+			}
+		})
 	}
 }
 

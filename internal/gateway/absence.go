@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+)
+
+// absenceCheckCount is the number of times that a gateway reads a class's lifecycle within its shorter timeout.
+const absenceCheckCount = 30
+
+// absenceWatch is one gateway's observation of a class. It measures the absence on its own monotonic clock, so no step of a
+// wall clock can shorten it.
+type absenceWatch struct {
+	checkAt time.Time
+	// lifecycle has lacked an expected teacher since seenAt, which is zero without an absence.
+	lifecycle class.Lifecycle
+	seenAt    time.Time
+}
+
+// endAbandonedClasses runs until ctx is canceled. Every gateway does so, because ending a class twice is harmless.
+func (g *Gateway) endAbandonedClasses(ctx context.Context) {
+	watches := map[class.ID]absenceWatch{}
+	for ticks := time.Tick(refreshInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		previous := watches
+		watches = map[class.ID]absenceWatch{}
+		for _, running := range g.classes.getSnapshot().classes {
+			watches[running.ID] = g.checkAbsence(ctx, running, previous[running.ID])
+		}
+	}
+}
+
+// lacksTeacher reports whether a class should have a teacher and has none. The scheduled start must have passed on this
+// gateway and on the shard's leader, so that one wrong clock ends no future class.
+func lacksTeacher(report *floor.LifecycleReport, scheduledStart time.Time) bool {
+	isDue := time.Now().After(scheduledStart) && int64(report.UnixSeconds) >= scheduledStart.Unix()
+	return !report.Lifecycle.HasTeacher && (report.Lifecycle.HasStarted || isDue)
+}
+
+// checkAbsence also completes an end that reached the class's shard and not the directory. The next check repeats what fails.
+func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch absenceWatch) absenceWatch {
+	if time.Now().Before(watch.checkAt) {
+		return watch
+	}
+	watch.checkAt = time.Now().Add(min(running.GetAwayTimeout(), running.GetStartTimeout()) / absenceCheckCount)
+	report, err := g.readLifecycle(ctx, running)
+	// Without a quorum the teacher cannot return, so the timeout starts again.
+	if err != nil || !report.HasEnded && !lacksTeacher(&report, running.ScheduledStart) {
+		return absenceWatch{checkAt: watch.checkAt}
+	}
+	if watch.seenAt.IsZero() || watch.lifecycle != report.Lifecycle {
+		watch.lifecycle, watch.seenAt = report.Lifecycle, time.Now()
+	}
+	timeout, actor := running.GetStartTimeout(), floor.Actor{Role: "start_timeout"}
+	if report.Lifecycle.HasStarted {
+		timeout, actor.Role = running.GetAwayTimeout(), "away_timeout"
+	}
+	if report.HasEnded || time.Since(watch.seenAt) >= timeout {
+		_ = g.endClass(context.WithValue(ctx, actorKey{}, actor), running.Name, running.ID)
+	}
+	return watch
+}
