@@ -50,6 +50,14 @@ So waiting saves 98% of the bytes and only half of the CPU: 77% of a waiting rel
 tick. Sparser heartbeats were designed and not built. They need other thresholds for lateness, lag, pings and responsiveness, which must all
 change back at the first frame, and they would free only CPU that the same viewers need minutes later.
 
+## The hand of a closed tab
+
+| Option | Verdict |
+|---|---|
+| Lower it on `pagehide` | A reload fires the same event, a crash fires none, and the worker ends before it can repeat a lost request |
+| Lower every absent student's hand | A program that raises a hand and disconnects would lose an acknowledged hand, against T8 |
+| **The request asks for it, and floor control uses the attendance reports** | Chosen. It adds no message for each student |
+
 ## Old logs
 
 Disk formats 1 and 2 have no events that say when a class was live, so counting only live time would have erased their attendance on

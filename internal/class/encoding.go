@@ -138,6 +138,8 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	case request.Kind == RequestAnswerQuiz && request.Receipt.Time != 0:
 		dst[kindIndex] |= hasExtensionFlag
 		dst = appendReceipt(dst, request.Receipt)
+	case request.Kind == RequestRaiseHand && request.LowersWhenAbsent:
+		dst[kindIndex] |= hasExtensionFlag
 	}
 	return dst
 }
@@ -176,6 +178,8 @@ func DecodeRequest(data []byte) (Request, error) {
 		request.Hands = readHandRange(&reader)
 	case request.Kind == RequestAnswerQuiz:
 		request.Receipt = readReceipt(&reader)
+	case request.Kind == RequestRaiseHand:
+		request.LowersWhenAbsent = true
 	default:
 		reader.Fail()
 	}

@@ -208,6 +208,8 @@ type Request struct {
 	Offset uint32
 	Hands  HandRange
 	Mute   Mute
+	// LowersWhenAbsent, on RequestRaiseHand, lets floor control lower the hand once the student has left the class.
+	LowersWhenAbsent bool
 
 	Quiz     *Quiz
 	QuizID   EventIndex

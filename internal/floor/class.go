@@ -73,6 +73,8 @@ type member struct {
 
 	// HandNumber is the serial number of the raised hand, or 0.
 	HandNumber uint32 `cbor:"50,keyasint,omitempty"`
+	// HandTimeToLive is the number of checks without a visit after which the raised hand is lowered, or 0 for no limit.
+	HandTimeToLive uint8 `cbor:"60,keyasint,omitempty"`
 	// LateQuiz is the newest quiz for which an answer was refused after the reveal.
 	LateQuiz class.EventIndex `cbor:"51,keyasint,omitempty"`
 }

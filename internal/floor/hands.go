@@ -7,6 +7,15 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// handTimeToLive checks span 30 to 40 s, which outlasts the reload of a page. Checks are counted, not timed, because the
+	// reports that have waited for a quorum arrive in any order.
+	handTimeToLive = 4
+	// HandExpiryDuration is how long a recorder goes on reporting after its last visit, because reports cause the checks.
+	HandExpiryDuration = (handTimeToLive + 1) * VisitCheckpointInterval
 )
 
 // applyHandRequest sets the author's hand if the request has the highest counter so far. A request
@@ -27,6 +36,10 @@ func (c *classState) applyHandRequest(author *member, command *Command) class.An
 			c.lowerHand(author)
 		} else if author.HandNumber == 0 {
 			c.raiseHand(author)
+		}
+		author.HandTimeToLive = 0
+		if command.Request.LowersWhenAbsent {
+			author.HandTimeToLive = handTimeToLive
 		}
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.getHandCount()}
@@ -50,6 +63,26 @@ func (c *classState) lowerAllHands() {
 		student.HandNumber = 0
 	}
 	c.hands = nil
+}
+
+// lowerAbsentHands checks the hands once in each VisitCheckpointInterval. A report has advanced the class's newest
+// VisitReport.Through from previous to through.
+func (c *classState) lowerAbsentHands(previous, through timeline.ClassTime) {
+	if through.Sub(0)/VisitCheckpointInterval <= previous.Sub(0)/VisitCheckpointInterval {
+		return
+	}
+	for _, student := range c.hands {
+		switch {
+		case student.HandTimeToLive == 0:
+		case c.mayBePresent(student, through):
+			student.HandTimeToLive = handTimeToLive
+		case student.HandTimeToLive > 1:
+			student.HandTimeToLive--
+		default:
+			student.HandNumber = 0
+		}
+	}
+	c.hands = slices.DeleteFunc(c.hands, func(student *member) bool { return student.HandNumber == 0 })
 }
 
 // restoreHandNumbers numbers the hands of disk formats 1 and 2, which have no numbers.

@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -93,6 +94,7 @@ func (c *classState) recordVisits(call *routedCommand) {
 	if command.Request.Sequence <= c.recorders[index].Sequence {
 		return
 	}
+	previous := slices.MaxFunc(c.recorders, func(a, b recorder) int { return cmp.Compare(a.Through, b.Through) }).Through
 	c.recorders[index].Sequence, c.recorders[index].Through = command.Request.Sequence, command.Visits.Through
 	c.recordGap(command.Visits.Gap)
 	for i := range command.Visits.Changes {
@@ -103,6 +105,16 @@ func (c *classState) recordVisits(call *routedCommand) {
 			student.Visits.endVisit(index, change)
 		}
 	}
+	c.lowerAbsentHands(previous, command.Visits.Through)
+}
+
+// mayBePresent reports whether student has an open visit. A silent recorder may be only cut off, so its visit counts
+// unless the session has failed over from it.
+func (c *classState) mayBePresent(student *member, now timeline.ClassTime) bool {
+	return slices.ContainsFunc(student.Visits.Open, func(visit openVisit) bool {
+		reportedAt := c.recorders[visit.RecorderIndex].Through
+		return visit.ResumedAt <= reportedAt || now.Sub(reportedAt) <= maxFailoverGap
+	})
 }
 
 func (c *classState) startVisit(recorderIndex int, change *VisitChange) {

@@ -48,7 +48,15 @@ test("the class's state in the pages", browserTestOptions, async (t) => {
   await t.test("Leave lowers the hand", async () => {
     await other.clickAndConfirm("Leave");
     await teacher.waitUntilText(".hands .empty", "No hands are raised.");
+  });
+
+  await t.test("closing the tab lowers the hand", async () => {
     await other.close();
+    const leaver = await fixture.enterClass("student", "other", { name: "Omar Haddad", isUnobserved: true });
+    await leaver.click("#hand");
+    await teacher.waitUntilText(".hand .name", "Omar Haddad");
+    await leaver.close();
+    await teacher.page.getByText("No hands are raised.").waitFor({ timeout: 90_000 });
   });
 
   const watcher = await fixture.enterClass("student", "watcher", { missingApis: ["VideoDecoder"], isUnobserved: true });

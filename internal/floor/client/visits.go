@@ -131,7 +131,8 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		}
 		switch {
 		case now < r.reportAt:
-		case r.openCount == 0 && len(r.changes) == 0 && !isWaiting && r.gap == floor.Gap{}:
+		case r.openCount == 0 && len(r.changes) == 0 && !isWaiting && r.gap == floor.Gap{} &&
+			now.Sub(r.changedAt) > floor.HandExpiryDuration:
 			r.reportAt = r.changedAt.Add(recorderLifetime)
 		case !isReportable || isWaiting:
 			r.reportAt = now.Add(visitPollInterval)

@@ -64,6 +64,9 @@ func TestSteadyAudienceCostsTheLogOneSmallEntryPerCheckpoint(t *testing.T) {
 		s.EndVisit(s.now, conn, &student, s.now)
 	}
 	s.commitVisits(3 * time.Second)
+	if reports, _ := s.commitVisits(floor.HandExpiryDuration); len(reports) != 4 {
+		t.Errorf("%d reports followed the last visit, expected the 4 that lower its hand", len(reports))
+	}
 	if reports, _ := s.commitVisits(recorderLifetime); len(reports) > 0 || len(s.visits.recorders) > 0 {
 		t.Errorf("without visits, %d reports were sent and %d recorders remain", len(reports), len(s.visits.recorders))
 	}

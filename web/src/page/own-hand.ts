@@ -13,6 +13,7 @@ export class OwnHand {
   /** Whether the hand must be read before `isRaised` is trusted. An earlier session may have raised it. */
   #isStale = true;
   #isReading = false;
+  #isUnreachable = false;
 
   constructor(session: Session, handleChange: () => void) {
     this.#session = session;
@@ -20,7 +21,10 @@ export class OwnHand {
   }
 
   handleEvent(event: SessionEvent): void {
-    if (event.type === "snapshot" || (event.type === "event" && event.kind === "handsLowered")) {
+    // Floor control lowers the hand of a student who stays disconnected.
+    const hasReconnected = event.type === "lifecycle" && this.#isUnreachable && event.state !== "unreachable";
+    if (event.type === "lifecycle") this.#isUnreachable = event.state === "unreachable";
+    if (hasReconnected || event.type === "snapshot" || (event.type === "event" && event.kind === "handsLowered")) {
       this.#isStale ||= this.isRaised || this.isPending;
       this.#generation++;
     } else if (event.type === "status" && this.#isStale && !this.isPending && !this.#isReading) {
@@ -42,7 +46,9 @@ export class OwnHand {
     const generation = ++this.#generation;
     this.isPending = true;
     this.#handleChange();
-    const refusal = await describeRefusal(this.#session.submitRequest({ kind: isRaised ? "raiseHand" : "lowerHand" }));
+    const refusal = await describeRefusal(
+      this.#session.submitRequest(isRaised ? { kind: "raiseHand", lowersWhenAbsent: true } : { kind: "lowerHand" }),
+    );
     this.isPending = false;
     if (refusal === undefined) [this.isRaised, this.#isStale] = [isRaised, generation !== this.#generation];
     this.#handleChange();

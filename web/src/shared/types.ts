@@ -57,7 +57,9 @@ export type BoardOperation = WithKinds<
 /** A request to floor control. */
 export type FloorRequest = WithKinds<
   RequestKind,
-  | { kind: "raiseHand" | "lowerHand" | "leave" | "lowerAllHands" }
+  /** With `lowersWhenAbsent`, floor control lowers the hand about 40 s after the student's last connection. */
+  | { kind: "raiseHand"; lowersWhenAbsent?: boolean }
+  | { kind: "lowerHand" | "leave" | "lowerAllHands" }
   | { kind: "invite" | "demote" | "remove" | "ban" | "unban"; user: string }
   | { kind: "listHands"; offset: number; after?: number }
   | { kind: "board"; operation: BoardOperation }

@@ -65,7 +65,7 @@ interface Exports {
   addPoint(x: number, y: number, pressure: number): void;
   setPromptFields(quiz: number, choice: number, question: number, durationMs: number, ...text: Span): void;
   addQuizOption(...text: Span): void;
-  submit(now: number, offset: number, afterHand: number, ...kindAndUser: [...Span, ...Span]): number;
+  submit(now: number, offset: number, afterHand: number, lowersWhenAbsent: boolean, ...kindAndUser: [...Span, ...Span]): number;
   accept(now: number): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
@@ -203,7 +203,9 @@ export class Participant {
     const offset = checkRange("offset", "offset" in request ? request.offset : 0, 0xffffffff);
     const after = checkRange("after", request.kind === "listHands" ? (request.after ?? 0) : 0, 0xffffffff);
     const user = "user" in request ? request.user : "";
-    const sequence = this.#exports.submit(getNow(), offset, after, ...this.#writeTextPair(request.kind, user));
+    const lowersWhenAbsent = request.kind === "raiseHand" && request.lowersWhenAbsent === true;
+    const kindAndUser = this.#writeTextPair(request.kind, user);
+    const sequence = this.#exports.submit(getNow(), offset, after, lowersWhenAbsent, ...kindAndUser);
     if (sequence === 0) throw new InvalidRequestError(this.#lastError);
     return sequence;
   }
