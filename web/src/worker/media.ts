@@ -12,6 +12,8 @@ import { CameraEncoder } from "./video-encoder";
 
 /** The time from a decoder's input to the screen. */
 const VIDEO_RENDER_DELAY_MS = 25;
+/** A browser may close a codec that has been idle for 10 s. The next frame then opens a new one. */
+const RECLAMATION_ERROR_NAME = "QuotaExceededError";
 
 /** Receives the codecs' output. Each call is a task of its own. */
 export interface MediaListener {
@@ -39,9 +41,10 @@ export class Media {
   constructor(isTeacher: boolean, playerPort: MessagePort, opusUrl: string, listener: MediaListener) {
     this.#listener = listener;
     this.videoDecoders = new VideoDecoders((picture) => listener.emit({ type: "picture", ...picture }));
-    this.#cameraEncoder = new CameraEncoder(isTeacher, listener.publishVideo, ({ message }) =>
-      listener.emit({ type: "encoderFailure", device: "camera", message }),
-    );
+    this.#cameraEncoder = new CameraEncoder(isTeacher, listener.publishVideo, ({ name, message }) => {
+      if (name === RECLAMATION_ERROR_NAME) this.#cameraEncoder.close();
+      else listener.emit({ type: "encoderFailure", device: "camera", message });
+    });
     loadDecoderFactory(opusUrl).then(
       (createDecoder) => {
         this.#audioDecoders = new AudioDecoders(createDecoder, playerPort);
@@ -75,9 +78,10 @@ export class Media {
   attachRecorder(port: MessagePort): void {
     port.onmessage = ({ data }: MessageEvent<CapturedAudio>) => {
       if (!this.#isOnStage) return;
-      this.#microphoneEncoder ??= new MicrophoneEncoder(this.#listener.publishAudio, ({ message }) =>
-        this.#listener.emit({ type: "encoderFailure", device: "microphone", message }),
-      );
+      this.#microphoneEncoder ??= new MicrophoneEncoder(this.#listener.publishAudio, ({ name, message }) => {
+        if (name === RECLAMATION_ERROR_NAME) this.#microphoneEncoder = undefined;
+        else this.#listener.emit({ type: "encoderFailure", device: "microphone", message });
+      });
       this.#microphoneEncoder.encodeFrame(data);
     };
   }

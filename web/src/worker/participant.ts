@@ -65,7 +65,13 @@ interface Exports {
   addPoint(x: number, y: number, pressure: number): void;
   setPromptFields(quiz: number, choice: number, question: number, durationMs: number, ...text: Span): void;
   addQuizOption(...text: Span): void;
-  submit(now: number, offset: number, afterHand: number, lowersWhenAbsent: boolean, ...kindAndUser: [...Span, ...Span]): number;
+  submit(
+    now: number,
+    offset: number,
+    afterHand: number,
+    lowersWhenAbsent: boolean,
+    ...kindAndUser: [...Span, ...Span]
+  ): number;
   accept(now: number): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;

@@ -60,7 +60,6 @@ export class ScreenEncoder {
           picture?.close();
           picture = this.#captured;
           this.#captured = undefined;
-          this.#openLayers(picture);
           if (await this.#hasChanged(picture)) for (const layer of this.#layers) layer.schedule.recordChange();
         }
         if (picture !== undefined) await this.#encodeLayers(picture, startMs);
@@ -87,6 +86,7 @@ export class ScreenEncoder {
 
   /** The layers are published together, because a relay takes one that lags for one that has ended. */
   async #encodeLayers(picture: VideoFrame, captureMs: number): Promise<void> {
+    this.#openLayers(picture);
     const frame = new VideoFrame(picture, { timestamp: Math.round(captureMs * 1000) });
     const flushes = this.#layers.map((layer) => {
       const type = layer.schedule.chooseEncoding(captureMs);
@@ -109,9 +109,10 @@ export class ScreenEncoder {
     for (const { encoder } of this.#layers) if (encoder.state !== "closed") encoder.close();
   }
 
-  /** The size changes when the shared window is resized. */
+  /** The size changes when the shared window is resized, and a browser may close the idle encoders of a still screen. */
   #openLayers({ displayWidth, displayHeight }: VideoFrame): void {
-    if (this.#sourceSize === `${displayWidth}x${displayHeight}`) return;
+    const isOpen = this.#layers.every(({ encoder }) => encoder.state === "configured");
+    if (isOpen && this.#sourceSize === `${displayWidth}x${displayHeight}`) return;
     this.#sourceSize = `${displayWidth}x${displayHeight}`;
     this.#closeLayers();
     this.#layers = LAYERS.map((settings) => {

@@ -41,6 +41,7 @@ export class CameraEncoder {
   #layers: Layer[] = [];
   #sourceSize = "";
   #keyframeDueMs = 0;
+  #canvas: OffscreenCanvas | undefined;
 
   /** `publishFrame` returns false if the frame was not sent, after which the layer needs a keyframe. */
   constructor(
@@ -67,7 +68,7 @@ export class CameraEncoder {
       this.#keyframeDueMs = captureMs + KEYFRAME_INTERVAL_MS;
       for (const layer of this.#layers) layer.needsKeyframe = true;
     }
-    const frame = new VideoFrame(source, { timestamp: Math.round(captureMs * 1000) });
+    const frame = new VideoFrame(this.#applyOrientation(source), { timestamp: Math.round(captureMs * 1000) });
     for (const [index, layer] of this.#layers.entries()) {
       const minIntervalMs = 750 / (this.#settings[index] as LayerSettings).framerate;
       const isEarly = !layer.needsKeyframe && captureMs - layer.lastCaptureMs < minIntervalMs;
@@ -85,6 +86,15 @@ export class CameraEncoder {
     for (const { encoder } of this.#layers) if (encoder.state !== "closed") encoder.close();
     this.#layers = [];
     this.#sourceSize = "";
+    this.#canvas = undefined;
+  }
+
+  /** A phone's frame has its orientation as metadata. An encoder leaves that out of the bitstream, and throws if it changes. */
+  #applyOrientation(source: VideoFrame & { rotation?: number; flip?: boolean }): CanvasImageSource {
+    if (!source.rotation && !source.flip) return source;
+    this.#canvas ??= new OffscreenCanvas(source.displayWidth, source.displayHeight);
+    this.#canvas.getContext("2d", { alpha: false })?.drawImage(source, 0, 0);
+    return this.#canvas;
   }
 
   /** Opens the layers that the source has enough pixels for, in its aspect ratio. */

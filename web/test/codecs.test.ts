@@ -1,0 +1,34 @@
+/** The encoders under the behaviour that the WebCodecs specification allows. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { buildSync } from "esbuild";
+import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
+
+declare function describeOrientations(orientations: object[]): Promise<string[]>;
+declare function publishAfterReclamation(source: string): Promise<void>;
+
+test("the encoders", browserTestOptions, async (t) => {
+  const page = await (await launchBrowser(t)).newPage();
+  // WebCodecs needs a secure context, which a file is.
+  await page.goto(new URL("../package.json", import.meta.url).href);
+  const bundle = buildSync({ entryPoints: ["test/probe/codecs.ts"], bundle: true, write: false });
+  await page.evaluate(bundle.outputFiles[0]?.text ?? "");
+
+  await t.test("publish the pictures of a rotated phone upright", { skip: isFirefox }, async () => {
+    const orientations = [{}, { rotation: 90 }, { rotation: 270 }, { rotation: 180 }, { flip: true }];
+    assert.deepEqual(await page.evaluate((list) => describeOrientations(list), orientations), [
+      "320x180 top left",
+      "180x320 top right",
+      "180x320 bottom left",
+      "320x180 bottom right",
+      "320x180 top right",
+    ]);
+  });
+
+  for (const source of ["microphone", "camera", "screen"]) {
+    await t.test(`publish the ${source} again after the browser has reclaimed them`, () =>
+      assert.doesNotReject(page.evaluate((name) => publishAfterReclamation(name), source)),
+    );
+  }
+});

@@ -1,0 +1,113 @@
+/** Runs the worker's encoders in a page, with inputs that a desktop browser does not produce by itself. */
+
+import { type CapturedAudio, SAMPLE_RATE } from "../../src/shared/audio";
+import { FRAME_DURATION_MS } from "../../src/shared/generated";
+import { Media } from "../../src/worker/media";
+
+type Source = "microphone" | "camera" | "screen";
+
+const reclaimers: (() => void)[] = [];
+for (const name of ["AudioEncoder", "VideoEncoder"] as const) {
+  const Native = globalThis[name] as typeof VideoEncoder;
+  class Reclaimable extends Native {
+    constructor(init: VideoEncoderInit) {
+      super(init);
+      reclaimers.push(() => {
+        if (this.state === "closed") return;
+        this.close();
+        init.error(new DOMException("the codec was reclaimed", "QuotaExceededError"));
+      });
+    }
+  }
+  Object.assign(globalThis, { [name]: Reclaimable });
+}
+
+/** A publisher whose pictures are 320 by 180 pixels, and black but for the top left quarter. */
+class Publisher {
+  readonly #source: Source;
+  readonly #recorder = new MessageChannel();
+  readonly #canvas = new OffscreenCanvas(320, 180);
+  #output: Uint8Array | Error | undefined;
+  readonly #media = new Media(false, new MessageChannel().port1, "", {
+    emit: (event) => {
+      if (event.type === "encoderFailure") this.#output = new Error(event.message);
+    },
+    publishAudio: ({ payload }) => {
+      this.#output ??= payload;
+    },
+    publishVideo: ({ payload, isKeyframe }) => {
+      if (isKeyframe) this.#output ??= payload;
+      return true;
+    },
+  });
+
+  constructor(source: Source) {
+    this.#source = source;
+    const context = this.#canvas.getContext("2d", { alpha: false }) as OffscreenCanvasRenderingContext2D;
+    context.fillStyle = "white";
+    context.fillRect(0, 0, 160, 90);
+    this.#media.setOnStage(true);
+    this.#media.attachRecorder(this.#recorder.port1);
+    void this.#media.setCamera(undefined, source === "screen");
+  }
+
+  /** Captures until an audio frame or a keyframe is published, and throws if a failure is reported first. */
+  async waitForPayload(orientation = {}): Promise<Uint8Array> {
+    for (let attempt = 0; this.#output === undefined && attempt < 1000; attempt++) {
+      if (this.#source === "microphone") {
+        const samples = new Float32Array((SAMPLE_RATE * FRAME_DURATION_MS) / 1000);
+        this.#recorder.port2.postMessage({ endTimeMs: performance.now(), samples } satisfies CapturedAudio);
+      } else {
+        const timestamp = performance.now() * 1000;
+        this.#media.encodeCameraFrame(new VideoFrame(this.#canvas, { timestamp, ...orientation }));
+      }
+      await new Promise((resolve) => setTimeout(resolve, FRAME_DURATION_MS));
+    }
+    const output = this.#output ?? new Error(`the ${this.#source} published nothing`);
+    this.#output = undefined;
+    if (output instanceof Error) throw output;
+    return output;
+  }
+
+  close(): void {
+    this.#media.setOnStage(false);
+    void this.#media.setCamera(undefined, false);
+  }
+}
+
+/** Returns the size of the picture that a viewer decodes from `keyframe`, and its white corner. */
+async function describeKeyframe(keyframe: Uint8Array): Promise<string> {
+  const frame = await new Promise<VideoFrame>((output, error) => {
+    const decoder = new VideoDecoder({ output, error });
+    decoder.configure({ codec: "vp8", optimizeForLatency: true });
+    decoder.decode(new EncodedVideoChunk({ type: "key", timestamp: 0, data: keyframe }));
+  });
+  const context = new OffscreenCanvas(2, 2).getContext("2d") as OffscreenCanvasRenderingContext2D;
+  context.drawImage(frame, 0, 0, 2, 2);
+  const pixels = context.getImageData(0, 0, 2, 2).data;
+  const corners = ["top left", "top right", "bottom left", "bottom right"];
+  const description = `${frame.displayWidth}x${frame.displayHeight} ${corners.filter((_, index) => (pixels[4 * index] ?? 0) > 128)}`;
+  frame.close();
+  return description;
+}
+
+Object.assign(globalThis, {
+  async describeOrientations(orientations: object[]): Promise<string[]> {
+    const publisher = new Publisher("camera");
+    const descriptions = [];
+    for (const orientation of orientations) {
+      descriptions.push(await describeKeyframe(await publisher.waitForPayload(orientation)));
+    }
+    publisher.close();
+    return descriptions;
+  },
+
+  async publishAfterReclamation(source: Source): Promise<void> {
+    const publisher = new Publisher(source);
+    await publisher.waitForPayload();
+    for (const reclaimEncoder of reclaimers.splice(0)) reclaimEncoder();
+    await publisher.waitForPayload();
+    publisher.close();
+    if (reclaimers.length === 0) throw new Error(`the ${source} has no new encoder`);
+  },
+});
