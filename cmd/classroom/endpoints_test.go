@@ -172,6 +172,9 @@ func negotiateSession(t *testing.T, peer *webrtc.PeerConnection, url, token stri
 	if status != http.StatusCreated {
 		t.Fatalf("POST %s: status %d, %s", url, status, answer)
 	}
+	if strings.Count(answer, "a=rtcp-mux-only") != strings.Count(answer, "\nm=") {
+		t.Errorf("a section of the answer lacks a=rtcp-mux-only: %s", answer)
+	}
 	requireSuccess(t, peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer}))
 	return location
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -143,7 +144,9 @@ func (s *Server) answerOffer(ctx context.Context, peer *webrtc.PeerConnection, o
 	}
 	select {
 	case <-gathered:
-		return replaceCandidates(peer.LocalDescription().SDP, s.config.Address), nil
+		// WHIP requires this attribute, which pion does not write.
+		text := strings.ReplaceAll(peer.LocalDescription().SDP, "a=rtcp-mux\r\n", "a=rtcp-mux\r\na=rtcp-mux-only\r\n")
+		return replaceCandidates(text, s.config.Address), nil
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}

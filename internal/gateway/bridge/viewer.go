@@ -280,7 +280,9 @@ func (t *outputTrack) advanceTimestamp(capture client.ClassTime) {
 		t.timestamp, t.capture = t.timestamp+uint32(elapsed.Microseconds()*audioClockRate/1_000_000), capture
 		return
 	}
-	t.timestamp += uint32(max(elapsed.Microseconds()*videoClockRate/1_000_000, 1))
+	// Rounding each interval down would make the RTP clock slow.
+	countTicks := func(at client.ClassTime) int64 { return at.Sub(0).Microseconds() * (videoClockRate / 1000) / 1000 }
+	t.timestamp += uint32(max(countTicks(capture)-countTicks(capture.Add(-elapsed)), 1))
 	t.capture = max(t.capture, capture)
 }
 
