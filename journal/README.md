@@ -3,6 +3,7 @@
 One file for each key decision, with its options, numbers and failures. `experiments/` has the programs behind some of the numbers.
 
 - [Bans, newest sessions and renewal](admission.md)
+- [The code against what it relies on](assumptions.md)
 - [Attendance without a record per viewer and second](attendance.md)
 - [Bandwidth estimator](bandwidth-estimator.md)
 - [The baseline](baseline.md)
