@@ -221,8 +221,8 @@ func TestAnswerListsOnlyThePublicAddress(t *testing.T) {
 func TestVideoTimestampsKeepTheClockRate(t *testing.T) {
 	const frameRate, seconds = 30, 60
 	track := outputTrack{kind: webrtc.RTPCodecTypeVideo}
-	for index := range time.Duration(frameRate*seconds + 1) {
-		track.advanceTimestamp(client.ClassTime(1).Add(index * time.Second / frameRate))
+	for index := range frameRate*seconds + 1 {
+		track.advanceTimestamp(client.ClassTime(1).Add(time.Duration(index) * time.Second / frameRate))
 	}
 	// The first frame advances the timestamp by 1.
 	if expected := uint32(1 + seconds*videoClockRate); track.timestamp != expected {
