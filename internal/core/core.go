@@ -112,7 +112,7 @@ func (c *Core) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram [
 		c.HandleOpen(now, conn, peer)
 	}
 	if !c.server.HandleDatagram(now, conn, datagram) {
-		_ = slices.ContainsFunc(c.classes, func(h *hostedClass) bool { return h.upstream.HandleDatagram(now, conn, datagram) })
+		c.host.HandleParentDatagram(now, conn, datagram)
 	}
 }
 

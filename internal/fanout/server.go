@@ -88,6 +88,8 @@ type Server struct {
 	wheel       wheel
 	// addedCount staggers subscribers across the tick.
 	addedCount int
+	// prefetched is scratch space.
+	prefetched []*Subscriber
 }
 
 // NewServer returns a server without subscribers.
@@ -138,13 +140,26 @@ func (s *Server) HasActiveSubscriber(matches func(*link.Identity) bool) bool {
 	return false
 }
 
+// PrefetchSubscribers prefetches the subscribers among conns.
+func (s *Server) PrefetchSubscribers(conns []link.ConnID) {
+	// Without the prefetches between them, the lookups' cache misses overlap.
+	for _, conn := range conns {
+		if subscriber := s.subscribers[conn]; subscriber != nil {
+			s.prefetched = append(s.prefetched, subscriber)
+		}
+	}
+	for _, subscriber := range s.prefetched {
+		prefetch.LoadValue(subscriber)
+	}
+	s.prefetched = slices.Delete(s.prefetched, 0, len(s.prefetched))
+}
+
 // HandleDatagram reports whether conn belongs to a subscriber, and if so processes datagram.
 func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) bool {
 	subscriber := s.subscribers[conn]
 	if subscriber == nil {
 		return false
 	}
-	prefetch.LoadValue(subscriber)
 	subscriber.Session.PrefetchForAck()
 	version := subscriber.Subscription.Version
 	subscriber.Session.Receive(now, datagram, subscriber)

@@ -116,6 +116,12 @@ type Prefetcher interface {
 	PrefetchConnection(conn ConnID)
 }
 
+// ReceivePrefetcher is a Machine that handles datagrams faster if they are announced.
+type ReceivePrefetcher interface {
+	// PrefetchReceivers announces the connections of the next datagrams. It has no effect other than timing.
+	PrefetchReceivers(conns []ConnID)
+}
+
 // Timer is the scheduling half of a state machine.
 type Timer interface {
 	// Advance does the work that is due at now and returns the next deadline. The driver calls it at

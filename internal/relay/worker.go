@@ -43,7 +43,7 @@ type Stats struct {
 	// ViewerCount counts people with an active subscription, ConnectionCount also standbys and nodes.
 	ViewerCount, ConnectionCount, ClassCount int
 	// ShedLevel is 0 unless the worker is overloaded. 1 sheds students' video, 2 and 3 the teacher's upper
-	// layers, and 4 all video.
+	// layers and discardable frames, and 4 all video.
 	ShedLevel int
 	// DrainingCount is 1 while the worker drains.
 	DrainingCount int
@@ -109,9 +109,12 @@ func (w *Worker) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 		w.HandleOpen(now, conn, peer)
 	}
 	if !w.server.HandleDatagram(now, conn, datagram) {
-		_ = slices.ContainsFunc(w.classes, func(c *relayedClass) bool { return c.upstream.HandleDatagram(now, conn, datagram) })
+		w.host.HandleParentDatagram(now, conn, datagram)
 	}
 }
+
+// PrefetchReceivers implements link.ReceivePrefetcher.
+func (w *Worker) PrefetchReceivers(conns []link.ConnID) { w.server.PrefetchSubscribers(conns) }
 
 // HandleClose implements link.Machine.
 func (w *Worker) HandleClose(now timeline.Instant, conn link.ConnID) {

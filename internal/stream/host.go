@@ -50,6 +50,8 @@ type Host struct {
 
 	// prefetcher is Network, or nil.
 	prefetcher link.Prefetcher
+	// upstreams holds the owner of each source's open connection.
+	upstreams map[link.ConnID]*Upstream
 
 	// chunks and shards are selected for the batch that is being built.
 	chunks     []selectedChunk
@@ -69,7 +71,14 @@ type Host struct {
 // NewHost returns a Host that sends on network.
 func NewHost(network link.Network) *Host {
 	prefetcher, _ := network.(link.Prefetcher)
-	return &Host{Network: network, prefetcher: prefetcher}
+	return &Host{Network: network, prefetcher: prefetcher, upstreams: map[link.ConnID]*Upstream{}}
+}
+
+// HandleParentDatagram passes datagram to the Upstream that has conn, if any.
+func (h *Host) HandleParentDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	if upstream := h.upstreams[conn]; upstream != nil {
+		upstream.HandleDatagram(now, conn, datagram)
+	}
 }
 
 // hasLostInput reports whether a node hears no peer at all. Unlike one peer's silence, that is no burst of loss.

@@ -284,7 +284,7 @@ func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
 		s.handleClose(now, s.conn)
 	}
 	session := NewSession(now, s.upstream.host, s.conn, s.policy)
-	s.Session, s.activeSince = &session, now
+	s.Session, s.activeSince, s.upstream.host.upstreams[s.conn] = &session, now, s.upstream
 	// A core that has restarted alone sends no heartbeat, and so gets no subscription, until it has the class clock.
 	s.isBehind = s.upstream.LeadsClock && s.upstream.Clock.IsSet()
 	if chunk := s.upstream.IdentityChunk; chunk != nil {
@@ -301,11 +301,13 @@ func (s *Source) handleClose(now timeline.Instant, conn link.ConnID) {
 		s.spareConn, s.dialAt = 0, now.Add(redialDelay)
 		return
 	}
+	delete(s.upstream.host.upstreams, conn)
 	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, conn: s.spareConn, demand: s.demand, dialAt: now.Add(redialDelay)}
 }
 
 func (s *Source) closeConnections() {
 	if s.conn != 0 {
+		delete(s.upstream.host.upstreams, s.conn)
 		s.upstream.host.Network.Close(s.conn)
 	}
 	s.closeSpare()

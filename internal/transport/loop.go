@@ -60,6 +60,8 @@ type Loop struct {
 	nonce                  [srtpSaltSize]byte
 	plaintext              [maxInboundPacketSize]byte
 	stunInbound, stunReply stun.Message
+	receivers              []*connection
+	receiverIDs            []link.ConnID
 }
 
 // NewLoop returns a loop that takes ownership of poller. It does nothing until Run.

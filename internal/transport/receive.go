@@ -1,6 +1,11 @@
 package transport
 
 import (
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"zuhra.academy/classroom/internal/cpu/prefetch"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
@@ -36,6 +41,9 @@ func classifyPacket(payload []byte) packetType {
 
 // receivePacket is the entry point of every packet from the network.
 func (l *Loop) receivePacket(packet *udp.Packet) {
+	if len(packet.BatchRemotes) > 0 && packet.Socket == l.listener {
+		l.prefetchReceivers(packet.BatchRemotes)
+	}
 	l.readClock()
 	switch kind := classifyPacket(packet.Payload); {
 	case kind == packetMalformed:
@@ -49,6 +57,28 @@ func (l *Loop) receivePacket(packet *udp.Packet) {
 			l.receiveOnConnection(c, kind, packet)
 		}
 	}
+}
+
+// prefetchReceivers loads the state that the packets from remotes need. Each step depends on the previous one, so it is done
+// for all packets together, and their cache misses overlap.
+func (l *Loop) prefetchReceivers(remotes []netip.AddrPort) {
+	machine, isPrefetcher := l.acceptor.machine.(link.ReceivePrefetcher)
+	if !isPrefetcher {
+		return
+	}
+	for _, remote := range remotes {
+		if c := l.byAddress[remote]; c != nil {
+			prefetch.LoadRange(uintptr(unsafe.Pointer(c)), unsafe.Offsetof(c.previous))
+			l.receivers = append(l.receivers, c)
+		}
+	}
+	l.receiverIDs = l.receiverIDs[:0]
+	for _, c := range l.receivers {
+		c.receiver.prefetchKeys()
+		l.receiverIDs = append(l.receiverIDs, c.id)
+	}
+	l.receivers = slices.Delete(l.receivers, 0, len(l.receivers))
+	machine.PrefetchReceivers(l.receiverIDs)
 }
 
 func (l *Loop) receiveOnConnection(c *connection, kind packetType, packet *udp.Packet) {

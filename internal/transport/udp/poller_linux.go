@@ -53,6 +53,7 @@ type epollPoller struct {
 	inbound headerBatch
 	buffers []byte
 	packet  Packet
+	remotes [receiveBatchSize]netip.AddrPort
 
 	outbound headerBatch
 
@@ -178,11 +179,14 @@ func (p *epollPoller) readSocket(id SocketID, s *socket, receive func(*Packet)) 
 func (p *epollPoller) receiveBatch(id SocketID, s *socket, receive func(*Packet)) (hasMore bool) {
 	// An error is EAGAIN or an ICMP report. The latter is unauthenticated, so it is only cleared.
 	count, _ := p.inbound.transfer(unix.SYS_RECVMMSG, s.fd, 0, receiveBatchSize)
-	packetCount, byteCount := 0, 0
+	for index := range count {
+		p.remotes[index] = p.inbound.getRemote(index)
+	}
+	packetCount, byteCount, remotes := 0, 0, p.remotes[:count]
 	for index := range count {
 		buffer := p.getBuffer(index)
 		payload := buffer[:p.inbound.headers[index].length]
-		remote, control := p.inbound.getRemote(index), p.inbound.parseControl(index)
+		remote, control := p.remotes[index], p.inbound.parseControl(index)
 		p.inbound.prepareReceive(index, buffer)
 		if control.hasDropCount {
 			p.countDrops(s, control.dropCount)
@@ -193,9 +197,9 @@ func (p *epollPoller) receiveBatch(id SocketID, s *socket, receive func(*Packet)
 			if control.segmentSize > 0 {
 				size = min(size, control.segmentSize)
 			}
-			p.packet = Packet{Socket: id, Remote: remote, Local: control.local, Payload: payload[:size:size]}
+			p.packet = Packet{Socket: id, Remote: remote, Local: control.local, Payload: payload[:size:size], BatchRemotes: remotes}
 			receive(&p.packet)
-			payload = payload[size:]
+			payload, remotes = payload[size:], nil
 			packetCount++
 		}
 	}

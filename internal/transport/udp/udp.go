@@ -58,6 +58,8 @@ type Packet struct {
 	// Local is the destination address on a socket bound to a wildcard address, and otherwise zero.
 	Local   netip.Addr
 	Payload []byte
+	// BatchRemotes may hold, in the first of several packets that were read together, the Remote of each.
+	BatchRemotes []netip.AddrPort
 }
 
 // Message is a run of datagrams to one destination.

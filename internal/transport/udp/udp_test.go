@@ -45,7 +45,9 @@ func receivePackets(t *testing.T, poller Poller, expectedCount int) []Packet {
 	var packets []Packet
 	for deadline := Now().Add(testTimeout); len(packets) < expectedCount; {
 		err := poller.Poll(deadline, func(packet *Packet) {
-			packets = append(packets, Packet{packet.Socket, packet.Remote, packet.Local, bytes.Clone(packet.Payload)})
+			packets = append(packets, Packet{
+				Socket: packet.Socket, Remote: packet.Remote, Local: packet.Local, Payload: bytes.Clone(packet.Payload),
+			})
 		})
 		if err != nil || Now() >= deadline {
 			t.Fatalf("received %d packets, expected %d: %v", len(packets), expectedCount, err)
