@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -27,7 +28,7 @@ const (
 	// Above relaxedLag, a send carries the mean rate of at most a tick plus laggingVideoMargin. That is the longest
 	// interval which sheds nothing, and a margin to catch up after a keyframe.
 	laggingVideoMargin = overloadLag + 15*time.Millisecond
-	// The server is saturated for saturationHold after two periods in which it never caught up.
+	// The server is saturated for saturationHold after two periods in which it never caught up, and until its video has returned.
 	saturationHold = 3 * time.Second
 	// egressTimeConstant spans half of a keyframe interval.
 	egressTimeConstant = time.Second
@@ -37,6 +38,8 @@ const (
 	maxPressure = (len(videoLevels) - 1) * groupCount
 	// lagPerStep sets how many steps an overloaded period adds.
 	lagPerStep = 10 * time.Millisecond
+	// Video returns one step faster after each relaxedCountPerStep periods, as its cause has then probably ended.
+	relaxedCountPerStep = 3
 	// sendCost is the cost of serving a subscriber, in the bytes that take as much CPU time.
 	sendCost = 12_000
 
@@ -50,10 +53,13 @@ const (
 	maxResumeAge = 400 * time.Millisecond
 )
 
-// videoLevels is the order in which video is shed: students, then the teacher's layers from the top.
+// videoLevels is the order in which video is shed: students, the teacher's layers from the top, the discardable frames, and the rest.
 var videoLevels = [...]wire.VideoSet{
-	wire.AllVideo, wire.GetVideoSet(3, false), wire.GetVideoSet(2, false), wire.GetVideoSet(1, false), 0,
+	wire.AllVideo, wire.GetVideoSet(3, false), wire.GetVideoSet(2, false), wire.GetVideoSet(1, false), wire.GetVideoSet(1, false), 0,
 }
+
+// baseOnlyLevel halves the frame rate. Unlike the other levels, it ends without a keyframe or cached frames.
+const baseOnlyLevel = 4
 
 // channelLoad is one class's part in overload control.
 type channelLoad struct {
@@ -61,6 +67,22 @@ type channelLoad struct {
 	// cost is the work for the class's viewers in the current period.
 	cost        uint64
 	videoStarts timeline.Bucket
+	// isCostly is set if the class cost at least the mean in its last period.
+	isCostly bool
+}
+
+// changePressure skips the levels that would take nothing from the class, such as the layers that its teacher does not send.
+func (c *Channel) changePressure(step int) {
+	// A higher layer adds its cost only at the next keyframe, so layers return one step at a time.
+	pressure := max(c.load.pressure+step, min(c.load.pressure-1, (baseOnlyLevel-1)*groupCount))
+	for step != 0 && pressure > 0 {
+		level := (pressure + groupCount - 1) / groupCount
+		if level >= baseOnlyLevel || c.GetVideoRate(videoLevels[level-1]&^videoLevels[level]) > 0 {
+			break
+		}
+		pressure += cmp.Compare(step, 0) * groupCount
+	}
+	c.load.pressure = min(max(pressure, 0), maxPressure)
 }
 
 // overloadController sheds viewers' video when the server lacks CPU time or bandwidth, so that audio stays on
@@ -73,24 +95,32 @@ type overloadController struct {
 	timelyAt         timeline.Instant
 	hasDeferredStart bool
 	saturatedUntil   timeline.Instant
-	// loads holds the classes with a cost in this period.
-	loads       []*channelLoad
+	// The lag shows the effect of the last increase of pressure at settledAt.
+	settledAt    timeline.Instant
+	relaxedCount int
+	// channels holds the classes with a cost in this period.
+	channels    []*Channel
 	sentBytes   uint64
 	egress      congestion.Rate
 	maxPressure int
 }
 
-// GetShedLevel returns the number of levels of video that the most limited class loses, from 0 to 4.
+// GetShedLevel returns the number of levels of video that the most limited class loses, from 0 to 4. It does not count baseOnlyLevel.
 func (s *Server) GetShedLevel() int {
-	return (s.overloadController.maxPressure + groupCount - 1) / groupCount
+	level := (s.overloadController.maxPressure + groupCount - 1) / groupCount
+	if level >= baseOnlyLevel {
+		level--
+	}
+	return level
 }
 
 // serveViewer serves an active viewer whose tick was due lag ago.
 func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber *Subscriber) {
 	g, load := &s.overloadController, &subscriber.channel.load
 	g.minLag = min(g.minLag, lag)
-	if limit := videoLevels[(load.pressure+int(subscriber.group))/groupCount]; limit != subscriber.videoLimit &&
-		subscriber.Subscription.Video != 0 {
+	level := (load.pressure + int(subscriber.group)) / groupCount
+	subscriber.Feed.IsBaseOnly = level == baseOnlyLevel
+	if limit := videoLevels[level]; limit != subscriber.videoLimit && subscriber.Subscription.Video != 0 {
 		if subscriber.videoLimit != 0 || g.admitVideoStart(now, lag, load) {
 			subscriber.setVideoLimit(now, limit)
 		} else {
@@ -99,7 +129,7 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 		}
 	}
 	if load.cost == 0 {
-		g.loads = append(g.loads, load)
+		g.channels = append(g.channels, subscriber.channel)
 	}
 	subscriber.isServerSaturated = now < g.saturatedUntil
 	subscriber.Session.Policy.MaxShardCount = subscriber.getMaxShardCount(lag)
@@ -121,12 +151,15 @@ func (g *overloadController) admitVideoStart(now timeline.Instant, lag time.Dura
 
 // getMaxShardCount spreads a keyframe over several ticks while the server lags. Every viewer of a class gets
 // it in the same tick, so audio and heartbeats would otherwise wait for all of those sends. A lossy viewer's
-// sends are small already.
+// sends are small already, and a small class's are few.
 func (s *Subscriber) getMaxShardCount(lag time.Duration) int {
-	if lag <= relaxedLag || s.Session.IsLossy() {
+	if lag <= relaxedLag || s.Session.IsLossy() || !s.channel.load.isCostly {
 		return 0
 	}
 	rate := s.channel.GetVideoRate(s.Feed.GetSendingVideo())
+	if s.Feed.IsBaseOnly {
+		rate *= congestion.BaseLayerShare
+	}
 	shardSize := wire.MaxShardSize
 	if s.Session.UsesLargeBlocks() {
 		shardSize = wire.LargeShardSize
@@ -142,18 +175,25 @@ func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {
 	s.applySubscription(now)
 }
 
-// getPressureStep returns by how many groups of viewers the period that ends at now lowers video, or -1 to raise it.
+// getPressureStep returns by how many groups of viewers the period that ends at now lowers video, or raises it if negative.
 func (g *overloadController) getPressureStep(now timeline.Instant, egressLimit congestion.Rate) int {
 	// In a known overload, a deferred start means that some viewers have no video at all.
 	isStarving := g.timelyAt != now && g.hasDeferredStart && g.maxPressure > 0
 	switch {
 	case g.minLag >= severeLag || now.Sub(g.timelyAt) >= overloadTimeout || isStarving:
+		if now < g.settledAt {
+			return int(min(max(g.minLag-g.previousMinLag, 0)/lagPerStep, groupCount))
+		}
+		g.settledAt, g.relaxedCount = now.Add(saturatedTick), 0
 		return int(min(g.minLag/lagPerStep, groupCount))
 	case egressLimit > 0 && g.egress > egressLimit:
-		return 1
+		g.relaxedCount = 0
+		return 1 + int(groupCount*(1-egressLimit/g.egress))
 	case g.minLag < relaxedLag && (egressLimit == 0 || g.egress < relaxedEgressShare*egressLimit):
-		return -1
+		g.relaxedCount++
+		return -1 - g.relaxedCount/relaxedCountPerStep
 	default:
+		g.relaxedCount /= 2
 		return 0
 	}
 }
@@ -168,28 +208,31 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	}
 	rate := congestion.Rate(float64(s.host.Stats.SentBytes-g.sentBytes) / elapsed.Seconds())
 	g.egress += (rate - g.egress) * congestion.Rate(min(elapsed.Seconds()/egressTimeConstant.Seconds(), 1))
-	if g.minLag < admissionLag || g.minLag < overloadLag && !g.hasDeferredStart || len(g.loads) == 0 {
+	if g.minLag < admissionLag || g.minLag < overloadLag && !g.hasDeferredStart || len(g.channels) == 0 {
 		g.timelyAt = now
 	}
-	if len(g.loads) > 0 && g.previousMinLag != math.MaxInt64 && min(g.minLag, g.previousMinLag) >= relaxedLag {
+	isLagging := len(g.channels) > 0 && g.previousMinLag != math.MaxInt64 && min(g.minLag, g.previousMinLag) >= relaxedLag
+	if isLagging || g.maxPressure > 0 && now < g.saturatedUntil {
 		g.saturatedUntil = now.Add(saturationHold)
 	}
 	step := g.getPressureStep(now, s.EgressLimit)
 	var totalCost, classCount uint64
-	for _, load := range g.loads {
-		if load.pressure < maxPressure {
+	for _, channel := range g.channels {
+		if load := &channel.load; load.pressure < maxPressure {
 			totalCost, classCount = totalCost+load.cost, classCount+1
 		}
 	}
 	g.maxPressure = 0
-	for _, load := range g.loads {
-		if step < 0 || load.cost*classCount >= totalCost {
-			load.pressure = min(max(load.pressure+step, 0), maxPressure)
+	for _, channel := range g.channels {
+		load := &channel.load
+		load.isCostly = load.cost*classCount >= totalCost
+		if step < 0 || load.isCostly {
+			channel.changePressure(step)
 		}
 		g.maxPressure, load.cost = max(g.maxPressure, load.pressure), 0
 	}
 	s.host.State.IsOverloaded = g.maxPressure > 0
-	g.loads = slices.Delete(g.loads, 0, len(g.loads))
+	g.channels = slices.Delete(g.channels, 0, len(g.channels))
 	g.previousMinLag = g.minLag
 	g.startedAt, g.minLag, g.sentBytes, g.hasDeferredStart = now, math.MaxInt64, s.host.Stats.SentBytes, false
 }

@@ -78,9 +78,12 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 	return s.alignToPhase(now, tick)
 }
 
-// hasHeadroom reports whether a clean viewer's path takes the batches of a long tick without a long queue.
+// hasHeadroom reports whether a clean viewer's path takes the batches of a long tick without a long queue. A saturated server
+// needs no proof that the path is clean and wide, which takes a viewer without video 20 s.
 func (s *Subscriber) hasHeadroom() bool {
-	return s.Session.HasSpareCapacity() && s.channel.GetVideoRate(s.Feed.GetSendingVideo()) <= maxLongTickLoad*s.Session.Path.GetCapacity()
+	isProved := s.Session.Path.Loss.IsClean() && !s.Session.IsNarrow()
+	return (isProved || s.isServerSaturated) && s.Session.HasSpareCapacity() &&
+		s.channel.GetVideoRate(s.Feed.GetSendingVideo()) <= maxLongTickLoad*s.Session.Path.GetCapacity()
 }
 
 // hasSpareRepairRounds reports whether a lossy viewer's media is in time at twice lossyTick. Answers and a

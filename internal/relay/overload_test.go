@@ -28,7 +28,10 @@ type busyCluster struct {
 	hasCPUCost     bool
 	// keyframeRatio is the size of a keyframe in other frames.
 	keyframeRatio int
-	clock         timeline.Clock
+	// frameSizes has one element for each layer. If hasTemporalLayers is set, every second frame is discardable.
+	frameSizes        []int
+	hasTemporalLayers bool
+	clock             timeline.Clock
 	// A parent's connection is parentConn plus its index, and a viewer's is its index plus 1.
 	parents []*peerSession
 	viewers []*peerSession
@@ -109,7 +112,7 @@ func (c *busyCluster) addViewers(count int, route link.ClassRoute) []*peerSessio
 	return c.viewers[len(c.viewers)-count:]
 }
 
-// runFor publishes audio and three layers of 150, 450 and 1,200 kbit/s, and restarts the viewers' counts.
+// runFor publishes audio and video, by default three layers of 150, 450 and 1,200 kbit/s, and restarts the viewers' counts.
 func (c *busyCluster) runFor(duration time.Duration) {
 	for _, viewer := range c.viewers {
 		viewer.maxAudioAge, viewer.audioCount, viewer.videoCount = 0, 0, 0
@@ -121,9 +124,13 @@ func (c *busyCluster) runFor(duration time.Duration) {
 			if tick := uint32(c.now / 1000); tick%20 == 0 {
 				frame := wire.Frame{Sequence: tick / 20, Capture: timeline.ClassTime(c.now), Payload: payload[:80]}
 				parent.QueueChunk(stream.TeacherAudioQueue, wire.AppendFrame(nil, &frame), c.now)
-				for layer, size := range []int{750, 2250, 6000} {
+				for layer, size := range c.frameSizes {
 					frame.Stream.Track, frame.Sequence, frame.Payload = wire.GetVideoTrack(layer), tick/40, payload[:size]
 					frame.ReferenceDistance = uint16(min(frame.Sequence%50, 1))
+					if c.hasTemporalLayers {
+						frame.ReferenceDistance *= uint16(2 - frame.Sequence%2)
+						frame.Discardable = frame.Sequence%2 == 1
+					}
 					if tick%40 == 0 {
 						if frame.IsKeyframe() {
 							frame.Payload = payload[:size*c.keyframeRatio]
@@ -153,7 +160,7 @@ func (c *busyCluster) runFor(duration time.Duration) {
 }
 
 func newBusyCluster(hasCPUCost bool, egressLimit congestion.Rate) *busyCluster {
-	c := &busyCluster{now: 100e6, hasCPUCost: hasCPUCost, keyframeRatio: 1}
+	c := &busyCluster{now: 100e6, hasCPUCost: hasCPUCost, keyframeRatio: 1, frameSizes: []int{750, 2250, 6000}}
 	c.clock.Adjust(c.now, 0)
 	c.worker = NewWorker(Config{WorkerCount: 1, EgressLimit: egressLimit, GetParents: func(link.ClassRoute) []link.NodeID {
 		return []link.NodeID{1}
@@ -224,6 +231,30 @@ func TestBusyWorkerKeepsEveryLayerThroughTheBacklogOfAKeyframe(t *testing.T) {
 	}
 	if videoCount < 145 {
 		t.Errorf("the last viewer got %d of 150 video frames", videoCount)
+	}
+}
+
+func TestOverloadHalvesTheFrameRateOfASingleLayerAndEndsWithinASecond(t *testing.T) {
+	c := newBusyCluster(false, 0)
+	c.frameSizes, c.hasTemporalLayers = []int{6000}, true
+	// At the full frame rate these would need 1.25 workers.
+	viewers := c.addViewers(480, link.ClassRoute{ID: 1})
+	c.runFor(3 * time.Second)
+	c.hasCPUCost = true
+	c.runFor(3 * time.Second)
+	c.runFor(4 * time.Second)
+	for index, viewer := range viewers {
+		if viewer.videoCount < 45 || viewer.maxAudioAge > 460*time.Millisecond {
+			t.Fatalf("viewer %d got %d of 100 video frames and audio up to %v old, expected half and 460 ms",
+				index, viewer.videoCount, viewer.maxAudioAge)
+		}
+	}
+	if c.worker.GetStats().ShedLevel == 0 {
+		t.Error("the overloaded worker sheds nothing")
+	}
+	c.hasCPUCost = false
+	if c.runFor(time.Second); c.worker.GetStats().ShedLevel != 0 {
+		t.Errorf("shed level = %d one second after the overload", c.worker.GetStats().ShedLevel)
 	}
 }
 

@@ -147,10 +147,9 @@ func (s *Session) IsNarrow() bool { return s.Path.GetCapacity() < congestion.Wid
 // IsOverfilled reports whether the queue to the peer alone takes half of the time in which audio can still play.
 func (s *Session) IsOverfilled() bool { return s.Path.GetMeasuredQueueDelay() > MaxAudioAge/2 }
 
-// HasSpareCapacity reports whether the path is clean, wide and uncongested, and no bulk data waits for it.
+// HasSpareCapacity reports whether the path is uncongested, and no bulk data waits for it.
 func (s *Session) HasSpareCapacity() bool {
-	return s.Path.Loss.IsClean() && !s.IsNarrow() && !s.Path.IsDroppingTails() &&
-		s.queues[CatchUpQueue].items.Len()+s.queues[BulkQueue].items.Len() == 0
+	return !s.Path.IsDroppingTails() && s.queues[CatchUpQueue].items.Len()+s.queues[BulkQueue].items.Len() == 0
 }
 
 // HasNewLoss reports whether data has been found lost since the last flush.

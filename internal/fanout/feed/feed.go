@@ -44,6 +44,8 @@ type Feed struct {
 	// IsLocalOnly excludes video from other nodes. Audio is echoed, so that it passes a broken link between
 	// two cores by way of the third.
 	IsLocalOnly bool
+	// IsBaseOnly omits the discardable frames, whatever the path carries.
+	IsBaseOnly bool
 
 	mode    Mode
 	buffer  *Buffer
@@ -177,6 +179,8 @@ func (f *Feed) Update(now timeline.Instant) {
 func (f *Feed) isExcluded(frame *entry) bool {
 	return f.IsLocalOnly && !frame.isLocal && frame.track != 0 || f.IsPublisher && frame.grant == f.OwnGrant
 }
+
+func (f *Feed) sendsDiscardable() bool { return !f.IsBaseOnly && !f.choice.IsBaseOnly }
 
 func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, queueID stream.QueueID) {
 	audio := &f.buffer.audio

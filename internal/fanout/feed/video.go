@@ -79,7 +79,7 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 		}
 		// A keyframe that the subscriber has from its previous parent starts the track too: this node may
 		// have begun to pull the track only for this subscriber.
-		if f.sending&frame.track != 0 && !f.isResumedAfter(frame) && (!frame.isDiscardable || !f.choice.IsBaseOnly) {
+		if f.sending&frame.track != 0 && !f.isResumedAfter(frame) && (!frame.isDiscardable || f.sendsDiscardable()) {
 			blocks.addFrame(f.videoCursor)
 		}
 	}
@@ -239,7 +239,7 @@ func (f *Feed) queueCachedFrames(now timeline.Instant, tracks wire.VideoSet) {
 				continue
 			}
 			isLate := now.Sub(f.buffer.getLocalTime(now, frame.capture)) > f.session.Policy.Delay/2
-			if !frame.isDiscardable || f.mode == ModeNode || !isLate && !f.choice.IsBaseOnly {
+			if !frame.isDiscardable || f.mode == ModeNode || !isLate && f.sendsDiscardable() {
 				blocks.addFrame(index)
 			}
 		}

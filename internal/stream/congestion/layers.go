@@ -21,8 +21,8 @@ const (
 	closeFitHysteresis = 0.03
 	// parityRoomPerLoss, times the loss rate, is the share of video's cost that surplus parity and a further speaker need.
 	parityRoomPerLoss = 2
-	// baseLayerShare is the share of a track's bytes without its discardable frames.
-	baseLayerShare = 0.65
+	// BaseLayerShare is the share of a track's bytes without its discardable frames.
+	BaseLayerShare = 0.65
 	// A track that only gets what is left over harms no other, and stopping it freezes it until a
 	// keyframe. So it starts when leftoverStartShare of its cost fits, and stays down to leftoverKeepShare.
 	leftoverStartShare = 0.8
@@ -132,7 +132,7 @@ func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current
 		}
 		lowestLayer = layer
 		// The sender drops the lowest layer's discardable frames by itself when they do not fit.
-		share := Rate(baseLayerShare) * getPlainShare(current.Tracks&bit != 0 && !current.IsBaseOnly)
+		share := Rate(BaseLayerShare) * getPlainShare(current.Tracks&bit != 0 && !current.IsBaseOnly)
 		if layer > 0 {
 			share = budget.getHeadroomShare(current.Tracks&bit != 0)
 		}
@@ -142,7 +142,7 @@ func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current
 	}
 	if choice.Tracks == 0 && lowestLayer >= 0 {
 		budget.Rate += budget.Backlog
-		if budget.Rate >= minVideoBudget && budget.take(teacherRates[lowestLayer]*baseLayerShare, getLeftoverShare(current.Tracks != 0)) {
+		if budget.Rate >= minVideoBudget && budget.take(teacherRates[lowestLayer]*BaseLayerShare, getLeftoverShare(current.Tracks != 0)) {
 			return Choice{Tracks: wire.GetVideoBit(class.TeacherSlot, lowestLayer), IsBaseOnly: true}
 		}
 		return Choice{}
@@ -176,7 +176,7 @@ func ChoosePublisherVideo(budget Budget, rates *TrackRates, allowed wire.VideoSe
 			bit := wire.GetVideoBit(slot, layer)
 			share := getPlainShare(current.Tracks&bit != 0)
 			if layer == 0 {
-				share = baseLayerShare * getLeftoverShare(current.Tracks&bit != 0)
+				share = BaseLayerShare * getLeftoverShare(current.Tracks&bit != 0)
 			}
 			if allowed&bit != 0 && budget.take(rate, share) {
 				choice.Tracks |= bit

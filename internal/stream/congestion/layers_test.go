@@ -26,7 +26,7 @@ func TestViewerChoiceFitsTheBudgetAndPutsTheTeacherFirst(t *testing.T) {
 				}
 				// The sender drops the discardable frames of the lowest layer alone as they stop fitting.
 				if choice.Tracks == wire.GetVideoBit(class.TeacherSlot, 0) {
-					total *= baseLayerShare
+					total *= BaseLayerShare
 				}
 				if choice.Tracks&^allowed != 0 || bits.OnesCount32(uint32(teacher)) > 1 || teacher < previous ||
 					teacher == 0 && choice.Tracks != 0 || total > rate*Rate(1-lossRate) {
