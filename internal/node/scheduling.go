@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"time"
@@ -19,6 +20,13 @@ const (
 	maxAdvisedHeapSize = 512 << 20
 )
 
+// scaleProcessors uses every processor from a sample above busyCPUShare of one CPU until busyHold after the last such sample.
+const (
+	cpuSampleInterval = 100 * time.Millisecond
+	busyCPUShare      = 0.5
+	busyHold          = 2 * time.Second
+)
+
 // configureScheduling fits the process to a machine that it shares. journal/wake-ups.md has the measurements.
 func (p *process) configureScheduling() {
 	switch p.self.Role {
@@ -26,16 +34,36 @@ func (p *process) configureScheduling() {
 		if err := setTimeSlice(coreTimeSlice); err != nil {
 			p.logger.Debug("the kernel refused a short time slice", "error", err)
 		}
-	case config.RoleFloor:
-		// The replicas run on one goroutine. With two processors, each message wakes a second thread that
-		// finds no work, which costs more than the mesh and the store gain from it.
-		if runtime.GOMAXPROCS(0) == 2 && os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(1)
-		}
 	case config.RoleRelay:
 		if err := hugepage.AdviseHeap(min(p.self.GetWorkerCount()*workerHeapSize, maxAdvisedHeapSize)); err != nil {
 			p.logger.Debug("the kernel refused huge pages", "error", err)
 		}
 	default:
+	}
+}
+
+// scaleProcessors runs a floor node on one scheduler processor while that suffices. The replicas share one goroutine, so with
+// more, each message wakes a thread that finds no work. Storms, snapshots and compactions get them all (journal/fixed-costs.md).
+func scaleProcessors(ctx context.Context) error {
+	previous, isKnown := getCPUTime()
+	if !isKnown || os.Getenv("GOMAXPROCS") != "" {
+		return nil
+	}
+	defer runtime.SetDefaultGOMAXPROCS()
+	var busyUntil time.Time
+	for ticks := time.Tick(cpuSampleInterval); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case now := <-ticks:
+			total, _ := getCPUTime()
+			if float64(total-previous) > busyCPUShare*float64(cpuSampleInterval) {
+				busyUntil = now.Add(busyHold)
+				runtime.SetDefaultGOMAXPROCS()
+			} else if now.After(busyUntil) {
+				runtime.GOMAXPROCS(1)
+			}
+			previous = total
+		}
 	}
 }
