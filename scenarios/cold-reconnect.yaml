@@ -1,4 +1,5 @@
-# 8,000 viewers lose their relay and their standby at once, while no gateway runs.
+# 8,000 viewers lose their relay and their standby at once, while no gateway runs. They reconnect to the relays that
+# serve the bystanders.
 seed: 1
 suite: {seeds: 450, viewers: 180}
 duration: 42s
@@ -27,7 +28,7 @@ faults:
   - {at: 21s, action: add, target: {role: relay, region: west, count: 4}}
   - {at: 21s, action: add, target: {role: relay, region: east, count: 4}}
   - {at: 27s, action: kill, target: {role: gateway, select: all}}
-  - {at: 30s, action: kill, target: {role: relay, region: west, select: busiest, standbys: also}}
+  - {at: 30s, action: kill, target: {names: [relay-1, relay-2]}}
 
 checks:
   enforce:

@@ -17,7 +17,7 @@ classes:
     viewers: 600
     region: west
     stage: {start: 6s, interval: 2s, stay: 5s..8s}
-    storms: [{at: 21s, over: 2s, share: 0.4, hold: 4s}]
+    storms: [{at: 21s, over: 2s, share: 0.4, hold: 4s}, {at: 62s, over: 2s, share: 1, hold: 4s}]
 
 faults:
   - {at: 9s, after: {request: invite, phase: acknowledged}, action: restart, duration: 2s, target: {tier: hub, region: east}}

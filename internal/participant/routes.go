@@ -135,6 +135,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		source := stream.GetSource(parent)
 		source.SetDemand(r.getDemand(now, parent, video))
 		source.SetSearching(r.selector.IsStranded())
+		source.DefersRedial = r.selector.IsLinkCongested()
 	}
 	return r.updateRequestSource(now, hasFailedOver)
 }
@@ -213,6 +214,8 @@ func (r *routes) getDemand(now timeline.Instant, parent *selection.Parent, video
 	switch {
 	case parent == r.selector.GetPrimary():
 		return stream.Demand{Active: true, IsPrimary: true, Video: video, Delay: r.delay}
+	case r.selector.IsLinkCongested():
+		return stream.Demand{}
 	case stream.GetSource(parent) == r.standbyCore && r.hasRoomForTwoCores() && !r.standbyCore.GetState().IsDraining:
 		// The stage's delay leaves no time to notice a dead core and ask another.
 		if !r.isPrimaryCoreLate(now) && parent != r.selector.GetTrial() {

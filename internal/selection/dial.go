@@ -17,6 +17,8 @@ type dialer struct {
 	moveTarget *Candidate
 	moveAt     timeline.Instant
 	moveCount  uint8
+	// hasLongQueue is set from a queue of maxLag on the primary's path until that has drained.
+	hasLongQueue bool
 }
 
 func (s *Selector) isMoveTarget(p *Parent) bool {
@@ -25,6 +27,8 @@ func (s *Selector) isMoveTarget(p *Parent) bool {
 
 // maintainConnections dials at most one candidate, and closes the parents that have no use.
 func (s *Selector) maintainConnections(now timeline.Instant) {
+	queueDelay := s.primary.observed.QueueDelay
+	s.hasLongQueue = queueDelay > maxLag || s.hasLongQueue && queueDelay > drainedQueueDelay
 	first, second := s.findTreeParents()
 	s.planMove(now)
 	standby := s.planStandby(now, first, second)
@@ -33,7 +37,7 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	if needsTree {
 		standby = s.findUndialed(func(c *Candidate) bool { return c.Tier == TierTree })
 	}
-	if !slices.ContainsFunc(s.parents, func(p *Parent) bool { return s.isDialPending(now, p) }) {
+	if !s.IsLinkCongested() && !slices.ContainsFunc(s.parents, func(p *Parent) bool { return s.isDialPending(now, p) }) {
 		s.dialCandidate(now, cmp.Or(s.findUndialed(func(c *Candidate) bool { return c.IsPinned }), s.findNeededCandidate(now, standby)))
 	}
 	s.closeExcessHandshakes()
@@ -54,7 +58,7 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 
 func (s *Selector) findNeededCandidate(now timeline.Instant, standby *Candidate) *Candidate {
 	switch {
-	case s.conditions.IsFinished || s.isLinkCongested():
+	case s.conditions.IsFinished:
 		return nil
 	case s.state == StateSearching || s.isSearchUrgent(now):
 		return s.findUndialed(func(*Candidate) bool { return true })
@@ -181,10 +185,10 @@ func (s *Selector) findUndialed(matches func(*Candidate) bool) (best *Candidate)
 	return best
 }
 
-// isLinkCongested reports whether the primary delivers through a long queue. A handshake repeats its flights without
-// backoff, and would keep that queue full.
-func (s *Selector) isLinkCongested() bool {
-	return s.failingSince == 0 && s.primary.observed.QueueDelay > maxLag
+// IsLinkCongested reports whether the primary delivers through a long queue. A second parent, or a handshake, which
+// repeats its flights without backoff, would keep that queue full.
+func (s *Selector) IsLinkCongested() bool {
+	return s.hasLongQueue && s.primary.defects < isStale
 }
 
 // isSearchUrgent reports whether the primary has failed for so long that a dial no longer waits for the previous outcome.
@@ -254,10 +258,10 @@ func (s *Selector) findBestDial(now timeline.Instant) (best *Parent) {
 
 func (s *Selector) isSurplus(now timeline.Instant, p *Parent) bool {
 	switch {
+	case !p.observed.IsOpen && s.IsLinkCongested():
+		return true
 	case p.IsPinned || p == s.primary || p == s.GetTrial():
 		return false
-	case !p.observed.IsOpen && s.isLinkCongested():
-		return true
 	case p.Candidate == s.moveTarget:
 		return false
 	case isDialing(now, p):

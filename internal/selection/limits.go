@@ -12,6 +12,8 @@ const (
 	minStaleAge = 200 * time.Millisecond
 	// maxLag exceeds a relay's tick plus the difference between the delays of two healthy paths.
 	maxLag = 400 * time.Millisecond
+	// drainedQueueDelay exceeds the jitter of both directions, and leaves room for a handshake below maxLag.
+	drainedQueueDelay = 150 * time.Millisecond
 	// observationPeriod is the time in which a live node is heard on any usable link, even if it is idle. A heartbeat
 	// expires after it, an unanswered dial and a move are abandoned, and a joiner has measured its loss.
 	observationPeriod = 3500 * time.Millisecond

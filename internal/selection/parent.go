@@ -53,7 +53,7 @@ type Observation struct {
 	// IsReleased is set if closing the connection cannot leave the node sending.
 	IsReleased bool
 	State      wire.ParentState
-	// QueueDelay is the part of RoundTripTime above its minimum.
+	// QueueDelay is the sum of the newest queueing delays to and from a person's parent.
 	RoundTripTime, QueueDelay time.Duration
 	// ActiveSince is when the subscription was activated, or 0 while it is idle.
 	ActiveSince timeline.Instant

@@ -45,6 +45,9 @@ func (u *Upstream) adjustClock(now timeline.Instant, source *Source, offset, unc
 		}
 	case !isPrecise && (isNode || lead.Abs() < 2*uncertainty):
 		return
+	case !isNode && !u.LeadsClock && timeline.ClassTime(now.Add(offset)).Sub(source.heartbeat.Time) > MaxAudioAge+2*uncertainty:
+		// A relay without a path may be left on an abandoned timeline.
+		return
 	case lead < 0 && isNode:
 		source.isBehind = true
 		return

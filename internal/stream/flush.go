@@ -14,6 +14,8 @@ const (
 	RepairInterval = 20 * time.Millisecond
 	// lossyStageTick gives a wide link twice as many flushes, and so twice as many independent copies in a given time.
 	lossyStageTick = RepairInterval / 2
+	// overfilledTick lets a long queue drain. Without it, headers and acknowledgements alone take over 100 kbit/s on stage.
+	overfilledTick = 4 * RepairInterval
 	// untickedBudget is the budget of a session without a tick, which is flushed again as its queue drains.
 	untickedBudget = 8 * time.Millisecond
 	// maxBudget keeps a batch within a bottleneck queue of 100 ms, whatever the tick.
@@ -47,6 +49,8 @@ type flushPlan struct {
 // link to or from a core, a datagram for each frame of each voice would cost up to 300 kbit/s in headers.
 func (s *Session) GetTick() time.Duration {
 	switch {
+	case s.Policy.IsUrgent && s.IsOverfilled():
+		return overfilledTick
 	case !s.Policy.IsUrgent || !s.IsLossy():
 		return s.Policy.Tick
 	case s.IsNarrow():

@@ -1,9 +1,31 @@
 package stream
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/selection"
 	"zuhra.academy/classroom/internal/timeline"
 )
+
+// baseGrowthDivisor lets a standing delay of 400 ms become part of the path within 8 s.
+const baseGrowthDivisor = 20
+
+// transitMeter measures the queue before a child by the parent's heartbeats, which are far more frequent than its
+// acknowledgements.
+type transitMeter struct {
+	// base is the least transit time, and includes the offset of the class clock.
+	base, queueDelay time.Duration
+	measuredAt       timeline.Instant
+}
+
+func (m *transitMeter) addSample(now timeline.Instant, sentAt timeline.ClassTime) {
+	transit := timeline.ClassTime(now).Sub(sentAt)
+	if m.measuredAt == 0 {
+		m.base = transit
+	}
+	m.base = min(transit, m.base+now.Sub(m.measuredAt)/baseGrowthDivisor)
+	m.queueDelay, m.measuredAt = transit-m.base, now
+}
 
 // GetSource returns the source of a parent that was dialed with Upstream.AddSource, or nil if parent is nil.
 func GetSource(parent *selection.Parent) *Source {
@@ -24,7 +46,9 @@ func (s *Source) Observe(now timeline.Instant) selection.Observation {
 		return observation
 	}
 	observation.RoundTripTime = s.Session.Path.GetRoundTripTime()
-	observation.QueueDelay = observation.RoundTripTime - s.Session.Path.GetMinRoundTripTime()
+	if !s.policy.IsProvisioned {
+		observation.QueueDelay = s.downlink.queueDelay + s.Session.Path.GetMeasuredQueueDelay()
+	}
 	if s.subscription.Active {
 		observation.ActiveSince = s.activeSince
 	}

@@ -144,8 +144,8 @@ func (s *Session) IsLossy() bool { return s.Path.Loss.IsLossy() || s.acknowledge
 // IsNarrow reports whether the path to the peer lacks the room for the stage's redundancy beside video.
 func (s *Session) IsNarrow() bool { return s.Path.GetCapacity() < congestion.WideCapacity }
 
-// IsOverfilled reports whether the queue to the peer alone takes half of the time in which audio can still play.
-func (s *Session) IsOverfilled() bool { return s.Path.GetMeasuredQueueDelay() > MaxAudioAge/2 }
+// IsOverfilled reports whether the queue to the peer alone takes a third of the time in which audio can still play.
+func (s *Session) IsOverfilled() bool { return s.Path.GetMeasuredQueueDelay() > MaxAudioAge/3 }
 
 // HasSpareCapacity reports whether the path is uncongested, and no bulk data waits for it.
 func (s *Session) HasSpareCapacity() bool {

@@ -34,6 +34,8 @@ const (
 	cleanResponseTimeout      = 400 * time.Millisecond
 	lossyResponseTimeout      = 700 * time.Millisecond
 	overloadedResponseTimeout = 1200 * time.Millisecond
+	// backupReleaseTime spreads the copies of the subscription that ends a trial, so that an acknowledgement saves most of them.
+	backupReleaseTime = 600 * time.Millisecond
 	// TransitAllowance is the time from a core to a node that does not count toward wire.Heartbeat.TeacherAge.
 	TransitAllowance = 300 * time.Millisecond
 	// CleanLossRate is the highest loss at which a new connection assumes a clean link.
@@ -59,6 +61,8 @@ type Source struct {
 	// IsClockPeer keeps a clock that is set from following this parent, except in a step. Nodes that followed each
 	// other would sustain an error for ever, so each must follow a tree.
 	IsClockPeer bool
+	// DefersRedial keeps an unresponsive connection from being dialed a second time.
+	DefersRedial bool
 
 	upstream *Upstream
 	policy   Policy
@@ -88,6 +92,7 @@ type Source struct {
 	// The heartbeat first arrived at heartbeatAt, and last at repeatedAt.
 	heartbeatAt, repeatedAt timeline.Instant
 	activeSince             timeline.Instant
+	downlink                transitMeter
 }
 
 // GetTarget returns the parent.
@@ -160,6 +165,7 @@ func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 		s.addTransit(now, &chunk.Heartbeat)
 		if chunk.Heartbeat.Time > s.heartbeat.Time {
 			s.heartbeat, s.heartbeatAt = chunk.Heartbeat, now
+			s.downlink.addSample(now, chunk.Heartbeat.Time)
 		}
 		s.repeatedAt = now
 	}
@@ -191,7 +197,9 @@ func (s *Source) maintainConnection(now timeline.Instant) timeline.Instant {
 	s.owesAnswer = s.owesAnswer && s.Session != nil && s.Session.GetSilence(now) > activeOverdueSilence
 	// A parent that has restarted ignores the old connection. Viewers are too many to ask while they have a standby.
 	isNeeded := s.policy.IsProvisioned || s.policy.IsUrgent || s.isSearching
-	if isNeeded && s.Session != nil && s.spareConn == 0 && now >= s.dialAt && !s.IsResponsive(now) {
+	if s.DefersRedial {
+		s.closeSpare()
+	} else if isNeeded && s.Session != nil && s.spareConn == 0 && now >= s.dialAt && !s.IsResponsive(now) {
 		s.spareConn = host.Network.Dial(s.target, s.upstream.route)
 	}
 	if s.conn == 0 {
@@ -205,6 +213,13 @@ func (s *Source) maintainConnection(now timeline.Instant) timeline.Instant {
 
 func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 	s.updateSubscription(now)
+	if !s.subscription.Active {
+		// An idle parent repairs nothing, so repeated acknowledgements would only prolong a mistaken trial.
+		s.Session.acknowledger.repeatAt, s.Session.acknowledger.repeatUntil = 0, 0
+	}
+	if flushAt := s.Session.flushedAt.Add(s.getMinFlushInterval()); now < flushAt {
+		return flushAt
+	}
 	// A ping that is nearly due leaves with a lazy acknowledgement, which saves the relay a datagram.
 	joinsAck := s.Session.HasPeerLongTick() && s.Session.IsAckDue(now) && now.Sub(s.pingedAt) > pingInterval-wire.LazyAckDelay
 	if now >= s.getPingDeadline(now) || joinsAck {
@@ -219,6 +234,18 @@ func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 		s.Session.Flush(now, Annotations{})
 	}
 	return min(s.getPingDeadline(now), s.Session.GetDeadline())
+}
+
+// getMinFlushInterval groups the datagrams of all sources while the uplink that they share is overfilled.
+func (s *Source) getMinFlushInterval() time.Duration {
+	switch primary := s.upstream.getPrimarySession(); {
+	case primary == nil || !primary.IsOverfilled():
+		return 0
+	case s.demand.Active:
+		return overfilledTick
+	default:
+		return idleOverdueSilence
+	}
 }
 
 func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
@@ -264,7 +291,11 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 		next.Clock, next.SentAt = s.upstream.Clock.GetClassTime(now), now
 	}
 	s.Session.cancelMessages(wire.ChunkSubscription)
-	if !s.Session.QueueChunk(MessageQueue, wire.AppendSubscription(nil, &next), OriginControl) {
+	origin := OriginControl
+	if sent.IsBackup && !next.Active {
+		origin = now.Add(backupReleaseTime - s.Session.getChunkDelay())
+	}
+	if !s.Session.QueueChunk(MessageQueue, wire.AppendSubscription(nil, &next), origin) {
 		return
 	}
 	if next.Active && !sent.Active {

@@ -141,22 +141,24 @@ func (u *Upstream) HandleDatagram(now timeline.Instant, conn link.ConnID, datagr
 func (u *Upstream) Advance(now timeline.Instant) timeline.Instant {
 	deadline := u.applyDeferredSnapshot(now)
 	for _, source := range u.sources {
-		size, count := u.host.Stats.SentBytes, u.host.Stats.SentDatagrams
+		previousSize := u.host.Stats.SentBytes
 		deadline = min(deadline, source.advance(now))
-		if sent := &u.host.Stats; sent.SentDatagrams != count && !source.demand.IsPrimary {
-			u.chargePrimary(now, int(sent.SentBytes-size+(sent.SentDatagrams-count)*congestion.PacketOverhead))
+		if size := u.host.Stats.SentBytes - previousSize; size > 0 && !source.demand.IsPrimary && u.getPrimarySession() != nil {
+			// The sources share the uplink.
+			u.getPrimarySession().Path.RecordCrossTraffic(now, int(size))
 		}
 	}
 	return deadline
 }
 
-// chargePrimary adds size IP bytes of another source to the primary's model of the uplink, which they share.
-func (u *Upstream) chargePrimary(now timeline.Instant, size int) {
+// getPrimarySession returns nil if no primary source is open.
+func (u *Upstream) getPrimarySession() *Session {
 	for _, source := range u.sources {
-		if source.demand.IsPrimary && source.Session != nil {
-			source.Session.Path.RecordCrossTraffic(now, size)
+		if source.demand.IsPrimary {
+			return source.Session
 		}
 	}
+	return nil
 }
 
 // GetOldestPlayable returns the capture time before which no viewer plays a frame, or 0 if it is unknown.
