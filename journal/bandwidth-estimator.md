@@ -168,3 +168,27 @@ packets a second remembers an outage for 15 s or more. `fanout.upgradeTimer` sti
 A WHIP teacher with 510 kbit/s of audio sent no video for 2 to over 20 s, which failed 3 of 21 runs of `TestWHIPPlaysLargeFramesAndReportsLargerOnes` (measured). The estimate
 stood at 590 kbit/s, the modelled queue at 150 to 370 ms, and probes waited for an empty one. The first guess was the queue of one audio frame; allowing 40 ms still failed 1 of 16.
 A publisher without loss now probes whatever the modelled queue. A viewer still waits for an empty one.
+
+## Many viewers behind one bottleneck
+
+Large runs suggested that viewers who share a link prolong its overload. They do. `experiments/shared-link/bottleneck.patch` puts 30 clean viewers behind one
+queue from second 15 of `scenario.yaml`, with `CAP` in Mbit/s and `Q` in ms. Each sender sees a competing flow and takes half of the link.
+
+The first guess was that video fills it. A bound on video alone moved the teacher's audio from 81 to 85%. With no video at all, viewers still got 1 to 2 Mbit/s:
+60% of loss asks for 18 copies of each audio frame, and the spacing of arrivals says that they fit.
+
+`experiments/shared-link/detector.patch` bounds the whole capacity by 0.7 of the delivered rate, while others keep the queue full and loss is above its earlier level.
+Simulated, one seed, teacher's audio on time in percent, behind queues of 100 / 250 / 500 ms:
+
+| Rule | 6 Mbit/s | 12 Mbit/s | 25 Mbit/s | False detections |
+|---|---|---|---|---|
+| None (kept) | 85.5 / 75.1 / 59.4 | 95.5 / 87.8 / 72.4 | 99.6 / 97.5 / 88.8 | |
+| After 0.9 s, if the spacing of arrivals shows room | 94.7 / 95.1 / 83.5 | 99.3 / 98.0 / 97.6 | 99.9 / 99.8 / 99.3 | None in 240 phones, or in `hard-links.yaml` |
+| After 0.6 s, if the peak shows room | 97.4 / 95.5 / 89.6 | 99.9 / 99.2 / 97.8 | 99.98 / 99.9 / 99.5 | 12 of 240 phones, which fails the speakers' T1 |
+| The same, but 1.8 s on lossy links | 92.5 / 90.8 / 84.5 | 99.5 / 97.0 / 97.5 | 99.99 / 99.9 / 99.5 | No phone; 3 of 12 links with one download |
+| The same on loss alone, never on the queue's length | 94.0 / 91.1 / 77.6 | 99.5 / 98.1 / 89.0 | 99.9 / 99.9 / 98.4 | 18 detections in 250 swarm seeds, which all pass |
+| The second, with a hold of 4 to 15 s (the patch) | 93.8 / 96.5 / 86.2 | 99.2 / 98.2 / 97.9 | 99.9 / 99.9 / 99.5 | 1 phone, and a clean viewer stays without video in swarm seed 70000154 |
+
+None meets T1, and each version that ran in the swarm also fired on links that nobody shares. So none is in the product, and `docs/guarantees.md` states the limit.
+Queues of 10 ms show no delay, and no rule here helps them. Two further causes remain: behind a full queue viewers change relays about once a second, which resets
+the detector, and the base delay absorbs a queue after 10 s. A next attempt should keep the bound at the client, which outlasts its connections.
