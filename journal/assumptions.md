@@ -13,7 +13,7 @@ specification or of its editors' discussion, and `recalled` the reader's knowled
 | pion's answer is a WHIP answer | WHIP requires `a=rtcp-mux-only` | None with ffmpeg, pion or Chromium | text (a draft of RFC 9725) | `endpoints_test.go` |
 | Intervals add up to the RTP clock | Each was rounded down | WHEP's video clock was 222 ppm slow at 30 frames/s (calculated) | recalled | `TestVideoTimestampsKeepTheClockRate` |
 
-`classroom init` also wrote its keys without a sync.
+`classroom init` also wrote its keys, and `replica replace` the cluster file, without a sync.
 
 ## Assumptions that hold
 
@@ -27,6 +27,7 @@ specification or of its editors' discussion, and `recalled` the reader's knowled
 | Raft, asynchronous writes | Responses leave after their write and all earlier ones. Term, vote, entries and snapshots are synced, and the commit index alone need not be. Every snapshot is reported. The logger's fatal calls do not return | recalled |
 | Pebble | Every batch is synced, a failed sync is not repeated, and iterators' errors are read | recalled |
 | UDP | At most 64 segments and 65,507 bytes, of which only the last is shorter. `EIO` falls back to single sends. Buffers hold 64 KiB of GRO, and 88 bytes of control messages fit in 96 | recalled |
+| ICE-TCP | A 16-bit length precedes each packet, and a partly written frame is never dropped | recalled |
 | Encoded transforms | A sender writes only frames that it has read, once and in order | recalled |
 | Decoders | A closed decoder is replaced, and video restarts at a keyframe | text |
 | WHIP | 201, `Location`, `ETag`, 415, 400, 412, 428, and 422 for an ICE restart | text (the draft) |
@@ -37,7 +38,7 @@ specification or of its editors' discussion, and `recalled` the reader's knowled
 |---|---|---|
 | STUN answers a bad request with 400 or 401 | No answer | No node answers an unauthenticated datagram |
 | STUN checks `FINGERPRINT`, and a response's transaction ID | Only `MESSAGE-INTEGRITY` | A replayed response keeps only the transport open. The stream needs SRTP, which has a replay window |
-| DTLS backs off, and renumbers a repeated record | The same bytes every 100 ms | [Measured](transport.md). A peer discards only records that it already has |
+| DTLS backs off, and renumbers a repeated record | The same bytes every 100 ms, later 500 ms | [Measured](transport.md). A peer discards only records that it already has |
 | WHIP's `OPTIONS` answers 200 | 204 | CORS accepts both |
 
-Not checked: Safari, any phone, ICE-TCP's framing, and WHEP's draft beyond what it shares with WHIP.
+Not checked: Safari, any phone, and WHEP's draft beyond what it shares with WHIP.

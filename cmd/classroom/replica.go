@@ -210,5 +210,5 @@ func replaceNodeFields(path string, nodeIndex int, fields map[string]string) err
 	if _, err := config.Load(temporaryPath); err != nil {
 		return errors.Join(err, os.Remove(temporaryPath))
 	}
-	return os.Rename(temporaryPath, path)
+	return config.ReplaceFile(filepath.Clean(path), []byte(document.String()), 0o644)
 }

@@ -49,7 +49,7 @@ func (c *Cluster) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, data, 0o644)
+	return ReplaceFile(path, data, 0o644)
 }
 
 func encodeYAML(value any) ([]byte, error) {

@@ -115,11 +115,11 @@ func writePEMFile(path, blockType string, blocks [][]byte) error {
 	for _, block := range blocks {
 		data = append(data, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: block})...)
 	}
-	return replaceFile(path, data, 0o600)
+	return ReplaceFile(path, data, 0o600)
 }
 
-// replaceFile leaves either the old or the new content after a crash.
-func replaceFile(path string, data []byte, mode os.FileMode) error {
+// ReplaceFile leaves either the old or the new content after a crash. It overwrites path+".new".
+func ReplaceFile(path string, data []byte, mode os.FileMode) error {
 	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err

@@ -51,11 +51,11 @@ func AddNodes(path string, machine Machine, nodeRoles []Role, firstPort uint16, 
 		return nil, fmt.Errorf("%s would become invalid: %w", path, err)
 	}
 	for name, content := range files {
-		if err := replaceFile(cluster.getSecretPath(name), content, 0o600); err != nil {
+		if err := ReplaceFile(cluster.getSecretPath(name), content, 0o600); err != nil {
 			return nil, err
 		}
 	}
-	return added, replaceFile(path, data, 0o644)
+	return added, ReplaceFile(path, data, 0o644)
 }
 
 // newNode returns a node with an unused ID and name, on the machine's next free ports.
@@ -158,7 +158,7 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 		for _, name := range nodes[index].getSecretFiles() {
 			content, err := os.ReadFile(cluster.getSecretPath(name))
 			if err == nil {
-				err = replaceFile(filepath.Join(secretsDirectory, name), content, 0o600)
+				err = ReplaceFile(filepath.Join(secretsDirectory, name), content, 0o600)
 			}
 			if err != nil {
 				return nil, err
@@ -174,7 +174,7 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 			return nil, err
 		}
 	}
-	return nodes, replaceFile(filepath.Join(directory, FileName), data, 0o644)
+	return nodes, ReplaceFile(filepath.Join(directory, FileName), data, 0o644)
 }
 
 func (n *Node) getSecretFiles() []string {

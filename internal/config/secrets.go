@@ -216,7 +216,7 @@ func Initialize(directory string, nodes []Node, floor Floor) (*Cluster, error) {
 		return nil, err
 	}
 	for name, data := range files {
-		if err := replaceFile(filepath.Join(secretsDirectory, name), data, 0o600); err != nil {
+		if err := ReplaceFile(filepath.Join(secretsDirectory, name), data, 0o600); err != nil {
 			return nil, err
 		}
 	}

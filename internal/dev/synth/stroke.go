@@ -59,11 +59,7 @@ func (s *StrokeSource) GenerateStroke() class.BoardOperation {
 	return stroke
 }
 
-// VerifyStroke reports whether stroke is an unmodified result of GenerateStroke.
-func VerifyStroke(stroke *class.BoardOperation) bool {
-	return stroke.Kind == class.BoardDraw && uint32(stroke.StrokeID) == computeStrokeChecksum(uint32(stroke.StrokeID>>32), stroke)
-}
-
+// computeStrokeChecksum keeps the stroke IDs of two sessions apart.
 func computeStrokeChecksum(counter uint32, stroke *class.BoardOperation) uint32 {
 	data := []byte{
 		byte(stroke.Page >> 8), byte(stroke.Page), byte(stroke.Color >> 16), byte(stroke.Color >> 8), byte(stroke.Color), stroke.Width,
