@@ -25,8 +25,8 @@ lifecycle 30 times per timeout and measures the absence on its own monotonic clo
 clock end every class. The index of the departure shows a teacher who came and went between two reads. A failed read restarts the timeout,
 because a teacher cannot return without a quorum either. The price is that a class ends late, never early.
 
-A class that never starts has its own timeout. The away timeout would end the class of a teacher who is 31 minutes late, and one that an
-academy has created in the morning without a schedule. "The scheduled start has passed" needs a wall clock, so the gateway's and the shard
+A class that never starts has its own timeout. The away timeout would end the class of a teacher who is 31 minutes late. A class without a
+schedule has no default, because released programs create a term's classes ahead. "The scheduled start has passed" needs a wall clock, so the gateway's and the shard
 leader's must agree.
 
 Cores free the stage after 30 s, which outlasts a reload. They leave later invitations alone, since a moderator made those.

@@ -105,7 +105,7 @@ type createClassCommand struct {
 	Title        string        `help:"Title that the pages show in place of the name."`
 	Start        time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students wait until the teacher starts the class."`
 	AwayTimeout  time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
-	StartTimeout time.Duration `help:"The same before the class has started. The default is 3h after --start, or else 168h."`
+	StartTimeout time.Duration `help:"The same before the class has started. The default is 3h after --start, or else none."`
 }
 
 func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {

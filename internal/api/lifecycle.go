@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"time"
@@ -34,11 +35,8 @@ func (s Schedule) GetAwayTimeout() time.Duration {
 	return time.Duration(s.AwayTimeoutSeconds) * time.Second
 }
 
-// The defaults of Schedule.StartTimeoutSeconds. A class without a scheduled start may have been created days ahead.
-const (
-	defaultScheduledStartTimeout   = 3 * time.Hour
-	defaultUnscheduledStartTimeout = 7 * 24 * time.Hour
-)
+// defaultStartTimeout applies only to a class with a scheduled start. Another may have been created a term ahead.
+const defaultStartTimeout = 3 * time.Hour
 
 // GetStartTimeout returns how long a class that has not started waits for a teacher.
 func (s Schedule) GetStartTimeout() time.Duration {
@@ -46,9 +44,9 @@ func (s Schedule) GetStartTimeout() time.Duration {
 	case s.StartTimeoutSeconds != 0:
 		return time.Duration(s.StartTimeoutSeconds) * time.Second
 	case s.ScheduledStart.IsZero():
-		return defaultUnscheduledStartTimeout
+		return math.MaxInt64
 	default:
-		return defaultScheduledStartTimeout
+		return defaultStartTimeout
 	}
 }
 

@@ -316,7 +316,7 @@ components:
           title: {type: string, description: "Replaces the name in the pages, in at most 256 bytes"}
           scheduled_start: {type: string, format: date-time, description: A class that has one is not live until its teacher starts it}
           away_timeout_seconds: {type: integer, default: 1800, description: The teacher's absence after which the class ends}
-          start_timeout_seconds: {type: integer, description: "The same in the state waiting. The default is 3 hours, or 7 days without scheduled_start"}
+          start_timeout_seconds: {type: integer, description: "The same in the state waiting. The default is 3 hours, or none without scheduled_start"}
         region: {type: string, description: "The teacher's region, which gets the primary core"}
     Class:
       type: object
