@@ -239,12 +239,12 @@ func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	}
 	channel.servedVersion, channel.servedHeartbeatCount = version, heartbeatCount
 	for _, subscriber := range channel.immediate {
-		switch {
-		case !subscriber.Feed.IsActive() || subscriber.Session.GetTick() > 0:
-		case subscriber.isPacedByHeartbeat && hasHeartbeat:
-			s.wheel.cancel(subscriber)
-			s.serveSubscriber(now, subscriber)
-		case !subscriber.isPacedByHeartbeat && hasChanged:
+		isDue := subscriber.isPacedByHeartbeat && hasHeartbeat || !subscriber.isPacedByHeartbeat && hasChanged
+		if isDue && subscriber.Feed.IsActive() && subscriber.Session.GetTick() == 0 {
+			// Only a scheduled visit disconnects a silent node, or renews a person.
+			if subscriber.Identity.Role == link.RoleNode && !subscriber.hasTimedOut(now) {
+				s.wheel.cancel(subscriber)
+			}
 			s.serveSubscriber(now, subscriber)
 		}
 	}

@@ -14,6 +14,9 @@ const (
 	// handBatchInterval is the least time between two batches that hold only hands and other batched kinds.
 	// The first after a pause, and every other request, leaves at once.
 	handBatchInterval = 5 * time.Millisecond
+	// A teacher whose strokes overlap in flight is writing. For writingTimeout, the stamps of strokes then wait for the next
+	// proposal and share its Raft round. That delays only the teacher's answer (journal/fixed-costs.md).
+	writingTimeout = 150 * time.Millisecond
 	// maxBatchCommandCount keeps a log entry below about 300 KB.
 	maxBatchCommandCount = 256
 	// retryInterval repeats a proposal that was lost although the leader did not change.
@@ -56,6 +59,9 @@ type shardClient struct {
 	queue                []*call
 	hasUrgentCall        bool
 	nextBatch, nextSweep timeline.Instant
+
+	lastStroke   *call
+	writingUntil timeline.Instant
 }
 
 func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, command floor.Command) {
@@ -68,6 +74,12 @@ func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, comman
 	}
 	if command.Request.Kind.IsPromotion() && !s.tracker.hasQuorum(now) {
 		s.tracker.requestProbe(now)
+	}
+	if command.Request.Kind == class.RequestBoard {
+		if s.lastStroke != nil && !s.lastStroke.isFinished {
+			s.writingUntil = now.Add(writingTimeout)
+		}
+		s.lastStroke = started
 	}
 	s.calls[command.GetKey()] = started
 	s.order = append(s.order, started)
@@ -128,6 +140,7 @@ func (s *shardClient) finishCall(finished *call) {
 
 func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply *floor.Reply) {
 	if s.tracker.handleReply(now, from, reply) {
+		s.writingUntil = 0
 		for _, unanswered := range s.order {
 			s.enqueueCall(unanswered)
 		}
@@ -212,7 +225,9 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	// Visits, which are large and not urgent, follow in a batch of their own.
 	var batch, visits floor.Batch
 	for _, watched := range s.watches {
-		batch.Stamps = watched.appendDueReports(now, batch.Stamps)
+		if s.hasUrgentCall || now >= s.writingUntil || watched.finalIndex < watched.lastNonStroke {
+			batch.Stamps = watched.appendDueReports(now, batch.Stamps)
+		}
 	}
 	if len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < s.nextBatch {
 		return s.nextBatch

@@ -29,9 +29,10 @@ type watch struct {
 	nextHandCount timeline.Instant
 
 	// The stamps after finalIndex are reported at reportAt. Those before urgentEnd have been reported at once.
-	stamps    wire.Stamps
-	reportAt  timeline.Instant
-	urgentEnd class.EventIndex
+	// Only strokes follow the event lastNonStroke.
+	stamps                   wire.Stamps
+	reportAt                 timeline.Instant
+	urgentEnd, lastNonStroke class.EventIndex
 
 	claimLimit timeline.Bucket
 
@@ -122,6 +123,9 @@ func (w *watch) handleUpdate(now timeline.Instant, update *floor.Update) {
 	for i := range update.Events {
 		if event := &update.Events[i].Event; event.Index == w.position.Next && client.watches[id] == w {
 			w.position.Next++
+			if event.Kind != class.EventBoard {
+				w.lastNonStroke = event.Index
+			}
 			client.sink.HandleEvent(now, id, event)
 		}
 	}

@@ -51,7 +51,8 @@ type election struct {
 	// Until eagerUntil a pre-vote is repeated quickly, because the peers may not be admitted yet.
 	eagerUntil timeline.Instant
 
-	nextTick, nextBalance timeline.Instant
+	// A tick that is due waits for the next append, whose messages replace its heartbeats, but not beyond nextBroadcast.
+	nextTick, nextBroadcast, nextBalance timeline.Instant
 	// balanceIndex is the commit index at the last balance check. lateScore rises while this leader stores entries late.
 	balanceIndex uint64
 	lateScore    int
@@ -69,6 +70,8 @@ type followerState struct {
 	unansweredTicks int
 	// sentCommit is the commit index of the last append.
 	sentCommit uint64
+	// appendedAt is when the follower was last sent entries.
+	appendedAt timeline.Instant
 	// hasAccepted is set if the follower has accepted the last append that it answered.
 	hasAccepted bool
 }
@@ -78,7 +81,7 @@ func (e *election) getDeadline() timeline.Instant {
 	case !e.group.recovery.isAdmitted:
 		return timeline.Never
 	case e.isLeader:
-		return e.nextTick
+		return max(e.nextTick, e.nextBroadcast)
 	default:
 		return min(e.forgetAt, e.campaignAt)
 	}
@@ -136,11 +139,16 @@ func (e *election) runTimers(now timeline.Instant) {
 
 func (e *election) runLeaderTimers(now timeline.Instant) {
 	g := e.group
+	if len(g.proposals) == 0 && now < e.getDeadline() {
+		return
+	}
+	e.nextBroadcast = now.Add(tickInterval)
+	g.stepProposals()
 	// A replica that a message has just deposed must not be ticked.
 	if now < e.nextTick || g.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
-	e.nextTick = now.Add(tickInterval)
+	e.nextTick = max(e.nextTick.Add(tickInterval), now+1)
 	for _, peer := range g.peers {
 		id := uint64(peer)
 		e.followers[id].unansweredTicks++
@@ -195,14 +203,22 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 	}
 }
 
-// isCommitNotice reports whether message only announces a new commit index. The next append or heartbeat
-// does that too, and dropping it saves half of a group's messages. An empty append that probes a follower
-// is at worst repeated after the next heartbeat.
-func (e *election) isCommitNotice(message *raftpb.Message) bool {
-	if !e.isLeader || message.GetType() != raftpb.MsgApp {
+// isRedundant reports whether a leader may drop message, which saves two thirds of a busy group's messages:
+//   - An append that only announces a new commit index. The next append or heartbeat does that too, and an empty append that
+//     probes a follower is at worst repeated after the next heartbeat.
+//   - A heartbeat that accompanies entries, if the follower has answered since the last tick. Only a heartbeat is answered
+//     without a sync, so a follower with a slow disk still gets them.
+func (e *election) isRedundant(now timeline.Instant, message *raftpb.Message) bool {
+	if !e.isLeader {
 		return false
 	}
 	follower := e.followers[message.GetTo()]
+	if kind := message.GetType(); kind != raftpb.MsgApp {
+		return kind == raftpb.MsgHeartbeat && follower.appendedAt == now && follower.hasAccepted && follower.unansweredTicks <= 1
+	}
+	if len(message.GetEntries()) > 0 {
+		follower.appendedAt = now
+	}
 	isNew := message.GetCommit() > follower.sentCommit
 	follower.sentCommit = message.GetCommit()
 	return isNew && len(message.GetEntries()) == 0 && follower.hasAccepted

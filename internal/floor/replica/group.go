@@ -316,6 +316,10 @@ func (g *group) runTimers(now timeline.Instant) {
 	g.election.runTimers(now)
 	g.capacity.runTimers(now)
 	g.service.proposeArchivals(now)
+	g.stepProposals()
+}
+
+func (g *group) stepProposals() {
 	if len(g.proposals) > 0 {
 		if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.node.config.Self)), Entries: g.proposals}) != nil {
 			g.node.stats.DroppedProposals += uint64(len(g.proposals))
@@ -348,7 +352,7 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 		case uint64(g.node.config.Self):
 			g.requireSuccess(g.raft.Step(message))
 		default:
-			if g.election.isCommitNotice(message) || !g.election.addUnansweredTicks(message) {
+			if g.election.isRedundant(now, message) || !g.election.addUnansweredTicks(message) {
 				continue
 			}
 			g.prepareSend(now, message)

@@ -28,6 +28,38 @@ func TestStrokeReachesCoreAfterOneRoundAndIsAnsweredAfterTwo(t *testing.T) {
 	}
 }
 
+func TestStrokesOfAWritingTeacherShareRoundsWithStampsAndHeartbeats(t *testing.T) {
+	const strokeCount, strokeInterval = 100, 30 * time.Millisecond
+	c := newTestCluster(t, 1, 5, 0)
+	c.cores[1].isStamping = false
+	teacher, leader := c.addPerson(link.RoleTeacher, "teacher", c.cores[0]), c.nodes[c.findLeader()].groups[0]
+	c.messageCount = 0
+	c.kernel.RunFor(strokeCount * strokeInterval)
+	idleCount, firstIndex := c.messageCount, leader.lastPosition.Index
+	var strokes []*trackedRequest
+	for index := range uint64(strokeCount) {
+		strokes = append(strokes, teacher.submitRequest(newDraw(index+1)))
+		c.kernel.RunFor(strokeInterval)
+	}
+	// A round alone takes 11 messages: the proposal, four appends and responses, and two updates.
+	entryCount, addedCount := leader.lastPosition.Index-firstIndex, c.messageCount-2*idleCount
+	if entryCount > strokeCount+1 || addedCount > 10*strokeCount {
+		t.Errorf("%d strokes took %d entries and added %d messages, expected one round each, less heartbeats",
+			strokeCount, entryCount, addedCount)
+	}
+	c.kernel.RunFor(time.Second)
+	for index, stroke := range strokes {
+		// No proposal follows the last strokes, so their stamps wait for the writing timeout.
+		limit := 2*raftRound + strokeInterval
+		if index >= strokeCount-2 {
+			limit = 2*raftRound + 150*time.Millisecond
+		}
+		if !stroke.isCompleted || stroke.latency > limit {
+			t.Errorf("stroke %d: completed = %v after %v, expected an answer within %v", index, stroke.isCompleted, stroke.latency, limit)
+		}
+	}
+}
+
 func TestNothingIsAnsweredBeforeMajorityHasSynced(t *testing.T) {
 	const slowSync = 700 * time.Millisecond
 	c := newTestCluster(t, 3, 3, 0)
