@@ -125,12 +125,16 @@ type usageSample struct {
 	sentBytes uint64
 }
 
-func takeUsageSample(ctx context.Context, started role) usageSample {
-	sample := usageSample{takenAt: time.Now()}
+// getCPUTime returns the process's time in user and kernel mode.
+func getCPUTime() time.Duration {
 	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		sample.cpuTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
+	// The call fails only for invalid arguments.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func takeUsageSample(ctx context.Context, started role) usageSample {
+	sample := usageSample{takenAt: time.Now(), cpuTime: getCPUTime()}
 	if started.getSentBytes != nil {
 		sample.sentBytes = started.getSentBytes(ctx)
 	}

@@ -45,18 +45,17 @@ func (p *process) configureScheduling() {
 // scaleProcessors runs a floor node on one scheduler processor while that suffices. The replicas share one goroutine, so with
 // more, each message wakes a thread that finds no work. Storms, snapshots and compactions get them all (journal/fixed-costs.md).
 func scaleProcessors(ctx context.Context) error {
-	previous, isKnown := getCPUTime()
-	if !isKnown || os.Getenv("GOMAXPROCS") != "" {
+	if os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
-	var busyUntil time.Time
+	previous, busyUntil := getCPUTime(), time.Time{}
 	for ticks := time.Tick(cpuSampleInterval); ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case now := <-ticks:
-			total, _ := getCPUTime()
+			total := getCPUTime()
 			if float64(total-previous) > busyCPUShare*float64(cpuSampleInterval) {
 				busyUntil = now.Add(busyHold)
 				runtime.SetDefaultGOMAXPROCS()

@@ -26,10 +26,3 @@ func setTimeSlice(slice time.Duration) error {
 	}
 	return nil
 }
-
-// getCPUTime returns the process's time in user and kernel mode.
-func getCPUTime() (total time.Duration, isKnown bool) {
-	var usage unix.Rusage
-	err := unix.Getrusage(unix.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), err == nil
-}

@@ -8,5 +8,3 @@ import (
 )
 
 func setTimeSlice(time.Duration) error { return errors.ErrUnsupported }
-
-func getCPUTime() (total time.Duration, isKnown bool) { return 0, false }
