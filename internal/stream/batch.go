@@ -108,11 +108,21 @@ func (w *batchWriter) writeShards() {
 	}
 }
 
+// sortShards puts the largest first. The shards of one block are in that order, and checking it is cheaper than sorting.
+func sortShards(shards []selectedShard) {
+	for index := 1; index < len(shards); index++ {
+		if len(shards[index].Data) > len(shards[index-1].Data) {
+			slices.SortStableFunc(shards, func(a, b selectedShard) int { return len(b.Data) - len(a.Data) })
+			return
+		}
+	}
+}
+
 // writeSegments writes the batch so that it usually takes one segmented send, in which only the last datagram may
 // be shorter than the first. The largest shards go first, and the chunks fill the datagrams of the smaller ones.
 func (w *batchWriter) writeSegments() {
 	host, segmentSize := w.session.host, 0
-	slices.SortStableFunc(host.shards, func(a, b selectedShard) int { return len(b.Data) - len(a.Data) })
+	sortShards(host.shards)
 	for index := range host.shards {
 		isSegment := index > 0 && w.padDatagram(segmentSize)
 		w.startDatagram()

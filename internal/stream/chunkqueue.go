@@ -105,7 +105,7 @@ func (l *chunkQueue) trim(expiredBefore timeline.Instant) (expiredCount uint64) 
 // QueueChunk queues an encoded chunk and retains it. origin is the local time of its position on the
 // timeline, OriginControl or OriginBulk. It returns false if the queue is full.
 func (s *Session) QueueChunk(queueID QueueID, chunk []byte, origin timeline.Instant) bool {
-	if s.GetQueueLength(queueID) >= maxQueueLength {
+	if s.queues[queueID].items.Len() >= maxQueueLength && s.GetQueueLength(queueID) >= maxQueueLength {
 		s.host.Stats.OverflowedChunks++
 		return false
 	}

@@ -252,7 +252,7 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 	isNew := s.demand.Active && (s.pingCount < fastPingCount || !s.upstream.Clock.IsSet())
 	silence := s.Session.GetSilence(now)
 	// An overloaded parent is slow to answer, and reading more pings would leave it no time to send.
-	isOverdue := silence > s.getIdlePingInterval()+idleOverdueSilence || s.demand.Active && silence > activeOverdueSilence
+	isOverdue := silence > s.getIdlePingInterval()+idleOverdueSilence || s.demand.Active && silence > s.getOverdueSilence()
 	if (isNew || isOverdue) && (!s.parentState.IsOverloaded || !s.upstream.Clock.IsSet()) {
 		return s.pingedAt.Add(fastPingInterval)
 	}
@@ -264,6 +264,14 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 		return s.pingedAt.Add(pingInterval / 2)
 	}
 	return s.pingedAt.Add(s.getIdlePingInterval())
+}
+
+// getOverdueSilence outlasts the tick of a saturated parent, which would otherwise read a ping for each of its sends.
+func (s *Source) getOverdueSilence() time.Duration {
+	if s.Session.HasPeerLongTick() && !s.Session.IsLossy() {
+		return 2 * wire.LongTick
+	}
+	return activeOverdueSilence
 }
 
 func (s *Source) getIdlePingInterval() time.Duration {
