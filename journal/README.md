@@ -64,6 +64,6 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Transport: the send path, the event loop and handshakes](transport.md)
 - [Video on full and lossy links](video-scheduling.md)
 - [Requests that wait: listings, the outbox and quiz receipts](waiting-requests.md)
-- [Wake-ups, and the collapse under overload](wake-ups.md)
+- [Wake-ups, and the collapse under overload](wake-ups.md), [fixed costs](fixed-costs.md)
 - [Warm standby against cold reconnect](warm-standby.md)
 - [An independent check of the promises](promise-check.md)
