@@ -185,8 +185,8 @@ func (s *Selector) findUndialed(matches func(*Candidate) bool) (best *Candidate)
 	return best
 }
 
-// IsLinkCongested reports whether the primary delivers through a long queue. A second parent, or a handshake, which
-// repeats its flights without backoff, would keep that queue full.
+// IsLinkCongested reports whether the primary delivers through a long queue. A second parent or a handshake
+// would keep that queue full.
 func (s *Selector) IsLinkCongested() bool {
 	return s.hasLongQueue && s.primary.defects < isStale
 }

@@ -88,6 +88,8 @@ type Selector struct {
 	// Each of these is the start of a condition, and is 0 while that does not hold: the challenger is better, the
 	// primary is late or unusable, and the primary reaches no quorum.
 	leadingSince, failingSince, lacksQuorumSince timeline.Instant
+	// betterPathSince is leadingSince for what the heartbeats report, which no burst of loss interrupts.
+	betterPathSince timeline.Instant
 
 	dialer
 }
@@ -156,6 +158,11 @@ func (s *Selector) GetTrial() *Parent {
 // IsPrimaryFailing reports whether frames may be missing from the primary.
 func (s *Selector) IsPrimaryFailing() bool {
 	return s.isPrimaryLate || s.primary != nil && s.primary.defects >= isStale
+}
+
+// IsPrimaryIsolated reports whether the primary's path may be cut off from the stage, although it has the teacher's audio.
+func (s *Selector) IsPrimaryIsolated() bool {
+	return s.primary != nil && s.primary.Tier == TierTree && s.primary.defects&(lacksTeacherVideo|lacksQuorum) != 0
 }
 
 // IsStranded reports whether a search has found no node that answers its dial. A parent that has restarted is then worth a redial.
@@ -233,8 +240,9 @@ func (s *Selector) evaluateParents(now timeline.Instant) {
 	s.rankParents(now)
 	challenger := s.findBest(func(p *Parent) bool { return p != s.primary })
 	if challenger != s.challenger {
-		s.challenger, s.leadingSince = challenger, 0
+		s.challenger, s.leadingSince, s.betterPathSince = challenger, 0, 0
 	}
+	updateStart(&s.betterPathSince, now, challenger != nil && challenger.defects&^isDown < s.primary.defects&^isDown)
 	updateStart(&s.failingSince, now, s.isPrimaryLate || !s.primary.isUsable())
 	updateStart(&s.lacksQuorumSince, now, s.primary.defects&lacksQuorum != 0)
 	state := s.findState(now)
@@ -285,7 +293,9 @@ func (s *Selector) isTakeoverDue(now timeline.Instant) bool {
 	}
 	// A tier and a drain are facts, where a path's other defects can be a matter of timing.
 	difference := s.primary.defects ^ s.challenger.defects
-	return difference >= isDraining && difference < isStale || now.Sub(s.leadingSince) >= s.config.MoveHoldTime
+	isConfirmed := s.primary.Tier == TierTree && s.betterPathSince != 0 &&
+		s.challenger.observed.HeartbeatAt.Sub(s.betterPathSince) >= s.config.MoveHoldTime
+	return difference >= isDraining && difference < isStale || isConfirmed || now.Sub(s.leadingSince) >= s.config.MoveHoldTime
 }
 
 // hasLeadOutlastedBurst reports whether the challenger has been heard alone for long enough. A burst silences every

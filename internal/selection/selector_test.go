@@ -293,3 +293,27 @@ func TestOneHeartbeatOfACoreThatHasLostThePrimaryIsEnough(t *testing.T) {
 	n.runFor(n.policy.MaxAge + roundTripTime + tickInterval)
 	n.expectPrimary(12)
 }
+
+func TestEndOfAnOutageStartsAtMostTwoHandshakes(t *testing.T) {
+	n := newViewer(t, 9)
+	n.isLinkDown, n.nodes[1].isDead, n.nodes[2].isDead = true, true, true
+	n.runFor(3 * time.Second)
+	for _, node := range n.nodes {
+		node.handshakeDuration = 10 * time.Second
+	}
+	n.isLinkDown = false
+	if n.runFor(2 * stepDuration); n.countDials() != 9 || n.countHandshakes() != maxHandshakeCount {
+		t.Errorf("%d handshakes after %d dials, expected %d after 9", n.countHandshakes(), n.countDials(), maxHandshakeCount)
+	}
+}
+
+func TestBurstDoesNotRestartTheHoldTimeOfABetterPath(t *testing.T) {
+	n := newViewer(t, 2)
+	n.nodes[1].heartbeat.TeacherCore = 0
+	n.runFor(tickInterval + stepDuration)
+	n.isLinkDown = true
+	n.runFor(300 * time.Millisecond)
+	n.isLinkDown = false
+	n.runFor(tickInterval + stepDuration)
+	n.expectPrimary(2)
+}

@@ -1,30 +1,23 @@
 package stream
 
 import (
+	"cmp"
 	"time"
 
 	"zuhra.academy/classroom/internal/selection"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// baseGrowthDivisor lets a standing delay of 400 ms become part of the path within 8 s.
-const baseGrowthDivisor = 20
-
-// transitMeter measures the queue before a child by the parent's heartbeats, which are far more frequent than its
-// acknowledgements.
+// transitMeter measures the queue before a child. The parent's acknowledgements are exact but rare, so its
+// heartbeats, whose transit includes the path from the core, supply the changes between them.
 type transitMeter struct {
-	// base is the least transit time, and includes the offset of the class clock.
-	base, queueDelay time.Duration
-	measuredAt       timeline.Instant
+	// transit is that of the newest heartbeat, or 0. It includes the offset of the class clock.
+	transit, queueDelay time.Duration
 }
 
-func (m *transitMeter) addSample(now timeline.Instant, sentAt timeline.ClassTime) {
+func (m *transitMeter) addHeartbeat(now timeline.Instant, sentAt timeline.ClassTime) {
 	transit := timeline.ClassTime(now).Sub(sentAt)
-	if m.measuredAt == 0 {
-		m.base = transit
-	}
-	m.base = min(transit, m.base+now.Sub(m.measuredAt)/baseGrowthDivisor)
-	m.queueDelay, m.measuredAt = transit-m.base, now
+	m.transit, m.queueDelay = transit, max(m.queueDelay+transit-cmp.Or(m.transit, transit), 0)
 }
 
 // GetSource returns the source of a parent that was dialed with Upstream.AddSource, or nil if parent is nil.

@@ -71,6 +71,8 @@ type Session struct {
 	timeoutCursor uint32
 	// transitDelay is the newest one-way delay beyond the modelled queue. It includes the offset of the peer's clock.
 	transitDelay time.Duration
+	// ackTransit is the one-way delay of the newest acknowledgement, with the opposite offset.
+	ackTransit time.Duration
 	// Packets ask for immediate acknowledgements from immediateAckSince to immediateAckUntil.
 	immediateAckSince, immediateAckUntil timeline.Instant
 
@@ -194,7 +196,7 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 	switch {
 	case chunk.Kind == wire.ChunkPing || chunk.Kind == wire.ChunkIdentity:
 	case chunk.Kind == wire.ChunkAck:
-		s.ackedAt = now
+		s.ackedAt, s.ackTransit = now, now.Sub(chunk.Ack.SentAt)
 		return s.handleAck(now, &chunk.Ack)
 	case !handler.AcceptsChunk(chunk.Kind):
 		s.host.Stats.RefusedChunks++

@@ -165,9 +165,12 @@ func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 		s.addTransit(now, &chunk.Heartbeat)
 		if chunk.Heartbeat.Time > s.heartbeat.Time {
 			s.heartbeat, s.heartbeatAt = chunk.Heartbeat, now
-			s.downlink.addSample(now, chunk.Heartbeat.Time)
+			s.downlink.addHeartbeat(now, chunk.Heartbeat.Time)
 		}
 		s.repeatedAt = now
+	}
+	if chunk.Kind == wire.ChunkReport && s.Session.ackedAt == now && s.Session.Path.HasSample() {
+		s.downlink.queueDelay = max(s.Session.ackTransit-s.Session.Path.GetMinBackwardDelay(), 0)
 	}
 	s.upstream.handleChunk(now, s, chunk)
 }
