@@ -38,7 +38,9 @@ type connection struct {
 	socket   udp.SocketID
 	remote   netip.AddrPort
 	local    netip.Addr
-	sender   srtpSender
+	// candidate is nil unless the peer of an accepted connection has used an address other than remote.
+	candidate *candidate
+	sender    srtpSender
 
 	receiver srtpReceiver
 	// lastReceived is the time of the last authenticated packet, lastSRTP of the last such SRTP packet.
@@ -62,8 +64,6 @@ type connection struct {
 	nextCheck timeline.Instant
 	// The remaining fields are set on an accepted connection.
 	holder holder
-	// candidate is nil unless the peer has used an address other than remote.
-	candidate *candidate
 	// addresses are the peer's authenticated addresses, the most recently added last.
 	addresses []netip.AddrPort
 	// recentTransactions holds prefixes of the latest STUN transaction IDs, newest first.

@@ -144,8 +144,7 @@ func (e *Endpoint) Rebind() error {
 		}
 		l.sendCheck(c)
 		if c.state == stateOpen {
-			var emptyDatagrams [notificationCopyCount][]byte
-			l.sendRun(c, emptyDatagrams[:])
+			l.announceAddress(c)
 		}
 	}
 	return result

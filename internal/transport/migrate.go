@@ -15,17 +15,37 @@ const (
 	challengeInterval = 20 * time.Millisecond
 	// challengeCopyCount challenges are less than amplificationFactor times the smallest SRTP packet.
 	challengeCopyCount = 2
+	challengeSize      = link.ProbeSize + srtpOverhead
+	// maxCandidateBudget keeps a peer from saving its budget up for a burst.
+	maxCandidateBudget = 2 * link.MaxDatagramSize
+	// A connection that has received within activeSilence announces a new address with activeNoticeCount empty datagrams,
+	// whose budget covers the audio of a round trip.
+	activeSilence     = 200 * time.Millisecond
+	activeNoticeCount = 20
 )
 
 // candidate is an address that the peer has used and not yet proved to be its own.
 type candidate struct {
 	remote       netip.AddrPort
+	local        netip.Addr
 	nonce        link.ProbeNonce
 	challengedAt timeline.Instant
+	// sendBudget is amplificationFactor times the bytes from remote, less those sent to it.
+	sendBudget int
+}
+
+// announceAddress sends empty datagrams from the new address of the dialed connection c.
+func (l *Loop) announceAddress(c *connection) {
+	var emptyDatagrams [activeNoticeCount][]byte
+	if l.now.Sub(c.lastSRTP) < activeSilence {
+		l.sendRun(c, emptyDatagrams[:])
+	} else {
+		l.sendRun(c, emptyDatagrams[:notificationCopyCount])
+	}
 }
 
 // migrateConnection reacts to the addresses of an authenticated packet of the open connection c. An
-// admitted client can forge its source address, so a new one gets only a challenge.
+// admitted client can forge its source address, so a new one gets only its sendBudget until it has answered a challenge.
 func (l *Loop) migrateConnection(c *connection, packet *udp.Packet) {
 	if c.remote == packet.Remote {
 		c.local = packet.Local
@@ -35,14 +55,27 @@ func (l *Loop) migrateConnection(c *connection, packet *udp.Packet) {
 		c.candidate = &candidate{remote: packet.Remote}
 		rand.Read(c.candidate.nonce[:])
 		l.addAddress(c, packet.Remote)
-	} else if l.now.Sub(c.candidate.challengedAt) < challengeInterval {
+	}
+	c.candidate.local = packet.Local
+	c.candidate.sendBudget = min(c.candidate.sendBudget+amplificationFactor*len(packet.Payload), maxCandidateBudget)
+	if l.now.Sub(c.candidate.challengedAt) < challengeInterval {
 		return
 	}
 	c.candidate.challengedAt = l.now
 	for range challengeCopyCount {
-		challenge := c.sender.appendPacket(nil, link.NewChallenge(c.candidate.nonce), l.now, &l.nonce)
-		l.sendPacket(udp.Message{Socket: c.socket, Remote: packet.Remote, Local: packet.Local}, challenge, 1)
+		l.sendToCandidate(c, link.NewChallenge(c.candidate.nonce), 0)
 	}
+}
+
+// sendToCandidate sends datagram to the candidate of c, if that leaves reservedSize bytes of its budget.
+func (l *Loop) sendToCandidate(c *connection, datagram []byte, reservedSize int) {
+	remainingBudget := c.candidate.sendBudget - len(datagram) - srtpOverhead
+	if remainingBudget < reservedSize || len(datagram) > link.LargeDatagramSize {
+		return
+	}
+	c.candidate.sendBudget = remainingBudget
+	packet := c.sender.appendPacket(nil, datagram, l.now, &l.nonce)
+	l.sendPacket(udp.Message{Socket: c.socket, Remote: c.candidate.remote, Local: c.candidate.local}, packet, 1)
 }
 
 // handleProbe reports whether payload is a challenge or a response, and if so answers it or completes

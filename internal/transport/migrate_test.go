@@ -8,8 +8,28 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
+func TestStreamResumesAtANewAddressBeforeItIsProved(t *testing.T) {
+	server := startServer(t, ServerConfig{})
+	client := startFilteredClient(t, func(_ bool, datagram []byte) bool { return len(datagram) != challengeSize })
+	dialed, accepted := client.connectTo(t, server)
+	sendDatagrams(t, dialed, []byte("first"))
+	server.events.expectDatagram(t, []byte("first"))
+	callOnLoop(t, dialed.endpoint, func() {
+		if err := dialed.endpoint.Rebind(); err != nil {
+			t.Error(err)
+		}
+	})
+	sendDatagrams(t, dialed, []byte("moved"))
+	server.events.expectDatagram(t, []byte("moved"))
+	sendDatagrams(t, accepted, []byte("audio"))
+	client.events.expectDatagram(t, []byte("audio"))
+	if count := server.GetStats().Migrations; count != 0 {
+		t.Errorf("%d migrations without a response, expected 0", count)
+	}
+}
+
 // A client that cannot read what arrives at its new address is in the position of one that forges it.
-func TestUnprovenAddressGetsOnlyChallenges(t *testing.T) {
+func TestUnprovenAddressGetsOnlyItsBudget(t *testing.T) {
 	var isDeaf atomic.Bool
 	var sentSize, receivedSize atomic.Int64
 	server := startServer(t, ServerConfig{WorkerCount: 2})

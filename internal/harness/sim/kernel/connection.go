@@ -31,8 +31,12 @@ type endpoint struct {
 	identity    *link.Identity
 	lastArrival time.Duration
 	handshake   handshake
-	// address counts the dialer's address changes. The acceptor holds the newest that it has seen.
+	// address counts the dialer's address changes. The acceptor holds the newest that has answered a challenge.
 	address uint32
+	// candidate is a newer address, to which the acceptor may send candidateBudget bytes, and a challenge from challengeAt on.
+	candidate       uint32
+	candidateBudget int
+	challengeAt     time.Duration
 }
 
 // hostNetwork is the link.Network view of a Host.
@@ -72,7 +76,7 @@ func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 	if n.cpu != nil {
 		(*Host)(n).chargeTime(n.cpu.cost.Send + time.Duration(len(datagrams))*n.cpu.cost.Datagram)
 	}
-	for _, datagram := range datagrams {
+	for index, datagram := range datagrams {
 		if len(datagram) > link.LargeDatagramSize {
 			panic(fmt.Sprintf("kernel: %T sent a datagram of %d bytes, above link.LargeDatagramSize (%d)", n.timer, len(datagram),
 				link.LargeDatagramSize))
@@ -80,11 +84,20 @@ func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 		if sender == nil || sender.state != stateOpen {
 			continue
 		}
-		delivery := sender.transmitPacket(len(datagram) + srtpOverhead)
-		for _, arrival := range delivery.Arrivals[:delivery.Count] {
-			e := sender.peer.scheduleEvent(arrival, eventDatagram)
-			e.data = append(e.data, datagram...)
+		size := len(datagram) + srtpOverhead
+		if index == 0 && sender.candidate > sender.address && size+challengeCost <= sender.candidateBudget {
+			sender.candidateBudget -= size
+			sender.sendDatagram(datagram, sender.candidate)
 		}
+		sender.sendDatagram(datagram, sender.address)
+	}
+}
+
+func (e *endpoint) sendDatagram(datagram []byte, address uint32) {
+	delivery := e.transmitPacket(len(datagram) + srtpOverhead)
+	for _, arrival := range delivery.Arrivals[:delivery.Count] {
+		packet := e.peer.scheduleEvent(arrival, eventDatagram)
+		packet.data, packet.address = append(packet.data, datagram...), address
 	}
 }
 
@@ -109,20 +122,44 @@ func (n *hostNetwork) Rebind() error {
 			continue
 		}
 		e.address++
-		if e.sendFlight(flightCheck); e.state == stateOpen {
+		noticeCount := idleNoticeCount
+		if n.kernel.now-e.lastArrival < activeSilence {
+			noticeCount = activeNoticeCount
+		}
+		for e.sendFlight(flightCheck); e.state == stateOpen && noticeCount > 0; noticeCount-- {
 			e.sendFlight(flightAddressNotice)
 		}
 	}
 	return nil
 }
 
-// acceptAddress reports whether a packet reaches e. A dialer gets nothing that was sent to an old address.
-func (e *endpoint) acceptAddress(address uint32) bool {
-	if e.identity != nil {
-		e.address = max(e.address, address)
-		return true
+// acceptAddress reports whether packet reaches e. A dialer gets nothing that was sent to an old address, and an acceptor
+// challenges a new one.
+func (e *endpoint) acceptAddress(packet *event) bool {
+	switch {
+	case e.identity == nil:
+		return packet.address == e.address
+	case packet.address <= e.address:
+	case e.state != stateOpen || packet.kind == eventFlight && packet.flight == flightChallengeResponse:
+		e.address = packet.address
+	case packet.kind == eventDatagram:
+		e.challengeAddress(packet.address, len(packet.data)+srtpOverhead)
+	case packet.flight == flightAddressNotice:
+		e.challengeAddress(packet.address, srtpOverhead)
 	}
-	return address == e.address
+	return true
+}
+
+// challengeAddress reacts to an SRTP packet of size bytes from an address that is not proved.
+func (e *endpoint) challengeAddress(address uint32, size int) {
+	if e.candidate != address {
+		e.candidate, e.candidateBudget = address, 0
+	}
+	e.candidateBudget = min(e.candidateBudget+amplificationFactor*size, maxCandidateBudget)
+	if now := e.host.kernel.now; now >= e.challengeAt {
+		e.challengeAt, e.candidateBudget = now+challengeInterval, e.candidateBudget-challengeCost
+		e.sendFlight(flightChallenge)
+	}
 }
 
 func (h *Host) findEndpoint(conn link.ConnID) *endpoint {

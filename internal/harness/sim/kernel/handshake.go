@@ -24,6 +24,13 @@ const (
 	finalFlightDuration = 550 * time.Millisecond
 	// amplificationFactor bounds the bytes that an acceptor sends during a handshake, per byte that it has received.
 	amplificationFactor = 3
+	challengeInterval   = 20 * time.Millisecond
+	// A connection that has received within activeSilence announces a new address with more notices than an idle one.
+	activeSilence                      = 200 * time.Millisecond
+	idleNoticeCount, activeNoticeCount = 3, 20
+	// challengeCost is the size of a challenge's copies.
+	challengeCost      = 2 * (srtpOverhead + link.ProbeSize)
+	maxCandidateBudget = 2 * link.MaxDatagramSize
 )
 
 // flight is a STUN or DTLS packet. Its content is not simulated.
@@ -40,6 +47,8 @@ const (
 	flightCloseAlert
 	flightAddressNotice
 	flightHandshakeFailure
+	flightChallenge
+	flightChallengeResponse
 )
 
 // flightShapes gives each flight's UDP payload size, its copies per transmission, and the interval at
@@ -55,8 +64,11 @@ var flightShapes = [...]struct {
 	flightClientFinished:   {560, 2, 100 * time.Millisecond},
 	flightServerFinished:   {75, 3, 100 * time.Millisecond},
 	flightCloseAlert:       {39, 3, 0},
-	flightAddressNotice:    {srtpOverhead, 3, 0},
+	flightAddressNotice:    {srtpOverhead, 1, 0},
 	flightHandshakeFailure: {15, 1, 0},
+
+	flightChallenge:         {srtpOverhead + link.ProbeSize, 2, 0},
+	flightChallengeResponse: {srtpOverhead + link.ProbeSize, 1, 0},
 }
 
 // handshake is an endpoint's progress through the flights.
@@ -121,7 +133,11 @@ func (e *endpoint) sendFlight(f flight) {
 	for range copyCount {
 		delivery := e.transmitPacket(size)
 		for _, arrival := range delivery.Arrivals[:delivery.Count] {
-			e.peer.scheduleEvent(arrival, eventFlight).flight = f
+			packet := e.peer.scheduleEvent(arrival, eventFlight)
+			packet.flight = f
+			if f == flightChallenge {
+				packet.address = e.candidate
+			}
 		}
 	}
 }
@@ -152,6 +168,8 @@ func (e *endpoint) receiveFlight(f flight) {
 		e.failConnection()
 	case f == flightCheck:
 		e.sendFlight(flightCheckResponse)
+	case f == flightChallenge:
+		e.sendFlight(flightChallengeResponse)
 	case f == flightClientHello && h.current == flightCheck:
 		h.end = now + DialTimeout
 		e.answerHello()

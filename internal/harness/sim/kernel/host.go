@@ -119,7 +119,7 @@ func (h *Host) beginCall(kind eventKind, payload []byte) timeline.Instant {
 }
 
 func (h *Host) handleEvent(e *event) {
-	if (e.kind == eventDatagram || e.kind == eventFlight) && !e.endpoint.acceptAddress(e.address) {
+	if (e.kind == eventDatagram || e.kind == eventFlight) && !e.endpoint.acceptAddress(e) {
 		return
 	}
 	if h.cpu != nil && (e.kind == eventDatagram || e.kind == eventFlight) {
