@@ -52,7 +52,7 @@ type Goal struct {
 // Loss buys delay, because time is cheaper than redundancy.
 func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duration) Goal {
 	goal := Goal{Ceiling: maxStageTarget - outputDelay, Limit: MaxDelay - outputDelay, IsStage: isStage, IsLossy: link.getLossiness() > 0}
-	goal.TeacherReserve = min(max(link.roundTripTime-coveredRoundTrip, 0), coveredRoundTrip/2)
+	goal.TeacherReserve = min(max(link.roundTripTime-coveredRoundTrip, 0), coveredRoundTrip)
 	clean, lossy := minStageTarget, goal.Ceiling
 	if !isStage {
 		lossy = maxAudienceTarget - outputDelay
@@ -92,6 +92,10 @@ const (
 	joinLostCount, joinLossRate = 3, 0.04
 	// unconfirmedDecay applies up to initialScore. A remainder of it would make a disturbance of two periods count as three.
 	unconfirmedDecay = 0.25
+	// cleanLinkPeriodCount clean periods in a row outlast the intervals between bursts at 5% loss, and lower the score toward cleanScore.
+	// The next loss is then most likely an incident: it must last longer to add delay, and is over after recoveryPeriodCount clean periods.
+	cleanScore                                = -4.0
+	cleanLinkPeriodCount, recoveryPeriodCount = 7, 3
 
 	// narrowTimeout outlasts the dip of an estimate after an overload.
 	narrowTimeout = 6 * time.Second
@@ -107,7 +111,11 @@ type LinkSample struct {
 // LinkMeter summarizes a listener's downlink. It measures how persistent the loss is, not how severe, because
 // more delay helps only against loss that recurs.
 type LinkMeter struct {
-	score                           float64
+	score float64
+	// cleanPeriodCount counts the periods since the last lossy one.
+	cleanPeriodCount int
+	// wasClean is set at cleanScore, and cleared at the end of an incident, so that a second one counts as persistent loss.
+	wasClean                        bool
 	packetCount, lostCount          uint32
 	roundTripTime                   time.Duration
 	periodEnd, joinEnd, wideAt, now timeline.Instant
@@ -132,17 +140,28 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 	}
 	expectedCount := cleanLossRate * float64(m.packetCount)
 	excess := (float64(m.lostCount) - expectedCount - max(2*math.Sqrt(expectedCount), 1.5)) / float64(m.packetCount)
-	if evidence := min(excess/fullLossExcess, 1); evidence > 0 {
-		m.score += evidence
+	m.scorePeriod(min(excess/fullLossExcess, 1))
+	m.packetCount, m.lostCount, m.periodEnd = 0, 0, now.Add(lossPeriod)
+}
+
+// scorePeriod ends a period, which was lossy if evidence is positive.
+func (m *LinkMeter) scorePeriod(evidence float64) {
+	m.cleanPeriodCount++
+	switch {
+	case evidence > 0:
+		m.score, m.cleanPeriodCount = m.score+evidence, 0
 		if m.score > toleratedScore {
 			m.score = min(max(m.score, adaptedScore), maxScore)
 		}
-	} else if m.score <= initialScore {
-		m.score = max(m.score-unconfirmedDecay, 0)
-	} else {
+	case m.score <= initialScore && m.cleanPeriodCount >= cleanLinkPeriodCount:
+		m.score, m.wasClean = max(m.score-1, cleanScore), true
+	case m.score <= initialScore:
+		m.score = max(m.score-unconfirmedDecay, min(m.score, 0))
+	case m.wasClean && m.cleanPeriodCount >= recoveryPeriodCount:
+		m.score, m.wasClean = initialScore, false
+	default:
 		m.score -= scoreDecay
 	}
-	m.packetCount, m.lostCount, m.periodEnd = 0, 0, now.Add(lossPeriod)
 }
 
 // getLossiness returns a share from 0, for a clean link, to 1.

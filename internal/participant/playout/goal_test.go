@@ -30,12 +30,16 @@ func TestAudienceDelayFollowsOnlyPersistentLoss(t *testing.T) {
 			return 1
 		}
 	}
-	if largest := slices.Max(collectTargets(makeDisturbance(2))); largest != minAudienceTarget {
-		t.Errorf("a disturbance of 2 s raised the target to %v, expected %v", largest, minAudienceTarget)
+	if largest := slices.Max(collectTargets(makeDisturbance(6))); largest != minAudienceTarget {
+		t.Errorf("a disturbance of 6 s raised the target to %v, expected %v", largest, minAudienceTarget)
 	}
-	if targets := collectTargets(makeDisturbance(3)); targets[23] != maxAudienceTarget || targets[33] != minAudienceTarget {
-		t.Errorf("after a disturbance of 3 s the target is %v, and 10 s later %v, expected %v and %v",
-			targets[23], targets[33], maxAudienceTarget, minAudienceTarget)
+	if targets := collectTargets(makeDisturbance(15)); targets[26] != maxAudienceTarget || targets[37] != minAudienceTarget {
+		t.Errorf("7 s into a disturbance the target is %v, and 3 s after it %v, expected %v and %v",
+			targets[26], targets[37], maxAudienceTarget, minAudienceTarget)
+	}
+	degraded := collectTargets(func(second int) uint32 { return []uint32{30, 0, 0, 0}[second%4] * uint32(min(second/12, 1)) })
+	if least := slices.Min(degraded[44:]); least != maxAudienceTarget {
+		t.Errorf("a clean link that began to lose a burst every 4 s has a target of %v, expected %v", least, maxAudienceTarget)
 	}
 	if first := collectTargets(func(int) uint32 { return 10 })[0]; first != maxAudienceTarget {
 		t.Errorf("a joiner at 10%% loss has the target %v after 1 s, expected %v", first, maxAudienceTarget)
