@@ -17,6 +17,8 @@ const (
 	// forwardingAllowance is the time from a capture until a core has the frame and has passed it on.
 	forwardingAllowance = 60 * time.Millisecond
 	maxOffsetError      = 2 * time.Millisecond
+	// One frame in redundancyMarkInterval can have LacksRedundancy, which costs a byte.
+	redundancyMarkInterval = 4
 	// incarnationCount keeps a student's incarnation to one byte on the wire. The teacher's takes two, because an earlier
 	// session can continue after a later one, and with the same incarnation its frames would count as old.
 	incarnationCount, teacherIncarnationCount = 127, 16381
@@ -59,11 +61,12 @@ type coreFeed struct {
 
 // publisher sends a participant's audio to both cores, and its video to the one it takes media from.
 type publisher struct {
-	clock    *timeline.Clock
-	buffer   *feed.Buffer
-	tracks   [1 + wire.LayerCount]publishedTrack
-	feeds    map[*stream.Source]*coreFeed
-	hasFrame bool
+	clock  *timeline.Clock
+	buffer *feed.Buffer
+	tracks [1 + wire.LayerCount]publishedTrack
+	feeds  map[*stream.Source]*coreFeed
+	// hasFrame and hasAudio are set by a frame that no feed has seen.
+	hasFrame, hasAudio bool
 	// offset converts capture instants to class time.
 	offset   time.Duration
 	backupAt timeline.Instant
@@ -188,11 +191,13 @@ func (p *Participant) publishFrame(
 func (b *publisher) addFrame(now timeline.Instant, frame *wire.Frame, track *publishedTrack) {
 	if frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot {
 		frame.PauseLength = track.countPause(frame.Silent)
+		frame.LacksRedundancy = frame.PauseLength == 0 && track.next%redundancyMarkInterval == 0 &&
+			b.videoFeed != nil && b.videoFeed.session.IsUplinkTooSmall()
 	}
 	frame.Sequence, track.lastCapture = track.next, frame.Capture
 	track.next++
 	b.buffer.AddFrame(now, frame, true)
-	b.hasFrame = true
+	b.hasFrame, b.hasAudio = true, b.hasAudio || frame.IsAudio()
 }
 
 // convertCapture returns the class time of a capture. It ignores small corrections of the clock, so that
@@ -212,7 +217,6 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 	if !b.hasFrame {
 		return
 	}
-	b.hasFrame = false
 	primary := r.getPrimaryCore()
 	if outgoing := b.getFeed(r, primary); outgoing != nil {
 		outgoing.session.Policy.IsBackup = false
@@ -220,11 +224,12 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 		if b.videoFeed != outgoing {
 			subscription.From = b.moveVideo(now, outgoing, r.getMissedDuration(now))
 		}
-		outgoing.update(now, primary, &subscription)
+		b.updateFeed(now, outgoing, &subscription)
 	}
 	if now >= b.backupAt {
 		b.feedBackupCores(now, r)
 	}
+	b.hasFrame, b.hasAudio = false, false
 }
 
 // feedBackupCores sends the audio to the other cores. Their copy matters only if the primary fails, so it is sent
@@ -250,7 +255,7 @@ func (b *publisher) feedBackupCores(now timeline.Instant, r *routes) {
 		if outgoing.session.IsLossy() {
 			b.backupAt = now.Add(backupInterval)
 		}
-		outgoing.update(now, source, &wire.Subscription{Active: true, Delay: stream.MaxAudioAge})
+		b.updateFeed(now, outgoing, &wire.Subscription{Active: true, Delay: stream.MaxAudioAge})
 	}
 }
 
@@ -271,10 +276,12 @@ func (b *publisher) getFeed(r *routes, source *stream.Source) *coreFeed {
 	return b.feeds[source]
 }
 
-func (f *coreFeed) update(now timeline.Instant, source *stream.Source, subscription *wire.Subscription) {
+func (b *publisher) updateFeed(now timeline.Instant, f *coreFeed, subscription *wire.Subscription) {
 	f.feed.Subscribe(now, subscription)
 	f.feed.Update(now)
-	source.RequestFlush()
+	if b.hasAudio || !f.session.IsPacedByAudio() {
+		f.source.RequestFlush()
+	}
 }
 
 // moveVideo makes next the video feed, and returns the position from which it continues the previous

@@ -23,6 +23,9 @@ type batchWriter struct {
 	// datagram and packet are the open datagram and its record, or nil.
 	datagram *[]byte
 	packet   *sentPacket
+	// audio is used if isLossy is set. A clean link has too few frames in a datagram for the CPU time.
+	audio   wire.AudioContext
+	isLossy bool
 }
 
 func (w *batchWriter) hasRoom(size int) bool {
@@ -33,6 +36,9 @@ func (w *batchWriter) startDatagram() {
 	s := w.session
 	w.finishDatagram()
 	w.datagram = s.host.addDatagram()
+	if w.isLossy {
+		w.audio = wire.AudioContext{}
+	}
 	*w.datagram = wire.AppendHeader(*w.datagram, wire.Header{
 		PacketNumber: s.sent.End(), ImmediateAck: w.now < s.immediateAckUntil, HasLongTick: s.Policy.HasLongTick,
 	})
@@ -59,7 +65,11 @@ func (w *batchWriter) fillDatagram(size int) {
 			remainingCount++
 			continue
 		}
-		*w.datagram = append(*w.datagram, chunk.data...)
+		if w.isLossy && chunk.queueID.isAudio() {
+			*w.datagram = w.audio.AppendAudio(*w.datagram, chunk.data)
+		} else {
+			*w.datagram = append(*w.datagram, chunk.data...)
+		}
 		if chunk.queueID != queueCount {
 			s.addItem(w.packet, chunk.queueID, chunk.index)
 		}

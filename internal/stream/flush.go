@@ -74,16 +74,16 @@ func (s *Session) GetDeadline() timeline.Instant {
 	}
 	if pendingCount > 0 {
 		deadline = min(deadline, s.resumeAt)
-		if s.isPacedByAudio() {
+		if s.IsPacedByAudio() {
 			deadline = s.resumeAt
 		}
 	}
 	return deadline
 }
 
-// isPacedByAudio reports whether each audio frame of a publisher carries the copies and the acknowledgement that are
+// IsPacedByAudio reports whether each audio frame of a publisher carries the copies and the acknowledgement that are
 // due, because a narrow uplink has no room for further headers.
-func (s *Session) isPacedByAudio() bool {
+func (s *Session) IsPacedByAudio() bool {
 	return s.Policy.IsPublisher && s.GetTick() == wire.AudioFrameDuration
 }
 
@@ -110,13 +110,13 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	s.host.startBatch()
 	c := s.newScheduler(now)
 	s.flushedAt, s.resumeAt = now, now.Add(min(c.tick, RepairInterval))
-	if s.isPacedByAudio() {
+	if s.IsPacedByAudio() {
 		s.resumeAt = s.resumeAt.Add(tickTolerance)
 	}
 	c.selectBatch()
 	c.selectAnnotations(annotations)
 
-	w := batchWriter{session: s, now: now}
+	w := batchWriter{session: s, now: now, isLossy: c.isLossy}
 	// On stage and on a narrow or overfilled link, audio must not follow video, and no byte is spare for padding.
 	if s.Policy.IsUrgent || s.IsNarrow() || s.Path.IsDroppingTails() {
 		w.splitChunks(&c)
@@ -156,7 +156,9 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 	// An acknowledgement that is owed leaves early with any other data.
 	dueAt := s.acknowledger.dueAt
 	hasAck := dueAt != 0 && (now >= dueAt || c.datagramCount > 0 || s.pingSize > 0)
-	if repeatAt := s.acknowledger.repeatAt; hasAck || repeatAt != 0 && now >= repeatAt {
+	// An uplink that the copies of speech fill carries an acknowledgement with every second frame.
+	isDeferred := c.openSlots != 0 && s.IsPacedByAudio() && now.Sub(s.acknowledger.sentAt) < maxAckInterval && !s.HasUplinkRoomForVideo()
+	if repeatAt := s.acknowledger.repeatAt; !isDeferred && (hasAck || repeatAt != 0 && now >= repeatAt) {
 		chunks = wire.AppendAck(chunks, s.acknowledger.takeAck(now, s.host))
 	}
 	// A child must learn of a drain or an overload sooner than its pings, one a second, are answered.

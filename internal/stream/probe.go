@@ -12,6 +12,9 @@ import (
 const (
 	// MinVideoCapacity is the rate below which a few full datagrams delay audio by a round of repair.
 	MinVideoCapacity = 250 * congestion.Kbps
+	// A lossy uplink needs minVideoGoodput after its loss, or a capacity of ampleVideoCapacity. On a smaller one
+	// the copies of speech have no room beside video, and every listener waits for them.
+	minVideoGoodput, ampleVideoCapacity = 215 * congestion.Kbps, 350 * congestion.Kbps
 	// A probe is what the path is thought to carry in probeDuration.
 	probeDuration = 60 * time.Millisecond
 	probeInterval = 700 * time.Millisecond
@@ -28,6 +31,21 @@ const (
 	minSplitSize      = 700
 	pairInterval      = 200 * time.Millisecond
 )
+
+// HasUplinkRoomForVideo reports whether a publisher may send video. GetVideoBudget cannot tell during a pause in speech.
+func (s *Session) HasUplinkRoomForVideo() bool {
+	return !s.Path.Loss.IsLossy() || s.Path.GetCapacity() >= s.getMinUplinkCapacity() && !s.IsUplinkTooSmall()
+}
+
+// IsUplinkTooSmall is the opposite of HasUplinkRoomForVideo, but false until the spacing of arrivals has shown it.
+func (s *Session) IsUplinkTooSmall() bool {
+	_, isBelow := s.Path.CompareCapacity(s.getMinUplinkCapacity())
+	return isBelow && s.Path.Loss.IsLossy()
+}
+
+func (s *Session) getMinUplinkCapacity() congestion.Rate {
+	return min(minVideoGoodput/congestion.Rate(1-s.Path.Loss.GetSteadyRate()), ampleVideoCapacity)
+}
 
 // QueuePing makes the next flush ask for an acknowledgement, with size bytes of padding as a probe.
 func (s *Session) QueuePing(size int) { s.pingSize = max(s.pingSize, size, 1) }

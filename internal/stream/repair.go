@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	maxBurstDuration = 80 * time.Millisecond
 	// A full link sends about one independent copy of a frame in fullLinkCopyInterval.
 	fullLinkCopyInterval = 150 * time.Millisecond
+	// maxAckInterval exceeds the time between the immediate acknowledgements of a voice.
+	maxAckInterval = 30 * time.Millisecond
 	// tickTolerance lets a copy leave with a flush that is slightly early.
 	tickTolerance = 3 * time.Millisecond
 )
@@ -108,8 +111,11 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 	}
 	headSlack := 2 * RepairInterval
 	if !plan.isLossy {
-		// The blackout of a clean link is a change of address, which lasts a round trip.
+		// The blackout of a clean link is a change of address, which ends when the acknowledgements cease.
 		headSlack = RepairInterval - s.Path.GetRoundTripTime()
+		if plan.now.Sub(s.ackedAt) > maxAckInterval {
+			headSlack = MaxAudioAge
+		}
 	}
 	return repairRule{
 		headSlack: headSlack,
@@ -159,6 +165,8 @@ func (s *Session) getHeadLength(queueID QueueID) int {
 		return 0
 	case queueID == StageAudioQueue:
 		return 8
+	case !s.IsLossy():
+		return 1 + int(s.Path.GetRoundTripTime()/wire.AudioFrameDuration)
 	default:
 		return 3
 	}

@@ -79,6 +79,8 @@ type scheduler struct {
 	spareTime time.Duration
 	// size is the IP bytes selected, in datagramCount datagrams, of which the last with chunks has openSize bytes free.
 	size, datagramCount, openSize int
+	// openSlots has a bit for each slot with audio in that datagram.
+	openSlots uint8
 }
 
 // hasBudget reports whether the selection is within the budget plus allowance.
@@ -308,7 +310,14 @@ func (c *scheduler) selectChunk(chunk selectedChunk) bool {
 			return false
 		}
 		c.datagramCount++
-		c.openSize, size = link.MaxDatagramSize-wire.HeaderSize, size+datagramOverhead
+		c.openSize, c.openSlots, size = link.MaxDatagramSize-wire.HeaderSize, 0, size+datagramOverhead
+	}
+	if c.isLossy && chunk.queueID.isAudio() {
+		bit := uint8(1) << wire.GetChunkSlot(chunk.data)
+		if c.openSlots&bit != 0 {
+			size -= wire.DeltaSaving
+		}
+		c.openSlots |= bit
 	}
 	c.openSize -= len(chunk.data)
 	c.size += size

@@ -177,8 +177,9 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 	s.receivedAt, s.host.receivedAt = now, now
 	s.acknowledger.hasPeerLongTick = header.HasLongTick
 	chunk := &s.host.chunk
+	var audio wire.AudioContext
 	for reader.Len() > 0 {
-		wire.ReadChunk(&reader, chunk)
+		audio.ReadChunk(&reader, chunk)
 		if reader.Err() != nil || !s.handleChunk(now, chunk, handler) {
 			s.host.Stats.MalformedDatagrams++
 			return

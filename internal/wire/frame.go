@@ -53,6 +53,9 @@ type Frame struct {
 	// PauseLength is, in a student's audio, the number of silent frames directly before this one. A listener does not
 	// wait for those. It is MaxPauseLength after a longer pause, and until the stream's first speech.
 	PauseLength uint8
+	// LacksRedundancy marks a student's audio from an uplink without room for its copies, so that bursts of loss are
+	// repaired late. It requires a PauseLength of 0.
+	LacksRedundancy bool
 	// IsPartial marks video whose picture goes on in the next frame, which depends on this one.
 	IsPartial bool
 	Payload   []byte
@@ -60,6 +63,8 @@ type Frame struct {
 
 // IsAudio reports whether f belongs to an audio track.
 func (f *Frame) IsAudio() bool { return f.Stream.Track == TrackAudio }
+
+func (f *Frame) hasPauseByte() bool { return f.PauseLength > 0 || f.LacksRedundancy }
 
 // IsKeyframe reports whether f is video that depends on no other frame.
 func (f *Frame) IsKeyframe() bool { return !f.IsAudio() && f.ReferenceDistance == 0 }
@@ -102,11 +107,11 @@ func AppendFrame(dst []byte, f *Frame) []byte {
 	if f.Silent || f.Discardable {
 		first |= frameFlag
 	}
-	if f.IsScreen || f.PauseLength > 0 {
+	if f.IsScreen || f.hasPauseByte() {
 		first |= frameRoleFlag
 	}
 	dst = append(dst, first)
-	if f.PauseLength > 0 {
+	if f.hasPauseByte() {
 		dst = append(dst, f.PauseLength)
 	}
 	if f.Stream.Slot != class.TeacherSlot {
@@ -129,17 +134,23 @@ func AppendFrame(dst []byte, f *Frame) []byte {
 // ReadFrame decodes one frame. Its payload aliases the reader's input.
 func ReadFrame(r *codec.Reader) Frame { return readFrameAfter(r.ReadByteValue(), r) }
 
-func readFrameAfter(first byte, r *codec.Reader) Frame {
-	f := Frame{Stream: StreamID{Slot: class.Slot(first & slotMask), Track: Track(first >> trackShift & trackMask)}}
+// readFlags decodes the byte first, and the pause that may follow it.
+func (f *Frame) readFlags(first byte, r *codec.Reader) {
+	f.Stream = StreamID{Slot: class.Slot(first & slotMask), Track: Track(first >> trackShift & trackMask)}
 	isMarked, isTeacher := first&frameRoleFlag != 0, f.Stream.Slot == class.TeacherSlot
 	f.IsScreen = isMarked && isTeacher
 	hasPause := isMarked && !isTeacher
 	if hasPause {
 		f.PauseLength = r.ReadByteValue()
+		f.LacksRedundancy = f.PauseLength == 0
 	}
-	if first&frameMarker == 0 || f.Stream.Slot >= class.SlotCount || hasPause && (!f.IsAudio() || f.PauseLength == 0) {
+	if first&frameMarker == 0 || f.Stream.Slot >= class.SlotCount || hasPause && !f.IsAudio() {
 		r.Fail()
 	}
+}
+
+func readFrameAfter(first byte, r *codec.Reader) (f Frame) {
+	f.readFlags(first, r)
 	if f.Stream.Slot != class.TeacherSlot {
 		f.Stream.Grant = readEventIndex(r)
 	}
@@ -155,7 +166,7 @@ func readFrameAfter(first byte, r *codec.Reader) Frame {
 	f.EventIndex = readEventIndex(r)
 	distance := r.ReadUint(partialFlag | math.MaxUint16)
 	f.ReferenceDistance, f.IsPartial = uint16(distance), distance&partialFlag != 0
-	if f.IsPartial && !isTeacher {
+	if f.IsPartial && f.Stream.Slot != class.TeacherSlot {
 		r.Fail()
 	}
 	f.Payload = r.ReadBytes(MaxVideoPayloadSize)

@@ -76,6 +76,8 @@ type Feed struct {
 	resumed                                wire.VideoSet
 	teacherResumeAfter, studentResumeAfter timeline.ClassTime
 	upgrade                                upgradeTimer
+	// Until pullDeadline, a resumed layer that the buffer lacks is not replaced by another, which would cost two keyframes.
+	pullDeadline timeline.Instant
 }
 
 // NewFeed returns an inactive feed from buffer to session.

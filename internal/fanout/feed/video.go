@@ -16,6 +16,8 @@ const (
 	minUpgradeDelay = time.Second
 	maxUpgradeDelay = 16 * time.Second
 	heldBudgetShare = 0.75
+	// pullTimeout is the time in which a node gets a layer that no other child has needed.
+	pullTimeout = 200 * time.Millisecond
 )
 
 var teacherVideo = wire.GetSlotVideo(class.TeacherSlot)
@@ -32,6 +34,7 @@ func (f *Feed) resumeVideo(now timeline.Instant, tracks wire.VideoSet, from *wir
 	}
 	f.choice, f.sending, f.resumed = congestion.Choice{Tracks: tracks}, tracks, tracks
 	f.teacherResumeAfter, f.studentResumeAfter = from.Video, from.StudentVideo
+	f.pullDeadline = now.Add(pullTimeout)
 	if tracks&wire.UpperLayers == 0 && now.Sub(f.buffer.getLocalTime(now, from.Video)) > f.session.Policy.Delay && f.mode != ModePublisher {
 		// The picture is frozen already, and a newer keyframe ends that sooner than the frames before it.
 		f.teacherResumeAfter = max(from.Video, f.buffer.tracks[class.TeacherSlot][0].keyframeCapture-1)
@@ -99,6 +102,9 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.ProbeNewPath(now) {
 		return f.choice
 	}
+	if now < f.pullDeadline && f.choice.Tracks&f.allowed&teacherVideo&^f.buffer.getLiveVideo() != 0 {
+		return f.choice
+	}
 	budget := f.getVideoBudget(now)
 	choice := f.fitVideo(budget, f.allowed)
 	if choice == f.choice && choice.Tracks != 0 && f.mode == ModeViewer {
@@ -116,6 +122,9 @@ func (f *Feed) getVideoBudget(now timeline.Instant) congestion.Budget {
 	budget := f.session.GetVideoBudget(now)
 	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.Path.GetLinkCapacity(now) < stream.MinVideoCapacity {
 		// The first keyframe would delay the audio by most of a second.
+		budget.Rate = 0
+	}
+	if f.mode == ModePublisher && !f.session.HasUplinkRoomForVideo() {
 		budget.Rate = 0
 	}
 	budget.HasSeparateStudentBlocks = f.hasSeparateStudentBlocks()

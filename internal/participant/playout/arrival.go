@@ -17,6 +17,8 @@ const (
 	arrivalMargin = wire.AudioFrameDuration
 	// repairReserve is delay of which the parent is not told, for the rare frame that misses the announced deadline.
 	repairReserve = 30 * time.Millisecond
+	// redundancyMarkLifetime outlasts pauses, whose frames have no mark, and the noise of the publisher's estimates.
+	redundancyMarkLifetime = 20 * time.Second
 )
 
 // arrivalMeter estimates the age at which one track's frames arrive.
@@ -40,37 +42,12 @@ func (m *arrivalMeter) addSample(age, maxDelay time.Duration) {
 	m.tail = min(m.tail, maxDelay+maxVideoLateness)
 }
 
-const (
-	// Frames that arrive after the goal's delay are one stall for each stallDuration.
-	stallDuration = 500 * time.Millisecond
-	// One stall is forgotten in each stallLifetime. An uplink that has room for its copies seldom exceeds
-	// toleratedStallCount, and a disturbance of the listener's link needs over two seconds.
-	stallLifetime       = 6 * time.Second
-	toleratedStallCount = 4
-)
-
-// stallMeter tells whether a voice keeps arriving too late for the audience's delay.
-type stallMeter struct {
-	// The last stall began at startedAt, and all are forgotten at expiresAt.
-	startedAt, expiresAt timeline.ClassTime
-}
-
-func (m *stallMeter) addStall(now timeline.ClassTime) {
-	if now.Sub(m.startedAt) > stallDuration {
-		m.startedAt = now
-		m.expiresAt = min(max(m.expiresAt, now).Add(stallLifetime), now.Add((toleratedStallCount+1)*stallLifetime))
-	}
-}
-
-func (m *stallMeter) isPersistent(now timeline.ClassTime) bool {
-	return m.expiresAt.Sub(now) > toleratedStallCount*stallLifetime
-}
-
 // pathMeter measures the path from one publisher.
 type pathMeter struct {
 	grant        class.EventIndex
 	audio, video arrivalMeter
-	stalls       stallMeter
+	// lacksRedundancyUntil is redundancyMarkLifetime after the last frame with LacksRedundancy.
+	lacksRedundancyUntil timeline.ClassTime
 }
 
 func (m *pathMeter) addFrame(frame *wire.Frame, age time.Duration) {
@@ -81,6 +58,9 @@ func (m *pathMeter) addFrame(frame *wire.Frame, age time.Duration) {
 	case frame.Stream.Grant < m.grant:
 	case frame.IsAudio():
 		m.audio.addSample(age, maxStageTarget)
+		if frame.LacksRedundancy {
+			m.lacksRedundancyUntil = frame.Capture.Add(redundancyMarkLifetime)
+		}
 	case !frame.IsScreen:
 		m.video.addSample(age, narrowStageTarget)
 	}

@@ -147,9 +147,6 @@ func (p *Player) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	if p.position != 0 && frame.Capture >= p.measuredFrom {
 		age := p.classNow.Add(now.Sub(p.updatedAt)).Sub(frame.Capture)
 		v.path.addFrame(frame, age)
-		if age > p.goal.Target && frame.IsAudio() && p.classNow >= p.followsVoicesFrom {
-			v.path.stalls.addStall(p.classNow)
-		}
 	}
 }
 
@@ -202,24 +199,23 @@ func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
 	}
 }
 
-// getLeadTarget returns the position toward which the lead steers. In the audience it falls back toward a voice that
-// trails in speech, so that the voices meet again twice as soon. It stays back for a voice that keeps stalling.
+// getLeadTarget returns the position toward which the lead steers. In the audience it falls back while a voice trails in
+// speech, so that the voices meet again twice as soon. It stays back for a speaker whose uplink lacks redundancy.
 func (p *Player) getLeadTarget() timeline.ClassTime {
-	target := p.classNow.Add(-p.goal.Target)
-	if p.classNow < p.followsVoicesFrom {
-		return target
-	}
-	oldest := p.classNow.Add(-max(min(p.goal.Target+maxFollowDelay, maxAudienceTarget+p.goal.Limit-MaxDelay), p.goal.Target))
+	var followDelay, reserve time.Duration
 	for slot := range p.voices {
-		switch v := &p.voices[slot]; {
-		case v.state == voiceIdle:
-		case v.path.stalls.isPersistent(p.classNow):
-			return oldest
-		case !v.mayTrim || v.frames.Len() > 0:
-			target = min(target, v.position.Add(toleratedTrail))
+		v := &p.voices[slot]
+		if v.state == voiceIdle || p.classNow < p.followsVoicesFrom {
+			continue
+		}
+		if (!v.mayTrim || v.frames.Len() > 0) && p.lead.position.Sub(v.position) > toleratedTrail {
+			followDelay = maxFollowDelay
+		}
+		if p.classNow < v.path.lacksRedundancyUntil {
+			reserve = maxFollowDelay
 		}
 	}
-	return max(target, oldest)
+	return p.classNow.Add(-max(min(p.goal.Target+reserve+followDelay, maxAudienceTarget+p.goal.Limit-MaxDelay), p.goal.Target))
 }
 
 // steerLead sets the lead's rate. It gains no time just before an overdue frame of the teacher, because that
