@@ -1,7 +1,11 @@
 BINARY := bin/classroom
 PREFIX ?= /usr/local
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
-GO_BUILD = CGO_ENABLED=0 go build -ldflags "-X zuhra.academy/classroom/internal/node.version=$(VERSION)"
+# Tests share the binaries' build cache only with the same setting.
+export CGO_ENABLED := 0
+GO_BUILD = go build -ldflags "-X zuhra.academy/classroom/internal/node.version=$(VERSION)"
+# `make lint` runs vet.
+GO_TEST = go test -vet=off
 DIST := dist
 ARCHIVE = $(DIST)/classroom-$(shell go env GOOS)-$(shell go env GOARCH).tar.gz
 GOLANGCI_LINT_VERSION := v2.15.0
@@ -11,6 +15,12 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 # minutes, so they run without it, and one at a time.
 SYSTEM_PACKAGES := ./cmd/... ./internal/harness/classtest ./internal/harness/load/... ./internal/harness/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
+# The race detector makes a test about eight times as slow, so it runs only on packages that use goroutines or locks.
+CONCURRENCY_PATTERN := '^\s*go \w|\.Go\b|"sync|httptest|synctest'
+RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
+	$(shell grep -rlE --include='*.go' $(CONCURRENCY_PATTERN) ./client ./internal ./promises ./web/*.go)))))
+# This package runs both ways, because -short skips its simulations.
+REPLICA_PACKAGE := ./internal/floor/replica
 
 .PHONY: build install dist dist-files run test test-unit test-system test-swarm test-browser check-promises bench bench-clean bench-peers lint clean
 .NOTPARALLEL:
@@ -38,10 +48,11 @@ run: build
 test: test-unit test-system test-swarm test-browser
 
 test-unit:
-	go test -race $(UNIT_PACKAGES)
+	$(GO_TEST) $(filter-out $(RACE_PACKAGES),$(UNIT_PACKAGES)) $(REPLICA_PACKAGE)
+	CGO_ENABLED=1 $(GO_TEST) -race -short $(RACE_PACKAGES)
 
 test-system:
-	go test -p 1 $(SYSTEM_PACKAGES)
+	$(GO_TEST) -p 1 $(SYSTEM_PACKAGES)
 
 # About one CPU-minute. Pass flags as in `make test-swarm ARGS="--seed 1000 --seeds 5000"`.
 test-swarm: build

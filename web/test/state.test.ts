@@ -50,13 +50,12 @@ test("the class's state in the pages", browserTestOptions, async (t) => {
     await teacher.waitUntilText(".hands .empty", "No hands are raised.");
   });
 
-  await t.test("closing the tab lowers the hand", async () => {
+  await t.test("a student closes the tab with a raised hand", async () => {
     await other.close();
     const leaver = await fixture.enterClass("student", "other", { name: "Omar Haddad", isUnobserved: true });
     await leaver.click("#hand");
     await teacher.waitUntilText(".hand .name", "Omar Haddad");
     await leaver.close();
-    await teacher.page.getByText("No hands are raised.").waitFor({ timeout: 90_000 });
   });
 
   const watcher = await fixture.enterClass("student", "watcher", { missingApis: ["VideoDecoder"], isUnobserved: true });
@@ -107,6 +106,11 @@ test("the class's state in the pages", browserTestOptions, async (t) => {
     await teacher.clickButton("Remove {name} from the stage", student);
     await student.waitUntilText(".notice span", /^The teacher has ended your turn/);
     await checkScreen(student, "student-demoted");
+  });
+
+  // The tests in between use most of the hand's 40 s.
+  await t.test("the hand of the closed tab is lowered", async () => {
+    await teacher.page.getByText("No hands are raised.").waitFor({ timeout: 90_000 });
   });
 
   await t.test("without quorum an acceptance and a departure show as pending", async () => {

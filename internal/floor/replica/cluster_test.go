@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -74,6 +75,9 @@ type plannedCrash struct {
 
 // newTestCluster applies options before it starts the nodes.
 func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, options ...func(*testCluster)) *testCluster {
+	if test, isTest := t.(*testing.T); isTest && testing.Short() {
+		test.Skip("-short omits the simulations, which run on one goroutine")
+	}
 	c := &testCluster{
 		t: t, kernel: kernel.New(seed), random: rand.New(rand.NewPCG(seed, 1)),
 		nodes: make(map[link.NodeID]*Node), disks: make(map[link.NodeID]*kernel.Disk), crashes: make(map[link.NodeID]*plannedCrash),
