@@ -72,3 +72,8 @@ the storm. The cause is inferred from the timing, and the runs have not been rep
 Two quizzes were added to three of the simulator's fault scenarios (`floor-random`, `random-node-faults`, `every-interruption`), for 100 seeds. Nothing was lost, doubled or leaked, but in three seeds an
 honest student's answer was refused as `RateLimited`. On a link with a round trip of 800 ms, or during a slow commit, the stream delivers dozens of copies of an earlier request, and each copy took a token of
 the student's 30. Hands had the same fault. Copies of a known request are now charged to the bucket of local replies, and the three seeds pass.
+
+## A step of the class clock
+
+In swarm seed 50002548 a core's clock jumped by 69 s. It closed the quiz, and revealed it at once, because the 3 s between the two were class time. An answer in transit was
+then counted in the scores but not in the histogram. A core now also waits 3 s of its own time after any step, pause or start.

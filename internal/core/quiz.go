@@ -13,22 +13,27 @@ const revealQuorumDuration = 2 * class.RepeatInterval
 type quizTimer struct {
 	submittedID   class.EventIndex
 	submittedKind class.RequestKind
-	// withoutQuorumAt is when floor control last lacked a quorum.
-	withoutQuorumAt timeline.Instant
+	// classTime is that of the last advanceQuiz. No quiz is revealed before earliestRevealAt.
+	classTime        timeline.ClassTime
+	earliestRevealAt timeline.Instant
 }
 
 func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassTime) {
 	timer, quiz := &h.quizTimer, h.channel.GetQuiz(now)
+	if classNow.Sub(timer.classTime) > timeline.StepThreshold {
+		// Class time that a step has skipped gives the answers in transit no time to arrive.
+		timer.earliestRevealAt = now.Add(class.RevealDelay)
+	}
+	timer.classTime = classNow
 	if !quiz.IsInProgress() {
 		return
 	}
 	if h.core.floor.HasLostQuorum(now, h.route) {
-		timer.withoutQuorumAt = now
+		timer.earliestRevealAt = max(timer.earliestRevealAt, now.Add(revealQuorumDuration))
 	}
 	kind, isDue := class.RequestCloseQuiz, quiz.IsLate(classNow)
 	if quiz.Phase == class.QuizClosed {
-		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) &&
-			now.Sub(timer.withoutQuorumAt) >= revealQuorumDuration
+		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) && now >= timer.earliestRevealAt
 	}
 	// The floor client repeats a node's request until it is answered.
 	if isDue && (timer.submittedID != quiz.ID || timer.submittedKind != kind) {

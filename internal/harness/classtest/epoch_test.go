@@ -1,6 +1,7 @@
 package classtest
 
 import (
+	"flag"
 	"fmt"
 	"reflect"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+var linkSeedCount = flag.Uint64("link-seeds", 1, "number of seeds for each link of TestEpochStaysWithATeacherOnALossyLink")
 
 // memoryStore is the stamping.Store of one device.
 type memoryStore struct{ state []byte }
@@ -207,20 +210,26 @@ func TestEpochStaysWithATeacherOnALossyLink(t *testing.T) {
 	for name, params := range map[string]netem.Params{
 		"independent loss": badLink, "bursts": burstyLink, "narrow": narrowLink, "narrow with bursts": narrowBurstyLink,
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, clusterOptions{hasThirdCore: true})
-			viewer := c.join(link.RoleStudent, "viewer", cleanLink)
-			teacher := c.join(link.RoleTeacher, "teacher", params)
-			teacher.waitUntilPlaying()
-			speaker, _ := startSpeaker(c, teacher)
-			for stroke := range uint64(600) {
-				teacher.submitRequest(makeDraw(stroke, 0, 8))
-				c.RunFor(100 * time.Millisecond)
-			}
-			viewer.checkHears(speaker)
-			viewer.checkEpochs("teacher")
-		})
+		for seed := range *linkSeedCount {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) { checkEpochStays(t, params, seed) })
+		}
 	}
+}
+
+func checkEpochStays(t *testing.T, params netem.Params, seed uint64) {
+	c := startCluster(t, clusterOptions{hasThirdCore: true})
+	// A session's number seeds its link.
+	c.sessionCount = seed << 8
+	viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+	teacher := c.join(link.RoleTeacher, "teacher", params)
+	teacher.waitUntilPlaying()
+	speaker, _ := startSpeaker(c, teacher)
+	for stroke := range uint64(600) {
+		teacher.submitRequest(makeDraw(stroke, 0, 8))
+		c.RunFor(100 * time.Millisecond)
+	}
+	viewer.checkHears(speaker)
+	viewer.checkEpochs("teacher")
 }
 
 func TestTeacherWithoutMediaHoldsTheEpoch(t *testing.T) {

@@ -145,3 +145,21 @@ func TestQuestionReachesStudentsOnlyWhenPublished(t *testing.T) {
 		return other.state.Prompts.Question == questions[0] && joiner.state.Prompts.Question == questions[0]
 	})
 }
+
+func TestRevealWaitsForAnswersInTransitAfterAClockStep(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	student.allowsEarlyStamps = true
+	c.RunFor(4 * time.Second)
+	teacher.openQuiz(10 * time.Second)
+	c.RunFor(2 * time.Second)
+	c.processes[secondCore].StepClock(time.Minute)
+	c.RunFor(300 * time.Millisecond)
+	c.setPartition(true, c.processes[floorNode], firstRelay, secondRelay)
+	student.tapOption(correctChoice)
+	c.RunFor(time.Second)
+	c.setPartition(false, c.processes[floorNode], firstRelay, secondRelay)
+	student.waitUntilQuizPhase(class.QuizRevealed)
+	results := student.state.Prompts.Quiz.Results
+	student.failIf(results.Counts[correctChoice-1] != 1, "the histogram lacks an answer from before the close", results)
+}
