@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// This file searches every state of a model of the rules in doc.go.
+// This file searches every state of a model of the stamping rules in docs/floor.md.
 //
 // The model has no cores. A message that was ever sent can arrive anywhere, at any later time, any number of
 // times, or never. That includes whatever a core can do by restarting, pausing or being partitioned. For the same
@@ -43,12 +43,17 @@ const (
 	watermarkKeepsGrant     mutation = "rule 3: a watermark names a grant whose release is stamped"
 	coreUsesEarlierStamp    mutation = "rule 4: an event may take the stamp of an earlier event"
 	commitsAnyEpoch         mutation = "rule 4: floor control takes a stamp of any epoch"
+	reportSkipsStamps       mutation = "rule 4: floor control takes a stamp before the earlier ones"
 	videoIgnoresMark        mutation = "rule 5: video is shown before its mark is applied"
 	videoIgnoresEpoch       mutation = "rule 5: video of an earlier epoch is shown"
 	videoNeedsNoEpoch       mutation = "rule 5: video of a session without an epoch is shown"
 	speakerIgnoresGrant     mutation = "rule 6: a watermark counts although it names no applied grant"
 	speakerIgnoresEpoch     mutation = "rule 6: a watermark of an earlier epoch counts"
 	speakerNeedsNoWatermark mutation = "rule 6: a speaker is played without a watermark"
+	grantCountsFromArrival  mutation = "rule 6: a grant counts from when the client applies it, not from its stamp"
+	grantCountsInLaterEpoch mutation = "rule 6: a grant's stamp counts in a later epoch"
+	grantCountsUnapplied    mutation = "rule 6: a grant's stamp counts before the grant is applied"
+	grantNeedsWatermark     mutation = "rule 6: a grant's stamp does not count"
 	grantStartsAtOnce       mutation = "rule 7: a grant starts within the lifetime of the release before it"
 	storesAfterUse          mutation = "rule 8: a holder saves its state after it has sent a stamp"
 	sealedEpochStamps       mutation = "rule 8: a session stamps in an epoch that is sealed"
@@ -59,7 +64,7 @@ type entryKind int8
 
 const (
 	entryStroke entryKind = iota + 1
-	// entryRelease frees the slot of the speaker with whom the class starts, and entryGrant gives it to another.
+	// entryRelease and entryGrant change the one slot, any number of times.
 	entryRelease
 	entryGrant
 	entryEpoch
@@ -91,7 +96,7 @@ type sentTimes [noEpoch + 1][maxLogLength + 1]int8
 
 type modelState struct {
 	now, length, finalIndex int8
-	// log is indexed from 1.
+	// log is indexed from 1. The kind of log[0] is entryRelease if the class starts without a speaker.
 	log     [maxLogLength + 1]modelEntry
 	holders [holderCount]modelHolder
 	// frames holds the latest time for each mark, and watermarks that for each result of getSlotChange, because
@@ -105,11 +110,21 @@ func (s *modelState) getEpochAt(index int8) int8 {
 	return index
 }
 
-func (s *modelState) findEntry(kind entryKind) int8 {
-	return int8(max(slices.IndexFunc(s.log[:], func(entry modelEntry) bool { return entry.kind == kind }), 0))
+// findEntry returns the first entry of kind after the index after, or 0.
+func (s *modelState) findEntry(kind entryKind, after int8) int8 {
+	for index := after + 1; index <= s.length; index++ {
+		if s.log[index].kind == kind {
+			return index
+		}
+	}
+	return 0
 }
 
-// getSlotChange returns the last release or grant through index, or 0 while the first speaker has the slot.
+func (s *modelState) isSlotFree(index int8) bool {
+	return s.log[s.getSlotChange(index)].kind == entryRelease
+}
+
+// getSlotChange returns the last release or grant through index, or 0 if there is none.
 func (s *modelState) getSlotChange(index int8) int8 {
 	for ; index > 0 && s.log[index].kind != entryRelease && s.log[index].kind != entryGrant; index-- {
 	}
@@ -183,7 +198,7 @@ func (m *model) sendWatermark(s modelState, holder int8) modelState {
 	return s
 }
 
-// commitStamp lets floor control take the holder's stamp of index for every event through it.
+// commitStamp lets floor control take a report, which has the holder's stamps through index in order.
 func (m *model) commitStamp(s modelState, epoch, index int8) modelState {
 	stamp := modelStamp{epoch, s.stamps[epoch][index]}
 	if m.mutation == commitsAnyEpoch {
@@ -193,9 +208,15 @@ func (m *model) commitStamp(s modelState, epoch, index int8) modelState {
 	if m.mutation == coreUsesEarlierStamp {
 		index = s.length
 	}
-	if stamp.time != 0 && stamp.epoch == s.getEpochAt(s.length) {
-		m.commitThrough(&s, index, stamp)
+	if stamp.time == 0 || stamp.epoch != s.getEpochAt(s.length) {
+		return s
 	}
+	for earlier, time := range s.stamps[epoch][:index] {
+		if time != 0 && m.mutation != reportSkipsStamps {
+			m.commitThrough(&s, int8(earlier), modelStamp{stamp.epoch, time})
+		}
+	}
+	m.commitThrough(&s, index, stamp)
 	return s
 }
 
@@ -222,6 +243,14 @@ func (m *model) reloadHolder(s modelState, holder int8) modelState {
 	return s
 }
 
+// sealEpoch lets a holder give up stamping, and go on running.
+func (m *model) sealEpoch(s modelState, holder int8) modelState {
+	if h := &s.holders[holder]; h.epoch != 0 {
+		h.nextStamp, h.isSealed = 0, true
+	}
+	return s
+}
+
 // shareSeal lets both holders continue one sealed epoch.
 func (m *model) shareSeal(s modelState, holder int8) modelState {
 	if h, other := &s.holders[holder], s.holders[1-holder]; other.epoch > h.epoch && (other.isSealed || m.mutation == storeHasNoLock) {
@@ -236,8 +265,12 @@ func (m *model) expandLog(s *modelState, visit visitor) {
 	if s.length == m.logLength {
 		return
 	}
-	for _, kind := range []entryKind{entryStroke, entryRelease, entryGrant} {
-		if s.findEntry(kind) == 0 && (kind != entryGrant || s.findEntry(entryRelease) != 0) {
+	slotChange := entryRelease
+	if s.isSlotFree(s.length) {
+		slotChange = entryGrant
+	}
+	for _, kind := range []entryKind{entryStroke, slotChange} {
+		if kind != entryStroke || s.findEntry(kind, 0) == 0 {
 			next := *s
 			next.length++
 			next.log[next.length].kind = kind
@@ -268,6 +301,7 @@ func (m *model) expand(s *modelState, visit visitor) {
 		visit("watermark", holder, 0, m.sendWatermark(*s, holder))
 		visit("restart", holder, 0, m.restartHolder(*s, holder))
 		visit("reload", holder, 0, m.reloadHolder(*s, holder))
+		visit("seal", holder, 0, m.sealEpoch(*s, holder))
 		visit("shareSeal", holder, 0, m.shareSeal(*s, holder))
 	}
 	for epoch := int8(1); epoch <= s.length; epoch++ {
@@ -283,7 +317,7 @@ func (m *model) canShowFrame(s *modelState, applied, mark int8) bool {
 		(mark >= s.getEpochAt(applied) || m.mutation == videoIgnoresEpoch)
 }
 
-// getSpeakerLimit is rule 6. It returns the capture time before which that client plays a speaker.
+// getSpeakerLimit is rule 6 for epochs and watermarks. It returns the capture time before which that client plays a speaker.
 func (m *model) getSpeakerLimit(s *modelState, applied int8) (limit int8) {
 	epoch := s.getEpochAt(applied)
 	if m.mutation == speakerNeedsNoWatermark {
@@ -317,24 +351,56 @@ func (m *model) showsFrameEarly(s *modelState, applied int8) bool {
 	return false
 }
 
-// playsNonSpeaker is T9: a client without the release plays its speaker after the grant's end, or while another client of
+// getGrantLimits is rule 6 for grants. It returns the limit that each stamp gives with which that client can have its grant.
+// A limit belongs to the epoch of its stamp, and counts unless the client has applied a later one.
+func (m *model) getGrantLimits(s *modelState, applied int8) (limits []modelStamp) {
+	grant, epoch := s.getSlotChange(applied), s.getEpochAt(applied)
+	if next := s.findEntry(entryGrant, applied); next != 0 && m.mutation == grantCountsUnapplied {
+		grant = next
+	}
+	if s.log[grant].kind != entryGrant || m.mutation == grantNeedsWatermark || grant < epoch && m.mutation != grantCountsInLaterEpoch {
+		return nil
+	}
+	for _, stamp := range s.getClientStamps(grant) {
+		if stamp.time == 0 {
+			continue
+		}
+		if m.mutation == grantCountsFromArrival {
+			stamp.time = s.now
+		}
+		limits = append(limits, modelStamp{max(stamp.epoch, epoch), stamp.time + modelLifetime})
+	}
+	return limits
+}
+
+// getClientStamps returns the holder's stamp of the event index, and the final one. A time is 0 if there is none yet.
+func (s *modelState) getClientStamps(index int8) [2]modelStamp {
+	epoch := s.getEpochAt(index)
+	return [2]modelStamp{{epoch, s.getEarliestStamp(epoch, index)}, s.log[index].final}
+}
+
+// missesShortGrant reports whether a client that has just applied a grant, and gets no watermark, plays nothing of its speaker.
+func (m *model) missesShortGrant(s *modelState, applied int8) bool {
+	return s.log[applied].kind == entryGrant && s.getClientStamps(applied)[0].time != 0 && len(m.getGrantLimits(s, applied)) == 0
+}
+
+// playsNonSpeaker is T9: a client without the next release plays its speaker after the grant's end, or while another client of
 // the same epoch plays the slot's next speaker.
 func (m *model) playsNonSpeaker(s *modelState, applied int8) bool {
-	release, grant, epoch := s.findEntry(entryRelease), s.findEntry(entryGrant), s.getEpochAt(applied)
-	if release <= applied {
+	release := s.findEntry(entryRelease, applied)
+	if release == 0 || s.isSlotFree(applied) {
 		return false
 	}
-	limit := m.getSpeakerLimit(s, applied)
-	end := s.log[release].final
+	grant, end := s.findEntry(entryGrant, release), s.log[release].final
 	end.time += modelLifetime
-	if release <= s.finalIndex && end.precedes(modelStamp{epoch, limit}) {
-		return true
-	}
-	releaseStamp, grantStamp := s.getEarliestStamp(epoch, release), s.getEarliestStamp(epoch, grant)
-	if m.mutation != grantStartsAtOnce {
-		releaseStamp += modelLifetime
-	}
-	return grant != 0 && grantStamp != 0 && max(releaseStamp, grantStamp) < limit
+	limits := append(m.getGrantLimits(s, applied), modelStamp{s.getEpochAt(applied), m.getSpeakerLimit(s, applied)})
+	return slices.ContainsFunc(limits, func(limit modelStamp) bool {
+		releaseStamp, grantStamp := s.getEarliestStamp(limit.epoch, release), s.getEarliestStamp(limit.epoch, grant)
+		if m.mutation != grantStartsAtOnce {
+			releaseStamp += modelLifetime
+		}
+		return release <= s.finalIndex && end.precedes(limit) || grant != 0 && grantStamp != 0 && max(releaseStamp, grantStamp) < limit.time
+	})
 }
 
 // getEarliestStamp returns the earliest stamp of epoch with which any client can get the event index, or 0.
@@ -366,8 +432,7 @@ func (m *model) canProgress(s modelState, holder int8) bool {
 
 func (m *model) hasMedia(s modelState, holder int8) bool {
 	s = m.sendWatermark(s, holder)
-	isSlotFree := s.log[s.getSlotChange(s.length)].kind == entryRelease
-	return m.canShowFrame(&s, s.length, s.holders[holder].index) && (isSlotFree || m.getSpeakerLimit(&s, s.length) > s.now)
+	return m.canShowFrame(&s, s.length, s.holders[holder].index) && (s.isSlotFree(s.length) || m.getSpeakerLimit(&s, s.length) > s.now)
 }
 
 // findViolation names the property that s breaks, or returns "".
@@ -378,6 +443,9 @@ func (m *model) findViolation(s *modelState) string {
 		}
 		if m.playsNonSpeaker(s, applied) {
 			return "T9"
+		}
+		if m.missesShortGrant(s, applied) {
+			return "progress"
 		}
 	}
 	for holder := range int8(holderCount) {
@@ -395,10 +463,11 @@ func (m *model) search() (stateCount int, violation, trace string) {
 		first, second int8
 		parent        int32
 	}
-	queue, visits := []modelState{{now: 1}}, []visit{{}}
-	// Among 30 million states, two have the same hash with a probability of 0.002%.
+	queue, visits := []modelState{{now: 1}, {now: 1}}, []visit{{}, {}}
+	queue[1].log[0].kind = entryRelease
+	// Among 60 million states, two have the same hash with a probability of 0.01%.
 	seed := maphash.MakeSeed()
-	seen := map[uint64]bool{maphash.Comparable(seed, queue[0]): true}
+	seen := map[uint64]bool{maphash.Comparable(seed, queue[0]): true, maphash.Comparable(seed, queue[1]): true}
 	for index := 0; len(queue) > 0; index, queue = index+1, queue[1:] {
 		state := queue[0]
 		if violation = m.findViolation(&state); violation != "" {
@@ -447,7 +516,8 @@ func TestModelCatchesAMutationOfEachRule(t *testing.T) {
 		frameKeepsOldMark: "T10", watermarkKeepsGrant: "T9", coreUsesEarlierStamp: "T10", commitsAnyEpoch: "T10",
 		videoIgnoresMark: "T10", videoIgnoresEpoch: "T10", videoNeedsNoEpoch: "T10",
 		speakerIgnoresGrant: "T9", speakerIgnoresEpoch: "T9", speakerNeedsNoWatermark: "T9",
-		grantStartsAtOnce: "T9", storesAfterUse: "T10", storeHasNoLock: "T10", sealedEpochStamps: "T9",
+		grantCountsFromArrival: "T9", grantCountsInLaterEpoch: "T9", grantCountsUnapplied: "T9", grantNeedsWatermark: "progress",
+		reportSkipsStamps: "T9", grantStartsAtOnce: "T9", storesAfterUse: "T10", storeHasNoLock: "T10", sealedEpochStamps: "T9",
 	} {
 		t.Run(string(mutated), func(t *testing.T) {
 			t.Parallel()
