@@ -92,7 +92,7 @@ The first version was no smaller than the leases, and stopped all speakers in tw
 | The core renews a sealed watermark while it gets the teacher's frames | A core that is cut off would play a released speaker for as long as it hears the teacher. The next session knows when the epoch has changed |
 | The next session takes over the right to stamp | Two of them can do so on the two sides of a partition |
 | The last release of each slot in the watermark | Six indexes in every heartbeat, also with an empty stage |
-| The teacher's client gives lost events back to the cores | It would keep the video on when every node with an event dies, and the stage when all cores and relays restart. But floor control would have to sign events and snapshots. Not built, so both cases remain in `docs/guarantees.md` |
+| The teacher's client gives lost events back to the cores | It would keep the video on when every node with an event dies, and the stage when all cores and relays restart. But floor control would have to sign events and snapshots. The third version trusts the teacher instead |
 
 The head first took its epoch from floor control's unstamped state, where that event has the stamp 0. Over 40 tests failed at once.
 The gate first kept only the newest watermark, so a listener 900 ms behind never played a grant shorter than that. No test failed; a suite with
@@ -113,10 +113,45 @@ The leases also had much code in shared files, such as their messages. Over ever
 there are 55 fewer lines of code and 2,578 fewer characters. Later fixes added 15 and 487, so it is smaller by 5 to 8%. The browser's store adds 41 lines of TypeScript.
 
 With seals the model has 0.6, 0.8, 23.8, 25.3 and 16.5 million states in its five sizes and no violation, and catches 20 mutations.
-Its log has no grant before the release, so it does not check that a grant's own stamp may count as a watermark. That rests on an argument: a release follows its
-grant in the log, and stamps do not decrease.
+Its log had no grant before the release, so it did not check that a grant's own stamp may count as a watermark. The third version does.
 
 In swarm seed 30045766 the teacher's newest session ended. An older one, which had never had an epoch, missed the newest one's whole epoch and next saw a core's.
 It yielded only to an epoch that a teacher held, so it claimed, and won. Yielding to every core's epoch that names a higher number would bring back the gateways' clocks:
 a session that had ended long ago could dismiss a new one. Yielding after seeing the named teacher change was tried, but a lagging core's head fakes that change.
 The state now keeps the stamp of the teacher's last epoch, which dates the takeover itself.
+
+## The third version
+
+**The model** now starts with or without a speaker, and alternates releases and grants without a limit. A client can have its grant with the holder's stamp or the
+final one, and either counts as a watermark. A running holder can seal. The first search failed, with a grant, its release and the next grant: floor control took the
+last stamp for all three, so one client had the first grant later than another had its release. That is the overtaking report above, which the code excludes and the model still
+allowed. A report is now in order in the model too, and the other transition is a mutation. So the grant clause is safe only because of that order.
+
+**Limits without a quorum.**
+
+| Case | Before | Now |
+|---|---|---|
+| All cores and relays restart | Only the teacher's audio | The teacher's client keeps a relay's buffer of events and pages (`participant/mirror.go`), and its core subscribes to it (`stream/restorer.go`). Speakers, video, bans and late joiners' boards go on |
+| Only the teacher has an event | The teacher's video waits | The same transfer |
+| A second session while the first is open | No video | The core passes the claim to the holder, which seals |
+
+| Rejected | Why |
+|---|---|
+| Read the state from a surviving floor replica | None need survive, and a minority may be far behind the teacher |
+| The teacher sends only the stage | Nodes would have to serve banned students, and a joiner would have no snapshot |
+| Signed events and pages | A signature on every event, for a party that may already draw, ban, stamp and end the class. A modified teacher's client can now also show its own class events that were never committed, but only by sending them while its core reaches no quorum |
+
+The transfer is 190 lines beside `core/recovery.go`, and like it outside the count, since `278ff43` recovered nothing. It costs the teacher's client a second copy of the board.
+
+**The holder's timeout.** `TestEpochStaysWithATeacherOnALossyLink -link-seeds 100` lost the epoch in 3 of 400 minutes, all at 40% loss in bursts (simulated). The guess was that
+watermarks were repeated too rarely, or that stamps waited for 2.5 s. Neither was true: no frame of the teacher had arrived for 0.92 to 1.03 s either. The claim came after 1 s,
+which kept 500 ms of the watermark's lifetime for the new epoch to reach the clients. But the speaker's frames take the same path, so only the commit needs time. The claim now comes after 1.3 s.
+
+**Less code.**
+
+| Removed | Why it was not needed |
+|---|---|
+| The gate's second record of each slot | By rule 7, no playout needs two grants of one slot at once |
+| Encoding the state at every step, to compare the bytes | The order of two states, which the sequencer needs anyway, says whether one is new |
+| The origin of a held frame | A peer drops a frame that it has |
+| The end of the class in the head, and a core's own copy of the epoch | The core's buffer has both |

@@ -86,6 +86,7 @@ func (h *hostedClass) addSubscriber(now timeline.Instant, subscriber *fanout.Sub
 		added := &person{Subscriber: subscriber}
 		h.people = append(h.people, added)
 		if subscriber.Identity.Role == link.RoleTeacher {
+			subscriber.Restorer = stream.NewRestorer(h.upstream)
 			h.teachers = append(h.teachers, added)
 		}
 		h.updateAccess(now)
@@ -119,7 +120,7 @@ func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	h.reportLostQuorum(now)
 	h.advanceQuiz(now, classNow)
 	h.reloadMissingPages(now)
-	h.recoverFromRelay(now)
+	h.recoverState(now)
 	h.core.floor.ReadSlide(now, h.route.ID, h.channel.FindMissingSlide(), &h.upstream.Slides)
 	h.sendHeartbeat(now, classNow)
 }

@@ -12,12 +12,6 @@ import (
 // maxHeldFrameCount is two seconds of a speaker's audio and video.
 const maxHeldFrameCount = 128
 
-// heldFrame is a frame of a speaker whose release has no stamp yet, and so may follow it.
-type heldFrame struct {
-	frame   wire.Frame
-	isLocal bool
-}
-
 // HandleFrame implements stream.Sink.
 func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	h.path.recordFrame(frame)
@@ -31,8 +25,8 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	case h.isIngesting && !h.slots[slot].limit.admitFrame(now, frame) || len(*held) == maxHeldFrameCount:
 		h.core.refusedFrames++
 	case len(*held) > 0 || h.isReleasing(slot):
-		stored := heldFrame{*frame, h.isIngesting}
-		stored.frame.Payload = bytes.Clone(frame.Payload)
+		stored := *frame
+		stored.Payload = bytes.Clone(frame.Payload)
 		*held = append(*held, stored)
 	default:
 		h.forwardStudentFrame(now, frame, h.isIngesting)
@@ -50,7 +44,8 @@ func (h *hostedClass) releaseHeldFrames(now timeline.Instant) {
 		if len(held) > 0 && !h.isReleasing(class.Slot(slot)) {
 			h.stamping.heldFrames[slot] = nil
 			for index := range held {
-				h.forwardStudentFrame(now, &held[index].frame, held[index].isLocal)
+				// A peer drops the frames that it has sent itself.
+				h.forwardStudentFrame(now, &held[index], true)
 			}
 		}
 	}
@@ -70,7 +65,6 @@ func (h *hostedClass) HandleHeartbeat(timeline.Instant, *stream.Source, *wire.He
 // HandleEvent implements stream.Sink. It receives each event once, with the stamp of the holder, of a peer or of floor control.
 func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	h.stamping.lastStamp = max(h.stamping.lastStamp, event.Stamp)
-	h.recovery.epoch.Apply(event)
 	h.channel.AddEvent(now, event)
 	if event.Kind == class.EventEnd {
 		h.endedAt = now
@@ -86,7 +80,6 @@ func (h *hostedClass) HandleSnapshot(now timeline.Instant, header *class.State, 
 	if h.channel.SetSnapshot(snapshot) != nil {
 		h.core.host.Stats.MalformedDatagrams++
 	}
-	h.recovery.epoch = header.Epoch
 	h.stage, h.stamping.lastStamp = header.Stage, max(h.stamping.lastStamp, header.Stamp)
 	h.updateGrants(now, header.Stamp)
 }

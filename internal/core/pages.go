@@ -17,8 +17,11 @@ func (h *hostedClass) HandlePage(now timeline.Instant, page *class.PageImage) {
 	h.channel.AddPage(now, page)
 }
 
-// findLivePeer returns the peer that sends missing pages, or nil.
+// findLivePeer returns the peer that sends missing pages, or nil. The teacher's core is the first to recover them.
 func (h *hostedClass) findLivePeer(now timeline.Instant) *stream.Source {
+	if p := h.findTeacherPeer(now); p != nil {
+		return p.Source
+	}
 	for index := range h.peers {
 		if h.peers[index].isAlive(now) {
 			return h.peers[index].Source

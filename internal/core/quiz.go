@@ -19,7 +19,7 @@ type quizTimer struct {
 }
 
 func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassTime) {
-	timer, quiz := &h.quizTimer, h.channel.GetQuiz(now)
+	timer, quiz := &h.quizTimer, &h.channel.GetState(now).Prompts.Quiz
 	if classNow.Sub(timer.classTime) > timeline.StepThreshold {
 		// Class time that a step has skipped gives the answers in transit no time to arrive.
 		timer.earliestRevealAt = now.Add(class.RevealDelay)

@@ -1,9 +1,18 @@
 package core
 
 import (
+	"slices"
+
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 )
+
+// isCutOffFromQuorum reports whether neither this core nor a peer that it hears reaches a quorum.
+func (h *hostedClass) isCutOffFromQuorum(now timeline.Instant) bool {
+	return h.core.floor.HasLostQuorum(now, h.route) &&
+		!slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, stream.MaxAudioAge) && p.GetHeartbeat().HasQuorum })
+}
 
 // reportLostQuorum repeats class.NoQuorumReport to the people whose requests come to this core.
 func (h *hostedClass) reportLostQuorum(now timeline.Instant) {
@@ -12,7 +21,7 @@ func (h *hostedClass) reportLostQuorum(now timeline.Instant) {
 	}
 	h.quorumReportAt = now.Add(class.NoQuorumReportInterval)
 	for _, p := range h.people {
-		if p.Feed.IsActive() && !p.Subscription.IsBackup && !p.isSilent {
+		if p.carriesMedia() {
 			h.core.server.SendAnswer(now, p.Session.GetConn(), &class.NoQuorumReport)
 		}
 	}

@@ -22,8 +22,6 @@ type relayRecovery struct {
 	relays []*fanout.Subscriber
 	// source is nil unless the core is behind a relay.
 	source *stream.Source
-	// epoch is that of the forwarded events.
-	epoch class.Epoch
 }
 
 func (r *relayRecovery) recordSubscription(subscriber *fanout.Subscriber) {
@@ -42,9 +40,24 @@ func (r *relayRecovery) findNewestRelay(now timeline.Instant) (relay link.NodeID
 	return relay, nextEvent
 }
 
-func (h *hostedClass) recoverFromRelay(now timeline.Instant) {
+// recoverState takes the events and pages that this core lacks from a relay or, if no relay has them, from the teacher.
+func (h *hostedClass) recoverState(now timeline.Instant) {
+	relay, nextEvent := h.recovery.findNewestRelay(now)
+	h.recoverFromRelay(now, relay, nextEvent)
+	isCutOff, merger := h.isCutOffFromQuorum(now), &h.upstream.Merger
+	for _, p := range h.teachers {
+		isAhead := p.Subscription.From.NextEvent > max(merger.GetNextEvent(), nextEvent)
+		p.Restorer.Update(&p.Session, isCutOff && p.carriesMedia() && (isAhead || !merger.GetMissingPages().IsEmpty()))
+	}
+	if h.core.floor.HasLostQuorum(now, h.route) {
+		// No stamp counts as final, because a child's events do not say which are.
+		state := h.channel.GetState(now)
+		h.stamping.AddHead(new(wire.NewHead(state, &class.State{Epoch: state.Epoch})))
+	}
+}
+
+func (h *hostedClass) recoverFromRelay(now timeline.Instant, relay link.NodeID, nextEvent class.EventIndex) {
 	r, merger := &h.recovery, &h.upstream.Merger
-	relay, nextEvent := r.findNewestRelay(now)
 	isNeeded := h.core.floor.HasLostQuorum(now, h.route) && h.subscriberCount > 0 &&
 		(merger.GetNextEvent() < nextEvent || r.source != nil && !merger.GetMissingPages().IsEmpty())
 	if r.source == nil {
@@ -53,9 +66,6 @@ func (h *hostedClass) recoverFromRelay(now timeline.Instant) {
 			r.source.SetDemand(stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge})
 		}
 		return
-	}
-	if next := merger.GetNextEvent(); next != 0 {
-		h.stamping.AddHead(&wire.Head{Index: next - 1, Epoch: r.epoch, Grants: wire.ListGrants(&h.stage), HasEnded: h.endedAt != 0})
 	}
 	if !isNeeded || r.source.GetTarget().Node != relay && !r.source.IsResponsive(now) {
 		h.upstream.RemoveSource(r.source)

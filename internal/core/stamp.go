@@ -25,9 +25,8 @@ type stampingState struct {
 	heardAt timeline.ClassTime
 	// teacherTime is the newest watermark of a teacher, and lastStamp the newest stamp of a forwarded event.
 	teacherTime, lastStamp timeline.ClassTime
-	heldFrames             [class.SlotCount][]heldFrame
-	// chunk is reused for each encoding.
-	chunk []byte
+	// heldFrames are those of the speakers whose release has no stamp yet, and so may precede them.
+	heldFrames [class.SlotCount][]wire.Frame
 }
 
 // getEpoch returns the newest epoch that this core knows of.
@@ -63,6 +62,9 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 	}
 	if claim := state.Claim; claim.Time != 0 && claim.Index >= h.getEpoch() {
 		h.sendClaim(now, floor.EpochClaim{Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name})
+		if h.isCutOffFromQuorum(now) {
+			s.Claim.Index = claim.Index // Rule 8: the holder seals the epoch for this session.
+		}
 	}
 	limit := h.upstream.Clock.GetClassTime(now).Add(timeline.StepThreshold)
 	isInFuture := stamps.Time > limit || slices.ContainsFunc(stamps.Recent, func(stamp wire.Stamp) bool { return stamp.Time > limit })
@@ -102,7 +104,7 @@ func (h *hostedClass) forwardStampedEvents(now timeline.Instant) {
 
 func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline.ClassTime) {
 	switch s := &h.stamping; {
-	case !s.NeedsHolder(now, classNow, s.heardAt) || !h.core.floor.HasQuorum(now, h.route.ID):
+	case !s.NeedsHolder(now, classNow, s.heardAt, h.channel.GetState(now).Ended) || !h.core.floor.HasQuorum(now, h.route.ID):
 		s.claimAt = 0
 	case s.claimAt == 0:
 		s.claimAt = now.Add(stamping.ClaimInterval)
@@ -116,16 +118,15 @@ func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline
 // sendStampingState tells the peers and the teachers, so that any path through the cores connects the holder with floor control.
 // A teacher has no use for stamps that are not sealed.
 func (h *hostedClass) sendStampingState(now timeline.Instant) {
-	s := &h.stamping
-	s.chunk = wire.AppendStampingState(s.chunk[:0], &s.StampingState)
+	state := h.stamping.StampingState
 	for _, p := range h.peers {
-		p.SendStampingState(now, true, s.chunk)
+		p.SendStampingState(now, true, &state)
 	}
-	if !s.Stamps.IsSealed {
-		s.chunk = wire.AppendStampingState(s.chunk[:0], &wire.StampingState{Head: s.Head})
+	if !state.Stamps.IsSealed {
+		state.Stamps = wire.Stamps{}
 	}
 	for _, p := range h.teachers {
-		if p.stampingSender.Send(now, &p.Session, p.carriesMedia(), s.chunk) {
+		if p.stampingSender.Send(now, &p.Session, p.carriesMedia(), &state) {
 			h.core.server.Wake(now, p.Subscriber)
 		}
 	}

@@ -102,6 +102,10 @@ func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
 		if chunk.Audience.Version > s.audience.Version {
 			s.setAudience(chunk.Audience)
 		}
+	case wire.ChunkEvent, wire.ChunkSnapshot, wire.ChunkPageFragment:
+		if s.Restorer.HandleChunk(now, chunk) != nil {
+			s.Session.CountMalformed()
+		}
 	case wire.ChunkPageRequest:
 		s.Feed.RequestPages(&chunk.PageRequest)
 	case wire.ChunkSlideRequest:

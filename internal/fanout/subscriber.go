@@ -37,6 +37,8 @@ type Subscriber struct {
 	// Subscription is the newest that the child has sent.
 	Subscription wire.Subscription
 	Identity     link.Identity
+	// Restorer is set only for a teacher at a core.
+	Restorer *stream.Restorer
 
 	channel *Channel
 	// answers holds the chunks that wait for room in the session's queue.
@@ -137,6 +139,8 @@ func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
 		return s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil
 	case wire.ChunkStamping:
 		return s.channel.ingest != nil && (s.Identity.Role == link.RoleTeacher || s.Feed.IsLocalOnly)
+	case wire.ChunkEvent, wire.ChunkSnapshot, wire.ChunkPageFragment:
+		return s.Restorer.IsActive()
 	default:
 		return s.acceptsStateChunk(kind)
 	}

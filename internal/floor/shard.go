@@ -110,10 +110,7 @@ func (s *Shard) readClass(id class.ID) *classState {
 func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
 	state := s.readClass(id)
 	update := Update{Class: id, First: next, HandCount: state.getHandCount()}
-	update.Head.Head = wire.Head{
-		Index: state.head.Index, FinalIndex: state.final.Index, Epoch: state.final.Epoch,
-		Grants: wire.ListGrants(&state.head.Stage), HasEnded: state.head.Ended,
-	}
+	update.Head.Head = wire.NewHead(&state.head, &state.final)
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))
 	if next < firstRetained {
 		update.First = state.final.Index + 1

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/stamping"
@@ -44,10 +45,10 @@ type Participant struct {
 	// Until networkDueAt, a viewer's Advance may only play. Any input resets it to 0. networkPolledAt is the
 	// last Advance that did more.
 	networkDueAt, networkPolledAt timeline.Instant
-	// stamper is nil for all but a teacher, whose first Advance was at startedAt.
-	stamper       *stamping.Stamper
-	stampingChunk []byte
-	startedAt     timeline.Instant
+	// stamper and mirror are nil for all but a teacher, whose first Advance was at startedAt.
+	stamper   *stamping.Stamper
+	mirror    *stateMirror
+	startedAt timeline.Instant
 	// publisher is nil until the first frame.
 	publisher *publisher
 
@@ -61,7 +62,12 @@ type Participant struct {
 // New returns a participant that connects at its first Advance.
 func New(config Config, network link.Network, output Output) *Participant {
 	p := &Participant{config: config, output: output, player: playout.NewPlayer(output, config.Identity.User)}
-	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, upstreamOwner{p})
+	var owner stream.UpstreamOwner = upstreamOwner{p}
+	if p.isTeacher() {
+		p.mirror = &stateMirror{upstreamOwner: upstreamOwner{p}, feeds: map[*stream.Session]*mirrorFeed{}}
+		owner = p.mirror
+	}
+	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, owner)
 	p.upstream.HandleNotice, p.upstream.Slides.HandleSlide = p.handleNotice, config.HandleSlide
 	if !config.Identity.FitsTicket() {
 		p.upstream.IdentityChunk = wire.AppendIdentity(nil, &config.Identity)
@@ -69,7 +75,7 @@ func New(config Config, network link.Network, output Output) *Participant {
 	p.routes = newRoutes(p.upstream, &config)
 	if p.isTeacher() {
 		p.stamper, p.upstream.LeadsClock = &stamping.Stamper{ID: config.Identity.Session, Store: config.EpochStore}, true
-		p.upstream.HandleStampingState = p.stamper.MergeState
+		p.mirror.buffer, p.upstream.HandleTeacherChunk = feed.NewBuffer(&p.upstream.Clock), p.mirror.handleTeacherChunk
 	}
 	return p
 }
@@ -133,6 +139,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 	}
 	if p.isTeacher() {
 		p.advanceStamping(now)
+		p.mirror.feedCores(now)
 	}
 	p.sendRequests(now)
 	p.reportState(now)

@@ -21,8 +21,7 @@ func (p *Participant) advanceStamping(now timeline.Instant) {
 }
 
 func (p *Participant) sendStampingState(now timeline.Instant) {
-	p.stampingChunk = wire.AppendStampingState(p.stampingChunk[:0], &p.stamper.Output)
 	for _, source := range p.routes.getCoreSources() {
-		source.SendStampingState(now, p.isClosed || source == p.routes.getPrimaryCore(), p.stampingChunk)
+		source.SendStampingState(now, p.isClosed || source == p.routes.getPrimaryCore(), &p.stamper.Output)
 	}
 }

@@ -1,56 +1,43 @@
 package stamping
 
 import (
+	"cmp"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// confirmation is what a watermark says about one slot.
-type confirmation struct {
-	epoch, grant class.EventIndex
-	time         timeline.ClassTime
-}
-
 // Gate is a client's part, rules 5 and 6: it decides which frames the applied events permit. The zero value has applied none.
 type Gate struct {
 	epoch   class.Epoch
 	applied class.EventIndex
-	// latest holds each slot's last confirmation. One that waits for its grant is kept, because a client may
-	// apply a short grant only after the watermarks have ceased to name it.
-	latest [class.SlotCount]confirmation
-	// confirmedTimes holds, for each slot, the newest stamp of an applied grant, or time of a watermark that has named one.
-	confirmedTimes [class.SlotCount]timeline.ClassTime
+	// newest holds the last watermark that has named a grant in each slot. By rule 7, playout is past that grant before the next starts.
+	newest [class.SlotCount]wire.Watermark
 }
 
-// ApplyEvent records that the client has applied event.
+// ApplyEvent records that the client has applied event. A grant's stamp counts as its first watermark.
 func (g *Gate) ApplyEvent(event *class.Event) {
-	epoch := g.epoch
-	epoch.Apply(event)
-	g.ApplySnapshot(event.Index, epoch)
+	g.applied = event.Index
+	g.epoch.Apply(event)
 	if event.Kind == class.EventGrant {
-		g.confirmedTimes[event.Slot] = max(g.confirmedTimes[event.Slot], event.Stamp)
+		watermark := wire.Watermark{Epoch: g.epoch.Index, Time: event.Stamp}
+		watermark.Grants[event.Slot] = event.Index
+		g.AddWatermark(watermark)
 	}
 }
 
 // ApplySnapshot records that the client has the events through applied, which end in epoch.
 func (g *Gate) ApplySnapshot(applied class.EventIndex, epoch class.Epoch) {
-	if epoch.Index != g.epoch.Index {
-		clear(g.confirmedTimes[:])
-	}
 	g.applied, g.epoch = applied, epoch
-	g.AddWatermark(wire.Watermark{})
 }
 
-// AddWatermark records a watermark from any path, and uses the confirmations whose grants are applied.
+// AddWatermark records a watermark from any path.
 func (g *Gate) AddWatermark(watermark wire.Watermark) {
 	for slot, grant := range &watermark.Grants {
-		latest := &g.latest[slot]
-		if grant != 0 && (latest.grant <= g.applied || grant <= latest.grant) {
-			*latest = confirmation{watermark.Epoch, grant, watermark.Time}
-		}
-		if latest.grant <= g.applied && latest.epoch >= g.epoch.Index {
-			g.confirmedTimes[slot] = max(g.confirmedTimes[slot], latest.time)
+		kept := &g.newest[slot]
+		if grant != 0 && cmp.Or(cmp.Compare(watermark.Epoch, kept.Epoch), cmp.Compare(watermark.Time, kept.Time)) > 0 {
+			*kept = watermark
 		}
 	}
 }
@@ -65,5 +52,9 @@ func (g *Gate) IsCurrent(mark class.EventIndex) bool {
 
 // GetSpeakerLimit returns the capture time before which the client may play the speaker whom its events put in slot.
 func (g *Gate) GetSpeakerLimit(slot class.Slot) timeline.ClassTime {
-	return max(g.confirmedTimes[slot], g.epoch.Stamp).Add(class.WatermarkLifetime)
+	confirmedTime := g.epoch.Stamp
+	if watermark := &g.newest[slot]; watermark.Epoch >= g.epoch.Index && watermark.Grants[slot] <= g.applied {
+		confirmedTime = max(confirmedTime, watermark.Time)
+	}
+	return confirmedTime.Add(class.WatermarkLifetime)
 }

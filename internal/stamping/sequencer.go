@@ -1,7 +1,6 @@
 package stamping
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +12,10 @@ import (
 
 const (
 	// holderTimeout is how long an event or a speaker may wait for a silent holder. With ClaimInterval it outlasts nearly
-	// all bursts of loss, and leaves 500 ms of class.WatermarkLifetime for the next epoch to reach the clients.
-	holderTimeout = 800 * time.Millisecond
+	// all bursts of loss, and leaves epochLatency of class.WatermarkLifetime.
+	holderTimeout = class.WatermarkLifetime - ClaimInterval - epochLatency
+	// epochLatency is a claim's commit across regions. The new epoch then reaches the clients as fast as a speaker's frames do.
+	epochLatency = 200 * time.Millisecond
 	// stampTimeout is how long an event may wait for a holder that is heard. A round trip on a narrow link with bursts of
 	// loss can take over 1 s, and acknowledgements must resume within 3 s of a fault.
 	stampTimeout = 2300 * time.Millisecond
@@ -32,7 +33,7 @@ type waitingEvent struct {
 
 // Sequencer is a core's part, rule 4: it joins the committed events with the holder's stamps.
 type Sequencer struct {
-	// StampingState holds the newest head and the newest stamps. Only the methods change it.
+	// StampingState holds the newest head and the newest stamps, which only the methods change.
 	wire.StampingState
 	waiting ring.Queue[waitingEvent]
 }
@@ -49,8 +50,7 @@ func (s *Sequencer) AddHead(head *wire.Head) {
 
 // AddStamps merges the state of the current epoch's holder, and reports whether it is the newest.
 func (s *Sequencer) AddStamps(stamps *wire.Stamps) bool {
-	order := cmp.Or(cmp.Compare(stamps.Index, s.Stamps.Index), cmp.Compare(stamps.Time, s.Stamps.Time))
-	isNewest := stamps.Epoch != 0 && stamps.Epoch == s.Stamps.Epoch && order > 0
+	isNewest := stamps.Epoch != 0 && stamps.Epoch == s.Stamps.Epoch && stamps.Compare(&s.Stamps) > 0
 	if isNewest {
 		s.Stamps = *stamps
 	}
@@ -75,7 +75,6 @@ func (s *Sequencer) TakeEvent(next class.EventIndex) *class.Event {
 	}
 	event := s.waiting.Front().event
 	event.Stamp = s.Stamps.Recent[index].Time
-	s.waiting.Pop()
 	return &event
 }
 
@@ -85,7 +84,7 @@ func (s *Sequencer) IsWaitingFor(index class.EventIndex) bool {
 }
 
 // NeedsHolder reports whether a core should claim the epoch. heardAt is when other cores last heard the holder.
-func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline.ClassTime) bool {
+func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline.ClassTime, hasEnded bool) bool {
 	silence := classNow.Sub(max(s.Stamps.Time, heardAt))
 	switch {
 	case s.waiting.Len() > 0:
@@ -93,6 +92,6 @@ func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline
 	case s.Head.Grants != wire.Grants{}:
 		return silence > holderTimeout
 	default:
-		return silence > absenceTimeout && s.Head.Epoch.IsHeldByTeacher() && !s.Head.HasEnded
+		return silence > absenceTimeout && s.Head.Epoch.IsHeldByTeacher() && !hasEnded
 	}
 }

@@ -44,13 +44,17 @@ type Stamper struct {
 	renewedAt timeline.ClassTime
 }
 
-// MergeState takes a core's head if it is the newest, and its stamps if they seal the current epoch.
+// MergeState takes a core's head if it is the newest, and its stamps if they seal the current epoch. A teacher seals
+// an epoch that another session claims without a quorum.
 func (s *Stamper) MergeState(state *wire.StampingState) {
 	if state.Head.Index >= s.head.Index {
 		s.head, s.wasTeacher = state.Head, s.wasTeacher || state.Head.Epoch.Teacher == s.ID
 	}
 	if stamps := &state.Stamps; stamps.IsSealed && stamps.Epoch == s.head.Epoch.Index && stamps.Epoch > s.Output.Stamps.Epoch {
 		s.Output.Stamps = *stamps
+	}
+	if s.wasTeacher && state.Claim.Index == s.Output.Stamps.Epoch {
+		s.Output.Stamps.IsSealed = true
 	}
 }
 

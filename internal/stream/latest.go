@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"bytes"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -11,27 +10,28 @@ import (
 // secondaryInterval is the least time between two states on a connection that does not carry the media.
 const secondaryInterval = 250 * time.Millisecond
 
-// LatestSender keeps the peer of one session supplied with the newest encoding of a state.
+// LatestSender keeps the peer of one session supplied with the newest wire.StampingState.
 type LatestSender struct {
-	chunk  []byte
+	sent   wire.StampingState
 	sentAt timeline.Instant
 }
 
-// Send queues a copy of chunk in place of the earlier ones, if it differs from the last. It reports whether session must be flushed.
-func (l *LatestSender) Send(now timeline.Instant, session *Session, isPrimary bool, chunk []byte) bool {
-	if session == nil || bytes.Equal(chunk, l.chunk) || !isPrimary && l.chunk != nil && now.Sub(l.sentAt) < secondaryInterval {
+// Send queues state in place of the earlier ones, if it differs from the last. It reports whether session must be flushed.
+func (l *LatestSender) Send(now timeline.Instant, session *Session, isPrimary bool, state *wire.StampingState) bool {
+	isSent := state.Head == l.sent.Head && state.Claim == l.sent.Claim && state.Stamps.Compare(&l.sent.Stamps) == 0
+	if session == nil || isSent || !isPrimary && now.Sub(l.sentAt) < secondaryInterval {
 		return false
 	}
-	session.cancelMessages(wire.ChunkKind(chunk[0]))
-	if queued := bytes.Clone(chunk); session.QueueChunk(MessageQueue, queued, OriginControl) {
-		*l = LatestSender{queued, now}
+	session.cancelMessages(wire.ChunkStamping)
+	if session.QueueChunk(MessageQueue, wire.AppendStampingState(nil, state), OriginControl) {
+		*l = LatestSender{*state, now}
 	}
 	return true
 }
 
-// SendStampingState sends a wire.ChunkStamping to a core that has not had it.
-func (s *Source) SendStampingState(now timeline.Instant, isPrimary bool, chunk []byte) {
-	if s.stampingSender.Send(now, s.Session, isPrimary, chunk) {
+// SendStampingState sends state to a core that has not had it.
+func (s *Source) SendStampingState(now timeline.Instant, isPrimary bool, state *wire.StampingState) {
+	if s.stampingSender.Send(now, s.Session, isPrimary, state) {
 		s.RequestFlush()
 	}
 }

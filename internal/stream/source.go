@@ -156,7 +156,7 @@ func (s *Source) IsDelivering(now timeline.Instant, maxAge time.Duration) bool {
 
 // AcceptsChunk implements Handler.
 func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
-	return kind != wire.ChunkSubscription && kind != wire.ChunkRequest
+	return kind != wire.ChunkRequest && (kind != wire.ChunkSubscription || s.upstream.HandleTeacherChunk != nil)
 }
 
 // HandleChunk implements Handler.

@@ -58,7 +58,9 @@ func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReport
 			if newest := source.Session.pages.newest; newest != nil && !source.replicated.pageRequest.Pages.IsEmpty() {
 				u.partialPage = newest
 			}
-			source.requestPages(&u.Merger.missingPages, u.Merger.snapshotIndex)
+			if u.Merger.needsPageRequest(&source.replicated.pageRequest) {
+				source.sendPageRequest(u.Merger.missingPages, u.Merger.snapshotIndex)
+			}
 		} else if !source.replicated.pageRequest.Pages.IsEmpty() {
 			source.sendPageRequest(class.PageSet{}, 0)
 		}
@@ -101,11 +103,9 @@ func (s *Session) QueueAudience(sent *wire.Audience, audience wire.Audience) (is
 	return isQueued
 }
 
-// requestPages needs no new request as pages arrive, because the parent sends each once.
-func (s *Source) requestPages(missing *class.PageSet, since class.EventIndex) {
-	if sent := &s.replicated.pageRequest; !missing.IsEmpty() && (sent.Pages.IsEmpty() || sent.Since != since) {
-		s.sendPageRequest(*missing, since)
-	}
+// needsPageRequest reports whether sent does not cover the missing pages. Arriving pages cause no request, because each is sent once.
+func (m *Merger) needsPageRequest(sent *wire.PageRequest) bool {
+	return !m.missingPages.IsEmpty() && (sent.Pages.IsEmpty() || sent.Since != m.snapshotIndex)
 }
 
 func (s *Source) sendPageRequest(pages class.PageSet, since class.EventIndex) {
@@ -118,16 +118,19 @@ func (s *Source) sendPageRequest(pages class.PageSet, since class.EventIndex) {
 	}
 }
 
-func (u *Upstream) handleStateChunk(now timeline.Instant, source *Source, chunk *wire.Chunk) error {
+// mergeChunk merges an event, the mutes, a page or a slide.
+func (u *Upstream) mergeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 	switch chunk.Kind {
+	case wire.ChunkEvent:
+		event, err := class.DecodeEvent(chunk.Body)
+		if err == nil {
+			u.Merger.AddEvent(now, &event)
+		}
+		return err
 	case wire.ChunkMutes:
 		mutes, err := class.DecodeMutes(chunk.Body)
 		u.Merger.AddMutes(&mutes)
 		return err
-	case wire.ChunkAudience:
-		if received := &source.replicated.receivedAudience; chunk.Audience.Version > received.Version {
-			*received = chunk.Audience
-		}
 	default:
 		if id, isKey := chunk.Fragment.GetSlideID(); id != 0 {
 			u.Slides.addReceivedPart(now, id, isKey, chunk.Body)

@@ -31,8 +31,8 @@ type Upstream struct {
 	LeadsClock bool
 	// IdentityChunk, if set, is the first message of each connection.
 	IdentityChunk []byte
-	// HandleStampingState, if set, receives each state that a core sends.
-	HandleStampingState func(state *wire.StampingState)
+	// HandleTeacherChunk, if set, receives what a core sends only to a teacher: stamping states, and the requests of a Restorer.
+	HandleTeacherChunk func(now timeline.Instant, source *Source, chunk *wire.Chunk)
 	// HandleNotice, if set, receives each notice, possibly more than once.
 	HandleNotice func(now timeline.Instant, notice *wire.Notice)
 
@@ -182,15 +182,14 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	switch chunk.Kind {
 	case wire.ChunkFrame:
 		u.Merger.AddFrame(now, &chunk.Frame)
-	case wire.ChunkEvent:
-		var event class.Event
-		if event, err = class.DecodeEvent(chunk.Body); err == nil {
-			u.Merger.AddEvent(now, &event)
-		}
 	case wire.ChunkSnapshot:
 		err = u.handleSnapshot(now, source, slices.Clone(chunk.Body))
-	case wire.ChunkMutes, wire.ChunkAudience, wire.ChunkPageFragment:
-		err = u.handleStateChunk(now, source, chunk)
+	case wire.ChunkEvent, wire.ChunkMutes, wire.ChunkPageFragment:
+		err = u.mergeChunk(now, chunk)
+	case wire.ChunkAudience:
+		if received := &source.replicated.receivedAudience; chunk.Audience.Version > received.Version {
+			*received = chunk.Audience
+		}
 	case wire.ChunkAnswer:
 		var answer class.Answer
 		if answer, err = class.DecodeAnswer(chunk.Body); err == nil {
@@ -201,9 +200,9 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		if notice, err = wire.DecodeNotice(chunk.Body); err == nil && u.HandleNotice != nil {
 			u.HandleNotice(now, &notice)
 		}
-	case wire.ChunkStamping:
-		if u.HandleStampingState != nil {
-			u.HandleStampingState(chunk.Stamping)
+	case wire.ChunkStamping, wire.ChunkSubscription, wire.ChunkPageRequest:
+		if u.HandleTeacherChunk != nil {
+			u.HandleTeacherChunk(now, source, chunk)
 		}
 	case wire.ChunkHeartbeat:
 		u.handleHeartbeat(now, source, &chunk.Heartbeat)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/timeline"
@@ -17,27 +19,27 @@ const (
 type StampingState struct {
 	Head   Head
 	Stamps Stamps
-	// Claim, unless its Time is 0, asks for the epoch after the one with its Index.
+	// Claim, unless its Time is 0, asks for the epoch after the one with its Index. A core without a quorum passes on that Index.
 	Claim Stamp
 }
 
 // Grants holds the grant that is in force in each slot, or 0.
 type Grants [class.SlotCount]class.EventIndex
 
-// ListGrants returns the grants of stage.
-func ListGrants(stage *class.Stage) (grants Grants) {
-	for slot := range stage {
-		grants[slot] = stage[slot].Grant
-	}
-	return grants
-}
-
 // Head is the result of a class's committed events through Index. Those through FinalIndex have final stamps.
 type Head struct {
 	Index, FinalIndex class.EventIndex
 	Epoch             class.Epoch
 	Grants            Grants
-	HasEnded          bool
+}
+
+// NewHead returns the head of the committed events, of which those of final have their final stamps.
+func NewHead(committed, final *class.State) Head {
+	head := Head{Index: committed.Index, FinalIndex: final.Index, Epoch: final.Epoch}
+	for slot := range committed.Stage {
+		head.Grants[slot] = committed.Stage[slot].Grant
+	}
+	return head
 }
 
 // Watermark is the promise of the holder of Epoch that it stamps no release of Grants before Time.
@@ -61,6 +63,11 @@ type Stamps struct {
 	FinalIndex, Index class.EventIndex
 	// IsSealed promises that the epoch stamps no event after Index.
 	IsSealed bool
+}
+
+// Compare orders two states by age. Every change of a holder's state raises its Epoch, Index or Time.
+func (s *Stamps) Compare(other *Stamps) int {
+	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Index, other.Index), cmp.Compare(s.Time, other.Time))
 }
 
 func appendGrants(dst []byte, grants *Grants) []byte {
@@ -87,14 +94,12 @@ func readGrants(r *codec.Reader) (grants Grants) {
 // AppendHead appends the encoding of head.
 func AppendHead(dst []byte, head *Head) []byte {
 	dst = class.AppendEpoch(codec.AppendUint(codec.AppendUint(dst, head.Index), head.FinalIndex), &head.Epoch)
-	return append(appendGrants(dst, &head.Grants), packFlags(head.HasEnded))
+	return appendGrants(dst, &head.Grants)
 }
 
 // ReadHead decodes a Head.
 func ReadHead(r *codec.Reader) Head {
-	head := Head{Index: readEventIndex(r), FinalIndex: readEventIndex(r), Epoch: class.ReadEpoch(r), Grants: readGrants(r)}
-	head.HasEnded = r.ReadUint(1) == 1
-	return head
+	return Head{Index: readEventIndex(r), FinalIndex: readEventIndex(r), Epoch: class.ReadEpoch(r), Grants: readGrants(r)}
 }
 
 func appendWatermark(dst []byte, watermark *Watermark) []byte {

@@ -42,7 +42,7 @@ var (
 		{Kind: ChunkStamping, Stamping: &StampingState{
 			Head: Head{
 				Epoch: class.Epoch{Index: 2, Stamp: maxTime, FinalIndex: 1, Holder: math.MaxUint64, Teacher: 3},
-				Index: 6, FinalIndex: 4, Grants: Grants{1: 3, 4: 5}, HasEnded: true,
+				Index: 6, FinalIndex: 4, Grants: Grants{1: 3, 4: 5},
 			},
 			Stamps: Stamps{
 				Watermark: Watermark{1, 2, Grants{2: 3}}, Recent: []Stamp{{5, 6}, {math.MaxUint32, maxTime}},

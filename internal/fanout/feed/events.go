@@ -109,10 +109,10 @@ func (b *Buffer) applyOldEvents(now timeline.Instant) {
 // GetNextEventIndex returns the index of the event that AddEvent accepts next, or 0 before the first snapshot.
 func (b *Buffer) GetNextEventIndex() class.EventIndex { return b.events.getEnd() }
 
-// GetQuiz returns the class's newest quiz as of snapshotLag ago.
-func (b *Buffer) GetQuiz(now timeline.Instant) *class.QuizState {
+// GetState returns the class's state as of snapshotLag ago. The caller must not modify it.
+func (b *Buffer) GetState(now timeline.Instant) *class.State {
 	b.applyOldEvents(now)
-	return &b.events.state.Prompts.Quiz
+	return &b.events.state
 }
 
 // GetEventIndexAt returns the index of the last event stamped at or before classTime.

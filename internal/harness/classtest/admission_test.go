@@ -185,7 +185,9 @@ func TestStudentGetsOnlyTheTeachersAudioWhileNoNodeHasTheBans(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	teacher.promoteStudent(c.joinStudents(1, cleanLink)[0])
 	c.processes[floorNode].Pause()
+	teacher.process.Kill()
 	c.crashNodes(200*time.Millisecond, firstCore, secondCore, firstRelay, secondRelay)
+	teacher.reloadPage()
 	raw := c.addObserver()
 	c.RunFor(4 * time.Second)
 	isOtherMedia := func(frame wire.Frame) bool { return !frame.IsAudio() || frame.Stream.Slot != class.TeacherSlot }

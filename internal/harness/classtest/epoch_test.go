@@ -13,6 +13,8 @@ import (
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -82,9 +84,52 @@ func TestSpeakersGoOnWhileTheTeacherHasTwoDevicesWithoutFloorControl(t *testing.
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(20 * time.Second)
 	viewer.checkHears(teacher, speaker)
+	viewer.checkShowsVideo(teacher)
+}
+
+func TestSecondDeviceKeepsTheClassWhenTheQuorumReturns(t *testing.T) {
+	c, first, speaker, viewer := startSettledClass(t, clusterOptions{})
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	second := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(5 * time.Second)
+	viewer.checkShowsVideo(second)
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+	first.waitUntilDismissed(wire.DismissalReplaced)
+	viewer.checkFinalStamp(second, second.commitRequest(makeDraw(1, 0, 4)))
+	viewer.checkHears(second, speaker)
+	viewer.checkShowsVideo(second)
+}
+
+func TestClassGoesOnAfterAllCoresAndRelaysRestartWithoutFloorControl(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasThirdCore: true})
+	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
+	for stroke := range uint64(60) {
+		teacher.commitRequest(makeDraw(stroke, uint16(stroke%3), 100))
+	}
+	c.RunFor(100 * time.Millisecond)
+	c.processes[floorNode].Pause()
+	c.crashNodes(200*time.Millisecond, firstCore, secondCore, thirdCore, firstRelay, secondRelay)
+	banned := c.join(link.RoleStudent, "banned", cleanLink)
+	c.RunFor(4 * time.Second)
+	joiner := c.joinStudents(1, cleanLink)[0]
+	teacher.checkHears(speaker)
+	for _, student := range []*person{viewer, joiner} {
+		student.checkHears(teacher, speaker)
+		student.checkShowsVideo(teacher)
+		student.failIf(!student.hasStateOf(teacher), "the board differs from the teacher's", student.state.Index)
+	}
+	banned.waitUntilDismissed(wire.DismissalBanned)
+	banned.failIf(countFramesOf(speaker, banned.played)+len(banned.shown) > 0, "got more than the teacher's audio", len(banned.shown))
+	c.processes[floorNode].Resume()
+	joiner.checkFinalStamp(teacher, teacher.commitRequest(makeDraw(60, 0, 4)))
 }
 
 func TestOtherSpeakersGoOnWhenTheOnlyCoreWithAReleaseDiesWithoutQuorum(t *testing.T) {
+	t.Run("the teacher has it", func(t *testing.T) { checkLostRelease(t, false) })
+	t.Run("nobody has it", func(t *testing.T) { checkLostRelease(t, true) })
+}
+
+func checkLostRelease(t *testing.T, hasReload bool) {
 	c, teacher, viewer := startSplitClass(t)
 	students := c.joinStudents(2, cleanLink)
 	for _, student := range students {
@@ -93,14 +138,21 @@ func TestOtherSpeakersGoOnWhenTheOnlyCoreWithAReleaseDiesWithoutQuorum(t *testin
 	}
 	c.RunFor(2 * time.Second)
 	slot, _ := viewer.state.Stage.FindUser(students[0].identity.User)
+	grant := viewer.state.Stage[slot].Grant
 	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
 	answer := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: students[0].identity.User})
 	c.processes[floorNode].Kill()
 	c.processes[firstCore].Kill()
+	if hasReload {
+		teacher = teacher.reloadPage()
+	}
 	c.RunFor(5 * time.Second)
-	viewer.failIf(viewer.state.Index >= answer.Index, "the release has reached the viewer", viewer.state.Index)
+	viewer.failIf(viewer.state.Index >= answer.Index == hasReload, "expected the release only if the teacher has it", viewer.state.Index)
+	if !hasReload {
+		viewer.checkShowsVideo(teacher)
+	}
 	viewer.checkHears(teacher, students[1])
-	viewer.checkRelease(viewer.state.Stage[slot].Grant, answer.Stamp.Add(maxReleaseDelay))
+	viewer.checkRelease(grant, answer.Stamp.Add(maxReleaseDelay))
 }
 
 func TestClassGoesOnAfterAllCoresRestartWithoutFloorControl(t *testing.T) {
@@ -344,6 +396,33 @@ func TestRestartedCoresRecoverFromAnotherRelayIfTheFirstDies(t *testing.T) {
 			c.RunFor(4 * time.Second)
 			viewer.checkHears(teacher, speaker)
 			viewer.checkShowsVideo(teacher)
+		})
+	}
+}
+
+func TestCoreTakesNoEventThatItHasNotRequested(t *testing.T) {
+	for name, role := range map[string]link.Role{"a teacher with a quorum": link.RoleTeacher, "a student without one": link.RoleStudent} {
+		t.Run(name, func(t *testing.T) {
+			c, _, _, viewer := startSettledClass(t, clusterOptions{})
+			if role == link.RoleStudent {
+				c.processes[floorNode].Kill()
+			}
+			raw := connectRaw(c.addClient(role, "raw", cleanLink), firstCore)
+			snapshot := class.AppendState(nil, &class.State{Index: 1000})
+			raw.host.Call(func(now timeline.Instant) {
+				// The next subscription is then ahead of the core.
+				viewer.failIf(raw.upstream.Merger.AddSnapshot(now, snapshot) != nil, "the snapshot does not decode", snapshot)
+				raw.source.SetDemand(stream.Demand{Active: true, Delay: time.Second})
+			})
+			c.RunFor(3 * time.Second)
+			raw.host.Call(func(timeline.Instant) {
+				raw.source.Session.QueueChunk(stream.EventQueue, wire.AppendBody(nil, wire.ChunkSnapshot, snapshot), stream.OriginControl)
+				raw.source.RequestFlush()
+			})
+			c.RunFor(2 * time.Second)
+			if count := c.cores[0].GetStats().RefusedChunks; count == 0 || viewer.state.Index >= 1000 {
+				t.Errorf("the core has refused %d chunks and the viewer's index is %d, expected a refusal", count, viewer.state.Index)
+			}
 		})
 	}
 }

@@ -80,7 +80,7 @@ func TestSequenceWrapAt40PercentLoss(t *testing.T) {
 			watermark := wire.Watermark{Epoch: 1, Time: teacher.upstream.Clock.GetClassTime(now)}
 			stamps := wire.Stamps{Watermark: watermark, Recent: []wire.Stamp{{Index: 1, Time: 1}}}
 			state := wire.StampingState{Stamps: stamps, Claim: wire.Stamp{Time: 1}}
-			teacher.source.SendStampingState(now, false, wire.AppendStampingState(nil, &state))
+			teacher.source.SendStampingState(now, false, &state)
 		})
 		frame := wire.Frame{EventIndex: 1, Sequence: index + math.MaxUint32 - (frameCount - countedCount/2)}
 		teacher.sendFrame(frame, permittedMarker, 40)
