@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -203,6 +204,24 @@ func TestFrozenViewerIsOneFailedSample(t *testing.T) {
 	l.viewer.deleteSteps(matchVideo(0, 7.1, 7.8))
 	if c := findCheck(t, l.evaluateChecks(), metricTeacherFreeze); c.FailedCount != 1 || c.IndependentCount != 2 {
 		t.Errorf("expected 1 of 2 viewers to fail: %+v", c)
+	}
+}
+
+func TestWindowCountsThePartOfAFreezeThatLiesInIt(t *testing.T) {
+	for _, testCase := range []struct{ start, end, expected float64 }{
+		{8, 10.2, 0.2}, {11, 12, 1}, {5, 20, 3}, {12.9, 13.5, 0.1}, {11, 11.4, 0}, {5, 10, 0},
+	} {
+		l := newLesson()
+		config := l.viewer.config
+		config.Class, config.Summary = NewClassRecord("physics", l.media), new(Summary)
+		r := NewRecorder(config)
+		r.AddWindow(Window{Name: "pause", Cohort: CohortNoQuorum, Start: getInstant(10), End: getInstant(13)})
+		start, end := getInstant(testCase.start), getInstant(testCase.end)
+		r.endFreeze(&track{video: videoState{shownCapture: start, lastCapture: end}}, end.Sub(start))
+		frozen := time.Duration(r.getTally(&r.windows[1], tallyKey{id: metricTeacherFreeze}).measure.Failed) * time.Microsecond
+		if math.Abs(frozen.Seconds()-testCase.expected) > 0.001 {
+			t.Errorf("%+v: the window counts %v", testCase, frozen)
+		}
 	}
 }
 

@@ -138,19 +138,26 @@ func (r *Recorder) abandonRecovery(at timeline.Instant) {
 func (r *Recorder) endFreeze(t *track, duration time.Duration) {
 	s := &t.video
 	if duration > maxFreeze {
-		frozen := Measure{Excused: uint64(duration.Microseconds())}
-		if evaluated := duration - s.excusedDuration; evaluated > maxFreeze {
-			frozen = Measure{Failed: uint64(evaluated.Microseconds()), Excused: uint64(s.excusedDuration.Microseconds())}
-			frozen.Worst = r.makeSample(s.shownCapture, evaluated)
+		failed, excused := duration-s.excusedDuration, s.excusedDuration
+		if failed <= maxFreeze {
+			failed, excused = 0, duration
 		}
 		key, _ := s.getKeys()
-		// A freeze counts in every window that it overlaps, so that none can miss a silent second.
+		// The whole duration decides whether it is a freeze. Each window counts the part that lies in it, as its total does.
+		end := max(s.lastCapture, s.shownCapture+1)
 		for index := range r.windows {
-			if w := &r.windows[index]; s.shownCapture < w.end && s.lastCapture >= w.start {
-				counts := r.getTally(w, key)
-				counts.measure.mergeMeasure(&frozen)
-				counts.missCount += frozen.Failed
+			w := &r.windows[index]
+			if s.shownCapture >= w.end || end <= w.start {
+				continue
 			}
+			share := float64(min(end, w.end)-max(s.shownCapture, w.start)) / float64(end-s.shownCapture)
+			frozen := Measure{Failed: uint64(share * float64(failed.Microseconds())), Excused: uint64(share * float64(excused.Microseconds()))}
+			if failed > 0 {
+				frozen.Worst = r.makeSample(s.shownCapture, failed)
+			}
+			counts := r.getTally(w, key)
+			counts.measure.mergeMeasure(&frozen)
+			counts.missCount += frozen.Failed
 		}
 	}
 	s.pendingDuration, s.excusedDuration = 0, 0
