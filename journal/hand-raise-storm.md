@@ -67,3 +67,20 @@ the old leader and waited 200 ms. A small proposal now goes to every replica whi
 
 The seeds from 3000 confirm the hands (483 and 466 ms on bad links), but fail T12's rows of the teacher's video on bad links: frozen for 13.1% of the time, where the seeds
 from 1000 had 5.5%. In the worst case, `--seed 3023`, a student on stage with a full link of 925 kbit/s and 28% loss in bursts has no video for 14.6 s. This is open.
+
+## Do storms and a lost quorum harm the media?
+
+`floor-faults.yaml` missed T12's video rows on bad links: frozen for 14.5% of the time without a quorum, against 6.2% of the whole run (48 viewers, seeds 3000 to 3044).
+The guess was pending hands, the hold of video after a request, or the burst of strokes at the quorum's return. All were wrong. Simulated with 24 viewers on bad links, 16 seeds:
+
+| | Neither | Five storms | Three losses of the quorum | Both |
+|---|---|---|---|---|
+| Teacher's video frozen, % | 3.4 | 3.5 | 2.9 | 3.2 |
+| Frames on time, % | 93.7 | 93.5 | 94.4 | 94.0 |
+| Frozen in the windows without a quorum, as then counted, % | | | 4.1 | 4.6 |
+
+There were two other causes. The checker added a freeze's whole length to each window that it touched, but divided by the window's length: one freeze of 22 s
+counted 22 s in a window of 6 s. It now counts the part inside. And the long freezes are those of a student on stage with a narrow bad link, with or without a quorum.
+
+`hand-raise-storm.yaml` had a suite of 4,000 seeds, because scaling left the neighbours 2 and 5 viewers, and two thirds of the large class's speakers are clean. Its failed rows were
+single students of those neighbours. `hand-raise-storm-small.yaml` has mostly lossy links and four storms, and gives the rarest pair of links 1,100 speech frames a seed in place of 27.

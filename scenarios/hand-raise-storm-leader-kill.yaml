@@ -1,7 +1,6 @@
 # hand-raise-storm.yaml, with the floor leader killed in the middle of the storm. An election alone takes
 # most of T8's 500 ms, so T8 is reported and T11 enforced.
 seed: 1
-suite: {seeds: 4000, viewers: 300}
 duration: 70s
 
 cluster:

@@ -3,9 +3,8 @@
 # read the whole queue, whose pages shift if it changes.
 #
 # The 12,000 use the data saver (audio and board, no video), so that the run fits 32 idle CPUs. With
-# data_saver_share 0 it needs about 100, such as 14 machines of 8.
+# data_saver_share 0 it needs about 100, such as 14 machines of 8. hand-raise-storm-small.yaml has the suite.
 seed: 1
-suite: {seeds: 4000, viewers: 300}
 duration: 70s
 
 cluster:
