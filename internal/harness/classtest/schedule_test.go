@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
@@ -39,7 +40,7 @@ type putOutFrame struct {
 	capture        timeline.ClassTime
 	// author is the low byte of the publisher's session.
 	author byte
-	// isSealed is set if the holder of epoch had closed or reloaded its session.
+	// isSealed is set if the holder of epoch had closed, reloaded, or given up stamping for another session.
 	isSealed bool
 }
 
@@ -76,7 +77,7 @@ func (s *schedule) addPerson(role link.Role, user class.UserID, config participa
 	p.observeFrame = func(frame *wire.Frame) {
 		if frame.Stream.Slot != class.TeacherSlot || !frame.IsAudio() {
 			isSealed := slices.ContainsFunc(s.teachers, func(teacher *person) bool {
-				return teacher.identity.Session == p.state.Epoch.Holder && teacher.phase == participant.PhaseEnded
+				return teacher.identity.Session == p.state.Epoch.Holder && teacher.hasSealed(p.state.Epoch.Index)
 			})
 			record := putOutFrame{p, p.state.Index, p.state.Epoch.Index, frame.Stream.Grant, frame.Capture, frame.Payload[0], isSealed}
 			s.frames = append(s.frames, record)
@@ -88,7 +89,7 @@ func (s *schedule) addPerson(role link.Role, user class.UserID, config participa
 
 // addTeacher starts a session on the device of previous, which ends, or on a new device if that is nil.
 func (s *schedule) addTeacher(previous *person) {
-	var config participant.Config
+	config := participant.Config{EpochStore: &sealRecorder{sealedEpochs: map[class.EventIndex]bool{}}}
 	if previous != nil {
 		previous.process.Kill()
 		config.EpochStore, previous.phase = previous.store, participant.PhaseEnded
@@ -104,6 +105,23 @@ func (s *schedule) addTeacher(previous *person) {
 		s.devices[session] = s.devices[byte(previous.identity.Session)]
 	}
 	s.teachers = append(s.teachers, teacher)
+}
+
+// sealRecorder is a store that remembers the epochs which the sessions of its device have sealed.
+type sealRecorder struct {
+	memoryStore
+	sealedEpochs map[class.EventIndex]bool
+}
+
+func (r *sealRecorder) Save(state []byte) {
+	r.memoryStore.Save(state)
+	var saved wire.Chunk
+	wire.ReadChunk(new(codec.NewReader(state)), &saved)
+	r.sealedEpochs[saved.Stamping.Stamps.Epoch] = saved.Stamping.Stamps.IsSealed
+}
+
+func (p *person) hasSealed(epoch class.EventIndex) bool {
+	return p.phase == participant.PhaseEnded || p.store.(*sealRecorder).sealedEpochs[epoch]
 }
 
 func (p *person) isPresent() bool { return p.process.IsRunning() && p.phase != participant.PhaseEnded }
@@ -342,7 +360,7 @@ func (s *schedule) checkEvents(log *finalLog) {
 }
 
 // checkFrames evaluates T9 and T10 without the frames' marks. A teacher's frame counts in the epoch of its client,
-// or in the first epoch of its author's device if that is later, unless the client's epoch is that of a closed session.
+// or in the first epoch of its author's device if that is later, unless the client's epoch is sealed.
 func (s *schedule) checkFrames(log *finalLog) {
 	firstEpochs := map[byte]class.EventIndex{}
 	for _, event := range slices.Backward(log.events) {
