@@ -133,11 +133,12 @@ allowed. A report is now in order in the model too, and the other transition is 
 |---|---|---|
 | All cores and relays restart | Only the teacher's audio | The teacher's client keeps a relay's buffer of events and pages (`participant/mirror.go`), and its core subscribes to it (`stream/restorer.go`). Speakers, video, bans and late joiners' boards go on |
 | Only the teacher has an event | The teacher's video waits | The same transfer |
+| Only a floor replica of the minority has the state | It stayed silent | It answers a core that has lost the quorum |
 | A second session while the first is open | No video | The core passes the claim to the holder, which seals |
 
 | Rejected | Why |
 |---|---|
-| Read the state from a surviving floor replica | None need survive, and a minority may be far behind the teacher |
+| Read the state only from a surviving floor replica | None need survive, and a minority may be far behind the teacher |
 | The teacher sends only the stage | Nodes would have to serve banned students, and a joiner would have no snapshot |
 | Signed events and pages | A signature on every event, for a party that may already draw, ban, stamp and end the class. A modified teacher's client can now also show its own class events that were never committed, but only by sending them while its core reaches no quorum |
 
@@ -146,6 +147,7 @@ The transfer is 190 lines beside `core/recovery.go`, and like it outside the cou
 **The holder's timeout.** `TestEpochStaysWithATeacherOnALossyLink -link-seeds 100` lost the epoch in 3 of 400 minutes, all at 40% loss in bursts (simulated). The guess was that
 watermarks were repeated too rarely, or that stamps waited for 2.5 s. Neither was true: no frame of the teacher had arrived for 0.92 to 1.03 s either. The claim came after 1 s,
 which kept 500 ms of the watermark's lifetime for the new epoch to reach the clients. But the speaker's frames take the same path, so only the commit needs time. The claim now comes after 1.3 s.
+With five regions 70 ms apart, a teacher's crash still makes no frame of two speakers late (30 seeds).
 
 **Less code.**
 

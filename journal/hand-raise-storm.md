@@ -84,3 +84,4 @@ counted 22 s in a window of 6 s. It now counts the part inside. And the long fre
 
 `hand-raise-storm.yaml` had a suite of 4,000 seeds, because scaling left the neighbours 2 and 5 viewers, and two thirds of the large class's speakers are clean. Its failed rows were
 single students of those neighbours. `hand-raise-storm-small.yaml` has mostly lossy links and four storms, and gives the rarest pair of links 1,100 speech frames a seed in place of 27.
+The storm with a leader's death has no suite of its own: `floor-faults.yaml` is T11's.

@@ -163,6 +163,8 @@ type Watch struct {
 // Probe asks a group's leader for a Reply, and renews the sender's watches. Other replicas stay silent.
 type Probe struct {
 	Watches []Watch `cbor:"1,keyasint,omitempty"`
+	// HasLostQuorum also asks the other replicas for the committed events that the sender lacks.
+	HasLostQuorum bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Update continues a Watch.

@@ -114,7 +114,7 @@ func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floo
 	if now < t.nextProbe {
 		return t.nextProbe
 	}
-	message := floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{Watches: getWatches()})
+	message := floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{Watches: getWatches(), HasLostQuorum: t.hasLostQuorum(now)})
 	if t.leader != 0 && now < t.searchAt {
 		t.sendMessage(t.forwarder, message)
 		if t.forwarder != 0 && now >= t.nextPathTest {

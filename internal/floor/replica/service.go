@@ -75,6 +75,8 @@ type watcher struct {
 	next       class.EventIndex
 	expiry     timeline.Instant
 	holderTime timeline.ClassTime
+	// needsAnyReplica is set while the watcher reaches no quorum, and lacks an event that this replica has applied.
+	needsAnyReplica bool
 	// No update is sent before pausedUntil, which is Never while a snapshot is encoded. An update that
 	// overtook a large snapshot would make the watcher ask for another.
 	pausedUntil timeline.Instant
@@ -135,7 +137,10 @@ func (s *service) handleProbe(now timeline.Instant, from link.Address, body []by
 	s.recordClient(now, from)
 	// A follower keeps the watches too, so that it can serve them as soon as it is elected.
 	for _, watch := range probe.Watches {
-		if renewed := s.renewWatcher(now, from, watch); s.isCurrent {
+		renewed := s.renewWatcher(now, from, watch)
+		renewed.needsAnyReplica = probe.HasLostQuorum && s.group.recovery.isCaughtUp &&
+			s.readUpdate(watch.Class, renewed).Head.Index >= max(watch.Next, 1)
+		if s.isCurrent || renewed.needsAnyReplica {
 			s.addUpdate(now, watch.Class, renewed)
 		} else {
 			renewed.next = watch.Next
@@ -199,7 +204,7 @@ func (s *service) readUpdate(id class.ID, target *watcher) floor.Update {
 func (s *service) startSnapshot(now timeline.Instant, id class.ID, target *watcher) (work func(), finish func(timeline.Instant)) {
 	reply := &floor.Reply{Updates: []floor.Update{s.readUpdate(id, target)}}
 	update := &reply.Updates[0]
-	if !s.isCurrent || update.First == target.next {
+	if !s.isCurrent && !target.needsAnyReplica || update.First == target.next {
 		target.pausedUntil = 0
 		return nil, nil
 	}

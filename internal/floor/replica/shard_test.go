@@ -307,3 +307,25 @@ func TestEndedClassLeavesMemory(t *testing.T) {
 			late.state.Index)
 	}
 }
+
+func TestFollowerWithoutQuorumServesAWatcherOnlyIfItHasCaughtUp(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		c := newTestCluster(t, 5, 3, 0)
+		index := c.addPerson(link.RoleTeacher, "teacher", c.cores[0]).requireAccepted(newInvite("speaker")).answer.Index
+		c.kernel.RunFor(time.Second)
+		leader := c.findLeader()
+		c.killNode(leader)
+		c.killNode(leader%3 + 1)
+		if follower := (leader+1)%3 + 1; hasRestarted {
+			c.killNode(follower)
+			c.startNode(follower)
+			index = 0
+		}
+		late := c.addFrontend(200)
+		late.watchClass(0)
+		c.kernel.RunFor(3 * time.Second)
+		if late.state.Index != index || late.snapshotCount != int(min(index, 1)) {
+			t.Errorf("hasRestarted = %t: %d snapshots end at event %d, expected %d", hasRestarted, late.snapshotCount, late.state.Index, index)
+		}
+	}
+}
