@@ -325,7 +325,7 @@ func TestFollowerWithoutQuorumServesAWatcherOnlyIfItHasCaughtUp(t *testing.T) {
 		late.watchClass(0)
 		c.kernel.RunFor(3 * time.Second)
 		if late.state.Index != index || late.snapshotCount != int(min(index, 1)) {
-			t.Errorf("hasRestarted = %t: %d snapshots end at event %d, expected %d", hasRestarted, late.snapshotCount, late.state.Index, index)
+			t.Errorf("restart %t: %d snapshots end at event %d, expected %d", hasRestarted, late.snapshotCount, late.state.Index, index)
 		}
 	}
 }

@@ -151,9 +151,9 @@ func (r *Recorder) endFreeze(t *track, duration time.Duration) {
 				continue
 			}
 			share := float64(min(end, w.end)-max(s.shownCapture, w.start)) / float64(end-s.shownCapture)
-			frozen := Measure{Failed: uint64(share * float64(failed.Microseconds())), Excused: uint64(share * float64(excused.Microseconds()))}
+			frozen := Measure{Excused: uint64(share * float64(excused.Microseconds()))}
 			if failed > 0 {
-				frozen.Worst = r.makeSample(s.shownCapture, failed)
+				frozen.Failed, frozen.Worst = uint64(share*float64(failed.Microseconds())), r.makeSample(s.shownCapture, failed)
 			}
 			counts := r.getTally(w, key)
 			counts.measure.mergeMeasure(&frozen)
