@@ -147,7 +147,8 @@ The transfer is 190 lines beside `core/recovery.go`, and like it outside the cou
 **The holder's timeout.** `TestEpochStaysWithATeacherOnALossyLink -link-seeds 100` lost the epoch in 3 of 400 minutes, all at 40% loss in bursts (simulated). The guess was that
 watermarks were repeated too rarely, or that stamps waited for 2.5 s. Neither was true: no frame of the teacher had arrived for 0.92 to 1.03 s either. The claim came after 1 s,
 which kept 500 ms of the watermark's lifetime for the new epoch to reach the clients. But the speaker's frames take the same path, so only the commit needs time. The claim now comes after 1.3 s.
-With five regions 70 ms apart, a teacher's crash still makes no frame of two speakers late (30 seeds).
+With five regions 70 ms apart, a teacher's crash still makes no frame of two speakers late (30 seeds). Two swarm scenarios with a teacher's link capped
+near 150 kbit/s had 55 and 22 needless changes in 16 seeds, and now none. The 2.5 s for a heard holder now restart with each stamp, which changed neither count.
 
 **Less code.**
 

@@ -1,6 +1,7 @@
 package stamping
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	holderTimeout = class.WatermarkLifetime - ClaimInterval - epochLatency
 	// epochLatency is a claim's commit across regions. The new epoch then reaches the clients as fast as a speaker's frames do.
 	epochLatency = 200 * time.Millisecond
-	// stampTimeout is how long an event may wait for a holder that is heard. A round trip on a narrow link with bursts of
+	// stampTimeout is how long a holder that is heard may stamp no waiting event. A round trip on a narrow link with bursts of
 	// loss can take over 1 s, and acknowledgements must resume within 3 s of a fault.
 	stampTimeout = 2300 * time.Millisecond
 	// absenceTimeout ends the epoch of a silent teacher for whom nothing waits.
@@ -26,16 +27,13 @@ const (
 	ClaimInterval = 200 * time.Millisecond
 )
 
-type waitingEvent struct {
-	event      class.Event
-	receivedAt timeline.Instant
-}
-
 // Sequencer is a core's part, rule 4: it joins the committed events with the holder's stamps.
 type Sequencer struct {
 	// StampingState holds the newest head and the newest stamps, which only the methods change.
 	wire.StampingState
-	waiting ring.Queue[waitingEvent]
+	waiting ring.Queue[class.Event]
+	// stalledAt is when NeedsHolder first saw the oldest waiting event, or 0.
+	stalledAt timeline.Instant
 }
 
 // AddHead merges floor control's head or a peer's. A new FinalIndex alone is worth a message only to a holder that waits for it.
@@ -58,29 +56,30 @@ func (s *Sequencer) AddStamps(stamps *wire.Stamps) bool {
 }
 
 // AddEvent keeps a committed event without a stamp for TakeEvent.
-func (s *Sequencer) AddEvent(now timeline.Instant, event *class.Event) {
-	if s.waiting.Len() == 0 || event.Index > s.waiting.At(s.waiting.End()-1).event.Index {
-		s.waiting.Push(waitingEvent{*event, now})
+func (s *Sequencer) AddEvent(event *class.Event) {
+	if s.waiting.Len() == 0 || event.Index > s.waiting.At(s.waiting.End()-1).Index {
+		s.waiting.Push(*event)
 	}
 }
 
 // TakeEvent returns the event next with its stamp, or nil if it lacks either. It discards the waiting events before next.
 func (s *Sequencer) TakeEvent(next class.EventIndex) *class.Event {
-	for s.waiting.Len() > 0 && s.waiting.Front().event.Index < next {
+	for s.waiting.Len() > 0 && s.waiting.Front().Index < next {
 		s.waiting.Pop()
+		s.stalledAt = 0
 	}
 	index := slices.IndexFunc(s.Stamps.Recent, func(stamp wire.Stamp) bool { return stamp.Index >= next })
 	if index < 0 || next <= s.Stamps.FinalIndex || !s.IsWaitingFor(next) {
 		return nil
 	}
-	event := s.waiting.Front().event
+	event := *s.waiting.Front()
 	event.Stamp = s.Stamps.Recent[index].Time
 	return &event
 }
 
 // IsWaitingFor reports whether an event through index lacks its stamp.
 func (s *Sequencer) IsWaitingFor(index class.EventIndex) bool {
-	return s.waiting.Len() > 0 && s.waiting.Front().event.Index <= index
+	return s.waiting.Len() > 0 && s.waiting.Front().Index <= index
 }
 
 // NeedsHolder reports whether a core should claim the epoch. heardAt is when other cores last heard the holder.
@@ -88,7 +87,8 @@ func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline
 	silence := classNow.Sub(max(s.Stamps.Time, heardAt))
 	switch {
 	case s.waiting.Len() > 0:
-		return silence > holderTimeout || now.Sub(s.waiting.Front().receivedAt) > stampTimeout
+		s.stalledAt = cmp.Or(s.stalledAt, now)
+		return silence > holderTimeout || now.Sub(s.stalledAt) > stampTimeout
 	case s.Head.Grants != wire.Grants{}:
 		return silence > holderTimeout
 	default:

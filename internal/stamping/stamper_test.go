@@ -49,7 +49,7 @@ func TestEveryStampFollowsTheFramesAndWatermarksWithoutIt(t *testing.T) {
 		for step := range 2000 {
 			classNow = classNow.Add(time.Duration(random.IntN(30)) * time.Millisecond)
 			if random.IntN(3) == 0 && step < 1990 {
-				sequencer.AddEvent(1, &class.Event{Index: head.Index + 1, Kind: class.EventRelease})
+				sequencer.AddEvent(&class.Event{Index: head.Index + 1, Kind: class.EventRelease})
 				head.Index++
 			}
 			stamper.mergeHead(head)
