@@ -127,6 +127,12 @@ final one, and either counts as a watermark. A running holder can seal. The firs
 last stamp for all three, so one client had the first grant later than another had its release. That is the overtaking report above, which the code excludes and the model still
 allowed. A report is now in order in the model too, and the other transition is a mutation. So the grant clause is safe only because of that order.
 
+| Log entries, clock ticks | 3, 2 | 4, 1 | 3, 4 | 4, 2 | 5, 1 |
+|---|---|---|---|---|---|
+| Million states | 1.2 | 1.7 | 47.5 | 50.4 | 34.3 |
+
+No search finds a violation, and each of 25 mutations gives one. The three large ones take over 10 GB.
+
 **Limits without a quorum.**
 
 | Case | Before | Now |
@@ -149,6 +155,7 @@ watermarks were repeated too rarely, or that stamps waited for 2.5 s. Neither wa
 which kept 500 ms of the watermark's lifetime for the new epoch to reach the clients. But the speaker's frames take the same path, so only the commit needs time. The claim now comes after 1.3 s.
 With five regions 70 ms apart, a teacher's crash still makes no frame of two speakers late (30 seeds). Two swarm scenarios with a teacher's link capped
 near 150 kbit/s had 55 and 22 needless changes in 16 seeds, and now none. The 2.5 s for a heard holder now restart with each stamp, which changed neither count.
+The test's two bursty links then passed 300 seeds each.
 
 **Less code.**
 
@@ -158,3 +165,5 @@ near 150 kbit/s had 55 and 22 needless changes in 16 seeds, and now none. The 2.
 | Encoding the state at every step, to compare the bytes | The order of two states, which the sequencer needs anyway, says whether one is new |
 | The origin of a held frame | A peer drops a frame that it has |
 | The end of the class in the head, and a core's own copy of the epoch | The core's buffer has both |
+
+The count is now 1,154 lines, 759 of code and 23,723 characters of code, against 1,100, 766 and 24,998. So the code is slightly smaller, and has more comments.
