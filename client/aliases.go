@@ -49,6 +49,9 @@ type ClassTime = timeline.ClassTime
 //	    // PauseLength is, in a student's audio, the number of silent frames directly before this one. A listener does not
 //	    // wait for those. It is MaxPauseLength after a longer pause, and until the stream's first speech.
 //	    PauseLength uint8
+//	    // LacksRedundancy marks a student's audio from an uplink without room for its copies, so that bursts of loss are
+//	    // repaired late. It requires a PauseLength of 0.
+//	    LacksRedundancy bool
 //	    // IsPartial marks video whose picture goes on in the next frame, which depends on this one.
 //	    IsPartial bool
 //	    Payload   []byte
