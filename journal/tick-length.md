@@ -50,3 +50,8 @@ Rejected: fewer acknowledgements on every lossy link, which cost 1.8% of the byt
 because two lost ones would then look like an absent peer.
 
 The longer tick exposed a fault: a switch to a lower layer dropped the old layer's frames before a keyframe of the same tick.
+
+## Fewer phases
+
+Each group of 64 viewers had a phase of its own on a grid of 10 ms. So a worker with 1,000 viewers built each rendition's blocks and parity four times for every 40 ms, and
+every wake-up sent with cold caches. The first 600 subscribers now use a grid of 40 ms, and the next 600 one of 20. A worker's bursts are then as long as they were with 2,400 viewers.

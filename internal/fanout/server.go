@@ -18,10 +18,6 @@ import (
 )
 
 const (
-	// Viewers are staggered across the tick in groups, which share their blocks and find the code in the
-	// CPU's caches. phaseStep visits every multiple of 10 ms, a relay's wake interval, in a scattered order.
-	phaseGroupSize = 64
-	phaseStep      = 70 * time.Millisecond
 	// idleTick is the longest time between two visits to a subscriber. A standby's next ping usually comes first.
 	idleTick = 2040 * time.Millisecond
 	// maxServedCount bounds the work between two receives to a few milliseconds.
@@ -88,6 +84,7 @@ type Server struct {
 	wheel       wheel
 	// addedCount staggers subscribers across the tick.
 	addedCount int
+	phases     phaseTable
 	// prefetched is scratch space.
 	prefetched []*Subscriber
 }
@@ -118,7 +115,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	}
 	s.addedCount++
 	subscriber.group = uint8(uint32(s.addedCount) * goldenRatio >> 16 % groupCount)
-	subscriber.phase = time.Duration(s.addedCount/phaseGroupSize) * phaseStep % phasePeriod
+	subscriber.phase = s.phases.addSubscriber(s.addedCount)
 	s.subscribers[conn] = subscriber
 	s.wheel.schedule(now, now.Add(idleTick), subscriber)
 	s.admitPerson(now, subscriber)
@@ -185,6 +182,7 @@ func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 		return false
 	}
 	delete(s.subscribers, conn)
+	s.phases.removeSubscriber(subscriber.phase)
 	s.removePerson(subscriber)
 	subscriber.setAttending(now, false)
 	// No slot is negative, so the wheel skips the subscriber and never schedules it again.

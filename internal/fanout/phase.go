@@ -1,0 +1,34 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Subscribers take the phases in groups, which share their blocks and find the code in the CPU's caches.
+	phaseGroupSize = 32
+	// maxOffsetSize viewers of the reference mix take about 6 ms of each lossyTick, which causes no lag.
+	maxOffsetSize = 600
+)
+
+// phaseOffsets divides lossyTick by a relay's wake interval, in the order of use.
+var phaseOffsets = [...]time.Duration{0, lossyTick / 2, lossyTick / 4, lossyTick * 3 / 4}
+
+// phaseTable staggers subscribers across the tick. A phase is a multiple of lossyTick plus an offset. Each offset costs
+// blocks, parity and cold caches of its own, so one is filled before the next is used (journal/tick-length.md#fewer-phases).
+type phaseTable struct {
+	offsetSizes [len(phaseOffsets)]int
+}
+
+// addSubscriber returns the phase of the server's addedCount-th subscriber.
+func (t *phaseTable) addSubscriber(addedCount int) time.Duration {
+	limit := max(slices.Min(t.offsetSizes[:])+1, maxOffsetSize)
+	index := slices.IndexFunc(t.offsetSizes[:], func(size int) bool { return size < limit })
+	t.offsetSizes[index]++
+	return time.Duration(addedCount/phaseGroupSize)*lossyTick%phasePeriod + phaseOffsets[index]
+}
+
+func (t *phaseTable) removeSubscriber(phase time.Duration) {
+	t.offsetSizes[slices.Index(phaseOffsets[:], phase%lossyTick)]--
+}
