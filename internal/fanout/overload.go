@@ -67,8 +67,8 @@ type channelLoad struct {
 	// cost is the work for the class's viewers in the current period.
 	cost        uint64
 	videoStarts timeline.Bucket
-	// isCostly is set if the class cost at least the mean in its last period.
-	isCostly bool
+	// isMinor is set if the class cost under a quarter of the mean in its last period. Slowing it down would save little.
+	isMinor bool
 }
 
 // changePressure skips the levels that would take nothing from the class, such as the layers that its teacher does not send.
@@ -131,7 +131,7 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	if load.cost == 0 {
 		g.channels = append(g.channels, subscriber.channel)
 	}
-	subscriber.isServerSaturated = now < g.saturatedUntil
+	subscriber.isServerSaturated = now < g.saturatedUntil && !load.isMinor
 	subscriber.Session.Policy.MaxShardCount = subscriber.getMaxShardCount(lag)
 	sentBytes := s.host.Stats.SentBytes
 	subscriber.flush(now)
@@ -151,9 +151,9 @@ func (g *overloadController) admitVideoStart(now timeline.Instant, lag time.Dura
 
 // getMaxShardCount spreads a keyframe over several ticks while the server lags. Every viewer of a class gets
 // it in the same tick, so audio and heartbeats would otherwise wait for all of those sends. A lossy viewer's
-// sends are small already, and a small class's are few.
+// sends are small already.
 func (s *Subscriber) getMaxShardCount(lag time.Duration) int {
-	if lag <= relaxedLag || s.Session.IsLossy() || !s.channel.load.isCostly {
+	if lag <= relaxedLag || s.Session.IsLossy() || s.channel.load.isMinor {
 		return 0
 	}
 	rate := s.channel.GetVideoRate(s.Feed.GetSendingVideo())
@@ -225,8 +225,8 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	g.maxPressure = 0
 	for _, channel := range g.channels {
 		load := &channel.load
-		load.isCostly = load.cost*classCount >= totalCost
-		if step < 0 || load.isCostly {
+		load.isMinor = 4*load.cost*classCount < totalCost
+		if step < 0 || load.cost*classCount >= totalCost {
 			channel.changePressure(step)
 		}
 		g.maxPressure, load.cost = max(g.maxPressure, load.pressure), 0
