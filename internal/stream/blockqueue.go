@@ -17,7 +17,7 @@ const (
 	// displayGracePeriod is how long after its deadline a frame is still shown.
 	displayGracePeriod = 100 * time.Millisecond
 	// audienceGracePeriod is added for a publisher, whose lossy viewers play later than its deadline assumes.
-	audienceGracePeriod = 150 * time.Millisecond
+	audienceGracePeriod = 300 * time.Millisecond
 	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe. A
 	// short playout delay lowers it.
 	backlogAge = 300 * time.Millisecond
@@ -27,7 +27,7 @@ const (
 type Priority uint8
 
 // PriorityCount bounds Priority.
-const PriorityCount = 5
+const PriorityCount = 6
 
 // sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
 type sentBlock struct {
@@ -37,7 +37,6 @@ type sentBlock struct {
 	// unsentCopyCount shards are left of a copy of the block, which counts as copyWeight independent ones.
 	copyWeight         float32
 	unsentCopyCount    int16
-	hasLoss            bool
 	queuedAt, deadline timeline.Instant
 	// lastDeadline is the latest deadline of this block and of those that depend on it.
 	lastDeadline timeline.Instant
@@ -70,8 +69,6 @@ func (b *sentBlock) recordOutcome(previous, next packetState) {
 	switch next {
 	case packetOverdue:
 		b.overdueCount++
-	case packetMissing:
-		b.hasLoss = true
 	case packetDelivered:
 		b.missingCount--
 		if b.missingCount <= 0 {
@@ -98,9 +95,7 @@ func (s *Session) QueueBlock(now timeline.Instant, block *Block, priority Priori
 	}
 	s.blocks.Push(sentBlock{
 		block: block, openTracks: block.content.References, priority: priority,
-		// The repair rule adds the delay again.
-		copyState: copyState{origin: deadline.Add(displayGracePeriod/2 - s.getChunkDelay())},
-		queuedAt:  now, deadline: deadline, lastDeadline: deadline, missingCount: int16(block.encoder.GetSourceCount()),
+		queuedAt: now, deadline: deadline, lastDeadline: deadline, missingCount: int16(block.encoder.GetSourceCount()),
 	})
 }
 

@@ -178,7 +178,11 @@ func (s *Session) requestImmediateAcks(now timeline.Instant) {
 func (s *Session) setPacketState(packet *sentPacket, state packetState) {
 	s.recordItemOutcomes(packet, state)
 	if packet.hasShard && s.blocks.Contains(packet.block) {
-		s.blocks.At(packet.block).recordOutcome(packet.state, state)
+		sent := s.blocks.At(packet.block)
+		sent.recordOutcome(packet.state, state)
+		if sent.missingCount == 0 && sent.priority == 0 {
+			s.referenceDeadline = max(s.referenceDeadline, sent.deadline)
+		}
 	}
 	if packet.GetDatagramSize() > link.MaxDatagramSize {
 		s.mtu.recordOutcome(packet.SentAt, state == packetDelivered)

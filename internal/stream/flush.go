@@ -91,7 +91,8 @@ func (s *Session) IsPacedByAudio() bool {
 func (s *Session) GetVideoBudget(now timeline.Instant) congestion.Budget {
 	lossRate := s.Path.Loss.GetSteadyRate()
 	return congestion.Budget{
-		Rate: s.Path.GetLinkCapacity(now) - max(s.essentialRate.rate, minEssentialRate), LossRate: lossRate,
+		Rate:     max(s.Path.GetLinkCapacity(now)-max(s.essentialRate.rate, minEssentialRate), s.getReservedVideoRate()),
+		LossRate: lossRate, IsUrgent: s.Policy.IsUrgent,
 		Backlog: congestion.Rate(s.getBacklogSize(now)) * congestion.GetVideoCost(lossRate),
 	}
 }

@@ -54,15 +54,16 @@ type Host struct {
 	upstreams map[link.ConnID]*Upstream
 
 	// chunks and shards are selected for the batch that is being built.
-	chunks     []selectedChunk
-	shards     []selectedShard
-	candidates []copyCandidate
-	batch      [][]byte
-	buffers    [][]byte
-	ackBitmap  [wire.MaxAckBitmapSize]byte
-	ack        wire.Ack
-	chunk      wire.Chunk
-	blockChunk wire.Chunk
+	chunks          []selectedChunk
+	shards          []selectedShard
+	candidates      []copyCandidate
+	shardCandidates []shardCandidate
+	batch           [][]byte
+	buffers         [][]byte
+	ackBitmap       [wire.MaxAckBitmapSize]byte
+	ack             wire.Ack
+	chunk           wire.Chunk
+	blockChunk      wire.Chunk
 	// arrivals maps a distance below Ack.Largest to an arrival time, and is zero between calls.
 	arrivals [wire.MaxAckBitmapSize * 8]timeline.Instant
 	scratch  []byte

@@ -48,7 +48,7 @@ type queueRedundancies [queueCount]redundancy
 
 // The copies of wideRedundancies or narrowRedundancies precede video. Those of fullRedundancies take what video leaves.
 var (
-	fullRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-4, 0.5), newRedundancy(0.01, 0.5))
+	fullRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.01, 0.5))
 	wideRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.01, 0.75))
 	narrowRedundancies = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(5e-3, 0.75), newRedundancy(0.05, 0.75))
 	// Every listener waits for a publisher, and a wide uplink has room for one voice many times over.
@@ -142,7 +142,7 @@ func (s *Session) getChunkDelay() time.Duration {
 // are spread evenly up to the deadline when they would not, and follow each other as closely as target allows after it.
 func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 	elapsed := r.now.Sub(item.sentAt)
-	if elapsed+tickTolerance < max(time.Duration(target.burstShare*float64(r.burstDuration))-r.tick/2, r.minSpacing) {
+	if !r.isSpaced(item, target.burstShare) {
 		return false
 	}
 	owedCount := math.Ceil(target.logMissRate/r.logLossRate - float64(item.independentCount))
@@ -150,6 +150,11 @@ func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
 	canWait := float64(slack) > owedCount*max(waitMargin*float64(r.correlationTime), float64(r.tick))
 	return owedCount > 0 && !canWait && float64(elapsed+r.tick/2)*owedCount >= float64(elapsed+slack)
+}
+
+// isSpaced reports whether a copy of item sent now follows the last by burstShare of a burst.
+func (r *repairRule) isSpaced(item *copyState, burstShare float64) bool {
+	return r.now.Sub(item.sentAt)+tickTolerance >= max(time.Duration(burstShare*float64(r.burstDuration))-r.tick/2, r.minSpacing)
 }
 
 // getHeadLength returns how many of the oldest undelivered frames of a queue a stalled listener on stage needs first:

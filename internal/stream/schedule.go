@@ -135,6 +135,7 @@ func (c *scheduler) selectBatch() {
 	c.selectMissing(StageAudioQueue, stageAudioAllowance)
 	c.selectMissing(EventQueue, stageAudioAllowance)
 	if !s.isPeerAbsent(c.now) {
+		c.selectReservedVideo()
 		c.selectCopies(func(candidate copyCandidate, _ int) bool { return !candidate.isSpare && c.hasBudget(copyAllowance) })
 	}
 	c.selectMissing(CatchUpQueue, 0)
@@ -174,9 +175,8 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	switch s := c.session; candidate.queueID {
 	case TeacherAudioQueue:
 		// While feedback could still repair the frame in time, a speaker's missing frame is worth more than its copy.
-		isInLastRound := s.queues[TeacherAudioQueue].items.At(candidate.index).origin <= c.rule.lastOrigin.Add(c.round)
-		mayExpire := float64(candidate.rank)*c.rule.logLossRate > c.rule.required[TeacherAudioQueue].logMissRate
-		return isInLastRound && mayExpire && !s.isPeerAbsent(c.now) && c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
+		return c.isInLastRound(candidate) && c.mayExpire(candidate) && !s.isPeerAbsent(c.now) &&
+			c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
 	case EventQueue:
 		items := &s.queues[EventQueue].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
@@ -184,6 +184,16 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	default:
 		return candidate.queueID == MessageQueue && c.hasBudget(reservedAllowance)
 	}
+}
+
+// isInLastRound reports whether a report of the loss of candidate's item would come too late for its deadline.
+func (c *scheduler) isInLastRound(candidate copyCandidate) bool {
+	return c.session.queues[candidate.queueID].items.At(candidate.index).origin <= c.rule.lastOrigin.Add(c.round)
+}
+
+// mayExpire reports whether candidate's item would, on a full link, expire more often than its miss rate allows.
+func (c *scheduler) mayExpire(candidate copyCandidate) bool {
+	return float64(candidate.rank)*c.rule.logLossRate > c.rule.required[candidate.queueID].logMissRate
 }
 
 // findMissing reports whether queue has an item without a copy in flight, which is then at its scanFrom. Data without

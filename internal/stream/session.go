@@ -63,7 +63,7 @@ type Session struct {
 	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
 
-	teacherReservation, eventReservation, bulkReservation, spareReservation reservation
+	teacherReservation, eventReservation, bulkReservation, spareReservation, videoReservation reservation
 
 	// sent holds packets whose outcome is not final. Those before timeoutCursor are not in flight.
 	sent          ring.Queue[sentPacket]
@@ -80,6 +80,8 @@ type Session struct {
 	blocks      ring.Queue[sentBlock]
 	parityLimit parityLimit
 	lostVideo   wire.VideoSet
+	// referenceDeadline is the deadline of the newest delivered block of the highest priority.
+	referenceDeadline timeline.Instant
 	// audioRate measures the audio that is queued, and essentialRate all that is sent but video and padding.
 	audioRate, essentialRate rateMeter
 	probeAt, pairAt, splitAt timeline.Instant

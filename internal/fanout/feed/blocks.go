@@ -18,9 +18,10 @@ const (
 	priorityTeacherReference stream.Priority = iota
 	priorityStudentReference
 	priorityTeacherDiscardable
+	priorityStudentDiscardable
 	// prioritySpareReference is for students whose video does not fit in full after the teacher's.
 	prioritySpareReference
-	priorityStudentDiscardable
+	prioritySpareDiscardable
 )
 
 // openBlock is the video entries first+i for each bit i of members, and the highest of their priorities.
@@ -64,6 +65,8 @@ func (f *Feed) getViewerPriority(frame *entry) stream.Priority {
 		return priorityTeacherDiscardable
 	case isTeacher:
 		return priorityTeacherReference
+	case frame.isDiscardable && f.choice.IsCrowded:
+		return prioritySpareDiscardable
 	case frame.isDiscardable:
 		return priorityStudentDiscardable
 	case f.choice.IsCrowded:

@@ -11,9 +11,10 @@ const (
 	// upgradeMargin is the hysteresis between adding a track and keeping it.
 	upgradeMargin = 1.12
 	// A track that the sender cannot hold back alone needs headroom for keyframes and repairs. A lossy
-	// link's demand varies more.
-	cleanHeadroom   = 1.1
-	headroomPerLoss = 0.5
+	// link's demand varies more, and on stage surplus parity replaces feedback.
+	cleanHeadroom         = 1.1
+	headroomPerLoss       = 0.5
+	urgentHeadroomPerLoss = 1.5
 	// An upper layer yields to the students' video unless closeFitShare times its cost fits. A lossy link
 	// has no capacity to count on, and takes one layer less rather than freeze the speakers.
 	closeFitShare      = 1.45
@@ -49,6 +50,8 @@ type Budget struct {
 	// teacher's overdue video in a second.
 	Rate, Backlog Rate
 	LossRate      float64
+	// IsUrgent is set if frames have no time for a round of feedback.
+	IsUrgent bool
 	// HasSeparateStudentBlocks is set if students' frames travel in blocks of their own, behind the teacher's.
 	HasSeparateStudentBlocks bool
 }
@@ -75,6 +78,9 @@ func getPlainShare(isCurrent bool) Rate {
 }
 
 func (b *Budget) getHeadroomShare(isCurrent bool) Rate {
+	if b.IsUrgent {
+		return getPlainShare(isCurrent) * Rate(cleanHeadroom+urgentHeadroomPerLoss*b.LossRate)
+	}
 	return getPlainShare(isCurrent) * Rate(cleanHeadroom+headroomPerLoss*b.LossRate)
 }
 
@@ -151,7 +157,7 @@ func fillBudget(budget Budget, rates *TrackRates, allowed wire.VideoSet, current
 		bit := wire.GetVideoBit(slot, 0)
 		share := budget.getHeadroomShare(current.Tracks&bit != 0)
 		if budget.HasSeparateStudentBlocks {
-			share = getLeftoverShare(current.Tracks&bit != 0)
+			share = getLeftoverShare(current.Tracks&bit != 0) + Rate(headroomPerLoss*budget.LossRate)
 		}
 		if allowed&bit == 0 || rates[slot][0] == 0 {
 			continue
