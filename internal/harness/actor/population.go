@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/reachability"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/link"
@@ -103,8 +104,9 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 		User: client.User, Author: getAuthor(client), Teacher: client.Role == link.RoleTeacher,
 		Link: check.Link{
 			Class: client.LinkName, Base: client.LinkClass.String(), Uplink: pathTrace{&a.link.Up}, Downlink: pathTrace{&a.link.Down},
-			BackboneDelay: plan.RoundTrips[client.RegionIndex][plan.Clients[a.classPlan.Teacher].RegionIndex] / 2,
-			CapLifts:      findCapLifts(client, a.link),
+			BackboneDelay:       plan.RoundTrips[client.RegionIndex][plan.Clients[a.classPlan.Teacher].RegionIndex] / 2,
+			IndependentLossRate: getIndependentLossRate(a.link.Down.GetParams(client.JoinAt)),
+			CapLifts:            findCapLifts(client, a.link),
 		},
 		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt),
 		ClassStart:  toTrueTime(a.classPlan.Start),
@@ -164,4 +166,11 @@ func (p *Population) Finish() *Result {
 		result.Counters.Add(&g.counters)
 	}
 	return result
+}
+
+func getIndependentLossRate(params netem.Params) float64 {
+	if params.BurstLossRate > 0 {
+		return 0
+	}
+	return params.LossRate
 }

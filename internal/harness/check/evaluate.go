@@ -208,7 +208,7 @@ func (e *evaluator) makeRowCheck(m *metric, key rowKey, r *row) Check {
 		c.Goal = &goal
 	}
 	c.Enforced = key.role == rolePrimary || key.role != roleReported && (c.Verdict != Insufficient || !c.Passed)
-	c.PerRun = c.PerRun || key.role == roleCohort
+	c.PerRun = c.PerRun && (!m.poolsLossyRuns || r.worstIndex == 0) || key.role == roleCohort
 	return c
 }
 

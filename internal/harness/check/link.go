@@ -27,6 +27,8 @@ type Link struct {
 	Uplink, Downlink Trace
 	// BackboneDelay is the one-way delay between the client's region and the teacher's.
 	BackboneDelay time.Duration
+	// IndependentLossRate is the downlink's loss at the join, or 0 if it has bursts.
+	IndependentLossRate float64
 	// CapLifts lists, in order, the times at which the downlink's cap rises.
 	CapLifts []timeline.Instant
 }
@@ -43,6 +45,8 @@ const (
 	capacityDuration = 10 * time.Second
 	// minWideBitrate is the cap, in each direction, from which a link is wide.
 	minWideBitrate = 1e6
+	// heavyLossRate is the independent loss at which T18 limits the bytes.
+	heavyLossRate = 0.4
 )
 
 // dueTime is the time at which the traces let a frame or a message reach some point of its path.

@@ -101,6 +101,7 @@ const (
 	metricJoinRequest
 	metricClassStart
 	metricOverhead
+	metricHeavyLossOverhead
 	metricPathAudio
 	metricPathViewers
 	metricPathOutages
@@ -201,6 +202,9 @@ type metric struct {
 	classWide bool
 	// poolsLinks metrics are enforced over the enforced link classes together, and reported for each.
 	poolsLinks bool
+	// poolsLossyRuns metrics apply their limit to link classes for which it is no Must. Those rows vary with the
+	// links that a run draws, so a suite judges only their pool.
+	poolsLossyRuns bool
 	// reportOnly metrics have no Must. Their limit is a reference and is never enforced.
 	reportOnly bool
 	// A fault metric covers only the windows of its target, and of cohort unless that is empty. Cohorts are
@@ -352,7 +356,11 @@ var metrics = [metricCount]metric{
 
 	metricOverhead: {
 		target: "T18", name: "bytes_per_media_byte", reduction: reduceRatio,
-		limit: linkLimits{1.25, 3, 3, 3}, goal: linkLimits{1.1, 2, 2, 2},
+		limit: linkLimits{1.25, 3, 3, 3}, goal: linkLimits{1.1, 2, 2, 2}, poolsLossyRuns: true,
+	},
+	metricHeavyLossOverhead: {
+		target: "T18", name: "heavy_loss_bytes_per_media_byte", reduction: reduceRatio,
+		limit: repeatLimit(3), goal: repeatLimit(2), mayLackSamples: true,
 	},
 
 	metricPathAudio:   makeShare("T19", "path_audio_on_time", repeatLimit(99.9), metric{sampling: perViewer}),

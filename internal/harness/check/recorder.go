@@ -324,6 +324,9 @@ func (r *Recorder) Finish() {
 	if r.networkBytes > 0 {
 		overhead := Measure{Total: r.mediaBytes, Failed: r.networkBytes - min(r.mediaBytes, r.networkBytes)}
 		r.windows[0].group.Measures[metricOverhead].mergeMeasure(&overhead)
+		if r.config.Link.IndependentLossRate == heavyLossRate {
+			r.windows[0].group.Measures[metricHeavyLossOverhead].mergeMeasure(&overhead)
+		}
 	}
 }
 

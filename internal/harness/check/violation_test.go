@@ -294,6 +294,9 @@ var violations = []violation{
 		l.viewer.deleteSteps(matchAudio(0, 0, joinTime+2.12))
 	}},
 	{"excess bytes", []metricID{metricOverhead}, func(l *lesson) { l.viewer.networkBytes = l.viewer.networkBytes * 3 / 2 }},
+	{"excess bytes at heavy loss", []metricID{metricHeavyLossOverhead}, func(l *lesson) {
+		l.viewer.config.Link.IndependentLossRate, l.viewer.networkBytes = 0.4, l.viewer.networkBytes*3
+	}},
 	{"outage that ends before the due time", []metricID{metricTeacherAudio}, func(l *lesson) {
 		l.viewer.config.Link.Downlink = makeOutage(8, 8.9)
 		l.viewer.deleteSteps(func(s *step) bool {

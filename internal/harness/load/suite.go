@@ -57,7 +57,7 @@ func (s *Suite) Finish() {
 	slices.SortFunc(s.Runs, func(a, b *Report) int { return cmp.Compare(a.Seed, b.Seed) })
 	slices.SortStableFunc(s.runFailures, func(a, b check.Check) int { return cmp.Compare(a.Worst.Seed, b.Worst.Seed) })
 	pooled := s.result.EvaluateSuite(s.scenario)
-	checks := slices.Concat(pooled, s.listRunFailures(pooled))
+	checks := slices.Concat(pooled, s.listRunFailures(pooled), s.listHighestRatios())
 	s.Pooled = newReport(s.scenario, checks, s.result.Counters, nil)
 	s.Pooled.Scenario = fmt.Sprintf("%s pooled over %d seeds", s.scenario.Name, len(s.Runs))
 	s.Pooled.Series, s.Passed = s.result.Summary.GetSeries(), s.Pooled.Passed
@@ -90,6 +90,25 @@ func (s *Suite) listRunFailures(pooled []check.Check) (failures []check.Check) {
 		}
 	}
 	return failures
+}
+
+// listHighestRatios reports, of each ratio that only its pool decides, the highest run if that exceeds the limit.
+func (s *Suite) listHighestRatios() (highest []check.Check) {
+	for _, run := range s.Runs {
+		for _, c := range run.Checks {
+			if !c.HasFailed() || c.PerRun || c.Unit != "x" {
+				continue
+			}
+			c.Enforced, c.Worst.Seed, c.Scope = false, run.Seed, fmt.Sprintf("%s, seed %d", c.Scope, run.Seed)
+			c.Metric = "highest_" + c.Metric
+			if index := slices.IndexFunc(highest, func(other check.Check) bool { return isSameRow(&c, &other) }); index < 0 {
+				highest = append(highest, c)
+			} else if c.Value > highest[index].Value {
+				highest[index] = c
+			}
+		}
+	}
+	return highest
 }
 
 // hasFailedOnTime reports whether the run failed a row that decides in every run, with a generator that kept up.
