@@ -66,11 +66,16 @@ type linkType struct {
 // share their rows, and the teacher already has a clean link.
 const wideLossyWeight = 3
 
+// repeatShare of the draws repeat the previous type. That leaves each type's share as it is, and lets a type meet
+// itself about as often as any other. The rarest pair decides the number of seeds that a suite needs.
+const repeatShare = 0.2
+
 // linkTypeSampler draws the link types of the students without replacement, and restarts when none remains.
 // Every type thus comes on stage soon, and meets every other and itself.
 type linkTypeSampler struct {
 	// types is indexed like the students.
 	types, all, remaining []linkType
+	previous              *linkType
 }
 
 func newLinkTypeSampler(students []Client) *linkTypeSampler {
@@ -95,12 +100,15 @@ func newLinkTypeSampler(students []Client) *linkTypeSampler {
 }
 
 func (d *linkTypeSampler) drawType(random *rand.Rand) linkType {
+	if d.previous != nil && random.Float64() < repeatShare {
+		return *d.previous
+	}
 	if len(d.remaining) == 0 {
 		d.remaining = slices.Clone(d.all)
 	}
 	index := random.IntN(len(d.remaining))
 	drawn := d.remaining[index]
-	d.remaining = slices.Delete(d.remaining, index, index+1)
+	d.remaining, d.previous = slices.Delete(d.remaining, index, index+1), &drawn
 	return drawn
 }
 
