@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -68,5 +69,46 @@ func TestEventsAreRepeatedWhileSpeakersFillTheEstimate(t *testing.T) {
 	session.QueueChunk(EventQueue, wire.AppendBody(nil, wire.ChunkEvent, []byte{1}), p.sender.getNow().Add(-audienceDelay))
 	if p.runFor(delay+300*time.Millisecond, queueSpeakers); copyCount < 2 {
 		t.Errorf("%d copies of an overdue event arrived, expected at least 2 before its timeout", copyCount)
+	}
+}
+
+func TestShardOddsFollowTheBinomialDistribution(t *testing.T) {
+	const loss, arrival = 0.25, 0.75
+	for _, test := range []struct {
+		missingCount, inFlightCount int
+		saved, wasted               float64
+	}{
+		{1, 1, loss, arrival},
+		{1, 3, loss * loss * loss, 1 - loss*loss*loss},
+		{2, 3, 3 * arrival * loss * loss, 3*arrival*arrival*loss + arrival*arrival*arrival},
+	} {
+		expected := arrival * test.saved / test.wasted
+		if odds := getShardOdds(test.missingCount, test.inFlightCount, loss); math.Abs(odds-expected) > 1e-12 {
+			t.Errorf("odds with %d of %d shards = %v, expected %v", test.missingCount, test.inFlightCount, odds, expected)
+		}
+	}
+}
+
+func TestKeyframeEndsAFreezeWhileSpeakersCopiesFillTheLink(t *testing.T) {
+	for seed := range uint64(4) {
+		params := netem.Params{Delay: 100 * time.Millisecond, LossRate: 0.35, BitsPerSecond: 1_000_000}
+		p := newPair(params, Policy{Delay: 150 * time.Millisecond, IsUrgent: true}, seed)
+		session := &p.sender.session
+		session.AssumeLoss(params.LossRate)
+		session.Path.AssumeCapacity(1000 * congestion.Kbps)
+		queueSpeakers := func() {
+			for range 3 {
+				session.QueueChunk(StageAudioQueue, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 100)}), p.sender.getNow())
+			}
+		}
+		p.runFor(3*time.Second, queueSpeakers)
+		hasArrived := false
+		p.receiver.handle = func(chunk *wire.Chunk) { hasArrived = hasArrived || !chunk.Frame.IsAudio() }
+		keyframe, track := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Payload: makePayload(0, 5000)}, wire.GetVideoBit(0, 0)
+		block := NewBlock([][]byte{wire.AppendFrame(nil, &keyframe)}, BlockContent{track, track, track})
+		session.QueueBlock(p.sender.getNow(), block, 0, p.sender.getNow().Add(session.Policy.Delay))
+		if p.runFor(MaxAudioAge, queueSpeakers); !hasArrived {
+			t.Errorf("seed %d: the keyframe had not arrived after %v", seed, MaxAudioAge)
+		}
 	}
 }
