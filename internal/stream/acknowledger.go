@@ -23,6 +23,10 @@ const (
 	// ackRepeatDuration after the last media. The sender then tells a burst on its way from one on the way back.
 	ackRepeatInterval = 50 * time.Millisecond
 	ackRepeatDuration = 600 * time.Millisecond
+	// The packets of a long tick's batch arrive together. If slowArrivalCount gaps in a row are from minSlowGap to
+	// half a tick, the capacity has fallen, and each further batch adds most of a second to a deep queue.
+	slowArrivalCount = 3
+	minSlowGap       = 15 * time.Millisecond
 	// lossLag is the distance below the largest packet at which a missing packet counts as lost
 	// rather than reordered.
 	lossLag = 8
@@ -47,6 +51,7 @@ type acknowledger struct {
 	// repeatAt is 0 while no repeat is scheduled.
 	repeatAt, repeatUntil timeline.Instant
 	hasPeerLongTick       bool
+	slowCount             uint8
 
 	// The bitmap reaches down to oldest, which was the largest packet one to two ackCoverage ago.
 	oldest, nextOldest uint32
@@ -82,10 +87,16 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 			}
 		}
 	}
+	previous := a.arrivals[(a.arrivalCount+len(a.arrivals)-1)%len(a.arrivals)]
+	if gap := time.Duration(uint32(now)-previous.time) * time.Microsecond; a.hasPeerLongTick && gap >= minSlowGap && gap < wire.LongTick/2 {
+		a.slowCount = min(a.slowCount+1, slowArrivalCount)
+	} else {
+		a.slowCount = 0
+	}
 	a.arrivals[a.arrivalCount%len(a.arrivals)] = arrival{packetNumber, uint32(now)}
 	a.arrivalCount++
 	a.unackedCount++
-	if lead > 1 {
+	if lead > 1 || a.slowCount == slowArrivalCount {
 		a.immediateAckUntil = now.Add(gapReportPeriod)
 	}
 	return true

@@ -131,7 +131,7 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 	if s.IsLossy() && s.audioRate.latest > 0 {
 		timeout += repeatedAckAllowance
 	}
-	if s.isPeerAbsent(now) {
+	if s.isPeerAbsent(now) || s.Path.HasBacklog(now) {
 		timeout += MaxAudioAge
 	}
 	sentBefore := now.Add(-timeout - wire.LazyAckDelay)

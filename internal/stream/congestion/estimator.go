@@ -237,6 +237,7 @@ func (e *Estimator) applyDispersion(now timeline.Instant, packet *SendRecord, qu
 		// What was sent since packet is in a queue that drains more slowly than the model assumed.
 		drainAt := packet.SentAt.Add(queueDelay + e.capacity.GetTransmissionTime(int(e.queue.totalSize-packet.totalSize)))
 		e.queue.correct(now, max(drainAt.Sub(max(e.queue.drainAt, now)), 0))
+		e.queue.recordBacklog(now, drainAt)
 	}
 }
 
@@ -248,6 +249,7 @@ func (e *Estimator) getPassedSize(sentSize, deliveredSize uint32) float64 {
 // RecordOutcome records the final outcome of a packet. Calls are in send order.
 func (e *Estimator) RecordOutcome(now timeline.Instant, packet *SendRecord, isLost bool) {
 	e.overflow.checkpointLoss(now, &e.Loss)
+	e.queue.checkBacklog(now, packet, isLost, e.capacity)
 	if packet.SentAt <= e.overflow.detectedAt {
 		return
 	}

@@ -10,6 +10,8 @@ const (
 	// maxQueueDelay bounds the modelled queue, as a real queue is bounded, so that data which is sent
 	// regardless of it cannot block the rest for long.
 	maxQueueDelay = 400 * time.Millisecond
+	// maxBacklogDelay bounds the estimate of what a deeper queue holds after the capacity has fallen.
+	maxBacklogDelay = 2 * time.Second
 	// A standing queue cannot be told from a longer path. So the sender lets it drain: for drainHold after the
 	// modelled queue has been busy for maxSaturation, at most every minDrainInterval, and for twice drainHold while
 	// that lowers the base delay.
@@ -49,7 +51,9 @@ type queueModel struct {
 	drainAt, busyStart timeline.Instant
 	// idleAt is when the queue was last empty. holdUntil and drainUntil end IsHolding and IsDraining.
 	idleAt, holdUntil, drainUntil timeline.Instant
-	busySize, totalSize           uint32
+	// backlogUntil is when a queue without a bound would have passed what was sent before the capacity fell.
+	backlogUntil        timeline.Instant
+	busySize, totalSize uint32
 	// correctionMicroseconds totals what arrivals have added to the queue.
 	correctionMicroseconds uint32
 }
@@ -63,6 +67,23 @@ func (q *queueModel) correct(now timeline.Instant, excess time.Duration) {
 	q.extend(now, excess)
 	q.correctionMicroseconds += uint32(excess.Microseconds())
 }
+
+func (q *queueModel) recordBacklog(now, drainAt timeline.Instant) {
+	if drainAt.Sub(now) > maxQueueDelay {
+		q.backlogUntil = min(drainAt, now.Add(maxBacklogDelay))
+	}
+}
+
+// checkBacklog shortens the backlog by a lost packet, which the queue may have dropped.
+func (q *queueModel) checkBacklog(now timeline.Instant, packet *SendRecord, isLost bool, capacity Rate) {
+	if isLost && now < q.backlogUntil {
+		q.backlogUntil = q.backlogUntil.Add(-capacity.GetTransmissionTime(int(packet.size)))
+	}
+}
+
+// HasBacklog reports whether the real queue may be deeper than the modelled one. Packets that are not reported lost
+// are then most likely in it.
+func (e *Estimator) HasBacklog(now timeline.Instant) bool { return now < e.queue.backlogUntil }
 
 func (q *queueModel) getCorrectionSince(packet *SendRecord) time.Duration {
 	return time.Duration(q.correctionMicroseconds-packet.correctionMicroseconds) * time.Microsecond
@@ -81,11 +102,13 @@ func (e *Estimator) HoldUntil(end timeline.Instant) { e.queue.holdUntil = max(e.
 
 // IsHolding reports whether video and bulk data should wait, so that the real queue is short.
 func (e *Estimator) IsHolding(now timeline.Instant) bool {
-	return now < max(e.queue.holdUntil, e.queue.drainUntil)
+	return now < max(e.queue.holdUntil, e.queue.drainUntil, e.queue.backlogUntil)
 }
 
 // IsDraining reports whether everything that can wait should, so that the real queue empties.
-func (e *Estimator) IsDraining(now timeline.Instant) bool { return now < e.queue.drainUntil }
+func (e *Estimator) IsDraining(now timeline.Instant) bool {
+	return now < e.queue.drainUntil || e.HasBacklog(now) && !e.Loss.IsLossy()
+}
 
 // GetQueueDelay returns how long a packet sent now is predicted to wait at the bottleneck.
 func (e *Estimator) GetQueueDelay(now timeline.Instant) time.Duration {
