@@ -192,3 +192,15 @@ Simulated, one seed, teacher's audio on time in percent, behind queues of 100 / 
 None meets T1, and each version that ran in the swarm also fired on links that nobody shares. So none is in the product, and `docs/guarantees.md` states the limit.
 Queues of 10 ms show no delay, and no rule here helps them. Two further causes remain: behind a full queue viewers change relays about once a second, which resets
 the detector, and the base delay absorbs a queue after 10 s. A next attempt should keep the bound at the client, which outlasts its connections.
+
+## A cap that falls behind a deep queue
+
+In `cap-cut-deep-queue.yaml`, clean links fall to 400 kbit/s behind a queue of 2 s. Each batch of a long tick then adds 400 ms. Teacher lost in 30 s, 24 seeds:
+
+| Change, in order | Lost, % |
+|---|---|
+| Before | 1.23 |
+| Video, copies and timeouts wait for the whole backlog, beyond the model's 400 ms. Reported losses shorten it, so a shallow queue costs nothing | 0.73 |
+| The viewer acknowledges at once after three slow arrivals, instead of up to 250 ms later | 0.078 |
+
+What remains is the two batches that leave before any report can return.

@@ -236,6 +236,23 @@ without and with one change, between a bad speaker and a bad listener. Differenc
 - **A publisher's overdue discardable frames yield to fresh ones.** Video missed at the teacher 14.2 against 14.4.
 - **Copies during the pause that drains the queue:** no change.
 
+## A bound on what a code gains
+
+`experiments/repair/code-model` compares copies with an ideal sliding-window code on one hop: 33% loss each way, a round trip of 130 ms, and symbols a fifth longer than
+the mean frame. Percent of frames later than 170 and 370 ms (derived):
+
+| Loss | Scheme | Bytes per frame byte | 170 ms | 370 ms |
+|---|---|---|---|---|
+| Bursts | Copies | 5.5 | 4.9 | 0.46 |
+| Bursts | Code | 5.6 | 7.1 | 0.83 |
+| Bursts | Copies | 3.0 | 6.9 | 1.5 |
+| Bursts | Code | 2.9 | 15.0 | 3.4 |
+| Independent | Copies | 4.6 | 0.40 | 0.001 |
+| Independent | Code | 2.6 | 0.39 | 0.001 |
+
+After a burst the code decodes nothing until its whole deficit is gone, so it loses to copies. It would save 45% under independent loss, but bursts cause most failures
+of every row that is near its limit.
+
 ## What remains
 
 - At commit 74445c6, `scenarios/handoff.yaml --viewers 264` on 12 seeds from 7100 misses three rows. A bad speaker's video plays 89.6% at bad listeners, against 90%.
@@ -243,8 +260,5 @@ without and with one change, between a bad speaker and a bad listener. Differenc
 - At commit 10f0bcf with 200 viewers, `bench.yaml` (16 seeds from 7300) plays 99.886% of a bad speaker at wide, bad listeners, against 99.9%. `lesson.yaml` (12 seeds from 7400)
   has 99.43% of that pair's stage speech on time, against 99.5%. `lossy-phones.yaml` passes (45 viewers, 48 seeds from 7200).
 - At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth.
-- A clean link whose cap falls to 400 kbit/s behind a queue of 2 s loses 1.3% of the teacher in a run of 30 s. Video fills the queue before an acknowledgement reports it, and the
-  model holds at most 400 ms.
 - A bad speaker below 550 kbit/s delivers about 70% of its video frames, and so decides the row of students' video.
-- On stage a voice costs six to nine copies, so three voices fill a bad link of 1 Mbit/s. The erasure code was compared while independent loss was often taken for
-  bursts, and may deserve another trial.
+- On stage a voice costs six to nine copies, so three voices fill a bad link of 1 Mbit/s.

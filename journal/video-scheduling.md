@@ -75,3 +75,51 @@ encoder that lowers its bitrate, would make room; neither is built.
 Its reading of T2 was compared with the targets and left unchanged. It expects students' video only if all of it fits after the teacher's best carried
 layer, so a link that fits two of three speakers is not judged. It excuses a frame only by that frame's own chances, never by its size or
 its reference's, so a keyframe of five packets with three chances counts as a failure.
+
+## One value for each shard
+
+`handoff.yaml` played 89.6 to 91% of a bad speaker's video at bad listeners, against 90%. `experiments/repair/bad-churn.yaml` has one such class. A temporary
+hook in the checker classified its missed frames (40 seeds, percent missed, and in brackets the share of all misses):
+
+| Speaker's uplink | Bursts | Independent |
+|---|---|---|
+| Below 600 kbit/s | 24 (22) | 14 (10) |
+| To 1 Mbit/s | 12 (11) | 7.5 (9) |
+| To 1.6 Mbit/s | 9.4 (12) | 5.6 (6) |
+| Above | 7.4 (16) | 5.1 (13) |
+
+Listeners on stage or in a handoff had 77% of the misses, and discardable frames two thirds. Traces of narrow uplinks showed fresh frames with 350 ms of slack ahead of
+the last shard of a keyframe that was 400 ms late: the scheduler had three fixed passes, and four tables of margins.
+
+Each block's next shard now has one value. For a surplus shard it is the probability of saving the block, divided by that of being wasted, and discounted for each round
+of feedback that still fits. The value orders a full link, and a threshold on it bounds the bytes of an idle one.
+
+Failures in percent between bad links, 64 seeds. Differences below 0.3 points of video, and a fifth of late speech, are noise.
+
+| Version | Students' video | Teacher's video | Teacher in freezes over 2.5 s | Stage speech late: wide, narrow | Bytes per media byte |
+|---|---|---|---|---|---|
+| Passes and margins | 9.25 | 8.14 | 1.77 | 0.19, 2.55 | 2.92 |
+| Values, and a publisher's discardable frames kept 150 ms longer (40 seeds, against 9.14 and 8.07) | 7.94 | 7.64 | | 0.27, 2.49 | 2.85 |
+| That, with a quarter of the link for the teacher's references ahead of the speakers' copies (40 seeds) | 8.25 | 6.22 | 0.48 | 0.53, 4.01 | 2.87 |
+| The same, but on stage only while the picture is frozen | 8.38 | 6.88 | 0.62 | 0.34, 3.66 | 2.87 |
+
+Stage speech is sensitive to capacity: on links of 0.7 to 1.4 Mbit/s, a tenth less of it nearly doubles the late frames. Those links alone, 8 viewers and 64 seeds:
+
+| On stage, while the picture is frozen | Freezes over 2.5 s | Stage speech late: wide, narrow |
+|---|---|---|
+| No reservation | 8.0 | 0.55, 1.04 |
+| The keyframe precedes the speakers' copies, unless their frames may expire | 2.9 | 1.12, 1.67 |
+| It follows 2.5 independent copies of each frame (kept, with all of the teacher's copies ahead) | 4.0 | 0.70, 1.10 |
+| That, paced at all of the estimate instead of 93% (rejected: 1.6 points less speech within 300 ms) | 2.8 | 0.64, 1.09 |
+
+### Tried without gain
+
+| Option | Result |
+|---|---|
+| Audio copies at least 1.2 bursts apart before their deadline | Students' video 7.4, but wide handoffs with a gap 1.9 to 5.1%. For the speakers alone, no gain |
+| A stage tick of 20 ms under bursts | Stage speech late 0.32 to 0.42, for 1% of the bytes |
+| A cost of video on stage that is higher by the loss rate | Students' video 7.9 to 8.6, because tracks that fit were dropped. Only the teacher's upper layers keep a larger headroom |
+| Half the threshold for a surplus | Students' video 7.97 to 7.88, for 2.5% more bytes |
+| Ranking stage copies by their slack | Stage speech late 0.73 to 0.72, and 1.30 to 1.30 |
+| Demoting a late chain behind a newer keyframe, again | Within the noise |
+| No second core for lossy listeners | 3% fewer bytes. Not measured with a core's death, so not kept |

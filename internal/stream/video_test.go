@@ -104,7 +104,8 @@ func TestKeyframeEndsAFreezeWhileSpeakersCopiesFillTheLink(t *testing.T) {
 		p.runFor(3*time.Second, queueSpeakers)
 		hasArrived := false
 		p.receiver.handle = func(chunk *wire.Chunk) { hasArrived = hasArrived || !chunk.Frame.IsAudio() }
-		keyframe, track := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Payload: makePayload(0, 5000)}, wire.GetVideoBit(0, 0)
+		track := wire.GetVideoBit(0, 0)
+		keyframe := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Payload: makePayload(0, 5000)}
 		block := NewBlock([][]byte{wire.AppendFrame(nil, &keyframe)}, BlockContent{track, track, track})
 		session.QueueBlock(p.sender.getNow(), block, 0, p.sender.getNow().Add(session.Policy.Delay))
 		if p.runFor(MaxAudioAge, queueSpeakers); !hasArrived {

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"zuhra.academy/classroom/internal/harness/scenario"
@@ -14,21 +13,14 @@ var failoverViewerCounts = map[string]int{
 	"relay-loss": 33, "cold-reconnect": 33, "rolling-restart": 16, "node-faults": 14, "core-replacement": 10, "region-isolation": 12,
 }
 
-// One lossy viewer is too small a sample to hold to a limit, so the verdicts decide, as in a benchmark. Two limits are not
-// met on single lossy links, with or without a fault (journal/link-sharing.md). They are enforced on clean links below.
+// One lossy viewer is too small a sample to hold to a limit, so the verdicts decide, as in a benchmark.
 func TestFailoverScenarios(t *testing.T) {
 	t.Parallel()
 	for name, viewerCount := range failoverViewerCounts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			plan := scenario.Expand(loadPlan(t, "../../../scenarios/"+name+".yaml").Scenario.WithViewerCount(viewerCount))
-			for _, c := range runPlan(t, plan, sim.Options{}).Evaluate(plan) {
-				isUnmet := c.Metric == "video_resumed_max" && c.Link != "clean" ||
-					strings.HasPrefix(c.Metric, "student_video") && c.SpeakerLink == "bad"
-				if c.HasFailed() && !isUnmet {
-					t.Errorf("%s %s (%s) = %v, expected %s %v. %s", c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
-				}
-			}
+			expectVerdictsPass(t, plan, runPlan(t, plan, sim.Options{}))
 		})
 	}
 }
