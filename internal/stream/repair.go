@@ -21,6 +21,9 @@ const (
 	minLossRate = 0.02
 	// waitMargin allows for copies that are correlationTime apart counting as only 0.63 of an independent one.
 	waitMargin = 1.5
+	// A lossy viewer's frame waits for feedback only while it would arrive within maxFeedbackAge. Its copies would
+	// otherwise all fall into the last moment, in which the relay may stall.
+	maxFeedbackAge = 500 * time.Millisecond
 	// maxBurstDuration bounds the spacing of copies, and so the wait for an overdue chunk after a burst.
 	maxBurstDuration = 80 * time.Millisecond
 	// A full link sends about one independent copy of a frame in fullLinkCopyInterval.
@@ -96,6 +99,8 @@ type repairRule struct {
 	// Copies that are much closer than correlationTime share their fate. It is 0 without bursts.
 	correlationTime                 time.Duration
 	tick, burstDuration, minSpacing time.Duration
+	// The copies begin at least minCopySpan before the deadline.
+	minCopySpan time.Duration
 }
 
 func (s *Session) newRepairRule(plan *flushPlan) repairRule {
@@ -117,9 +122,13 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 			headSlack = MaxAudioAge
 		}
 	}
+	var minCopySpan time.Duration
+	if plan.isLossy && !s.Policy.IsUrgent && !s.Policy.IsBackup && !s.Policy.IsProvisioned {
+		minCopySpan = max(s.Policy.Delay-maxFeedbackAge, 0)
+	}
 	return repairRule{
-		headSlack: headSlack,
-		required:  required, now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
+		minCopySpan: minCopySpan, headSlack: headSlack,
+		required: required, now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
 		tick: plan.tick, burstDuration: min(burst, maxBurstDuration), minSpacing: max(plan.tick, min(burst, RepairInterval)),
 	}
@@ -148,7 +157,7 @@ func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 	owedCount := math.Ceil(target.logMissRate/r.logLossRate - float64(item.independentCount))
 	// The next flush is a tick away, so each time is rounded to the nearest flush.
 	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
-	canWait := float64(slack) > owedCount*max(waitMargin*float64(r.correlationTime), float64(r.tick))
+	canWait := slack > r.minCopySpan && float64(slack) > owedCount*max(waitMargin*float64(r.correlationTime), float64(r.tick))
 	return owedCount > 0 && !canWait && float64(elapsed+r.tick/2)*owedCount >= float64(elapsed+slack)
 }
 
