@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim"
@@ -46,11 +47,11 @@ func expectChecksPass(t *testing.T, plan *scenario.Plan, result *sim.Result, unm
 }
 
 // expectVerdictsPass lets the verdicts decide, as in a benchmark, because a few lossy viewers are too small a sample to hold
-// to a limit. Rows of listeners in strictLinks must meet their limits all the same.
-func expectVerdictsPass(t *testing.T, plan *scenario.Plan, result *sim.Result, strictLinks ...string) {
+// to a limit.
+func expectVerdictsPass(t *testing.T, plan *scenario.Plan, result *sim.Result) {
 	t.Helper()
 	for _, c := range result.Evaluate(plan) {
-		if c.HasFailed() || slices.Contains(strictLinks, c.Link) && c.Enforced && !c.Passed && c.SampleCount > 0 {
+		if c.HasFailed() {
 			t.Errorf("seed %d: %s %s (%s) = %v, expected %s %v. %s",
 				plan.Scenario.Seed, c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
 		}
@@ -76,8 +77,21 @@ func runOnOwnAndCleanLinks(t *testing.T, loaded *scenario.Scenario) {
 
 func TestLessonMeetsItsChecks(t *testing.T) {
 	t.Parallel()
-	plan := loadPlan(t, "testdata/lesson.yaml")
-	expectVerdictsPass(t, plan, runPlan(t, plan, sim.Options{}), "", "clean")
+	loaded := loadPlan(t, "testdata/lesson.yaml").Scenario
+	pooled := actor.Result{Summary: new(check.Summary)}
+	var checks []check.Check
+	for loaded.Seed = 1; loaded.Seed <= 6; loaded.Seed++ {
+		plan := scenario.Expand(loaded)
+		result := runPlan(t, plan, sim.Options{})
+		checks = append(checks, slices.DeleteFunc(result.Evaluate(plan), func(c check.Check) bool { return !c.PerRun })...)
+		pooled.AddRun(result.Result, loaded.Seed)
+	}
+	// One run has about one speaker of each lossy link class. The pool's clean listeners must meet even insufficient rows.
+	for _, c := range append(checks, pooled.EvaluateSuite(loaded)...) {
+		if (c.Link == "" || c.Link == "clean" || c.HasFailed()) && c.Enforced && !c.Passed && (c.SampleCount > 0 || c.PerRun) {
+			t.Errorf("%s %s (%s) = %v, expected %s %v. %s", c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
+		}
+	}
 }
 
 func TestSeedDeterminesTraceAndChecks(t *testing.T) {
