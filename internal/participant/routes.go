@@ -157,7 +157,7 @@ func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.
 	} else if source := stream.GetSource(primary); source != nil && source.Session != nil && source.Session.HasPeerLongTick() {
 		conditions.MaxAge = r.getLongTickMaxAge(now, source)
 	}
-	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.MinVideoCapacity {
+	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.MinVideoCapacity || r.selector.IsLinkCongested() {
 		conditions.MaxAge = slowLateAge
 	}
 	conditions.LateAge = max(conditions.LateAge, conditions.MaxAge)

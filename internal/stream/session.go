@@ -11,6 +11,9 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// maxQueueDelay is the longest queue on one link that leaves audio the time for the rest of its path.
+const maxQueueDelay = MaxAudioAge / 3
+
 // Policy describes the receiver of a session's media.
 type Policy struct {
 	// Delay is the receiver's playout delay. Repairs aim to arrive within it.
@@ -148,8 +151,8 @@ func (s *Session) IsLossy() bool { return s.Path.Loss.IsLossy() || s.acknowledge
 // IsNarrow reports whether the path to the peer lacks the room for the stage's redundancy beside video.
 func (s *Session) IsNarrow() bool { return s.Path.GetCapacity() < congestion.WideCapacity }
 
-// IsOverfilled reports whether the queue to the peer alone takes a third of the time in which audio can still play.
-func (s *Session) IsOverfilled() bool { return s.Path.GetMeasuredQueueDelay() > MaxAudioAge/3 }
+// IsOverfilled reports whether the queue to the peer exceeds maxQueueDelay.
+func (s *Session) IsOverfilled() bool { return s.Path.GetMeasuredQueueDelay() > maxQueueDelay }
 
 // HasSpareCapacity reports whether the path is uncongested, and no bulk data waits for it.
 func (s *Session) HasSpareCapacity() bool {

@@ -211,6 +211,10 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		u.followClock(now, source, chunk.Report.ClockOffset)
 		if source.demand.Active && source.demand.IsPrimary {
 			u.report = chunk.Report
+			if source.downlink.queueDelay > maxQueueDelay {
+				// The report is as old as the queue, and another parent would fill that again.
+				u.report.CapacityKbps = min(u.report.CapacityKbps, uint32(startCapacity/congestion.Kbps))
+			}
 		}
 	default:
 	}
