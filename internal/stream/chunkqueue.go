@@ -133,6 +133,10 @@ func (s *Session) trimQueues(now timeline.Instant) {
 	audioExpiry := now.Add(min(s.Path.GetRoundTripTime(), MaxAudioAge)/2 - MaxAudioAge + playoutMargin)
 	for queueID := range queueCount {
 		switch {
+		case queueID == StageAudioQueue && !s.Policy.IsPublisher:
+			// A backlog is sent oldest first, so without the queue's delay every frame of it could arrive just too late.
+			queueDelay := max(s.Path.GetQueueDelay(now), min(s.Path.GetMeasuredQueueDelay(), maxQueueDelay))
+			s.host.Stats.ExpiredAudioFrames += s.queues[queueID].trim(audioExpiry.Add(queueDelay))
 		case queueID.isAudio():
 			s.host.Stats.ExpiredAudioFrames += s.queues[queueID].trim(audioExpiry)
 		default:

@@ -87,9 +87,6 @@ func (h *Host) hasLostInput(now timeline.Instant) bool {
 	return h.IsNode && now.Sub(h.receivedAt) > 2*shortKeepaliveInterval
 }
 
-// HasHostLostInput reports whether the session's node hears no peer at all.
-func (s *Session) HasHostLostInput(now timeline.Instant) bool { return s.host.hasLostInput(now) }
-
 func (h *Host) startBatch() {
 	h.chunks, h.shards, h.candidates, h.batch = h.chunks[:0], h.shards[:0], h.candidates[:0], h.batch[:0]
 }

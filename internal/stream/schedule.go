@@ -144,7 +144,7 @@ func (c *scheduler) selectBatch() {
 		share = crowdedBulkShare
 	}
 	c.selectReserved(BulkQueue, &s.bulkReservation, share)
-	if !s.Policy.IsPublisher || s.GetSilence(c.now) <= MaxAudioAge {
+	if (!s.Policy.IsPublisher || s.GetSilence(c.now) <= MaxAudioAge) && !s.host.hasLostInput(c.now) {
 		c.selectShards()
 	}
 	c.selectMissing(BulkQueue, 0)

@@ -169,7 +169,7 @@ func (f *Feed) Update(now timeline.Instant) {
 	case f.mode != ModePublisher && f.session.GetSilence(now) > stream.MaxAudioAge:
 		// If the child returns, it starts from a keyframe.
 		f.choice, f.sending, f.videoCursor = congestion.Choice{}, 0, f.buffer.video.End()
-	case f.mode != ModeViewer || !f.session.HasLostUplink(now) && !f.session.HasHostLostInput(now):
+	case f.mode != ModeViewer || !f.session.HasLostUplink(now):
 		f.queueVideo(now)
 	}
 	if f.sending == 0 && !f.session.Policy.IsBackup && f.session.Policy.IsUrgent && f.mode == ModeViewer &&

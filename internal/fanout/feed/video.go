@@ -61,6 +61,10 @@ func (f *Feed) queueVideo(now timeline.Instant) {
 	f.videoCursor = video.ClampIndex(f.videoCursor)
 	// A track that lost a reference frame waits for its next keyframe.
 	f.sending &^= f.session.TakeLostVideo()
+	if f.mode == ModeViewer && f.sending != 0 && f.videoCursor == video.End() {
+		// On a relay that has lost its path, the missing audio would make room for stale pictures.
+		return
+	}
 	if choice := f.chooseVideo(now); choice != f.choice || f.isBehindOnHigherLayer(now, choice) {
 		f.queueCachedFrames(now, f.changeChoice(now, choice))
 	}
