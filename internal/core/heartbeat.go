@@ -13,6 +13,8 @@ import (
 const (
 	// pushPeriod outlasts nearly all bursts of loss.
 	pushPeriod = 600 * time.Millisecond
+	// pushBackoffDivisor keeps the full rate for the first 100 ms.
+	pushBackoffDivisor = 5
 	// inputTimeout is three missed heartbeats.
 	inputTimeout = 3 * wire.HeartbeatInterval
 )
@@ -28,9 +30,9 @@ type pathSummary struct {
 
 // pathState is what a core's heartbeats say about its paths to the teacher, the other nodes and floor control.
 type pathState struct {
-	// summary is that of the last heartbeat. After a change, idle people get heartbeats until pushUntil.
-	summary   pathSummary
-	pushUntil timeline.Instant
+	// summary is that of the last heartbeat. It changed at changedAt, and idle people get their next heartbeat at pushAt.
+	summary           pathSummary
+	changedAt, pushAt timeline.Instant
 	// frameTime is the newest capture time of the teacher's frames, and teacherTime the newest time from the
 	// teacher that a heartbeat has covered.
 	frameTime, teacherTime timeline.ClassTime
@@ -122,10 +124,16 @@ func (h *hostedClass) countPeers(now timeline.Instant, maxAge time.Duration) (co
 // their cores without asking, and so tell a failure from a burst of loss.
 func (h *hostedClass) pushChange(now timeline.Instant, summary pathSummary) {
 	if summary != h.path.summary {
-		h.path.summary, h.path.pushUntil = summary, now.Add(pushPeriod)
+		h.path.summary, h.path.pushAt, h.path.changedAt = summary, now, now
 	}
-	for index := 0; now < h.path.pushUntil && index < len(h.people); index++ {
-		if p := h.people[index]; !p.IsSuspended() {
+	age := now.Sub(h.path.changedAt)
+	if now < h.path.pushAt || age >= pushPeriod {
+		return
+	}
+	// At the full rate, two idle cores would take a quarter of a narrow link for the whole failover.
+	h.path.pushAt = now.Add(min(age/pushBackoffDivisor, inputTimeout))
+	for _, p := range h.people {
+		if !p.IsSuspended() {
 			h.core.server.PushHeartbeat(now, p.Subscriber)
 		}
 	}
