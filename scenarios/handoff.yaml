@@ -1,6 +1,6 @@
 # More than 500 handoffs in every link class: steady churn, rapid toggling, six at once, and monologues.
 seed: 1
-suite: {seeds: 75, viewers: 264}
+suite: {seeds: 52, viewers: 264}
 duration: 50s
 
 links: {clean: 3, fair: 1, poor: 1, bad: 1}

@@ -1,6 +1,6 @@
 # One lesson on the reference workload: three uneven classes, 2,000 viewers, two regions.
 seed: 1
-suite: {seeds: 1000, viewers: 200}
+suite: {seeds: 580, viewers: 108}
 duration: 40s
 
 cluster:

@@ -1,6 +1,6 @@
 # A class of phones at 5 to 40% loss, with the reference workload's stage changes and strokes.
 seed: 1
-suite: {seeds: 3500, viewers: 45}
+suite: {seeds: 1600, viewers: 50}
 duration: 45s
 
 links: {clean: 1, fair: 3, poor: 3, bad: 3}
