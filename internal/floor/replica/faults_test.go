@@ -303,7 +303,23 @@ func (s *faultSchedule) restartNode(id link.NodeID) {
 	s.endFaultLater(id, func() { s.startNode(id) })
 }
 
-// requireCompleteLeader checks that the newest leader, once it serves, has every event that a core has seen.
+// findCommittedState returns the newest state that results from entries which leader has committed. Its followers
+// apply them sooner than it does if its disk is slow.
+func (s *faultSchedule) findCommittedState(leader *group) shardMachine {
+	newest, status := leader, leader.raft.BasicStatus()
+	for _, node := range s.nodes {
+		if node == nil {
+			continue
+		}
+		g := node.groups[0]
+		if g.appliedTerm == leader.appliedTerm && g.appliedIndex > newest.appliedIndex && g.appliedIndex <= status.GetCommit() {
+			newest = g
+		}
+	}
+	return newest.machine.(shardMachine)
+}
+
+// requireCompleteLeader checks that the newest leader, once it serves, has committed every event that a core has seen.
 func (s *faultSchedule) requireCompleteLeader() {
 	last := class.EventIndex(len(s.events))
 	if node := s.nodes[s.findLeader()]; node != nil && last > 0 {
@@ -311,7 +327,7 @@ func (s *faultSchedule) requireCompleteLeader() {
 		if !g.service.isCurrent || g.hardState.GetTerm() != s.maxLeaderTerm {
 			return
 		}
-		events, expected := g.machine.(shardMachine).ReadUpdate(testRoute.ID, last).Events, s.events[last]
+		events, expected := s.findCommittedState(g).ReadUpdate(testRoute.ID, last).Events, s.events[last]
 		if len(events) == 0 || events[0].Kind != expected.Kind || events[0].User != expected.User ||
 			events[0].Board.StrokeID != expected.Board.StrokeID {
 			s.t.Fatalf("safety: the leader of term %d lacks event %d", s.maxLeaderTerm, last)
