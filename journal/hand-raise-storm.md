@@ -81,6 +81,7 @@ The guess was pending hands, the hold of video after a request, or the burst of 
 
 There were two other causes. The checker added a freeze's whole length to each window that it touched, but divided by the window's length: one freeze of 22 s
 counted 22 s in a window of 6 s. It now counts the part inside. And the long freezes are those of a student on stage with a narrow bad link, with or without a quorum.
+With that count and the changes to repair through `c0aabcf`, seeds 3000 to 3039 give 5.5% frozen and 91.7% on time, from 89.2%. The rarest row then needs 77 seeds, so the suite has 90.
 
 `hand-raise-storm.yaml` had a suite of 4,000 seeds, because scaling left the neighbours 2 and 5 viewers, and two thirds of the large class's speakers are clean. Its failed rows were
 single students of those neighbours. `hand-raise-storm-small.yaml` has mostly lossy links and four storms, and gives the rarest pair of links 1,100 speech frames a seed in place of 27.

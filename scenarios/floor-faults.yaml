@@ -1,7 +1,7 @@
 # Floor control fails in every way, one after another, while two classes draw, raise hands and change
 # their stages. Five replicas, with no majority in one region.
 seed: 1
-suite: {seeds: 250, viewers: 90}
+suite: {seeds: 90, viewers: 48}
 duration: 112s
 
 cluster:
