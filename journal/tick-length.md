@@ -55,3 +55,17 @@ The longer tick exposed a fault: a switch to a lower layer dropped the old layer
 
 Each group of 64 viewers had a phase of its own on a grid of 10 ms. So a worker with 1,000 viewers built each rendition's blocks and parity four times for every 40 ms, and
 every wake-up sent with cold caches. The first 600 subscribers now use a grid of 40 ms, and the next 600 one of 20. A worker's bursts are then as long as they were with 2,400 viewers.
+Measured side by side on `relay-load.yaml`: 1.5% less with 1,000 viewers (12 pairs), and 3.3% with 300 (6 pairs).
+
+## Longer ticks for more viewers
+
+On fresh seeds the mix took 0.83 of the release's time, not 0.80. The sixth of the viewers with a tick of 40 ms took a third of it, and those at 80 ms sent 1.5 acknowledgements a tick.
+Simulated on `bench.yaml` with 80 viewers, most of them lossy, seeds 3100 to 3123. Each row adds to the one above; values are fair / poor / bad.
+
+| | Video frozen, % | Displaced poor viewers' audio, % | Clean delay p99, ms | Bytes per media byte, poor / bad |
+|---|---|---|---|---|
+| Before | 0.45 / 1.00 / 2.21 | 99.998 | 545 | 1.78 / 2.40 |
+| 80 ms up to 26% loss, not 20; 120 ms up to half of a clean path, not 35% | 0.43 / 1.15 / 2.38 | 99.996 | 549 | 1.80 / 2.42 |
+| Acknowledgements 66 ms apart at 80 ms, not 44 | 0.41 / 1.18 / 2.29 | 99.995 | 548 | 1.82 / 2.43 |
+
+The lossy links' changes are kept, with a limit of 25%. They add about 0.3% to the mix's egress. The clean paths' change is not: with it, `cap-cut-deep-queue.yaml` missed T1.

@@ -22,7 +22,7 @@ const (
 	// queues for no longer than one of feed.CleanTick does on a path that is half full.
 	maxLongTickLoad = 0.35
 	// A lossy viewer below maxModerateLossRate who plays at minModerateLossDelay or later needs only half of its repair rounds.
-	maxModerateLossRate  = 0.2
+	maxModerateLossRate  = 0.25
 	minModerateLossDelay = 800 * time.Millisecond
 )
 

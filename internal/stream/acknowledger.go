@@ -27,6 +27,8 @@ const (
 	// half a tick, the capacity has fallen, and each further batch adds most of a second to a deep queue.
 	slowArrivalCount = 3
 	minSlowGap       = 15 * time.Millisecond
+	// longTickAckInterval is a little below a lossy link's long tick, so that each batch causes about one acknowledgement.
+	longTickAckInterval = 66 * time.Millisecond
 	// lossLag is the distance below the largest packet at which a missing packet counts as lost
 	// rather than reordered.
 	lossLag = 8
@@ -110,12 +112,20 @@ func (a *acknowledger) scaleInterval(interval time.Duration) time.Duration {
 	return interval
 }
 
+// getImmediateInterval returns the least time between two immediate acknowledgements.
+func (a *acknowledger) getImmediateInterval() time.Duration {
+	if a.hasPeerLongTick && a.loss.IsLossy() {
+		return longTickAckInterval
+	}
+	// Slightly more than one audio frame, so that a publisher's next frame carries it.
+	return a.scaleInterval(wire.ImmediateAckDelay + ackHoldTime/2)
+}
+
 // schedule makes an acknowledgement due.
 func (a *acknowledger) schedule(now timeline.Instant, isImmediate bool) {
 	dueAt := now.Add(wire.LazyAckDelay - wire.ImmediateAckDelay)
 	if isImmediate || now < a.immediateAckUntil || a.unackedCount >= maxUnackedCount {
-		// Slightly more than one audio frame after the last, so that a publisher's next frame carries it.
-		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(a.scaleInterval(wire.ImmediateAckDelay+ackHoldTime/2)))
+		dueAt = max(now.Add(ackHoldTime), a.sentAt.Add(a.getImmediateInterval()))
 	}
 	if a.dueAt == 0 || dueAt < a.dueAt {
 		a.dueAt = dueAt
