@@ -172,3 +172,19 @@ func TestLateRecorderMakesOnlyTimedFailuresInconclusive(t *testing.T) {
 		t.Fatalf("WriteReport returned %v: expected hands to fail and hand-latency to be inconclusive\n%s", err, report.String())
 	}
 }
+
+func TestOpenSessionPassesItsEpochOnOnlyWithoutAQuorum(t *testing.T) {
+	f := newFixture()
+	c, epoch := &class{Class: f.Class, faults: convertFaults(f.record)}, &history.Event{Index: 1, Content: history.Content{Holder: 1}}
+	for _, test := range []struct {
+		seconds   float64
+		nextEpoch client.EventIndex
+		expected  bool
+	}{{52, 9, true}, {52, 1, false}, {45, 9, false}, {60, 9, false}} {
+		frame := new(history.Frame)
+		frame.Publisher, frame.Captured = joinerID, toTime(test.seconds)
+		if c.isFromHolder(frame, epoch, stamps{epoch: test.nextEpoch}) != test.expected {
+			t.Errorf("isFromHolder is %t for %+v", !test.expected, test)
+		}
+	}
+}

@@ -63,7 +63,7 @@ func checkStamps(c *class, r *result) {
 		}
 		epoch, next := findEpoch(epochs, frame.Mark), collected[frame.AppliedIndex+1]
 		isCurrent := frame.Mark <= frame.AppliedIndex && epoch != nil && epoch == findEpoch(epochs, frame.AppliedIndex) &&
-			c.isFromHolder(frame, epoch)
+			c.isFromHolder(frame, epoch, next)
 		// The acknowledgement bounds the stamp on the recorder's clock, so a product that reports late stamps cannot pass.
 		acknowledgedAt, isAcknowledged := acknowledgements[frame.AppliedIndex+1]
 		isNextDue := next.final <= frame.Capture || isAcknowledged && acknowledgedAt+maxStampLead <= frame.Captured
@@ -73,9 +73,11 @@ func checkStamps(c *class, r *result) {
 }
 
 // isFromHolder reports whether frame is from the session that opened epoch, or from one that continued it after that had closed.
-func (c *class) isFromHolder(frame *history.Frame, epoch *history.Event) bool {
+// Without a quorum an open session may pass its epoch on too, and must then not stamp the client's next event.
+func (c *class) isFromHolder(frame *history.Frame, epoch *history.Event, next stamps) bool {
+	maySeal := next.epoch != epoch.Index && c.listFaults(history.NoQuorum, recoveryTime).containsTime(frame.Captured)
 	return slices.ContainsFunc(c.Sessions[:frame.Publisher+1], func(opener *history.Session) bool {
-		return opener.Number == epoch.Holder && (opener.ID == frame.Publisher || opener.Ended <= frame.Captured)
+		return opener.Number == epoch.Holder && (opener.ID == frame.Publisher || opener.Ended <= frame.Captured || maySeal)
 	})
 }
 
