@@ -224,8 +224,8 @@ func (r *routes) getDemand(now timeline.Instant, parent *selection.Parent, video
 		return backup
 	case parent == r.selector.GetTrial():
 		// On a lossy link most suspicions are mistaken, and a narrow one has no room for them.
-		backup.TeacherOnly = !r.selector.IsPrimaryFailing() && !r.selector.IsPrimaryIsolated() ||
-			r.isLossy() && r.upstream.GetCapacity() < congestion.WideCapacity && !r.selector.IsChallengerLeading()
+		isUnconfirmed := r.isLossy() && r.upstream.GetCapacity() < congestion.WideCapacity && !r.selector.IsChallengerLeading()
+		backup.TeacherOnly = (!r.selector.IsPrimaryFailing() || isUnconfirmed) && !r.selector.IsPrimaryIsolated()
 		return backup
 	default:
 		return stream.Demand{}

@@ -162,7 +162,7 @@ func (s *Selector) IsPrimaryFailing() bool {
 
 // IsPrimaryIsolated reports whether the primary's path may be cut off from the stage, although it has the teacher's audio.
 func (s *Selector) IsPrimaryIsolated() bool {
-	return s.primary != nil && s.primary.Tier == TierTree && s.primary.defects&(lacksTeacherVideo|lacksQuorum) != 0
+	return s.betterPathSince != 0 && s.primary.Tier == TierTree && s.primary.defects&(lacksTeacherVideo|lacksQuorum) != 0
 }
 
 // IsStranded reports whether a search has found no node that answers its dial. A parent that has restarted is then worth a redial.
@@ -325,7 +325,7 @@ func (s *Selector) replacePrimary(now timeline.Instant) {
 	}
 	s.primary, s.challenger = s.challenger, s.primary
 	s.state, s.isPrimaryLate, s.leadingSince, s.failingSince, s.lacksQuorumSince = StateSteady, false, 0, 0, 0
-	s.moveTarget, s.moveAt = nil, 0
+	s.moveTarget, s.moveAt, s.betterPathSince = nil, 0, 0
 }
 
 func getBurstAllowance(lossRate float64) time.Duration {

@@ -182,6 +182,9 @@ func (s *Session) setPacketState(packet *sentPacket, state packetState) {
 		sent.recordOutcome(packet.state, state)
 		if sent.missingCount == 0 && sent.priority == 0 {
 			s.referenceDeadline = max(s.referenceDeadline, sent.deadline)
+			if s.ackedAt.Sub(sent.deadline) < displayGracePeriod+s.Path.GetRoundTripTime() {
+				s.shownCapture = max(s.shownCapture, sent.deadline.Add(-s.Policy.Delay))
+			}
 		}
 	}
 	if packet.GetDatagramSize() > link.MaxDatagramSize {

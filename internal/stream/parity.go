@@ -38,6 +38,10 @@ const (
 	minReservedVideoGoodput = 200 * congestion.Kbps
 	// freezeTimeout is the time past the deadline of the last delivered reference frame from which the picture is frozen.
 	freezeTimeout = 600 * time.Millisecond
+	// Once the last frame that reached the audience in time is longFreezeAge old, the layer gets longFreezeShare to catch
+	// up. On stage that would cost too much speech (journal/link-sharing.md).
+	longFreezeAge   = 1400 * time.Millisecond
+	longFreezeShare = 0.45
 	// A speaker's frame gets minFrozenCopyCount independent copies before the keyframe that ends a freeze.
 	minFrozenCopyCount = 2.5
 )
@@ -198,23 +202,28 @@ func (c *scheduler) selectReservedVideo() {
 	if !s.Path.IsLimitingVideo || s.Path.IsHolding(c.now) || s.getReservedVideoRate() == 0 {
 		return
 	}
-	if c.now.Sub(s.referenceDeadline) > freezeTimeout {
+	if !s.Policy.IsUrgent && c.now.Sub(s.shownCapture) > longFreezeAge {
+		c.selectCopies(func(candidate copyCandidate, _ int) bool {
+			return !candidate.isSpare && c.mayExpire(candidate) && c.isInLastRound(candidate) && c.hasBudget(copyAllowance)
+		})
+		c.selectReservedShards(false, longFreezeShare)
+	} else if c.now.Sub(s.referenceDeadline) > freezeTimeout {
 		c.selectCopies(func(candidate copyCandidate, _ int) bool {
 			hasFewCopies := s.queues[candidate.queueID].items.At(candidate.index).independentCount < minFrozenCopyCount
 			return !candidate.isSpare && (candidate.queueID == TeacherAudioQueue || hasFewCopies || c.mayExpire(candidate)) &&
 				c.hasBudget(copyAllowance)
 		})
-		c.selectReservedShards(true)
+		c.selectReservedShards(true, reservedVideoShare)
 	}
 	if !s.Policy.IsUrgent {
 		c.selectCopies(func(candidate copyCandidate, _ int) bool {
 			return !candidate.isSpare && (c.isInLastRound(candidate) || c.mayExpire(candidate)) && c.hasBudget(copyAllowance)
 		})
-		c.selectReservedShards(false)
+		c.selectReservedShards(false, reservedVideoShare)
 	}
 }
 
-func (c *scheduler) selectReservedShards(isKeyframeOnly bool) {
+func (c *scheduler) selectReservedShards(isKeyframeOnly bool, share congestion.Rate) {
 	s := c.session
 	// A keyframe with an earlier deadline is too old to be shown.
 	oldestDeadline := c.now.Add(c.oneWay + s.Policy.Delay - MaxAudioAge)
@@ -225,7 +234,7 @@ func (c *scheduler) selectReservedShards(isKeyframeOnly bool) {
 			continue
 		}
 		for c.hasBudget(copyAllowance) && c.evaluateShard(number).value > 0 &&
-			c.takeReserved(&s.videoReservation, reservedVideoShare, sent.block.encoder.GetShardSize()) {
+			c.takeReserved(&s.videoReservation, share, sent.block.encoder.GetShardSize()) {
 			c.selectBlock(number, 1, copyAllowance)
 		}
 	}

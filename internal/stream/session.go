@@ -85,6 +85,8 @@ type Session struct {
 	lostVideo   wire.VideoSet
 	// referenceDeadline is the deadline of the newest delivered block of the highest priority.
 	referenceDeadline timeline.Instant
+	// shownCapture is the local capture time of the newest such block that arrived in time.
+	shownCapture timeline.Instant
 	// audioRate measures the audio that is queued, and essentialRate all that is sent but video and padding.
 	audioRate, essentialRate rateMeter
 	probeAt, pairAt, splitAt timeline.Instant
@@ -144,6 +146,9 @@ func (s *Session) AssumeLink(now timeline.Instant, subscription *wire.Subscripti
 func (s *Session) AssumeEssentialRate(rate congestion.Rate) {
 	s.essentialRate.rate = max(s.essentialRate.rate, rate)
 }
+
+// AssumeShownVideo gives the local capture time of the newest frame that the peer has from another parent.
+func (s *Session) AssumeShownVideo(capture timeline.Instant) { s.shownCapture = capture }
 
 // IsLossy reports whether either direction is lossy. Both matter, because repair needs feedback.
 func (s *Session) IsLossy() bool { return s.Path.Loss.IsLossy() || s.acknowledger.loss.IsLossy() }

@@ -33,6 +33,7 @@ func (f *Feed) resumeVideo(now timeline.Instant, tracks wire.VideoSet, from *wir
 		tracks = tracks&^teacherVideo | 1<<(bits.Len32(uint32(teacher))-1)
 	}
 	f.choice, f.sending, f.resumed = congestion.Choice{Tracks: tracks}, tracks, tracks
+	f.session.AssumeShownVideo(f.buffer.getLocalTime(now, from.Video))
 	f.teacherResumeAfter, f.studentResumeAfter = from.Video, from.StudentVideo
 	f.pullDeadline = now.Add(pullTimeout)
 	if tracks&wire.UpperLayers == 0 && now.Sub(f.buffer.getLocalTime(now, from.Video)) > f.session.Policy.Delay && f.mode != ModePublisher {
