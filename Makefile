@@ -3,7 +3,10 @@ PREFIX ?= /usr/local
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 # Tests share the binaries' build cache only with the same setting.
 export CGO_ENABLED := 0
-GO_BUILD = go build -ldflags "-X zuhra.academy/classroom/internal/node.version=$(VERSION)"
+# The profile saves a relay 2% (journal/relay-hot-path.md). Tests build without it, to compile each package once.
+PGO = cmd/classroom/cpu.pgo
+test test-swarm test-browser check-promises: PGO = off
+GO_BUILD = go build -pgo=$(PGO) -ldflags "-X zuhra.academy/classroom/internal/node.version=$(VERSION)"
 # `make lint` runs vet.
 GO_TEST = go test -vet=off
 DIST := dist
@@ -22,7 +25,7 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-swarm test-browser check-promises bench bench-clean bench-peers lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-swarm test-browser check-promises bench bench-clean bench-peers update-pgo lint clean
 .NOTPARALLEL:
 
 build: web-build
@@ -78,6 +81,14 @@ bench-peers: build
 	unshare --net --map-root-user sh -ec 'ip link set lo up; ip link add peers type veth peer name peers-end; \
 		ip address add 192.0.2.1/24 dev peers; ip link set peers-end up; ip link set peers up; \
 		exec bin/classroom-bench peers scenarios/peers.yaml $(ARGS)'
+
+# Run this after large changes to the servers' hot paths. A stale profile only gains less.
+update-pgo: web-build
+	$(GO_BUILD) -trimpath -o bin/ ./cmd/classroom ./cmd/classroom-bench
+	rm -rf .local/profiles
+	-bin/classroom-bench run scenarios/relay-load.yaml --viewers 1500 --profile --output-directory .local/profiles/relay
+	-bin/classroom-bench run scenarios/bench.yaml --viewers 600 --profile --output-directory .local/profiles/cluster
+	go tool pprof -proto -output $(PGO) $$(find .local/profiles -name '*.pprof' ! -name 'generator*')
 
 lint: $(GOLANGCI_LINT) web-lint
 	go vet ./...
