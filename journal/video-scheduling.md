@@ -102,6 +102,9 @@ Failures in percent between bad links, 64 seeds. Differences below 0.3 points of
 | Values, and a publisher's discardable frames kept 150 ms longer (40 seeds, against 9.14 and 8.07) | 7.94 | 7.64 | | 0.27, 2.49 | 2.85 |
 | That, with a quarter of the link for the teacher's references ahead of the speakers' copies (40 seeds) | 8.25 | 6.22 | 0.48 | 0.53, 4.01 | 2.87 |
 | The same, but on stage only while the picture is frozen | 8.38 | 6.88 | 0.62 | 0.34, 3.66 | 2.87 |
+| **All that was kept,** with the audio's delta headers | 7.65 | 7.02 | 0.64 | 0.24, 2.53 | 2.84 |
+
+The teacher's audio lost 0.0083% before and 0.0079% after. Video overtakes none of its copies.
 
 Stage speech is sensitive to capacity: on links of 0.7 to 1.4 Mbit/s, a tenth less of it nearly doubles the late frames. Those links alone, 8 viewers and 64 seeds:
 

@@ -194,9 +194,9 @@ func (s *Session) getReservedVideoRate() congestion.Rate {
 	return capacity * reservedVideoShare
 }
 
-// selectReservedVideo keeps the copies of audio, which can fill any link below 1.5 Mbit/s, from freezing the teacher's
-// picture for seconds. In the audience its reference frames precede the copies of frames that are not due yet. A
-// keyframe that ends a freeze also precedes the speakers' later ones. No copy waits whose frame may expire.
+// selectReservedVideo keeps the speakers' copies, which can fill any link below 1.5 Mbit/s, from freezing the teacher's
+// picture for seconds. In the audience its reference frames precede the copies of frames that are not due yet. A keyframe
+// that ends a freeze also precedes the later copies of due frames. No copy waits whose frame may expire.
 func (c *scheduler) selectReservedVideo() {
 	s := c.session
 	if !s.Path.IsLimitingVideo || s.Path.IsHolding(c.now) || s.getReservedVideoRate() == 0 {
@@ -210,14 +210,15 @@ func (c *scheduler) selectReservedVideo() {
 	} else if c.now.Sub(s.referenceDeadline) > freezeTimeout {
 		c.selectCopies(func(candidate copyCandidate, _ int) bool {
 			hasFewCopies := s.queues[candidate.queueID].items.At(candidate.index).independentCount < minFrozenCopyCount
-			return !candidate.isSpare && (candidate.queueID == TeacherAudioQueue || hasFewCopies || c.mayExpire(candidate)) &&
+			return !candidate.isSpare && (candidate.queueID != StageAudioQueue || hasFewCopies || c.mayExpire(candidate)) &&
 				c.hasBudget(copyAllowance)
 		})
 		c.selectReservedShards(true, reservedVideoShare)
 	}
 	if !s.Policy.IsUrgent {
 		c.selectCopies(func(candidate copyCandidate, _ int) bool {
-			return !candidate.isSpare && (c.isInLastRound(candidate) || c.mayExpire(candidate)) && c.hasBudget(copyAllowance)
+			return !candidate.isSpare && (candidate.queueID != StageAudioQueue || c.isInLastRound(candidate) || c.mayExpire(candidate)) &&
+				c.hasBudget(copyAllowance)
 		})
 		c.selectReservedShards(false, reservedVideoShare)
 	}
