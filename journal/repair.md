@@ -259,6 +259,9 @@ of every row that is near its limit.
   Bad links cost 2.65 to 3.06 bytes per media byte by the seed, and four seeds exceed 3.0. Of narrow handoffs on fair links 97.5% have no gap, against 98%.
 - At commit 10f0bcf with 200 viewers, `bench.yaml` (16 seeds from 7300) plays 99.886% of a bad speaker at wide, bad listeners, against 99.9%. `lesson.yaml` (12 seeds from 7400)
   has 99.43% of that pair's stage speech on time, against 99.5%. `lossy-phones.yaml` passes (45 viewers, 48 seeds from 7200).
+- Viewers without video miss T18. A class of them costs 1.43 bytes per media byte on clean links (1.50 without delta headers) and 3.8 on bad ones. Beside 65 kbit/s
+  of speech, a clean one gets 8 of strokes, which count as overhead, 10 of packet headers and heartbeats, and 6 of frame headers. Only a tick of about half a
+  second would bring that near 1.25.
 - At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth.
 - A bad speaker below 550 kbit/s delivers about 70% of its video frames, and so decides the row of students' video.
 - On stage a voice costs six to nine copies, so three voices fill a bad link of 1 Mbit/s.

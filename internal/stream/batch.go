@@ -23,9 +23,9 @@ type batchWriter struct {
 	// datagram and packet are the open datagram and its record, or nil.
 	datagram *[]byte
 	packet   *sentPacket
-	// audio is used if isLossy is set. A clean link has too few frames in a datagram for the CPU time.
-	audio   wire.AudioContext
-	isLossy bool
+	// audio is used if usesDeltas is set. Beside a clean link's video, the bytes that it saves are not worth the CPU time.
+	audio      wire.AudioContext
+	usesDeltas bool
 }
 
 func (w *batchWriter) hasRoom(size int) bool {
@@ -36,7 +36,7 @@ func (w *batchWriter) startDatagram() {
 	s := w.session
 	w.finishDatagram()
 	w.datagram = s.host.addDatagram()
-	if w.isLossy {
+	if w.usesDeltas {
 		w.audio = wire.AudioContext{}
 	}
 	*w.datagram = wire.AppendHeader(*w.datagram, wire.Header{
@@ -65,7 +65,7 @@ func (w *batchWriter) fillDatagram(size int) {
 			remainingCount++
 			continue
 		}
-		if w.isLossy && chunk.queueID.isAudio() {
+		if w.usesDeltas && chunk.queueID.isAudio() {
 			*w.datagram = w.audio.AppendAudio(*w.datagram, chunk.data)
 		} else {
 			*w.datagram = append(*w.datagram, chunk.data...)

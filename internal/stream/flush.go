@@ -117,7 +117,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	c.selectBatch()
 	c.selectAnnotations(annotations)
 
-	w := batchWriter{session: s, now: now, isLossy: c.isLossy}
+	w := batchWriter{session: s, now: now, usesDeltas: c.isLossy || s.blocks.End() == 0 && s.Policy.Tick > 0}
 	// On stage and on a narrow or overfilled link, audio must not follow video, and no byte is spare for padding.
 	if s.Policy.IsUrgent || s.IsNarrow() || s.Path.IsDroppingTails() {
 		w.splitChunks(&c)
