@@ -37,7 +37,7 @@ func (m *downlinkMeter) addSample(now timeline.Instant, session *stream.Session,
 	if session == m.session {
 		m.AddSample(now, playout.LinkSample{
 			PacketCount: packetCount - m.packetCount, LostCount: lostCount - m.lostCount,
-			RoundTripTime: session.Path.GetRoundTripTime(), Capacity: m.capacity,
+			RoundTripTime: session.Path.GetRoundTripTime(), Capacity: m.capacity, IsLossy: session.GetReceiveLoss().IsLossy(),
 		})
 	}
 	m.session, m.packetCount, m.lostCount = session, packetCount, lostCount

@@ -21,6 +21,10 @@ const (
 	shortKeepaliveInterval = 80 * time.Millisecond
 	lazyKeepaliveInterval  = 300 * time.Millisecond
 	redialDelay            = 200 * time.Millisecond
+	// After maxCoreSilence a ping has silencePingSize bytes. A node sends an unproved address only three times what it has
+	// received from there, and this covers the audio of a round trip.
+	maxCoreSilence  = 35 * time.Millisecond
+	silencePingSize = 600
 	// SilenceTimeout is the time without a datagram after which either end gives up a connection.
 	// Failover does not wait for it.
 	SilenceTimeout = 6 * time.Second
@@ -226,7 +230,9 @@ func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 	// A ping that is nearly due leaves with a lazy acknowledgement, which saves the relay a datagram.
 	joinsAck := s.Session.HasPeerLongTick() && s.Session.IsAckDue(now) && now.Sub(s.pingedAt) > pingInterval-wire.LazyAckDelay
 	if now >= s.getPingDeadline(now) || joinsAck {
-		s.Session.QueuePing(0)
+		if s.Session.QueuePing(0); now >= s.getSilenceDeadline() {
+			s.Session.QueuePing(silencePingSize)
+		}
 		s.pingedAt, s.needsFlush = now, true
 		if s.demand.Active {
 			s.pingCount++
@@ -261,7 +267,7 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 	}
 	if s.demand.Active {
 		// Heartbeats elicit no acknowledgement, and a parent withholds them from a silent child.
-		return min(s.pingedAt.Add(pingInterval), s.Session.flushedAt.Add(s.Session.getKeepaliveInterval()))
+		return min(s.pingedAt.Add(pingInterval), s.Session.flushedAt.Add(s.Session.getKeepaliveInterval()), s.getSilenceDeadline())
 	}
 	if s.isSearching {
 		return s.pingedAt.Add(pingInterval / 2)
@@ -275,6 +281,15 @@ func (s *Source) getOverdueSilence() time.Duration {
 		return 2 * wire.LongTick
 	}
 	return activeOverdueSilence
+}
+
+// getSilenceDeadline returns when the silence of a core on a clean link suggests that the person's address has changed.
+func (s *Source) getSilenceDeadline() timeline.Instant {
+	deadline := s.Session.receivedAt.Add(maxCoreSilence)
+	if !s.policy.IsUrgent || !s.demand.Active || s.Session.IsLossy() || s.pingedAt >= deadline || s.heartbeatAt <= s.activeSince {
+		return timeline.Never
+	}
+	return deadline
 }
 
 func (s *Source) getIdlePingInterval() time.Duration {

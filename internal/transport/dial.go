@@ -144,7 +144,8 @@ func (e *Endpoint) Rebind() error {
 		}
 		l.sendCheck(c)
 		if c.state == stateOpen {
-			l.announceAddress(c)
+			var emptyDatagrams [notificationCopyCount][]byte
+			l.sendRun(c, emptyDatagrams[:])
 		}
 	}
 	return result

@@ -18,10 +18,6 @@ const (
 	challengeSize      = link.ProbeSize + srtpOverhead
 	// maxCandidateBudget keeps a peer from saving its budget up for a burst.
 	maxCandidateBudget = 2 * link.MaxDatagramSize
-	// A connection that has received within activeSilence announces a new address with activeNoticeCount empty datagrams,
-	// whose budget covers the audio of a round trip.
-	activeSilence     = 200 * time.Millisecond
-	activeNoticeCount = 20
 )
 
 // candidate is an address that the peer has used and not yet proved to be its own.
@@ -32,16 +28,6 @@ type candidate struct {
 	challengedAt timeline.Instant
 	// sendBudget is amplificationFactor times the bytes from remote, less those sent to it.
 	sendBudget int
-}
-
-// announceAddress sends empty datagrams from the new address of the dialed connection c.
-func (l *Loop) announceAddress(c *connection) {
-	var emptyDatagrams [activeNoticeCount][]byte
-	if l.now.Sub(c.lastSRTP) < activeSilence {
-		l.sendRun(c, emptyDatagrams[:])
-	} else {
-		l.sendRun(c, emptyDatagrams[:notificationCopyCount])
-	}
 }
 
 // migrateConnection reacts to the addresses of an authenticated packet of the open connection c. An

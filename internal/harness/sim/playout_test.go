@@ -1,7 +1,7 @@
 package sim_test
 
 import (
-	"path/filepath"
+	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/harness/actor"
@@ -14,29 +14,28 @@ import (
 // even if it has too few viewers for a verdict.
 func TestCleanListenersMeetTheLimitsInPooledRuns(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob("testdata/playout/*.yaml")
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("found %d scenarios, error %v", len(paths), err)
-	}
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
+	for name, metrics := range map[string][]string{
+		"address-changes":      {"clean_audio_gaps", "stage_audio_on_time"},
+		"clean-listener-drift": {"voice_drift_p99", "picture_drift_p99"},
+		"drift-after-failover": {"voice_drift_p99", "picture_drift_p99"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			loaded := loadPlan(t, path).Scenario
+			loaded := loadPlan(t, "testdata/playout/"+name+".yaml").Scenario
 			pooled := actor.Result{Summary: new(check.Summary)}
 			for range loaded.Suite.SeedCount {
 				pooled.AddRun(runPlan(t, scenario.Expand(loaded), sim.Options{}).Result, loaded.Seed)
 				loaded.Seed++
 			}
-			rowCount := 0
 			for _, c := range pooled.EvaluateSuite(loaded) {
-				if c.Enforced && c.Link == "clean" && c.SampleCount > 0 {
-					if rowCount++; !c.Passed {
-						t.Errorf("%s of %+v = %v, beyond the limit %v", c.Metric, c.Scope, c.Value, c.Limit)
-					}
+				isClean := c.Enforced && c.Link == "clean" && c.SampleCount > 0
+				if isClean && !c.Passed || c.Enforced && c.Verdict == check.Fail {
+					t.Errorf("%s of %+v = %v, beyond the limit %v", c.Metric, c.Scope, c.Value, c.Limit)
 				}
+				metrics = slices.DeleteFunc(metrics, func(metric string) bool { return isClean && metric == c.Metric })
 			}
-			if rowCount < 2 {
-				t.Errorf("%d enforced rows have samples, expected at least 2", rowCount)
+			if len(metrics) > 0 {
+				t.Errorf("%v have no enforced row with samples", metrics)
 			}
 		})
 	}

@@ -17,7 +17,8 @@ const (
 	maxStageTarget = StageLimit - 25*time.Millisecond
 	minStageTarget = 80 * time.Millisecond
 	// coveredRoundTrip is the interruption that a voice's usual margins absorb.
-	coveredRoundTrip = 40 * time.Millisecond
+	coveredRoundTrip  = 30 * time.Millisecond
+	maxTeacherReserve = 50 * time.Millisecond
 	// narrowStageTarget leaves a lossy link without room for redundancy the time for one round of feedback.
 	narrowStageTarget = 470 * time.Millisecond
 
@@ -52,13 +53,17 @@ type Goal struct {
 // Loss buys delay, because time is cheaper than redundancy.
 func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duration) Goal {
 	goal := Goal{Ceiling: maxStageTarget - outputDelay, Limit: MaxDelay - outputDelay, IsStage: isStage, IsLossy: link.getLossiness() > 0}
-	goal.TeacherReserve = min(max(link.roundTripTime-coveredRoundTrip, 0), coveredRoundTrip)
+	goal.TeacherReserve = min(max(link.roundTripTime-coveredRoundTrip, 0), maxTeacherReserve)
 	clean, lossy := minStageTarget, goal.Ceiling
 	if !isStage {
 		lossy = maxAudienceTarget - outputDelay
 		clean = min(max(p.voices[0].path.audio.usual+repairAllowance+link.roundTripTime, minAudienceTarget), lossy)
 	} else if link.isNarrow() {
 		lossy = narrowStageTarget - outputDelay
+		if link.isLossy {
+			// A stay on stage is too short to wait for the score.
+			clean = lossy
+		}
 	}
 	goal.Target = clean + time.Duration(link.getLossiness()*float64(lossy-clean))
 	return goal
@@ -106,6 +111,8 @@ type LinkSample struct {
 	PacketCount, LostCount uint32
 	RoundTripTime          time.Duration
 	Capacity               congestion.Rate
+	// IsLossy is the verdict on the mean loss.
+	IsLossy bool
 }
 
 // LinkMeter summarizes a listener's downlink. It measures how persistent the loss is, not how severe, because
@@ -116,6 +123,7 @@ type LinkMeter struct {
 	cleanPeriodCount int
 	// wasClean is set at cleanScore, and cleared at the end of an incident, so that a second one counts as persistent loss.
 	wasClean                        bool
+	isLossy                         bool
 	packetCount, lostCount          uint32
 	roundTripTime                   time.Duration
 	periodEnd, joinEnd, wideAt, now timeline.Instant
@@ -126,7 +134,7 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 	if m.periodEnd == 0 {
 		m.score, m.periodEnd, m.joinEnd = initialScore, now.Add(lossPeriod), now.Add(2*lossPeriod)
 	}
-	m.now, m.roundTripTime = now, sample.RoundTripTime
+	m.now, m.roundTripTime, m.isLossy = now, sample.RoundTripTime, sample.IsLossy
 	if sample.Capacity >= congestion.WideCapacity {
 		m.wideAt = now
 	}

@@ -122,11 +122,7 @@ func (n *hostNetwork) Rebind() error {
 			continue
 		}
 		e.address++
-		noticeCount := idleNoticeCount
-		if n.kernel.now-e.lastArrival < activeSilence {
-			noticeCount = activeNoticeCount
-		}
-		for e.sendFlight(flightCheck); e.state == stateOpen && noticeCount > 0; noticeCount-- {
+		if e.sendFlight(flightCheck); e.state == stateOpen {
 			e.sendFlight(flightAddressNotice)
 		}
 	}

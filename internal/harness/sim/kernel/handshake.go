@@ -25,9 +25,6 @@ const (
 	// amplificationFactor bounds the bytes that an acceptor sends during a handshake, per byte that it has received.
 	amplificationFactor = 3
 	challengeInterval   = 20 * time.Millisecond
-	// A connection that has received within activeSilence announces a new address with more notices than an idle one.
-	activeSilence                      = 200 * time.Millisecond
-	idleNoticeCount, activeNoticeCount = 3, 20
 	// challengeCost is the size of a challenge's copies.
 	challengeCost      = 2 * (srtpOverhead + link.ProbeSize)
 	maxCandidateBudget = 2 * link.MaxDatagramSize
@@ -64,7 +61,7 @@ var flightShapes = [...]struct {
 	flightClientFinished:   {560, 2, 100 * time.Millisecond},
 	flightServerFinished:   {75, 3, 100 * time.Millisecond},
 	flightCloseAlert:       {39, 3, 0},
-	flightAddressNotice:    {srtpOverhead, 1, 0},
+	flightAddressNotice:    {srtpOverhead, 3, 0},
 	flightHandshakeFailure: {15, 1, 0},
 
 	flightChallenge:         {srtpOverhead + link.ProbeSize, 2, 0},
