@@ -13,10 +13,12 @@ const (
 	// maxVideoLateness is how far a picture may trail its voice. A later frame is only decoded.
 	maxVideoLateness = 120 * time.Millisecond
 	// A late frame is shown all the same if the picture has been still for minFreeze. Each costs lateFrameCost frames in
-	// step, so that few pictures show lips out of step. The teacher's may borrow maxLateFrameDebt, which covers 3.5 s.
-	minFreeze        = 350 * time.Millisecond
-	lateFrameCost    = 300
-	maxLateFrameDebt = 10 * lateFrameCost
+	// step, so that few pictures show lips out of step. The teacher's may borrow maxLateFrameDebt, and frames in step
+	// save up to maxLateFrameCredit.
+	minFreeze          = 350 * time.Millisecond
+	lateFrameCost      = 300
+	maxLateFrameDebt   = 2 * lateFrameCost
+	maxLateFrameCredit = 10 * lateFrameCost
 	// maxFreeze applies beyond that debt.
 	maxFreeze = 3 * time.Second
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
@@ -109,7 +111,7 @@ func (p *Player) acceptTiming(frame *wire.Frame) bool {
 	case p.classNow.Sub(frame.Capture) > MaxDelay+expiryTolerance:
 		return false
 	case v.getLateness(frame.Capture, p.classNow) <= maxVideoLateness:
-		p.lateFrameDebt = max(p.lateFrameDebt-1, -maxLateFrameDebt)
+		p.lateFrameDebt = max(p.lateFrameDebt-1, -maxLateFrameCredit)
 	case picture.frames.Len() > 1 && picture.frames.At(picture.frames.Start()+1).Capture <= v.position:
 		// A newer frame ends the freeze at the same time.
 		return false

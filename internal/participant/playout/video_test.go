@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,8 +28,22 @@ func playLatePictures(t *testing.T, frameCount int, isLate func(index int) bool)
 	return output.shown[0]
 }
 
+// playUntilLate returns the late frames shown of a picture that is in step for 50 s, and then late for lateCount frames.
+func playUntilLate(t *testing.T, lateCount int) []wire.Frame {
+	const inStepCount = 2500
+	shown := playLatePictures(t, inStepCount+lateCount, func(index int) bool { return index >= inStepCount })
+	return slices.DeleteFunc(shown, func(frame wire.Frame) bool { return frame.Sequence < inStepCount })
+}
+
+// A short visit must meet T7 too.
+func TestNewViewerIsShownFewLateFrames(t *testing.T) {
+	if shown := playLatePictures(t, 170, func(int) bool { return true }); len(shown) != 2 {
+		t.Errorf("%d late frames were shown, expected 2", len(shown))
+	}
+}
+
 func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
-	shown := playLatePictures(t, 200, func(int) bool { return true })
+	shown := playUntilLate(t, 200)
 	for index := 1; index < len(shown); index++ {
 		if interval := shown[index].Capture.Sub(shown[index-1].Capture); interval < minFreeze || interval > 500*time.Millisecond {
 			t.Errorf("late frames were shown %v apart, expected %v to 500ms", interval, minFreeze)
@@ -40,7 +55,7 @@ func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 }
 
 func TestPictureThatStaysLateIsShownEveryMaxFreeze(t *testing.T) {
-	shown := playLatePictures(t, 700, func(int) bool { return true })
+	shown := playUntilLate(t, 700)
 	if len(shown) != 13 || (shown[12].Capture.Sub(shown[11].Capture)-maxFreeze).Abs() > wire.AudioFrameDuration {
 		t.Errorf("%d late frames were shown, expected 10 and then 3 at intervals of %v", len(shown), maxFreeze)
 	}
