@@ -19,6 +19,8 @@ const (
 	narrowUplinkDelay = 250 * time.Millisecond
 	// minLossRate is assumed of a path that has shown less loss, so that its first losses find copies too.
 	minLossRate = 0.02
+	// Below maxIncidentalLossRate, the loss can be that of one change of address on a clean link.
+	maxIncidentalLossRate, maxFairLossRate = 0.05, 0.17
 	// waitMargin allows for copies that are correlationTime apart counting as only 0.63 of an independent one.
 	waitMargin = 1.5
 	// A lossy viewer's frame waits for feedback only while it would arrive within maxFeedbackAge. Its copies would
@@ -54,6 +56,8 @@ var (
 	fullRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.01, 0.5))
 	wideRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.01, 0.75))
 	narrowRedundancies = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(5e-3, 0.75), newRedundancy(0.05, 0.75))
+	// A low loss rate makes bursts rarer but no shorter, and leaves a narrow stage link room for further copies of the teacher.
+	fairStageRedundancies = newRedundancies(newRedundancy(1e-6, 0.5), narrowRedundancies[StageAudioQueue], narrowRedundancies[EventQueue])
 	// Every listener waits for a publisher, and a wide uplink has room for one voice many times over.
 	uplinkRedundancies       = newRedundancies(newRedundancy(1e-4, 0.25), newRedundancy(1e-5, 0.25), redundancy{})
 	narrowUplinkRedundancies = newRedundancies(newRedundancy(3e-4, 0.5), newRedundancy(0.02, 0.75), redundancy{})
@@ -111,16 +115,17 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 		required = &narrowUplinkRedundancies
 	case s.Policy.IsPublisher:
 		required = &uplinkRedundancies
+	case isNarrow && s.Policy.IsUrgent && !s.Policy.IsBackup && plan.isLossy && plan.lossRate < maxFairLossRate:
+		required = &fairStageRedundancies
 	case isNarrow:
 		required = &narrowRedundancies
 	}
 	headSlack := 2 * RepairInterval
-	if !plan.isLossy {
+	if s.hasLowLoss() && plan.now.Sub(s.ackedAt) > maxAckInterval {
 		// The blackout of a clean link is a change of address, which ends when the acknowledgements cease.
+		headSlack = MaxAudioAge
+	} else if !plan.isLossy {
 		headSlack = RepairInterval - s.Path.GetRoundTripTime()
-		if plan.now.Sub(s.ackedAt) > maxAckInterval {
-			headSlack = MaxAudioAge
-		}
 	}
 	var minCopySpan time.Duration
 	if plan.isLossy && !s.Policy.IsUrgent && !s.Policy.IsBackup && !s.Policy.IsProvisioned {
@@ -132,6 +137,11 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
 		tick: plan.tick, burstDuration: min(burst, maxBurstDuration), minSpacing: max(plan.tick, min(burst, RepairInterval)),
 	}
+}
+
+// hasLowLoss holds on a clean link even while the session is lossy after an interruption.
+func (s *Session) hasLowLoss() bool {
+	return !s.IsLossy() || max(s.Path.Loss.GetSteadyRate(), s.acknowledger.loss.GetSteadyRate()) < maxIncidentalLossRate
 }
 
 // getChunkDelay returns the age by which a chunk should arrive.
@@ -174,13 +184,13 @@ func (s *Session) getHeadLength(queueID QueueID) int {
 		return 0
 	case queueID == StageAudioQueue && !s.IsLossy():
 		return 0
-	case queueID == TeacherAudioQueue && s.IsLossy() && s.Path.GetBurstDuration() == 0:
+	case queueID == TeacherAudioQueue && !s.hasLowLoss() && s.Path.GetBurstDuration() == 0:
 		// The teacher's miss rate leaves no stalls under independent loss.
 		return 0
 	case queueID == StageAudioQueue:
 		return 8
-	case !s.IsLossy():
-		return 1 + int(s.Path.GetRoundTripTime()/wire.AudioFrameDuration)
+	case s.hasLowLoss():
+		return max(3, 1+int(s.Path.GetRoundTripTime()/wire.AudioFrameDuration))
 	default:
 		return 3
 	}

@@ -286,7 +286,7 @@ func (s *Source) getOverdueSilence() time.Duration {
 // getSilenceDeadline returns when the silence of a core on a clean link suggests that the person's address has changed.
 func (s *Source) getSilenceDeadline() timeline.Instant {
 	deadline := s.Session.receivedAt.Add(maxCoreSilence)
-	if !s.policy.IsUrgent || !s.demand.Active || s.Session.IsLossy() || s.pingedAt >= deadline || s.heartbeatAt <= s.activeSince {
+	if !s.policy.IsUrgent || !s.demand.Active || !s.Session.hasLowLoss() || s.pingedAt >= deadline || s.heartbeatAt <= s.activeSince {
 		return timeline.Never
 	}
 	return deadline
