@@ -46,8 +46,8 @@ derived from the ticket key instead, whose holders can already admit anyone, and
 ## Address proof
 
 An admitted client that forged its source address could move its stream to a victim. ICE-lite cannot send a browser a STUN request, because the
-server never learns the client's ICE password. The challenge is therefore a datagram, which the WebAssembly client echoes. A move costs one more
-round trip. The handshake had the same hole: its replies followed the newest packet, so the last flight could name an unproven address.
+server never learns the client's ICE password. The challenge is therefore a datagram, which the WebAssembly client echoes. A move cost one more
+round trip, until the new address got [a small budget](playout.md#real-processes). The handshake had the same hole: its replies followed the newest packet, so the last flight could name an unproven address.
 
 ## Endless repairs
 

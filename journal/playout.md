@@ -123,7 +123,68 @@ That is the length at which the AudioWorklet took a stalled output for a suspend
 
 The simulated two-hour lesson passes its checks, with 10.2, 10.5, 10.9 and 7.7 MB of heap after each quarter.
 
-## Two tests depend on their traces
+## Third pass
 
-`drift-after-failover.yaml` and `TestCleanListenersStayInStepWithAStallingSpeaker` pass on their seeds, but T7 does not hold there on others. An encoding that
-added one byte to each head made both fail (126 and 176 ms). They guard against large regressions only.
+The two drift tests had passed only by their seeds: one more byte in each header failed both. The scenarios below are in `experiments/playout/` and
+`internal/harness/sim/testdata/playout/`.
+
+### Drift behind a small uplink
+
+A trace gave each stall its due time and its ages at the core and the listener. All but 1% of the samples over 125 ms were the audience's, after a frame that
+the uplink delivered 200 to 600 ms after its due time. The relay's tick added up to 120 ms. At 300 kbit/s a datagram holds six frames, and when
+acknowledgements are lost too, twenty are outstanding. A model of that hop (`uplink-model.txt`, a Go program) halves the drift with each further frame in a datagram.
+
+The share of the voices' samples over 125 ms must be under 1%. It is heavy-tailed: differences under a fifth are noise even with 160 seeds.
+
+| `clean-listener-drift`, each row with those above | Seeds | Voices' p99, ms | Pictures', ms |
+|---|---|---|---|
+| Before, without the count of stalls, which gained only 7 ms | 100 | 143 | 133 |
+| No video on an uplink with under 215 kbit/s after loss | 160 | 142 | 105 |
+| No flush for a video frame, and every second acknowledgement | 160 | 129 | 95 |
+| Delta frames: a further frame's header has 4 bytes, not 12. Also, the spacing of arrivals stops the video | 160 | 108 | 84 |
+
+`drift-after-failover` has more viewers in the audience, and was still at the limit. The speaker now marks its audio, and the audience stays 200 ms back: 68 and 53 ms on
+80 seeds from 5000. **The price:** T4's creep counts that step, with about 225 ms while such a speaker is on stage. Also, T2 expects video from 198 kbit/s after loss. With that
+threshold the noise of the loss estimate let video through, for 106 and 121 ms. No reference link is that small. Delta frames also gained about one point of video on bad links (`mixed`, 24 seeds).
+
+What failed:
+
+- **No end to an overdue frame's copies, and a round robin.** The model promised half the drift. The product gave 124 to 158 ms against 143, and 151 against 142.
+- **Slowing down 250 ms before a frame that later ones have overtaken:** 85 ms against 108, but 122 ms after the failover.
+- **Staying back after one or two such frames:** 64 and 67 ms. But the clean audience of an ordinary stage was then back 72 and 39% of the time, against 1.7%.
+  A listener cannot tell a small uplink from long bursts, and the speaker can. With the mark it is 1.1%.
+- **Stopping the teacher's voice for the speaker** would bound the drift. It was not tried, because one student's link would interrupt the whole class.
+- **Trimming a trailing pause at once, and trying the standby core later:** no gain.
+
+### Real processes
+
+`run scenarios/handoff.yaml --viewers 176` failed 20 rows (measured, three seeds, a busy machine). The same seed gives the same traces in the simulator, so the failed frames could be compared.
+
+| Difference | Cause | Change |
+|---|---|---|
+| 105 failed frames of T5 in one seed, against 18 | One loop of the generator ran nearly all clients, with timers 7.7 ms late at p99. Recovery tolerates 2 ms | Four loops: 2.2 ms, and 2 such frames in place of 83 |
+| Gaps between clean links, at the same time in each run | A change of address. The [challenge](admission.md#address-proof) made it cost two round trips, and the simulator charged one | The simulator has the challenge |
+
+| `address-changes`, about 17 changes a seed, each row with those above | Gaps in 100 seeds |
+|---|---|
+| Two round trips | 171 |
+| An unproved address gets the first datagram of each batch, within three times its own bytes | 35 |
+| The oldest frames are repeated as soon as acknowledgements cease | 25 |
+| A padded ping after 35 ms of silence, which earns that budget | 7 |
+| 30 ms more reserve, and both rules up to 5% loss | 1 |
+
+This departs from the design's rule that no node streams to an unproved address. The bound on amplification is unchanged, and the budget is capped at 2,400 bytes.
+Covering two round trips with delay would take 395 ms on the longest clean path (computed). Twenty notices in `Rebind` did as well as the ping, but only the load
+generator calls that, so they were removed. The clean median rose from 129 to 133 ms.
+
+### Incidents on clean links
+
+Pauses of relays, cores and clients, and loss between nodes, never moved a clean viewer to 900 ms. Three seconds of loss on its own path did, for up to 33 s.
+In `incidents.yaml`, with two such incidents a minute, viewers were above 600 ms for 49% of the time. With credit for a clean history it is 6% (one seed).
+
+### Gaps on narrow, fair links
+
+`narrow-fair.yaml`, 72 seeds: 98 gaps. Repeating the teacher's oldest frames every 20 ms gave 103. A miss rate of 10⁻⁶ below 17% loss gave 47, for two points of video at
+450 and 630 kbit/s. Six copies only under measured bursts gave 77, because a short stay measures few.
+
+Borrowing two late pictures in place of ten took the picture's drift of a frozen narrow listener from 245 to 108 ms, and froze bad links 6.7% of the time in place of 6.3.
