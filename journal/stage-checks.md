@@ -58,5 +58,7 @@ The seeds are extrapolated from 2 to 10 simulated ones. A pair of equal classes 
 - The first tests looked complete. Of 38 single mutations of the rules, 21 survived them. `clause_test.go` now catches those.
 - Late requests were first measured on the actor's clock. A batched viewer replays a stall on its own punctual clock, so they are now measured on the real one.
 - `stage.yaml` first required 60 demotions. A full stage allows 57 to 62, and about 100 equal rows filled the table. A suite now prints such a row once.
+- A handoff in two overlapping windows of one kind counted twice in their pooled row. One skip was then "2 of 2", which fails an insufficient row.
+  It now counts in the later window only.
 - The 100 viewers of a speaker's row are not independent: one loss on the speaker's uplink fails them all. A single run can thus fail
   `speaker_audio_on_time` on one bad speaker. Read that row from a suite.

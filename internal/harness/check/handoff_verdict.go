@@ -121,7 +121,7 @@ func (r *Recorder) finishHandoff(h *handoff) {
 		} else if measure.Excused > 0 {
 			v = verdictRecovering
 		}
-		r.updateMeasures(id, h.times.start, func(m *Measure) {
+		r.updateMeasuresOnce(id, h.times.start, func(m *Measure) {
 			m.addVerdict(v, measure.Worst)
 			if v == verdictFailed {
 				m.addMiss(measure.Worst.Time)

@@ -150,6 +150,21 @@ func (r *Recorder) updateMeasures(id metricID, at timeline.Instant, update func(
 	}
 }
 
+// updateMeasuresOnce is updateMeasures for an independent sample. Overlapping windows of one kind and cohort are pooled,
+// so only the last of them gets it.
+func (r *Recorder) updateMeasuresOnce(id metricID, at timeline.Instant, update func(*Measure)) {
+	for index := range r.windows {
+		w := &r.windows[index]
+		hasLater := index > 0 && slices.ContainsFunc(r.windows[index+1:], func(later window) bool {
+			return later.containsTime(at) && later.group.Scope.Targets == w.group.Scope.Targets &&
+				later.group.Scope.Cohort == w.group.Scope.Cohort
+		})
+		if w.containsTime(at) && !hasLater {
+			update(&w.group.Measures[id])
+		}
+	}
+}
+
 func (r *Recorder) makeSample(at timeline.Instant, d time.Duration) Sample {
 	return Sample{User: r.config.User, Time: at, Duration: d}
 }

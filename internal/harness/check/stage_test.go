@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -242,6 +243,27 @@ func TestSpeechThatIsDueWithin900MsMustNotBeSkipped(t *testing.T) {
 		l.student.config.Link = Link{Class: "bad", Downlink: outageTrace{outage: interval{capture, capture.Add(outage)}}}
 		l.student.deleteSteps(func(s *step) bool { return s.isAudio(0) && s.frame.Capture == capture })
 		expectVerdict(t, outage.String(), l, metricSkips, expected)
+	}
+}
+
+func TestHandoffCountsOnceInOverlappingWindowsOfOneKind(t *testing.T) {
+	countSamples := func(targets ...string) (count uint64) {
+		l := newLesson()
+		l.student.config.Link = Link{Class: "bad"}
+		for index, target := range targets {
+			l.student.faults = append(l.student.faults,
+				Window{Name: strconv.Itoa(index), Targets: []string{target}, End: getInstant(endTime)})
+		}
+		for _, group := range l.computeSummary().Groups {
+			if group.Scope.Window != "" {
+				count += group.Measures[metricSkips].Total
+			}
+		}
+		return count
+	}
+	if one, same, other := countSamples("T15"), countSamples("T15", "T15"), countSamples("T15", "T13"); one == 0 || same != one ||
+		other != 2*one {
+		t.Errorf("%d samples in one window, %d in two of one kind, and %d in two kinds", one, same, other)
 	}
 }
 
