@@ -187,4 +187,7 @@ In `incidents.yaml`, with two such incidents a minute, viewers were above 600 ms
 `narrow-fair.yaml`, 72 seeds: 98 gaps. Repeating the teacher's oldest frames every 20 ms gave 103. A miss rate of 10⁻⁶ below 17% loss gave 47, for two points of video at
 450 and 630 kbit/s. Six copies only under measured bursts gave 77, because a short stay measures few.
 
-Borrowing two late pictures in place of ten took the picture's drift of a frozen narrow listener from 245 to 108 ms, and froze bad links 6.7% of the time in place of 6.3.
+### Late pictures
+
+The teacher's picture could borrow ten late frames, which is over 1% of what a frozen narrow listener sees in 20 s: its drift was 245 ms. Borrowing two gave 108 ms, but still failed
+a fault's window, and froze bad links 6.7% of the time in place of 6.3. Late frames are now only earned.

@@ -60,8 +60,8 @@ type Player struct {
 	position timeline.ClassTime
 	voices   [class.SlotCount]audioQueue
 	pictures [class.SlotCount]videoQueue
-	// lateFrameDebt is the number of video frames in step that would balance the late ones shown. It can be negative.
-	lateFrameDebt int
+	// lateFrameCredit counts the video frames shown in step, less the cost of the late ones.
+	lateFrameCredit int
 
 	// No audio before startPosition plays. hasStarted is set by the teacher's first frame, which was due at firstDueAt.
 	startPosition timeline.ClassTime

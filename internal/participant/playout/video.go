@@ -13,11 +13,9 @@ const (
 	// maxVideoLateness is how far a picture may trail its voice. A later frame is only decoded.
 	maxVideoLateness = 120 * time.Millisecond
 	// A late frame is shown all the same if the picture has been still for minFreeze. Each costs lateFrameCost frames in
-	// step, so that few pictures show lips out of step. The teacher's may borrow maxLateFrameDebt, and frames in step
-	// save up to maxLateFrameCredit.
+	// step, so that few pictures show lips out of step. They save up to maxLateFrameCredit, which covers 3.5 s.
 	minFreeze          = 350 * time.Millisecond
 	lateFrameCost      = 300
-	maxLateFrameDebt   = 2 * lateFrameCost
 	maxLateFrameCredit = 10 * lateFrameCost
 	// maxFreeze applies beyond that debt.
 	maxFreeze = 3 * time.Second
@@ -101,22 +99,19 @@ func (p *Player) advancePicture(now timeline.Instant, slot class.Slot) {
 func (p *Player) acceptTiming(frame *wire.Frame) bool {
 	v := &p.voices[frame.Stream.Slot]
 	picture := &p.pictures[frame.Stream.Slot]
-	freeze, debtLimit := p.classNow.Sub(picture.shownAt), 0
-	if frame.Stream.Slot == class.TeacherSlot {
-		debtLimit = maxLateFrameDebt
-	}
+	freeze := p.classNow.Sub(picture.shownAt)
 	switch {
 	case frame.IsScreen:
 		// A late picture of a screen is still better than the one before it.
 	case p.classNow.Sub(frame.Capture) > MaxDelay+expiryTolerance:
 		return false
 	case v.getLateness(frame.Capture, p.classNow) <= maxVideoLateness:
-		p.lateFrameDebt = max(p.lateFrameDebt-1, -maxLateFrameCredit)
+		p.lateFrameCredit = min(p.lateFrameCredit+1, maxLateFrameCredit)
 	case picture.frames.Len() > 1 && picture.frames.At(picture.frames.Start()+1).Capture <= v.position:
 		// A newer frame ends the freeze at the same time.
 		return false
-	case freeze >= minFreeze && p.lateFrameDebt+lateFrameCost <= debtLimit:
-		p.lateFrameDebt += lateFrameCost
+	case freeze >= minFreeze && p.lateFrameCredit >= lateFrameCost:
+		p.lateFrameCredit -= lateFrameCost
 	case freeze >= maxFreeze:
 	default:
 		return false

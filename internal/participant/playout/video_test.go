@@ -28,17 +28,17 @@ func playLatePictures(t *testing.T, frameCount int, isLate func(index int) bool)
 	return output.shown[0]
 }
 
-// playUntilLate returns the late frames shown of a picture that is in step for 50 s, and then late for lateCount frames.
+// playUntilLate returns the late frames shown of a picture that is in step for 62 s, and then late for lateCount frames.
 func playUntilLate(t *testing.T, lateCount int) []wire.Frame {
-	const inStepCount = 2500
+	const inStepCount = 3100
 	shown := playLatePictures(t, inStepCount+lateCount, func(index int) bool { return index >= inStepCount })
 	return slices.DeleteFunc(shown, func(frame wire.Frame) bool { return frame.Sequence < inStepCount })
 }
 
 // A short visit must meet T7 too.
 func TestNewViewerIsShownFewLateFrames(t *testing.T) {
-	if shown := playLatePictures(t, 170, func(int) bool { return true }); len(shown) != 2 {
-		t.Errorf("%d late frames were shown, expected 2", len(shown))
+	if shown := playLatePictures(t, 160, func(int) bool { return true }); len(shown) != 1 {
+		t.Errorf("%d late frames were shown, expected only the first", len(shown))
 	}
 }
 
