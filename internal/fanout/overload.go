@@ -15,8 +15,8 @@ import (
 // journal/overload.md has the measurements behind these values.
 const (
 	// The server is overloaded if it served every subscriber of a controlPeriod at least severeLag late, or
-	// every one for overloadTimeout at least overloadLag late. Taking the minimum ignores a single stall, and
-	// the timeout outlasts the backlog of a keyframe. severeLag plus a tick makes viewers start their standbys.
+	// every one for overloadTimeout at least overloadLag late. Taking the minimum ignores a single stall.
+	// severeLag plus a tick makes viewers start their standbys.
 	controlPeriod   = 100 * time.Millisecond
 	severeLag       = 120 * time.Millisecond
 	overloadLag     = 40 * time.Millisecond
@@ -28,6 +28,10 @@ const (
 	// Above relaxedLag, a send carries the mean rate of at most a tick plus laggingVideoMargin. That is the longest
 	// interval which sheds nothing, and a margin to catch up after a keyframe.
 	laggingVideoMargin = overloadLag + 15*time.Millisecond
+	// Below drainingLag, a send thus carries more video than has arrived since the last. A keyframe's backlog may then take
+	// drainingTimeout, a keyframe interval, to drain.
+	drainingLag     = relaxedLag + laggingVideoMargin
+	drainingTimeout = 2 * time.Second
 	// The server is saturated for saturationHold after two periods in which it never caught up, and until its video has returned.
 	saturationHold = 3 * time.Second
 	// egressTimeConstant spans half of a keyframe interval.
@@ -179,8 +183,12 @@ func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {
 func (g *overloadController) getPressureStep(now timeline.Instant, egressLimit congestion.Rate) int {
 	// In a known overload, a deferred start means that some viewers have no video at all.
 	isStarving := g.timelyAt != now && g.hasDeferredStart && g.maxPressure > 0
+	timeout := overloadTimeout
+	if g.minLag < drainingLag && !g.hasDeferredStart && g.maxPressure == 0 {
+		timeout = drainingTimeout
+	}
 	switch {
-	case g.minLag >= severeLag || now.Sub(g.timelyAt) >= overloadTimeout || isStarving:
+	case g.minLag >= severeLag || now.Sub(g.timelyAt) >= timeout || isStarving:
 		if now < g.settledAt {
 			return int(min(max(g.minLag-g.previousMinLag, 0)/lagPerStep, groupCount))
 		}
