@@ -48,6 +48,8 @@ type epollPoller struct {
 	// receivedAt is the end of the last wait that found a packet. parkFile is set while the Poller is idle.
 	receivedAt timeline.Instant
 	parkFile   *os.File
+	// busySocket, unless it is 0, is read by every Poll and is not in the epoll set.
+	busySocket SocketID
 
 	events  [maxEventCount]unix.EpollEvent
 	inbound headerBatch
@@ -100,8 +102,7 @@ func (p *epollPoller) Open(config SocketConfig) (SocketID, netip.AddrPort, error
 		return 0, netip.AddrPort{}, fmt.Errorf("udp: open socket (local %v, remote %v): %w", config.Local, config.Remote, err)
 	}
 	p.lastSocket++
-	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(p.lastSocket)}
-	if err := unix.EpollCtl(p.epollFD, unix.EPOLL_CTL_ADD, s.fd, &event); err != nil {
+	if err := p.watchSocket(p.lastSocket, s); err != nil {
 		return 0, netip.AddrPort{}, errors.Join(fmt.Errorf("udp: register socket: %w", err), unix.Close(s.fd))
 	}
 	p.sockets[p.lastSocket] = s
@@ -137,6 +138,7 @@ func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) err
 		err        error
 	)
 	if p.isIdle() {
+		p.watchBusySocket()
 		eventCount, err = p.parkUntilEvents(deadline)
 	} else {
 		if p.stopParking(); p.options.WakeInterval > 0 {
@@ -144,6 +146,7 @@ func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) err
 		}
 		eventCount, err = p.waitForEvents(getTimeout(deadline))
 	}
+	busySocket := p.busySocket
 	p.polledAt, p.hasBacklog = Now(), eventCount == maxEventCount
 	if eventCount > 0 {
 		p.activeAt = p.polledAt
@@ -163,6 +166,7 @@ func (p *epollPoller) Poll(deadline timeline.Instant, receive func(*Packet)) err
 			p.readSocket(id, s, receive)
 		}
 	}
+	p.readBusySocket(busySocket, receive)
 	return nil
 }
 
@@ -171,6 +175,7 @@ func (p *epollPoller) readSocket(id SocketID, s *socket, receive func(*Packet)) 
 		if !p.receiveBatch(id, s, receive) {
 			return
 		}
+		p.markBusySocket(id, s)
 	}
 	p.hasBacklog = true
 }

@@ -147,6 +147,28 @@ func TestOnePollReadsManyBatchesOfASocket(t *testing.T) {
 	}
 }
 
+func TestBusySocketIsReadWithoutEpollAndWatchedAgainWhenIdle(t *testing.T) {
+	poller := newTestPoller(t, Options{WakeInterval: time.Millisecond}).(*epollPoller)
+	server, address := openTestSocket(t, poller, SocketConfig{Local: loopbackAny})
+	client, _ := openTestSocket(t, poller, SocketConfig{Remote: address})
+	poller.markBusySocket(server, poller.sockets[server])
+	for _, step := range []struct {
+		activeAt       timeline.Instant
+		expectedSocket SocketID
+	}{{Now().Add(testTimeout), server}, {Now().Add(-parkDelay), 0}} {
+		poller.Send([]Message{{Socket: client, Payload: []byte{1}}})
+		for isReceived, deadline := false, Now().Add(testTimeout); !isReceived; {
+			poller.activeAt, poller.receivedAt = step.activeAt, deadline
+			if err := poller.Poll(deadline, func(*Packet) { isReceived = true }); err != nil || Now() >= deadline {
+				t.Fatalf("no packet arrived with busySocket = %d: %v", poller.busySocket, err)
+			}
+		}
+		if poller.busySocket != step.expectedSocket {
+			t.Errorf("busySocket = %d, expected %d", poller.busySocket, step.expectedSocket)
+		}
+	}
+}
+
 func TestIdlePollerWaitsForItsDeadlineAndThenReceives(t *testing.T) {
 	poller := newTestPoller(t, Options{WakeInterval: time.Millisecond})
 	poller.(*epollPoller).receivedAt = Now().Add(-2 * parkDelay)

@@ -29,6 +29,7 @@ func (p *epollPoller) moderateWakeUp(deadline timeline.Instant) timeline.Instant
 		return now
 	}
 	if now-p.activeAt > idleIntervalCount*interval {
+		p.watchBusySocket()
 		return (min(deadline, now.Add(maxRawWait)) + interval - 1) / interval * interval
 	}
 	for next := (p.polledAt/interval + 1) * interval; now < next; now = Now() {
@@ -36,6 +37,35 @@ func (p *epollPoller) moderateWakeUp(deadline timeline.Instant) timeline.Instant
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
 	}
 	return now
+}
+
+// markBusySocket takes a listening socket that has filled a batch out of the epoll set. The kernel otherwise calls epoll
+// for each message that the socket sends or receives, although a moderated Poller does not wait for them.
+func (p *epollPoller) markBusySocket(id SocketID, s *socket) {
+	if p.options.WakeInterval > 0 && p.busySocket == 0 && !s.isConnected && unix.EpollCtl(p.epollFD, unix.EPOLL_CTL_DEL, s.fd, nil) == nil {
+		p.busySocket = id
+	}
+}
+
+func (p *epollPoller) readBusySocket(id SocketID, receive func(*Packet)) {
+	if s := p.sockets[id]; s != nil {
+		packetCount := p.receivedPackets.Load()
+		if p.readSocket(id, s, receive); p.receivedPackets.Load() != packetCount {
+			p.activeAt, p.receivedAt = p.polledAt, p.polledAt
+		}
+	}
+}
+
+// watchBusySocket precedes each wait for events. If the kernel refuses, the socket is read after the wait, and tried again.
+func (p *epollPoller) watchBusySocket() {
+	s := p.sockets[p.busySocket]
+	if s == nil || p.watchSocket(p.busySocket, s) == nil {
+		p.busySocket = 0
+	}
+}
+
+func (p *epollPoller) watchSocket(id SocketID, s *socket) error {
+	return unix.EpollCtl(p.epollFD, unix.EPOLL_CTL_ADD, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(id)})
 }
 
 // waitForEvents uses calls with nanosecond timeouts; epoll_wait's are in milliseconds.
