@@ -103,7 +103,7 @@ type Network interface {
 	// IsAnswered reports whether the target of a dial that is not open yet has lately sent anything. It tells a node
 	// with a queue of handshakes from a dead one.
 	IsAnswered(conn ConnID) bool
-	// Send transmits datagrams in order and does not retain them. A run of equal sizes, optionally
+	// Send transmits datagrams in order, and neither retains nor modifies them. A run of equal sizes, optionally
 	// ended by a shorter datagram, costs one segmented send. It ignores a connection that is not open.
 	Send(conn ConnID, datagrams [][]byte)
 	// Close releases conn. No HandleClose follows.

@@ -23,6 +23,7 @@ type batchWriter struct {
 	// datagram and packet are the open datagram and its record, or nil.
 	datagram *[]byte
 	packet   *sentPacket
+	previous bufferedShard
 	// audio is used if usesDeltas is set. Beside a clean link's video, the bytes that it saves are not worth the CPU time.
 	audio      wire.AudioContext
 	usesDeltas bool
@@ -35,7 +36,7 @@ func (w *batchWriter) hasRoom(size int) bool {
 func (w *batchWriter) startDatagram() {
 	s := w.session
 	w.finishDatagram()
-	w.datagram = s.host.addDatagram()
+	w.datagram, w.previous = s.host.addDatagram()
 	if w.usesDeltas {
 		w.audio = wire.AudioContext{}
 	}
@@ -103,7 +104,15 @@ func (w *batchWriter) writeChunks(segmentSize int) {
 }
 
 func (w *batchWriter) writeShard(shard *selectedShard) {
-	*w.datagram = wire.AppendShard(*w.datagram, shard.Shard)
+	*w.datagram = wire.AppendShardHeader(*w.datagram, &shard.Shard)
+	host, start := w.session.host, len(*w.datagram)
+	buffered := bufferedShard{&shard.Data[0], start, start + len(shard.Data)}
+	if buffered == w.previous {
+		*w.datagram = (*w.datagram)[:buffered.end]
+	} else {
+		*w.datagram = append(*w.datagram, shard.Data...)
+	}
+	host.buffers[len(host.batch)-1].shard = buffered
 	w.packet.block, w.packet.hasShard = shard.number, true
 }
 

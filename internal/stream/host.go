@@ -59,7 +59,7 @@ type Host struct {
 	candidates      []copyCandidate
 	shardCandidates []shardCandidate
 	batch           [][]byte
-	buffers         [][]byte
+	buffers         []datagramBuffer
 	ackBitmap       [wire.MaxAckBitmapSize]byte
 	ack             wire.Ack
 	chunk           wire.Chunk
@@ -67,6 +67,19 @@ type Host struct {
 	// arrivals maps a distance below Ack.Largest to an arrival time, and is zero between calls.
 	arrivals [wire.MaxAckBitmapSize * 8]timeline.Instant
 	scratch  []byte
+}
+
+// datagramBuffer is the memory of one index of the batch.
+type datagramBuffer struct {
+	storage []byte
+	shard   bufferedShard
+}
+
+// bufferedShard says that a buffer holds a copy of immutable data from start to end. Consecutive viewers mostly get the
+// same shards, which are then copied once.
+type bufferedShard struct {
+	data       *byte
+	start, end int
 }
 
 // NewHost returns a Host that sends on network.
@@ -91,11 +104,13 @@ func (h *Host) startBatch() {
 	h.chunks, h.shards, h.candidates, h.batch = h.chunks[:0], h.shards[:0], h.candidates[:0], h.batch[:0]
 }
 
-// addDatagram appends an empty datagram to the batch and returns it.
-func (h *Host) addDatagram() *[]byte {
+// addDatagram appends an empty datagram to the batch, and returns it with the shard that its buffer still holds.
+func (h *Host) addDatagram() (*[]byte, bufferedShard) {
 	if len(h.batch) == len(h.buffers) {
-		h.buffers = append(h.buffers, make([]byte, 0, link.LargeDatagramSize))
+		h.buffers = append(h.buffers, datagramBuffer{storage: make([]byte, 0, link.LargeDatagramSize)})
 	}
-	h.batch = append(h.batch, h.buffers[len(h.batch)])
-	return &h.batch[len(h.batch)-1]
+	buffer := &h.buffers[len(h.batch)]
+	previous := buffer.shard
+	h.batch, buffer.shard = append(h.batch, buffer.storage), bufferedShard{}
+	return &h.batch[len(h.batch)-1], previous
 }

@@ -229,6 +229,11 @@ func (s *Shard) GetEncodedSize() int {
 
 // AppendShard appends a ChunkShard.
 func AppendShard(dst []byte, shard Shard) []byte {
+	return append(AppendShardHeader(dst, &shard), shard.Data...)
+}
+
+// AppendShardHeader is AppendShard without the data.
+func AppendShardHeader(dst []byte, shard *Shard) []byte {
 	dst = binary.BigEndian.AppendUint16(append(dst, byte(ChunkShard)), shard.Block)
 	dst = append(dst, shard.Index, shard.SourceCount)
 	if size := uint16(len(shard.Data)); shard.OmittedSize > 0 {
@@ -236,7 +241,7 @@ func AppendShard(dst []byte, shard Shard) []byte {
 	} else {
 		dst = binary.BigEndian.AppendUint16(dst, size)
 	}
-	return append(dst, shard.Data...)
+	return dst
 }
 
 func readShard(r *codec.Reader) Shard {
