@@ -17,8 +17,8 @@ const (
 	minFreeze          = 350 * time.Millisecond
 	lateFrameCost      = 300
 	maxLateFrameCredit = 10 * lateFrameCost
-	// maxFreeze applies beyond that debt.
-	maxFreeze = 3 * time.Second
+	// maxFreeze applies without credit. It exceeds a keyframe interval, and leaves time for video to resume within 3 s of a fault.
+	maxFreeze = 2200 * time.Millisecond
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
 	grantTimeout = time.Second
 )

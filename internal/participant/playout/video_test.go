@@ -37,7 +37,7 @@ func playUntilLate(t *testing.T, lateCount int) []wire.Frame {
 
 // A short visit must meet T7 too.
 func TestNewViewerIsShownFewLateFrames(t *testing.T) {
-	if shown := playLatePictures(t, 160, func(int) bool { return true }); len(shown) != 1 {
+	if shown := playLatePictures(t, 130, func(int) bool { return true }); len(shown) != 1 {
 		t.Errorf("%d late frames were shown, expected only the first", len(shown))
 	}
 }
@@ -55,7 +55,7 @@ func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 }
 
 func TestPictureThatStaysLateIsShownEveryMaxFreeze(t *testing.T) {
-	shown := playUntilLate(t, 700)
+	shown := playUntilLate(t, 560)
 	if len(shown) != 13 || (shown[12].Capture.Sub(shown[11].Capture)-maxFreeze).Abs() > wire.AudioFrameDuration {
 		t.Errorf("%d late frames were shown, expected 10 and then 3 at intervals of %v", len(shown), maxFreeze)
 	}
