@@ -1,0 +1,25 @@
+# T8's Goal: ten classes storm at once. The links add no delay, so an answer takes the time from relay in to relay out.
+seed: 1
+duration: 30s
+cluster: {regions: [west, center, east], floors: 5, cores: 3, relays_per_region: 2}
+link_classes:
+  ideal: {both: {delay: 0s, jitter: 0s, loss: 0, cap: 100000000}}
+links: {ideal: 1}
+classes:
+  - &class
+    name: class-1
+    viewers: 1200
+    data_saver_share: 1
+    joins: [{at: 1s, over: 12s, share: 1}]
+    stage: {interval: 0s}
+    storms: [{at: 18s, over: 2s, share: 1, hold: 0s}]
+  - {<<: *class, name: class-2}
+  - {<<: *class, name: class-3}
+  - {<<: *class, name: class-4}
+  - {<<: *class, name: class-5}
+  - {<<: *class, name: class-6}
+  - {<<: *class, name: class-7}
+  - {<<: *class, name: class-8}
+  - {<<: *class, name: class-9}
+  - {<<: *class, name: class-10}
+checks: {enforce: [{target: T8}]}
