@@ -10,6 +10,12 @@ import { build } from "esbuild";
 process.chdir(import.meta.dirname);
 
 const wasmPath = "../bin/classroom.wasm";
+// These packages are off the path of a packet. Without inlining, the download is 26 KB smaller.
+const coldPackages = [
+  ...["flag", "fmt", "os", "reflect", "strconv", "strings", "syscall"],
+  ...["bisect", "fmtsort", "godebug", "poll", "strconv"].map((name) => `internal/${name}`),
+  ...["../cmd/classroom-wasm", "../internal/class", "../internal/view"],
+];
 execFileSync(
   "go",
   [
@@ -18,6 +24,7 @@ execFileSync(
     "-trimpath",
     "-buildvcs=false",
     "-ldflags=-s -w",
+    ...coldPackages.map((name) => `-gcflags=${name}=-l`),
     "-o",
     wasmPath,
     "../cmd/classroom-wasm",
