@@ -240,7 +240,7 @@ func (p *Plan) addClass(c *Class, random *rand.Rand) {
 			}
 		}
 	}
-	assignVolunteers(students, classPlan.Invitations, random)
+	assignVolunteers(students, classPlan.Invitations, p.Scenario.Seed, random)
 	assignStorms(students, c.Storms, random)
 	for index := range students {
 		slices.SortStableFunc(students[index].Hands, func(a, b HandChange) int { return cmp.Compare(a.At, b.At) })

@@ -70,12 +70,17 @@ const wideLossyWeight = 3
 // itself about as often as any other. The rarest pair decides the number of seeds that a suite needs.
 const repeatShare = 0.2
 
+// minOpeningStudentCount students usually include two of each wide lossy type.
+const minOpeningStudentCount = 50
+
 // linkTypeSampler draws the link types of the students without replacement, and restarts when none remains.
 // Every type thus comes on stage soon, and meets every other and itself.
 type linkTypeSampler struct {
 	// types is indexed like the students.
 	types, all, remaining []linkType
-	previous              *linkType
+	// opening holds the types of the first draws.
+	opening  []linkType
+	previous *linkType
 }
 
 func newLinkTypeSampler(students []Client) *linkTypeSampler {
@@ -99,7 +104,31 @@ func newLinkTypeSampler(students []Client) *linkTypeSampler {
 	return d
 }
 
+// setOpening orders the first draws so that any three consecutive seeds have every type, and every pair of wide lossy
+// links twice, even if each has only eight invitations. It does nothing for a class that lacks the students.
+func (d *linkTypeSampler) setOpening(seed uint64) {
+	getType := func(offset uint64, isNarrow bool) linkType {
+		return linkType{(netem.Fair + netem.Class((seed+offset)%3)).String(), isNarrow}
+	}
+	opening := []linkType{
+		{name: netem.Clean.String()}, getType(0, false), getType(0, false), getType(1, false), getType(1, false), getType(2, false),
+		getType(0, true), getType(1, true),
+	}
+	if seed%2 == 0 {
+		// The first volunteer has only just joined, which is hardest on a narrow link.
+		opening[0], opening[6] = opening[6], opening[0]
+	}
+	if len(d.types) >= minOpeningStudentCount && !slices.ContainsFunc(opening, func(t linkType) bool { return !slices.Contains(d.all, t) }) {
+		d.opening = opening
+	}
+}
+
 func (d *linkTypeSampler) drawType(random *rand.Rand) linkType {
+	if len(d.opening) > 0 {
+		drawn := d.opening[0]
+		d.opening = d.opening[1:]
+		return drawn
+	}
 	if d.previous != nil && random.Float64() < repeatShare {
 		return *d.previous
 	}
@@ -113,9 +142,10 @@ func (d *linkTypeSampler) drawType(random *rand.Rand) linkType {
 }
 
 // assignVolunteers makes one student raise a hand before each invitation. It avoids those who may still be on stage.
-func assignVolunteers(students []Client, invitations []Invitation, random *rand.Rand) {
+func assignVolunteers(students []Client, invitations []Invitation, seed uint64, random *rand.Rand) {
 	// The least recent volunteer is first.
 	order, sampler := random.Perm(len(students)), newLinkTypeSampler(students)
+	sampler.setOpening(seed)
 	// A generator of its own keeps the rest of the plan independent of the number of invitations.
 	typeRandom, freeTimes := rand.New(rand.NewPCG(students[0].Seed, 0)), make([]time.Duration, len(students))
 	for index, invitation := range invitations {

@@ -35,3 +35,29 @@ func TestEveryPairOfLinkTypesMeetsOnStage(t *testing.T) {
 		}
 	}
 }
+
+func TestThreeShortLessonsHaveEveryPairOfWideLossyLinks(t *testing.T) {
+	s, err := Load("../../../scenarios/lossy-phones.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for firstSeed := uint64(1); firstSeed <= 6; firstSeed++ {
+		pairs := map[[2]string]bool{}
+		for s.Seed = firstSeed; s.Seed < firstSeed+3; s.Seed++ {
+			plan, previous := Expand(s), ""
+			for _, invitation := range plan.Classes[0].Invitations {
+				client, name := plan.FindClient(invitation.Volunteer), ""
+				if client.LinkName != "clean" && !check.IsNarrow(0, float64(client.NewLink().GetProfile(0).Down.BitsPerSecond)) {
+					name = client.LinkName
+				}
+				if name != "" && previous != "" {
+					pairs[[2]string{min(name, previous), max(name, previous)}] = true
+				}
+				previous = name
+			}
+		}
+		if len(pairs) != 6 {
+			t.Errorf("three seeds from %d have the pairs %v, expected 6", firstSeed, pairs)
+		}
+	}
+}
