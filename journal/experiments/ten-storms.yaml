@@ -6,20 +6,19 @@ link_classes:
   ideal: {both: {delay: 0s, jitter: 0s, loss: 0, cap: 100000000}}
 links: {ideal: 1}
 classes:
-  - &class
-    name: class-1
+  - name: class-1
     viewers: 1200
     data_saver_share: 1
-    joins: [{at: 1s, over: 12s, share: 1}]
-    stage: {interval: 0s}
-    storms: [{at: 18s, over: 2s, share: 1, hold: 0s}]
-  - {<<: *class, name: class-2}
-  - {<<: *class, name: class-3}
-  - {<<: *class, name: class-4}
-  - {<<: *class, name: class-5}
-  - {<<: *class, name: class-6}
-  - {<<: *class, name: class-7}
-  - {<<: *class, name: class-8}
-  - {<<: *class, name: class-9}
-  - {<<: *class, name: class-10}
+    joins: &joins [{at: 1s, over: 12s, share: 1}]
+    stage: &stage {interval: 0s}
+    storms: &storms [{at: 18s, over: 2s, share: 1, hold: 0s}]
+  - {name: class-2, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
+  - {name: class-3, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
+  - {name: class-4, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
+  - {name: class-5, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
+  - {name: class-6, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
+  - {name: class-7, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
+  - {name: class-8, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
+  - {name: class-9, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
+  - {name: class-10, viewers: 1200, data_saver_share: 1, joins: *joins, stage: *stage, storms: *storms}
 checks: {enforce: [{target: T8}]}
