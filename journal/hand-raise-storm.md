@@ -86,3 +86,22 @@ With that count and the changes to repair through `c0aabcf`, seeds 3000 to 3039 
 `hand-raise-storm.yaml` had a suite of 4,000 seeds, because scaling left the neighbours 2 and 5 viewers, and two thirds of the large class's speakers are clean. Its failed rows were
 single students of those neighbours. `hand-raise-storm-small.yaml` has mostly lossy links and four storms, and gives the rarest pair of links 1,100 speech frames a seed in place of 27.
 The storm with a leader's death has no suite of its own: `floor-faults.yaml` is T11's.
+
+## Data savers on stage
+
+The storm's failed T5 rows came from its data savers. Audio measures no capacity, so a student on a link just above 1 Mbit/s kept the narrow delay of 470 ms for seconds.
+The probes were 60 ms long and at least 700 ms apart, and a short probe underestimates a link with jitter. Simulated with `experiments/data-savers-on-stage.yaml`, 120 seeds from 100,
+and a copy at 880 kbit/s, 60 seeds. Each share is that of the worst speaker's link, and varies by about half a point.
+
+| Probes | Speech on time: fair and poor at 1.05 Mbit/s, bad at 1.2, % | Handoffs without a gap at 880 kbit/s: fair, bad, % |
+|---|---|---|
+| As before | 97.5, 97.5, 99.0 | 98.1, 94.5 |
+| Every 250 ms until four pairs have arrived | 98.4, 97.0, 99.3 | |
+| The same, and the estimate follows the spacing of arrivals | 97.4, 98.2, 99.6 | |
+| 110 ms every 250 ms while the link may be wide | 99.7, 99.0, 99.7 | 94.8, 85.5 |
+| At most eight of 85 ms | 98.7, 99.1, 99.4 | 97.0, 91.5 |
+| At most eight of 110 ms | 99.5, 99.3, 99.6 | 95.6, 89.4 |
+| **The same until 5% above the threshold, only for students without video** | 99.5, 99.4, 99.3 | 95.3, 86.0 |
+
+The last is best on the link that failed a run of 12,000 (`experiments/just-wide-data-savers.yaml`): 99.2%, against 98.3% for the row above and 86% before. It costs gaps
+to data savers whose link is just below wide. Their loss estimate is also low in the first 10 s, 11% for a true 23%, which lowers every capacity sample. That was not changed.

@@ -20,6 +20,9 @@ const (
 	probeInterval = 700 * time.Millisecond
 	// An invited student's uplink is idle, and has a second or two in which a probe must survive the loss.
 	idleProbeInterval = 250 * time.Millisecond
+	// Jitter and loss hide less of a longer probe. It also delays speech, so those end soon after the handoff.
+	widthProbeDuration = 110 * time.Millisecond
+	maxWidthProbeCount = 8
 	// If every probe of a new path is lost, video starts without their evidence.
 	startProbeInterval = 200 * time.Millisecond
 	maxStartProbeCount = 5
@@ -65,6 +68,16 @@ func (s *Session) ProbeCapacity(now timeline.Instant) (isQueued bool) {
 		}
 	}
 	return isQueued
+}
+
+// ProbeWidth is ProbeCapacity for a listener on stage who takes no video, and has the delay of a narrow link until a probe
+// proves a wide one.
+func (s *Session) ProbeWidth(now timeline.Instant) {
+	if now >= s.probeAt && s.widthProbeCount < maxWidthProbeCount && s.Path.IsWidthUnknown() && s.Path.GetQueueDelay(now) == 0 {
+		s.QueuePing(int(float64(s.Path.GetCapacity()) * widthProbeDuration.Seconds()))
+		s.probeAt = now.Add(idleProbeInterval)
+		s.widthProbeCount++
+	}
 }
 
 // ProbeNewPath returns true, and sends small probes, while it is unknown whether the path is too narrow

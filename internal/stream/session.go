@@ -91,6 +91,7 @@ type Session struct {
 	audioRate, essentialRate rateMeter
 	probeAt, pairAt, splitAt timeline.Instant
 	startProbeCount          int
+	widthProbeCount          int
 	pingSize                 int
 
 	mtu          pathMTU

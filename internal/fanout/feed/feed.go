@@ -50,6 +50,8 @@ type Feed struct {
 	mode    Mode
 	buffer  *Buffer
 	session *stream.Session
+	// isAudioOnly is set if the subscriber takes video from no parent.
+	isAudioOnly bool
 	// isActive and allowed are from the subscription.
 	isActive bool
 	allowed  wire.VideoSet
@@ -132,6 +134,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 		f.session.CancelBlocks(wire.AllVideo, true)
 		f.session.TakeLostVideo()
 	}
+	f.isAudioOnly = allowed == 0 && !subscription.IsBackup
 	f.isActive, f.isTeacherOnly, f.allowed = subscription.Active, subscription.TeacherOnly, allowed
 }
 
@@ -174,6 +177,9 @@ func (f *Feed) Update(now timeline.Instant) {
 	}
 	if f.sending == 0 && !f.session.Policy.IsBackup && f.session.Policy.IsUrgent && f.mode == ModeViewer &&
 		f.session.Path.GetCapacity() < probedStageCapacity {
+		if f.isAudioOnly {
+			f.session.ProbeWidth(now)
+		}
 		f.session.ProbeCapacity(now)
 	}
 }

@@ -1,6 +1,7 @@
 package classtest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/core"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -173,5 +175,30 @@ func TestSpeakerWhoRejoinsWhileNoCoreServesItHearsTheRelay(t *testing.T) {
 		c.waitUntil("the student has applied its release", 6*time.Second, func() bool { return student.state.Index >= release.Index })
 		student.waitUntilPhase(participant.PhaseAudience)
 		student.waitUntilPlaying()
+	}
+}
+
+func TestStudentsWithoutVideoOnJustWideLinksGetTheWideDelay(t *testing.T) {
+	const studentCount, minWideCount = 16, 10
+	params := netem.Params{
+		Delay: 35 * time.Millisecond, Jitter: 10 * time.Millisecond, LossRate: 0.34,
+		BitsPerSecond: 1_025_000, QueueDepth: 130 * time.Millisecond,
+	}
+	c, teacher := startClass(t, clusterOptions{})
+	wideCount := 0
+	for index := range studentCount {
+		student := c.join(link.RoleStudent, class.UserID(fmt.Sprint("student-", index)), params)
+		student.host.Call(func(now timeline.Instant) { student.SetVideoPreference(now, participant.VideoPreference{}) })
+		c.RunFor(6 * time.Second)
+		teacher.promoteStudent(student)
+		c.RunFor(800 * time.Millisecond)
+		if student.GetStatus(student.host.GetInstant()).Delay < 350*time.Millisecond {
+			wideCount++
+		}
+		teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: student.identity.User})
+		student.host.Call(student.Close)
+	}
+	if t.Logf("%d of %d", wideCount, studentCount); wideCount < minWideCount {
+		t.Errorf("%d students have the delay of a wide link, expected at least %d", wideCount, minWideCount)
 	}
 }

@@ -169,6 +169,11 @@ func (e *Estimator) MayBeWide() bool {
 	return e.dispersion.hasSample() && e.dispersion.limitRate(maxCapacity)*overflowShare > max(e.peak, WideCapacity)
 }
 
+// IsWidthUnknown reports whether the estimate is not clearly wide, but the spacing of arrivals does not rule out a wide link.
+func (e *Estimator) IsWidthUnknown() bool {
+	return e.peak*safeShare < WideCapacity && e.dispersion.limitRate(maxCapacity) > WideCapacity*overflowShare
+}
+
 // RecordDelivery records that a packet arrived. arrivedAt is on the peer's clock, or 0 if unknown.
 func (e *Estimator) RecordDelivery(now timeline.Instant, packet *SendRecord, arrivedAt timeline.Instant) {
 	e.deliveredSize += uint32(packet.size)
