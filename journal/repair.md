@@ -253,12 +253,35 @@ the mean frame. Percent of frames later than 170 and 370 ms (derived):
 After a burst the code decodes nothing until its whole deficit is gone, so it loses to copies. It would save 45% under independent loss, but bursts cause most failures
 of every row that is near its limit.
 
+## Bad links below 750 kbit/s
+
+With bursts, these links have most of the lost speech, with or without video. `bad-churn.yaml` with caps of 400 to 650 kbit/s, 10 viewers and 60 seeds, failures in percent:
+
+| Option (none kept) | Speakers lost | Stage speech late | Handoffs with a skip | With a gap |
+|---|---|---|---|---|
+| The product | 0.53 | 8.1 | 14.8 | 13.0 |
+| No trial of a second parent | 0.34 | 7.6 | 13.0 | 12.9 |
+| The speakers rank with the teacher, who has a tenth reserved | 0.36 | 5.9 | 12.1 | 21.3 |
+| Copies of events last | 0.60 | 8.0 | 15.3 | 12.9 |
+| A frame's remaining time counts half in its rank | 0.53 | 8.5 | 16.2 | 10.2 |
+| It counts 1.7 times | 0.56 | 7.0 | 13.7 | 19.3 |
+
+Expiring frames earlier by the queue's delay, and stopping video that the link does not carry, changed nothing beyond the noise.
+
 ## What remains
 
-- At commit 74445c6, `scenarios/handoff.yaml --viewers 264` on 12 seeds from 7100 misses three rows. A bad speaker's video plays 89.6% at bad listeners, against 90%.
-  Bad links cost 2.65 to 3.06 bytes per media byte by the seed, and four seeds exceed 3.0. Of narrow handoffs on fair links 97.5% have no gap, against 98%.
-- At commit 10f0bcf with 200 viewers, `bench.yaml` (16 seeds from 7300) plays 99.886% of a bad speaker at wide, bad listeners, against 99.9%. `lesson.yaml` (12 seeds from 7400)
-  has 99.43% of that pair's stage speech on time, against 99.5%. `lossy-phones.yaml` passes (45 viewers, 48 seeds from 7200).
+Between bad links, on fresh seeds:
+
+| Scenario, viewers, first seed, seeds | Students' video (90%) | Wide stage speech (99.5%) | Narrow handoffs without a skip (95%) | Bytes per media byte |
+|---|---|---|---|---|
+| `handoff`, 264, 21000, 8 | 91.5 | 99.76 | 96.5 | 2.82 |
+| `lesson`, 108, 20000, 24 | 93.6 | 100 | 95.8 | 2.50 |
+| `lossy-phones`, 50, 24000, 240 | 95.0 | 99.87 | 98.0 | 2.19 |
+
+- In about 30,000 handoffs on bad links of 400 to 700 kbit/s, over several variants, one skipped 260 ms of the teacher, where T6 allows 200. The handshakes with three cores
+  and a trial had left a queue of 300 ms, which a blackout of 500 ms followed.
+- `bench.yaml` (200 viewers, 16 seeds from 7300) has no failed pooled row. In three seeds, the bystanders of the fault's window narrowly miss a row by themselves.
+- A listener on stage below 1.5 Mbit/s with a third lost misses a quarter of the teacher's video. `narrow-phone-video` so plays 87.6% of it, and passes only its own check of freezes.
 - Viewers without video miss T18. A class of them costs 1.43 bytes per media byte on clean links (1.50 without delta headers) and 3.8 on bad ones. Beside 65 kbit/s
   of speech, a clean one gets 8 of strokes, which count as overhead, 10 of packet headers and heartbeats, and 6 of frame headers. Only a tick of about half a
   second would bring that near 1.25.

@@ -105,10 +105,12 @@ func newLinkTypeSampler(students []Client) *linkTypeSampler {
 }
 
 // setOpening orders the first draws so that any three consecutive seeds have every type, and every pair of wide lossy
-// links twice, even if each has only eight invitations. It does nothing for a class that lacks the students.
+// links, even if each has only eight invitations. It does nothing for a class that lacks the students.
 func (d *linkTypeSampler) setOpening(seed uint64) {
+	// A later speaker talks more than an earlier one, so the order of the classes alternates.
+	step := 1 + seed/2%2
 	getType := func(offset uint64, isNarrow bool) linkType {
-		return linkType{(netem.Fair + netem.Class((seed+offset)%3)).String(), isNarrow}
+		return linkType{(netem.Fair + netem.Class((seed+offset*step)%3)).String(), isNarrow}
 	}
 	opening := []linkType{
 		{name: netem.Clean.String()}, getType(0, false), getType(0, false), getType(1, false), getType(1, false), getType(2, false),
@@ -118,7 +120,8 @@ func (d *linkTypeSampler) setOpening(seed uint64) {
 		// The first volunteer has only just joined, which is hardest on a narrow link.
 		opening[0], opening[6] = opening[6], opening[0]
 	}
-	if len(d.types) >= minOpeningStudentCount && !slices.ContainsFunc(opening, func(t linkType) bool { return !slices.Contains(d.all, t) }) {
+	isAbsent := func(t linkType) bool { return !slices.Contains(d.all, t) }
+	if len(d.types) >= minOpeningStudentCount && !slices.ContainsFunc(opening, isAbsent) {
 		d.opening = opening
 	}
 }
