@@ -16,7 +16,9 @@ const (
 	// maxUnackedCount keeps the packets between two acknowledgements well inside one bitmap.
 	maxUnackedCount = 96
 	// repeatedArrivalCount arrival times are reported again, in case the last acknowledgements were lost.
-	repeatedArrivalCount = 5
+	// While media arrives, newer ones replace those beyond maxRepeatedArrivalAge.
+	repeatedArrivalCount  = 5
+	maxRepeatedArrivalAge = 200 * time.Millisecond
 	// gapReportPeriod spans the sender's next tick.
 	gapReportPeriod = 100 * time.Millisecond
 	// On a lossy link an acknowledgement is repeated every ackRepeatInterval, which exceeds the sender's tick, until
@@ -148,8 +150,9 @@ func (a *acknowledger) takeAck(now timeline.Instant, host *Host) *wire.Ack {
 	reportedCount := min(a.unackedCount+repeatedArrivalCount, a.arrivalCount, len(a.arrivals))
 	for index := a.arrivalCount - reportedCount; index < a.arrivalCount; index++ {
 		arrival := a.arrivals[index%len(a.arrivals)]
-		if distance := largest - arrival.packetNumber; distance < windowSize {
-			age := time.Duration(uint32(now)-arrival.time) * time.Microsecond
+		age := time.Duration(uint32(now)-arrival.time) * time.Microsecond
+		isExpired := now < a.repeatUntil && index < a.arrivalCount-a.unackedCount && age > maxRepeatedArrivalAge
+		if distance := largest - arrival.packetNumber; distance < windowSize && !isExpired {
 			ack.Arrivals = append(ack.Arrivals, wire.Arrival{Distance: uint8(distance), Age: age})
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	MaxArrivalCount = 32
 	// arrivalUnit is the resolution of Arrival.Age.
 	arrivalUnit = 250 * time.Microsecond
+	// An arrival fewer than arrivalStepCount packets after the previous one is encoded as the difference.
+	arrivalStepCount = 4
 )
 
 // Ack reports which datagrams arrived, and when the newest ones did. Successive acknowledgements
@@ -54,8 +56,15 @@ func AppendAck(dst []byte, ack *Ack) []byte {
 	dst = codec.AppendUint(dst, ack.SentAt)
 	dst = codec.AppendBytes(dst, ack.Bitmap)
 	dst = codec.AppendUint(dst, len(ack.Arrivals))
+	var previous Arrival
 	for _, arrival := range ack.Arrivals {
-		dst = codec.AppendUint(append(dst, arrival.Distance), int64(arrival.Age/arrivalUnit))
+		step, interval := int64(previous.Distance)-int64(arrival.Distance), int64(previous.Age/arrivalUnit-arrival.Age/arrivalUnit)
+		if step > 0 && step < arrivalStepCount && interval >= 0 {
+			dst = codec.AppendUint(dst, interval*arrivalStepCount+step)
+		} else {
+			dst = append(codec.AppendUint(dst, int64(arrival.Age/arrivalUnit)*arrivalStepCount), arrival.Distance)
+		}
+		previous = arrival
 	}
 	return dst
 }
@@ -66,8 +75,14 @@ func readAck(r *codec.Reader, ack *Ack) {
 	ack.SentAt = readInstant(r)
 	ack.Bitmap = r.ReadBytes(MaxAckBitmapSize)
 	ack.Arrivals = ack.Arrivals[:0]
+	var arrival Arrival
 	for range r.ReadUint(MaxArrivalCount) {
-		distance := r.ReadByteValue()
-		ack.Arrivals = append(ack.Arrivals, Arrival{distance, time.Duration(r.ReadUint(math.MaxUint32)) * arrivalUnit})
+		code := r.ReadUint((math.MaxUint32+1)*arrivalStepCount - 1)
+		if step, duration := uint8(code%arrivalStepCount), time.Duration(code/arrivalStepCount)*arrivalUnit; step == 0 {
+			arrival = Arrival{r.ReadByteValue(), duration}
+		} else {
+			arrival = Arrival{arrival.Distance - step, max(arrival.Age-duration, 0)}
+		}
+		ack.Arrivals = append(ack.Arrivals, arrival)
 	}
 }
