@@ -80,11 +80,15 @@ func (r *routes) getPrimaryCore() *stream.Source { return r.primaryCore }
 // getBackupCores returns the standby core and, for the teacher, any other that does not hear the primary one.
 func (r *routes) getBackupCores() []*stream.Source { return r.backupCores }
 
-// isCutOffFromPrimary reports whether core lacks the teacher's stream from the primary core, so that
+// isCutOffFromPrimary reports whether core lacks the stream from the primary core, so that
 // its viewers depend on the publisher's own copy.
 func (r *routes) isCutOffFromPrimary(core *stream.Source) bool {
-	teacherCore := r.primaryCore.GetHeartbeat().TeacherCore
-	return core.GetHeartbeat().Time != 0 && teacherCore != 0 && core.GetHeartbeat().TeacherCore != teacherCore
+	primary, other := r.primaryCore.GetHeartbeat(), core.GetHeartbeat()
+	if !r.isTeacher && primary.Time != 0 && primary.Reach != wire.ReachCores {
+		// The teacher may have left that core already.
+		return true
+	}
+	return other.Time != 0 && primary.TeacherCore != 0 && other.TeacherCore != primary.TeacherCore
 }
 
 // getMissedDuration returns for how long before now the primary core may have missed the video that the previous

@@ -204,7 +204,8 @@ func (c *scheduler) selectReservedVideo() {
 	}
 	if !s.Policy.IsUrgent && c.now.Sub(s.shownCapture) > longFreezeAge {
 		c.selectCopies(func(candidate copyCandidate, _ int) bool {
-			return !candidate.isSpare && c.mayExpire(candidate) && c.isInLastRound(candidate) && c.hasBudget(copyAllowance)
+			return !candidate.isSpare && (candidate.queueID != StageAudioQueue || c.mayExpire(candidate) && c.isInLastRound(candidate)) &&
+				c.hasBudget(copyAllowance)
 		})
 		c.selectReservedShards(false, longFreezeShare)
 	} else if c.now.Sub(s.referenceDeadline) > freezeTimeout {
