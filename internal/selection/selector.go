@@ -162,7 +162,7 @@ func (s *Selector) IsPrimaryFailing() bool {
 
 // IsPrimaryIsolated reports whether the primary's path may be cut off from the stage, although it has the teacher's audio.
 func (s *Selector) IsPrimaryIsolated() bool {
-	return s.betterPathSince != 0 && s.primary.Tier == TierTree && s.primary.defects&(lacksTeacherVideo|lacksQuorum) != 0
+	return s.betterPathSince != 0 && s.primary.defects&^s.challenger.defects&(lacksTeacherVideo|lacksQuorum) != 0
 }
 
 // IsStranded reports whether a search has found no node that answers its dial. A parent that has restarted is then worth a redial.
@@ -293,8 +293,7 @@ func (s *Selector) isTakeoverDue(now timeline.Instant) bool {
 	}
 	// A tier and a drain are facts, where a path's other defects can be a matter of timing.
 	difference := s.primary.defects ^ s.challenger.defects
-	isConfirmed := s.primary.Tier == TierTree && s.betterPathSince != 0 &&
-		s.challenger.observed.HeartbeatAt.Sub(s.betterPathSince) >= s.config.MoveHoldTime
+	isConfirmed := s.betterPathSince != 0 && s.challenger.observed.HeartbeatAt.Sub(s.betterPathSince) >= s.config.MoveHoldTime
 	return difference >= isDraining && difference < isStale || isConfirmed || now.Sub(s.leadingSince) >= s.config.MoveHoldTime
 }
 
