@@ -61,6 +61,8 @@ type resumption struct {
 	// lastCapture is that of the newest missing frame that the link carried. isCarried describes the newest missing frame.
 	lastCapture timeline.Instant
 	isCarried   bool
+	// wasFrozen is set for a picture that had been still for maxFreeze at the fault. T2 counts that freeze.
+	wasFrozen bool
 	// audienceDelay is the delay at which a listener in the audience played the voice at the fault, and 0 on stage.
 	audienceDelay time.Duration
 }
@@ -175,6 +177,8 @@ func (r *Recorder) observeResumption(f *expectedFrame) {
 		state := w.resumptions[p]
 		if state == nil {
 			state = &resumption{ids: r.listResumptionMetrics(w, p), first: f.publishedFrame, isCarried: f.isCarried()}
+			video := &f.track.video
+			state.wasFrozen = video.hasShown && w.start.Sub(video.shownCapture.Add(video.shownDelay)) > maxFreeze
 			if !isInAnyInterval(r.handoff.stageIntervals, w.start) {
 				state.audienceDelay = f.track.audio.delay
 			}
@@ -210,7 +214,7 @@ func (r *Recorder) evaluateResumption(w *window, p *publication, age, delay time
 			continue
 		}
 		if sample.Duration > deadline {
-			v = excuseIf(r.config.Link.isFrameExcused(state.first, deadline))
+			v = excuseIf(r.config.Link.isFrameExcused(state.first, deadline) || id == metricVideoResumed && state.wasFrozen)
 		}
 		r.getSpeakerMeasure(w, id, p.SpeakerLink).addDuration(v, sample)
 	}

@@ -281,6 +281,19 @@ func TestVideoMustResumeOnlyOnALinkThatCarriesItAfterTheDeadline(t *testing.T) {
 	}
 }
 
+func TestVideoMustResumeUnlessItWasFrozenBeforeTheFault(t *testing.T) {
+	for freezeStart, isFailureExpected := range map[float64]bool{nodeFaultTime - 0.5: true, nodeFaultTime - 1.5: false} {
+		l := newFaultLesson(CohortAffected)
+		l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && matchCapture(0, freezeStart, nodeFaultTime+4)(s) })
+		checks := Evaluate(l.computeSummary(), Policy{Enforce: faultRules})
+		c := checks[slices.IndexFunc(checks, func(c Check) bool { return c.Metric == "video_resumed_max" && c.SampleCount > 0 })]
+		if c.HasFailed() != isFailureExpected || (c.ExcusedShare > 0) == isFailureExpected {
+			t.Errorf("freeze from %v s: verdict %s, excused share %v, expected failure = %v",
+				freezeStart, c.Verdict, c.ExcusedShare, isFailureExpected)
+		}
+	}
+}
+
 func TestWindowEnforcesEveryTargetThatItsFaultDoesNotReplace(t *testing.T) {
 	policy := Policy{Enforce: []Rule{{Target: "T2"}, {Target: "T5"}}}
 	for _, test := range []struct {
