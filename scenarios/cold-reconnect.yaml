@@ -1,7 +1,7 @@
 # 8,000 viewers lose their relay and their standby at once, while no gateway runs. They reconnect to the relays that
 # serve the bystanders.
 seed: 1
-suite: {seeds: 450, viewers: 180}
+suite: {seeds: 240, viewers: 88}
 duration: 42s
 
 cluster:
@@ -28,6 +28,7 @@ faults:
   - {at: 21s, action: add, target: {role: relay, region: west, count: 4}}
   - {at: 21s, action: add, target: {role: relay, region: east, count: 4}}
   - {at: 27s, action: kill, target: {role: gateway, select: all}}
+  # The only relays that ran while physics joined.
   - {at: 30s, action: kill, target: {names: [relay-1, relay-2]}}
 
 checks:

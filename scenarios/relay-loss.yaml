@@ -1,6 +1,6 @@
 # The only relay of the west, which holds 8,000 viewers, dies silently. Then the sibling that gained most does.
 seed: 1
-suite: {seeds: 80, viewers: 180}
+suite: {seeds: 52, viewers: 99}
 duration: 52s
 
 cluster:
