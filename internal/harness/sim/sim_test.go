@@ -80,7 +80,7 @@ func TestLessonMeetsItsChecks(t *testing.T) {
 	loaded := loadPlan(t, "testdata/lesson.yaml").Scenario
 	pooled := actor.Result{Summary: new(check.Summary)}
 	var checks []check.Check
-	for loaded.Seed = 1; loaded.Seed <= 6; loaded.Seed++ {
+	for loaded.Seed = 1; loaded.Seed <= 10; loaded.Seed++ {
 		plan := scenario.Expand(loaded)
 		result := runPlan(t, plan, sim.Options{})
 		checks = append(checks, slices.DeleteFunc(result.Evaluate(plan), func(c check.Check) bool { return !c.PerRun })...)
