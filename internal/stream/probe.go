@@ -14,7 +14,7 @@ const (
 	MinVideoCapacity = 250 * congestion.Kbps
 	// A lossy uplink needs minVideoGoodput after its loss, or a capacity of ampleVideoCapacity. On a smaller one
 	// the copies of speech have no room beside video, and every listener waits for them.
-	minVideoGoodput, ampleVideoCapacity = 215 * congestion.Kbps, 350 * congestion.Kbps
+	minVideoGoodput, ampleVideoCapacity = 235 * congestion.Kbps, 350 * congestion.Kbps
 	// A probe is what the path is thought to carry in probeDuration.
 	probeDuration = 60 * time.Millisecond
 	probeInterval = 700 * time.Millisecond

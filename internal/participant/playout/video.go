@@ -18,6 +18,7 @@ const (
 	lateFrameCost      = 300
 	maxLateFrameCredit = 10 * lateFrameCost
 	// maxFreeze applies without credit. It exceeds a keyframe interval, and leaves time for video to resume within 3 s of a fault.
+	// It doubles until that frame is paid for, because a link that mostly freezes would otherwise show many late ones.
 	maxFreeze = 2200 * time.Millisecond
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
 	grantTimeout = time.Second
@@ -110,9 +111,9 @@ func (p *Player) acceptTiming(frame *wire.Frame) bool {
 	case picture.frames.Len() > 1 && picture.frames.At(picture.frames.Start()+1).Capture <= v.position:
 		// A newer frame ends the freeze at the same time.
 		return false
-	case freeze >= minFreeze && p.lateFrameCredit >= lateFrameCost:
+	case freeze >= minFreeze && p.lateFrameCredit >= lateFrameCost, freeze >= maxFreeze && p.lateFrameCredit >= 0:
 		p.lateFrameCredit -= lateFrameCost
-	case freeze >= maxFreeze:
+	case freeze >= 2*maxFreeze:
 	default:
 		return false
 	}

@@ -54,10 +54,11 @@ func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 	}
 }
 
-func TestPictureThatStaysLateIsShownEveryMaxFreeze(t *testing.T) {
+func TestPictureThatStaysLateIsStillShownWithoutCredit(t *testing.T) {
 	shown := playUntilLate(t, 560)
-	if len(shown) != 13 || (shown[12].Capture.Sub(shown[11].Capture)-maxFreeze).Abs() > wire.AudioFrameDuration {
-		t.Errorf("%d late frames were shown, expected 10 and then 3 at intervals of %v", len(shown), maxFreeze)
+	if len(shown) != 12 || (shown[10].Capture.Sub(shown[9].Capture)-maxFreeze).Abs() > wire.AudioFrameDuration ||
+		(shown[11].Capture.Sub(shown[10].Capture)-2*maxFreeze).Abs() > wire.AudioFrameDuration {
+		t.Errorf("%d late frames were shown, expected 10, one after %v and one after twice that", len(shown), maxFreeze)
 	}
 }
 
