@@ -79,10 +79,10 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 }
 
 // hasHeadroom reports whether a clean viewer's path takes the batches of a long tick without a long queue. A saturated server
-// needs no proof that the path is clean and wide, which takes a viewer without video 20 s.
+// accepts less evidence, because the proof takes a viewer without video 20 s.
 func (s *Subscriber) hasHeadroom() bool {
-	isProved := s.Session.Path.Loss.IsClean() && !s.Session.IsNarrow()
-	return (isProved || s.isServerSaturated) && s.Session.HasSpareCapacity() &&
+	loss := &s.Session.Path.Loss
+	return (loss.IsClean() && !s.Session.IsNarrow() || s.isServerSaturated && loss.IsProbablyClean()) && s.Session.HasSpareCapacity() &&
 		s.channel.GetVideoRate(s.Feed.GetSendingVideo()) <= maxLongTickLoad*s.Session.Path.GetCapacity()
 }
 

@@ -92,5 +92,11 @@ func (m *LossMeter) IsClean() bool {
 	return m.sampleCount >= 2*fastLossWindow && m.GetRate() <= lossyExitRate
 }
 
+// IsProbablyClean is IsClean with the few samples that rule out a poor or bad link.
+func (m *LossMeter) IsProbablyClean() bool {
+	const minSampleCount = 24
+	return m.sampleCount >= minSampleCount && m.GetRate() <= cleanLossRate
+}
+
 // IsLossy reports whether repair on request is too slow or too uncertain for this link.
 func (m *LossMeter) IsLossy() bool { return m.isLossy }
