@@ -105,3 +105,4 @@ and a copy at 880 kbit/s, 60 seeds. Each share is that of the worst speaker's li
 
 The last is best on the link that failed a run of 12,000 (`experiments/just-wide-data-savers.yaml`): 99.2%, against 98.3% for the row above and 86% before. It costs gaps
 to data savers whose link is just below wide. Their loss estimate is also low in the first 10 s, 11% for a true 23%, which lowers every capacity sample. That was not changed.
+With it, seeds 1000 to 1029 of `hand-raise-storm-small.yaml` fail no row, and T8 is 157 / 354 / 389 / 436 ms. Its rarest row needs 82 seeds.
