@@ -1,6 +1,6 @@
 # A class of phones at 5 to 40% loss, with the reference workload's stage changes and strokes.
 seed: 1
-suite: {seeds: 1200, viewers: 50}
+suite: {seeds: 1300, viewers: 50}
 duration: 51s
 
 links: {clean: 1, fair: 3, poor: 3, bad: 3}
