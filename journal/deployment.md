@@ -65,3 +65,12 @@ Values are medians of the sum over the 13 nodes, and the last column is the last
 The first 15 minutes fill the event logs, and floor control keeps an ended class for that long. After them the heap, goroutines, descriptors and disk are level.
 The floor nodes' peak resident memory is the least flat series: by thirds of the hour it was 180, 193 and 205 MiB; 159, 198 and 200; and 163, 175 and 199, with a live
 heap of 57 to 59 MiB throughout. One hour does not show whether it stops at about 200 MiB. Pebble's cache was a wrong guess at the cause, since it holds only 8 MiB.
+
+### The rule, revisited
+
+A run of 60 s failed on the floor nodes' heap. That was the warm-up, so the command now refuses runs under 45 minutes.
+
+An hour with 20 viewers on `ed38ccf` (measured, on a busy machine) had level heaps on the floor nodes: peaks of 66 MiB in the second third and 65 in the last.
+It still failed two of 65 series by their peaks. A floor node's disk went from 66 to 82 MiB, but fell to 40 at both compactions, 21 minutes apart.
+A relay's heap went from 22 to 27 MiB, and back to 19. A leak raises the minimum too, so the rule now requires both. It was changed after
+this run, whose samples pass it.

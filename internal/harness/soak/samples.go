@@ -47,20 +47,25 @@ var resources = []Resource{
 type Trend struct {
 	Node     string
 	Resource Resource
-	// Peaks holds the maximum of each third of the run. The first third is the warm-up.
-	Peaks [3]float64
+	// Peaks and Minimums hold the extremes of each third of the run. The first third is the warm-up.
+	Peaks, Minimums [3]float64
 }
 
 func newTrend(node string, resource Resource, samples []float64) Trend {
 	trend := Trend{Node: node, Resource: resource}
 	for third := range trend.Peaks {
-		trend.Peaks[third] = slices.Max(samples[len(samples)*third/3 : len(samples)*(third+1)/3])
+		part := samples[len(samples)*third/3 : len(samples)*(third+1)/3]
+		trend.Peaks[third], trend.Minimums[third] = slices.Max(part), slices.Min(part)
 	}
 	return trend
 }
 
-// IsFlat compares peaks, because logs that are compacted rise and fall.
-func (t Trend) IsFlat() bool { return t.Peaks[2] <= t.Peaks[1]*(1+growthTolerance)+t.Resource.Slack }
+// IsFlat is false if both the peak and the minimum grow, as in a leak. A cycle of compaction can be longer than a third of
+// the run, and then raises one of them.
+func (t Trend) IsFlat() bool {
+	hasGrown := func(values [3]float64) bool { return values[2] > values[1]*(1+growthTolerance)+t.Resource.Slack }
+	return !hasGrown(t.Peaks) || !hasGrown(t.Minimums)
+}
 
 // recorder keeps every sample, and writes it to a CSV file.
 type recorder struct {

@@ -19,6 +19,9 @@ import (
 // sampleCount is the number of samples that a run takes of each node.
 const sampleCount = 120
 
+// WarmUpDuration fills the event logs, and floor control's memory of ended classes. Memory grows until then.
+const WarmUpDuration = 15 * time.Minute
+
 // Options describes a run.
 type Options struct {
 	// Binary is the classroom executable, and Directory receives the cluster's files and samples.csv.

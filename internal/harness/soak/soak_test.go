@@ -13,6 +13,7 @@ func TestTrendsSeparateLeaksFromCompactionCycles(t *testing.T) {
 		"constant":          {func(int) float64 { return 30 }, true},
 		"warm-up":           {func(index int) float64 { return float64(min(index, 50)) }, true},
 		"compaction cycles": {func(index int) float64 { return float64(20 + 3*(index%17)) }, true},
+		"long cycles":       {func(index int) float64 { return float64(40 + (index+15)%55) }, true},
 		"leak":              {func(index int) float64 { return 30 + float64(index)/4 }, false},
 		"leak under cycles": {func(index int) float64 { return float64(20 + index%17 + index/3) }, false},
 	} {
