@@ -199,7 +199,8 @@ func (s *Session) getReservedVideoRate() congestion.Rate {
 // that ends a freeze also precedes the later copies of due frames. No copy waits whose frame may expire.
 func (c *scheduler) selectReservedVideo() {
 	s := c.session
-	if !s.Path.IsLimitingVideo || s.Path.IsHolding(c.now) || s.getReservedVideoRate() == 0 {
+	// A receiver shows no picture before it has caught up.
+	if !s.Path.IsLimitingVideo || s.Path.IsHolding(c.now) || s.getReservedVideoRate() == 0 || c.findMissing(CatchUpQueue) {
 		return
 	}
 	if !s.Policy.IsUrgent && c.now.Sub(s.shownCapture) > longFreezeAge {
