@@ -53,7 +53,8 @@ type Goal struct {
 // Loss buys delay, because time is cheaper than redundancy.
 func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duration) Goal {
 	goal := Goal{Ceiling: maxStageTarget - outputDelay, Limit: MaxDelay - outputDelay, IsStage: isStage, IsLossy: link.getLossiness() > 0}
-	goal.TeacherReserve = min(max(link.roundTripTime-coveredRoundTrip, 0), maxTeacherReserve)
+	// An output with its own delay has used up the room that the stage's median leaves.
+	goal.TeacherReserve = max(min(link.roundTripTime-coveredRoundTrip, maxTeacherReserve-outputDelay), 0)
 	clean, lossy := minStageTarget, goal.Ceiling
 	if !isStage {
 		lossy = maxAudienceTarget - outputDelay
