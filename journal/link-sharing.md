@@ -55,12 +55,36 @@ The last change matters most for T13. Of 2,000 viewers on bad links whose relay 
 
 Each picture is bought with speech, and T6 allows skips in 1% of handoffs. The design puts the speakers first, so none of these is in the product.
 
+## A region that is cut off
+
+The teacher sends audio to an isolated core too, so that region's relays lack only the speakers, the video and the events. Their viewers still tried the
+standby for the teacher alone, and each burst of loss restarted the hold time.
+
+Simulated: `classroom-bench sim journal/experiments/lossy-region-cuts.yaml --seed 1000 --seeds 32`. The columns are the percentages of speech that the affected
+viewers lost, then how many of 4,540 returns of video took over 2 and 3 s. Each row includes those above it.
+
+| Change | Wide | Narrow | 2 s | 3 s |
+|---|---|---|---|---|
+| Before | 0.103 | 0.72 | 53 | 22 |
+| A wide link asks for every voice at once, and no burst restarts the hold time | 0.023 | 0.36 | 43 | 24 |
+| Speech expires with the queue counted, and a relay without new frames starts no cached picture | 0.015 | 0.33 | 41 | 17 |
+| The reservation for the teacher's picture ([repair](repair.md)), and fewer heartbeats from idle cores | 0.013 | 0.25 | 29 | 5 |
+| A narrow link asks for every voice too, and an audience's picture gets 45% of the link after 1.4 s | 0.011 | 0.24 | 21 | 5 |
+| Rejected: the same 45% on stage | 0.013 | 0.28 | 15 | 1 |
+| Longer ticks up to 25% loss; the teacher's copies before any video; the same rules between cores | 0.020 | 0.27 | 24 | 5 |
+
+The rejected row raised late speech on narrow bad links from 1.5 to 2.7%, and handoffs with a skip from 6 to 9%.
+
+So T15's two maxima are still missed about once in 1,000 samples on lossy links. The traced video misses are listeners on stage or in a handoff at 0.5 to 1.1 Mbit/s,
+and audience links near 0.8 Mbit/s during seconds of 45 to 55% loss. A speaker is heard after up to 1.4 s where a burst meets the subscription.
+
 ## What the checker counts
 
 - A speaker must be heard again at every listener, not only at the teacher. In the audience the second counts from when playout reaches the fault.
   Counted from the fault itself, a listener at 900 ms fails for any 80 ms of lost speech, which T1 allows. In the last run above, 56 of about 12,500 samples
   miss by that count, and 14 by the one in use.
 - The wait for video counts in full. It gives no sample only if the link carried no video just before the picture returned, nor at any time after the 3 s.
+  A picture that had been still for 500 ms at the fault is excused, and counts in T2.
 - In a fault's window every enforced target decides, except those that T11 to T15 replace.
 
 ## Results

@@ -54,6 +54,29 @@ Leaving after one whole batch with video is missing brought that back to 397.
 The selection now has 20 durations. One burst allowance replaced the scales of the loss rate, one observation period four timeouts, and
 the search delay is twice the hold time. [link-sharing.md](link-sharing.md) covers what happens on the link during a move.
 
+### The cost at rest
+
+Wrong guess: a bad uplink's extra 5.6 kbit/s were the primary's repeated acknowledgements. A count by connection showed 0.4 mistaken trials a second, each
+followed by 600 ms of repeated acknowledgements and about ten copies of the subscription that ends it.
+
+| Change | Bad uplink, kbit/s |
+|---|---|
+| An idle connection repeats no acknowledgement | −2.3 |
+| The copies that end a trial are spread over 600 ms | −2.4 |
+| Arrivals are encoded as differences, and not repeated after 200 ms | −2.5 |
+
+Simulated: `python3 journal/experiments/source-selection.py bin/classroom-bench 7100 14`.
+
+| | `278ff43` | New |
+|---|---|---|
+| Relay dies: mean time to the move, ms | 394 / 581 / 595 / 635 | 375 / 546 / 567 / 568 |
+| At rest: kbit/s down | 514 / 329 / 428 / 435 | 506 / 325 / 418 / 408 |
+| kbit/s up | 8.3 / 26.6 / 27.4 / 27.7 | 5.9 / 13.2 / 15.2 / 27.1 |
+| Datagrams a second, down and up | 73 / 89 / 102 / 104 | 55 / 62 / 76 / 100 |
+| Moves off a healthy relay, per 100 viewers in 53 s | 0 / 0.9 / 0 / 0 | 0 / 3.6 / 21.8 / 13.8 |
+
+At the longer tick, a lossy link suspects its relay after 250 ms. With 280, the move took 375 / 573 / 599 / 578 ms, and the last row was 0 / 1.8 / 13.6 / 7.3.
+
 ## Each change by itself
 
 | Change | Before | After |

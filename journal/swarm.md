@@ -80,6 +80,12 @@ The files are in `internal/harness/sim/testdata/regressions/`.
 | `strokes-on-narrow-uplink` | Requests had no limit beside the audio. Longest silence in 12 seeds: 6.7 s before, 0.3 s with a fifth of the link. An uplink without video was also never probed. |
 | `restart-on-narrow-uplink` | A publisher sent 870 kbit/s of repairs to a dead core, so its next handshake waited behind them. |
 | `clocks-merge` | A forward step of the class clock emptied every playout buffer. Audio on time in 12 seeds: 99.49% before, 99.87% with the step deferred. The row first excused this, which was wrong. Restarting the clock from the last stamp would avoid the step, but attendance needs the class's age. |
+| `handshakes-after-outage` | When the client's own outage ended, all nine dials of its search were answered at once. Silence: 8.4 s. Two handshakes now run at most. |
+| `stroke-burst-on-narrow-uplink` | Requests were paced only below 250 kbit/s. They now get what the audio leaves of any uplink. |
+| `snapshot-from-new-core` | A replacement core's snapshot was milliseconds ahead of a relay's other parent, so every viewer loaded the board again. A node now waits 200 ms for the events. |
+| `class-clock-restarts` | A relay without a path repeated its last heartbeat as fresh, and viewers stepped to its abandoned timeline. Marking that heartbeat stale passed one seed by chance. A step now needs a heartbeat on the new timeline. |
+| `overfilled-teacher-link`, `invitation-on-overfilled-link` | See [deep queues](#deep-queues). |
+| `catch-up-beside-video` | The reservation for a frozen picture preceded the board, which hides that picture until it has loaded. |
 | `delay-after-loss` | No fault. It shows the return of the delay, for which the swarm's quiet end is too short. |
 
 Four faults have no file. A core that restarted alone got the class clock only from an active subscription. A silent parent outranked live ones
@@ -90,16 +96,30 @@ To find these with few CPUs, most sweeps drew 7 more faults for each seed, and l
 The simulator's profile is still flat (no function above 2%), so it was not made cheaper. The shrinker now reduces the classes before the
 single faults, which makes most of its runs cheap.
 
+## Deep queues
+
+More node faults found nothing new: about 600 seeds at `--intensity 3` passed. Two of the last four failures of plain seeds had no node fault, only a cap of
+200 to 320 kbit/s before a queue of over a second. So a temporary generator gave every class such a cut (100 to 400 kbit/s, 0.7 to 2 s, for 8 s).
+Failed seeds of 400, simulated, each row with those above it:
+
+| Change | Failed |
+|---|---|
+| Before | 17 |
+| No dial, trial or hot standby while the newest round trip is 400 ms above the least | 14 |
+| Both ends flush every 80 ms behind a queue of 333 ms, and idle connections every 400 ms | 4 |
+| The client measures its downlink's queue by heartbeats, which acknowledgements correct | 1; 3 of 400 other seeds |
+
+A teacher sent 150 to 200 datagrams a second, of which 50 were audio, so headers alone kept 200 kbit/s full. A handshake takes about as much.
+The round trip was too slow a sign, because a viewer pings once a second.
+
 ## Still open
 
-On commit `6440312`, 3,998 of the 4,000 unused seeds from 20,000,000 pass (simulated). Seed 20002688 fails `path_recovery_violations` and 20002928
-`unconverged_board`; neither is diagnosed. `journal/experiments/open-swarm-failures/` has the failures of the last sweep with more faults.
+`journal/experiments/open-swarm-failures/` has two failures from sweeps with more faults.
 
-- The numbered files are not diagnosed. Seed 30045766, in which the teacher's newest session ended, is fixed: see [epochs](epochs.md).
-- After the class clock has restarted, a viewer that has stepped back can step forward again to a relay without a path.
+- `30042670.yaml`: a relay's links to its parents lose 35% in long bursts and pass no datagram over 300 bytes. Heartbeats return before a failover ends, so viewers stay.
+- `partition-at-replacement.yaml`: if a partition starts within milliseconds of a core's replacement, the new core may not learn of it until the partition ends.
 - A step of the class clock loses the frames in flight, about 70 ms.
-- If a partition starts within milliseconds of a core's replacement, the new core may not learn of it until the partition ends.
-- A cap that falls below 150 kbit/s in front of a queue of 2 s fills that queue before any feedback. The teacher is then late for up to 6 s.
+- A cap that falls below 200 kbit/s in front of a queue of 1.5 s fills that queue before any feedback. The teacher is then late for just over 5 s.
 
 ## Faults of the checks and the generator
 
@@ -126,9 +146,10 @@ On commit `6440312`, 3,998 of the 4,000 unused seeds from 20,000,000 pass (simul
 `unconverged_delay` allows 650 ms where T4's Must is 1 s and its Goal 500 ms. A failover can leave a viewer on a relay that is 100 ms of round trip further
 away, which adds 50 ms to a frame and 100 ms to its repair.
 
-## The last run
+## Runs
 
-On 9b81b61, `swarm --seed 50000000 --seeds 5000` passes 4,998 seeds. These two are not diagnosed:
-
-- Seed 50001300: path_recovery_violations (all classes, clean: student-2, at 7.931s, 8400 ms)
-- Seed 50002548: quiz_histogram_errors (all classes: event 4)
+| Commit | Seeds | Failed |
+|---|---|---|
+| 6440312 | 4,000 from 20,000,000 | 2: `stroke-burst-on-narrow-uplink`, `snapshot-from-new-core` |
+| 9b81b61 | 5,000 from 50,000,000 | 2: `handshakes-after-outage`, and seed 50002548 with `quiz_histogram_errors` |
+| 1b72b51 | 1,500 from 60,700,000 | 1: `catch-up-beside-video` |

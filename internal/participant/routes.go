@@ -21,6 +21,8 @@ const (
 	// longTickMaxAge likewise outlasts one lost heartbeat at a relay's long tick, and maxBatchInterval a saturated relay's tick.
 	longTickMaxAge   = 2*wire.LongTick + 40*time.Millisecond
 	maxBatchInterval = 220 * time.Millisecond
+	// lossyLongTickMaxAge just exceeds three of a lossy link's long ticks.
+	lossyLongTickMaxAge = 250 * time.Millisecond
 	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
 	// between overloaded relays, whose ticks are longer than relayMaxAge.
 	slowLateAge = 600 * time.Millisecond
@@ -171,6 +173,9 @@ func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.
 // getLongTickMaxAge does not wait for a second tick after a whole batch with video is missing, because a clean link
 // hardly ever loses all of its datagrams.
 func (r *routes) getLongTickMaxAge(now timeline.Instant, primary *stream.Source) time.Duration {
+	if primary.Session.IsLossy() {
+		return lossyLongTickMaxAge
+	}
 	if primary.Session.GetSilence(now) > maxBatchInterval && !r.isLossy() &&
 		r.upstream.Merger.HasTeacherVideoSince(primary.GetHeartbeat().Time.Add(-longTickMaxAge)) {
 		return relayMaxAge
