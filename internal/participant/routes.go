@@ -79,7 +79,8 @@ func (r *routes) getCoreSources() []*stream.Source { return r.coreSources }
 // getPrimaryCore returns the core that gets the published video, or nil.
 func (r *routes) getPrimaryCore() *stream.Source { return r.primaryCore }
 
-// getBackupCores returns the standby core and, for the teacher, any other that does not hear the primary one.
+// getBackupCores returns the standby core and any other that does not hear the primary one. A student's narrow, lossy
+// uplink has no room for the latter.
 func (r *routes) getBackupCores() []*stream.Source { return r.backupCores }
 
 // isCutOffFromPrimary reports whether core lacks the stream from the primary core, so that
@@ -211,8 +212,12 @@ func (r *routes) findCores() {
 	}
 	primary := r.selector.FindBestInTier(selection.TierStage, nil)
 	r.primaryCore, r.standbyCore = stream.GetSource(primary), stream.GetSource(r.selector.FindBestInTier(selection.TierStage, primary))
+	if r.standbyCore == nil {
+		return
+	}
+	feedsEveryCore := r.isTeacher || r.primaryCore.Session != nil && (!r.primaryCore.Session.IsNarrow() || !r.primaryCore.Session.IsLossy())
 	for _, core := range r.coreSources {
-		if r.standbyCore != nil && core != r.primaryCore && (core == r.standbyCore || r.isTeacher && r.isCutOffFromPrimary(core)) {
+		if core != r.primaryCore && (core == r.standbyCore || feedsEveryCore && r.isCutOffFromPrimary(core)) {
 			r.backupCores = append(r.backupCores, core)
 		}
 	}
