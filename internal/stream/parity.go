@@ -194,13 +194,18 @@ func (s *Session) getReservedVideoRate() congestion.Rate {
 	return capacity * reservedVideoShare
 }
 
+// needsVideoReservation is false for a receiver that is catching up, because it shows no picture until then.
+func (c *scheduler) needsVideoReservation() bool {
+	s := c.session
+	return s.Path.IsLimitingVideo && !s.Path.IsHolding(c.now) && s.getReservedVideoRate() > 0 && !c.findMissing(CatchUpQueue)
+}
+
 // selectReservedVideo keeps the speakers' copies, which can fill any link below 1.5 Mbit/s, from freezing the teacher's
 // picture for seconds. In the audience its reference frames precede the copies of frames that are not due yet. A keyframe
 // that ends a freeze also precedes the later copies of due frames. No copy waits whose frame may expire.
 func (c *scheduler) selectReservedVideo() {
 	s := c.session
-	// A receiver shows no picture before it has caught up.
-	if !s.Path.IsLimitingVideo || s.Path.IsHolding(c.now) || s.getReservedVideoRate() == 0 || c.findMissing(CatchUpQueue) {
+	if !c.needsVideoReservation() {
 		return
 	}
 	if !s.Policy.IsUrgent && c.now.Sub(s.shownCapture) > longFreezeAge {
