@@ -28,6 +28,9 @@ type candidate struct {
 	challengedAt timeline.Instant
 	// sendBudget is amplificationFactor times the bytes from remote, less those sent to it.
 	sendBudget int
+	// isOldAddressActive is set by any later packet from the connection's address, even a replayed one. So someone who
+	// races the peer's packets from another address cannot stop its stream.
+	isOldAddressActive bool
 }
 
 // migrateConnection reacts to the addresses of an authenticated packet of the open connection c. An
@@ -38,7 +41,7 @@ func (l *Loop) migrateConnection(c *connection, packet *udp.Packet) {
 		return
 	}
 	if c.candidate == nil || c.candidate.remote != packet.Remote {
-		c.candidate = &candidate{remote: packet.Remote}
+		c.candidate = &candidate{remote: packet.Remote, isOldAddressActive: c.candidate != nil && c.candidate.isOldAddressActive}
 		rand.Read(c.candidate.nonce[:])
 		l.addAddress(c, packet.Remote)
 	}

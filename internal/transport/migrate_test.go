@@ -28,6 +28,32 @@ func TestStreamResumesAtANewAddressBeforeItIsProved(t *testing.T) {
 	}
 }
 
+func TestPacketFromAnotherAddressDoesNotStopAnActiveStream(t *testing.T) {
+	var log packetLog
+	var isHeld atomic.Bool
+	server := startServer(t, ServerConfig{})
+	client := startFilteredClient(t, func(isOutbound bool, datagram []byte) bool {
+		if isHeld.Load() {
+			log.recordPacket(isOutbound, datagram)
+			return false
+		}
+		return true
+	})
+	dialed, accepted := client.connectTo(t, server)
+	sendDatagrams(t, dialed, []byte("first"))
+	server.events.expectDatagram(t, []byte("first"))
+	isHeld.Store(true)
+	sendDatagrams(t, dialed, []byte("diverted"))
+	callOnLoop(t, dialed.endpoint, client.flushBatch)
+	writePacket(t, dialRaw(t, server.address), log.getPacket(packetSRTP))
+	server.events.expectDatagram(t, []byte("diverted"))
+	isHeld.Store(false)
+	sendDatagrams(t, dialed, []byte("next"))
+	server.events.expectDatagram(t, []byte("next"))
+	sendDatagrams(t, accepted, []byte("audio"))
+	client.events.expectDatagram(t, []byte("audio"))
+}
+
 // A client that cannot read what arrives at its new address is in the position of one that forges it.
 func TestUnprovenAddressGetsOnlyItsBudget(t *testing.T) {
 	var isDeaf atomic.Bool

@@ -104,6 +104,9 @@ func (l *Loop) receiveSRTP(c *connection, packet *udp.Packet) (reason DropReason
 		return DropNotOpen, false
 	}
 	c.receiver.prefetchKeys()
+	if c.candidate != nil && packet.Remote == c.remote {
+		c.candidate.isOldAddressActive = true
+	}
 	hadSSRC := c.receiver.hasSSRC
 	payload, verdict := c.receiver.openPacket(l.plaintext[:], packet.Payload, &l.nonce)
 	switch verdict {

@@ -37,6 +37,8 @@ type endpoint struct {
 	candidate       uint32
 	candidateBudget int
 	challengeAt     time.Duration
+	// isOldAddressActive is set if a datagram has come from address since the candidate's first.
+	isOldAddressActive bool
 }
 
 // hostNetwork is the link.Network view of a Host.
@@ -89,7 +91,9 @@ func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 			sender.candidateBudget -= size
 			sender.sendDatagram(datagram, sender.candidate)
 		}
-		sender.sendDatagram(datagram, sender.address)
+		if sender.candidate <= sender.address || sender.isOldAddressActive {
+			sender.sendDatagram(datagram, sender.address)
+		}
 	}
 }
 
@@ -136,6 +140,7 @@ func (e *endpoint) acceptAddress(packet *event) bool {
 	case e.identity == nil:
 		return packet.address == e.address
 	case packet.address <= e.address:
+		e.isOldAddressActive = e.isOldAddressActive || packet.address == e.address && packet.kind == eventDatagram
 	case e.state != stateOpen || packet.kind == eventFlight && packet.flight == flightChallengeResponse:
 		e.address = packet.address
 	case packet.kind == eventDatagram:
@@ -149,7 +154,7 @@ func (e *endpoint) acceptAddress(packet *event) bool {
 // challengeAddress reacts to an SRTP packet of size bytes from an address that is not proved.
 func (e *endpoint) challengeAddress(address uint32, size int) {
 	if e.candidate != address {
-		e.candidate, e.candidateBudget = address, 0
+		e.candidate, e.candidateBudget, e.isOldAddressActive = address, 0, false
 	}
 	e.candidateBudget = min(e.candidateBudget+amplificationFactor*size, maxCandidateBudget)
 	if now := e.host.kernel.now; now >= e.challengeAt {
