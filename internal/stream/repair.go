@@ -190,7 +190,7 @@ func (s *Session) getHeadLength(queueID QueueID) int {
 	case queueID == StageAudioQueue:
 		return 8
 	case s.hasLowLoss():
-		return max(3, 1+int(s.Path.GetRoundTripTime()/wire.AudioFrameDuration))
+		return 3 + int(s.Path.GetRoundTripTime()/wire.AudioFrameDuration)
 	default:
 		return 3
 	}

@@ -17,7 +17,7 @@ const (
 	maxStageTarget = StageLimit - 25*time.Millisecond
 	minStageTarget = 80 * time.Millisecond
 	// coveredRoundTrip is the interruption that a voice's usual margins absorb.
-	coveredRoundTrip  = 20 * time.Millisecond
+	coveredRoundTrip  = 10 * time.Millisecond
 	maxTeacherReserve = 50 * time.Millisecond
 	// narrowStageTarget leaves a lossy link without room for redundancy the time for one round of feedback.
 	narrowStageTarget = 470 * time.Millisecond
