@@ -177,6 +177,11 @@ This departs from the design's rule that no node streams to an unproved address.
 Covering two round trips with delay would take 395 ms on the longest clean path (computed). Twenty notices in `Rebind` did as well as the ping, but only the load
 generator calls that, so they were removed. The clean median rose from 129 to 133 ms.
 
+The suite of `handoff.yaml` (52 seeds from 40000) then failed only on one clean gap of 49 ms and one skip of 260 ms. Both were changes of address in which the stream to the old address
+filled the link's queue. Without that stream, bad links of 1.4 Mbit/s skipped 9 of the teacher's frames in place of 78, and at most 40 ms in place of 180 (24 seeds).
+Clean links **still have a gap in about one change of 400** (4 in 96 seeds, half of them at 2.2 Mbit/s), so the table's last row was partly luck. Two more head frames and
+10 ms more reserve made no measurable difference. Stretching the last buffered frames (`stretch-before-gap.patch`) gave 2 in 144 seeds, but failed two tests, and was not kept.
+
 ### Incidents on clean links
 
 Pauses of relays, cores and clients, and loss between nodes, never moved a clean viewer to 900 ms. Three seconds of loss on its own path did, for up to 33 s.
@@ -186,6 +191,32 @@ In `incidents.yaml`, with two such incidents a minute, viewers were above 600 ms
 
 `narrow-fair.yaml`, 72 seeds: 98 gaps. Repeating the teacher's oldest frames every 20 ms gave 103. A miss rate of 10⁻⁶ below 17% loss gave 47, for two points of video at
 450 and 630 kbit/s. Six copies only under measured bursts gave 77, because a short stay measures few.
+
+### Skips on narrow, bad links
+
+Three voices fill these links, and no option gained without an equal loss (`narrow-bad.yaml`, 24 seeds):
+
+| | Handoffs without a skip at 430 and 520 kbit/s, % | Gaps |
+|---|---|---|
+| **Kept** | 82.6, 87.1 | 314 |
+| No video where the link does not carry it | 83.0, 86.0 | 318 |
+| No copies from a standby | 83.4, 87.7 | 307 |
+| Half the teacher's reserved share | 84.2, 89.0 | 492 |
+| Older frames rank higher | 83.0, 86.7 | 496 |
+
+### Final checks
+
+At 100 kbit/s the audience gets 99.998% of the teacher beside three voices. If such students also raise a hand and speak, it is 97.2% (96.2% before this pass): the handshakes with the cores and the
+acknowledgements of their own video fill the downlink. The two-hour lesson passes, with 10.2, 11.5, 11.8 and 7.8 MiB of heap.
+
+`make bench-browser ARGS="stage0 stage20 stage40"`, measured once on a busy machine. No syllable was skipped or repeated. With the teacher's reserve, the third row began with 235 ms, so browsers have none.
+
+| Loss of the second student; median and p99, ms | 0% | 20% | 40% |
+|---|---|---|---|
+| Teacher to the clean student | 149, 179 | 167, 196 | 159, 198 |
+| Clean student to the teacher | 165, 175 | 170, 181 | 161, 201 |
+| Teacher to the second student | 185, 205 | 267, 279 | 267, 288 |
+| Second student to the teacher | 185, 196 | 204, 224 | 214, 263 |
 
 ### Late pictures
 
