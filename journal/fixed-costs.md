@@ -14,3 +14,19 @@ threads that looked for work and 13% for syncs, but only 20% for Raft and the st
 
 **What failed.** The first rule let each class report stamps once in 150 ms. That delayed a single stroke after a promotion, which `TestStormDelaysNobodyElse` refuses.
 Now stamps wait only while strokes overlap in flight, as in Nagle's algorithm.
+
+## Results
+
+Measured with `experiments/measure-cpu.py`, in millicores. The changes were not measured one by one.
+
+| | Floor | Cores | Relays | All |
+|---|---|---|---|---|
+| `many-classes.yaml`, six seeds side by side: `278ff43` | 872 | 652 | 963 | 2,514 |
+| `4cb7b10` | 549 | 665 | 786 | 2,031 |
+| `bench-clean.yaml --viewers 120`, three alternating pairs: `278ff43` | 181 | 199 | 198 | 589 |
+| `1913037` | 166 | 201 | 162 | 542 |
+
+The second cluster has two CPUs, so its floor nodes had one processor before, and few of its strokes overlap.
+
+**Cores have gained nothing.** A core wakes 500 times a second, and its profile is flat: sends 22%, task switches 14%, the control connections and their threads 20%. Each remaining option
+costs the stage or failover some time, and none was built: a wake interval of 4 ms, batches of 40 ms to a hub's second parent, lazy acknowledgements between cores, and fewer probes of floor control.

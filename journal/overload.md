@@ -70,3 +70,30 @@ A client that is itself starved sees old heartbeats too, and would start the sam
 ## Later changes
 
 [relay-hot-path.md](relay-hot-path.md) has the runs on real processes. They lengthened the tick under lag, and made shedding wait 1 s unless the lag is 120 ms.
+
+## What ended the peer benchmark
+
+**Wrong guess: the steady CPU time.** A trace of each control period with 3,200 viewers of `peers.yaml` showed four faults of the controller.
+
+| Fault | Change | Gain |
+|---|---|---|
+| A viewer without video needed 20 s to prove a clean link, and meanwhile got 11 visits a second, against 5 with video | A saturated worker accepts 24 packets without loss | With the next two rows, 74 to 96% of the video at 3,200 viewers (measured, one run each on a busy machine) |
+| A class with one layer had 48 steps that shed nothing, and then lost all video | Such steps are skipped, and half of the frame rate goes before the rest | Modelled at 1.25 times the capacity: 53 to 69% of the frames |
+| Video returned by one step in 100 ms | Below the lowest layer the steps grow | Modelled: all video is back 1 s after a wave of joins, not 2.5 |
+| The limit on each send holds the lag near 55 ms until a keyframe has drained, which counted as overload after 1 s | It may take 2 s while the backlog shrinks | 7% of the capacity (computed) |
+
+What failed:
+
+- **No evidence at all for the long tick.** New viewers on bad links stayed at 180 ms for seconds. With 5,000 viewers of the mix, their audio was 99.61 and 99.84% on time, against 99.95% before.
+- **Growing steps for the layers too.** A higher layer costs only from its next keyframe, so egress swung to 69% of its limit.
+- **Slowing down every class.** A class of three viewers fell behind beside a large one. A class below a quarter of the mean cost is now exempt.
+- `cluster.relay_slowdown: 16` with 300 viewers could not compare these options: all of them lost a tenth of the audio. Why was not found.
+
+The cost, measured side by side on `relay-load.yaml`, as the teacher's audio on bad links:
+
+| Viewers | 3,500 | 4,000 | 4,500 | 5,000, twice |
+|---|---|---|---|---|
+| Before, `7e003a8` | 99.982 | 99.969 | 99.970 | 99.923, 99.930 |
+| After, `4ab881b` | 99.966 | 99.913 | 99.944 | 99.905, 99.940 |
+
+On a contended host, where 2,000 viewers saturated the worker, both versions lost up to 6% of that audio with 5,000.

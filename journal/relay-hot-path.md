@@ -142,3 +142,36 @@ A relay with a CPU of its own kept the audio at twice its capacity.
 
 Each batch started a goroutine, which wrote 2 KB at a time. The loop now writes a batch to an idle socket in one call, and queues only what is refused. `BenchmarkSendBatch -cpu 1`, three alternating runs
 on a busy machine: 59, 53 and 43 µs before, and 14, 15 and 11 after. A whole relay of TCP viewers, and TCP behind a cap, were not measured again.
+
+## A margin for T17
+
+On fresh seeds the mix took 0.83 of the release's time (0.77 to 0.89), even after the first row below. Measured with `experiments/measure-cpu.py`; the rest is estimated from profiles.
+
+| Change | Gain on the mix |
+|---|---|
+| Prefetching the state of 32 received packets together | 2% (estimated; three pairs differed by more) |
+| [Fewer phases](tick-length.md#fewer-phases) | 1.5% (measured) |
+| [Longer ticks and fewer acknowledgements](tick-length.md#longer-ticks-for-more-viewers) | 5% (estimated) |
+| PGO, which an earlier pair of runs had rejected | 2.3% (measured, 12 pairs) |
+| A busy socket leaves the epoll set | 1% (estimated) |
+| A datagram buffer keeps its shard for the next viewer | 0.5%, and 1.5% on `peers.yaml` (estimated) |
+
+Together, and with other changes to repair, they give 0.78: 0.78, 0.73 and 0.83 in three alternating pairs of four seeds. That is less than their sum. [The overload controller](overload.md#what-ended-the-peer-benchmark) gave most of T17(a)'s gain.
+
+**Roofline.** The kernel takes 39% of a worker on the mix and the cipher 16%, so free logic would give 0.43. On `peers.yaml` they take 56 and 21%. Both Goals thus need almost free logic, or a cipher with VAES.
+No well-kept Go library has one. Go's takes 340 ns for 1,424 bytes at any alignment of the data or the stack. It takes 280 ns for 1,152 bytes but 380 for 1,150, which would be worth 0.6%.
+
+Not built: processing a lossy viewer's acknowledgements at its next visit (2%), and lazy acknowledgements every 290 ms (1%).
+
+**Workers.** With 1,250 viewers each, 1, 2, 4 and 8 workers take 362, 363, 397 and 436 µs per viewer-second. With 2,000 each on a contended host they took 422, 411 and 417, and 8 workers delivered only three quarters of the bytes.
+Whether the relay or the generator limited that run is unknown.
+
+### The Goals
+
+| Goal | Command | Result |
+|---|---|---|
+| T8 | `run experiments/ten-storms.yaml --seed 1201` | p99 of 118 ms. Ten storms of 12,000 were not run |
+| T18 at 40% loss | `sim experiments/loss-40.yaml --seed 4200 --seeds 3` | 2.34 |
+| T18 in Chromium | `experiments/phone-bytes.mts`, alternately | 513, 512 and 497 kbit/s against 523, 525 and 525 |
+
+Half of the phone's bytes would need another codec than VP8, and a comparison of picture quality on real lessons. Neither was tried.
