@@ -249,7 +249,8 @@ func (f *Feed) queueCachedFrames(now timeline.Instant, tracks wire.VideoSet) {
 		f.resumed &^= 1 << bit
 		for index := track.keyframe; index != f.videoCursor; index++ {
 			frame := video.At(index)
-			if frame.track != 1<<bit || f.isExcluded(frame) {
+			// A core that has restarted also lacks the frames that this one got from it.
+			if frame.track != 1<<bit || f.isExcluded(frame) && !f.IsLocalOnly {
 				continue
 			}
 			isLate := now.Sub(f.buffer.getLocalTime(now, frame.capture)) > f.session.Policy.Delay/2
