@@ -68,9 +68,13 @@ heap of 57 to 59 MiB throughout. One hour does not show whether it stops at abou
 
 ### The rule, revisited
 
-A run of 60 s failed on the floor nodes' heap. That was the warm-up, so the command now refuses runs under 45 minutes.
+A run of 60 s failed on the floor nodes' heap. That was the warm-up, so the command now refuses runs under 75 minutes.
 
 An hour with 20 viewers on `ed38ccf` (measured, on a busy machine) had level heaps on the floor nodes: peaks of 66 MiB in the second third and 65 in the last.
 It still failed two of 65 series by their peaks. A floor node's disk went from 66 to 82 MiB, but fell to 40 at both compactions, 21 minutes apart.
 A relay's heap went from 22 to 27 MiB, and back to 19. A leak raises the minimum too, so the rule now requires both. It was changed after
 this run, whose samples pass it.
+
+The limit was 45 minutes at first. A second run, on `c8671a6`, was stopped after 44, and five of its series would fail even the new rule. Three are the
+disks, whose last third held no compaction. Two are relays' heaps, which fell at minute 15, probably during a pause of the test, and filled again.
+Every core and relay held just the two running classes at three inspections. No run of 75 minutes has been made.

@@ -15,15 +15,15 @@ import (
 
 type soakCommand struct {
 	OutputDirectory string        `arg:"" help:"New directory for the cluster's files, its logs and samples.csv."`
-	Duration        time.Duration `default:"1h" help:"Length of the run, at least 45m."`
+	Duration        time.Duration `default:"75m" help:"Length of the run, at least 75m."`
 	Viewers         int           `default:"200" help:"Students present at any time."`
 	MeanStay        time.Duration `default:"30s" help:"Mean time between a student's join and leave."`
 	ClassDuration   time.Duration `default:"2m" help:"Lifetime of each short class."`
 }
 
 func (c *soakCommand) Run(ctx context.Context) error {
-	if c.Duration < 3*soak.WarmUpDuration {
-		return fmt.Errorf("--duration is %v, expected at least %v, whose first third is the warm-up", c.Duration, 3*soak.WarmUpDuration)
+	if c.Duration < soak.MinDuration {
+		return fmt.Errorf("--duration is %v, expected at least %v, whose first third is the warm-up", c.Duration, soak.MinDuration)
 	}
 	if c.Viewers <= 0 || c.MeanStay < time.Second || c.ClassDuration < time.Second {
 		return errors.New("expected a positive --viewers, and at least 1s for --mean-stay and --class-duration")

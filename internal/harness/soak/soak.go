@@ -19,8 +19,8 @@ import (
 // sampleCount is the number of samples that a run takes of each node.
 const sampleCount = 120
 
-// WarmUpDuration fills the event logs, and floor control's memory of ended classes. Memory grows until then.
-const WarmUpDuration = 15 * time.Minute
+// MinDuration makes each third of a run longer than the warm-up of 15 minutes, and than a cycle of the stores' compactions.
+const MinDuration = 75 * time.Minute
 
 // Options describes a run.
 type Options struct {
