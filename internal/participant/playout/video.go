@@ -18,7 +18,7 @@ const (
 	lateFrameCost      = 300
 	maxLateFrameCredit = 10 * lateFrameCost
 	// maxFreeze applies without credit. It exceeds a keyframe interval, and leaves time for video to resume within 3 s of a fault.
-	// It doubles until that frame is paid for, because a link that mostly freezes would otherwise show many late ones.
+	// It is four times as long until that frame is paid for, or a link that mostly freezes would show many late ones.
 	maxFreeze = 2200 * time.Millisecond
 	// grantTimeout is how long a student's frame waits for the event that grants its slot.
 	grantTimeout = time.Second
@@ -113,7 +113,7 @@ func (p *Player) acceptTiming(frame *wire.Frame) bool {
 		return false
 	case freeze >= minFreeze && p.lateFrameCredit >= lateFrameCost, freeze >= maxFreeze && p.lateFrameCredit >= 0:
 		p.lateFrameCredit -= lateFrameCost
-	case freeze >= 2*maxFreeze:
+	case freeze >= 4*maxFreeze:
 	default:
 		return false
 	}

@@ -55,10 +55,10 @@ func TestLateFramesAreShownOnlyToEndAFreeze(t *testing.T) {
 }
 
 func TestPictureThatStaysLateIsStillShownWithoutCredit(t *testing.T) {
-	shown := playUntilLate(t, 560)
+	shown := playUntilLate(t, 780)
 	if len(shown) != 12 || (shown[10].Capture.Sub(shown[9].Capture)-maxFreeze).Abs() > wire.AudioFrameDuration ||
-		(shown[11].Capture.Sub(shown[10].Capture)-2*maxFreeze).Abs() > wire.AudioFrameDuration {
-		t.Errorf("%d late frames were shown, expected 10, one after %v and one after twice that", len(shown), maxFreeze)
+		(shown[11].Capture.Sub(shown[10].Capture)-4*maxFreeze).Abs() > wire.AudioFrameDuration {
+		t.Errorf("%d late frames were shown, expected 10, one after %v and one after four times that", len(shown), maxFreeze)
 	}
 }
 
