@@ -38,3 +38,17 @@ Measured on 32 CPUs of an AMD EPYC (family 25), with the three searches side by 
 | 3 | 553 (580) | 439 (460) | 2,930 (3,067) | 5.3 |
 
 The time limit left MediaMTX's first two searches at a resolution of 9%, so those ratios may be up to 4% too high. In runs 2 and 3, 3,360 viewers got 99.2 and 99.3% of the video.
+
+## After the changes to overload control
+
+On the same kind of machine, with this product's search alone on it. Run 1 is of `26260b2`, has a resolution of 10%, and precedes the rule that a new viewer must first show no loss.
+Runs 2 and 3 are of `c48871b` on 16 CPUs, with the two peers side by side.
+
+| Run | MediaMTX | Janus | This product | Ratio |
+|---|---|---|---|---|
+| 1 | 551 (604) | Not run | 4,034 (4,418) | 7.3 |
+| 2 | 526 (551) | 420 (460) | 4,219 (4,416) | 8.0 |
+| 3 | 524 (542) | 420 (460) | 3,210 (3,360) | 6.1 |
+
+In run 3, one trial of 3,360 viewers got 93% of the video, which bounded the search. Its cause was not found. Before the keyframe's longer timeout, `605c656` gave 2,680 against 420,
+or 6.4, with all three searches at once on a contended host.
