@@ -75,7 +75,7 @@ viewers lost, then how many of 4,540 returns of video took over 2 and 3 s. Each 
 
 The rejected row raised late speech on narrow bad links from 1.5 to 2.7%, and handoffs with a skip from 6 to 9%.
 
-So T15's two maxima are still missed about once in 1,000 samples on lossy links. The traced video misses are listeners on stage or in a handoff at 0.5 to 1.1 Mbit/s,
+So T15's two maxima are still missed once or twice in 1,000 samples on lossy links. The traced video misses are listeners on stage or in a handoff at 0.5 to 1.1 Mbit/s,
 and audience links near 0.8 Mbit/s during seconds of 45 to 55% loss. A speaker is heard after up to 1.4 s where a burst meets the subscription.
 
 ## What the checker counts
@@ -102,3 +102,21 @@ Measured on 8 shared CPUs with `classroom-bench run scenarios/NAME.yaml --viewer
 
 The long freezes that were traced in the simulator are on links of 0.7 to 1.4 Mbit/s with a third lost, where the speakers' copies leave video under
 200 kbit/s with or without a fault.
+
+Measured likewise, with 300 viewers, during and after the changes for [a region that is cut off](#a-region-that-is-cut-off). No generator was late.
+
+| Scenario | Commit, seed | Result |
+|---|---|---|
+| `region-isolation` | near 55bc227, 31 | Fails: video after 3,984 ms on one bad link; two rows of audio in single windows |
+| | near 7209206, 32 and 33 | One passes. The other loses 0.84% of narrow speech in one window |
+| | 1b72b51, 35 to 37 | Two pass. In one a speaker is heard after 1,168 ms |
+| | 04df050, 38 to 40 | All fail: video after 3,238 ms; video after 3,300 and 6,881 ms; in single windows, 99.70 and 99.85% of the teacher on bad links, and 99.48% of narrow speech |
+| `node-faults` | near bb5234e, 34 | Passes |
+| `rolling-restart` | 04df050, 41 | Passes |
+
+Between the last row of that section's table and 04df050, simulated returns of video over 2 and 3 s rose from 24 and 5 to 42 and 10. Neither the longer interval
+between late pictures nor the catch-up's priority causes that. The credit for late pictures and the teacher's added copies are untested suspects.
+A wide speaker's copy for the isolated core halved the speech lost on wide links again, to 0.011%.
+
+`TestFailoverScenarios` still depends on its seed. At its sizes, seeds 101 to 112 fail 2 of 12 runs of `node-faults` and 5 of `rolling-restart`. Most are one lossy speaker,
+counted once for each listener. Two were a fault of the product, `regressions/return-to-restarted-core.yaml`, which froze every picture for a second.

@@ -222,3 +222,9 @@ acknowledgements of their own video fill the downlink. The two-hour lesson passe
 
 The teacher's picture could borrow ten late frames, which is over 1% of what a frozen narrow listener sees in 20 s: its drift was 245 ms. Borrowing two gave 108 ms, but still failed
 a fault's window, and froze bad links 6.7% of the time in place of 6.3. Late frames are now only earned.
+
+## Late pictures on a link that mostly freezes
+
+Simulated: `drift-after-failover.yaml`. Its lossy speaker sees about 40 frames in 10 s on stage, so one late picture is over T7's 1%. With one every 2.2 s, seeds 100 to 147 gave
+183 ms at p99. Charging that picture, and waiting 4.4 s for the next, left 6 late frames of 589 in seeds 1 to 24. Waiting 8.8 s leaves 1, and 5 in seeds 200 to 223, which just pass.
+Clearing the audience's credit on stage changed nothing. An uplink now needs 235 kbit/s after loss for video: at 215 to 227 it started and was always late.
