@@ -114,8 +114,11 @@ func (p *Player) GetMissedFrameCount() uint32 { return p.voices[class.TeacherSlo
 // Rewind restarts playout after the class clock has stepped back. It keeps the queued events.
 func (p *Player) Rewind() {
 	for slot := range p.voices {
-		if v := &p.voices[slot]; v.lastCapture != 0 {
-			p.playedBeforeRewind[slot] = playedStream{v.lastStream, max(v.lastCapture, p.pictures[slot].shownCapture)}
+		switch v, picture := &p.voices[slot], &p.pictures[slot]; {
+		case picture.shownCapture > v.lastCapture:
+			p.playedBeforeRewind[slot] = playedStream{picture.shownStream, picture.shownCapture}
+		case v.lastCapture != 0:
+			p.playedBeforeRewind[slot] = playedStream{v.lastStream, v.lastCapture}
 		}
 	}
 	*p = Player{output: p.output, gate: p.gate, playedBeforeRewind: p.playedBeforeRewind}

@@ -59,7 +59,8 @@ type videoQueue struct {
 	frames        ring.Queue[wire.Frame]
 	decoders      [wire.LayerCount]decoder
 	newestCapture timeline.ClassTime
-	// The last frame shown had shownCapture, and was shown at the class time shownAt.
+	// The last frame shown had shownStream and shownCapture, and was shown at the class time shownAt.
+	shownStream           wire.StreamID
 	shownCapture, shownAt timeline.ClassTime
 }
 
@@ -90,7 +91,7 @@ func (p *Player) advancePicture(now timeline.Instant, slot class.Slot) {
 		}
 		display := decision == admissionPlay && frame.Capture > picture.shownCapture && p.acceptTiming(frame)
 		if display {
-			picture.shownCapture, picture.shownAt = frame.Capture, p.classNow
+			picture.shownStream, picture.shownCapture, picture.shownAt = frame.Stream, frame.Capture, p.classNow
 		}
 		p.output.PlayVideo(now, frame, display)
 	}
