@@ -14,6 +14,17 @@ there. Figures for link classes are clean / fair / poor / bad. [Scale-out](scale
 | 7 | 324f368 | `long-lesson.yaml`, 95% on the data saver | 56, 328 | Fails, mostly through one overloaded generator |
 | 8 | 0c17a63 | `lesson.yaml`, three seeds; `hand-raise-storm.yaml` | 6, 44; 23, 136 | One lesson passes, and two fail 2 and 1 rows of T5. The storm is inconclusive |
 | 9 | 24f213a | `peak-evening.yaml`, 40,000 viewers, three seeds, alternately with 278ff43 | 51, 408 | 9, 11 and 12 rows fail: 27 of video after a fault, 2 of T8, 2 of T6 and 1 of T5 |
+| 10 | 4cb7b10 | `placement.yaml`, 12,000 viewers, 48 relays | 42, 300 | 10 rows fail: 6 of T5, 2 of T7 and 2 of the speakers' T1 at seven viewers |
+| 11 | c8671a6 | `peak-evening.yaml`, 40,000 viewers, after 278ff43 | 51, 408 | 9 rows fail: 6 of T15, 2 of T6 and 1 of T8. CPU seconds: 3,497 against 4,297, or 0.81 (relays 0.78, floor 0.78, cores 1.04) |
+| 12 | c8671a6 | `hand-raise-storm.yaml`; with a leader's death | 25, 200 each | 2 and 5 rows of T5 fail. T8 is 163 / 366 / 411 / 473 and 199 / 385 / 410 / 462 ms. Writes resume after 725 ms |
+| 13 | f3133cc | The same two | 25, 200 each | 1 row of T5 fails (3 of 396 frames). With the leader's death 114 rows fail: see below |
+| 14 | f3133cc | `hand-raise-storm.yaml`, 48,000 hands, 92 local relays | 51, 408 | Passes |
+| 15 | f3133cc | `peak-evening.yaml`, 40,000 viewers | 51, 408 | Inconclusive, with 16 failed rows. 3,423 CPU seconds |
+| 16 | f3133cc | `lesson.yaml`; `handoff.yaml` | 7, 56; 14, 112 | 2 rows of T5 fail; 5 of T5 and 1 of the speakers' T1, all at bad listeners. Clean delay is 523 and 541 ms at p99 |
+| 17 | f3133cc | `floor-faults.yaml` without its triggers. The wall clocks of all floor nodes and cores stepped by 30 s each way | 13, 104 | Passes |
+
+Runs 10 to 17 were built without the CPU profile. In run 13 the layout put both classes with video on one generator's machine. It received 510 Mbit/s,
+and only 224 in the second of the losses, while the two beside it stayed at 180. Give those classes a machine of their own.
 
 ## Real placement (6)
 
@@ -27,8 +38,8 @@ The relays that later gained most had 378 to 389 viewers before any fault, again
 | A region's servers are destroyed | 343, on a relay that the partition had emptied | 99.84 / 99.69 / 99.47% on fair / poor / bad links; T1 asks for 99.9 |
 
 The last fault had a second dip 3 to 6 s later, while the relays' machines went from 215 to 450 Mbit/s. Over 1% of clean viewers also measured loss after the partition,
-and moved to 900 ms. Neither appears in the simulator or with 1,200 viewers on one machine, so the test network is the suspect. That is unproven:
-repeat it with 8 CPUs for each relay machine, not 4.
+and moved to 900 ms. Neither appears in the simulator or with 1,200 viewers on one machine, so the test network is the suspect. Run 10 supports that:
+with at most 346 Mbit/s on 8 CPUs, the teacher met T1 after every fault, and clean viewers stayed below 700 ms at p99 in every second.
 
 Chrony was started before the regions' delays were set, and one machine ended 21 ms off. Set the delays first.
 

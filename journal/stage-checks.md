@@ -62,3 +62,22 @@ The seeds are extrapolated from 2 to 10 simulated ones. A pair of equal classes 
   It now counts in the later window only.
 - The 100 viewers of a speaker's row are not independent: one loss on the speaker's uplink fails them all. A single run can thus fail
   `speaker_audio_on_time` on one bad speaker. Read that row from a suite.
+
+## The first full suites
+
+Simulated, with `sim scenarios/NAME.yaml --suite --seed N`. No row was insufficient, and every row with a share passed.
+
+| Scenario | Commit, first seed, seeds | Failed rows |
+|---|---|---|
+| `handoff` | 495c7ff, 40000, 52 | A skip of 260 ms (seed 40015), and one gap in 8,066 clean handoffs (40043). Both were changes of address |
+| `lossy-phones` | 4ab881b, 41000, 1,300 | None |
+| `floor-faults` | cc81695, 42000, 90 | None |
+| `hand-raise-storm-small` | cc81695, 43000, 100 | None |
+| `lesson` | f3133cc, 44000, 580 | A skip of 240 ms (44463), and two gaps in 21,143 clean handoffs (44251, 44474) |
+
+In seed 44474 a viewer in the audience lost a packet and then an acknowledgement. With ticks of 120 ms, the repair came after its delay of 475 ms.
+In 44463 a student was returning from the stage at 43% loss, and the link's queue overflowed for over a second. Neither is fixed.
+
+Small real runs fail more often than the suites suggest, because an insufficient row of T5 fails once two or three pairs are below its limit.
+`floor-faults.yaml`, seeds 45100 to 45102, had 78.4% plainly on time without a quorum, against 79.0. The simulator gives 91% for those seeds, but has other
+students on stage when the quorum ends. With clean links alone, real processes have 100%, so the missing quorum by itself delays no speech.

@@ -153,3 +153,4 @@ away, which adds 50 ms to a frame and 100 ms to its repair.
 | 6440312 | 4,000 from 20,000,000 | 2: `stroke-burst-on-narrow-uplink`, `snapshot-from-new-core` |
 | 9b81b61 | 5,000 from 50,000,000 | 2: `handshakes-after-outage`, and seed 50002548 with `quiz_histogram_errors` |
 | 1b72b51 | 1,500 from 60,700,000 | 1: `catch-up-beside-video` |
+| f3133cc | 5,000 from 80,000,000 | 2: `rewind-before-first-audio`, in which pictures were shown twice; and 80003670, still open, in which the teacher's address changes during a restart and a viewer is silent for 8.6 s |
