@@ -76,3 +76,15 @@ Measured on 32 CPUs of an AMD EPYC (family 25), old and new side by side on 16 C
 
 Seeds 911 and 913 ended on T5 at bad listeners, and 912 on T7's picture drift after the kill (140 ms). In seeds 802 and 912, a bad speaker's video at clean listeners missed T2 (86 to 89%) with CPU time to spare.
 The long tick delays that video by 20 ms on average. A first attempt at `bench-clean`, with four searches at once, starved the baseline's generator, and gave 850 to 1,202 for this version.
+
+## After the cuts to fixed costs
+
+Each seed had 10 CPUs of a machine of family 25, on which the two commits searched one after the other, with four trials each. The three seeds ran side by side.
+
+| Command, seeds | This version | Older commit |
+|---|---|---|
+| `bench-clean`, 1400 to 1402 | `34e6a3a`: 1,533 (1,839, inconclusive), 1,000 (1,284, inconclusive, on a contended host), 1,618 (time limit) | `41219e1`: 500 three times (707: void twice, failed once) |
+| `bench`, 1410 to 1412 | `b28087f`: 1,064 (1,275), 942 (1,131), 913 (1,095) | `089de28`: 250, none, 125 |
+
+In seed 1410, 1,000 viewers failed T2 between fair links (2.06% frozen). In seed 1412, the first trial of the best audience was inconclusive on T5, and its repetition passed.
+Much of the gain over 494 comes from the work on the stage's rows, which no longer end the search before the CPUs are full.
