@@ -50,3 +50,14 @@ that also missed T3 on one lossy class, and 800 a void run that missed T2, T3, T
 Runs of `relay-loss.yaml` with 3,300 and 8,800 viewers were void, with generator stalls of 0.2 to 1.9 s while other work held the CPUs. In the worst,
 under a third of the audio was on time. The relays' own lag stayed under 64 ms in the one that was inspected at 3,300; at 8,800 they were starved of
 CPU too, and viewers activated their standbys on top. That feedback was real: see [overload.md](overload.md#viewers-that-made-an-overload-permanent).
+
+## Suites, and runs with 8,800 viewers
+
+At commit 3e2a08b. The suites are simulated, with `--suite --seed 8000`. The real runs are measured once on one machine of 32 CPUs, where 4% of the
+generators' timers were late, so both are inconclusive.
+
+| Scenario | Suite | Real processes |
+|---|---|---|
+| `relay-loss` | Passes, with no insufficient row | Seed 48100: displaced viewers got 99.999 / 99.987 / 99.961 / 99.917% of the teacher, but 99.18% of speech with a narrow link (99.5). Seed 1102 had passed at bc7ae4e |
+| `cold-reconnect` | Every row of T14 passes. Two seeds had 9 promotions of the required 10, which fails the suite | Seed 48200: bystanders got 98.0 to 99.86% of the teacher. They share the generators' loops with the handshakes. Hearing again: 4.2 s clean and 6.2 s bad at p99 |
+| `node-faults` | 20 rows fail and 26 are insufficient: 91.7% of narrow, bad handoffs have no skip (95), and video takes up to 6.9 s. In seed 8049, a viewer who lost both relays counts as never hearing one speaker again | |
