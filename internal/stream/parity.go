@@ -209,26 +209,25 @@ func (c *scheduler) selectReservedVideo() {
 		return
 	}
 	if !s.Policy.IsUrgent && c.now.Sub(s.shownCapture) > longFreezeAge {
-		c.selectCopies(func(candidate copyCandidate, _ int) bool {
-			return !candidate.isSpare && (candidate.queueID != StageAudioQueue || c.mayExpire(candidate) && c.isInLastRound(candidate)) &&
-				c.hasBudget(copyAllowance)
-		})
+		c.selectCopiesBeforeVideo(func(candidate copyCandidate) bool { return c.mayExpire(candidate) && c.isInLastRound(candidate) })
 		c.selectReservedShards(false, longFreezeShare)
 	} else if c.now.Sub(s.referenceDeadline) > freezeTimeout {
-		c.selectCopies(func(candidate copyCandidate, _ int) bool {
-			hasFewCopies := s.queues[candidate.queueID].items.At(candidate.index).independentCount < minFrozenCopyCount
-			return !candidate.isSpare && (candidate.queueID != StageAudioQueue || hasFewCopies || c.mayExpire(candidate)) &&
-				c.hasBudget(copyAllowance)
+		c.selectCopiesBeforeVideo(func(candidate copyCandidate) bool {
+			return s.queues[StageAudioQueue].items.At(candidate.index).independentCount < minFrozenCopyCount || c.mayExpire(candidate)
 		})
 		c.selectReservedShards(true, reservedVideoShare)
 	}
 	if !s.Policy.IsUrgent {
-		c.selectCopies(func(candidate copyCandidate, _ int) bool {
-			return !candidate.isSpare && (candidate.queueID != StageAudioQueue || c.isInLastRound(candidate) || c.mayExpire(candidate)) &&
-				c.hasBudget(copyAllowance)
-		})
+		c.selectCopiesBeforeVideo(func(candidate copyCandidate) bool { return c.isInLastRound(candidate) || c.mayExpire(candidate) })
 		c.selectReservedShards(false, reservedVideoShare)
 	}
+}
+
+// selectCopiesBeforeVideo selects the required copies, but of the speakers' only those for which isUrgent holds.
+func (c *scheduler) selectCopiesBeforeVideo(isUrgent func(copyCandidate) bool) {
+	c.selectCopies(func(candidate copyCandidate, _ int) bool {
+		return !candidate.isSpare && (candidate.queueID != StageAudioQueue || isUrgent(candidate)) && c.hasBudget(copyAllowance)
+	})
 }
 
 func (c *scheduler) selectReservedShards(isKeyframeOnly bool, share congestion.Rate) {
