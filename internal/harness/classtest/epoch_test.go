@@ -110,12 +110,8 @@ func TestClassGoesOnAfterAllCoresAndRelaysRestartWithoutFloorControl(t *testing.
 	c.processes[floorNode].Pause()
 	c.crashNodes(200*time.Millisecond, firstCore, secondCore, thirdCore, firstRelay, secondRelay)
 	banned := c.join(link.RoleStudent, "banned", cleanLink)
-	c.RunFor(4 * time.Second)
-	joiner := c.joinStudents(1, cleanLink)[0]
-	teacher.checkHears(speaker)
+	joiner := c.checkMediaResumes(teacher, speaker, viewer)
 	for _, student := range []*person{viewer, joiner} {
-		student.checkHears(teacher, speaker)
-		student.checkShowsVideo(teacher)
 		student.failIf(!student.hasStateOf(teacher), "the board differs from the teacher's", student.state.Index)
 	}
 	banned.waitUntilDismissed(wire.DismissalBanned)
@@ -161,6 +157,12 @@ func TestClassGoesOnAfterAllCoresRestartWithoutFloorControl(t *testing.T) {
 	c.RunFor(100 * time.Millisecond)
 	c.processes[floorNode].Kill()
 	c.crashNodes(200*time.Millisecond, firstCore, secondCore)
+	c.checkMediaResumes(teacher, speaker, viewer)
+}
+
+// checkMediaResumes checks everyone's media 4 s after a restart, and that of a new student, whom it returns.
+func (c *cluster) checkMediaResumes(teacher, speaker, viewer *person) *person {
+	c.t.Helper()
 	c.RunFor(4 * time.Second)
 	joiner := c.joinStudents(1, cleanLink)[0]
 	teacher.checkHears(speaker)
@@ -168,6 +170,7 @@ func TestClassGoesOnAfterAllCoresRestartWithoutFloorControl(t *testing.T) {
 		student.checkHears(teacher, speaker)
 		student.checkShowsVideo(teacher)
 	}
+	return joiner
 }
 
 func TestVideoGoesOnIfOnlyARelayHasAnEventWithoutFloorControl(t *testing.T) {
