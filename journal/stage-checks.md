@@ -81,3 +81,14 @@ In 44463 a student was returning from the stage at 43% loss, and the link's queu
 Small real runs fail more often than the suites suggest, because an insufficient row of T5 fails once two or three pairs are below its limit.
 `floor-faults.yaml`, seeds 45100 to 45102, had 78.4% plainly on time without a quorum, against 79.0. The simulator gives 91% for those seeds, but has other
 students on stage when the quorum ends. With clean links alone, real processes have 100%, so the missing quorum by itself delays no speech.
+
+## Numbers that changed in tests and scenarios
+
+| Change | Reason | Is it easier? |
+|---|---|---|
+| Smaller suites (c0aabcf, 38236f4, d3506e4, ab26651, 1476712) | Each was sized to give its rarest row enough samples, so that it can be run at all | Yes, for maxima, which get fewer chances to fail. `node-faults` became too small, with 26 insufficient rows, and has its 170 seeds of 90 viewers again |
+| The lesson test pools ten seeds, not six (62e0360) | One blackout decided a row of 1,700 frames | The limits are equal, but the change followed a failure |
+| `lossy-phones.yaml` lasts 51 s (c9c20d0) | One plan in a hundred lacked its sixth invitation | No |
+| Late pictures (31d5239, 293c9b2, f3133cc) | The tests follow the player's rule. The first late picture ends a freeze after 2.2 s, for T15, and the next after 8.8 s, for T7 | Fewer late pictures are allowed, but a freeze can last longer |
+| A clean link ignores a disturbance of 6 s, not 2 (1fa64bc) | Clean viewers must keep their delay through an incident | Stricter on incidents. Lasting loss may take 3 s longer to raise the delay |
+| `peers.yaml` starts at 2,800 viewers (c787713) | The search starts nearer to its result | No limit changed |

@@ -60,4 +60,4 @@ generators' timers were late, so both are inconclusive.
 |---|---|---|
 | `relay-loss` | Passes, with no insufficient row | Seed 48100: displaced viewers got 99.999 / 99.987 / 99.961 / 99.917% of the teacher, but 99.18% of speech with a narrow link (99.5). Seed 1102 had passed at bc7ae4e |
 | `cold-reconnect` | Every row of T14 passes. Two seeds had 9 promotions of the required 10, which fails the suite | Seed 48200: bystanders got 98.0 to 99.86% of the teacher. They share the generators' loops with the handshakes. Hearing again: 4.2 s clean and 6.2 s bad at p99 |
-| `node-faults` | 20 rows fail and 26 are insufficient: 91.7% of narrow, bad handoffs have no skip (95), and video takes up to 6.9 s. In seed 8049, a viewer who lost both relays counts as never hearing one speaker again | |
+| `node-faults` | With 100 seeds of 27 viewers, 20 rows fail and 26 are insufficient: 91.7% of narrow, bad handoffs have no skip (95), and video takes up to 6.9 s. In seed 8049, a viewer who lost both relays counts as never hearing one speaker again | |

@@ -1,7 +1,7 @@
 # Hubs, cores, a link between regions and a whole region fail, during promotions and a storm. Then all
 # gateways and floor nodes are down for a minute, in which a relay and the teacher's core fail too.
 seed: 1
-suite: {seeds: 100, viewers: 27}
+suite: {seeds: 170, viewers: 90}
 duration: 133s
 
 cluster:
