@@ -67,3 +67,8 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Wake-ups, and the collapse under overload](wake-ups.md), [fixed costs](fixed-costs.md)
 - [Warm standby against cold reconnect](warm-standby.md)
 - [An independent check of the promises](promise-check.md)
+
+## Bugs
+
+One file for each bug: who found it, how it showed, its cause, the fix and its test.
+
