@@ -1,5 +1,16 @@
 package floor
 
+// RuleVersion selects the rules by which a log entry is applied. Snapshots of different replicas end at different
+// entries, so an entry must have the same effect in every later release. Entries of formats 1 to 3 have version 0.
+type RuleVersion uint8
+
+const (
+	// RulesOfFormat4 is the version of the entries of disk format 4.
+	RulesOfFormat4 RuleVersion = 4
+	// CurrentRules is the version that a leader gives to new entries.
+	CurrentRules = RulesOfFormat4
+)
+
 // Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,
 // so that every replica, and every replay, decides alike.
 type Conditions struct {
@@ -8,7 +19,12 @@ type Conditions struct {
 	// IsMemoryFull refuses new classes, slides and strokes, and IsDiskFull new classes and slides.
 	IsMemoryFull bool `cbor:"2,keyasint,omitempty"`
 	IsDiskFull   bool `cbor:"3,keyasint,omitempty"`
+	// RuleVersion is that of the leader's release.
+	RuleVersion RuleVersion `cbor:"4,keyasint,omitempty"`
 }
+
+// HasRules reports whether the rules that version introduced apply to the entry.
+func (c Conditions) HasRules(version RuleVersion) bool { return c.RuleVersion >= version }
 
 // IsFull reports whether either resource is exhausted.
 func (c Conditions) IsFull() bool { return c.IsMemoryFull || c.IsDiskFull }

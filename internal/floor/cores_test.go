@@ -13,7 +13,7 @@ func TestDirectoryIgnoresACoreChangeFromAnOlderGeneration(t *testing.T) {
 		{Operation: DirectoryChangeCores, Route: link.ClassRoute{ID: 1, Cores: link.Cores{13, 12}}},
 		{Operation: DirectoryChangeCores, Route: link.ClassRoute{ID: 1, Cores: link.Cores{11, 14}}},
 	} {
-		if err := directory.Apply(uint64(index+1), link.Address{}, EncodeBody(&command), &recordedOutput{}); err != nil {
+		if err := directory.Apply(uint64(index+1), link.Address{}, encodeEntry(&command), &recordedOutput{}); err != nil {
 			t.Fatal(err)
 		}
 	}

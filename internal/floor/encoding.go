@@ -15,12 +15,12 @@ import (
 // A message starts with messageMarker, its MessageKind and its Group. The marker doubles as the
 // protocol version.
 const (
-	messageMarker     = 0xF2
+	messageMarker     = 0xF3
 	messageHeaderSize = 3
 )
 
 // ErrMessageHeader reports a message of another protocol or version.
-var ErrMessageHeader = errors.New("message does not start with the header of floor protocol version 2")
+var ErrMessageHeader = errors.New("message does not start with the header of floor protocol version 3")
 
 // decodeMode accepts names that are not UTF-8, and lists as long as a snapshot's.
 var decodeMode = func() cbor.DecMode {

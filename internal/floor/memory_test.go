@@ -34,7 +34,7 @@ func TestHistoryCostsLittleMemoryAndNoTraffic(t *testing.T) {
 	apply := func(machine StateMachine, proposal any) DirectoryResult {
 		var output directoryOutput
 		index++
-		entry := AppendConditions(EncodeBody(proposal), Conditions{UnixSeconds: uint32(index)})
+		entry := AppendConditions(EncodeBody(proposal), Conditions{UnixSeconds: uint32(index), RuleVersion: CurrentRules})
 		if err := machine.Apply(index, link.Address{}, entry, &output); err != nil {
 			t.Fatal(err)
 		}

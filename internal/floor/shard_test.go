@@ -53,6 +53,11 @@ func newTestShard(t *testing.T) *testShard {
 	return &testShard{Shard: NewShard(), t: t, files: testFiles{}, sequences: make(map[class.UserID]uint32)}
 }
 
+// encodeEntry returns the log entry that a leader of this release makes of proposal.
+func encodeEntry(proposal any) []byte {
+	return AppendConditions(EncodeBody(proposal), Conditions{RuleVersion: CurrentRules})
+}
+
 func (s *testShard) applyBatch(origin link.NodeID, batch Batch) []Result {
 	s.t.Helper()
 	restored := NewShard()
@@ -64,7 +69,7 @@ func (s *testShard) applyBatch(origin link.NodeID, batch Batch) []Result {
 	s.lastIndex++
 	var outputs [2]recordedOutput
 	for i, shard := range []*Shard{s.Shard, restored} {
-		if err := shard.Apply(s.lastIndex, link.Address{Node: origin}, EncodeBody(&batch), &outputs[i]); err != nil {
+		if err := shard.Apply(s.lastIndex, link.Address{Node: origin}, encodeEntry(&batch), &outputs[i]); err != nil {
 			s.t.Fatal(err)
 		}
 	}
@@ -269,7 +274,7 @@ func TestEncodingIgnoresTheEntriesAfterItsPreparation(t *testing.T) {
 			Class: testRoute.ID, Index: class.EventIndex(index), Stamp: timeline.ClassTime(100 * index), legacyConfirmation: confirmed,
 		}}}
 		for offset, proposal := range []*Batch{&batch, &report} {
-			if err := s.Apply(2*index+uint64(offset), link.Address{Node: 11}, EncodeBody(proposal), &recordedOutput{}); err != nil {
+			if err := s.Apply(2*index+uint64(offset), link.Address{Node: 11}, encodeEntry(proposal), &recordedOutput{}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -310,7 +315,7 @@ func TestRestoredPartIgnoresEntriesThatItIncludes(t *testing.T) {
 	applyDraws := func(shard *Shard, output Output) {
 		for sequence := uint32(1); sequence <= 3; sequence++ {
 			request := newDraw(sequence, 0, sequence)
-			if err := shard.Apply(uint64(sequence), link.Address{}, EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}),
+			if err := shard.Apply(uint64(sequence), link.Address{}, encodeEntry(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}),
 				output); err != nil {
 				t.Fatal(err)
 			}
@@ -337,7 +342,7 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 	applyDraw := func(sequence uint32) {
 		request := newDraw(sequence, 0, sequence)
 		request.Board.Points = make([]class.Point, class.MaxOperationPointCount)
-		if err := shard.Apply(uint64(sequence), link.Address{}, EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}),
+		if err := shard.Apply(uint64(sequence), link.Address{}, encodeEntry(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}),
 			output); err != nil {
 			t.Fatal(err)
 		}

@@ -67,6 +67,7 @@ func (c *capacity) getGroupConditions(now timeline.Instant) floor.Conditions {
 			fullDiskCount++
 		}
 	}
+	conditions.RuleVersion = floor.CurrentRules
 	conditions.IsDiskFull = 2*fullDiskCount >= len(c.group.replicas)
 	return conditions
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
@@ -46,7 +48,8 @@ type unfencedShard struct{ *floor.Shard }
 
 func (s unfencedShard) Apply(index uint64, origin link.Address, proposal []byte, output floor.Output) error {
 	var batch floor.Batch
-	if err := floor.DecodeBody(proposal, &batch); err != nil {
+	conditions, err := cbor.UnmarshalFirst(proposal, &batch)
+	if err != nil {
 		return err
 	}
 	for i := range batch.Commands {
@@ -58,7 +61,7 @@ func (s unfencedShard) Apply(index uint64, origin link.Address, proposal []byte,
 			request.Fence = max(request.Fence, stage[request.Slot].GetFence())
 		}
 	}
-	return s.Shard.Apply(index, origin, floor.EncodeBody(&batch), output)
+	return s.Shard.Apply(index, origin, append(floor.EncodeBody(&batch), conditions...), output)
 }
 
 // TestPlantedBugsAreCaught requires the checks of the random schedules to report a safety violation for

@@ -264,7 +264,7 @@ func (s *service) proposeArchivals(now timeline.Instant) {
 	}
 	s.endTimes = endTimes
 	if len(batch.Archivals) > 0 {
-		s.group.queueProposal(link.Address{Node: s.group.node.config.Self}, floor.EncodeBody(&batch))
+		s.group.handleProposal(now, link.Address{Node: s.group.node.config.Self}, floor.EncodeBody(&batch))
 	}
 }
 

@@ -19,7 +19,10 @@ import (
 
 // formatVersion covers the keys below, the layout of entries and the snapshots of package floor. upgradeLogs opens
 // the older ones.
-const formatVersion = 3
+const formatVersion = 4
+
+// firstVersionWithFiles is the oldest format whose parts need no conversion.
+const firstVersionWithFiles = 3
 
 // upgradeChunkCount keeps one write of an upgrade near 8 MiB.
 const upgradeChunkCount = 256
@@ -146,7 +149,7 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 // exceed what one write holds, come before it.
 func (s *storage) upgradeLogs(loader *logLoader) error {
 	for _, id := range slices.Sorted(maps.Keys(loader.logs)) {
-		if loader.version == formatVersion || id == floor.DirectoryGroup {
+		if loader.version >= firstVersionWithFiles || id == floor.DirectoryGroup {
 			continue
 		}
 		parts, changes, err := floor.UpgradeParts(loader.logs[id].parts)
