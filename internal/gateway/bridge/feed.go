@@ -69,7 +69,7 @@ type feed struct {
 	mutex   sync.Mutex
 	viewers map[*viewer]struct{}
 	slides  map[client.SlideID]feedSlide
-	// position is the newest class time that has been played, and positionAt its local time.
+	// position is the newest class time of a frame, an event or the source's clock, and positionAt its local time.
 	position   client.ClassTime
 	positionAt client.Instant
 	// videoStream is the teacher's stream with the newest keyframe.
@@ -169,8 +169,14 @@ func (f *feed) runClient() {
 	}
 }
 
+// statusSource is the part of client.Client that exchangeStatus uses.
+type statusSource interface {
+	GetStatus() (client.Status, error)
+	SetProxiedAudience(viewerCount, onTimeCount int) error
+}
+
 // exchangeStatus tells the viewers the class's state, and the teacher their number. An error means that source has closed.
-func (f *feed) exchangeStatus(source *client.Client) {
+func (f *feed) exchangeStatus(source statusSource) {
 	status, err := source.GetStatus()
 	if err != nil {
 		return
@@ -182,6 +188,7 @@ func (f *feed) exchangeStatus(source *client.Client) {
 	f.mutex.Lock()
 	f.presence.Update(now, status.Lifecycle, &f.model.State.Stage, f.broadcastEvent)
 	f.modelMutex.Unlock()
+	f.advancePosition(status.Position.Add(status.Delay))
 	for v := range f.viewers {
 		if v.peer.ConnectionState() != webrtc.PeerConnectionStateConnected {
 			continue

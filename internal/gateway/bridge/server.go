@@ -32,8 +32,9 @@ const (
 	flightInterval = 100 * time.Millisecond
 	// connectTimeout bounds the time from the answer to a connected peer.
 	connectTimeout = 20 * time.Second
-	// A peer without packets for disconnectedTimeout + failedTimeout loses its session.
-	disconnectedTimeout, failedTimeout, keepaliveInterval = 5 * time.Second, 10 * time.Second, 2 * time.Second
+	// A peer without packets for disconnectedTimeout + failedTimeout loses its session. An ICE lite agent sends no
+	// keepalives, and compares the silence with those timeouts every keepaliveInterval.
+	disconnectedTimeout, failedTimeout, keepaliveInterval = 5 * time.Second, 10 * time.Second, 500 * time.Millisecond
 	socketBufferSize                                      = 8 << 20
 	// Queues of one ICE-TCP connection. A packet that finds the write buffer full is dropped.
 	tcpReadPacketCount, tcpWriteBufferSize = 256, 256 << 10
