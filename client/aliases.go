@@ -141,6 +141,8 @@ type Phase = participant.Phase
 //	    HasGrant bool
 //	    // IsMuted is set while the teacher has muted this student.
 //	    IsMuted bool
+//	    // PendingMutes holds the teacher's mutes and unmutes that no core has confirmed. The other elements are zero.
+//	    PendingMutes class.Mutes
 //	    // MissingPageCount is the number of the board's pages that are still loading.
 //	    MissingPageCount int
 //	}
@@ -588,6 +590,7 @@ type Epoch = class.Epoch
 //
 //	type Mutes [SlotCount]Mute
 //	func (m *Mutes) Apply(event *Event) (hasChanged bool)
+//	func (m *Mutes) HasNewerThan(other *Mutes) bool
 //	func (m *Mutes) Merge(other *Mutes) (hasChanged bool)
 type Mutes = class.Mutes
 

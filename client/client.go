@@ -209,7 +209,8 @@ func (c *Client) SetVideoPreference(preference VideoPreference) error {
 }
 
 // SetMuted mutes or unmutes a student who is invited or on stage, until the slot is released. Only the
-// teacher may call it. It works without floor control, and Options.OnMutes reports the result.
+// teacher may call it. It works without floor control. The change is in Status.PendingMutes until a core enforces it,
+// which Options.OnMutes then reports. Close discards a pending change.
 func (c *Client) SetMuted(user UserID, isMuted bool) error {
 	refusal, err := callForValue(c, func(now Instant) error { return c.participant.SetMuted(now, user, isMuted) })
 	return cmp.Or(err, refusal)

@@ -41,6 +41,12 @@ func (m *Mutes) Merge(other *Mutes) (hasChanged bool) {
 	return hasChanged
 }
 
+// HasNewerThan reports whether any mute of m is newer than that of other.
+func (m *Mutes) HasNewerThan(other *Mutes) bool {
+	merged := *other
+	return merged.Merge(m)
+}
+
 // Apply merges the mute of an EventMute, and reports whether it was newer.
 func (m *Mutes) Apply(event *Event) (hasChanged bool) {
 	if hasChanged = event.Kind == EventMute && event.Slot.isStudent() && event.Mute.IsNewerThan(m[event.Slot]); hasChanged {

@@ -22,9 +22,6 @@ type muteRecorder struct {
 	requestCount uint32
 }
 
-// HandleMutes implements fanout.Ingest.
-func (h *hostedClass) HandleMutes(mutes *class.Mutes) { h.upstream.Merger.AddMutes(mutes) }
-
 // isAwaitingMutes is true on a core that has just started until the teacher has reconnected, because a
 // mute from the time without any core exists only in the teacher's client.
 func (h *hostedClass) isAwaitingMutes(now timeline.Instant) bool {

@@ -40,8 +40,6 @@ type Owner interface {
 type Ingest interface {
 	// HandlePublishedFrame receives a frame whose authorization is not yet checked.
 	HandlePublishedFrame(now timeline.Instant, subscriber *Subscriber, frame *wire.Frame)
-	// HandleMutes receives the mutes of the current teacher.
-	HandleMutes(mutes *class.Mutes)
 	// HandleStampingState receives the state of a teacher or of another core.
 	HandleStampingState(now timeline.Instant, sender *link.Identity, state *wire.StampingState)
 }
@@ -60,6 +58,7 @@ type Channel struct {
 	immediate                           []*Subscriber
 	servedVersion, servedHeartbeatCount uint32
 	audience                            audienceSums
+	mutes                               muteReplication
 }
 
 // NewChannel returns the channel of owner's class. ingest is nil on a relay. A channel with an ingest

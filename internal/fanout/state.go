@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -39,10 +38,11 @@ func updateMedian(samples *[]uint32, sample uint32) uint32 {
 	return sorted[len(sorted)/2]
 }
 
-// ExchangeState passes upstream's mutes to the subscribers, and reports their audience and the missing
+// ExchangeState passes upstream's mutes to the subscribers and the parents, and reports the audience and the missing
 // pages to the parent primary, which may be nil. The owner calls it before each Upstream.Advance.
 func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream, primary *stream.Source) {
-	c.SetMutes(upstream.Merger.GetMutes())
+	c.publishMutes()
+	upstream.SendMutes()
 	if c.ApplyPages(now) {
 		c.reloadExclusions()
 	}
@@ -91,9 +91,7 @@ func (s *Subscriber) replaceInSums(isUncounted bool, audience wire.Audience) {
 }
 
 func (s *Subscriber) acceptsStateChunk(kind wire.ChunkKind) bool {
-	isMutesAccepted := s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil && !s.isSuspended
-	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest ||
-		kind == wire.ChunkMutes && isMutesAccepted
+	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest || kind == wire.ChunkMutes
 }
 
 func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
@@ -115,8 +113,8 @@ func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
 			s.Session.CountMalformed()
 		}
 	case wire.ChunkMutes:
-		if mutes, err := class.DecodeMutes(chunk.Body); err == nil {
-			s.channel.ingest.HandleMutes(&mutes)
+		if signed, err := wire.DecodeMutes(chunk.Body); err == nil {
+			s.mergeMutes(&signed)
 		} else {
 			s.Session.CountMalformed()
 		}

@@ -215,6 +215,10 @@ func (s *Subscriber) flush(now timeline.Instant) {
 	s.Session.Policy.Tick, s.Session.Policy.HasLongTick = s.chooseTick()
 	s.queueAnswers()
 	s.Feed.Update(now)
+	if s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil {
+		// The echo confirms a mute, also to a suspended session.
+		s.Feed.QueueMutes()
+	}
 	if s.Identity.Role == link.RoleTeacher && s.Feed.IsActive() {
 		s.Session.QueueAudience(&s.audience, s.channel.audience.total)
 	}

@@ -111,6 +111,8 @@ type Status struct {
 	HasGrant bool
 	// IsMuted is set while the teacher has muted this student.
 	IsMuted bool
+	// PendingMutes holds the teacher's mutes and unmutes that no core has confirmed. The other elements are zero.
+	PendingMutes class.Mutes
 	// MissingPageCount is the number of the board's pages that are still loading.
 	MissingPageCount int
 }

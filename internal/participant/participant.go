@@ -42,6 +42,8 @@ type Participant struct {
 	noQuorumUntil timeline.Instant
 	// mutesVersion is that of the mutes that the player has.
 	mutesVersion uint32
+	// requestedMutes are the teacher's own decisions. The merger has only those that a core has echoed.
+	requestedMutes class.Mutes
 	// Until networkDueAt, a viewer's Advance may only play. Any input resets it to 0. networkPolledAt is the
 	// last Advance that did more.
 	networkDueAt, networkPolledAt timeline.Instant

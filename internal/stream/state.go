@@ -11,8 +11,9 @@ import (
 type sourceState struct {
 	sentAudience, receivedAudience wire.Audience
 	// pageRequest is the last one sent. Its Pages are those that were missing then.
-	pageRequest      wire.PageRequest
-	sentMutesVersion uint32
+	pageRequest wire.PageRequest
+	// mutes are those that the parent is known to have.
+	mutes class.Mutes
 	// requestsSlides is IsActive of the slide request with slideRequestVersion.
 	slideRequestVersion uint32
 	requestsSlides      bool
@@ -68,17 +69,6 @@ func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReport
 	}
 }
 
-// SendMutes sends every parent the mutes that it has not had from this child. Only a teacher calls it.
-func (u *Upstream) SendMutes() {
-	mutes, version := u.Merger.GetMutes()
-	for _, source := range u.sources {
-		if source.Session != nil && source.replicated.sentMutesVersion != version &&
-			source.queueControl(wire.AppendBody(nil, wire.ChunkMutes, class.AppendMutes(nil, mutes))) {
-			source.replicated.sentMutesVersion = version
-		}
-	}
-}
-
 func (s *Source) queueControl(chunk []byte) bool {
 	s.RequestFlush()
 	return s.Session.QueueChunk(MessageQueue, chunk, OriginControl)
@@ -118,7 +108,7 @@ func (s *Source) sendPageRequest(pages class.PageSet, since class.EventIndex) {
 	}
 }
 
-// mergeChunk merges an event, the mutes, a page or a slide.
+// mergeChunk merges an event, a page or a slide.
 func (u *Upstream) mergeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 	switch chunk.Kind {
 	case wire.ChunkEvent:
@@ -126,10 +116,6 @@ func (u *Upstream) mergeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 		if err == nil {
 			u.Merger.AddEvent(now, &event)
 		}
-		return err
-	case wire.ChunkMutes:
-		mutes, err := class.DecodeMutes(chunk.Body)
-		u.Merger.AddMutes(&mutes)
 		return err
 	default:
 		if id, isKey := chunk.Fragment.GetSlideID(); id != 0 {

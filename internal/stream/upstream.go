@@ -48,6 +48,8 @@ type Upstream struct {
 	partialPage *partialPage
 	deferred    deferredSnapshot
 	hasRewound  bool
+	// signedMutes is the newest ChunkMutes from any parent, or nil.
+	signedMutes *wire.SignedMutes
 }
 
 // NewUpstream returns an Upstream without sources.
@@ -184,7 +186,9 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		u.Merger.AddFrame(now, &chunk.Frame)
 	case wire.ChunkSnapshot:
 		err = u.handleSnapshot(now, source, slices.Clone(chunk.Body))
-	case wire.ChunkEvent, wire.ChunkMutes, wire.ChunkPageFragment:
+	case wire.ChunkMutes:
+		err = u.handleMutes(source, chunk.Body)
+	case wire.ChunkEvent, wire.ChunkPageFragment:
 		err = u.mergeChunk(now, chunk)
 	case wire.ChunkAudience:
 		if received := &source.replicated.receivedAudience; chunk.Audience.Version > received.Version {

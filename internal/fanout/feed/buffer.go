@@ -141,12 +141,11 @@ func (b *Buffer) SetHeartbeat(heartbeat *wire.Heartbeat) {
 // GetHeartbeat returns the newest encoded heartbeat, and the number of heartbeats so far.
 func (b *Buffer) GetHeartbeat() (chunk []byte, count uint32) { return b.heartbeat, b.heartbeatCount }
 
-// SetMutes replaces the mutes that subscribers get, if version differs from the last.
-func (b *Buffer) SetMutes(mutes *class.Mutes, version uint32) {
-	if version != b.mutesVersion {
-		b.mutes, b.mutesVersion = wire.AppendBody(nil, wire.ChunkMutes, class.AppendMutes(nil, mutes)), version
-		b.version++
-	}
+// SetMutes replaces the mutes that subscribers get.
+func (b *Buffer) SetMutes(signed *wire.SignedMutes) {
+	b.mutes = wire.AppendMutes(nil, signed)
+	b.mutesVersion++
+	b.version++
 }
 
 // GetVersion returns a number that changes whenever subscribers have more to get than a heartbeat.

@@ -156,13 +156,18 @@ func (f *Feed) isSnapshotShorter(now timeline.Instant) bool {
 	return page != nil && len(page.Data) < backlogSize*7/8
 }
 
+// QueueMutes queues the mutes if they have changed, even for an inactive subscription.
+func (f *Feed) QueueMutes() {
+	if f.mutesVersion != f.buffer.mutesVersion && f.session.QueueChunk(stream.MessageQueue, f.buffer.mutes, stream.OriginControl) {
+		f.mutesVersion = f.buffer.mutesVersion
+	}
+}
+
 // queueEvents queues the mutes if they have changed, and the events from the feed's position on or, if that is shorter,
 // a snapshot and the events after it.
 func (f *Feed) queueEvents(now timeline.Instant) {
 	l := &f.buffer.events
-	if f.mutesVersion != f.buffer.mutesVersion && f.session.QueueChunk(stream.MessageQueue, f.buffer.mutes, stream.OriginControl) {
-		f.mutesVersion = f.buffer.mutesVersion
-	}
+	f.QueueMutes()
 	// The teacher's audio waits for no event.
 	if l.first == 0 || f.nextEvent >= l.getEnd() || f.isTeacherOnly {
 		return

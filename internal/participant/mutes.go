@@ -1,0 +1,80 @@
+package participant
+
+import (
+	"errors"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Errors of SetMuted.
+var (
+	ErrNotTeacher = errors.New("only the teacher can mute a speaker")
+	ErrNotOnStage = errors.New("the user holds no slot")
+)
+
+// SetMuted mutes or unmutes the audio of a student who is invited or on stage, until the slot is released. It does not
+// depend on floor control. The change is in Status.PendingMutes until a core enforces it, which Output.HandleMutes then reports.
+func (p *Participant) SetMuted(now timeline.Instant, user class.UserID, isMuted bool) error {
+	if !p.isTeacher() {
+		return ErrNotTeacher
+	}
+	slot, hasSlot := p.handoff.stage.FindUser(user)
+	if !hasSlot {
+		return ErrNotOnStage
+	}
+	mute := class.Mute{Invitation: p.handoff.stage[slot].Invitation, Version: p.getNewestMutes()[slot].Version + 1, IsMuted: isMuted}
+	if p.upstream.Clock.IsSet() {
+		mute.Version = max(mute.Version, p.upstream.Clock.GetClassTime(now))
+	}
+	p.requestedMutes[slot] = mute
+	return nil
+}
+
+// ResumeMute continues an element of Status.PendingMutes of the teacher's previous session in this class. It keeps its
+// version, so it overrides no later decision.
+func (p *Participant) ResumeMute(slot class.Slot, mute class.Mute) {
+	if p.isTeacher() && slot != class.TeacherSlot && slot < class.SlotCount && mute.IsNewerThan(p.requestedMutes[slot]) {
+		p.requestedMutes[slot] = mute
+	}
+}
+
+// getPendingMutes returns the requested mutes of the slots' present holders that no core has echoed or superseded.
+func (p *Participant) getPendingMutes() (pending class.Mutes) {
+	confirmed, _ := p.upstream.Merger.GetMutes()
+	for slot, mute := range &p.requestedMutes {
+		isReleased := mute.Invitation < p.upstream.Merger.GetNextEvent() && mute.Invitation != p.handoff.stage[slot].Invitation
+		if mute.IsNewerThan(confirmed[slot]) && !isReleased {
+			pending[slot] = mute
+		}
+	}
+	return pending
+}
+
+func (p *Participant) getNewestMutes() class.Mutes {
+	mutes := p.getPendingMutes()
+	confirmed, _ := p.upstream.Merger.GetMutes()
+	mutes.Merge(confirmed)
+	return mutes
+}
+
+func (p *Participant) sendMutes() {
+	if p.isTeacher() {
+		p.upstream.OfferMutes(&wire.SignedMutes{Mutes: p.getNewestMutes()})
+	} else {
+		p.upstream.ReturnMutes()
+	}
+}
+
+func (p *Participant) isMuted() bool {
+	mutes, _ := p.upstream.Merger.GetMutes()
+	return mutes[p.handoff.slot].Silences(p.handoff.holder.Invitation)
+}
+
+func (p *Participant) applyMutes(now timeline.Instant) {
+	if mutes, version := p.upstream.Merger.GetMutes(); version != p.mutesVersion {
+		p.mutesVersion = version
+		p.player.SetMutes(now, mutes)
+	}
+}

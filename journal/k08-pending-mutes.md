@@ -1,0 +1,27 @@
+# A mute was reported as applied, and was lost
+
+**Found by** independent, model-run tests of the pages, of the cores and relays, and of a record of clients under faults.
+
+**How it showed.**
+
+1. With the teacher's link cut, `OnMutes` and the page reported a mute while the class heard the speaker.
+2. Without a quorum, a mute from the older of two teacher sessions never took effect.
+3. A mute from a time without a quorum was gone once the teacher had closed and the cores had restarted. Earlier viewers kept it, so
+   the class disagreed.
+
+**Cause.** The participant merged its own decision into the state that it got from the cores. A core acknowledged a suspended session's
+chunk and discarded it. And mutes only travelled down the tree.
+
+**Fix.** A decision stays in `Status.PendingMutes` until a core echoes it, and `ResumeMute` continues it after a reload with its old
+version. Cores take the mutes of suspended sessions. Every child sends its parents the mutes that they lack. Nodes sign the chunk, so
+a student can return a mute and cannot invent one.
+
+**Rejected.** Recovery from relays alone fails the third case when the relays restart too. Resending until the echo is unnecessary
+once no chunk is refused.
+
+**Cost.** Stream protocol 3: the chunk has a signature of up to 10 bytes. Each viewer sends one chunk per mute to its standby. The
+teacher hears the speaker for one more round trip. A mute is still lost if, without a quorum, every node and client that has it fails.
+A confirmed mute reaches the far side of a partition only through a node or client that is connected to both sides.
+
+**Tests.** `TestMuteIsPendingUntilACoreEnforcesIt`, `TestMuteFromASuspendedSessionTakesEffect`,
+`TestMuteThatIsInNoLogSurvivesInAnyNodeOrClient`.
