@@ -73,3 +73,4 @@ One file for each key decision, with its options, numbers and failures. `experim
 One file for each bug: who found it, how it showed, its cause, the fix and its test.
 
 - [A mute was reported as applied, and was lost](k08-pending-mutes.md)
+- [K16: an upload showed its first page to the class](k16-upload-shows-slide.md)

@@ -165,7 +165,7 @@ test("the controls", { ...browserTestOptions, skip }, async (t) => {
   });
 
   await t.test("Enter opens no quiz, a quiz leaves the slide in view, and a discarded one does not count", async () => {
-    await teacher.page.setInputFiles("#slide-files", await takePhoto(teacher.page, "page.jpg", CORNER_COLORS[2]));
+    await teacher.showSlides(await takePhoto(teacher.page, "page.jpg", CORNER_COLORS[2]));
     await student.page.waitForSelector("#slide img");
     await teacher.openQuiz(async () => {
       await teacher.page.locator("dialog [type=text]").first().press("Enter");

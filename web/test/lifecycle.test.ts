@@ -101,7 +101,7 @@ test("a class's lifecycle", browserTestOptions, async (t) => {
   });
 
   await t.test("students are told that the teacher is away, and a shared screen does not stay", async () => {
-    await substitute.page.setInputFiles("#slide-files", await takePhoto(substitute.page, "page.jpg", CORNER_COLORS[0]));
+    await substitute.showSlides(await takePhoto(substitute.page, "page.jpg", CORNER_COLORS[0]));
     await student.page.waitForSelector("#slide img");
     await substitute.page.evaluate(() => {
       navigator.mediaDevices.getDisplayMedia = () => navigator.mediaDevices.getUserMedia({ video: true });

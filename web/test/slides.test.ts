@@ -58,9 +58,11 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
 
   await t.test("a PDF of mixed page sizes is shown, and strokes stay on their slide", async () => {
     await openFiles(await printPaper(fixture.browser, 6));
+    await student.waitUntilText("#page", "Page 1 of 7");
+    await waitUntilUploaded();
+    await teacher.clickAndConfirm("Delete page");
     await waitUntilSlide(student, RED, A4_ASPECT);
     await student.waitUntilText("#page", "Page 1 of 6");
-    await waitUntilUploaded();
     await teacher.page.keyboard.press("PageDown");
     await waitUntilSlide(student, GREEN, 16 / 9);
     await teacher.drawStroke([0.3, 0.4], [0.3, 0.6]);
@@ -122,7 +124,7 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
 
   await t.test("photos are upright and in the order of their names, also in the data saver", async () => {
     await student.clickButton("Data saver");
-    await openFiles(
+    await teacher.showSlides(
       await takePhoto(teacher.page, "page 10.jpg", RED),
       await takePhoto(teacher.page, "page 9.jpg", BLUE),
     );
@@ -141,7 +143,7 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
       [{ ...paper, buffer: paper.buffer.subarray(0, 30) }, /cut.pdf is damaged/],
       [{ ...photo, buffer: photo.buffer.subarray(0, photo.buffer.length / 7) }, /cut.jpg is damaged/],
       [{ name: "notes.docx", mimeType: "application/zip", buffer: Buffer.from("PK") }, /notes.docx .* not a PDF, JPEG/],
-      [writePdf("book.pdf", 1020), /book.pdf has 1,020 pages, and the board has room for 1,016/],
+      [writePdf("book.pdf", 1020), /book.pdf has 1,020 pages, and the board has room for 1,015/],
     ] as const) {
       await openFiles(file);
       await teacher.waitUntilText(".notice", expected);
@@ -207,7 +209,7 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
     await teacher.clickButton("Previous page");
     await waitUntilSlide(watcher, BLUE, 3 / 4);
     // The first of the two is shown, and the second is prefetched.
-    await openFiles(
+    await teacher.showSlides(
       await takePhoto(teacher.page, "problem.jpg", "#ff00ff"),
       await takePhoto(teacher.page, "solution.jpg", GREEN),
     );

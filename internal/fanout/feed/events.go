@@ -83,7 +83,7 @@ func (b *Buffer) AddEvent(now timeline.Instant, event *class.Event) {
 		l.pages.newestShown = event.Board.Page
 	}
 	b.applyOldEvents(now)
-	if event.Kind == class.EventBoard && (event.Board.Kind == class.BoardShowPage || event.Board.Kind == class.BoardSetSlide) {
+	if changesSlideWindow(event) {
 		b.updateSlideWindow()
 	}
 	if l.events.Len() > maxEventCount {

@@ -46,6 +46,7 @@ type slideCache struct {
 	// window holds the slide of each of slideOffsets, or 0.
 	window [len(slideOffsets)]class.SlideID
 	// shown holds the slides that are or have been on the shown page since the event log's state. Playout can be at any of them.
+	// A class that waits for its teacher's start shows none.
 	shown []class.SlideID
 	// version counts the changes of the other fields.
 	version uint32
@@ -71,6 +72,11 @@ func (b *Buffer) FindMissingSlide() class.SlideID {
 	return 0
 }
 
+func changesSlideWindow(event *class.Event) bool {
+	return event.Kind == class.EventSchedule || event.Kind == class.EventStart ||
+		event.Kind == class.EventBoard && (event.Board.Kind == class.BoardShowPage || event.Board.Kind == class.BoardSetSlide)
+}
+
 // updateSlideWindow follows the newest events, so that a slide is on its way before playout reaches its page.
 func (b *Buffer) updateSlideWindow() {
 	l := &b.events
@@ -81,18 +87,24 @@ func (b *Buffer) updateSlideWindow() {
 		}
 		return l.state.Board.GetSlide(page).ID
 	}
-	shown := []class.SlideID{getSlide(page)}
+	var shown []class.SlideID
+	lifecycle := l.state.Lifecycle
+	recordShownSlide := func() {
+		if id := getSlide(page); !lifecycle.NeedsStart && !slices.Contains(shown, id) {
+			shown = append(shown, id)
+		}
+	}
+	recordShownSlide()
 	for position := l.unapplied.Start(); position != l.unapplied.End(); position++ {
 		switch event := *l.unapplied.At(position); {
 		case event.Kind != class.EventBoard:
+			lifecycle.Apply(event)
 		case event.Board.Kind == class.BoardSetSlide:
 			replaced[event.Board.Page] = event.Board.Slide.ID
 		case event.Board.Kind == class.BoardShowPage:
 			page = event.Board.Page
 		}
-		if id := getSlide(page); !slices.Contains(shown, id) {
-			shown = append(shown, id)
-		}
+		recordShownSlide()
 	}
 	var window [len(slideOffsets)]class.SlideID
 	for index, offset := range slideOffsets {

@@ -73,9 +73,9 @@ export class BoardPages {
     if (page !== undefined) void this.showPage(page);
   }
 
-  /** Returns the number by which people know `page`. */
-  getPageNumber(): number {
-    return this.#listPages().indexOf(this.page) + 1;
+  /** Returns the number by which people know `page`, or 0 if it is deleted. */
+  getPageNumber(page = this.page): number {
+    return this.#listPages().indexOf(page) + 1;
   }
 
   /** Resolves with the index of the turn's event, or 0 if it was refused. */
@@ -91,9 +91,9 @@ export class BoardPages {
     return index;
   }
 
-  /** Returns the first of `count` pages after all others, or from a blank last page on. "New page" skips them. */
+  /** Returns the first of `count` pages after all others, so the class sees none of them. "New page" skips them. */
   reservePages(count: number): number {
-    const first = this.#isOnBlankLastPage() ? this.page : this.#getEnd();
+    const first = this.#getEnd();
     this.#reservedEnd = first + count;
     return first;
   }

@@ -18,12 +18,12 @@ export class Notices {
   readonly #notices = new Map<string, HTMLElement>();
 
   /** Shows `text` in place of the notice with the same `key`. */
-  show(key: string, text: string, action?: NoticeAction): HTMLElement {
+  show(key: string, text: string, ...actions: NoticeAction[]): HTMLElement {
     const previous = this.#notices.get(key);
     if (previous?.firstChild?.textContent === text) return previous;
     previous?.remove();
     const notice = createElement("p", { class: "notice", "data-key": key }, createElement("span", {}, text));
-    if (action !== undefined) notice.append(createButton("small", action.label, action.handleClick));
+    for (const action of actions) notice.append(createButton("small", action.label, action.handleClick));
     this.#notices.set(key, notice);
     this.element.prepend(notice);
     this.#handleChange();
@@ -31,8 +31,8 @@ export class Notices {
   }
 
   /** Shows `text` until the person dismisses it. */
-  showMessage(key: string, text: string): void {
-    this.show(key, text, { label: getString("notice.dismiss"), handleClick: () => this.hide(key) });
+  showMessage(key: string, text: string, ...actions: NoticeAction[]): void {
+    this.show(key, text, ...actions, { label: getString("notice.dismiss"), handleClick: () => this.hide(key) });
   }
 
   showBriefly(key: string, text: string): void {

@@ -1,6 +1,6 @@
 /** The teacher's button that adds the pages of PDFs and images to the board, one at a time. */
 
-import { JoinError, type Session } from "../lib";
+import { JoinError, type Session, type SessionEvent } from "../lib";
 import { MAX_PAGE_COUNT } from "../shared/generated";
 import { deferActivation } from "./activation";
 import type { BoardPages } from "./board-pages";
@@ -35,6 +35,8 @@ export class SlideUpload {
   readonly #cancelButton = createIconButton("close", getString("slides.cancel"), () => this.#controller?.abort());
   /** Undefined while nothing is uploaded. */
   #controller: AbortController | undefined;
+  /** The page that the notice "addedSlides" names. */
+  #offeredPage: number | undefined;
 
   constructor(session: Session, room: Room, pages: BoardPages) {
     this.#session = session;
@@ -55,6 +57,23 @@ export class SlideUpload {
     };
   }
 
+  handleEvent(event: SessionEvent): void {
+    if (event.type !== "board" || this.#offeredPage === undefined) return;
+    if (event.page === this.#offeredPage || event.deletedPages.includes(this.#offeredPage))
+      this.#room.notices.hide("addedSlides");
+  }
+
+  /** Lets the teacher turn to the first page of an upload. A file can hold solutions, so the upload itself turns no page. */
+  #offerPage(name: string, page: number): void {
+    if (this.#offeredPage !== undefined) return;
+    this.#offeredPage = page;
+    const { notices } = this.#room;
+    notices.showMessage("addedSlides", getString("slides.added", { name }), {
+      label: getString("slides.show"),
+      handleClick: () => void this.#pages.showPage(page),
+    });
+  }
+
   #setController(controller: AbortController | undefined): void {
     const hadFocus = this.element.contains(document.activeElement);
     this.#controller = controller;
@@ -69,11 +88,12 @@ export class SlideUpload {
     if (this.#controller !== undefined || files.length === 0) return;
     const controller = new AbortController();
     this.#setController(controller);
-    for (const key of ["slides", "blankSlides"]) this.#room.notices.hide(key);
+    for (const key of ["slides", "blankSlides", "addedSlides"]) this.#room.notices.hide(key);
+    this.#offeredPage = undefined;
     files.sort((a, b) => a.name.localeCompare(b.name, language, { numeric: true }));
     for (const [index, file] of files.entries()) {
       try {
-        await this.#addFile(file, index === 0, controller.signal);
+        await this.#addFile(file, controller.signal);
       } catch (error) {
         if (!controller.signal.aborted) this.#showFailure(file.name, error, files.length - index - 1);
         break;
@@ -90,7 +110,7 @@ export class SlideUpload {
     this.#room.notices.showMessage("slides", text + skipped);
   }
 
-  async #addFile(file: File, showsFirstPage: boolean, signal: AbortSignal): Promise<void> {
+  async #addFile(file: File, signal: AbortSignal): Promise<void> {
     setText(this.#progress, getString("slides.opening"));
     const { name } = file;
     const source = await openSlideSource(file);
@@ -116,7 +136,7 @@ export class SlideUpload {
         const startMs = performance.now();
         await this.#uploadImage(firstPage + index, image, signal);
         this.#pages.recordFilledPage(firstPage + index);
-        if (showsFirstPage && index === 0) void this.#pages.showPage(firstPage);
+        if (index === 0) this.#offerPage(name, firstPage);
         // The upload shares the teacher's uplink with the sound, so it leaves that idle for half of the time.
         await sleep(Math.min(performance.now() - startMs, RETRY_DELAYS_MS[0] as number));
       }

@@ -26,6 +26,7 @@ export class TeacherControls implements RoleControls {
   readonly #moderation: Moderation;
   readonly #editor: BoardEditor;
   readonly #screenShare: ScreenShare;
+  readonly #upload: SlideUpload;
   readonly #viewerText = createElement("span", { id: "viewer-count" });
   readonly #viewers = createElement("span", { class: "fact", hidden: "" }, createIcon("people"), this.#viewerText);
   readonly #onTimeText = createElement("span", { id: "on-time" });
@@ -41,9 +42,9 @@ export class TeacherControls implements RoleControls {
     this.#moderation = new Moderation(session, room);
     this.#editor = new BoardEditor(session, room, this.#moderation.log);
     this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
-    const upload = new SlideUpload(session, room, this.#editor.pages);
-    upload.element.prepend(this.#screenShare.button);
-    this.#editor.toolbar.append(upload.element);
+    this.#upload = new SlideUpload(session, room, this.#editor.pages);
+    this.#upload.element.prepend(this.#screenShare.button);
+    this.#editor.toolbar.append(this.#upload.element);
     room.content.prepend(this.#editor.toolbar);
 
     room.teacherTile.setPerson(getString("you"), getString("video.none"), session.name);
@@ -59,6 +60,7 @@ export class TeacherControls implements RoleControls {
     this.#moderation.handleEvent(event);
     this.#editor.handleEvent(event);
     this.#screenShare.handleEvent(event);
+    this.#upload.handleEvent(event);
     if (event.type === "status") this.#showAudience(event);
     if (event.type === "lifecycle" && event.needsStart === this.#startButton.hidden) {
       this.#startButton.hidden = !event.needsStart;

@@ -38,6 +38,8 @@ const probe = {
   status: undefined as Status | undefined,
   /** The wall-clock times at which floor control acknowledged an event of this page. */
   acknowledgedMs: [] as number[],
+  /** The slides whose images the page has been given. */
+  slideIds: [] as number[],
   tracks: [] as MediaStreamTrack[],
   /** The name of the error with which getUserMedia rejects. */
   deviceError: "",
@@ -135,6 +137,7 @@ globalThis.Worker = class extends Worker {
     this.addEventListener("message", ({ data }: MessageEvent<SessionEvent[]>) => {
       for (const event of data) {
         if (event.type === "status") probe.status = event;
+        if (event.type === "slide") probe.slideIds.push(event.id);
         if (event.type === "answer" && event.index > 0) probe.acknowledgedMs.push(Date.now());
       }
     });

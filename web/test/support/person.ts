@@ -7,6 +7,7 @@ import type { Probe, ProbeOptions } from "../probe/inject";
 import type { VoiceName } from "../probe/speech";
 import { launchBrowser } from "./browser";
 import { type Cluster, type Scope, startCluster } from "./cluster";
+import type { TestFile } from "./files";
 import { bundleScript, type Front, type Link, startFront } from "./front";
 import { TIMEOUT_MS, waitUntil } from "./process";
 import { findSyllables } from "./syllables";
@@ -47,6 +48,13 @@ export class Fixture {
   static async start(scope: Scope, clusterFlags?: string[]): Promise<Fixture> {
     const browser = await launchBrowser(scope);
     return new Fixture(scope, await startCluster(scope, clusterFlags), browser);
+  }
+
+  /** Creates a class, which later people join. */
+  async createClass(name: string, settings: object = {}): Promise<void> {
+    this.className = name;
+    const reply = await this.cluster.requestAsAdmin("POST", "/v1/classes", { name, ...settings });
+    if (!reply.ok) throw new Error(`the creation of class ${name} failed: ${await reply.text()}`);
   }
 
   /** Opens the lobby of `user`. */
@@ -148,6 +156,16 @@ export class Person {
     await this.page.locator("dialog [type=radio]").first().check();
     await edit?.();
     await this.clickButton("Open quiz");
+  }
+
+  addSlides(...files: TestFile[]): Promise<void> {
+    return this.page.setInputFiles("#slide-files", files);
+  }
+
+  /** Adds `files`, and turns to their first page. */
+  async showSlides(...files: TestFile[]): Promise<void> {
+    await this.addSlides(...files);
+    await this.clickButton("Show its first page");
   }
 
   close(): Promise<void> {
