@@ -19,6 +19,7 @@ const hasExtensionFlag = 0x80
 
 // These flags are added to the outcome of an encoded answer that has the field.
 const (
+	hasClosedSessionFlag  = 0x08
 	hasReceiptFlag        = 0x10
 	hasRemainingHandsFlag = 0x20
 	hasQuizFlag           = 0x40
@@ -128,6 +129,8 @@ func AppendRequest(dst []byte, request *Request) []byte {
 		dst = codec.AppendUint(dst, request.Offset)
 	case RequestMute:
 		dst = appendMute(append(dst, byte(request.Slot)), request.Mute)
+	case RequestCloseSession:
+		dst = codec.AppendUint(dst, request.Session)
 	default:
 		dst = appendPromptRequest(dst, request)
 	}
@@ -169,6 +172,8 @@ func DecodeRequest(data []byte) (Request, error) {
 		request.Offset = readUint32(&reader)
 	case RequestMute:
 		request.Slot, request.Mute = Slot(reader.ReadByteValue()), readMute(&reader)
+	case RequestCloseSession:
+		request.Session = reader.ReadUint(math.MaxUint64)
 	default:
 		readPromptRequest(&reader, &request)
 	}
@@ -222,6 +227,10 @@ func AppendAnswer(dst []byte, answer *Answer) []byte {
 		dst[outcomeIndex] |= hasRemainingHandsFlag
 		dst = appendHandRange(dst, answer.RemainingHands)
 	}
+	if answer.ClosedSession != nil {
+		dst[outcomeIndex] |= hasClosedSessionFlag
+		dst = appendClosedSession(dst, answer.ClosedSession)
+	}
 	return dst
 }
 
@@ -248,7 +257,10 @@ func DecodeAnswer(data []byte) (Answer, error) {
 	if answer.Outcome&hasRemainingHandsFlag != 0 {
 		answer.RemainingHands = readHandRange(&reader)
 	}
-	answer.Outcome &^= hasQuizFlag | hasQuestionsFlag | hasReceiptFlag | hasRemainingHandsFlag
+	if answer.Outcome&hasClosedSessionFlag != 0 {
+		answer.ClosedSession = readClosedSession(&reader)
+	}
+	answer.Outcome &^= hasQuizFlag | hasQuestionsFlag | hasReceiptFlag | hasRemainingHandsFlag | hasClosedSessionFlag
 	isValid := answer.Outcome >= OutcomeAccepted && answer.Outcome <= OutcomeRefused &&
 		answer.Refusal < refusalEnd && (answer.Outcome == OutcomeRefused) == (answer.Refusal != 0)
 	if !isValid || !isExhausted(&reader) {

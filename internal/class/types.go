@@ -210,6 +210,8 @@ type Request struct {
 	Mute   Mute
 	// LowersWhenAbsent, on RequestRaiseHand, lets floor control lower the hand once the student has left the class.
 	LowersWhenAbsent bool
+	// Session belongs to RequestCloseSession.
+	Session uint64
 
 	Quiz     *Quiz
 	QuizID   EventIndex
@@ -285,6 +287,8 @@ type Answer struct {
 	// Quiz answers RequestAnswerQuiz and RequestReadQuiz, and Questions answers RequestListQuestions.
 	Quiz      *QuizStatus
 	Questions *QuestionPage
+	// ClosedSession answers RequestCloseSession.
+	ClosedSession *ClosedSession
 }
 
 // SlotState is the occupant of one student slot. A free slot has only Since.

@@ -31,6 +31,8 @@ type classState struct {
 	unstamped []unstampedEvent
 	// lastReleases holds the index of each slot's last release.
 	lastReleases [class.SlotCount]class.EventIndex
+	// boardSession is the newest session that has changed the board.
+	boardSession uint64
 
 	lifecycle lifecycleHistory
 
@@ -188,6 +190,9 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 func (c *classState) executeRequest(call *routedCommand, output Output) class.Answer {
 	if c.head.Ended {
 		return newRefusal(class.RefusalClassEnded)
+	}
+	if call.Command.Request.Kind == class.RequestCloseSession {
+		return c.closeSession(&call.Command)
 	}
 	event, refusal := c.decideEvent(&call.Command)
 	switch request := &call.Command.Request.Request; {

@@ -44,6 +44,7 @@ type classSnapshot struct {
 	Unstamped []unstampedEvent `cbor:"5,keyasint,omitempty"`
 	legacyStamping
 	LastReleases [class.SlotCount]class.EventIndex `cbor:"31,keyasint,omitzero"`
+	BoardSession uint64                            `cbor:"96,keyasint,omitempty"`
 	// Members starts with the HandCount members whose hands are raised, in queue order.
 	Members   []*member `cbor:"6,keyasint,omitempty"`
 	HandCount int       `cbor:"7,keyasint,omitempty"`
@@ -135,7 +136,7 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 func (c *classState) takeSnapshot() classSnapshot {
 	snapshot := classSnapshot{
 		ID: c.id, Cores: c.cores, legacyStamping: c.legacy, LastReleases: c.lastReleases, Slides: c.slides,
-		Recent: c.recent, Unstamped: c.unstamped, HandCount: len(c.hands),
+		Recent: c.recent, Unstamped: c.unstamped, HandCount: len(c.hands), BoardSession: c.boardSession,
 		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders,
 		IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Gaps: c.gaps, Lifecycle: c.lifecycle,
 	}
@@ -163,7 +164,7 @@ func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
 	state.recorders, state.gaps = snapshot.Recorders, snapshot.Gaps
 	state.isArchived, state.firstFile, state.auditCount = snapshot.IsArchived, snapshot.FirstFile, snapshot.AuditCount
-	state.recent, state.unstamped = snapshot.Recent, snapshot.Unstamped
+	state.recent, state.unstamped, state.boardSession = snapshot.Recent, snapshot.Unstamped, snapshot.BoardSession
 	if err := state.restoreStates(final); err != nil {
 		return nil, err
 	}

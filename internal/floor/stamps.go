@@ -57,6 +57,7 @@ func (c *classState) appendEvent(event class.Event, author *waiter, output Outpu
 		c.lastReleases[event.Slot] = event.Index
 	}
 	c.head.Apply(&event)
+	c.recordBoardSession(&event, author)
 	c.lifecycle.recordTeacher(&event)
 	c.unstamped = append(c.unstamped, unstampedEvent{Event: Event{event}, Waiter: author})
 	output.NotifyEvent(c.id)

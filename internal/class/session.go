@@ -1,0 +1,26 @@
+package class
+
+import "zuhra.academy/classroom/internal/codec"
+
+// RequestCloseSession keeps every further ordered request of the teacher's earlier Session from taking
+// effect. Its answer tells which of that session's unanswered requests must be made again. It is refused as
+// RefusalInvalid if floor control no longer knows that.
+const RequestCloseSession RequestKind = 96
+
+// ClosedSession answers RequestCloseSession.
+type ClosedSession struct {
+	// LastSequence is that of the session's last ordered request that floor control has decided, or 0.
+	LastSequence uint32
+	// LastIndex is at least the index of every event that the session has caused.
+	LastIndex EventIndex
+	// IsSuperseded reports that a session between the closed one and the author's has changed the board.
+	IsSuperseded bool
+}
+
+func appendClosedSession(dst []byte, closed *ClosedSession) []byte {
+	return appendBool(codec.AppendUint(codec.AppendUint(dst, closed.LastSequence), closed.LastIndex), closed.IsSuperseded)
+}
+
+func readClosedSession(reader *codec.Reader) *ClosedSession {
+	return &ClosedSession{LastSequence: readUint32(reader), LastIndex: readIndex(reader), IsSuperseded: readBool(reader)}
+}

@@ -1,0 +1,35 @@
+package floor
+
+import (
+	"math"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// closeSession carries out class.RequestCloseSession. A repetition gets the same LastSequence.
+func (c *classState) closeSession(command *Command) class.Answer {
+	id := command.Request.Session
+	if id >= command.Session {
+		return newRefusal(class.RefusalInvalid)
+	}
+	closed := c.members[command.User].getSession(id)
+	if closed == nil {
+		return newRefusal(class.RefusalInvalid)
+	}
+	closed.discardBelow(math.MaxUint32)
+	return class.Answer{Outcome: class.OutcomeAccepted, ClosedSession: &class.ClosedSession{
+		LastSequence: closed.Last, LastIndex: c.head.Index, IsSuperseded: c.boardSession > id && c.boardSession != command.Session,
+	}}
+}
+
+// recordBoardSession attributes a change of the board to its author or, for an upload, to the newest teacher.
+func (c *classState) recordBoardSession(event *class.Event, author *waiter) {
+	if event.Kind != class.EventBoard || !c.shard.conditions.HasRules(RulesOfFormat4) {
+		return
+	}
+	id := c.head.Epoch.Teacher
+	if author != nil {
+		id = author.Key.Session
+	}
+	c.boardSession = max(c.boardSession, id)
+}
