@@ -15,6 +15,8 @@ type archivedClass struct {
 	endStamp   timeline.ClassTime
 	firstFile  FileID
 	auditCount uint32
+	// writeIndex is that of the last entry that decided a write.
+	writeIndex uint64
 }
 
 func (c *classState) getArchive() archivedClass {
@@ -24,6 +26,7 @@ func (c *classState) getArchive() archivedClass {
 		endStamp:   c.final.Stamp,
 		firstFile:  c.firstFile,
 		auditCount: c.auditCount,
+		writeIndex: c.writes.getLastIndex(),
 	}
 }
 
@@ -32,6 +35,7 @@ func (s *Shard) expandArchive(id class.ID, archived *archivedClass) *classState 
 	state, ended := s.newClassState(id, link.Cores{}), class.State{Index: archived.endIndex, Stamp: archived.endStamp, Ended: true}
 	state.isArchived, state.final, state.head = true, ended, ended
 	state.version, state.firstFile, state.auditCount = archived.version, archived.firstFile, archived.auditCount
+	state.writes.DiscardedIndex = archived.writeIndex
 	return state
 }
 

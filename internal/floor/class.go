@@ -35,6 +35,7 @@ type classState struct {
 	boardSession uint64
 
 	lifecycle lifecycleHistory
+	writes    writeHistory
 
 	slides  []slideRecord
 	members map[class.UserID]*member
@@ -110,7 +111,8 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		return
 	}
 	if command.Request.Kind == class.RequestReadLifecycle {
-		output.SendResult(call.Origin, Result{Key: command.GetKey(), Lifecycle: c.readLifecycle()})
+		isDeleted := c.firstFile >= FirstAuditFile
+		output.SendResult(call.Origin, Result{Key: command.GetKey(), Lifecycle: c.readLifecycle(), IsDeleted: isDeleted})
 		return
 	}
 	if command.Role == link.RoleNode {
@@ -197,7 +199,9 @@ func (c *classState) executeRequest(call *routedCommand, output Output) class.An
 	event, refusal := c.decideEvent(&call.Command)
 	switch request := &call.Command.Request.Request; {
 	case request.Kind.IsExclusion():
-		event, refusal = c.startExclusion(&call.Command, output)
+		if event, refusal = c.startExclusion(&call.Command, output); refusal == 0 && c.shard.conditions.HasRules(RulesOfFormat4) {
+			c.writes.addRecord(writeRecord{Index: c.version.changedIndex, Target: getUserTarget(request.User)})
+		}
 	case request.Kind == class.RequestOpenQuiz:
 		event, refusal = c.startQuiz(request)
 	case request.Kind == class.RequestCancelQuiz:

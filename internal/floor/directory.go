@@ -29,6 +29,14 @@ type ClassRecord struct {
 	EndUnixSeconds uint32 `cbor:"6,keyasint,omitempty"`
 	// IsDeleted applies to the slides, the board and the attendance.
 	IsDeleted bool `cbor:"7,keyasint,omitempty"`
+	// MayHaveEnded and MayBeDeleted are set before the shard is asked for that change.
+	MayHaveEnded bool `cbor:"110,keyasint,omitempty"`
+	MayBeDeleted bool `cbor:"111,keyasint,omitempty"`
+}
+
+// HasPendingChange reports whether the class's shard may be ahead of Ended or IsDeleted.
+func (r *ClassRecord) HasPendingChange() bool {
+	return r.MayHaveEnded && !r.Ended || r.MayBeDeleted && !r.IsDeleted
 }
 
 // Schedule is stored for the gateways. api.Schedule documents its fields.
@@ -58,6 +66,9 @@ const (
 	DirectoryListEnded
 	// DirectoryMarkDeleted sets IsDeleted of the class Route.ID.
 	DirectoryMarkDeleted
+	// DirectoryPrepareEnd and DirectoryPrepareDeletion set MayHaveEnded and MayBeDeleted of the class Route.ID.
+	DirectoryPrepareEnd
+	DirectoryPrepareDeletion
 )
 
 // EndedQuery selects ended classes. A zero field selects all.
@@ -90,6 +101,8 @@ type DirectoryCommand struct {
 	// IsNameFolded makes DirectoryCreate compare names by FoldClassName. The logs of earlier formats lack it, and must
 	// replay with the same IDs.
 	IsNameFolded bool `cbor:"9,keyasint,omitempty"`
+	// Fence belongs to DirectoryCreate.
+	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
 
 // DirectoryResult answers the DirectoryCommand with the same Token.
@@ -103,6 +116,8 @@ type DirectoryResult struct {
 	IsFull bool `cbor:"4,keyasint,omitempty"`
 	// Digest identifies the content of a DirectoryList. Unlike a counter, it stays right after the restore of a backup.
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
+	// Fence is that of Result for DirectoryCreate. DirectoryList returns one for later creations.
+	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
 
 type directoryEntry struct {
@@ -112,6 +127,7 @@ type directoryEntry struct {
 
 type directorySnapshot struct {
 	Entries []directoryEntry `cbor:"1,keyasint,omitempty"`
+	Writes  writeHistory     `cbor:"110,keyasint,omitzero"`
 }
 
 // Directory maps class names to routes.
@@ -126,6 +142,7 @@ type Directory struct {
 	running []int
 	// digest is that of their records, or 0 if one has changed since it was computed.
 	digest uint64
+	writes writeHistory
 }
 
 // NewDirectory returns an empty directory.
@@ -144,14 +161,19 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 	switch command.Operation {
 	case DirectoryCreate:
 		d.version.admitEntry(entryIndex)
-		d.createClass(&command, conditions, &result)
+		if command.Fence != nil {
+			d.applyFencedCreation(&command, conditions, &result)
+		} else {
+			d.createClass(&command, conditions, &result)
+		}
 	case DirectoryLookup:
 		result.Records = d.lookupClass(command.Name, command.Route.ID)
 	case DirectoryList:
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
+		result.Fence = newWriteFence(entryIndex, conditions)
 	case DirectoryListEnded:
 		result.Records = d.listEndedClasses(&command.Ended)
-	case DirectoryEnd, DirectoryChangeCores, DirectoryMarkDeleted:
+	case DirectoryEnd, DirectoryChangeCores, DirectoryMarkDeleted, DirectoryPrepareEnd, DirectoryPrepareDeletion:
 		d.version.admitEntry(entryIndex)
 		result.Records = d.changeRecord(&command, conditions)
 	default:
@@ -209,7 +231,14 @@ func (d *Directory) changeRecord(command *DirectoryCommand, conditions Condition
 		if record.Generation == command.Generation {
 			record.Route.Cores, record.Generation = command.Route.Cores, record.Generation+1
 		}
+	case command.Operation == DirectoryPrepareEnd:
+		record.MayHaveEnded = true
+	case command.Operation == DirectoryPrepareDeletion:
+		record.MayBeDeleted = true
 	case !record.Ended:
+		if conditions.HasRules(RulesOfFormat4) {
+			d.writes.addRecord(writeRecord{Index: d.version.changedIndex, Target: getNameTarget(record.Name)})
+		}
 		// A deletion proves the end too, whose own command a gateway may have failed to send.
 		record.Ended, record.EndUnixSeconds = true, conditions.UnixSeconds
 		d.running = slices.DeleteFunc(d.running, func(other int) bool { return other == index })
@@ -227,7 +256,7 @@ func (d *Directory) createClass(command *DirectoryCommand, conditions Conditions
 		exists = exists && !d.entries[index].Record.Ended
 	}
 	if !exists && command.IsNameFolded {
-		index, exists = d.findSimilarClass(command.Name)
+		index, exists = d.findSimilarClass(command.Name, conditions)
 	}
 	if !exists && conditions.IsFull() {
 		result.IsFull = true
@@ -242,10 +271,14 @@ func (d *Directory) createClass(command *DirectoryCommand, conditions Conditions
 	result.Records, result.IsConflict = []ClassRecord{d.entries[index].Record}, d.entries[index].CreateToken != command.Token
 }
 
-func (d *Directory) findSimilarClass(name string) (index int, exists bool) {
-	folded := FoldClassName(name)
+func (d *Directory) findSimilarClass(name string, conditions Conditions) (index int, exists bool) {
+	foldName := normalizeClassName
+	if conditions.HasRules(RulesOfFormat4) {
+		foldName = FoldClassName
+	}
+	folded := foldName(name)
 	for _, index := range d.running {
-		if FoldClassName(d.entries[index].Record.Name) == folded {
+		if foldName(d.entries[index].Record.Name) == folded {
 			return index, true
 		}
 	}
@@ -271,7 +304,7 @@ func (d *Directory) ListParts(afterIndex uint64) []PartID {
 
 // EncodePart implements StateMachine.
 func (d *Directory) EncodePart(PartID) Part {
-	return Part{Index: d.version.changedIndex, Data: EncodeBody(&directorySnapshot{Entries: d.entries})}
+	return Part{Index: d.version.changedIndex, Data: EncodeBody(&directorySnapshot{Entries: d.entries, Writes: d.writes})}
 }
 
 // RestorePart implements StateMachine.
@@ -284,6 +317,7 @@ func (d *Directory) RestorePart(part *Part) (bool, error) {
 		return false, fmt.Errorf("decode the directory: %w", err)
 	}
 	*d = *NewDirectory()
+	d.writes = snapshot.Writes
 	d.version = partVersion{changedIndex: part.Index, restoredIndex: part.Index}
 	for _, entry := range snapshot.Entries {
 		d.addEntry(entry)

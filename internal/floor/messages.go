@@ -65,6 +65,10 @@ type Command struct {
 	Visits *VisitReport `cbor:"8,keyasint,omitempty"`
 	// Actor is the person on whose behalf a node makes the request.
 	Actor Actor `cbor:"60,keyasint,omitzero"`
+	// Fence belongs to a gateway's requests for which NeedsFence is true. Session is then the write's token.
+	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
+	// ExpectedLifecycle makes class.RequestEnd conditional, so that a timeout spares a class whose teacher has returned.
+	ExpectedLifecycle *class.Lifecycle `cbor:"111,keyasint,omitzero"`
 }
 
 // NewCommand returns the command for a request of author.
@@ -145,8 +149,13 @@ type Result struct {
 	Source *DataSource `cbor:"-"`
 	// Slide replaces Answer for a SlideWrite that was not refused.
 	Slide *SlideProgress `cbor:"8,keyasint,omitempty"`
-	// Lifecycle replaces Answer for class.RequestReadLifecycle.
+	// Lifecycle and IsDeleted replace Answer for class.RequestReadLifecycle.
 	Lifecycle LifecycleReport `cbor:"70,keyasint,omitzero"`
+	IsDeleted bool            `cbor:"112,keyasint,omitempty"`
+	// Fence replaces Answer for a gateway's write that has had no effect, and will have none. The gateway proposes it again, with
+	// Fence and a new token. IsOutcomeUnknown does so for a write of which an earlier copy may have taken effect.
+	Fence            *WriteFence `cbor:"110,keyasint,omitzero"`
+	IsOutcomeUnknown bool        `cbor:"111,keyasint,omitempty"`
 }
 
 // Watch subscribes the sender of a Probe to a class's events for a limited time.

@@ -87,7 +87,11 @@ func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Out
 		return
 	}
 	state := s.getOrCreateClass(call.Command.Class, call.Command.Cores)
-	if state.version.admitEntry(index) && !state.applyAttendanceRequest(call, output) {
+	switch command := &call.Command; {
+	case !state.version.admitEntry(index):
+	case command.Fence != nil && command.Role == link.RoleNode && NeedsFence(command.Request.Kind):
+		state.applyFencedCommand(call, output)
+	case !state.applyAttendanceRequest(call, output):
 		state.applyCommand(call, output)
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// SlideWrite stores one chunk of an image. Once the image is whole, it becomes the slide of Page. A write
-// with Size 0 removes the page's slide. Repeating a write changes nothing.
+// SlideWrite with the zero Fence stores one chunk of an image, and reads a fence once the image is whole. With that fence and
+// no chunk, it makes the image the slide of Page. An image of Size 0 removes the page's slide.
 type SlideWrite struct {
 	Class class.ID   `cbor:"1,keyasint"`
 	Cores link.Cores `cbor:"2,keyasint"`
@@ -20,6 +20,8 @@ type SlideWrite struct {
 	// Data is the image's Chunk at Offset.
 	Offset int    `cbor:"6,keyasint,omitempty"`
 	Data   []byte `cbor:"7,keyasint,omitempty"`
+	// Fence is nil in the logs of disk formats 1 to 3, in which the last chunk changes the page.
+	Fence *WriteFence `cbor:"8,keyasint,omitzero"`
 }
 
 // SlideImage identifies an image by its content.
@@ -60,9 +62,11 @@ type slideRecord struct {
 func (w *SlideWrite) isValid() bool {
 	slide := class.Slide{Width: w.Image.Width, Height: w.Image.Height}
 	hasValidImage := w.Image.Size > 0 && w.Image.Size <= class.MaxSlideSize && slide.HasValidSize()
-	return w.Class != 0 && w.Page < class.MaxPageCount && (hasValidImage || w.Image == SlideImage{}) &&
-		w.Offset >= 0 && w.Offset%ChunkSize == 0 && len(w.Data) == min(w.Image.Size-w.Offset, ChunkSize)
+	hasValidChunk := w.Offset >= 0 && w.Offset%ChunkSize == 0 && len(w.Data) == min(w.Image.Size-w.Offset, ChunkSize)
+	return w.Class != 0 && w.Page < class.MaxPageCount && (hasValidImage || w.Image == SlideImage{}) && (hasValidChunk || w.isFenced())
 }
+
+func (w *SlideWrite) isFenced() bool { return w.Fence != nil && w.Fence.Index != 0 }
 
 func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideWrite, output Output) {
 	sendResult := func(progress SlideProgress, refusal class.Refusal) {
@@ -78,14 +82,38 @@ func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideW
 	}
 	state := s.getOrCreateClass(write.Class, write.Cores)
 	if state.version.admitEntry(index) {
-		sendResult(state.recordSlideWrite(write, output))
+		var progress SlideProgress
+		var refusal class.Refusal
+		if !write.isFenced() {
+			progress, refusal = state.recordSlideWrite(write, output)
+		}
+		if write.isFenced() || write.Fence != nil && refusal == 0 && progress.StoredSize == write.Image.Size {
+			output.SendResult(origin, state.applyFencedSlide(write, output))
+		} else {
+			sendResult(progress, refusal)
+		}
 	}
 	// In a store of format version 2, a class's part can list a chunk that only the log holds.
-	if id := state.findSlide(write.Image); id != 0 && write.Offset < state.slides[id-1].StoredSize {
+	if id := state.findSlide(write.Image); id != 0 && !write.isFenced() && write.Offset < state.slides[id-1].StoredSize {
 		chunk := Chunk{File: FileID(id), Number: uint16(write.Offset / ChunkSize), Data: write.Data}
 		chunk.IsLast = write.Offset+len(write.Data) == write.Image.Size
 		s.fileChanges = append(s.fileChanges, FileChange{Class: state.id, Index: index, Chunks: []Chunk{chunk}})
 	}
+}
+
+func (c *classState) applyFencedSlide(write *SlideWrite, output Output) Result {
+	id := c.findSlide(write.Image)
+	result := c.applyFencedWrite(Key{Class: c.id, Session: write.Token}, write.Fence, getPageTarget(write.Page), func() class.Refusal {
+		if !c.head.Ended && write.Image.Size > 0 && (id == 0 || c.slides[id-1].StoredSize < write.Image.Size) {
+			return class.RefusalInvalid
+		}
+		_, refusal := c.recordSlideWrite(write, output)
+		return refusal
+	})
+	if result.Answer != nil && result.Answer.Outcome == class.OutcomeAccepted {
+		result.Answer, result.Slide = nil, &SlideProgress{ID: id, StoredSize: write.Image.Size}
+	}
+	return result
 }
 
 func (c *classState) findSlide(image SlideImage) class.SlideID {
@@ -121,7 +149,7 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 		progress.StoredSize = record.StoredSize
 	}
 	slide := class.Slide{ID: progress.ID, Width: write.Image.Width, Height: write.Image.Height}
-	if progress.StoredSize == write.Image.Size && c.head.Board.GetSlide(write.Page) != slide {
+	if (write.Fence == nil || write.isFenced()) && progress.StoredSize == write.Image.Size && c.head.Board.GetSlide(write.Page) != slide {
 		operation := class.BoardOperation{Kind: class.BoardSetSlide, Page: write.Page, Slide: slide}
 		c.appendEvent(class.Event{Kind: class.EventBoard, Board: operation}, nil, output)
 	}

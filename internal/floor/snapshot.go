@@ -65,6 +65,8 @@ type classSnapshot struct {
 	Gaps       []interval `cbor:"63,keyasint,omitempty"`
 
 	Lifecycle lifecycleHistory `cbor:"70,keyasint,omitzero"`
+
+	Writes writeHistory `cbor:"110,keyasint,omitzero"`
 }
 
 // ListParts implements StateMachine.
@@ -140,7 +142,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 		Quizzes: c.quizzes, Questions: c.questions, LastQuestionID: c.lastQuestionID, Recorders: c.recorders,
 		IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Gaps: c.gaps, Lifecycle: c.lifecycle,
 	}
-	snapshot.Members, snapshot.LastHandNumber = slices.Clone(c.hands), c.lastHandNumber
+	snapshot.Members, snapshot.LastHandNumber, snapshot.Writes = slices.Clone(c.hands), c.lastHandNumber, c.writes
 	// Sorting the students too would take a third of the time for a large class.
 	var others []*member
 	for _, listed := range c.members {
@@ -160,7 +162,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState, error) {
 	state := s.newClassState(snapshot.ID, snapshot.Cores)
 	state.legacy, state.lastReleases = snapshot.legacyStamping, snapshot.LastReleases
-	state.slides, state.lifecycle = snapshot.Slides, snapshot.Lifecycle
+	state.slides, state.lifecycle, state.writes = snapshot.Slides, snapshot.Lifecycle, snapshot.Writes
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
 	state.recorders, state.gaps = snapshot.Recorders, snapshot.Gaps
 	state.isArchived, state.firstFile, state.auditCount = snapshot.IsArchived, snapshot.FirstFile, snapshot.AuditCount

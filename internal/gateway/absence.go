@@ -64,7 +64,7 @@ func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch abs
 		timeout, actor.Role = running.GetAwayTimeout(), "away_timeout"
 	}
 	if report.HasEnded || time.Since(watch.seenAt) >= timeout {
-		_ = g.endClass(context.WithValue(ctx, actorKey{}, actor), running.Name, running.ID)
+		g.endAbandonedClass(context.WithValue(ctx, actorKey{}, actor), running, report.Lifecycle)
 	}
 	return watch
 }

@@ -35,6 +35,8 @@ type Directory interface {
 	ListClasses(ctx context.Context) ([]api.Class, error)
 	// EndClass selects the class as LookupClass does.
 	EndClass(ctx context.Context, name string, id class.ID) (found bool, err error)
+	// EndAbandonedClass ends a class only if it still has lifecycle.
+	EndAbandonedClass(ctx context.Context, running api.Class, lifecycle class.Lifecycle) error
 	// SubmitRequest commits a removal, a ban, its end or class.RequestSchedule in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
 	// LookupClass returns the class with name and id, which may have ended, or floorclient.ErrClassNotFound. An id
@@ -241,6 +243,15 @@ func (g *Gateway) endClass(ctx context.Context, name string, id class.ID) error 
 	// The class has ended even if this refresh fails.
 	_, _ = g.classes.refreshClasses(ctx)
 	return nil
+}
+
+// endAbandonedClass ends a class that still has lifecycle. The caller's next check repeats what fails.
+func (g *Gateway) endAbandonedClass(ctx context.Context, running api.Class, lifecycle class.Lifecycle) {
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	if g.config.Directory.EndAbandonedClass(ctx, running, lifecycle) == nil {
+		_, _ = g.classes.refreshClasses(ctx)
+	}
 }
 
 func newUnavailableError(cause error) error {

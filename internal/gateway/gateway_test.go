@@ -77,6 +77,11 @@ func (d *fakeDirectory) EndClass(_ context.Context, name string, _ class.ID) (bo
 	return found, d.err
 }
 
+func (d *fakeDirectory) EndAbandonedClass(ctx context.Context, running api.Class, _ class.Lifecycle) error {
+	_, err := d.EndClass(ctx, running.Name, running.ID)
+	return err
+}
+
 func (d *fakeDirectory) SubmitRequest(context.Context, link.ClassRoute, class.Request) error {
 	d.Lock()
 	defer d.Unlock()

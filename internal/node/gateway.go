@@ -148,9 +148,18 @@ func callDirectory[T any](ctx context.Context, d *directoryDriver, start func(ti
 	}
 }
 
+// getWriter returns the client for a write that ends with ctx.
+func (d *directoryDriver) getWriter(ctx context.Context, now timeline.Instant) *floorclient.Directory {
+	caller := floorclient.Caller{IsCanceled: func() bool { return ctx.Err() != nil }}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		caller.Deadline = now.Add(time.Until(deadline))
+	}
+	return d.client.WithCaller(caller)
+}
+
 func (d *directoryDriver) CreateClass(ctx context.Context, requested floor.ClassRecord) (api.Class, error) {
 	record, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
-		d.client.CreateRecord(now, requested, done)
+		d.getWriter(ctx, now).CreateRecord(now, requested, done)
 	})
 	if errors.Is(err, floorclient.ErrClassExists) {
 		err = nil
@@ -169,7 +178,7 @@ func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) 
 
 func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID) (found bool, err error) {
 	_, err = callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
-		d.client.EndClassByID(now, name, id, gateway.GetActor(ctx), done)
+		d.getWriter(ctx, now).EndClassByID(now, name, id, gateway.GetActor(ctx), done)
 	})
 	if errors.Is(err, floorclient.ErrClassNotFound) || errors.Is(err, floorclient.ErrClassName) {
 		return false, nil
@@ -177,9 +186,17 @@ func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID
 	return err == nil, err
 }
 
+func (d *directoryDriver) EndAbandonedClass(ctx context.Context, running api.Class, lifecycle class.Lifecycle) error {
+	record := floor.ClassRecord{Name: running.Name, Route: running.GetRoute()}
+	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+		d.getWriter(ctx, now).EndAbandonedClass(now, record, lifecycle, gateway.GetActor(ctx), done)
+	})
+	return err
+}
+
 func (d *directoryDriver) SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error {
 	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(struct{}, error)) {
-		d.client.SubmitRequestAs(now, route, gateway.GetActor(ctx), request, func(err error) { done(struct{}{}, err) })
+		d.getWriter(ctx, now).SubmitRequestAs(now, route, gateway.GetActor(ctx), request, func(err error) { done(struct{}{}, err) })
 	})
 	if errors.Is(err, floorclient.ErrRefused) {
 		return gateway.ErrRefused
@@ -195,7 +212,7 @@ func (d *directoryDriver) ReadLifecycle(ctx context.Context, route link.ClassRou
 
 func (d *directoryDriver) WriteSlide(ctx context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error) {
 	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.SlideProgress, error)) {
-		d.client.WriteSlide(now, route, write, done)
+		d.getWriter(ctx, now).WriteSlide(now, route, write, done)
 	})
 }
 
@@ -217,7 +234,7 @@ func (d *directoryDriver) ListEndedClasses(ctx context.Context, query floor.Ende
 
 func (d *directoryDriver) DeleteClass(ctx context.Context, record floor.ClassRecord) error {
 	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
-		d.client.DeleteClass(now, record, gateway.GetActor(ctx), done)
+		d.getWriter(ctx, now).DeleteClass(now, record, gateway.GetActor(ctx), done)
 	})
 	if errors.Is(err, floorclient.ErrRefused) {
 		return gateway.ErrRefused

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
@@ -15,7 +16,13 @@ func (d *Directory) LookupClassByID(now timeline.Instant, name string, id class.
 	d.proposeForClass(
 		now,
 		floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name, Route: link.ClassRoute{ID: id}},
-		omitTime(done),
+		func(now timeline.Instant, record floor.ClassRecord, err error) {
+			if err != nil {
+				done(record, err)
+				return
+			}
+			d.completeChange(now, record, omitTime(done))
+		},
 	)
 }
 
@@ -23,7 +30,7 @@ func (d *Directory) LookupClassByID(now timeline.Instant, name string, id class.
 func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRecord, error)) {
 	known := d.running
 	command := floor.DirectoryCommand{Operation: floor.DirectoryList, Digest: known.Digest}
-	d.proposeCommand(now, command, func(_ timeline.Instant, result *floor.DirectoryResult, err error) {
+	d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -31,6 +38,10 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRec
 		if result.Digest != known.Digest {
 			known, d.running = *result, *result
 		}
+		if result.Fence != nil {
+			d.listFence, d.listedAt = *result.Fence, now
+		}
+		d.startCompletions(now, known.Records)
 		done(slices.Clone(known.Records), nil)
 	})
 }
@@ -38,25 +49,57 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRec
 // ListEndedClasses reads up to floor.EndedPageLength ended classes, the newest first.
 func (d *Directory) ListEndedClasses(now timeline.Instant, query floor.EndedQuery, done func([]floor.ClassRecord, error)) {
 	command := floor.DirectoryCommand{Operation: floor.DirectoryListEnded, Ended: query}
-	d.proposeCommand(now, command, func(_ timeline.Instant, result *floor.DirectoryResult, err error) { done(result.Records, err) })
+	d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, listErr error) {
+		d.completeChanges(now, result.Records, func(err error) { done(result.Records, cmp.Or(listErr, err)) })
+	})
 }
 
 // DeleteClass deletes the slides, board and attendance of an ended class, then marks its record. In that order, an
 // interrupted call can be repeated. It fails with ErrRefused if the class is running.
 func (d *Directory) DeleteClass(now timeline.Instant, record floor.ClassRecord, actor floor.Actor, done func(floor.ClassRecord, error)) {
-	d.submitThenPropose(now, record, actor, class.RequestDeleteAttendance, floor.DirectoryMarkDeleted, done)
+	if !record.Ended {
+		done(record, ErrRefused)
+		return
+	}
+	d.submitThenPropose(now, record, newGatewayCommand(record.Route, actor, class.RequestDeleteAttendance), done)
 }
 
-// submitThenPropose commits a request of kind in the class's shard, and then operation in the directory.
-func (d *Directory) submitThenPropose(
-	now timeline.Instant, record floor.ClassRecord, actor floor.Actor, kind class.RequestKind, operation floor.DirectoryOperation,
-	done func(floor.ClassRecord, error),
+// EndAbandonedClass ends the class of record, or fails with ErrRefused if it no longer has lifecycle.
+func (d *Directory) EndAbandonedClass(
+	now timeline.Instant, record floor.ClassRecord, lifecycle class.Lifecycle, actor floor.Actor, done func(floor.ClassRecord, error),
 ) {
-	d.submitRequest(now, record.Route, actor, class.Request{Kind: kind}, func(now timeline.Instant, _ *floor.Result, err error) {
+	command := newGatewayCommand(record.Route, actor, class.RequestEnd)
+	command.ExpectedLifecycle = &lifecycle
+	d.submitThenPropose(now, record, command, done)
+}
+
+func newGatewayCommand(route link.ClassRoute, actor floor.Actor, kind class.RequestKind) floor.Command {
+	command := floor.NewCommand(&link.Identity{Class: route, Role: link.RoleNode}, &class.Request{Kind: kind})
+	command.Actor = actor
+	return command
+}
+
+// submitThenPropose marks record, commits an end or a deletion in the class's shard, and then records it in the directory.
+func (d *Directory) submitThenPropose(
+	now timeline.Instant, record floor.ClassRecord, command floor.Command, done func(floor.ClassRecord, error),
+) {
+	preparation, completion := floor.DirectoryPrepareEnd, floor.DirectoryEnd
+	if command.Request.Kind == class.RequestDeleteAttendance {
+		preparation, completion = floor.DirectoryPrepareDeletion, floor.DirectoryMarkDeleted
+	}
+	change := floor.DirectoryCommand{Operation: preparation, Name: record.Name, Route: record.Route}
+	d.proposeForClass(now, change, func(now timeline.Instant, _ floor.ClassRecord, err error) {
 		if err != nil {
 			done(record, err)
 			return
 		}
-		d.proposeForClass(now, floor.DirectoryCommand{Operation: operation, Name: record.Name, Route: record.Route}, omitTime(done))
+		d.submitCommand(now, record.Route, command, func(now timeline.Instant, _ *floor.Result, err error) {
+			if err != nil {
+				done(record, err)
+				return
+			}
+			change.Operation = completion
+			d.proposeForClass(now, change, omitTime(done))
+		})
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,12 +35,23 @@ var (
 // Directory is a gateway's client of the class directory. Call Advance after any other method. Each
 // operation calls done exactly once, on the caller's goroutine and possibly before it returns.
 type Directory struct {
+	*directoryState
+	caller Caller
+}
+
+// directoryState is shared by the views that WithCaller returns.
+type directoryState struct {
 	// trackers holds the shards by index, then the directory group.
 	trackers  []*leaderTracker
 	lastToken uint64
 	calls     []*directoryCall
 	// running is the last result of ListClasses that had changed.
 	running floor.DirectoryResult
+	// listFence is that of the last result of ListClasses, which arrived at listedAt. It saves a creation one commit.
+	listFence floor.WriteFence
+	listedAt  timeline.Instant
+	// completions holds the classes for which startCompletions has a call in progress.
+	completions map[class.ID]bool
 }
 
 // directoryCall is an unanswered proposal to the directory, or the end of a class in its shard.
@@ -48,6 +60,7 @@ type directoryCall struct {
 	token           uint64
 	proposal        any
 	retryAt, expiry timeline.Instant
+	caller          Caller
 	done            func(now timeline.Instant, result *floor.DirectoryResult, err error)
 	// shardResult is set before done is called with a shard's answer.
 	shardResult floor.Result
@@ -56,7 +69,7 @@ type directoryCall struct {
 // NewDirectory returns a client whose idempotency keys count from incarnation, which the caller draws
 // at random for each process.
 func NewDirectory(config Config, mesh link.Mesh, incarnation uint64) *Directory {
-	directory := &Directory{lastToken: incarnation}
+	directory := &Directory{directoryState: &directoryState{lastToken: incarnation, completions: map[class.ID]bool{}}}
 	for index, replicas := range config.Shards {
 		directory.trackers = append(directory.trackers, &leaderTracker{group: floor.Group(index), replicas: replicas, mesh: mesh})
 	}
@@ -77,7 +90,21 @@ func (d *Directory) CreateRecord(now timeline.Instant, record floor.ClassRecord,
 	}
 	command := floor.DirectoryCommand{Operation: floor.DirectoryCreate, Name: record.Name, Route: record.Route, Schedule: record.Schedule}
 	command.Creator, command.IsNameFolded = record.Creator, true
-	d.proposeForClass(now, command, omitTime(done))
+	command.Fence = new(d.listFence)
+	d.limitFence(now, d.listedAt, command.Fence)
+	d.proposeForClass(now, command, func(now timeline.Instant, existing floor.ClassRecord, err error) {
+		if !errors.Is(err, ErrClassExists) {
+			done(existing, err)
+			return
+		}
+		d.completeChange(now, existing, func(now timeline.Instant, existing floor.ClassRecord, err error) {
+			if existing.Ended {
+				d.CreateRecord(now, record, done)
+			} else {
+				done(existing, cmp.Or(err, ErrClassExists))
+			}
+		})
+	})
 }
 
 // LookupClass reads the newest class with name, which may have ended.
@@ -99,7 +126,7 @@ func (d *Directory) EndClassByID(now timeline.Instant, name string, id class.ID,
 			done(record, err)
 			return
 		}
-		d.submitThenPropose(now, record, actor, class.RequestEnd, floor.DirectoryEnd, done)
+		d.submitThenPropose(now, record, newGatewayCommand(record.Route, actor, class.RequestEnd), done)
 	})
 }
 
@@ -136,6 +163,11 @@ func (d *Directory) proposeForClass(
 		switch {
 		case err != nil:
 			done(now, floor.ClassRecord{}, err)
+		case result.Fence != nil && d.limitFence(now, now, result.Fence):
+			command.Fence = result.Fence
+			d.proposeForClass(now, command, done)
+		case result.Fence != nil:
+			done(now, floor.ClassRecord{}, ErrTimeout)
 		case result.IsFull:
 			done(now, floor.ClassRecord{}, ErrFull)
 		case len(result.Records) == 0:
@@ -163,7 +195,7 @@ func (d *Directory) startCall(now timeline.Instant, started *directoryCall) {
 		started.done(now, &floor.DirectoryResult{}, ErrOverloaded)
 		return
 	}
-	started.expiry = now.Add(directoryTimeout)
+	started.expiry, started.caller = now.Add(directoryTimeout), d.caller
 	d.calls = append(d.calls, started)
 }
 
@@ -199,8 +231,7 @@ func (d *Directory) HandleMessage(now timeline.Instant, from link.Address, messa
 				answered.shardResult = result
 			}
 		}
-		isRefused := result.Answer != nil && result.Answer.Outcome == class.OutcomeRefused
-		d.finishCall(now, &floor.DirectoryResult{Token: result.Key.Session, IsConflict: isRefused}, nil)
+		d.finishCall(now, &floor.DirectoryResult{Token: result.Key.Session}, nil)
 	}
 }
 
@@ -210,7 +241,7 @@ func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
 		d.finishCall(now, &floor.DirectoryResult{Token: d.calls[0].token}, ErrTimeout)
 	}
 	for _, unanswered := range d.calls {
-		if now >= unanswered.retryAt && unanswered.tracker.leader != 0 {
+		if now >= unanswered.retryAt && unanswered.tracker.leader != 0 && unanswered.caller.isWaiting(now) {
 			unanswered.tracker.sendProposal(now, unanswered.proposal)
 			unanswered.retryAt = now.Add(retryInterval)
 		}

@@ -9,8 +9,9 @@ import (
 
 // ReadLifecycle reads a class's lifecycle. It includes every change that was acknowledged before the call.
 func (d *Directory) ReadLifecycle(now timeline.Instant, route link.ClassRoute, done func(floor.LifecycleReport, error)) {
-	request := class.Request{Kind: class.RequestReadLifecycle}
-	d.submitRequest(now, route, floor.Actor{}, request, func(_ timeline.Instant, result *floor.Result, err error) {
-		done(result.Lifecycle, err)
-	})
+	d.readLifecycle(now, route, func(_ timeline.Instant, result *floor.Result, err error) { done(result.Lifecycle, err) })
+}
+
+func (d *Directory) readLifecycle(now timeline.Instant, route link.ClassRoute, done func(timeline.Instant, *floor.Result, error)) {
+	d.submitRequest(now, route, floor.Actor{}, class.Request{Kind: class.RequestReadLifecycle}, done)
 }

@@ -35,19 +35,22 @@ func (d *Directory) submitRequest(
 	request class.Request,
 	done func(timeline.Instant, *floor.Result, error),
 ) {
-	if int(route.Shard) >= d.getShardCount() {
-		done(now, &floor.Result{}, ErrShard)
-		return
-	}
-	d.lastToken++
 	command := floor.NewCommand(&link.Identity{Class: route, Role: link.RoleNode}, &request)
-	command.Session, command.Actor = d.lastToken, actor
-	call := &directoryCall{tracker: d.trackers[route.Shard], token: d.lastToken, proposal: &floor.Batch{Commands: []floor.Command{command}}}
-	call.done = func(now timeline.Instant, result *floor.DirectoryResult, err error) {
-		if err == nil && result.IsConflict {
-			err = ErrRefused
+	command.Actor = actor
+	d.submitCommand(now, route, command, done)
+}
+
+func (d *Directory) submitCommand(
+	now timeline.Instant,
+	route link.ClassRoute,
+	command floor.Command,
+	done func(timeline.Instant, *floor.Result, error),
+) {
+	d.proposeToShard(now, route, &floor.WriteFence{}, func(token uint64, fence *floor.WriteFence) *floor.Batch {
+		command.Session = token
+		if floor.NeedsFence(command.Request.Kind) {
+			command.Fence = fence
 		}
-		done(now, &call.shardResult, err)
-	}
-	d.startCall(now, call)
+		return &floor.Batch{Commands: []floor.Command{command}}
+	}, done)
 }

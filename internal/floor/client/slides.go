@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,28 +19,24 @@ type RefusedError struct{ Refusal class.Refusal }
 
 func (RefusedError) Error() string { return ErrRefused.Error() }
 
-// WriteSlide commits one chunk in the shard of route. It sets the Class, Cores and Token of write.
+func (RefusedError) Unwrap() error { return ErrRefused }
+
+// WriteSlide commits one chunk in the shard of route, and then the change of the page if the image is whole. It sets the Class,
+// Cores, Token and Fence of write.
 func (d *Directory) WriteSlide(now timeline.Instant, route link.ClassRoute, write floor.SlideWrite, done func(floor.SlideProgress, error)) {
-	if int(route.Shard) >= d.getShardCount() {
-		done(floor.SlideProgress{}, ErrShard)
-		return
-	}
-	d.lastToken++
-	write.Class, write.Cores, write.Token = route.ID, route.Cores, d.lastToken
-	call := &directoryCall{tracker: d.trackers[route.Shard], token: write.Token, proposal: &floor.Batch{Slide: &write}}
-	call.done = func(_ timeline.Instant, _ *floor.DirectoryResult, err error) {
-		switch result := call.shardResult; {
-		case err != nil:
-			done(floor.SlideProgress{}, err)
-		case result.Slide != nil:
-			done(*result.Slide, nil)
-		case result.Answer != nil:
-			done(floor.SlideProgress{}, RefusedError{result.Answer.Refusal})
-		default:
-			done(floor.SlideProgress{}, ErrRefused)
+	d.proposeToShard(now, route, &floor.WriteFence{}, func(token uint64, fence *floor.WriteFence) *floor.Batch {
+		write.Class, write.Cores, write.Token, write.Fence = route.ID, route.Cores, token, fence
+		if fence.Index != 0 {
+			write.Offset, write.Data = 0, nil
 		}
-	}
-	d.startCall(now, call)
+		return &floor.Batch{Slide: new(write)}
+	}, func(_ timeline.Instant, result *floor.Result, err error) {
+		if err != nil || result.Slide == nil {
+			done(floor.SlideProgress{}, cmp.Or(err, ErrOutcomeUnknown))
+		} else {
+			done(*result.Slide, nil)
+		}
+	})
 }
 
 // SlideSink receives, and may retain, the image that ReadSlide has loaded.
