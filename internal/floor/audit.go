@@ -19,6 +19,8 @@ const (
 	AuditBan    AuditAction = "ban"
 	AuditUnban  AuditAction = "unban"
 	AuditDelete AuditAction = "delete"
+	// AuditMissing stands in a read for a record that the answering replica lacks.
+	AuditMissing AuditAction = "missing"
 )
 
 var exclusionActions = map[class.RequestKind]AuditAction{
@@ -52,6 +54,10 @@ func (c *Command) getActor() Actor {
 }
 
 func (c *classState) recordAudit(action AuditAction, command *Command) {
+	// An entry without conditions predates audit records. A replica whose snapshot includes it has no record of it.
+	if c.shard.conditions == (Conditions{}) {
+		return
+	}
 	record := AuditRecord{
 		Action:      action,
 		Actor:       command.getActor(),

@@ -342,7 +342,7 @@ components:
       type: object
       properties:
         time: {type: string, format: date-time}
-        action: {type: string, enum: [create, end, remove, ban, unban, delete]}
+        action: {type: string, enum: [create, end, remove, ban, unban, delete, missing]}
         user: {type: string, description: "The token's subject. Absent if the cluster itself acted"}
         role: {type: string, description: "The token's role, or the cause of the cluster's action"}
         student: {$ref: "#/components/schemas/User"}

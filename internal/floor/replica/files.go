@@ -151,6 +151,17 @@ func readFiles(disk link.Disk, id floor.Group, owner class.ID, first, end floor.
 	return data[:completeSize], err
 }
 
+// readAuditFiles concatenates the audit records from first to end-1, with a floor.AuditMissing record for each absent one.
+func readAuditFiles(disk link.Disk, id floor.Group, owner class.ID, first, end floor.FileID) ([]byte, error) {
+	end = max(first, end)
+	records := slices.Repeat([][]byte{floor.EncodeBody(&floor.AuditRecord{Action: floor.AuditMissing})}, int(end-first))
+	err := scanChunks(disk, newFileKey(id, owner, first), newFileKey(id, owner, end), func(chunk *storedChunk) error {
+		records[chunk.File-first] = slices.Clone(chunk.Data)
+		return nil
+	})
+	return slices.Concat(records...), err
+}
+
 // dataRequest identifies a result whose data is being read or sent.
 type dataRequest struct {
 	client link.Address
@@ -189,9 +200,12 @@ func (s *service) sendResultWithData(to link.Address, result floor.Result) {
 		g.queueJob(startReply)
 		return
 	}
-	disk := g.node.storage.disk
+	disk, read := g.node.storage.disk, readFiles
+	if source.First >= floor.FirstAuditFile {
+		read = readAuditFiles
+	}
 	g.queueFileRead(func() (err error) {
-		result.Data, err = readFiles(disk, g.id, result.Key.Class, source.First, source.End)
+		result.Data, err = read(disk, g.id, result.Key.Class, source.First, source.End)
 		return err
 	}, func(timeline.Instant) { g.node.fileJobs.addJob(g, startReply) })
 }

@@ -223,8 +223,9 @@ func TestInterruptedUpgradeStartsAgain(t *testing.T) {
 	c.startNode(1)
 	c.waitUntil(time.Second, "the files are written", func() bool { return len(listChunks(c.disks[1])) > 0 })
 	c.killNode(1)
-	if version := c.disks[1].Pairs[string(keyHeader)][1]; version != 2 {
-		t.Fatalf("the header has version %d, expected the upgrade to be incomplete", version)
+	// The program of version 2 would take a store of its own version for damaged, because of the files.
+	if header, expected := c.disks[1].Pairs[string(keyHeader)], []byte{0, formatVersion, 0, 1, 0, 2}; !bytes.Equal(header, expected) {
+		t.Fatalf("the header is %x, expected %x for an incomplete upgrade from version 2", header, expected)
 	}
 	c.startNode(1)
 	if slide, err := c.addGateway(50).readFile(testRoute, 1); string(slide) != slideMarker {

@@ -58,7 +58,8 @@ type storage struct {
 	isWriting bool
 	// stallAt is stallTimeout after the start of the write in progress.
 	stallAt timeline.Instant
-	// upgradeWrites precede mutations. They only add files, so an interrupted upgrade starts again.
+	// upgradeWrites precede mutations. The first makes older programs refuse the store. The others only add files, so an
+	// interrupted upgrade starts again.
 	upgradeWrites [][]link.Mutation
 	mutations     []link.Mutation
 	// The callbacks of the write in progress precede those of the next, which holds mutations.
@@ -70,7 +71,7 @@ type logLoader struct {
 	self link.NodeID
 	// omitsParts keeps the memory of a reader that only checks or copies a store small.
 	omitsParts bool
-	// version is 0 until the header is read.
+	// version is the format of the parts, and 0 until the header is read.
 	version uint16
 	logs    map[floor.Group]*storedLog
 }
@@ -99,6 +100,9 @@ func (l *logLoader) loadHeader(key, value []byte) error {
 	}
 	if owner := link.NodeID(binary.BigEndian.Uint16(value[2:])); owner != l.self && l.self != anyNode {
 		return fmt.Errorf("the data belongs to node %d, not to node %d", owner, l.self)
+	}
+	if len(value) >= 6 {
+		l.version = binary.BigEndian.Uint16(value[4:])
 	}
 	return nil
 }
@@ -145,11 +149,17 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 	return nil
 }
 
-// upgradeLogs rewrites the shards' parts of an older format, in the write that sets the header. Their files, which can
+// upgradeLogs rewrites the shards' parts of an older format, in the write that completes the header. Their files, which can
 // exceed what one write holds, come before it.
 func (s *storage) upgradeLogs(loader *logLoader) error {
+	if loader.version == 0 || loader.version >= firstVersionWithFiles {
+		return nil
+	}
+	header := newHeader(formatVersion, loader.self)
+	header.Value = binary.BigEndian.AppendUint16(header.Value, loader.version)
+	s.upgradeWrites = [][]link.Mutation{{header}}
 	for _, id := range slices.Sorted(maps.Keys(loader.logs)) {
-		if loader.version >= firstVersionWithFiles || id == floor.DirectoryGroup {
+		if id == floor.DirectoryGroup {
 			continue
 		}
 		parts, changes, err := floor.UpgradeParts(loader.logs[id].parts)
@@ -189,9 +199,13 @@ func (s *storage) putMessage(key []byte, message proto.Message) {
 	s.mutations = append(s.mutations, link.Mutation{Key: key, Value: value})
 }
 
-func (s *storage) putHeader(version uint16, self link.NodeID) {
+func newHeader(version uint16, self link.NodeID) link.Mutation {
 	header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, version), uint16(self))
-	s.mutations = append(s.mutations, link.Mutation{Key: []byte{keyHeader}, Value: header})
+	return link.Mutation{Key: []byte{keyHeader}, Value: header}
+}
+
+func (s *storage) putHeader(version uint16, self link.NodeID) {
+	s.mutations = append(s.mutations, newHeader(version, self))
 }
 
 func (s *storage) putLog(id floor.Group, log *storedLog) {

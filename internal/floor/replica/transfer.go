@@ -130,7 +130,8 @@ func (r *partResponse) readChunks(disk link.Disk, id floor.Group) error {
 				return errScanComplete
 			}
 			chunk, err := parseChunk(key, value)
-			if scanSize += len(value); chunk.index > r.Request.StoredIndex {
+			// Replicas that format 3 converted can number their audit records differently, so a part comes with all of them.
+			if scanSize += len(value); chunk.index > r.Request.StoredIndex || chunk.File >= floor.FirstAuditFile {
 				r.Chunks, batchSize = append(r.Chunks, storedPair{slices.Clone(key), slices.Clone(value)}), batchSize+len(value)
 			}
 			return err
