@@ -75,3 +75,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A mute was reported as applied, and was lost](k08-pending-mutes.md)
 - [K16: an upload showed its first page to the class](k16-upload-shows-slide.md)
 - [K5: the upgrade from disk format 2](k05-upgrade.md)
+- [K60, in part: a socket test counted other processes' datagrams](k60-stray-datagrams.md)

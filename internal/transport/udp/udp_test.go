@@ -3,6 +3,7 @@ package udp
 import (
 	"bytes"
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
@@ -12,7 +13,10 @@ import (
 // testTimeout only ends a test that hangs.
 const testTimeout = 20 * time.Second
 
-var loopbackAny = netip.MustParseAddrPort("127.0.0.1:0")
+// loopbackAny has an address of this process alone. On 127.0.0.1, a socket also receives what other processes still send to
+// its port's previous owner.
+var loopbackAny = netip.AddrPortFrom(
+	netip.AddrFrom4([4]byte{127, 64 | byte(os.Getpid()>>16), byte(os.Getpid() >> 8), byte(os.Getpid())}), 0)
 
 func newTestPoller(t *testing.T, options Options) Poller {
 	t.Helper()
@@ -103,7 +107,7 @@ func checkSegmentedExchange(t *testing.T, poller Poller, listen netip.AddrPort, 
 
 func TestSegmentsArriveAsDatagrams(t *testing.T) {
 	for name, options := range map[string]Options{"default": {}, "no GRO": {DisableGRO: true}, "no GSO": {DisableGSO: true}} {
-		for _, listen := range []string{"127.0.0.1:0", "[::1]:0"} {
+		for _, listen := range []string{loopbackAny.String(), "[::1]:0"} {
 			t.Run(name+" "+listen, func(t *testing.T) {
 				checkSegmentedExchange(t, newTestPoller(t, options), netip.MustParseAddrPort(listen), func(SocketID) {})
 			})
