@@ -76,3 +76,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K16: an upload showed its first page to the class](k16-upload-shows-slide.md)
 - [K5: the upgrade from disk format 2](k05-upgrade.md)
 - [K60, in part: a socket test counted other processes' datagrams](k60-stray-datagrams.md)
+- [Lost attendance was reported as complete](k11-unflagged-attendance.md)
+- [Bans and removals applied late in a class without people or media](k21-exclusions-in-empty-classes.md)
+- [An abandoned class stayed live](k30-abandoned-classes.md)
+- [The time attended was too short or too long](k32-time-attended.md)

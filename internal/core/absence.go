@@ -33,3 +33,21 @@ func (h *hostedClass) releaseUnmoderatedSlots(now timeline.Instant) {
 		}
 	}
 }
+
+// claimTimeout is the silence after which a teacher who waits for an epoch counts as having left.
+const claimTimeout = 5 * time.Second
+
+// claimPeriod is the time in which a teacher has kept claiming the epoch after previous.
+type claimPeriod struct {
+	previous          class.EventIndex
+	startedAt, lastAt timeline.Instant
+}
+
+// recordClaim returns floor.EpochClaim.Wait.
+func (p *claimPeriod) recordClaim(now timeline.Instant, previous class.EventIndex) time.Duration {
+	if p.startedAt == 0 || previous != p.previous || now.Sub(p.lastAt) > claimTimeout {
+		*p = claimPeriod{previous: previous, startedAt: now}
+	}
+	p.lastAt = now
+	return now.Sub(p.startedAt)
+}

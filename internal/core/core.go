@@ -60,7 +60,7 @@ type Core struct {
 	stampedEvents, refusedFrames uint64
 }
 
-// New returns a core without classes. It hosts a class from the first connection for it.
+// New returns a core without classes. It hosts a class from the first connection or gateway's request for it.
 func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c := &Core{config: config, host: stream.NewHost(network)}
 	c.server = fanout.NewServer(c.host)
@@ -97,13 +97,27 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 		c.host.Network.Close(conn)
 		return
 	}
-	hosted := c.findClass(peer.Class.ID)
-	if hosted == nil {
-		hosted = newHostedClass(now, c, peer.Class)
-		c.classes = append(c.classes, hosted)
-		c.changeCores(now, c.coreChanges.GetChange(peer.Class.ID))
-	}
+	hosted := c.hostClass(now, peer.Class)
 	hosted.addSubscriber(now, c.server.AddSubscriber(now, conn, peer, hosted.channel))
+}
+
+// hostClass returns the class of route, and starts hosting it if necessary.
+func (c *Core) hostClass(now timeline.Instant, route link.ClassRoute) *hostedClass {
+	hosted := c.findClass(route.ID)
+	if hosted == nil {
+		hosted = newHostedClass(now, c, route)
+		c.classes = append(c.classes, hosted)
+		c.changeCores(now, c.coreChanges.GetChange(route.ID))
+	}
+	return hosted
+}
+
+// handleHostRequest hosts a class for idleTimeout, so that it gets its stamps and timeouts although nobody may be connected.
+func (c *Core) handleHostRequest(now timeline.Instant, route link.ClassRoute) {
+	route = c.coreChanges.UpdateIdentity(&link.Identity{Class: route}).Class
+	if slices.Contains(route.Cores[:], c.config.Self) {
+		c.hostClass(now, route).idleSince = now
+	}
 }
 
 // HandleDatagram implements link.Machine.
@@ -125,7 +139,9 @@ func (c *Core) HandleClose(now timeline.Instant, conn link.ConnID) {
 
 // HandleMessage implements link.MessageHandler.
 func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	if !c.sessions.HandleMessage(now, from, message, c.mesh) && !c.coreChanges.HandleMessage(now, message, c.changeCores) {
+	if route, isHostRequest := floorclient.DecodeHostRequest(message); isHostRequest {
+		c.handleHostRequest(now, route)
+	} else if !c.sessions.HandleMessage(now, from, message, c.mesh) && !c.coreChanges.HandleMessage(now, message, c.changeCores) {
 		c.floor.HandleMessage(now, from, message)
 	}
 }

@@ -20,7 +20,8 @@ type stampingState struct {
 	// stamper has no ID until this core first claims an epoch.
 	stamper stamping.Stamper
 	// claimAt is when this core claims the epoch unless it stops needing a holder.
-	claimAt timeline.Instant
+	claimAt       timeline.Instant
+	teacherClaims claimPeriod
 	// heardAt is the newest watermark of any core that reaches floor control.
 	heardAt timeline.ClassTime
 	// teacherTime is the newest watermark of a teacher, and lastStamp the newest stamp of a forwarded event.
@@ -61,7 +62,8 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 		return
 	}
 	if claim := state.Claim; claim.Time != 0 && claim.Index >= h.getEpoch() {
-		h.sendClaim(now, floor.EpochClaim{Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name})
+		wait := s.teacherClaims.recordClaim(now, claim.Index)
+		h.sendClaim(now, floor.EpochClaim{Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name, Wait: wait})
 		if h.isCutOffFromQuorum(now) {
 			s.Claim.Index = claim.Index // Rule 8: the holder seals the epoch for this session.
 		}

@@ -93,6 +93,7 @@ func (c *classState) archiveClass(firstFile FileID, output Output) {
 	if !c.isArchived {
 		// Nothing modifies what the copy refers to any more, so another goroutine can read it.
 		content, encodeBoard := *c, c.prepareHeadState()
+		content.shard = &Shard{conditions: c.shard.conditions}
 		c.changeFiles(FileChange{EncodeChunks: func() (chunks []Chunk) {
 			if firstFile <= BoardFile {
 				chunks = appendChunks(chunks, BoardFile, encodeBoard())

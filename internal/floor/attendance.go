@@ -36,8 +36,9 @@ type AttendancePage struct {
 	Students []StudentRecord `cbor:"3,keyasint,omitempty"`
 	// IsEndUnstamped is set from the commit of the class's end to its final stamp, at which the visits end.
 	IsEndUnstamped bool `cbor:"4,keyasint,omitempty"`
-	// Gaps is in the first page.
-	Gaps []Gap `cbor:"5,keyasint,omitempty"`
+	// Gaps and Outages are in the first page.
+	Gaps    []Gap    `cbor:"5,keyasint,omitempty"`
+	Outages []Outage `cbor:"6,keyasint,omitempty"`
 }
 
 // enrollStudent gives student a row in the attendance report.
@@ -80,7 +81,7 @@ func (c *classState) readAttendancePage(pageIndex int) []byte {
 	}
 	page := AttendancePage{PageCount: uint32(c.getAttendancePageCount()), IsEndUnstamped: c.head.Ended && !c.final.Ended}
 	if pageIndex == 0 {
-		page.Quizzes, page.Gaps = quizzes, c.listGaps()
+		page.Quizzes, page.Gaps, page.Outages = quizzes, c.listGaps(), c.getOutageHistory().Outages
 	}
 	first := pageIndex * attendancePageLength
 	for _, student := range c.students[first:min(first+attendancePageLength, len(c.students))] {

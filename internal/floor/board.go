@@ -116,7 +116,7 @@ func (c *classState) applyFinalEvent(event *class.Event) {
 		c.finalBoard.addEvent(event)
 	} else {
 		c.final.Apply(event)
-		c.lifecycle.recordLiveness(&c.final)
+		c.recordLiveness()
 	}
 }
 

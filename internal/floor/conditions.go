@@ -14,7 +14,7 @@ const (
 // Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,
 // so that every replica, and every replay, decides alike.
 type Conditions struct {
-	// UnixSeconds dates audit records and the end of a class, and expires a WriteFence.
+	// UnixSeconds dates audit records, outages and the end of a class, and expires a WriteFence.
 	UnixSeconds uint32 `cbor:"1,keyasint,omitempty"`
 	// IsMemoryFull refuses new classes, slides and strokes, and IsDiskFull new classes and slides.
 	IsMemoryFull bool `cbor:"2,keyasint,omitempty"`

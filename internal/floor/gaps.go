@@ -11,7 +11,7 @@ import (
 // time in which its students fail over.
 const MaxReportDelay = VisitCheckpointInterval + 5*time.Second
 
-// Gap is a period in which visits may have gone unrecorded.
+// Gap is a period in which visits, or the teacher's presence, may have gone unrecorded.
 type Gap struct {
 	_          struct{} `cbor:",toarray"`
 	Start, End timeline.ClassTime
@@ -25,12 +25,13 @@ func (c *classState) recordGap(gap Gap) {
 
 // listGaps returns the gaps that recorders have reported, and those of recorders that stopped reporting long before
 // their students were seen elsewhere.
-func (c *classState) listGaps() (gaps []Gap) {
+func (c *classState) listGaps() []Gap {
 	var newest timeline.ClassTime
 	for _, r := range c.recorders {
 		newest = max(newest, r.Through)
 	}
-	if c.final.Ended {
+	// A stamp shows that time has passed even if every recorder is silent.
+	if c.final.Ended || c.shard.conditions.HasRules(RulesOfFormat4) && c.final.Stamp > newest {
 		newest = c.final.Stamp
 	}
 	// stoppedAt bounds the death of each recorder that has open visits.
@@ -52,6 +53,10 @@ func (c *classState) listGaps() (gaps []Gap) {
 			union = addInterval(union, interval{Start: r.Through, End: stoppedAt[index]})
 		}
 	}
+	return convertToGaps(union)
+}
+
+func convertToGaps(union []interval) (gaps []Gap) {
 	for _, gap := range union {
 		gaps = append(gaps, Gap(gap))
 	}

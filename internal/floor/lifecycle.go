@@ -1,9 +1,11 @@
 package floor
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // maxLivePeriodCount bounds the memory of a class whose teacher reconnects very often.
@@ -17,6 +19,13 @@ type LifecycleReport struct {
 	HasEnded bool         `cbor:"3,keyasint,omitempty"`
 	// UnixSeconds is the wall clock of the shard's leader.
 	UnixSeconds uint32 `cbor:"4,keyasint,omitempty"`
+	// RecoveryUnixSeconds changes with each Outage.
+	RecoveryUnixSeconds uint32 `cbor:"80,keyasint,omitempty"`
+	// Index is that of the newest event. The events through FinalIndex have final stamps.
+	Index      class.EventIndex `cbor:"81,keyasint,omitempty"`
+	FinalIndex class.EventIndex `cbor:"82,keyasint,omitempty"`
+	// NeedsCore is set while an event waits for a stamp, or the class has a teacher, a slot or a quiz that can time out.
+	NeedsCore bool `cbor:"83,keyasint,omitempty"`
 }
 
 // lifecycleHistory is what floor control keeps of a class's lifecycle beside class.State.
@@ -26,13 +35,23 @@ type lifecycleHistory struct {
 	LivePeriods []interval `cbor:"2,keyasint,omitempty"`
 	// CountsLiveOnly is that of the class's first VisitReport. A class from disk formats 1 and 2 lacks the events that say when it
 	// was live, so all of its visits count.
-	CountsLiveOnly bool `cbor:"3,keyasint,omitempty"`
+	CountsLiveOnly bool          `cbor:"3,keyasint,omitempty"`
+	Outages        outageHistory `cbor:"4,keyasint,omitzero"`
+	// ReportsResumedAt ends the last period without any VisitReport, in which a recorder's silence proves nothing.
+	ReportsResumedAt timeline.ClassTime `cbor:"5,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {
 	return LifecycleReport{
 		Lifecycle: c.head.Lifecycle, Teacher: c.lifecycle.Teacher, HasEnded: c.head.Ended, UnixSeconds: c.shard.conditions.UnixSeconds,
+		RecoveryUnixSeconds: c.lifecycle.Outages.RecoveryUnixSeconds, Index: c.head.Index, FinalIndex: c.final.Index,
+		NeedsCore: c.needsCore(),
 	}
+}
+
+func (c *classState) needsCore() bool {
+	hasTakenSlot := slices.ContainsFunc(c.head.Stage[:], func(slot class.SlotState) bool { return slot.User != "" })
+	return !c.head.Ended && (len(c.unstamped) > 0 || c.head.Lifecycle.HasTeacher || hasTakenSlot || c.head.Prompts.Quiz.IsInProgress())
 }
 
 // recordTeacher takes each new event.
@@ -42,8 +61,9 @@ func (h *lifecycleHistory) recordTeacher(event *class.Event) {
 	}
 }
 
-// recordLiveness takes the state after each event with a final stamp.
-func (h *lifecycleHistory) recordLiveness(final *class.State) {
+// recordLiveness follows each event with a final stamp.
+func (c *classState) recordLiveness() {
+	h, final := &c.lifecycle, &c.final
 	last := len(h.LivePeriods) - 1
 	wasLive := last >= 0 && h.LivePeriods[last].End == class.MaxStamp
 	switch {
@@ -52,10 +72,16 @@ func (h *lifecycleHistory) recordLiveness(final *class.State) {
 		h.LivePeriods[last].End = final.Stamp
 	case len(h.LivePeriods) == maxLivePeriodCount:
 		// The absence then counts as attended.
+		c.recordGap(Gap{Start: h.LivePeriods[last].Start, End: final.Stamp})
 		h.LivePeriods[last].End = class.MaxStamp
 	default:
 		h.LivePeriods = append(h.LivePeriods, interval{Start: final.Stamp, End: class.MaxStamp})
 	}
+}
+
+// backdateLiveness makes the current live period begin no later than start.
+func (h *lifecycleHistory) backdateLiveness(start timeline.ClassTime) {
+	h.LivePeriods = addInterval(h.LivePeriods, interval{Start: start, End: class.MaxStamp})
 }
 
 // measureAttended returns the part of visit that counts as attended.

@@ -42,6 +42,8 @@ const (
 	MessageSlideRead MessageKind = 20
 	// MessageCapacity carries the Conditions of a full replica to its peers.
 	MessageCapacity MessageKind = 21
+	// MessageHostRequest carries, from a gateway to a core, the link.ClassRoute of a class with LifecycleReport.NeedsCore.
+	MessageHostRequest MessageKind = 30
 )
 
 // Key identifies a request in a shard.
@@ -131,6 +133,8 @@ type Batch struct {
 	legacyBatch
 	// Archivals names ended classes that are to move from memory to files. The leader proposes them.
 	Archivals []class.ID `cbor:"60,keyasint,omitempty"`
+	// IsTick marks a leader's periodic entry, by whose absence the running classes learn of an Outage.
+	IsTick bool `cbor:"80,keyasint,omitempty"`
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
 	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
 	Version2ReportDeletions []class.ID `cbor:"4,keyasint,omitempty"`

@@ -66,6 +66,9 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 		return err
 	}
 	s.conditions = conditions
+	if batch.IsTick {
+		s.applyTick(index)
+	}
 	s.applyStamping(index, origin, &batch, output)
 	for i := range batch.Commands {
 		s.applyRoutedCommand(index, &routedCommand{Command: batch.Commands[i], Origin: origin}, output)
@@ -87,8 +90,11 @@ func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Out
 		return
 	}
 	state := s.getOrCreateClass(call.Command.Class, call.Command.Cores)
+	if !state.version.admitEntry(index) {
+		return
+	}
+	state.recordAvailability()
 	switch command := &call.Command; {
-	case !state.version.admitEntry(index):
 	case command.Fence != nil && command.Role == link.RoleNode && NeedsFence(command.Request.Kind):
 		state.applyFencedCommand(call, output)
 	case !state.applyAttendanceRequest(call, output):

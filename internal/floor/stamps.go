@@ -1,6 +1,8 @@
 package floor
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -24,6 +26,8 @@ type EpochClaim struct {
 	Time     timeline.ClassTime `cbor:"4,keyasint"`
 	User     class.UserID       `cbor:"5,keyasint,omitempty"`
 	Name     string             `cbor:"6,keyasint,omitempty"`
+	// Wait is how long the teacher has been claiming an epoch. Students have had the teacher's audio meanwhile.
+	Wait time.Duration `cbor:"80,keyasint,omitempty"`
 }
 
 // StampReport is the stamp that the holder of Epoch has given to the events through Index. A batch has a class's reports in
@@ -96,11 +100,16 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 
 // openEpoch stamps every waiting event, so that the new holder inherits none. After the class's end it does only that.
 func (c *classState) openEpoch(claim *EpochClaim, output Output) {
+	c.recordAvailability()
+	wasScheduled := c.final.Lifecycle.NeedsStart
 	if !c.head.Ended {
 		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
 		c.appendEvent(event, nil, output)
 	}
 	c.finalizeEvents(c.head.Index, claim.Time, output)
+	if claim.Wait > 0 && c.final.IsLive() && !wasScheduled {
+		c.lifecycle.backdateLiveness(claim.Time.Add(-claim.Wait))
+	}
 }
 
 // finalizeEvents gives stamp to the waiting events through the index last, and answers their authors.

@@ -15,9 +15,10 @@ const (
 	VisitCheckpointInterval = 10 * time.Second
 	// maxCheckpointAge is the age of its last report up to which a recorder counts as alive at the end of the class.
 	maxCheckpointAge = VisitCheckpointInterval + 2*time.Second
-	// maxFailoverGap bounds the time from a recorder's last report to a visit of the same session elsewhere
-	// that counts as attended.
-	maxFailoverGap = time.Minute
+	// maxFailoverGap is how long the visit of a silent recorder keeps a hand raised if its session has failed over, and
+	// maxRecorderSilence how long otherwise.
+	maxFailoverGap     = time.Minute
+	maxRecorderSilence = 2 * time.Minute
 	// maxIntervalCount bounds the memory of a student who reconnects often.
 	maxIntervalCount = 64
 )
@@ -77,7 +78,7 @@ type visitHistory struct {
 	Open []openVisit `cbor:"1,keyasint,omitempty"`
 	// Intervals is the union of the ended visits, in ascending order.
 	Intervals []interval `cbor:"2,keyasint,omitempty"`
-	// Absence is the sum of the gaps that were closed to keep Intervals within maxIntervalCount.
+	// Absence is the sum of measureAbsence over the gaps that were closed to keep Intervals within maxIntervalCount.
 	Absence time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
@@ -97,22 +98,28 @@ func (c *classState) recordVisits(call *routedCommand) {
 	previous := slices.MaxFunc(c.recorders, func(a, b recorder) int { return cmp.Compare(a.Through, b.Through) }).Through
 	c.recorders[index].Sequence, c.recorders[index].Through = command.Request.Sequence, command.Visits.Through
 	c.recordGap(command.Visits.Gap)
+	if command.Visits.Through.Sub(previous) > MaxReportDelay && c.shard.conditions.HasRules(RulesOfFormat4) {
+		c.lifecycle.ReportsResumedAt = command.Visits.Through
+	}
 	for i := range command.Visits.Changes {
 		change := &command.Visits.Changes[i]
 		if !change.IsEnd {
 			c.startVisit(index, change)
 		} else if student := c.members[change.User]; student != nil {
-			student.Visits.endVisit(index, change)
+			c.endVisit(&student.Visits, index, change)
 		}
 	}
 	c.lowerAbsentHands(previous, command.Visits.Through)
 }
 
 // mayBePresent reports whether student has an open visit. A silent recorder may be only cut off, so its visit counts
-// unless the session has failed over from it.
+// for some time.
 func (c *classState) mayBePresent(student *member, now timeline.ClassTime) bool {
 	return slices.ContainsFunc(student.Visits.Open, func(visit openVisit) bool {
 		reportedAt := c.recorders[visit.RecorderIndex].Through
+		if now.Sub(max(reportedAt, c.lifecycle.ReportsResumedAt)) > maxRecorderSilence && c.shard.conditions.HasRules(RulesOfFormat4) {
+			return false
+		}
 		return visit.ResumedAt <= reportedAt || now.Sub(reportedAt) <= maxFailoverGap
 	})
 }
@@ -133,7 +140,7 @@ func (c *classState) startVisit(recorderIndex int, change *VisitChange) {
 		openVisit{RecorderIndex: recorderIndex, Visit: change.Visit, Session: change.Session, Start: change.Time})
 }
 
-func (h *visitHistory) endVisit(recorderIndex int, change *VisitChange) {
+func (c *classState) endVisit(h *visitHistory, recorderIndex int, change *VisitChange) {
 	index := slices.IndexFunc(h.Open, func(v openVisit) bool { return v.RecorderIndex == recorderIndex && v.Visit == change.Visit })
 	if index < 0 {
 		return
@@ -141,19 +148,41 @@ func (h *visitHistory) endVisit(recorderIndex int, change *VisitChange) {
 	h.Intervals = addInterval(h.Intervals, interval{Start: h.Open[index].Start, End: change.Time})
 	h.Open = slices.Delete(h.Open, index, index+1)
 	if len(h.Intervals) > maxIntervalCount {
-		h.closeShortestGap()
+		c.closeShortestGap(h)
 	}
 }
 
-func (h *visitHistory) closeShortestGap() {
+// measureAbsence returns the time attended that a student would gain if gap, between two ended visits, were a visit.
+func (c *classState) measureAbsence(h *visitHistory, gap interval) time.Duration {
+	if !c.shard.conditions.HasRules(RulesOfFormat4) {
+		return gap.End.Sub(gap.Start)
+	}
+	// Another device of the student may have stayed connected.
+	var covered []interval
+	for _, visit := range h.Open {
+		through := c.recorders[visit.RecorderIndex].Through
+		covered = addInterval(covered, interval{Start: max(visit.Start, gap.Start), End: min(through, gap.End)})
+	}
+	absence := c.lifecycle.measureAttended(gap)
+	for _, part := range covered {
+		absence -= c.lifecycle.measureAttended(part)
+	}
+	return absence
+}
+
+func (c *classState) closeShortestGap(h *visitHistory) {
 	getGap := func(index int) time.Duration { return h.Intervals[index].Start.Sub(h.Intervals[index-1].End) }
-	shortest := 1
-	for index := 2; index < len(h.Intervals); index++ {
+	shortest, end := 1, len(h.Intervals)
+	if c.shard.conditions.HasRules(RulesOfFormat4) {
+		// Reports that are still to come can cover the newer gaps.
+		end /= 2
+	}
+	for index := 2; index < end; index++ {
 		if getGap(index) < getGap(shortest) {
 			shortest = index
 		}
 	}
-	h.Absence += getGap(shortest)
+	h.Absence += c.measureAbsence(h, interval{Start: h.Intervals[shortest-1].End, End: h.Intervals[shortest].Start})
 	h.Intervals[shortest-1].End = h.Intervals[shortest].End
 	h.Intervals = slices.Delete(h.Intervals, shortest, shortest+1)
 }
@@ -179,9 +208,14 @@ func (c *classState) summarizeVisits(history *visitHistory, record *StudentRecor
 	if c.final.Ended {
 		classEnd = c.final.Stamp
 	}
+	// A recorder that outlives its last report by more has a Gap. Otherwise the student was offline.
+	maxExtension := MaxReportDelay
+	if !c.shard.conditions.HasRules(RulesOfFormat4) {
+		maxExtension = maxFailoverGap
+	}
 	for _, visit := range history.Open {
 		end := c.recorders[visit.RecorderIndex].Through
-		if visit.ResumedAt > end && visit.ResumedAt.Sub(end) <= maxFailoverGap {
+		if visit.ResumedAt > end && visit.ResumedAt.Sub(end) <= maxExtension {
 			end = visit.ResumedAt
 		} else if classEnd.Sub(end) <= maxCheckpointAge {
 			end = classEnd

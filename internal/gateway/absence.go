@@ -9,8 +9,12 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 )
 
-// absenceCheckCount is the number of times that a gateway reads a class's lifecycle within its shorter timeout.
-const absenceCheckCount = 30
+const (
+	// absenceCheckCount is the least number of times that a gateway reads a class's lifecycle within its shorter timeout.
+	absenceCheckCount = 30
+	// maxAbsenceCheckInterval bounds the time for which a class that needs a core has none, because each read asks for one.
+	maxAbsenceCheckInterval = 10 * time.Second
+)
 
 // absenceWatch is one gateway's observation of a class. It measures the absence on its own monotonic clock, so no step of a
 // wall clock can shorten it.
@@ -19,6 +23,8 @@ type absenceWatch struct {
 	// lifecycle has lacked an expected teacher since seenAt, which is zero without an absence.
 	lifecycle class.Lifecycle
 	seenAt    time.Time
+	// recoveryUnixSeconds reveals a loss of the quorum between two checks.
+	recoveryUnixSeconds uint32
 }
 
 // endAbandonedClasses runs until ctx is canceled. Every gateway does so, because ending a class twice is harmless.
@@ -50,14 +56,15 @@ func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch abs
 	if time.Now().Before(watch.checkAt) {
 		return watch
 	}
-	watch.checkAt = time.Now().Add(min(running.GetAwayTimeout(), running.GetStartTimeout()) / absenceCheckCount)
+	interval := min(running.GetAwayTimeout(), running.GetStartTimeout()) / absenceCheckCount
+	watch.checkAt = time.Now().Add(min(interval, maxAbsenceCheckInterval))
 	report, err := g.readLifecycle(ctx, running)
 	// Without a quorum the teacher cannot return, so the timeout starts again.
 	if err != nil || !report.HasEnded && !lacksTeacher(&report, running.ScheduledStart) {
 		return absenceWatch{checkAt: watch.checkAt}
 	}
-	if watch.seenAt.IsZero() || watch.lifecycle != report.Lifecycle {
-		watch.lifecycle, watch.seenAt = report.Lifecycle, time.Now()
+	if watch.seenAt.IsZero() || watch.lifecycle != report.Lifecycle || watch.recoveryUnixSeconds != report.RecoveryUnixSeconds {
+		watch.lifecycle, watch.recoveryUnixSeconds, watch.seenAt = report.Lifecycle, report.RecoveryUnixSeconds, time.Now()
 	}
 	timeout, actor := running.GetStartTimeout(), floor.Actor{Role: "start_timeout"}
 	if report.Lifecycle.HasStarted {

@@ -85,7 +85,7 @@ func (g *Gateway) readAttendancePage(
 ) (page floor.AttendancePage, err error) {
 	data, err := g.readFile(ctx, record, floor.FirstAttendanceFile+floor.FileID(pageIndex), "the attendance")
 	if err == nil {
-		err = floor.DecodeBody(data, &page)
+		page, err = floor.DecodeAttendancePage(data, record.Route.StartUnixSeconds)
 	}
 	return page, err
 }

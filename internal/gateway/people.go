@@ -93,6 +93,7 @@ func (g *Gateway) newExclusionHandler(kind class.RequestKind) apiHandler {
 		} else if err != nil {
 			return nil, newUnavailableError(err)
 		}
+		g.waitForStamps(ctx, running)
 		return struct{}{}, nil
 	}
 }

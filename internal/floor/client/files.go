@@ -34,7 +34,7 @@ func (d *Directory) ReadAttendance(now timeline.Instant, route link.ClassRoute, 
 	d.ReadFile(now, route, floor.FirstAttendanceFile+floor.FileID(pageIndex), func(data []byte, err error) {
 		var page floor.AttendancePage
 		if err == nil {
-			err = floor.DecodeBody(data, &page)
+			page, err = floor.DecodeAttendancePage(data, route.StartUnixSeconds)
 		}
 		done(page, err)
 	})

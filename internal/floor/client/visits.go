@@ -31,7 +31,8 @@ const (
 // size every floor.VisitCheckpointInterval.
 type visitRecorder struct {
 	route link.ClassRoute
-	clock *timeline.Clock
+	// nextClock replaces clock once it is set. A node that hosts the class anew has yet to learn the class clock.
+	clock, nextClock *timeline.Clock
 	// id is the class time of the first report, so a restarted process has another.
 	id       uint64
 	sequence uint32
@@ -61,7 +62,7 @@ type visitRecorders struct {
 func (c *Client) StartVisit(now timeline.Instant, conn link.ConnID, student *link.Identity, clock *timeline.Clock) bool {
 	recorder := c.visits.findRecorder(student.Class.ID)
 	if recorder == nil {
-		recorder = &visitRecorder{route: student.Class, reportAt: timeline.Never}
+		recorder = &visitRecorder{route: student.Class, clock: clock, reportAt: timeline.Never}
 		c.visits.recorders = append(c.visits.recorders, recorder)
 	}
 	recorder.startedAt = now
@@ -70,7 +71,7 @@ func (c *Client) StartVisit(now timeline.Instant, conn link.ConnID, student *lin
 		c.stats.OverflowRequests++
 		return false
 	}
-	recorder.clock = clock
+	recorder.nextClock = clock
 	recorder.openCount++
 	c.visits.addChange(now, recorder, floor.VisitChange{
 		Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(now), Name: student.Name, Session: student.Session,
@@ -120,6 +121,10 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 	}
 	v.reportAt = timeline.Never
 	v.recorders = slices.DeleteFunc(v.recorders, func(r *visitRecorder) bool {
+		if r.nextClock.IsSet() {
+			r.clock = r.nextClock
+		}
+		// A node that has never had the class clock has sent its students nothing.
 		isReportable := r.clock.IsSet() && int(r.route.Shard) < len(c.shards)
 		if r.openCount == 0 && now.Sub(r.changedAt) >= recorderLifetime && (len(r.changes) == 0 || !isReportable) {
 			return true

@@ -194,15 +194,15 @@ func TestReportSaysWhenVisitsMayBeLost(t *testing.T) {
 		isKilled, hasJoiner bool
 		expectsGap          bool
 	}{
-		"outage":                             {outage: time.Minute},
+		"outage":                             {outage: time.Minute, expectsGap: true},
 		"relay dies":                         {isKilled: true, hasJoiner: true},
 		"relay dies in an outage":            {outage: time.Minute, isKilled: true, hasJoiner: true, expectsGap: true},
 		"students arrive during an outage":   {outage: time.Minute, hasJoiner: true, expectsGap: true},
 		"students arrive during an election": {outage: 3 * time.Second, hasJoiner: true},
 	} {
 		c := newTestCluster(t, 5, 1, 0)
-		var clock timeline.Clock
-		clock.Adjust(0, 0)
+		c.setWallClock(1)
+		clock := *newClassClock()
 		startVisit := func(relay *frontend, conn link.ConnID, user class.UserID) {
 			relay.host.Call(func(now timeline.Instant) {
 				relay.StartVisit(now, conn, &link.Identity{Class: testRoute, User: user}, &clock)
@@ -227,6 +227,7 @@ func TestReportSaysWhenVisitsMayBeLost(t *testing.T) {
 		}
 		if test.outage > 0 {
 			c.startNode(1)
+			c.setWallClock(1)
 		}
 		c.kernel.RunFor(time.Minute)
 		page, err := runOperation(gateway, func(now timeline.Instant, done func(floor.AttendancePage, error)) {

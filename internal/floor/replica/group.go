@@ -315,6 +315,7 @@ func (g *group) queueProposal(from link.Address, proposal []byte) {
 func (g *group) runTimers(now timeline.Instant) {
 	g.election.runTimers(now)
 	g.capacity.runTimers(now)
+	g.service.proposeTick(now)
 	g.service.proposeArchivals(now)
 	g.stepProposals()
 }

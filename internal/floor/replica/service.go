@@ -15,8 +15,8 @@ import (
 const (
 	// watchLifetime is how long a watch lasts after the probe that last renewed it.
 	watchLifetime = 2 * time.Second
-	// EndedClassLifetime is how long a class stays in memory after its end, for late requests and reports. A new leader
-	// starts the period again.
+	// EndedClassLifetime is how long a class stays in memory after its end, for late requests and reports. Every replica
+	// measures it, so a change of leader does not start it again.
 	EndedClassLifetime    = 15 * time.Minute
 	archivalCheckInterval = 10 * time.Second
 	// fullEndedClassLifetime applies while memory is full. It still covers the last reports of visits.
@@ -32,6 +32,7 @@ type shardMachine interface {
 	PreparePart(id floor.PartID) (floor.Part, floor.Encoding)
 	DecodePart(part *floor.Part) (install func() bool, err error)
 	ListEndedClasses() []class.ID
+	HasRunningClass() bool
 	ReleaseBoard(part *floor.Part)
 	HasArchive(part *floor.Part) bool
 	TakeFileChanges() []floor.FileChange
@@ -56,9 +57,9 @@ type service struct {
 	clients         map[link.Address]timeline.Instant
 	forwardingPaths map[link.Address]forwardingPath
 
-	// endTimes holds the instant at which this leader first saw each ended class.
-	endTimes          map[class.ID]timeline.Instant
-	nextArchivalCheck timeline.Instant
+	// endTimes holds the instant at which this replica first saw each ended class.
+	endTimes                    map[class.ID]timeline.Instant
+	nextArchivalCheck, nextTick timeline.Instant
 
 	// dataRequests holds the instant until which repetitions of each are ignored.
 	dataRequests map[dataRequest]timeline.Instant
@@ -235,7 +236,7 @@ func getTransferTimeout(size int) time.Duration {
 
 // announceRole spares the clients the wait for their next probe.
 func (s *service) announceRole(now timeline.Instant) {
-	s.isCurrent, s.changedClasses, s.endTimes = false, nil, nil
+	s.isCurrent, s.changedClasses = false, nil
 	compareAddresses := func(a, b link.Address) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Port, b.Port)) }
 	for _, client := range slices.SortedFunc(maps.Keys(s.clients), compareAddresses) {
 		if now < s.clients[client] {
@@ -244,9 +245,21 @@ func (s *service) announceRole(now timeline.Instant) {
 	}
 }
 
+// proposeTick proposes nothing on a node without a wall clock, because a tick carries only that.
+func (s *service) proposeTick(now timeline.Instant) {
+	shard, isShard := s.group.machine.(shardMachine)
+	if !isShard || !s.isCurrent || now < s.nextTick {
+		return
+	}
+	s.nextTick = now.Add(floor.TickInterval)
+	if shard.HasRunningClass() && s.group.capacity.getGroupConditions(now).UnixSeconds != 0 {
+		s.group.handleProposal(now, link.Address{Node: s.group.node.config.Self}, floor.EncodeBody(&floor.Batch{IsTick: true}))
+	}
+}
+
 func (s *service) proposeArchivals(now timeline.Instant) {
 	shard, isShard := s.group.machine.(shardMachine)
-	if !isShard || !s.isCurrent || now < s.nextArchivalCheck {
+	if !isShard || now < s.nextArchivalCheck {
 		return
 	}
 	s.nextArchivalCheck = now.Add(archivalCheckInterval)
@@ -258,7 +271,7 @@ func (s *service) proposeArchivals(now timeline.Instant) {
 	endTimes := make(map[class.ID]timeline.Instant)
 	for _, id := range shard.ListEndedClasses() {
 		endTimes[id] = cmp.Or(s.endTimes[id], now)
-		if now.Sub(endTimes[id]) >= lifetime {
+		if s.isCurrent && now.Sub(endTimes[id]) >= lifetime {
 			batch.Archivals = append(batch.Archivals, id)
 		}
 	}
@@ -282,6 +295,8 @@ func (s *service) sendReplies(now timeline.Instant) {
 	g := s.group
 	if !s.isCurrent && g.election.isLeader && g.appliedTerm == g.hardState.GetTerm() {
 		s.isCurrent, s.changedClasses = true, slices.Sorted(maps.Keys(s.watchers))
+		// The reports of visits that have waited for a leader precede the archival of their class.
+		s.nextArchivalCheck = now.Add(archivalCheckInterval)
 	}
 	for _, id := range s.changedClasses {
 		for _, target := range s.watchers[id] {

@@ -36,7 +36,8 @@ func TestOnlyALongSilenceIsDeductedFromAttendance(t *testing.T) {
 				s.cancel(nil)
 			}()
 			var attended time.Duration
-			s.trackVisits(func() webrtc.PeerConnectionState { return webrtc.PeerConnectionState(state.Load()) }, func() func(time.Duration) {
+			getState := func() webrtc.PeerConnectionState { return webrtc.PeerConnectionState(state.Load()) }
+			s.trackVisits(getState, func() func(time.Duration) {
 				startedAt := time.Now()
 				return func(silence time.Duration) { attended += time.Since(startedAt) - silence }
 			})

@@ -1,0 +1,97 @@
+package floor
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// TickInterval is the time between a leader's entries with Batch.IsTick.
+	TickInterval = 2 * time.Second
+	// maxOutageCount bounds the memory of a class. Further outages extend the last.
+	maxOutageCount = 64
+)
+
+// Outage is a period, on the leaders' wall clocks, in which a shard committed nothing. Any node may have taken students in it and died
+// before it could report them, and the teacher may have come and gone.
+type Outage struct {
+	_                                struct{} `cbor:",toarray"`
+	StartUnixSeconds, EndUnixSeconds uint32
+}
+
+// outageHistory holds the outages of one class.
+type outageHistory struct {
+	// AvailableUnixSeconds dates the newest entry of the class, and RecoveryUnixSeconds the end of the newest outage.
+	AvailableUnixSeconds uint32 `cbor:"1,keyasint,omitempty"`
+	RecoveryUnixSeconds  uint32 `cbor:"2,keyasint,omitempty"`
+	// Outages omits those before the start of a scheduled class, which cannot become live without a quorum.
+	Outages []Outage `cbor:"3,keyasint,omitempty"`
+}
+
+// HasRunningClass reports whether any class has not ended.
+func (s *Shard) HasRunningClass() bool {
+	for _, state := range s.classes {
+		if !state.head.Ended {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Shard) applyTick(index uint64) {
+	for _, state := range s.classes {
+		// A class that no entry has changed is in no snapshot, so only some replicas have it.
+		if state.version.changedIndex != 0 && !state.head.Ended && state.version.admitEntry(index) {
+			state.recordAvailability()
+		}
+	}
+}
+
+// recordAvailability precedes the other effects of an entry on the class.
+func (c *classState) recordAvailability() { c.lifecycle.Outages = c.getOutageHistory() }
+
+// getOutageHistory includes the outage that the entry being applied ends. A shorter outage than VisitCheckpointInterval loses
+// no more than the death of a recorder does at any time.
+func (c *classState) getOutageHistory() outageHistory {
+	history := c.lifecycle.Outages
+	if c.head.Ended || !c.shard.conditions.HasRules(RulesOfFormat4) {
+		return history
+	}
+	start, end := history.AvailableUnixSeconds, c.shard.conditions.UnixSeconds
+	history.AvailableUnixSeconds = end
+	// A step back to another leader's clock can hide an outage of any length.
+	if start, end = min(start, end), max(start, end); start == 0 || time.Duration(end-start)*time.Second <= VisitCheckpointInterval {
+		return history
+	}
+	history.RecoveryUnixSeconds = history.AvailableUnixSeconds
+	if c.head.Lifecycle.NeedsStart {
+		return history
+	}
+	if count := len(history.Outages); count == maxOutageCount {
+		last := history.Outages[count-1]
+		history.Outages, start, end = history.Outages[:count-1], min(start, last.StartUnixSeconds), max(end, last.EndUnixSeconds)
+	}
+	history.Outages = append(slices.Clip(history.Outages), Outage{StartUnixSeconds: start, EndUnixSeconds: end})
+	return history
+}
+
+// DecodeAttendancePage moves the page's Outages into its Gaps. The class was created at startUnixSeconds, which its shard does not know.
+func DecodeAttendancePage(data []byte, startUnixSeconds uint32) (page AttendancePage, err error) {
+	if err := DecodeBody(data, &page); err != nil {
+		return page, err
+	}
+	convertSeconds := func(unixSeconds uint32) timeline.ClassTime {
+		return timeline.ClassOrigin.Add(time.Duration(max(unixSeconds, startUnixSeconds)-startUnixSeconds) * time.Second)
+	}
+	var union []interval
+	for _, gap := range page.Gaps {
+		union = addInterval(union, interval(gap))
+	}
+	for _, outage := range page.Outages {
+		union = addInterval(union, interval{Start: convertSeconds(outage.StartUnixSeconds), End: convertSeconds(outage.EndUnixSeconds)})
+	}
+	page.Gaps, page.Outages = convertToGaps(union), nil
+	return page, nil
+}

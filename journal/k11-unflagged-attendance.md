@@ -1,0 +1,25 @@
+# Lost attendance was reported as complete
+
+**Found by** independent, model-run tests of floor control and of a record of clients under faults.
+
+**How it showed.** A relay without open visits served a student during a loss of the quorum and died: no row, and no `is_incomplete`. After an outage and a
+restart of the cluster, every student had 11 of 60 s. A teacher who joined without a quorum taught for 55 s, of which 10 counted.
+
+**Cause.** A period without committed reports was taken to have no visits. A live period began at the epoch's stamp, which waits for the quorum.
+
+**Fix.**
+- A shard's leader appends a tick every 2 s. A running class records an outage when two of its entries are over 10 s apart on the leaders' wall clocks.
+- A teacher's claim says how long it has waited, and the live period begins that much earlier. The lesson above now counts in full.
+- An absence beyond the limit of live periods is a gap. A recorder keeps its class clock until the next is set; before, it discarded its waiting visits.
+
+**Wrong guesses.** Gaps reported by the cores would be in class time, but a restart of the cluster loses them too. The first version merged outages only in
+the floor client. Its tests passed and the original scripts did not, because the gateway decoded pages on its own. Both now share `DecodeAttendancePage`.
+
+**Still open.** Visits that die with their node remain lost. If a relay without open visits is cut off alone, serves students and dies, nothing is
+flagged: floor control cannot tell it from an idle relay. Flagging each idle relay's death would mark most reports of a large cluster.
+
+**Cost.** One log entry per shard every 2 s, and optional fields of format 4. Every outage over 10 s marks the report, also if nothing was lost, and so
+does a step of 10 s between leaders' wall clocks.
+
+**Tests.** `TestVisitThatIsLostInAnOutageLeavesAGap`, `TestOutageIsAGapUnlessTheClassCannotBeLive`, `TestLessonOfATeacherWhoJoinsWithoutAQuorumIsAttended`,
+`TestAbsenceBeyondTheLivePeriodLimitIsAGap`, `TestWaitingVisitsAreReportedAfterARelayLosesTheClassClock`.

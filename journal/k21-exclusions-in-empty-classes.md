@@ -1,0 +1,16 @@
+# Bans and removals applied late in a class without people or media
+
+**Found by** independent, model-run tests of floor control, the clients and a record of clients.
+
+**How it showed.** After an HTTP request to an empty class, the first joiner got the slide although banned, was dismissed although unbanned, or was still
+removed after 75 s. In a class without media, WHEP refused a removed student for good.
+
+**Cause.** Nodes enforce only stamped events, only a core or a teacher stamps, and a core hosted a class only while somebody was connected. A WHEP feed
+took the newest stamp or frame as the class time.
+
+**Fix.** The gateway [asks the cores to host the class](k30-abandoned-classes.md), and answers once the event has its stamp. A feed reads its client's class clock.
+
+**Cost.** An exclusion over HTTP takes about 1.3 s in a class that no core hosts, a stamp's round trip in any other, and 4 s while no core runs.
+In that last case it applies at the next check after a core's return.
+
+**Tests.** `TestRemovalFromAnEmptyClassEndsAfterItsMinute`, `TestBanIsAnsweredAtItsStampOrTheTimeout`, `TestRemovalExpiresInAClassWithoutMedia`.

@@ -1,0 +1,17 @@
+# The time attended was too short or too long
+
+**Found by** independent, model-run tests of floor control, the clients and a record of clients. The second device was found by reading the fix.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After 90 visits before the lesson, 0 of 30 s counted. A second device that reconnects often had the same effect | Beyond 64 intervals, each merged gap was deducted whole | Only its live part that no open visit covers is deducted |
+| 50 s offline counted, when the student's relay died too | A dead relay's visit was extended by up to 60 s | By up to 15 s. A relay that may have lived longer leaves a gap |
+| Four outages of 5.5 s halved a WHEP student's time | A visit ended at ICE's 5 s of silence | It ends after 9 s, because a player's packets can be 3 s apart |
+| A hand stayed raised after the relay died and the student left | A silent relay's visit counted forever | For two minutes in which other nodes report |
+
+**Failed attempt.** Two minutes of class time alone lowered the hands of a cut-off relay right after a long outage.
+
+**Cost.** A relay that is cut off for 15 to 60 s and then dies now costs its students that time, with a gap. A WHEP outage of up to 9 s may count as attended.
+
+**Tests.** `TestManyReconnectsDeductOnlyMissedLiveTime`, `TestOfflineTimeAfterARelaysDeathIsNotAttended`, `TestOnlyALongSilenceIsDeductedFromAttendance`,
+`TestHandOfADeadRelaysStudentIsLowered`.
