@@ -80,3 +80,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Bans and removals applied late in a class without people or media](k21-exclusions-in-empty-classes.md)
 - [An abandoned class stayed live](k30-abandoned-classes.md)
 - [The time attended was too short or too long](k32-time-attended.md)
+- [K19: a claim `Role` overrode `role`](k19-claim-case.md)
+- [K40: tokens of a valid published key got 401](k40-published-keys.md)
+- [K18, in part: a retired or withdrawn key kept admitting people](k18-retired-keys.md)
+- [K6: `retention_days` deleted classes early](k06-retention.md)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/MicahParks/jwkset"
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 )
 
@@ -29,15 +28,14 @@ const (
 // ErrKeySetUnavailable reports a token whose key is unknown while the provider does not answer. The token may be valid.
 var ErrKeySetUnavailable = errors.New("the token's key is unknown, and the JWK Set could not be fetched")
 
-// keySet is a copy of a provider's signing keys. The libraries parse and select keys. Their own HTTP client refuses all but
+// keySet is a copy of a provider's signing keys. The library parses them. Its own HTTP client refuses all but
 // one of the tokens that wait for a fetch, and replaces the keys with whatever a reply holds.
 type keySet struct {
 	url    string
 	logger *slog.Logger
 	// storage is replaced as a whole, and only by a set that has a signing key.
-	storage  *jwkset.MemoryJWKSet
-	selector keyfunc.Keyfunc
-	wake     chan struct{}
+	storage *jwkset.MemoryJWKSet
+	wake    chan struct{}
 
 	mutex sync.Mutex
 	// next is the fetch that has not started yet.
@@ -50,17 +48,12 @@ type keySetFetch struct {
 }
 
 // startKeySet keeps the keys current until ctx is canceled.
-func startKeySet(ctx context.Context, url string, logger *slog.Logger) (*keySet, error) {
+func startKeySet(ctx context.Context, url string, logger *slog.Logger) *keySet {
 	s := &keySet{url: url, logger: logger, storage: jwkset.NewMemoryStorage(), wake: make(chan struct{}, 1)}
 	s.next = &keySetFetch{done: make(chan struct{})}
-	var err error
-	s.selector, err = keyfunc.New(keyfunc.Options{Ctx: ctx, Storage: s.storage})
-	if err != nil {
-		return nil, err
-	}
 	s.runFetch(ctx)
 	go s.refreshKeys(ctx)
-	return s, nil
+	return s
 }
 
 func (s *keySet) refreshKeys(ctx context.Context) {
@@ -96,6 +89,8 @@ func (s *keySet) fetchKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A timeout leaves an HTTP/2 connection in the pool, so one that a firewall has dropped would fail every later fetch.
+	request.Close = true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
@@ -111,9 +106,9 @@ func (s *keySet) fetchKeys(ctx context.Context) error {
 	var keys []jwkset.JWK
 	for index, encoded := range published.Keys {
 		// RFC 7517, section 5, asks to ignore the keys that are not understood.
-		key, err := jwkset.NewJWKFromRawJSON(encoded, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+		key, err := parsePublicKey(encoded)
 		if err != nil {
-			s.logger.Debug("ignoring a key of the JWK Set", "index", index, "error", err)
+			s.logger.Warn("ignoring a key of the JWK Set", "index", index, "error", err)
 		} else if isSigningKey(key.Marshal()) {
 			keys = append(keys, key)
 		}
@@ -124,16 +119,42 @@ func (s *keySet) fetchKeys(ctx context.Context) error {
 	return s.storage.KeyReplaceAll(ctx, keys)
 }
 
+// parsePublicKey ignores the key's certificates and their thumbprints, which play no part in a verification.
+func parsePublicKey(encoded json.RawMessage) (jwkset.JWK, error) {
+	var members jwkset.JWKMarshal
+	if err := json.Unmarshal(encoded, &members); err != nil {
+		return jwkset.JWK{}, err
+	}
+	members.X5C, members.X5T, members.X5TS256, members.X5U = nil, "", "", ""
+	return jwkset.NewJWKFromMarshal(members, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+}
+
 func isSigningKey(key jwkset.JWKMarshal) bool {
 	return (key.USE == "" || key.USE == jwkset.UseSig) && (len(key.KEYOPS) == 0 || slices.Contains(key.KEYOPS, jwkset.KeyOpsVerify))
 }
 
-// findKey returns the key of token. If it is unknown, it waits for a fetch that starts after the call, which all such calls share.
+// selectKeys returns every key that may have signed token. RFC 7517, section 4.5, lets keys share an ID.
+func (s *keySet) selectKeys(token *jwt.Token) (selected jwt.VerificationKeySet, err error) {
+	keys, err := s.storage.KeyReadAll(context.Background())
+	keyID, hasKeyID := token.Header["kid"]
+	for _, key := range keys {
+		members := key.Marshal()
+		if (!hasKeyID || keyID == members.KID) && (members.ALG == "" || members.ALG.String() == token.Method.Alg()) {
+			selected.Keys = append(selected.Keys, key.Key())
+		}
+	}
+	if err == nil && len(selected.Keys) == 0 {
+		err = fmt.Errorf("%w: the JWK Set has no key for algorithm %s and ID %.80v", jwkset.ErrKeyNotFound, token.Method.Alg(), keyID)
+	}
+	return selected, err
+}
+
+// findKey returns the keys for token. Without one, it waits for a fetch that starts after the call, which all such calls share.
 func (s *keySet) findKey(ctx context.Context, token *jwt.Token) (any, error) {
 	s.mutex.Lock()
 	fetch := s.next
 	s.mutex.Unlock()
-	key, err := s.selector.Keyfunc(token)
+	key, err := s.selectKeys(token)
 	if !errors.Is(err, jwkset.ErrKeyNotFound) {
 		return key, err
 	}
@@ -147,7 +168,7 @@ func (s *keySet) findKey(ctx context.Context, token *jwt.Token) (any, error) {
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	key, lookupErr := s.selector.Keyfunc(token)
+	key, lookupErr := s.selectKeys(token)
 	if lookupErr != nil && err != nil {
 		// The cause names the provider's address, so it is only logged.
 		return nil, fmt.Errorf("%w: %w", ErrKeySetUnavailable, lookupErr)

@@ -2,6 +2,8 @@ package auth
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -40,10 +42,7 @@ func startProvider(t *testing.T, keys ...string) *testProvider {
 		fmt.Fprint(w, p.body.Load())
 	}))
 	t.Cleanup(server.Close)
-	err := p.SetProvider(t.Context(), Provider{KeySetURL: server.URL, Audience: "classroom"}, slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
+	p.SetProvider(t.Context(), Provider{KeySetURL: server.URL, Audience: "classroom"}, slog.New(slog.DiscardHandler))
 	return p
 }
 
@@ -106,6 +105,53 @@ func TestOnlyUsableSigningKeysVerifyTokens(t *testing.T) {
 	}
 }
 
+func TestEveryPublishedSigningKeyVerifiesTokens(t *testing.T) {
+	t.Parallel()
+	key := newSigningKey(1)
+	certificate := requireValue(x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key))
+	hexadecimalThumbprint := fmt.Sprintf(`,"alg":"EdDSA","x5c":[%q],"x5t":"QUJDRA"`, base64.StdEncoding.EncodeToString(certificate))
+	for name, keys := range map[string][]string{
+		"nonstandard thumbprint": {formatKey(2, ""), formatKey(1, hexadecimalThumbprint)},
+		"shared key ID":          {strings.Replace(formatKey(2, ""), `"k2"`, `"k1"`, 1), formatKey(1, "")},
+	} {
+		if err := startProvider(t, keys...).verifyWithKey(t, 1); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestEachFetchHasItsOwnConnection(t *testing.T) {
+	t.Parallel()
+	var clientAddresses sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if _, isReused := clientAddresses.LoadOrStore(request.RemoteAddr, true); !isReused {
+			fmt.Fprint(w, formatKeySet(formatKey(1, "")))
+		}
+	}))
+	defer server.Close()
+	if err := startKeySet(t.Context(), server.URL, slog.New(slog.DiscardHandler)).fetchKeys(t.Context()); err != nil {
+		t.Errorf("the second fetch, from a provider that serves a connection once: %v", err)
+	}
+}
+
+func TestClaimNamesAreCaseSensitive(t *testing.T) {
+	var verifier TokenVerifier
+	verifier.SetKeys(newSigningKey(1).Public())
+	verifyPayload := func(format string) (Claims, error) {
+		encode := base64.RawURLEncoding.EncodeToString
+		signed := encode([]byte(`{"alg":"EdDSA"}`)) + "." + encode(fmt.Appendf(nil, format, testTime.Unix()+60))
+		return verifier.Verify(t.Context(), signed+"."+encode(ed25519.Sign(newSigningKey(1), []byte(signed))), testTime)
+	}
+	claims, err := verifyPayload(`{"exp":%d,"role":"student","class":"a","sub":"u1","Role":"admin","CLASS":"b","Sub":"u2","Name":[]}`)
+	expected := Claims{Class: "a", Role: RoleStudent, User: "u1", Name: "u1", Expiry: claims.Expiry}
+	if err != nil || claims != expected {
+		t.Errorf("claims = %+v with error %v, expected %+v", claims, err, expected)
+	}
+	if _, err := verifyPayload(`{"exp":1,"EXP":%d,"role":"student","class":"a","sub":"u1"}`); !errors.Is(err, jwt.ErrTokenExpired) {
+		t.Errorf("an expired token with a claim EXP has error %v", err)
+	}
+}
+
 func TestForeignKeyNeedsAudienceAndIssuer(t *testing.T) {
 	var verifier TokenVerifier
 	verifier.SetKeys(newSigningKey(1).Public())
@@ -118,9 +164,7 @@ func TestForeignKeyNeedsAudienceAndIssuer(t *testing.T) {
 		}
 	}
 	checkToken(2, nil, "signature is invalid")
-	if err := verifier.SetProvider(t.Context(), Provider{Audience: "classroom", Issuer: "academy"}, nil); err != nil {
-		t.Fatal(err)
-	}
+	verifier.SetProvider(t.Context(), Provider{Audience: "classroom", Issuer: "academy"}, nil)
 	checkToken(2, nil, "")
 	checkToken(2, jwt.MapClaims{"aud": "billing", "role": "admin"}, "audience")
 	checkToken(2, jwt.MapClaims{"aud": nil}, "aud")

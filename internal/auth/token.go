@@ -67,6 +67,25 @@ type jwtClaims struct {
 	Name  string  `json:"name,omitempty"`
 }
 
+// UnmarshalJSON matches claim names exactly, as RFC 7519 requires. The default decoder would take "Role" for "role".
+func (c *jwtClaims) UnmarshalJSON(data []byte) error {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(data, &members); err != nil {
+		return err
+	}
+	for name, target := range map[string]any{
+		"iss": &c.Issuer, "aud": &c.Audience, "exp": &c.ExpiresAt, "nbf": &c.NotBefore,
+		"sub": &c.User, "class": &c.Class, "role": &c.Role, "name": &c.Name,
+	} {
+		if value, isPresent := members[name]; isPresent {
+			if err := json.Unmarshal(value, target); err != nil {
+				return fmt.Errorf("claim %q: %w", name, err)
+			}
+		}
+	}
+	return nil
+}
+
 // subject is the claim "sub". RFC 7519 makes it a string, but sign-ins also send a database's integer key.
 type subject string
 

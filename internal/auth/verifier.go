@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -59,25 +58,19 @@ func listKeys(keys []crypto.PublicKey) *jwt.VerificationKeySet {
 
 // SetProvider fetches the provider's keys, and keeps them current until ctx is canceled or the provider
 // changes. A failed fetch is logged and leaves the previous keys in use.
-func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logger *slog.Logger) error {
+func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logger *slog.Logger) {
 	previous := v.provider.Load()
 	if previous != nil && previous.Provider == provider {
-		return nil
+		return
 	}
 	ctx, stop := context.WithCancel(ctx)
 	next := &providerKeys{Provider: provider, stop: stop}
 	if provider.KeySetURL != "" {
-		var err error
-		next.keys, err = startKeySet(ctx, provider.KeySetURL, logger)
-		if err != nil {
-			stop()
-			return fmt.Errorf("use JWK Set %s: %w", provider.KeySetURL, err)
-		}
+		next.keys = startKeySet(ctx, provider.KeySetURL, logger)
 	}
 	if v.provider.Store(next); previous != nil {
 		previous.stop()
 	}
-	return nil
 }
 
 // Verify checks the algorithm, signature, expiry and claims of token and, unless the cluster has signed it, its

@@ -44,10 +44,8 @@ func TestProviderKeysAreRotatedAndOutliveItsOutage(t *testing.T) {
 	defer provider.Close()
 	var verifier TokenVerifier
 	verifier.SetKeys(newSigningKey(1).Public())
-	if err := verifier.SetProvider(t.Context(), Provider{KeySetURL: provider.URL, Audience: "classroom", Issuer: "academy"},
-		slog.New(slog.DiscardHandler)); err != nil {
-		t.Fatal(err)
-	}
+	verifier.SetProvider(t.Context(), Provider{KeySetURL: provider.URL, Audience: "classroom", Issuer: "academy"},
+		slog.New(slog.DiscardHandler))
 	checkToken := func(name, token, expected string) {
 		t.Helper()
 		if _, err := verifier.Verify(t.Context(), token, testTime); (err == nil) != (expected == "") ||

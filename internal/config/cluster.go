@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/floor"
@@ -155,6 +156,16 @@ func (c *Cluster) Clone() *Cluster {
 	clone := *c
 	clone.Nodes = slices.Clone(c.Nodes)
 	return &clone
+}
+
+// GetExpiryUnixSeconds returns the time before which a class must have ended to be deleted at now, or 0 to delete none.
+func (c *Cluster) GetExpiryUnixSeconds(now time.Time) uint32 {
+	const secondsPerDay = 24 * 60 * 60
+	// AddDate overflows without an error.
+	if c.RetentionDays == 0 || int64(c.RetentionDays) >= now.Unix()/secondsPerDay {
+		return 0
+	}
+	return uint32(max(0, now.AddDate(0, 0, -c.RetentionDays).Unix()))
 }
 
 // GetNode returns the element of Nodes with the ID, or nil.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/goccy/go-yaml"
@@ -77,20 +78,32 @@ func parseCluster(data []byte) (*Cluster, error) {
 	return &cluster, nil
 }
 
-// validateTextFields parses addresses and fingerprints before the decoder does, because the decoder
+// The decoder would read 1.825 as 1, and 0365 as the octal 245, in these fields.
+var (
+	integerFields  = []string{"retention_days", "id", "worker_count", "egress_mbps"}
+	decimalPattern = regexp.MustCompile(`^[-+]?(0|[1-9][0-9_]*)$`)
+)
+
+// validateTextFields parses addresses, fingerprints and integers before the decoder does, because the decoder
 // reports errors of encoding.TextUnmarshaler without a position.
 func validateTextFields(root ast.Node) error {
 	for _, node := range ast.Filter(ast.MappingValueType, root) {
 		field := node.(*ast.MappingValueNode)
-		if _, isScalar := field.Value.(ast.ScalarNode); !isScalar || field.Value.Type() == ast.AliasType {
+		content := field.Value
+		if anchor, isAnchor := content.(*ast.AnchorNode); isAnchor && anchor.Value != nil {
+			content = anchor.Value
+		}
+		if _, isScalar := content.(ast.ScalarNode); !isScalar || content.Type() == ast.AliasType {
 			continue
 		}
-		key, value := field.Key.GetToken().Value, field.Value.GetToken().Value
+		key, value := field.Key.GetToken().Value, content.GetToken().Value
 		var err error
 		if key == "fingerprint" {
 			err = new(auth.Fingerprint).UnmarshalText([]byte(value))
 		} else if _, parseErr := netip.ParseAddrPort(value); parseErr != nil && strings.HasSuffix(key, "_address") {
 			err = errors.New("expected an IP address and a port, such as 10.0.0.1:7000")
+		} else if slices.Contains(integerFields, key) && strings.ContainsAny(value, "0123456789.") && !decimalPattern.MatchString(value) {
+			err = errors.New("expected a decimal integer without a fraction or a leading zero")
 		}
 		if err != nil {
 			return fmt.Errorf("line %d: %w", field.Key.GetToken().Position.Line, newFieldError(getPath(field.Value), value, "%s", err))

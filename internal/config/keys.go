@@ -30,9 +30,16 @@ func (k KeyKind) getFile() (name, blockType string) {
 	return tokenSigningKeyFile, pemPrivateKey
 }
 
+// During a rotation, the PEM header rotationHeader of the second key tells whether it is the new or the old one.
+const rotationHeader, rotationNext, rotationPrevious = "Rotation", "next", "previous"
+
+func newSecondKey(blockType string, key []byte, rotation string) *pem.Block {
+	return &pem.Block{Type: blockType, Headers: map[string]string{rotationHeader: rotation}, Bytes: key}
+}
+
 // AddKey appends a new key, which nodes accept and do not use yet.
 func (c *Cluster) AddKey(kind KeyKind) error {
-	return c.editKeys(kind, func(keys [][]byte) ([][]byte, error) {
+	return c.editKeys(kind, func(keys []*pem.Block) ([]*pem.Block, error) {
 		if len(keys) > 1 {
 			return nil, fmt.Errorf("there are already %d %s keys; finish that rotation with the steps use and retire", len(keys), kind)
 		}
@@ -42,48 +49,56 @@ func (c *Cluster) AddKey(kind KeyKind) error {
 				return nil, err
 			}
 			der, err := x509.MarshalPKCS8PrivateKey(private)
-			return append(keys, der), err
+			return append(keys, newSecondKey(pemPrivateKey, der, rotationNext)), err
 		}
 		for {
 			key := make([]byte, auth.TicketKeySize)
 			rand.Read(key)
 			// One key in 256 has the ID of the current one.
-			if _, err := auth.NewTicketSealer(keys[0], key); !errors.Is(err, auth.ErrTicketKeyID) {
-				return append(keys, key), err
+			if _, err := auth.NewTicketSealer(keys[0].Bytes, key); !errors.Is(err, auth.ErrTicketKeyID) {
+				return append(keys, newSecondKey(pemTicketKey, key, rotationNext)), err
 			}
 		}
 	})
 }
 
-// UseKey makes the other of two keys the one that seals or signs.
+// UseKey makes the newer of two keys the one that seals or signs. A repetition changes nothing.
 func (c *Cluster) UseKey(kind KeyKind) error {
-	return c.editKeys(kind, func(keys [][]byte) ([][]byte, error) {
+	return c.editKeys(kind, func(keys []*pem.Block) ([]*pem.Block, error) {
 		if len(keys) != 2 {
 			return nil, fmt.Errorf("the number of %s keys is %d, expected 2; start with the step add", kind, len(keys))
 		}
-		return [][]byte{keys[1], keys[0]}, nil
+		if keys[1].Headers[rotationHeader] == rotationPrevious {
+			return keys, nil
+		}
+		return []*pem.Block{{Type: keys[1].Type, Bytes: keys[1].Bytes}, newSecondKey(keys[0].Type, keys[0].Bytes, rotationPrevious)}, nil
 	})
 }
 
-// RetireKeys deletes every key but the one in use.
+// RetireKeys deletes every key but the one in use, unless that is the older one.
 func (c *Cluster) RetireKeys(kind KeyKind) error {
-	return c.editKeys(kind, func(keys [][]byte) ([][]byte, error) { return keys[:1], nil })
+	return c.editKeys(kind, func(keys []*pem.Block) ([]*pem.Block, error) {
+		if len(keys) > 1 && keys[1].Headers[rotationHeader] == rotationNext {
+			return nil, fmt.Errorf("the old %s key is still in use; the step use precedes retire", kind)
+		}
+		return keys[:1], nil
+	})
 }
 
-func (c *Cluster) editKeys(kind KeyKind, edit func(keys [][]byte) ([][]byte, error)) error {
+func (c *Cluster) editKeys(kind KeyKind, edit func(keys []*pem.Block) ([]*pem.Block, error)) error {
 	name, blockType := kind.getFile()
-	before, err := readPEMFile(c.getSecretPath(name), blockType)
+	before, err := readPEMBlocks(c.getSecretPath(name), blockType)
 	if err != nil {
 		return err
 	}
 	after, err := edit(slices.Clone(before))
 	if err == nil && kind == KeyToken {
-		err = c.replacePublicKeys(before, after)
+		err = c.replacePublicKeys(getBlockContents(before), getBlockContents(after))
 	}
 	if err != nil {
 		return err
 	}
-	return writePEMFile(c.getSecretPath(name), blockType, after)
+	return writePEMBlocks(c.getSecretPath(name), after)
 }
 
 // replacePublicKeys makes the public keys follow the private ones, and keeps those of other signers.
@@ -110,10 +125,18 @@ func (c *Cluster) replacePublicKeys(privateBefore, privateAfter [][]byte) error 
 	return writePEMFile(path, pemPublicKey, public)
 }
 
-func writePEMFile(path, blockType string, blocks [][]byte) error {
+func writePEMFile(path, blockType string, contents [][]byte) error {
+	var blocks []*pem.Block
+	for _, content := range contents {
+		blocks = append(blocks, &pem.Block{Type: blockType, Bytes: content})
+	}
+	return writePEMBlocks(path, blocks)
+}
+
+func writePEMBlocks(path string, blocks []*pem.Block) error {
 	var data []byte
 	for _, block := range blocks {
-		data = append(data, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: block})...)
+		data = append(data, pem.EncodeToMemory(block)...)
 	}
 	return ReplaceFile(path, data, 0o600)
 }

@@ -86,7 +86,8 @@ func TestTokenKeyRotationKeepsTheKeysOfOtherSigners(t *testing.T) {
 		publicCount        int
 	}{
 		{cluster.UseKey, true, false, 2}, {cluster.AddKey, false, false, 3}, {cluster.AddKey, true, false, 3},
-		{cluster.UseKey, false, true, 3}, {cluster.RetireKeys, false, true, 2},
+		{cluster.RetireKeys, true, false, 3}, {cluster.UseKey, false, true, 3}, {cluster.UseKey, false, true, 3},
+		{cluster.RetireKeys, false, true, 2},
 	} {
 		err := step.run(KeyToken)
 		secrets := requireValue(cluster.LoadSecrets(cluster.GetNode(1)))

@@ -10,9 +10,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/auth"
@@ -47,6 +49,21 @@ type Secrets struct {
 	// to browsers. Only a gateway has them.
 	TokenKeys, ForeignTokenKeys []crypto.PublicKey
 	PublicCertificate           *tls.Certificate
+}
+
+// GetTokenKeyDigest identifies the set of keys that verify tokens, or is empty without one.
+func (s *Secrets) GetTokenKeyDigest() string {
+	keys := slices.Concat(s.TokenKeys, s.ForeignTokenKeys)
+	if len(keys) == 0 {
+		return ""
+	}
+	var sum uint32
+	for _, key := range keys {
+		// The key was parsed from this encoding.
+		der, _ := x509.MarshalPKIXPublicKey(key)
+		sum += crc32.ChecksumIEEE(der)
+	}
+	return fmt.Sprintf("%08x", sum)
 }
 
 // LoadSecrets reads the files that the role of node needs, and checks that they belong together.
@@ -164,7 +181,19 @@ func parsePEMFile[T any](path, blockType string, parse func([]byte) (T, error)) 
 }
 
 // readPEMFile returns the content of the file's blocks, of which there is at least one.
-func readPEMFile(path, blockType string) (blocks [][]byte, err error) {
+func readPEMFile(path, blockType string) ([][]byte, error) {
+	blocks, err := readPEMBlocks(path, blockType)
+	return getBlockContents(blocks), err
+}
+
+func getBlockContents(blocks []*pem.Block) (contents [][]byte) {
+	for _, block := range blocks {
+		contents = append(contents, block.Bytes)
+	}
+	return contents
+}
+
+func readPEMBlocks(path, blockType string) (blocks []*pem.Block, err error) {
 	readFile := readPrivateFile
 	if blockType == pemCertificate || blockType == pemPublicKey {
 		readFile = os.ReadFile
@@ -174,7 +203,7 @@ func readPEMFile(path, blockType string) (blocks [][]byte, err error) {
 		return nil, err
 	}
 	for block, rest := pem.Decode(data); block != nil && block.Type == blockType; block, rest = pem.Decode(rest) {
-		blocks = append(blocks, block.Bytes)
+		blocks = append(blocks, block)
 	}
 	// pem.Decode skips a damaged block, which would silently drop a key.
 	if len(blocks) == 0 || len(blocks) != bytes.Count(data, []byte("-----BEGIN")) {

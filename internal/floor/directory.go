@@ -27,6 +27,8 @@ type ClassRecord struct {
 	Creator    Actor    `cbor:"5,keyasint,omitzero"`
 	// EndUnixSeconds is 0 for a class that ended before format version 3.
 	EndUnixSeconds uint32 `cbor:"6,keyasint,omitempty"`
+	// RetentionUnixSeconds replaces an unknown end in the retention. It is the time of the first check for expired classes.
+	RetentionUnixSeconds uint32 `cbor:"150,keyasint,omitempty"`
 	// IsDeleted applies to the slides, the board and the attendance.
 	IsDeleted bool `cbor:"7,keyasint,omitempty"`
 	// MayHaveEnded and MayBeDeleted are set before the shard is asked for that change.
@@ -81,7 +83,8 @@ type EndedQuery struct {
 }
 
 func (q *EndedQuery) matches(record *ClassRecord) bool {
-	isExpired := !record.IsDeleted && max(record.Route.StartUnixSeconds, record.EndUnixSeconds) < q.ExpiryUnixSeconds
+	retentionStart := max(record.Route.StartUnixSeconds, record.EndUnixSeconds, record.RetentionUnixSeconds)
+	isExpired := !record.IsDeleted && retentionStart < q.ExpiryUnixSeconds
 	return record.Ended && (q.Name == "" || q.Name == record.Name) && (q.ExpiryUnixSeconds == 0 || isExpired)
 }
 
@@ -172,6 +175,9 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
 		result.Fence = newWriteFence(entryIndex, conditions)
 	case DirectoryListEnded:
+		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(RulesOfFormat4) {
+			d.startUndatedRetentions(entryIndex, conditions.UnixSeconds)
+		}
 		result.Records = d.listEndedClasses(&command.Ended)
 	case DirectoryEnd, DirectoryChangeCores, DirectoryMarkDeleted, DirectoryPrepareEnd, DirectoryPrepareDeletion:
 		d.version.admitEntry(entryIndex)
@@ -205,6 +211,15 @@ func (d *Directory) listRunningClasses(knownDigest uint64) (records []ClassRecor
 	sum := sha256.Sum256(EncodeBody(records))
 	d.digest = binary.BigEndian.Uint64(sum[:]) | 1
 	return records, d.digest
+}
+
+func (d *Directory) startUndatedRetentions(entryIndex uint64, unixSeconds uint32) {
+	for index := range d.entries {
+		if record := &d.entries[index].Record; record.Ended && record.EndUnixSeconds == 0 && record.RetentionUnixSeconds == 0 {
+			d.version.admitEntry(entryIndex)
+			record.RetentionUnixSeconds = unixSeconds
+		}
+	}
 }
 
 func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord) {

@@ -315,8 +315,8 @@ func TestRestoredPartIgnoresEntriesThatItIncludes(t *testing.T) {
 	applyDraws := func(shard *Shard, output Output) {
 		for sequence := uint32(1); sequence <= 3; sequence++ {
 			request := newDraw(sequence, 0, sequence)
-			if err := shard.Apply(uint64(sequence), link.Address{}, encodeEntry(&Batch{Commands: []Command{NewCommand(&teacher, &request)}}),
-				output); err != nil {
+			entry := encodeEntry(&Batch{Commands: []Command{NewCommand(&teacher, &request)}})
+			if err := shard.Apply(uint64(sequence), link.Address{}, entry, output); err != nil {
 				t.Fatal(err)
 			}
 			if part := shard.EncodePart(PartID(testRoute.ID)); shard == source && sequence == 2 {

@@ -423,7 +423,9 @@ components:
         full_resource: {type: string, enum: [memory, disk]}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}
-        configuration: {type: string, description: A digest of the list of nodes}
+        configuration: {type: string, description: A digest of the cluster file without addresses and directories}
+        token_keys: {type: string, description: "A digest of a gateway's token keys"}
+        expiry_unix_seconds: {type: integer, description: "retention_days before the node's clock"}
         ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}
         drained_nodes: {type: array, items: {type: integer}, description: The nodes that a gateway knows to have been drained}
         branches: {type: array, items: {$ref: "#/components/schemas/Branch"}}

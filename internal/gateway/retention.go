@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 )
 
@@ -25,15 +28,33 @@ func (g *Gateway) enforceRetention(ctx context.Context) {
 	}
 }
 
+// queryAgreedExpiry returns the latest expiry that this gateway and a majority of the floor nodes accept. So neither one
+// machine's wrong clock nor its outdated cluster file deletes a class.
+func (g *Gateway) queryAgreedExpiry(ctx context.Context, now time.Time) uint32 {
+	cluster := g.layout.Load().cluster
+	ownExpiry := cluster.GetExpiryUnixSeconds(now)
+	if ownExpiry == 0 {
+		return 0
+	}
+	nodes := g.queryNodes(ctx, cluster, status.Query{}, config.RoleFloor)
+	expiries := make([]uint32, len(nodes))
+	for index, node := range nodes {
+		if node.Report != nil {
+			expiries[index] = node.Report.ExpiryUnixSeconds
+		}
+	}
+	slices.Sort(expiries)
+	return min(ownExpiry, expiries[(len(expiries)-1)/2])
+}
+
 // deleteExpiredClasses deletes one page of classes, which paces the first run over a long history.
 func (g *Gateway) deleteExpiredClasses(ctx context.Context, now time.Time) error {
-	days := g.layout.Load().cluster.RetentionDays
-	expiry := now.AddDate(0, 0, -days).Unix()
-	if days == 0 || expiry <= 0 {
+	expiry := g.queryAgreedExpiry(ctx, now)
+	if expiry == 0 {
 		return nil
 	}
 	ctx = context.WithValue(ctx, actorKey{}, retentionActor)
-	expired, err := g.config.Directory.ListEndedClasses(ctx, floor.EndedQuery{ExpiryUnixSeconds: uint32(expiry)})
+	expired, err := g.config.Directory.ListEndedClasses(ctx, floor.EndedQuery{ExpiryUnixSeconds: expiry})
 	for index := 0; err == nil && index < len(expired); index++ {
 		err = g.config.Directory.DeleteClass(ctx, expired[index])
 	}

@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // expiringDirectory has one class, which ended at attendedStartUnixSeconds.
@@ -27,18 +31,54 @@ func (d *expiringDirectory) DeleteClass(ctx context.Context, _ floor.ClassRecord
 	return nil
 }
 
+// runRetention runs one check at a gateway whose clock is ageDays after the class's end. floorAgeDays is the same for each
+// floor node, and negative for one that does not answer.
+func runRetention(t *testing.T, retentionDays, ageDays int, floorAgeDays ...int) []floor.Actor {
+	endedAt := time.Unix(attendedStartUnixSeconds, 0)
+	directory, gatewayConfig := &expiringDirectory{}, newFixture(t).config
+	cluster := gatewayConfig.Cluster.Clone()
+	cluster.RetentionDays = retentionDays
+	cluster.Floor = config.Floor{}
+	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(node config.Node) bool { return node.Role == config.RoleFloor })
+	const firstFloorID = 100
+	for index := range floorAgeDays {
+		cluster.Nodes = append(cluster.Nodes, config.Node{ID: link.NodeID(firstFloorID + index), Role: config.RoleFloor})
+	}
+	gatewayConfig.Cluster, gatewayConfig.Directory = cluster, directory
+	gatewayConfig.QueryNode = func(_ context.Context, id link.NodeID, _ status.Query) (*status.Report, error) {
+		if days := floorAgeDays[id-firstFloorID]; days >= 0 {
+			return &status.Report{ExpiryUnixSeconds: cluster.GetExpiryUnixSeconds(endedAt.AddDate(0, 0, days))}, nil
+		}
+		return nil, context.DeadlineExceeded
+	}
+	if err := New(gatewayConfig).deleteExpiredClasses(t.Context(), endedAt.AddDate(0, 0, ageDays)); err != nil {
+		t.Fatal(err)
+	}
+	return directory.deleters
+}
+
 func TestOnlyRetentionDaysDeletesClasses(t *testing.T) {
-	f := newFixture(t)
 	for _, test := range []struct {
 		retentionDays, ageDays int
 		expected               []floor.Actor
-	}{{0, 10_000, nil}, {30, 29, nil}, {1_000_000, 29, nil}, {30, 31, []floor.Actor{retentionActor}}} {
-		directory, gatewayConfig := &expiringDirectory{}, f.config
-		gatewayConfig.Cluster, gatewayConfig.Directory = f.config.Cluster.Clone(), directory
-		gatewayConfig.Cluster.RetentionDays = test.retentionDays
-		err := New(gatewayConfig).deleteExpiredClasses(t.Context(), time.Unix(attendedStartUnixSeconds, 0).AddDate(0, 0, test.ageDays))
-		if err != nil || !slices.Equal(directory.deleters, test.expected) {
-			t.Errorf("%+v: deleted by %v, error = %v", test, directory.deleters, err)
+	}{{0, 10_000, nil}, {30, 29, nil}, {1_000_000, 29, nil}, {math.MaxInt, 29, nil}, {30, 31, []floor.Actor{retentionActor}}} {
+		if deleters := runRetention(t, test.retentionDays, test.ageDays, test.ageDays); !slices.Equal(deleters, test.expected) {
+			t.Errorf("%+v: deleted by %v", test, deleters)
+		}
+	}
+}
+
+func TestDeletionNeedsTheGatewayAndAMajorityOfTheFloorNodes(t *testing.T) {
+	for _, test := range []struct {
+		ageDays       int
+		floorAgeDays  []int
+		expectedCount int
+	}{
+		{400, []int{400, 1, 1}, 0}, {400, []int{-1, 400, -1}, 0}, {400, []int{400, 1}, 0},
+		{1, []int{31, 31, 31}, 0}, {31, []int{31, -1, 31}, 1},
+	} {
+		if deleters := runRetention(t, 30, test.ageDays, test.floorAgeDays...); len(deleters) != test.expectedCount {
+			t.Errorf("%+v: deleted by %v", test, deleters)
 		}
 	}
 }

@@ -152,7 +152,8 @@ func findProblems(cluster *api.ClusterStatus) []string {
 			addProblem("%s is %s", node.Name, report.Replicas[index].State)
 		}
 		for _, field := range [][2]string{
-			{"version", report.Version}, {"list of nodes", report.Configuration}, {"ticket keys", report.TicketKeys},
+			{"version", report.Version}, {"cluster file", report.Configuration},
+			{"ticket keys", report.TicketKeys}, {"token keys", report.TokenKeys},
 		} {
 			if reference, isSet := references[field[0]]; field[1] != "" && !isSet {
 				references[field[0]] = [2]string{node.Name, field[1]}

@@ -34,9 +34,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	p.tokens.Tickets = p.secrets.Tickets
 	p.tokens.SetKeys(p.secrets.TokenKeys...)
 	p.tokens.SetForeignKeys(p.secrets.ForeignTokenKeys...)
-	if err := p.tokens.SetProvider(ctx, p.getCluster().Tokens, p.logger); err != nil {
-		return role{}, err
-	}
+	p.tokens.SetProvider(ctx, p.getCluster().Tokens, p.logger)
 	directory := &directoryDriver{
 		visits: floorclient.New(p.getFloorConfig(), p.mesh.GetPort(visitPort), discardingSink{}),
 		calls:  make(chan func(timeline.Instant), directoryQueueLength),

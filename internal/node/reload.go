@@ -24,7 +24,8 @@ type settings struct {
 	// gateways and floors spare the periodic tasks a search of all nodes.
 	gateways, floors []*config.Node
 	// digest covers what all copies of the cluster file share about the nodes.
-	digest string
+	digest         string
+	tokenKeyDigest string
 	// publicCertificate is nil unless the node is a gateway with one.
 	publicCertificate *tls.Certificate
 }
@@ -51,7 +52,8 @@ func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
 		s.nodes[node.ID] = node
 		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint)
 	}
-	s.digest = fmt.Sprintf("%08x", digest.Sum32())
+	fmt.Fprintln(digest, cluster.RetentionDays, cluster.Floor, cluster.Tokens)
+	s.digest, s.tokenKeyDigest = fmt.Sprintf("%08x", digest.Sum32()), secrets.GetTokenKeyDigest()
 	return s
 }
 
@@ -130,9 +132,7 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 		return err
 	}
 	if p.self.Role == config.RoleGateway {
-		if err := p.tokens.SetProvider(ctx, cluster.Tokens, p.logger); err != nil {
-			return err
-		}
+		p.tokens.SetProvider(ctx, cluster.Tokens, p.logger)
 		p.tokens.SetKeys(secrets.TokenKeys...)
 		p.tokens.SetForeignKeys(secrets.ForeignTokenKeys...)
 	}

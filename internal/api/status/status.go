@@ -130,10 +130,13 @@ type Report struct {
 	HasFailedReload bool `json:"has_failed_reload"`
 	// FullResource is "memory" or "disk" while a floor node has too little of it.
 	FullResource string `json:"full_resource,omitempty"`
-	// Configuration is a digest of the list of nodes, and TicketKeys holds the IDs of the node's ticket
-	// keys, the sealing one first. They show whether a change has reached every node.
+	// Configuration is a digest of the cluster file without addresses and directories, and TokenKeys one of a gateway's token keys.
+	// TicketKeys holds the IDs of the node's ticket keys, the sealing one first. They show whether a change has reached every node.
 	Configuration string `json:"configuration"`
 	TicketKeys    string `json:"ticket_keys,omitempty"`
+	TokenKeys     string `json:"token_keys,omitempty"`
+	// ExpiryUnixSeconds is retention_days before the node's clock, or 0 if the node keeps every class.
+	ExpiryUnixSeconds uint32 `json:"expiry_unix_seconds,omitempty"`
 
 	// DrainedNodes holds the nodes that a gateway knows to have been stopped on purpose.
 	DrainedNodes []link.NodeID `json:"drained_nodes,omitempty"`

@@ -1,0 +1,19 @@
+# K6: `retention_days` deleted classes early
+
+Found by independent, model-run tests of the operator's tools and of the code against its libraries' source.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A class that ended yesterday under 278ff43 was deleted | It has no end time, so its creation counted | The first check for expired classes stores its time in such records, and the retention counts from there |
+| The largest value deleted every ended class | `time.AddDate` overflowed, and returned tomorrow | A retention that reaches before 1970 deletes nothing |
+| `1.825` meant one day, and `0365` meant 245 | The YAML decoder truncates fractions and reads octal | Integer fields take only decimal integers |
+| One gateway deleted by its wrong clock, or by a cluster file that it had not reloaded | It decided alone | Each node reports its own expiry, and a majority of the floor nodes must agree |
+
+The last two were suspected from the code, and are shown by the tests below.
+
+Rejected: writing the check's time into the end time, which the list of ended classes would show; never deleting undated classes, against the manual;
+and the leader's clock as the second opinion, as absence timeouts have it, because a gateway and the leader share a machine in the manual's layout.
+
+**Cost.** An undated class is kept for one more retention period. With `retention_days`, each gateway queries the floor nodes once a minute.
+
+**Tests.** `TestRetentionOfAnUndatedClassStartsAtTheFirstCheck`, `TestIntegerFieldsAreDecimal`, and `internal/gateway/retention_test.go`.

@@ -1,0 +1,19 @@
+# K18, in part: a retired or withdrawn key kept admitting people
+
+Found by independent, model-run tests of the operator's tools and of the code against its libraries' source.
+
+**A repeated `key use`** swapped the two keys back, so `retire` deleted the new one. Nothing recorded which was newer. The second key now has the PEM
+header `Rotation: next` or `previous`. A repeated `use` changes nothing. `retire` before `use` had the same effect, and is refused. The key in use has
+no header, because a sign-in's library may read it. A file with two keys of an earlier release has none either, so finish that rotation first.
+
+**A gateway that missed the reload** accepted the retired key while `status` succeeded. `status` now compares the gateways' token keys, and
+`tokens`, `floor` and `retention_days` of the cluster file.
+
+**A dropped HTTP/2 connection** stopped the JWK Set's refresh, because a timeout resets only the stream. Each fetch now has its own connection.
+Pings would detect the loss only later, and need a transport and two timeouts of their own.
+
+`key retire token` does not end the tokens of `POST /v1/tokens`, which derive from the ticket key. The manual was ambiguous, and now says so.
+
+**Cost.** One TLS handshake for each fetch: one a minute, and at most one a second. An added key can no longer be discarded with `retire`.
+
+**Tests.** `TestTokenKeyRotationKeepsTheKeysOfOtherSigners`, `TestDigestsCoverWhatAdmitsPeopleOrDeletesData`, `TestEachFetchHasItsOwnConnection`.
