@@ -155,12 +155,12 @@ func addPoint(x, y, pressure uint32) {
 // submit queues a request and returns its sequence number, or calls setError and returns 0.
 //
 //go:wasmexport submit
-func submit(now float64, offset, afterHand uint32, lowersWhenAbsent bool, kind, user string) uint32 {
+func submit(now float64, offset, afterHand uint32, session uint64, lowersWhenAbsent bool, kind, user string) uint32 {
 	request := promptFields
 	promptFields = class.Request{}
 	request.Kind = view.FindValue[class.RequestKind](view.RequestNames, kind)
 	request.User, request.Offset = class.UserID(strings.Clone(user)), offset
-	request.Hands.After, request.LowersWhenAbsent = afterHand, lowersWhenAbsent
+	request.Hands.After, request.LowersWhenAbsent, request.Session = afterHand, lowersWhenAbsent, session
 	if request.Kind == class.RequestBoard {
 		request.Board = boardOperation
 	}

@@ -91,6 +91,13 @@ func (o *output) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 	w.WriteInt("handCount", int64(answer.HandCount))
 	w.WriteInt("nextAfter", int64(answer.RemainingHands.After))
 	view.WritePromptFields(w, answer)
+	if closed := answer.ClosedSession; closed != nil {
+		w.BeginObject("closedSession")
+		w.WriteInt("lastSequence", int64(closed.LastSequence))
+		w.WriteInt("lastIndex", int64(closed.LastIndex))
+		w.WriteBool("isSuperseded", closed.IsSuperseded)
+		w.EndObject()
+	}
 	w.BeginArray("hands")
 	for _, hand := range answer.Hands {
 		w.BeginObject("")

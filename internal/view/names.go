@@ -55,6 +55,7 @@ var (
 		class.RequestReadHand:     "readHand",
 		class.RequestFindStudents: "findStudents",
 		class.RequestListBans:     "listBans",
+		class.RequestCloseSession: "closeSession",
 	}
 	BoardOperationNames = []string{
 		class.BoardDraw:       "draw",

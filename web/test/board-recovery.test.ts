@@ -1,31 +1,281 @@
+/** BoardQueue and BoardHistory against a model of floor control, through outages and reloads. */
+
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { BoardOperation, Stroke } from "../src/lib";
-import { getUnsavedPart, listSurvivingOperations } from "../src/page/board-recovery";
+import { setImmediate as runPendingTasks } from "node:timers/promises";
+import type { Answer, BoardOperation, FloorRequest, Stroke } from "../src/lib";
+import { BoardHistory, createStrokeId } from "../src/page/board-history";
+import { BoardQueue } from "../src/page/board-queue";
+import { ClassStorage } from "../src/page/class-storage";
+import { MAX_REQUEST_WINDOW, MAX_UNDO_DEPTH } from "../src/shared/generated";
 
-function createStroke(id: string, ...positions: number[]): Stroke {
-  return { id, color: 0, width: 4, points: positions.map((x) => [x, 0, 128]) };
+function resetStorage(maxValueLength = Infinity): void {
+  const values = new Map<string, string>();
+  const localStorage = {
+    getItem: (key: string) => values.get(key) ?? null,
+    removeItem: (key: string) => values.delete(key),
+    setItem(key: string, value: string) {
+      if (value.length > maxValueLength) throw new DOMException("injected", "QuotaExceededError");
+      values.set(key, value);
+    },
+  };
+  Object.defineProperty(globalThis, "localStorage", { value: localStorage, configurable: true });
 }
 
-function createDraw(id: string, page = 0): BoardOperation {
-  return { kind: "draw", page, stroke: createStroke(id, 1) };
+/** Floor control with a board of one page. */
+class FloorModel {
+  strokes: Stroke[] = [];
+  index = 0;
+  sessionCount = 0;
+  /** The page before each revertible operation. */
+  #records: Stroke[][] = [];
+  #boardSession = 0;
+  readonly #lastSequences = new Map<number, number>();
+  readonly #closedSessions = new Set<number>();
+
+  executeRequest(session: number, sequence: number, request: FloorRequest): Answer | undefined {
+    if (this.#closedSessions.has(session)) return undefined;
+    this.#lastSequences.set(session, sequence);
+    if (request.kind === "board") {
+      this.#boardSession = session;
+      this.#applyOperation(request.operation);
+      return { outcome: "accepted", index: ++this.index } as Answer;
+    }
+    assert.ok(request.kind === "closeSession");
+    const closed = Number(request.session);
+    this.#closedSessions.add(closed);
+    const lastSequence = this.#lastSequences.get(closed) ?? 0;
+    const closedSession = { lastSequence, lastIndex: this.index, isSuperseded: this.#boardSession > closed };
+    return { outcome: "accepted", closedSession } as Answer;
+  }
+
+  /** Returns the strokes' labels, which a stroke that is drawn again under a new ID keeps. */
+  listLabels(): number[] {
+    return this.strokes.map(({ color }) => color).sort((a, b) => a - b);
+  }
+
+  #applyOperation(operation: BoardOperation): void {
+    const previous = this.strokes;
+    if (operation.kind === "draw") this.strokes = [...previous, operation.stroke];
+    if (operation.kind === "erase") this.strokes = previous.filter(({ id }) => id !== operation.strokeId);
+    if (operation.kind === "clear") this.strokes = [];
+    if (this.strokes.length !== previous.length) this.#records = [...this.#records, previous].slice(-MAX_UNDO_DEPTH);
+    if (operation.kind === "undo") this.strokes = this.#records.pop() ?? previous;
+  }
 }
 
-test("a pending undo or clear reverts only earlier pending operations of its page, and is not repeated", () => {
-  const [first, otherPage, last] = [createDraw("1"), createDraw("2", 1), createDraw("4")];
-  const undo: BoardOperation = { kind: "undo", page: 0 };
-  assert.deepEqual(listSurvivingOperations([first, createDraw("3"), createDraw("3"), otherPage, undo]), [
-    first,
-    otherPage,
-  ]);
-  assert.deepEqual(listSurvivingOperations([first, otherPage, { kind: "clear", page: 0 }, last]), [otherPage, last]);
-  assert.deepEqual(listSurvivingOperations([undo, first]), [first]);
+/** A teacher's page, whose requests, answers and events move only when the test says so. */
+class PageModel {
+  readonly queue: BoardQueue;
+  readonly history: BoardHistory;
+  discardedCount = 0;
+  readonly #floor: FloorModel;
+  readonly #session: number;
+  readonly #requests: { sequence: number; request: FloorRequest; resolve(answer: Answer): void }[] = [];
+  readonly #answers: (() => void)[] = [];
+  #shownStrokes: Stroke[] = [];
+
+  constructor(floor: FloorModel, user = "teacher") {
+    this.#floor = floor;
+    this.#session = ++floor.sessionCount;
+    let lastSequence = 0;
+    const session = {
+      id: String(this.#session),
+      getNextSequence: () => lastSequence + 1,
+      submitRequest: (request: FloorRequest) =>
+        new Promise<Answer>((resolve, reject) => {
+          if (this.#requests.length >= MAX_REQUEST_WINDOW) reject(new Error("request window is full"));
+          else this.#requests.push({ sequence: ++lastSequence, request, resolve });
+        }),
+    };
+    const storage = new ClassStorage({ id: session.id, classId: 1, role: "teacher", user });
+    this.queue = new BoardQueue(session, storage, {
+      handleChange() {},
+      handleResult() {},
+      handleObsoleteBoard: (discardedCount) => {
+        this.discardedCount = discardedCount;
+        this.history.discardGestures();
+      },
+    });
+    this.history = new BoardHistory(this.queue, storage, () => this.#shownStrokes.map(({ id }) => id));
+    this.deliverEvents();
+  }
+
+  drawStrokes(...labels: number[]): void {
+    for (const color of labels)
+      this.history.startStroke(0, { id: createStrokeId(), color, width: 4, points: [[0, 0, 0]] });
+  }
+
+  /** Sweeps over the shown and the pending strokes whose labels satisfy `isHit`, and returns those labels. */
+  eraseStrokes(isHit: (label: number) => boolean): number[] {
+    const pending = this.queue.entries.flatMap(({ operation }) => (operation.kind === "draw" ? operation.stroke : []));
+    const strokes = [...this.#shownStrokes, ...pending].filter(({ color }) => isHit(color));
+    this.history.eraseStrokes(0, strokes);
+    this.history.endSweep();
+    return strokes.map(({ color }) => color);
+  }
+
+  commitRequests(count = Infinity): void {
+    for (const { sequence, request, resolve } of this.#requests.splice(0, count)) {
+      const answer = this.#floor.executeRequest(this.#session, sequence, request);
+      if (answer !== undefined) this.#answers.push(() => resolve(answer));
+    }
+  }
+
+  deliverAnswers(): void {
+    for (const deliverAnswer of this.#answers.splice(0)) deliverAnswer();
+  }
+
+  deliverEvents(): void {
+    this.#shownStrokes = this.#floor.strokes;
+    this.queue.setAppliedIndex(this.#floor.index);
+  }
+
+  async saveChanges(): Promise<void> {
+    for (await runPendingTasks(); this.#requests.length + this.#answers.length > 0; await runPendingTasks()) {
+      this.commitRequests();
+      this.deliverAnswers();
+      this.deliverEvents();
+    }
+    assert.deepEqual(this.queue.listUnsavedEntries(), []);
+  }
+}
+
+function startClass(maxValueLength?: number): [FloorModel, PageModel] {
+  resetStorage(maxValueLength);
+  const floor = new FloorModel();
+  return [floor, new PageModel(floor)];
+}
+
+function listIntegers(count: number, first = 0): number[] {
+  return Array.from({ length: count }, (_, index) => first + index);
+}
+
+test("any order of gestures, commits, answers and crashes gives the board of the gestures alone", async () => {
+  for (let seed = 1; seed <= 500; seed++) {
+    let state = seed * 7919;
+    const getRandom = (limit: number) => {
+      state = (state * 48271) % 0x7fffffff;
+      return state % limit;
+    };
+    let [floor, page] = startClass();
+    const closedPages: PageModel[] = [];
+    const expectedBoards: number[][] = [];
+    const changeExpected = (change: (labels: number[]) => number[]) => {
+      const labels = expectedBoards.at(-1) ?? [];
+      if (change(labels).length !== labels.length) expectedBoards.push(change(labels));
+    };
+    const drawStroke = (label: number) => {
+      page.drawStrokes(label);
+      changeExpected((labels) => [...labels, label]);
+    };
+    const steps = [
+      drawStroke,
+      drawStroke,
+      (step: number) => {
+        const erased = page.eraseStrokes((label) => label % 2 === step % 2);
+        changeExpected((labels) => labels.filter((label) => !erased.includes(label)));
+      },
+      () => {
+        page.history.clearPage(0);
+        changeExpected(() => []);
+      },
+      () => expectedBoards.pop() && page.history.undoGesture(0),
+      () => page.commitRequests(1 + getRandom(4)),
+      () => page.deliverAnswers(),
+      () => page.deliverEvents(),
+      () => closedPages[getRandom(closedPages.length)]?.commitRequests(1),
+      () => {
+        closedPages.push(page);
+        page = new PageModel(floor);
+      },
+    ];
+    for (let step = 0; step < 60; step++) {
+      steps[getRandom(steps.length)]?.(step);
+      await runPendingTasks();
+    }
+    await page.saveChanges();
+    for (const closed of closedPages) closed.commitRequests();
+    assert.deepEqual(floor.listLabels(), expectedBoards.at(-1) ?? [], `seed ${seed}`);
+  }
 });
 
-test("only the points that the class lacks are sent again, joined to its last one", () => {
-  const pending = createStroke("1", 3, 4, 5);
-  assert.deepEqual(getUnsavedPart(pending, undefined), pending);
-  assert.deepEqual(getUnsavedPart(pending, createStroke("1", 1, 2)), createStroke("1", 2, 3, 4, 5));
-  assert.deepEqual(getUnsavedPart(pending, createStroke("1", 1, 2, 3, 4)), createStroke("1", 4, 5));
-  assert.equal(getUnsavedPart(pending, createStroke("1", 1, 2, 3, 4, 5)), undefined);
+test("an undo restores a whole sweep, whichever of its records the board has discarded", async () => {
+  for (const [erasedCount, laterCount] of [
+    [3, 0],
+    [100, 0],
+    [101, 0],
+    [250, 0],
+    [60, 50],
+    [120, 99],
+  ] as const) {
+    const [floor, page] = startClass();
+    page.drawStrokes(...listIntegers(erasedCount));
+    page.eraseStrokes(() => true);
+    page.drawStrokes(...listIntegers(laterCount, erasedCount));
+    await page.saveChanges();
+    const reloaded = new PageModel(floor);
+    for (let count = 0; count <= laterCount; count++) reloaded.history.undoGesture(0);
+    // The board has no earlier record, so a further undo must change nothing.
+    if (erasedCount + laterCount >= MAX_UNDO_DEPTH) reloaded.history.undoGesture(0);
+    await reloaded.saveChanges();
+    assert.deepEqual(floor.listLabels(), listIntegers(erasedCount), `${erasedCount} erased, ${laterCount} later`);
+  }
+});
+
+test("an outage loses no operation beyond the session's request window", async () => {
+  const [floor, page] = startClass();
+  page.drawStrokes(...listIntegers(MAX_REQUEST_WINDOW + 100));
+  await page.saveChanges();
+  assert.equal(floor.strokes.length, MAX_REQUEST_WINDOW + 100);
+});
+
+test("after another session's change, neither the stored operations nor the stored gestures are used", async () => {
+  const [floor, page] = startClass();
+  page.drawStrokes(1, 2);
+  await page.saveChanges();
+  page.eraseStrokes(() => true);
+  const other = new PageModel(floor, "substitute");
+  other.drawStrokes(3, 4);
+  await other.saveChanges();
+  const returned = new PageModel(floor);
+  returned.history.undoGesture(0);
+  await returned.saveChanges();
+  assert.deepEqual([floor.listLabels(), returned.discardedCount], [[1, 2, 3, 4], 4]);
+});
+
+test("the undo of a sweep over a stroke that a pending undo removes takes no other stroke", async () => {
+  const [floor, page] = startClass();
+  page.drawStrokes(1, 2);
+  await page.saveChanges();
+  const other = new PageModel(floor, "substitute");
+  other.history.undoGesture(0);
+  other.eraseStrokes((label) => label === 2);
+  other.history.undoGesture(0);
+  await other.saveChanges();
+  assert.deepEqual(floor.listLabels(), [1, 2]);
+});
+
+test("a tab whose operations a newer tab has taken over sends none of them", async () => {
+  const [floor, page] = startClass();
+  page.drawStrokes(1);
+  await runPendingTasks();
+  const [older, newer] = [new PageModel(floor), new PageModel(floor)];
+  older.commitRequests();
+  older.deliverAnswers();
+  await runPendingTasks();
+  await newer.saveChanges();
+  older.commitRequests();
+  assert.deepEqual(floor.listLabels(), [1]);
+});
+
+test("a full storage is reported, and leaves no outdated record", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  const [floor, page] = startClass(1000);
+  page.drawStrokes(1);
+  await runPendingTasks();
+  page.drawStrokes(...listIntegers(20, 2));
+  await runPendingTasks();
+  assert.equal(page.queue.isStored, false);
+  assert.deepEqual(new PageModel(floor).queue.entries, []);
 });

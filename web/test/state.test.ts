@@ -158,13 +158,15 @@ test("the class's state in the pages", browserTestOptions, async (t) => {
     await student.waitUntilStrokeCount(2);
   });
 
-  await t.test("a teacher who reloads with an unsaved undo is told", async () => {
+  await t.test("a teacher who reloads with an unsaved undo gets it once", async () => {
     await teacher.waitUntilText("#save-state", "Saved");
     await freezeNodes("floor", async () => {
       await teacher.clickButton("Undo");
       await reloadPage(teacher);
-      await teacher.waitUntilText('[data-key="recovery"] span', /^Your last undo, clear or deletion may not/);
+      await teacher.waitUntilText("#save-state", /^Pending: waiting/);
     });
+    await teacher.waitUntilText("#save-state", "Saved");
+    for (const person of [teacher, student]) await person.waitUntilStrokeCount(1);
   });
 
   await t.test("a student who reloads around the reveal still gets the result", async () => {

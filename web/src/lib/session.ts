@@ -87,6 +87,8 @@ interface PendingRequest {
 
 /** The main thread's handle of the participant, which runs in a worker. `joinClass` creates it. */
 export class Session {
+  /** An unsigned 64-bit integer in decimal, which grows with each join. */
+  readonly id: string;
   readonly user: string;
   readonly name: string;
   readonly role: Role;
@@ -106,6 +108,7 @@ export class Session {
   readonly #requestsByCallId = new Map<number, PendingRequest>();
   readonly #requestsBySequence = new Map<number, PendingRequest>();
   #nextCallId = 1;
+  #lastSequence = 0;
   #isClosed = false;
   #outputLatencyMs = 0;
   #isAudioRunning = true;
@@ -115,7 +118,7 @@ export class Session {
 
   constructor({ handleEvent, token }: JoinOptions, admission: Admission, worker: Worker, audio: AudioGraph) {
     const { config } = admission;
-    ({ user: this.user, name: this.name, role: this.role } = config);
+    ({ session: this.id, user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
     this.classId = config.classId;
     this.gatewayUrl = admission.gatewayUrl;
@@ -154,6 +157,14 @@ export class Session {
       this.#requestsByCallId.set(callId, { resolve, reject });
       this.#postCommand({ type: "submit", callId, request });
     });
+  }
+
+  /**
+   * Returns the sequence of a teacher's next request, so that it can be stored before the request leaves. It is too high
+   * while a request that `submitRequest` will reject is on its way to the worker.
+   */
+  getNextSequence(): number {
+    return this.#lastSequence + this.#requestsByCallId.size + 1;
   }
 
   /** Consents to the current invitation. */
@@ -278,6 +289,7 @@ export class Session {
         this.#carrier.close(report.connectionId);
         return;
       case "submitted":
+        this.#lastSequence = report.sequence;
         this.#requestsBySequence.set(report.sequence, this.#requestsByCallId.get(report.callId) as PendingRequest);
         this.#requestsByCallId.delete(report.callId);
         return;

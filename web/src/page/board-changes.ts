@@ -1,9 +1,13 @@
-/** Submits the teacher's changes of the board, shows whether they are saved, and stores the unanswered ones for a reload. */
+/** Takes the teacher's changes of the board, and shows whether they are saved. */
 
-import type { BoardOperation, Session, Status } from "../lib";
+import type { Answer, Session, SessionEvent, Status } from "../lib";
 import type { ActionLog } from "./action-log";
+import { BoardHistory } from "./board-history";
+import { BoardQueue } from "./board-queue";
+import type { ClassStorage } from "./class-storage";
 import { createElement, setText } from "./dom";
 import { describeRefusal } from "./errors";
+import type { Room } from "./room";
 import { loadValue, storeValue } from "./storage";
 import { getString } from "./strings";
 
@@ -12,67 +16,74 @@ const SLOW_SAVE_MS = 600;
 
 export class BoardChanges {
   readonly saveState = createElement("span", { id: "save-state", class: "state" });
-  readonly #session: Session;
+  readonly queue: BoardQueue;
+  readonly history: BoardHistory;
+  /** Called when the queue's entries have changed. */
+  handleChange: () => void = () => {};
   readonly #log: ActionLog;
-  readonly #storageKey: `pendingOperations/${string}`;
-  /** The unanswered operations, oldest first, with their start times. */
-  readonly #pending = new Map<BoardOperation, number>();
-  /** What an earlier page left unanswered. It stays stored until `forgetInherited`. */
-  #inherited: BoardOperation[];
+  /** The page whose strokes the board on this page has. */
+  #loadedPage: number | undefined;
+  #status: Status | undefined;
   #refusal: string | undefined;
-  #isStored = true;
 
-  constructor(session: Session, log: ActionLog) {
-    this.#session = session;
+  constructor(session: Session, room: Room, log: ActionLog, storage: ClassStorage) {
     this.#log = log;
-    this.#storageKey = `pendingOperations/${session.classId}/${session.user}`;
-    this.#inherited = loadValue(this.#storageKey) ?? [];
+    const reportLoss = () => room.notices.showMessage("recovery", getString("board.notRepeated"));
+    this.queue = new BoardQueue(session, storage, {
+      handleChange: () => {
+        // Only a status returns it to "Saved", so that it does not flicker.
+        if (this.queue.listUnsavedEntries().length > 0) this.#renderState();
+        this.handleChange();
+      },
+      handleResult: ({ page }, answerPromise, isAccepted) => {
+        if (!isAccepted) this.history.discardGestures(page);
+        void this.#showResult(answerPromise);
+      },
+      handleObsoleteBoard: (discardedCount) => {
+        this.history.discardGestures();
+        if (discardedCount > 0) reportLoss();
+      },
+    });
+    this.history = new BoardHistory(this.queue, storage, (page) =>
+      page === this.#loadedPage ? room.boardArea.board.listStrokeIds() : undefined,
+    );
+    const unnumberedKey = `pendingOperations/${session.classId}/${session.user}` as const;
+    if (loadValue(unnumberedKey) !== undefined) reportLoss();
+    storeValue(unnumberedKey, undefined);
   }
 
-  get inherited(): readonly BoardOperation[] {
-    return this.#inherited;
+  handleEvent(event: SessionEvent): void {
+    if (event.type === "event" || event.type === "snapshot") {
+      this.queue.setAppliedIndex(event.index);
+    } else if (event.type === "board") {
+      this.#loadedPage = event.isLoading ? undefined : event.page;
+    } else if (event.type === "status") {
+      this.#status = event;
+      this.#renderState();
+    }
   }
 
-  forgetInherited(): void {
-    this.#inherited = [];
-    this.#isStored = false;
-  }
-
-  /** Resolves with the index of the operation's event, or 0 if it was refused. */
-  async submitOperation(operation: BoardOperation): Promise<number> {
-    this.#pending.set(operation, performance.now());
-    this.#isStored = false;
-    const answerPromise = this.#session.submitRequest({ kind: "board", operation });
+  async #showResult(answerPromise: Promise<Answer>): Promise<void> {
     const refusal = await describeRefusal(answerPromise);
-    this.#pending.delete(operation);
-    this.#isStored = false;
     if (refusal !== undefined && refusal !== this.#refusal)
       this.#log.addEntry(getString("board.action"))("refused", refusal);
     this.#refusal = refusal;
-    return refusal === undefined ? (await answerPromise).index : 0;
+    if (refusal !== undefined) this.#renderState();
   }
 
-  /** Call it also before the session closes, which rejects the pending requests. */
-  storePending(): void {
-    if (this.#isStored) return;
-    this.#isStored = true;
-    const operations = [...this.#inherited, ...this.#pending.keys()];
-    storeValue(this.#storageKey, operations.length > 0 ? operations : undefined);
-  }
-
-  handleStatus(status: Status): void {
-    this.storePending();
-    const [state, text] = this.#describeState(status);
+  #renderState(): void {
+    if (this.#status === undefined) return;
+    const [state, text] = this.#describeState(this.#status);
     this.saveState.dataset.state = state;
     setText(this.saveState, text);
   }
 
   #describeState({ hasQuorum }: Status): [state: string, text: string] {
-    const [oldestMs] = this.#pending.values();
+    const [oldest] = this.queue.listUnsavedEntries();
     if (this.#refusal !== undefined) return ["refused", this.#refusal];
-    if (oldestMs !== undefined)
-      return ["pending", getString(performance.now() - oldestMs > SLOW_SAVE_MS ? "action.delayed" : "board.saving")];
-    if (this.#inherited.length > 0) return ["pending", getString("action.delayed")];
-    return hasQuorum ? ["saved", getString("board.saved")] : ["pending", getString("board.cannotSave")];
+    if (oldest === undefined)
+      return hasQuorum ? ["saved", getString("board.saved")] : ["pending", getString("board.cannotSave")];
+    if (Date.now() - oldest.queuedAtMs <= SLOW_SAVE_MS) return ["pending", getString("board.saving")];
+    return ["pending", getString(this.queue.isStored ? "action.delayed" : "board.notStored")];
   }
 }

@@ -6,8 +6,8 @@ import { allowRepeats } from "./activation";
 import { BoardChanges } from "./board-changes";
 import { BoardPages } from "./board-pages";
 import { BoardPen } from "./board-pen";
-import { isRepeatable } from "./board-recovery";
 import { formatColor } from "./board-view";
+import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
 import { describeError } from "./errors";
@@ -36,10 +36,10 @@ export class BoardEditor {
   #hasSlide = false;
   #isEnabled = true;
 
-  constructor(session: Session, room: Room, log: ActionLog) {
+  constructor(session: Session, room: Room, log: ActionLog, storage: ClassStorage) {
     this.#session = session;
     this.#log = log;
-    this.changes = new BoardChanges(session, log);
+    this.changes = new BoardChanges(session, room, log, storage);
     this.pages = new BoardPages(this.changes);
     this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages);
     this.#pen.overlay.canvas.before(this.#turnCover);
@@ -56,14 +56,11 @@ export class BoardEditor {
     document.onkeydown = (event) => this.#handleKey(event);
     this.pages.handleChange = () => this.#render();
     this.#render();
-    if (!this.changes.inherited.every(isRepeatable))
-      room.notices.showMessage("recovery", getString("board.notRepeated"));
-    void this.#pen.startRecovery();
   }
 
   handleEvent(event: SessionEvent): void {
     if (event.type === "board") this.#hasSlide = event.slide !== undefined;
-    if (event.type === "status") this.changes.handleStatus(event);
+    this.changes.handleEvent(event);
     this.pages.handleEvent(event);
     this.#pen.handleEvent(event);
   }
@@ -71,14 +68,24 @@ export class BoardEditor {
   /** The board is disabled while a shared screen hides it. */
   setEnabled(isEnabled: boolean): void {
     this.#isEnabled = isEnabled;
-    for (const group of this.#groups) group.disabled = !isEnabled;
+    this.#render();
+  }
+
+  /** Stores the unsaved changes for the next page. */
+  close(): void {
+    this.#pen.finishGesture();
+    this.changes.queue.close();
   }
 
   #render(): void {
-    const { page, shownPage } = this.pages;
+    const { page, shownPage, hasBoard } = this.pages;
+    for (const group of this.#groups) group.disabled = !this.#isEnabled || !hasBoard;
     const isTurning = page !== shownPage;
-    this.#turnCover.hidden = !isTurning;
-    setText(this.#turnCover, getString("board.turning", { page: this.pages.getPageNumber() }));
+    this.#turnCover.hidden = hasBoard && !isTurning;
+    setText(
+      this.#turnCover,
+      getString(hasBoard ? "board.turning" : "board.loading", { page: this.pages.getPageNumber() }),
+    );
     this.#undoButton.disabled = this.#clearButton.disabled = isTurning;
     this.#removeSlideButton.disabled = isTurning || !this.#hasSlide;
     this.#pen.renderOverlay();

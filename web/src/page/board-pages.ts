@@ -10,8 +10,8 @@ import { getString } from "./strings";
 
 export class BoardPages {
   readonly controls: HTMLElement[];
-  /** The page that is drawn on. It runs ahead of `shownPage` while a turn is pending. */
-  page = 0;
+  /** False until the class's board has arrived. Before that, a change would hit a page that the teacher has not seen. */
+  hasBoard = false;
   shownPage = 0;
   handleChange: () => void = () => {};
   readonly #changes: BoardChanges;
@@ -22,7 +22,8 @@ export class BoardPages {
   readonly #deleteButton = createIconButton("minus", getString("board.delete"), () => this.#deletePage());
   #pageCount = 1;
   #deletedPages: number[] = [];
-  #pendingTurnCount = 0;
+  /** The pages that the class has been shown during this session, the current one last. */
+  readonly #shownPages = new Set<number>();
   /** The page after those that an upload is filling, or 0. */
   #reservedEnd = 0;
   /** The page after the last one that an upload has filled, which runs ahead of `#pageCount`. */
@@ -39,7 +40,7 @@ export class BoardPages {
       this.#numberInput.value = "";
       this.#numberInput.blur();
       const pages = this.#listPages();
-      void this.showPage(pages[Math.min(Math.max(number, 1), pages.length) - 1] as number);
+      this.showPage(pages[Math.min(Math.max(number, 1), pages.length) - 1] as number);
     };
     const addButton = createIconButton("plus", getString("board.new"), () => this.#addPage());
     this.controls = [
@@ -50,7 +51,13 @@ export class BoardPages {
       addButton,
       this.#deleteButton,
     ];
+    changes.handleChange = () => this.#render();
     this.#render();
+  }
+
+  /** The page that is drawn on. It runs ahead of `shownPage` while a turn is pending. */
+  get page(): number {
+    return this.#listQueuedPages("showPage").at(-1) ?? this.shownPage;
   }
 
   handleEvent(event: SessionEvent): void {
@@ -58,7 +65,9 @@ export class BoardPages {
     this.shownPage = event.page;
     this.#pageCount = event.pageCount;
     this.#deletedPages = event.deletedPages;
-    if (this.#pendingTurnCount === 0) this.page = event.page;
+    this.hasBoard = true;
+    this.#shownPages.delete(event.page);
+    this.#shownPages.add(event.page);
     if (this.page === event.page)
       this.#isBlank = !event.isLoading && event.slide === undefined && event.strokes.length === 0;
     this.#render();
@@ -70,7 +79,7 @@ export class BoardPages {
 
   turnPage(step: number): void {
     const page = this.#listPages()[this.getPageNumber() - 1 + step];
-    if (page !== undefined) void this.showPage(page);
+    if (page !== undefined) this.showPage(page);
   }
 
   /** Returns the number by which people know `page`, or 0 if it is deleted. */
@@ -78,17 +87,9 @@ export class BoardPages {
     return this.#listPages().indexOf(page) + 1;
   }
 
-  /** Resolves with the index of the turn's event, or 0 if it was refused. */
-  async showPage(page: number): Promise<number> {
+  showPage(page: number): void {
     this.#isBlank = page >= this.#getPageCount();
-    this.page = page;
-    this.#pendingTurnCount++;
-    this.#render();
-    const index = await this.#changes.submitOperation({ kind: "showPage", page });
-    this.#pendingTurnCount--;
-    if (this.#pendingTurnCount === 0 && index === 0) [this.page, this.#isBlank] = [this.shownPage, false];
-    this.#render();
-    return index;
+    this.#changes.queue.addOperation({ kind: "showPage", page });
   }
 
   /** Returns the first of `count` pages after all others, so the class sees none of them. "New page" skips them. */
@@ -108,16 +109,22 @@ export class BoardPages {
 
   async #deletePage(): Promise<void> {
     const { page } = this;
+    // The current page cannot be deleted. Its neighbour can be a slide that the class has not seen.
+    const others = this.#listPages().filter((other) => other !== page);
+    const successor =
+      [...this.#shownPages].findLast((shown) => others.includes(shown)) ??
+      others.findLast((other) => other < page) ??
+      (others[0] as number);
     const title = getString("board.confirmDeletion", { page: this.getPageNumber() });
-    if (!(await confirmAction(title, getString("board.deletionHint"), getString("board.delete")))) return;
-    // The current page cannot be deleted.
-    if (this.page === page) this.turnPage(page === this.#listPages().at(-1) ? -1 : 1);
-    await this.#changes.submitOperation({ kind: "deletePage", page });
+    const turn = getString("board.deletionTurn", { page: this.getPageNumber(successor) });
+    if (!(await confirmAction(title, `${getString("board.deletionHint")} ${turn}`, getString("board.delete")))) return;
+    if (this.page === page) this.showPage(successor);
+    this.#changes.queue.addOperation({ kind: "deletePage", page });
   }
 
   /** A repeated tap adds no second blank page. */
   #addPage(): void {
-    if (!this.#isOnBlankLastPage() && this.#getEnd() < MAX_PAGE_COUNT) void this.showPage(this.#getEnd());
+    if (!this.#isOnBlankLastPage() && this.#getEnd() < MAX_PAGE_COUNT) this.showPage(this.#getEnd());
   }
 
   #isOnBlankLastPage(): boolean {
@@ -127,11 +134,15 @@ export class BoardPages {
   }
 
   #getPageCount(): number {
-    return Math.max(this.#pageCount, this.page + 1, this.#filledEnd);
+    return Math.max(this.#pageCount, this.#filledEnd, ...this.#listQueuedPages("showPage").map((page) => page + 1));
   }
 
   #listPages(): number[] {
-    return listPages(this.#getPageCount(), this.#deletedPages);
+    return listPages(this.#getPageCount(), [...this.#deletedPages, ...this.#listQueuedPages("deletePage")]);
+  }
+
+  #listQueuedPages(kind: "showPage" | "deletePage"): number[] {
+    return this.#changes.queue.entries.flatMap(({ operation }) => (operation.kind === kind ? operation.page : []));
   }
 
   #getEnd(): number {

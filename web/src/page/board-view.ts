@@ -69,12 +69,8 @@ export class BoardView {
     return this.#strokes.get(id);
   }
 
-  isEmpty(): boolean {
-    return this.#strokes.size === 0;
-  }
-
-  removeStroke(id: string): void {
-    if (this.#strokes.delete(id)) this.#redraw();
+  listStrokeIds(): string[] {
+    return [...this.#strokes.keys()];
   }
 
   /** Returns the IDs of the strokes that pass within `radius` page units of `point`. */

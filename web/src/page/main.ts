@@ -3,6 +3,7 @@
 import { type ClassInfo, getSupport, joinClass, loadModule, type Session, type SessionEvent } from "../lib";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
+import { ClassStorage } from "./class-storage";
 import { createElement } from "./dom";
 import { createDownloadButton } from "./downloads";
 import { pollEncoderProblems } from "./encoder-problems";
@@ -23,12 +24,18 @@ const INITIAL_PICTURE_WIDTH = 320;
 const SUCCESSOR_POLL_INTERVAL_MS = 20_000;
 
 /** Adds the controls of the session's role to `room`. */
-function startRole(link: Link, session: Session, room: Room, devices: CaptureDevices): RoleControls {
+function startRole(
+  link: Link,
+  session: Session,
+  room: Room,
+  devices: CaptureDevices,
+  storage: ClassStorage,
+): RoleControls {
   if (session.role !== "student") {
     const showError = (text: string) => (text ? room.notices.showMessage("files", text) : room.notices.hide("files"));
     room.facts.append(createDownloadButton("attendance", "quiet", link, showError));
   }
-  if (session.role === "teacher") return new TeacherControls(link, session, room, devices);
+  if (session.role === "teacher") return new TeacherControls(link, session, room, devices, storage);
   const dataSaverButton = manageReception(room, (preference) => session.setVideoPreference(preference));
   if (session.role === "student") return new StudentControls(session, room, devices, dataSaverButton);
   room.teacherTile.element.after(createElement("div", { class: "toggles" }, dataSaverButton));
@@ -48,7 +55,8 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
   });
   const link = { ...lobby.link, gatewayUrl: session.gatewayUrl, classId: session.classId };
   const room = new Room({ link, info: lobby.info, leave: confirmAndLeave });
-  const controls = startRole(link, session, room, devices);
+  const storage = new ClassStorage(session);
+  const controls = startRole(link, session, room, devices, storage);
   addEventListener("pagehide", () => leaveClass("left"));
 
   async function confirmAndLeave(): Promise<void> {
@@ -60,6 +68,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
     controls.close?.();
     for (const device of Object.values(devices)) device.close();
     session.close();
+    if (reason === "classEnded") storage.deleteRecords();
     showEnd(link, reason);
   }
 

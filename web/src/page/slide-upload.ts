@@ -70,7 +70,7 @@ export class SlideUpload {
     const { notices } = this.#room;
     notices.showMessage("addedSlides", getString("slides.added", { name }), {
       label: getString("slides.show"),
-      handleClick: () => void this.#pages.showPage(page),
+      handleClick: () => this.#pages.showPage(page),
     });
   }
 

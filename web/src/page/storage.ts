@@ -2,6 +2,8 @@
 
 import type { BoardOperation } from "../lib";
 
+const KEY_PREFIX = "classroom/";
+
 export interface DeviceChoice {
   deviceId?: string | undefined;
   isOff?: boolean;
@@ -13,24 +15,39 @@ interface StoredValues {
   camera: DeviceChoice;
   /** The quiz that the student has answered, until its result has been shown. */
   answeredQuiz: { classId: number; quizId: number };
-  /** By the class's ID and the teacher's. */
+  /** By the class's ID and the teacher's. Earlier versions wrote these, without the sequences that a replay needs. */
   [key: `pendingOperations/${string}`]: BoardOperation[];
+  /** The records of ClassStorage. */
+  [key: `class/${string}`]: { storedAtMs: number; value: unknown };
 }
 
 export function loadValue<Key extends keyof StoredValues>(key: Key): StoredValues[Key] | undefined {
   try {
-    return JSON.parse(localStorage.getItem(`classroom/${key}`) ?? "null") ?? undefined;
+    return JSON.parse(localStorage.getItem(KEY_PREFIX + key) ?? "null") ?? undefined;
   } catch {
     return undefined;
   }
 }
 
-/** Deletes `key` if `value` is undefined. */
-export function storeValue<Key extends keyof StoredValues>(key: Key, value: StoredValues[Key] | undefined): void {
+/** Returns whether it succeeded. Deletes `key` if `value` is undefined or exceeds the quota, so no older value remains. */
+export function storeValue<Key extends keyof StoredValues>(key: Key, value: StoredValues[Key] | undefined): boolean {
   try {
-    if (value === undefined) localStorage.removeItem(`classroom/${key}`);
-    else localStorage.setItem(`classroom/${key}`, JSON.stringify(value));
+    if (value === undefined) localStorage.removeItem(KEY_PREFIX + key);
+    else localStorage.setItem(KEY_PREFIX + key, JSON.stringify(value));
+    return true;
   } catch (error) {
     console.warn(error);
+    if (value !== undefined) storeValue(key, undefined);
+    return false;
+  }
+}
+
+export function listKeys<Prefix extends string>(prefix: Prefix): `${Prefix}${string}`[] {
+  try {
+    return Object.keys(localStorage)
+      .filter((key) => key.startsWith(KEY_PREFIX + prefix))
+      .map((key) => key.slice(KEY_PREFIX.length) as `${Prefix}${string}`);
+  } catch {
+    return [];
   }
 }

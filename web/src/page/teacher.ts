@@ -4,6 +4,7 @@ import { endClass, getSupport, type Session, type SessionEvent, type Status } fr
 import { deferActivation, runBusy } from "./activation";
 import { BoardEditor } from "./board-editor";
 import type { CaptureDevices } from "./capture";
+import type { ClassStorage } from "./class-storage";
 import { createDeviceButton } from "./device-check";
 import { confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setText } from "./dom";
@@ -34,13 +35,13 @@ export class TeacherControls implements RoleControls {
   readonly #startButton = createButton("primary", getString("start.button"), () => this.#startClass());
   readonly #endButton = createButton("danger", getString("end.button"), () => this.#endClass());
 
-  constructor(link: Link, session: Session, room: Room, devices: CaptureDevices) {
+  constructor(link: Link, session: Session, room: Room, devices: CaptureDevices, storage: ClassStorage) {
     this.#link = link;
     this.#session = session;
     this.#room = room;
     session.setVideoPreference({ layerCount: 0, students: true });
     this.#moderation = new Moderation(session, room);
-    this.#editor = new BoardEditor(session, room, this.#moderation.log);
+    this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
     this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
     this.#upload = new SlideUpload(session, room, this.#editor.pages);
     this.#upload.element.prepend(this.#screenShare.button);
@@ -77,7 +78,7 @@ export class TeacherControls implements RoleControls {
   }
 
   close(): void {
-    this.#editor.changes.storePending();
+    this.#editor.close();
     this.#screenShare.stop();
   }
 

@@ -6,7 +6,9 @@ export const MAX_OPTION_COUNT = 6;
 export const MAX_PAGE_COUNT = 1024;
 export const MAX_QUESTION_SIZE = 840;
 export const MAX_QUIZ_SIZE = 940;
+export const MAX_REQUEST_WINDOW = 1024;
 export const MAX_SLIDE_LENGTH = 4096;
+export const MAX_UNDO_DEPTH = 100;
 export const MIN_OPTION_COUNT = 2;
 export const NODE_SSRC = 1514689089;
 export const PAGE_WIDTH = 1600;
@@ -122,7 +124,8 @@ export type RequestKind =
   | "startClass"
   | "readHand"
   | "findStudents"
-  | "listBans";
+  | "listBans"
+  | "closeSession";
 
 export type Role =
   | "student"

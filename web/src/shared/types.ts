@@ -63,6 +63,8 @@ export type FloorRequest = WithKinds<
   | { kind: "invite" | "demote" | "remove" | "ban" | "unban"; user: string }
   | { kind: "listHands"; offset: number; after?: number }
   | { kind: "board"; operation: BoardOperation }
+  /** Keeps the unanswered requests of this teacher's earlier `session`, a `Session.id`, from taking effect later. */
+  | { kind: "closeSession"; session: string }
   | PromptRequest
   | LifecycleRequest
 >;
@@ -86,6 +88,17 @@ export interface Answer extends PromptAnswer {
   hands: Person[];
   /** With offset 0, the `after` that reads the next page, whichever hands are lowered meanwhile. It is 0 on the last page. */
   nextAfter: number;
+  closedSession?: ClosedSession;
+}
+
+/** The result of "closeSession". */
+export interface ClosedSession {
+  /** Floor control has decided the session's board requests up to this sequence, and will execute no later one. */
+  lastSequence: number;
+  /** At least the index of every event that the session has caused. */
+  lastIndex: number;
+  /** Whether a session between that one and this one has changed the board. */
+  isSuperseded: boolean;
 }
 
 /** An occupied student slot. */

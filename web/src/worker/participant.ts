@@ -69,6 +69,7 @@ interface Exports {
     now: number,
     offset: number,
     afterHand: number,
+    session: bigint,
     lowersWhenAbsent: boolean,
     ...kindAndUser: [...Span, ...Span]
   ): number;
@@ -110,9 +111,9 @@ function checkRange(name: string, value: number, maximum: number): number {
   throw new InvalidRequestError(`${name} is ${value}, expected an integer from 0 to ${maximum}`);
 }
 
-function parseStrokeId(text: string): bigint {
+function parseId(name: string, text: string): bigint {
   if (/^\d{1,20}$/.test(text) && BigInt(text) < 2n ** 64n) return BigInt(text);
-  throw new InvalidRequestError(`stroke ID is "${text}", expected an unsigned 64-bit integer in decimal`);
+  throw new InvalidRequestError(`${name} is "${text}", expected an unsigned 64-bit integer in decimal`);
 }
 
 /** The client's state machine. Call `advance` after any other method, and when its delay has passed. */
@@ -192,7 +193,7 @@ export class Participant {
       const stroke = operation.kind === "draw" ? operation.stroke : undefined;
       this.#exports.setBoardOperation(
         checkRange("page", operation.page, 0xffff),
-        parseStrokeId(operation.kind === "erase" ? operation.strokeId : (stroke?.id ?? "0")),
+        parseId("stroke ID", operation.kind === "erase" ? operation.strokeId : (stroke?.id ?? "0")),
         checkRange("color", stroke?.color ?? 0, 0xffffff),
         checkRange("width", stroke?.width ?? 0, 0xff),
         ...this.#writeBytes(encoder.encode(operation.kind)),
@@ -210,8 +211,9 @@ export class Participant {
     const after = checkRange("after", request.kind === "listHands" ? (request.after ?? 0) : 0, 0xffffffff);
     const user = "user" in request ? request.user : "";
     const lowersWhenAbsent = request.kind === "raiseHand" && request.lowersWhenAbsent === true;
+    const session = parseId("session", request.kind === "closeSession" ? request.session : "0");
     const kindAndUser = this.#writeTextPair(request.kind, user);
-    const sequence = this.#exports.submit(getNow(), offset, after, lowersWhenAbsent, ...kindAndUser);
+    const sequence = this.#exports.submit(getNow(), offset, after, session, lowersWhenAbsent, ...kindAndUser);
     if (sequence === 0) throw new InvalidRequestError(this.#lastError);
     return sequence;
   }

@@ -21,6 +21,9 @@ export interface Link {
   allowsTcp?: boolean;
 }
 
+/** A path without loss, which `setMediaPaused` can interrupt. */
+export const CLEAN_LINK: Link = { lossRate: 0, roundTripTimeMs: 2 };
+
 export interface Front {
   origin: string;
   paths: string[];
@@ -28,6 +31,8 @@ export interface Front {
   getSentSize(): number;
   /** Leaves every further request unanswered, as a machine that has died. */
   stopAnswering(): void;
+  /** Pauses or resumes the media paths of the joins so far, which need a Link. A later join gets a working one. */
+  setMediaPaused(isPaused: boolean): void;
 }
 
 export function bundleScript(path: string): string {
@@ -36,8 +41,8 @@ export function bundleScript(path: string): string {
 
 const tapScript = bundleScript("test/probe/tap.ts");
 
-/** Replaces the addresses of `endpoints` by those of a proxy that applies `link`. */
-async function impairEndpoints(scope: Scope, cluster: Cluster, endpoints: NodeEndpoint[], link: Link): Promise<void> {
+/** Replaces the addresses of `endpoints` by those of a proxy that applies `link`, and returns its process ID. */
+async function impairEndpoints(scope: Scope, cluster: Cluster, endpoints: NodeEndpoint[], link: Link): Promise<number> {
   const flags = [
     `-loss=${link.lossRate}`,
     `-burst-loss=${link.burstLossRate ?? 0}`,
@@ -48,11 +53,15 @@ async function impairEndpoints(scope: Scope, cluster: Cluster, endpoints: NodeEn
     ...flags,
     ...endpoints.map(({ address }) => address),
   ]);
-  scope.after(proxy.stop);
+  scope.after(() => {
+    process.kill(proxy.pid, "SIGCONT");
+    return proxy.stop();
+  });
   for (const endpoint of endpoints) {
     endpoint.address = proxy.description[endpoint.address] as string;
     if (!link.allowsTcp) endpoint.tcp_address = "";
   }
+  return proxy.pid;
 }
 
 export async function startFront(scope: Scope, cluster: Cluster, link?: Link): Promise<Front> {
@@ -60,6 +69,7 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
   if (link && !existsSync(impairPath)) execFileSync("go", ["build", "-o", impairPath, "./test/impair"]);
   const paths: string[] = [];
   const sockets: Socket[] = [];
+  const proxyPids: number[] = [];
 
   async function handleRequest(request: IncomingMessage, response: ServerResponse): Promise<void> {
     const url = new URL(request.url ?? "", cluster.gateway_url);
@@ -76,7 +86,7 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
       return sendScript(missingApis.map((name) => `delete self.${name};`).join("") + (await text(reply)));
     if (link && url.pathname === "/v1/join" && reply.statusCode === 200) {
       const body = (await json(reply)) as { relays: NodeEndpoint[] | null; cores: NodeEndpoint[] };
-      await impairEndpoints(scope, cluster, [...(body.relays ?? []), ...body.cores], link);
+      proxyPids.push(await impairEndpoints(scope, cluster, [...(body.relays ?? []), ...body.cores], link));
       return void response.end(JSON.stringify(body));
     }
     reply.pipe(response.writeHead(reply.statusCode as number, reply.headers));
@@ -95,6 +105,9 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
     paths,
     stopAnswering() {
       isAnswering = false;
+    },
+    setMediaPaused(isPaused) {
+      for (const pid of proxyPids) process.kill(pid, isPaused ? "SIGSTOP" : "SIGCONT");
     },
     getSentSize: () => sockets.reduce((sum, socket) => sum + socket.bytesWritten, 0),
   };

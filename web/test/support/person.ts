@@ -57,6 +57,16 @@ export class Fixture {
     if (!reply.ok) throw new Error(`the creation of class ${name} failed: ${await reply.text()}`);
   }
 
+  /** Stops the nodes whose names start with one of `prefixes` while `action` runs. */
+  async pauseNodes(prefixes: string[], action: () => Promise<void>): Promise<void> {
+    for (const prefix of prefixes) this.cluster.signalNodes(prefix, "SIGSTOP");
+    try {
+      await action();
+    } finally {
+      for (const prefix of prefixes) this.cluster.signalNodes(prefix, "SIGCONT");
+    }
+  }
+
   /** Opens the lobby of `user`. */
   async openLobby(role: Role, user: string, options: PersonOptions = {}): Promise<Person> {
     const { name = user, viewport = role === "student" ? PHONE : DESKTOP, link, profile, ...probeOptions } = options;
@@ -92,6 +102,11 @@ export class Person {
   async joinClass(): Promise<void> {
     await this.click("#join");
     await this.waitUntilText("#phase", "Live");
+  }
+
+  async reloadAndJoin(): Promise<void> {
+    await this.page.reload();
+    await this.joinClass();
   }
 
   /** Returns a field of the page's probe. */

@@ -14,6 +14,9 @@ export interface Server<Description> {
   stop(): Promise<void>;
 }
 
+// Each server has an exit listener, and each join over an impaired link starts a server.
+process.setMaxListeners(0);
+
 /** Starts a process that prints one line of JSON when it is ready. */
 export async function startServer<Description>(command: string, args: string[]): Promise<Server<Description>> {
   const child = spawn(command, args, { stdio: ["ignore", "pipe", "pipe"] });

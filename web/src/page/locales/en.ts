@@ -129,7 +129,9 @@ export const en = {
   "board.deletionHint":
     "Its slide and what you wrote on it leave the board and the PDF. Undo does not bring them back.",
   "board.notRepeated":
-    "Your last undo, clear or deletion may not have been saved. Check the board, and repeat it if needed.",
+    "Your last changes on this device may not have been saved, and the board may have changed since. Check it, and repeat them if needed.",
+  "board.notStored": "Pending: do not reload this page",
+  "board.deletionTurn": "The class will see what is now page {page}.",
   "encoder.problems": "Students miss the encoder's sound or picture. Check its settings. Details: {problems}",
   "board.saving": "Saving…",
   "board.cannotSave": "Changes will be saved when the servers are back",

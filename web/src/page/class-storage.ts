@@ -1,0 +1,55 @@
+/** What one person's page passes on to that person's next page in the same class. */
+
+import type { Session } from "../lib";
+import type { PageHistory } from "./board-history";
+import type { StoredQueue } from "./board-queue";
+import { listKeys, loadValue, storeValue } from "./storage";
+
+/** Outlasts a class. The records of classes whose end this browser never saw would otherwise fill the quota. */
+const RECORD_LIFETIME_MS = 48 * 3_600_000;
+
+interface ClassRecords {
+  /** The newest session of this browser. */
+  owner: string;
+  boardQueue: StoredQueue;
+  boardHistory: [page: number, history: PageHistory][];
+}
+
+export class ClassStorage {
+  readonly #prefix: `class/${string}/`;
+  readonly #sessionId: string;
+
+  constructor({ id, classId, role, user }: Pick<Session, "id" | "classId" | "role" | "user">) {
+    this.#prefix = `class/${classId}/${role}/${encodeURIComponent(user)}/`;
+    this.#sessionId = id;
+    for (const key of listKeys("class/"))
+      if (Date.now() - (loadValue(key)?.storedAtMs ?? 0) > RECORD_LIFETIME_MS) storeValue(key, undefined);
+    this.#writeRecord("owner", id);
+  }
+
+  /** Returns false once another tab has joined. That tab has taken over the records, and this one is about to close. */
+  isOwner(): boolean {
+    return BigInt(this.loadRecord("owner") ?? 0) <= BigInt(this.#sessionId);
+  }
+
+  loadRecord<Name extends keyof ClassRecords>(name: Name): ClassRecords[Name] | undefined {
+    return loadValue(this.#getKey(name))?.value as ClassRecords[Name] | undefined;
+  }
+
+  /** Returns whether the next page will find `value`. */
+  storeRecord<Name extends keyof ClassRecords>(name: Name, value: ClassRecords[Name] | undefined): boolean {
+    return this.isOwner() && this.#writeRecord(name, value);
+  }
+
+  deleteRecords(): void {
+    for (const key of listKeys(this.#prefix)) storeValue(key, undefined);
+  }
+
+  #getKey(name: string): `class/${string}` {
+    return `${this.#prefix}${name}`;
+  }
+
+  #writeRecord(name: keyof ClassRecords, value: unknown): boolean {
+    return storeValue(this.#getKey(name), value === undefined ? undefined : { storedAtMs: Date.now(), value });
+  }
+}

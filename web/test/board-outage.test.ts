@@ -1,0 +1,159 @@
+/** The teacher's changes of the board through outages, reloads and a change of device. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
+import { CLEAN_LINK } from "./support/front";
+import { Fixture, type Person } from "./support/person";
+import { waitUntil } from "./support/process";
+
+/** Each letter stands for a vertical stroke in its own column. */
+const LETTERS = "ABCDEFG";
+const MARKER = "G";
+
+function getColumn(letter: string): number {
+  return (LETTERS.indexOf(letter) + 1) / (LETTERS.length + 1);
+}
+
+async function drawLetters(teacher: Person, letters: string): Promise<void> {
+  for (const letter of letters) await teacher.drawStroke([getColumn(letter), 0.4], [getColumn(letter), 0.6]);
+}
+
+async function eraseLetters(teacher: Person, first: string, last: string): Promise<void> {
+  await teacher.clickButton("Eraser");
+  await teacher.drawStroke([getColumn(first), 0.5], [getColumn(last), 0.5]);
+  await teacher.clickButton("Pen");
+}
+
+async function readLetters({ page }: Person, selector = "#board"): Promise<string> {
+  const alphas = await page
+    .locator(selector)
+    .evaluate(
+      (canvas: HTMLCanvasElement, columns) =>
+        columns.map((x) => canvas.getContext("2d")?.getImageData(x * canvas.width, canvas.height / 2, 1, 1).data[3]),
+      [...LETTERS].map(getColumn),
+    );
+  return [...LETTERS].filter((_, index) => alphas[index]).join("");
+}
+
+/** Draws a marker after everything else, so that the comparison sees no intermediate state. */
+async function assertLetters(teacher: Person, student: Person, expected: string): Promise<void> {
+  await teacher.waitUntilText("#save-state", "Saved");
+  await drawLetters(teacher, MARKER);
+  for (const person of [teacher, student]) {
+    await waitUntil(`${person.name} has the marker`, async () => (await readLetters(person)).includes(MARKER));
+    assert.equal(await readLetters(person), expected + MARKER);
+  }
+}
+
+test("the board", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const enterAsTeacher = () => fixture.enterClass("teacher", "teacher", { link: CLEAN_LINK, isUnobserved: true });
+  let classCount = 0;
+
+  function testInNewClass(name: string, runTest: (teacher: Person, student: Person) => Promise<void>): Promise<void> {
+    return t.test(name, async (subtest) => {
+      await fixture.createClass(`board-${++classCount}`);
+      const people = await Promise.all([
+        enterAsTeacher(),
+        fixture.enterClass("student", "student", { isUnobserved: true }),
+      ]);
+      subtest.after(() => Promise.all(people.map((person) => person.close())));
+      await runTest(...people);
+    });
+  }
+
+  await testInNewClass("an undo after a reload in an outage reverts the unsaved stroke", async (teacher, student) => {
+    await drawLetters(teacher, "AB");
+    await student.waitUntilStrokeCount(2);
+    await fixture.pauseNodes(["floor"], async () => {
+      // No core gets these strokes, as after an outage that outlasts a core's retries.
+      teacher.front.setMediaPaused(true);
+      await drawLetters(teacher, "CD");
+      await teacher.reloadAndJoin();
+      assert.equal(await readLetters(teacher, ".overlay"), "CD");
+      await teacher.clickButton("Undo");
+      await drawLetters(teacher, "EF");
+      await teacher.clickButton("Undo");
+    });
+    await assertLetters(teacher, student, "ABCE");
+  });
+
+  await testInNewClass("strokes that commit after their page has closed are stored once", async (teacher, student) => {
+    await drawLetters(teacher, "A");
+    await student.waitUntilStrokeCount(1);
+    await fixture.pauseNodes(["floor"], async () => {
+      await drawLetters(teacher, "BC");
+      await teacher.clickButton("New page");
+      await drawLetters(teacher, "D");
+      await teacher.page.reload();
+    });
+    await student.waitUntilText("#page", "Page 2 of 2");
+    await teacher.joinClass();
+    await assertLetters(teacher, student, "D");
+    await teacher.clickButton("Previous page");
+    await student.waitUntilText("#page", "Page 1 of 2");
+    await teacher.clickButton("Undo");
+    await assertLetters(teacher, student, "AB");
+  });
+
+  await testInNewClass("a page whose deletion commits after a reload stays deleted", async (teacher, student) => {
+    await drawLetters(teacher, "A");
+    await teacher.clickButton("New page");
+    await drawLetters(teacher, "BC");
+    await student.waitUntilStrokeCount(2);
+    await teacher.clickButton("Delete page");
+    await fixture.pauseNodes(["floor"], async () => {
+      await teacher.confirm("Delete page");
+      await teacher.waitUntilText("#save-state", /^Pending/);
+      await teacher.page.reload();
+    });
+    await student.waitUntilText("#page", "Page 1 of 1");
+    await teacher.joinClass();
+    await assertLetters(teacher, student, "A");
+    assert.equal(await student.readText("#page"), "Page 1 of 1");
+  });
+
+  await testInNewClass("an earlier device replays nothing on a board that has changed", async (teacher, student) => {
+    teacher.front.setMediaPaused(true);
+    await drawLetters(teacher, "BC");
+    await teacher.page.reload();
+    const second = await enterAsTeacher();
+    await drawLetters(second, "A");
+    await second.clickButton("New page");
+    await drawLetters(second, "DE");
+    await student.waitUntilStrokeCount(2);
+    await second.close();
+    await teacher.joinClass();
+    await assertLetters(teacher, student, "DE");
+    await teacher.waitUntilText('[data-key="recovery"] span', /^Your last changes on this device/);
+    await teacher.clickButton("Previous page");
+    await student.waitUntilText("#page", "Page 1 of 2");
+    await assertLetters(teacher, student, "A");
+  });
+
+  await testInNewClass("the eraser removes pending strokes too", async (teacher, student) => {
+    await drawLetters(teacher, "AB");
+    await student.waitUntilStrokeCount(2);
+    await fixture.pauseNodes(["floor"], async () => {
+      await drawLetters(teacher, "CD");
+      await eraseLetters(teacher, "B", "C");
+    });
+    await assertLetters(teacher, student, "AD");
+  });
+
+  await testInNewClass("one undo restores a sweep over 120 strokes, after a reload", async (teacher, student) => {
+    const strokeCount = 120;
+    const { x, y, width, height } = (await teacher.page.locator("#board").boundingBox()) as DOMRect;
+    for (let index = 0; index < strokeCount; index++)
+      await teacher.page.mouse.click(x + width * (0.13 + (0.74 * index) / strokeCount), y + height / 2);
+    await student.waitUntilStrokeCount(strokeCount);
+    await eraseLetters(teacher, "A", "G");
+    await student.waitUntilStrokeCount(0);
+    await teacher.reloadAndJoin();
+    await teacher.clickButton("Undo");
+    await student.waitUntilStrokeCount(strokeCount);
+  });
+
+  assert.deepEqual(fixture.errors, []);
+});
