@@ -49,7 +49,8 @@ type Options struct {
 	// Video defaults to all layers of the teacher's video, and the speakers' video.
 	Video      *VideoPreference
 	HTTPClient *http.Client
-	// FallbackGatewayURLs are asked in order when the gateway fails, or has not answered within 300 ms.
+	// FallbackGatewayURLs are asked in order when the gateway fails, or has not answered within 300 ms. SetSlide,
+	// RemoveSlide and EndClass each select a gateway in that way too.
 	FallbackGatewayURLs []string
 
 	// OnAudio plays frame now, time-scaled to last AudioFrameDuration / rate. A frame without a payload stands for
@@ -77,8 +78,8 @@ type Options struct {
 type Client struct {
 	identity Identity
 	class    Class
-	// gateway has the person's token, and is nil after Connect.
-	gateway   *api.Client
+	// gateways have the person's token. There are none after Connect.
+	gateways  []*api.Client
 	options   Options
 	endpoint  *transport.Endpoint
 	callbacks chan func()
@@ -102,16 +103,13 @@ type Client struct {
 // Join presents token to the gateway and starts connecting to the class. ctx bounds only that HTTP
 // request. If the gateway refuses, the error is a *GatewayError. The caller must call Close.
 func Join(ctx context.Context, gatewayURL, token string, options Options) (*Client, error) {
-	var gateways []*api.Client
+	var gateways, writers []*api.Client
 	for _, url := range append([]string{gatewayURL}, options.FallbackGatewayURLs...) {
 		gateways = append(gateways, &api.Client{GatewayURL: url, HTTPClient: options.HTTPClient})
+		writers = append(writers, &api.Client{GatewayURL: url, HTTPClient: options.HTTPClient, AdminToken: token})
 	}
-	uploader := &api.Client{HTTPClient: options.HTTPClient, AdminToken: token}
-	return connectClient(options, uploader, func(fingerprint Fingerprint) (*JoinReply, error) {
-		reply, gateway, err := api.JoinAny(ctx, gateways, api.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
-		if err == nil {
-			uploader.GatewayURL = gateway.GatewayURL
-		}
+	return connectClient(options, writers, func(fingerprint Fingerprint) (*JoinReply, error) {
+		reply, _, err := api.JoinAny(ctx, gateways, api.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
 		return reply, err
 	})
 }
@@ -122,7 +120,7 @@ func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinRe
 	return connectClient(options, nil, requestJoin)
 }
 
-func connectClient(options Options, gateway *api.Client, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
+func connectClient(options Options, gateways []*api.Client, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
 	certificate, err := auth.NewClientCertificate(time.Now())
 	if err != nil {
 		return nil, err
@@ -139,7 +137,7 @@ func connectClient(options Options, gateway *api.Client, requestJoin func(finger
 	c := &Client{
 		identity:     reply.Identity,
 		class:        reply.Class,
-		gateway:      gateway,
+		gateways:     gateways,
 		options:      options,
 		endpoint:     loop.NewEndpoint(reply.GetDialConfig(certificate)),
 		callbacks:    make(chan func(), callbackQueueLength),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -35,10 +36,10 @@ func (c *Client) StartClass(ctx context.Context) error {
 
 // EndClass ends the class for everyone. Only the teacher may call it.
 func (c *Client) EndClass(ctx context.Context) error {
-	if c.gateway == nil {
+	if c.gateways == nil {
 		return errNoGateway
 	}
-	return c.gateway.EndClassByID(ctx, c.class.Name, c.class.ID)
+	return api.SelectGateway(ctx, c.gateways).EndClassByID(ctx, c.class.Name, c.class.ID)
 }
 
 // IsHandRaised reads whether the student is in the hand queue. An earlier session may have raised the hand, and

@@ -110,10 +110,14 @@ func (c *Client) AcceptInvitation(ctx context.Context) error {
 		}
 		phase, _ = c.watchPhase()
 	}
-	if phase != PhaseOnStage {
+	switch phase {
+	case PhaseOnStage:
+		return nil
+	case PhaseEnded:
+		return ErrClassEnded
+	default:
 		return ErrNotInvited
 	}
-	return nil
 }
 
 // LeaveStage declines the student's invitation or gives up the slot.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 )
 
@@ -17,17 +18,30 @@ var ErrNoGateway = errors.New("the client has no gateway URL and token, because 
 // The page keeps its strokes. Only the teacher may call it, while the token is valid. A refusal is a
 // *GatewayError, and repeating the call is safe.
 func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide, error) {
-	if c.gateway == nil {
-		return Slide{}, ErrNoGateway
+	gateway, err := c.selectSlideGateway(ctx)
+	if err != nil {
+		return Slide{}, err
 	}
-	stored, err := c.gateway.SetSlide(ctx, c.class.Name, page, file)
+	stored, err := gateway.SetSlideByID(ctx, c.class.Name, c.class.ID, page, file)
 	return Slide{ID: stored.ID, Width: stored.Width, Height: stored.Height}, err
 }
 
 // RemoveSlide is SetSlide with no image.
 func (c *Client) RemoveSlide(ctx context.Context, page uint16) error {
-	if c.gateway == nil {
-		return ErrNoGateway
+	gateway, err := c.selectSlideGateway(ctx)
+	if err != nil {
+		return err
 	}
-	return c.gateway.RemoveSlide(ctx, c.class.Name, page)
+	return gateway.RemoveSlide(ctx, c.class.Name, c.class.ID, page)
+}
+
+func (c *Client) selectSlideGateway(ctx context.Context) (*api.Client, error) {
+	switch phase, _ := c.watchPhase(); {
+	case c.gateways == nil:
+		return nil, ErrNoGateway
+	case phase == PhaseEnded:
+		return nil, ErrClassEnded
+	default:
+		return api.SelectGateway(ctx, c.gateways), nil
+	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -10,6 +11,11 @@ import (
 // hedgeDelay, times the number of unanswered requests, is the wait before the next gateway is asked too. It grows so
 // that overloaded gateways get few extra requests. web/src/lib/join.ts has the same rule.
 const hedgeDelay = 300 * time.Millisecond
+
+// selectionTimeout bounds SelectGateway, for which a dead machine gives no error.
+const selectionTimeout = 10 * time.Second
+
+var errDirectoryUnreachable = errors.New("the gateway does not reach floor control")
 
 // isFinal reports whether every gateway would answer with err.
 func isFinal(err error) bool {
@@ -21,11 +27,33 @@ func isFinal(err error) bool {
 // asks the next when one fails or is slow, because a dead machine gives no error. Surplus tickets are harmless:
 // a session starts only when it connects. If all gateways fail, the error is that of each.
 func JoinAny(ctx context.Context, gateways []*Client, request Request) (*Reply, *Client, error) {
+	return askAny(ctx, gateways, func(ctx context.Context, gateway *Client) (*Reply, error) { return gateway.Join(ctx, request) })
+}
+
+// SelectGateway returns the gateway for one write: the first of gateways that answers and reaches floor control, or else the first.
+// The write itself must not be hedged, because a slow gateway could carry out its copy after the caller's next write.
+func SelectGateway(ctx context.Context, gateways []*Client) *Client {
+	if len(gateways) == 1 {
+		return gateways[0]
+	}
+	ctx, cancel := context.WithTimeout(ctx, selectionTimeout)
+	defer cancel()
+	_, selected, _ := askAny(ctx, gateways, func(ctx context.Context, gateway *Client) (Health, error) {
+		health, err := gateway.GetHealth(ctx)
+		if err == nil && !health.DirectoryReachable {
+			err = errDirectoryUnreachable
+		}
+		return health, err
+	})
+	return cmp.Or(selected, gateways[0])
+}
+
+func askAny[T any](ctx context.Context, gateways []*Client, ask func(context.Context, *Client) (T, error)) (reply T, _ *Client, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {
 		gateway *Client
-		reply   *Reply
+		reply   T
 		err     error
 	}
 	attempts := make(chan attempt, len(gateways))
@@ -35,7 +63,7 @@ func JoinAny(ctx context.Context, gateways []*Client, request Request) (*Reply, 
 		if startedCount < len(gateways) {
 			gateway := gateways[startedCount]
 			go func() {
-				reply, err := gateway.Join(ctx, request)
+				reply, err := ask(ctx, gateway)
 				attempts <- attempt{gateway, reply, err}
 			}()
 			startedCount++
@@ -50,5 +78,5 @@ func JoinAny(ctx context.Context, gateways []*Client, request Request) (*Reply, 
 			errs = append(errs, result.err)
 		}
 	}
-	return nil, nil, errors.Join(errs...)
+	return reply, nil, errors.Join(errs...)
 }

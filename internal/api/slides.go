@@ -17,17 +17,22 @@ type Slide struct {
 	Size   int           `json:"size"`
 }
 
-func getSlidePath(className string, page uint16) string {
-	return fmt.Sprintf("%s/%s/pages/%d/slide", ClassesPath, url.PathEscape(className), page)
+func getSlidePath(className string, id class.ID, page uint16) string {
+	return fmt.Sprintf("%s/%s/pages/%d/slide?id=%d", ClassesPath, url.PathEscape(className), page, id)
 }
 
 // SetSlide stores file, a JPEG, PNG or WebP image, as the slide of page. AdminToken may be the teacher's token.
-func (c *Client) SetSlide(ctx context.Context, className string, page uint16, file []byte) (slide Slide, err error) {
-	err = c.sendBytes(ctx, http.MethodPut, getSlidePath(className, page), "application/octet-stream", file, &slide)
+func (c *Client) SetSlide(ctx context.Context, className string, page uint16, file []byte) (Slide, error) {
+	return c.SetSlideByID(ctx, className, 0, page, file)
+}
+
+// SetSlideByID is SetSlide that spares another class with className, unless id is 0.
+func (c *Client) SetSlideByID(ctx context.Context, className string, id class.ID, page uint16, file []byte) (slide Slide, err error) {
+	err = c.sendBytes(ctx, http.MethodPut, getSlidePath(className, id, page), "application/octet-stream", file, &slide)
 	return slide, err
 }
 
-// RemoveSlide removes the slide of page. AdminToken may be the teacher's token.
-func (c *Client) RemoveSlide(ctx context.Context, className string, page uint16) error {
-	return c.sendRequest(ctx, http.MethodDelete, getSlidePath(className, page), nil, &struct{}{})
+// RemoveSlide is SetSlideByID with no image.
+func (c *Client) RemoveSlide(ctx context.Context, className string, id class.ID, page uint16) error {
+	return c.sendRequest(ctx, http.MethodDelete, getSlidePath(className, id, page), nil, &struct{}{})
 }

@@ -147,7 +147,37 @@ func (c *classCache) findClass(ctx context.Context, name string) (api.Class, err
 	return entry, err
 }
 
-const foldedDifferences = "letter case, spaces or the form of a character"
+// findChangedClass returns the running class that the request's path and its parameter "id" name. Unlike the cache, it never
+// returns the predecessor of a class that was created before the call.
+func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (api.Class, error) {
+	name := request.PathValue("name")
+	id, err := parseParameter(request, "id", 32, "the ID of a class")
+	if err != nil {
+		return api.Class{}, err
+	}
+	if cached, isCached := g.classes.getSnapshot().classes[name]; isCached && cached.ID == class.ID(id) {
+		return cached, nil
+	} else if isCached && id == 0 {
+		if report, err := g.config.Directory.ReadLifecycle(ctx, cached.GetRoute()); err != nil {
+			return api.Class{}, newUnavailableError(err)
+		} else if !report.HasEnded {
+			return cached, nil
+		}
+	}
+	classes, err := g.classes.refreshClasses(ctx)
+	switch running, exists := classes[name]; {
+	case err != nil:
+		return api.Class{}, err
+	case !exists:
+		return api.Class{}, describeMissingClass(name, classes)
+	case id != 0 && running.ID != class.ID(id):
+		return api.Class{}, newError(http.StatusNotFound, api.CodeNotFound, "no running class has the name %q and the ID %d", name, id)
+	default:
+		return running, nil
+	}
+}
+
+const foldedDifferences = "letter case, spaces, apostrophes or the form of a character"
 
 func describeMissingClass(name string, running map[string]api.Class) error {
 	folded := floor.FoldClassName(name)

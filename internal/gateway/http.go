@@ -176,20 +176,25 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 		if _, path, _ := strings.Cut(request.Pattern, " "); slices.Contains(crossOriginPaths, path) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
+		if file, isFile := reply.(interface{ writeReply(http.ResponseWriter) }); isFile && err == nil {
+			file.writeReply(w)
+			return
+		}
+		var body []byte
+		if err == nil {
+			body, err = json.Marshal(reply)
+		}
 		if err != nil {
 			g.refusedRequests.Add(1)
 			refusal := &api.Error{Status: http.StatusInternalServerError, Code: api.CodeInternal, Message: err.Error()}
 			errors.As(err, &refusal)
 			refusal.SetHeaders(w.Header())
 			w.WriteHeader(refusal.Status)
-			reply = refusal
-		}
-		if file, isFile := reply.(interface{ writeReply(http.ResponseWriter) }); isFile {
-			file.writeReply(w)
-			return
+			// An api.Error has only strings, which always have an encoding.
+			body, _ = json.Marshal(refusal)
 		}
 		// Writing fails only if the client has gone.
-		_ = json.NewEncoder(w).Encode(reply)
+		_, _ = w.Write(append(body, '\n'))
 	}
 }
 

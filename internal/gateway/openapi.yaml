@@ -84,7 +84,7 @@ paths:
       summary: Disconnect a student, who can return after a minute
       responses: *done
   /v1/classes/{name}/people/{user}/ban:
-    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/User"]
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", $ref: "#/components/parameters/User"]
     put:
       operationId: banStudent
       summary: Keep a student out of the class
@@ -94,7 +94,10 @@ paths:
       summary: End a ban or a removal
       responses: *done
   /v1/classes/{name}/pages/{page}/slide:
-    parameters: [$ref: "#/components/parameters/Name", {name: page, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 1023}}]
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/ClassID"
+      - {name: page, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 1023}}
     put:
       operationId: setSlide
       summary: Store a JPEG, PNG or WebP image of at most 25 MiB under the strokes of a page. The class's teacher may call it too
@@ -194,7 +197,7 @@ components:
     person: {type: http, scheme: bearer, bearerFormat: JWT, description: A token for a class}
   parameters:
     Name: {name: name, in: path, required: true, schema: {type: string}}
-    ClassID: {name: id, in: query, description: Selects an earlier class with the same name, schema: {type: integer}}
+    ClassID: {name: id, in: query, description: Selects one of the classes with the same name, schema: {type: integer}}
     User: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/User"}}
   responses:
     Done: {description: Done, content: {application/json: {schema: {type: object}}}}

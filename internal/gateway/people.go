@@ -76,7 +76,12 @@ func (g *Gateway) parsePerson(ctx context.Context, request *http.Request) (api.C
 		return api.Class{}, "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "user ID has %d bytes, expected 1 to %d", len(user),
 			class.MaxUserIDSize)
 	}
-	running, err := g.classes.findClass(ctx, request.PathValue("name"))
+	if request.Method == http.MethodGet {
+		// A diagnosis must work without a quorum.
+		running, err := g.classes.findClass(ctx, request.PathValue("name"))
+		return running, user, err
+	}
+	running, err := g.findChangedClass(ctx, request)
 	return running, user, err
 }
 

@@ -12,6 +12,12 @@ import (
 
 const maxTitleSize = 256
 
+// RFC 3339 can express only the times in this range.
+var (
+	minScheduledStart = time.Date(0, time.January, 1, 0, 0, 0, 0, time.UTC).Unix()
+	maxScheduledStart = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC).Unix()
+)
+
 // ConvertRecord returns the API's form of a directory entry.
 func ConvertRecord(record floor.ClassRecord) api.Class {
 	converted := api.NewClass(record.Name, record.Route)
@@ -20,7 +26,8 @@ func ConvertRecord(record floor.ClassRecord) api.Class {
 		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds,
 	}
 	if start := record.Schedule.StartUnixSeconds; start != 0 {
-		converted.ScheduledStart = time.Unix(start, 0).UTC()
+		// A store of format 3 can hold a time outside the range.
+		converted.ScheduledStart = time.Unix(min(max(start, minScheduledStart), maxScheduledStart), 0).UTC()
 	}
 	return converted
 }
@@ -37,6 +44,10 @@ func parseSchedule(schedule api.Schedule) (floor.Schedule, error) {
 	}
 	if !schedule.ScheduledStart.IsZero() {
 		parsed.StartUnixSeconds = schedule.ScheduledStart.Unix()
+	}
+	if parsed.StartUnixSeconds < minScheduledStart || parsed.StartUnixSeconds > maxScheduledStart {
+		return parsed, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			`field "scheduled_start" is in the year %d in UTC, expected 0 to 9999`, schedule.ScheduledStart.UTC().Year())
 	}
 	return parsed, nil
 }

@@ -85,7 +85,7 @@ func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (api.Cla
 		return api.Class{}, 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "page is %q, expected an integer from 0 to %d",
 			request.PathValue("page"), class.MaxPageCount-1)
 	}
-	running, err := g.classes.findClass(ctx, request.PathValue("name"))
+	running, err := g.findChangedClass(ctx, request)
 	return running, uint16(page), err
 }
 
