@@ -16,14 +16,12 @@ const maxHeldFrameCount = 128
 func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	h.path.recordFrame(frame)
 	slot := frame.Stream.Slot
-	if slot == class.TeacherSlot {
-		h.channel.AddFrame(now, frame, h.isIngesting)
-		return
-	}
 	h.slots[slot].heardAt = now
 	switch held := &h.stamping.heldFrames[slot]; {
-	case h.isIngesting && !h.slots[slot].limit.admitFrame(now, frame) || len(*held) == maxHeldFrameCount:
+	case !h.slots[slot].limit.admitFrame(now, frame, h.isIngesting) || len(*held) == maxHeldFrameCount:
 		h.core.refusedFrames++
+	case slot == class.TeacherSlot:
+		h.channel.AddFrame(now, frame, h.isIngesting)
 	case len(*held) > 0 || h.isReleasing(slot):
 		stored := *frame
 		stored.Payload = bytes.Clone(frame.Payload)

@@ -3,6 +3,8 @@ package core
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -18,14 +20,30 @@ const (
 	publishBurst = 2 * time.Second
 )
 
-// publishLimit bounds the new frames of one student slot.
+// The teacher's limits leave room for three layers, and for two sessions during a change of devices.
+const (
+	minTeacherAudioCost = minFrameCost / 2
+	minTeacherVideoCost = minFrameCost / 5
+	maxTeacherVideoRate = 50 * maxVideoRate
+)
+
+// publishLimit bounds the new frames of one slot.
 type publishLimit struct {
 	audio, video timeline.Bucket
 }
 
-func (l *publishLimit) admitFrame(now timeline.Instant, frame *wire.Frame) bool {
-	if frame.IsAudio() {
-		return l.audio.Take(now, minFrameCost, publishBurst)
+// admitFrame also charges the frames from the other cores, so that the limit holds for the class and not for each core.
+// Those may overdraw it by what each of them admits at once.
+func (l *publishLimit) admitFrame(now timeline.Instant, frame *wire.Frame, isLocal bool) bool {
+	audioCost, videoCost, videoRate, burst := minFrameCost, minFrameCost, maxVideoRate, publishBurst
+	if frame.Stream.Slot == class.TeacherSlot {
+		audioCost, videoCost, videoRate = minTeacherAudioCost, minTeacherVideoCost, maxTeacherVideoRate
 	}
-	return l.video.Take(now, max(minFrameCost, maxVideoRate.GetTransmissionTime(len(frame.Payload))), publishBurst)
+	if !isLocal {
+		burst *= time.Duration(len(link.Cores{}))
+	}
+	if frame.IsAudio() {
+		return l.audio.Take(now, audioCost, burst)
+	}
+	return l.video.Take(now, max(videoCost, videoRate.GetTransmissionTime(len(frame.Payload))), burst)
 }

@@ -63,6 +63,7 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 	subscriber.channel.admissionState.id, subscriber.channel.admissionState.cores, subscriber.channel.admissionState.visits = route.ID,
 		route.Cores, s.Admission.Visits
 	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
+	subscriber.Session.Budget = s.findBudget(person)
 	s.people[person] = append(s.people[person], subscriber)
 	s.enforceExclusion(now, subscriber)
 	newest := uint64(0)

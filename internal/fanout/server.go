@@ -70,8 +70,9 @@ func NewChannel(clock *timeline.Clock, owner Owner, ingest Ingest) *Channel {
 // Server serves the children of one relay worker or core.
 type Server struct {
 	// Admission is set before the first subscriber is added.
-	Admission Admission
-	people    map[presence.Person][]*Subscriber
+	Admission   Admission
+	people      map[presence.Person][]*Subscriber
+	idleBudgets idleBudgets
 
 	// EgressLimit is the rate above which viewers lose video, or 0.
 	EgressLimit        congestion.Rate
@@ -94,6 +95,7 @@ func NewServer(host *stream.Host) *Server {
 	return &Server{
 		host: host, people: map[presence.Person][]*Subscriber{},
 		subscribers: map[link.ConnID]*Subscriber{}, deferred: map[link.ConnID]link.Identity{},
+		idleBudgets: idleBudgets{byPerson: map[presence.Person]*stream.WorkBudget{}},
 	}
 }
 
@@ -160,7 +162,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	version := subscriber.Subscription.Version
 	subscriber.Session.Receive(now, datagram, subscriber)
 	switch {
-	case subscriber.isOverLimit:
+	case subscriber.isOverLimit || subscriber.Session.IsOverBudget():
 		s.host.Stats.RateLimitedConnections++
 		s.Disconnect(now, subscriber)
 	case subscriber.Subscription.Version != version:
@@ -183,6 +185,7 @@ func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 	delete(s.subscribers, conn)
 	s.phases.removeSubscriber(subscriber.phase)
 	s.removePerson(subscriber)
+	s.idleBudgets.retainBudget(now, subscriber)
 	subscriber.setAttending(now, false)
 	// No slot is negative, so the wheel skips the subscriber and never schedules it again.
 	subscriber.dueSlot = -1

@@ -105,12 +105,14 @@ func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
 			s.Session.CountMalformed()
 		}
 	case wire.ChunkPageRequest:
-		s.Feed.RequestPages(&chunk.PageRequest)
+		if s.Feed.RequestPages(&chunk.PageRequest) {
+			s.Session.AdmitWork(now, restartCost)
+		}
 	case wire.ChunkSlideRequest:
-		if request, err := wire.DecodeSlideRequest(chunk.Body); err == nil {
-			s.Feed.RequestSlides(now, &request, s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher)
-		} else {
+		if request, err := wire.DecodeSlideRequest(chunk.Body); err != nil {
 			s.Session.CountMalformed()
+		} else if s.Feed.RequestSlides(now, &request, s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher) {
+			s.Session.AdmitWork(now, restartCost)
 		}
 	case wire.ChunkMutes:
 		if signed, err := wire.DecodeMutes(chunk.Body); err == nil {

@@ -24,14 +24,23 @@ type blockAssembler struct {
 	partialSize int
 }
 
+func (a *blockAssembler) getBlockNumber(shard *wire.Shard) uint32 {
+	return a.completed.largest + uint32(int16(shard.Block-uint16(a.completed.largest)))
+}
+
+// findBlock returns an index of partial, or -1.
+func (a *blockAssembler) findBlock(number uint32) int {
+	return slices.IndexFunc(a.partial, func(block partialBlock) bool { return block.number == number })
+}
+
 // addShard returns the block that shard completes, or nil. The block's memory is never reused.
 func (a *blockAssembler) addShard(shard *wire.Shard) []byte {
-	number := a.completed.largest + uint32(int16(shard.Block-uint16(a.completed.largest)))
+	number := a.getBlockNumber(shard)
 	if !a.completed.isNew(number) {
 		return nil
 	}
 	shardSize := len(shard.Data) + int(shard.OmittedSize)
-	index := slices.IndexFunc(a.partial, func(block partialBlock) bool { return block.number == number })
+	index := a.findBlock(number)
 	if index < 0 {
 		for len(a.partial) >= maxBlockCount || a.partialSize > maxPartialSize ||
 			len(a.partial) > 0 && !a.completed.isNew(a.partial[0].number) {

@@ -31,7 +31,7 @@ type Stats struct {
 	OverflowedChunks uint64
 	// DeferredVideoStarts counts the ticks in which a viewer's video waited for admission.
 	DeferredVideoStarts uint64
-	// RateLimitedConnections were closed because they changed their subscription too often.
+	// RateLimitedConnections were closed because they changed their subscription too often, or exceeded their WorkBudget.
 	RateLimitedConnections uint64
 	// DismissedConnections belonged to a replaced session, or to a removed or banned student.
 	DismissedConnections uint64

@@ -110,7 +110,11 @@ func (s *streamState) isDecodable(frame *wire.Frame) bool {
 }
 
 func (m *Merger) deliverFrame(now timeline.Instant, stream *streamState, frame *wire.Frame) {
-	if stream.accepted.add(frame.Sequence) {
+	if stream.accepted.isStarted && stream.accepted.getLead(frame.Sequence) >= windowSize {
+		// The jump empties the window. Numbers wrap, so only the capture time still tells the earlier frames from new ones.
+		stream.forgottenUntil = max(stream.forgottenUntil, stream.newestCapture+1)
+	}
+	if frame.Capture >= stream.forgottenUntil && stream.accepted.add(frame.Sequence) {
 		stream.newestCapture = max(stream.newestCapture, frame.Capture)
 		m.sink.HandleFrame(now, frame)
 	}

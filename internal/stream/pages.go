@@ -76,10 +76,15 @@ func (a *pageAssembler) startTransfer(fragment *wire.PageFragment) *partialPage 
 	return page
 }
 
+func (a *pageAssembler) isNewTransfer(fragment *wire.PageFragment) bool {
+	page := a.pages[fragment.Page]
+	return page == nil || fragment.Transfer > page.transfer
+}
+
 // addFragment returns the page that fragment completes, or nil.
 func (a *pageAssembler) addFragment(fragment *wire.PageFragment) []byte {
 	page := a.pages[fragment.Page]
-	if page == nil || fragment.Transfer > page.transfer {
+	if a.isNewTransfer(fragment) {
 		page = a.startTransfer(fragment)
 	}
 	if page == nil || page.data == nil || fragment.Transfer != page.transfer || fragment.TotalSize != len(page.data) ||

@@ -53,6 +53,9 @@ type Handler interface {
 type Session struct {
 	Policy Policy
 	Path   congestion.Estimator
+	// Budget is set for a person's session on a node.
+	Budget       *WorkBudget
+	isOverBudget bool
 
 	host       *Host
 	conn       link.ConnID
@@ -182,14 +185,14 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 		s.host.Stats.MalformedDatagrams++
 		return
 	}
-	if !s.acknowledger.recordPacket(now, header.PacketNumber) {
+	if !s.AdmitWork(now, s.acknowledger.getPacketCost(header.PacketNumber)) || !s.acknowledger.recordPacket(now, header.PacketNumber) {
 		return
 	}
 	s.receivedAt, s.host.receivedAt = now, now
 	s.acknowledger.hasPeerLongTick = header.HasLongTick
 	chunk := &s.host.chunk
 	var audio wire.AudioContext
-	for reader.Len() > 0 {
+	for reader.Len() > 0 && s.AdmitWork(now, chunkCost) {
 		audio.ReadChunk(&reader, chunk)
 		if reader.Err() != nil || !s.handleChunk(now, chunk, handler) {
 			s.host.Stats.MalformedDatagrams++
@@ -209,14 +212,17 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 	case chunk.Kind == wire.ChunkPing || chunk.Kind == wire.ChunkIdentity:
 	case chunk.Kind == wire.ChunkAck:
 		s.ackedAt, s.ackTransit = now, now.Sub(chunk.Ack.SentAt)
-		return s.handleAck(now, &chunk.Ack)
+		return !s.AdmitWork(now, time.Duration(s.sent.Len())*elementCost) || s.handleAck(now, &chunk.Ack)
 	case !handler.AcceptsChunk(chunk.Kind):
 		s.host.Stats.RefusedChunks++
 	case chunk.Kind == wire.ChunkSegment:
-		return s.handleSegment(now, &chunk.Segment, handler)
+		return !s.AdmitWork(now, time.Duration(len(s.segments))*elementCost) || s.handleSegment(now, &chunk.Segment, handler)
 	case chunk.Kind == wire.ChunkShard:
-		return s.handleBlock(now, s.assembler.addShard(&chunk.Shard), handler)
+		return !s.admitShard(now, &chunk.Shard) || s.handleBlock(now, s.assembler.addShard(&chunk.Shard), handler)
 	case chunk.Kind == wire.ChunkPageFragment:
+		if !s.admitFragment(now, &chunk.Fragment) {
+			break
+		}
 		chunk.Body = s.pages.addFragment(&chunk.Fragment)
 		if chunk.Body != nil {
 			handler.HandleChunk(now, chunk)
@@ -231,7 +237,7 @@ func (s *Session) handleBlock(now timeline.Instant, block []byte, handler Handle
 	chunk := &s.host.blockChunk
 	reader := codec.NewReader(block)
 	// A frame never starts with a zero byte, so one starts the padding.
-	for reader.Len() > 0 && block[len(block)-reader.Len()] != 0 {
+	for reader.Len() > 0 && block[len(block)-reader.Len()] != 0 && s.AdmitWork(now, chunkCost) {
 		chunk.Kind, chunk.Frame = wire.ChunkFrame, wire.ReadFrame(&reader)
 		if reader.Err() != nil || chunk.Frame.IsAudio() {
 			return false

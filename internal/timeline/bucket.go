@@ -17,3 +17,6 @@ func (b *Bucket) Take(now Instant, cost, capacity time.Duration) bool {
 	b.fullAt = fullAt
 	return true
 }
+
+// IsFull reports whether the bucket equals the zero value.
+func (b *Bucket) IsFull(now Instant) bool { return b.fullAt <= now }

@@ -68,7 +68,7 @@ type Subscription struct {
 	Version uint32
 	// Active turns on audio, events and heartbeats. An inactive subscription is a standby.
 	Active bool
-	// TeacherOnly omits the speakers' audio and the events, which makes a mistaken failover cheap.
+	// TeacherOnly omits the speakers' audio, the events, the pages and the slides, which makes a mistaken failover cheap.
 	TeacherOnly bool
 	// IsBackup marks a subscription beside the one that carries the media. It does not move the teacher.
 	IsBackup bool

@@ -160,12 +160,8 @@ func (f *Feed) Update(now timeline.Instant) {
 	}
 	f.held = nil
 	f.queueEvents(now)
-	if f.hasPagesToQueue {
-		f.queuePages(now)
-		f.hasPagesToQueue = f.pages.isBusy()
-	}
-	if f.slides != nil && f.slideVersion != f.buffer.slides.version {
-		f.queueSlides(now)
+	if !f.isTeacherOnly {
+		f.queueBoard(now)
 	}
 	switch {
 	case f.allowed == 0:
@@ -181,6 +177,16 @@ func (f *Feed) Update(now timeline.Instant) {
 			f.session.ProbeWidth(now)
 		}
 		f.session.ProbeCapacity(now)
+	}
+}
+
+func (f *Feed) queueBoard(now timeline.Instant) {
+	if f.hasPagesToQueue {
+		f.queuePages(now)
+		f.hasPagesToQueue = f.pages.isBusy()
+	}
+	if f.slides != nil && f.slideVersion != f.buffer.slides.version {
+		f.queueSlides(now)
 	}
 }
 

@@ -171,16 +171,17 @@ func (s *pageSender) getResumedRequest() uint32 {
 }
 
 // RequestPages replaces the pages to send, if request is the newest.
-func (f *Feed) RequestPages(request *wire.PageRequest) {
+func (f *Feed) RequestPages(request *wire.PageRequest) (isNewest bool) {
 	if f.pages == nil {
 		f.pages = &pageSender{}
 	}
-	if request.Version > f.pages.request.Version {
+	if isNewest = request.Version > f.pages.request.Version; isNewest {
 		// The request says what is still missing, and is empty once another parent sends the pages.
 		f.session.CancelShownPage()
 		f.pages.request, f.pages.image = *request, nil
 		f.hasPagesToQueue = f.pages.isBusy()
 	}
+	return isNewest
 }
 
 // queuePages sends the shown page ahead of video, and the others in the background.

@@ -143,11 +143,12 @@ func (s *slideSender) isPrefetchDue(now timeline.Instant, window []class.SlideID
 }
 
 // RequestSlides replaces the subscriber's request, if request is the newest.
-func (f *Feed) RequestSlides(now timeline.Instant, request *wire.SlideRequest, getsAllKeys bool) {
-	if f.slides == nil || request.Version > f.slides.request.Version {
+func (f *Feed) RequestSlides(now timeline.Instant, request *wire.SlideRequest, getsAllKeys bool) (isNewest bool) {
+	if isNewest = f.slides == nil || request.Version > f.slides.request.Version; isNewest {
 		delay := time.Duration(rand.NewPCG(uint64(now), 0).Uint64() % uint64(maxPrefetchDelay))
 		f.slides, f.slideVersion = &slideSender{request: *request, getsAllKeys: getsAllKeys, prefetchDelay: delay}, 0
 	}
+	return isNewest
 }
 
 // queueSlides sends the shown slide, and then its neighbours in the background.

@@ -1,0 +1,32 @@
+# One student's packets stalled every class on a core
+
+**Found by** an independent, model-run test of the cores and relays.
+
+**How it showed.** Viewers of another class heard nothing while one student sent 233 acknowledgements in each datagram, or 10-byte
+shards that each declared a block of 271 KB. Three audio frames whose sequence numbers were 2³²/3 apart circulated between the cores at 400 Mbit/s.
+
+**Cause.** Limits counted completed frames, not the work that input causes. And a window of wrapping numbers forgets everything at a jump.
+
+**Fix.**
+
+- A person's connections to a worker share a `stream.WorkBudget`, which outlasts a reconnect. Every datagram, chunk, scan, allocation,
+  parity shard and restart of a transfer is charged an estimate of its CPU time. Excess closes the connection, because the rest of
+  an acknowledged datagram would otherwise be lost. Declared page sizes have their own allowance.
+- After a jump of a stream's numbers, only later capture times pass.
+- The publishing limit counts the frames from the other cores too, so it is no longer threefold. The teacher now has one.
+- A student who may get only the teacher's audio gets no pages or slides.
+
+The most that an honest client was charged in one second of `classtest` (simulated, with 40% loss and a teacher who offers 9.6 Mbit/s):
+
+| Role | Charged | Budget |
+|---|---|---|
+| Student | 2.2 ms | 30 ms |
+| Moderator | 0.7 ms | 50 ms |
+| Teacher | 7.5 ms | 200 ms |
+
+**Not done.** A cursor for the scan of `detectTailLoss` would fix one chunk only. A flood that saturates the link or the decryption
+needs no ticket, and no budget stops it.
+
+**Cost.** One token bucket operation for each datagram and chunk from a person, and 24 bytes for each person.
+
+**Tests.** `classtest/work_budget_test.go`, and `TestDeclaredPageSizesAreChargedBeforeTheAllocation`.
