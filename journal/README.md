@@ -86,3 +86,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K6: `retention_days` deleted classes early](k06-retention.md)
 - [K7: a reload in an outage damaged the board](k7-board-after-reload.md)
 - [One student's packets stalled every class on a core](k13-work-budget.md)
+- [A revoked relay kept getting the class](k18-revoked-node.md)

@@ -106,6 +106,7 @@ func startMediaServer[Stats any](
 		Certificate: p.secrets.Certificate,
 		OpenTicket:  p.openTicket,
 		VerifyNode:  p.verifyNode,
+		IsMember:    p.isMember,
 		Resolve:     p.resolveNode,
 		NewPoller: func() (udp.Poller, error) {
 			poller, err := udp.NewPoller(udp.Options{WakeInterval: wakeInterval})

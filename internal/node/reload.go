@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"hash/crc32"
@@ -70,9 +71,14 @@ func (p *process) getCluster() *config.Cluster { return p.settings.Load().cluste
 
 func (p *process) getTopology() *placement.Topology { return p.settings.Load().topology }
 
+func (p *process) isMember(id link.NodeID, fingerprint [sha256.Size]byte) bool {
+	node := p.settings.Load().nodes[id]
+	return node != nil && node.Fingerprint == fingerprint
+}
+
 // verifyMember refuses the certificate of a node that has left the cluster file, or has been issued another.
 func (p *process) verifyMember(id link.NodeID, der []byte) error {
-	if node := p.settings.Load().nodes[id]; node == nil || node.Fingerprint != auth.GetFingerprint(der) {
+	if !p.isMember(id, auth.GetFingerprint(der)) {
 		return fmt.Errorf("the cluster file has no node %d with fingerprint %s", id, auth.GetFingerprint(der))
 	}
 	return nil

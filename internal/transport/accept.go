@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -113,9 +114,11 @@ func (l *Loop) admitSession(username []byte) *connection {
 		l.countDrop(DropSessionLimit)
 	case c:
 		l.addConnection(l.acceptor, c)
-		l.beginSetup(c, &setup{
-			identity: &admission.Identity, certificate: l.server.config.Certificate, verifyPeer: l.server.newClientVerifier(&admission),
-		})
+		verifyPeer := l.server.newClientVerifier(&admission)
+		if admission.Identity.Role == link.RoleNode {
+			verifyPeer = c.recordCredential(admission.Identity.Node, verifyPeer)
+		}
+		l.beginSetup(c, &setup{identity: &admission.Identity, certificate: l.server.config.Certificate, verifyPeer: verifyPeer})
 	}
 	return owner
 }

@@ -56,6 +56,8 @@ type connection struct {
 	// finalFlight is a server's last DTLS datagram, kept until SRTP shows that it arrived.
 	finalFlight []byte
 	alertKeys   alertKeys
+	// credential is nil unless the peer is a node in another process.
+	credential *nodeCredential
 
 	// username is the STUN USERNAME, "ticket:client fragment".
 	username string

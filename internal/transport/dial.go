@@ -96,12 +96,13 @@ func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassR
 	if err := l.openDialedSocket(c); err != nil {
 		return err
 	}
-	l.beginSetup(c, &setup{certificate: config.Certificate, verifyPeer: func(chain [][]byte) error {
+	verifyPeer := c.recordCredential(address.Node, func(chain [][]byte) error {
 		if target.Fingerprint != [sha256.Size]byte{} {
 			return verifyFingerprint(chain, target.Fingerprint[:])
 		}
 		return verifyNode(config.VerifyNode, chain, address.Node)
-	}})
+	})
+	l.beginSetup(c, &setup{certificate: config.Certificate, verifyPeer: verifyPeer})
 	l.sendCheck(c)
 	return nil
 }

@@ -49,7 +49,7 @@ func (m *maintenance) Advance(now timeline.Instant) timeline.Instant {
 }
 
 func (l *Loop) sweepConnection(c *connection) {
-	if l.now.Sub(c.lastReceived) > l.idleTimeout {
+	if l.now.Sub(c.lastReceived) > l.idleTimeout || l.isRevoked(c) {
 		l.closeConnection(c, notifyPeer|notifyMachine)
 	} else if c.kind == kindDialed && l.now >= c.nextCheck {
 		l.sendCheck(c)

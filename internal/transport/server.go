@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/ecdsa"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -42,6 +43,9 @@ type ServerConfig struct {
 	OpenTicket func(ticket string) (Admission, error)
 	// VerifyNode checks the certificates of other nodes. If it is nil, they are refused.
 	VerifyNode NodeVerifier
+	// IsMember, if set, is asked twice a second about the node of each open connection, which closes on false. Every
+	// worker's goroutine calls it.
+	IsMember func(node link.NodeID, fingerprint [sha256.Size]byte) bool
 	// Resolve is needed if the workers dial other nodes. Every worker's goroutine calls it.
 	Resolve Resolver
 	// NewPoller, if set, replaces udp.NewPoller.
