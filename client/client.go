@@ -120,7 +120,7 @@ func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinRe
 	return connectClient(options, nil, requestJoin)
 }
 
-func connectClient(options Options, gateways []*api.Client, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
+func connectClient(options Options, gateways []*api.Client, requestJoin func(Fingerprint) (*JoinReply, error)) (*Client, error) {
 	certificate, err := auth.NewClientCertificate(time.Now())
 	if err != nil {
 		return nil, err

@@ -261,7 +261,7 @@ func DecodeAnswer(data []byte) (Answer, error) {
 		answer.ClosedSession = readClosedSession(&reader)
 	}
 	answer.Outcome &^= hasQuizFlag | hasQuestionsFlag | hasReceiptFlag | hasRemainingHandsFlag | hasClosedSessionFlag
-	isValid := answer.Outcome >= OutcomeAccepted && answer.Outcome <= OutcomeRefused &&
+	isValid := answer.Outcome >= OutcomeAccepted && answer.Outcome <= OutcomeReplaced &&
 		answer.Refusal < refusalEnd && (answer.Outcome == OutcomeRefused) == (answer.Refusal != 0)
 	if !isValid || !isExhausted(&reader) {
 		return Answer{}, codec.ErrMalformed

@@ -117,8 +117,18 @@ func (o *Outbox) findEntry(sequence uint32) int {
 }
 
 // getTransmissionTime does not depend on the entry's size, so the oldest due entry is never passed by a smaller one.
+// A node can refuse a request, or report it as pending, only after its first transmission. So that may overdraw the budget
+// by maxBudgetSize, which repetitions cannot use, and a promotion's by any amount.
 func (o *Outbox) getTransmissionTime(entry *outboxEntry) timeline.Instant {
-	return max(entry.due, o.getBudget(entry).getReadyTime())
+	readyAt := o.getBudget(entry).getReadyTime()
+	switch kind := entry.request.Kind; {
+	case entry.transmissionCount > 0 || kind == RequestBoard:
+		return max(entry.due, readyAt)
+	case kind.IsPromotion():
+		return entry.due
+	default:
+		return max(entry.due, readyAt.Add(-maxBudgetSize*budgetByteTime))
+	}
 }
 
 // TakeDue returns the requests to transmit now. The caller must send each to one node only: a node

@@ -223,6 +223,8 @@ type Request struct {
 
 	// ArrivalTime is the class time at which the node that holds the request received it, or 0. It is not encoded.
 	ArrivalTime timeline.ClassTime
+	// IsDuplicate is the result of the DuplicateFilter of the connection on which that node received it. It is not encoded.
+	IsDuplicate bool
 }
 
 // Outcome is the result of a request.
@@ -233,6 +235,9 @@ const (
 	OutcomeAccepted Outcome = iota + 1
 	OutcomePending
 	OutcomeRefused
+	// OutcomeReplaced ends the session, because a newer one of the person has made a request. The request will not take effect,
+	// though it may have done so.
+	OutcomeReplaced
 )
 
 // Refusal is the cause of OutcomeRefused.

@@ -50,6 +50,7 @@ type Subscriber struct {
 	isOverLimit       bool
 	// requestSequence is that of the last request that held the video.
 	requestSequence uint32
+	duplicates      class.DuplicateFilter
 	// reviewAt is when a person is next announced and renewed, or disconnected if isDismissed is set.
 	reviewAt    timeline.Instant
 	isDismissed bool
@@ -190,6 +191,7 @@ func (s *Subscriber) handleRequest(now timeline.Instant, request class.Request) 
 		s.requestSequence = request.Sequence
 		s.Session.Path.HoldUntil(now.Add(answerHold))
 	}
+	request.IsDuplicate = s.duplicates.AddRequest(&request)
 	s.channel.owner.HandleRequest(now, s, request)
 }
 

@@ -36,6 +36,9 @@ type classState struct {
 
 	lifecycle lifecycleHistory
 	writes    writeHistory
+	scans     peopleScans
+	// teacherSession is the newest session of a teacher that has made an ordered request.
+	teacherSession uint64
 
 	slides  []slideRecord
 	members map[class.UserID]*member
@@ -80,6 +83,9 @@ type member struct {
 	HandTimeToLive uint8 `cbor:"60,keyasint,omitempty"`
 	// LateQuiz is the newest quiz for which an answer was refused after the reveal.
 	LateQuiz class.EventIndex `cbor:"51,keyasint,omitempty"`
+	// RefusedSession and RefusedSequence are the highest counter among the unordered requests that were refused for a ban.
+	RefusedSession  uint64 `cbor:"110,keyasint,omitempty"`
+	RefusedSequence uint32 `cbor:"111,keyasint,omitempty"`
 }
 
 // routedCommand is a command and the client that awaits its result.
@@ -135,6 +141,8 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 	case kind.IsOrdered():
 		c.applyOrderedCommand(author, call, output)
 	case kind == class.RequestAnswerQuiz && c.isQuizTimeUnknown(command.Request.QuizID):
+		// The node repeats the request.
+	case kind.IsPeopleRead() && !c.canScan(kind):
 		// The node repeats the request.
 	case kind.IsQuiz():
 		call.sendAnswer(output, c.applyQuizRequest(author, command))

@@ -59,6 +59,22 @@ func EncodeMessage(kind MessageKind, group Group, body any) []byte {
 // DecodeBody decodes the body of a message into the value that target points to.
 func DecodeBody(body []byte, target any) error { return decodeMode.Unmarshal(body, target) }
 
+// DecodeReply decodes the body of a MessageReply. It omits a malformed result, which must not cost other classes theirs.
+func DecodeReply(body []byte) (*Reply, error) {
+	var partial struct {
+		Reply
+		Results []cbor.RawMessage `cbor:"5,keyasint"`
+	}
+	err := DecodeBody(body, &partial)
+	for _, encoded := range partial.Results {
+		var result Result
+		if DecodeBody(encoded, &result) == nil {
+			partial.Reply.Results = append(partial.Reply.Results, result)
+		}
+	}
+	return &partial.Reply, err
+}
+
 // EncodeBody returns the body of a message. It cannot fail for the types of floor control. None of them holds a map, so equal values have
 // equal encodings.
 func EncodeBody(value any) []byte {

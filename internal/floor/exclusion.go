@@ -11,6 +11,7 @@ var exclusionEvents = map[class.RequestKind]class.EventKind{
 func (c *classState) startExclusion(command *Command, output Output) (class.Event, class.Refusal) {
 	request := &command.Request.Request
 	event := class.Event{Kind: exclusionEvents[request.Kind], User: request.User}
+	c.scans.bans = nil
 	current, isListed := c.head.Exclusions[request.User]
 	switch {
 	case request.Kind == class.RequestUnban && isListed:

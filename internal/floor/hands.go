@@ -18,17 +18,20 @@ const (
 	HandExpiryDuration = (handTimeToLive + 1) * VisitCheckpointInterval
 )
 
-// applyHandRequest sets the author's hand if the request has the highest counter so far. A request
-// with a lower counter is accepted too: it counts as having taken effect before its successor. The
+// applyHandRequest sets the author's hand if the request has the highest counter so far. An earlier request
+// of the same session is accepted too: it counts as having taken effect before its successor. The
 // counter outlives the hand, so a late copy cannot raise a hand that the teacher has lowered.
 func (c *classState) applyHandRequest(author *member, command *Command) class.Answer {
+	if command.Session < author.HandSession {
+		return class.Answer{Outcome: class.OutcomeReplaced}
+	}
 	isNewest := command.Session > author.HandSession ||
 		(command.Session == author.HandSession && command.Request.Sequence > author.HandSequence)
 	if isNewest {
 		if c.head.Ended {
 			return newRefusal(class.RefusalClassEnded)
 		}
-		if c.head.Exclusions[author.User].IsBan {
+		if c.refuseForBan(author, command) {
 			return newRefusal(class.RefusalForbidden)
 		}
 		author.HandSession, author.HandSequence = command.Session, command.Request.Sequence
@@ -43,6 +46,18 @@ func (c *classState) applyHandRequest(author *member, command *Command) class.An
 		}
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.getHandCount()}
+}
+
+// refuseForBan reports whether an unordered command is refused for a ban, now or when an earlier copy arrived.
+func (c *classState) refuseForBan(author *member, command *Command) bool {
+	if cmp.Or(cmp.Compare(command.Session, author.RefusedSession), cmp.Compare(command.Request.Sequence, author.RefusedSequence)) <= 0 {
+		return true
+	}
+	isBanned := c.head.Exclusions[author.User].IsBan
+	if isBanned && c.shard.conditions.HasRules(RulesOfFormat4) {
+		author.RefusedSession, author.RefusedSequence = command.Session, command.Request.Sequence
+	}
+	return isBanned
 }
 
 func (c *classState) raiseHand(student *member) {

@@ -81,7 +81,9 @@ func (c *classState) applyQuizRequest(author *member, command *Command) class.An
 		return answer
 	}
 	if request.Kind == class.RequestAnswerQuiz {
-		if refusal := c.recordChoice(author, quizIndex, request); refusal != 0 {
+		if author.getChoice(quizIndex) == 0 && !c.head.Ended && c.refuseForBan(author, command) {
+			answer = newRefusal(class.RefusalForbidden)
+		} else if refusal := c.recordChoice(author, quizIndex, request); refusal != 0 {
 			answer = newRefusal(refusal)
 		}
 	}
@@ -130,8 +132,6 @@ func (c *classState) recordChoice(student *member, quizIndex int, request *class
 		return class.RefusalAlreadyAnswered
 	case c.head.Ended:
 		return class.RefusalClassEnded
-	case c.head.Exclusions[student.User].IsBan:
-		return class.RefusalForbidden
 	case !c.admitChoice(student, quizIndex, request):
 		return class.RefusalQuizClosed
 	}

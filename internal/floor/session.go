@@ -29,6 +29,8 @@ type session struct {
 	// Held holds commands that overtook their predecessors, in sequence order. Holding them here
 	// makes a reordering cost no retry.
 	Held []routedCommand `cbor:"5,keyasint,omitempty"`
+	// Role is 0 if all of the session's entries precede format 4.
+	Role link.Role `cbor:"110,keyasint,omitempty"`
 }
 
 // getSession returns the session with id, and creates it if necessary. It returns nil for a session
@@ -95,11 +97,30 @@ func (s *session) recordAnswer(answer class.Answer, window int) {
 	}
 }
 
+func (c *classState) recordRole(current *session, role link.Role) {
+	current.Role = role
+	if role == link.RoleTeacher {
+		c.teacherSession = max(c.teacherSession, current.ID)
+	}
+}
+
+// isReplaced reports whether a request of current could revert an acknowledged one of the session that has replaced it.
+func (c *classState) isReplaced(author *member, current *session) bool {
+	if current.Role == link.RoleTeacher {
+		return current.ID < min(c.head.Epoch.Teacher, c.teacherSession) && !c.head.Ended
+	}
+	return slices.ContainsFunc(author.Sessions, func(other *session) bool { return other.ID > current.ID && other.Role == current.Role })
+}
+
 // applyOrderedCommand executes a command at most once, after its predecessor.
 func (c *classState) applyOrderedCommand(author *member, call *routedCommand, output Output) {
 	request := &call.Command.Request
 	current := author.getSession(call.Command.Session)
-	if current == nil || request.Sequence < current.Oldest {
+	if current == nil {
+		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeReplaced})
+		return
+	}
+	if request.Sequence < current.Oldest {
 		output.SendResult(call.Origin, Result{Key: call.Command.GetKey()})
 		return
 	}
@@ -107,13 +128,25 @@ func (c *classState) applyOrderedCommand(author *member, call *routedCommand, ou
 	if call.Command.Role == link.RoleStudent {
 		window = maxStudentWindow
 	}
+	hasCurrentRules := c.shard.conditions.HasRules(RulesOfFormat4)
+	if hasCurrentRules {
+		c.recordRole(current, call.Command.Role)
+	}
 	current.discardBelow(request.Oldest)
+	isReplaced := hasCurrentRules && c.isReplaced(author, current)
 	if index, isFound := current.findAnswer(request.Sequence); isFound {
 		c.deliverAnswer(call, current.Answers[index].Answer, output)
-	} else {
+	} else if !isReplaced {
 		current.holdCommand(call, window)
+	} else if current.Role != link.RoleTeacher {
+		// A teacher's session can still claim the epoch, and otherwise learns from that epoch that it has ended.
+		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeReplaced})
 	}
 	for len(current.Held) > 0 && current.isPredecessorSettled(&current.Held[0].Command.Request) && len(c.unstamped) < MaxUnstampedCount {
+		// The client may lack any of the answers. Its next repetition says which can be discarded.
+		if isReplaced || hasCurrentRules && len(current.Answers) >= window {
+			return
+		}
 		next := current.Held[0]
 		current.Held = current.Held[1:]
 		answer := c.executeRequest(&next, output)

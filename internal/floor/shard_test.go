@@ -260,7 +260,7 @@ func TestSessionStateIsBounded(t *testing.T) {
 			len(sessions[0].Held))
 	}
 	if results := s.applyRequest(newStudent("a"), class.Request{Sequence: 1, Kind: class.RequestLeave}); len(results) != 1 ||
-		results[0].Answer != nil {
+		results[0].Answer.Outcome != class.OutcomeReplaced {
 		t.Errorf("request of a discarded session: results are %+v", results)
 	}
 }

@@ -66,7 +66,8 @@ type classSnapshot struct {
 
 	Lifecycle lifecycleHistory `cbor:"70,keyasint,omitzero"`
 
-	Writes writeHistory `cbor:"110,keyasint,omitzero"`
+	Writes         writeHistory `cbor:"110,keyasint,omitzero"`
+	TeacherSession uint64       `cbor:"111,keyasint,omitempty"`
 }
 
 // ListParts implements StateMachine.
@@ -143,6 +144,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 		IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Gaps: c.gaps, Lifecycle: c.lifecycle,
 	}
 	snapshot.Members, snapshot.LastHandNumber, snapshot.Writes = slices.Clone(c.hands), c.lastHandNumber, c.writes
+	snapshot.TeacherSession = c.teacherSession
 	// Sorting the students too would take a third of the time for a large class.
 	var others []*member
 	for _, listed := range c.members {
@@ -163,6 +165,7 @@ func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState
 	state := s.newClassState(snapshot.ID, snapshot.Cores)
 	state.legacy, state.lastReleases = snapshot.legacyStamping, snapshot.LastReleases
 	state.slides, state.lifecycle, state.writes = snapshot.Slides, snapshot.Lifecycle, snapshot.Writes
+	state.teacherSession = snapshot.TeacherSession
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
 	state.recorders, state.gaps = snapshot.Recorders, snapshot.Gaps
 	state.isArchived, state.firstFile, state.auditCount = snapshot.IsArchived, snapshot.FirstFile, snapshot.AuditCount

@@ -263,6 +263,10 @@ func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, _ *stream.Source, h
 }
 
 func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) {
+	if answer.Outcome == class.OutcomeReplaced {
+		o.dismissal = wire.DismissalReplaced
+		return
+	}
 	if answer.Sequence == class.NoQuorumReport.Sequence {
 		o.noQuorumUntil = now.Add(class.NoQuorumReportLifetime)
 	} else if answer.Outcome == class.OutcomeAccepted {

@@ -127,6 +127,8 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 	switch existing := shard.calls[key]; {
 	case existing != nil:
 		shard.repeatCall(now, existing, origin, &command.Request.Request)
+	case request.IsDuplicate:
+		// This node may have refused the original, and the cache may have forgotten that.
 	case limit == limitRefuse:
 		// Another node may have forwarded an earlier attempt, so only a first attempt is refused.
 		if request.Attempt == 0 {

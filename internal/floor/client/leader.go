@@ -161,7 +161,9 @@ func (t *leaderTracker) sendProposal(now timeline.Instant, body any) {
 
 func decodeReply(data []byte) (floor.Group, *floor.Reply, bool) {
 	message, err := floor.ParseMessage(data)
-	reply := &floor.Reply{}
-	isValid := err == nil && message.Kind == floor.MessageReply && floor.DecodeBody(message.Body, reply) == nil
-	return message.Group, reply, isValid
+	if err != nil || message.Kind != floor.MessageReply {
+		return message.Group, &floor.Reply{}, false
+	}
+	reply, err := floor.DecodeReply(message.Body)
+	return message.Group, reply, err == nil
 }

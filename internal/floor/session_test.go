@@ -1,0 +1,60 @@
+package floor
+
+import (
+	"testing"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestRefusalForABanIsFinal(t *testing.T) {
+	s, student := newTestShard(t), newStudent("a")
+	quiz := &class.Quiz{Text: "2 + 2?", Options: []string{"3", "4"}}
+	id := s.requireAnswer(teacher, class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: 2}, 0).Index
+	requireAnswers := func(sequence uint32, expected class.Refusal) {
+		s.requireAnswer(student, class.Request{Sequence: sequence, Kind: class.RequestRaiseHand}, expected)
+		s.requireAnswer(student, class.Request{Sequence: sequence + 1, Kind: class.RequestAnswerQuiz, QuizID: id, Choice: 1}, expected)
+	}
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestBan, User: "a"}, 0)
+	requireAnswers(1, class.RefusalForbidden)
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestUnban, User: "a"}, 0)
+	requireAnswers(1, class.RefusalForbidden)
+	s.requireHands()
+	requireAnswers(3, 0)
+	s.requireHands("a")
+}
+
+func TestReplacedSessionCannotRevertItsSuccessor(t *testing.T) {
+	for _, role := range []link.Role{link.RoleModerator, link.RoleTeacher} {
+		s, older := newTestShard(t), link.Identity{Class: testRoute, Role: role, User: "author", Session: 1}
+		newer := older
+		newer.Session++
+		s.applyBatch(11, Batch{Claims: []EpochClaim{{Class: testRoute.ID, Holder: newer.Session, Time: 1, User: "teacher"}}})
+		s.requireAnswer(newer, class.Request{Sequence: 1, Kind: class.RequestBan, User: "a"}, 0)
+		s.applyRequest(older, class.Request{Sequence: 1, Kind: class.RequestUnban, User: "a"})
+		if !s.readClass(testRoute.ID).head.Exclusions["a"].IsBan {
+			t.Errorf("role %d: the older session's late unban has reverted the ban", role)
+		}
+	}
+}
+
+func TestSessionsOfDifferentRolesDoNotReplaceEachOther(t *testing.T) {
+	s, student := newTestShard(t), newStudent("a")
+	student.Session++
+	s.requireAnswer(student, class.Request{Kind: class.RequestLeave}, class.RefusalNotOnStage)
+	s.requireAnswer(link.Identity{Class: testRoute, Role: link.RoleModerator, User: "a", Session: 1}, newInvite("b"), 0)
+}
+
+func TestStudentGetsEveryAnswerAfterLosingAll(t *testing.T) {
+	const requestCount = 2 * maxStudentWindow
+	s, student := newTestShard(t), newStudent("a")
+	for sequence := uint32(1); sequence <= requestCount; sequence++ {
+		s.applyRequest(student, class.Request{Sequence: sequence, After: sequence - 1, Oldest: 1, Kind: class.RequestLeave})
+	}
+	for sequence := uint32(1); sequence <= requestCount; sequence++ {
+		results := s.applyRequest(student, class.Request{Sequence: sequence, Attempt: 1, Oldest: sequence, Kind: class.RequestLeave})
+		if len(results) == 0 || results[0].Answer == nil || results[0].Answer.Sequence != sequence {
+			t.Fatalf("the repetition of request %d has no answer", sequence)
+		}
+	}
+}
