@@ -87,3 +87,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K7: a reload in an outage damaged the board](k7-board-after-reload.md)
 - [One student's packets stalled every class on a core](k13-work-budget.md)
 - [A revoked relay kept getting the class](k18-revoked-node.md)
+- [Connected speakers were released as disconnected](k26-connected-speakers-released.md)
+- [With the teacher away and a core down, the stage froze](k44-stage-without-teacher.md)

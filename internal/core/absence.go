@@ -18,14 +18,14 @@ type teacherAbsence struct {
 
 // releaseUnmoderatedSlots frees the slots that were taken before the teacher's absence. A moderator has made each later invitation.
 func (h *hostedClass) releaseUnmoderatedSlots(now timeline.Instant) {
-	head := &h.stamping.Head
+	lifecycle := &h.channel.GetState(now).Lifecycle
 	// Without a quorum this core may not have learned of the teacher's return.
-	if head.Epoch.Teacher == 0 || head.Epoch.IsHeldByTeacher() || !h.core.floor.HasQuorum(now, h.route.ID) {
+	if lifecycle.DepartureIndex == 0 || lifecycle.HasTeacher || h.stamping.Head.Epoch.IsHeldByTeacher() || h.withoutQuorumAt == now {
 		h.absence = teacherAbsence{}
 		return
 	}
-	if h.absence.startedAt == 0 {
-		h.absence = teacherAbsence{startedAt: now, epoch: head.Epoch.Index}
+	if h.absence.epoch != lifecycle.DepartureIndex {
+		h.absence = teacherAbsence{startedAt: now, epoch: lifecycle.DepartureIndex}
 	}
 	for slot := class.Slot(1); slot < class.SlotCount && now.Sub(h.absence.startedAt) > TeacherGracePeriod; slot++ {
 		if h.stage[slot].Invitation < h.absence.epoch {

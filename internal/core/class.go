@@ -40,11 +40,12 @@ type hostedClass struct {
 	subscriberCount  int
 	idleSince        timeline.Instant
 
-	stage   class.Stage
-	grants  []grant
-	slots   [class.SlotCount]slotTimers
-	absence teacherAbsence
-	// withoutQuorumAt is when floor control last lacked a quorum.
+	stage    class.Stage
+	grants   []grant
+	slots    [class.SlotCount]slotTimers
+	absence  teacherAbsence
+	speakers speakerReports
+	// withoutQuorumAt is when floor control last lacked a quorum, or this process resumed from a pause.
 	withoutQuorumAt timeline.Instant
 	muteRecorder    muteRecorder
 	quizTimer       quizTimer

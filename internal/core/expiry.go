@@ -1,11 +1,14 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -15,24 +18,71 @@ const (
 	SpeakerGracePeriod = 15 * time.Second
 	// releaseRetryInterval repeats a release that floor control has not carried out.
 	releaseRetryInterval = 2 * time.Second
+	// heardLifetime is how long a core reports a speaker after a datagram. It spans several probes of floor control.
+	heardLifetime = 500 * time.Millisecond
+	// maxCheckInterval is exceeded only by a pause of the process, after which its view of the class is out of date.
+	maxCheckInterval = time.Second
 )
 
-// releaseAbandonedSlots asks floor control to free expired invitations and the slots of lost speakers.
+// speakerReports is what a core exchanges with the others about the speakers whom they hear.
+type speakerReports struct {
+	// reportedSlots comes from floor control, and peerSlots, by rank, from the peers that do not reach it.
+	reportedSlots wire.SlotSet
+	peerSlots     [link.MaxCoreCount]wire.SlotSet
+	// unreportedSlots goes to the peers.
+	unreportedSlots wire.SlotSet
+	checkedAt       timeline.Instant
+}
+
+func (h *hostedClass) recordPeerSlots(node link.NodeID, slots wire.SlotSet) {
+	if rank := slices.Index(h.route.Cores[:], node); rank >= 0 {
+		h.speakers.peerSlots[rank] = slots
+	}
+}
+
+// exchangeHeardSlots reports the speakers whom this core hears, and returns those whom any core does.
+func (h *hostedClass) exchangeHeardSlots(now timeline.Instant) (heard wire.SlotSet) {
+	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
+		if h.stage[slot].Grant != 0 && now.Sub(h.slots[slot].heardAt) < heardLifetime {
+			heard |= 1 << slot
+		}
+	}
+	h.speakers.unreportedSlots = 0
+	if h.core.floor.HasLostQuorum(now, h.route) && !h.isCutOffFromQuorum(now) {
+		h.speakers.unreportedSlots = heard
+	}
+	for _, p := range h.peers {
+		if rank := slices.Index(h.route.Cores[:], p.GetTarget().Node); rank >= 0 && p.isAlive(now) {
+			heard |= h.speakers.peerSlots[rank]
+		}
+	}
+	h.core.floor.ReportHeardSlots(h.route.ID, heard)
+	return heard | h.speakers.reportedSlots
+}
+
+// releaseAbandonedSlots asks floor control to free expired invitations and the slots of lost speakers. Every core with a quorum does so.
 func (h *hostedClass) releaseAbandonedSlots(now timeline.Instant, classNow timeline.ClassTime) {
-	if !h.core.floor.HasQuorum(now, h.route.ID) {
-		h.withoutQuorumAt = now
+	elapsed := now.Sub(h.speakers.checkedAt)
+	h.speakers.checkedAt = now
+	if elapsed > maxCheckInterval || !h.core.floor.HasQuorum(now, h.route.ID) {
+		h.withoutQuorumAt, elapsed = now, 0
 	}
 	h.releaseUnmoderatedSlots(now)
-	if h.findTeacher() == nil && (h.rank > 0 || !h.hasEveryPeer(now) || h.findTeacherPeer(now) != nil) {
-		// A core that is cut off from the others cannot tell who is still speaking.
-		return
-	}
-	// An acceptance that has waited for a quorum gets time to arrive.
-	canExpire := now.Sub(h.withoutQuorumAt) > releaseRetryInterval
+	heard := h.exchangeHeardSlots(now)
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
-		if holder := &h.stage[slot]; holder.Grant == 0 && canExpire && classNow.Sub(holder.Since) > InvitationTimeout {
+		holder, timers := &h.stage[slot], &h.slots[slot]
+		// A speaker may be with the teacher at a core that is cut off. TeacherGracePeriod then frees the slot.
+		mayBeWithTeacher := holder.Invitation < h.absence.epoch && !h.hasEveryPeer(now)
+		timers.silence += elapsed
+		if heard&(1<<slot) != 0 || mayBeWithTeacher {
+			timers.silence = 0
+		}
+		switch {
+		case now.Sub(h.withoutQuorumAt) <= releaseRetryInterval:
+			// An acceptance or a report that has waited for a quorum gets time to arrive.
+		case holder.Grant == 0 && classNow.Sub(holder.Since) > InvitationTimeout:
 			h.requestRelease(now, slot, class.ReleaseExpired)
-		} else if holder.Grant != 0 && now.Sub(h.slots[slot].heardAt) > SpeakerGracePeriod {
+		case holder.Grant != 0 && timers.silence+heardLifetime > SpeakerGracePeriod:
 			h.requestRelease(now, slot, class.ReleaseDisconnected)
 		}
 	}
@@ -44,7 +94,12 @@ func (h *hostedClass) requestRelease(now timeline.Instant, slot class.Slot, reas
 	if fence == 0 || timers.releasedAt != 0 && now.Sub(timers.releasedAt) < releaseRetryInterval {
 		return
 	}
-	timers.releasedAt = now
-	request := class.Request{Kind: class.RequestRelease, Sequence: uint32(fence), Slot: slot, Fence: fence, Reason: reason}
-	h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
+	command := h.newCommand(&class.Request{Kind: class.RequestRelease, Sequence: uint32(fence), Slot: slot, Fence: fence, Reason: reason})
+	if h.core.floor.SendTimeout(now, &command) {
+		timers.releasedAt = now
+	}
+}
+
+func (h *hostedClass) newCommand(request *class.Request) floor.Command {
+	return floor.NewCommand(&link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
 }

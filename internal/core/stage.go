@@ -3,6 +3,7 @@ package core
 import (
 	"math"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/timeline"
@@ -20,7 +21,9 @@ type grant struct {
 type slotTimers struct {
 	// heardAt is when the slot's holder was last heard from, through either core.
 	heardAt, releasedAt timeline.Instant
-	limit               publishLimit
+	// silence is the time with a quorum since any core last heard the holder.
+	silence time.Duration
+	limit   publishLimit
 }
 
 // updateGrants makes grants agree with the stage, which changed at stamp.
@@ -37,7 +40,7 @@ func (h *hostedClass) updateGrants(now timeline.Instant, stamp timeline.ClassTim
 				index: holder.Grant, invitation: holder.Invitation, slot: class.Slot(slot), user: holder.User, from: holder.Since,
 				until: math.MaxInt64,
 			})
-			h.slots[slot].heardAt = now
+			h.slots[slot].heardAt, h.slots[slot].silence = now, 0
 		}
 	}
 	h.updateAccess(now)

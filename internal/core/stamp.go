@@ -44,7 +44,7 @@ func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Eve
 
 // handleProgress takes floor control's head, and asks for the final stamps that have not come from the holder.
 func (h *hostedClass) handleProgress(now timeline.Instant, update *floor.Update) {
-	h.stamping.heardAt = update.HolderTime
+	h.stamping.heardAt, h.speakers.reportedSlots = update.HolderTime, update.HeardSlots
 	h.stamping.AddHead(&update.Head.Head)
 	h.forwardStampedEvents(now)
 	if h.stamping.IsWaitingFor(update.Head.FinalIndex) {
@@ -57,6 +57,7 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 	s, stamps := &h.stamping, &state.Stamps
 	if sender.Role == link.RoleNode {
 		s.AddHead(&state.Head)
+		h.recordPeerSlots(sender.Node, state.HeardSlots)
 	}
 	if !h.upstream.Clock.IsSet() {
 		return
@@ -121,9 +122,11 @@ func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline
 // A teacher has no use for stamps that are not sealed.
 func (h *hostedClass) sendStampingState(now timeline.Instant) {
 	state := h.stamping.StampingState
+	state.HeardSlots = h.speakers.unreportedSlots
 	for _, p := range h.peers {
 		p.SendStampingState(now, true, &state)
 	}
+	state.HeardSlots = 0
 	if !state.Stamps.IsSealed {
 		state.Stamps = wire.Stamps{}
 	}

@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // Group identifies a Raft group: a shard's index, or DirectoryGroup.
@@ -171,6 +172,8 @@ type Watch struct {
 	Generation uint32 `cbor:"3,keyasint,omitempty"`
 	// HolderTime is the time of the newest watermark that the watcher has.
 	HolderTime timeline.ClassTime `cbor:"4,keyasint,omitempty"`
+	// HeardSlots names the speakers whom the watcher has just heard.
+	HeardSlots wire.SlotSet `cbor:"80,keyasint,omitempty"`
 }
 
 // Probe asks a group's leader for a Reply, and renews the sender's watches. Other replicas stay silent.
@@ -194,6 +197,8 @@ type Update struct {
 	HandCount uint32 `cbor:"7,keyasint,omitempty"`
 	// HolderTime is the highest Watch.HolderTime, so that a core that is cut off from the holder leaves it the epoch.
 	HolderTime timeline.ClassTime `cbor:"30,keyasint,omitempty"`
+	// HeardSlots is the union of every Watch.HeardSlots.
+	HeardSlots wire.SlotSet `cbor:"80,keyasint,omitempty"`
 }
 
 // ForwardedMessage is a probe, a proposal or a reply that passes through a follower, around a partition between

@@ -259,7 +259,7 @@ func (s *Selector) findState(now timeline.Instant) State {
 	switch {
 	case isBetter && primary.defects >= isDown && s.isChallengerAhead(now):
 		return StateFailingOver
-	case isBetter && primary.defects < isDown && (s.failingSince == 0 || challenger.isUsable()):
+	case isBetter && primary.defects < isDown && (s.failingSince == 0 || challenger.isUsable() || s.areBothStale()):
 		return StateMoving
 	case s.failingSince == 0:
 		return StateSteady
@@ -268,6 +268,12 @@ func (s *Selector) findState(now timeline.Instant) State {
 	default:
 		return StateSuspecting
 	}
+}
+
+// areBothStale reports whether the primary delivers, and the challenger is unusable only for a staleness that they share. Every path
+// is stale while the teacher is away and a core is down.
+func (s *Selector) areBothStale() bool {
+	return !s.isPrimaryLate && s.primary.defects&isStale != 0 && s.challenger.defects&unusableDefects == isStale
 }
 
 // isChallengerAhead is false for a challenger that only repeats what a silent primary has just delivered. After a longer

@@ -18,7 +18,8 @@ type LatestSender struct {
 
 // Send queues state in place of the earlier ones, if it differs from the last. It reports whether session must be flushed.
 func (l *LatestSender) Send(now timeline.Instant, session *Session, isPrimary bool, state *wire.StampingState) bool {
-	isSent := state.Head == l.sent.Head && state.Claim == l.sent.Claim && state.Stamps.Compare(&l.sent.Stamps) == 0
+	isSent := state.Head == l.sent.Head && state.Claim == l.sent.Claim && state.Stamps.Compare(&l.sent.Stamps) == 0 &&
+		state.HeardSlots == l.sent.HeardSlots
 	if session == nil || isSent || !isPrimary && now.Sub(l.sentAt) < secondaryInterval {
 		return false
 	}

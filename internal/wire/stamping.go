@@ -21,7 +21,12 @@ type StampingState struct {
 	Stamps Stamps
 	// Claim, unless its Time is 0, asks for the epoch after the one with its Index. A core without a quorum passes on that Index.
 	Claim Stamp
+	// HeardSlots names the speakers of a core that cannot report them to floor control.
+	HeardSlots SlotSet
 }
+
+// SlotSet has the bit 1<<slot for each of its students' slots.
+type SlotSet uint8
 
 // Grants holds the grant that is in force in each slot, or 0.
 type Grants [class.SlotCount]class.EventIndex
@@ -115,7 +120,7 @@ func AppendStampingState(dst []byte, state *StampingState) []byte {
 	stamps := &state.Stamps
 	dst = AppendHead(append(dst, byte(ChunkStamping)), &state.Head)
 	dst = codec.AppendUint(codec.AppendUint(dst, state.Claim.Index), state.Claim.Time)
-	dst = append(appendWatermark(dst, &stamps.Watermark), packFlags(stamps.IsSealed))
+	dst = append(appendWatermark(dst, &stamps.Watermark), packFlags(stamps.IsSealed)|byte(state.HeardSlots))
 	dst = codec.AppendUint(codec.AppendUint(dst, stamps.FinalIndex), len(stamps.Recent))
 	previous := Stamp{Index: stamps.FinalIndex}
 	for _, stamp := range stamps.Recent {
@@ -127,7 +132,8 @@ func AppendStampingState(dst []byte, state *StampingState) []byte {
 
 func readStampingState(r *codec.Reader) *StampingState {
 	head, claim := ReadHead(r), Stamp{Index: readEventIndex(r), Time: readClassTime(r)}
-	stamps := Stamps{Watermark: readWatermark(r), IsSealed: r.ReadUint(1) == 1, FinalIndex: readEventIndex(r)}
+	watermark, flags := readWatermark(r), r.ReadUint(1<<class.SlotCount-1)
+	stamps := Stamps{Watermark: watermark, IsSealed: flags&1 != 0, FinalIndex: readEventIndex(r)}
 	previous := Stamp{Index: stamps.FinalIndex}
 	for range r.ReadUint(MaxStampCount) {
 		stamp := Stamp{Index: previous.Index + readEventIndex(r), Time: previous.Time + readClassTime(r)}
@@ -137,5 +143,5 @@ func readStampingState(r *codec.Reader) *StampingState {
 		stamps.Recent, previous = append(stamps.Recent, stamp), stamp
 	}
 	stamps.Index = previous.Index
-	return &StampingState{Head: head, Stamps: stamps, Claim: claim}
+	return &StampingState{Head: head, Stamps: stamps, Claim: claim, HeardSlots: SlotSet(flags &^ 1)}
 }

@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -76,6 +77,7 @@ type watcher struct {
 	next       class.EventIndex
 	expiry     timeline.Instant
 	holderTime timeline.ClassTime
+	heardSlots wire.SlotSet
 	// needsAnyReplica is set while the watcher reaches no quorum, and lacks an event that this replica has applied.
 	needsAnyReplica bool
 	// No update is sent before pausedUntil, which is Never while a snapshot is encoded. An update that
@@ -171,7 +173,7 @@ func (s *service) renewWatcher(now timeline.Instant, from link.Address, watch fl
 	if renewed.pausedUntil != timeline.Never && watch.Next >= renewed.next {
 		renewed.pausedUntil = 0
 	}
-	renewed.expiry, renewed.holderTime = now.Add(watchLifetime), watch.HolderTime
+	renewed.expiry, renewed.holderTime, renewed.heardSlots = now.Add(watchLifetime), watch.HolderTime, watch.HeardSlots
 	return renewed
 }
 
@@ -197,6 +199,7 @@ func (s *service) readUpdate(id class.ID, target *watcher) floor.Update {
 	update.Generation = target.generation
 	for _, other := range s.watchers[id] {
 		update.HolderTime = max(update.HolderTime, other.holderTime)
+		update.HeardSlots |= other.heardSlots
 	}
 	return update
 }
