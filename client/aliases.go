@@ -67,7 +67,7 @@ type Frame = wire.Frame
 //	    // Grant is the index of the event that granted Slot, or 0 for the teacher.
 //	    Grant class.EventIndex
 //	    // Incarnation distinguishes the runs of one publisher, such as a reloaded page.
-//	    Incarnation uint16
+//	    Incarnation uint32
 //	    Slot        class.Slot
 //	    Track       Track
 //	}

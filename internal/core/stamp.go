@@ -64,7 +64,10 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 	}
 	if claim := state.Claim; claim.Time != 0 && claim.Index >= h.getEpoch() {
 		wait := s.teacherClaims.recordClaim(now, claim.Index)
-		h.sendClaim(now, floor.EpochClaim{Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name, Wait: wait})
+		h.sendClaim(now, floor.EpochClaim{
+			Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name, Wait: wait,
+			IsScheduled: state.IsScheduled,
+		})
 		if h.isCutOffFromQuorum(now) {
 			s.Claim.Index = claim.Index // Rule 8: the holder seals the epoch for this session.
 		}

@@ -178,9 +178,7 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 		c.appendEvent(class.Event{Kind: class.EventEnd}, nil, output)
 		c.recordAudit(AuditEnd, command)
 	case request.Kind == class.RequestSchedule:
-		if lifecycle := &c.head.Lifecycle; !lifecycle.NeedsStart && !lifecycle.HasStarted {
-			c.appendEvent(class.Event{Kind: class.EventSchedule}, nil, output)
-		}
+		c.scheduleStart(output)
 	case request.Kind.IsQuiz():
 		if event := c.decideQuizPhase(request); event.Kind != 0 {
 			c.appendEvent(event, nil, output)
@@ -193,6 +191,13 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 		}
 	case c.head.Stage[request.Slot].GetFence() == request.Fence:
 		c.appendEvent(c.newRelease(request.Slot, request.Reason), nil, output)
+	}
+}
+
+// scheduleStart makes a class that has not started wait for class.RequestStart.
+func (c *classState) scheduleStart(output Output) {
+	if lifecycle := &c.head.Lifecycle; !lifecycle.NeedsStart && !lifecycle.HasStarted {
+		c.appendEvent(class.Event{Kind: class.EventSchedule}, nil, output)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
@@ -104,6 +105,8 @@ type DirectoryCommand struct {
 	// IsNameFolded makes DirectoryCreate compare names by FoldClassName. The logs of earlier formats lack it, and must
 	// replay with the same IDs.
 	IsNameFolded bool `cbor:"9,keyasint,omitempty"`
+	// SessionTime, in DirectoryList, is that of the gateway's newest session.
+	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
 	// Fence belongs to DirectoryCreate.
 	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
@@ -119,6 +122,8 @@ type DirectoryResult struct {
 	IsFull bool `cbor:"4,keyasint,omitempty"`
 	// Digest identifies the content of a DirectoryList. Unlike a counter, it stays right after the restore of a backup.
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
+	// SessionTime is the highest of all commands, so that session numbers grow across a restart with an earlier wall clock.
+	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
 	// Fence is that of Result for DirectoryCreate. DirectoryList returns one for later creations.
 	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
@@ -129,8 +134,9 @@ type directoryEntry struct {
 }
 
 type directorySnapshot struct {
-	Entries []directoryEntry `cbor:"1,keyasint,omitempty"`
-	Writes  writeHistory     `cbor:"110,keyasint,omitzero"`
+	SessionTime time.Duration    `cbor:"111,keyasint,omitempty"`
+	Entries     []directoryEntry `cbor:"1,keyasint,omitempty"`
+	Writes      writeHistory     `cbor:"110,keyasint,omitzero"`
 }
 
 // Directory maps class names to routes.
@@ -144,8 +150,9 @@ type Directory struct {
 	// running holds the indexes of the entries that have not ended, in ascending order.
 	running []int
 	// digest is that of their records, or 0 if one has changed since it was computed.
-	digest uint64
-	writes writeHistory
+	digest      uint64
+	writes      writeHistory
+	sessionTime time.Duration
 }
 
 // NewDirectory returns an empty directory.
@@ -173,7 +180,11 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 		result.Records = d.lookupClass(command.Name, command.Route.ID)
 	case DirectoryList:
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
-		result.Fence = newWriteFence(entryIndex, conditions)
+		if command.SessionTime > d.sessionTime {
+			d.version.admitEntry(entryIndex)
+			d.sessionTime = command.SessionTime
+		}
+		result.Fence, result.SessionTime = newWriteFence(entryIndex, conditions), d.sessionTime
 	case DirectoryListEnded:
 		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(RulesOfFormat4) {
 			d.startUndatedRetentions(entryIndex, conditions.UnixSeconds)
@@ -319,7 +330,8 @@ func (d *Directory) ListParts(afterIndex uint64) []PartID {
 
 // EncodePart implements StateMachine.
 func (d *Directory) EncodePart(PartID) Part {
-	return Part{Index: d.version.changedIndex, Data: EncodeBody(&directorySnapshot{Entries: d.entries, Writes: d.writes})}
+	snapshot := directorySnapshot{Entries: d.entries, Writes: d.writes, SessionTime: d.sessionTime}
+	return Part{Index: d.version.changedIndex, Data: EncodeBody(&snapshot)}
 }
 
 // RestorePart implements StateMachine.
@@ -332,7 +344,7 @@ func (d *Directory) RestorePart(part *Part) (bool, error) {
 		return false, fmt.Errorf("decode the directory: %w", err)
 	}
 	*d = *NewDirectory()
-	d.writes = snapshot.Writes
+	d.writes, d.sessionTime = snapshot.Writes, snapshot.SessionTime
 	d.version = partVersion{changedIndex: part.Index, restoredIndex: part.Index}
 	for _, entry := range snapshot.Entries {
 		d.addEntry(entry)

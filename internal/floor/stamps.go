@@ -28,6 +28,8 @@ type EpochClaim struct {
 	Name     string             `cbor:"6,keyasint,omitempty"`
 	// Wait is how long the teacher has been claiming an epoch. Students have had the teacher's audio meanwhile.
 	Wait time.Duration `cbor:"80,keyasint,omitempty"`
+	// IsScheduled stands for the class.RequestSchedule that an interrupted creation has not sent.
+	IsScheduled bool `cbor:"110,keyasint,omitempty"`
 }
 
 // StampReport is the stamp that the holder of Epoch has given to the events through Index. A batch has a class's reports in
@@ -103,6 +105,9 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 	c.recordAvailability()
 	wasScheduled := c.final.Lifecycle.NeedsStart
 	if !c.head.Ended {
+		if claim.IsScheduled {
+			c.scheduleStart(output)
+		}
 		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
 		c.appendEvent(event, nil, output)
 	}

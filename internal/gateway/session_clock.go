@@ -7,11 +7,9 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// sessionResolution leaves the low 16 bits of a session number for the gateway's node ID.
-const sessionResolution = 16 * time.Microsecond
-
 // SessionClock numbers sessions in the order of their joins at any gateway, to within the delay between gateways. The
-// wall clock only seeds it: it then runs on the monotonic clock, and moves forward to any later reading of a peer's.
+// wall clock only seeds it: it then runs on the monotonic clock, and moves forward to any later reading of a peer's,
+// or of the directory's.
 type SessionClock struct {
 	mutex sync.Mutex
 	// The clock read origin at originAt.
@@ -34,9 +32,16 @@ func (c *SessionClock) Merge(reading time.Duration) time.Duration {
 	return c.origin + elapsed
 }
 
+// GetLastSessionTime returns the reading of the newest session that this clock has numbered, or 0.
+func (c *SessionClock) GetLastSessionTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Duration(c.lastTick) * link.SessionResolution
+}
+
 // takeSession returns a number above all that this clock has given, and unlike those of any other gateway.
 func (c *SessionClock) takeSession(gateway link.NodeID) uint64 {
-	tick := int64(c.Merge(0) / sessionResolution)
+	tick := int64(c.Merge(0) / link.SessionResolution)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastTick = max(c.lastTick+1, tick)

@@ -49,6 +49,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Web:       web.NewHandler(),
 	})
 	port := p.mesh.GetPort(directoryPort)
+	directory.sessionClock = server.SessionClock
 	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)
 	endpoints, err := p.startBridge(ctx, server, directory)
 	if err != nil {
@@ -96,7 +97,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 
 // directoryDriver runs the directory client on one goroutine and implements gateway.Directory on it.
 type directoryDriver struct {
-	client *reroute.Monitor
+	client       *reroute.Monitor
+	sessionClock *gateway.SessionClock
 	// visits records the attendance of WHEP viewers.
 	visits *floorclient.Client
 	calls  chan func(now timeline.Instant)
@@ -166,7 +168,14 @@ func (d *directoryDriver) CreateClass(ctx context.Context, requested floor.Class
 }
 
 func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) {
-	records, err := callDirectory(ctx, d, d.client.ListClasses)
+	records, err := callDirectory(ctx, d, func(now timeline.Instant, done func([]floor.ClassRecord, error)) {
+		d.client.MergeSessionTime(d.sessionClock.GetLastSessionTime())
+		d.client.ListClasses(now, func(records []floor.ClassRecord, err error) {
+			// A gateway admits nobody before its first list.
+			d.sessionClock.Merge(d.client.MergeSessionTime(0))
+			done(records, err)
+		})
+	})
 	var classes []api.Class
 	for _, record := range records {
 		classes = append(classes, gateway.ConvertRecord(record))

@@ -51,6 +51,9 @@ type Participant struct {
 	stamper   *stamping.Stamper
 	mirror    *stateMirror
 	startedAt timeline.Instant
+	// firstTeacher is the first session that a core named as the teacher, connectionDelay after startedAt.
+	firstTeacher    uint64
+	connectionDelay time.Duration
 	// publisher is nil until the first frame.
 	publisher *publisher
 
@@ -77,6 +80,7 @@ func New(config Config, network link.Network, output Output) *Participant {
 	p.routes = newRoutes(p.upstream, &config)
 	if p.isTeacher() {
 		p.stamper, p.upstream.LeadsClock = &stamping.Stamper{ID: config.Identity.Session, Store: config.EpochStore}, true
+		p.stamper.Output.IsScheduled = config.IsScheduled
 		p.mirror.buffer, p.upstream.HandleTeacherChunk = feed.NewBuffer(&p.upstream.Clock), p.mirror.handleTeacherChunk
 	}
 	return p

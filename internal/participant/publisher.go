@@ -19,9 +19,10 @@ const (
 	maxOffsetError      = 2 * time.Millisecond
 	// One frame in redundancyMarkInterval can have LacksRedundancy, which costs a byte.
 	redundancyMarkInterval = 4
-	// incarnationCount keeps a student's incarnation to one byte on the wire. The teacher's takes two, because an earlier
-	// session can continue after a later one, and with the same incarnation its frames would count as old.
-	incarnationCount, teacherIncarnationCount = 127, 16381
+	// incarnationCount keeps a student's incarnation to one byte on the wire. The teacher's takes four, because an earlier
+	// session can continue after a later one, and with the same incarnation its frames would count as old. Both are prime,
+	// so two teachers' sessions from one gateway differ unless they are a multiple of 71.6 minutes apart, to within 16 µs.
+	incarnationCount, teacherIncarnationCount = 127, 1<<28 - 57
 	// A track's sequence numbers start at the class time in units of 10 ms, which outruns any frame rate
 	// that a core admits. So they follow those of an earlier session, even one with the same incarnation.
 	sequenceOriginDivisor = 10_000
@@ -155,10 +156,10 @@ func (p *Participant) publishFrame(
 	}
 	frame.Stream = wire.StreamID{
 		Slot: p.handoff.slot, Grant: holder.Grant, Track: trackID,
-		Incarnation: uint16(p.config.Identity.Session % incarnationCount),
+		Incarnation: uint32(p.config.Identity.Session % incarnationCount),
 	}
 	if p.isTeacher() {
-		frame.Stream.Incarnation = uint16(p.config.Identity.Session % teacherIncarnationCount)
+		frame.Stream.Incarnation = uint32(p.config.Identity.Session % teacherIncarnationCount)
 	}
 	track := &p.publisher.tracks[trackID]
 	if track.stream != frame.Stream {

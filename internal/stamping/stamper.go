@@ -65,6 +65,9 @@ func (s *Stamper) IsReplaced(joinedAt timeline.ClassTime) bool {
 	return epoch.Teacher != s.ID && (s.wasTeacher || epoch.Teacher > s.ID && epoch.TeacherStamp > joinedAt)
 }
 
+// GetTeacher returns the last session of a teacher that has held an epoch, or 0 if none is known.
+func (s *Stamper) GetTeacher() uint64 { return s.head.Epoch.Teacher }
+
 // Advance stamps the new events, and renews the watermark and the claim when that is due.
 func (s *Stamper) Advance(classNow timeline.ClassTime) {
 	epoch, stamps, claim := &s.head.Epoch, &s.Output.Stamps, &s.Output.Claim

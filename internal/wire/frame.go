@@ -27,7 +27,7 @@ type StreamID struct {
 	// Grant is the index of the event that granted Slot, or 0 for the teacher.
 	Grant class.EventIndex
 	// Incarnation distinguishes the runs of one publisher, such as a reloaded page.
-	Incarnation uint16
+	Incarnation uint32
 	Slot        class.Slot
 	Track       Track
 }
@@ -154,7 +154,7 @@ func readFrameAfter(first byte, r *codec.Reader) (f Frame) {
 	if f.Stream.Slot != class.TeacherSlot {
 		f.Stream.Grant = readEventIndex(r)
 	}
-	f.Stream.Incarnation = uint16(r.ReadUint(math.MaxUint16))
+	f.Stream.Incarnation = uint32(r.ReadUint(math.MaxUint32))
 	f.Sequence = uint32(r.ReadUint(math.MaxUint32))
 	f.Capture = readClassTime(r)
 	if f.IsAudio() {

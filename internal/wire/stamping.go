@@ -21,9 +21,14 @@ type StampingState struct {
 	Stamps Stamps
 	// Claim, unless its Time is 0, asks for the epoch after the one with its Index. A core without a quorum passes on that Index.
 	Claim Stamp
+	// IsScheduled, from a teacher, says that the class has a scheduled start.
+	IsScheduled bool
 	// HeardSlots names the speakers of a core that cannot report them to floor control.
 	HeardSlots SlotSet
 }
+
+// scheduledFlag follows the bits of a SlotSet.
+const scheduledFlag = 1 << class.SlotCount
 
 // SlotSet has the bit 1<<slot for each of its students' slots.
 type SlotSet uint8
@@ -121,6 +126,7 @@ func AppendStampingState(dst []byte, state *StampingState) []byte {
 	dst = AppendHead(append(dst, byte(ChunkStamping)), &state.Head)
 	dst = codec.AppendUint(codec.AppendUint(dst, state.Claim.Index), state.Claim.Time)
 	dst = append(appendWatermark(dst, &stamps.Watermark), packFlags(stamps.IsSealed)|byte(state.HeardSlots))
+	dst[len(dst)-1] |= packFlags(state.IsScheduled) * scheduledFlag
 	dst = codec.AppendUint(codec.AppendUint(dst, stamps.FinalIndex), len(stamps.Recent))
 	previous := Stamp{Index: stamps.FinalIndex}
 	for _, stamp := range stamps.Recent {
@@ -132,7 +138,7 @@ func AppendStampingState(dst []byte, state *StampingState) []byte {
 
 func readStampingState(r *codec.Reader) *StampingState {
 	head, claim := ReadHead(r), Stamp{Index: readEventIndex(r), Time: readClassTime(r)}
-	watermark, flags := readWatermark(r), r.ReadUint(1<<class.SlotCount-1)
+	watermark, flags := readWatermark(r), r.ReadByteValue()
 	stamps := Stamps{Watermark: watermark, IsSealed: flags&1 != 0, FinalIndex: readEventIndex(r)}
 	previous := Stamp{Index: stamps.FinalIndex}
 	for range r.ReadUint(MaxStampCount) {
@@ -143,5 +149,7 @@ func readStampingState(r *codec.Reader) *StampingState {
 		stamps.Recent, previous = append(stamps.Recent, stamp), stamp
 	}
 	stamps.Index = previous.Index
-	return &StampingState{Head: head, Stamps: stamps, Claim: claim, HeardSlots: SlotSet(flags &^ 1)}
+	return &StampingState{
+		Head: head, Stamps: stamps, Claim: claim, IsScheduled: flags&scheduledFlag != 0, HeardSlots: SlotSet(flags &^ (1 | scheduledFlag)),
+	}
 }

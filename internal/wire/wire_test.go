@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	largestStream = StreamID{Grant: math.MaxUint32, Incarnation: math.MaxUint16, Slot: class.StudentSlotCount}
+	largestStream = StreamID{Grant: math.MaxUint32, Incarnation: math.MaxUint32, Slot: class.StudentSlotCount}
 	largestVideo  = Frame{
 		Stream:   StreamID{largestStream.Grant, largestStream.Incarnation, largestStream.Slot, GetVideoTrack(LayerCount - 1)},
 		Sequence: math.MaxUint32, Capture: maxTime, EventIndex: math.MaxUint32, ReferenceDistance: math.MaxUint16,

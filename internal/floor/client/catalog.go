@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
@@ -29,7 +30,7 @@ func (d *Directory) LookupClassByID(now timeline.Instant, name string, id class.
 // ListClasses reads the classes that have not ended, in order of creation. They are transferred only if they have changed.
 func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRecord, error)) {
 	known := d.running
-	command := floor.DirectoryCommand{Operation: floor.DirectoryList, Digest: known.Digest}
+	command := floor.DirectoryCommand{Operation: floor.DirectoryList, Digest: known.Digest, SessionTime: d.sessionTime}
 	d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
 		if err != nil {
 			done(nil, err)
@@ -41,9 +42,16 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRec
 		if result.Fence != nil {
 			d.listFence, d.listedAt = *result.Fence, now
 		}
+		d.MergeSessionTime(result.SessionTime)
 		d.startCompletions(now, known.Records)
 		done(slices.Clone(known.Records), nil)
 	})
+}
+
+// MergeSessionTime records the time of a session, and returns the latest one known. ListClasses exchanges it with the directory.
+func (d *Directory) MergeSessionTime(sessionTime time.Duration) time.Duration {
+	d.sessionTime = max(d.sessionTime, sessionTime)
+	return d.sessionTime
 }
 
 // ListEndedClasses reads up to floor.EndedPageLength ended classes, the newest first.

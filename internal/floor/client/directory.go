@@ -50,6 +50,8 @@ type directoryState struct {
 	// listFence is that of the last result of ListClasses, which arrived at listedAt. It saves a creation one commit.
 	listFence floor.WriteFence
 	listedAt  timeline.Instant
+	// sessionTime is the highest that MergeSessionTime or the directory has given.
+	sessionTime time.Duration
 	// completions holds the classes for which startCompletions has a call in progress.
 	completions map[class.ID]bool
 }

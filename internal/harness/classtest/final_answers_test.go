@@ -79,3 +79,31 @@ func TestLateDuplicateOfARefusedPromotionHasNoEffect(t *testing.T) {
 		t.Fatal("a new invitation had no effect")
 	}
 }
+
+// The gateway has created the class in the directory, and has timed out before class.RequestSchedule.
+func TestInterruptedCreationLeavesAScheduledClassWaiting(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	teacher := c.joinWithConfig(link.RoleTeacher, "teacher", cleanLink, participant.Config{IsScheduled: true})
+	student := c.join(link.RoleStudent, "student", cleanLink)
+	if c.RunFor(5 * time.Second); len(student.played) > 0 || student.state.Lifecycle.HasStarted {
+		t.Fatalf("the student has %d frames and the lifecycle %+v before the start", len(student.played), student.state.Lifecycle)
+	}
+	teacher.commitRequest(class.Request{Kind: class.RequestStart})
+	c.waitUntilClassState(participant.ClassLive, teacher, student)
+}
+
+func TestTeacherSessionsOfOneGatewayHaveDistinctStreams(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	student := c.join(link.RoleStudent, "student", cleanLink)
+	streams := map[wire.StreamID]bool{}
+	// The numbers are equal modulo the primes that fit in one and in two bytes.
+	for _, tick := range []uint64{1, 1 + 127*16381} {
+		c.sessionCount = tick<<16 + 1
+		c.join(link.RoleTeacher, "teacher", cleanLink)
+		c.RunFor(3 * time.Second)
+		streams[student.played[len(student.played)-1].Stream] = true
+	}
+	if len(streams) != 2 {
+		t.Fatalf("two sessions have the streams %v", streams)
+	}
+}
