@@ -89,3 +89,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A revoked relay kept getting the class](k18-revoked-node.md)
 - [Connected speakers were released as disconnected](k26-connected-speakers-released.md)
 - [With the teacher away and a core down, the stage froze](k44-stage-without-teacher.md)
+- [A teacher who was offline at the end never learned of it](k43-missed-end.md)

@@ -13,6 +13,9 @@ import (
 // returnPeriod lets a student who has left the stage stretch back to the audience delay.
 const returnPeriod = 8 * time.Second
 
+// sessionTimeout is the silence after which a session suspends no older one. It spans two pings of an idle connection.
+const sessionTimeout = 2 * time.Second
+
 // person is the connection of a teacher or a student.
 type person struct {
 	*fanout.Subscriber
@@ -22,11 +25,6 @@ type person struct {
 	// stampingSender and hasHeldEpoch belong to a teacher.
 	stampingSender stream.LatestSender
 	hasHeldEpoch   bool
-}
-
-// hasEnded leaves clients time to receive the last event.
-func (h *hostedClass) hasEnded(now timeline.Instant) bool {
-	return h.endedAt != 0 && now.Sub(h.endedAt) > returnPeriod
 }
 
 // updateAccess serves the teacher and the students who hold a slot or are returning from one. Of two
@@ -44,14 +42,22 @@ func (h *hostedClass) updateAccess(now timeline.Instant) {
 			h.slots[slot].heardAt = max(h.slots[slot].heardAt, now.Add(-p.Session.GetSilence(now)))
 		}
 		// Any student can connect, so only those with access cost a search.
-		p.SetSuspended(now, h.hasEnded(now) || !isTeacher && (now >= p.accessUntil || h.isAwaitingMutes(now)) || h.hasNewerSession(p))
+		p.SetSuspended(now, h.mustSuspend(now, p))
 	}
 }
 
-func (h *hostedClass) hasNewerSession(p *person) bool {
+// mustSuspend spares every teacher of an ended class, because only a core can tell a teacher of the end.
+func (h *hostedClass) mustSuspend(now timeline.Instant, p *person) bool {
+	if p.Identity.Role == link.RoleTeacher {
+		return h.endedAt == 0 && h.hasNewerSession(now, p)
+	}
+	return now >= p.accessUntil || h.isAwaitingMutes(now) || h.hasNewerSession(now, p)
+}
+
+func (h *hostedClass) hasNewerSession(now timeline.Instant, p *person) bool {
 	return slices.ContainsFunc(h.people, func(other *person) bool {
 		mine, theirs := &p.Identity, &other.Identity
 		isSamePublisher := theirs.Role == mine.Role && (mine.Role == link.RoleTeacher || theirs.User == mine.User)
-		return isSamePublisher && theirs.Session > mine.Session && !other.IsDismissed()
+		return isSamePublisher && theirs.Session > mine.Session && !other.IsDismissed() && other.Session.GetSilence(now) < sessionTimeout
 	})
 }

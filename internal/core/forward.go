@@ -78,6 +78,9 @@ func (h *hostedClass) HandleSnapshot(now timeline.Instant, header *class.State, 
 	if h.channel.SetSnapshot(snapshot) != nil {
 		h.core.host.Stats.MalformedDatagrams++
 	}
+	if header.Ended {
+		h.endedAt = now
+	}
 	h.stage, h.stamping.lastStamp = header.Stage, max(h.stamping.lastStamp, header.Stamp)
 	h.updateGrants(now, header.Stamp)
 }

@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stamping"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -28,7 +29,8 @@ func (h *hostedClass) HandlePublishedFrame(now timeline.Instant, subscriber *fan
 
 func (h *hostedClass) isPublisher(identity *link.Identity, frame *wire.Frame) bool {
 	if frame.Stream.Slot == class.TeacherSlot {
-		return identity.Role == link.RoleTeacher
+		// The frames just after the last event carry playout to it.
+		return identity.Role == link.RoleTeacher && (h.endedAt == 0 || frame.Capture.Sub(h.stamping.lastStamp) < stream.MaxAudioAge)
 	}
 	g := h.findGrant(frame.Stream.Grant)
 	return g != nil && g.user == identity.User && g.slot == frame.Stream.Slot && frame.Stream.Track <= wire.GetVideoTrack(0) &&
