@@ -209,6 +209,9 @@ func (c *classState) executeRequest(call *routedCommand, output Output) class.An
 	if call.Command.Request.Kind == class.RequestCloseSession {
 		return c.closeSession(&call.Command)
 	}
+	if refusal := c.checkConflict(&call.Command); refusal != 0 {
+		return newRefusal(refusal)
+	}
 	event, refusal := c.decideEvent(&call.Command)
 	switch request := &call.Command.Request.Request; {
 	case request.Kind.IsExclusion():

@@ -68,6 +68,8 @@ type Command struct {
 	Visits *VisitReport `cbor:"8,keyasint,omitempty"`
 	// Actor is the person on whose behalf a node makes the request.
 	Actor Actor `cbor:"60,keyasint,omitzero"`
+	// ArrivalTime is that of a class.RequestInvite, whose encoding lacks it.
+	ArrivalTime timeline.ClassTime `cbor:"96,keyasint,omitempty"`
 	// Fence belongs to a gateway's requests for which NeedsFence is true. Session is then the write's token.
 	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 	// ExpectedLifecycle makes class.RequestEnd conditional, so that a timeout spares a class whose teacher has returned.
@@ -82,6 +84,9 @@ func NewCommand(author *link.Identity, request *class.Request) Command {
 		command.Session = uint64(cmp.Or(request.Fence, request.QuizID))
 	} else {
 		command.User, command.Name, command.Session = author.User, author.Name, author.Session
+	}
+	if request.Kind == class.RequestInvite {
+		command.ArrivalTime = request.ArrivalTime
 	}
 	return command
 }
