@@ -25,7 +25,7 @@ const (
 	jpegQuality = 80
 )
 
-// Render returns the pages of board that have a slide or a stroke, or one blank page. readSlide returns a JPEG, PNG or WebP file.
+// Render returns the pages of board, blank ones too, so that each keeps its number. readSlide returns a JPEG, PNG or WebP file.
 func Render(title string, board *class.Board, readSlide func(class.SlideID) ([]byte, error)) ([]byte, error) {
 	document := fpdf.New("P", "pt", "A4", "")
 	document.SetTitle(title, true)
@@ -33,7 +33,7 @@ func Render(title string, board *class.Board, readSlide func(class.SlideID) ([]b
 	document.SetLineJoinStyle("round")
 	for pageIndex := range uint16(board.GetPageCount()) {
 		slide, strokes := board.GetSlide(pageIndex), slices.Collect(board.GetStrokes(pageIndex))
-		if board.IsPageDeleted(pageIndex) || slide.ID == 0 && len(strokes) == 0 {
+		if board.IsPageDeleted(pageIndex) {
 			continue
 		}
 		size := getPageSize(slide)

@@ -24,8 +24,8 @@ func newBoard() *class.Board {
 	return board
 }
 
-func TestRenderOmitsEmptyAndDeletedPagesAndStoresASlideOnce(t *testing.T) {
-	for expectedPageCount, board := range map[int]*class.Board{1: {}, 3: newBoard()} {
+func TestRenderOmitsOnlyDeletedPagesAndStoresASlideOnce(t *testing.T) {
+	for expectedPageCount, board := range map[int]*class.Board{1: {}, 4: newBoard()} {
 		file, err := Render("الفيزياء", board, func(class.SlideID) ([]byte, error) { return whiteWebP, nil })
 		pageCount, imageCount := bytes.Count(file, []byte("/Type /Page\n")), bytes.Count(file, []byte("/Subtype /Image"))
 		if err != nil || pageCount != expectedPageCount || imageCount > 1 {
