@@ -339,6 +339,9 @@ type Fingerprint = auth.Fingerprint
 //	    // Ticket is the node's ICE username fragment, and ICEPassword its ICE password.
 //	    Ticket      string
 //	    ICEPassword string
+//	    // SessionToken replaces a teacher's or moderator's token in requests that name Class.ID, also after that token has
+//	    // expired. It cannot join.
+//	    SessionToken string
 //	    // Relays lists the active relay, the standby, then further candidates. A teacher uses them only to
 //	    // learn the replacements of cores that are all lost.
 //	    Relays []Endpoint

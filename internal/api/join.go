@@ -30,6 +30,9 @@ type Reply struct {
 	// Ticket is the node's ICE username fragment, and ICEPassword its ICE password.
 	Ticket      string `json:"ticket"`
 	ICEPassword string `json:"ice_password"`
+	// SessionToken replaces a teacher's or moderator's token in requests that name Class.ID, also after that token has
+	// expired. It cannot join.
+	SessionToken string `json:"session_token,omitempty"`
 	// Relays lists the active relay, the standby, then further candidates. A teacher uses them only to
 	// learn the replacements of cores that are all lost.
 	Relays []Endpoint `json:"relays"`

@@ -71,6 +71,8 @@ type ClassInfo struct {
 	ID   class.ID `json:"id"`
 	Schedule
 	State string `json:"state"`
+	// EndedAt is zero unless the directory has the time of the class's end.
+	EndedAt time.Time `json:"ended_at,omitzero"`
 	// Teacher is the one who is in the class now. Students are not told the ID.
 	Teacher *Teacher `json:"teacher,omitempty"`
 }

@@ -56,6 +56,8 @@ type Claims struct {
 	// Name is the display name. TokenVerifier defaults it to User and truncates it to class.MaxNameSize.
 	Name   string
 	Expiry time.Time
+	// SessionClass is set in the token of a join reply, which is valid only for requests about the class with this ID.
+	SessionClass class.ID
 }
 
 type jwtClaims struct {
@@ -65,6 +67,8 @@ type jwtClaims struct {
 	Class string  `json:"class,omitempty"`
 	Role  Role    `json:"role"`
 	Name  string  `json:"name,omitempty"`
+
+	SessionClass class.ID `json:"classroom_session_class,omitempty"`
 }
 
 // UnmarshalJSON matches claim names exactly, as RFC 7519 requires. The default decoder would take "Role" for "role".
@@ -75,7 +79,7 @@ func (c *jwtClaims) UnmarshalJSON(data []byte) error {
 	}
 	for name, target := range map[string]any{
 		"iss": &c.Issuer, "aud": &c.Audience, "exp": &c.ExpiresAt, "nbf": &c.NotBefore,
-		"sub": &c.User, "class": &c.Class, "role": &c.Role, "name": &c.Name,
+		"sub": &c.User, "class": &c.Class, "role": &c.Role, "name": &c.Name, "classroom_session_class": &c.SessionClass,
 	} {
 		if value, isPresent := members[name]; isPresent {
 			if err := json.Unmarshal(value, target); err != nil {
@@ -131,6 +135,7 @@ func signToken(key ed25519.PrivateKey, keyID string, claims Claims) (string, err
 		Class:            claims.Class,
 		Role:             claims.Role,
 		Name:             claims.Name,
+		SessionClass:     claims.SessionClass,
 	})
 	if keyID != "" {
 		token.Header["kid"] = keyID

@@ -116,6 +116,8 @@ func parseToken(token string, now time.Time, getKey jwt.Keyfunc, options ...jwt.
 		User:   class.UserID(parsed.User),
 		Name:   TruncateName(cmp.Or(parsed.Name, string(parsed.User))),
 		Expiry: parsed.ExpiresAt.Time,
+
+		SessionClass: parsed.SessionClass,
 	}
 	if err := claims.validate(); err != nil {
 		return Claims{}, err

@@ -174,7 +174,11 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 	if err != nil {
 		return nil, err
 	}
-	return g.AdmitPerson(ctx, claims, request)
+	reply, err := g.AdmitPerson(ctx, claims, request)
+	if err == nil && claims.Role != auth.RoleStudent {
+		reply.SessionToken, err = g.issueSessionToken(claims, reply.Class.ID)
+	}
+	return reply, err
 }
 
 // AuthorizeToken returns the claims of a token that may join a class, and counts one join of its person.
@@ -185,6 +189,9 @@ func (g *Gateway) AuthorizeToken(ctx context.Context, token string) (auth.Claims
 	}
 	if claims.Role.GetLinkRole() == 0 {
 		return claims, newError(http.StatusForbidden, api.CodeForbidden, "a token with role %s cannot join a class", claims.Role)
+	}
+	if claims.SessionClass != 0 {
+		return claims, newError(http.StatusForbidden, api.CodeForbidden, "a session token cannot join a class")
 	}
 	return claims, g.limitJoins(&claims)
 }

@@ -225,7 +225,11 @@ func (g *Gateway) verifyBearer(ctx context.Context, request *http.Request) (auth
 	if !strings.EqualFold(scheme, "Bearer") {
 		return auth.Claims{}, newError(http.StatusUnauthorized, api.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
 	}
-	return g.verifyToken(ctx, token)
+	claims, err := g.verifyToken(ctx, token)
+	if err != nil {
+		return claims, err
+	}
+	return claims, checkSessionClass(&claims, request)
 }
 
 func (g *Gateway) requireAdmin(handler apiHandler) apiHandler {

@@ -74,7 +74,11 @@ func (g *Gateway) getClassInfo(ctx context.Context, request *http.Request) (any,
 		if err != nil {
 			return api.ClassInfo{}, err
 		}
-		return g.readClassInfo(ctx, ConvertRecord(record), record.Ended), nil
+		described := g.readClassInfo(ctx, ConvertRecord(record), record.Ended)
+		if record.EndUnixSeconds != 0 {
+			described.EndedAt = time.Unix(int64(record.EndUnixSeconds), 0).UTC()
+		}
+		return described, nil
 	})
 	if info.Teacher != nil && GetActor(ctx).Role == string(auth.RoleStudent) {
 		info.Teacher = &api.Teacher{Name: info.Teacher.Name}

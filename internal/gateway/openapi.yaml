@@ -270,6 +270,7 @@ components:
         identity: {$ref: "#/components/schemas/Identity"}
         ticket: {type: string, description: The ICE username fragment of every node}
         ice_password: {type: string}
+        session_token: {type: string, description: "For a teacher or moderator, a bearer token of 24 hours for requests whose parameter id names this class. It cannot join"}
         relays: {type: array, items: {$ref: "#/components/schemas/Endpoint"}, description: "The active relay, the standby, then candidates"}
         cores: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
     Identity:
@@ -361,6 +362,7 @@ components:
         id: {type: integer}
         <<: *schedule
         state: {type: string, enum: [scheduled, waiting, live, away, ended, unknown]}
+        ended_at: {type: string, format: date-time}
         teacher: {$ref: "#/components/schemas/Teacher"}
     Teacher:
       type: object

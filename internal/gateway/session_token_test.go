@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+)
+
+func TestSessionTokenOutlastsTheLinkAndServesOnlyItsClass(t *testing.T) {
+	f := newFixture(t)
+	if token := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "")).SessionToken; token != "" {
+		t.Errorf("a student's SessionToken = %q, expected none", token)
+	}
+	reply := requireValue(f.joinAs(t.Context(), "physics", auth.RoleTeacher, ""))
+	if _, err := f.config.Tokens.Verify(t.Context(), reply.SessionToken, time.Now().Add(auth.TicketLifetime)); err != nil {
+		t.Errorf("the session token expires before the ticket: %v", err)
+	}
+	if _, err := f.AuthorizeToken(t.Context(), reply.SessionToken); getErrorCode(err) != api.CodeForbidden {
+		t.Errorf("join with the session token: error = %v, expected %s", err, api.CodeForbidden)
+	}
+	teacher := api.Client{GatewayURL: f.api.GatewayURL, AdminToken: reply.SessionToken}
+	for _, id := range []class.ID{0, reply.Class.ID + 1} {
+		if err := teacher.EndClassByID(t.Context(), "physics", id); getErrorCode(err) != api.CodeForbidden {
+			t.Errorf("end of class %d: error = %v, expected %s", id, err, api.CodeForbidden)
+		}
+	}
+	if err := teacher.EndClassByID(t.Context(), "physics", reply.Class.ID); err != nil {
+		t.Errorf("end of the joined class: %v", err)
+	}
+}
