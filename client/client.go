@@ -176,8 +176,10 @@ func (c *Client) runCallbacks() {
 	}
 }
 
-// Close leaves the class and releases the client's sockets. It does not wait for a running callback.
+// Close leaves the class and releases the client's sockets. It does not wait for a running callback. A teacher's
+// Close waits up to a second for a core's acknowledgement, so that the next session can continue without a quorum.
 func (c *Client) Close() {
+	c.deliverSeal()
 	// The call fails only if the session has already ended.
 	_ = c.callParticipant(context.Background(), c.participant.Close)
 	c.endSession(ErrClosed)

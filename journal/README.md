@@ -90,3 +90,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Connected speakers were released as disconnected](k26-connected-speakers-released.md)
 - [With the teacher away and a core down, the stage froze](k44-stage-without-teacher.md)
 - [A teacher who was offline at the end never learned of it](k43-missed-end.md)
+- [A partition during a core's replacement silenced every region](k23-partition-at-replacement.md)
+- [Without a quorum, video and speakers stopped although no device crashed](k52-seals.md)

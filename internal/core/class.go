@@ -65,7 +65,7 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 	h := &hostedClass{core: core, route: route, rank: slices.Index(route.Cores[:], core.config.Self), createdAt: now, idleSince: now}
 	h.upstream = stream.NewUpstream(core.host, route, h)
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
-	h.channel.ReplicateMutes(&h.upstream.Merger, route, core.config.Floor.Sign)
+	h.channel.ReplicateState(h.upstream, fanout.Signer{Route: route, Sign: core.config.Floor.Sign})
 	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.dialPeers()

@@ -56,13 +56,15 @@ type Core struct {
 	sessions    presence.Registry
 	coreChanges reroute.Table
 	aliveAt     timeline.Instant
+	// unassigned holds the connections for classes of which this node is not known to be a core, until their first datagram.
+	unassigned map[link.ConnID]link.Identity
 
 	stampedEvents, refusedFrames uint64
 }
 
 // New returns a core without classes. It hosts a class from the first connection or gateway's request for it.
 func New(config Config, network link.Network, mesh link.Mesh) *Core {
-	c := &Core{config: config, host: stream.NewHost(network)}
+	c := &Core{config: config, host: stream.NewHost(network), unassigned: map[link.ConnID]link.Identity{}}
 	c.server = fanout.NewServer(c.host)
 	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
@@ -94,7 +96,7 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 		return
 	}
 	if peer = c.coreChanges.UpdateIdentity(peer); !slices.Contains(peer.Class.Cores[:], c.config.Self) {
-		c.host.Network.Close(conn)
+		c.unassigned[conn] = *peer
 		return
 	}
 	hosted := c.hostClass(now, peer.Class)
@@ -125,6 +127,9 @@ func (c *Core) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram [
 	if peer := c.server.CompleteOpen(conn, datagram); peer != nil {
 		c.HandleOpen(now, conn, peer)
 	}
+	if peer, isUnassigned := c.unassigned[conn]; isUnassigned {
+		c.openIfAttested(now, conn, peer, datagram)
+	}
 	if !c.server.HandleDatagram(now, conn, datagram) {
 		c.host.HandleParentDatagram(now, conn, datagram)
 	}
@@ -132,6 +137,7 @@ func (c *Core) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram [
 
 // HandleClose implements link.Machine.
 func (c *Core) HandleClose(now timeline.Instant, conn link.ConnID) {
+	delete(c.unassigned, conn)
 	if !c.server.HandleClose(now, conn) {
 		_ = slices.ContainsFunc(c.classes, func(h *hostedClass) bool { return h.upstream.HandleClose(now, conn) })
 	}
@@ -150,6 +156,7 @@ func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []
 func (c *Core) Advance(now timeline.Instant) timeline.Instant {
 	c.sessions.Advance(now)
 	deadline := c.sendAliveMessages(now)
+	c.applyAttestedChanges(now)
 	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h.closeIfIdle(now) })
 	for _, hosted := range c.classes {
 		deadline = min(deadline, hosted.advance(now))

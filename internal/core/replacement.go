@@ -3,9 +3,11 @@ package core
 import (
 	"slices"
 
+	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // sendAliveMessages returns the next deadline.
@@ -20,6 +22,29 @@ func (c *Core) sendAliveMessages(now timeline.Instant) timeline.Instant {
 		}
 	}
 	return c.aliveAt
+}
+
+// openIfAttested opens the unassigned connection conn if its first datagram shows that this node is a core of the class, and
+// otherwise closes it.
+func (c *Core) openIfAttested(now timeline.Instant, conn link.ConnID, peer link.Identity, datagram []byte) {
+	delete(c.unassigned, conn)
+	signer := fanout.Signer{Route: peer.Class, Sign: c.config.Floor.Sign}
+	if attestation := wire.FindAttestation(datagram, wire.AttestationCores); attestation != nil && signer.VerifyAttestation(attestation) {
+		c.coreChanges.AddAttestation(now, peer.Class, attestation, c.changeCores)
+	}
+	if slices.Contains(c.coreChanges.UpdateIdentity(&peer).Class.Cores[:], c.config.Self) {
+		c.HandleOpen(now, conn, &peer)
+	} else {
+		c.host.Network.Close(conn)
+	}
+}
+
+func (c *Core) applyAttestedChanges(now timeline.Instant) {
+	// changeCores can delete the class.
+	for index := len(c.classes) - 1; index >= 0; index-- {
+		hosted := c.classes[index]
+		c.coreChanges.AddAttestation(now, hosted.route, &hosted.upstream.Attestations[wire.AttestationCores], c.changeCores)
+	}
 }
 
 // changeCores connects a hosted class to its new peers, or drops it if this core has lost its position.

@@ -68,9 +68,10 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 			Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name, Wait: wait,
 			IsScheduled: state.IsScheduled,
 		})
-		if h.isCutOffFromQuorum(now) {
-			s.Claim.Index = claim.Index // Rule 8: the holder seals the epoch for this session.
-		}
+	}
+	// Rule 8: the holder seals the epoch for the claiming session. A peer passes the claim on, because the holder may be a core.
+	if claim := state.Claim; (claim.Time != 0 || sender.Role == link.RoleNode) && claim.Index >= h.getEpoch() && h.isCutOffFromQuorum(now) {
+		s.Claim.Index = claim.Index
 	}
 	limit := h.upstream.Clock.GetClassTime(now).Add(timeline.StepThreshold)
 	isInFuture := stamps.Time > limit || slices.ContainsFunc(stamps.Recent, func(stamp wire.Stamp) bool { return stamp.Time > limit })
@@ -93,11 +94,23 @@ func (h *hostedClass) advanceStamping(now timeline.Instant) {
 		s.stamper.Advance(classNow)
 		s.AddStamps(&s.stamper.Output.Stamps)
 	}
+	h.exchangeSeal()
 	h.forwardStampedEvents(now)
 	h.releaseHeldFrames(now)
 	h.core.floor.ReportStamps(h.route.ID, &s.Stamps, isHolder || h.findTeacher() != nil)
 	h.claimEpochIfNeeded(now, classNow)
 	h.sendStampingState(now)
+}
+
+// exchangeSeal attests the current epoch's seal, or recovers it after a restart.
+func (h *hostedClass) exchangeSeal() {
+	stamps, seal := &h.stamping.Stamps, &h.upstream.Attestations[wire.AttestationSeal]
+	switch sealedEpoch := class.EventIndex(seal.Version); {
+	case stamps.IsSealed && stamps.Epoch > sealedEpoch:
+		h.channel.SignAttestation(wire.NewSealAttestation(stamps))
+	case !stamps.IsSealed && stamps.Epoch == sealedEpoch && sealedEpoch != 0:
+		h.stamping.AddStamps(seal.DecodeStamps())
+	}
 }
 
 func (h *hostedClass) forwardStampedEvents(now timeline.Instant) {

@@ -1,6 +1,8 @@
 package fanout
 
 import (
+	"slices"
+
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -9,6 +11,8 @@ import (
 
 // ChangeCores tells the people of channel its new cores, and soon gives them tickets that name those.
 func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change link.CoreChange) {
+	channel.SignAttestation(wire.NewCoresAttestation(change))
+	s.disconnectChangedPeers(now, channel, change.Cores)
 	notice := wire.Notice{Generation: change.Generation}
 	for _, core := range change.Cores {
 		endpoint := wire.Endpoint{Node: core}
@@ -25,6 +29,17 @@ func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change link
 			if subscriber.scheduleRenewal(now); subscriber.Identity.Role == link.RoleTeacher {
 				s.Wake(now, subscriber)
 			}
+		}
+	}
+}
+
+// disconnectChangedPeers makes a node dial again that has become a core of the class or ceased to be one, because a
+// connection's kind is fixed when it opens.
+func (s *Server) disconnectChangedPeers(now timeline.Instant, channel *Channel, cores link.Cores) {
+	for _, subscriber := range slices.Clone(channel.immediate) {
+		peer := &subscriber.Identity
+		if peer.Role == link.RoleNode && slices.Contains(peer.Class.Cores[:], peer.Node) != slices.Contains(cores[:], peer.Node) {
+			s.Disconnect(now, subscriber)
 		}
 	}
 }

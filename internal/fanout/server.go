@@ -58,7 +58,7 @@ type Channel struct {
 	immediate                           []*Subscriber
 	servedVersion, servedHeartbeatCount uint32
 	audience                            audienceSums
-	mutes                               muteReplication
+	replication                         replication
 }
 
 // NewChannel returns the channel of owner's class. ingest is nil on a relay. A channel with an ingest

@@ -91,7 +91,8 @@ func (s *Subscriber) replaceInSums(isUncounted bool, audience wire.Audience) {
 }
 
 func (s *Subscriber) acceptsStateChunk(kind wire.ChunkKind) bool {
-	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest || kind == wire.ChunkMutes
+	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest || kind == wire.ChunkMutes ||
+		kind == wire.ChunkAttestation
 }
 
 func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
@@ -114,6 +115,8 @@ func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
 		} else if s.Feed.RequestSlides(now, &request, s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher) {
 			s.Session.AdmitWork(now, restartCost)
 		}
+	case wire.ChunkAttestation:
+		s.mergeAttestation(&chunk.Attestation)
 	case wire.ChunkMutes:
 		if signed, err := wire.DecodeMutes(chunk.Body); err == nil {
 			s.mergeMutes(&signed)

@@ -48,6 +48,8 @@ type evidence struct {
 	teacherCoreAt, quorumAt                  timeline.Instant
 	// unackedSince is when the first frame was published after which no core has acknowledged anything, or 0.
 	unackedSince timeline.Instant
+	// hasRequestedStart is set once this session has submitted class.RequestStart.
+	hasRequestedStart bool
 }
 
 func (e *evidence) recordHeartbeat(now timeline.Instant, heartbeat *wire.Heartbeat) {
@@ -102,7 +104,17 @@ func isRecent(now, observedAt timeline.Instant) bool {
 
 // needsStart does not wait for class.EventSchedule, because the teacher's audio would not either.
 func (p *Participant) needsStart() bool {
-	return (p.config.IsScheduled || p.evidence.lifecycle.NeedsStart) && !p.evidence.lifecycle.HasStarted
+	return (p.config.IsScheduled || p.evidence.lifecycle.NeedsStart) && !p.evidence.lifecycle.HasStarted &&
+		p.upstream.Attestations[wire.AttestationStart].Version == 0
+}
+
+// attestStart lets the teacher's next session be heard even if no running node has the class's events. If none has them
+// now, the teacher's own request stands for the event, because audio never waits for floor control.
+func (p *Participant) attestStart() {
+	isRequested := p.evidence.hasRequestedStart && p.upstream.Merger.GetNextEvent() == 0
+	if p.config.IsScheduled && (p.evidence.lifecycle.HasStarted || isRequested) {
+		p.upstream.AddAttestation(wire.Attestation{Kind: wire.AttestationStart, Version: 1})
+	}
 }
 
 func (p *Participant) getClassState(now timeline.Instant) ClassState {

@@ -107,7 +107,7 @@ func (p *Participant) HandleClose(now timeline.Instant, conn link.ConnID) {
 // Advance implements link.Machine.
 func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	if p.isClosed {
-		return timeline.Never
+		return p.advanceClosed(now)
 	}
 	deadline := now.Add(wire.HeartbeatInterval)
 	if p.upstream.TakeRewind(now) {
@@ -164,6 +164,7 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 	p.networkDueAt = 0
 	if sequence, err = p.outbox.Add(now, request); err == nil {
 		p.hand.handleRequest(request.Kind, sequence)
+		p.evidence.hasRequestedStart = p.evidence.hasRequestedStart || request.Kind == class.RequestStart
 	}
 	return sequence, err
 }
@@ -210,12 +211,7 @@ func (p *Participant) GetStatus(now timeline.Instant) Status {
 
 // Close closes every connection. The participant does nothing afterwards.
 func (p *Participant) Close(now timeline.Instant) {
-	p.isClosed = true
-	if p.stamper != nil {
-		p.stamper.SealEpoch()
-		p.sendStampingState(now)
-		p.upstream.Advance(now)
-	}
+	p.BeginClose(now)
 	p.upstream.Close()
 }
 

@@ -2,9 +2,11 @@ package participant
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -15,6 +17,7 @@ const maxOrdinaryConnectionDelay = time.Second
 // advanceStamping stamps the new events and tells every core.
 func (p *Participant) advanceStamping(now timeline.Instant) {
 	p.startedAt = cmp.Or(p.startedAt, now)
+	p.attestStart()
 	if p.firstTeacher == 0 {
 		p.firstTeacher, p.connectionDelay = p.stamper.GetTeacher(), now.Sub(p.startedAt)
 	}
@@ -40,4 +43,34 @@ func (p *Participant) sendStampingState(now timeline.Instant) {
 	for _, source := range p.routes.getCoreSources() {
 		source.SendStampingState(now, p.isClosed || source == p.routes.getPrimaryCore(), &p.stamper.Output)
 	}
+}
+
+// BeginClose ends the session, and keeps its connections open for the teacher's seal. A driver that can wait goes on calling Advance
+// until IsSealDelivered, and then calls Close.
+func (p *Participant) BeginClose(now timeline.Instant) {
+	if p.isClosed {
+		return
+	}
+	p.isClosed = true
+	if p.stamper != nil {
+		p.stamper.SealEpoch()
+		p.sendStampingState(now)
+		p.upstream.Advance(now)
+	}
+}
+
+// IsSealDelivered reports, after BeginClose, whether a core has acknowledged the seal or there is none to deliver.
+func (p *Participant) IsSealDelivered(timeline.Instant) bool {
+	return p.stamper == nil || p.stamper.Output.Stamps.Epoch == 0 || len(p.upstream.GetSources()) == 0 ||
+		slices.ContainsFunc(p.routes.getCoreSources(), func(core *stream.Source) bool {
+			return core.Session != nil && core.Session.GetQueueLength(stream.MessageQueue) == 0
+		})
+}
+
+// advanceClosed returns the next deadline.
+func (p *Participant) advanceClosed(now timeline.Instant) timeline.Instant {
+	if p.stamper != nil {
+		p.sendStampingState(now)
+	}
+	return p.upstream.Advance(now)
 }

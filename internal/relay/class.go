@@ -39,7 +39,7 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 	c := &relayedClass{worker: w, id: route.ID, route: route}
 	c.upstream = stream.NewUpstream(w.host, route, c)
 	c.channel = fanout.NewChannel(&c.upstream.Clock, c, nil)
-	c.channel.ReplicateMutes(&c.upstream.Merger, route, w.config.Floor.Sign)
+	c.channel.ReplicateState(c.upstream, fanout.Signer{Route: route, Sign: w.config.Floor.Sign})
 	c.channel.RunJob = c.worker.config.RunJob
 	c.upstream.Slides.HandleSlide = c.channel.AddSlide
 	home := link.Address{Node: w.config.Self.Node, Port: uint8(int(route.ID) % max(w.config.WorkerCount, 1))}

@@ -44,7 +44,7 @@ type Stamper struct {
 	renewedAt timeline.ClassTime
 }
 
-// MergeState takes a core's head if it is the newest, and its stamps if they seal the current epoch. A teacher seals
+// MergeState takes a core's head if it is the newest, and its stamps if they seal the current epoch. A holder seals
 // an epoch that another session claims without a quorum.
 func (s *Stamper) MergeState(state *wire.StampingState) {
 	if state.Head.Index >= s.head.Index {
@@ -53,7 +53,7 @@ func (s *Stamper) MergeState(state *wire.StampingState) {
 	if stamps := &state.Stamps; stamps.IsSealed && stamps.Epoch == s.head.Epoch.Index && stamps.Epoch > s.Output.Stamps.Epoch {
 		s.Output.Stamps = *stamps
 	}
-	if s.wasTeacher && state.Claim.Index == s.Output.Stamps.Epoch {
+	if state.Claim.Index != 0 && state.Claim.Index == s.Output.Stamps.Epoch {
 		s.Output.Stamps.IsSealed = true
 	}
 }

@@ -96,6 +96,8 @@ type Session struct {
 	startProbeCount          int
 	widthProbeCount          int
 	pingSize                 int
+	// attestationVersions are those that the peer is known to have.
+	attestationVersions [wire.AttestationKindCount]uint32
 
 	mtu          pathMTU
 	acknowledger acknowledger
@@ -215,6 +217,10 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 		return !s.AdmitWork(now, time.Duration(s.sent.Len())*elementCost) || s.handleAck(now, &chunk.Ack)
 	case !handler.AcceptsChunk(chunk.Kind):
 		s.host.Stats.RefusedChunks++
+	case chunk.Kind == wire.ChunkAttestation:
+		version := &s.attestationVersions[chunk.Attestation.Kind]
+		*version = max(*version, chunk.Attestation.Version)
+		handler.HandleChunk(now, chunk)
 	case chunk.Kind == wire.ChunkSegment:
 		return !s.AdmitWork(now, time.Duration(len(s.segments))*elementCost) || s.handleSegment(now, &chunk.Segment, handler)
 	case chunk.Kind == wire.ChunkShard:

@@ -44,11 +44,14 @@ func (m *Merger) AddPage(now timeline.Instant, page *class.PageImage) {
 func (s *Source) GetAudience() wire.Audience { return s.replicated.receivedAudience }
 
 // ReportState makes primary, which may be nil, the one parent that counts audience and sends the
-// missing pages and slides. With isReportedToAll, every parent gets audience. It sends only changes.
+// missing pages and slides. Every parent gets the attestations and, with isReportedToAll, audience. It sends only changes.
 func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReportedToAll bool) {
 	for _, source := range u.sources {
 		if source.Session == nil {
 			continue
+		}
+		if source.Session.QueueAttestations(&u.Attestations) {
+			source.RequestFlush()
 		}
 		if source == primary || isReportedToAll {
 			source.reportAudience(audience)

@@ -27,6 +27,8 @@ type Upstream struct {
 	Merger Merger
 	Slides SlideReceiver
 	Clock  timeline.Clock
+	// Attestations is changed only by AddAttestation.
+	Attestations wire.Attestations
 	// LeadsClock makes the teacher correct every core whose clock is behind, because capture times cannot go back.
 	LeadsClock bool
 	// IdentityChunk, if set, is the first message of each connection.
@@ -186,6 +188,8 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		u.Merger.AddFrame(now, &chunk.Frame)
 	case wire.ChunkSnapshot:
 		err = u.handleSnapshot(now, source, slices.Clone(chunk.Body))
+	case wire.ChunkAttestation:
+		u.AddAttestation(chunk.Attestation)
 	case wire.ChunkMutes:
 		err = u.handleMutes(source, chunk.Body)
 	case wire.ChunkEvent, wire.ChunkPageFragment:
@@ -211,19 +215,23 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	case wire.ChunkHeartbeat:
 		u.handleHeartbeat(now, source, &chunk.Heartbeat)
 	case wire.ChunkReport:
-		source.parentState, source.hasReport = chunk.Report.ParentState, true
-		u.followClock(now, source, chunk.Report.ClockOffset)
-		if source.demand.Active && source.demand.IsPrimary {
-			u.report = chunk.Report
-			if source.downlink.queueDelay > maxQueueDelay {
-				// The report is as old as the queue, and another parent would fill that again.
-				u.report.CapacityKbps = min(u.report.CapacityKbps, uint32(startCapacity/congestion.Kbps))
-			}
-		}
+		u.handleReport(now, source, &chunk.Report)
 	default:
 	}
 	if err != nil {
 		source.Session.CountMalformed()
+	}
+}
+
+func (u *Upstream) handleReport(now timeline.Instant, source *Source, report *wire.Report) {
+	source.parentState, source.hasReport = report.ParentState, true
+	u.followClock(now, source, report.ClockOffset)
+	if source.demand.Active && source.demand.IsPrimary {
+		u.report = *report
+		if source.downlink.queueDelay > maxQueueDelay {
+			// The report is as old as the queue, and another parent would fill that again.
+			u.report.CapacityKbps = min(u.report.CapacityKbps, uint32(startCapacity/congestion.Kbps))
+		}
 	}
 }
 

@@ -105,6 +105,7 @@ type Chunk struct {
 	Report       Report
 	Stamping     *StampingState
 	Segment      Segment
+	Attestation  Attestation
 	// Body is the encoding of an event, a request, an answer, a snapshot or the mutes.
 	Body []byte
 }
@@ -126,6 +127,8 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Subscription = readSubscription(r)
 	case ChunkStamping:
 		chunk.Stamping = readStampingState(r)
+	case ChunkAttestation:
+		chunk.Attestation = readAttestation(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
 	case ChunkSegment:

@@ -74,6 +74,8 @@ type Buffer struct {
 	// RunJob, if set, decodes large boards, so that no class's audio waits for one.
 	RunJob        JobRunner
 	snapshotCount uint32
+	// Attestations, if set, go to every subscriber, active or not.
+	Attestations *wire.Attestations
 
 	clock        *timeline.Clock
 	audio, video ring.Queue[entry]

@@ -149,6 +149,9 @@ func (f *Feed) cancelQueued() {
 
 // Update queues what has entered the buffer since the last call.
 func (f *Feed) Update(now timeline.Instant) {
+	if f.buffer.Attestations != nil {
+		f.session.QueueAttestations(f.buffer.Attestations)
+	}
 	if !f.isActive {
 		return
 	}

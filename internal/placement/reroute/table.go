@@ -11,6 +11,7 @@ import (
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -47,23 +48,41 @@ func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange 
 	if reader.ReadByteValue() != changesMarker {
 		return false
 	}
-	if t.entries == nil {
-		t.entries = map[class.ID]tableEntry{}
-	}
 	maps.DeleteFunc(t.entries, func(_ class.ID, entry tableEntry) bool { return now.Sub(entry.heardAt) > entryLifetime })
 	for reader.Len() > 0 {
 		change := link.CoreChange{Class: class.ID(reader.ReadUint(math.MaxUint32)), Generation: uint32(reader.ReadUint(math.MaxUint32))}
 		for index := range change.Cores {
 			change.Cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
 		}
-		if known := t.entries[change.Class]; reader.Err() == nil && change.Generation >= known.Generation {
-			t.entries[change.Class] = (tableEntry{change, now})
-			if change.Generation > known.Generation {
-				applyChange(now, change)
-			}
+		if reader.Err() == nil && t.addChange(now, change) {
+			applyChange(now, change)
 		}
 	}
 	return true
+}
+
+// addChange reports whether change is newer than all before it.
+func (t *Table) addChange(now timeline.Instant, change link.CoreChange) (isNew bool) {
+	if t.entries == nil {
+		t.entries = map[class.ID]tableEntry{}
+	}
+	known := t.entries[change.Class]
+	if change.Generation >= known.Generation {
+		t.entries[change.Class] = tableEntry{change, now}
+	}
+	return change.Generation > known.Generation
+}
+
+// AddAttestation calls applyChange if attestation, a wire.AttestationCores, is newer than all changes of its class. A node that no
+// gateway reaches learns of them only in this way.
+func (t *Table) AddAttestation(
+	now timeline.Instant, route link.ClassRoute, attestation *wire.Attestation, applyChange func(timeline.Instant, link.CoreChange),
+) {
+	if attestation.Version > t.GetChange(route.ID).Generation {
+		change := attestation.DecodeCoreChange(route)
+		t.addChange(now, change)
+		applyChange(now, change)
+	}
 }
 
 // GetChange returns the newest change of a class, or the zero value.

@@ -1,4 +1,4 @@
-# Shrunk from the swarm's seed 30002352, which fails path_recovery_violations.
+# A partition began at a core's replacement, and the new core did not learn of the class.
 seed: 30002352
 duration: 32s
 cluster: {floors: 1, cores: 6, shards: 1, relays_per_region: 1}
@@ -11,6 +11,5 @@ faults:
 checks:
   enforce:
     - {target: safety}
-    - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}

@@ -1,0 +1,85 @@
+package fanout
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// Signer signs the chunks of one class. A signature covers the encoding of its chunk with the signature 0.
+type Signer struct {
+	Route link.ClassRoute
+	// Sign returns a signature of message under each key that the cluster accepts, the newest first.
+	Sign func(message []byte) []uint64
+}
+
+// getPrefix starts with 0, which is no class's ID, and so starts no quiz receipt's message.
+func (s Signer) getPrefix() []byte {
+	return codec.AppendUint(codec.AppendUint([]byte{0}, s.Route.ID), s.Route.StartUnixSeconds)
+}
+
+func (s Signer) signMutes(signed wire.SignedMutes) []uint64 {
+	signed.Signature = 0
+	return s.Sign(wire.AppendMutes(s.getPrefix(), &signed))
+}
+
+func (s Signer) signAttestation(attestation wire.Attestation) []uint64 {
+	attestation.Signature = 0
+	return s.Sign(wire.AppendAttestation(s.getPrefix(), &attestation))
+}
+
+// VerifyAttestation reports whether a node has signed attestation for the class.
+func (s Signer) VerifyAttestation(attestation *wire.Attestation) bool {
+	return slices.Contains(s.signAttestation(*attestation), attestation.Signature)
+}
+
+// replication passes a class's mutes and attestations both down and up the tree. Without floor control they must survive
+// in any node or client that has them. The signatures keep a student from returning what no node has sent.
+type replication struct {
+	Signer
+	upstream *stream.Upstream
+	// mutesVersion is the merger's version of the mutes that the subscribers get.
+	mutesVersion uint32
+}
+
+// ReplicateState makes the channel exchange the mutes and attestations of upstream with its subscribers. The owner calls
+// it before it adds any.
+func (c *Channel) ReplicateState(upstream *stream.Upstream, signer Signer) {
+	c.replication, c.Attestations = replication{Signer: signer, upstream: upstream}, &upstream.Attestations
+}
+
+// SignAttestation passes attestation to every parent and subscriber, if it is the newest of its kind.
+func (c *Channel) SignAttestation(attestation wire.Attestation) {
+	attestation.Signature = c.replication.signAttestation(attestation)[0]
+	c.replication.upstream.AddAttestation(attestation)
+}
+
+func (c *Channel) publishMutes() {
+	r := &c.replication
+	if mutes, version := r.upstream.Merger.GetMutes(); version != r.mutesVersion {
+		r.mutesVersion = version
+		c.SetMutes(&wire.SignedMutes{Mutes: *mutes, Signature: r.signMutes(wire.SignedMutes{Mutes: *mutes})[0]})
+	}
+}
+
+// mergeMutes also takes the mutes of a suspended teacher, because a chunk that is acknowledged is not sent again.
+func (s *Subscriber) mergeMutes(signed *wire.SignedMutes) {
+	r := &s.channel.replication
+	known, _ := r.upstream.Merger.GetMutes()
+	isTrusted := s.Identity.Role == link.RoleTeacher || s.Identity.Role == link.RoleNode
+	if signed.Mutes.HasNewerThan(known) && (isTrusted || slices.Contains(r.signMutes(*signed), signed.Signature)) {
+		r.upstream.Merger.AddMutes(&signed.Mutes)
+	}
+}
+
+func (s *Subscriber) mergeAttestation(attestation *wire.Attestation) {
+	c := s.channel
+	isStart := attestation.Kind == wire.AttestationStart && attestation.Version == 1
+	isTrusted := s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher && isStart
+	if attestation.Version > c.Attestations[attestation.Kind].Version && (isTrusted || c.replication.VerifyAttestation(attestation)) {
+		c.SignAttestation(*attestation)
+	}
+}

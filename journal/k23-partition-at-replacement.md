@@ -1,0 +1,19 @@
+# A partition during a core's replacement silenced every region
+
+**Found by** the swarm (seed 30002352), and shown on real processes by an independent, model-run record of clients under faults.
+
+**How it showed.** All of a class's cores died, and the spare's region was cut off within milliseconds of the replacement. Nobody heard
+the teacher until the partition ended, although clients reached every node.
+
+**Cause.** Nodes learned of a replacement only from gateways. The new core refused the teacher, whose ticket named the old cores, and
+its region's relays dialed the dead ones.
+
+**Fix.** A node signs the change as a `wire.Attestation`, which every node and client passes to all of its peers. A core that a ticket does
+not name decides on the connection's first datagram. A node's connection also closes when that node becomes a core of the class, or
+ceases to be one: a core that learned of the change late took its new peer for a relay for good.
+
+**Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
+
+**Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed.
+
+**Tests.** `partition-at-replacement.yaml` in `TestRegressionScenarios`, and `TestPersonCannotAttestAChangeOfCores`.

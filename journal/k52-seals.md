@@ -1,0 +1,21 @@
+# Without a quorum, video and speakers stopped although no device crashed
+
+**Found by** independent, model-run tests of the cores and relays, and of a record of clients under faults.
+
+| How it showed, without a quorum | Cause | Fix |
+|---|---|---|
+| A teacher who returned after 7 s had no video | A core held the epoch, and only teachers sealed | Any holder seals. Cores pass the claim on |
+| Cores restarted between two sessions, and video and speakers stopped | Only the cores' memory had the seal | The seal is a `wire.Attestation`, which relays and clients keep |
+| By the code, a burst of loss turned a close into a crash | The seal was sent once | The Go client's `Close` waits for its acknowledgement |
+| A second session failed, and the first was silent for 5.5 s | An open connection counted as alive | A session that is silent for 2 s suspends no other |
+| After every node's restart, a scheduled class's teacher was not heard | An unknown lifecycle counted as not started | The start is an attestation too. If nobody has it, the teacher's Start applies at once |
+
+**Rejected.** Inferring a seal from recovered events, and sealing for a silent holder: either holder may have stamped a release elsewhere.
+Publishing whenever the lifecycle is unknown would let students hear a teacher who is preparing.
+
+**Still open.** A core that holds the epoch and dies has not sealed it, like a teacher's device that crashes. A class that never had an
+epoch has none to continue. The README's known issues have both.
+
+**Cost.** Up to two small chunks on each connection. A teacher's `Close` takes a round trip, or 1 s without any core.
+
+**Tests.** `classtest/seal_test.go`.
