@@ -128,5 +128,5 @@ func (c *classState) deleteContent(command *Command, output Output) class.Answer
 // HasArchive reports whether this replica has archived the class of part, and has every file that part refers to.
 func (s *Shard) HasArchive(part *Part) bool {
 	archived, isArchived := s.archives[class.ID(part.ID)]
-	return isArchived && archived.version.changedIndex >= part.Index
+	return isArchived && archived.version.changedIndex >= part.Index && archived.auditCount == part.auditCount
 }

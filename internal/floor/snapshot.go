@@ -19,6 +19,8 @@ type Part struct {
 	Data  []byte `cbor:"3,keyasint"`
 	// finalIndex is the last event in the board of Data. PreparePart and DecodePart set it.
 	finalIndex class.EventIndex
+	// auditCount is the number of audit records that Data refers to. DecodePart sets it.
+	auditCount uint32
 }
 
 // partVersion is the position of a part in the log.
@@ -118,7 +120,7 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 	if err != nil {
 		return nil, fmt.Errorf("restore class %d: %w", part.ID, err)
 	}
-	part.finalIndex = state.final.Index
+	part.finalIndex, part.auditCount = state.final.Index, state.auditCount
 	state.id, state.version = class.ID(part.ID), partVersion{changedIndex: part.Index, restoredIndex: part.Index}
 	return func() bool {
 		if s.readClass(class.ID(part.ID)).version.changedIndex > part.Index {
