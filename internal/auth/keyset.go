@@ -134,7 +134,8 @@ func isSigningKey(key jwkset.JWKMarshal) bool {
 }
 
 // selectKeys returns every key that may have signed token. RFC 7517, section 4.5, lets keys share an ID.
-func (s *keySet) selectKeys(token *jwt.Token) (selected jwt.VerificationKeySet, err error) {
+func (s *keySet) selectKeys(token *jwt.Token) (any, error) {
+	var selected jwt.VerificationKeySet
 	keys, err := s.storage.KeyReadAll(context.Background())
 	keyID, hasKeyID := token.Header["kid"]
 	for _, key := range keys {
@@ -149,14 +150,14 @@ func (s *keySet) selectKeys(token *jwt.Token) (selected jwt.VerificationKeySet, 
 	return selected, err
 }
 
-// findKey returns the keys for token. Without one, it waits for a fetch that starts after the call, which all such calls share.
-func (s *keySet) findKey(ctx context.Context, token *jwt.Token) (any, error) {
+// verifyToken checks token. If no key fits, it waits for a fetch that starts after the call, which all such calls share.
+func (s *keySet) verifyToken(ctx context.Context, token string, now time.Time, options []jwt.ParserOption) (Claims, error) {
 	s.mutex.Lock()
 	fetch := s.next
 	s.mutex.Unlock()
-	key, err := s.selectKeys(token)
-	if !errors.Is(err, jwkset.ErrKeyNotFound) {
-		return key, err
+	claims, err := parseToken(token, now, s.selectKeys, options...)
+	if !isKeyMismatch(err) {
+		return claims, err
 	}
 	select {
 	case s.wake <- struct{}{}:
@@ -168,10 +169,10 @@ func (s *keySet) findKey(ctx context.Context, token *jwt.Token) (any, error) {
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	key, lookupErr := s.selectKeys(token)
-	if lookupErr != nil && err != nil {
+	claims, lookupErr := parseToken(token, now, s.selectKeys, options...)
+	if isKeyMismatch(lookupErr) && err != nil {
 		// The cause names the provider's address, so it is only logged.
-		return nil, fmt.Errorf("%w: %w", ErrKeySetUnavailable, lookupErr)
+		return Claims{}, fmt.Errorf("%w: %w", ErrKeySetUnavailable, lookupErr)
 	}
-	return key, lookupErr
+	return claims, lookupErr
 }

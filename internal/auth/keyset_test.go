@@ -120,6 +120,29 @@ func TestEveryPublishedSigningKeyVerifiesTokens(t *testing.T) {
 	}
 }
 
+func TestChangeOfIssuerKeepsTheKeysDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	p := startProvider(t, formatKey(1, ""))
+	p.body.Store("<html>")
+	changed := p.provider.Load().Provider
+	changed.Issuer = "academy"
+	p.SetProvider(t.Context(), changed, slog.New(slog.DiscardHandler))
+	if err := p.verifyWithKey(t, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNewKeyIsFetchedWithoutANewKeyID(t *testing.T) {
+	t.Parallel()
+	p := startProvider(t, formatKey(1, ""))
+	p.body.Store(formatKeySet(formatKey(2, "")))
+	claims := jwt.MapClaims{"role": "admin", "sub": "u1", "exp": testTime.Unix() + 60, "aud": "classroom"}
+	token := requireValue(jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(newSigningKey(2)))
+	if _, err := p.Verify(t.Context(), token, testTime); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEachFetchHasItsOwnConnection(t *testing.T) {
 	t.Parallel()
 	var clientAddresses sync.Map

@@ -56,11 +56,15 @@ func listKeys(keys []crypto.PublicKey) *jwt.VerificationKeySet {
 	return set
 }
 
-// SetProvider fetches the provider's keys, and keeps them current until ctx is canceled or the provider
-// changes. A failed fetch is logged and leaves the previous keys in use.
+// SetProvider fetches the provider's keys, and keeps them current until ctx is canceled or the provider's
+// URL changes. A failed fetch is logged and leaves the previous keys in use.
 func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logger *slog.Logger) {
 	previous := v.provider.Load()
 	if previous != nil && previous.Provider == provider {
+		return
+	}
+	if previous != nil && previous.KeySetURL == provider.KeySetURL {
+		v.provider.Store(&providerKeys{Provider: provider, keys: previous.keys, stop: previous.stop})
 		return
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -94,7 +98,7 @@ func (v *TokenVerifier) Verify(ctx context.Context, token string, now time.Time)
 		claims, err = parseToken(token, now, func(*jwt.Token) (any, error) { return *keys, nil }, options...)
 	}
 	if isKeyMismatch(err) && provider.keys != nil {
-		claims, err = parseToken(token, now, func(parsed *jwt.Token) (any, error) { return provider.keys.findKey(ctx, parsed) }, options...)
+		claims, err = provider.keys.verifyToken(ctx, token, now, options)
 	}
 	return claims, err
 }
