@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"net/url"
 
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
@@ -90,7 +89,7 @@ func (c *Client) GetStatus(ctx context.Context) (cluster ClusterStatus, err erro
 
 // DrainNode makes a core or relay hand over its children and exit. It does not wait for that.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
-	return c.sendRequest(ctx, http.MethodPost, NodesPath+"/"+url.PathEscape(name)+"/drain", nil, &struct{}{})
+	return c.sendRequest(ctx, http.MethodPost, NodesPath+"/"+escapeSegment(name)+"/drain", nil, &struct{}{})
 }
 
 // IssueToken returns a token that any gateway of the cluster accepts.
@@ -101,7 +100,7 @@ func (c *Client) IssueToken(ctx context.Context, request TokenRequest) (string, 
 }
 
 func getPersonPath(className string, user class.UserID) string {
-	return ClassesPath + "/" + url.PathEscape(className) + "/people/" + url.PathEscape(string(user))
+	return ClassesPath + "/" + escapeSegment(className) + "/people/" + escapeSegment(string(user))
 }
 
 // FindPerson looks up a person's connections on every core and relay.

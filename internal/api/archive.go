@@ -59,7 +59,7 @@ func (c *Client) ListEndedClasses(ctx context.Context, className string, before 
 func (c *Client) GetAuditRecords(ctx context.Context, className string, id class.ID) (records []AuditRecord, err error) {
 	for index := 0; ; {
 		var page AuditPage
-		path := fmt.Sprintf("%s/%s/audit?id=%d&page=%d", ClassesPath, url.PathEscape(className), id, index)
+		path := fmt.Sprintf("%s/%s/audit?id=%d&page=%d", ClassesPath, escapeSegment(className), id, index)
 		if err := c.sendRequest(ctx, http.MethodGet, path, nil, &page); err != nil {
 			return nil, err
 		}

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"strconv"
 	"time"
 
@@ -67,7 +66,7 @@ func (c *Client) DeleteAttendance(ctx context.Context, className string, id clas
 }
 
 func getAttendancePath(className string, id class.ID) string {
-	path := ClassesPath + "/" + url.PathEscape(className) + "/attendance"
+	path := ClassesPath + "/" + escapeSegment(className) + "/attendance"
 	if id != 0 {
 		path += "?id=" + strconv.FormatUint(uint64(id), 10)
 	}

@@ -49,13 +49,21 @@ func (c *Client) ListClasses(ctx context.Context) ([]Class, error) {
 
 // EndClass ends the class with the name.
 func (c *Client) EndClass(ctx context.Context, name string) error {
-	return c.sendRequest(ctx, http.MethodDelete, ClassesPath+"/"+url.PathEscape(name), nil, &struct{}{})
+	return c.sendRequest(ctx, http.MethodDelete, ClassesPath+"/"+escapeSegment(name), nil, &struct{}{})
 }
 
 // GetHealth returns the gateway's view of the cluster.
 func (c *Client) GetHealth(ctx context.Context) (health Health, err error) {
 	err = c.sendRequest(ctx, http.MethodGet, HealthPath, nil, &health)
 	return health, err
+}
+
+// escapeSegment keeps text one segment of a path. url.PathEscape alone leaves "." and "..", which name other paths.
+func escapeSegment(text string) string {
+	if text == "." || text == ".." {
+		return strings.Repeat("%2E", len(text))
+	}
+	return url.PathEscape(text)
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, path string, body, reply any) error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"net/url"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -85,11 +84,11 @@ type Teacher struct {
 
 // GetClassInfo reads the newest class with name, which may have ended. AdminToken may also be any token of that class.
 func (c *Client) GetClassInfo(ctx context.Context, name string) (info ClassInfo, err error) {
-	err = c.sendRequest(ctx, http.MethodGet, ClassesPath+"/"+url.PathEscape(name), nil, &info)
+	err = c.sendRequest(ctx, http.MethodGet, ClassesPath+"/"+escapeSegment(name), nil, &info)
 	return info, err
 }
 
 // EndClassByID is EndClass that spares a newer class with name. AdminToken may also be the token of the class's teacher.
 func (c *Client) EndClassByID(ctx context.Context, name string, id class.ID) error {
-	return c.sendRequest(ctx, http.MethodDelete, fmt.Sprintf("%s/%s?id=%d", ClassesPath, url.PathEscape(name), id), nil, &struct{}{})
+	return c.sendRequest(ctx, http.MethodDelete, fmt.Sprintf("%s/%s?id=%d", ClassesPath, escapeSegment(name), id), nil, &struct{}{})
 }

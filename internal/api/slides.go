@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
 
 	"zuhra.academy/classroom/internal/class"
 )
@@ -18,7 +17,7 @@ type Slide struct {
 }
 
 func getSlidePath(className string, id class.ID, page uint16) string {
-	return fmt.Sprintf("%s/%s/pages/%d/slide?id=%d", ClassesPath, url.PathEscape(className), page, id)
+	return fmt.Sprintf("%s/%s/pages/%d/slide?id=%d", ClassesPath, escapeSegment(className), page, id)
 }
 
 // SetSlide stores file, a JPEG, PNG or WebP image, as the slide of page. AdminToken may be the teacher's token.

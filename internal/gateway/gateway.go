@@ -62,6 +62,7 @@ type Gateway struct {
 	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
 	renderings *semaphore.Weighted
+	exports    exportLimits
 
 	mutex       sync.Mutex
 	balancer    *placement.Balancer
@@ -83,6 +84,7 @@ func New(gatewayConfig Config) *Gateway {
 		infos:        infoCache{entries: map[string]infoEntry{}},
 		bodyTimeout:  bodyTimeout,
 		replyTimeout: replyTimeout,
+		exports:      newExportLimits(),
 		renderings:   semaphore.NewWeighted(1),
 	}
 	g.joinLimiter.seed = maphash.MakeSeed()

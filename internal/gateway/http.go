@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +36,14 @@ var openAPIDescription []byte
 // apiHandler returns the value to send as JSON, or an error, usually a *api.Error.
 type apiHandler func(ctx context.Context, request *http.Request) (any, error)
 
+// uncleanPathPattern matches the API's paths that http.ServeMux would redirect to another resource, with the same method.
+var uncleanPathPattern = regexp.MustCompile(`^/+v1/.*(//|/\.\.?(/|$))`)
+
+func refuseUncleanPath(_ context.Context, request *http.Request) (any, error) {
+	return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+		`path %q has an empty segment, "." or "..", expected a name or an ID, with such dots as %%2E`, request.URL.EscapedPath())
+}
+
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	writer := pacedWriter{w, g.replyTimeout}
@@ -43,8 +52,10 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	request = request.WithContext(ctx)
-	request.Body = &pacedBody{
-		ReadCloser: request.Body, controller: http.NewResponseController(w), timeout: g.bodyTimeout, end: time.Now().Add(uploadTimeout),
+	request.Body = &pacedBody{ReadCloser: request.Body, controller: http.NewResponseController(w), timeout: g.bodyTimeout}
+	if uncleanPathPattern.MatchString(request.URL.EscapedPath()) {
+		g.encodeReply(refuseUncleanPath)(writer, request)
+		return
 	}
 	g.mux.ServeHTTP(writer, request)
 }

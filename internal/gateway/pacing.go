@@ -14,6 +14,19 @@ const (
 	replyTimeout = 30 * time.Second
 )
 
+// NewHTTP2Config returns the settings with which the gateway's queues and timeouts hold over HTTP/2.
+func NewHTTP2Config() *http.HTTP2Config {
+	const streamCount, streamWindow = 30, 128 << 10
+	return &http.HTTP2Config{
+		// A waiting upload reads nothing. The connection's window exceeds all streams' together, so the others still receive.
+		MaxConcurrentStreams:          streamCount,
+		MaxReceiveBufferPerStream:     streamWindow,
+		MaxReceiveBufferPerConnection: (streamCount + 1) * streamWindow,
+		// A stream's write deadline only queues a reset behind the blocked write.
+		WriteByteTimeout: replyTimeout,
+	}
+}
+
 // pacedWriter bounds the time for which a client that reads nothing holds its reply.
 type pacedWriter struct {
 	http.ResponseWriter
@@ -43,8 +56,6 @@ type pacedBody struct {
 	io.ReadCloser
 	controller *http.ResponseController
 	timeout    time.Duration
-	// end is the deadline of the whole body.
-	end time.Time
 	// remainingSize is what must still arrive before the current deadline.
 	remainingSize int
 }
@@ -53,7 +64,7 @@ func (b *pacedBody) Read(buffer []byte) (int, error) {
 	// Setting a deadline fails only for a connection that has closed, which the read reports.
 	if b.remainingSize <= 0 {
 		b.remainingSize = transferUnit
-		_ = b.controller.SetReadDeadline(time.Now().Add(min(b.timeout, time.Until(b.end))))
+		_ = b.controller.SetReadDeadline(time.Now().Add(b.timeout))
 	}
 	size, err := b.ReadCloser.Read(buffer)
 	b.remainingSize -= size

@@ -26,7 +26,7 @@ import (
 
 const (
 	slidePath = api.ClassesPath + "/{name}/pages/{page}/slide"
-	// uploadTimeout covers the body, the wait for other uploads, the conversion and the chunks.
+	// uploadTimeout applies to each of: the wait for memory, the conversion and the chunks. The body has only its pace.
 	uploadTimeout = 90 * time.Second
 	// A class has maxClassUploadCount bodies in memory. Beyond smallUploadSize, which holds a page of a PDF, the bodies
 	// of all classes share maxBufferedUploadSize.
@@ -100,23 +100,33 @@ func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, err
 	} else if size < 0 {
 		size = slideimage.MaxFileSize
 	}
-	release, err := g.uploads.classes.acquireSlot(ctx, running.Name)
+	release, err := g.uploads.classes.acquireSlot(request.Context(), running.Name)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	image, err := runLimited(ctx, g.uploads.bufferedSize, max(size-smallUploadSize, 0), func() (slideimage.Image, error) {
+	image, err := g.uploads.receiveImage(request, size)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), actorKey{}, GetActor(ctx)), uploadTimeout)
+	defer cancel()
+	id, err := g.storeSlide(ctx, running, page, image)
+	return api.Slide{ID: id, Width: image.Width, Height: image.Height, Size: len(image.Data)}, err
+}
+
+func (l *uploadLimits) receiveImage(request *http.Request, size int64) (slideimage.Image, error) {
+	ctx, cancel := context.WithTimeout(request.Context(), uploadTimeout)
+	defer cancel()
+	return runLimited(ctx, l.bufferedSize, max(size-smallUploadSize, 0), func() (slideimage.Image, error) {
 		file, err := readUpload(request.Body, size)
 		if err != nil {
 			return slideimage.Image{}, err
 		}
-		return g.uploads.convertInTurn(ctx, file)
+		ctx, cancel := context.WithTimeout(request.Context(), uploadTimeout)
+		defer cancel()
+		return l.convertInTurn(ctx, file)
 	})
-	if err != nil {
-		return nil, err
-	}
-	id, err := g.storeSlide(ctx, running, page, image)
-	return api.Slide{ID: id, Width: image.Width, Height: image.Height, Size: len(image.Data)}, err
 }
 
 // readUpload allocates size bytes once, because a growing buffer would take several times the reserved memory.
@@ -128,8 +138,7 @@ func readUpload(body io.Reader, size int64) ([]byte, error) {
 		return nil, errFileTooLarge
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, newError(http.StatusRequestTimeout, api.CodeInvalidRequest,
-			"the upload timed out after %d bytes, expected %d KiB in every %v and the whole within %v",
-			file.Len(), transferUnit>>10, bodyTimeout, uploadTimeout)
+			"the upload timed out after %d bytes, expected %d KiB in every %v", file.Len(), transferUnit>>10, bodyTimeout)
 	case err != nil:
 		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "cannot read the request body: %s", err)
 	}

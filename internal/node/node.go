@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/transport/mesh"
 )
 
@@ -170,6 +171,7 @@ func (p *process) startHTTPServer(
 		ReadTimeout:    httpReadTimeout,
 		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: maxHeaderSize,
+		HTTP2:          gateway.NewHTTP2Config(),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
 		ErrorLog:       slog.NewLogLogger(p.logger.Handler(), slog.LevelInfo),
 	}

@@ -13,9 +13,10 @@ import (
 
 	"codeberg.org/go-pdf/fpdf"
 	"github.com/disintegration/imaging"
-	_ "golang.org/x/image/webp" // Registers the decoder.
+	"golang.org/x/text/encoding/unicode"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/gateway/slideimage"
 )
 
 const (
@@ -28,7 +29,12 @@ const (
 // Render returns the pages of board, blank ones too, so that each keeps its number. readSlide returns a JPEG, PNG or WebP file.
 func Render(title string, board *class.Board, readSlide func(class.SlideID) ([]byte, error)) ([]byte, error) {
 	document := fpdf.New("P", "pt", "A4", "")
-	document.SetTitle(title, true)
+	// fpdf's own conversion garbles the characters above U+FFFF.
+	encodedTitle, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(title)
+	if err != nil {
+		return nil, err
+	}
+	document.SetTitle(encodedTitle, false)
 	document.SetLineCapStyle("round")
 	document.SetLineJoinStyle("round")
 	for pageIndex := range uint16(board.GetPageCount()) {
@@ -48,7 +54,7 @@ func Render(title string, board *class.Board, readSlide func(class.SlideID) ([]b
 		}
 	}
 	var file bytes.Buffer
-	err := document.Output(&file)
+	err = document.Output(&file)
 	return file.Bytes(), err
 }
 
@@ -67,7 +73,7 @@ func drawSlide(document *fpdf.Fpdf, id class.SlideID, size fpdf.SizeType, readSl
 		if err != nil {
 			return err
 		}
-		if file, err = convertToJPEG(file); err != nil {
+		if file, err = ConvertToJPEG(file); err != nil {
 			return fmt.Errorf("convert slide %d: %w", id, err)
 		}
 		document.RegisterImageOptionsReader(name, options, bytes.NewReader(file))
@@ -76,33 +82,21 @@ func drawSlide(document *fpdf.Fpdf, id class.SlideID, size fpdf.SizeType, readSl
 	return document.Error()
 }
 
-// convertToJPEG puts the image on white, as the board does. A PDF cannot hold WebP.
-func convertToJPEG(file []byte) ([]byte, error) {
-	decoded, format, err := image.Decode(bytes.NewReader(file))
-	if err != nil || format == "jpeg" {
-		return file, err
+// ConvertToJPEG puts the image on white, as the board does. A PDF cannot hold WebP, and fpdf refuses a JPEG in RGB.
+func ConvertToJPEG(file []byte) ([]byte, error) {
+	config, err := jpeg.DecodeConfig(bytes.NewReader(file))
+	if err == nil && (config.ColorModel == color.YCbCrModel || config.ColorModel == color.GrayModel) {
+		return file, nil
 	}
-	if video, isVideoRange := decoded.(*image.YCbCr); isVideoRange {
-		expandRange(video)
+	decoded, err := slideimage.Decode(file)
+	if err != nil {
+		return nil, err
 	}
 	size := decoded.Bounds().Size()
 	var encoded bytes.Buffer
 	opaque := imaging.Overlay(imaging.New(size.X, size.Y, color.White), decoded, image.Point{}, 1)
 	err = jpeg.Encode(&encoded, opaque, &jpeg.Options{Quality: jpegQuality})
 	return encoded.Bytes(), err
-}
-
-// expandRange converts the samples of a lossy WebP image, whose luma spans 16 to 235, to the full range that image.YCbCr
-// assumes. Without it, white paper is grey.
-func expandRange(video *image.YCbCr) {
-	expandSamples := func(samples []uint8, origin, newOrigin, span float64) {
-		for index, sample := range samples {
-			samples[index] = uint8(min(max((float64(sample)-origin)*255/span+newOrigin+0.5, 0), 255))
-		}
-	}
-	expandSamples(video.Y, 16, 0, 219)
-	expandSamples(video.Cb, 128, 128, 224)
-	expandSamples(video.Cr, 128, 128, 224)
 }
 
 // drawStroke draws one path for each run of points with the same pressure. Half pressure gives the stroke's width.

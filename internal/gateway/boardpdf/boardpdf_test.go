@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/base64"
 	"errors"
+	"image"
 	"image/jpeg"
 	"io/fs"
+	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
@@ -45,7 +47,7 @@ func TestRenderFailsWithoutAReadableSlide(t *testing.T) {
 }
 
 func TestWhiteWebPStaysWhite(t *testing.T) {
-	file, err := convertToJPEG(whiteWebP)
+	file, err := ConvertToJPEG(whiteWebP)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,5 +57,24 @@ func TestWhiteWebPStaysWhite(t *testing.T) {
 	}
 	if red, green, blue, _ := decoded.At(8, 8).RGBA(); min(red, green, blue)>>8 < 253 {
 		t.Errorf("the color is %v, expected white", decoded.At(8, 8))
+	}
+}
+
+func TestRenderAcceptsAJPEGInRGB(t *testing.T) {
+	var plain bytes.Buffer
+	if err := jpeg.Encode(&plain, image.NewRGBA(image.Rect(0, 0, 32, 16)), nil); err != nil {
+		t.Fatal(err)
+	}
+	// Transform 0 of the Adobe segment declares the components to be red, green and blue.
+	slide := slices.Insert(plain.Bytes(), 2, []byte("\xFF\xEE\x00\x0EAdobe\x00\x64\x00\x00\x00\x00\x00")...)
+	file, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return slide, nil })
+	if err != nil || !bytes.Contains(file, []byte("/Subtype /Image")) {
+		t.Errorf("the PDF has no image: %v", err)
+	}
+}
+
+func TestTitleKeepsSupplementaryCharacters(t *testing.T) {
+	if file, err := Render("\U0001F4D0", &class.Board{}, nil); !bytes.Contains(file, []byte("/Title (\xFE\xFF\xD8\x3D\xDC\xD0)")) {
+		t.Errorf("the PDF lacks the title in UTF-16: %v", err)
 	}
 }

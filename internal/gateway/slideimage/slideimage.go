@@ -22,6 +22,10 @@ import (
 const (
 	MaxFileSize   = 25 << 20
 	MaxPixelCount = 52_000_000
+	// maxSideLength is JPEG's own limit. Scaling allocates filter weights for each row and column.
+	maxSideLength = 65_535
+	// maxScanCount is three times the count of a usual progressive JPEG.
+	maxScanCount = 32
 )
 
 const (
@@ -32,7 +36,7 @@ const (
 	jpegQuality         = 75
 )
 
-// ErrTooLarge is wrapped by the error for an image above MaxPixelCount.
+// ErrTooLarge is wrapped by the error for an image above MaxPixelCount, maxSideLength or maxScanCount.
 var ErrTooLarge = errors.New("image is too large")
 
 // Image is an upright JPEG, PNG or WebP file within the limits of package class.
@@ -58,13 +62,12 @@ func Convert(file []byte) (Image, error) {
 	if errors.Is(err, image.ErrFormat) || err == nil && !slices.Contains([]string{"jpeg", "png", "webp"}, format) {
 		return Image{}, errors.New("file is not a JPEG, PNG or WebP image")
 	}
-	if err == nil && int64(config.Width)*int64(config.Height) > MaxPixelCount {
-		return Image{}, fmt.Errorf("%w: it has %d x %d pixels, expected at most %d in all", ErrTooLarge, config.Width, config.Height,
-			MaxPixelCount)
-	}
 	var decoded image.Image
 	if err == nil {
-		decoded, err = imaging.Decode(bytes.NewReader(file), imaging.AutoOrientation(true))
+		if err := checkLimits(file, config, format); err != nil {
+			return Image{}, err
+		}
+		decoded, err = Decode(file)
 	}
 	if err != nil {
 		return Image{}, fmt.Errorf("file is a damaged %s image: %w", format, err)
@@ -77,6 +80,18 @@ func Convert(file []byte) (Image, error) {
 		return Image{file, uint16(size.X), uint16(size.Y)}, nil
 	}
 	return encodeJPEG(decoded)
+}
+
+// checkLimits bounds the time and the memory of a conversion before it starts, because a decoder cannot be canceled.
+func checkLimits(file []byte, config image.Config, format string) error {
+	if int64(config.Width)*int64(config.Height) > MaxPixelCount || max(config.Width, config.Height) > maxSideLength {
+		return fmt.Errorf("%w: it has %d x %d pixels, expected at most %d in all and %d on a side", ErrTooLarge,
+			config.Width, config.Height, MaxPixelCount, maxSideLength)
+	}
+	if format == "jpeg" && countScans(file) > maxScanCount {
+		return fmt.Errorf("%w: the JPEG has more than %d scans", ErrTooLarge, maxScanCount)
+	}
+	return nil
 }
 
 // mayHaveMetadata looks for the markers of EXIF in JPEG, PNG and WebP, and for XMP. A match inside the

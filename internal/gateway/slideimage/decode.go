@@ -1,0 +1,84 @@
+package slideimage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"image"
+
+	"github.com/bep/imagemeta"
+	"github.com/disintegration/imaging"
+)
+
+// uprightTransforms maps each EXIF orientation to the transformation that makes its image upright.
+var uprightTransforms = map[uint16]func(image.Image) *image.NRGBA{
+	2: imaging.FlipH, 3: imaging.Rotate180, 4: imaging.FlipV, 5: imaging.Transpose,
+	6: imaging.Rotate270, 7: imaging.Transverse, 8: imaging.Rotate90,
+}
+
+// Decode returns the pixels of a JPEG, PNG or WebP file, upright and in full range.
+func Decode(file []byte) (image.Image, error) {
+	// This applies the orientation of a JPEG only.
+	decoded, err := imaging.Decode(bytes.NewReader(file), imaging.AutoOrientation(true))
+	_, format, _ := image.DecodeConfig(bytes.NewReader(file))
+	if err != nil || format == "jpeg" {
+		return decoded, err
+	}
+	switch lossy := decoded.(type) {
+	case *image.YCbCr:
+		expandRange(lossy)
+	case *image.NYCbCrA:
+		expandRange(&lossy.YCbCr)
+	}
+	if transform := uprightTransforms[readOrientation(file, format)]; transform != nil {
+		return transform(decoded), nil
+	}
+	return decoded, nil
+}
+
+// readOrientation returns 0 if the EXIF data of a PNG or WebP file is absent or damaged.
+func readOrientation(file []byte, format string) (orientation uint16) {
+	_, _ = imagemeta.Decode(imagemeta.Options{
+		R:               bytes.NewReader(file),
+		ImageFormat:     map[string]imagemeta.ImageFormat{"png": imagemeta.PNG, "webp": imagemeta.WebP}[format],
+		Sources:         imagemeta.EXIF,
+		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Namespace == "IFD0" && tag.Tag == "Orientation" },
+		HandleTag: func(tag imagemeta.TagInfo) error {
+			orientation, _ = tag.Value.(uint16)
+			return imagemeta.ErrStopWalking
+		},
+	})
+	return orientation
+}
+
+// expandRange converts the samples of a lossy WebP image, whose luma spans 16 to 235, to the full range that image.YCbCr
+// assumes. Without it, white paper is grey.
+func expandRange(video *image.YCbCr) {
+	expandSamples := func(samples []uint8, origin, newOrigin, span float64) {
+		for index, sample := range samples {
+			samples[index] = uint8(min(max((float64(sample)-origin)*255/span+newOrigin+0.5, 0), 255))
+		}
+	}
+	expandSamples(video.Y, 16, 0, 219)
+	expandSamples(video.Cb, 128, 128, 224)
+	expandSamples(video.Cr, 128, 128, 224)
+}
+
+// countScans returns the number of scans in a JPEG file (ITU-T T.81, annex B). image/jpeg visits every block for each, and has
+// no limit of its own. Like that decoder, countScans skips whatever lies between two segments.
+func countScans(file []byte) (scanCount int) {
+	const markerPrefix, firstRestart, lastRestart, endOfImage, startOfScan = 0xFF, 0xD0, 0xD7, 0xD9, 0xDA
+	for offset := 2; offset+4 <= len(file); {
+		switch marker := file[offset+1]; {
+		case file[offset] != markerPrefix, marker == markerPrefix, marker == 0, marker >= firstRestart && marker <= lastRestart:
+			offset++
+		case marker == endOfImage:
+			return scanCount
+		default:
+			if marker == startOfScan {
+				scanCount++
+			}
+			offset += 2 + int(binary.BigEndian.Uint16(file[offset+2:]))
+		}
+	}
+	return scanCount
+}

@@ -1,0 +1,67 @@
+package slideimage
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"image"
+	"image/jpeg"
+	"image/png"
+	"io"
+	"slices"
+	"testing"
+)
+
+func TestPNGIsTurnedUpright(t *testing.T) {
+	const headerSize = 33
+	plain := encodeFile(t, png.Encode, newPage(80, 60))
+	for orientation, darkQuarter := range map[byte]int{1: 0, 2: 1, 3: 3, 4: 2, 5: 0, 6: 1, 7: 3, 8: 2} {
+		chunk := append([]byte("eXIfMM\x00\x2A\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00"), orientation, 0, 0, 0, 0, 0, 0)
+		framed := binary.BigEndian.AppendUint32(append([]byte{0, 0, 0, byte(len(chunk) - 4)}, chunk...), crc32.ChecksumIEEE(chunk))
+		converted, isDark := convertFile(t, slices.Concat(plain[:headerSize], framed, plain[headerSize:]))
+		if slices.Index(isDark[:], true) != darkQuarter || (converted.Width == 60) != (orientation >= 5) {
+			t.Errorf("orientation %d gives width %d and the dark quarters %v", orientation, converted.Width, isDark)
+		}
+	}
+}
+
+func TestConvertedLossyWebPStaysWhite(t *testing.T) {
+	for name, encoded := range map[string]string{
+		"opaque": "UklGRjAAAABXRUJQVlA4ICQAAACwAgCdASogABAAPpE6l0eloyIhMAgAsBIJaQAAeyAA/vhNAAA=",
+		"with alpha": "UklGRlQAAABXRUJQVlA4WAoAAAAQAAAAHwAADwAAQUxQSAoAAAABB1D+iAhERP8DVlA4ICQAAACwAgCd" +
+			"ASogABAAPpE6l0eloyIhMAgAsBIJaQAAeyAA/vhNAAA=",
+	} {
+		file, _ := base64.StdEncoding.DecodeString(encoded)
+		// The suffix forces a conversion.
+		converted, _ := convertFile(t, append(file, "EXIF"...))
+		decoded, err := jpeg.Decode(bytes.NewReader(converted.Data))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if red, green, blue, _ := decoded.At(8, 8).RGBA(); min(red, green, blue)>>8 < 253 {
+			t.Errorf("%s: the color is %v, expected white", name, decoded.At(8, 8))
+		}
+	}
+}
+
+func TestSmallFileThatCausesMuchWorkIsRefused(t *testing.T) {
+	photo := encodeFile(t, func(w io.Writer, source image.Image) error { return jpeg.Encode(w, source, nil) }, newPage(16, 16))
+	scanStart, scanEnd := bytes.Index(photo, []byte{0xFF, 0xDA}), len(photo)-2
+	repeatScan := func(count int) []byte { return bytes.Repeat(photo[scanStart:scanEnd], count) }
+	for name, test := range map[string]struct {
+		file     []byte
+		expected error
+	}{
+		"long side":          {encodeFile(t, png.Encode, newPage(1, maxSideLength+1)), ErrTooLarge},
+		"longest side":       {encodeFile(t, png.Encode, newPage(1, maxSideLength)), nil},
+		"too many scans":     {slices.Concat(photo[:scanStart], repeatScan(maxScanCount+1), photo[scanEnd:]), ErrTooLarge},
+		"most scans":         {slices.Concat(photo[:scanStart], repeatScan(maxScanCount), photo[scanEnd:]), nil},
+		"data after the end": {slices.Concat(photo, repeatScan(maxScanCount+1)), nil},
+	} {
+		if _, err := Convert(test.file); !errors.Is(err, test.expected) {
+			t.Errorf("%s: error = %v, expected %v", name, err, test.expected)
+		}
+	}
+}

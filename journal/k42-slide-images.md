@@ -1,0 +1,12 @@
+# K42, in part: slides were rotated or gray
+
+Found by independent, model-run tests of the clients and of the code against its libraries' source.
+
+**Cause.** `imaging` reads the EXIF orientation of a JPEG only, and the conversion then dropped the tag of a PNG or WebP. The samples of a lossy WebP
+have a limited range, which only the PDF export expanded, and only without alpha.
+
+**Fix.** Uploads and exports share one `Decode`, which does both. It reads the tag with `bep/imagemeta`.
+
+**Cost.** One more dependency. Slides that were converted earlier stay as they are.
+
+**Tests.** `TestPNGIsTurnedUpright`, `TestConvertedLossyWebPStaysWhite`.
