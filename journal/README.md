@@ -92,3 +92,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A teacher who was offline at the end never learned of it](k43-missed-end.md)
 - [A partition during a core's replacement silenced every region](k23-partition-at-replacement.md)
 - [Without a quorum, video and speakers stopped although no device crashed](k52-seals.md)
+- [The upgrade from disk format 2 erased quizzes and scores](upgrade-replay-rules.md)
+- [K35: `student remove CLASS ..` ended the class](k35-dot-segments.md)
+- [K12: one JPEG made a board impossible to export](k12-rgb-jpeg.md)
+- [K14, in part: one image or export exhausted or blocked a gateway](k14-images.md)
+- [K42, in part: slides were rotated or gray](k42-slide-images.md)
+- [K47: uploads and downloads hung over HTTPS, and a slow upload failed](k47-http-limits.md)

@@ -54,8 +54,7 @@ func (c *Command) getActor() Actor {
 }
 
 func (c *classState) recordAudit(action AuditAction, command *Command) {
-	// An entry without conditions predates audit records. A replica whose snapshot includes it has no record of it.
-	if c.shard.conditions == (Conditions{}) {
+	if !c.shard.conditions.HasRules(RulesOfFormat3) {
 		return
 	}
 	record := AuditRecord{

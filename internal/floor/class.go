@@ -226,7 +226,9 @@ func (c *classState) executeRequest(call *routedCommand, output Output) class.An
 		event.Kind = class.EventStart
 	case request.Kind == class.RequestLowerAllHands && c.getHandCount() > 0:
 		c.lowerAllHands()
-		event.Kind = class.EventHandsLowered
+		if c.shard.conditions.HasRules(RulesOfFormat3) {
+			event.Kind = class.EventHandsLowered
+		}
 	case request.Kind.IsQuestion():
 		event, refusal = c.executeQuestionRequest(&call.Command)
 	}

@@ -1,10 +1,12 @@
 package floor
 
 // RuleVersion selects the rules by which a log entry is applied. Snapshots of different replicas end at different
-// entries, so an entry must have the same effect in every later release. Entries of formats 1 to 3 have version 0.
+// entries, so an entry must have the same effect in every later release. Entries of formats 1 and 2 have version 0.
 type RuleVersion uint8
 
 const (
+	// RulesOfFormat3 is the version of the entries that have Conditions without a version.
+	RulesOfFormat3 RuleVersion = 3
 	// RulesOfFormat4 is the version of the entries of disk format 4.
 	RulesOfFormat4 RuleVersion = 4
 	// CurrentRules is the version that a leader gives to new entries.
@@ -40,6 +42,7 @@ func AppendConditions(entry []byte, conditions Conditions) []byte {
 func decodeProposal(data []byte, proposal any) (conditions Conditions, err error) {
 	if data, err = decodeMode.UnmarshalFirst(data, proposal); err == nil && len(data) > 0 {
 		err = DecodeBody(data, &conditions)
+		conditions.RuleVersion = max(conditions.RuleVersion, RulesOfFormat3)
 	}
 	return conditions, err
 }

@@ -31,7 +31,7 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	}
 	if request.Kind == class.RequestBan {
 		c.removeQuestions(func(waiting waitingQuestion) bool { return waiting.User == request.User })
-		if c.head.Prompts.Question.User == request.User {
+		if c.head.Prompts.Question.User == request.User && c.shard.conditions.HasRules(RulesOfFormat3) {
 			c.appendEvent(class.Event{Kind: class.EventQuestionHide}, nil, output)
 		}
 	}

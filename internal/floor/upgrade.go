@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -52,4 +54,13 @@ func UpgradeParts(parts []Part) (upgraded []Part, changes []FileChange, err erro
 		slides[change.Class], upgraded = stored.Slides, append(upgraded, part)
 	}
 	return upgraded, changes, nil
+}
+
+// UpgradeVersion3Proposal gives the rules of format 3 to a proposal without Conditions. The program of that format applied
+// them to the entries of earlier formats too, and its own entries refer to the resulting event indexes.
+func UpgradeVersion3Proposal(proposal []byte) (upgraded []byte, hasChanged bool) {
+	if conditions, err := decodeMode.UnmarshalFirst(proposal, new(cbor.RawMessage)); err != nil || len(conditions) > 0 {
+		return proposal, false
+	}
+	return AppendConditions(slices.Clip(proposal), Conditions{RuleVersion: RulesOfFormat3}), true
 }

@@ -86,3 +86,16 @@ func TestAbsentAuditRecordIsReportedAndHidesNoOther(t *testing.T) {
 	delete(c.disks[1].Pairs, string(newChunkKey(0, testRoute.ID, floor.FirstAuditFile+1, 0)))
 	requireAuditRecords(t, c.addGateway(100), "ban first", "missing ", "ban third")
 }
+
+func TestStoreOfVersion3KeepsItsRulesForOlderEntries(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 0)
+	c.addPerson(link.RoleTeacher, "teacher", c.cores[0]).requireAccepted(newDraw(1))
+	c.nodes[1].groups[0].queueProposal(link.Address{Node: 1}, encodeVersion2Ban())
+	c.kernel.RunFor(time.Second)
+	c.disks[1].Pairs[string(keyHeader)] = newHeader(3, 1).Value
+	for restartIndex := range link.NodeID(2) {
+		c.killNode(1)
+		c.startNode(1)
+		requireAuditRecords(t, c.addGateway(50+restartIndex), "ban early")
+	}
+}

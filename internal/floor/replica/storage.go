@@ -152,6 +152,9 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 // upgradeLogs rewrites the shards' parts of an older format, in the write that completes the header. Their files, which can
 // exceed what one write holds, come before it.
 func (s *storage) upgradeLogs(loader *logLoader) error {
+	if loader.version == 3 {
+		s.upgradeVersion3Entries(loader.logs)
+	}
 	if loader.version == 0 || loader.version >= firstVersionWithFiles {
 		return nil
 	}
@@ -181,6 +184,21 @@ func (s *storage) upgradeLogs(loader *logLoader) error {
 		}
 	}
 	return nil
+}
+
+func (s *storage) upgradeVersion3Entries(logs map[floor.Group]*storedLog) {
+	for _, id := range slices.Sorted(maps.Keys(logs)) {
+		for _, entry := range logs[id].entries {
+			// An empty entry or a marker holds no proposal.
+			if len(entry.Data) < entryHeaderSize || binary.BigEndian.Uint16(entry.Data) == 0 {
+				continue
+			}
+			if proposal, hasChanged := floor.UpgradeVersion3Proposal(entry.Data[entryHeaderSize:]); hasChanged {
+				entry.Data = slices.Concat(entry.Data[:entryHeaderSize], proposal)
+				s.putMessage(newEntryKey(id, entry.GetIndex()), entry)
+			}
+		}
+	}
 }
 
 func (s *storage) putMutations(mutations []link.Mutation) {
