@@ -62,7 +62,7 @@ async function bundle(entryPoints) {
 }
 
 await bundle({ worker: "src/worker/main.ts", worklet: "src/worklet/main.ts", opus: "src/worker/opus.ts" });
-await bundle({ "pdf-worker": "node_modules/pdfjs-dist/legacy/build/pdf.worker.mjs" });
+await bundle({ "pdf-worker": "src/worker/pdf.ts" });
 await bundle({ pdf: "src/page/pdf.ts" });
 await bundle([
   { in: "src/lib/index.ts", out: "classroom" },

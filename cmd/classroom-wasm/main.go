@@ -39,7 +39,8 @@ var (
 // The unused linter does not treat go:wasmexport as a use.
 var _ = []any{
 	reserveInput, setClass, setRole, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
-	setBoardOperation, addPoint, submit, accept, setMuted, publishAudio, publishVideo, setVideoPreference, emitStatus, closeParticipant,
+	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
+	closeParticipant,
 }
 
 // main is not called in a reactor module.
@@ -184,6 +185,12 @@ func setMuted(now float64, isMuted bool, user string) bool {
 		setError(err.Error())
 	}
 	return err == nil
+}
+
+//go:wasmexport resumeMute
+func resumeMute(slot, invitation uint32, version float64, isMuted bool) {
+	mute := class.Mute{Invitation: class.EventIndex(invitation), Version: timeline.ClassTime(version), IsMuted: isMuted}
+	machine.ResumeMute(class.Slot(slot), mute)
 }
 
 // publishAudio publishes the first size bytes of the input, and reports whether they were sent.

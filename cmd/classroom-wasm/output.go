@@ -129,6 +129,18 @@ func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 	w.WriteBool("hasGrant", status.HasGrant)
 	w.WriteInt("viewerCount", int64(status.ViewerCount))
 	w.WriteInt("onTimeCount", int64(status.OnTimeCount))
+	w.BeginArray("pendingMutes")
+	for slot, mute := range &status.PendingMutes {
+		if mute.Invitation != 0 {
+			w.BeginObject("")
+			w.WriteInt("slot", int64(slot))
+			w.WriteInt("invitation", int64(mute.Invitation))
+			w.WriteInt("version", int64(mute.Version))
+			w.WriteBool("isMuted", mute.IsMuted)
+			w.EndObject()
+		}
+	}
+	w.EndArray()
 	emitEvent(w.EndEvent())
 }
 

@@ -187,6 +187,7 @@ func (m *Model) emitStage() {
 		w.WriteString("user", string(occupant.User))
 		w.WriteString("name", occupant.Name)
 		w.WriteBool("isSpeaking", occupant.Grant != 0)
+		w.WriteInt("invitation", int64(occupant.Invitation))
 		w.EndObject()
 	}
 	w.EndArray()

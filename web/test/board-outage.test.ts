@@ -142,6 +142,27 @@ test("the board", browserTestOptions, async (t) => {
     await assertLetters(teacher, student, "AD");
   });
 
+  await testInNewClass(
+    "gestures during a lost connection act on the page that they will find",
+    async (teacher, student) => {
+      await drawLetters(teacher, "ABC");
+      await teacher.waitUntilStrokeCount(3);
+      teacher.front.setMediaPaused(true);
+      await teacher.clickButton("Clear page");
+      await eraseLetters(teacher, "A", "C");
+      await teacher.clickButton("Undo");
+      await teacher.clickButton("New page");
+      await drawLetters(teacher, "D");
+      teacher.front.setMediaPaused(false);
+      await student.waitUntilText("#page", "Page 2 of 2");
+      await teacher.waitUntilStrokeCount(1);
+      await teacher.clickButton("New page");
+      assert.equal(await teacher.readText(".page-label"), "Page 3 of 3");
+      for (let count = 0; count < 2; count++) await teacher.clickButton("Previous page");
+      await assertLetters(teacher, student, "ABC");
+    },
+  );
+
   await testInNewClass("one undo restores a sweep over 120 strokes, after a reload", async (teacher, student) => {
     const strokeCount = 120;
     const { x, y, width, height } = (await teacher.page.locator("#board").boundingBox()) as DOMRect;

@@ -10,15 +10,14 @@ import { ClassStorage } from "../src/page/class-storage";
 import { MAX_REQUEST_WINDOW, MAX_UNDO_DEPTH } from "../src/shared/generated";
 
 function resetStorage(maxValueLength = Infinity): void {
-  const values = new Map<string, string>();
-  const localStorage = {
-    getItem: (key: string) => values.get(key) ?? null,
-    removeItem: (key: string) => values.delete(key),
+  const localStorage: Record<string, string> = Object.create({
+    getItem: (key: string) => localStorage[key] ?? null,
+    removeItem: (key: string) => delete localStorage[key],
     setItem(key: string, value: string) {
       if (value.length > maxValueLength) throw new DOMException("injected", "QuotaExceededError");
-      values.set(key, value);
+      localStorage[key] = value;
     },
-  };
+  });
   Object.defineProperty(globalThis, "localStorage", { value: localStorage, configurable: true });
 }
 
@@ -88,7 +87,7 @@ class PageModel {
           else this.#requests.push({ sequence: ++lastSequence, request, resolve });
         }),
     };
-    const storage = new ClassStorage({ id: session.id, classId: 1, role: "teacher", user });
+    const storage = new ClassStorage({ id: session.id, classId: 1, logEpoch: 0, role: "teacher", user });
     this.queue = new BoardQueue(session, storage, {
       handleChange() {},
       handleResult() {},
@@ -278,4 +277,11 @@ test("a full storage is reported, and leaves no outdated record", async (t) => {
   await runPendingTasks();
   assert.equal(page.queue.isStored, false);
   assert.deepEqual(new PageModel(floor).queue.entries, []);
+});
+
+test("the operations from before a restore are discarded", async () => {
+  startClass()[1].drawStrokes(1);
+  await runPendingTasks();
+  const storage = new ClassStorage({ id: "2", classId: 1, logEpoch: 7, role: "teacher", user: "teacher" });
+  assert.deepEqual([storage.loadRecord("boardQueue"), storage.hasDiscardedOperations], [undefined, true]);
 });

@@ -25,6 +25,30 @@ const isMissing = spawnSync("pulseaudio", ["--version"]).error !== undefined && 
 const skip =
   browserTestOptions.skip || (isMissing && "pulseaudio is not on PATH") || (isFirefox && "it is written for Chromium");
 
+/** Returns a WAV file of a 10 ms tick and silence, in base64. The probe repeats it after a pause of 400 ms. */
+function recordTick(): string {
+  const samples = Int16Array.from({ length: 24_000 }, (_, index) => (index < 480 ? 16_000 * Math.sin(index / 4) : 0));
+  // 48,000 bytes of mono, 16-bit samples at 48 kHz.
+  const header = "52494646a4bb000057415645666d7420100000000100010080bb000000770100020010006461746180bb0000";
+  return Buffer.concat([Buffer.from(header, "hex"), Buffer.from(samples.buffer)]).toString("base64");
+}
+
+test("a new speaker is heard while the teacher's microphone carries short sounds", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const [teacher, student] = await Promise.all([
+    fixture.enterClass("teacher", "teacher", { voice: "teacher", recording: recordTick() }),
+    fixture.enterClass("student", "student", { voice: "student" }),
+  ]);
+  await teacher.promoteStudent(student);
+  const startMs = Date.now();
+  await teacher.waitUntilHeard("student", 3);
+  assert.ok(Date.now() - startMs < 8000, `the student was heard after ${Date.now() - startMs} ms`);
+  assert.ok(
+    (await student.readProbe("heard")).some(({ peak }) => peak > AUDIBLE_PEAK),
+    "the student heard no tick",
+  );
+});
+
 test("a student on a loudspeaker sends no teacher speech back", { ...browserTestOptions, skip }, async (t) => {
   const fixture = await Fixture.start(t);
   // The canceller cannot estimate the delay of the probe's periodic tones, so the teacher says real words.

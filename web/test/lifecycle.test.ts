@@ -3,36 +3,15 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { getDocument, OPS } from "pdfjs-dist/legacy/build/pdf.mjs";
 import { browserTestOptions } from "./support/browser";
 import { CORNER_COLORS, takePhoto } from "./support/files";
-import { Fixture, type Person } from "./support/person";
+import { describePdf } from "./support/pdf";
+import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
 import { checkScreen } from "./support/screen";
 
 const CAMERA = { width: 320, frameRate: 5, isNumbered: false, paletteIndex: 0 };
 const TITLE = "Physics: forces and motion";
-
-/** Returns, for each page of a PDF, its orientation and its numbers of images and paths. */
-async function describePdf(path: string): Promise<string[]> {
-  const pdf = await getDocument({ data: new Uint8Array(readFileSync(path)), verbosity: 0 }).promise;
-  const descriptions: string[] = [];
-  for (let number = 1; number <= pdf.numPages; number++) {
-    const page = await pdf.getPage(number);
-    const { fnArray } = await page.getOperatorList();
-    const [imageCount, pathCount] = [OPS.paintImageXObject, OPS.constructPath].map(
-      (kind) => fnArray.filter((other) => other === kind).length,
-    );
-    const { width, height } = page.getViewport({ scale: 1 });
-    descriptions.push(`${width > height ? "wide" : "tall"}, ${imageCount} images, ${pathCount} paths`);
-  }
-  return descriptions;
-}
-
-async function saveFile(person: Person, label: string): Promise<string> {
-  const [download] = await Promise.all([person.page.waitForEvent("download"), person.clickButton(label)]);
-  return download.path();
-}
 
 test("a class's lifecycle", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
@@ -138,8 +117,8 @@ test("a class's lifecycle", browserTestOptions, async (t) => {
     }
     assert.deepEqual(await teacher.readProbe("tracks"), [], "the page opened a device");
     await checkScreen(teacher, "teacher-after-class");
-    assert.match(readFileSync(await saveFile(teacher, "Attendance"), "utf8"), /\nstudent,Amina Sadiq,/);
-    const pages = await describePdf(await saveFile(teacher, "Board and slides (PDF)"));
+    assert.match(readFileSync(await teacher.saveFile("Attendance"), "utf8"), /\nstudent,Amina Sadiq,/);
+    const pages = await describePdf(await teacher.saveFile("Board and slides (PDF)"));
     assert.deepEqual(pages, ["wide, 0 images, 1 paths", "tall, 1 images, 0 paths"]);
   });
 

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { browserTestOptions } from "./support/browser";
-import { CORNER_COLORS, takePhoto } from "./support/files";
+import { setTimeout as sleep } from "node:timers/promises";
+import { browserTestOptions, isFirefox } from "./support/browser";
+import { CORNER_COLORS, printPaper, takePhoto, writeDrawing, writePdf } from "./support/files";
+import { expectFailure } from "./support/known-bug";
 import { Fixture } from "./support/person";
 import { checkScreen } from "./support/screen";
 
@@ -24,6 +26,19 @@ test("uploads", browserTestOptions, async (t) => {
     await teacher.addSlides(await takePhoto(teacher.page, "lesson.jpg", RED));
     await teacher.waitUntilText(".page-label", "Page 1 of 2");
     await checkScreen(teacher, "teacher-slides-added");
+  });
+
+  await t.test("before the start no quiz opens, and a shared screen is not said to be seen", async () => {
+    await teacher.page.evaluate(() => {
+      navigator.mediaDevices.getDisplayMedia = async () => document.createElement("canvas").captureStream();
+    });
+    await teacher.clickButton("Share screen");
+    await teacher.waitUntilText('[data-key="screen"] > span', /^Students/);
+    const notice = await teacher.readText('[data-key="screen"] > span');
+    await teacher.clickButton("Stop sharing");
+    await teacher.click("#tab-quiz");
+    const canOpenQuiz = await teacher.page.getByRole("button", { name: "New quiz" }).isEnabled();
+    assert.deepEqual([notice, canOpenQuiz], ["Students will see your screen once the class is live.", false]);
   });
 
   await t.test("a waiting student gets no slide that the teacher looks at before the start", async () => {
@@ -47,6 +62,79 @@ test("uploads", browserTestOptions, async (t) => {
     await teacher.page.waitForSelector("#slide-progress", { state: "hidden" });
     assert.equal(await teacher.readText(".page-label"), "Page 2 of 4");
     assert.deepEqual(await student.readProbe("slideIds"), [1]);
+  });
+
+  assert.deepEqual(fixture.errors, []);
+});
+
+const skip = browserTestOptions.skip || (isFirefox && "only Chromium prints the test's PDF");
+
+test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
+  const fixture = await Fixture.start(t);
+  const teacher = await fixture.enterClass("teacher", "teacher", { isUnobserved: true });
+  const waitUntilUploaded = () => teacher.page.waitForSelector("#slide-progress", { state: "hidden" });
+  const SLIDE_URL = /\/pages\/\d+\/slide/;
+
+  await t.test("a file that is dropped during an upload follows it", async () => {
+    await teacher.drawStroke([0.5, 0.1], [0.5, 0.2]);
+    const photo = await takePhoto(teacher.page, "photo.jpg", RED);
+    await teacher.page.route(SLIDE_URL, (route) => teacher.addSlides(photo).then(() => route.continue()), { times: 1 });
+    await teacher.addSlides(writePdf("lesson.pdf", 2));
+    await teacher.waitUntilText(".page-label", /of 4$/);
+    await waitUntilUploaded();
+  });
+
+  await t.test("the removal of an upright slide does not stretch its strokes", async () => {
+    await teacher.page.fill("#page-number", "4");
+    await teacher.page.keyboard.press("Enter");
+    const source = await teacher.page.getAttribute("#slide img", "src");
+    await teacher.drawStroke([0.5, 0.05], [0.6, 0.05]);
+    await teacher.clickAndConfirm("Remove the slide");
+    await teacher.waitUntilCount(`#slide img[src="${source}"]`, 0);
+    const { width, height } = (await teacher.page.locator("#board").boundingBox()) as DOMRect;
+    assert.equal((width / height).toFixed(2), "0.75");
+  });
+
+  await t.test("the teacher is told of a file that is damaged in part, and of no intact one", async () => {
+    const paper = await printPaper(fixture.browser, 1);
+    const fontOffset = paper.buffer.indexOf("/Length1") + 1000;
+    const jpeg = await teacher.page.screenshot({ type: "jpeg", clip: { x: 0, y: 0, width: 64, height: 64 } });
+    const tableOffset = jpeg.indexOf("ffdb", 0, "hex") + 5;
+    const image = `/W 64 /H 64 /BPC 8 /CS /RGB /F [/AHx /DCT] ID ${jpeg.fill(0x55, tableOffset, tableOffset + 32).toString("hex")}>`;
+    const square = "10 10 100 100 re f";
+    await teacher.addSlides(
+      paper,
+      writeDrawing("intact.pdf", square),
+      writeDrawing("commands.pdf", `${square} 200 200 100 Ux#q f`),
+      { ...paper, name: "font.pdf", buffer: Buffer.from(paper.buffer).fill(0x55, fontOffset, fontOffset + 32) },
+      writeDrawing("photo.pdf", `${square} 99 0 0 99 200 200 cm BI ${image} EI`),
+    );
+    await waitUntilUploaded();
+    const names: string[] = (await teacher.readText(".notice")).match(/\S+(?= is damaged in part)/g) ?? [];
+    assert.deepEqual(names.filter((name) => name !== "photo.pdf").sort(), ["commands.pdf", "font.pdf"]);
+    await expectFailure("K42", () => assert.ok(names.includes("photo.pdf"), "a damaged JPEG image is not reported"));
+  });
+
+  await t.test("the next page names the files of an upload that a reload has interrupted", async () => {
+    await teacher.page.route(SLIDE_URL, () => {});
+    await teacher.addSlides(writePdf("first.pdf", 2), writePdf("second.pdf", 2));
+    await teacher.waitUntilText("#slide-progress", "Adding 1 of 2…");
+    await teacher.reloadAndJoin();
+    assert.match(await teacher.readText(".notice"), /missing or incomplete: first.pdf, second.pdf\./);
+    await teacher.page.unroute(SLIDE_URL);
+  });
+
+  await t.test("a file that is added before the board has arrived replaces no slide", async () => {
+    const pageCount = Number((await teacher.readText(".page-label")).split(" ").at(-1));
+    await teacher.page.reload();
+    await fixture.pauseNodes(["core"], async () => {
+      await teacher.click("#join");
+      await teacher.addSlides(writePdf("late.pdf", 1));
+      await sleep(2000);
+    });
+    await teacher.waitUntilText("#phase", "Live");
+    await waitUntilUploaded();
+    assert.equal(await teacher.readText(".page-label"), `Page 4 of ${pageCount + 1}`);
   });
 
   assert.deepEqual(fixture.errors, []);

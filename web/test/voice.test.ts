@@ -8,6 +8,8 @@ import { CaptureClock } from "../src/worker/capture-clock";
 import { detectCodec } from "../src/worker/video-decoder";
 import { EchoSuppressor } from "../src/worklet/echo-suppressor";
 import { FADE_LENGTH, Voice } from "../src/worklet/voice";
+import { generateSample, type VoiceName } from "./probe/speech";
+import { expectFailure } from "./support/known-bug";
 
 const QUANTUM_SIZE = 128;
 
@@ -135,6 +137,39 @@ test("a new microphone returns no echo until the canceller has converged", () =>
 
 test("a person who speaks first is not silenced by another voice", () => {
   assert.equal(Math.min(...suppressEcho(10, 15).slice(10)), 0.5);
+});
+
+test("short repeated sounds silence at most 1.5 s of a new speaker", () => {
+  for (const intervalFrameCount of [5, 20, 25]) {
+    for (const speechPeak of [0.015, 0.5]) {
+      const suppressor = new EchoSuppressor();
+      let silencedCount = 0;
+      for (let index = 0; index < 2000; index++) {
+        suppressor.observeOutput(new Float32Array(FRAME_SIZE / 2).fill(index % intervalFrameCount === 0 ? 0.5 : 0));
+        suppressor.observeOutput(new Float32Array(FRAME_SIZE / 2));
+        const input = new Float32Array(FRAME_SIZE).fill(speechPeak);
+        suppressor.processInput(input);
+        if (getPeak(input) === 0) silencedCount++;
+      }
+      assert.ok(silencedCount <= 75, `${silencedCount} frames are silenced at an interval of ${intervalFrameCount}`);
+    }
+  }
+});
+
+test("a new speaker who talks over another voice is heard from the first word", async () => {
+  const suppressor = new EchoSuppressor();
+  suppressor.restart();
+  const peaks = Array.from({ length: 25 }, (_, index) => {
+    const generateFrame = (voice: VoiceName) =>
+      Float32Array.from({ length: FRAME_SIZE }, (_, offset) =>
+        generateSample(voice, 20 * (index + offset / FRAME_SIZE)),
+      );
+    suppressor.observeOutput(generateFrame("teacher"));
+    const input = generateFrame("student");
+    suppressor.processInput(input);
+    return getPeak(input);
+  });
+  await expectFailure("K53", () => assert.ok(Math.max(...peaks) > 0, "the first 500 ms are silenced"));
 });
 
 test("capture times ignore jitter, and follow drift and a pause of the device", () => {

@@ -6,6 +6,12 @@
 import type { Command, TransformOptions } from "../shared/messages";
 import { buildAnswer, type Credentials, type Endpoint } from "./sdp";
 
+/**
+ * Chromium stops checking an unanswered UDP path after 15 s, and reports no failure while its TCP connection is pending.
+ * That can take minutes, in which it does not notice that the path has returned.
+ */
+const DIAL_TIMEOUT_MS = 12_000;
+
 /** Chrome's API before RTCRtpScriptTransform. */
 type EncodedStreamSource = (RTCRtpSender | RTCRtpReceiver) & { createEncodedStreams(): ReadableWritablePair };
 
@@ -27,6 +33,8 @@ interface Entry {
   connection: RTCPeerConnection;
   destination: MediaStreamAudioDestinationNode;
   isSupplying: boolean;
+  /** The `performance.now()` until which the node must answer, or Infinity once it has. */
+  answerDeadlineMs: number;
 }
 
 /** Owns the peer connections of one session, and the certificate and audio clock that they share. */
@@ -76,6 +84,12 @@ export class Carrier {
     this.#connections.delete(connectionId);
   }
 
+  /** Fails the dials that no node has answered in time. The caller polls, because a hidden tab's timers are throttled. */
+  expireDials(): void {
+    for (const [connectionId, { answerDeadlineMs }] of this.#connections)
+      if (performance.now() > answerDeadlineMs) this.#fail(connectionId, `no answer within ${DIAL_TIMEOUT_MS} ms`);
+  }
+
   closeAll(): void {
     for (const connectionId of this.#connections.keys()) this.close(connectionId);
   }
@@ -93,14 +107,23 @@ export class Carrier {
     });
     const destination = new MediaStreamAudioDestinationNode(this.#audioContext, { channelCount: 1 });
     const track = destination.stream.getAudioTracks()[0] as MediaStreamTrack;
-    this.#connections.set(connectionId, { connection, destination, isSupplying: false });
+    const entry = {
+      connection,
+      destination,
+      isSupplying: false,
+      answerDeadlineMs: performance.now() + DIAL_TIMEOUT_MS,
+    };
+    this.#connections.set(connectionId, entry);
     this.setFrameSupply(connectionId, true);
     connection.oniceconnectionstatechange = () => {
-      if (connection.iceConnectionState === "connected") this.#listener.handleAnswer?.(connectionId);
+      if (connection.iceConnectionState !== "connected") return;
+      entry.answerDeadlineMs = Infinity;
+      this.#listener.handleAnswer?.(connectionId);
     };
     connection.onconnectionstatechange = () => {
       // "disconnected" is ignored: a working connection flickers to it under heavy loss.
       if (connection.connectionState === "connected") {
+        entry.answerDeadlineMs = Infinity;
         this.#listener.handleOpen(connectionId);
       } else if (connection.connectionState === "failed") {
         this.#fail(connectionId, "ICE or DTLS failed");

@@ -23,6 +23,7 @@ export interface ClassInfo {
   awayTimeoutSeconds: number;
   /** "unknown" means that the class runs, and floor control did not answer. */
   state: "scheduled" | "waiting" | "live" | "away" | "ended" | "unknown";
+  endedAt: Date | undefined;
   /** The teacher who is in the class now. */
   teacher: Person | undefined;
 }
@@ -55,6 +56,7 @@ export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> 
     scheduledStart: reply.scheduled_start && new Date(reply.scheduled_start),
     awayTimeoutSeconds: reply.away_timeout_seconds,
     state: reply.state,
+    endedAt: reply.ended_at && new Date(reply.ended_at),
     teacher: reply.teacher,
   };
 }

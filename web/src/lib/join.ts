@@ -9,6 +9,7 @@ interface Reply {
   class: {
     name: string;
     id: number;
+    log_epoch?: number;
     shard: number;
     cores: number[];
     start_unix_seconds: number;
@@ -17,6 +18,7 @@ interface Reply {
   identity: { role: Role; user: string; name: string; session: string };
   ticket: string;
   ice_password: string;
+  session_token?: string;
   relays: NodeEndpoint[] | null;
   cores: NodeEndpoint[];
 }
@@ -28,6 +30,9 @@ export interface Admission {
   /** The ticket is bound to this certificate, so every connection presents it. */
   certificate: RTCCertificate;
   className: string;
+  logEpoch: number;
+  /** For HTTP requests about the class. */
+  token: string;
   credentials: Credentials;
   endpoints: Map<number, Endpoint>;
   config: Omit<ParticipantConfig, "video">;
@@ -130,6 +135,8 @@ export async function requestAdmission(gatewayUrls: readonly (string | URL)[], t
     gatewayUrl,
     certificate,
     className: reply.class.name,
+    logEpoch: reply.class.log_epoch ?? 0,
+    token: reply.session_token ?? token,
     credentials: { ticket: reply.ticket, password: reply.ice_password },
     endpoints: new Map([...relays, ...reply.cores].map((endpoint) => [endpoint.node, endpoint])),
     config: {

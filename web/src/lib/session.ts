@@ -1,7 +1,7 @@
 /** A person's presence in one class. */
 
 import type { Command, Report } from "../shared/messages";
-import type { Answer, FloorRequest, Role, SessionEvent, VideoPreference } from "../shared/types";
+import type { Answer, FloorRequest, PendingMute, Role, SessionEvent, VideoPreference } from "../shared/types";
 import { getAssetUrl, loadModule } from "./assets";
 import { AudioGraph } from "./audio";
 import { type CameraSource, startCamera } from "./camera";
@@ -94,8 +94,12 @@ export class Session {
   readonly role: Role;
   readonly className: string;
   readonly classId: number;
+  /** Changes when a restore rolls the class back, after which its event indexes are used again. */
+  readonly logEpoch: number;
   /** The gateway that admitted the session. */
   readonly gatewayUrl: string | URL;
+  /** For HTTP requests that name `classId`. A teacher's or moderator's outlasts the token of the join. */
+  readonly token: string;
   readonly slides: SlideStore;
   readonly #handleEvent: (event: SessionEvent) => void;
   readonly #admission: Admission;
@@ -116,13 +120,15 @@ export class Session {
   #screen: CameraSource | undefined;
   #stopCamera: (() => void) | undefined;
 
-  constructor({ handleEvent, token }: JoinOptions, admission: Admission, worker: Worker, audio: AudioGraph) {
+  constructor({ handleEvent }: JoinOptions, admission: Admission, worker: Worker, audio: AudioGraph) {
     const { config } = admission;
     ({ session: this.id, user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
     this.classId = config.classId;
+    this.logEpoch = admission.logEpoch;
     this.gatewayUrl = admission.gatewayUrl;
-    this.slides = new SlideStore(admission.gatewayUrl, token, this.className);
+    this.token = admission.token;
+    this.slides = new SlideStore(admission.gatewayUrl, this.token, this.className, this.classId);
     this.#handleEvent = handleEvent;
     this.#admission = admission;
     this.#worker = worker;
@@ -204,9 +210,14 @@ export class Session {
       startCamera(source, source === this.#screen, (command, transfer) => this.#postCommand(command, transfer));
   }
 
-  /** Lets the teacher mute a speaker. A "mutes" event follows if `user` holds a slot. */
+  /** Lets the teacher mute a speaker. The change is in a status's `pendingMutes` until a "mutes" event reports it. */
   setMuted(user: string, isMuted: boolean): void {
     this.#postCommand({ type: "setMuted", user, isMuted });
+  }
+
+  /** Continues the `pendingMutes` of this teacher's previous session. They override no later decision. */
+  resumeMutes(mutes: PendingMute[]): void {
+    this.#postCommand({ type: "resumeMutes", mutes });
   }
 
   /** Restarts the audio output after an "audioState" event has reported it suspended. */
@@ -304,6 +315,7 @@ export class Session {
         break;
       case "status":
         this.#pollAudioOutput();
+        this.#carrier.expireDials();
         break;
       case "ended":
       case "error":

@@ -6,10 +6,12 @@ import { checkResponse } from "./join";
 export class SlideStore {
   readonly #classUrl: URL;
   readonly #token: string;
+  readonly #classId: number;
 
-  constructor(gatewayUrl: string | URL, token: string, className: string) {
+  constructor(gatewayUrl: string | URL, token: string, className: string, classId: number) {
     this.#classUrl = new URL(`/v1/classes/${encodeURIComponent(className)}/`, gatewayUrl);
     this.#token = token;
+    this.#classId = classId;
   }
 
   /**
@@ -26,7 +28,10 @@ export class SlideStore {
 
   async #sendRequest(page: number, options: RequestInit): Promise<Response> {
     const headers = { Authorization: `Bearer ${this.#token}` };
-    const response = await fetch(new URL(`pages/${page}/slide`, this.#classUrl), { ...options, headers });
+    const response = await fetch(new URL(`pages/${page}/slide?id=${this.#classId}`, this.#classUrl), {
+      ...options,
+      headers,
+    });
     await checkResponse(response);
     return response;
   }

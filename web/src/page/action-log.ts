@@ -1,8 +1,10 @@
 /** The recent actions of a teacher or moderator, each with its state: pending, saved, or refused and why. */
 
 import type { Answer } from "../lib";
+import type { ClassStorage } from "./class-storage";
 import { createElement, setText } from "./dom";
 import { describeRefusal } from "./errors";
+import type { Notices } from "./notices";
 import { getString } from "./strings";
 
 const MAX_ENTRY_COUNT = 20;
@@ -18,6 +20,15 @@ export class ActionLog {
     createElement("h2", { id: "actions-title" }, getString("action.title")),
     this.#list,
   );
+  readonly #storage: ClassStorage;
+  readonly #pendingDescriptions = new Map<Promise<Answer>, string>();
+
+  constructor(storage: ClassStorage, notices: Notices) {
+    this.#storage = storage;
+    const actions = storage.loadRecord("pendingActions")?.join("; ");
+    if (actions) notices.showMessage("actions", getString("action.unconfirmed", { actions }));
+    this.#storeDescriptions();
+  }
 
   /** Adds an entry without a state, and returns the function that sets it. */
   addEntry(description: string): StateSetter {
@@ -31,8 +42,18 @@ export class ActionLog {
     };
   }
 
-  /** Shows the progress of a request, and resolves with whether it was accepted. */
+  /** Is `showRequest`, and tells the next page if this one closes before the answer. */
   async trackRequest(description: string, answerPromise: Promise<Answer>): Promise<boolean> {
+    this.#pendingDescriptions.set(answerPromise, description);
+    this.#storeDescriptions();
+    const isAccepted = await this.showRequest(description, answerPromise);
+    this.#pendingDescriptions.delete(answerPromise);
+    this.#storeDescriptions();
+    return isAccepted;
+  }
+
+  /** Shows the progress of a request, and resolves with whether it was accepted. */
+  async showRequest(description: string, answerPromise: Promise<Answer>): Promise<boolean> {
     const setState = this.addEntry(description);
     setState("pending", getString("action.pending"));
     const timerId = setTimeout(() => setState("pending", getString("action.delayed")), DELAY_NOTICE_MS);
@@ -40,5 +61,9 @@ export class ActionLog {
     clearTimeout(timerId);
     setState(refusal === undefined ? "saved" : "refused", refusal ?? getString("action.saved"));
     return refusal === undefined;
+  }
+
+  #storeDescriptions(): void {
+    this.#storage.storeRecord("pendingActions", [...this.#pendingDescriptions.values()]);
   }
 }

@@ -48,7 +48,7 @@ export class BoardChanges {
       page === this.#loadedPage ? room.boardArea.board.listStrokeIds() : undefined,
     );
     const unnumberedKey = `pendingOperations/${session.classId}/${session.user}` as const;
-    if (loadValue(unnumberedKey) !== undefined) reportLoss();
+    if (storage.hasDiscardedOperations || loadValue(unnumberedKey) !== undefined) reportLoss();
     storeValue(unnumberedKey, undefined);
   }
 

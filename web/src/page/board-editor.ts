@@ -1,17 +1,18 @@
 /** The teacher's toolbar and keys. They change only the page that the teacher sees. */
 
-import type { Session, SessionEvent } from "../lib";
+import type { Session, SessionEvent, Slide } from "../lib";
 import type { ActionLog } from "./action-log";
 import { allowRepeats } from "./activation";
 import { BoardChanges } from "./board-changes";
 import { BoardPages } from "./board-pages";
 import { BoardPen } from "./board-pen";
-import { formatColor } from "./board-view";
+import { BOARD_ASPECT, formatColor } from "./board-view";
 import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
 import { describeError } from "./errors";
 import type { Room } from "./room";
+import { renderWhiteSlide } from "./slide-source";
 import { getString } from "./strings";
 
 const COLORS = { black: 0x1b2430, blue: 0x1d5fd6, red: 0xd62839, green: 0x14874e, orange: 0xe07b00 };
@@ -33,7 +34,7 @@ export class BoardEditor {
   readonly #clearButton = createIconButton("trash", getString("board.clear"), () => this.#pen.clearPage());
   readonly #removeSlideButton = createIconButton("slides", getString("slides.remove"), () => this.#removeSlide());
   readonly #groups: HTMLFieldSetElement[];
-  #hasSlide = false;
+  #slide: Slide | undefined;
   #isEnabled = true;
 
   constructor(session: Session, room: Room, log: ActionLog, storage: ClassStorage) {
@@ -59,7 +60,7 @@ export class BoardEditor {
   }
 
   handleEvent(event: SessionEvent): void {
-    if (event.type === "board") this.#hasSlide = event.slide !== undefined;
+    if (event.type === "board") this.#slide = event.slide;
     this.changes.handleEvent(event);
     this.pages.handleEvent(event);
     this.#pen.handleEvent(event);
@@ -87,12 +88,12 @@ export class BoardEditor {
       getString(hasBoard ? "board.turning" : "board.loading", { page: this.pages.getPageNumber() }),
     );
     this.#undoButton.disabled = this.#clearButton.disabled = isTurning;
-    this.#removeSlideButton.disabled = isTurning || !this.#hasSlide;
+    this.#removeSlideButton.disabled = isTurning || this.#slide === undefined;
     this.#pen.renderOverlay();
   }
 
   async #removeSlide(): Promise<void> {
-    const page = this.pages.shownPage;
+    const [page, slide] = [this.pages.shownPage, this.#slide as Slide];
     const [title, label] = [
       getString("slides.confirmRemoval", { page: this.pages.getPageNumber() }),
       getString("slides.remove"),
@@ -100,10 +101,18 @@ export class BoardEditor {
     if (!(await confirmAction(title, getString("slides.removalHint"), label))) return;
     const setState = this.#log.addEntry(label);
     setState("pending", getString("action.pending"));
-    this.#session.slides.removeSlide(page).then(
+    this.#blankPage(page, slide).then(
       () => setState("saved", getString("action.saved")),
       (error) => setState("refused", describeError(error)),
     );
+  }
+
+  /** A page without a slide has the ratio BOARD_ASPECT. Where that would stretch strokes, a white slide keeps the shape. */
+  async #blankPage(page: number, { width, height }: Slide): Promise<void> {
+    const { ids, isExact } = this.changes.history.predictStrokeIds(page);
+    const isEmpty = isExact && ids.size === 0;
+    if (isEmpty || Math.abs(width / height - BOARD_ASPECT) < 0.01) await this.#session.slides.removeSlide(page);
+    else await this.#session.slides.setSlide(page, await renderWhiteSlide(width, height));
   }
 
   #handleKey(event: KeyboardEvent): void {

@@ -28,8 +28,7 @@ export class BoardPages {
   #reservedEnd = 0;
   /** The page after the last one that an upload has filled, which runs ahead of `#pageCount`. */
   #filledEnd = 0;
-  /** Whether `page` is known to have neither a slide nor a stroke. */
-  #isBlank = false;
+  #hasShownSlide = false;
 
   constructor(changes: BoardChanges) {
     this.#changes = changes;
@@ -68,13 +67,8 @@ export class BoardPages {
     this.hasBoard = true;
     this.#shownPages.delete(event.page);
     this.#shownPages.add(event.page);
-    if (this.page === event.page)
-      this.#isBlank = !event.isLoading && event.slide === undefined && event.strokes.length === 0;
+    this.#hasShownSlide = event.slide !== undefined;
     this.#render();
-  }
-
-  recordStroke(): void {
-    this.#isBlank = false;
   }
 
   turnPage(step: number): void {
@@ -88,8 +82,12 @@ export class BoardPages {
   }
 
   showPage(page: number): void {
-    this.#isBlank = page >= this.#getPageCount();
     this.#changes.queue.addOperation({ kind: "showPage", page });
+  }
+
+  /** An earlier page's requests can add pages until its session is closed. */
+  isPageCountKnown(): boolean {
+    return this.hasBoard && !this.#changes.queue.isRecovering();
   }
 
   /** Returns the first of `count` pages after all others, so the class sees none of them. "New page" skips them. */
@@ -128,9 +126,10 @@ export class BoardPages {
   }
 
   #isOnBlankLastPage(): boolean {
-    return (
-      this.#isBlank && this.page === this.#getEnd() - 1 && this.page >= Math.max(this.#reservedEnd, this.#filledEnd)
-    );
+    const { page } = this;
+    const { ids, isExact } = this.#changes.history.predictStrokeIds(page);
+    const isBlank = ids.size === 0 && (page >= this.#pageCount || (isExact && !this.#hasShownSlide));
+    return isBlank && page === this.#getEnd() - 1 && page >= Math.max(this.#reservedEnd, this.#filledEnd);
   }
 
   #getPageCount(): number {

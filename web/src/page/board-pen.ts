@@ -115,7 +115,6 @@ export class BoardPen {
     this.#addPoint(gesture, lastPoint);
     if (stroke === undefined) return;
     this.#pendingStrokes.set(stroke.id, stroke);
-    this.#pages.recordStroke();
     this.#timerId = setInterval(() => this.#sendPoints(gesture), SEND_INTERVAL_MS);
   }
 

@@ -154,7 +154,8 @@ export class BoardQueue {
   async #sendEntry(entry: QueueEntry): Promise<void> {
     const answerPromise = this.#session.submitRequest({ kind: "board", operation: entry.operation });
     const answer = await answerPromise.catch(() => undefined);
-    if (this.#isClosed) return;
+    // The operation stays unsaved, which the screen after the class reports.
+    if (this.#isClosed || answer?.refusal === "classEnded") return;
     const isAccepted = answer?.outcome === "accepted";
     if (isAccepted) entry.index = answer.index;
     else this.entries = this.entries.filter((other) => other !== entry);

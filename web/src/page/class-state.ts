@@ -51,6 +51,10 @@ export class ClassStateView {
     this.#render();
   }
 
+  isConnected(): boolean {
+    return this.lifecycle.state !== "connecting" && this.lifecycle.state !== "unreachable";
+  }
+
   #showQuality(status: Status): void {
     const quality = getQuality(status);
     this.quality.dataset.quality = quality;

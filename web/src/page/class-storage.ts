@@ -1,6 +1,6 @@
 /** What one person's page passes on to that person's next page in the same class. */
 
-import type { Session } from "../lib";
+import type { PendingMute, Session } from "../lib";
 import type { PageHistory } from "./board-history";
 import type { StoredQueue } from "./board-queue";
 import { listKeys, loadValue, storeValue } from "./storage";
@@ -11,19 +11,37 @@ const RECORD_LIFETIME_MS = 48 * 3_600_000;
 interface ClassRecords {
   /** The newest session of this browser. */
   owner: string;
+  logEpoch: number;
   boardQueue: StoredQueue;
   boardHistory: [page: number, history: PageHistory][];
+  pendingMutes: PendingMute[];
+  /** The descriptions of the unanswered actions that the next page does not repeat. */
+  pendingActions: string[];
+  /** The invitations of the turns on stage whose end this person has asked for, without an answer. */
+  pendingReleases: number[];
+  /** The names of the files that an upload has not finished. */
+  pendingFiles: string[];
+  /** The student's hand as it was last known or, with `isPending`, asked for. */
+  hand: { isRaised: boolean; isPending: boolean };
 }
 
 export class ClassStorage {
+  /** Whether unsaved operations on the board were discarded, because the class has been restored from a backup. */
+  readonly hasDiscardedOperations: boolean = false;
   readonly #prefix: `class/${string}/`;
   readonly #sessionId: string;
+  #isClosed = false;
 
-  constructor({ id, classId, role, user }: Pick<Session, "id" | "classId" | "role" | "user">) {
+  constructor({ id, classId, logEpoch, role, user }: Pick<Session, "id" | "classId" | "logEpoch" | "role" | "user">) {
     this.#prefix = `class/${classId}/${role}/${encodeURIComponent(user)}/`;
     this.#sessionId = id;
     for (const key of listKeys("class/"))
       if (Date.now() - (loadValue(key)?.storedAtMs ?? 0) > RECORD_LIFETIME_MS) storeValue(key, undefined);
+    if (this.loadRecord("logEpoch") !== logEpoch) {
+      this.hasDiscardedOperations = (this.loadRecord("boardQueue")?.entries.length ?? 0) > 0;
+      this.deleteRecords();
+    }
+    this.#writeRecord("logEpoch", logEpoch);
     this.#writeRecord("owner", id);
   }
 
@@ -38,7 +56,12 @@ export class ClassStorage {
 
   /** Returns whether the next page will find `value`. */
   storeRecord<Name extends keyof ClassRecords>(name: Name, value: ClassRecords[Name] | undefined): boolean {
-    return this.isOwner() && this.#writeRecord(name, value);
+    return !this.#isClosed && this.isOwner() && this.#writeRecord(name, value);
+  }
+
+  /** Keeps the records as they are, although closing the session settles every pending request. */
+  close(): void {
+    this.#isClosed = true;
   }
 
   deleteRecords(): void {

@@ -48,6 +48,22 @@ export async function fetchFallbackGatewayUrls(): Promise<string[]> {
   }
 }
 
+/**
+ * Calls `handleEnd` once the gateway says that the link's class has ended. It asks for as long as `screen` is shown, whenever
+ * `isNeeded` holds. Only for teachers and moderators, because a whole audience loses its connections together.
+ */
+export async function pollClassEnd(
+  link: Link,
+  screen: Element,
+  handleEnd: () => void,
+  isNeeded = () => true,
+): Promise<void> {
+  while (screen.isConnected) {
+    if (isNeeded() && (await readClassInfo(link))?.state === "ended" && screen.isConnected) return handleEnd();
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  }
+}
+
 /** Resolves with the first information about the class that satisfies `isExpected`. Only an expired link rejects. */
 export async function pollClassInfo(
   link: Link,

@@ -24,11 +24,12 @@ function createCard(title: string, ...children: HTMLElement[]): HTMLElement {
   return createElement("div", { class: "card" }, logo, heading, ...children);
 }
 
-export function showMessage(title: string, hint: string, ...buttons: HTMLElement[]): void {
+export function showMessage(title: string, hint: string, ...buttons: HTMLElement[]): HTMLElement {
   const card = createCard(title, createElement("p", {}, hint), ...buttons);
   showScreen(createElement("main", { class: "lobby" }, card));
   deferActivation(card);
   card.querySelector("h1")?.focus();
+  return card;
 }
 
 function createDataSaverOption(): HTMLElement {

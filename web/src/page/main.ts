@@ -7,8 +7,9 @@ import { ClassStorage } from "./class-storage";
 import { createElement } from "./dom";
 import { createDownloadButton } from "./downloads";
 import { pollEncoderProblems } from "./encoder-problems";
-import { type ExitReason, showEnd } from "./end-screen";
-import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassInfo, readClassInfo } from "./link";
+import { createEarlierButtons, describeEndedClass, type ExitReason, showEarlierClass, showEnd } from "./end-screen";
+import { listJoinedClasses, recordJoinedClass } from "./joined-classes";
+import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassEnd, pollClassInfo, readClassInfo } from "./link";
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { getVideoPreference, manageReception } from "./reception";
@@ -20,7 +21,7 @@ import { startWatching } from "./watcher";
 
 /** The width assumed for the teacher's picture until the screen is laid out. */
 const INITIAL_PICTURE_WIDTH = 320;
-/** The mean time between two checks whether a new class has the name of one that has ended. */
+/** The mean time between two checks of a student whether a new class has the name of one that has ended. */
 const SUCCESSOR_POLL_INTERVAL_MS = 20_000;
 
 /** Adds the controls of the session's role to `room`. */
@@ -37,12 +38,12 @@ function startRole(
   }
   if (session.role === "teacher") return new TeacherControls(link, session, room, devices, storage);
   const dataSaverButton = manageReception(room, (preference) => session.setVideoPreference(preference));
-  if (session.role === "student") return new StudentControls(session, room, devices, dataSaverButton);
+  if (session.role === "student") return new StudentControls(session, room, devices, dataSaverButton, storage);
   room.teacherTile.element.after(createElement("div", { class: "toggles" }, dataSaverButton));
   void pollEncoderProblems(link, room.element, (text) =>
     text ? room.notices.show("encoder", text) : room.notices.hide("encoder"),
   );
-  return new Moderation(session, room);
+  return new Moderation(session, room, storage);
 }
 
 async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> {
@@ -53,11 +54,16 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
     video: getVideoPreference(INITIAL_PICTURE_WIDTH),
     waitForClass: () => lobby.waitForClass(),
   });
-  const link = { ...lobby.link, gatewayUrl: session.gatewayUrl, classId: session.classId };
+  const link = { ...lobby.link, gatewayUrl: session.gatewayUrl, classId: session.classId, token: session.token };
   const room = new Room({ link, info: lobby.info, leave: confirmAndLeave });
   const storage = new ClassStorage(session);
   const controls = startRole(link, session, room, devices, storage);
   addEventListener("pagehide", () => leaveClass("left"));
+  room.handleClassEnd = () => leaveClass("classEnded");
+  if (link.role !== "student") {
+    recordJoinedClass(lobby.link, session.classId);
+    void pollClassEnd(link, room.element, room.handleClassEnd, () => !room.state.isConnected());
+  }
 
   async function confirmAndLeave(): Promise<void> {
     if ((await controls.prepareLeave?.()) !== false && room.element.isConnected) leaveClass("left");
@@ -65,11 +71,13 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
 
   function leaveClass(reason: ExitReason): void {
     if (!room.element.isConnected) return;
+    const warnings = controls.hasUnsavedChanges?.() ? [getString("leave.unsaved")] : [];
     controls.close?.();
+    storage.close();
     for (const device of Object.values(devices)) device.close();
     session.close();
     if (reason === "classEnded") storage.deleteRecords();
-    showEnd(link, reason);
+    showEnd(link, reason, ...warnings.map((text) => createElement("p", { id: "unsaved", class: "error" }, text)));
   }
 
   function handleEvent(event: SessionEvent): void {
@@ -92,24 +100,41 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
 
 /** An academy can give each day's class the same name, so an early student's link can find yesterday's. */
 function showEndedClass(link: Link, ended: ClassInfo): void {
-  showEnd({ ...link, classId: ended.id }, "classEnded");
-  if (link.role !== "student") return;
   const reloadPage = () => location.reload();
+  const notes = [describeEndedClass(ended), createElement("p", {}, getString("ended.successorHint"))];
+  showEnd({ ...link, classId: ended.id }, "classEnded", ...notes, ...createEarlierButtons(link, ended.id, reloadPage));
+  const intervalMs = link.role === "student" ? SUCCESSOR_POLL_INTERVAL_MS : undefined;
   // An expired link can lead to no later class.
-  pollClassInfo(link, ({ id }) => id !== ended.id, SUCCESSOR_POLL_INTERVAL_MS).then(reloadPage, () => {});
+  pollClassInfo(link, ({ id }) => id !== ended.id, intervalMs).then(reloadPage, () => {});
 }
 
 async function openLink(link: Link): Promise<void> {
   const { canJoin, canWatch } = getSupport();
-  if (!canJoin && !(canWatch && link.role === "student"))
-    return showMessage(getString("browser.unsupported"), getString("browser.unsupportedHint"));
+  if (!canJoin && !(canWatch && link.role === "student")) {
+    showMessage(getString("browser.unsupported"), getString("browser.unsupportedHint"));
+    return;
+  }
   // The join does not wait for the list.
   void fetchFallbackGatewayUrls().then((urls) => {
     link.fallbackGatewayUrls = urls;
   });
   const info = await readClassInfo(link);
+  const openNewest = () => openClass(link, info);
+  if (
+    info === undefined ||
+    listJoinedClasses(link).includes(info.id) ||
+    !(await showEarlierClass(link, info.id, openNewest))
+  )
+    openNewest();
+}
+
+function openClass(link: Link, info: ClassInfo | undefined): void {
+  const { canJoin } = getSupport();
   document.title = info?.title || link.className || getString("title");
-  if (info?.state === "ended") return showEndedClass(link, info);
+  if (info?.state === "ended") {
+    showEndedClass(link, info);
+    return;
+  }
   // The download overlaps the time that the person takes to tap. joinClass reports a failure.
   if (canJoin) loadModule().catch(() => {});
   const devices = createCaptureDevices(link.role);

@@ -1,8 +1,9 @@
 /** The controls that the teacher and moderators share: hands, questions, the quiz, people, and the buttons on the stage tiles. */
 
 import type { FloorRequest, Session, SessionEvent, StageSlot } from "../lib";
-import { ActionLog, type StateSetter } from "./action-log";
+import { ActionLog } from "./action-log";
 import { deferActivation, runBusy } from "./activation";
+import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel } from "./dom";
 import { HandQueue } from "./hand-queue";
@@ -11,13 +12,14 @@ import { createOptionsButton, createPersonActions, type PersonActions } from "./
 import { QuestionPanel } from "./question-panel";
 import { QuizPanel } from "./quiz-panel";
 import type { RoleControls, Room } from "./room";
+import { StageActions } from "./stage-actions";
 import { getString } from "./strings";
 import { Tabs } from "./tabs";
 
 const TAB_KEYS = ["hands", "questions", "quiz", "people"] as const;
 
 export class Moderation implements RoleControls {
-  readonly log = new ActionLog();
+  readonly log: ActionLog;
   readonly #session: Session;
   readonly #room: Room;
   readonly #actions: PersonActions;
@@ -28,12 +30,13 @@ export class Moderation implements RoleControls {
   readonly #tabs = new Tabs<(typeof TAB_KEYS)[number]>();
   /** By slot. */
   readonly #tileControls = new Map<number, { user: string; element: HTMLElement; muteButton: HTMLButtonElement }>();
-  readonly #pendingMutes = new Map<number, StateSetter>();
-  #mutedSlots: number[] = [];
+  readonly #stageActions: StageActions;
 
-  constructor(session: Session, room: Room) {
+  constructor(session: Session, room: Room, storage: ClassStorage) {
     this.#session = session;
     this.#room = room;
+    this.log = new ActionLog(storage, room.notices);
+    this.#stageActions = new StageActions(session, room, this.log, storage);
     this.#actions = createPersonActions(session, this.log);
     this.#queue = new HandQueue({
       ...this.#actions,
@@ -54,22 +57,17 @@ export class Moderation implements RoleControls {
     this.#questions.handleEvent(event);
     this.#quiz.handleEvent(event);
     this.#people.handleEvent(event);
+    this.#stageActions.handleEvent(event);
     if (event.type === "status") {
+      for (const [slot, { muteButton }] of this.#tileControls)
+        muteButton.setAttribute("aria-busy", String(this.#stageActions.isMutePending(slot)));
       // A hidden queue has no rows in view, so it is read when it is shown.
       if (!this.#queue.element.hidden) this.#queue.setReportedCount(event.handCount);
       this.#tabs.showCount("hands", event.handCount);
     } else if (event.type === "event" && event.reason && event.reason !== "demoted" && event.reason !== "unknown") {
       const name = this.#room.slots.find(({ user }) => user === event.user)?.name ?? "";
       this.log.addEntry(getString(`stage.${event.reason}`, { name }));
-    } else if (event.type === "mutes") {
-      for (const [slot, setState] of this.#pendingMutes) {
-        if (event.slots.includes(slot) === this.#mutedSlots.includes(slot)) continue;
-        setState("saved", getString("action.applied"));
-        this.#pendingMutes.delete(slot);
-      }
-      this.#mutedSlots = event.slots;
-      this.#renderTileControls();
-    } else if (event.type === "stage") {
+    } else if (event.type === "mutes" || event.type === "stage") {
       this.#renderTileControls();
     }
   }
@@ -83,12 +81,10 @@ export class Moderation implements RoleControls {
       if (this.#room.slots.some((entry) => entry.slot === slot && entry.user === user)) continue;
       element.remove();
       this.#tileControls.delete(slot);
-      this.#pendingMutes.get(slot)?.("refused", getString("refusal.notOnStage"));
-      this.#pendingMutes.delete(slot);
     }
     for (const entry of this.#room.slots) {
       const { muteButton } = this.#tileControls.get(entry.slot) ?? this.#addTileControls(entry);
-      const isMuted = this.#mutedSlots.includes(entry.slot);
+      const isMuted = this.#room.mutedSlots.includes(entry.slot);
       muteButton.hidden = this.#session.role !== "teacher";
       muteButton.disabled = !entry.isSpeaking;
       muteButton.classList.toggle("is-off", isMuted);
@@ -98,16 +94,9 @@ export class Moderation implements RoleControls {
 
   #addTileControls(entry: StageSlot) {
     const { slot, user, name } = entry;
-    const muteButton = createIconButton("microphone", "", () => {
-      if (this.#pendingMutes.has(slot)) return;
-      const setState = this.log.addEntry(muteButton.title);
-      setState("pending", getString("action.pending"));
-      this.#pendingMutes.set(slot, setState);
-      this.#session.setMuted(user, !this.#mutedSlots.includes(slot));
-    });
-    const demoteLabel = getString("stage.demote", { name });
-    const demoteButton = createIconButton("close", demoteLabel, () =>
-      runBusy(demoteButton, () => this.#submit(demoteLabel, { kind: "demote", user })),
+    const muteButton = createIconButton("microphone", "", () => this.#stageActions.toggleMute(entry));
+    const demoteButton = createIconButton("close", getString("stage.demote", { name }), () =>
+      runBusy(demoteButton, () => this.#stageActions.demoteSpeaker(entry)),
     );
     const buttons = [muteButton, demoteButton, createOptionsButton(entry, this.#actions)];
     const element = createElement("div", { class: "tile-controls" }, ...buttons);

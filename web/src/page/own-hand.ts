@@ -1,12 +1,14 @@
 /** The student's hand, as floor control has it. It is read again whenever something other than a tap may have changed it. */
 
 import type { Session, SessionEvent } from "../lib";
+import type { ClassStorage } from "./class-storage";
 import { describeRefusal } from "./errors";
 
 export class OwnHand {
   isRaised = false;
   isPending = false;
   readonly #session: Session;
+  readonly #storage: ClassStorage;
   readonly #handleChange: () => void;
   /** Counts the requests, so that the answer to an overtaken read is ignored. */
   #generation = 0;
@@ -15,9 +17,17 @@ export class OwnHand {
   #isReading = false;
   #isUnreachable = false;
 
-  constructor(session: Session, handleChange: () => void) {
+  constructor(session: Session, storage: ClassStorage, handleChange: () => void) {
     this.#session = session;
+    this.#storage = storage;
     this.#handleChange = handleChange;
+    const stored = storage.loadRecord("hand");
+    this.isRaised = stored !== undefined && stored.isRaised !== stored.isPending;
+  }
+
+  /** Returns whether floor control may have lowered the hand since it was last known to be raised. */
+  isUnconfirmed(): boolean {
+    return this.isRaised && this.#isStale;
   }
 
   handleEvent(event: SessionEvent): void {
@@ -39,20 +49,27 @@ export class OwnHand {
     this.#generation++;
     this.#isStale = this.isPending;
     this.isRaised = false;
+    this.#storeHand();
   }
 
   /** Resolves with the description of a refusal, or with undefined. */
   async setRaised(isRaised: boolean): Promise<string | undefined> {
     const generation = ++this.#generation;
     this.isPending = true;
+    this.#storage.storeRecord("hand", { isRaised, isPending: true });
     this.#handleChange();
     const refusal = await describeRefusal(
       this.#session.submitRequest(isRaised ? { kind: "raiseHand", lowersWhenAbsent: true } : { kind: "lowerHand" }),
     );
     this.isPending = false;
     if (refusal === undefined) [this.isRaised, this.#isStale] = [isRaised, generation !== this.#generation];
+    this.#storeHand();
     this.#handleChange();
     return refusal;
+  }
+
+  #storeHand(): void {
+    this.#storage.storeRecord("hand", { isRaised: this.isRaised, isPending: false });
   }
 
   async #readHand(): Promise<void> {
@@ -63,6 +80,7 @@ export class OwnHand {
     this.#isReading = false;
     if (answer?.outcome !== "accepted" || generation !== this.#generation) return;
     [this.isRaised, this.#isStale] = [answer.hands.length > 0, false];
+    this.#storeHand();
     this.#handleChange();
   }
 }

@@ -1,23 +1,28 @@
 /** Renders the pages of a PDF with PDF.js. It is a bundle of its own, which only a teacher who opens a PDF loads. */
 
-import { GlobalWorkerOptions, getDocument } from "pdfjs-dist/legacy/build/pdf.mjs";
+import { getDocument, PDFWorker } from "pdfjs-dist/legacy/build/pdf.mjs";
 import { getAssetUrl } from "../lib/assets";
+import type { DamageQuery } from "../shared/messages";
 import type { SlideSource } from "./slide-source";
-
-GlobalWorkerOptions.workerSrc = getAssetUrl("pdf-worker.js").href;
 
 /** Rejects with an error whose name is "PasswordException" if the file needs a password. */
 export async function openPdf(file: Blob): Promise<SlideSource> {
   const getDataUrl = (name: string) => new URL(`pdf/${name}/`, import.meta.url).href;
+  const data = await file.arrayBuffer();
+  const port = new Worker(getAssetUrl("pdf-worker.js"), { type: "module" });
+  const failure = new Promise<never>((_, reject) => {
+    port.onerror = () => reject(new TypeError("pdf-worker.js failed to load"));
+  });
   const task = getDocument({
-    data: await file.arrayBuffer(),
+    data,
+    worker: PDFWorker.create({ port }),
     cMapUrl: getDataUrl("cmaps"),
     iccUrl: getDataUrl("iccs"),
     standardFontDataUrl: getDataUrl("standard_fonts"),
     wasmUrl: getDataUrl("wasm"),
   });
-  const close = () => void task.destroy();
-  const pdf = await task.promise.catch((error) => {
+  const close = () => void task.destroy().finally(() => port.terminate());
+  const pdf = await Promise.race([task.promise, failure]).catch((error) => {
     close();
     throw error;
   });
@@ -33,6 +38,12 @@ export async function openPdf(file: Blob): Promise<SlideSource> {
       page.cleanup();
       return canvas;
     },
+    isDamaged: () =>
+      new Promise((resolve) => {
+        const { port1, port2: replyPort } = new MessageChannel();
+        port1.onmessage = (event) => resolve(event.data);
+        port.postMessage({ file, replyPort } satisfies DamageQuery, [replyPort]);
+      }),
     close,
   };
 }

@@ -13,6 +13,8 @@ const RESULT_DURATION_MS = 30_000;
 class QuizCard {
   readonly element: HTMLElement;
   readonly view: QuizView;
+  /** Whether this page or an earlier one has sent an answer. */
+  hasSentAnswer = false;
   readonly #session: Session | undefined;
   readonly #statusText = createElement("p", { class: "quiz-state", role: "status" });
   readonly #sendButton = createButton("primary", "", () => this.#sendAnswer());
@@ -54,7 +56,7 @@ class QuizCard {
 
   async #sendAnswer(): Promise<void> {
     if (this.#session === undefined || this.#isSending) return;
-    this.#isSending = true;
+    this.#isSending = this.hasSentAnswer = true;
     storeValue("answeredQuiz", { classId: this.#session.classId, quizId: this.view.quiz.id });
     this.render();
     const request = { kind: "answerQuiz", quiz: this.view.quiz.id, choice: this.view.choice } as const;
@@ -88,7 +90,8 @@ class QuizCard {
     if (results !== undefined && this.#isLoading) return ["pending", ""];
     if (results !== undefined) {
       const state = letter === "" ? "unanswered" : results.correct === this.#recordedChoice ? "right" : "wrong";
-      return [state, getString(`quiz.${state}`, { letter, correct: getOptionLetter(results.correct - 1) })];
+      const key = state === "unanswered" && this.hasSentAnswer ? "uncounted" : state;
+      return [state, getString(`quiz.${key}`, { letter, correct: getOptionLetter(results.correct - 1) })];
     }
     if (letter !== "") return ["saved", getString("quiz.saved", { letter })];
     if (this.#refusal !== undefined) return ["wrong", this.#refusal];
@@ -118,6 +121,7 @@ export function showQuizzes(container: HTMLElement, session?: Session): (event: 
       // Of those who join after the result, only a student who answered has a use for it.
       card = event.phase === "revealed" && !awaitsResult ? undefined : new QuizCard(event, session);
       if (card === undefined) return;
+      card.hasSentAnswer = awaitsResult;
       container.prepend(card.element);
       if (event.id !== openedId) card.loadAnswer();
     }

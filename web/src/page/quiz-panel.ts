@@ -19,6 +19,7 @@ export class QuizPanel {
   readonly #title = createElement("h2", {}, getString("quiz.title"));
   readonly #summary = createElement("p", { id: "quiz-summary", class: "quiz-state" });
   readonly #body = createElement("div", { class: "viewport", tabindex: "0" });
+  readonly #emptyText = createElement("p", { class: "empty" }, getString("quiz.empty"));
   readonly #newButton: HTMLButtonElement;
   readonly #closeButton: HTMLButtonElement;
   #view: QuizView | undefined;
@@ -38,6 +39,11 @@ export class QuizPanel {
   }
 
   handleEvent(event: SessionEvent): void {
+    if (event.type === "lifecycle") {
+      // A quiz would reach the students who wait.
+      this.#newButton.disabled = event.needsStart;
+      setText(this.#emptyText, getString(event.needsStart ? "quiz.needsStart" : "quiz.empty"));
+    }
     if (event.type === "quiz") this.#showQuiz(event);
     if (event.type === "snapshot" || (event.type === "event" && event.kind === "quizCancel")) this.#removeQuiz();
     if (event.type !== "status") return;
@@ -55,7 +61,7 @@ export class QuizPanel {
   #removeQuiz(): void {
     this.#view?.timer.remove();
     this.#view = undefined;
-    this.#body.replaceChildren(createElement("p", { class: "empty" }, getString("quiz.empty")));
+    this.#body.replaceChildren(this.#emptyText);
     setText(this.#summary, "");
     this.#render();
   }

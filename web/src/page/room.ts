@@ -23,6 +23,7 @@ export interface RoleControls {
   handleEvent(event: SessionEvent): void;
   /** Runs at a tap on Leave, and resolves with whether to go on. */
   prepareLeave?(): Promise<boolean>;
+  hasUnsavedChanges?(): boolean;
   /** Runs before the session closes. */
   close?(): void;
 }
@@ -49,6 +50,8 @@ export class Room {
   isScreenShared = false;
   /** Called at each change of `isScreenShared` and of the class's state. */
   handleTeacherChange: () => void = () => {};
+  /** Called when a gateway has said that the class has ended. */
+  handleClassEnd: () => void = () => {};
   readonly #link: Link;
   readonly #main: HTMLElement;
   readonly #announcer = createElement("div", { class: "visually-hidden", "aria-live": "polite" });

@@ -24,6 +24,7 @@ export class ScreenShare {
 
   handleEvent(event: SessionEvent): void {
     if (event.type === "encoderFailure" && event.device === "screen") this.#reportFailure(event.message);
+    if (event.type === "lifecycle" && this.#track !== undefined) this.#showNotice();
   }
 
   stop(): void {
@@ -43,7 +44,12 @@ export class ScreenShare {
     if (track === undefined) return;
     // The browser has a button of its own that ends the capture.
     track.onended = () => this.stop();
-    notices.show("screen", getString("screen.sharing"), {
+    this.#showNotice();
+  }
+
+  #showNotice(): void {
+    const isSeen = this.#room.state.lifecycle.state === "live";
+    this.#room.notices.show("screen", getString(isSeen ? "screen.sharing" : "screen.unseen"), {
       label: getString("screen.stop"),
       handleClick: () => this.stop(),
     });

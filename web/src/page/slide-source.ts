@@ -18,6 +18,8 @@ type CanvasFactory = (width: number, height: number, maxScale: number) => HTMLCa
 export interface SlideSource {
   pageCount: number;
   renderPage(index: number, createCanvas: CanvasFactory): Promise<HTMLCanvasElement>;
+  /** Reports, after the pages have been rendered, whether parts of them are missing or wrong. */
+  isDamaged?(): Promise<boolean>;
   close(): void;
 }
 
@@ -78,6 +80,8 @@ export async function openSlideSource(file: File): Promise<SlideSource> {
   }
   const { openPdf }: typeof import("./pdf") = await import(getAssetUrl("pdf.js").href);
   return openPdf(file).catch((error: Error) => {
+    // PDF.js reports the faults of a file as its own types.
+    if (error instanceof TypeError) throw error;
     const key = error.name === "PasswordException" ? "slides.password" : "slides.damaged";
     throw new SlideError(getString(key, { name }));
   });
@@ -99,7 +103,7 @@ function isBlank(canvas: HTMLCanvasElement): boolean {
   return new Uint32Array(data.buffer).every((pixel) => pixel === 0xffffffff);
 }
 
-/** Returns page `index` of `source` as an image file. PDF.js renders a page whose content is damaged as blank. */
+/** Returns page `index` of `source` as an image file. PDF.js renders a page whose whole content is damaged as blank. */
 export async function renderSlide(source: SlideSource, index: number): Promise<{ image: Blob; isBlank: boolean }> {
   const canvas = await source.renderPage(index, createCanvas);
   let image: Blob | undefined;
@@ -110,4 +114,8 @@ export async function renderSlide(source: SlideSource, index: number): Promise<{
     if (image.size <= TARGET_SIZE) break;
   }
   return { image: image as Blob, isBlank: isBlank(canvas) };
+}
+
+export function renderWhiteSlide(width: number, height: number): Promise<Blob> {
+  return encodeCanvas(createCanvas(width, height, 1), "image/jpeg", QUALITIES[0] as number);
 }

@@ -4,6 +4,7 @@ import { JoinError, type Session, type SessionEvent } from "../lib";
 import { MAX_PAGE_COUNT } from "../shared/generated";
 import { deferActivation } from "./activation";
 import type { BoardPages } from "./board-pages";
+import type { ClassStorage } from "./class-storage";
 import { createButton, createElement, createIconButton, setText } from "./dom";
 import { describeError } from "./errors";
 import { hasErrorCode } from "./link";
@@ -13,6 +14,7 @@ import { getString, language } from "./strings";
 
 /** The waits before each repetition of an upload that the network or floor control did not answer. */
 const RETRY_DELAYS_MS = [1000, 3000, 6000];
+const BOARD_POLL_INTERVAL_MS = 100;
 
 function sleep(durationMs: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
@@ -23,6 +25,7 @@ export class SlideUpload {
   readonly #session: Session;
   readonly #room: Room;
   readonly #pages: BoardPages;
+  readonly #storage: ClassStorage;
   readonly #input = createElement("input", {
     id: "slide-files",
     type: "file",
@@ -32,16 +35,22 @@ export class SlideUpload {
   });
   readonly #openButton = createButton("tool", getString("slides.open"), () => this.#input.click(), "slides");
   readonly #progress = createElement("span", { id: "slide-progress", hidden: "" });
-  readonly #cancelButton = createIconButton("close", getString("slides.cancel"), () => this.#controller?.abort());
+  readonly #cancelButton = createIconButton("close", getString("slides.cancel"), () => this.cancelUpload());
+  /** The files that are not finished. The first is being added. */
+  readonly #files: File[] = [];
   /** Undefined while nothing is uploaded. */
   #controller: AbortController | undefined;
   /** The page that the notice "addedSlides" names. */
   #offeredPage: number | undefined;
 
-  constructor(session: Session, room: Room, pages: BoardPages) {
+  constructor(session: Session, room: Room, pages: BoardPages, storage: ClassStorage) {
     this.#session = session;
     this.#room = room;
     this.#pages = pages;
+    this.#storage = storage;
+    const names = storage.loadRecord("pendingFiles")?.join(", ");
+    if (names) room.notices.showMessage("interruptedSlides", getString("slides.interrupted", { names }));
+    this.#storeFileNames();
     this.#cancelButton.hidden = true;
     this.#openButton.title = getString("slides.hint");
     this.element.append(this.#input, this.#openButton, this.#progress, this.#cancelButton);
@@ -61,6 +70,22 @@ export class SlideUpload {
     if (event.type !== "board" || this.#offeredPage === undefined) return;
     if (event.page === this.#offeredPage || event.deletedPages.includes(this.#offeredPage))
       this.#room.notices.hide("addedSlides");
+  }
+
+  isUploading(): boolean {
+    return this.#files.length > 0;
+  }
+
+  cancelUpload(): void {
+    this.#files.splice(1);
+    this.#controller?.abort();
+  }
+
+  #storeFileNames(): void {
+    this.#storage.storeRecord(
+      "pendingFiles",
+      this.#files.map(({ name }) => name),
+    );
   }
 
   /** Lets the teacher turn to the first page of an upload. A file can hold solutions, so the upload itself turns no page. */
@@ -83,24 +108,33 @@ export class SlideUpload {
     if (hadFocus) (controller ? this.#cancelButton : this.#openButton).focus();
   }
 
-  /** Adds `files` in the order of their names. It stops at the first failure, and keeps the pages before it. */
+  /** Adds `files` in the order of their names, after those that wait. It stops at the first failure, and keeps the pages before it. */
   async #addFiles(files: File[]): Promise<void> {
+    this.#files.push(...files.sort((a, b) => a.name.localeCompare(b.name, language, { numeric: true })));
+    this.#storeFileNames();
     if (this.#controller !== undefined || files.length === 0) return;
-    const controller = new AbortController();
-    this.#setController(controller);
     for (const key of ["slides", "blankSlides", "addedSlides"]) this.#room.notices.hide(key);
     this.#offeredPage = undefined;
-    files.sort((a, b) => a.name.localeCompare(b.name, language, { numeric: true }));
-    for (const [index, file] of files.entries()) {
+    for (let file = this.#files[0]; file !== undefined; file = this.#files[0]) {
+      const signal = this.#ensureSignal();
       try {
-        await this.#addFile(file, controller.signal);
+        await this.#addFile(file, signal);
       } catch (error) {
-        if (!controller.signal.aborted) this.#showFailure(file.name, error, files.length - index - 1);
-        break;
+        if (!signal.aborted) this.#showFailure(file.name, error, this.#files.splice(1).length);
       }
+      this.#pages.releasePages();
+      this.#files.shift();
+      this.#storeFileNames();
     }
-    this.#pages.releasePages();
     this.#setController(undefined);
+  }
+
+  /** A file that is added after a cancellation needs a new controller. */
+  #ensureSignal(): AbortSignal {
+    if (this.#controller?.signal.aborted === false) return this.#controller.signal;
+    const controller = new AbortController();
+    this.#setController(controller);
+    return controller.signal;
   }
 
   #showFailure(name: string, error: unknown, skippedCount: number): void {
@@ -110,9 +144,15 @@ export class SlideUpload {
     this.#room.notices.showMessage("slides", text + skipped);
   }
 
+  /** An upload replaces whatever its pages hold, so it needs the class's present number of pages. */
+  #isBoardCurrent(): boolean {
+    return this.#pages.isPageCountKnown() && this.#room.state.isConnected();
+  }
+
   async #addFile(file: File, signal: AbortSignal): Promise<void> {
     setText(this.#progress, getString("slides.opening"));
     const { name } = file;
+    while (!this.#isBoardCurrent() && !signal.aborted) await sleep(BOARD_POLL_INTERVAL_MS);
     const source = await openSlideSource(file);
     try {
       const count = source.pageCount;
@@ -140,6 +180,8 @@ export class SlideUpload {
         // The upload shares the teacher's uplink with the sound, so it leaves that idle for half of the time.
         await sleep(Math.min(performance.now() - startMs, RETRY_DELAYS_MS[0] as number));
       }
+      if (await source.isDamaged?.())
+        this.#room.notices.showMessage(`damagedSlides/${name}`, getString("slides.incomplete", { name }));
     } finally {
       source.close();
     }

@@ -3,6 +3,7 @@
 import { getSupport, type Phase, type Session, type SessionEvent, type Status } from "../lib";
 import { deferActivation } from "./activation";
 import type { CaptureDevices } from "./capture";
+import type { ClassStorage } from "./class-storage";
 import { createDeviceButton } from "./device-check";
 import { confirmAction } from "./dialog";
 import { createButton, createElement, setButtonText, setText } from "./dom";
@@ -23,6 +24,7 @@ export class StudentControls implements RoleControls {
   readonly #session: Session;
   readonly #room: Room;
   readonly #devices: CaptureDevices;
+  readonly #storage: ClassStorage;
   readonly #hand: OwnHand;
   readonly #statusText = createElement("p", { id: "own-state", role: "status" });
   readonly #handButton = createButton("primary", "", () => this.#toggleHand(), "hand");
@@ -37,13 +39,23 @@ export class StudentControls implements RoleControls {
   #phase: Phase = "connecting";
   /** What the student has asked of floor control about the slot, until the phase changes. */
   #pending: "accept" | "leave" | undefined;
+  /** The invitations of the turns that an earlier page has left, without an answer. */
+  #inheritedReleases: number[];
   #hasQuorum = true;
 
-  constructor(session: Session, room: Room, devices: CaptureDevices, dataSaverButton: HTMLElement) {
+  constructor(
+    session: Session,
+    room: Room,
+    devices: CaptureDevices,
+    dataSaverButton: HTMLElement,
+    storage: ClassStorage,
+  ) {
     this.#session = session;
     this.#room = room;
     this.#devices = devices;
-    this.#hand = new OwnHand(session, () => this.#render());
+    this.#storage = storage;
+    this.#inheritedReleases = storage.loadRecord("pendingReleases") ?? [];
+    this.#hand = new OwnHand(session, storage, () => this.#render());
     this.#questionEditor = new QuestionEditor(session, room);
     this.#handlePromptEvent = showPrompts(room, session);
     this.#handButton.id = "hand";
@@ -73,6 +85,7 @@ export class StudentControls implements RoleControls {
     room.actions.prepend(this.#deviceButton);
     room.controls.append(this.#statusText, this.#invitation, this.#audienceRow, this.#stageRow);
     devices.microphone.observe(() => this.#render());
+    if (storage.loadRecord("hand")?.isPending) void this.#toggleHand();
   }
 
   handleEvent(event: SessionEvent): void {
@@ -102,8 +115,15 @@ export class StudentControls implements RoleControls {
 
   #handleStatus({ phase, hasGrant, hasQuorum }: Status): void {
     this.#hasQuorum = hasQuorum;
+    const invitation = this.#findInvitation();
+    if (phase !== "invited" || invitation === undefined || this.#pending === "leave") return;
+    if (this.#inheritedReleases.includes(invitation)) void this.#leaveSlot();
     // A speaker who has reloaded the page goes on, with the devices off.
-    if (phase === "invited" && hasGrant) this.#session.acceptInvitation();
+    else if (hasGrant) this.#session.acceptInvitation();
+  }
+
+  #findInvitation(): number | undefined {
+    return this.#room.slots.find(({ user }) => user === this.#session.user)?.invitation;
   }
 
   #explainRelease({ user, reason }: SessionEvent & { type: "event" }): void {
@@ -153,7 +173,7 @@ export class StudentControls implements RoleControls {
   #getOwnState() {
     if (this.#pending === "leave") return "leaving";
     if (this.#pending === "accept") return this.#hasQuorum ? "" : "acceptPending";
-    if (this.#hand.isPending && !this.#hasQuorum) return "handPending";
+    if ((this.#hand.isPending || this.#hand.isUnconfirmed()) && !this.#hasQuorum) return "handPending";
     if (this.#phase !== "onStage") return this.#hand.isRaised && !this.#hasSlot() ? "handRaised" : "";
     if (this.#room.state.lifecycle.state === "unreachable") return "unreachable";
     if (this.#room.mutedSlots.includes(this.#room.findOwnSlot() ?? -1)) return "muted";
@@ -185,8 +205,11 @@ export class StudentControls implements RoleControls {
   /** The devices close at once, whether or not floor control can answer. */
   async #leaveSlot(): Promise<void> {
     this.#pending = "leave";
+    this.#inheritedReleases = [];
+    this.#storage.storeRecord("pendingReleases", [this.#findInvitation() ?? 0]);
     for (const device of Object.values(this.#devices)) device.close();
     const refusal = await describeRefusal(this.#session.submitRequest({ kind: "leave" }));
+    this.#storage.storeRecord("pendingReleases", undefined);
     if (refusal === undefined || this.#pending !== "leave") return;
     this.#pending = undefined;
     this.#room.notices.showMessage("request", refusal);

@@ -34,16 +34,18 @@ export class TeacherControls implements RoleControls {
   readonly #onTime = createElement("span", { class: "fact", hidden: "" }, createIcon("sound"), this.#onTimeText);
   readonly #startButton = createButton("primary", getString("start.button"), () => this.#startClass());
   readonly #endButton = createButton("danger", getString("end.button"), () => this.#endClass());
+  /** Ends the wait of End class for unsaved changes, with whether to go on. */
+  #resolveSaving: ((isEnding: boolean) => void) | undefined;
 
   constructor(link: Link, session: Session, room: Room, devices: CaptureDevices, storage: ClassStorage) {
     this.#link = link;
     this.#session = session;
     this.#room = room;
     session.setVideoPreference({ layerCount: 0, students: true });
-    this.#moderation = new Moderation(session, room);
+    this.#moderation = new Moderation(session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
     this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
-    this.#upload = new SlideUpload(session, room, this.#editor.pages);
+    this.#upload = new SlideUpload(session, room, this.#editor.pages, storage);
     this.#upload.element.prepend(this.#screenShare.button);
     this.#editor.toolbar.append(this.#upload.element);
     room.content.prepend(this.#editor.toolbar);
@@ -63,6 +65,7 @@ export class TeacherControls implements RoleControls {
     this.#screenShare.handleEvent(event);
     this.#upload.handleEvent(event);
     if (event.type === "status") this.#showAudience(event);
+    if (event.type === "status" && !this.hasUnsavedChanges()) this.#resolveSaving?.(true);
     if (event.type === "lifecycle" && event.needsStart === this.#startButton.hidden) {
       this.#startButton.hidden = !event.needsStart;
       this.#endButton.hidden = event.needsStart;
@@ -74,11 +77,18 @@ export class TeacherControls implements RoleControls {
     const seconds = this.#room.info?.awayTimeoutSeconds;
     const hasTimeout = seconds !== undefined && !this.#room.state.lifecycle.needsStart;
     const timeout = hasTimeout ? ` ${getString("leave.timeoutHint", { duration: formatDuration(seconds) })}` : "";
-    return confirmAction(getString("leave.teacherTitle"), getString("leave.teacherHint") + timeout, getString("leave"));
+    const unsaved = this.hasUnsavedChanges() ? ` ${getString("leave.unsaved")}` : "";
+    const hint = getString("leave.teacherHint") + timeout + unsaved;
+    return confirmAction(getString("leave.teacherTitle"), hint, getString("leave"));
+  }
+
+  hasUnsavedChanges(): boolean {
+    return this.#editor.changes.queue.listUnsavedEntries().length > 0 || this.#upload.isUploading();
   }
 
   close(): void {
     this.#editor.close();
+    this.#upload.cancelUpload();
     this.#screenShare.stop();
   }
 
@@ -104,12 +114,28 @@ export class TeacherControls implements RoleControls {
     );
   }
 
-  /** The session learns of the end as every other does. */
   async #endClass(): Promise<void> {
     if (!(await confirmAction(getString("end.title"), getString("end.hint"), getString("end.button")))) return;
-    this.#room.notices.show("end", getString("end.pending"));
-    await runBusy(this.#endButton, () => endClass(this.#link)).catch((error) =>
-      this.#room.notices.showMessage("end", getString("end.failed", { reason: describeError(error) })),
-    );
+    const { notices } = this.#room;
+    await runBusy(this.#endButton, async () => {
+      if (this.hasUnsavedChanges() && !(await this.#waitUntilSaved())) return notices.hide("end");
+      notices.show("end", getString("end.pending"));
+      await endClass(this.#link);
+      // A session without a connection would not learn of the end.
+      this.#room.handleClassEnd();
+    }).catch((error) => notices.showMessage("end", getString("end.failed", { reason: describeError(error) })));
+  }
+
+  /** The request that ends the class takes another path than the board's, and would overtake them. Resolves with whether to go on. */
+  #waitUntilSaved(): Promise<boolean> {
+    return new Promise((resolve) => {
+      this.#resolveSaving = resolve;
+      this.#room.notices.show(
+        "end",
+        getString("end.unsaved"),
+        { label: getString("end.discard"), handleClick: () => resolve(true) },
+        { label: getString("cancel"), handleClick: () => resolve(false) },
+      );
+    });
   }
 }

@@ -1,6 +1,6 @@
 /** The private protocol between the main thread, the worker and the WebAssembly module. */
 
-import type { FloorRequest, Role, SessionEvent, VideoPreference } from "./types";
+import type { FloorRequest, PendingMute, Role, SessionEvent, VideoPreference } from "./types";
 
 /** Identifies an encoded transform to the worker. */
 export interface TransformOptions {
@@ -86,6 +86,7 @@ export type Command =
   | { type: "submit"; callId: number; request: FloorRequest }
   | { type: "accept" }
   | { type: "setMuted"; user: string; isMuted: boolean }
+  | { type: "resumeMutes"; mutes: PendingMute[] }
   | { type: "setMicrophoneOn"; isOn: boolean }
   | { type: "attachRecorder"; port: MessagePort }
   | { type: "setCamera"; frames: ReadableStream<VideoFrame> | undefined; isScreen: boolean }
@@ -103,3 +104,9 @@ export type Report =
   | { type: "closeConnection"; connectionId: number }
   | { type: "submitted"; callId: number; sequence: number }
   | { type: "submitError"; callId: number; message: string };
+
+/** Asks pdf-worker.js whether `file`, whose pages it has rendered, is damaged in part. */
+export interface DamageQuery {
+  file: Blob;
+  replyPort: MessagePort;
+}

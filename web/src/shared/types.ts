@@ -107,6 +107,16 @@ export interface StageSlot extends Person {
   slot: number;
   /** False while the student is only invited. */
   isSpeaking: boolean;
+  /** The index of the event that invited the student, which identifies this turn. */
+  invitation: number;
+}
+
+/** A mute or unmute of the teacher that no core has confirmed. */
+export interface PendingMute {
+  slot: number;
+  invitation: number;
+  version: number;
+  isMuted: boolean;
 }
 
 export interface Status {
@@ -132,6 +142,7 @@ export interface Status {
   /** The size of the audience and the number in it that hears on time. Only the teacher gets them. */
   viewerCount: number;
   onTimeCount: number;
+  pendingMutes: PendingMute[];
 }
 
 /** A decoded video frame that is due. The receiver must close `frame`. */
@@ -185,7 +196,7 @@ export type SessionEvent =
   | ({ type: "picture" } & Picture)
   /** The peak amplitude that each slot played in the last 250 ms, from 0 to 1. */
   | { type: "levels"; levels: number[] }
-  /** The slots that the teacher has muted. */
+  /** The slots that the teacher has muted, once a core enforces that. */
   | { type: "mutes"; slots: number[] }
   | ({ type: "answer" } & Answer)
   | { type: "phase"; phase: Phase }

@@ -152,6 +152,11 @@ function executeCommand(command: Command): void {
         // The speaker has left meanwhile, which a "stage" event reports.
         if (!(error instanceof InvalidRequestError)) throw error;
       }
+      participant.emitStatus();
+      break;
+    case "resumeMutes":
+      for (const mute of command.mutes) participant.resumeMute(mute);
+      participant.emitStatus();
       break;
     case "attachStreams":
       attachTransform(command.options, command);

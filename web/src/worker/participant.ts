@@ -1,7 +1,7 @@
 /** A typed binding of cmd/classroom-wasm. Times are microseconds of the worker's monotonic clock. */
 
 import type { ModuleEvent, ParticipantConfig } from "../shared/messages";
-import type { FloorRequest, VideoPreference } from "../shared/types";
+import type { FloorRequest, PendingMute, VideoPreference } from "../shared/types";
 import { EpochStore } from "./epoch-store";
 import { createWasiImports } from "./wasi";
 
@@ -75,6 +75,7 @@ interface Exports {
   ): number;
   accept(now: number): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
+  resumeMute(slot: number, invitation: number, version: number, isMuted: boolean): void;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
   publishVideo(
     now: number,
@@ -226,6 +227,10 @@ export class Participant {
   setMuted(user: string, isMuted: boolean): void {
     const isSet = this.#exports.setMuted(getNow(), isMuted, ...this.#writeBytes(encoder.encode(user)));
     if (!isSet) throw new InvalidRequestError(this.#lastError);
+  }
+
+  resumeMute({ slot, invitation, version, isMuted }: PendingMute): void {
+    this.#exports.resumeMute(slot, invitation, version, isMuted);
   }
 
   publishAudio({ captureMs, isSilent, payload }: AudioInput): void {

@@ -3,7 +3,8 @@
  * audio output and the screen, so the page needs no test hook.
  */
 
-import type { SessionEvent, Status } from "../../src/lib";
+import type { Status } from "../../src/lib";
+import type { Report } from "../../src/shared/messages";
 import { type CameraOptions, createCamera, createNumberReader } from "./camera";
 import type { Observation, VoiceName } from "./speech";
 
@@ -40,6 +41,7 @@ const probe = {
   acknowledgedMs: [] as number[],
   /** The slides whose images the page has been given. */
   slideIds: [] as number[],
+  dialedNodes: [] as number[],
   tracks: [] as MediaStreamTrack[],
   /** The name of the error with which getUserMedia rejects. */
   deviceError: "",
@@ -134,9 +136,10 @@ globalThis.Worker = class extends Worker {
     // The test's server prefixes the script with the deletion of these globals.
     super(`${url}&missing=${probeOptions.missingApis ?? ""}`, options);
     if (String(url).includes("pdf-worker")) return;
-    this.addEventListener("message", ({ data }: MessageEvent<SessionEvent[]>) => {
+    this.addEventListener("message", ({ data }: MessageEvent<Report[]>) => {
       for (const event of data) {
         if (event.type === "status") probe.status = event;
+        if (event.type === "dial") probe.dialedNodes.push(event.node);
         if (event.type === "slide") probe.slideIds.push(event.id);
         if (event.type === "answer" && event.index > 0) probe.acknowledgedMs.push(Date.now());
       }

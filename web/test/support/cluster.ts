@@ -27,7 +27,7 @@ interface ClusterDescription {
 
 export interface Cluster extends ClusterDescription {
   directory: string;
-  issueToken(role: Role | "admin", user: string, name: string, className?: string): string;
+  issueToken(role: Role | "admin", user: string, name: string, className?: string, lifetime?: string): string;
   /** Sends a request with an operator's token. */
   requestAsAdmin(method: string, path: string, body?: object): Promise<Response>;
   /** Sends `signal` to the nodes with the ID `selector`, or whose name starts with it. */
@@ -43,8 +43,8 @@ export async function startCluster(scope: Scope, flags = ["--no-teacher"]): Prom
     await stop();
     rmSync(directory, { recursive: true });
   });
-  const issueToken: Cluster["issueToken"] = (role, user, name, className = description.class) => {
-    const claims = ["--class", className, "--role", role, "--user", user, "--name", name];
+  const issueToken: Cluster["issueToken"] = (role, user, name, className = description.class, lifetime = "12h") => {
+    const claims = ["--class", className, "--role", role, "--user", user, "--name", name, "--lifetime", lifetime];
     return execFileSync(binary, ["token", "--config", description.config, ...claims], { encoding: "utf8" }).trim();
   };
   return {

@@ -71,5 +71,12 @@ trailer <</Root 1 0 R ${trailerEntries}>>
   return { name, mimeType: "application/pdf", buffer: Buffer.from(text) };
 }
 
+/** Returns a PDF whose only page has the content stream `commands`. */
+export function writeDrawing(name: string, commands: string): TestFile {
+  const file = writePdf(name, 1);
+  const contents = `/Contents 4 0 R>> endobj\n4 0 obj <</Length ${commands.length}>> stream\n${commands}\nendstream endobj`;
+  return { ...file, buffer: Buffer.from(String(file.buffer).replace("842]>> endobj", `842] ${contents}`), "latin1") };
+}
+
 /** The entries of the standard security handler, with hashes that the empty password does not match. */
 export const ENCRYPTION = `/ID [<${"1".repeat(32)}> <${"1".repeat(32)}>] /Encrypt <</Filter /Standard /V 2 /R 3 /Length 128 /P -4 /O <${"2".repeat(64)}> /U <${"3".repeat(64)}>>>`;

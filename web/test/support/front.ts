@@ -10,7 +10,7 @@ import { json, text } from "node:stream/consumers";
 import { buildSync } from "esbuild";
 import type { NodeEndpoint } from "../../src/shared/messages";
 import type { Cluster, Scope } from "./cluster";
-import { startServer } from "./process";
+import { type Server, startServer } from "./process";
 
 /** A client's UDP path. ICE-TCP is withheld unless `allowsTcp` is set, and is not impaired. */
 export interface Link {
@@ -41,8 +41,13 @@ export function bundleScript(path: string): string {
 
 const tapScript = bundleScript("test/probe/tap.ts");
 
-/** Replaces the addresses of `endpoints` by those of a proxy that applies `link`, and returns its process ID. */
-async function impairEndpoints(scope: Scope, cluster: Cluster, endpoints: NodeEndpoint[], link: Link): Promise<number> {
+/** Replaces the addresses of `endpoints` by those of a proxy that applies `link`, and returns the proxy. */
+async function impairEndpoints(
+  scope: Scope,
+  cluster: Cluster,
+  endpoints: NodeEndpoint[],
+  link: Link,
+): Promise<Server<unknown>> {
   const flags = [
     `-loss=${link.lossRate}`,
     `-burst-loss=${link.burstLossRate ?? 0}`,
@@ -53,15 +58,12 @@ async function impairEndpoints(scope: Scope, cluster: Cluster, endpoints: NodeEn
     ...flags,
     ...endpoints.map(({ address }) => address),
   ]);
-  scope.after(() => {
-    process.kill(proxy.pid, "SIGCONT");
-    return proxy.stop();
-  });
+  scope.after(proxy.stop);
   for (const endpoint of endpoints) {
     endpoint.address = proxy.description[endpoint.address] as string;
     if (!link.allowsTcp) endpoint.tcp_address = "";
   }
-  return proxy.pid;
+  return proxy;
 }
 
 export async function startFront(scope: Scope, cluster: Cluster, link?: Link): Promise<Front> {
@@ -69,7 +71,7 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
   if (link && !existsSync(impairPath)) execFileSync("go", ["build", "-o", impairPath, "./test/impair"]);
   const paths: string[] = [];
   const sockets: Socket[] = [];
-  const proxyPids: number[] = [];
+  const proxies: Server<unknown>[] = [];
 
   async function handleRequest(request: IncomingMessage, response: ServerResponse): Promise<void> {
     const url = new URL(request.url ?? "", cluster.gateway_url);
@@ -86,7 +88,7 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
       return sendScript(missingApis.map((name) => `delete self.${name};`).join("") + (await text(reply)));
     if (link && url.pathname === "/v1/join" && reply.statusCode === 200) {
       const body = (await json(reply)) as { relays: NodeEndpoint[] | null; cores: NodeEndpoint[] };
-      proxyPids.push(await impairEndpoints(scope, cluster, [...(body.relays ?? []), ...body.cores], link));
+      proxies.push(await impairEndpoints(scope, cluster, [...(body.relays ?? []), ...body.cores], link));
       return void response.end(JSON.stringify(body));
     }
     reply.pipe(response.writeHead(reply.statusCode as number, reply.headers));
@@ -107,7 +109,7 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
       isAnswering = false;
     },
     setMediaPaused(isPaused) {
-      for (const pid of proxyPids) process.kill(pid, isPaused ? "SIGSTOP" : "SIGCONT");
+      for (const proxy of proxies) proxy.sendSignal(isPaused ? "SIGSTOP" : "SIGCONT");
     },
     getSentSize: () => sockets.reduce((sum, socket) => sum + socket.bytesWritten, 0),
   };

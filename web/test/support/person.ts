@@ -25,6 +25,8 @@ export interface PersonOptions extends ProbeOptions {
   name?: string;
   viewport?: { width: number; height: number };
   link?: Link;
+  /** A Go duration. */
+  tokenLifetime?: string;
   /** Defaults to a new profile. */
   profile?: BrowserContext;
 }
@@ -69,14 +71,23 @@ export class Fixture {
 
   /** Opens the lobby of `user`. */
   async openLobby(role: Role, user: string, options: PersonOptions = {}): Promise<Person> {
-    const { name = user, viewport = role === "student" ? PHONE : DESKTOP, link, profile, ...probeOptions } = options;
+    const {
+      name = user,
+      viewport = role === "student" ? PHONE : DESKTOP,
+      link,
+      profile,
+      tokenLifetime,
+      ...probeOptions
+    } = options;
     const front = await startFront(this.#scope, this.cluster, link);
     const context = profile ?? (await this.browser.newContext({ viewport }));
     context.setDefaultTimeout(TIMEOUT_MS);
     context.on("weberror", (error) => this.errors.push(error.error()));
     await context.addInitScript(`const probeOptions = ${JSON.stringify(probeOptions)};\n${probeScript}`);
     const page = await context.newPage();
-    await page.goto(`${front.origin}/#token=${this.cluster.issueToken(role, user, name, this.className)}`);
+    await page.goto(
+      `${front.origin}/#token=${this.cluster.issueToken(role, user, name, this.className, tokenLifetime)}`,
+    );
     return new Person(page, front, name);
   }
 
@@ -171,6 +182,12 @@ export class Person {
     await this.page.locator("dialog [type=radio]").first().check();
     await edit?.();
     await this.clickButton("Open quiz");
+  }
+
+  /** Clicks the button `label`, and returns the path of the file that it saves. */
+  async saveFile(label: string): Promise<string> {
+    const [download] = await Promise.all([this.page.waitForEvent("download"), this.clickButton(label)]);
+    return download.path();
   }
 
   addSlides(...files: TestFile[]): Promise<void> {

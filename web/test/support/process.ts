@@ -11,6 +11,7 @@ export const TIMEOUT_MS = 60_000;
 export interface Server<Description> {
   description: Description;
   pid: number;
+  sendSignal(signal: NodeJS.Signals): void;
   stop(): Promise<void>;
 }
 
@@ -25,7 +26,7 @@ export async function startServer<Description>(command: string, args: string[]):
     log += chunk;
   });
   const exit = once(child, "close");
-  const terminate = () => child.kill("SIGTERM");
+  const terminate = () => child.kill("SIGTERM") && child.kill("SIGCONT");
   process.once("exit", terminate);
   const timerId = setTimeout(terminate, TIMEOUT_MS);
   const [line] = await Promise.race([
@@ -37,6 +38,7 @@ export async function startServer<Description>(command: string, args: string[]):
   return {
     description: JSON.parse(line),
     pid: child.pid as number,
+    sendSignal: (signal) => child.kill(signal),
     async stop() {
       terminate();
       await exit;

@@ -1,0 +1,25 @@
+# K42: a PDF that is damaged in part went unnoticed
+
+**Found in** [this journal](repeated-taps.md) (J36).
+
+**Symptom.** A slide lacked text or showed a garbled picture, and the teacher was not told.
+
+**Cause.** PDF.js renders what it can read. It ignores the checksums of compressed streams, and by its source resolves a failed rendering even
+with `stopAtErrors`.
+
+**Fix.** After the pages are added, the PDF worker reports whether PDF.js warned of skipped content, or a compressed stream fails its
+checksum. The teacher then gets a notice that names the file.
+
+Overwriting 32 bytes at 120 evenly spaced offsets of two printed pages changed or prevented the rendering 106 times:
+
+| Detector | Reported |
+|---|---|
+| Errors, blank pages and warnings of PDF.js, the first attempt | 28 |
+| With the checksums too | 102 |
+
+One miss was a warning that is now matched. The other three were inside a JPEG image, which has no checksum. That remains a known issue.
+The streams of an encrypted file are not verified either.
+
+**Cost.** The worker reads and decompresses the file once more.
+
+**Test.** `web/test/slide-upload.test.ts`.

@@ -1,0 +1,24 @@
+/**
+ * The entry point of pdf-worker.js. PDF.js renders a page without the parts that it cannot read, and tells only its console,
+ * even with `stopAtErrors`. This worker answers a DamageQuery from those warnings and from the file's checksums.
+ */
+
+import "pdfjs-dist/legacy/build/pdf.worker.mjs";
+import type { DamageQuery } from "../shared/messages";
+import { hasDamagedStream } from "./pdf-checksums";
+
+/** Other warnings concern defects that PDF.js repairs, which many intact files have. */
+const DAMAGE_PATTERN =
+  /getOperatorList - ignoring (errors|XObject|Shading)|ignoring sub-stream|Invalid stream|Unable to decode image|decodeScan|Unknown command|Skipping command|Unterminated (hex )?string|(translate|preEvaluate)Font failed|translateFont - fetching|while parsing scan data -- ignoring/;
+
+let hasSkippedContent = false;
+const printWarning = console.warn;
+console.warn = (...values: unknown[]) => {
+  printWarning(...values);
+  hasSkippedContent ||= DAMAGE_PATTERN.test(String(values[0]));
+};
+
+self.addEventListener("message", async ({ data }: MessageEvent<DamageQuery | object>) => {
+  if ("replyPort" in data)
+    data.replyPort.postMessage(hasSkippedContent || (await hasDamagedStream(data.file).catch(() => false)));
+});
