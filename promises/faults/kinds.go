@@ -36,6 +36,7 @@ var kinds = []kind{
 	{"cut-outbound", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutOneWay(inside, outside) }},
 	{"cut-inbound", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutOneWay(outside, inside) }},
 	{"cut-two-regions", history.Tolerated, cutTwoRegions},
+	{"short-partitions", history.Tolerated, cutGatewaysBriefly},
 	{"kill-majority", history.NoQuorum, func(i *injection) { i.killNodes(i.pickNodes("floor", majorityCount)) }},
 	{"pause-majority", history.NoQuorum, func(i *injection) { i.pauseNodes(i.pickNodes("floor", majorityCount)) }},
 	{"long-quorum-loss", history.NoQuorum, func(i *injection) {
@@ -59,6 +60,16 @@ func killRegion(i *injection) {
 func cutTwoRegions(i *injection) {
 	index, inside, _ := i.pickRegion()
 	i.cutBothWays(inside, cluster.ListIDs(i.cluster.SelectNodes(cluster.Regions[(index+1)%len(cluster.Regions)])))
+}
+
+// cutGatewaysBriefly cuts the gateways off from each floor node in turn. TCP then delivers a write that has already been repeated.
+func cutGatewaysBriefly(i *injection) {
+	for _, replica := range cluster.ListIDs(i.pickNodes("floor", minorityCount+majorityCount)) {
+		i.cuts = nil
+		i.cutBothWays(cluster.ListIDs(i.cluster.SelectNodes("gateway")), []cluster.Host{replica})
+		i.sleepBetween(800*time.Millisecond, 2*time.Second)
+	}
+	i.addError(i.cluster.SetCuts(nil))
 }
 
 func isolateAllRegions(i *injection) {

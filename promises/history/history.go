@@ -36,6 +36,8 @@ type Class struct {
 	AuditStrokes map[uint64]uint32
 	// AuditAnswers maps each quiz and student of the final attendance report to the recorded choice.
 	AuditAnswers map[client.EventIndex]map[client.UserID]client.Choice
+	// HTTPLogs holds the writes that were sent to one gateway during this class.
+	HTTPLogs []*HTTPLog
 }
 
 // Roles of a Session.

@@ -65,6 +65,10 @@ func newFixture() fixture {
 	f.Sessions[joinerID].Joined = toTime(8)
 	banned := f.Sessions[bannedID]
 	banned.Ended, banned.Dismissal, banned.Final, banned.Mutes = toTime(20.1), client.DismissalBanned, nil, nil
+	ban, unban := history.AuditRecord{Action: "ban"}, history.AuditRecord{Action: "unban"}
+	f.HTTPLogs = []*history.HTTPLog{{Audit: []history.AuditRecord{ban, unban}, Writes: []history.HTTPWrite{
+		{AuditRecord: ban, Outcome: history.Unknown}, {AuditRecord: unban, Outcome: history.Accepted},
+	}}}
 	f.addEvents()
 	f.addRequests()
 	f.addMedia(teacherID, toTime(1), fixtureEnd)

@@ -30,6 +30,7 @@ var allRules = []rule{
 	{"consent", "a session is played only after it accepted that invitation", 1, false, checkConsent},
 	{"durable-strokes", "an acknowledged stroke is in the log and on the final board once, a refused one never", 1, false, checkStrokes},
 	{"durable-changes", "an acknowledged stage change or ban has one event, a refused one none", 1, false, checkChanges},
+	{"http-writes", "an HTTP write acts once if accepted, never if refused, and never after a later one", 1, false, checkHTTPWrites},
 	{"true-refusals", "the cause of a refusal held at some time during the request", 1, false, checkRefusals},
 	{"events-before-frames", "no teacher video at or after an event's final stamp is shown without the event", 1, false, checkStamps},
 	{"intact-media", "no frame is corrupt, repeated, reordered, undecodable, an echo, or off 0.8 to 1.25x", 1, false, checkFrames},

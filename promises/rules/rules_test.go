@@ -21,6 +21,12 @@ var plantedViolations = map[string]map[string]func(fixture){
 		"different content": func(f fixture) { f.Sessions[viewerID].Events[inviteIndex].User = "viewer" },
 		"older snapshot":    func(f fixture) { f.Sessions[viewerID].Events[auditIndex] = f.Sessions[viewerID].Events[0] },
 	},
+	"http-writes": {
+		"repeated":          func(f fixture) { f.HTTPLogs[0].Audit[0] = f.HTTPLogs[0].Audit[1] },
+		"lost":              func(f fixture) { f.HTTPLogs[0].Audit = nil },
+		"after a later one": func(f fixture) { slices.Reverse(f.HTTPLogs[0].Audit) },
+		"refused":           func(f fixture) { f.HTTPLogs[0].Writes[0].Outcome = history.Refused },
+	},
 	"six-speakers": {
 		"seventh slot":   func(f fixture) { f.changeEvent(inviteIndex, func(event *history.Event) { event.Slot = 7 }) },
 		"wrong snapshot": func(f fixture) { f.Sessions[viewerID].Events[0].Snapshot[2].User = "viewer" },

@@ -28,7 +28,7 @@ func (c *class) auditAndEnd(ctx context.Context) error {
 	for _, s := range c.sessions {
 		s.closeSession()
 	}
-	return errors.Join(err, c.auditAnswers(ctx))
+	return errors.Join(err, c.auditAnswers(ctx), c.auditHTTPLogs(ctx))
 }
 
 func (c *class) auditSessions(ctx context.Context) error {

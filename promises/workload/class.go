@@ -58,6 +58,9 @@ func startClass(ctx context.Context, w *Workload, index, studentCount int) (*cla
 	c.startActor(ctx, "listings", c.runListings)
 	c.startActor(ctx, "quizzes", c.runQuizzes)
 	c.startActor(ctx, "bans", c.runBans)
+	gatewayURL := w.GatewayURLs[index%len(w.GatewayURLs)]
+	c.startActor(ctx, "http-exclusions", func(ctx context.Context, random generator) { c.runHTTPExclusions(ctx, random, gatewayURL) })
+	c.startActor(ctx, "http-lifecycles", func(ctx context.Context, random generator) { c.runHTTPLifecycles(ctx, random, gatewayURL) })
 	if index > 0 {
 		c.startActor(ctx, "teacher", c.runTeacherChanges)
 	}

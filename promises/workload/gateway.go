@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,17 @@ import (
 )
 
 const httpTimeout = 10 * time.Second
+
+// statusError is the status of an unsuccessful HTTP reply.
+type statusError int
+
+func (e statusError) Error() string { return fmt.Sprintf("status %d", int(e)) }
+
+// getStatus returns the status in err, or 0.
+func getStatus(err error) int {
+	status, _ := errors.AsType[statusError](err)
+	return int(status)
+}
 
 // callAPI sends an admin request to each gateway in turn until one accepts it, and decodes the JSON reply into reply.
 func (w *Workload) callAPI(ctx context.Context, method, path string, body map[string]string, reply any) (err error) {
@@ -44,7 +56,7 @@ func (w *Workload) callGateway(ctx context.Context, method, url string, content 
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
 		message, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("%s %s: status %d: %s", method, url, response.StatusCode, message)
+		return fmt.Errorf("%s %s: %w: %s", method, url, statusError(response.StatusCode), message)
 	}
 	return json.NewDecoder(response.Body).Decode(reply)
 }

@@ -1,0 +1,27 @@
+package rules
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/promises/history"
+)
+
+func checkHTTPWrites(c *class, r *result) {
+	for _, log := range c.HTTPLogs {
+		indexes := map[history.AuditRecord][]int{}
+		for index, record := range log.Audit {
+			indexes[record] = append(indexes[record], index)
+		}
+		// nextIndex is the record of the next acknowledged write.
+		nextIndex := len(log.Audit)
+		for _, write := range slices.Backward(log.Writes) {
+			found := indexes[write.AuditRecord]
+			isOnceInOrder := len(found) == 1 && found[0] < nextIndex
+			r.expectTrue(isOnceInOrder && write.Outcome != history.Refused || len(found) == 0 && write.Outcome != history.Accepted,
+				"%s: %+v has the audit records %v, and the next acknowledged write has record %d", log.ClassName, write, found, nextIndex)
+			if isOnceInOrder && write.Outcome == history.Accepted {
+				nextIndex = found[0]
+			}
+		}
+	}
+}
