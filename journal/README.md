@@ -106,3 +106,14 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K53: the echo suppressor silenced a new speaker for half a minute](k53-echo-suppressor.md)
 - [The teacher's tools acted on a board that was not current](board-tools-on-a-stale-board.md)
 - [A browser stayed silent long after an outage](browser-dial-timeout.md)
+- [A delayed copy of an HTTP write reverted a later one](k01-delayed-writes.md)
+- [An accepted hand was not raised](k09-older-session-hand.md)
+- [An ended class's client removed a slide of the next class](k10-ended-client-slide.md)
+- [Listing the bans hung, and stalled other classes](k15-long-banned-id.md)
+- [A scheduled class went live after an interrupted creation](k17-interrupted-creation.md)
+- [A refused promotion took effect, and another was not refused](k25-refused-promotions.md)
+- [An ended class was served, and its successor refused](k31-ended-class-served.md)
+- [One scheduled start emptied the lists](k34-distant-schedule.md)
+- [Teachers' incarnations collided, and a new tab was told that it was replaced](k41-session-numbers.md)
+- [Similar names did not conflict, and an acceptance had the wrong error](k42-similar-names-and-accept.md)
+- [The Go client's writes ignored its fallback gateways](k49-fallback-gateways.md)
