@@ -37,7 +37,7 @@ type classState struct {
 	lifecycle lifecycleHistory
 	writes    writeHistory
 	scans     peopleScans
-	// teacherSession is the newest session of a teacher that has made an ordered request.
+	// teacherSession is head.Epoch.Teacher, or 0 if its epoch precedes format 4.
 	teacherSession uint64
 
 	slides  []slideRecord

@@ -12,7 +12,7 @@ func (c *classState) closeSession(command *Command) class.Answer {
 	if id >= command.Session {
 		return newRefusal(class.RefusalInvalid)
 	}
-	closed := c.members[command.User].getSession(id)
+	closed := c.members[command.User].getSession(id, command.Role)
 	if closed == nil {
 		return newRefusal(class.RefusalInvalid)
 	}

@@ -10,7 +10,7 @@ import (
 
 // Bounds of the state that makes ordered requests idempotent.
 const (
-	// maxSessionCount is the number of a person's newest sessions that can make ordered requests.
+	// maxSessionCount is the number of a person's newest sessions in one role that can make ordered requests.
 	maxSessionCount = 8
 	// maxStudentWindow and class.MaxRequestWindow bound the answers, and the held commands, of one
 	// session of a student and of a teacher.
@@ -33,22 +33,32 @@ type session struct {
 	Role link.Role `cbor:"110,keyasint,omitempty"`
 }
 
+func (m *member) findSession(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(m.Sessions, id, func(s *session, id uint64) int { return cmp.Compare(s.ID, id) })
+}
+
 // getSession returns the session with id, and creates it if necessary. It returns nil for a session
-// that is older than all retained ones, because its requests may already have taken effect.
-func (m *member) getSession(id uint64) *session {
-	index, isFound := slices.BinarySearchFunc(m.Sessions, id, func(s *session, id uint64) int { return cmp.Compare(s.ID, id) })
-	if isFound {
-		return m.Sessions[index]
+// that is older than all retained ones of role, because its requests may already have taken effect.
+func (m *member) getSession(id uint64, role link.Role) *session {
+	index, isFound := m.findSession(id)
+	if !isFound {
+		m.Sessions = slices.Insert(m.Sessions, index, &session{ID: id})
 	}
-	if index == 0 && len(m.Sessions) == maxSessionCount {
-		return nil
+	current, count := m.Sessions[index], 0
+	current.Role = role
+	for index, other := range slices.Backward(m.Sessions) {
+		if other.Role == role || other.Role == 0 {
+			count++
+		}
+		if count > maxSessionCount {
+			m.Sessions = slices.Delete(m.Sessions, index, index+1)
+			if other == current {
+				return nil
+			}
+			break
+		}
 	}
-	created := &session{ID: id}
-	m.Sessions = slices.Insert(m.Sessions, index, created)
-	if len(m.Sessions) > maxSessionCount {
-		m.Sessions = slices.Delete(m.Sessions, 0, 1)
-	}
-	return created
+	return current
 }
 
 func (s *session) findAnswer(sequence uint32) (int, bool) {
@@ -97,17 +107,11 @@ func (s *session) recordAnswer(answer class.Answer, window int) {
 	}
 }
 
-func (c *classState) recordRole(current *session, role link.Role) {
-	current.Role = role
-	if role == link.RoleTeacher {
-		c.teacherSession = max(c.teacherSession, current.ID)
-	}
-}
-
-// isReplaced reports whether a request of current could revert an acknowledged one of the session that has replaced it.
+// isReplaced reports whether a request of current could revert an acknowledged one of a later session. A teacher's session
+// also counts as replaced until its first epoch opens.
 func (c *classState) isReplaced(author *member, current *session) bool {
 	if current.Role == link.RoleTeacher {
-		return current.ID < min(c.head.Epoch.Teacher, c.teacherSession) && !c.head.Ended
+		return c.teacherSession != 0 && current.ID != c.teacherSession && !c.head.Ended
 	}
 	return slices.ContainsFunc(author.Sessions, func(other *session) bool { return other.ID > current.ID && other.Role == current.Role })
 }
@@ -115,7 +119,11 @@ func (c *classState) isReplaced(author *member, current *session) bool {
 // applyOrderedCommand executes a command at most once, after its predecessor.
 func (c *classState) applyOrderedCommand(author *member, call *routedCommand, output Output) {
 	request := &call.Command.Request
-	current := author.getSession(call.Command.Session)
+	role, hasCurrentRules := call.Command.Role, c.shard.conditions.HasRules(RulesOfFormat4)
+	if !hasCurrentRules {
+		role = 0
+	}
+	current := author.getSession(call.Command.Session, role)
 	if current == nil {
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeReplaced})
 		return
@@ -127,10 +135,6 @@ func (c *classState) applyOrderedCommand(author *member, call *routedCommand, ou
 	window := class.MaxRequestWindow
 	if call.Command.Role == link.RoleStudent {
 		window = maxStudentWindow
-	}
-	hasCurrentRules := c.shard.conditions.HasRules(RulesOfFormat4)
-	if hasCurrentRules {
-		c.recordRole(current, call.Command.Role)
 	}
 	current.discardBelow(request.Oldest)
 	isReplaced := hasCurrentRules && c.isReplaced(author, current)

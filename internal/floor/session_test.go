@@ -58,3 +58,26 @@ func TestStudentGetsEveryAnswerAfterLosingAll(t *testing.T) {
 		}
 	}
 }
+
+func TestModeratorSessionsDoNotEvictTheTeachers(t *testing.T) {
+	s, moderator := newTestShard(t), teacher
+	moderator.Role = link.RoleModerator
+	for range maxSessionCount + 1 {
+		moderator.Session++
+		s.requireAnswer(moderator, class.Request{Kind: class.RequestListHands}, 0)
+	}
+	if answer := s.requireAnswer(teacher, newInvite("a"), 0); answer.Outcome != class.OutcomeAccepted {
+		t.Fatalf("the teacher's answer is %+v, expected an acceptance", answer)
+	}
+}
+
+func TestTeacherSessionChangesNothingAfterAnothersEpoch(t *testing.T) {
+	for _, session := range []uint64{1, 3} {
+		s, replaced := newTestShard(t), teacher
+		replaced.Session = session
+		s.applyBatch(11, Batch{Claims: []EpochClaim{{Class: testRoute.ID, Holder: 2, Time: 1, User: "substitute"}}})
+		if s.applyRequest(replaced, newDraw(1, 0, 1)); s.readClass(testRoute.ID).head.Index != 1 {
+			t.Errorf("session %d has drawn in the epoch of session 2", session)
+		}
+	}
+}

@@ -105,6 +105,9 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 	c.recordAvailability()
 	wasScheduled := c.final.Lifecycle.NeedsStart
 	if !c.head.Ended {
+		if claim.User != "" && c.shard.conditions.HasRules(RulesOfFormat4) {
+			c.teacherSession = claim.Holder
+		}
 		if claim.IsScheduled {
 			c.scheduleStart(output)
 		}
@@ -137,7 +140,8 @@ func (c *classState) finalizeEvents(last class.EventIndex, stamp timeline.ClassT
 func (c *classState) answerWaiter(author *waiter, event *class.Event, output Output) {
 	key := author.Key
 	answer := Answer{class.Answer{Sequence: key.Sequence, Outcome: class.OutcomeAccepted, Index: event.Index, Stamp: event.Stamp}}
-	if current := c.members[key.User].getSession(key.Session); current != nil {
+	if sessionIndex, isRetained := c.members[key.User].findSession(key.Session); isRetained {
+		current := c.members[key.User].Sessions[sessionIndex]
 		if index, isFound := current.findAnswer(key.Sequence); isFound {
 			current.Answers[index] = answer
 		}
