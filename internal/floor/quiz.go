@@ -34,7 +34,7 @@ func (c *classState) startQuiz(request *class.Request) (class.Event, class.Refus
 	if len(c.quizzes) >= MaxQuizCount {
 		return class.Event{}, class.RefusalLimitReached
 	}
-	if count := len(c.quizzes); count > 0 {
+	if count := len(c.quizzes); count > 0 && c.shard.conditions.HasRules(RulesOfFormat3) {
 		c.quizzes[count-1].ClosesAt = c.getQuizClose(count - 1)
 	}
 	c.quizzes = append(c.quizzes, QuizRecord{
@@ -118,7 +118,9 @@ func (c *classState) admitChoice(student *member, quizIndex int, request *class.
 		return true
 	}
 	// A refusal is final, although another node may still hold a copy with an earlier receipt.
-	student.LateQuiz = max(student.LateQuiz, request.QuizID)
+	if c.shard.conditions.HasRules(RulesOfFormat3) {
+		student.LateQuiz = max(student.LateQuiz, request.QuizID)
+	}
 	return false
 }
 

@@ -1,12 +1,17 @@
 package floor
 
 import (
+	"cmp"
 	"compress/gzip"
+	"fmt"
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"testing"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -20,6 +25,8 @@ type sampleLog struct {
 		// Checksum is the result of computeChangeChecksum in that version.
 		Checksum uint32
 	}
+	// Parts takes the place of the checksums in formats 1 and 2, which encode a state differently. It follows the last entry.
+	Parts []Part
 }
 
 func readSampleLogs(t *testing.T, path string) (logs []sampleLog) {
@@ -74,6 +81,56 @@ func TestReleasedLogsReplayToTheSameState(t *testing.T) {
 					t.Errorf("%s: entry %d of log %d gives checksum %x and error %v, expected checksum %x: %.200x",
 						path, index, logIndex, checksum, err, entry.Checksum, entry.Data)
 					break
+				}
+			}
+		}
+	}
+}
+
+// describeClass returns each field of the class's part. It leaves out what those formats did not store or computed otherwise,
+// and what no later entry refers to: the numbers of hands, the start of a grant, and whether an empty report is deleted.
+func describeClass(c *classState) map[string]string {
+	snapshot := c.takeSnapshot()
+	snapshot.LastHandNumber, snapshot.FirstFile = 0, min(snapshot.FirstFile, FirstAttendanceFile)
+	for slot := range c.final.Stage {
+		c.final.Stage[slot].Since = 0
+	}
+	for _, student := range c.hands {
+		student.HandNumber = 0
+	}
+	fields := map[string]string{"final state": fmt.Sprintf("%x", c.prepareFinalState(nil).Encode())}
+	for field, value := range reflect.ValueOf(snapshot).Fields() {
+		if field.IsExported() && !value.IsZero() && (value.Kind() != reflect.Slice || value.Len() > 0) {
+			fields[field.Name] = fmt.Sprintf("%x", EncodeBody(value.Interface()))
+		} else {
+			fields[field.Name] = ""
+		}
+	}
+	return fields
+}
+
+func TestLogsOfFormats1And2ReplayToTheirSnapshots(t *testing.T) {
+	for version := 1; version <= 2; version++ {
+		for logIndex, log := range readSampleLogs(t, fmt.Sprintf("testdata/snapshots-version-%d.cbor.gz", version)) {
+			replayed, restored := NewShard(), NewShard()
+			for i, entry := range log.Entries {
+				// The logs include malformed entries.
+				_ = replayed.Apply(uint64(i+1), entry.Origin, entry.Data, &recordedOutput{})
+			}
+			slices.SortStableFunc(log.Parts, func(a, b Part) int { return cmp.Compare(class.ID(a.ID), class.ID(b.ID)) })
+			parts, _, err := UpgradeParts(log.Parts)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, part := range parts {
+				if _, err := restored.RestorePart(&part); err != nil {
+					t.Fatal(err)
+				}
+				expected := describeClass(restored.readClass(class.ID(part.ID)))
+				for name, value := range describeClass(replayed.readClass(class.ID(part.ID))) {
+					if value != expected[name] {
+						t.Errorf("version %d, log %d: %s is %.300s, expected %.300s", version, logIndex, name, value, expected[name])
+					}
 				}
 			}
 		}
