@@ -117,3 +117,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Teachers' incarnations collided, and a new tab was told that it was replaced](k41-session-numbers.md)
 - [Similar names did not conflict, and an acceptance had the wrong error](k42-similar-names-and-accept.md)
 - [The Go client's writes ignored its fallback gateways](k49-fallback-gateways.md)
+- [K60, in part: most scenarios did not enforce safety](k60-safety-rows.md)

@@ -160,7 +160,7 @@ random_faults:               # example: drawn from the seed; one without a targe
 
 checks:                      # example
   enforce:                   # everything else is only reported
-    - {target: safety}       # every safety row that has samples
+    - {target: safety}       # every safety row that has samples, also without this line
     - {target: T16, links: [clean, fair, poor, bad], metrics: [join_p99]}
   enforce_by_class: false    # true also lets each class fail by itself
   limits: {join_p99: 1500, teacher_video_frozen/bad: 8}   # the deadlines of single frames are fixed

@@ -70,12 +70,12 @@ func (p *Policy) Validate() error {
 	return errors.Join(failures...)
 }
 
-// isEnforced reports whether a rule covers m on the links of scope.
+// isEnforced reports whether m is a safety metric, or a rule covers it on the links of scope.
 func (p *Policy) isEnforced(m *metric, scope *Scope) bool {
 	coversLink := func(link string) bool {
 		return slices.ContainsFunc(p.Enforce, func(r Rule) bool { return r.coversMetric(m) && r.coversLink(link) })
 	}
-	return !m.reportOnly && coversLink(scope.Link) && coversLink(scope.SpeakerLink)
+	return !m.reportOnly && (m.isSafetyMetric() || coversLink(scope.Link) && coversLink(scope.SpeakerLink))
 }
 
 func (p *Policy) needsSamples(m *metric) bool {
