@@ -118,3 +118,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Similar names did not conflict, and an acceptance had the wrong error](k42-similar-names-and-accept.md)
 - [The Go client's writes ignored its fallback gateways](k49-fallback-gateways.md)
 - [K60, in part: most scenarios did not enforce safety](k60-safety-rows.md)
+- [K14, in part: one WHEP student exhausted a gateway's memory](k14-webrtc-sessions.md)
+- [K49, in part: one failed accept stopped a gateway's ICE-TCP](k49-ice-tcp-accept.md)

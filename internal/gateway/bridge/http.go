@@ -100,11 +100,7 @@ func (s *Server) newOfferHandler(isPublisher bool, start func(context.Context, *
 		if err != nil {
 			return err
 		}
-		engine := s.viewerAPI
-		if isPublisher {
-			engine = s.publisherAPI
-		}
-		opened, err := s.openSession(engine, received.claims, isPublisher)
+		opened, err := s.openSession(received.claims, isPublisher)
 		if err != nil {
 			return err
 		}
@@ -163,6 +159,11 @@ func (s *Server) readOffer(request *http.Request) (*offer, error) {
 		case "video":
 			received.video = append(received.video, section)
 		}
+	}
+	// Some players offer a data channel.
+	if otherCount := len(description.MediaDescriptions) - len(received.audio) - len(received.video); otherCount > 1 {
+		return nil, newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest,
+			"the offer has %d sections that are neither audio nor video, expected at most 1", otherCount)
 	}
 	return received, nil
 }

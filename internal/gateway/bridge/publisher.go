@@ -114,7 +114,7 @@ func (o *offer) getLayerOrder() ([]string, error) {
 
 // drainSenderReports reads RTCP, which the interceptors see only when it is read.
 func drainSenderReports(receiver *webrtc.RTPReceiver, rid string) {
-	buffer := make([]byte, 1500)
+	buffer := make([]byte, maxRTCPSize)
 	for err := error(nil); err == nil; {
 		if rid == "" {
 			_, _, err = receiver.Read(buffer)

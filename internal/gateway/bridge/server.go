@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"github.com/pion/interceptor/pkg/nack"
 	"github.com/pion/logging"
 	"github.com/pion/webrtc/v4"
+	"golang.org/x/net/netutil"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
@@ -72,11 +74,12 @@ type Stats struct {
 
 // Server is the http.Handler of api.WHIPPath and api.WHEPPath. It is safe for concurrent use.
 type Server struct {
-	config                  Config
-	mux                     *http.ServeMux
-	udpMux                  ice.UDPMux
-	tcpMux                  ice.TCPMux
-	publisherAPI, viewerAPI *webrtc.API
+	config Config
+	mux    *http.ServeMux
+	udpMux ice.UDPMux
+	tcpMux *ice.TCPMuxDefault
+	// settings holds what all sessions have in common.
+	settings webrtc.SettingEngine
 	// ctx is the parent of every session and feed, and tasks counts their goroutines.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -113,7 +116,8 @@ func Listen(config Config) (*Server, error) {
 		sessions: map[string]*session{}, byOwner: map[owner]*session{}, feeds: map[feedKey]*feed{},
 		udpMux: webrtc.NewICEUDPMux(loggers.NewLogger("udp"), wrapped),
 		tcpMux: ice.NewTCPMuxDefault(ice.TCPMuxParams{
-			Listener: listener, Logger: loggers.NewLogger("tcp"), ReadBufferSize: tcpReadPacketCount, WriteBufferSize: tcpWriteBufferSize,
+			Listener: tcpListener{netutil.LimitListener(listener, maxTCPConnectionCount)}, Logger: loggers.NewLogger("tcp"),
+			ReadBufferSize: tcpReadPacketCount, WriteBufferSize: tcpWriteBufferSize,
 		}),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -121,8 +125,6 @@ func Listen(config Config) (*Server, error) {
 
 	settings := webrtc.SettingEngine{LoggerFactory: loggers}
 	settings.SetLite(true)
-	settings.SetICEUDPMux(s.udpMux)
-	settings.SetICETCPMux(s.tcpMux)
 	settings.DisableActiveTCP(true)
 	settings.SetNetworkTypes([]webrtc.NetworkType{
 		webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6, webrtc.NetworkTypeTCP4, webrtc.NetworkTypeTCP6,
@@ -131,11 +133,8 @@ func Listen(config Config) (*Server, error) {
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.SetICETimeouts(disconnectedTimeout, failedTimeout, keepaliveInterval)
 	settings.SetDTLSRetransmissionInterval(flightInterval)
-	var publisherErr, viewerErr error
-	s.publisherAPI, publisherErr = newPublisherAPI(settings)
-	s.viewerAPI, viewerErr = newViewerAPI(settings)
-	if err := errors.Join(publisherErr, viewerErr, socket.SetReadBuffer(socketBufferSize),
-		socket.SetWriteBuffer(socketBufferSize)); err != nil {
+	s.settings = settings
+	if err := errors.Join(socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize)); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure WebRTC: %w", err), s.Close())
 	}
 	s.tasks.Go(s.measureLoad)
@@ -173,10 +172,13 @@ func registerCodecs(media *webrtc.MediaEngine, hasRetransmissionStreams bool) er
 func newPublisherAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
 	var media webrtc.MediaEngine
 	var interceptors interceptor.Registry
+	// A retransmission without RTX has its original sequence number, and pion's default window is 64 packets.
+	settings.SetSRTPReplayProtectionWindow(maxReorderCount)
 	err := errors.Join(
 		registerCodecs(&media, true),
 		webrtc.ConfigureNackWithOptions(&media, &interceptors, []nack.GeneratorOption{
 			nack.GeneratorInterval(nackInterval), nack.GeneratorMaxNacksPerPacket(uint16(videoReorderTimeout / nackInterval)),
+			nack.GeneratorSize(maxReorderCount),
 		}),
 		webrtc.ConfigureRTCPReports(&interceptors),
 		webrtc.ConfigureSimulcastExtensionHeaders(&media),
@@ -189,6 +191,7 @@ func newPublisherAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
 func newViewerAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
 	var media webrtc.MediaEngine
 	var interceptors interceptor.Registry
+	interceptors.Add(&retransmissionLimiter{})
 	err := errors.Join(
 		registerCodecs(&media, false),
 		// A payload is immutable and shared by the viewers, so their histories need no copies.
@@ -197,6 +200,27 @@ func newViewerAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
 	)
 	return webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&interceptors)),
 		err
+}
+
+// createPeer sets the peer connection of opened, which has its own limits.
+func (s *Server) createPeer(opened *session) error {
+	createAPI, packets := newViewerAPI, &packetLimiter{unitCost: viewerUnitCost}
+	if opened.owner.isPublisher {
+		createAPI, packets.unitCost = newPublisherAPI, publisherUnitCost
+	}
+	settings, streams := s.settings, &streamLimiter{session: opened, acceptsRTP: opened.owner.isPublisher}
+	settings.SetICEUDPMux(limitedUDPMux{s.udpMux, packets})
+	settings.SetICETCPMux(limitedTCPMux{s.tcpMux, packets})
+	settings.SetICEBindingRequestHandler(new(pairSelector).handleCheck)
+	settings.BufferFactory = streams.createBuffer
+	engine, err := createAPI(settings)
+	if err != nil {
+		return err
+	}
+	if opened.peer, err = engine.NewPeerConnection(webrtc.Configuration{}); err == nil {
+		opened.peer.OnDataChannel(streams.refuseDataChannel)
+	}
+	return err
 }
 
 // Close ends every session and releases the port.
@@ -229,6 +253,12 @@ func (s *Server) connectClient(ctx context.Context, claims auth.Claims, options 
 	return client.Connect(options, func(fingerprint client.Fingerprint) (*client.JoinReply, error) {
 		return s.config.Gateway.AdmitPerson(ctx, claims, api.Request{Fingerprint: fingerprint})
 	})
+}
+
+// removeCandidates returns offer without its candidates, because a lite agent learns the peer's addresses from its checks.
+func removeCandidates(offer string) string {
+	isCandidate := func(line string) bool { return strings.HasPrefix(line, "a=candidate:") }
+	return strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(offer)), isCandidate), "")
 }
 
 // replaceCandidates lists only address in answer, because pion knows only the addresses that it has bound.

@@ -49,15 +49,16 @@ type session struct {
 }
 
 // openSession returns a session that is not yet listed.
-func (s *Server) openSession(engine *webrtc.API, claims auth.Claims, isPublisher bool) (*session, error) {
-	peer, err := engine.NewPeerConnection(webrtc.Configuration{})
-	if err != nil {
-		return nil, fmt.Errorf("create peer connection: %w", err)
-	}
+func (s *Server) openSession(claims auth.Claims, isPublisher bool) (*session, error) {
 	opened := &session{
-		id: rand.Text(), owner: owner{claims.Class, claims.User, isPublisher}, peer: peer, stateChanged: make(chan struct{}, 1),
+		id: rand.Text(), owner: owner{claims.Class, claims.User, isPublisher}, stateChanged: make(chan struct{}, 1),
 	}
 	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
+	if err := s.createPeer(opened); err != nil {
+		opened.cancel(err)
+		return nil, fmt.Errorf("create peer connection: %w", err)
+	}
+	peer := opened.peer
 	peer.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		switch state {
 		case webrtc.PeerConnectionStateConnected:
@@ -131,7 +132,7 @@ func (s *Server) IsWatching(id class.ID, user class.UserID) bool {
 
 // answerOffer returns the complete answer, with the server's candidates.
 func (s *Server) answerOffer(ctx context.Context, peer *webrtc.PeerConnection, offer string) (string, error) {
-	if err := peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer}); err != nil {
+	if err := peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: removeCandidates(offer)}); err != nil {
 		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid SDP offer: %s", err)
 	}
 	gathered := webrtc.GatheringCompletePromise(peer)

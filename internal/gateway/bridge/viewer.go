@@ -136,7 +136,7 @@ func (v *viewer) addTracks(audioCount int, hasVideo bool) error {
 		}
 		go func() {
 			// Reading drives the NACK responder. Keyframe requests are ignored.
-			buffer := make([]byte, 1500)
+			buffer := make([]byte, maxRTCPSize)
 			for err := error(nil); err == nil; {
 				_, _, err = sender.Read(buffer)
 			}
