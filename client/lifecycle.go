@@ -24,6 +24,8 @@ const (
 	EventStart         = class.EventStart
 	EventHandsLowered  = class.EventHandsLowered
 	EventQuizCancel    = class.EventQuizCancel
+	EventQuizExtend    = class.EventQuizExtend
+	EventQuizRecount   = class.EventQuizRecount
 	ReleaseTeacherAway = class.ReleaseTeacherAway
 )
 

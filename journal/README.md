@@ -120,3 +120,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K60, in part: most scenarios did not enforce safety](k60-safety-rows.md)
 - [K14, in part: one WHEP student exhausted a gateway's memory](k14-webrtc-sessions.md)
 - [K49, in part: one failed accept stopped a gateway's ICE-TCP](k49-ice-tcp-accept.md)
+- [A quiz could be answered after its close](k20-late-quiz-answers.md)
+- [A clock step shortened a quiz, and its histogram lacked answers](k27-quiz-clock-steps.md)
+- [A question that had waited was refused as too frequent](k42-waiting-questions.md)

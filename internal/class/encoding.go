@@ -138,7 +138,7 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	case request.Kind == RequestListHands && request.Hands != HandRange{}:
 		dst[kindIndex] |= hasExtensionFlag
 		dst = appendHandRange(dst, request.Hands)
-	case request.Kind == RequestAnswerQuiz && request.Receipt.Time != 0:
+	case request.Kind.HasReceipt() && request.Receipt.Time != 0:
 		dst[kindIndex] |= hasExtensionFlag
 		dst = appendReceipt(dst, request.Receipt)
 	case request.Kind == RequestRaiseHand && request.LowersWhenAbsent:
@@ -181,7 +181,7 @@ func DecodeRequest(data []byte) (Request, error) {
 	case !hasExtension:
 	case request.Kind == RequestListHands:
 		request.Hands = readHandRange(&reader)
-	case request.Kind == RequestAnswerQuiz:
+	case request.Kind.HasReceipt():
 		request.Receipt = readReceipt(&reader)
 	case request.Kind == RequestRaiseHand:
 		request.LowersWhenAbsent = true

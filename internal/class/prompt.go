@@ -20,13 +20,17 @@ const (
 	EventQuizOpen EventKind = iota + 32
 	// EventQuizClose closes the quiz at its stamp, unless the quiz's Duration has done so.
 	EventQuizClose
-	// EventQuizReveal carries Results. Floor control takes no answer after it.
+	// EventQuizReveal carries Results. Floor control takes no answer that was sent after it.
 	EventQuizReveal
 	// EventQuestionPublish shows Question, until the next one or EventQuestionHide.
 	EventQuestionPublish
 	EventQuestionHide
 	// EventQuizCancel withdraws a quiz that is not revealed.
 	EventQuizCancel
+	// EventQuizExtend moves the close of an open quiz to ClosesAt, after a step of the class clock.
+	EventQuizExtend
+	// EventQuizRecount carries Counts that include the timely answers which were committed after the reveal.
+	EventQuizRecount
 )
 
 // Request kinds of quizzes and written questions.
@@ -58,7 +62,7 @@ const (
 )
 
 // IsPrompt reports whether an event of this kind changes Prompts.
-func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventQuizCancel }
+func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventQuizRecount }
 
 // IsQuiz reports whether a request of this kind concerns a quiz.
 func (k RequestKind) IsQuiz() bool { return k >= RequestOpenQuiz && k <= RequestReadQuiz }
@@ -74,6 +78,9 @@ func (e *Event) Clone() Event {
 	clone.Board.Points, clone.Quiz = slices.Clone(e.Board.Points), e.Quiz.Clone()
 	if e.Results != nil {
 		clone.Results = new(*e.Results)
+	}
+	if e.Counts != nil {
+		clone.Counts = new(*e.Counts)
 	}
 	if e.Question != nil {
 		clone.Question = new(*e.Question)
@@ -118,6 +125,10 @@ func appendPromptEvent(dst []byte, event *Event) []byte {
 		return appendQuiz(dst, event.Quiz)
 	case EventQuizReveal:
 		return appendQuizResults(dst, event.Results)
+	case EventQuizExtend:
+		return codec.AppendUint(dst, event.ClosesAt)
+	case EventQuizRecount:
+		return appendCounts(dst, event.Counts)
 	case EventQuestionPublish:
 		return appendQuestion(dst, event.Question)
 	default:
@@ -134,6 +145,12 @@ func readPromptEvent(reader *codec.Reader, event *Event) (isValid bool) {
 	case EventQuizReveal:
 		event.Results = new(readQuizResults(reader))
 		return event.Results.Correct != 0
+	case EventQuizExtend:
+		event.ClosesAt = readStamp(reader)
+		return event.ClosesAt != 0
+	case EventQuizRecount:
+		event.Counts = new(readCounts(reader))
+		return true
 	case EventQuestionPublish:
 		event.Question = new(readQuestion(reader))
 		return event.Question.ID != 0 && event.Question.User != "" && isPlainText(event.Question.Text)

@@ -62,7 +62,7 @@ const (
 	QuizOpen QuizPhase = iota + 1
 	// QuizClosed takes only answers that were chosen before the close and are still in transit.
 	QuizClosed
-	// QuizRevealed takes no answer, and has its Results.
+	// QuizRevealed takes no new answer, and has its Results.
 	QuizRevealed
 )
 
@@ -103,6 +103,10 @@ func (s *QuizState) Apply(event *Event) {
 		}
 	case event.Kind == EventQuizReveal:
 		s.Phase, s.Results = QuizRevealed, *event.Results
+	case event.Kind == EventQuizExtend:
+		s.ClosesAt = event.ClosesAt
+	case event.Kind == EventQuizRecount:
+		s.Results.Counts = *event.Counts
 	}
 }
 
@@ -154,19 +158,25 @@ func readQuiz(reader *codec.Reader) *Quiz {
 func readChoice(reader *codec.Reader) Choice { return Choice(reader.ReadUint(MaxOptionCount)) }
 
 func appendQuizResults(dst []byte, results *QuizResults) []byte {
-	dst = codec.AppendUint(dst, results.Correct)
-	for _, count := range results.Counts {
+	return appendCounts(codec.AppendUint(dst, results.Correct), &results.Counts)
+}
+
+func readQuizResults(reader *codec.Reader) QuizResults {
+	return QuizResults{Correct: readChoice(reader), Counts: readCounts(reader)}
+}
+
+func appendCounts(dst []byte, counts *[MaxOptionCount]uint32) []byte {
+	for _, count := range counts {
 		dst = codec.AppendUint(dst, count)
 	}
 	return dst
 }
 
-func readQuizResults(reader *codec.Reader) QuizResults {
-	results := QuizResults{Correct: readChoice(reader)}
-	for i := range results.Counts {
-		results.Counts[i] = readUint32(reader)
+func readCounts(reader *codec.Reader) (counts [MaxOptionCount]uint32) {
+	for i := range counts {
+		counts[i] = readUint32(reader)
 	}
-	return results
+	return counts
 }
 
 func appendQuizState(dst []byte, state *QuizState) []byte {

@@ -12,13 +12,16 @@ import (
 // repetition of an answer, and an election.
 const RevealDelay = 3 * time.Second
 
-// Receipt is a node's signed statement of when an answer to a quiz first reached the cluster. The student's client gets
-// it with OutcomePending and presents it to any later node, so the wait for a quorum never makes an answer late.
+// Receipt is a node's signed statement of when a question or an answer to a quiz first reached the cluster. The student's client
+// gets it with OutcomePending and presents it to any later node, so the wait for a quorum does not change that time.
 // The zero value is no receipt.
 type Receipt struct {
 	Time      timeline.ClassTime
 	Signature uint64
 }
+
+// HasReceipt reports whether a request of this kind gets a Receipt.
+func (k RequestKind) HasReceipt() bool { return k == RequestAnswerQuiz || k == RequestAskQuestion }
 
 func appendReceipt(dst []byte, receipt Receipt) []byte {
 	return codec.AppendUint(codec.AppendUint(dst, receipt.Time), receipt.Signature)

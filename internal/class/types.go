@@ -93,10 +93,12 @@ type Event struct {
 	// Holder and FinalIndex belong to EventEpoch.
 	Holder     uint64
 	FinalIndex EventIndex
-	// Quiz, Results and Question belong to the kinds that change Prompts. Nobody modifies their values.
+	// The remaining fields belong to the kinds that change Prompts. Nobody modifies their values.
 	Quiz     *Quiz
 	Results  *QuizResults
 	Question *Question
+	Counts   *[MaxOptionCount]uint32
+	ClosesAt timeline.ClassTime
 }
 
 // BoardOperationKind discriminates BoardOperation.

@@ -1,44 +1,63 @@
 package core
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// revealQuorumDuration lets the answers that waited for a quorum reach the log before the reveal, so that its counts have them.
-const revealQuorumDuration = 2 * class.RepeatInterval
+const (
+	// revealQuorumDuration lets the answers that waited for a quorum reach the log before the reveal, so that its counts have them.
+	revealQuorumDuration = 2 * class.RepeatInterval
+	quizRetryInterval    = 500 * time.Millisecond
+	// maxStepCount bounds the steps of the class clock that a core remembers.
+	maxStepCount = 8
+)
 
-// quizTimer asks floor control, which has no clock, to close and to reveal a quiz. Every core does so.
+// quizTimer asks floor control, which has no clock, to extend, close and reveal a quiz. Every core does so.
 type quizTimer struct {
-	submittedID   class.EventIndex
-	submittedKind class.RequestKind
-	// classTime is that of the last advanceQuiz. No quiz is revealed before earliestRevealAt.
-	classTime        timeline.ClassTime
-	earliestRevealAt timeline.Instant
+	retryAt timeline.Instant
+	// classTime and checkedAt are those of the last advanceQuiz.
+	classTime timeline.ClassTime
+	checkedAt timeline.Instant
+	steps     []floor.ClockStep
+	// No quiz is closed before earliestCloseAt, and none revealed before earliestRevealAt.
+	earliestCloseAt, earliestRevealAt timeline.Instant
+}
+
+func (t *quizTimer) observeClock(now timeline.Instant, classNow timeline.ClassTime) {
+	if classNow.Sub(t.classTime) > timeline.StepThreshold {
+		// A step of this core's own clock looks like a pause. Its peers get time to report it, and answers in transit to arrive.
+		t.earliestCloseAt, t.earliestRevealAt = now.Add(class.RevealDelay), now.Add(class.RevealDelay)
+	}
+	if expected := t.classTime.Add(now.Sub(t.checkedAt)); t.classTime != 0 && classNow.Sub(expected) > timeline.StepThreshold {
+		t.steps = append(t.steps[max(len(t.steps)+1-maxStepCount, 0):], floor.ClockStep{From: expected, To: classNow})
+	}
+	t.classTime, t.checkedAt = classNow, now
 }
 
 func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassTime) {
 	timer, quiz := &h.quizTimer, &h.channel.GetState(now).Prompts.Quiz
-	if classNow.Sub(timer.classTime) > timeline.StepThreshold {
-		// Class time that a step has skipped gives the answers in transit no time to arrive.
-		timer.earliestRevealAt = now.Add(class.RevealDelay)
-	}
-	timer.classTime = classNow
+	timer.observeClock(now, classNow)
 	if !quiz.IsInProgress() {
 		return
 	}
 	if h.core.floor.HasLostQuorum(now, h.route) {
 		timer.earliestRevealAt = max(timer.earliestRevealAt, now.Add(revealQuorumDuration))
 	}
-	kind, isDue := class.RequestCloseQuiz, quiz.IsLate(classNow)
+	kind, isDue := class.RequestCloseQuiz, quiz.IsLate(classNow) && now >= timer.earliestCloseAt
 	if quiz.Phase == class.QuizClosed {
 		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) && now >= timer.earliestRevealAt
 	}
-	// The floor client repeats a node's request until it is answered.
-	if isDue && (timer.submittedID != quiz.ID || timer.submittedKind != kind) {
-		timer.submittedID, timer.submittedKind = quiz.ID, kind
-		request := class.Request{Kind: kind, Sequence: uint32(kind), QuizID: quiz.ID}
-		h.core.floor.Submit(now, 0, &link.Identity{Class: h.route, Role: link.RoleNode, Node: h.core.config.Self}, request)
+	hasNewSteps := len(timer.steps) > 0 && now < timer.earliestRevealAt
+	if now < timer.retryAt || !isDue && !hasNewSteps {
+		return
+	}
+	command := h.newCommand(&class.Request{Kind: kind, Sequence: uint32(kind), QuizID: quiz.ID})
+	command.Timing = floor.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, IsReportOnly: !isDue}
+	if h.core.floor.SendTimeout(now, &command) {
+		timer.retryAt = now.Add(quizRetryInterval)
 	}
 }

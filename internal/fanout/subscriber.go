@@ -176,16 +176,13 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 	}
 }
 
-// handleRequest gives a question the node's class time, by which floor control limits their rate.
+// handleRequest gives a request the node's class time, by which floor control decides questions and answers to a quiz.
 func (s *Subscriber) handleRequest(now timeline.Instant, request class.Request) {
 	if s.channel.clock.IsSet() {
 		request.ArrivalTime = s.channel.clock.GetClassTime(now)
 	}
-	if request.Kind == class.RequestAskQuestion {
-		if request.ArrivalTime == 0 {
-			return // The client repeats it.
-		}
-		request.Time = request.ArrivalTime
+	if request.Kind.HasReceipt() && request.ArrivalTime == 0 {
+		return // The client repeats it.
 	}
 	if request.Sequence > s.requestSequence && !s.isImmediate() && s.Session.IsLossy() {
 		s.requestSequence = request.Sequence

@@ -140,7 +140,7 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		call.sendAnswer(output, newRefusal(class.RefusalForbidden))
 	case kind.IsOrdered():
 		c.applyOrderedCommand(author, call, output)
-	case kind == class.RequestAnswerQuiz && c.isQuizTimeUnknown(command.Request.QuizID):
+	case kind == class.RequestAnswerQuiz && c.isAnswerUndecided(author, command):
 		// The node repeats the request.
 	case kind.IsPeopleRead() && !c.canScan(kind):
 		// The node repeats the request.
@@ -180,9 +180,7 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 	case request.Kind == class.RequestSchedule:
 		c.scheduleStart(output)
 	case request.Kind.IsQuiz():
-		if event := c.decideQuizPhase(request); event.Kind != 0 {
-			c.appendEvent(event, nil, output)
-		}
+		c.applyQuizTimer(command, output)
 	case request.Kind == class.RequestMute:
 		holder := &c.head.Stage[request.Slot]
 		if holder.Invitation == request.Mute.Invitation && request.Mute.IsNewerThan(c.head.Mutes[request.Slot]) {
@@ -265,7 +263,7 @@ func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) 
 	case class.RequestDemote:
 		return c.decideRelease(request.User, class.ReleaseDemoted)
 	case class.RequestCloseQuiz:
-		return c.decideQuizPhase(&request.Request), 0
+		return c.decideQuizPhase(command), 0
 	case class.RequestBoard:
 		return c.decideBoardEvent(&request.Board)
 	default:

@@ -66,6 +66,8 @@ type Command struct {
 	Request Request      `cbor:"7,keyasint"`
 	// Visits belongs to class.RequestRecordAttendance. Session is then the ID of the recorder.
 	Visits *VisitReport `cbor:"8,keyasint,omitempty"`
+	// Timing belongs to the requests about a quiz.
+	Timing CommandTiming `cbor:"80,keyasint,omitzero"`
 	// Actor is the person on whose behalf a node makes the request.
 	Actor Actor `cbor:"60,keyasint,omitzero"`
 	// ArrivalTime is that of a class.RequestInvite, whose encoding lacks it.

@@ -20,6 +20,7 @@ type QuizRecord struct {
 	Counts  [class.MaxOptionCount]uint32 `cbor:"5,keyasint"`
 	// ClosesAt is set when the next quiz opens.
 	ClosesAt timeline.ClassTime `cbor:"6,keyasint,omitempty"`
+	Timing   quizTiming         `cbor:"7,keyasint,omitzero"`
 }
 
 func (r *QuizRecord) getResults() class.QuizResults {
@@ -55,12 +56,17 @@ func (c *classState) cancelQuiz(id class.EventIndex) (class.Event, class.Refusal
 	return class.Event{Kind: class.EventQuizCancel}, 0
 }
 
-// decideQuizPhase returns the event that closes or reveals the quiz of request, which is zero if the
+// decideQuizPhase returns the event that closes or reveals the quiz of command, which is zero if the
 // quiz is not in the phase before that.
-func (c *classState) decideQuizPhase(request *class.Request) class.Event {
+func (c *classState) decideQuizPhase(command *Command) class.Event {
+	request := &command.Request
 	switch quiz := &c.head.Prompts.Quiz; {
 	case quiz.ID != request.QuizID:
 	case request.Kind == class.RequestCloseQuiz && quiz.Phase == class.QuizOpen:
+		if c.shard.conditions.HasRules(RulesOfFormat4) {
+			timing := &c.quizzes[len(c.quizzes)-1].Timing
+			timing.CloseIndex, timing.CloseRequestedAt = c.head.Index+1, command.Timing.ArrivedAt
+		}
 		return class.Event{Kind: class.EventQuizClose}
 	case request.Kind == class.RequestRevealQuiz && quiz.Phase == class.QuizClosed:
 		return class.Event{Kind: class.EventQuizReveal, Results: new(c.quizzes[len(c.quizzes)-1].getResults())}
@@ -68,10 +74,15 @@ func (c *classState) decideQuizPhase(request *class.Request) class.Event {
 	return class.Event{}
 }
 
+// findQuiz returns the index of the quiz id in quizzes, or -1.
+func (c *classState) findQuiz(id class.EventIndex) int {
+	return slices.IndexFunc(c.quizzes, func(quiz QuizRecord) bool { return quiz.ID == id })
+}
+
 // applyQuizRequest applies RequestAnswerQuiz or RequestReadQuiz.
 func (c *classState) applyQuizRequest(author *member, command *Command) class.Answer {
 	request := &command.Request.Request
-	quizIndex := slices.IndexFunc(c.quizzes, func(quiz QuizRecord) bool { return quiz.ID == request.QuizID })
+	quizIndex := c.findQuiz(request.QuizID)
 	if quizIndex < 0 || int(request.Choice) > len(c.quizzes[quizIndex].Options) {
 		return newRefusal(class.RefusalInvalid)
 	}
@@ -83,7 +94,7 @@ func (c *classState) applyQuizRequest(author *member, command *Command) class.An
 	if request.Kind == class.RequestAnswerQuiz {
 		if author.getChoice(quizIndex) == 0 && !c.head.Ended && c.refuseForBan(author, command) {
 			answer = newRefusal(class.RefusalForbidden)
-		} else if refusal := c.recordChoice(author, quizIndex, request); refusal != 0 {
+		} else if refusal := c.recordChoice(author, quizIndex, command); refusal != 0 {
 			answer = newRefusal(refusal)
 		}
 	}
@@ -107,26 +118,27 @@ func (c *classState) getQuizClose(quizIndex int) timeline.ClassTime {
 }
 
 // admitChoice reports whether an answer was chosen before the close, and reached a node before anyone could know the result.
-func (c *classState) admitChoice(student *member, quizIndex int, request *class.Request) bool {
-	closesAt := c.getQuizClose(quizIndex)
-	isChosenInTime := closesAt == 0 || request.Time < closesAt
-	if current := &c.head.Prompts.Quiz; !isChosenInTime || current.ID == request.QuizID && current.IsInProgress() {
-		return isChosenInTime
+func (c *classState) admitChoice(student *member, quizIndex int, command *Command) bool {
+	id, timeliness := command.Request.QuizID, c.classifyAnswer(quizIndex, command)
+	if current := &c.head.Prompts.Quiz; timeliness == answerChosenLate || current.ID == id && current.IsInProgress() {
+		// Only in a log of formats 1 to 3 does an answer that has arrived late get here.
+		return timeliness != answerChosenLate
 	}
-	arrival := request.Receipt.Time
-	if closesAt != 0 && arrival != 0 && arrival < closesAt.Add(class.RevealDelay) && student.LateQuiz < request.QuizID {
+	isProven := timeliness == answerRetained || timeliness == answerTimely && !c.shard.conditions.HasRules(RulesOfFormat4)
+	if isProven && c.getQuizClose(quizIndex) != 0 && command.Request.Receipt.Time != 0 && student.LateQuiz < id {
 		return true
 	}
 	// A refusal is final, although another node may still hold a copy with an earlier receipt.
 	if c.shard.conditions.HasRules(RulesOfFormat3) {
-		student.LateQuiz = max(student.LateQuiz, request.QuizID)
+		student.LateQuiz = max(student.LateQuiz, id)
 	}
 	return false
 }
 
 // recordChoice keeps a student's first answer. A copy of it is accepted at any later time, from any
 // session, so its outcome does not depend on which transmission is answered.
-func (c *classState) recordChoice(student *member, quizIndex int, request *class.Request) class.Refusal {
+func (c *classState) recordChoice(student *member, quizIndex int, command *Command) class.Refusal {
+	request := &command.Request
 	switch recorded := student.getChoice(quizIndex); {
 	case recorded == request.Choice:
 		return 0
@@ -134,13 +146,14 @@ func (c *classState) recordChoice(student *member, quizIndex int, request *class
 		return class.RefusalAlreadyAnswered
 	case c.head.Ended:
 		return class.RefusalClassEnded
-	case !c.admitChoice(student, quizIndex, request):
+	case !c.admitChoice(student, quizIndex, command):
 		return class.RefusalQuizClosed
 	}
 	c.enrollStudent(student)
 	student.Choices = append(student.Choices, make([]class.Choice, max(quizIndex+1-len(student.Choices), 0))...)
 	student.Choices[quizIndex] = request.Choice
 	c.quizzes[quizIndex].Counts[request.Choice-1]++
+	c.scheduleRecount(request.QuizID)
 	return 0
 }
 

@@ -100,6 +100,7 @@ func TestAnswerWaitsUntilATimedQuizHasItsFinalStamp(t *testing.T) {
 		t.Fatalf("the results before the stamp are %+v, expected none", results)
 	}
 	s.reportStamp(11, id, testStamp, true)
+	s.applyQuizTimeout(class.RequestCloseQuiz, 11)
 	s.requireAnswer(newStudent("late"), late, class.RefusalQuizClosed)
 }
 

@@ -41,6 +41,8 @@ type Shard struct {
 	archives map[class.ID]archivedClass
 	// expanded lists the archived classes that are in classes.
 	expanded []*classState
+	// recounted lists the classes whose revealed quiz has got answers from the entry being applied.
+	recounted []*classState
 	// conditions is that of the entry being applied.
 	conditions  Conditions
 	fileChanges []FileChange
@@ -73,6 +75,7 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 	for i := range batch.Commands {
 		s.applyRoutedCommand(index, &routedCommand{Command: batch.Commands[i], Origin: origin}, output)
 	}
+	s.appendRecounts(output)
 	if batch.Slide != nil {
 		s.applySlideWrite(index, origin, batch.Slide, output)
 	}

@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"cmp"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -36,6 +37,9 @@ type Participant struct {
 	evidence evidence
 	// proxied counts the students who watch through a moderator's participant.
 	proxied wire.Audience
+	// hasEarlyAnswer is set by an answer to a quiz from before the start of playout, which counts as chosen at firstPosition.
+	hasEarlyAnswer bool
+	firstPosition  timeline.ClassTime
 	// nextRequestAt paces a publisher's requests.
 	nextRequestAt timeline.Instant
 	// noQuorumUntil is the end of the last class.NoQuorumReport's lifetime.
@@ -160,6 +164,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 func (p *Participant) Submit(now timeline.Instant, request class.Request) (sequence uint32, err error) {
 	if request.Kind == class.RequestAnswerQuiz {
 		request.Time = p.player.GetPosition()
+		p.hasEarlyAnswer = p.hasEarlyAnswer || request.Time == 0
 	}
 	p.networkDueAt = 0
 	if sequence, err = p.outbox.Add(now, request); err == nil {
@@ -170,6 +175,10 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 }
 
 func (p *Participant) sendRequests(now timeline.Instant) {
+	p.firstPosition = cmp.Or(p.firstPosition, p.player.GetPosition())
+	if p.hasEarlyAnswer && p.firstPosition == 0 {
+		return
+	}
 	source := p.routes.getRequestSource()
 	for source != nil && source.Session != nil && now >= max(p.outbox.GetDeadline(), p.nextRequestAt) {
 		request := p.outbox.TakeFirstDue(now, 1)[0]
@@ -178,6 +187,9 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 			refusal.Sequence = request.Sequence
 			upstreamOwner{p}.HandleAnswer(now, &refusal)
 			continue
+		}
+		if request.Kind == class.RequestAnswerQuiz {
+			request.Time = cmp.Or(request.Time, p.firstPosition)
 		}
 		chunk := wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &request))
 		source.Session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl)

@@ -25,6 +25,8 @@ var (
 		class.EventQuestionPublish: "questionPublish",
 		class.EventQuestionHide:    "questionHide",
 		class.EventQuizCancel:      "quizCancel",
+		class.EventQuizExtend:      "quizExtend",
+		class.EventQuizRecount:     "quizRecount",
 
 		class.EventRemove:       "remove",
 		class.EventBan:          "ban",

@@ -120,9 +120,7 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 		c.deliverAnswer(now, origin, key, class.Answer{Outcome: class.OutcomeRefused, Refusal: refusal})
 		return
 	}
-	if request.Kind == class.RequestAnswerQuiz {
-		command.Request.Receipt = c.getReceipt(&command)
-	}
+	c.recordArrival(&command)
 	shard := c.shards[author.Class.Shard]
 	switch existing := shard.calls[key]; {
 	case existing != nil:

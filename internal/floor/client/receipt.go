@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
@@ -9,15 +10,63 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// getReceipt returns the receipt that a quiz's answer carries if a node has signed it, and otherwise a new one.
+// maxRetainedAnswerCount bounds the quizzes for which a node retains an answer of one student.
+const maxRetainedAnswerCount = 8
+
+// recordArrival adds to command the times by which floor control decides it.
+func (c *Client) recordArrival(command *floor.Command) {
+	request := &command.Request
+	if request.Kind.HasReceipt() {
+		request.Receipt = c.getReceipt(command)
+	}
+	if request.Kind == class.RequestAskQuestion {
+		request.Time = cmp.Or(request.Receipt.Time, request.Time)
+	}
+	if request.Kind.IsQuiz() {
+		command.Timing.ArrivedAt = request.ArrivalTime
+	}
+}
+
+// getReceipt returns the receipt that a request carries if a node has signed it, and otherwise a new one.
 func (c *Client) getReceipt(command *floor.Command) class.Receipt {
 	request := &command.Request
 	sign := func(arrival timeline.ClassTime) []uint64 {
 		message := codec.AppendBytes(codec.AppendUint(nil, command.Class), command.User)
+		if request.Kind == class.RequestAskQuestion {
+			// The QuizID of an answer is never 0.
+			message = codec.AppendUint(codec.AppendUint(append(message, 0), command.Session), request.Sequence)
+		}
 		return c.sign(codec.AppendUint(codec.AppendUint(codec.AppendUint(message, request.QuizID), request.Choice), arrival))
 	}
 	if presented := request.Receipt; presented.Time != 0 && slices.Contains(sign(presented.Time), presented.Signature) {
 		return presented
 	}
 	return class.Receipt{Time: request.ArrivalTime, Signature: sign(request.ArrivalTime)[0]}
+}
+
+// retainedAnswers lists the quizzes of each student's calls with floor.CommandTiming.IsRetained. A key has only Class and User.
+type retainedAnswers map[floor.Key][]class.EventIndex
+
+// retainAnswer reports whether command is an answer to a quiz that is now retained.
+func (r *retainedAnswers) retainAnswer(command *floor.Command) bool {
+	key, id := floor.Key{Class: command.Class, User: command.User}, command.Request.QuizID
+	if command.Request.Kind != class.RequestAnswerQuiz || len((*r)[key]) == maxRetainedAnswerCount || slices.Contains((*r)[key], id) {
+		return false
+	}
+	if *r == nil {
+		*r = retainedAnswers{}
+	}
+	(*r)[key] = append((*r)[key], id)
+	return true
+}
+
+func (r *retainedAnswers) releaseAnswer(command *floor.Command) {
+	if !command.Timing.IsRetained {
+		return
+	}
+	key := floor.Key{Class: command.Class, User: command.User}
+	(*r)[key] = slices.DeleteFunc((*r)[key], func(id class.EventIndex) bool { return id == command.Request.QuizID })
+	if len((*r)[key]) == 0 {
+		delete(*r, key)
+	}
 }

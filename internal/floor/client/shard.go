@@ -60,6 +60,8 @@ type shardClient struct {
 	hasUrgentCall        bool
 	nextBatch, nextSweep timeline.Instant
 
+	retained retainedAnswers
+
 	lastStroke   *call
 	writingUntil timeline.Instant
 }
@@ -69,7 +71,8 @@ func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, comman
 		command: command, origin: origin, expiry: now.Add(callLifetime), answerAt: s.getAnswerDeadline(now, &command),
 		isRefusable: command.Request.Kind.IsPromotion() && command.Request.Attempt == 0,
 	}
-	if command.Role == link.RoleNode {
+	started.command.Timing.IsRetained = s.retained.retainAnswer(&command)
+	if command.Role == link.RoleNode || started.command.Timing.IsRetained {
 		started.expiry = timeline.Never
 	}
 	if command.Request.Kind.IsPromotion() && !s.tracker.hasQuorum(now) {
@@ -108,9 +111,8 @@ func (s *shardClient) repeatCall(now timeline.Instant, repeated *call, origin li
 	if request.Attempt <= stored.Attempt {
 		return
 	}
-	if stored.Receipt.Time == 0 {
-		// The first attempt arrived before this node had the class clock.
-		stored.Receipt = request.Receipt
+	if request.Kind == class.RequestAnswerQuiz {
+		repeated.command.Timing.RepeatedAt = request.ArrivalTime
 	}
 	repeated.isRefusable = repeated.isRefusable && request.Attempt == stored.Attempt+1
 	if repeated.answerAt == timeline.Never {
@@ -135,6 +137,7 @@ func (s *shardClient) enqueueCall(queued *call) {
 
 func (s *shardClient) finishCall(finished *call) {
 	finished.isFinished = true
+	s.retained.releaseAnswer(&finished.command)
 	delete(s.calls, finished.command.GetKey())
 }
 

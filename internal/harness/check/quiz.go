@@ -98,7 +98,10 @@ func computePageDigest(page uint16, data []byte) uint64 {
 
 func arePromptsEqual(a, b *class.Event) bool {
 	encodeFields := func(event *class.Event) []byte {
-		return class.AppendEvent(nil, &class.Event{Kind: event.Kind, Quiz: event.Quiz, Results: event.Results, Question: event.Question})
+		return class.AppendEvent(nil, &class.Event{
+			Kind: event.Kind, Quiz: event.Quiz, Results: event.Results, Question: event.Question,
+			Counts: event.Counts, ClosesAt: event.ClosesAt,
+		})
 	}
 	return !a.Kind.IsPrompt() || bytes.Equal(encodeFields(a), encodeFields(b))
 }

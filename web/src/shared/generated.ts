@@ -52,6 +52,8 @@ export type EventKind =
   | "questionPublish"
   | "questionHide"
   | "quizCancel"
+  | "quizExtend"
+  | "quizRecount"
   | "schedule"
   | "start"
   | "handsLowered";

@@ -1,0 +1,174 @@
+package floor
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// ReceiptTimeout is how long an answer that presents a receipt after the reveal waits for the copy of the node that signed it.
+	ReceiptTimeout = 30 * time.Second
+	// stepPropagationTime bounds the time for which the holder of the epoch stamps on the old clock after a core has stepped.
+	stepPropagationTime = time.Second
+)
+
+// ClockStep is the class time that a core's clock has skipped.
+type ClockStep struct {
+	_        struct{} `cbor:",toarray"`
+	From, To timeline.ClassTime
+}
+
+// CommandTiming is what the node that sends a command about a quiz has read from its class clock.
+type CommandTiming struct {
+	// ArrivedAt is when the node got or made the request, and RepeatedAt when the author last repeated it.
+	ArrivedAt  timeline.ClassTime `cbor:"1,keyasint,omitempty"`
+	RepeatedAt timeline.ClassTime `cbor:"2,keyasint,omitempty"`
+	// IsRetained marks a student's first answer at the node, which forwards it whatever the student does later.
+	IsRetained bool `cbor:"3,keyasint,omitempty"`
+	// Steps holds a core's recent steps, in ascending order. With IsReportOnly, the command does nothing but report them.
+	Steps        []ClockStep `cbor:"4,keyasint,omitempty"`
+	IsReportOnly bool        `cbor:"5,keyasint,omitempty"`
+}
+
+// quizTiming is what floor control knows of a quiz's close beside class.QuizState.
+type quizTiming struct {
+	// CloseIndex is that of the EventQuizClose, whose stamp follows CloseRequestedAt, and ExtensionIndex that of the last EventQuizExtend.
+	CloseIndex       class.EventIndex   `cbor:"1,keyasint,omitempty"`
+	CloseRequestedAt timeline.ClassTime `cbor:"2,keyasint,omitempty"`
+	ExtensionIndex   class.EventIndex   `cbor:"3,keyasint,omitempty"`
+	// SteppedTo is the end of the last step that has been applied. Each core reports the same step.
+	SteppedTo timeline.ClassTime `cbor:"4,keyasint,omitempty"`
+	// SkippedAfterClose is the class time that steps have taken from class.RevealDelay.
+	SkippedAfterClose time.Duration `cbor:"5,keyasint,omitempty"`
+}
+
+// getArrivalDeadline returns the class time from which an answer that reaches a node may have been chosen with the result known.
+func (t *quizTiming) getArrivalDeadline(closesAt timeline.ClassTime) timeline.ClassTime {
+	return closesAt.Add(class.RevealDelay + t.SkippedAfterClose)
+}
+
+type answerTimeliness uint8
+
+const (
+	answerChosenLate answerTimeliness = iota
+	answerArrivedLate
+	// answerTimely has a timely receipt. That does not bind the student, who may hold one for each option.
+	answerTimely
+	// answerRetained comes from a node that has retained it since a timely arrival.
+	answerRetained
+)
+
+func (c *classState) classifyAnswer(quizIndex int, command *Command) answerTimeliness {
+	closesAt := c.getQuizClose(quizIndex)
+	switch deadline := c.quizzes[quizIndex].Timing.getArrivalDeadline(closesAt); {
+	case closesAt == 0:
+		return answerTimely
+	case command.Request.Time >= closesAt:
+		return answerChosenLate
+	case command.Request.Receipt.Time >= deadline:
+		return answerArrivedLate
+	case command.Timing.IsRetained && command.Timing.ArrivedAt < deadline:
+		return answerRetained
+	default:
+		return answerTimely
+	}
+}
+
+// isAnswerUndecided reports whether a later entry can still change the outcome of a student's answer.
+func (c *classState) isAnswerUndecided(student *member, command *Command) bool {
+	id := command.Request.QuizID
+	if !c.shard.conditions.HasRules(RulesOfFormat4) {
+		return c.isQuizTimeUnknown(id)
+	}
+	quizIndex := c.findQuiz(id)
+	if quizIndex < 0 || c.head.Ended || student.getChoice(quizIndex) != 0 || student.LateQuiz >= id {
+		return false
+	}
+	timing, current, timeliness := &c.quizzes[quizIndex].Timing, &c.head.Prompts.Quiz, c.classifyAnswer(quizIndex, command)
+	mayFollowClose := timing.CloseIndex > c.final.Index && c.head.Epoch.Index != 0 && command.Request.Time >= timing.CloseRequestedAt
+	switch {
+	case c.isQuizTimeUnknown(id) || timing.ExtensionIndex > c.final.Index || mayFollowClose:
+		return true
+	case current.ID == id && current.IsInProgress():
+		// The answer may only seem late because of a step that no core has reported yet.
+		return timeliness == answerArrivedLate || timeliness == answerChosenLate && current.Phase == class.QuizOpen
+	default:
+		return timeliness == answerTimely && command.Request.Receipt.Time != 0 &&
+			command.Timing.RepeatedAt.Sub(command.Timing.ArrivedAt) < ReceiptTimeout
+	}
+}
+
+// applyQuizTimer applies the steps of a core's command, and then closes or reveals the quiz if that is still due.
+func (c *classState) applyQuizTimer(command *Command, output Output) {
+	// A command of formats 1 to 3 has no time.
+	if now := command.Timing.ArrivedAt; now != 0 {
+		if c.head.Prompts.Quiz.ID != command.Request.QuizID || !c.hasFinalQuizClose() {
+			return
+		}
+		closesAt := c.applySteps(command.Timing.Steps)
+		if closesAt != c.final.Prompts.Quiz.ClosesAt {
+			extension := class.Event{Kind: class.EventQuizExtend, ClosesAt: closesAt}
+			c.quizzes[len(c.quizzes)-1].Timing.ExtensionIndex = c.appendEvent(extension, nil, output)
+		}
+		dueAt := closesAt
+		if command.Request.Kind == class.RequestRevealQuiz {
+			dueAt = c.quizzes[len(c.quizzes)-1].Timing.getArrivalDeadline(closesAt)
+		}
+		if now < dueAt || command.Timing.IsReportOnly {
+			return
+		}
+	}
+	if event := c.decideQuizPhase(command); event.Kind != 0 {
+		c.appendEvent(event, nil, output)
+	}
+}
+
+// hasFinalQuizClose reports whether a quiz is in progress, and has a close that no unstamped event changes.
+func (c *classState) hasFinalQuizClose() bool {
+	head, final := &c.head.Prompts.Quiz, &c.final.Prompts.Quiz
+	return head.IsInProgress() && head.ID == final.ID && head.Phase == final.Phase && final.ClosesAt != 0 &&
+		c.quizzes[len(c.quizzes)-1].Timing.ExtensionIndex <= c.final.Index
+}
+
+// applySteps gives the quiz in progress the time back that steps have skipped, and returns its close.
+func (c *classState) applySteps(steps []ClockStep) timeline.ClassTime {
+	quiz, timing := &c.final.Prompts.Quiz, &c.quizzes[len(c.quizzes)-1].Timing
+	closesAt, phaseStart := quiz.ClosesAt, quiz.ClosesAt
+	if quiz.Phase == class.QuizOpen {
+		phaseStart = closesAt.Add(-quiz.Quiz.Duration)
+	}
+	for _, step := range steps {
+		if step.To.Sub(max(step.From, phaseStart, timing.SteppedTo)) <= timeline.StepThreshold {
+			continue
+		}
+		skipped := step.To.Sub(max(step.From, phaseStart.Add(-stepPropagationTime), timing.SteppedTo))
+		timing.SteppedTo = step.To
+		if quiz.Phase == class.QuizOpen && step.From < closesAt {
+			closesAt = min(closesAt.Add(skipped), class.MaxStamp)
+		} else if step.From < timing.getArrivalDeadline(closesAt) {
+			timing.SkippedAfterClose += skipped
+		}
+	}
+	return closesAt
+}
+
+// scheduleRecount follows a change of the counts of the quiz id.
+func (c *classState) scheduleRecount(id class.EventIndex) {
+	s, quiz := c.shard, &c.head.Prompts.Quiz
+	if quiz.ID == id && quiz.Phase == class.QuizRevealed && s.conditions.HasRules(RulesOfFormat4) && !slices.Contains(s.recounted, c) {
+		s.recounted = append(s.recounted, c)
+	}
+}
+
+// appendRecounts appends one event for all of an entry's answers to a revealed quiz.
+func (s *Shard) appendRecounts(output Output) {
+	for _, c := range s.recounted {
+		if c.head.Prompts.Quiz.Phase == class.QuizRevealed && !c.head.Ended {
+			c.appendEvent(class.Event{Kind: class.EventQuizRecount, Counts: new(c.quizzes[len(c.quizzes)-1].Counts)}, nil, output)
+		}
+	}
+	s.recounted = nil
+}

@@ -1,0 +1,92 @@
+package floor
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// timedQuiz is open from 10 s to 20 s.
+const timedQuiz class.EventIndex = 2
+
+func newShardWithTimedQuiz(t *testing.T) *testShard {
+	s, opening := newTestShard(t), newOpenQuiz(10*time.Second, 2)
+	s.claimEpoch(0, 7, 1)
+	opening.Sequence, opening.Oldest = 1, 1
+	s.applyRequest(teacher, opening)
+	s.reportStamp(11, timedQuiz, toClassTime(10), true)
+	return s
+}
+
+func (s *testShard) applyTimedRequest(author link.Identity, request class.Request, timing CommandTiming) []Result {
+	request.Sequence, request.QuizID = 1, timedQuiz
+	command := NewCommand(&author, &request)
+	command.Timing = timing
+	return s.applyBatch(20, Batch{Commands: []Command{command}})
+}
+
+// applyQuizTimeout applies a core's request of kind, and stamps its event.
+func (s *testShard) applyQuizTimeout(kind class.RequestKind, seconds int, steps ...ClockStep) {
+	s.applyTimedRequest(core, class.Request{Kind: kind}, CommandTiming{ArrivedAt: toClassTime(seconds), Steps: steps})
+	s.reportStamp(11, s.classes[testRoute.ID].head.Index, toClassTime(seconds), true)
+}
+
+// requireQuizOutcome applies an answer that was chosen at 15 s. An expected outcome of 0 means no result.
+func (s *testShard) requireQuizOutcome(user string, receiptSeconds int, timing CommandTiming, expected class.Outcome) {
+	s.t.Helper()
+	request := newQuizAnswer(timedQuiz, 2, toClassTime(15))
+	request.Receipt.Time = toClassTime(receiptSeconds)
+	var actual class.Outcome
+	if results := s.applyTimedRequest(newStudent(user), request, timing); len(results) > 0 {
+		actual = results[0].Answer.Outcome
+	}
+	if actual != expected {
+		s.t.Errorf("the answer of %q has outcome %d, expected %d", user, actual, expected)
+	}
+}
+
+func TestBackdatedAnswerIsRefusedAlthoughTheRevealIsLate(t *testing.T) {
+	s, timing := newShardWithTimedQuiz(t), CommandTiming{ArrivedAt: toClassTime(40), IsRetained: true}
+	s.requireQuizOutcome("backdated", 40, timing, 0)
+	s.applyQuizTimeout(class.RequestCloseQuiz, 41)
+	s.requireQuizOutcome("backdated", 40, timing, 0)
+	s.requireQuizOutcome("waited", 15, timing, class.OutcomeAccepted)
+	s.applyQuizTimeout(class.RequestRevealQuiz, 43)
+	s.requireQuizOutcome("backdated", 40, timing, class.OutcomeRefused)
+}
+
+func TestReceiptAloneDoesNotCountAfterTheReveal(t *testing.T) {
+	s := newShardWithTimedQuiz(t)
+	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
+	s.applyQuizTimeout(class.RequestRevealQuiz, 23)
+	retained := CommandTiming{ArrivedAt: toClassTime(15), IsRetained: true}
+	presented := CommandTiming{ArrivedAt: toClassTime(25), IsRetained: true}
+	s.requireQuizOutcome("moved", 15, presented, 0)
+	s.requireQuizOutcome("moved", 15, retained, class.OutcomeAccepted)
+	s.requireQuizOutcome("moved", 15, presented, class.OutcomeAccepted)
+	s.requireQuizOutcome("second option", 15, CommandTiming{ArrivedAt: toClassTime(15)}, 0)
+	presented.RepeatedAt = presented.ArrivedAt.Add(ReceiptTimeout)
+	s.requireQuizOutcome("second option", 15, presented, class.OutcomeRefused)
+	s.requireQuizOutcome("second option", 15, retained, class.OutcomeRefused)
+}
+
+func TestAnswerThatMayFollowTheCloseWaitsForItsStamp(t *testing.T) {
+	s := newShardWithTimedQuiz(t)
+	s.applyTimedRequest(moderator, class.Request{Kind: class.RequestCloseQuiz}, CommandTiming{ArrivedAt: toClassTime(13)})
+	s.requireQuizOutcome("late", 15, CommandTiming{}, 0)
+	s.reportStamp(11, timedQuiz+1, toClassTime(14), true)
+	s.requireQuizOutcome("late", 15, CommandTiming{}, class.OutcomeRefused)
+}
+
+func TestStepAfterTheCloseMakesNoAnswerInTransitLate(t *testing.T) {
+	s := newShardWithTimedQuiz(t)
+	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
+	for range 2 {
+		s.applyQuizTimeout(class.RequestRevealQuiz, 81, ClockStep{From: toClassTime(21), To: toClassTime(81)})
+	}
+	s.requireQuizOutcome("in transit", 82, CommandTiming{}, class.OutcomeAccepted)
+	s.applyQuizTimeout(class.RequestRevealQuiz, 84)
+	s.requireQuizOutcome("late", 84, CommandTiming{ArrivedAt: toClassTime(84), IsRetained: true}, class.OutcomeRefused)
+}

@@ -1,0 +1,21 @@
+# A clock step shortened a quiz, and its histogram lacked answers
+
+**Found by** new seeds of the swarm, a model-run review of the checker's exemptions, and a run with two teacher sessions.
+
+**How it showed.** After a step of 15 s, 25 of 30 timely answers were refused. In seed 77100194 a relay stepped by 7 s just as the teacher stamped the opening
+on the old clock, so the quiz lasted no time. In seed 91302490 a stepped core closed the quiz before the teacher had stepped, which also exposed
+[the unstamped close](k20-late-quiz-answers.md). A revealed histogram had 81 of 84 accepted answers.
+
+**Cause.** The close was a fixed class time. The counts were fixed at the reveal, which a core also queued through outages.
+
+**Fix.** Cores report each forward step, and floor control applies it once, as `EventQuizExtend` or as more time for answers in transit. An answer that seems late waits
+until the close is committed. A core closes no quiz for 3 s after its clock jumps, and queues nothing. `EventQuizRecount` follows an entry with answers accepted after the reveal.
+
+**Failed attempt.** The first swarm runs crashed the checker, which compared events by a list of their fields.
+
+**Still open.** A step of the only running core's own monotonic clock looks like a pause, and nobody reports it. That takes a faulty clock source. An answer that is
+accepted after the next quiz has opened is in the report, but the histogram is gone by then (seeds 247 and 511).
+
+**Cost.** Two kinds of event, and optional fields of format 4. The refusal of a late answer can take 500 ms longer, or 3 s after a step or a restart of all cores.
+
+**Tests.** `TestQuizKeepsItsDurationThroughAClockStep`, `TestStepAfterTheCloseMakesNoAnswerInTransitLate`, `TestHistogramGetsAnAnswerThatOutlastsTheRevealAtItsRelay`.
