@@ -123,3 +123,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A quiz could be answered after its close](k20-late-quiz-answers.md)
 - [A clock step shortened a quiz, and its histogram lacked answers](k27-quiz-clock-steps.md)
 - [A question that had waited was refused as too frequent](k42-waiting-questions.md)
+- [Requests were never answered](k45-unanswered-requests.md)
+- [A replaced teacher's request erased the next session's strokes](replaced-teacher-requests.md)
+- [A teacher's sessions as a moderator evicted the teaching one](sessions-of-two-roles.md)

@@ -55,9 +55,9 @@ type Participant struct {
 	stamper   *stamping.Stamper
 	mirror    *stateMirror
 	startedAt timeline.Instant
-	// firstTeacher is the first session that a core named as the teacher, connectionDelay after startedAt.
-	firstTeacher    uint64
-	connectionDelay time.Duration
+	// lastTeacher is the session that a core last named as the teacher.
+	lastTeacher  uint64
+	hasSuccessor bool
 	// publisher is nil until the first frame.
 	publisher *publisher
 

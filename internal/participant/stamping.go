@@ -18,12 +18,10 @@ const maxOrdinaryConnectionDelay = time.Second
 func (p *Participant) advanceStamping(now timeline.Instant) {
 	p.startedAt = cmp.Or(p.startedAt, now)
 	p.attestStart()
-	if p.firstTeacher == 0 {
-		p.firstTeacher, p.connectionDelay = p.stamper.GetTeacher(), now.Sub(p.startedAt)
-	}
+	p.observeTeacher(now)
 	switch clock := &p.upstream.Clock; {
 	case !clock.IsSet():
-	case p.stamper.IsReplaced(clock.GetClassTime(p.startedAt)) || p.wasReplacedWhileConnecting():
+	case p.stamper.IsReplaced(clock.GetClassTime(p.startedAt)) || p.hasSuccessor:
 		p.dismissal = wire.DismissalReplaced
 	default:
 		p.stamper.Advance(clock.GetClassTime(now))
@@ -31,12 +29,14 @@ func (p *Participant) advanceStamping(now timeline.Instant) {
 	}
 }
 
-// wasReplacedWhileConnecting reports whether the first teacher that this session saw had joined while this one waited for a
-// core. It compares no class times, because the class clock can step in such an outage.
-func (p *Participant) wasReplacedWhileConnecting() bool {
-	own := p.config.Identity.Session
-	lead := link.GetSessionTime(p.firstTeacher) - link.GetSessionTime(own)
-	return p.firstTeacher > own && p.connectionDelay > max(lead, maxOrdinaryConnectionDelay)
+// observeTeacher sets hasSuccessor if the epoch's teacher joined while this session waited for a core or an epoch. It compares no
+// class times, because the class clock can step in such an outage.
+func (p *Participant) observeTeacher(now timeline.Instant) {
+	own, teacher, age := p.config.Identity.Session, p.stamper.GetTeacher(), now.Sub(p.startedAt)
+	isNewEpoch := teacher != p.lastTeacher && (p.lastTeacher != 0 || age > maxOrdinaryConnectionDelay)
+	// A number that is further ahead comes from a gateway with another clock.
+	hasJoinedSince := teacher > own && link.GetSessionTime(teacher)-link.GetSessionTime(own) < age
+	p.lastTeacher, p.hasSuccessor = teacher, p.hasSuccessor || isNewEpoch && hasJoinedSince
 }
 
 func (p *Participant) sendStampingState(now timeline.Instant) {
