@@ -19,7 +19,7 @@ const maxReplySize = 256 << 20
 type Client struct {
 	// GatewayURL is the base URL, such as "http://127.0.0.1:8080".
 	GatewayURL string
-	// HTTPClient defaults to http.DefaultClient.
+	// HTTPClient defaults to http.DefaultClient, with a new connection for each request.
 	HTTPClient *http.Client
 	// AdminToken authorizes every method but Join and GetHealth.
 	AdminToken string
@@ -85,6 +85,8 @@ func (c *Client) sendBytes(ctx context.Context, method, path, contentType string
 	if c.AdminToken != "" {
 		request.Header.Set("Authorization", "Bearer "+c.AdminToken)
 	}
+	// A timeout leaves an HTTP/2 connection in the pool, so one that a NAT has dropped would fail every later request.
+	request.Close = c.HTTPClient == nil
 	response, err := cmp.Or(c.HTTPClient, http.DefaultClient).Do(request)
 	if err != nil {
 		return err
