@@ -126,3 +126,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Requests were never answered](k45-unanswered-requests.md)
 - [A replaced teacher's request erased the next session's strokes](replaced-teacher-requests.md)
 - [A teacher's sessions as a moderator evicted the teaching one](sessions-of-two-roles.md)
+- [K39: valid H.264 from WHIP gave no picture](k39-h264.md)
+- [K58: WHIP ignored repairs and lost speech, and a NAT rebinding ended sessions](k58-whip-repairs-and-clock.md)
+- [With WHIP simulcast, viewers showed pictures twice](whip-simulcast-times.md)
+- [The Go client kept using a dead HTTP/2 connection](join-dead-connection.md)

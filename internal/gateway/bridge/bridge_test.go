@@ -86,7 +86,7 @@ func createFrame(isH264, isKeyframe bool, number byte) (frame []byte, packets []
 		}
 	}
 	for _, payload := range payloader.Payload(120, []byte(text)) {
-		packets = append(packets, &rtp.Packet{Payload: payload})
+		packets = append(packets, &rtp.Packet{Header: rtp.Header{Timestamp: 3000 * uint32(number)}, Payload: payload})
 	}
 	packets[len(packets)-1].Marker = true
 	return []byte(text), packets

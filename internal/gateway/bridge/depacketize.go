@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -20,11 +21,17 @@ const (
 	nackInterval        = 25 * time.Millisecond
 	// maxReorderCount exceeds the packets of the largest frame and of videoReorderTimeout.
 	maxReorderCount = 2048
-	// The capture clock follows the fastest packet of each clockWindow: by at most maxClockSlew, or at
-	// once if that packet was more than clockStepThreshold late.
+	// fragmentHeaderSize is that of an FU-A packet (RFC 6184, section 5.8).
+	fragmentHeaderSize = 2
+	// The capture clock follows the fastest packet of each clockWindow by at most maxClockSlew. It steps once all packets have
+	// been clockStepThreshold late for clockStepDelay, because the audience's delay absorbs a shorter episode.
 	clockWindow        = time.Second
 	maxClockSlew       = 2 * time.Millisecond
 	clockStepThreshold = 200 * time.Millisecond
+	clockStepDelay     = 5 * time.Second
+	// Packets that are urgentStepThreshold late would miss their playout, so the clock steps after urgentStepDelay. That tells
+	// an RTP clock that has paused from a stall of the network, whose backlog arrives at once.
+	urgentStepThreshold, urgentStepDelay = 400 * time.Millisecond, 100 * time.Millisecond
 )
 
 // reorderBuffer releases RTP packets in order. pion's samplebuilder would hold each frame until the next
@@ -77,6 +84,8 @@ type captureClock struct {
 	// origin is the local time of the first timestamp, and 0 before it. windowOrigin is the earliest
 	// origin that a packet since windowStart implies.
 	origin, windowOrigin, windowStart client.Instant
+	// The packets of late exceed clockStepThreshold, and those of urgent urgentStepThreshold.
+	late, urgent latePeriod
 }
 
 // addArrival adjusts the clock by a packet that arrived at now.
@@ -84,17 +93,53 @@ func (c *captureClock) addArrival(now client.Instant, timestamp uint32) {
 	if c.origin == 0 {
 		c.lastTimestamp, c.origin, c.windowOrigin, c.windowStart = timestamp, now, now, now
 	}
-	c.elapsed += int64(int32(timestamp - c.lastTimestamp))
+	advance := int32(timestamp - c.lastTimestamp)
+	c.elapsed += int64(advance)
 	c.lastTimestamp = timestamp
 	implied := c.origin.Add(now.Sub(c.getCapture(timestamp)))
 	c.origin, c.windowOrigin = min(c.origin, implied), min(c.windowOrigin, implied)
 	if now.Sub(c.windowStart) >= clockWindow {
-		lateness := c.windowOrigin.Sub(c.origin)
-		if lateness <= clockStepThreshold {
-			lateness = min(lateness, maxClockSlew)
-		}
-		c.origin, c.windowOrigin, c.windowStart = c.origin.Add(lateness), implied, now
+		c.origin, c.windowOrigin, c.windowStart = c.origin.Add(min(c.windowOrigin.Sub(c.origin), maxClockSlew)), implied, now
 	}
+	// The later packets of a large frame are late by its transmission.
+	if advance != 0 {
+		c.late.addArrival(now, implied, implied.Sub(c.origin) > clockStepThreshold)
+		c.urgent.addArrival(now, implied, implied.Sub(c.origin) > urgentStepThreshold)
+	}
+	c.decideStep(now)
+}
+
+// decideStep steps the clock if that is due. It returns false while an urgent step is possible.
+func (c *captureClock) decideStep(now client.Instant) (isDecided bool) {
+	switch {
+	case c.urgent.hasLasted(now, urgentStepDelay):
+		c.origin = c.urgent.origin
+	case c.late.hasLasted(c.late.lastAt, clockStepDelay):
+		c.origin = c.late.origin
+	default:
+		return c.urgent.since == 0
+	}
+	c.windowOrigin, c.windowStart, c.late, c.urgent = c.origin, now, latePeriod{}, latePeriod{}
+	return true
+}
+
+// latePeriod is a run of late packets, from since to lastAt. The zero value is none.
+type latePeriod struct {
+	since, lastAt client.Instant
+	// origin is the earliest that the packets imply.
+	origin client.Instant
+}
+
+func (p *latePeriod) addArrival(now, impliedOrigin client.Instant, isLate bool) {
+	if isLate {
+		*p = latePeriod{since: cmp.Or(p.since, now), lastAt: now, origin: min(cmp.Or(p.origin, impliedOrigin), impliedOrigin)}
+	} else {
+		*p = latePeriod{}
+	}
+}
+
+func (p *latePeriod) hasLasted(now client.Instant, duration time.Duration) bool {
+	return p.since != 0 && now.Sub(p.since) >= duration
 }
 
 func (c *captureClock) getCapture(timestamp uint32) client.Instant {
@@ -113,6 +158,11 @@ type frameAssembler struct {
 	isSynchronized bool
 	payload        []byte
 	isDiscardable  bool
+	// timestamp is that of the last packet, and fragmentSize bounds the data that h264 holds of an unfinished NAL unit.
+	timestamp    uint32
+	fragmentSize int
+	// marksSlices is set for an encoder that sets the marker within a picture. Only the next timestamp ends its frames.
+	marksSlices bool
 	// lastTimestamp is that of the last frame, valid if hasReferences is set.
 	lastTimestamp uint32
 	defect        string
@@ -127,43 +177,68 @@ func (a *frameAssembler) takeDefect() string {
 
 // discardReferences makes the assembler wait for a keyframe.
 func (a *frameAssembler) discardReferences() {
-	a.hasReferences, a.isSynchronized, a.payload, a.h264 = false, false, nil, codecs.H264Packet{}
+	a.hasReferences, a.isSynchronized, a.payload, a.h264, a.fragmentSize = false, false, nil, codecs.H264Packet{}, 0
 }
 
-// addPacket returns a frame without Capture and Layer if packet completes one.
+// addPacket returns a frame without Capture and Layer if packet completes one. Its timestamp is then lastTimestamp.
 func (a *frameAssembler) addPacket(packet *rtp.Packet) (frame client.VideoInput, isComplete bool) {
-	if len(packet.Payload) == 0 {
-		return frame, false // Padding.
+	switch {
+	case len(packet.Payload) == 0: // Padding.
+	case a.marksSlices:
+		if packet.Timestamp != a.timestamp && a.isSynchronized {
+			frame, isComplete = a.finishFrame()
+		}
+		a.appendPacket(packet)
+	default:
+		if a.appendPacket(packet); packet.Marker {
+			frame, isComplete = a.finishFrame()
+		}
 	}
+	return frame, isComplete
+}
+
+func (a *frameAssembler) appendPacket(packet *rtp.Packet) {
 	data, isStart, err := a.depacketize(packet.Payload)
-	a.isSynchronized = a.isSynchronized || isStart
+	a.timestamp, a.isSynchronized = packet.Timestamp, a.isSynchronized || isStart
 	if a.isSynchronized {
 		a.payload = append(a.payload, data...)
 	}
-	isTooLarge := len(a.payload) > wire.MaxPictureSize
+	if a.fragmentSize += max(len(packet.Payload)-fragmentHeaderSize, 0); len(data) > 0 {
+		a.fragmentSize = 0
+	}
+	isTooLarge := len(a.payload)+a.fragmentSize > wire.MaxPictureSize
 	if isTooLarge {
 		a.defect = fmt.Sprintf("a video frame exceeds %d bytes; lower the resolution or limit the bitrate", wire.MaxPictureSize)
 	}
 	if err != nil || isTooLarge {
 		a.discardReferences()
 	}
-	if !packet.Marker {
-		return frame, false
-	}
-	if a.hasReferences && int32(packet.Timestamp-a.lastTimestamp) < 0 {
-		a.defect = "the video has B-frames; turn them off"
-	}
-	a.lastTimestamp = packet.Timestamp
+}
+
+func (a *frameAssembler) finishFrame() (frame client.VideoInput, isComplete bool) {
 	frame = client.VideoInput{Payload: a.payload, Keyframe: bitstream.IsVP8Keyframe(a.payload), Discardable: a.isDiscardable}
 	isComplete = len(a.payload) > 0
+	var normalized bitstream.H264Frame
 	if a.isH264 {
-		var normalized bitstream.H264Frame
 		normalized, isComplete = a.normalizer.NormalizeFrame(a.payload)
 		frame = client.VideoInput{Payload: normalized.Payload, Keyframe: normalized.Keyframe, Discardable: normalized.Discardable}
 	}
 	a.payload, a.isSynchronized = nil, true
-	a.hasReferences = a.hasReferences || isComplete && frame.Keyframe
-	return frame, isComplete && a.hasReferences
+	switch advance := int32(a.timestamp - a.lastTimestamp); {
+	case !isComplete:
+		return frame, false
+	case !a.hasReferences:
+	case advance < 0:
+		a.defect = "the video has B-frames; turn them off"
+	case normalized.IsContinuation && advance == 0:
+		a.marksSlices = true
+		a.discardReferences()
+		return frame, false
+	case normalized.IsContinuation:
+		a.defect = "the slices of an H.264 picture have different timestamps; use one slice for each picture"
+	}
+	a.lastTimestamp, a.hasReferences = a.timestamp, a.hasReferences || frame.Keyframe
+	return frame, a.hasReferences
 }
 
 // depacketize returns the frame data in payload, and whether that certainly starts a frame.

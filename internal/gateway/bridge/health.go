@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,10 +19,37 @@ const (
 // trackHealth knows why a publisher's track does not play. It is safe for concurrent use.
 type trackHealth struct {
 	kind string
+	// mayPause is set for an upper layer, which an encoder pauses on a narrow uplink. Its viewers then get a lower one.
+	mayPause bool
 
-	mutex                 sync.Mutex
-	publishedAt, defectAt client.Instant
-	defect                string
+	mutex                             sync.Mutex
+	receivedAt, publishedAt, defectAt client.Instant
+	defect                            string
+}
+
+// newVideoHealth returns an element for each of rids, which are those of the layers, lowest first.
+func newVideoHealth(now client.Instant, rids []string) (layers []*trackHealth) {
+	for layer, rid := range rids {
+		health := &trackHealth{kind: "video", mayPause: layer > 0, publishedAt: now}
+		if len(rids) > 1 {
+			health.kind = fmt.Sprintf("video (layer %d, RID %.16q)", layer, rid)
+		}
+		layers = append(layers, health)
+	}
+	return layers
+}
+
+func (h *trackHealth) isPaused(now client.Instant) bool {
+	return h.mayPause && now.Sub(h.receivedAt) > keyframeInterval
+}
+
+func (h *trackHealth) recordPacket(now client.Instant) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isPaused(now) {
+		h.publishedAt = now
+	}
+	h.receivedAt = now
 }
 
 func (h *trackHealth) recordFrame(now client.Instant) {
@@ -43,7 +71,7 @@ func (h *trackHealth) getProblem(now client.Instant) string {
 	switch {
 	case h.defect != "" && now.Sub(h.defectAt) < defectLifetime:
 		return h.defect
-	case now.Sub(h.publishedAt) > outageTimeout:
+	case now.Sub(h.publishedAt) > outageTimeout && !h.isPaused(now):
 		return fmt.Sprintf("no playable %s frame has arrived for %v", h.kind, outageTimeout)
 	default:
 		return ""
@@ -51,12 +79,12 @@ func (h *trackHealth) getProblem(now client.Instant) string {
 }
 
 func (p *publisher) describeEncoder(now client.Instant) status.Encoder {
-	encoder := status.Encoder{Class: p.teacher.GetClass().ID, HasVideo: p.video != nil, Problems: []string{}}
-	for _, track := range []*trackHealth{p.audio, p.video} {
+	encoder := status.Encoder{Class: p.classID, HasVideo: p.video != nil, Problems: []string{}}
+	for _, track := range append([]*trackHealth{p.audio}, p.video...) {
 		if track == nil {
 			continue
 		}
-		if problem := track.getProblem(now); problem != "" {
+		if problem := track.getProblem(now); problem != "" && !slices.Contains(encoder.Problems, problem) {
 			encoder.Problems = append(encoder.Problems, problem)
 		}
 	}

@@ -61,3 +61,20 @@ func (f *opusFramer) flushPending() {
 	}
 	f.pending.Frames = nil
 }
+
+// After the capture clock has stepped back, frames are minFrameSpacing apart until they have made up at most maxCaptureLead.
+// A core refuses a frame that is 100 ms early.
+const minFrameSpacing, maxCaptureLead = 19 * time.Millisecond, 80 * time.Millisecond
+
+// audioPacer keeps audio frames from becoming due at once.
+type audioPacer struct{ lastCapture client.Instant }
+
+// scheduleFrame delays input.Capture to follow the previous frame, or returns false if the frame must be dropped instead.
+func (p *audioPacer) scheduleFrame(input *client.AudioInput) bool {
+	capture := max(input.Capture, p.lastCapture.Add(minFrameSpacing))
+	if capture.Sub(input.Capture) > maxCaptureLead {
+		return false
+	}
+	input.Capture, p.lastCapture = capture, capture
+	return true
+}

@@ -15,6 +15,7 @@ import (
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -23,15 +24,20 @@ const (
 	keyframeInterval = 2 * time.Second
 	// minKeyframeRequestInterval limits the requests for each layer.
 	minKeyframeRequestInterval = time.Second
+	// maxIgnoredRequestCount allows for a lost request, and for the encoder's delay.
+	maxIgnoredRequestCount = 3
 )
 
 // publisher passes a WHIP session's tracks to a teacher's client.
 type publisher struct {
 	*session
 	server  *Server
+	classID class.ID
 	teacher *client.Client
-	// audio and video are nil if the offer lacks that section.
-	audio, video *trackHealth
+	// audio is nil if the offer lacks that section. video has an element for each layer.
+	audio  *trackHealth
+	video  []*trackHealth
+	clocks layerClocks
 }
 
 func (s *Server) startPublisher(ctx context.Context, opened *session, received *offer) (string, error) {
@@ -67,12 +73,12 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 		// An encoder has no Start button. The request is repeated until it is answered or the session ends.
 		s.tasks.Go(func() { _ = teacher.StartClass(opened.ctx) })
 	}
-	p := &publisher{session: opened, server: s, teacher: teacher}
+	p := &publisher{session: opened, server: s, classID: teacher.GetClass().ID, teacher: teacher}
 	if len(received.audio) > 0 {
 		p.audio = &trackHealth{kind: "audio", publishedAt: client.ReadClock()}
 	}
 	if len(received.video) > 0 {
-		p.video = &trackHealth{kind: "video", publishedAt: client.ReadClock()}
+		p.video = newVideoHealth(client.ReadClock(), layers)
 	}
 	opened.publisher = p
 	s.tasks.Go(p.logProblems)
@@ -124,30 +130,13 @@ func drainSenderReports(receiver *webrtc.RTPReceiver, rid string) {
 	}
 }
 
-// readPackets passes the packets of track to handle in order, until the session ends.
-func (p *publisher) readPackets(
-	track *webrtc.TrackRemote, timeout time.Duration, handle func(packet *rtp.Packet, capture client.Instant, followsLoss bool),
-) {
-	clock, buffer := captureClock{clockRate: int64(track.Codec().ClockRate)}, reorderBuffer{timeout: timeout}
-	for p.ctx.Err() == nil {
-		packet, _, err := track.ReadRTP()
-		if err != nil {
-			p.cancel(fmt.Errorf("read %s track: %w", track.Kind(), err))
+func (p *publisher) forwardAudio(track *webrtc.TrackRemote) {
+	var pacer audioPacer
+	framer := opusFramer{emit: func(input client.AudioInput) {
+		if !pacer.scheduleFrame(&input) {
+			p.server.lostPackets.Add(1)
 			return
 		}
-		now := client.ReadClock()
-		if len(packet.Payload) > 0 {
-			clock.addArrival(now, packet.Timestamp)
-		}
-		buffer.addPacket(now, packet, func(packet *rtp.Packet, lostCount int) {
-			p.server.lostPackets.Add(uint64(lostCount))
-			handle(packet, clock.getCapture(packet.Timestamp), lostCount > 0)
-		})
-	}
-}
-
-func (p *publisher) forwardAudio(track *webrtc.TrackRemote) {
-	framer := opusFramer{emit: func(input client.AudioInput) {
 		switch isSent, err := p.teacher.PublishAudio(input); {
 		case err != nil:
 			p.cancel(err)
@@ -157,39 +146,69 @@ func (p *publisher) forwardAudio(track *webrtc.TrackRemote) {
 			p.audio.recordDefect(client.ReadClock(), "20 ms of audio exceed %d bytes; lower the bitrate", wire.MaxTeacherAudioPayloadSize)
 		}
 	}}
-	p.readPackets(track, audioReorderTimeout, func(packet *rtp.Packet, capture client.Instant, followsLoss bool) {
+	p.readPackets(track, audioClockRate, audioReorderTimeout, func(packet *rtp.Packet, clock *captureClock, lostCount int) {
 		// A packet leaves its encoder after its last sample.
-		if len(packet.Payload) > 0 && !framer.addPacket(packet.Payload, capture, followsLoss) {
+		if len(packet.Payload) > 0 && !framer.addPacket(packet.Payload, clock.getCapture(packet.Timestamp), lostCount > 0) {
 			p.audio.recordDefect(client.ReadClock(), "an audio packet is not valid Opus")
 		}
 	})
 }
 
+// keyframeRequester decides when to request a keyframe of one layer.
+type keyframeRequester struct {
+	health                  *trackHealth
+	keyframeAt, requestedAt client.Instant
+	// ignoredCount counts the requests since the last keyframe, while the layer plays.
+	ignoredCount int
+}
+
+func (r *keyframeRequester) recordKeyframe(now client.Instant) { r.keyframeAt, r.ignoredCount = now, 0 }
+
+// takeRequest follows each frame, and reports whether a request is due.
+func (r *keyframeRequester) takeRequest(now client.Instant, hasReferences bool) bool {
+	if hasReferences && now.Sub(r.keyframeAt) < keyframeInterval || now.Sub(r.requestedAt) < minKeyframeRequestInterval {
+		return false
+	}
+	r.requestedAt = now
+	if hasReferences {
+		if r.ignoredCount++; r.ignoredCount > maxIgnoredRequestCount {
+			r.health.recordDefect(now, "the video has too few keyframes for viewers who join; set their interval to %v, "+
+				"and turn intra refresh off", keyframeInterval)
+		}
+	}
+	return true
+}
+
 func (p *publisher) forwardVideo(track *webrtc.TrackRemote, layer int) {
-	assembler := frameAssembler{isH264: strings.EqualFold(track.Codec().MimeType, webrtc.MimeTypeH264)}
-	var keyframeAt, requestedAt client.Instant
-	p.readPackets(track, videoReorderTimeout, func(packet *rtp.Packet, capture client.Instant, followsLoss bool) {
+	var assembler frameAssembler
+	health := p.video[layer]
+	keyframes := keyframeRequester{health: health}
+	p.readPackets(track, videoClockRate, videoReorderTimeout, func(packet *rtp.Packet, clock *captureClock, lostCount int) {
 		now := client.ReadClock()
-		if followsLoss {
+		if isH264 := strings.EqualFold(track.Codec().MimeType, webrtc.MimeTypeH264); isH264 != assembler.isH264 {
+			assembler = frameAssembler{isH264: isH264}
+		}
+		if lostCount > 0 {
 			assembler.discardReferences()
+		}
+		if len(packet.Payload) > 0 {
+			health.recordPacket(now)
 		}
 		frame, isComplete := assembler.addPacket(packet)
 		if defect := assembler.takeDefect(); defect != "" {
-			p.video.recordDefect(now, "%s", defect)
+			health.recordDefect(now, "%s", defect)
 		}
 		if isComplete {
-			frame.Capture, frame.Layer = capture, layer
+			frame.Capture, frame.Layer = p.clocks.alignPicture(layer, *clock, assembler.lastTimestamp), layer
 			if isSent, err := p.teacher.PublishVideo(frame); err != nil {
 				p.cancel(err)
 			} else if !isSent {
 				assembler.discardReferences()
-			} else if p.video.recordFrame(now); frame.Keyframe {
-				keyframeAt = now
+			} else if health.recordFrame(now); frame.Keyframe {
+				keyframes.recordKeyframe(now)
 			}
 		}
-		needsKeyframe := !assembler.hasReferences || now.Sub(keyframeAt) >= keyframeInterval
-		if packet.Marker && needsKeyframe && now.Sub(requestedAt) >= minKeyframeRequestInterval {
-			requestedAt = now
+		if packet.Marker && keyframes.takeRequest(now, assembler.hasReferences) {
 			// A request that fails is repeated like one that is lost.
 			_ = p.peer.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{MediaSSRC: uint32(track.SSRC())}})
 		}

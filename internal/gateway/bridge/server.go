@@ -174,6 +174,8 @@ func newPublisherAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
 	var interceptors interceptor.Registry
 	// A retransmission without RTX has its original sequence number, and pion's default window is 64 packets.
 	settings.SetSRTPReplayProtectionWindow(maxReorderCount)
+	// pion would never announce a track whose first packet has an unknown payload type.
+	settings.SetFireOnTrackBeforeFirstRTP(true)
 	err := errors.Join(
 		registerCodecs(&media, true),
 		webrtc.ConfigureNackWithOptions(&media, &interceptors, []nack.GeneratorOption{

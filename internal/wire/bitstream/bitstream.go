@@ -3,6 +3,7 @@ package bitstream
 
 import (
 	"bytes"
+	"slices"
 	"time"
 )
 
@@ -65,43 +66,58 @@ func IsH264Start(data []byte) bool {
 }
 
 // H264Normalizer makes each keyframe of one stream decodable by itself.
-type H264Normalizer struct{ sps, pps []byte }
+type H264Normalizer struct {
+	sets parameterSets
+	// hasNewPPS is set from a change of a PPS until the next picture.
+	hasNewPPS bool
+}
 
-// H264Frame is an access unit in Annex B format. A keyframe starts with the SPS and the PPS.
+// H264Frame is an access unit in Annex B format. A keyframe starts with every SPS, the newest first, and every PPS.
 type H264Frame struct {
 	Payload               []byte
 	Keyframe, Discardable bool
+	// IsContinuation is set if no slice starts at the picture's first macroblock.
+	IsContinuation bool
 }
 
 // NormalizeFrame takes an access unit with four-byte start codes. It returns false if that has no
 // slice, or is a keyframe whose parameter sets have not arrived.
 func (n *H264Normalizer) NormalizeFrame(accessUnit []byte) (frame H264Frame, isValid bool) {
 	var units [][]byte
-	hasSlice, isReference := false, false
+	var hasSlice, hasFirstSlice, isReference bool
 	for unit := range bytes.SplitSeq(accessUnit, []byte(h264StartCode)) {
 		if len(unit) == 0 {
 			continue
 		}
 		switch unitType := unit[0] & 0x1f; unitType {
 		case nalSPS:
-			n.sps = bytes.Clone(unit)
+			n.sets.addSet(unit)
 		case nalPPS:
-			n.pps = bytes.Clone(unit)
+			n.hasNewPPS = n.sets.addSet(unit) || n.hasNewPPS
 		case nalDelimiter, nalFiller:
 		case nalSlice, nalIDRSlice:
 			hasSlice, isReference = true, isReference || unit[0]&0x60 != 0
 			frame.Keyframe = frame.Keyframe || unitType == nalIDRSlice
+			hasFirstSlice = hasFirstSlice || len(unit) > 1 && unit[1]&0x80 != 0
 			fallthrough
 		default:
 			units = append(units, unit)
 		}
 	}
-	if frame.Keyframe {
-		units = append([][]byte{n.sps, n.pps}, units...)
+	if !hasSlice {
+		return frame, false
 	}
+	// Later pictures need a new PPS.
+	frame.Discardable, frame.IsContinuation, isValid = !isReference && !n.hasNewPPS, !hasFirstSlice, true
+	if frame.Keyframe {
+		sequenceSets, pictureSets := n.sets.listSets(nalSPS), n.sets.listSets(nalPPS)
+		units, isValid = slices.Concat(sequenceSets, pictureSets, units), len(sequenceSets) > 0 && len(pictureSets) > 0
+	} else if n.hasNewPPS {
+		units = slices.Concat(n.sets.listSets(nalPPS), units)
+	}
+	n.hasNewPPS = false
 	for _, unit := range units {
 		frame.Payload = append(append(frame.Payload, h264StartCode...), unit...)
 	}
-	frame.Discardable = !isReference
-	return frame, hasSlice && (!frame.Keyframe || n.sps != nil && n.pps != nil)
+	return frame, isValid
 }

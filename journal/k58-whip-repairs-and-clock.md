@@ -1,0 +1,22 @@
+# K58: WHIP ignored repairs and lost speech, and a NAT rebinding ended sessions
+
+Found by independent, model-run tests of the connectors, and of the code against its libraries' source.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 1% loss left 50 of 500 frames | pion's replay window is 64 packets, and its NACK window 512 | Both are 2,048 |
+| At 4 frames a second, RTX repaired nothing | A blocked read does not see the RTX queue | The reader polls while a gap is open |
+| One packet of an unknown payload type ended the session | Every read error was final | It counts as padding |
+| A new source port ended the session | The lite agent stayed on the nominated pair | It moves to an authenticated check's address once that pair is silent |
+| After a pause of the RTP clock, a second of speech was lost | The capture clock stepped a window late | Packets that are 400 ms late wait 100 ms for the step |
+| 300 ms of extra delay made 17 frames due at once | The clock stepped after 1 s, and back at once | A step below 400 ms needs 5 s. After a step back, frames stay 19 ms apart |
+
+A step at the first late packet would be simpler, but the backlog of a stalled network looks the same for one packet, and most of it
+would be lost. After a delay that lasts over 5 s, up to that delay less 80 ms of speech is dropped, because cores refuse early frames.
+
+**Open.** A session's DTLS and SRTP state lives in one gateway's process, and its peer knows only that address. WHIP and WHEP have no message
+that moves a peer, so a gateway's death ends the session. The page connects again; an encoder must do so itself.
+
+**Cost.** After a rebinding, media is lost until the peer's next check: about 1 s with pion, measured once.
+
+**Tests.** `internal/gateway/bridge/publisher_test.go`, `TestSessionFollowsANATRebinding`.

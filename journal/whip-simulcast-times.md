@@ -1,0 +1,11 @@
+# With WHIP simulcast, viewers showed pictures twice
+
+Found by an independent, model-run test of the connectors: 17 repeats in 40 s, with layers that left the encoder 10 ms apart. Each layer's capture
+times followed its own arrivals, so a picture's second layer seemed newer than its first.
+
+An upper layer now subtracts its lag behind the lowest, and takes the exact time of the same picture in another layer. The nearest picture would be
+the wrong one beyond half a frame interval, so the lag is the shortest above -4 ms. Sender reports would not help with pion, which derives them from sending times.
+
+**Open.** Layers with different RTP offsets, of which an upper one leads by more than 4 ms or trails by a whole frame, are matched one picture off.
+
+**Cost.** None. **Test.** `TestSimulcastLayersOfAPictureHaveOneCaptureTime`.
