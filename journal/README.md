@@ -130,3 +130,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K58: WHIP ignored repairs and lost speech, and a NAT rebinding ended sessions](k58-whip-repairs-and-clock.md)
 - [With WHIP simulcast, viewers showed pictures twice](whip-simulcast-times.md)
 - [The Go client kept using a dead HTTP/2 connection](join-dead-connection.md)
+- [A cut-off relay dismissed an unbanned student](k33-stale-ban.md)
+- [Viewers stayed with a replaced teacher throughout a partition](k29-replaced-teacher.md)

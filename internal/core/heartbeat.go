@@ -56,11 +56,14 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 	summary.livePeerCount = h.countPeers(now, inputTimeout)
 	summary.reach = h.getReach(now, summary.livePeerCount)
 	h.hasSeenTeacher = h.hasSeenTeacher || summary.teacherCore != 0
-	h.channel.SetHeartbeat(&wire.Heartbeat{
+	heartbeat := wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount,
 		TeacherAge: classNow.Sub(h.path.completeAt), TeacherCore: summary.teacherCore, Epoch: summary.epoch,
 		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.stamping.Stamps.Watermark,
-	})
+		MissesCore: summary.livePeerCount < len(h.peers),
+	}
+	h.channel.SetHeartbeat(&heartbeat)
+	h.channel.ConfirmExclusions(now, &heartbeat)
 	h.pushChange(now, summary)
 }
 

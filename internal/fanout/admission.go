@@ -35,7 +35,7 @@ type Admission struct {
 type admissionState struct {
 	// exclusions follows the newest event, not the delayed state from which snapshots are made.
 	exclusions class.Exclusions
-	// unenforced holds the students whose exclusion has changed since the last updateAdmission.
+	// unenforced holds the students whose exclusion has changed since the last updateAdmission, or whose dismissal waits.
 	unenforced []class.UserID
 	// unverified holds the students whose media starts once exclusions is known to be complete and current.
 	unverified []*Subscriber
@@ -43,6 +43,8 @@ type admissionState struct {
 	waitingSince timeline.Instant
 	// confirmedAt is when the channel last had every event of the class, or 0.
 	confirmedAt timeline.Instant
+	// From completeSince to completeAt, the channel had those events on a path that no partition hid any from.
+	completeSince, completeAt timeline.Instant
 	// announcement is sent to cores at announceAt, if it is not empty.
 	announcement []byte
 	announceAt   timeline.Instant
@@ -65,7 +67,11 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
 	subscriber.Session.Budget = s.findBudget(person)
 	s.people[person] = append(s.people[person], subscriber)
+	subscriber.openedAt = now
 	s.enforceExclusion(now, subscriber)
+	if r := &subscriber.channel.admissionState; subscriber.isExcluded && !slices.Contains(r.unenforced, person.User) {
+		r.unenforced = append(r.unenforced, person.User)
+	}
 	newest := uint64(0)
 	for _, other := range s.people[person] {
 		newest = max(newest, other.Identity.Session)
@@ -146,15 +152,7 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 // updateAdmission needs no deadline of its own, because heartbeats and pings advance every class.
 func (s *Server) updateAdmission(now timeline.Instant, channel *Channel) {
 	r := &channel.admissionState
-	for _, user := range r.unenforced {
-		for _, subscriber := range s.people[presence.Person{Class: r.id, Role: link.RoleStudent, User: user}] {
-			s.enforceExclusion(now, subscriber)
-		}
-	}
-	// A removal is evaluated on the class clock, which a new relay can learn after its snapshot.
-	if channel.clock.IsSet() {
-		r.unenforced = nil
-	}
+	s.enforceExclusions(now, r)
 	s.verifyStudents(now, channel)
 	if len(r.announcement) > 0 && now >= r.announceAt {
 		for _, core := range r.cores {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -18,6 +19,8 @@ const (
 	// verificationTimeout is how long students wait for the class's bans before they get the teacher's audio without
 	// them. No node has the bans if all have restarted without a quorum, and audio never waits for floor control.
 	verificationTimeout = 1200 * time.Millisecond
+	// partitionDetectionDelay exceeds the time from a partition until heartbeats show it.
+	partitionDetectionDelay = time.Second
 )
 
 // verification says what a subscriber may get while the channel lacks the class's bans.
@@ -72,19 +75,62 @@ func (s *Subscriber) requireVerification(previous *wire.Subscription) {
 // reloadExclusions keeps the known exclusions while a new snapshot's list is still on its way.
 func (c *Channel) reloadExclusions() {
 	c.LoadExclusions(&c.admissionState.exclusions)
-	c.admissionState.unenforced = slices.Sorted(maps.Keys(c.admissionState.exclusions))
+	users := slices.AppendSeq(c.admissionState.unenforced, maps.Keys(c.admissionState.exclusions))
+	slices.Sort(users)
+	c.admissionState.unenforced = slices.Compact(users)
 }
 
+// ConfirmExclusions records whether heartbeat shows that the channel has every acknowledged removal, ban and unban.
+func (c *Channel) ConfirmExclusions(now timeline.Instant, heartbeat *wire.Heartbeat) {
+	if !heartbeat.MayLackEvents() && heartbeat.EventIndex < c.GetNextEventIndex() && c.HasExclusions() {
+		c.admissionState.completeSince = cmp.Or(c.admissionState.getCompleteSince(now), now)
+		c.admissionState.completeAt = now
+	}
+}
+
+// getCompleteSince returns the start of the current series of confirmations, or 0.
+func (r *admissionState) getCompleteSince(now timeline.Instant) timeline.Instant {
+	if now.Sub(r.completeAt) > confirmationLifetime {
+		return 0
+	}
+	return r.completeSince
+}
+
+// enforceExclusion dismisses an excluded student. A dismissal is final, so for an exclusion from before the connection
+// it waits until no unban can be missing. Until then the student gets nothing from this node, and tries others.
 func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) {
-	channel := subscriber.channel
-	exclusion, isListed := channel.admissionState.exclusions[subscriber.Identity.User]
+	clock, r := subscriber.channel.clock, &subscriber.channel.admissionState
+	exclusion, isExcluded := r.exclusions[subscriber.Identity.User]
+	isExcluded = isExcluded && subscriber.Identity.Role == link.RoleStudent &&
+		(!clock.IsSet() || exclusion.IsActive(clock.GetClassTime(now)))
+	if isExcluded != subscriber.isExcluded {
+		subscriber.isExcluded = isExcluded
+		subscriber.applySubscription(now)
+		s.Wake(now, subscriber)
+	}
+	if !isExcluded || !clock.IsSet() {
+		return
+	}
+	isConfirmed := r.completeAt.Sub(max(r.completeSince, subscriber.openedAt)) >= partitionDetectionDelay
 	switch {
-	case !isListed || subscriber.Identity.Role != link.RoleStudent:
+	case !isConfirmed && exclusion.Since < clock.GetClassTime(subscriber.openedAt):
 	case exclusion.IsBan:
 		s.Dismiss(now, subscriber, wire.DismissalBanned)
-	case channel.clock.IsSet() && exclusion.IsActive(channel.clock.GetClassTime(now)):
+	default:
 		s.Dismiss(now, subscriber, wire.DismissalRemoved)
 	}
+}
+
+// enforceExclusions keeps in admissionState.unenforced the students whose dismissal waits.
+func (s *Server) enforceExclusions(now timeline.Instant, r *admissionState) {
+	r.unenforced = slices.DeleteFunc(r.unenforced, func(user class.UserID) (isEnforced bool) {
+		isEnforced = true
+		for _, subscriber := range s.people[presence.Person{Class: r.id, Role: link.RoleStudent, User: user}] {
+			s.enforceExclusion(now, subscriber)
+			isEnforced = isEnforced && (!subscriber.isExcluded || subscriber.isDismissed)
+		}
+		return isEnforced
+	})
 }
 
 // verifyStudents starts the media of the students who wait for the class's bans.

@@ -27,7 +27,7 @@ func (c *Channel) HasHeardChild(now timeline.Instant, maxSilence time.Duration) 
 
 // PushHeartbeat sends subscriber the next heartbeat even if its subscription is inactive.
 func (s *Server) PushHeartbeat(now timeline.Instant, subscriber *Subscriber) {
-	if !subscriber.Feed.IsActive() && !subscriber.isDismissed && subscriber.verification == verified {
+	if !subscriber.Feed.IsActive() && !subscriber.isRefused() && subscriber.verification == verified {
 		subscriber.needsHeartbeat = true
 		s.Wake(now, subscriber)
 	}
@@ -42,7 +42,7 @@ func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
 		s.setUncounted(hasLostUplink)
 	}
 	// An idle child learns the state of its standby from the answers to its pings, which costs no datagram.
-	answersPing := !s.Subscription.Active && !s.isSuspended && !s.isDismissed && s.Session.IsAckDue(now)
+	answersPing := !s.Subscription.Active && !s.isSuspended && !s.isRefused() && s.Session.IsAckDue(now)
 	heartbeat, heartbeatCount := s.channel.GetHeartbeat()
 	if answersPing || s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != heartbeatCount && !hasLostUplink {
 		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = heartbeat, heartbeatCount, false

@@ -54,6 +54,9 @@ type Subscriber struct {
 	// reviewAt is when a person is next announced and renewed, or disconnected if isDismissed is set.
 	reviewAt    timeline.Instant
 	isDismissed bool
+	// isExcluded is set while the channel's exclusions apply to the student, who connected at openedAt.
+	isExcluded bool
+	openedAt   timeline.Instant
 	// isAttending is set while a visit of the subscriber is recorded.
 	isAttending  bool
 	verification verification
@@ -79,6 +82,8 @@ type Subscriber struct {
 // IsSuspended returns the last value passed to SetSuspended.
 func (s *Subscriber) IsSuspended() bool { return s.isSuspended }
 
+func (s *Subscriber) isRefused() bool { return s.isDismissed || s.isExcluded }
+
 // SetSuspended stops or resumes the subscriber's media, whatever it subscribes to.
 func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 	if s.isSuspended != isSuspended {
@@ -89,7 +94,7 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
-	subscription.Active = subscription.Active && !s.isSuspended && !s.isDismissed && s.verification != unverified
+	subscription.Active = subscription.Active && !s.isSuspended && !s.isRefused() && s.verification != unverified
 	if s.verification == unverifiable {
 		subscription.TeacherOnly, subscription.Video = true, 0
 	}
@@ -128,14 +133,14 @@ func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
 	if s.isDismissed {
 		return false
 	}
-	isPerson := s.Identity.Role != link.RoleNode
+	isAdmitted := s.Identity.Role != link.RoleNode && !s.isExcluded
 	switch kind {
 	case wire.ChunkSubscription:
 		return true
 	case wire.ChunkRequest:
-		return isPerson
+		return isAdmitted
 	case wire.ChunkFrame, wire.ChunkShard:
-		return isPerson && s.channel.ingest != nil && !s.isSuspended
+		return isAdmitted && s.channel.ingest != nil && !s.isSuspended
 	case wire.ChunkSegment:
 		return s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil
 	case wire.ChunkStamping:

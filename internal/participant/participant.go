@@ -120,6 +120,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
 	p.applyMutes(now)
+	p.player.SetEpochInDoubt(p.routes.selector.IsFirstPrimaryInDoubt(now))
 	goal := p.getGoal(now)
 	if p.upstream.Clock.IsSet() {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)

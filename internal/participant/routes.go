@@ -141,7 +141,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	for _, parent := range r.selector.GetParents() {
 		source := stream.GetSource(parent)
 		source.SetDemand(r.getDemand(now, parent, video))
-		source.SetSearching(r.selector.IsStranded())
+		source.SetSearching(r.selector.IsStranded() || r.selector.IsMonitoring(parent))
 		source.DefersRedial = r.selector.IsLinkCongested()
 	}
 	return r.updateRequestSource(now, hasFailedOver)

@@ -147,6 +147,7 @@ func (c *relayedClass) HandlePage(now timeline.Instant, page *class.PageImage) {
 // HandleHeartbeat implements stream.UpstreamOwner.
 func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
 	c.channel.ConfirmEvents(now, heartbeat.EventIndex)
+	c.channel.ConfirmExclusions(now, heartbeat)
 	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)
 	c.heartbeat.HasQuorum = c.heartbeat.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
 	c.channel.SetHeartbeat(&c.heartbeat)

@@ -31,7 +31,7 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	s.hasLongQueue = queueDelay > maxLag || s.hasLongQueue && queueDelay > drainedQueueDelay
 	first, second := s.findTreeParents()
 	s.planMove(now)
-	standby := s.planStandby(now, first, second)
+	standby := cmp.Or(s.planStandby(now, first, second), s.planProbe(now))
 	// A core serves a student only for some seconds after a release, so the return cannot wait for a dead relay's dial.
 	needsTree := first == nil && s.conditions.Tier == TierTree
 	if needsTree {
@@ -90,11 +90,11 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 		return nil
 	}
 	s.incompleteAt = now
-	if isWorking {
-		delay *= diversityDelayFactor
-	} else if s.primary.defects&lacksTeacherVideo != 0 {
+	if !isWorking && s.primary.defects&lacksTeacherVideo != 0 || s.primary.observed.Heartbeat.MayLackEvents() && s.quorumParent == nil {
 		// Only another parent can show whether the primary is cut off.
 		delay = min(delay, dialInterval)
+	} else if isWorking {
+		delay *= diversityDelayFactor
 	}
 	if s.findBestDial(now) != nil {
 		s.standbyAt = 0
@@ -262,7 +262,7 @@ func (s *Selector) isSurplus(now timeline.Instant, p *Parent) bool {
 		return true
 	case p.IsPinned || p == s.primary || p == s.GetTrial():
 		return false
-	case p.Candidate == s.moveTarget:
+	case p.Candidate == s.moveTarget || s.isNeededForQuorum(now, p):
 		return false
 	case isDialing(now, p):
 		// Of the dials that a search has left, only the one that may become the standby goes on.

@@ -92,6 +92,7 @@ type Selector struct {
 	betterPathSince timeline.Instant
 
 	dialer
+	quorumSearch
 }
 
 // New returns a selector without candidates.

@@ -134,7 +134,7 @@ func (s *Source) GetDemand() Demand { return s.demand }
 // SetDemand changes the subscription at the next Advance.
 func (s *Source) SetDemand(demand Demand) { s.demand = demand }
 
-// SetSearching says whether the owner has no working parent, and so needs this one as soon as it is back.
+// SetSearching says whether the owner may have no working parent, and so must learn of any change of this one soon.
 func (s *Source) SetSearching(isSearching bool) { s.isSearching = isSearching }
 
 // RequestFlush makes the next Advance send what the owner has queued on Session.

@@ -29,6 +29,8 @@ type Heartbeat struct {
 	// HasQuorum is set if requests that are sent to the sender reach a quorum of floor control.
 	HasQuorum bool
 	Reach     Reach
+	// MissesCore is set if the core does not hear one of the class's other cores.
+	MissesCore bool
 	// TeacherCore is the core that has the teacher, or 0 if the sender's video does not come from it.
 	TeacherCore link.NodeID
 	// HopCount is the number of relays on the sender's video path, itself included, or MaxHopCount if
@@ -37,6 +39,9 @@ type Heartbeat struct {
 	// HasChildren is set by a core that serves anyone but the other cores.
 	HasChildren bool
 }
+
+// MayLackEvents reports whether events may have been acknowledged behind a partition, without reaching the sender.
+func (h *Heartbeat) MayLackEvents() bool { return h.MissesCore && !h.HasQuorum }
 
 // Reach says with which nodes a core exchanges media in both directions.
 type Reach uint8
@@ -55,7 +60,7 @@ const MaxHopCount = 7
 // HeartbeatInterval is the period of a core's heartbeats.
 const HeartbeatInterval = 20 * time.Millisecond
 
-const hopCountShift, reachShift = 2, 5
+const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
 // AppendHeartbeat appends a ChunkHeartbeat.
 func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
@@ -64,7 +69,8 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(dst, h.HandCount)
 	dst = codec.AppendUint(dst, h.TeacherCore)
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
-	return append(dst, byte(h.Reach)<<reachShift|h.HopCount<<hopCountShift|packFlags(h.HasChildren, h.HasQuorum))
+	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
+	return append(dst, byte(h.Reach)<<reachShift|h.HopCount<<hopCountShift|flags)
 }
 
 func readHeartbeat(r *codec.Reader) Heartbeat {
@@ -77,8 +83,11 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 		TeacherAge:  readMilliseconds(r),
 		Epoch:       readEventIndex(r),
 	}
-	path := r.ReadUint(uint64(ReachCores+1)<<reachShift - 1)
-	heartbeat.Reach, heartbeat.HopCount = Reach(path>>reachShift), uint8(path>>hopCountShift&MaxHopCount)
-	heartbeat.HasChildren, heartbeat.HasQuorum = path&1 != 0, path&2 != 0
+	path := r.ReadByteValue()
+	heartbeat.Reach, heartbeat.HopCount = Reach(path>>reachShift&reachMask), path>>hopCountShift&MaxHopCount
+	heartbeat.HasChildren, heartbeat.HasQuorum, heartbeat.MissesCore = path&1 != 0, path&2 != 0, path>>missesCoreShift != 0
+	if heartbeat.Reach > ReachCores {
+		r.Fail()
+	}
 	return heartbeat
 }

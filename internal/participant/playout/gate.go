@@ -52,6 +52,8 @@ type gate struct {
 	// newestGrants are those of the last watermark, which can be ahead of the events.
 	newestGrants [class.SlotCount]class.EventIndex
 	hasWatermark bool
+	// mayLackEpoch hides the teacher's video.
+	mayLackEpoch bool
 	// mutes apply on arrival, and muted is their effect on stage.
 	mutes class.Mutes
 	muted [class.SlotCount]bool
@@ -108,6 +110,9 @@ func (p *Player) SetMutes(now timeline.Instant, mutes *class.Mutes) {
 	p.gate.applyArrivedState(now)
 }
 
+// SetEpochInDoubt says whether the teacher's video may be that of a session that was replaced long ago.
+func (p *Player) SetEpochInDoubt(isInDoubt bool) { p.gate.mayLackEpoch = isInDoubt }
+
 // HasEnded reports whether the class's last event has been applied.
 func (p *Player) HasEnded() bool { return p.gate.hasEnded }
 
@@ -162,7 +167,7 @@ func (g *gate) admitFrame(_ timeline.Instant, frame *wire.Frame) admission {
 		return admissionPlay
 	case g.marks.IsAhead(frame.EventIndex):
 		return admissionWait
-	case !g.marks.IsCurrent(frame.EventIndex) || !g.board.hasCurrentPage():
+	case !g.marks.IsCurrent(frame.EventIndex) || !g.board.hasCurrentPage() || g.mayLackEpoch:
 		return admissionHide
 	}
 	return admissionPlay

@@ -1,0 +1,82 @@
+package classtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// cutOffNodes separates nodes from floor control, the second core and the second relay.
+func (c *cluster) cutOffNodes(isCutOff bool, nodes ...link.NodeID) {
+	for _, node := range nodes {
+		c.setPartition(isCutOff, c.processes[node], floorNode, secondCore, secondRelay)
+	}
+}
+
+func TestUnbannedStudentPassesOverARelayThatLacksTheUnban(t *testing.T) {
+	for _, kind := range []class.RequestKind{class.RequestBan, class.RequestRemove} {
+		for _, hasCore := range []bool{false, true} {
+			t.Run(fmt.Sprint("request ", kind, ", with a core ", hasCore), func(t *testing.T) {
+				c, teacher := startClass(t, clusterOptions{})
+				c.setPartition(true, teacher.process, firstCore)
+				c.joinAt("classmate", firstRelay).allowsEarlyStamps = true
+				c.RunFor(3 * time.Second)
+				teacher.commitRequest(class.Request{Kind: kind, User: "unbanned"})
+				teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
+				c.RunFor(time.Second)
+				c.cutOffNodes(true, firstCore, firstRelay)
+				c.setPartition(!hasCore, c.processes[firstRelay], firstCore)
+				teacher.commitRequest(class.Request{Kind: class.RequestUnban, User: "unbanned"})
+				unbanned, banned := c.join(link.RoleStudent, "unbanned", cleanLink), c.joinAt("banned", firstRelay)
+				c.RunFor(3 * time.Second)
+				unbanned.checkHears(teacher)
+				c.cutOffNodes(false, firstCore, firstRelay)
+				banned.waitUntilDismissed(wire.DismissalBanned)
+				banned.failIf(len(banned.played)+len(banned.events) > 0 || banned.state.Index > 0, "got the class", len(banned.played))
+			})
+		}
+	}
+}
+
+func TestViewerLeavesAReplacedTeacherDuringAPartition(t *testing.T) {
+	const thirdRelay = thirdCore + 1
+	for name, setup := range map[string]struct {
+		relays  []link.NodeID
+		timeout time.Duration
+	}{
+		"standby with the quorum": {[]link.NodeID{firstRelay, secondRelay}, 2 * time.Second},
+		"standby that is cut off": {[]link.NodeID{firstRelay, thirdRelay, secondRelay}, 9 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, first := startClass(t, clusterOptions{})
+			c.addRelay(thirdRelay)
+			viewers := make([]*person, 8)
+			for index := range viewers {
+				user := class.UserID(fmt.Sprint("viewer-", index))
+				viewers[index] = c.joinWithConfig(link.RoleStudent, user, cleanLink, participant.Config{Relays: setup.relays})
+				viewers[index].allowsEarlyStamps = true
+			}
+			c.RunFor(6 * time.Second)
+			c.cutOffNodes(true, firstCore, firstRelay, thirdRelay)
+			c.setPartition(true, first.process, secondCore)
+			c.RunFor(3 * time.Second)
+			second := c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.setPartition(true, second.process, firstCore)
+			sequence := second.submitRequest(makeDraw(1, 0, 4))
+			c.RunFor(setup.timeout)
+			for _, viewer := range viewers {
+				hasStroke := second.answers[sequence].Index != 0 && viewer.state.Index >= second.answers[sequence].Index
+				viewer.failIf(!hasStroke || countFramesOf(second, viewer.played) == 0, "stays with the first session", viewer.state.Index)
+			}
+			joiner := c.joinStudents(1, cleanLink)[0]
+			c.RunFor(3 * time.Second)
+			joiner.checkShowsVideo(second)
+			joiner.failIf(countFramesOf(first, joiner.shown) > 0, "showed the first session", len(joiner.shown))
+		})
+	}
+}

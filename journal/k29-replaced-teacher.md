@@ -1,0 +1,20 @@
+# Viewers stayed with a replaced teacher throughout a partition
+
+**Found by** an independent, model-run load test with two teacher sessions.
+
+**How it showed.** A region was cut off together with the teacher, and a second session joined the majority. Viewers who reached every
+node showed the first session for over 3 s, some until the partition ended.
+
+**Cause.** The first guess was that nothing starts a search without a quorum. A trace showed a more common cause: the majority has no
+teacher for a moment, so its relays are stale, and viewers closed exactly the standby that would have shown the new epoch. They dialed
+another after up to 4.5 s, and pinged it every 2 s.
+
+**Fix.** Heartbeats say whether their core misses another. If so, a child keeps one parent with a quorum, even a stale one, and pings it
+twice a second while the primary has no quorum. Without such a parent it probes its other candidates in turn.
+A first version also counted a core as that parent, which left students who had just left the stage without a relay to move to.
+A student who joins on such a path shows the teacher's video only after 1.5 s, in which it can move.
+
+**Cost.** While a core and the quorum are both missing, every child makes one handshake in about 7 s. That rate bounds the load on the
+remaining relays, so a viewer whose standby is cut off too needs 7 s on average for each further candidate.
+
+**Test.** `TestViewerLeavesAReplacedTeacherDuringAPartition`.
