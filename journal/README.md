@@ -132,3 +132,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [The Go client kept using a dead HTTP/2 connection](join-dead-connection.md)
 - [A cut-off relay dismissed an unbanned student](k33-stale-ban.md)
 - [Viewers stayed with a replaced teacher throughout a partition](k29-replaced-teacher.md)
+- [K28: WHEP sent video before earlier strokes, and repeated pictures](k28-whep-video-order.md)
+- [WHEP admitted banned students, and ignored their other sessions](whep-admission.md)
+- [The WHEP page hung or lost its class, and pages ignored other gateways](whep-page.md)

@@ -11,6 +11,7 @@ opens a stream for each SSRC that a packet names, and keeps it. Reading pion's s
 | Padding that pion retains while it looks for a stream's track | 1,024 packets |
 | Retransmissions | Twice the track's bytes. 40% loss needs 0.67 |
 | Up to 2 MB queued for each ICE-TCP connection, without a token | 16 KiB and 10 s until a check is answered |
+| 1,024 whole pages queued for an unread event stream, and each replaced stream | 16 MiB or four pages; a replaced stream is aborted |
 | The offer's candidates | Removed; a lite agent needs none |
 
 Excess packets are dropped and do not end the session, because they are counted before authentication.
@@ -18,4 +19,4 @@ RTCP that pion cannot parse is dropped too: it ended a viewer's retransmissions.
 
 **Cost.** Each session builds its own `webrtc.API`, and RTCP is parsed twice. Not measured.
 
-**Tests.** `internal/gateway/bridge/limits_test.go`.
+**Tests.** `internal/gateway/bridge/limits_test.go`, `TestEventStreamThatIsNotReadRetainsLittle`.

@@ -17,6 +17,8 @@ would be lost. After a delay that lasts over 5 s, up to that delay less 80 ms of
 **Open.** A session's DTLS and SRTP state lives in one gateway's process, and its peer knows only that address. WHIP and WHEP have no message
 that moves a peer, so a gateway's death ends the session. The page connects again; an encoder must do so itself.
 
+An offer also replaced the teacher, and started a scheduled class, before its media had connected. The gateway now joins after the connection.
+
 **Cost.** After a rebinding, media is lost until the peer's next check: about 1 s with pion, measured once.
 
-**Tests.** `internal/gateway/bridge/publisher_test.go`, `TestSessionFollowsANATRebinding`.
+**Tests.** `internal/gateway/bridge/publisher_test.go`, `TestSessionFollowsANATRebinding`, `TestWHIPOutlivesAnOfferWithoutMediaAndItsGateway`.

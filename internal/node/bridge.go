@@ -10,6 +10,9 @@ import (
 	"zuhra.academy/classroom/internal/gateway/bridge"
 )
 
+// presencePort is the mesh port of a gateway at which cores name the newest sessions of WHEP students.
+const presencePort = 4
+
 // startBridge adds WHIP and WHEP to a gateway that has a WebRTC address. Without one it returns a server that has no sessions.
 func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, directory *directoryDriver) (*bridge.Server, error) {
 	if !p.self.WebRTCAddress.IsValid() {
@@ -18,6 +21,7 @@ func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, dire
 	endpoints, err := bridge.Listen(bridge.Config{
 		Address: p.self.WebRTCAddress, ListenAddress: cmp.Or(p.self.WebRTCListenAddress, p.self.WebRTCAddress),
 		Gateway: server, Logger: p.logger, Visits: &gatewayVisits{ctx: ctx, driver: directory},
+		Mesh:       p.mesh.GetPort(presencePort),
 		GetCPUTime: func() time.Duration { return takeUsageSample(ctx, role{}).cpuTime },
 	})
 	if err != nil {

@@ -174,7 +174,7 @@ func TestSpeakersShareTheOfferedTracks(t *testing.T) {
 func TestSlowEventStreamIsClosedInsteadOfSkipping(t *testing.T) {
 	v := &viewer{}
 	f := &feed{viewers: map[*viewer]struct{}{v: {}}}
-	events := f.subscribeEvents(v)
+	events := f.subscribeEvents(v).messages
 	for range eventQueueLength {
 		f.broadcastEvent([]byte("{}"))
 	}

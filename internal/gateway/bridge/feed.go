@@ -58,8 +58,18 @@ type feed struct {
 
 	// connectedCount counts viewers, and lateCount those of them whose audio has lately waited too long.
 	connectedCount, lateCount atomic.Int64
-	// updates holds the changes of model, which take as long as a page is large and so have their own goroutine.
+	// updates holds the changes of model, which take as long as a page is large and so have their own goroutine. Video
+	// takes the same path, so that it follows the events before it.
 	updates chan func()
+	// These belong to that goroutine. videoDue is nil while no frame waits for layerLookahead.
+	video      videoSelector
+	videoDue   <-chan time.Time
+	videoCodec string
+	vp8        codecs.VP8Payloader
+	// speakers belongs to the client's callbacks.
+	speakers speakerTable
+	// exclusionIndex is the index of the model's last event, or -1 while the model lacks the exclusions.
+	exclusionIndex atomic.Int64
 
 	// modelMutex is taken before mutex, and never for media.
 	modelMutex sync.Mutex
@@ -72,14 +82,8 @@ type feed struct {
 	// position is the newest class time of a frame, an event or the source's clock, and positionAt its local time.
 	position   client.ClassTime
 	positionAt client.Instant
-	// videoStream is the teacher's stream with the newest keyframe.
-	videoStream client.StreamID
-	videoCodec  string
-	vp8         codecs.VP8Payloader
-	screen      view.Screen
-	presence    view.Presence
-	// stillKeyframe is the last picture that was forwarded if it is a keyframe, and otherwise nil.
-	stillKeyframe *client.Frame
+	screen     view.Screen
+	presence   view.Presence
 }
 
 func (s *Server) newFeed(key feedKey) *feed {
@@ -133,14 +137,22 @@ func (f *feed) runClient() {
 	joined, err := f.server.connectClient(ctx, claims, client.Options{
 		Video:   &client.VideoPreference{LayerCount: f.key.layer + 1},
 		OnAudio: func(frame *client.Frame, _ float64) { f.forwardAudio(frame) },
-		OnVideo: func(frame *client.Frame, _ bool) { f.forwardVideo(frame) },
+		OnVideo: f.queueVideo,
 		OnSnapshot: func(state *client.State) {
+			for slot, holder := range &state.Stage {
+				f.speakers.recordGrant(client.Slot(slot), holder.Grant, holder.User)
+			}
 			f.queueUpdate(state.Stamp, func() {
 				f.model.State = *state
 				f.model.EmitState()
 			})
 		},
-		OnEvent: func(event *client.Event) { f.queueUpdate(event.Stamp, func() { f.model.ApplyEvent(event) }) },
+		OnEvent: func(event *client.Event) {
+			if event.Kind == client.EventGrant {
+				f.speakers.recordGrant(event.Slot, event.Index, event.User)
+			}
+			f.queueUpdate(event.Stamp, func() { f.model.ApplyEvent(event) })
+		},
 		OnPage:  func(page *client.PageImage) { f.queueUpdate(0, func() { f.applyPage(page) }) },
 		OnSlide: f.addSlide, OnEncryptedSlide: f.addEncryptedSlide,
 		OnPhase: func(phase client.Phase) {
@@ -156,10 +168,13 @@ func (f *feed) runClient() {
 	}
 	f.source.Store(joined)
 	defer joined.Close()
+	f.server.tasks.Go(f.pollNewestSessions)
 	for ticks := time.Tick(statusInterval); f.ctx.Err() == nil; {
 		select {
 		case update := <-f.updates:
 			update()
+		case <-f.videoDue:
+			f.forwardVideo()
 		case <-ticks:
 			f.exchangeStatus(joined)
 		case <-joined.Done():
@@ -188,7 +203,10 @@ func (f *feed) exchangeStatus(source statusSource) {
 	f.mutex.Lock()
 	f.presence.Update(now, status.Lifecycle, &f.model.State.Stage, f.broadcastEvent)
 	f.modelMutex.Unlock()
-	f.advancePosition(status.Position.Add(status.Delay))
+	if status.Position != 0 {
+		// The class clock can step back.
+		f.position, f.positionAt = status.Position.Add(status.Delay), now
+	}
 	for v := range f.viewers {
 		if v.peer.ConnectionState() != webrtc.PeerConnectionStateConnected {
 			continue
@@ -215,12 +233,16 @@ func (f *feed) applyPage(page *client.PageImage) {
 	}
 }
 
-// queueUpdate never blocks, because the client's callbacks for audio wait for it.
 func (f *feed) queueUpdate(stamp client.ClassTime, update func()) {
+	f.queueCall(func() { f.updateModel(stamp, update) })
+}
+
+// queueCall never blocks, because the client's callbacks for audio wait for it.
+func (f *feed) queueCall(call func()) {
 	select {
-	case f.updates <- func() { f.updateModel(stamp, update) }:
+	case f.updates <- call:
 	default:
-		f.cancel(fmt.Errorf("%d changes of the board are waiting", updateQueueLength))
+		f.cancel(fmt.Errorf("%d changes of the board and video frames are waiting", updateQueueLength))
 	}
 }
 
@@ -232,7 +254,12 @@ func (f *feed) updateModel(stamp client.ClassTime, update func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.advancePosition(stamp)
-	if !f.isReady && !f.model.State.Board.IsPageMissing(class.ExclusionsPage) {
+	if f.model.State.Board.IsPageMissing(class.ExclusionsPage) {
+		f.exclusionIndex.Store(-1)
+		return
+	}
+	f.exclusionIndex.Store(int64(f.model.State.Index))
+	if !f.isReady {
 		f.isReady = true
 		// A snapshot is older than the newest bans, which playout applies within MaxDelay.
 		time.AfterFunc(playout.MaxDelay, func() { close(f.ready) })
@@ -277,6 +304,11 @@ func (f *feed) addViewer(ctx context.Context, v *viewer) error {
 		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "no relay delivered class %q within %v", f.key.className,
 			requestTimeout)
 	}
+	if v.isStudent {
+		if err := f.waitForLog(ctx, f.source.Load().GetClass()); err != nil {
+			return err
+		}
+	}
 	f.modelMutex.Lock()
 	defer f.modelMutex.Unlock()
 	f.mutex.Lock()
@@ -319,9 +351,8 @@ func (f *feed) broadcastMessage(message []byte) {
 	}
 }
 
-// subscribeEvents replaces the event stream of v. The result is closed when that ends, and is nil if v
-// subscribes too often.
-func (f *feed) subscribeEvents(v *viewer) <-chan []byte {
+// subscribeEvents replaces the event stream of v. The result is nil if v subscribes too often.
+func (f *feed) subscribeEvents(v *viewer) *eventStream {
 	f.modelMutex.Lock()
 	defer f.modelMutex.Unlock()
 	if !v.subscriptions.Take(client.ReadClock(), subscriptionCost, subscriptionBurst) {
@@ -335,15 +366,18 @@ func (f *feed) subscribeEvents(v *viewer) <-chan []byte {
 	reader.Emit(f.screen.EncodeEvent())
 	f.presence.EmitState(reader.Emit)
 	v.closeEvents()
-	events := make(chan []byte, eventQueueLength)
-	v.events = events
+	if v.stream != nil {
+		v.stream.abort()
+	}
+	v.stream = newEventStream()
+	v.events = v.stream.messages
 	if _, isListed := f.viewers[v]; !isListed {
 		v.closeEvents()
 	}
 	for _, message := range messages {
 		v.queueEvent(message)
 	}
-	return events
+	return v.stream
 }
 
 func (f *feed) forwardAudio(frame *client.Frame) {
@@ -358,37 +392,45 @@ func (f *feed) forwardAudio(frame *client.Frame) {
 	}
 	f.broadcastFrame(&packetizedFrame{
 		codec: webrtc.MimeTypeOpus, slot: frame.Stream.Slot, capture: frame.Capture, isSilent: frame.Silent,
-		payloads: [][]byte{frame.Payload},
+		speaker: f.speakers.findUser(frame.Stream.Slot, frame.Stream.Grant), payloads: [][]byte{frame.Payload},
 	})
 }
 
-// forwardVideo makes one sequence of frames from the streams that overlap around a change of layer.
-func (f *feed) forwardVideo(frame *client.Frame) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	still, isRepeat := f.stillKeyframe, frame.IsScreen && len(frame.Payload) == 0
-	if isRepeat && still != nil && still.Stream == frame.Stream && frame.Capture.Sub(still.Capture) >= stillKeyframeInterval {
-		still.Capture, frame = frame.Capture, still
-	}
-	if frame.Stream.Slot != client.TeacherSlot || len(frame.Payload) == 0 {
+func (f *feed) queueVideo(frame *client.Frame, display bool) {
+	if frame.Stream.Slot != client.TeacherSlot {
 		return
 	}
+	f.queueCall(func() {
+		if f.video.addFrame(frame, display); f.videoDue == nil {
+			f.videoDue = time.After(layerLookahead)
+		}
+	})
+}
+
+// forwardVideo sends the frames that are due.
+func (f *feed) forwardVideo() {
+	for range len(f.updates) {
+		(<-f.updates)()
+	}
+	f.videoDue = nil
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, frame := range f.video.takeFrames() {
+		f.broadcastVideo(frame)
+	}
+}
+
+func (f *feed) broadcastVideo(frame *client.Frame) {
 	if frame.IsKeyframe() {
-		f.videoStream, f.videoCodec = frame.Stream, webrtc.MimeTypeVP8
+		f.videoCodec = webrtc.MimeTypeVP8
 		if bitstream.IsH264(frame.Payload) {
 			f.videoCodec = webrtc.MimeTypeH264
 		}
 	}
-	if frame.Stream != f.videoStream {
-		return
-	}
-	f.stillKeyframe = nil
-	if frame.IsKeyframe() {
-		f.stillKeyframe = frame
-	}
 	var payloader rtp.Payloader = &f.vp8
 	if f.videoCodec == webrtc.MimeTypeH264 {
-		payloader = &codecs.H264Payloader{}
+		// With STAP-A, pion sends only the last SPS and PPS, and no PPS without an SPS.
+		payloader = &codecs.H264Payloader{DisableStapA: true}
 	}
 	f.broadcastFrame(&packetizedFrame{
 		codec: f.videoCodec, capture: frame.Capture, isKeyframe: frame.IsKeyframe(),

@@ -117,7 +117,9 @@ func (s *Server) FillReport(report *status.Report) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, listed := range s.sessions {
-		if listed.publisher != nil {
+		// A session that has not connected yet does not hide its owner's running one.
+		running := s.byOwner[owner{className: listed.owner.className, user: listed.owner.user, isPublisher: true}]
+		if listed.publisher != nil && (running == nil || running == listed) {
 			report.Encoders = append(report.Encoders, listed.publisher.describeEncoder(client.ReadClock()))
 		}
 	}

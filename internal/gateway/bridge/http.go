@@ -274,8 +274,8 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
-	events := v.feed.subscribeEvents(v)
-	if events == nil {
+	stream := v.feed.subscribeEvents(v)
+	if stream == nil {
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "the session opens an event stream more than once in %v",
 			subscriptionCost)
 	}
@@ -283,20 +283,10 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 	// nginx would hold the events until its buffer is full, and other proxies would compress them.
 	w.Header().Set("X-Accel-Buffering", "no")
 	w.Header().Set("Cache-Control", "no-store, no-transform")
-	controller := http.NewResponseController(w)
-	keepalive := time.NewTicker(eventKeepaliveInterval)
-	defer keepalive.Stop()
-	for isOpen := true; isOpen; {
-		message := []byte(":\n\n")
-		select {
-		case message, isOpen = <-events:
-		case <-keepalive.C:
-		case <-request.Context().Done():
-			isOpen = false
-		}
-		_, writeErr := w.Write(message)
-		isOpen = isOpen && errors.Join(writeErr, controller.Flush()) == nil
-	}
+	defer v.feed.unsubscribeEvents(v, stream)
+	defer context.AfterFunc(request.Context(), stream.abort)()
+	defer context.AfterFunc(v.ctx, func() { time.AfterFunc(endTimeout, stream.abort) })()
+	stream.writeMessages(w)
 	return nil
 }
 

@@ -33,6 +33,7 @@ type publisher struct {
 	*session
 	server  *Server
 	classID class.ID
+	// teacher is set before a track is read.
 	teacher *client.Client
 	// audio is nil if the offer lacks that section. video has an element for each layer.
 	audio  *trackHealth
@@ -52,28 +53,15 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 	if err != nil {
 		return "", err
 	}
-	// The offer is answered before the client joins, so that a bad one does not replace the teacher.
 	answer, err := s.answerOffer(ctx, opened.peer, received.text)
 	if err != nil {
 		return "", err
 	}
-	teacher, err := s.connectClient(ctx, received.claims, client.Options{
-		Video: &client.VideoPreference{},
-		OnPhase: func(phase client.Phase) {
-			if phase == client.PhaseEnded {
-				opened.cancel(fmt.Errorf("%w, or %w", errClassEnded, errReplaced))
-			}
-		},
-	})
+	running, err := s.config.Gateway.FindClass(ctx, received.claims.Class)
 	if err != nil {
 		return "", err
 	}
-	context.AfterFunc(opened.ctx, teacher.Close)
-	if !teacher.GetClass().ScheduledStart.IsZero() {
-		// An encoder has no Start button. The request is repeated until it is answered or the session ends.
-		s.tasks.Go(func() { _ = teacher.StartClass(opened.ctx) })
-	}
-	p := &publisher{session: opened, server: s, classID: teacher.GetClass().ID, teacher: teacher}
+	p := &publisher{session: opened, server: s, classID: running.ID}
 	if len(received.audio) > 0 {
 		p.audio = &trackHealth{kind: "audio", publishedAt: client.ReadClock()}
 	}
@@ -82,7 +70,17 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 	}
 	opened.publisher = p
 	s.tasks.Go(p.logProblems)
+	joined := make(chan struct{})
+	s.tasks.Go(func() {
+		defer close(joined)
+		if err := p.joinClass(received.claims); err != nil {
+			opened.cancel(err)
+		}
+	})
 	opened.peer.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
+		if <-joined; opened.ctx.Err() != nil {
+			return
+		}
 		go drainSenderReports(receiver, track.RID())
 		if track.Kind() == webrtc.RTPCodecTypeAudio {
 			p.forwardAudio(track)
@@ -91,6 +89,38 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 		}
 	})
 	return answer, nil
+}
+
+// joinClass waits for the peer's connection, so that an encoder without a media path neither replaces the teacher nor starts the class.
+func (p *publisher) joinClass(claims auth.Claims) (err error) {
+	if !p.waitForConnection() {
+		return context.Cause(p.ctx)
+	}
+	p.server.addSession(p.session)
+	p.teacher, err = p.server.connectClient(p.ctx, claims, client.Options{
+		Video: &client.VideoPreference{},
+		OnPhase: func(phase client.Phase) {
+			if phase == client.PhaseEnded {
+				p.cancel(fmt.Errorf("%w, or %w", errClassEnded, errReplaced))
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(p.ctx, p.teacher.Close)
+	if p.teacher.GetClass().ID != p.classID {
+		return errClassEnded
+	}
+	if !p.teacher.GetClass().ScheduledStart.IsZero() {
+		// An encoder has no Start button. The request is repeated until it is answered or the session ends.
+		p.server.tasks.Go(func() { _ = p.teacher.StartClass(p.ctx) })
+	}
+	// The first keyframe waits in its stream's buffer meanwhile. After the timeout another one is requested.
+	ctx, cancel := context.WithTimeout(p.ctx, minKeyframeRequestInterval)
+	defer cancel()
+	_ = p.teacher.WaitForPhase(ctx, client.PhaseOnStage)
+	return nil
 }
 
 // getLayerOrder returns the RIDs of the layers to publish, lowest first. A single stream has RID "".

@@ -14,6 +14,7 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -256,4 +257,8 @@ func TestLayerThatCannotPlayIsReported(t *testing.T) {
 			t.Errorf("step %+v: the problems are %s", step, problems)
 		}
 	}
+}
+
+func TestSimulcastLayersThatLeaveHighestFirstHaveOneCaptureTime(t *testing.T) {
+	knownbug.ExpectFailure(t, "K58", checkLayerAlignment(-10*time.Millisecond, 0x7654321))
 }

@@ -27,6 +27,8 @@ import (
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 )
 
 const (
@@ -44,11 +46,16 @@ const (
 	retransmissionHistorySize = 512
 )
 
-// Gateway checks tokens and admits people. Its errors are of type *api.Error.
+// Gateway checks tokens and admits people. Its refusals are of type *api.Error.
 type Gateway interface {
 	// AuthorizeToken returns the claims of a token that may join a class now.
 	AuthorizeToken(ctx context.Context, token string) (auth.Claims, error)
 	AdmitPerson(ctx context.Context, claims auth.Claims, request api.Request) (*api.Reply, error)
+	FindClass(ctx context.Context, name string) (api.Class, error)
+	// NumberSession returns a number above those of earlier sessions.
+	NumberSession() uint64
+	// ReadEventIndexes returns the index of a class's newest event, and of its newest with a final stamp.
+	ReadEventIndexes(ctx context.Context, running api.Class) (index, finalIndex class.EventIndex, err error)
 }
 
 // Config describes a Server.
@@ -58,6 +65,8 @@ type Config struct {
 	Gateway                Gateway
 	Visits                 VisitRecorder
 	Logger                 *slog.Logger
+	// Mesh reaches the cores, and is safe for concurrent use. Pass their replies to HandleMessage.
+	Mesh link.Mesh
 	// GetCPUTime returns the CPU time that the process has used.
 	GetCPUTime func() time.Duration
 }

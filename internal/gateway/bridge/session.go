@@ -31,6 +31,8 @@ type owner struct {
 	className   string
 	user        class.UserID
 	isPublisher bool
+	// isPending is set for a publisher until its peer has connected.
+	isPending bool
 }
 
 // session is one peer connection, which lasts until ctx is canceled.
@@ -41,6 +43,8 @@ type session struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	hasConnected atomic.Bool
+	// connected is closed when hasConnected is set.
+	connected chan struct{}
 	// stateChanged holds a value after a change of the peer's connection state.
 	stateChanged chan struct{}
 	// One of these is set before the session is listed.
@@ -51,7 +55,8 @@ type session struct {
 // openSession returns a session that is not yet listed.
 func (s *Server) openSession(claims auth.Claims, isPublisher bool) (*session, error) {
 	opened := &session{
-		id: rand.Text(), owner: owner{claims.Class, claims.User, isPublisher}, stateChanged: make(chan struct{}, 1),
+		id: rand.Text(), owner: owner{className: claims.Class, user: claims.User, isPublisher: isPublisher, isPending: isPublisher},
+		connected: make(chan struct{}), stateChanged: make(chan struct{}, 1),
 	}
 	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
 	if err := s.createPeer(opened); err != nil {
@@ -62,7 +67,9 @@ func (s *Server) openSession(claims auth.Claims, isPublisher bool) (*session, er
 	peer.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		switch state {
 		case webrtc.PeerConnectionStateConnected:
-			opened.hasConnected.Store(true)
+			if !opened.hasConnected.Swap(true) {
+				close(opened.connected)
+			}
 		case webrtc.PeerConnectionStateFailed, webrtc.PeerConnectionStateClosed:
 			opened.cancel(fmt.Errorf("the peer connection is %s", state))
 		default:
@@ -96,12 +103,25 @@ func (s *Server) openSession(claims auth.Claims, isPublisher bool) (*session, er
 	return opened, nil
 }
 
-// addSession lists added, unless it has ended, and ends its owner's previous session.
+// waitForConnection returns false if the session ends before its peer connects.
+func (s *session) waitForConnection() bool {
+	select {
+	case <-s.connected:
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err() == nil
+}
+
+// addSession lists added, unless it has ended, and ends its owner's previous session. Call it again once a publisher has connected.
 func (s *Server) addSession(added *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if added.ctx.Err() != nil {
 		return
+	}
+	if s.byOwner[added.owner] == added {
+		delete(s.byOwner, added.owner)
+		added.owner.isPending = false
 	}
 	if previous := s.byOwner[added.owner]; previous != nil {
 		previous.cancel(errReplaced)

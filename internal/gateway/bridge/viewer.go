@@ -40,6 +40,8 @@ type packetizedFrame struct {
 	queuedAt             client.Instant
 	isKeyframe, isSilent bool
 	payloads             [][]byte
+	// speaker is the student whose voice this is, or "".
+	speaker client.UserID
 }
 
 // viewer is a WHEP session.
@@ -51,6 +53,8 @@ type viewer struct {
 	// audio starts with the teacher's track. video is nil if the offer has none.
 	audio []*outputTrack
 	video *outputTrack
+	// sessionNumber orders a student's sessions on all nodes. It is set before the session is listed.
+	sessionNumber uint64
 
 	// lateUntil is a client.Instant.
 	lateUntil atomic.Int64
@@ -58,8 +62,10 @@ type viewer struct {
 	isSkippingVideo bool
 	subscriptions   timeline.Bucket
 
-	// The remaining fields are guarded by feed.mutex. events is nil without an event stream.
+	// The remaining fields are guarded by feed.mutex. stream is nil without a request for events, and events
+	// is its queue while that is open.
 	hasReferences bool
+	stream        *eventStream
 	events        chan []byte
 }
 
@@ -107,8 +113,10 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 		return "", err
 	}
 	if source := v.feed.source.Load(); v.isStudent && source != nil {
+		v.sessionNumber = s.config.Gateway.NumberSession()
 		go v.recordVisits(link.Identity{
 			Class: source.GetClass().GetRoute(), Role: link.RoleStudent, User: received.claims.User, Name: received.claims.Name,
+			Session: v.sessionNumber,
 		}, source)
 	}
 	return answer, nil
@@ -147,13 +155,16 @@ func (v *viewer) addTracks(audioCount int, hasVideo bool) error {
 
 // queueFrame returns false if the queue has no room for frame.
 func (v *viewer) queueFrame(frame *packetizedFrame) bool {
+	if v.isStudent && frame.speaker == v.owner.user {
+		return true
+	}
 	isVideo := frame.codec != webrtc.MimeTypeOpus
 	if isVideo {
 		v.hasReferences = v.hasReferences || frame.isKeyframe && v.hasConnected.Load()
 		if !v.hasReferences || v.video == nil {
 			return true
 		}
-		if len(v.frames) >= frameQueueLength/2 {
+		if len(v.frames) >= frameQueueLength/2 || v.stream != nil && v.stream.isBehind(frame.queuedAt) {
 			v.hasReferences = false
 			return false
 		}
@@ -168,9 +179,7 @@ func (v *viewer) queueFrame(frame *packetizedFrame) bool {
 
 // queueEvent ends the event stream on overflow, because a skipped event would corrupt the page's board.
 func (v *viewer) queueEvent(message []byte) {
-	select {
-	case v.events <- message:
-	default:
+	if v.events != nil && !v.stream.queueMessage(message) {
 		v.closeEvents()
 	}
 }
@@ -212,7 +221,7 @@ func (v *viewer) selectTrack(frame *packetizedFrame) *outputTrack {
 	if index < 0 && !frame.isSilent && len(speakers) > 0 {
 		// The longest silent track is taken, so with a track for each slot nobody loses one.
 		oldest := slices.MinFunc(speakers, func(a, b *outputTrack) int { return cmp.Compare(a.soundAt, b.soundAt) })
-		if frame.capture.Sub(oldest.soundAt) > speakerHoldTime {
+		if frame.capture.Sub(oldest.soundAt).Abs() > speakerHoldTime {
 			index, oldest.slot = slices.Index(speakers, oldest), frame.slot
 		}
 	}
@@ -283,7 +292,7 @@ func (t *outputTrack) advanceTimestamp(capture client.ClassTime) {
 	// Rounding each interval down would make the RTP clock slow.
 	countTicks := func(at client.ClassTime) int64 { return at.Sub(0).Microseconds() * (videoClockRate / 1000) / 1000 }
 	t.timestamp += uint32(max(countTicks(capture)-countTicks(capture.Add(-elapsed)), 1))
-	t.capture = max(t.capture, capture)
+	t.capture = capture
 }
 
 func (t *outputTrack) writeFrame(frame *packetizedFrame) {

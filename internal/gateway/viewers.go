@@ -1,0 +1,22 @@
+package gateway
+
+import (
+	"context"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+)
+
+// FindClass returns the running class with name, and its current cores.
+func (g *Gateway) FindClass(ctx context.Context, name string) (api.Class, error) {
+	return g.classes.findClass(ctx, name)
+}
+
+// NumberSession returns the number of a session that needs no ticket.
+func (g *Gateway) NumberSession() uint64 { return g.SessionClock.takeSession(g.config.Self.ID) }
+
+// ReadEventIndexes returns the index of the newest committed event of running, and of the newest with a final stamp.
+func (g *Gateway) ReadEventIndexes(ctx context.Context, running api.Class) (index, finalIndex class.EventIndex, err error) {
+	report, err := g.readLifecycle(ctx, running)
+	return report.Index, report.FinalIndex, err
+}
