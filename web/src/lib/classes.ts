@@ -1,11 +1,11 @@
 /** The requests about a whole class (docs/api.md), which need no session: its state, its end, and its files. */
 
 import type { Person } from "../shared/types";
-import { checkResponse } from "./join";
+import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
+import { askAny, checkResponse, getApiUrl } from "./join";
 import { startTimeout } from "./timeout";
 
-export interface ClassOptions {
-  gatewayUrl: string | URL;
+export interface ClassOptions extends Gateways {
   /** A token of the class, or of an admin. */
   token: string;
   className: string;
@@ -33,23 +33,36 @@ const INFO_TIMEOUT_MS = 4000;
 const CHANGE_TIMEOUT_MS = 10_000;
 const FILE_TIMEOUT_MS = 300_000;
 
-async function requestClass(
+async function sendRequest(
   { gatewayUrl, token, className, classId }: ClassOptions,
   method: string,
   path: string,
-  timeoutMs: number,
+  signal: AbortSignal,
 ): Promise<Response> {
-  const url = new URL(`/v1/classes/${encodeURIComponent(className)}${path}`, gatewayUrl);
+  const url = getApiUrl(gatewayUrl, `/v1/classes/${encodeURIComponent(className)}${path}`);
   if (classId !== undefined) url.searchParams.set("id", String(classId));
   const headers = { Authorization: `Bearer ${token}` };
-  const response = await fetch(url, { method, headers, signal: startTimeout(timeoutMs).signal });
+  const response = await fetch(url, { method, headers, signal });
   await checkResponse(response);
   return response;
 }
 
+/** Sends a write or a download to one gateway. */
+async function requestClass(options: ClassOptions, method: string, path: string, timeoutMs: number): Promise<Response> {
+  const gatewayUrl = await selectGateway(options);
+  return sendRequest({ ...options, gatewayUrl }, method, path, startTimeout(timeoutMs).signal);
+}
+
+/** Resolves with the JSON of the first gateway that answers. */
+async function readClass(options: ClassOptions, path: string, timeoutMs: number) {
+  const readJson = async (gatewayUrl: string | URL, signal: AbortSignal) =>
+    (await sendRequest({ ...options, gatewayUrl }, "GET", path, signal)).json();
+  return (await askAny(listGatewayUrls(options), readJson, startTimeout(timeoutMs))).reply;
+}
+
 /** Rejects with a JoinError whose code is "not_found" until the class has been created. */
 export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> {
-  const reply = await (await requestClass(options, "GET", "", INFO_TIMEOUT_MS)).json();
+  const reply = await readClass(options, "", INFO_TIMEOUT_MS);
   return {
     id: reply.id,
     title: reply.title ?? reply.name,
@@ -80,5 +93,5 @@ export async function fetchBoardPdf(options: ClassOptions): Promise<Blob> {
 
 /** Returns why the class's WHIP encoder does not play. Rejects with the code "not_found" if the class has none. Not for students. */
 export async function fetchEncoderProblems(options: ClassOptions): Promise<string[]> {
-  return (await (await requestClass(options, "GET", "/encoder", CHANGE_TIMEOUT_MS)).json()).problems ?? [];
+  return (await readClass(options, "/encoder", CHANGE_TIMEOUT_MS)).problems ?? [];
 }

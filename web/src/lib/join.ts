@@ -80,39 +80,43 @@ export const JOIN_TIMEOUT_MS = 20_000;
 /** The codes of refusals that another gateway may not share. */
 const TRANSIENT_CODES = ["unavailable", "internal", "rate_limited"];
 
-type Attempt = { gatewayUrl: string | URL } & ({ reply: Reply } | { error: unknown });
+/** Reports whether every gateway would answer with `error`. */
+export function isFinalError(error: unknown): error is JoinError {
+  return error instanceof JoinError && !TRANSIENT_CODES.includes(error.code);
+}
 
-async function sendJoin(gatewayUrl: string | URL, body: string, signal: AbortSignal): Promise<Attempt> {
-  try {
-    const headers = { "Content-Type": "application/json" };
-    const response = await fetch(new URL("/v1/join", gatewayUrl), { method: "POST", headers, body, signal });
-    await checkResponse(response);
-    return { gatewayUrl, reply: await response.json() };
-  } catch (error) {
-    return { gatewayUrl, error };
-  }
+/** Returns the URL of the API's `path`, below any path that `gatewayUrl` has. */
+export function getApiUrl(gatewayUrl: string | URL, path: string): URL {
+  const { origin, pathname } = new URL(gatewayUrl);
+  return new URL(origin + pathname.replace(/\/$/, "") + path);
 }
 
 /** Asks the next gateway when one fails or is slow, because a dead machine gives no error. */
-export async function joinAny(
+export async function askAny<Result>(
   gatewayUrls: readonly (string | URL)[],
-  body: string,
-  controller = new AbortController(),
-): Promise<{ gatewayUrl: string | URL; reply: Reply }> {
+  askGateway: (gatewayUrl: string | URL, signal: AbortSignal) => Promise<Result>,
+  controller: AbortController,
+): Promise<{ gatewayUrl: string | URL; reply: Result }> {
+  type Attempt = { gatewayUrl: string | URL } & ({ reply: Result } | { error: unknown });
+  const startAttempt = (gatewayUrl: string | URL): Promise<Attempt> =>
+    askGateway(gatewayUrl, controller.signal).then(
+      (reply) => ({ gatewayUrl, reply }),
+      (error) => ({ gatewayUrl, error }),
+    );
   const remainingUrls = [...new Set(gatewayUrls)];
   const attempts = new Map<string | URL, Promise<Attempt>>();
   let failure: unknown;
   try {
     while (remainingUrls.length + attempts.size > 0) {
       const url = remainingUrls.shift();
-      if (url !== undefined) attempts.set(url, sendJoin(url, body, controller.signal));
+      if (url !== undefined) attempts.set(url, startAttempt(url));
       const hedge = new Promise<undefined>((resolve) => {
         if (remainingUrls.length > 0) setTimeout(resolve, HEDGE_DELAY_MS * attempts.size, undefined);
       });
       const result = await Promise.race([...attempts.values(), hedge]);
       if (result === undefined) continue;
       if ("reply" in result) return result;
-      if (result.error instanceof JoinError && !TRANSIENT_CODES.includes(result.error.code)) throw result.error;
+      if (isFinalError(result.error)) throw result.error;
       attempts.delete(result.gatewayUrl);
       // A gateway's own message says more than a network error.
       if (!(failure instanceof JoinError)) failure = result.error;
@@ -121,6 +125,20 @@ export async function joinAny(
   } finally {
     controller.abort();
   }
+}
+
+export function joinAny(
+  gatewayUrls: readonly (string | URL)[],
+  body: string,
+  controller = new AbortController(),
+): Promise<{ gatewayUrl: string | URL; reply: Reply }> {
+  const sendJoin = async (gatewayUrl: string | URL, signal: AbortSignal) => {
+    const headers = { "Content-Type": "application/json" };
+    const response = await fetch(getApiUrl(gatewayUrl, "/v1/join"), { method: "POST", headers, body, signal });
+    await checkResponse(response);
+    return response.json();
+  };
+  return askAny(gatewayUrls, sendJoin, controller);
 }
 
 export async function requestAdmission(gatewayUrls: readonly (string | URL)[], token: string): Promise<Admission> {

@@ -7,16 +7,13 @@ import { AudioGraph } from "./audio";
 import { type CameraSource, startCamera } from "./camera";
 import { Carrier } from "./carrier";
 import { getSupport } from "./devices";
+import { type Gateways, listGatewayUrls } from "./gateways";
 import { type Admission, JoinError, requestAdmission } from "./join";
 import { SlideStore } from "./slides";
 
-export interface JoinOptions {
+export interface JoinOptions extends Gateways {
   /** The JWT that the academy signed for this person and class. */
   token: string;
-  /** The gateway's base URL. */
-  gatewayUrl: string | URL;
-  /** Other gateways, which are asked in order when that one fails, or has not answered within 300 ms. */
-  fallbackGatewayUrls?: readonly (string | URL)[];
   /** Receives everything that the session reports. */
   handleEvent(event: SessionEvent): void;
   /** Defaults to every layer and the speakers' video. */
@@ -120,7 +117,7 @@ export class Session {
   #screen: CameraSource | undefined;
   #stopCamera: (() => void) | undefined;
 
-  constructor({ handleEvent }: JoinOptions, admission: Admission, worker: Worker, audio: AudioGraph) {
+  constructor(options: JoinOptions, admission: Admission, worker: Worker, audio: AudioGraph) {
     const { config } = admission;
     ({ session: this.id, user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
@@ -128,8 +125,9 @@ export class Session {
     this.logEpoch = admission.logEpoch;
     this.gatewayUrl = admission.gatewayUrl;
     this.token = admission.token;
-    this.slides = new SlideStore(admission.gatewayUrl, this.token, this.className, this.classId);
-    this.#handleEvent = handleEvent;
+    const gateways = { gatewayUrl: admission.gatewayUrl, fallbackGatewayUrls: listGatewayUrls(options) };
+    this.slides = new SlideStore(gateways, this.token, this.className, this.classId);
+    this.#handleEvent = options.handleEvent;
     this.#admission = admission;
     this.#worker = worker;
     this.#audio = audio;

@@ -1,15 +1,18 @@
 /** The requests that store and remove slides (docs/api.md). */
 
 import type { Slide } from "../shared/types";
-import { checkResponse } from "./join";
+import { type Gateways, selectGateway } from "./gateways";
+import { checkResponse, getApiUrl } from "./join";
 
 export class SlideStore {
-  readonly #classUrl: URL;
+  readonly #gateways: Gateways;
+  readonly #classPath: string;
   readonly #token: string;
   readonly #classId: number;
 
-  constructor(gatewayUrl: string | URL, token: string, className: string, classId: number) {
-    this.#classUrl = new URL(`/v1/classes/${encodeURIComponent(className)}/`, gatewayUrl);
+  constructor(gateways: Gateways, token: string, className: string, classId: number) {
+    this.#gateways = gateways;
+    this.#classPath = `/v1/classes/${encodeURIComponent(className)}`;
     this.#token = token;
     this.#classId = classId;
   }
@@ -28,10 +31,8 @@ export class SlideStore {
 
   async #sendRequest(page: number, options: RequestInit): Promise<Response> {
     const headers = { Authorization: `Bearer ${this.#token}` };
-    const response = await fetch(new URL(`pages/${page}/slide?id=${this.#classId}`, this.#classUrl), {
-      ...options,
-      headers,
-    });
+    const path = `${this.#classPath}/pages/${page}/slide?id=${this.#classId}`;
+    const response = await fetch(getApiUrl(await selectGateway(this.#gateways), path), { ...options, headers });
     await checkResponse(response);
     return response;
   }

@@ -3,6 +3,8 @@
 /** The gateway announces slides without their images, and only to the sessions that it has by then. */
 export type SlideAnnouncement = { type: "encryptedSlide"; id: number } | { type: "slide"; id: number; key: string };
 
+const RETRY_DELAY_MS = 2000;
+
 async function decryptSlide(encrypted: ArrayBuffer, base64Key: string): Promise<Blob> {
   const keyBytes = Uint8Array.from(atob(base64Key), (character) => character.charCodeAt(0));
   const key = await crypto.subtle.importKey("raw", keyBytes, "AES-CTR", false, ["decrypt"]);
@@ -17,6 +19,8 @@ export class SlideLoader {
   readonly #encrypted = new Map<number, Promise<ArrayBuffer | undefined>>();
   /** Whether each slide has been delivered, or is still being loaded. */
   readonly #states = new Map<number, Promise<boolean>>();
+  /** Identifies the newest call of `setShownSlide`. */
+  #generation = 0;
 
   constructor(resourceUrl: string | URL, handleSlide: (id: number, image: Blob) => void) {
     this.#resourceUrl = resourceUrl;
@@ -36,6 +40,17 @@ export class SlideLoader {
       event.id,
       fetchEncrypted().catch(() => undefined),
     );
+  }
+
+  /** Loads the slide of the shown page, and repeats that until it has been delivered. */
+  setShownSlide(id: number | undefined): void {
+    const generation = ++this.#generation;
+    const loadUntilDelivered = async () => {
+      if (id === undefined || generation !== this.#generation) return;
+      this.loadSlide(id);
+      if (!(await this.#states.get(id))) setTimeout(loadUntilDelivered, RETRY_DELAY_MS);
+    };
+    void loadUntilDelivered();
   }
 
   /** Delivers a slide whose page is shown, unless it has been delivered. */

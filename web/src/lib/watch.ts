@@ -2,16 +2,16 @@
 
 import { SLOT_COUNT } from "../shared/generated";
 import type { ClassEvent, EndReason } from "../shared/types";
-import { checkResponse, JOIN_TIMEOUT_MS } from "./join";
+import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
+import { checkResponse, getApiUrl, isFinalError, JOIN_TIMEOUT_MS, JoinError } from "./join";
 import { startTimeout } from "./timeout";
 import { type SlideAnnouncement, SlideLoader } from "./watch-slides";
 
 type GatewayEvent =
   Exclude<ClassEvent, { type: "slide" }> | SlideAnnouncement | { type: "end"; reason: EndReason | "disconnected" };
 
-export interface WatchOptions {
+export interface WatchOptions extends Gateways {
   token: string;
-  gatewayUrl: string | URL;
   /** The teacher's spatial layer, from 0 to 2. Without it there is no video. */
   layer: number | undefined;
   /** Receives the stage and the whiteboard. "disconnected" or "ended" is the last event; after the first, watch again. */
@@ -28,7 +28,27 @@ export interface Watch {
   close(): void;
 }
 
-export async function watchClass({ token, gatewayUrl, layer, handleEvent }: WatchOptions): Promise<Watch> {
+/** Sends the offer to one gateway at a time, because each answer is a session. */
+async function sendOffer(gateways: Gateways, path: string, request: RequestInit): Promise<Response> {
+  const selectedUrl = await selectGateway(gateways, false);
+  try {
+    const response = await fetch(getApiUrl(selectedUrl, path), {
+      ...request,
+      signal: startTimeout(JOIN_TIMEOUT_MS).signal,
+    });
+    await checkResponse(response);
+    return response;
+  } catch (error) {
+    const [gatewayUrl, ...fallbackGatewayUrls] = listGatewayUrls(gateways).filter((url) => url !== selectedUrl);
+    // A gateway without a WebRTC address answers "not_found".
+    if (gatewayUrl === undefined || (isFinalError(error) && error.code !== "not_found")) throw error;
+    return sendOffer({ gatewayUrl, fallbackGatewayUrls }, path, request).catch((nextError) => {
+      throw error instanceof JoinError && !(nextError instanceof JoinError) ? error : nextError;
+    });
+  }
+}
+
+export async function watchClass({ token, layer, handleEvent, ...gateways }: WatchOptions): Promise<Watch> {
   const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
   try {
     const addReceiver = (kind: string) => connection.addTransceiver(kind, { direction: "recvonly" }).receiver.track;
@@ -38,13 +58,11 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
     const offer = await connection.createOffer();
     await connection.setLocalDescription(offer);
     const headers = { Authorization: `Bearer ${token}` };
-    const response = await fetch(new URL(`/v1/whep?layer=${layer ?? 0}`, gatewayUrl), {
+    const response = await sendOffer(gateways, `/v1/whep?layer=${layer ?? 0}`, {
       method: "POST",
       headers: { ...headers, "Content-Type": "application/sdp" },
       body: offer.sdp ?? "",
-      signal: startTimeout(JOIN_TIMEOUT_MS).signal,
     });
-    await checkResponse(response);
     const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url).href;
     const sdp = await response.text();
 
@@ -52,6 +70,7 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
     const close = () => {
       if (connection.signalingState === "closed") return;
       events.close();
+      slides.setShownSlide(undefined);
       connection.close();
       // The server also ends a session whose connection has closed.
       fetch(resourceUrl, { method: "DELETE", headers, keepalive: true }).catch(() => {});
@@ -64,7 +83,7 @@ export async function watchClass({ token, gatewayUrl, layer, handleEvent }: Watc
     events.onmessage = ({ data }) => {
       const event: GatewayEvent = JSON.parse(data);
       if (event.type === "slide" || event.type === "encryptedSlide") return slides.handleAnnouncement(event);
-      if (event.type === "board" && event.slide !== undefined) slides.loadSlide(event.slide.id);
+      if (event.type === "board") slides.setShownSlide(event.slide?.id);
       if (event.type !== "end") return handleEvent(event);
       if (event.reason === "disconnected") return disconnect();
       close();

@@ -22,17 +22,21 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     if (!hasErrorCode(error, "not_found")) throw error;
     await lobby.waitForClass();
   }
+  /** The session that plays, if any. */
   let watch: Watch | undefined;
-  let layerCount = 0;
-  /** Identifies the newest connection attempt. */
-  let generation = 0;
+  let layerCount: number | undefined;
+  /** Whether the session has delivered the shown page, which its video must not precede. */
+  let hasPage = false;
+  let isConnecting = false;
+  let isStopped = false;
+  let retryTimer: ReturnType<typeof setTimeout> | undefined;
   const room = new Room({ link, info: lobby.info, leave: () => stop("left") });
   room.notices.showMessage("watchOnly", getString("notice.watchOnly"));
   const handlePromptEvent = showPrompts(room);
   const players: HTMLAudioElement[] = [];
 
   function stop(reason: ExitReason): void {
-    generation++;
+    isStopped = true;
     watch?.close();
     showEnd(link, reason);
   }
@@ -50,58 +54,84 @@ export async function startWatching(lobby: Lobby): Promise<void> {
 
   /** One track carries the camera or the screen. */
   function showVideo(): void {
-    room.teacherTile.showStream(room.isScreenShared ? undefined : watch?.teacherStream);
-    room.boardArea.screenTile.showStream(room.isScreenShared ? watch?.teacherStream : undefined);
+    const stream = hasPage ? watch?.teacherStream : undefined;
+    room.teacherTile.showStream(room.isScreenShared ? undefined : stream);
+    room.boardArea.screenTile.showStream(room.isScreenShared ? stream : undefined);
   }
 
   function handleEvent(event: SessionEvent): void {
     const wasScreenShared = room.isScreenShared;
+    const hadPage = hasPage;
+    if (event.type === "board") hasPage = !event.isLoading;
     room.handleEvent(event);
     handlePromptEvent(event);
-    if (room.isScreenShared !== wasScreenShared) showVideo();
+    if (room.isScreenShared !== wasScreenShared || hasPage !== hadPage) showVideo();
   }
 
-  /** Ends the page if `error` is final, and otherwise resolves with true. */
+  /** Ends the page if the class or the student's part in it has ended. Resolves with whether another attempt can succeed. */
   async function reportFailure(error: unknown): Promise<boolean> {
+    const info = hasErrorCode(error, "not_found") ? await readClassInfo(link) : undefined;
+    if (isStopped) return false;
     if (hasErrorCode(error, "banned")) stop("banned");
     else if (hasErrorCode(error, "removed")) stop("removed");
-    else if (hasErrorCode(error, "not_found") && (await readClassInfo(link))?.state === "ended") stop("classEnded");
+    else if (info?.state === "ended") stop("classEnded");
     else room.notices.show("failure", describeError(error));
-    return !(error instanceof JoinError) || ["unavailable", "rate_limited"].includes(error.code);
+    return (
+      info !== undefined ||
+      !(error instanceof JoinError) ||
+      ["unavailable", "internal", "rate_limited"].includes(error.code)
+    );
   }
 
+  function scheduleRetry(): void {
+    clearTimeout(retryTimer);
+    retryTimer = setTimeout(updateSession, RETRY_DELAY_MS * (0.5 + Math.random()));
+  }
+
+  function showUnreachable(): void {
+    handleEvent({ ...room.state.lifecycle, type: "lifecycle", state: "unreachable" });
+  }
+
+  /** Opens a session. The previous one plays until a gateway has accepted the offer, because the token may have expired. */
   async function connect(): Promise<void> {
-    const attempt = ++generation;
-    const retry = () => {
-      handleEvent({ ...room.state.lifecycle, type: "lifecycle", state: "unreachable" });
-      setTimeout(() => attempt === generation && connect(), RETRY_DELAY_MS * (0.5 + Math.random()));
+    let isAccepted = false;
+    const closePrevious = () => {
+      if (isAccepted) return;
+      isAccepted = true;
+      watch?.close();
+      watch = undefined;
+      hasPage = false;
     };
-    watch?.close();
     // The gateway's events can arrive although its media cannot.
     let heldLifecycle: SessionEvent | undefined;
     let isConnected = false;
-    try {
-      const opened = await watchClass({
-        ...link,
-        layer: layerCount === 0 ? undefined : layerCount - 1,
-        handleEvent(event) {
-          if (event.type === "connected") {
-            isConnected = true;
-            room.notices.hide("failure");
-            if (heldLifecycle) handleEvent(heldLifecycle);
-            heldLifecycle = undefined;
-          } else if (event.type === "disconnected") retry();
-          else if (event.type === "ended") stop(event.reason);
-          else if (event.type === "lifecycle" && !isConnected) heldLifecycle = event;
-          else handleEvent(event);
-        },
-      });
-      if (attempt !== generation) return opened.close();
-      watch = opened;
-    } catch (error) {
-      if (attempt === generation && (await reportFailure(error))) retry();
-      return;
-    }
+    let isLost = false;
+    const opened = await watchClass({
+      ...link,
+      layer: layerCount ? layerCount - 1 : undefined,
+      handleEvent(event) {
+        closePrevious();
+        if (event.type === "connected") {
+          isConnected = true;
+          room.notices.hide("failure");
+          if (heldLifecycle) handleEvent(heldLifecycle);
+          heldLifecycle = undefined;
+        } else if (
+          event.type === "disconnected" ||
+          (event.type === "ended" && event.reason === "replaced" && isConnecting)
+        ) {
+          isLost = true;
+          watch = undefined;
+          if (event.type === "disconnected") showUnreachable();
+          scheduleRetry();
+        } else if (event.type === "ended") stop(event.reason);
+        else if (event.type === "lifecycle" && !isConnected) heldLifecycle = event;
+        else handleEvent(event);
+      },
+    });
+    closePrevious();
+    if (isStopped || isLost) return opened.close();
+    watch = opened;
     showVideo();
     for (const [index, stream] of [watch.teacherStream, ...watch.speakerStreams].entries()) {
       players[index] ??= room.element.appendChild(createElement("audio"));
@@ -110,11 +140,31 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     startPlayers();
   }
 
-  // A change of layer needs a new session, which interrupts the sound, so only the data saver causes one.
+  /** A change of layer needs a new session, which interrupts the sound, so only a change between video and none causes one. */
+  function needsSession(): boolean {
+    return watch === undefined || (watch.teacherStream.getVideoTracks().length === 0) !== (layerCount === 0);
+  }
+
+  /** Makes one offer at a time, because a gateway keeps the session that it answers last. */
+  async function updateSession(): Promise<void> {
+    if (isConnecting) return;
+    isConnecting = true;
+    try {
+      while (!isStopped && needsSession()) await connect();
+    } catch (error) {
+      if (watch === undefined) showUnreachable();
+      if (await reportFailure(error)) scheduleRetry();
+    } finally {
+      isConnecting = false;
+    }
+  }
+
   const dataSaverButton = manageReception(room, (preference) => {
-    if (document.hidden || (generation > 0 && (preference.layerCount === 0) === (layerCount === 0))) return;
+    // A hidden tab keeps the video that it has.
+    if (document.hidden && layerCount !== undefined) return;
     layerCount = preference.layerCount;
-    void connect();
+    if (needsSession()) void updateSession();
+    else room.notices.hide("failure");
   });
   room.controls.append(createElement("div", { class: "buttons" }, dataSaverButton));
   addEventListener("pagehide", () => stop("left"));

@@ -1,0 +1,40 @@
+/** The library's HTTP requests, against scripted gateways. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { endClass, fetchClassInfo } from "../src/lib/classes";
+import { SlideStore } from "../src/lib/slides";
+import { SlideLoader } from "../src/lib/watch-slides";
+
+test("a write goes to one gateway that reaches floor control, below its path prefix", async (t) => {
+  const writes: string[] = [];
+  t.mock.method(globalThis, "fetch", async (url: URL, { method = "GET" }: RequestInit) => {
+    if (method !== "GET") writes.push(`${method} ${url}`);
+    if (url.host === "closed") throw new TypeError("Failed to fetch");
+    return Response.json({ id: 7, directory_reachable: url.host === "live" });
+  });
+  const gateways = { gatewayUrl: "http://closed", fallbackGatewayUrls: ["http://isolated", "http://live/prefix/"] };
+  const options = { ...gateways, token: "", className: "physics" };
+  assert.equal((await fetchClassInfo(options)).id, 7);
+  await new SlideStore(gateways, "", "physics", 7).removeSlide(1);
+  await endClass(options);
+  assert.deepEqual(writes, [
+    "DELETE http://live/prefix/v1/classes/physics/pages/1/slide?id=7",
+    "DELETE http://live/prefix/v1/classes/physics",
+  ]);
+});
+
+test("a WHEP session fetches the shown slide again after a failure", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const fetchSlide = t.mock.method(globalThis, "fetch", async () => new Response("image"));
+  fetchSlide.mock.mockImplementationOnce(() => Promise.reject(new TypeError("Failed to fetch")));
+  const deliveredIds: number[] = [];
+  new SlideLoader("http://live/session", (id) => deliveredIds.push(id)).setShownSlide(3);
+  for (let second = 0; second < 60; second++) {
+    await setImmediate();
+    t.mock.timers.tick(1000);
+  }
+  assert.deepEqual(deliveredIds, [3]);
+  assert.equal(fetchSlide.mock.callCount(), 2);
+});
