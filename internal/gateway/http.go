@@ -28,7 +28,9 @@ const maxBodySize = 16 << 10
 const maxClassReportCount = 2
 
 // crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
-var crossOriginPaths = []string{api.JoinPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath}
+var crossOriginPaths = []string{
+	api.JoinPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
+}
 
 //go:embed openapi.yaml
 var openAPIDescription []byte
