@@ -203,7 +203,8 @@ func (a *frameAssembler) appendPacket(packet *rtp.Packet) {
 	if a.isSynchronized {
 		a.payload = append(a.payload, data...)
 	}
-	if a.fragmentSize += max(len(packet.Payload)-fragmentHeaderSize, 0); len(data) > 0 {
+	a.fragmentSize += max(len(packet.Payload)-fragmentHeaderSize, 0)
+	if len(data) > 0 {
 		a.fragmentSize = 0
 	}
 	isTooLarge := len(a.payload)+a.fragmentSize > wire.MaxPictureSize

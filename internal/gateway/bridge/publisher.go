@@ -201,7 +201,8 @@ func (r *keyframeRequester) takeRequest(now client.Instant, hasReferences bool) 
 	}
 	r.requestedAt = now
 	if hasReferences {
-		if r.ignoredCount++; r.ignoredCount > maxIgnoredRequestCount {
+		r.ignoredCount++
+		if r.ignoredCount > maxIgnoredRequestCount {
 			r.health.recordDefect(now, "the video has too few keyframes for viewers who join; set their interval to %v, "+
 				"and turn intra refresh off", keyframeInterval)
 		}

@@ -228,7 +228,8 @@ func (s *Server) createPeer(opened *session) error {
 	if err != nil {
 		return err
 	}
-	if opened.peer, err = engine.NewPeerConnection(webrtc.Configuration{}); err == nil {
+	opened.peer, err = engine.NewPeerConnection(webrtc.Configuration{})
+	if err == nil {
 		opened.peer.OnDataChannel(streams.refuseDataChannel)
 	}
 	return err

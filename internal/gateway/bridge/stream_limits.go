@@ -111,7 +111,8 @@ func (b *rtpBuffer) Write(packet []byte) (int, error) {
 	if !b.limiter.acceptsRTP {
 		return 0, packetio.ErrFull
 	}
-	if b.packetCount++; b.packetCount == maxUnidentifiedCount {
+	b.packetCount++
+	if b.packetCount == maxUnidentifiedCount {
 		// The caller must not wait for the peer connection's locks.
 		go b.closeUnlessIdentified()
 	}

@@ -68,7 +68,8 @@ func (s *videoSelector) addFrame(frame *client.Frame, display bool) {
 		repeated := **still
 		repeated.Capture, frame = frame.Capture, &repeated
 	}
-	if *still = nil; frame.IsKeyframe() {
+	*still = nil
+	if frame.IsKeyframe() {
 		*still = frame
 	}
 	if isCurrent {
