@@ -85,9 +85,15 @@ func (c *Client) sendBytes(ctx context.Context, method, path, contentType string
 	if c.AdminToken != "" {
 		request.Header.Set("Authorization", "Bearer "+c.AdminToken)
 	}
-	// A timeout leaves an HTTP/2 connection in the pool, so one that a NAT has dropped would fail every later request.
-	request.Close = c.HTTPClient == nil
-	response, err := cmp.Or(c.HTTPClient, http.DefaultClient).Do(request)
+	httpClient := *cmp.Or(c.HTTPClient, http.DefaultClient)
+	if shared, isPooled := cmp.Or(httpClient.Transport, http.DefaultTransport).(*http.Transport); isPooled && c.HTTPClient == nil {
+		// A timeout leaves an HTTP/2 connection in the pool, so one that a NAT has dropped would fail every later request.
+		// With request.Close instead, a server that refuses an upload early resets the connection before its reply is read.
+		private := shared.Clone()
+		defer private.CloseIdleConnections()
+		httpClient.Transport = private
+	}
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
 	}
