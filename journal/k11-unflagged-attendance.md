@@ -8,7 +8,7 @@ restart of the cluster, every student had 11 of 60 s. A teacher who joined witho
 **Cause.** A period without committed reports was taken to have no visits. A live period began at the epoch's stamp, which waits for the quorum.
 
 **Fix.**
-- A shard's leader appends a tick every 2 s. A running class records an outage when two of its entries are over 10 s apart on the leaders' wall clocks.
+- A shard's leader appends a tick every second. A running class records an outage when two of its entries are over 10 s apart on the leaders' wall clocks.
 - A teacher's claim says how long it has waited, and the live period begins that much earlier. The lesson above now counts in full.
 - An absence beyond the limit of live periods is a gap. A recorder keeps its class clock until the next is set; before, it discarded its waiting visits.
 
@@ -18,7 +18,7 @@ the floor client. Its tests passed and the original scripts did not, because the
 **Still open.** Visits that die with their node remain lost. If a relay without open visits is cut off alone, serves students and dies, nothing is
 flagged: floor control cannot tell it from an idle relay. Flagging each idle relay's death would mark most reports of a large cluster.
 
-**Cost.** One log entry per shard every 2 s, and optional fields of format 4. Every outage over 10 s marks the report, also if nothing was lost, and so
+**Cost.** One log entry per shard every second, and optional fields of format 4. Every outage over 10 s marks the report, also if nothing was lost, and so
 does a step of 10 s between leaders' wall clocks.
 
 **Tests.** `TestVisitThatIsLostInAnOutageLeavesAGap`, `TestOutageIsAGapUnlessTheClassCannotBeLive`, `TestLessonOfATeacherWhoJoinsWithoutAQuorumIsAttended`,

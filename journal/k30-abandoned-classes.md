@@ -8,7 +8,7 @@
 
 **Fix.** A lifecycle report says whether anything waits for a core. The gateway then sends the class's cores a request to host it for 30 s, and repeats that
 at each check, at most 10 s apart. Two related timers were wrong too. An outage between two checks did not restart the away timeout, and now does if it lasts
-10 s. Each change of leader restarted the wait for archival, which every replica now measures.
+3 s; a first threshold of 10 s missed a later test's pause of 6 s. Each change of leader restarted the wait for archival, which every replica now measures.
 
 **Rejected.** Hosting until the claim commits fails if the core crashes. A gateway's own claim would take the epoch from a teacher whose cores are only cut
 off, put wall-clock stamps on the class clock, and leave quizzes and slots open.

@@ -7,11 +7,13 @@
 | After 90 visits before the lesson, 0 of 30 s counted. A second device that reconnects often had the same effect | Beyond 64 intervals, each merged gap was deducted whole | Only its live part that no open visit covers is deducted |
 | 50 s offline counted, when the student's relay died too | A dead relay's visit was extended by up to 60 s | By up to 15 s. A relay that may have lived longer leaves a gap |
 | Four outages of 5.5 s halved a WHEP student's time | A visit ended at ICE's 5 s of silence | It ends after 9 s, because a player's packets can be 3 s apart |
-| A hand stayed raised after the relay died and the student left | A silent relay's visit counted forever | For two minutes in which other nodes report |
+| A hand stayed raised after the relay died and the student left | A silent relay's visit counted forever | For a minute in which other nodes report |
+| 35 s after an acknowledged end counted, with all cores down | Visits ended at the end's stamp | Later reports date the end's commit, which counts if the stamp is over 3 s later |
 
-**Failed attempt.** Two minutes of class time alone lowered the hands of a cut-off relay right after a long outage.
+**Failed attempt.** A limit in class time alone lowered the hands of a cut-off relay right after a long outage.
 
 **Cost.** A relay that is cut off for 15 to 60 s and then dies now costs its students that time, with a gap. A WHEP outage of up to 9 s may count as attended.
+A relay that is cut off for 100 s has its students' hands lowered. Reports drive that check, so the last student's hand stays until somebody joins.
 
 **Tests.** `TestManyReconnectsDeductOnlyMissedLiveTime`, `TestOfflineTimeAfterARelaysDeathIsNotAttended`, `TestOnlyALongSilenceIsDeductedFromAttendance`,
-`TestHandOfADeadRelaysStudentIsLowered`.
+`TestHandOfADeadRelaysStudentIsLowered`, `TestVisitsEndWithTheClassAlthoughItsStampIsLate`.

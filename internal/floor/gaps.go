@@ -26,14 +26,12 @@ func (c *classState) recordGap(gap Gap) {
 // listGaps returns the gaps that recorders have reported, and those of recorders that stopped reporting long before
 // their students were seen elsewhere.
 func (c *classState) listGaps() []Gap {
-	var newest timeline.ClassTime
-	for _, r := range c.recorders {
-		newest = max(newest, r.Through)
-	}
+	newest := c.getNewestThrough()
 	// A stamp shows that time has passed even if every recorder is silent.
 	if c.final.Ended || c.shard.conditions.HasRules(RulesOfFormat4) && c.final.Stamp > newest {
 		newest = c.final.Stamp
 	}
+	newest = min(newest, c.getEndTime())
 	// stoppedAt bounds the death of each recorder that has open visits.
 	stoppedAt := make([]timeline.ClassTime, len(c.recorders))
 	for _, student := range c.students {

@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 
 // maxLivePeriodCount bounds the memory of a class whose teacher reconnects very often.
 const maxLivePeriodCount = 1024
+
+// maxEndStampDelay covers a claim of an epoch, and the error of lifecycleHistory.EstimatedEnd.
+const maxEndStampDelay = 3 * time.Second
 
 // LifecycleReport answers class.RequestReadLifecycle. It includes the events that have no final stamp yet.
 type LifecycleReport struct {
@@ -39,6 +43,8 @@ type lifecycleHistory struct {
 	Outages        outageHistory `cbor:"4,keyasint,omitzero"`
 	// ReportsResumedAt ends the last period without any VisitReport, in which a recorder's silence proves nothing.
 	ReportsResumedAt timeline.ClassTime `cbor:"5,keyasint,omitempty"`
+	// EstimatedEnd is the class time at which the end was committed, or 0.
+	EstimatedEnd timeline.ClassTime `cbor:"6,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {
@@ -77,6 +83,28 @@ func (c *classState) recordLiveness() {
 	default:
 		h.LivePeriods = append(h.LivePeriods, interval{Start: final.Stamp, End: class.MaxStamp})
 	}
+}
+
+// estimateEnd takes the class time that the entry being applied carries. A delay of the entry makes the estimate too early.
+func (c *classState) estimateEnd(classTime timeline.ClassTime) {
+	h := &c.lifecycle
+	if !c.head.Ended || h.Outages.AvailableUnixSeconds == 0 {
+		return
+	}
+	elapsed := time.Duration(int64(c.shard.conditions.UnixSeconds)-int64(h.Outages.AvailableUnixSeconds)) * time.Second
+	h.EstimatedEnd = max(cmp.Or(h.EstimatedEnd, c.getNewestThrough()), classTime.Add(-elapsed))
+}
+
+// getEndTime returns when the visits end, or class.MaxStamp if that is not known. The end's stamp is late if no core was running.
+func (c *classState) getEndTime() timeline.ClassTime {
+	stamp := class.MaxStamp
+	if c.final.Ended {
+		stamp = c.final.Stamp
+	}
+	if estimate := c.lifecycle.EstimatedEnd; estimate != 0 && stamp.Sub(estimate) > maxEndStampDelay {
+		return estimate
+	}
+	return stamp
 }
 
 // backdateLiveness makes the current live period begin no later than start.

@@ -9,7 +9,9 @@ import (
 
 const (
 	// TickInterval is the time between a leader's entries with Batch.IsTick.
-	TickInterval = 2 * time.Second
+	TickInterval = time.Second
+	// maxEntryInterval allows for an election, and for the rounding of the wall clock.
+	maxEntryInterval = 2 * TickInterval
 	// maxOutageCount bounds the memory of a class. Further outages extend the last.
 	maxOutageCount = 64
 )
@@ -23,7 +25,7 @@ type Outage struct {
 
 // outageHistory holds the outages of one class.
 type outageHistory struct {
-	// AvailableUnixSeconds dates the newest entry of the class, and RecoveryUnixSeconds the end of the newest outage.
+	// AvailableUnixSeconds dates the class's newest entry or its end, and RecoveryUnixSeconds the first entry after the last outage.
 	AvailableUnixSeconds uint32 `cbor:"1,keyasint,omitempty"`
 	RecoveryUnixSeconds  uint32 `cbor:"2,keyasint,omitempty"`
 	// Outages omits those before the start of a scheduled class, which cannot become live without a quorum.
@@ -52,8 +54,7 @@ func (s *Shard) applyTick(index uint64) {
 // recordAvailability precedes the other effects of an entry on the class.
 func (c *classState) recordAvailability() { c.lifecycle.Outages = c.getOutageHistory() }
 
-// getOutageHistory includes the outage that the entry being applied ends. A shorter outage than VisitCheckpointInterval loses
-// no more than the death of a recorder does at any time.
+// getOutageHistory includes the outage that the entry being applied ends.
 func (c *classState) getOutageHistory() outageHistory {
 	history := c.lifecycle.Outages
 	if c.head.Ended || !c.shard.conditions.HasRules(RulesOfFormat4) {
@@ -62,11 +63,14 @@ func (c *classState) getOutageHistory() outageHistory {
 	start, end := history.AvailableUnixSeconds, c.shard.conditions.UnixSeconds
 	history.AvailableUnixSeconds = end
 	// A step back to another leader's clock can hide an outage of any length.
-	if start, end = min(start, end), max(start, end); start == 0 || time.Duration(end-start)*time.Second <= VisitCheckpointInterval {
+	start, end = min(start, end), max(start, end)
+	duration := time.Duration(end-start) * time.Second
+	if start == 0 || duration <= maxEntryInterval {
 		return history
 	}
 	history.RecoveryUnixSeconds = history.AvailableUnixSeconds
-	if c.head.Lifecycle.NeedsStart {
+	// An outage within VisitCheckpointInterval loses no more than the death of a recorder does at any time.
+	if duration <= VisitCheckpointInterval || c.head.Lifecycle.NeedsStart {
 		return history
 	}
 	if count := len(history.Outages); count == maxOutageCount {

@@ -57,6 +57,27 @@ func TestOutageIsAGapUnlessTheClassCannotBeLive(t *testing.T) {
 	}
 }
 
+func TestShortOutageChangesTheLifecycleReport(t *testing.T) {
+	s, read := newTestShard(t), Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: class.RequestReadLifecycle})}}
+	for _, seconds := range []uint32{0, 2, 5} {
+		if recovery := s.applyBatchAt(seconds, read)[0].Lifecycle.RecoveryUnixSeconds; (recovery != 0) != (seconds == 5) {
+			t.Errorf("at %d s, RecoveryUnixSeconds is %d", seconds, recovery)
+		}
+	}
+}
+
+func TestVisitsEndWithTheClassAlthoughItsStampIsLate(t *testing.T) {
+	s := newTestShard(t)
+	s.applyBatchAt(15, newVisitBatch(1, 15, newVisitStart("a", 1, 10)))
+	s.applyBatchAt(20, Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: class.RequestEnd})}})
+	// The first report after the end is delayed.
+	s.applyBatchAt(44, newVisitBatch(2, 25))
+	s.applyBatchAt(45, newVisitBatch(3, 45))
+	s.requireAttended(map[class.UserID]int{"a": 10})
+	s.applyBatchAt(55, Batch{Claims: []EpochClaim{{Class: testRoute.ID, Holder: 7, Time: toClassTime(55)}}})
+	s.requireAttended(map[class.UserID]int{"a": 10})
+}
+
 // claimEpochAs opens the next epoch for the teacher user, or for a core if user is empty.
 func (s *testShard) claimEpochAs(user class.UserID, seconds int) {
 	previous := s.readClass(testRoute.ID).head.Epoch.Index
@@ -109,8 +130,8 @@ func TestHandOfADeadRelaysStudentIsLowered(t *testing.T) {
 	s := newTestShard(t)
 	s.applyBatch(21, newVisitBatch(1, 1, newVisitStart("gone", 1, 1)))
 	s.requireAnswer(newStudent("gone"), class.Request{Kind: class.RequestRaiseHand, LowersWhenAbsent: true}, 0)
-	for sequence := 1; sequence <= 17; sequence++ {
-		if s.applyBatch(22, newVisitBatch(uint32(sequence), 10*sequence)); sequence == 12 {
+	for sequence := 1; sequence <= 10; sequence++ {
+		if s.applyBatch(22, newVisitBatch(uint32(sequence), 10*sequence)); sequence == 6 {
 			s.requireHands("gone")
 		}
 	}

@@ -103,6 +103,7 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 // openEpoch stamps every waiting event, so that the new holder inherits none. After the class's end it does only that.
 func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 	c.recordAvailability()
+	c.estimateEnd(claim.Time)
 	wasScheduled := c.final.Lifecycle.NeedsStart
 	if !c.head.Ended {
 		if claim.User != "" && c.shard.conditions.HasRules(RulesOfFormat4) {

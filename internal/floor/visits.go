@@ -1,7 +1,6 @@
 package floor
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -15,10 +14,8 @@ const (
 	VisitCheckpointInterval = 10 * time.Second
 	// maxCheckpointAge is the age of its last report up to which a recorder counts as alive at the end of the class.
 	maxCheckpointAge = VisitCheckpointInterval + 2*time.Second
-	// maxFailoverGap is how long the visit of a silent recorder keeps a hand raised if its session has failed over, and
-	// maxRecorderSilence how long otherwise.
-	maxFailoverGap     = time.Minute
-	maxRecorderSilence = 2 * time.Minute
+	// maxFailoverGap is how long the visit of a silent recorder keeps a hand raised.
+	maxFailoverGap = time.Minute
 	// maxIntervalCount bounds the memory of a student who reconnects often.
 	maxIntervalCount = 64
 )
@@ -95,7 +92,8 @@ func (c *classState) recordVisits(call *routedCommand) {
 	if command.Request.Sequence <= c.recorders[index].Sequence {
 		return
 	}
-	previous := slices.MaxFunc(c.recorders, func(a, b recorder) int { return cmp.Compare(a.Through, b.Through) }).Through
+	previous := c.getNewestThrough()
+	c.estimateEnd(command.Visits.Through)
 	c.recorders[index].Sequence, c.recorders[index].Through = command.Request.Sequence, command.Visits.Through
 	c.recordGap(command.Visits.Gap)
 	if command.Visits.Through.Sub(previous) > MaxReportDelay && c.shard.conditions.HasRules(RulesOfFormat4) {
@@ -112,12 +110,19 @@ func (c *classState) recordVisits(call *routedCommand) {
 	c.lowerAbsentHands(previous, command.Visits.Through)
 }
 
+func (c *classState) getNewestThrough() (newest timeline.ClassTime) {
+	for _, r := range c.recorders {
+		newest = max(newest, r.Through)
+	}
+	return newest
+}
+
 // mayBePresent reports whether student has an open visit. A silent recorder may be only cut off, so its visit counts
 // for some time.
 func (c *classState) mayBePresent(student *member, now timeline.ClassTime) bool {
 	return slices.ContainsFunc(student.Visits.Open, func(visit openVisit) bool {
 		reportedAt := c.recorders[visit.RecorderIndex].Through
-		if now.Sub(max(reportedAt, c.lifecycle.ReportsResumedAt)) > maxRecorderSilence && c.shard.conditions.HasRules(RulesOfFormat4) {
+		if now.Sub(max(reportedAt, c.lifecycle.ReportsResumedAt)) > maxFailoverGap && c.shard.conditions.HasRules(RulesOfFormat4) {
 			return false
 		}
 		return visit.ResumedAt <= reportedAt || now.Sub(reportedAt) <= maxFailoverGap
@@ -204,10 +209,7 @@ func addInterval(union []interval, added interval) []interval {
 // summarizeVisits fills in the times of record from history. An open visit lasts to its recorder's last report or, if
 // the session failed over or the class ended soon after that, until then.
 func (c *classState) summarizeVisits(history *visitHistory, record *StudentRecord) {
-	union, classEnd := slices.Clone(history.Intervals), class.MaxStamp
-	if c.final.Ended {
-		classEnd = c.final.Stamp
-	}
+	union, classEnd := slices.Clone(history.Intervals), c.getEndTime()
 	// A recorder that outlives its last report by more has a Gap. Otherwise the student was offline.
 	maxExtension := MaxReportDelay
 	if !c.shard.conditions.HasRules(RulesOfFormat4) {
