@@ -135,3 +135,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K28: WHEP sent video before earlier strokes, and repeated pictures](k28-whep-video-order.md)
 - [WHEP admitted banned students, and ignored their other sessions](whep-admission.md)
 - [The WHEP page hung or lost its class, and pages ignored other gateways](whep-page.md)
+- [A browser's video froze after the class clock stepped back](video-after-clock-step.md)

@@ -142,6 +142,25 @@ test("the board", browserTestOptions, async (t) => {
     await assertLetters(teacher, student, "AD");
   });
 
+  await testInNewClass("a sweep belongs to the page on which it began", async (teacher, student) => {
+    await drawLetters(teacher, "ABC");
+    await teacher.clickButton("New page");
+    await drawLetters(teacher, "DE");
+    await student.waitUntilText("#page", "Page 2 of 2");
+    await teacher.waitUntilStrokeCount(2);
+    await teacher.clickButton("Eraser");
+    const { x, y, width, height } = (await teacher.page.locator("#board").boundingBox()) as DOMRect;
+    await teacher.page.mouse.move(x + width * getColumn("D"), y + height / 2);
+    await teacher.page.mouse.down();
+    await teacher.page.mouse.move(x + width * getColumn("E"), y + height / 2);
+    await teacher.page.keyboard.press("ArrowLeft");
+    await teacher.waitUntilStrokeCount(3);
+    await teacher.page.mouse.up();
+    await teacher.clickButton("Undo");
+    await teacher.clickButton("Pen");
+    await assertLetters(teacher, student, "AB");
+  });
+
   await testInNewClass(
     "gestures during a lost connection act on the page that they will find",
     async (teacher, student) => {

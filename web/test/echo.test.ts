@@ -25,9 +25,11 @@ const isMissing = spawnSync("pulseaudio", ["--version"]).error !== undefined && 
 const skip =
   browserTestOptions.skip || (isMissing && "pulseaudio is not on PATH") || (isFirefox && "it is written for Chromium");
 
-/** Returns a WAV file of a 10 ms tick and silence, in base64. The probe repeats it after a pause of 400 ms. */
+/** Returns a WAV file of half a second with three ticks of 5 ms, in base64. */
 function recordTick(): string {
-  const samples = Int16Array.from({ length: 24_000 }, (_, index) => (index < 480 ? 16_000 * Math.sin(index / 4) : 0));
+  const samples = Int16Array.from({ length: 24_000 }, (_, index) =>
+    index % 8000 < 240 ? 16_000 * Math.sin(index / 4) : 0,
+  );
   // 48,000 bytes of mono, 16-bit samples at 48 kHz.
   const header = "52494646a4bb000057415645666d7420100000000100010080bb000000770100020010006461746180bb0000";
   return Buffer.concat([Buffer.from(header, "hex"), Buffer.from(samples.buffer)]).toString("base64");
@@ -40,6 +42,10 @@ test("a new speaker is heard while the teacher's microphone carries short sounds
     fixture.enterClass("student", "student", { voice: "student" }),
   ]);
   await teacher.promoteStudent(student);
+  // A gap in the ticks during the promotion would let the speaker in, so the microphone opens again after it.
+  await student.clickButton("Microphone");
+  await teacher.page.waitForSelector('#stage .muted[title="Microphone off"]');
+  await student.clickButton("Microphone");
   const startMs = Date.now();
   await teacher.waitUntilHeard("student", 3);
   assert.ok(Date.now() - startMs < 8000, `the student was heard after ${Date.now() - startMs} ms`);

@@ -126,15 +126,18 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
 
   await t.test("a file that is added before the board has arrived replaces no slide", async () => {
     const pageCount = Number((await teacher.readText(".page-label")).split(" ").at(-1));
+    let canClearPage = true;
     await teacher.page.reload();
     await fixture.pauseNodes(["core"], async () => {
       await teacher.click("#join");
       await teacher.addSlides(writePdf("late.pdf", 1));
       await sleep(2000);
+      canClearPage = await teacher.page.getByRole("button", { name: "Clear page" }).isEnabled();
     });
     await teacher.waitUntilText("#phase", "Live");
     await waitUntilUploaded();
     assert.equal(await teacher.readText(".page-label"), `Page 4 of ${pageCount + 1}`);
+    assert.equal(canClearPage, false);
   });
 
   assert.deepEqual(fixture.errors, []);

@@ -8,11 +8,14 @@ const MAX_DECODE_QUEUE_SIZE = 128;
 /** Releases the decoder of a layer or speaker that is no longer received. */
 const IDLE_TIMEOUT_MS = 10_000;
 
+/** `playoutIndex` orders pictures, because capture times start lower again when the class clock steps back. */
+type QueuedVideo = DueVideo & { playoutIndex: number };
+
 interface Stream {
   decoder: VideoDecoder;
   codec: string;
   /** The frames inside the decoder that are to be shown or are of a screen, by capture time. */
-  displayed: Map<number, DueVideo>;
+  displayed: Map<number, QueuedVideo>;
   lastFrameMs: number;
   /** The capture time of the newest frame that the decoder was given. */
   newestCaptureUs: number;
@@ -30,10 +33,12 @@ export function detectCodec(keyframe: Uint8Array): string {
 export class VideoDecoders {
   /** Frames are delayed before decoding, because a hardware decoder stalls if its output is held. */
   delayMs = 0;
-  readonly #queue: { frame: DueVideo; dueMs: number }[] = [];
+  readonly #queue: { frame: QueuedVideo; dueMs: number }[] = [];
   readonly #streams = new Map<string, Stream>();
-  readonly #shownCaptures = new Map<number, number>();
+  /** By slot, the `playoutIndex` of the last picture shown. */
+  readonly #shownIndexes = new Map<number, number>();
   readonly #handlePicture: (picture: Picture) => void;
+  #frameCount = 0;
 
   constructor(handlePicture: (picture: Picture) => void) {
     this.#handlePicture = handlePicture;
@@ -42,7 +47,10 @@ export class VideoDecoders {
   playFrame(frame: DueVideo): void {
     // An empty frame carries only an event index, or repeats the picture of a screen.
     if (frame.payload.length > 0 || frame.isScreen)
-      this.#queue.push({ frame, dueMs: performance.now() + this.delayMs });
+      this.#queue.push({
+        frame: { ...frame, playoutIndex: ++this.#frameCount },
+        dueMs: performance.now() + this.delayMs,
+      });
   }
 
   /** Decodes the frames whose delay has passed, and returns the time in milliseconds until the next. */
@@ -62,7 +70,7 @@ export class VideoDecoders {
     }
   }
 
-  #decodeFrame(frame: DueVideo, nowMs: number): void {
+  #decodeFrame(frame: QueuedVideo, nowMs: number): void {
     const key = `${frame.slot}/${frame.grant}/${frame.incarnation}/${frame.layer}`;
     let stream = this.#streams.get(key);
     if (frame.payload.length === 0) {
@@ -93,7 +101,7 @@ export class VideoDecoders {
     }
   }
 
-  #repeatPicture(stream: Stream, frame: DueVideo, nowMs: number): void {
+  #repeatPicture(stream: Stream, frame: QueuedVideo, nowMs: number): void {
     const { hidden } = stream;
     stream.lastFrameMs = nowMs;
     if (hidden === undefined || !frame.isDisplayed) return;
@@ -101,18 +109,18 @@ export class VideoDecoders {
     this.#showPicture(frame, hidden);
   }
 
-  #showPicture({ slot, layer, isScreen, captureUs }: DueVideo, frame: VideoFrame): void {
+  #showPicture({ slot, layer, isScreen, playoutIndex }: QueuedVideo, frame: VideoFrame): void {
     // The decoders of two layers finish in any order.
-    if (captureUs <= (this.#shownCaptures.get(slot) ?? 0)) {
+    if (playoutIndex <= (this.#shownIndexes.get(slot) ?? 0)) {
       frame.close();
       return;
     }
-    this.#shownCaptures.set(slot, captureUs);
+    this.#shownIndexes.set(slot, playoutIndex);
     this.#handlePicture({ slot, layer, isScreen, frame });
   }
 
   #openStream(key: string, codec: string): Stream {
-    const displayed = new Map<number, DueVideo>();
+    const displayed = new Map<number, QueuedVideo>();
     const decoder = new VideoDecoder({
       output: (frame) => {
         const due = displayed.get(frame.timestamp);

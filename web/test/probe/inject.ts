@@ -18,6 +18,8 @@ export interface ProbeOptions {
   missingApis?: string[];
   /** Leaves the audio output unobserved, for measurements of CPU time. */
   isUnobserved?: boolean;
+  /** Hides the addresses in renewals, through which the page would bypass a paused proxy. */
+  keepsEndpoints?: boolean;
 }
 
 /** A picture of the teacher on the screen, and the number of strokes that crossed the board's middle row then. */
@@ -139,6 +141,7 @@ globalThis.Worker = class extends Worker {
     this.addEventListener("message", ({ data }: MessageEvent<Report[]>) => {
       for (const event of data) {
         if (event.type === "status") probe.status = event;
+        if (event.type === "renewal" && probeOptions.keepsEndpoints) [event.relays, event.cores] = [[], []];
         if (event.type === "dial") probe.dialedNodes.push(event.node);
         if (event.type === "slide") probe.slideIds.push(event.id);
         if (event.type === "answer" && event.index > 0) probe.acknowledgedMs.push(Date.now());

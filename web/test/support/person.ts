@@ -8,7 +8,7 @@ import type { VoiceName } from "../probe/speech";
 import { launchBrowser } from "./browser";
 import { type Cluster, type Scope, startCluster } from "./cluster";
 import type { TestFile } from "./files";
-import { bundleScript, type Front, type Link, startFront } from "./front";
+import { bundleScript, CLEAN_LINK, type Front, type Link, startFront } from "./front";
 import { TIMEOUT_MS, waitUntil } from "./process";
 import { findSyllables } from "./syllables";
 
@@ -79,6 +79,7 @@ export class Fixture {
       tokenLifetime,
       ...probeOptions
     } = options;
+    probeOptions.keepsEndpoints = link === CLEAN_LINK;
     const front = await startFront(this.#scope, this.cluster, link);
     const context = profile ?? (await this.browser.newContext({ viewport }));
     context.setDefaultTimeout(TIMEOUT_MS);
