@@ -136,3 +136,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [WHEP admitted banned students, and ignored their other sessions](whep-admission.md)
 - [The WHEP page hung or lost its class, and pages ignored other gateways](whep-page.md)
 - [A browser's video froze after the class clock stepped back](video-after-clock-step.md)
+- [Joiners never finished a large page, and a client never caught up](k48-large-pages.md)
+- [Speakers stop after a crash without a quorum, and go on briefly after a release](k62-k63-limits-of-stamping.md)

@@ -145,6 +145,15 @@ func (b *Board) GetMissingPages() PageSet { return b.missing }
 // IsPageMissing reports whether GetMissingPages contains pageIndex.
 func (b *Board) IsPageMissing(pageIndex uint16) bool { return b.missing.Contains(pageIndex) }
 
+// EstimatePageSize estimates the size of a board page's encoding, without the strokes that a clear has removed.
+func EstimatePageSize(b *Board, pageIndex uint16) int {
+	if int(pageIndex) >= len(b.pages) {
+		return 0
+	}
+	current := b.pages[pageIndex].current
+	return current.size - current.strokes.Len()*(strokeSize-maxStrokeHeaderSize)
+}
+
 // AppendPage appends the encoding of a page that is not missing. Equal pages have equal encodings.
 func (s *State) AppendPage(dst []byte, pageIndex uint16) []byte {
 	b := &s.Board
@@ -157,8 +166,7 @@ func (s *State) AppendPage(dst []byte, pageIndex uint16) []byte {
 	if int(pageIndex) >= len(b.pages) {
 		return appendPage(dst, &page{current: &layer{}})
 	}
-	source := &b.pages[pageIndex]
-	return appendPage(slices.Grow(dst, source.current.size-source.current.strokes.Len()*(strokeSize-maxStrokeHeaderSize)), source)
+	return appendPage(slices.Grow(dst, EstimatePageSize(b, pageIndex)), &b.pages[pageIndex])
 }
 
 // applyEvent applies an EventBoard, and defers what it does to missing pages.

@@ -1,6 +1,7 @@
 package class
 
-// ReplayEvents returns the Data of a board page's image after events, which follow image.Index without a gap, or nil if it is malformed.
+// ReplayEvents returns the Data of a board page's image after events, which include all that have changed it since
+// image.Index, or nil if it is malformed.
 func ReplayEvents(image *PageImage, events []Event) []byte {
 	var state State
 	state.Board.Apply(&BoardOperation{Kind: BoardShowPage, Page: image.Page})

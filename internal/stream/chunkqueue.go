@@ -151,6 +151,9 @@ func (s *Session) GetQueueLength(queueID QueueID) int {
 	return s.queues[queueID].items.Len()
 }
 
+// GetQueuedCount returns the number of items that the queue has ever had, modulo 2^32.
+func (s *Session) GetQueuedCount(queueID QueueID) uint32 { return s.queues[queueID].items.End() }
+
 // GetUndeliveredAudioAge returns the age of the oldest audio frame that is not acknowledged, or 0.
 func (s *Session) GetUndeliveredAudioAge(now timeline.Instant) (age time.Duration) {
 	for _, queueID := range [...]QueueID{TeacherAudioQueue, StageAudioQueue} {

@@ -13,8 +13,7 @@ const (
 	// maxWaitingFrameCount bounds the video frames of one stream that wait for a reference: one
 	// keyframe interval.
 	maxWaitingFrameCount = 64
-	// maxEventLead bounds the held events, and separately those that are that far ahead of the next. It exceeds what a
-	// parent can have in flight.
+	// maxEventLead bounds the held events, and separately those that are that far ahead of the next.
 	maxEventLead = 4 * maxQueueLength
 	// A track counts as being decoded if it reaches within decodingSlack of the playout position and
 	// of its slot's newest track.
@@ -141,11 +140,15 @@ func (m *Merger) getStream(id wire.StreamID) *streamState {
 
 // AddEvent merges a stamped event and retains it.
 func (m *Merger) AddEvent(now timeline.Instant, event *class.Event) {
-	// An event far ahead has overtaken the snapshot before it, and its sender will not repeat it.
-	if event.Index >= m.nextEvent && (event.Index-m.nextEvent < maxEventLead || len(m.heldEvents) < maxEventLead) {
+	if event.Index >= m.nextEvent && m.hasRoomFor(event) {
 		m.heldEvents[event.Index] = event
 		m.releaseEvents(now)
 	}
+}
+
+// hasRoomFor admits an event far ahead too, because it may have overtaken the snapshot before it.
+func (m *Merger) hasRoomFor(event *class.Event) bool {
+	return event.Index < m.nextEvent || event.Index-m.nextEvent < maxEventLead || len(m.heldEvents) < maxEventLead
 }
 
 // AddSnapshot merges an encoded class.State and retains it. A snapshot only moves the stream forward.

@@ -105,3 +105,18 @@ func (a *pageAssembler) addFragment(fragment *wire.PageFragment) []byte {
 	a.partialSize -= len(data)
 	return data
 }
+
+// decodePageImage returns the page whose transfer fragment has completed with data, or nil if its delta is malformed.
+func decodePageImage(fragment *wire.PageFragment, data []byte) *class.PageImage {
+	baseSize := len(data) - fragment.DeltaSize
+	image := &class.PageImage{Page: fragment.Page, Data: data[:baseSize]}
+	if fragment.DeltaSize > 0 {
+		events, err := wire.DecodeEvents(data[baseSize:])
+		if err != nil || fragment.Page >= class.MaxPageCount {
+			return nil
+		}
+		image.Data = class.ReplayEvents(image, events)
+	}
+	image.Index = fragment.EventIndex
+	return image
+}

@@ -46,13 +46,13 @@ func (r *Restorer) IsActive() bool {
 	return r != nil && r.subscription.Active && r.receivedSize < maxRestoredSize
 }
 
-// HandleChunk merges a wire.ChunkEvent, a wire.ChunkSnapshot or a completed page. It ignores slides.
+// HandleChunk merges a wire.ChunkEvent, a wire.ChunkSnapshot or a completed page. It ignores slides and deltas.
 func (r *Restorer) HandleChunk(now timeline.Instant, chunk *wire.Chunk) error {
 	r.receivedSize += len(chunk.Body)
 	switch {
 	case chunk.Kind == wire.ChunkSnapshot:
 		return r.upstream.Merger.AddSnapshot(now, slices.Clone(chunk.Body))
-	case chunk.Kind == wire.ChunkPageFragment && chunk.Fragment.Page > class.LastPage:
+	case chunk.Kind == wire.ChunkPageFragment && (chunk.Fragment.Page > class.LastPage || chunk.Fragment.DeltaSize > 0):
 		return nil
 	default:
 		return r.upstream.mergeChunk(now, chunk)

@@ -91,6 +91,8 @@ type Source struct {
 	stampingSender LatestSender
 	// isBehind is set when the parent has reported a clock that this node must correct.
 	isBehind bool
+	// hasLostEvent is set once an acknowledged event was discarded. Only a new connection makes the parent send it again.
+	hasLostEvent bool
 
 	heartbeat wire.Heartbeat
 	// The heartbeat first arrived at heartbeatAt, and last at repeatedAt.
@@ -197,7 +199,7 @@ func (s *Source) advance(now timeline.Instant) timeline.Instant {
 
 func (s *Source) maintainConnection(now timeline.Instant) timeline.Instant {
 	host := s.upstream.host
-	if s.Session != nil && s.Session.GetSilence(now) > SilenceTimeout {
+	if s.Session != nil && (s.Session.GetSilence(now) > SilenceTimeout || s.hasLostEvent) {
 		host.Network.Close(s.conn)
 		s.handleClose(now, s.conn)
 	}

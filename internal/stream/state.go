@@ -1,10 +1,15 @@
 package stream
 
 import (
+	"errors"
+
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+var errEventDiscarded = errors.New("an acknowledged event exceeds maxEventLead")
 
 // sourceState is the replicated state that one connection has carried. A new connection starts at
 // zero, so every reconnect repeats what the parent needs.
@@ -116,15 +121,20 @@ func (u *Upstream) mergeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 	switch chunk.Kind {
 	case wire.ChunkEvent:
 		event, err := class.DecodeEvent(chunk.Body)
-		if err == nil {
-			u.Merger.AddEvent(now, &event)
+		if err != nil {
+			return err
 		}
-		return err
+		if !u.Merger.hasRoomFor(&event) {
+			return errEventDiscarded
+		}
+		u.Merger.AddEvent(now, &event)
 	default:
 		if id, isKey := chunk.Fragment.GetSlideID(); id != 0 {
 			u.Slides.addReceivedPart(now, id, isKey, chunk.Body)
+		} else if image := decodePageImage(&chunk.Fragment, chunk.Body); image != nil {
+			u.Merger.AddPage(now, image)
 		} else {
-			u.Merger.AddPage(now, &class.PageImage{Page: chunk.Fragment.Page, Index: chunk.Fragment.EventIndex, Data: chunk.Body})
+			return codec.ErrMalformed
 		}
 	}
 	return nil

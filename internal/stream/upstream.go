@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"errors"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
@@ -219,6 +220,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	default:
 	}
 	if err != nil {
+		source.hasLostEvent = source.hasLostEvent || errors.Is(err, errEventDiscarded)
 		source.Session.CountMalformed()
 	}
 }

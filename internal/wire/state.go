@@ -79,8 +79,13 @@ type PageFragment struct {
 	Index      int
 	// ResumedRequest is the Version of the request whose HeldFragments the transfer omits, or 0.
 	ResumedRequest uint32
-	Data           []byte
+	// DeltaSize counts the last bytes of the image that are event chunks, which the receiver applies to the page before them.
+	DeltaSize int
+	Data      []byte
 }
+
+// deltaSizeShift lets DeltaSize share a field with ResumedRequest, because both are usually 0.
+const deltaSizeShift = 32
 
 // AppendPageFragment appends a ChunkPageFragment.
 func AppendPageFragment(dst []byte, fragment *PageFragment) []byte {
@@ -89,7 +94,7 @@ func AppendPageFragment(dst []byte, fragment *PageFragment) []byte {
 	dst = codec.AppendUint(dst, fragment.EventIndex)
 	dst = codec.AppendUint(dst, fragment.TotalSize)
 	dst = codec.AppendUint(dst, fragment.Index)
-	return append(codec.AppendUint(dst, fragment.ResumedRequest), fragment.Data...)
+	return append(codec.AppendUint(dst, uint64(fragment.DeltaSize)<<deltaSizeShift|uint64(fragment.ResumedRequest)), fragment.Data...)
 }
 
 func readPageFragment(r *codec.Reader) PageFragment {
@@ -100,7 +105,8 @@ func readPageFragment(r *codec.Reader) PageFragment {
 		TotalSize:  int(r.ReadUint(MaxPageSize)),
 		Index:      int(r.ReadUint(MaxPageSize / MaxBodySize)),
 	}
-	fragment.ResumedRequest = uint32(r.ReadUint(math.MaxUint32))
+	packed := r.ReadUint(uint64(fragment.TotalSize)<<deltaSizeShift | math.MaxUint32)
+	fragment.ResumedRequest, fragment.DeltaSize = uint32(packed), int(packed>>deltaSizeShift)
 	remainingSize := fragment.TotalSize - fragment.Index*MaxBodySize
 	if remainingSize <= 0 && fragment.Index > 0 {
 		r.Fail()
@@ -108,4 +114,17 @@ func readPageFragment(r *codec.Reader) PageFragment {
 	}
 	fragment.Data = r.ReadFixed(min(remainingSize, MaxBodySize))
 	return fragment
+}
+
+// DecodeEvents decodes a series of event chunks.
+func DecodeEvents(chunks []byte) (events []class.Event, err error) {
+	for reader := codec.NewReader(chunks); reader.Len() > 0; {
+		kind, body := ChunkKind(reader.ReadByteValue()), reader.ReadBytes(class.MaxEncodedSize)
+		event, err := class.DecodeEvent(body)
+		if err != nil || kind != ChunkEvent {
+			return nil, codec.ErrMalformed
+		}
+		events = append(events, event)
+	}
+	return events, nil
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -37,8 +36,11 @@ func (l *eventLog) addCheckpoint(now timeline.Instant, page uint16) {
 		return
 	}
 	added := &checkpoint{class.PageImage{Page: page, Index: l.state.Index}, cache.changedAt[page], now}
-	if data := l.state.AppendPage(nil, page); len(data) <= maxCheckpointSize {
-		added.Data = data
+	// The estimate can be twice the size. It spares the event loop the encoding of a far larger page.
+	if class.EstimatePageSize(&l.state.Board, page) <= 2*maxCheckpointSize {
+		if data := l.state.AppendPage(nil, page); len(data) <= maxCheckpointSize {
+			added.Data = data
+		}
 	}
 	cache.checkpoints = append(slices.Delete(cache.checkpoints, 0, max(len(cache.checkpoints)+1-maxCheckpointCount, 0)), added)
 }
@@ -46,7 +48,8 @@ func (l *eventLog) addCheckpoint(now timeline.Instant, page uint16) {
 // rebuildPage returns the image of page after the event index, or nil if no checkpoint leads to it or another was just rebuilt.
 func (l *eventLog) rebuildPage(now timeline.Instant, page uint16, index class.EventIndex) *encodedPage {
 	cache := &l.pages
-	if found := slices.IndexFunc(cache.encoded, func(p *encodedPage) bool { return p.Page == page && p.Index == index }); found >= 0 {
+	isSameImage := func(p *encodedPage) bool { return p.Page == page && p.Index == index && p.base == nil }
+	if found := slices.IndexFunc(cache.encoded, isSameImage); found >= 0 {
 		return cache.encoded[found]
 	}
 	var base *checkpoint
@@ -58,14 +61,7 @@ func (l *eventLog) rebuildPage(now timeline.Instant, page uint16, index class.Ev
 	if base == nil || base.Data == nil || min(index, base.Index)+1 < l.first || now.Sub(cache.rebuiltAt) < minEncodeInterval {
 		return nil
 	}
-	var events []class.Event
-	for next := base.Index + 1; next <= index; next++ {
-		var chunk wire.Chunk
-		reader := codec.NewReader(l.getEvent(next).chunk)
-		wire.ReadChunk(&reader, &chunk)
-		event, _ := class.DecodeEvent(chunk.Body) // AddEvent has encoded it.
-		events = append(events, event)
-	}
+	events, _ := wire.DecodeEvents(l.getPageEvents(page, base.Index, index)) // AddEvent has encoded them.
 	data := class.ReplayEvents(&base.PageImage, events)
 	image := &encodedPage{PageImage: class.PageImage{Page: page, Index: index, Data: data}, readAt: now}
 	cache.encoded, cache.rebuiltAt = append(cache.encoded, image), now

@@ -23,6 +23,8 @@ const (
 	// small old events share an item. The window would otherwise pass fewer of them than a teacher draws.
 	eventWindow                             = 256
 	maxJoinedEventCount, maxJoinedEventSize = 4, 400
+	// maxOvertakingCount bounds the new events that pass an unacknowledged old one. The subscriber must hold them.
+	maxOvertakingCount = 2 * eventWindow
 )
 
 type loggedEvent struct {
@@ -30,6 +32,8 @@ type loggedEvent struct {
 	stamp timeline.ClassTime
 	// offset is the size of all earlier chunks since the log's snapshot.
 	offset int
+	// changedPage is the board page whose image the event changes, noPage or everyPage.
+	changedPage uint16
 }
 
 // eventLog holds a class's newest events, and its state as of snapshotLag ago.
@@ -76,7 +80,7 @@ func (b *Buffer) AddEvent(now timeline.Instant, event *class.Event) {
 	}
 	b.version++
 	chunk := wire.AppendBody(nil, wire.ChunkEvent, class.AppendEvent(nil, event))
-	l.events.Push(loggedEvent{chunk, event.Stamp, l.endOffset})
+	l.events.Push(loggedEvent{chunk, event.Stamp, l.endOffset, getChangedPage(event)})
 	l.endOffset += len(chunk)
 	l.unapplied.Push(event)
 	if event.Kind == class.EventBoard && event.Board.Kind == class.BoardShowPage {
@@ -151,9 +155,9 @@ func (f *Feed) isSnapshotShorter(now timeline.Instant) bool {
 	if f.session.Path.GetCapacity().GetTransmissionTime(backlogSize) < snapshotLag {
 		return false
 	}
-	page := f.buffer.getPage(now, l.state.Board.CurrentPage, l.state.Index)
+	page := f.getPage(now, l.state.Board.CurrentPage, l.state.Index)
 	// The same strokes are slightly smaller in a page, but events show them as they arrive.
-	return page != nil && len(page.Data) < backlogSize*7/8
+	return page != nil && page.getSize() < backlogSize*7/8
 }
 
 // QueueMutes queues the mutes if they have changed, even for an inactive subscription.
@@ -179,8 +183,11 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 		f.session.QueueChunk(stream.EventQueue, snapshot, stream.OriginControl)
 	}
 	queuedCount := f.session.GetQueueLength(stream.EventQueue) + f.session.GetQueueLength(stream.CatchUpQueue)
-	for ; f.nextEvent < l.getEnd() && queuedCount < eventWindow; queuedCount++ {
-		event := l.getEvent(f.nextEvent)
+	if f.session.GetQueuedCount(stream.CatchUpQueue)-f.oldEventsEnd >= uint32(f.session.GetQueueLength(stream.CatchUpQueue)) {
+		f.overtakingCount = 0
+	}
+	for ; f.nextEvent < l.getEnd() && queuedCount < eventWindow && f.overtakingCount < maxOvertakingCount; queuedCount++ {
+		first, event := f.nextEvent, l.getEvent(f.nextEvent)
 		origin := f.buffer.getLocalTime(now, event.stamp)
 		switch age := now.Sub(origin); {
 		case age <= stream.MaxAudioAge:
@@ -191,7 +198,10 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 			f.session.QueueChunk(stream.EventQueue, f.takeOldEvents(), origin)
 		default:
 			f.session.QueueChunk(stream.CatchUpQueue, f.takeOldEvents(), stream.OriginBulk)
+			f.oldEventsEnd = f.session.GetQueuedCount(stream.CatchUpQueue)
+			continue
 		}
+		f.overtakingCount += f.nextEvent - first
 	}
 }
 

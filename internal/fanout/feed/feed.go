@@ -60,6 +60,10 @@ type Feed struct {
 	isTeacherOnly            bool
 	nextEvent                class.EventIndex
 	mutesVersion             uint32
+	// oldEventsEnd follows the last item of stream.CatchUpQueue that has events. overtakingCount events have been queued
+	// elsewhere since all of those were last acknowledged.
+	oldEventsEnd    uint32
+	overtakingCount class.EventIndex
 	// held applies to the audio that the buffer has when a subscription turns on.
 	held []wire.HeldAudio
 	// pages and slides are nil until the subscriber requests some. A tick with nothing to send reads neither,

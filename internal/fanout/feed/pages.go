@@ -38,6 +38,8 @@ type encodedPage struct {
 	encodedAt, readAt timeline.Instant
 	// checksums[n] covers the fragments from 1 to n. It is shared, so that requests cannot make a node hash a page repeatedly.
 	checksums []uint32
+	// base is set in a delta, whose Data holds the chunks of the events since base. newestDelta is set in a base.
+	base, newestDelta *encodedPage
 }
 
 // startsWith reports whether held describes fragments of this image, other than its last.
@@ -200,12 +202,15 @@ func (f *Feed) queuePages(now timeline.Instant) {
 		if isShown {
 			queueID = stream.CatchUpQueue
 		}
-		if s.image == nil || f.session.GetQueueLength(queueID) >= pageWindow {
+		if s.image == nil {
 			return
 		}
-		data := s.image.Data[s.fragmentIndex*wire.MaxBodySize:]
-		isLast := len(data) <= wire.MaxBodySize
-		data = data[:min(len(data), wire.MaxBodySize)]
+		// A backlog of events can fill the queue for longer than imageTimeout, and a newer image would repeat those events.
+		s.image.readAt, s.image.getBase().readAt = now, now
+		if f.session.GetQueueLength(queueID) >= pageWindow {
+			return
+		}
+		data, isLast := s.image.getFragment(s.fragmentIndex), (s.fragmentIndex+1)*wire.MaxBodySize >= s.image.getSize()
 		if !isShown && f.mode != ModeNode {
 			cost := f.getBackgroundRate(now).GetTransmissionTime(len(data))
 			if !s.pacer.Take(now, cost, cost+CleanTick) {
@@ -215,9 +220,9 @@ func (f *Feed) queuePages(now timeline.Instant) {
 		const headerSize = 32
 		f.session.QueueChunk(queueID, wire.AppendPageFragment(make([]byte, 0, headerSize+len(data)), &wire.PageFragment{
 			Transfer: s.transfer, Page: s.image.Page, EventIndex: max(s.image.Index, s.request.Since),
-			TotalSize: len(s.image.Data), Index: s.fragmentIndex, ResumedRequest: s.getResumedRequest(), Data: data,
+			TotalSize: s.image.getSize(), DeltaSize: s.image.getSize() - len(s.image.getBase().Data),
+			Index: s.fragmentIndex, ResumedRequest: s.getResumedRequest(), Data: data,
 		}), stream.OriginBulk)
-		s.image.readAt = now
 		s.fragmentIndex = max(s.fragmentIndex, s.omittedCount) + 1
 		if isLast {
 			s.request.Pages.Remove(s.image.Page)
@@ -241,7 +246,7 @@ func (f *Feed) restartLostVideo() {
 // interrupts any other. The subscriber's playout is between the state and the newest event.
 func (f *Feed) choosePage(now timeline.Instant) (isShown bool) {
 	s, l := f.pages, &f.buffer.events
-	if s.image != nil && s.image.Data == nil {
+	if s.image != nil && s.image.isReleased() {
 		s.image = nil
 	}
 	// A node starts no student's media before it has the exclusions.
@@ -274,12 +279,12 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 		image = l.rebuildPage(now, page, held.EventIndex)
 	}
 	if image == nil {
-		image = f.buffer.getPage(now, page, s.request.Since)
+		image = f.getPage(now, page, s.request.Since)
 	}
 	if image != nil {
 		s.image, s.fragmentIndex, s.omittedCount = image, 0, 0
 		s.transfer++
-		if image.startsWith(s.request.Held) {
+		if image.getBase().startsWith(s.request.Held) {
 			// The subscriber keeps those fragments for one transfer only.
 			s.omittedCount, s.request.Held = s.request.Held.Count, wire.HeldFragments{}
 		}

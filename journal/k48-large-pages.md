@@ -1,0 +1,35 @@
+# Joiners never finished a large page, and a client never caught up
+
+**Found by** independent, model-run tests of the cores and relays and of narrow links, and by [the work on catching up](catch-up.md).
+
+## Transfers that restart
+
+With a shown page of 12 MiB that kept changing, and a join every 2 s, few joiners or none had the page after four minutes. Each joiner got
+its own encoding, and above 64 MiB the cache released encodings that had readers.
+
+Joiners of a page over 1 MiB now share one encoding, and each gets the page's later events after it. All six joiners load it in 45 to 62 s,
+about as without later joiners. An encoding also stays while its reader waits behind a backlog of events, and a checkpoint no
+longer encodes a page that is far too large for it.
+
+| Rejected | Reason |
+|---|---|
+| Never release an encoding that has readers | Slow readers would keep every later joiner waiting |
+| Resume from the fragments that the client has, or share equal fragments | A permanent erasure moves every later byte |
+
+## Events that never arrive
+
+`small-event-backlog.yaml` at 180 strokes a second failed 3 of 160 seeds. In two of them the viewer stopped at one event for good. An old event
+waited behind the shown page, while new ones passed it in another queue without limit. Beyond 2,048 held events the viewer discarded
+those that followed, although it had acknowledged them.
+
+At most 512 new events now pass an old one, and a child that must discard an event reconnects. Giving old events priority in the
+scheduler did not help, because the page was still ahead of them. Simulated, 1 of 160 seeds now ends 35 events behind, and none if the run lasts 60 s.
+
+## Still open
+
+`late-join-large-page.yaml` fills its link. A trace shows no restart and no stall: the page of 900 KB gets about 150 kbit/s beside four voices, and so
+takes about 40 s. Only a smaller encoding of points would help.
+
+**Cost.** A person decodes and encodes such a page once more. Ordinary fragments keep their size.
+
+**Tests.** `classtest/large_page_test.go`, `TestNewEventsPassAnUnacknowledgedOldOneOnlyUpToALimit`, and `overtaken-event.yaml` in `TestRegressionScenarios`.
