@@ -42,7 +42,7 @@ func formatText(text string) string {
 
 type endedClassesCommand struct {
 	Name   string   `arg:"" optional:"" help:"List only the classes with this name."`
-	Before class.ID `help:"List only the classes with a lower ID."`
+	Before class.ID `help:"List only the classes that were created before the one with this ID."`
 }
 
 func (c *endedClassesCommand) Run(ctx context.Context, parent *classCommand) error {

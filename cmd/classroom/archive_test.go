@@ -40,13 +40,14 @@ func TestAuditNamesEachActorAndEndedClassesAreListedByPages(t *testing.T) {
 		t.Errorf("records = %q, expected %q", described, expected)
 	}
 
+	var created []api.Class
 	for range floor.EndedPageLength {
-		requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "daily"}))
+		created = append(created, requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "daily"})))
 		requireSuccess(t, admin.EndClass(ctx, "daily"))
 	}
-	requireOutput(t, cluster, "class audit daily --id 2", `create +registrar +admin`)
+	requireOutput(t, cluster, fmt.Sprint("class audit daily --id ", created[0].ID), `create +registrar +admin`)
 	first := requireValue(admin.ListEndedClasses(ctx, "", 0))
-	if len(first.Classes) != floor.EndedPageLength || first.Classes[0].ID != floor.EndedPageLength+1 ||
+	if len(first.Classes) != floor.EndedPageLength || first.Classes[0].ID != created[len(created)-1].ID ||
 		first.Classes[0].EndedAt.Before(startedAt) {
 		t.Fatalf("the first page has %d classes, from %+v", len(first.Classes), first.Classes[0])
 	}
@@ -54,5 +55,5 @@ func TestAuditNamesEachActorAndEndedClassesAreListedByPages(t *testing.T) {
 	if len(last.Classes) != 1 || last.Classes[0].Name != className || !last.Classes[0].IsDeleted || last.NextBefore != 0 {
 		t.Errorf("the last page is %+v", last)
 	}
-	requireOutput(t, cluster, "class ended "+className, className+` +1 .* true$`)
+	requireOutput(t, cluster, "class ended "+className, fmt.Sprintf(`%s +%d .* true$`, className, last.Classes[0].ID))
 }

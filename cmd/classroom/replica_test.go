@@ -80,5 +80,6 @@ func TestReplicaCommands(t *testing.T) {
 	requireOutput("replica force-recovery floor-1", "--accept-data-loss", true)
 	requireOutput("replica force-recovery floor-1 --accept-data-loss", "override", false)
 	waitForState("floor-2", "serving")
-	requireOutput("class create chemistry", "chemistry  2", false)
+	requireOutput("class create chemistry", "chemistry", false)
+	requireOutput("class list", "physics", false)
 }

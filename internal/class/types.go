@@ -5,7 +5,7 @@ package class
 
 import "zuhra.academy/classroom/internal/timeline"
 
-// ID is the number that the directory assigns to a class. It is never reused, and 0 is invalid.
+// ID identifies a class. It is random, unique in the directory, and not 0.
 type ID uint32
 
 // UserID is the academy's identifier of a person, of 1 to MaxUserIDSize bytes.

@@ -55,7 +55,7 @@ type DirectoryOperation uint8
 
 // Directory operations.
 const (
-	// DirectoryCreate assigns an ID to Route and binds Name to it, unless a live class has that name.
+	// DirectoryCreate binds Name to Route, unless a live class has that name. The class gets the first free ID from Route.ID.
 	DirectoryCreate DirectoryOperation = iota + 1
 	// DirectoryLookup reads the class with Name and Route.ID or, if that is 0, the newest class with Name.
 	DirectoryLookup
@@ -77,7 +77,7 @@ const (
 // EndedQuery selects ended classes. A zero field selects all.
 type EndedQuery struct {
 	Name string `cbor:"1,keyasint,omitempty"`
-	// Before is above the IDs to list.
+	// Before selects the classes that were created before the one with this ID.
 	Before class.ID `cbor:"2,keyasint,omitempty"`
 	// ExpiryUnixSeconds selects the classes that are not deleted, and that started and ended before it.
 	ExpiryUnixSeconds uint32 `cbor:"3,keyasint,omitempty"`
@@ -142,8 +142,9 @@ type directorySnapshot struct {
 // Directory maps class names to routes.
 type Directory struct {
 	version partVersion
-	// entries[i] describes the class with ID i+1.
-	entries []directoryEntry
+	// entries is in order of creation.
+	entries   []directoryEntry
+	indexByID map[class.ID]int
 	// indexByName points to the newest entry of each name.
 	indexByName  map[string]int
 	indexByToken map[uint64]int
@@ -157,7 +158,7 @@ type Directory struct {
 
 // NewDirectory returns an empty directory.
 func NewDirectory() *Directory {
-	return &Directory{indexByName: make(map[string]int), indexByToken: make(map[uint64]int)}
+	return &Directory{indexByID: make(map[class.ID]int), indexByName: make(map[string]int), indexByToken: make(map[uint64]int)}
 }
 
 // Apply implements StateMachine for an encoded DirectoryCommand.
@@ -203,8 +204,8 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 func (d *Directory) lookupClass(name string, id class.ID) []ClassRecord {
 	index, isFound := d.indexByName[name]
 	if id != 0 {
-		index = int(id) - 1
-		isFound = index < len(d.entries) && d.entries[index].Record.Name == name
+		index, isFound = d.indexByID[id]
+		isFound = isFound && d.entries[index].Record.Name == name
 	}
 	if !isFound {
 		return nil
@@ -234,9 +235,9 @@ func (d *Directory) startUndatedRetentions(entryIndex uint64, unixSeconds uint32
 }
 
 func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord) {
-	end := len(d.entries)
-	if query.Before != 0 {
-		end = min(end, int(query.Before)-1)
+	end, isFound := d.indexByID[query.Before]
+	if !isFound {
+		end = len(d.entries)
 	}
 	for index := end - 1; index >= 0 && len(records) < EndedPageLength; index-- {
 		if record := &d.entries[index].Record; query.matches(record) {
@@ -247,8 +248,8 @@ func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord) 
 }
 
 func (d *Directory) changeRecord(command *DirectoryCommand, conditions Conditions) []ClassRecord {
-	index := int(command.Route.ID) - 1
-	if index < 0 || index >= len(d.entries) {
+	index, isFound := d.indexByID[command.Route.ID]
+	if !isFound {
 		return nil
 	}
 	record := &d.entries[index].Record
@@ -291,7 +292,7 @@ func (d *Directory) createClass(command *DirectoryCommand, conditions Conditions
 	if !exists {
 		index = len(d.entries)
 		record := ClassRecord{Name: command.Name, Route: command.Route, Schedule: command.Schedule, Creator: command.Creator}
-		record.Route.ID = class.ID(index + 1)
+		record.Route.ID = d.assignID(command.Route.ID, conditions)
 		d.addEntry(directoryEntry{Record: record, CreateToken: command.Token})
 	}
 	result.Records, result.IsConflict = []ClassRecord{d.entries[index].Record}, d.entries[index].CreateToken != command.Token
@@ -312,6 +313,7 @@ func (d *Directory) findSimilarClass(name string, conditions Conditions) (index 
 }
 
 func (d *Directory) addEntry(entry directoryEntry) {
+	d.indexByID[entry.Record.Route.ID] = len(d.entries)
 	d.indexByName[entry.Record.Name] = len(d.entries)
 	d.indexByToken[entry.CreateToken] = len(d.entries)
 	if !entry.Record.Ended {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -30,7 +31,7 @@ const (
 // Directory is the replicated list of running classes. An error means that floor control did not
 // answer, so a change may or may not have been made. GetActor(ctx) goes into the audit record of a change.
 type Directory interface {
-	// CreateClass assigns an ID to the route of record, or returns the running class that has its name.
+	// CreateClass stores record under the first free ID from that of its route, or returns the running class that has its name.
 	CreateClass(ctx context.Context, record floor.ClassRecord) (api.Class, error)
 	ListClasses(ctx context.Context) ([]api.Class, error)
 	// EndClass selects the class as LookupClass does.
@@ -231,7 +232,7 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	for _, entry := range g.classes.getSnapshot().classes {
 		running = append(running, entry.GetRoute())
 	}
-	route := link.ClassRoute{StartUnixSeconds: uint32(time.Now().Unix())}
+	route := link.ClassRoute{ID: floor.NewClassID(rand.Uint64()), StartUnixSeconds: uint32(time.Now().Unix())}
 	route.Shard, route.Cores = g.layout.Load().topology.PlaceClass(request.Region, running)
 	created, err := g.config.Directory.CreateClass(ctx,
 		floor.ClassRecord{Name: request.Name, Route: route, Schedule: schedule, Creator: GetActor(ctx)})

@@ -156,7 +156,7 @@ paths:
   /v1/ended-classes:
     parameters:
       - {name: name, in: query, description: Selects the classes with this name, schema: {type: string}}
-      - {name: before, in: query, description: Selects the classes with a lower ID, schema: {type: integer}}
+      - {name: before, in: query, description: Selects the classes that were created before the one with this ID, schema: {type: integer}}
     get:
       operationId: listEndedClasses
       summary: List up to 100 ended classes, the newest first

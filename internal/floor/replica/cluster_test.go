@@ -506,7 +506,7 @@ func runOperation[T any](g *testGateway, start func(timeline.Instant, func(T, er
 
 func (g *testGateway) createClass(name string) (floor.ClassRecord, error) {
 	return runOperation(g, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
-		g.CreateClass(now, name, testRoute, done)
+		g.CreateClass(now, name, link.ClassRoute{Cores: testRoute.Cores}, done)
 	})
 }
 
