@@ -306,6 +306,8 @@ type Refusal = class.Refusal
 //	    Shard            uint8
 //	    Cores            link.Cores
 //	    StartUnixSeconds uint32
+//	    // LogEpoch changes when a restore or a forced recovery may have removed events of the class.
+//	    LogEpoch uint32
 //	    Schedule
 //	}
 //	func (c Class) GetRoute() link.ClassRoute
@@ -443,7 +445,7 @@ type QuestionID = class.QuestionID
 //	}
 type QuestionPage = class.QuestionPage
 
-// ClassID is the number that the directory assigns to a class. It is never reused, and 0 is invalid.
+// ClassID identifies a class. It is random, unique in the directory, and not 0.
 //
 //	type ID uint32
 type ClassID = class.ID

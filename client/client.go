@@ -76,6 +76,7 @@ type Options struct {
 
 // Client is one person's session in one class. It is safe for concurrent use.
 type Client struct {
+	// identity.Session and class.LogEpoch are guarded by mutex.
 	identity Identity
 	class    Class
 	// gateways have the person's token. There are none after Connect.
@@ -89,10 +90,11 @@ type Client struct {
 	loopDone     chan struct{}
 	callbackDone chan struct{}
 
-	// participant and answers belong to the event loop. answers has an entry per unanswered request,
-	// and is nil once the class has ended.
-	participant *participant.Participant
+	// participant, answers and rejoin belong to the event loop. answers has an entry per unanswered request,
+	// and is nil once the session has ended.
+	participant currentParticipant
 	answers     map[uint32]chan<- class.Answer
+	rejoin      rejoinState
 
 	mutex sync.Mutex
 	phase Phase
@@ -125,7 +127,8 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 	if err != nil {
 		return nil, err
 	}
-	reply, err := requestJoin(auth.GetFingerprint(certificate.Leaf.Raw))
+	fingerprint := auth.GetFingerprint(certificate.Leaf.Raw)
+	reply, err := requestJoin(fingerprint)
 	if err != nil {
 		return nil, fmt.Errorf("join class: %w", err)
 	}
@@ -143,26 +146,30 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 		callbacks:    make(chan func(), callbackQueueLength),
 		loopDone:     make(chan struct{}),
 		callbackDone: make(chan struct{}),
-		answers:      make(map[uint32]chan<- class.Answer),
 		phaseChanged: make(chan struct{}),
 	}
 	c.session, c.endSession = context.WithCancelCause(context.Background())
 	video := cmp.Or(options.Video, &VideoPreference{LayerCount: LayerCount, Students: true})
-	config := reply.GetParticipantConfig(*video)
-	if options.OnSlide != nil {
-		config.HandleSlide = output{c}.handleSlide
-	}
-	c.participant = participant.New(config, c.endpoint, output{c})
-	if options.OnEncryptedSlide != nil {
-		c.participant.ObserveEncryptedSlides(output{c}.handleEncryptedSlide)
-	}
-	c.endpoint.Attach(c.participant)
+	c.rejoin = rejoinState{reply: reply, fingerprint: fingerprint, video: *video}
+	c.startParticipant()
+	c.endpoint.Attach(&c.participant)
 	go func() {
 		defer close(c.loopDone)
 		c.endSession(loop.Run(c.session))
 	}()
 	go c.runCallbacks()
 	return c, nil
+}
+
+func (c *Client) startParticipant() {
+	config := c.rejoin.reply.GetParticipantConfig(c.rejoin.video)
+	if c.options.OnSlide != nil {
+		config.HandleSlide = output{c}.handleSlide
+	}
+	c.participant.Participant, c.answers = participant.New(config, c.endpoint, output{c}), make(map[uint32]chan<- class.Answer)
+	if c.options.OnEncryptedSlide != nil {
+		c.participant.ObserveEncryptedSlides(output{c}.handleEncryptedSlide)
+	}
 }
 
 func (c *Client) runCallbacks() {
@@ -181,7 +188,7 @@ func (c *Client) runCallbacks() {
 func (c *Client) Close() {
 	c.deliverSeal()
 	// The call fails only if the session has already ended.
-	_ = c.callParticipant(context.Background(), c.participant.Close)
+	_ = c.callParticipant(context.Background(), func(now Instant) { c.participant.Close(now) })
 	c.endSession(ErrClosed)
 	<-c.loopDone
 }
@@ -193,19 +200,35 @@ func (c *Client) Done() <-chan struct{} { return c.callbackDone }
 func (c *Client) Err() error { return context.Cause(c.session) }
 
 // GetIdentity returns the person that the token named.
-func (c *Client) GetIdentity() Identity { return c.identity }
+func (c *Client) GetIdentity() Identity {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.identity
+}
 
 // GetClass returns the class's name and ID.
-func (c *Client) GetClass() Class { return c.class }
+func (c *Client) GetClass() Class {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.class
+}
 
 // GetStatus returns the phase, the delay and the quality of the connection.
 func (c *Client) GetStatus() (Status, error) {
-	return callForValue(c, c.participant.GetStatus)
+	return callForValue(c, func(now Instant) Status {
+		if c.rejoin.isInProgress {
+			return Status{Phase: PhaseConnecting}
+		}
+		return c.participant.GetStatus(now)
+	})
 }
 
 // SetVideoPreference limits the video that the client receives.
 func (c *Client) SetVideoPreference(preference VideoPreference) error {
-	return c.callParticipant(context.Background(), func(now Instant) { c.participant.SetVideoPreference(now, preference) })
+	return c.callParticipant(context.Background(), func(now Instant) {
+		c.rejoin.video = preference
+		c.participant.SetVideoPreference(now, preference)
+	})
 }
 
 // SetMuted mutes or unmutes a student who is invited or on stage, until the slot is released. Only the

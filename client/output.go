@@ -91,14 +91,22 @@ func (o output) HandleAnswer(_ Instant, answer *class.Answer) {
 	}
 }
 
-func (o output) HandlePhase(_ Instant, phase Phase) {
+func (o output) HandlePhase(now Instant, phase Phase) {
 	c := o.client
 	if phase == PhaseEnded {
 		for _, waiter := range c.answers {
 			close(waiter)
 		}
 		c.answers = nil
+		if c.startRejoin(now) {
+			phase = PhaseConnecting
+		}
 	}
+	o.reportPhase(phase)
+}
+
+func (o output) reportPhase(phase Phase) {
+	c := o.client
 	c.mutex.Lock()
 	close(c.phaseChanged)
 	c.phase, c.phaseChanged = phase, make(chan struct{})

@@ -30,6 +30,8 @@ const (
 	DismissalReplaced = wire.DismissalReplaced
 	DismissalRemoved  = wire.DismissalRemoved
 	DismissalBanned   = wire.DismissalBanned
+	// DismissalRolledBack follows a restore or a forced recovery of floor control, which may have removed events. Join again.
+	DismissalRolledBack = wire.DismissalRolledBack
 )
 
 // Values of EventKind.

@@ -2,7 +2,12 @@
 
 package main
 
-import "unsafe"
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"unsafe"
+)
 
 // maxEpochStateSize exceeds what a stamping.Stamper saves.
 const maxEpochStateSize = 1024
@@ -17,17 +22,27 @@ func loadEpochState(buffer *byte, capacity uint32) uint32
 //go:wasmimport classroom saveEpochState
 func saveEpochState(state *byte, size uint32)
 
-// epochStore implements stamping.Store on web/src/worker/epoch-store.ts.
-type epochStore struct{}
+// epochStore implements stamping.Store on web/src/worker/epoch-store.ts. prefix starts the saved state, and names the class and the
+// log epoch whose events it has stamped.
+type epochStore struct{ prefix []byte }
 
-func (epochStore) Load() []byte {
+func (s epochStore) Load() []byte {
 	buffer := make([]byte, maxEpochStateSize)
-	return buffer[:loadEpochState(unsafe.SliceData(buffer), maxEpochStateSize)]
+	if state, isOwn := bytes.CutPrefix(buffer[:loadEpochState(unsafe.SliceData(buffer), maxEpochStateSize)], s.prefix); isOwn {
+		return state
+	}
+	return nil
 }
 
-func (epochStore) Save(state []byte) { saveEpochState(unsafe.SliceData(state), uint32(len(state))) }
+func (s epochStore) Save(state []byte) {
+	record := slices.Concat(s.prefix, state)
+	saveEpochState(unsafe.SliceData(record), uint32(len(record)))
+}
 
-// useEpochStore lets a teacher resume its epoch after a reload. Call it before start.
+// useEpochStore lets a teacher resume its epoch after a reload. Call it between setClass and start.
 //
 //go:wasmexport useEpochStore
-func useEpochStore() { config.EpochStore = epochStore{} }
+func useEpochStore(logEpoch uint32) {
+	prefix := binary.BigEndian.AppendUint32(nil, uint32(config.Identity.Class.ID))
+	config.EpochStore = epochStore{binary.BigEndian.AppendUint32(prefix, logEpoch)}
+}

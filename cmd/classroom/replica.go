@@ -74,6 +74,9 @@ func (a *floorNodeArgument) callNode(ctx context.Context, method, path string, r
 	}
 	request.Header.Set("Authorization", authorization)
 	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: floorNodeTimeout}).DialContext, ResponseHeaderTimeout: floorNodeTimeout}
+	if path == node.BackupPath {
+		transport.ResponseHeaderTimeout += replica.BarrierTimeout
+	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return fmt.Errorf("node %s does not answer; run this command on machine %s: %w", target.Name, target.Machine, err)
@@ -124,7 +127,8 @@ func (c *forceRecoveryCommand) Run(ctx context.Context) error {
 
 type backupCommand struct {
 	floorNodeArgument
-	File string `arg:"" help:"Path of the backup, which must not exist."`
+	File       string `arg:"" help:"Path of the backup, which must not exist."`
+	AllowStale bool   `help:"Copy a node that has no leader or lags behind it. The backup can then lack acknowledged writes."`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
@@ -132,13 +136,36 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = c.callNode(ctx, http.MethodGet, node.BackupPath, func(body io.Reader) error {
-		return replica.VerifyBackup(io.TeeReader(body, file))
-	})
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(c.fetchBackup(ctx, file, node.BackupStallTimeout), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(c.File))
 	}
 	return nil
+}
+
+// fetchBackup copies and verifies the node's backup, and fails once the node has sent nothing for stallTimeout.
+func (c *backupCommand) fetchBackup(ctx context.Context, output io.Writer, stallTimeout time.Duration) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	path := node.BackupPath
+	if c.AllowStale {
+		path += "?" + node.AllowStaleParameter
+	}
+	return c.callNode(ctx, http.MethodGet, path, func(body io.Reader) error {
+		timer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("node %s has sent nothing for %v", c.Node, stallTimeout)) })
+		defer timer.Stop()
+		return replica.VerifyBackup(io.TeeReader(body, io.MultiWriter(output, timerResetter{timer, stallTimeout})))
+	})
+}
+
+// timerResetter restarts timer at each write.
+type timerResetter struct {
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (r timerResetter) Write(data []byte) (int, error) {
+	r.timer.Reset(r.timeout)
+	return len(data), nil
 }
 
 type restoreCommand struct {
@@ -146,7 +173,7 @@ type restoreCommand struct {
 	Files []*os.File `arg:"" name:"file" help:"Backups of any nodes. Each group comes from the first that holds it."`
 }
 
-func (c *restoreCommand) Run() error {
+func (c *restoreCommand) Run(ctx context.Context) error {
 	cluster, target, err := c.loadNode()
 	if err != nil {
 		return err
@@ -156,7 +183,7 @@ func (c *restoreCommand) Run() error {
 		backups = append(backups, file)
 	}
 	replicas := replica.Config{Self: target.ID, Shards: cluster.Floor.Shards, Directory: cluster.Floor.Directory}
-	return replica.RestoreBackups(replicas, cluster.GetDataDirectory(target), backups...)
+	return replica.RestoreBackups(ctx, replicas, cluster.GetDataDirectory(target), backups...)
 }
 
 type replaceCommand struct {

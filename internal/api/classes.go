@@ -12,17 +12,24 @@ type Class struct {
 	Shard            uint8      `json:"shard"`
 	Cores            link.Cores `json:"cores"`
 	StartUnixSeconds uint32     `json:"start_unix_seconds"`
+	// LogEpoch changes when a restore or a forced recovery may have removed events of the class.
+	LogEpoch uint32 `json:"log_epoch,omitempty"`
 	Schedule
 }
 
 // NewClass returns the API's form of a directory entry.
 func NewClass(name string, route link.ClassRoute) Class {
-	return Class{Name: name, ID: route.ID, Shard: route.Shard, Cores: route.Cores, StartUnixSeconds: route.StartUnixSeconds}
+	return Class{
+		Name: name, ID: route.ID, Shard: route.Shard, Cores: route.Cores, StartUnixSeconds: route.StartUnixSeconds,
+		LogEpoch: uint32(route.LogEpoch),
+	}
 }
 
 // GetRoute returns the route of c.
 func (c Class) GetRoute() link.ClassRoute {
-	return link.ClassRoute{ID: c.ID, Shard: c.Shard, Cores: c.Cores, StartUnixSeconds: c.StartUnixSeconds}
+	return link.ClassRoute{
+		ID: c.ID, Shard: c.Shard, Cores: c.Cores, StartUnixSeconds: c.StartUnixSeconds, LogEpoch: link.LogEpoch(c.LogEpoch),
+	}
 }
 
 // CreateClassRequest is the body of POST /v1/classes.

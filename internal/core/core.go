@@ -99,6 +99,10 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 		c.unassigned[conn] = *peer
 		return
 	}
+	if !c.selectLogEpoch(now, peer.Class) {
+		c.refuseLogEpoch(now, conn, peer)
+		return
+	}
 	hosted := c.hostClass(now, peer.Class)
 	hosted.addSubscriber(now, c.server.AddSubscriber(now, conn, peer, hosted.channel))
 }
@@ -117,7 +121,7 @@ func (c *Core) hostClass(now timeline.Instant, route link.ClassRoute) *hostedCla
 // handleHostRequest hosts a class for idleTimeout, so that it gets its stamps and timeouts although nobody may be connected.
 func (c *Core) handleHostRequest(now timeline.Instant, route link.ClassRoute) {
 	route = c.coreChanges.UpdateIdentity(&link.Identity{Class: route}).Class
-	if slices.Contains(route.Cores[:], c.config.Self) {
+	if slices.Contains(route.Cores[:], c.config.Self) && c.selectLogEpoch(now, route) {
 		c.hostClass(now, route).idleSince = now
 	}
 }
@@ -157,7 +161,7 @@ func (c *Core) Advance(now timeline.Instant) timeline.Instant {
 	c.sessions.Advance(now)
 	deadline := c.sendAliveMessages(now)
 	c.applyAttestedChanges(now)
-	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h.closeIfIdle(now) })
+	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h.closeIfIdle(now) || h.closeIfRolledBack(now) })
 	for _, hosted := range c.classes {
 		deadline = min(deadline, hosted.advance(now))
 	}

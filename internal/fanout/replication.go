@@ -18,7 +18,7 @@ type Signer struct {
 
 // getPrefix starts with 0, which is no class's ID, and so starts no quiz receipt's message.
 func (s Signer) getPrefix() []byte {
-	return codec.AppendUint(codec.AppendUint([]byte{0}, s.Route.ID), s.Route.StartUnixSeconds)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{0}, s.Route.ID), s.Route.StartUnixSeconds), s.Route.LogEpoch)
 }
 
 func (s Signer) signMutes(signed wire.SignedMutes) []uint64 {

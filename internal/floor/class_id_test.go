@@ -54,3 +54,25 @@ func TestDirectoryUsesProposedIDsAndListsByCreation(t *testing.T) {
 		t.Errorf("the classes before 5001 are %v, expected %v", listed, expected)
 	}
 }
+
+func TestDirectoryOutranksLostCoreChangesAfterARollback(t *testing.T) {
+	d := testDirectory{Directory: NewDirectory(), t: t, conditions: Conditions{RuleVersion: CurrentRules, UnixSeconds: 5000}}
+	d.createClassWithID(7)
+	d.conditions.LogEpoch = 12
+	d.applyCommand(DirectoryCommand{Operation: DirectorySetLogEpoch, Route: link.ClassRoute{LogEpoch: 34}})
+	d.applyCommand(DirectoryCommand{Operation: DirectorySetLogEpoch, Route: link.ClassRoute{Shard: 1, LogEpoch: 56}})
+	d.conditions.UnixSeconds++
+	if record := d.applyCommand(DirectoryCommand{Operation: DirectoryList})[0]; record.Generation != 5000 || record.Route.LogEpoch != 34 {
+		t.Errorf("record = %+v, expected generation 5000 and log epoch 34", record)
+	}
+}
+
+func TestShardIgnoresABatchOfAnotherLogEpoch(t *testing.T) {
+	for epoch, expectedPartCount := range map[link.LogEpoch]int{0: 0, 12: 1, 13: 0} {
+		shard, batch := NewShard(), Batch{Claims: []EpochClaim{{Class: 7, Holder: 1, Time: 1}}, LogEpoch: epoch}
+		entry := AppendConditions(EncodeBody(&batch), Conditions{RuleVersion: CurrentRules, LogEpoch: 12})
+		if err := shard.Apply(2, link.Address{Node: 1}, entry, &recordedOutput{}); err != nil || len(shard.ListParts(0)) != expectedPartCount {
+			t.Errorf("a batch of epoch %d has changed the parts %v: %v", epoch, shard.ListParts(0), err)
+		}
+	}
+}

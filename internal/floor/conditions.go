@@ -1,5 +1,7 @@
 package floor
 
+import "zuhra.academy/classroom/internal/link"
+
 // RuleVersion selects the rules by which a log entry is applied. Snapshots of different replicas end at different
 // entries, so an entry must have the same effect in every later release. Entries of formats 1 and 2 have version 0.
 type RuleVersion uint8
@@ -23,6 +25,8 @@ type Conditions struct {
 	IsDiskFull   bool `cbor:"3,keyasint,omitempty"`
 	// RuleVersion is that of the leader's release.
 	RuleVersion RuleVersion `cbor:"4,keyasint,omitempty"`
+	// LogEpoch is that of the leader's term, or 0 in its own proposals.
+	LogEpoch link.LogEpoch `cbor:"100,keyasint,omitempty"`
 }
 
 // HasRules reports whether the rules that version introduced apply to the entry.

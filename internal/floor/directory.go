@@ -22,7 +22,7 @@ type ClassRecord struct {
 	Name  string          `cbor:"1,keyasint"`
 	Route link.ClassRoute `cbor:"2,keyasint"`
 	Ended bool            `cbor:"3,keyasint,omitempty"`
-	// Generation counts the changes of Route.Cores.
+	// Generation grows with each change of Route.Cores.
 	Generation uint32   `cbor:"4,keyasint,omitempty"`
 	Schedule   Schedule `cbor:"20,keyasint,omitzero"`
 	Creator    Actor    `cbor:"5,keyasint,omitzero"`
@@ -72,6 +72,8 @@ const (
 	// DirectoryPrepareEnd and DirectoryPrepareDeletion set MayHaveEnded and MayBeDeleted of the class Route.ID.
 	DirectoryPrepareEnd
 	DirectoryPrepareDeletion
+	// DirectorySetLogEpoch gives Route.LogEpoch to the running classes of Route.Shard.
+	DirectorySetLogEpoch
 )
 
 // EndedQuery selects ended classes. A zero field selects all.
@@ -134,6 +136,7 @@ type directoryEntry struct {
 }
 
 type directorySnapshot struct {
+	LogEpoch    link.LogEpoch    `cbor:"100,keyasint,omitempty"`
 	SessionTime time.Duration    `cbor:"111,keyasint,omitempty"`
 	Entries     []directoryEntry `cbor:"1,keyasint,omitempty"`
 	Writes      writeHistory     `cbor:"110,keyasint,omitzero"`
@@ -154,6 +157,8 @@ type Directory struct {
 	digest      uint64
 	writes      writeHistory
 	sessionTime time.Duration
+	// logEpoch is that of the directory's own log.
+	logEpoch link.LogEpoch
 }
 
 // NewDirectory returns an empty directory.
@@ -168,8 +173,11 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 	if err != nil || entryIndex <= d.version.restoredIndex {
 		return err
 	}
+	d.enterLogEpoch(entryIndex, conditions)
 	result := DirectoryResult{Token: command.Token}
 	switch command.Operation {
+	case DirectorySetLogEpoch:
+		d.setShardLogEpoch(entryIndex, command.Route)
 	case DirectoryCreate:
 		d.version.admitEntry(entryIndex)
 		if command.Fence != nil {
@@ -332,7 +340,7 @@ func (d *Directory) ListParts(afterIndex uint64) []PartID {
 
 // EncodePart implements StateMachine.
 func (d *Directory) EncodePart(PartID) Part {
-	snapshot := directorySnapshot{Entries: d.entries, Writes: d.writes, SessionTime: d.sessionTime}
+	snapshot := directorySnapshot{Entries: d.entries, Writes: d.writes, SessionTime: d.sessionTime, LogEpoch: d.logEpoch}
 	return Part{Index: d.version.changedIndex, Data: EncodeBody(&snapshot)}
 }
 
@@ -346,7 +354,7 @@ func (d *Directory) RestorePart(part *Part) (bool, error) {
 		return false, fmt.Errorf("decode the directory: %w", err)
 	}
 	*d = *NewDirectory()
-	d.writes, d.sessionTime = snapshot.Writes, snapshot.SessionTime
+	d.writes, d.sessionTime, d.logEpoch = snapshot.Writes, snapshot.SessionTime, snapshot.LogEpoch
 	d.version = partVersion{changedIndex: part.Index, restoredIndex: part.Index}
 	for _, entry := range snapshot.Entries {
 		d.addEntry(entry)

@@ -139,6 +139,8 @@ type Batch struct {
 	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
 	Claims   []EpochClaim  `cbor:"31,keyasint,omitempty"`
 	legacyBatch
+	// LogEpoch is the one that the proposer assumes. The batch has no effect in another.
+	LogEpoch link.LogEpoch `cbor:"100,keyasint,omitempty"`
 	// Archivals names ended classes that are to move from memory to files. The leader proposes them.
 	Archivals []class.ID `cbor:"60,keyasint,omitempty"`
 	// IsTick marks a leader's periodic entry, by whose absence the running classes learn of an Outage.
@@ -218,6 +220,8 @@ type ForwardedMessage struct {
 // Reply is every message from a replica to a client.
 type Reply struct {
 	Term uint64 `cbor:"1,keyasint"`
+	// LogEpoch is that of the last entry that the replica has applied.
+	LogEpoch link.LogEpoch `cbor:"100,keyasint,omitempty"`
 	// IsLeader is unset in the reply to a proposal that a follower discarded.
 	IsLeader bool `cbor:"2,keyasint,omitempty"`
 	// Sender is set if the reply takes a ForwardedMessage.

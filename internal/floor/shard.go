@@ -64,7 +64,7 @@ func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
 func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
 	var batch Batch
 	conditions, err := decodeProposal(proposal, &batch)
-	if err != nil {
+	if err != nil || batch.LogEpoch != conditions.LogEpoch {
 		return err
 	}
 	s.conditions = conditions

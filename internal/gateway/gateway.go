@@ -33,6 +33,8 @@ type Config struct {
 	Tickets   *auth.TicketSealer
 	Directory Directory
 	QueryNode QueryNode
+	// GetLogEpoch, if set, returns the epoch of a shard whose leader the gateway hears. The directory's copy can be a second older.
+	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	// Web serves every path outside the API.
 	Web http.Handler
 }
@@ -211,6 +213,11 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		return nil, err
 	}
 
+	if g.config.GetLogEpoch != nil {
+		if epoch, isCurrent := g.config.GetLogEpoch(joined.Shard); isCurrent {
+			joined.LogEpoch = uint32(epoch)
+		}
+	}
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
 	reply := &api.Reply{
 		Class:    joined,

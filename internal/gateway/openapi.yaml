@@ -330,6 +330,7 @@ components:
         shard: {type: integer}
         cores: {$ref: "#/components/schemas/NodeIDs"}
         start_unix_seconds: {type: integer}
+        log_epoch: {type: integer, description: "Changes with each restore or forced recovery, and is absent before the first"}
         <<: *schedule
     EndedClass:
       type: object

@@ -8,7 +8,7 @@ import (
 )
 
 // MaxTicketPersonSize is the room for a user ID and a name in a ticket, which is an ICE username.
-const MaxTicketPersonSize = 115
+const MaxTicketPersonSize = 111
 
 // FitsTicket reports whether a ticket holds User and Name themselves, and not their digest.
 func (i *Identity) FitsTicket() bool { return len(i.User)+len(i.Name) <= MaxTicketPersonSize }

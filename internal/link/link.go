@@ -63,7 +63,13 @@ type ClassRoute struct {
 	Cores Cores
 	// StartUnixSeconds is the class's creation time. It seeds the class clock when no core has one.
 	StartUnixSeconds uint32
+	// LogEpoch is that of Shard. With ID, it identifies the history that an event index refers to.
+	LogEpoch LogEpoch `cbor:",omitempty"`
 }
+
+// LogEpoch identifies a group's log between two restores or forced recoveries, each of which can drop committed entries. It is 0
+// before the first, and then grows by a random step.
+type LogEpoch uint32
 
 // CoreChange is the newest cores of a class. Generation counts its changes, so it is 0 for a class without one.
 type CoreChange struct {

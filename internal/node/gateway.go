@@ -36,21 +36,24 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	p.tokens.SetForeignKeys(p.secrets.ForeignTokenKeys...)
 	p.tokens.SetProvider(ctx, p.getCluster().Tokens, p.logger)
 	directory := &directoryDriver{
-		visits: floorclient.New(p.getFloorConfig(), p.mesh.GetPort(visitPort), discardingSink{}),
-		calls:  make(chan func(timeline.Instant), directoryQueueLength),
+		visits:    floorclient.New(p.getFloorConfig(), p.mesh.GetPort(visitPort), discardingSink{}),
+		calls:     make(chan func(timeline.Instant), directoryQueueLength),
+		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
 	}
 	server := gateway.New(gateway.Config{
-		Cluster:   p.getCluster(),
-		Self:      p.self,
-		Tokens:    &p.tokens,
-		Tickets:   p.secrets.Tickets,
-		Directory: directory,
-		QueryNode: p.queryNode,
-		Web:       web.NewHandler(),
+		Cluster:     p.getCluster(),
+		Self:        p.self,
+		Tokens:      &p.tokens,
+		Tickets:     p.secrets.Tickets,
+		Directory:   directory,
+		QueryNode:   p.queryNode,
+		GetLogEpoch: directory.logEpochs.getEpoch,
+		Web:         web.NewHandler(),
 	})
 	port := p.mesh.GetPort(directoryPort)
 	directory.sessionClock = server.SessionClock
 	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)
+	directory.client.FollowLogEpochs()
 	endpoints, err := p.startBridge(ctx, server, directory)
 	if err != nil {
 		return role{}, err
@@ -97,6 +100,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 
 // directoryDriver runs the directory client on one goroutine and implements gateway.Directory on it.
 type directoryDriver struct {
+	logEpochs    logEpochTable
 	client       *reroute.Monitor
 	sessionClock *gateway.SessionClock
 	// visits records the attendance of WHEP viewers.
@@ -110,6 +114,7 @@ func (d *directoryDriver) run(ctx context.Context) error {
 		if deadline := min(d.client.Advance(udp.Now()), d.visits.Advance(udp.Now())); deadline != timeline.Never {
 			timeout = time.After(deadline.Sub(udp.Now()))
 		}
+		d.logEpochs.updateEpochs(udp.Now(), d.client.Directory)
 		select {
 		case call := <-d.calls:
 			call(udp.Now())

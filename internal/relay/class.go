@@ -81,6 +81,15 @@ func (c *relayedClass) closeIfIdle(now timeline.Instant) bool {
 	return isIdle
 }
 
+func (c *relayedClass) closeIfRolledBack(now timeline.Instant) bool {
+	isRolledBack := c.upstream.IsRolledBack || c.worker.floor.IsRolledBack(now, c.route)
+	if isRolledBack {
+		c.upstream.Close()
+		c.worker.server.DismissChannel(now, c.channel)
+	}
+	return isRolledBack
+}
+
 // countDemand adds delta to the counts of what subscription asks for.
 func (c *relayedClass) countDemand(subscriber *fanout.Subscriber, subscription *wire.Subscription, delta int) {
 	if !subscription.Active {

@@ -93,7 +93,9 @@ func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.I
 		return
 	}
 	peer = w.coreChanges.UpdateIdentity(peer)
-	index := slices.IndexFunc(w.classes, func(c *relayedClass) bool { return c.id == peer.Class.ID })
+	index := slices.IndexFunc(w.classes, func(c *relayedClass) bool {
+		return c.id == peer.Class.ID && c.route.LogEpoch == peer.Class.LogEpoch
+	})
 	if index < 0 {
 		index = len(w.classes)
 		w.classes = append(w.classes, newRelayedClass(w, peer.Class))
@@ -142,7 +144,7 @@ func (w *Worker) changeCores(now timeline.Instant, change link.CoreChange) {
 // Advance implements link.Machine.
 func (w *Worker) Advance(now timeline.Instant) timeline.Instant {
 	deadline := w.floor.Advance(now)
-	w.classes = slices.DeleteFunc(w.classes, func(c *relayedClass) bool { return c.closeIfIdle(now) })
+	w.classes = slices.DeleteFunc(w.classes, func(c *relayedClass) bool { return c.closeIfIdle(now) || c.closeIfRolledBack(now) })
 	for _, c := range w.classes {
 		w.coreChanges.AddAttestation(now, c.route, &c.upstream.Attestations[wire.AttestationCores], w.changeCores)
 		deadline = min(deadline, c.advance(now))

@@ -38,6 +38,8 @@ type Upstream struct {
 	HandleTeacherChunk func(now timeline.Instant, source *Source, chunk *wire.Chunk)
 	// HandleNotice, if set, receives each notice, possibly more than once.
 	HandleNotice func(now timeline.Instant, notice *wire.Notice)
+	// IsRolledBack is set once a parent has sent wire.DismissalRolledBack.
+	IsRolledBack bool
 
 	host          *Host
 	route         link.ClassRoute
@@ -209,6 +211,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		if notice, err = wire.DecodeNotice(chunk.Body); err == nil && u.HandleNotice != nil {
 			u.HandleNotice(now, &notice)
 		}
+		u.IsRolledBack = u.IsRolledBack || notice.Dismissal == wire.DismissalRolledBack
 	case wire.ChunkStamping, wire.ChunkSubscription, wire.ChunkPageRequest:
 		if u.HandleTeacherChunk != nil {
 			u.HandleTeacherChunk(now, source, chunk)

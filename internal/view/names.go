@@ -13,10 +13,11 @@ import (
 var (
 	RoleNames      = []string{link.RoleStudent: "student", link.RoleTeacher: "teacher", link.RoleModerator: "moderator"}
 	EndReasonNames = []string{
-		0:                      "classEnded",
-		wire.DismissalReplaced: "replaced",
-		wire.DismissalRemoved:  "removed",
-		wire.DismissalBanned:   "banned",
+		0:                        "classEnded",
+		wire.DismissalReplaced:   "replaced",
+		wire.DismissalRemoved:    "removed",
+		wire.DismissalBanned:     "banned",
+		wire.DismissalRolledBack: "rolledBack",
 	}
 	PhaseNames = []string{
 		participant.PhaseConnecting: "connecting",

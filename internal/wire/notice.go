@@ -16,6 +16,8 @@ const (
 	DismissalReplaced Dismissal = iota + 1
 	DismissalRemoved
 	DismissalBanned
+	// DismissalRolledBack means that the class's log may lack events that the peer holds. Nodes get it too. A person joins again.
+	DismissalRolledBack
 )
 
 // Limits of a notice. Either a ticket or MaxNoticeRelayCount relays fit in MaxBodySize.
@@ -81,7 +83,7 @@ func readEndpoints(r *codec.Reader, maxCount uint64) (endpoints []Endpoint) {
 func DecodeNotice(body []byte) (Notice, error) {
 	r := codec.NewReader(body)
 	notice := Notice{
-		Dismissal: Dismissal(r.ReadUint(uint64(DismissalBanned))),
+		Dismissal: Dismissal(r.ReadUint(uint64(DismissalRolledBack))),
 		Ticket:    string(r.ReadBytes(maxCredentialSize)), Password: string(r.ReadBytes(maxCredentialSize)),
 	}
 	notice.Relays = readEndpoints(&r, MaxNoticeRelayCount)

@@ -44,6 +44,7 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRec
 		}
 		d.MergeSessionTime(result.SessionTime)
 		d.startCompletions(now, known.Records)
+		d.storeLogEpochs(now, known.Records)
 		done(slices.Clone(known.Records), nil)
 	})
 }

@@ -135,7 +135,7 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 	case len(shard.calls) >= maxCallCount:
 		c.stats.OverflowRequests++
 	default:
-		shard.startCall(now, origin, command)
+		shard.startCall(now, origin, command).logEpoch = author.Class.LogEpoch
 	}
 }
 

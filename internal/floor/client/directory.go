@@ -53,7 +53,8 @@ type directoryState struct {
 	// sessionTime is the highest that MergeSessionTime or the directory has given.
 	sessionTime time.Duration
 	// completions holds the classes for which startCompletions has a call in progress.
-	completions map[class.ID]bool
+	completions      map[class.ID]bool
+	followsLogEpochs bool
 }
 
 // directoryCall is an unanswered proposal to the directory, or the end of a class in its shard.
@@ -250,7 +251,8 @@ func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
 	}
 	deadline := timeline.Never
 	for _, tracker := range d.trackers {
-		tracker.setActive(now, slices.ContainsFunc(d.calls, func(c *directoryCall) bool { return c.tracker == tracker }))
+		isFollowed := d.followsLogEpochs && tracker.group != floor.DirectoryGroup
+		tracker.setActive(now, isFollowed || slices.ContainsFunc(d.calls, func(c *directoryCall) bool { return c.tracker == tracker }))
 		deadline = min(deadline, tracker.sendProbe(now, func() []floor.Watch { return nil }))
 	}
 	return deadline

@@ -46,6 +46,8 @@ type leaderTracker struct {
 	// activeSince is when the probes started, and quorumAt the last report of a quorum.
 	activeSince, quorumAt timeline.Instant
 	isActive              bool
+	// isLogEpochCommitted is set if the leader has applied an entry of the epoch of term.
+	isLogEpochCommitted bool
 }
 
 // handleReply reports whether the reply reveals a new leader, which lacks all unanswered proposals.
@@ -74,6 +76,7 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 		t.nextProbe = now
 	}
 	t.leader, t.term, t.searchAt, t.quorumUntil = from, reply.Term, now.Add(leaderTimeout), 0
+	t.isLogEpochCommitted = reply.LogEpoch == t.getLogEpoch()
 	if reply.HasQuorum {
 		t.quorumUntil, t.quorumAt = now.Add(quorumLifetime), now
 	}
@@ -148,6 +151,9 @@ func (t *leaderTracker) sendMessage(forwarder link.NodeID, message []byte) {
 // sendProposal requires a known leader. One that has been silent, as in an idle period, may have been replaced. A small
 // proposal then goes to every replica, so that it need not wait for leaderTimeout and a search. Followers discard it.
 func (t *leaderTracker) sendProposal(now timeline.Instant, body any) {
+	if batch, isBatch := body.(*floor.Batch); isBatch {
+		batch.LogEpoch = t.getLogEpoch()
+	}
 	message := floor.EncodeMessage(floor.MessageProposal, t.group, body)
 	if now.Sub(t.quorumAt) > leaderTimeout && len(message) <= maxBroadcastSize {
 		for _, replica := range t.replicas {

@@ -36,6 +36,8 @@ const (
 type call struct {
 	command floor.Command
 	origin  link.ConnID
+	// logEpoch is that of the author's route.
+	logEpoch link.LogEpoch
 	// retryAt is Never while the call is in the queue.
 	retryAt, expiry timeline.Instant
 	// answerAt is the instant at which the request is answered without the log, or Never.
@@ -66,7 +68,7 @@ type shardClient struct {
 	writingUntil timeline.Instant
 }
 
-func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, command floor.Command) {
+func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, command floor.Command) *call {
 	started := &call{
 		command: command, origin: origin, expiry: now.Add(callLifetime), answerAt: s.getAnswerDeadline(now, &command),
 		isRefusable: command.Request.Kind.IsPromotion() && command.Request.Attempt == 0,
@@ -87,6 +89,7 @@ func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, comman
 	s.calls[command.GetKey()] = started
 	s.order = append(s.order, started)
 	s.enqueueCall(started)
+	return started
 }
 
 // getAnswerDeadline returns when the author of a command that the log has not decided gets an answer from this node.
@@ -151,14 +154,14 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 			watched.reportAt = 0
 		}
 	}
-	// Updates and results describe committed state, so they are valid from any replica.
+	// Updates and results describe committed state, so they are valid from any replica in the same log epoch.
 	for i := range reply.Updates {
-		if watched := s.client.watches[reply.Updates[i].Class]; watched != nil {
+		if watched := s.client.watches[reply.Updates[i].Class]; watched != nil && watched.logEpoch == reply.LogEpoch {
 			watched.handleUpdate(now, &reply.Updates[i])
 		}
 	}
 	for i := range reply.Slides {
-		if watched := s.client.watches[reply.Slides[i].Read.Class]; watched != nil {
+		if watched := s.client.watches[reply.Slides[i].Read.Class]; watched != nil && watched.logEpoch == reply.LogEpoch {
 			watched.handleSlideChunk(now, &reply.Slides[i])
 		}
 	}
@@ -228,6 +231,9 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	// Visits, which are large and not urgent, follow in a batch of their own.
 	var batch, visits floor.Batch
 	for _, watched := range s.watches {
+		if !watched.isInLeaderEpoch() {
+			continue
+		}
 		if s.hasUrgentCall || now >= s.writingUntil || watched.finalIndex < watched.lastNonStroke {
 			batch.Stamps = watched.appendDueReports(now, batch.Stamps)
 		}
@@ -239,6 +245,9 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	for _, queued := range s.queue {
 		switch {
 		case queued.isFinished:
+		case queued.logEpoch != s.tracker.getLogEpoch() && queued.command.Visits == nil:
+			// The request can refer to events of another history. A visit refers to none.
+			queued.retryAt = now.Add(retryInterval)
 		case queued.isRefusable && !s.tracker.hasQuorum(now):
 			// Once a promotion has left, it can no longer be refused.
 			withheld = append(withheld, queued)

@@ -20,7 +20,8 @@ const (
 
 // watch is a core's subscription to a class, and its stamps that are not final yet.
 type watch struct {
-	shard *shardClient
+	shard    *shardClient
+	logEpoch link.LogEpoch
 	// position.Next is the next event to pass to the Sink.
 	position   floor.Watch
 	finalIndex class.EventIndex
@@ -52,7 +53,7 @@ func (c *Client) Watch(now timeline.Instant, route link.ClassRoute, next class.E
 		watched.shard.watches = append(watched.shard.watches, watched)
 		c.watches[route.ID] = watched
 	}
-	watched.position.Next = next
+	watched.logEpoch, watched.position.Next = route.LogEpoch, next
 	watched.restartUpdates(now)
 }
 
@@ -77,7 +78,7 @@ func (c *Client) ReportStamps(id class.ID, stamps *wire.Stamps, isUrgent bool) {
 
 // HasQuorum reports whether the leader of a watched class's shard has recently reported a quorum.
 func (c *Client) HasQuorum(now timeline.Instant, id class.ID) bool {
-	return c.watches[id] != nil && c.watches[id].shard.tracker.hasQuorum(now)
+	return c.watches[id] != nil && c.watches[id].shard.tracker.hasQuorum(now) && c.watches[id].isInLeaderEpoch()
 }
 
 // SendClaim proposes claim for a watched class. It neither waits for a quorum nor retries, because the claim may soon be needless.

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"compress/gzip"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
@@ -22,6 +25,8 @@ const (
 	restoreBatchSize = 1 << 20
 )
 
+var errStopped = errors.New("the node has stopped")
+
 // storedPair is one key of a store. A backup is a gzip stream of them in CBOR, in key order, so it has
 // the store's format version and gzip's checksum.
 type storedPair struct {
@@ -34,14 +39,21 @@ func (s *Server) WriteBackup(output io.Writer) error {
 	s.diskMutex.RLock()
 	defer s.diskMutex.RUnlock()
 	if s.isClosed {
-		return errors.New("the node has stopped")
+		return errStopped
 	}
+	if err := s.checkServing(); err != nil {
+		return err
+	}
+	return writeBackup(output, s.disk)
+}
+
+func (s *Server) checkServing() error {
 	for _, status := range s.GetStatus() {
 		if status.State != StateServing {
 			return fmt.Errorf("the replica of group %d may lack data: %s", status.Group, status.DescribeState())
 		}
 	}
-	return writeBackup(output, s.disk)
+	return nil
 }
 
 func writeBackup(output io.Writer, disk link.Disk) error {
@@ -89,18 +101,39 @@ func VerifyBackup(input io.Reader) error {
 
 // RestoreBackups creates the store of a stopped node in dataDirectory, which must hold none. Each of the
 // node's groups comes from the first of backups that has it.
-func RestoreBackups(config Config, dataDirectory string, backups ...io.Reader) error {
-	disk, err := openPebbleDisk(dataDirectory, vfs.Default, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return err
+//
+// Pebble cannot abandon a write. So after a full disk or the end of ctx the store stays open, and the process must exit.
+func RestoreBackups(ctx context.Context, config Config, dataDirectory string, backups ...io.Reader) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	files := vfs.OnDiskFull(vfs.Default, func() {
+		cancel(fmt.Errorf("data directory %s: %w", dataDirectory, syscall.ENOSPC))
+		select {}
+	})
+	var createdPath atomic.Pointer[string]
+	restore := func() error {
+		disk, err := openPebbleDisk(dataDirectory, files, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return err
+		}
+		if err := disk.Load([]byte{keyFile}, func(_, _ []byte) error { return errors.New("it holds data") }); err != nil {
+			return errors.Join(fmt.Errorf("data directory %s must be moved away first: %w", dataDirectory, err), disk.closeDatabase())
+		}
+		createdPath.Store(new(disk.getStorePath()))
+		return errors.Join(restoreGroups(config, disk.commitMutations, backups), disk.closeDatabase())
 	}
-	if err := disk.Load([]byte{keyFile}, func(_, _ []byte) error { return errors.New("it holds data") }); err != nil {
-		return errors.Join(fmt.Errorf("data directory %s must be moved away first: %w", dataDirectory, err), disk.closeDatabase())
+	results := make(chan error, 1)
+	go func() { results <- restore() }()
+	var err error
+	select {
+	case err = <-results:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
 	}
-	if err := restoreGroups(config, disk.commitMutations, backups); err != nil {
-		return errors.Join(err, disk.closeDatabase(), os.RemoveAll(disk.getStorePath()))
+	if path := createdPath.Load(); err != nil && path != nil {
+		return errors.Join(err, os.RemoveAll(*path))
 	}
-	return disk.closeDatabase()
+	return err
 }
 
 // restoreGroups commits the header last, so that no node starts on the store of an interrupted restore.
@@ -145,6 +178,7 @@ func restoreGroups(config Config, commit func([]link.Mutation) error, backups []
 		if missing[id] != nil {
 			return fmt.Errorf("no backup holds group %d; add the backup of one of the nodes %v", id, replicas)
 		}
+		batch.putLossFlag(id, flagRestored)
 	}
 	// The node upgrades an older format when it starts.
 	batch.putHeader(version, config.Self)

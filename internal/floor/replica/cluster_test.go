@@ -61,6 +61,8 @@ type testCluster struct {
 	// events holds every event that a core has received, and reports each core's stamps for it.
 	events  map[class.EventIndex]class.Event
 	reports map[class.EventIndex][]timeline.ClassTime
+	// logEpoch is that of the cores and the people.
+	logEpoch link.LogEpoch
 	// jobDuration is the least time that a node's background job takes.
 	jobDuration time.Duration
 	// releases holds the requests of cores, by sequence.
@@ -328,7 +330,7 @@ func (f *frontend) startProcess() {
 }
 
 func (f *frontend) watchClass(next class.EventIndex) {
-	f.host.Call(func(now timeline.Instant) { f.Watch(now, testRoute, next) })
+	f.host.Call(func(now timeline.Instant) { f.Watch(now, f.cluster.getRoute(), next) })
 }
 
 func (f *frontend) HandleAnswer(_ timeline.Instant, origin link.ConnID, answer *class.Answer) {
@@ -405,7 +407,7 @@ type trackedRequest struct {
 
 func (c *testCluster) addPerson(role link.Role, user class.UserID, via *frontend) *person {
 	p := &person{cluster: c, frontend: via, conn: link.ConnID(len(c.people) + 1)}
-	p.identity = link.Identity{Class: testRoute, Role: role, User: user, Name: "Name of " + string(user), Session: 1}
+	p.identity = link.Identity{Class: c.getRoute(), Role: role, User: user, Name: "Name of " + string(user), Session: 1}
 	c.people = append(c.people, p)
 	return p
 }

@@ -214,7 +214,8 @@ func (e *election) isRedundant(now timeline.Instant, message *raftpb.Message) bo
 	}
 	follower := e.followers[message.GetTo()]
 	if kind := message.GetType(); kind != raftpb.MsgApp {
-		return kind == raftpb.MsgHeartbeat && follower.appendedAt == now && follower.hasAccepted && follower.unansweredTicks <= 1
+		isPlainHeartbeat := kind == raftpb.MsgHeartbeat && len(message.GetContext()) == 0
+		return isPlainHeartbeat && follower.appendedAt == now && follower.hasAccepted && follower.unansweredTicks <= 1
 	}
 	if len(message.GetEntries()) > 0 {
 		follower.appendedAt = now

@@ -2,18 +2,28 @@ package replica
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// An operator's override can drop committed entries that only absent replicas hold. Raft assumes that
-// this never happens, and would let such a replica diverge. So an override starts a new epoch, which is
+// A restore or an operator's override can drop committed entries that absent replicas and clients hold. Raft assumes that
+// this never happens, and would let such a replica diverge. So either starts a new epoch, which is
 // the high bits of the term: no log of an earlier epoch can win against it, and a follower that crosses
 // into it first proves that its committed state is part of the leader's history.
-const epochTermCount = 1 << 32
+const epochTermCount = floor.LogEpochTermCount
+
+// maxEpochStep makes two restores of one backup share an epoch once in a million times, and leaves room for thousands of epochs.
+const maxEpochStep = 1 << 20
+
+// drawEpochStart returns the first term of a random epoch. It skips the one after that of term, for adoptPartialSnapshot.
+func (n *Node) drawEpochStart(term uint64) uint64 {
+	return getEpochStart(term) + (2+n.random.Uint64N(maxEpochStep))*epochTermCount
+}
 
 // getEpochStart returns the first term of the epoch of term.
 func getEpochStart(term uint64) uint64 { return term - term%epochTermCount }
@@ -25,28 +35,70 @@ func (g *group) mayHaveDiverged(message *raftpb.Message) bool {
 		return false
 	}
 	commit := g.hardState.GetCommit()
-	switch message.GetType() {
-	case raftpb.MsgApp:
-		return message.GetIndex() < commit || len(g.machine.ListParts(commit)) > 0
-	case raftpb.MsgSnap:
-		// A transfer that has begun from the empty state has only parts of the new epoch.
-		return commit > initialPosition.Index || (g.transfer.offer == nil && len(g.machine.ListParts(commit)) > 0)
-	default:
+	if commit <= initialPosition.Index && g.transferEpochStart == getEpochStart(message.GetTerm()) {
 		return false
 	}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		return message.GetIndex() < commit || g.hasPartialSnapshot()
+	case raftpb.MsgSnap:
+		if commit > initialPosition.Index || g.hasPartialSnapshot() {
+			return true
+		}
+		g.transferEpochStart = getEpochStart(message.GetTerm())
+	default:
+	}
+	return false
 }
 
-// resetGroup replaces a replica with an empty one that follows the leader of term. The old replica has
-// acknowledged no entry of that term's epoch, so the new one needs no recovery.
+// hasPartialSnapshot reports whether an unfinished snapshot or transfer has left parts that are ahead of the commit index.
+func (g *group) hasPartialSnapshot() bool {
+	return len(g.machine.ListParts(g.hardState.GetCommit())) > 0
+}
+
+// resetGroup replaces a replica with an empty one that follows the leader of term. It counts as lost until it has an entry of that
+// term's epoch, and whatever an earlier incarnation may have acknowledged.
 func (n *Node) resetGroup(now timeline.Instant, old *group, term uint64) {
-	old.logger.Warn("discarding the replica's state, which a forced recovery may have overruled",
+	old.logger.Warn("discarding the replica's state, which a restore or a forced recovery may have overruled",
 		slog.Uint64("applied_index", old.appliedIndex))
-	stored := newInitialLog(old.replicas, old.recovery.hasLostData)
+	stored := newInitialLog(old.replicas, true)
 	old.isDiscarded.Store(true)
 	n.storage.deleteKeys(old.id, keyEntry, keyPart, keyFile)
 	n.storage.putLog(old.id, stored)
 	created, err := newGroup(n, old.id, old.replicas, stored)
 	old.requireSuccess(err)
-	created.recovery.admitReplica(now, term, logPosition{Term: getEpochStart(term)})
+	required := slices.MaxFunc([]logPosition{{Term: getEpochStart(term)}, old.recovery.required}, comparePositions)
+	created.recovery.marker = old.recovery.marker
+	created.recovery.admitReplica(now, term, required)
 	n.groups[slices.Index(n.groups, old)] = created
+}
+
+// adoptPartialSnapshot replaces the first election of an epoch that a replica with a partial snapshot has won. Those parts would
+// ignore new entries up to their index, and no follower could fetch them. So the replica makes all that it holds a committed
+// snapshot, and campaigns again.
+func (g *group) adoptPartialSnapshot() {
+	g.logger.Warn("completing a partial snapshot that a restore or a forced recovery has left")
+	if g.appliedIndex < g.lastPosition.Index {
+		entries, err := g.log.Entries(g.appliedIndex+1, g.lastPosition.Index+1, math.MaxUint64)
+		g.requireSuccess(err)
+		g.applyEntries(entries)
+	}
+	term := g.hardState.GetTerm()
+	g.hardState = &raftpb.HardState{Term: &term, Vote: g.hardState.Vote, Commit: new(g.appliedIndex)}
+	g.recovery.isAdmitted = false
+	g.requireSuccess(g.startRaft())
+	g.runAfterFileChanges(func(now timeline.Instant) {
+		// No other replica has won term, so none has another snapshot with this position.
+		position := logPosition{Term: term - epochTermCount, Index: g.lastPosition.Index + 1}
+		for _, id := range g.machine.ListParts(g.snapshots.metadata.GetIndex()) {
+			part := g.machine.EncodePart(id)
+			position.Index = max(position.Index, part.Index)
+			g.storePart(part)
+		}
+		snapshot := newSnapshot(g.replicas, position)
+		g.storeSnapshot(snapshot)
+		g.requireSuccess(g.installSnapshot(snapshot))
+		g.hardState.Commit = &position.Index
+		g.recovery.admitReplica(now, term, position)
+	})
 }

@@ -246,6 +246,9 @@ func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 			restored.CompleteWrite()
 			return nil
 		}, []io.Reader{&backup})
+		for id := range config.listGroups() {
+			disk.Pairs[string([]byte{keyLossFlag, byte(id)})] = []byte{flagRestored}
+		}
 		if err != nil || !reflect.DeepEqual(restored.Pairs, disk.Pairs) {
 			t.Errorf("version %d: the restored store's %d pairs differ from the original's: %v", version, len(restored.Pairs), err)
 		}

@@ -53,6 +53,8 @@ type group struct {
 	proposals    []*raftpb.Entry
 	// matched is the last index that this incarnation has acknowledged, with the term in which it did.
 	matched logPosition
+	// transferEpochStart is the epoch of the last transfer that began from the empty state, whose parts cannot have diverged.
+	transferEpochStart uint64
 	// candidate is the incarnation of the sender of the MsgVote that is being answered.
 	candidate []byte
 
@@ -67,6 +69,7 @@ type group struct {
 	capacity  capacity
 	election  election
 	service   service
+	barrier   readBarrier
 }
 
 func getVoters(replicas []link.NodeID) (voters []uint64) {
@@ -76,13 +79,15 @@ func getVoters(replicas []link.NodeID) (voters []uint64) {
 	return voters
 }
 
+func newSnapshot(replicas []link.NodeID, position logPosition) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: &position.Index, Term: &position.Term, ConfState: &raftpb.ConfState{Voters: getVoters(replicas)},
+	}}
+}
+
 func newInitialLog(replicas []link.NodeID, hasLostData bool) *storedLog {
-	metadata := &raftpb.SnapshotMetadata{
-		Index: new(initialPosition.Index), Term: new(initialPosition.Term), ConfState: &raftpb.ConfState{Voters: getVoters(replicas)},
-	}
-	return &storedLog{
-		snapshot: &raftpb.Snapshot{Metadata: metadata}, hardState: &raftpb.HardState{Term: metadata.Term}, hasLostData: hasLostData,
-	}
+	hardState := &raftpb.HardState{Term: new(initialPosition.Term)}
+	return &storedLog{snapshot: newSnapshot(replicas, initialPosition), hardState: hardState, hasLostData: hasLostData}
 }
 
 func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *storedLog) (*group, error) {
@@ -106,7 +111,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	g.peers = slices.DeleteFunc(slices.Clone(g.replicas), func(replica link.NodeID) bool { return replica == node.config.Self })
 	g.recovery, g.service, g.election.group, g.snapshots.group = newRecovery(g), newService(g), g, g
 	g.transfer.group, g.capacity = g, capacity{group: g, reports: make(map[link.NodeID]capacityReport)}
-	g.recovery.hasLostData = stored.hasLostData
+	g.recovery.hasLostData, g.recovery.isRestored = stored.hasLostData, stored.isRestored
 	if err := g.restoreLog(stored); err != nil {
 		return nil, fmt.Errorf("%w: %w", link.ErrDamagedStore, err)
 	}
@@ -304,7 +309,11 @@ func (g *group) handleProposal(now timeline.Instant, from link.Address, proposal
 		g.service.getReply(from)
 		return
 	}
-	g.queueProposal(from, floor.AppendConditions(slices.Clip(proposal), g.capacity.getGroupConditions(now)))
+	conditions := g.capacity.getGroupConditions(now)
+	if from.Node != g.node.config.Self {
+		conditions.LogEpoch = floor.GetLogEpoch(g.hardState.GetTerm())
+	}
+	g.queueProposal(from, floor.AppendConditions(slices.Clip(proposal), conditions))
 }
 
 func (g *group) queueProposal(from link.Address, proposal []byte) {
@@ -336,8 +345,14 @@ func (g *group) processReady(now timeline.Instant) bool {
 	}
 	ready := g.raft.Ready()
 	if ready.SoftState != nil {
+		startsEpoch := getEpochStart(g.hardState.GetTerm()) > g.lastPosition.Term
+		if ready.RaftState == raft.StateLeader && startsEpoch && g.hasPartialSnapshot() {
+			g.adoptPartialSnapshot()
+			return true
+		}
 		g.election.observeRole(now, ready.SoftState)
 	}
+	g.barrier.recordReads(g.node.incarnation, ready.ReadStates)
 	g.routeMessages(now, ready.Messages)
 	return true
 }
@@ -397,11 +412,8 @@ func (g *group) writeLog(now timeline.Instant, message *raftpb.Message) {
 			response.Context = g.candidate
 		}
 	}
-	if metadata := snapshot.GetMetadata(); hasSnapshot {
-		store.deleteEntries(g.id, 0, g.lastPosition.Index)
-		store.putSnapshot(g.id, snapshot)
-		g.snapshots.adoptMetadata(metadata)
-		g.lastPosition = logPosition{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
+	if hasSnapshot {
+		g.storeSnapshot(snapshot)
 	}
 	if len(entries) > 0 {
 		store.deleteEntries(g.id, entries[0].GetIndex(), g.lastPosition.Index)
@@ -419,6 +431,15 @@ func (g *group) writeLog(now timeline.Instant, message *raftpb.Message) {
 		g.requireSuccess(g.log.Append(entries))
 		g.routeMessages(now, message.GetResponses())
 	})
+}
+
+// storeSnapshot replaces the stored log with a snapshot whose parts are already stored.
+func (g *group) storeSnapshot(snapshot *raftpb.Snapshot) {
+	metadata := snapshot.GetMetadata()
+	g.node.storage.deleteEntries(g.id, 0, g.lastPosition.Index)
+	g.node.storage.putSnapshot(g.id, snapshot)
+	g.snapshots.adoptMetadata(metadata)
+	g.lastPosition = logPosition{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
 }
 
 func (g *group) applyEntries(entries []*raftpb.Entry) {

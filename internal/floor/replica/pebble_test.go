@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -136,15 +137,25 @@ func TestBackupRestoresCluster(t *testing.T) {
 		if len(data) != backup.Len() {
 			directory = t.TempDir()
 		}
-		if err := RestoreBackups(config, directory, bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), expected) {
+		err := RestoreBackups(t.Context(), config, directory, bytes.NewReader(data))
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
 	c.directory = t.TempDir()
 	for _, config.Self = range c.config.Shards[0] {
-		requireSuccess(t, RestoreBackups(config, c.getDataDirectory(config.Self), bytes.NewReader(backup.Bytes())))
+		requireSuccess(t, RestoreBackups(t.Context(), config, c.getDataDirectory(config.Self), bytes.NewReader(backup.Bytes())))
 	}
 	c.startServers(1, 2, 3)
+	c.runUntil("the class in the new log epoch", func() bool {
+		if c.client.IsRolledBack(c.getNow(), c.route) {
+			c.route.LogEpoch = floor.GetLogEpoch(c.servers[1].GetStatus()[0].Term)
+			c.client.Watch(c.getNow(), c.route, 0)
+		}
+		return c.state.Index > 0 && !slices.ContainsFunc(c.config.Shards[0], func(id link.NodeID) bool {
+			return floor.GetLogEpoch(c.servers[id].GetStatus()[0].Term) != c.route.LogEpoch
+		})
+	})
 	if answer := c.drawStroke(26); answer.Index != 26 || len(slices.Collect(c.state.Board.GetStrokes(0))) != 26 {
 		t.Errorf("answer after the restore is %+v", answer)
 	}

@@ -54,7 +54,10 @@ type recoveryReport struct {
 	// IsForced passes an operator's override on to the other replicas.
 	IsForced bool `cbor:"7,keyasint,omitempty"`
 	// HasQuorum is set by a leader that can commit a marker, which makes an override unnecessary.
-	HasQuorum bool `cbor:"8,keyasint,omitempty"`
+	HasQuorum  bool `cbor:"8,keyasint,omitempty"`
+	IsRestored bool `cbor:"9,keyasint,omitempty"`
+	// Marker is the committed entry that admitted the replica, which it may not hold yet.
+	Marker logPosition `cbor:"10,keyasint,omitzero"`
 }
 
 // recovery makes a restart safe whatever the disk holds. An old disk looks healthy, so after every start
@@ -72,9 +75,9 @@ type recovery struct {
 	group *group
 
 	isAdmitted, isCaughtUp bool
-	required               logPosition
-	// hasLostData is set from the discovery of a damaged disk until the replica has caught up.
-	hasLostData, isClearingFlag bool
+	required, marker       logPosition
+	// hasLostData is set for a damaged or empty disk, and isRestored for one from a backup, until the replica has caught up.
+	hasLostData, isRestored, isClearingFlag bool
 	// isMajorityLost is set while the reports show that too many replicas have lost their data.
 	isMajorityLost bool
 
@@ -114,13 +117,14 @@ func (r *recovery) runTimers(now timeline.Instant) timeline.Instant {
 	}
 	r.evaluateReports(now)
 	hasEntries := r.isAdmitted && comparePositions(g.getDurablePosition(), r.required) >= 0
-	if hasEntries && r.hasLostData && !r.isClearingFlag {
+	hasFlag := r.hasLostData || r.isRestored
+	if hasEntries && hasFlag && !r.isClearingFlag {
 		// A replica that has counted as caught up must not count as lost after a restart.
 		r.isClearingFlag = true
 		g.node.storage.deleteLossFlag(g.id)
-		g.node.storage.runWhenDurable(func(timeline.Instant) { r.hasLostData = false })
+		g.node.storage.runWhenDurable(func(timeline.Instant) { r.hasLostData, r.isRestored = false, false })
 	}
-	if hasEntries && !r.hasLostData {
+	if hasEntries && !hasFlag {
 		r.isCaughtUp = true
 		g.logger.Info("replica has caught up", slog.Uint64("index", g.lastPosition.Index))
 		return timeline.Never
@@ -152,6 +156,7 @@ func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recover
 	return &recoveryReport{
 		Query: query, Incarnation: g.node.incarnation, Term: g.hardState.GetTerm(), Position: g.lastPosition,
 		HasLostData: r.hasLostData, IsForced: now < r.commandedUntil, HasQuorum: g.election.hasQuorum(now),
+		IsRestored: r.isRestored, Marker: r.marker,
 	}
 }
 
@@ -200,6 +205,9 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 	switch {
 	case report.IsMarker:
 		if !r.isAdmitted {
+			// The reports so far precede the marker.
+			r.marker = report.Position
+			r.startRound(now)
 			r.admitReplica(now, report.Term, report.Position)
 		}
 	case report.Incarnation != r.incarnations[peer]:
@@ -238,27 +246,49 @@ func (r *recovery) evaluateReports(now timeline.Instant) {
 	for _, report := range r.reports {
 		reports = append(reports, report)
 	}
-	newest := slices.MaxFunc(reports, func(a, b *recoveryReport) int { return comparePositions(a.Position, b.Position) }).Position
-	var term uint64
-	lostCount := 0
-	for _, report := range reports {
-		term = max(term, report.Term)
-		// A majority had left the initial term before the first entry was written.
-		if report.HasLostData || (report.Term == initialPosition.Term && newest != initialPosition) {
-			lostCount++
-		}
-	}
-	r.isMajorityLost = lostCount > minority && !isForced
+	summary := summarizeReports(reports)
+	term, newest := summary.term, summary.newest
+	mayHaveLostEntries := summary.lostCount > minority || summary.lacksMarker
+	r.isMajorityLost = mayHaveLostEntries && !isForced
 	switch {
 	case r.isMajorityLost:
-	case missingCount > 0 || lostCount > minority:
-		r.applyOverride(now, max(term, getEpochStart(newest.Term)+epochTermCount), newest)
+	case missingCount > 0 || mayHaveLostEntries || !r.isAdmitted && summary.lostCount+summary.restoredCount > minority:
+		r.applyOverride(now, g.node.drawEpochStart(term), newest)
 	case !r.isAdmitted:
 		r.admitReplica(now, term, newest)
 	case comparePositions(newest, r.required) < 0:
 		// The required entry was never committed, and its last holder has lost it.
 		r.required = newest
 	}
+}
+
+// reportSummary describes the replicas that have reported.
+type reportSummary struct {
+	term                     uint64
+	newest                   logPosition
+	lostCount, restoredCount int
+	// lacksMarker is set if no log reaches a marker of the current epoch, which proves the loss of committed entries.
+	lacksMarker bool
+}
+
+func summarizeReports(reports []*recoveryReport) (summary reportSummary) {
+	summary.newest = slices.MaxFunc(reports, func(a, b *recoveryReport) int { return comparePositions(a.Position, b.Position) }).Position
+	isNewGroup := summary.newest == initialPosition
+	for _, report := range reports {
+		summary.term, isNewGroup = max(summary.term, report.Term), isNewGroup && !report.HasLostData
+	}
+	for _, report := range reports {
+		// A majority had left the initial term before the first entry was written.
+		if report.HasLostData || report.Term == initialPosition.Term && !isNewGroup {
+			summary.lostCount++
+		} else if report.IsRestored {
+			summary.restoredCount++
+		}
+		if report.Marker.Term >= getEpochStart(summary.term) && comparePositions(report.Marker, summary.newest) > 0 {
+			summary.lacksMarker = true
+		}
+	}
+	return summary
 }
 
 // applyOverride moves the replica to term, which is in a later epoch than every reported log.
@@ -276,6 +306,11 @@ func (r *recovery) applyOverride(now timeline.Instant, term uint64, required log
 func (r *recovery) admitReplica(now timeline.Instant, term uint64, required logPosition) {
 	g := r.group
 	r.isAdmitted, r.required = true, required
+	if g.hardState.GetTerm() == initialPosition.Term && required != initialPosition {
+		// The new term would hide that the disk was empty.
+		r.hasLostData = true
+		g.node.storage.putLossFlag(g.id, flagLost)
+	}
 	if term >= g.hardState.GetTerm() {
 		// A vote for itself stands in for the vote that the replica may have forgotten.
 		g.hardState = &raftpb.HardState{Term: &term, Vote: new(uint64(g.node.config.Self)), Commit: g.hardState.Commit}

@@ -116,6 +116,7 @@ func TestOverrideEndsWaitForLastMember(t *testing.T) {
 	}
 	c.forceRecovery(2)
 	groups := slices.Clone(c.nodes[3].groups)
+	c.enterNewLogEpoch()
 	if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 || !slices.Equal(groups, c.nodes[3].groups) {
 		t.Errorf("the next stroke has index %d, or node 3 has discarded its state", index)
 	}
@@ -144,6 +145,7 @@ func TestLossOfMajorityWaitsForOperator(t *testing.T) {
 				}
 			}
 			c.forceRecovery(1)
+			c.enterNewLogEpoch()
 			if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 {
 				t.Errorf("the next stroke has index %d", index)
 			}
@@ -195,6 +197,7 @@ func TestReplicaAheadOfOverrideRejoins(t *testing.T) {
 			c.startNode(2)
 			c.setIsolated(3, false, false)
 			c.forceRecovery(2)
+			c.enterNewLogEpoch()
 			c.addPerson(link.RoleStudent, "student", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
 			if isPaused {
 				c.kernel.GetNode(1).Resume()
@@ -228,6 +231,7 @@ func TestOverrideEndsWaitForLostEntry(t *testing.T) {
 		t.Fatalf("status without the holder of the newest log is %q", status.DescribeState())
 	}
 	c.forceRecovery(3)
+	c.enterNewLogEpoch()
 	c.waitUntil(3*time.Second, "answer", teacher.isIdle)
 	c.startNode(1)
 	c.requireEqualReplicas()

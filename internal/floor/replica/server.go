@@ -25,6 +25,9 @@ type Server struct {
 	disk          *pebbleDisk
 	inbox         chan inboundMessage
 	forceRequests chan struct{}
+	// calls is unbuffered, so the node's goroutine runs each function that is sent.
+	calls        chan func()
+	barrierCount atomic.Uint64
 	// finishedJobs has room for the one job of each queue that runs at a time. Jobs read the disk, so it closes after them.
 	runningJobs  *sync.WaitGroup
 	finishedJobs chan func(timeline.Instant)
@@ -77,7 +80,7 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	}
 	return &Server{
 		node: node, disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1),
-		finishedJobs: finishedJobs, runningJobs: runningJobs, status: node.GetStatus(),
+		finishedJobs: finishedJobs, runningJobs: runningJobs, status: node.GetStatus(), calls: make(chan func()),
 	}, nil
 }
 
@@ -121,6 +124,8 @@ func (s *Server) runLoop(ctx context.Context) error {
 		case <-timer.C:
 		case <-s.forceRequests:
 			s.node.ForceRecovery(getNow())
+		case call := <-s.calls:
+			call()
 		case finish := <-s.finishedJobs:
 			finish(getNow())
 		case message := <-s.inbox:

@@ -41,6 +41,8 @@ type serverCluster struct {
 	client  *floorclient.Client
 	state   class.State
 	answers []class.Answer
+	// route is the one under which the core watches and submits.
+	route link.ClassRoute
 }
 
 type serverMesh struct {
@@ -64,7 +66,7 @@ func (m serverMesh) Send(to link.Address, message []byte) {
 func newServerCluster(t testing.TB, snapshotLogSize int) *serverCluster {
 	c := &serverCluster{
 		t: t, config: Config{Shards: [][]link.NodeID{{1, 2, 3}}, SnapshotLogSize: snapshotLogSize}, directory: t.TempDir(),
-		files: vfs.Default,
+		files: vfs.Default, route: singleCoreRoute,
 		start: time.Now(), servers: make(map[link.NodeID]*Server), inbox: make(chan inboundMessage, inboxSize),
 	}
 	t.Cleanup(func() { c.stopServers() })
@@ -107,7 +109,7 @@ func (c *serverCluster) startServers(ids ...link.NodeID) {
 	}
 	c.state, c.answers = class.State{}, nil
 	c.client = floorclient.New(floorclient.Config{Shards: c.config.Shards}, serverMesh{c, link.Address{Node: singleCoreRoute.Cores[0]}}, c)
-	c.client.Watch(c.getNow(), singleCoreRoute, 0)
+	c.client.Watch(c.getNow(), c.route, 0)
 }
 
 func (c *serverCluster) getNow() timeline.Instant {
@@ -131,7 +133,7 @@ func (c *serverCluster) runUntil(description string, isDone func() bool) {
 }
 
 func (c *serverCluster) submitStroke(sequence uint32) {
-	teacher := link.Identity{Class: singleCoreRoute, Role: link.RoleTeacher, User: "teacher", Session: 1}
+	teacher := link.Identity{Class: c.route, Role: link.RoleTeacher, User: "teacher", Session: 1}
 	request := newDraw(uint64(sequence))
 	request.Sequence, c.answers = sequence, nil
 	c.client.Submit(c.getNow(), link.ConnID(sequence), &teacher, request)

@@ -49,7 +49,12 @@ type storedLog struct {
 	entries     []*raftpb.Entry
 	parts       []floor.Part
 	hasLostData bool
+	// isRestored is set from a restore until the replica has caught up.
+	isRestored bool
 }
+
+// The values of keyLossFlag.
+const flagLost, flagRestored byte = 1, 2
 
 // storage implements the disk format and the group commit: whatever all groups write while one sync is
 // in progress shares the next.
@@ -133,7 +138,8 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 		_, err := parseChunk(key, value)
 		return err
 	case key[0] == keyLossFlag:
-		log.hasLostData = true
+		log.isRestored = bytes.Equal(value, []byte{flagRestored})
+		log.hasLostData = !log.isRestored
 		return nil
 	case key[0] != keyEntry:
 		return errors.New("key type is unknown")
@@ -234,7 +240,7 @@ func (s *storage) putLog(id floor.Group, log *storedLog) {
 		s.putPart(id, &log.parts[i])
 	}
 	if log.hasLostData {
-		s.mutations = append(s.mutations, link.Mutation{Key: []byte{keyLossFlag, byte(id)}, Value: []byte{1}})
+		s.putLossFlag(id, flagLost)
 	}
 }
 
@@ -244,6 +250,10 @@ func (s *storage) deleteKeys(id floor.Group, kinds ...byte) {
 		end := append([]byte{kind, byte(id)}, bytes.Repeat([]byte{0xFF}, chunkKeySize)...)
 		s.mutations = append(s.mutations, link.Mutation{Key: []byte{kind, byte(id)}, End: end})
 	}
+}
+
+func (s *storage) putLossFlag(id floor.Group, flag byte) {
+	s.mutations = append(s.mutations, link.Mutation{Key: []byte{keyLossFlag, byte(id)}, Value: []byte{flag}})
 }
 
 func (s *storage) deleteLossFlag(id floor.Group) {

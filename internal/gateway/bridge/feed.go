@@ -158,7 +158,7 @@ func (f *feed) runClient() {
 		OnPhase: func(phase client.Phase) {
 			if phase == client.PhaseEnded {
 				// The last events are ahead of it in the queue.
-				f.queueUpdate(0, func() { f.cancel(errClassEnded) })
+				f.queueUpdate(0, func() { f.cancel(f.getEndCause()) })
 			}
 		},
 	})
@@ -182,6 +182,14 @@ func (f *feed) runClient() {
 		case <-f.ctx.Done():
 		}
 	}
+}
+
+// getEndCause returns why the source has reached client.PhaseEnded.
+func (f *feed) getEndCause() error {
+	if status, _ := f.source.Load().GetStatus(); status.Dismissal == client.DismissalRolledBack {
+		return errRolledBack
+	}
+	return errClassEnded
 }
 
 // statusSource is the part of client.Client that exchangeStatus uses.

@@ -24,6 +24,7 @@ var (
 	errBanned     = newError(http.StatusForbidden, api.CodeBanned, "the student is banned")
 	errRemoved    = newError(http.StatusForbidden, api.CodeRemoved, "the student is removed for %v", class.RemovalDuration)
 	errClassEnded = errors.New("the class has ended")
+	errRolledBack = errors.New("floor control has been restored or recovered; connect again")
 )
 
 // owner has at most one session on a server.

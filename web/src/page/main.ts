@@ -21,6 +21,8 @@ import { startWatching } from "./watcher";
 
 /** The width assumed for the teacher's picture until the screen is laid out. */
 const INITIAL_PICTURE_WIDTH = 320;
+/** Spreads the joins of the students whom a recovery of the servers has dismissed at once. */
+const MAX_REJOIN_DELAY_MS = 2000;
 /** The mean time between two checks of a student whether a new class has the name of one that has ended. */
 const SUCCESSOR_POLL_INTERVAL_MS = 20_000;
 
@@ -85,6 +87,9 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
     controls.handleEvent(event);
     if (event.type === "ended") {
       leaveClass(event.reason);
+      // Teachers and moderators must read that their changes may be missing. After a failure, a student has the same screen.
+      if (event.reason === "rolledBack" && session.role === "student")
+        setTimeout(() => enterClass(lobby, createCaptureDevices(link.role)).catch(() => {}), Math.random() * MAX_REJOIN_DELAY_MS);
     } else if (event.type === "error") {
       console.error(event.message);
       leaveClass("error");

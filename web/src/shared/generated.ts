@@ -33,7 +33,8 @@ export type EndReason =
   | "classEnded"
   | "replaced"
   | "removed"
-  | "banned";
+  | "banned"
+  | "rolledBack";
 
 export type EventKind =
   | "invite"

@@ -84,6 +84,8 @@ export const en = {
 
   "ended.classEnded": "The class has ended",
   "ended.classEndedHint": "Thank you for joining.",
+  "ended.rolledBack": "The class was interrupted",
+  "ended.rolledBackHint": "The servers were recovered after a failure. The latest changes to the class may be missing.",
   "ended.replaced": "You joined somewhere else",
   "ended.replacedHint": "The class is now open in another tab or on another device.",
   "ended.removed": "You were removed from the class",

@@ -1,0 +1,47 @@
+package core
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// selectLogEpoch reports whether this core can host the class of route in that log epoch, and if so drops the class in any other.
+// Only floor control knows which epoch is current. Without its answer the higher one wins, which is right unless an older backup
+// has been restored since.
+func (c *Core) selectLogEpoch(now timeline.Instant, route link.ClassRoute) bool {
+	hosted := c.findClass(route.ID)
+	switch {
+	case c.floor.IsRolledBack(now, route):
+		return false
+	case hosted == nil || hosted.route.LogEpoch == route.LogEpoch:
+		return true
+	case hosted.closeIfRolledBack(now):
+	case hosted.route.LogEpoch > route.LogEpoch:
+		return false
+	default:
+		hosted.closeClass(now)
+	}
+	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h == hosted })
+	return true
+}
+
+// refuseLogEpoch dismisses peer or, while its epoch may be the current one, lets it dial again.
+func (c *Core) refuseLogEpoch(now timeline.Instant, conn link.ConnID, peer *link.Identity) {
+	if c.floor.IsRolledBack(now, peer.Class) {
+		c.server.DismissConnection(now, conn, peer)
+	} else {
+		c.host.Network.Close(conn)
+	}
+}
+
+func (h *hostedClass) closeIfRolledBack(now timeline.Instant) bool {
+	isRolledBack := h.upstream.IsRolledBack || h.core.floor.IsRolledBack(now, h.route)
+	if isRolledBack {
+		h.upstream.Close()
+		h.core.server.DismissChannel(now, h.channel)
+		h.core.floor.Unwatch(h.route.ID)
+	}
+	return isRolledBack
+}

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// getLogEpoch returns the epoch of the last known leader.
+func (t *leaderTracker) getLogEpoch() link.LogEpoch { return floor.GetLogEpoch(t.term) }
+
+// isLogEpochCurrent reports whether a leader with a quorum has recently confirmed getLogEpoch.
+func (t *leaderTracker) isLogEpochCurrent(now timeline.Instant) bool {
+	return t.isLogEpochCommitted && t.hasQuorum(now)
+}
+
+func (w *watch) isInLeaderEpoch() bool { return w.logEpoch == w.shard.tracker.getLogEpoch() }
+
+// IsRolledBack reports whether the shard of route is known to be in another log epoch. Whatever was received under route may then
+// contradict the log, and no request under it takes effect.
+func (c *Client) IsRolledBack(now timeline.Instant, route link.ClassRoute) bool {
+	if int(route.Shard) >= len(c.shards) {
+		return false
+	}
+	tracker := &c.shards[route.Shard].tracker
+	return tracker.isLogEpochCurrent(now) && tracker.getLogEpoch() != route.LogEpoch
+}
+
+// FollowLogEpochs makes d probe every shard, also without a call in progress, and keep the directory's records in their epochs.
+func (d *Directory) FollowLogEpochs() { d.followsLogEpochs = true }
+
+// GetLogEpoch returns the epoch of shard, and whether its leader has recently confirmed it.
+func (d *Directory) GetLogEpoch(now timeline.Instant, shard uint8) (epoch link.LogEpoch, isCurrent bool) {
+	return d.trackers[shard].getLogEpoch(), d.trackers[shard].isLogEpochCurrent(now)
+}
+
+// storeLogEpochs corrects the running classes in the directory. The next list repeats a correction that has failed.
+func (d *Directory) storeLogEpochs(now timeline.Instant, running []floor.ClassRecord) {
+	for shard := range uint8(d.getShardCount()) {
+		epoch, isCurrent := d.GetLogEpoch(now, shard)
+		isStale := func(record floor.ClassRecord) bool {
+			return record.Route.Shard == shard && record.Route.LogEpoch != epoch
+		}
+		if isCurrent && slices.ContainsFunc(running, isStale) {
+			command := floor.DirectoryCommand{Operation: floor.DirectorySetLogEpoch, Route: link.ClassRoute{Shard: shard, LogEpoch: epoch}}
+			d.proposeCommand(now, command, func(timeline.Instant, *floor.DirectoryResult, error) {})
+		}
+	}
+}
