@@ -89,7 +89,10 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
       leaveClass(event.reason);
       // Teachers and moderators must read that their changes may be missing. After a failure, a student has the same screen.
       if (event.reason === "rolledBack" && session.role === "student")
-        setTimeout(() => enterClass(lobby, createCaptureDevices(link.role)).catch(() => {}), Math.random() * MAX_REJOIN_DELAY_MS);
+        setTimeout(
+          () => enterClass(lobby, createCaptureDevices(link.role)).catch(() => {}),
+          Math.random() * MAX_REJOIN_DELAY_MS,
+        );
     } else if (event.type === "error") {
       console.error(event.message);
       leaveClass("error");
