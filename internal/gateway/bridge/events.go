@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"zuhra.academy/classroom/client"
 )
 
 const (
@@ -26,8 +24,8 @@ type eventStream struct {
 	// abort stops the request without its queued messages.
 	ctx   context.Context
 	abort context.CancelFunc
-	// queuedSize counts the messages that are not completely written. It has been above 0 since the client.Instant busySince.
-	queuedSize, busySince atomic.Int64
+	// queuedSize counts the messages that are not completely written.
+	queuedSize, queuedCount, writtenCount atomic.Int64
 }
 
 func newEventStream() *eventStream {
@@ -40,21 +38,13 @@ func getChargedSize(message []byte) int64 { return int64(min(len(message), maxCh
 
 // queueMessage returns false if the queue is full.
 func (s *eventStream) queueMessage(message []byte) bool {
-	queuedSize := s.queuedSize.Load()
-	if len(s.messages) == eventQueueLength || queuedSize >= maxEventQueueSize {
+	if len(s.messages) == eventQueueLength || s.queuedSize.Load() >= maxEventQueueSize {
 		return false
 	}
-	if queuedSize == 0 {
-		s.busySince.Store(int64(client.ReadClock()))
-	}
 	s.queuedSize.Add(getChargedSize(message))
+	s.queuedCount.Add(1)
 	s.messages <- message
 	return true
-}
-
-// isBehind reports whether video that is sent at now would overtake the stream's events.
-func (s *eventStream) isBehind(now client.Instant) bool {
-	return s.queuedSize.Load() > 0 && now.Sub(client.Instant(s.busySince.Load())) > maxQueueDelay && s.ctx.Err() == nil
 }
 
 // writeMessages returns at the end of the stream, or after an error of w.
@@ -76,6 +66,7 @@ func (s *eventStream) writeMessages(w http.ResponseWriter) {
 				return
 			}
 			s.queuedSize.Add(-getChargedSize(message))
+			s.writtenCount.Add(1)
 		case <-keepalives:
 			if !s.writeMessage(w, []byte(":\n\n")) {
 				return
@@ -93,6 +84,36 @@ func (s *eventStream) writeMessage(w http.ResponseWriter, message []byte) (isWri
 		}
 	}
 	return http.NewResponseController(w).Flush() == nil
+}
+
+// heldFrame is video that waits until stream has written eventCount messages.
+type heldFrame struct {
+	frame      *packetizedFrame
+	stream     *eventStream
+	eventCount int64
+}
+
+func (v *viewer) holdVideo(frame *packetizedFrame) {
+	held := heldFrame{frame: frame, stream: v.stream}
+	if v.stream != nil {
+		held.eventCount = v.stream.queuedCount.Load()
+	}
+	v.heldVideo = append(v.heldVideo, held)
+}
+
+// releaseVideo queues the frames whose events are written. It drops them if the queue is full or their stream has ended.
+func (v *viewer) releaseVideo() {
+	for len(v.heldVideo) > 0 {
+		switch held := v.heldVideo[0]; {
+		case len(v.frames) == frameQueueLength || held.stream != nil && held.stream != v.stream:
+			v.heldVideo, v.hasReferences = nil, false
+		case held.stream != nil && held.stream.writtenCount.Load() < held.eventCount:
+			return
+		default:
+			v.frames <- held.frame
+			v.heldVideo = slices.Delete(v.heldVideo, 0, 1)
+		}
+	}
 }
 
 // unsubscribeEvents releases the queue of a stream whose request has ended.

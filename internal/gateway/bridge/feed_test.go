@@ -57,6 +57,7 @@ func TestViewerGetsEachPictureOnceAndNoneThatIsHidden(t *testing.T) {
 	for name, scenario := range map[string]struct{ played, expected string }{
 		"the page is missing": {"K0:1-, D0:2-, K0:3-, D0:4-", ""},
 		"the page arrives":    {"K0:1-, D0:2-, K0:3-, D0:4-, D0:5+", "K0:3 D0:4 D0:5"},
+		"a long wait":         {"K0:1- D0:2- D0:3- D0:4- D0:5- D0:6- D0:7- D0:8- D0:9- D0:10-, D0:11+, K0:12+", "K0:12"},
 		"a late frame":        {"K0:1+, D0:2-, D0:3+, D0:4-", "K0:1 D0:2 D0:3"},
 		"a lower layer":       {"K1:1+, D1:2+, K0:1- D0:2- D0:3+, K0:4+, D0:5+", "K1:1 D1:2 K0:4 D0:5"},
 		"a higher layer":      {"K0:1+, D0:2+ K1:2-, D0:3+ D1:3-, D1:4+", "K0:1 K1:2 D1:3 D1:4"},
@@ -101,10 +102,12 @@ func TestVideoWaitsForTheViewersEvents(t *testing.T) {
 	}
 	sendKeyframe(1, 1)
 	stream := f.subscribeEvents(v)
-	time.Sleep(maxQueueDelay + 10*time.Millisecond)
 	sendKeyframe(2, 1)
-	f.unsubscribeEvents(v, stream)
+	stream.writtenCount.Store(stream.queuedCount.Load())
+	f.broadcastEvent([]byte("{}"))
 	sendKeyframe(3, 2)
+	f.unsubscribeEvents(v, stream)
+	sendKeyframe(4, 3)
 }
 
 // openEventStream returns once the viewer's first events are written. Nothing reads them.

@@ -13,6 +13,8 @@ const (
 	layerLookahead = 5 * time.Millisecond
 	// Beyond either limit on its hidden frames, a stream waits for a keyframe. The count fits a viewer's queue.
 	maxHeldCount, maxHeldSize = frameQueueLength/2 - 8, 4 * wire.MaxPictureSize
+	// maxHeldCameraCount keeps a player from showing a burst of pictures that trail their voice.
+	maxHeldCameraCount = 10
 )
 
 // frameChain holds the frames of one stream that are not sent yet. The zero value waits for a keyframe.
@@ -33,7 +35,7 @@ func (c *frameChain) addFrame(frame *client.Frame) {
 	for _, held := range c.frames {
 		size += len(held.Payload)
 	}
-	if len(c.frames) > maxHeldCount || size > maxHeldSize {
+	if len(c.frames) > maxHeldCount || size > maxHeldSize || !frame.IsScreen && len(c.frames) > maxHeldCameraCount {
 		*c = frameChain{}
 	}
 }

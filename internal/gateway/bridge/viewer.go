@@ -65,6 +65,7 @@ type viewer struct {
 	// The remaining fields are guarded by feed.mutex. stream is nil without a request for events, and events
 	// is its queue while that is open.
 	hasReferences bool
+	heldVideo     []heldFrame
 	stream        *eventStream
 	events        chan []byte
 }
@@ -158,16 +159,19 @@ func (v *viewer) queueFrame(frame *packetizedFrame) bool {
 	if v.isStudent && frame.speaker == v.owner.user {
 		return true
 	}
-	isVideo := frame.codec != webrtc.MimeTypeOpus
-	if isVideo {
+	v.releaseVideo()
+	if frame.codec != webrtc.MimeTypeOpus {
 		v.hasReferences = v.hasReferences || frame.isKeyframe && v.hasConnected.Load()
 		if !v.hasReferences || v.video == nil {
 			return true
 		}
-		if len(v.frames) >= frameQueueLength/2 || v.stream != nil && v.stream.isBehind(frame.queuedAt) {
+		if len(v.frames)+len(v.heldVideo) >= frameQueueLength/2 {
 			v.hasReferences = false
 			return false
 		}
+		v.holdVideo(frame)
+		v.releaseVideo()
+		return true
 	}
 	select {
 	case v.frames <- frame:
