@@ -45,3 +45,17 @@ func TestWHIPOutlivesAnOfferWithoutMediaAndItsGateway(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K58", err)
 }
+
+func TestNewerClientReplacesAStudentsWHEPSession(t *testing.T) {
+	ctx, cluster, issueToken := startEmptyClass(t)
+	token := issueToken(auth.RoleStudent, "student")
+	oldest := requireValue(client.Join(ctx, cluster.GetGatewayURL(""), token, client.Options{}))
+	defer oldest.Close()
+	player, _ := startPlayer(t, cluster.GetGatewayURL("")+api.WHEPPath, token)
+	time.Sleep(2 * time.Second)
+	if requireValue(oldest.GetStatus()).Phase == client.PhaseEnded || player.getCount(`"reason":"replaced"`) > 0 {
+		t.Fatal("the WHEP session or the older client has been replaced")
+	}
+	defer requireValue(client.Join(ctx, cluster.GetGatewayURL(""), token, client.Options{})).Close()
+	player.waitForCount(t, `"reason":"replaced"`, 1)
+}

@@ -10,9 +10,6 @@ import (
 	"zuhra.academy/classroom/internal/gateway/bridge"
 )
 
-// presencePort is the mesh port of a gateway at which cores name the newest sessions of WHEP students.
-const presencePort = 4
-
 // startBridge adds WHIP and WHEP to a gateway that has a WebRTC address. Without one it returns a server that has no sessions.
 func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, directory *directoryDriver) (*bridge.Server, error) {
 	if !p.self.WebRTCAddress.IsValid() {

@@ -26,6 +26,7 @@ const (
 	loadReportPort   = 1
 	visitPort        = 2
 	sessionClockPort = 3
+	presencePort     = 4
 )
 
 const directoryQueueLength = 256
@@ -65,6 +66,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 			return directory.deliverMessage(directory.client, from, message)
 		case sessionClockPort:
 			return mergeSessionClock(server.SessionClock, message)
+		case presencePort:
+			return endpoints.HandleMessage(message)
 		case visitPort:
 			return directory.deliverMessage(directory.visits, from, message)
 		}
