@@ -138,3 +138,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A browser's video froze after the class clock stepped back](video-after-clock-step.md)
 - [Joiners never finished a large page, and a client never caught up](k48-large-pages.md)
 - [Speakers stop after a crash without a quorum, and go on briefly after a release](k62-k63-limits-of-stamping.md)
+- [K2: after a rollback, acknowledged events reached nobody](k02-log-epochs.md)
+- [K3: a restore reused class IDs](k03-class-ids.md)
+- [K4: a backup that verified restored classes that answered nothing](k04-backups.md)
+- [Replicas that were catching up lost writes, or never finished](replica-admission.md)

@@ -170,7 +170,7 @@ func (r timerResetter) Write(data []byte) (int, error) {
 
 type restoreCommand struct {
 	floorNodeArgument
-	Files []*os.File `arg:"" name:"file" help:"Backups of any nodes. Each group comes from the first that holds it."`
+	Files []*os.File `arg:"" name:"file" help:"Backups of any nodes. Each group comes from the most recent that holds it."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -178,7 +178,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var backups []io.Reader
+	var backups []io.ReadSeeker
 	for _, file := range c.Files {
 		backups = append(backups, file)
 	}
@@ -206,12 +206,32 @@ func (c *replaceCommand) Run() error {
 	if target.ControlListenAddress.IsValid() {
 		fields["control_listen_address"] = netip.AddrPortFrom(netip.IPv6Unspecified(), c.Address.Port()).String()
 	}
+	if address := findFreeDebugAddress(cluster, target, c.Machine, c.Address.Port()); address != target.DebugAddress {
+		fields["debug_address"] = address.String()
+		fmt.Printf("On %s the port of debug_address %s is in use, so %s gets %s.\n", c.Machine, target.DebugAddress, target.Name, address)
+	}
 	if err := replaceNodeFields(c.Config, index, fields); err != nil {
 		return err
 	}
 	fmt.Printf("Updated %s. Copy it to every machine and send SIGHUP to every node. Then run `classroom floor %s` on %s.\n", c.Config,
 		target.Name, c.Machine)
 	return nil
+}
+
+// findFreeDebugAddress returns the debug address of moved with the first port, from its own, that no other node on machine binds.
+func findFreeDebugAddress(cluster *config.Cluster, moved *config.Node, machine string, controlPort uint16) netip.AddrPort {
+	usedPorts := []uint16{controlPort}
+	for _, other := range cluster.Nodes {
+		if other.Machine == machine && other.ID != moved.ID {
+			usedPorts = append(usedPorts, other.DebugAddress.Port(), other.GetControlListenAddress().Port(), other.WebRTCAddress.Port(),
+				other.GetMediaListenAddress().Port(), other.GetHTTPListenAddress().Port())
+		}
+	}
+	address := moved.DebugAddress
+	for address.IsValid() && slices.Contains(usedPorts, address.Port()) {
+		address = netip.AddrPortFrom(address.Addr(), address.Port()+1)
+	}
+	return address
 }
 
 // replaceNodeFields sets the non-empty fields of a node. It keeps the rest of the file, with its comments

@@ -71,7 +71,8 @@ func TestShardIgnoresABatchOfAnotherLogEpoch(t *testing.T) {
 	for epoch, expectedPartCount := range map[link.LogEpoch]int{0: 0, 12: 1, 13: 0} {
 		shard, batch := NewShard(), Batch{Claims: []EpochClaim{{Class: 7, Holder: 1, Time: 1}}, LogEpoch: epoch}
 		entry := AppendConditions(EncodeBody(&batch), Conditions{RuleVersion: CurrentRules, LogEpoch: 12})
-		if err := shard.Apply(2, link.Address{Node: 1}, entry, &recordedOutput{}); err != nil || len(shard.ListParts(0)) != expectedPartCount {
+		err := shard.Apply(2, link.Address{Node: 1}, entry, &recordedOutput{})
+		if err != nil || len(shard.ListParts(0)) != expectedPartCount {
 			t.Errorf("a batch of epoch %d has changed the parts %v: %v", epoch, shard.ListParts(0), err)
 		}
 	}

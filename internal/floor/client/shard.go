@@ -229,15 +229,7 @@ func (s *shardClient) sendDue(now timeline.Instant) timeline.Instant {
 
 func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	// Visits, which are large and not urgent, follow in a batch of their own.
-	var batch, visits floor.Batch
-	for _, watched := range s.watches {
-		if !watched.isInLeaderEpoch() {
-			continue
-		}
-		if s.hasUrgentCall || now >= s.writingUntil || watched.finalIndex < watched.lastNonStroke {
-			batch.Stamps = watched.appendDueReports(now, batch.Stamps)
-		}
-	}
+	batch, visits := floor.Batch{Stamps: s.takeDueStamps(now)}, floor.Batch{}
 	if len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < s.nextBatch {
 		return s.nextBatch
 	}
@@ -281,4 +273,13 @@ func (s *shardClient) sendBatch(now timeline.Instant, batch *floor.Batch) {
 	s.client.stats.SentCommands += uint64(len(batch.Commands))
 	s.nextBatch = now.Add(handBatchInterval)
 	batch.Commands, batch.Stamps = batch.Commands[:0], nil
+}
+
+func (s *shardClient) takeDueStamps(now timeline.Instant) (reports []floor.StampReport) {
+	for _, watched := range s.watches {
+		if watched.isInLeaderEpoch() && (s.hasUrgentCall || now >= s.writingUntil || watched.finalIndex < watched.lastNonStroke) {
+			reports = watched.appendDueReports(now, reports)
+		}
+	}
+	return reports
 }

@@ -100,10 +100,10 @@ func VerifyBackup(input io.Reader) error {
 }
 
 // RestoreBackups creates the store of a stopped node in dataDirectory, which must hold none. Each of the
-// node's groups comes from the first of backups that has it.
+// node's groups comes from the backup with its most recent log.
 //
 // Pebble cannot abandon a write. So after a full disk or the end of ctx the store stays open, and the process must exit.
-func RestoreBackups(ctx context.Context, config Config, dataDirectory string, backups ...io.Reader) error {
+func RestoreBackups(ctx context.Context, config Config, dataDirectory string, backups ...io.ReadSeeker) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	files := vfs.OnDiskFull(vfs.Default, func() {
@@ -136,8 +136,40 @@ func RestoreBackups(ctx context.Context, config Config, dataDirectory string, ba
 	return err
 }
 
+// selectBackups returns the index of the backup with each group's most recent log. It does not read a single one, which may be a pipe.
+func selectBackups(backups []io.ReadSeeker) (map[floor.Group]int, error) {
+	sources, positions := make(map[floor.Group]int), make(map[floor.Group]logPosition)
+	for index := 0; len(backups) > 1 && index < len(backups); index++ {
+		var logs map[floor.Group]*storedLog
+		err := readBackup(backups[index], func(_ storedPair, loader *logLoader) error {
+			logs = loader.logs
+			return nil
+		})
+		if err == nil {
+			_, err = backups[index].Seek(0, io.SeekStart)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read backup %d: %w", index+1, err)
+		}
+		for id, log := range logs {
+			last := logPosition{Term: log.snapshot.GetMetadata().GetTerm(), Index: log.snapshot.GetMetadata().GetIndex()}
+			if count := len(log.entries); count > 0 {
+				last = logPosition{Term: log.entries[count-1].GetTerm(), Index: log.entries[count-1].GetIndex()}
+			}
+			if comparePositions(last, positions[id]) > 0 {
+				sources[id], positions[id] = index, last
+			}
+		}
+	}
+	return sources, nil
+}
+
 // restoreGroups commits the header last, so that no node starts on the store of an interrupted restore.
-func restoreGroups(config Config, commit func([]link.Mutation) error, backups []io.Reader) error {
+func restoreGroups(config Config, commit func([]link.Mutation) error, backups []io.ReadSeeker) error {
+	sources, err := selectBackups(backups)
+	if err != nil {
+		return err
+	}
 	var (
 		batch     storage
 		batchSize int
@@ -152,7 +184,11 @@ func restoreGroups(config Config, commit func([]link.Mutation) error, backups []
 			if pair.Key[0] == keyHeader {
 				return nil
 			}
-			if id := floor.Group(pair.Key[1]); pair.Key[0] == keySnapshot && missing[id] != nil {
+			id := floor.Group(pair.Key[1])
+			if id != floor.DirectoryGroup && int(id) >= len(config.Shards) {
+				return fmt.Errorf("it holds shard %d, but floor.shards of the cluster file ends with shard %d", id, len(config.Shards)-1)
+			}
+			if pair.Key[0] == keySnapshot && missing[id] != nil && sources[id] == index {
 				snapshot := loader.logs[id].snapshot
 				if snapshot.GetMetadata().GetConfState() == nil {
 					return fmt.Errorf("the snapshot of group %d lists no replicas", id)

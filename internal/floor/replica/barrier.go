@@ -22,7 +22,8 @@ type readBarrier struct{ number, index uint64 }
 func (b *readBarrier) recordReads(incarnation uint64, reads []raft.ReadState) {
 	for _, read := range reads {
 		var request [3]uint64
-		if _, err := binary.Decode(read.RequestCtx, binary.BigEndian, &request); err == nil && request[0] == incarnation && request[1] > b.number {
+		_, err := binary.Decode(read.RequestCtx, binary.BigEndian, &request)
+		if err == nil && request[0] == incarnation && request[1] > b.number {
 			*b = readBarrier{number: request[1], index: read.Index}
 		}
 	}

@@ -245,7 +245,7 @@ func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 			restored.StartWrite(0, mutations)
 			restored.CompleteWrite()
 			return nil
-		}, []io.Reader{&backup})
+		}, []io.ReadSeeker{bytes.NewReader(backup.Bytes())})
 		for id := range config.listGroups() {
 			disk.Pairs[string([]byte{keyLossFlag, byte(id)})] = []byte{flagRestored}
 		}

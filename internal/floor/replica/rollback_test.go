@@ -57,7 +57,7 @@ func (c *testCluster) restoreNodes(backup []byte, ids ...link.NodeID) {
 			disk.StartWrite(0, mutations)
 			disk.CompleteWrite()
 			return nil
-		}, []io.Reader{bytes.NewReader(backup)})
+		}, []io.ReadSeeker{bytes.NewReader(backup)})
 		if err != nil {
 			c.t.Fatalf("restore node %d: %v", config.Self, err)
 		}

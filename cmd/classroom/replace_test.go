@@ -1,0 +1,30 @@
+package main
+
+import (
+	"net/netip"
+	"path/filepath"
+	"testing"
+
+	"zuhra.academy/classroom/internal/config"
+)
+
+func TestReplacedReplicaGetsAFreeDebugPort(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, config.FileName)
+	requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
+	requireValue(runCommand(t, directory, "add m7,east,127.0.9.7 --roles relay,core,gateway"))
+	// Machines that are not on loopback have the same debug addresses.
+	cluster := requireValue(config.Load(path))
+	shared := requireValue(cluster.FindNode(config.RoleFloor, "floor-3")).DebugAddress
+	requireSuccess(t, replaceNodeFields(path, len(cluster.Nodes)-1, map[string]string{"debug_address": shared.String()}))
+	requireValue(runCommand(t, directory, "replica replace floor-3 --machine m7 --address 127.0.9.7:7900"))
+	addresses := make(map[netip.AddrPort]bool)
+	for _, node := range requireValue(config.Load(path)).Nodes {
+		if node.Machine == "m7" {
+			addresses[node.DebugAddress] = true
+		}
+	}
+	if len(addresses) != 4 {
+		t.Errorf("the four nodes of m7 have the debug addresses %v", addresses)
+	}
+}

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func restoreSingleReplica(shardCount int, backups ...[]byte) (*kernel.Disk, error) {
+	disk, config := kernel.NewDisk(syncLatency), Config{Self: 1, Directory: []link.NodeID{1}}
+	for range shardCount {
+		config.Shards = append(config.Shards, []link.NodeID{1})
+	}
+	var readers []io.ReadSeeker
+	for _, backup := range backups {
+		readers = append(readers, bytes.NewReader(backup))
+	}
+	return disk, restoreGroups(config, func(mutations []link.Mutation) error {
+		disk.StartWrite(0, mutations)
+		disk.CompleteWrite()
+		return nil
+	}, readers)
+}
+
+func TestRestoreTakesTheMostRecentBackup(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 0)
+	gateway := c.addGateway(50)
+	var older, newer bytes.Buffer
+	requireSuccess(t, writeBackup(&older, c.disks[1]))
+	_, err := gateway.createClass("algebra")
+	requireSuccess(t, err)
+	requireSuccess(t, writeBackup(&newer, c.disks[1]))
+	c.killNode(1)
+	c.disks[1], err = restoreSingleReplica(2, older.Bytes(), newer.Bytes(), older.Bytes())
+	requireSuccess(t, err)
+	c.startNode(1)
+	_, err = gateway.runByName(gateway.LookupClass, "algebra")
+	requireSuccess(t, err)
+}
+
+func TestRestoreRefusesAShardThatTheClusterLacks(t *testing.T) {
+	var backup bytes.Buffer
+	requireSuccess(t, writeBackup(&backup, readDiskSample(t, formatVersion)))
+	if _, err := restoreSingleReplica(1, backup.Bytes()); err == nil || !strings.Contains(err.Error(), "holds shard 1") {
+		t.Errorf("error = %v, expected one that names shard 1", err)
+	}
+}
