@@ -161,6 +161,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 				s.isOverLimit = true
 				return
 			}
+			s.Session.AdmitWork(now, restartCost)
 			s.Subscription, s.subscribedAt = chunk.Subscription, now
 			s.requireVerification(&previous)
 			s.applySubscription(now)

@@ -90,6 +90,24 @@ func TestNewConnectionGetsNoNewWorkBudget(t *testing.T) {
 	}
 }
 
+func TestSubscriptionsOfAllConnectionsShareTheWorkBudget(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	clients := []*rawClient{c.addObserver()}
+	for range 7 {
+		clients = append(clients, connectRaw(clients[0].client, firstRelay))
+	}
+	// Each connection stays within its own burst.
+	for index := range uint32(80) {
+		for _, raw := range clients {
+			raw.sendChunks(wire.AppendSubscription(nil, &wire.Subscription{Version: 10 + index, Active: index%2 == 0}))
+		}
+		c.RunFor(time.Millisecond)
+	}
+	if c.RunFor(100 * time.Millisecond); c.countLimitedConnections() == 0 {
+		t.Error("no connection was closed")
+	}
+}
+
 func TestHonestClientsAtHighLossStayWithinTheirBudgets(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{hasThirdCore: true})
 	// The teacher sends 9.6 Mbit/s, and each speaker 0.9.
