@@ -142,3 +142,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K3: a restore reused class IDs](k03-class-ids.md)
 - [K4: a backup that verified restored classes that answered nothing](k04-backups.md)
 - [Replicas that were catching up lost writes, or never finished](replica-admission.md)
+- [Restarted cores adopted any state from the teacher's client](k22-forged-state.md)

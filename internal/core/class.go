@@ -88,7 +88,7 @@ func (h *hostedClass) addSubscriber(now timeline.Instant, subscriber *fanout.Sub
 		added := &person{Subscriber: subscriber}
 		h.people = append(h.people, added)
 		if subscriber.Identity.Role == link.RoleTeacher {
-			subscriber.Restorer = stream.NewRestorer(h.upstream)
+			subscriber.Restorer = h.channel.NewRestorer()
 			h.teachers = append(h.teachers, added)
 		}
 		h.updateAccess(now)

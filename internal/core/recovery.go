@@ -47,7 +47,8 @@ func (h *hostedClass) recoverState(now timeline.Instant) {
 	isCutOff, merger := h.isCutOffFromQuorum(now), &h.upstream.Merger
 	for _, p := range h.teachers {
 		isAhead := p.Subscription.From.NextEvent > max(merger.GetNextEvent(), nextEvent)
-		p.Restorer.Update(&p.Session, isCutOff && p.carriesMedia() && (isAhead || !merger.GetMissingPages().IsEmpty()))
+		isActive := isCutOff && p.carriesMedia() && (isAhead || !merger.GetMissingPages().IsEmpty())
+		p.Restorer.Update(&p.Session, isActive, p.Subscription.From.NextEvent)
 	}
 	if h.core.floor.HasLostQuorum(now, h.route) {
 		// No stamp counts as final, because a child's events do not say which are.

@@ -21,14 +21,23 @@ func (s Signer) getPrefix() []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{0}, s.Route.ID), s.Route.StartUnixSeconds), s.Route.LogEpoch)
 }
 
+func (s Signer) signMessage(message []byte) []uint64 {
+	return s.Sign(append(s.getPrefix(), message...))
+}
+
+// VerifyMessage reports whether a node has signed message for the class.
+func (s Signer) VerifyMessage(message []byte, signature uint64) bool {
+	return slices.Contains(s.signMessage(message), signature)
+}
+
 func (s Signer) signMutes(signed wire.SignedMutes) []uint64 {
 	signed.Signature = 0
-	return s.Sign(wire.AppendMutes(s.getPrefix(), &signed))
+	return s.signMessage(wire.AppendMutes(nil, &signed))
 }
 
 func (s Signer) signAttestation(attestation wire.Attestation) []uint64 {
 	attestation.Signature = 0
-	return s.Sign(wire.AppendAttestation(s.getPrefix(), &attestation))
+	return s.signMessage(wire.AppendAttestation(nil, &attestation))
 }
 
 // VerifyAttestation reports whether a node has signed attestation for the class.
@@ -49,6 +58,11 @@ type replication struct {
 // it before it adds any.
 func (c *Channel) ReplicateState(upstream *stream.Upstream, signer Signer) {
 	c.replication, c.Attestations = replication{Signer: signer, upstream: upstream}, &upstream.Attestations
+}
+
+// NewRestorer returns the Restorer for a teacher's connection.
+func (c *Channel) NewRestorer() *stream.Restorer {
+	return stream.NewRestorer(c.replication.upstream, c.replication.VerifyMessage)
 }
 
 // SignAttestation passes attestation to every parent and subscriber, if it is the newest of its kind.

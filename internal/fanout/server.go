@@ -111,6 +111,9 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 		subscriber.isPacedByHeartbeat, subscriber.Session.Policy.HasLazyAcks = isRelay && channel.ingest != nil, isRelay
 	}
 	subscriber.Feed = feed.NewFeed(mode, channel.Buffer, &subscriber.Session)
+	if identity.Role == link.RoleTeacher {
+		subscriber.Feed.Sign = func(message []byte) uint64 { return channel.replication.signMessage(message)[0] }
+	}
 	if subscriber.isImmediate() {
 		channel.immediate = append(channel.immediate, subscriber)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/stamping"
@@ -71,12 +70,7 @@ type Participant struct {
 // New returns a participant that connects at its first Advance.
 func New(config Config, network link.Network, output Output) *Participant {
 	p := &Participant{config: config, output: output, player: playout.NewPlayer(output, config.Identity.User)}
-	var owner stream.UpstreamOwner = upstreamOwner{p}
-	if p.isTeacher() {
-		p.mirror = &stateMirror{upstreamOwner: upstreamOwner{p}, feeds: map[*stream.Session]*mirrorFeed{}}
-		owner = p.mirror
-	}
-	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, owner)
+	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, upstreamOwner{p})
 	p.upstream.HandleNotice, p.upstream.Slides.HandleSlide = p.handleNotice, config.HandleSlide
 	if !config.Identity.FitsTicket() {
 		p.upstream.IdentityChunk = wire.AppendIdentity(nil, &config.Identity)
@@ -85,7 +79,8 @@ func New(config Config, network link.Network, output Output) *Participant {
 	if p.isTeacher() {
 		p.stamper, p.upstream.LeadsClock = &stamping.Stamper{ID: config.Identity.Session, Store: config.EpochStore}, true
 		p.stamper.Output.IsScheduled = config.IsScheduled
-		p.mirror.buffer, p.upstream.HandleTeacherChunk = feed.NewBuffer(&p.upstream.Clock), p.mirror.handleTeacherChunk
+		p.mirror = &stateMirror{stamper: p.stamper, log: stream.NewSignedLog(), feeds: map[*stream.Session]*mirrorFeed{}}
+		p.upstream.SignedLog, p.upstream.HandleTeacherChunk = p.mirror.log, p.mirror.handleTeacherChunk
 	}
 	return p
 }
@@ -150,7 +145,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 	}
 	if p.isTeacher() {
 		p.advanceStamping(now)
-		p.mirror.feedCores(now)
+		p.mirror.feedCores()
 	}
 	p.sendRequests(now)
 	p.reportState(now)

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -82,7 +83,9 @@ func newHarnessWithCapacity(viewerCount int, capacityKbps uint32) *harness {
 		Version: 1, Active: true, Video: wire.AllVideo, Delay: 400 * time.Millisecond, CapacityKbps: capacityKbps,
 	}
 	for index := range h.viewers {
-		h.worker.HandleOpen(h.now, link.ConnID(index+1), &link.Identity{Class: link.ClassRoute{ID: 1}, Role: link.RoleStudent})
+		h.worker.HandleOpen(h.now, link.ConnID(index+1), &link.Identity{
+			Class: link.ClassRoute{ID: 1}, Role: link.RoleStudent, User: class.UserID(fmt.Sprint(index)),
+		})
 		h.worker.HandleDatagram(h.now, link.ConnID(index+1), wire.AppendSubscription(h.startDatagram(index), &subscription))
 	}
 	h.worker.Advance(h.now)

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"errors"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
@@ -12,20 +13,31 @@ import (
 const maxRestoredSize = wire.MaxPageSize
 
 // Restorer takes a class's snapshot, events and pages from a child, on the child's own connection. A core uses it to
-// recover from the teacher, whom it cannot dial.
+// recover from the teacher, whom it cannot dial. It takes only what a node has signed, so the result is a prefix of the log.
 type Restorer struct {
-	upstream *Upstream
+	upstream      *Upstream
+	verifyMessage func(message []byte, signature uint64) bool
 	// subscription and pageRequest are the last that were sent.
 	subscription wire.Subscription
 	pageRequest  wire.PageRequest
 	receivedSize int
+
+	// snapshot and events wait until none before endEvent is missing, because an old stage and old bans must not take effect
+	// meanwhile. nextEvent is the first that is missing, or 0 without any state.
+	snapshot            []byte
+	events              map[class.EventIndex]*class.Event
+	nextEvent, endEvent class.EventIndex
 }
 
 // NewRestorer returns an inactive Restorer that delivers to upstream.
-func NewRestorer(upstream *Upstream) *Restorer { return &Restorer{upstream: upstream} }
+func NewRestorer(upstream *Upstream, verifyMessage func(message []byte, signature uint64) bool) *Restorer {
+	return &Restorer{upstream: upstream, verifyMessage: verifyMessage, events: map[class.EventIndex]*class.Event{}}
+}
 
 // Update starts or ends the transfer from the peer of session, and requests the missing pages. It queues only changes.
-func (r *Restorer) Update(session *Session, isActive bool) {
+// The peer has the events before endEvent.
+func (r *Restorer) Update(session *Session, isActive bool, endEvent class.EventIndex) {
+	r.endEvent = endEvent
 	merger := &r.upstream.Merger
 	if isActive != r.subscription.Active {
 		next := wire.Subscription{Version: r.subscription.Version + 1, Active: isActive, From: wire.Position{NextEvent: merger.nextEvent}}
@@ -46,15 +58,53 @@ func (r *Restorer) IsActive() bool {
 	return r != nil && r.subscription.Active && r.receivedSize < maxRestoredSize
 }
 
-// HandleChunk merges a wire.ChunkEvent, a wire.ChunkSnapshot or a completed page. It ignores slides and deltas.
+// HandleChunk merges a wire.ChunkEvent, a wire.ChunkSnapshot or a completed page. It ignores slides.
 func (r *Restorer) HandleChunk(now timeline.Instant, chunk *wire.Chunk) error {
 	r.receivedSize += len(chunk.Body)
-	switch {
-	case chunk.Kind == wire.ChunkSnapshot:
-		return r.upstream.Merger.AddSnapshot(now, slices.Clone(chunk.Body))
-	case chunk.Kind == wire.ChunkPageFragment && (chunk.Fragment.Page > class.LastPage || chunk.Fragment.DeltaSize > 0):
+	if !chunk.IsClassState() {
 		return nil
+	}
+	if signature, err := chunk.CutSignature(); err != nil || !r.verifyMessage(chunk.EncodeSignedMessage(), signature) {
+		r.receivedSize = maxRestoredSize // A connection costs at most one failed verification.
+		return errors.New("no node has signed the chunk")
+	}
+	switch chunk.Kind {
+	case wire.ChunkSnapshot:
+		header, err := class.DecodeStateHeader(chunk.Body)
+		if err != nil || header.Index < r.nextEvent {
+			return err
+		}
+		r.snapshot, r.nextEvent = slices.Clone(chunk.Body), header.Index+1
+	case wire.ChunkEvent:
+		event, err := class.DecodeEvent(chunk.Body)
+		if err != nil {
+			return err
+		}
+		r.events[event.Index] = &event
 	default:
 		return r.upstream.mergeChunk(now, chunk)
 	}
+	return r.mergeIfComplete(now)
+}
+
+func (r *Restorer) mergeIfComplete(now timeline.Instant) error {
+	merger := &r.upstream.Merger
+	r.nextEvent = max(r.nextEvent, merger.nextEvent)
+	for r.events[r.nextEvent] != nil {
+		r.nextEvent++
+	}
+	if r.nextEvent < r.endEvent {
+		return nil
+	}
+	if r.snapshot != nil {
+		if err := merger.AddSnapshot(now, r.snapshot); err != nil {
+			return err
+		}
+	}
+	for r.events[merger.nextEvent] != nil {
+		merger.AddEvent(now, r.events[merger.nextEvent])
+	}
+	r.snapshot = nil
+	clear(r.events)
+	return nil
 }

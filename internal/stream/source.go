@@ -178,6 +178,10 @@ func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 	if chunk.Kind == wire.ChunkReport && s.Session.ackedAt == now && s.Session.Path.HasSample() {
 		s.downlink.queueDelay = max(s.Session.ackTransit-s.Session.Path.GetMinBackwardDelay(), 0)
 	}
+	if log := s.upstream.SignedLog; log != nil && chunk.IsClassState() && log.addChunk(&s.upstream.Merger, chunk) != nil {
+		s.Session.CountMalformed()
+		return
+	}
 	s.upstream.handleChunk(now, s, chunk)
 }
 

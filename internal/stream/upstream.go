@@ -32,6 +32,8 @@ type Upstream struct {
 	Attestations wire.Attestations
 	// LeadsClock makes the teacher correct every core whose clock is behind, because capture times cannot go back.
 	LeadsClock bool
+	// SignedLog is set for a teacher, whose snapshots, events and pages have signatures.
+	SignedLog *SignedLog
 	// IdentityChunk, if set, is the first message of each connection.
 	IdentityChunk []byte
 	// HandleTeacherChunk, if set, receives what a core sends only to a teacher: stamping states, and the requests of a Restorer.

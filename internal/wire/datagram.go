@@ -134,7 +134,7 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 	case ChunkSegment:
 		chunk.Segment = readSegment(r)
 	case ChunkEvent, ChunkAnswer, ChunkSnapshot:
-		chunk.Body = r.ReadBytes(class.MaxEncodedSize)
+		chunk.Body = r.ReadBytes(class.MaxEncodedSize + SignatureSize)
 	case ChunkRequest, ChunkMutes, ChunkNotice, ChunkSlideRequest, ChunkIdentity:
 		chunk.Body = r.ReadBytes(MaxBodySize)
 	case ChunkAudience:

@@ -145,7 +145,7 @@ func TestOutOfRangeFieldsAreRejected(t *testing.T) {
 		"large audio":         {Kind: ChunkFrame, Frame: Frame{Payload: make([]byte, MaxTeacherAudioPayloadSize+1)}},
 		"large student audio": {Kind: ChunkFrame, Frame: Frame{Stream: largestStream, Payload: make([]byte, MaxAudioPayloadSize+1)}},
 		"segment past end":    {Kind: ChunkSegment, Segment: Segment{Index: 2, Count: 2, Data: []byte{1}}},
-		"large event":         {Kind: ChunkEvent, Body: make([]byte, class.MaxEncodedSize+1)},
+		"large event":         {Kind: ChunkEvent, Body: make([]byte, class.MaxEncodedSize+SignatureSize+1)},
 		"long bitmap":         {Kind: ChunkAck, Ack: Ack{Bitmap: make([]byte, MaxAckBitmapSize+1)}},
 		"many arrivals":       {Kind: ChunkAck, Ack: Ack{Arrivals: make([]Arrival, MaxArrivalCount+1)}},
 		"stamps out of order": {Kind: ChunkStamping, Stamping: &StampingState{Stamps: Stamps{Recent: []Stamp{{2, 1}, {2, 3}}}}},

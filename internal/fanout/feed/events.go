@@ -28,8 +28,9 @@ const (
 )
 
 type loggedEvent struct {
-	chunk []byte
-	stamp timeline.ClassTime
+	// signedChunk is nil until a teacher needs it.
+	chunk, signedChunk []byte
+	stamp              timeline.ClassTime
 	// offset is the size of all earlier chunks since the log's snapshot.
 	offset int
 	// changedPage is the board page whose image the event changes, noPage or everyPage.
@@ -80,7 +81,7 @@ func (b *Buffer) AddEvent(now timeline.Instant, event *class.Event) {
 	}
 	b.version++
 	chunk := wire.AppendBody(nil, wire.ChunkEvent, class.AppendEvent(nil, event))
-	l.events.Push(loggedEvent{chunk, event.Stamp, l.endOffset, getChangedPage(event)})
+	l.events.Push(loggedEvent{chunk: chunk, stamp: event.Stamp, offset: l.endOffset, changedPage: getChangedPage(event)})
 	l.endOffset += len(chunk)
 	l.unapplied.Push(event)
 	if event.Kind == class.EventBoard && event.Board.Kind == class.BoardShowPage {
@@ -179,6 +180,9 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 	if f.isSnapshotShorter(now) {
 		var snapshot []byte
 		snapshot, f.nextEvent = f.buffer.getSnapshot(now, f.nextEvent)
+		if f.Sign != nil {
+			snapshot = f.signChunk(snapshot)
+		}
 		f.session.CancelEvents()
 		f.session.QueueChunk(stream.EventQueue, snapshot, stream.OriginControl)
 	}
@@ -191,7 +195,7 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 		origin := f.buffer.getLocalTime(now, event.stamp)
 		switch age := now.Sub(origin); {
 		case age <= stream.MaxAudioAge:
-			f.session.QueueChunk(stream.EventQueue, event.chunk, origin)
+			f.session.QueueChunk(stream.EventQueue, f.getEventChunk(first), origin)
 			f.nextEvent++
 		case age <= maxJoinEventAge && f.session.GetQueueLength(stream.StageAudioQueue) > 0:
 			// No speaker plays before the events that follow a joiner's snapshot.
@@ -208,10 +212,10 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 // takeOldEvents returns the chunk of the next event, joined with those of the following ones that fit.
 func (f *Feed) takeOldEvents() []byte {
 	l := &f.buffer.events
-	chunks, end := l.getEvent(f.nextEvent).chunk, min(f.nextEvent+maxJoinedEventCount, l.state.Index+1)
+	chunks, end := f.getEventChunk(f.nextEvent), min(f.nextEvent+maxJoinedEventCount, l.state.Index+1)
 	f.nextEvent++
-	for f.nextEvent < end && len(chunks)+len(l.getEvent(f.nextEvent).chunk) <= maxJoinedEventSize {
-		chunks = slices.Concat(chunks, l.getEvent(f.nextEvent).chunk)
+	for f.nextEvent < end && len(chunks)+len(f.getEventChunk(f.nextEvent)) <= maxJoinedEventSize {
+		chunks = slices.Concat(chunks, f.getEventChunk(f.nextEvent))
 		f.nextEvent++
 	}
 	return chunks

@@ -46,6 +46,8 @@ type Feed struct {
 	IsLocalOnly bool
 	// IsBaseOnly omits the discardable frames, whatever the path carries.
 	IsBaseOnly bool
+	// Sign is set for a teacher, and signs the snapshots, events and pages.
+	Sign func(message []byte) uint64
 
 	mode    Mode
 	buffer  *Buffer

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"hash/crc32"
 	"math/bits"
 	"slices"
@@ -38,6 +39,8 @@ type encodedPage struct {
 	encodedAt, readAt timeline.Instant
 	// checksums[n] covers the fragments from 1 to n. It is shared, so that requests cannot make a node hash a page repeatedly.
 	checksums []uint32
+	// digest is that of Data, or nil until a signature needs it.
+	digest *[sha256.Size]byte
 	// base is set in a delta, whose Data holds the chunks of the events since base. newestDelta is set in a base.
 	base, newestDelta *encodedPage
 }
@@ -282,6 +285,9 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 		image = f.getPage(now, page, s.request.Since)
 	}
 	if image != nil {
+		if f.Sign != nil {
+			image = f.signImage(image, max(image.Index, s.request.Since))
+		}
 		s.image, s.fragmentIndex, s.omittedCount = image, 0, 0
 		s.transfer++
 		if image.getBase().startsWith(s.request.Held) {

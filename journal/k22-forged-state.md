@@ -1,0 +1,21 @@
+# Restarted cores adopted any state from the teacher's client
+
+**Found by** the design of [epochs](epochs.md), which documented the trust. A model-run reading of the code found that it outlasts the outage.
+
+**How it showed.** Simulated: without a quorum, a teacher's client claimed 1,000 events and sent an empty snapshot. Viewers applied it.
+Nodes ignore events below their index, so no ban or end would reach the class after the quorum's return.
+
+**Cause.** The `Restorer` could not tell the class's events from invented ones.
+
+**Fix.** A node signs each snapshot, event and page that it sends to a teacher, for the class and its log epoch. The teacher keeps those
+bytes in a `stream.SignedLog` and returns them. The core verifies each, and applies them together once it has them all, so that no old
+stage takes effect meanwhile. A modified client can only withhold events, and the log continues any prefix.
+
+**Rejected.** A signed digest of the state: cores can give an event different stamps, so two honest states can differ, and a digest would
+hash every changed page again. Removing the `Restorer` would silence the speakers when all cores and relays restart.
+
+**Cost.** 8 bytes for each event toward the teacher, and a SHA-256 of each page that a teacher loads. Recovery uploads every event since the
+teacher's join, not only the state, and speakers wait for that. It is unavailable after 32 MiB of events in one session, or once the signing key is
+retired. A core that has a newer snapshot from a relay cannot complete it with the teacher's pages.
+
+**Tests.** `classtest/forged_state_test.go`.
