@@ -7,6 +7,7 @@ A player shows all that it decodes, so a hidden frame now waits until the client
 would be simpler, but each late frame would then freeze the picture until a keyframe. A higher layer starts with a picture that the lower one has too, so each frame
 waits 5 ms for such a keyframe. Each viewer's frames also wait until its earlier events are written, and the page shows none before its board.
 The first fix tolerated an event backlog of 200 ms, and held up to 56 frames of the camera, so a burst of 46 overtook a large page. It now holds 10.
+Of two keyframes of one picture it took the other layer's, which ends there after a short dip; random faults showed a freeze of 2 s. It now takes the layer that was absent for longest.
 
 **Open.** Events travel by TCP and video by RTP, and neither a stock player nor `EventSource` acknowledges anything. An event that the network delays can still follow its video.
 

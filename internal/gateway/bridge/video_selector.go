@@ -51,6 +51,19 @@ type videoSelector struct {
 	displayedIncarnation uint32
 	// stillKeyframes has each layer's last picture if that is a keyframe.
 	stillKeyframes [client.LayerCount]*client.Frame
+	// lastCaptures has each layer's last capture time. Of the keyframes at keyframeCapture, the preferred one follows precedingCapture.
+	lastCaptures                      [client.LayerCount]client.ClassTime
+	keyframeCapture, precedingCapture client.ClassTime
+}
+
+// preferKeyframe reports whether the stream of keyframe is likelier to continue than others with a keyframe of that picture.
+// At a change of layer, that is the one which has been absent for longest.
+func (s *videoSelector) preferKeyframe(keyframe *client.Frame, precedingCapture client.ClassTime) bool {
+	if keyframe.Capture == s.keyframeCapture && precedingCapture > s.precedingCapture {
+		return false
+	}
+	s.keyframeCapture, s.precedingCapture = keyframe.Capture, precedingCapture
+	return true
 }
 
 // addFrame takes the arguments of client.Options.OnVideo.
@@ -61,7 +74,10 @@ func (s *videoSelector) addFrame(frame *client.Frame, display bool) {
 		}
 		s.displayedCapture, s.displayedIncarnation = frame.Capture, frame.Stream.Incarnation
 	}
-	still, isCurrent := &s.stillKeyframes[frame.Stream.Track.GetLayer()], s.current.hasStream(frame.Stream)
+	layer := frame.Stream.Track.GetLayer()
+	precedingCapture := s.lastCaptures[layer]
+	s.lastCaptures[layer] = frame.Capture
+	still, isCurrent := &s.stillKeyframes[layer], s.current.hasStream(frame.Stream)
 	if len(frame.Payload) == 0 {
 		if !frame.IsScreen || *still == nil || (*still).Stream != frame.Stream ||
 			isCurrent && frame.Capture.Sub((*still).Capture) < stillKeyframeInterval {
@@ -74,9 +90,13 @@ func (s *videoSelector) addFrame(frame *client.Frame, display bool) {
 	if frame.IsKeyframe() {
 		*still = frame
 	}
+	isPreferred := frame.IsKeyframe() && frame.Capture > s.sentCapture && s.preferKeyframe(frame, precedingCapture)
+	if isPreferred && frame.Stream.Incarnation == s.next.stream.Incarnation {
+		s.next = frameChain{}
+	}
 	if isCurrent {
 		s.current.addFrame(frame)
-	} else if s.next.hasStream(frame.Stream) || frame.IsKeyframe() && frame.Capture > s.sentCapture {
+	} else if s.next.hasStream(frame.Stream) || isPreferred {
 		s.next.addFrame(frame)
 	}
 }
