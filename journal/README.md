@@ -143,3 +143,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K4: a backup that verified restored classes that answered nothing](k04-backups.md)
 - [Replicas that were catching up lost writes, or never finished](replica-admission.md)
 - [Restarted cores adopted any state from the teacher's client](k22-forged-state.md)
+- [A lesson that floor control did not see was reported as complete](attendance-gaps-behind-a-partition.md)
+- [A class that was started without a quorum stayed `waiting`](start-lost-with-a-reload.md)
+- [Students got a slide a day before the scheduled start](slide-before-the-schedule.md)
+- [A delayed invitation left a speaker on stage without a teacher](invitation-of-an-absent-teacher.md)

@@ -21,5 +21,5 @@ flagged: floor control cannot tell it from an idle relay. Flagging each idle rel
 **Cost.** One log entry per shard every second, and optional fields of format 4. Every outage over 10 s marks the report, also if nothing was lost, and so
 does a step of 10 s between leaders' wall clocks.
 
-**Tests.** `TestVisitThatIsLostInAnOutageLeavesAGap`, `TestOutageIsAGapUnlessTheClassCannotBeLive`, `TestLessonOfATeacherWhoJoinsWithoutAQuorumIsAttended`,
+**Tests.** `TestVisitThatIsLostInAnOutageLeavesAGap`, `TestOutageIsAGapUnlessTheClassHasEnded`, `TestLessonOfATeacherWhoJoinsWithoutAQuorumIsAttended`,
 `TestAbsenceBeyondTheLivePeriodLimitIsAGap`, `TestWaitingVisitsAreReportedAfterARelayLosesTheClassClock`.

@@ -13,7 +13,7 @@ const (
 
 // Request kinds of a class's lifecycle.
 const (
-	// RequestSchedule, from a gateway, and RequestStart, from the teacher, cause the event of the same name.
+	// RequestSchedule, from a gateway, and RequestStart, from the teacher or a core, cause the event of the same name.
 	RequestSchedule RequestKind = iota + 80
 	RequestStart
 	// RequestReadLifecycle comes from a gateway.

@@ -49,6 +49,7 @@ type hostedClass struct {
 	withoutQuorumAt timeline.Instant
 	muteRecorder    muteRecorder
 	quizTimer       quizTimer
+	uncommitted     uncommittedLifecycle
 	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
 	pagesReloadAt timeline.Instant
 	stamping      stampingState
@@ -119,6 +120,8 @@ func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	h.updateAccess(now)
 	h.releaseAbandonedSlots(now, classNow)
 	h.recordMutes(now)
+	h.commitAttestedStart(now)
+	h.recordTeacherGap(now)
 	h.reportLostQuorum(now)
 	h.advanceQuiz(now, classNow)
 	h.reloadMissingPages(now)

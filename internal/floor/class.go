@@ -179,6 +179,10 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 		c.recordAudit(AuditEnd, command)
 	case request.Kind == class.RequestSchedule:
 		c.scheduleStart(output)
+	case request.Kind == class.RequestStart:
+		if c.head.Lifecycle.NeedsStart {
+			c.appendEvent(class.Event{Kind: class.EventStart}, nil, output)
+		}
 	case request.Kind.IsQuiz():
 		c.applyQuizTimer(command, output)
 	case request.Kind == class.RequestMute:

@@ -120,6 +120,8 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 	case class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz, class.RequestSchedule,
 		class.RequestReadLifecycle, class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance:
 		return role == link.RoleNode
+	case class.RequestStart:
+		return role == link.RoleTeacher || role == link.RoleNode
 	case class.RequestReadQuiz:
 		return role != link.RoleNode
 	case class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz:

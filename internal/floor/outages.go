@@ -17,7 +17,7 @@ const (
 )
 
 // Outage is a period, on the leaders' wall clocks, in which a shard committed nothing. Any node may have taken students in it and died
-// before it could report them, and the teacher may have come and gone.
+// before it could report them, and the teacher may have come and gone. The StartUnixSeconds 0 stands for the class's creation.
 type Outage struct {
 	_                                struct{} `cbor:",toarray"`
 	StartUnixSeconds, EndUnixSeconds uint32
@@ -28,7 +28,7 @@ type outageHistory struct {
 	// AvailableUnixSeconds dates the class's newest entry or its end, and RecoveryUnixSeconds the first entry after the last outage.
 	AvailableUnixSeconds uint32 `cbor:"1,keyasint,omitempty"`
 	RecoveryUnixSeconds  uint32 `cbor:"2,keyasint,omitempty"`
-	// Outages omits those before the start of a scheduled class, which cannot become live without a quorum.
+	// Outages includes those before the start of a scheduled class, which a teacher can start without a quorum.
 	Outages []Outage `cbor:"3,keyasint,omitempty"`
 }
 
@@ -65,12 +65,16 @@ func (c *classState) getOutageHistory() outageHistory {
 	// A step back to another leader's clock can hide an outage of any length.
 	start, end = min(start, end), max(start, end)
 	duration := time.Duration(end-start) * time.Second
+	// A class from disk formats 1 to 3 has had entries without a time.
+	if start == 0 && end != 0 && c.head.Index == 0 && len(c.recorders) == 0 {
+		history.Outages = []Outage{{EndUnixSeconds: end}}
+	}
 	if start == 0 || duration <= maxEntryInterval {
 		return history
 	}
 	history.RecoveryUnixSeconds = history.AvailableUnixSeconds
 	// An outage within VisitCheckpointInterval loses no more than the death of a recorder does at any time.
-	if duration <= VisitCheckpointInterval || c.head.Lifecycle.NeedsStart {
+	if duration <= VisitCheckpointInterval {
 		return history
 	}
 	if count := len(history.Outages); count == maxOutageCount {
@@ -94,7 +98,10 @@ func DecodeAttendancePage(data []byte, startUnixSeconds uint32) (page Attendance
 		union = addInterval(union, interval(gap))
 	}
 	for _, outage := range page.Outages {
-		union = addInterval(union, interval{Start: convertSeconds(outage.StartUnixSeconds), End: convertSeconds(outage.EndUnixSeconds)})
+		gap := interval{Start: convertSeconds(outage.StartUnixSeconds), End: convertSeconds(outage.EndUnixSeconds)}
+		if outage.StartUnixSeconds != 0 || gap.End.Sub(gap.Start) > VisitCheckpointInterval {
+			union = addInterval(union, gap)
+		}
 	}
 	page.Gaps, page.Outages = convertToGaps(union), nil
 	return page, nil

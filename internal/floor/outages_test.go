@@ -29,7 +29,7 @@ func (s *testShard) applyBatchAt(seconds uint32, batch Batch) []Result {
 	return output.results
 }
 
-func TestOutageIsAGapUnlessTheClassCannotBeLive(t *testing.T) {
+func TestOutageIsAGapUnlessTheClassHasEnded(t *testing.T) {
 	newBatch := func(kind class.RequestKind) Batch {
 		return Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: kind})}}
 	}
@@ -43,7 +43,7 @@ func TestOutageIsAGapUnlessTheClassCannotBeLive(t *testing.T) {
 		"read before a tick":     {tick, Batch{}, gaps},
 		"ended before a tick":    {tick, end, gaps},
 		"ended before an outage": {end, tick, nil},
-		"scheduled":              {newBatch(class.RequestSchedule), tick, nil},
+		"scheduled":              {newBatch(class.RequestSchedule), tick, gaps},
 	} {
 		s := newTestShard(t)
 		s.applyBatchAt(0, newBatch(class.RequestReadLifecycle))
@@ -136,4 +136,21 @@ func TestHandOfADeadRelaysStudentIsLowered(t *testing.T) {
 		}
 	}
 	s.requireHands()
+}
+
+func TestTimeBeforeTheFirstEntryIsAnOutage(t *testing.T) {
+	read := Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: class.RequestReadLifecycle})}}
+	slide := Batch{Slide: &SlideWrite{Class: testRoute.ID, Image: SlideImage{Size: 1, Width: 1, Height: 1}, Data: []byte{1}}}
+	for name, first := range map[string]Batch{"none": {}, "command": read, "slide": slide} {
+		for seconds, expected := range map[uint32][]Gap{
+			10: nil, 40: {{Start: timeline.ClassOrigin, End: timeline.ClassOrigin.Add(40 * time.Second)}},
+		} {
+			s := newTestShard(t)
+			s.applyBatchAt(seconds, first)
+			data := s.applyBatchAt(seconds, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}})[0].Data
+			if page, err := DecodeAttendancePage(data, creationUnixSeconds); err != nil || !slices.Equal(page.Gaps, expected) {
+				t.Errorf("%s at %d s: the gaps are %v with error %v, expected %v", name, seconds, page.Gaps, err, expected)
+			}
+		}
+	}
 }

@@ -116,6 +116,13 @@ func (c *classState) isReplaced(author *member, current *session) bool {
 	return slices.ContainsFunc(author.Sessions, func(other *session) bool { return other.ID > current.ID && other.Role == current.Role })
 }
 
+// isInvitationOfAbsentTeacher reports whether command must wait for its author's next epoch. Cores take an invitation after
+// class.Lifecycle.DepartureIndex for a moderator's, and so would not free its slot.
+func (c *classState) isInvitationOfAbsentTeacher(command *Command) bool {
+	return command.Request.Kind == class.RequestInvite && command.Role == link.RoleTeacher &&
+		c.head.Lifecycle.DepartureIndex != 0 && !c.head.Lifecycle.HasTeacher && !c.head.Ended
+}
+
 // applyOrderedCommand executes a command at most once, after its predecessor.
 func (c *classState) applyOrderedCommand(author *member, call *routedCommand, output Output) {
 	request := &call.Command.Request
@@ -152,6 +159,9 @@ func (c *classState) applyOrderedCommand(author *member, call *routedCommand, ou
 			return
 		}
 		next := current.Held[0]
+		if hasCurrentRules && c.isInvitationOfAbsentTeacher(&next.Command) {
+			return
+		}
 		current.Held = current.Held[1:]
 		answer := c.executeRequest(&next, output)
 		answer.Sequence = next.Command.Request.Sequence

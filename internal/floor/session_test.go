@@ -81,3 +81,18 @@ func TestTeacherSessionChangesNothingAfterAnothersEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestInvitationOfAnAbsentTeacherWaitsForTheReturn(t *testing.T) {
+	s, author := newTestShard(t), teacher
+	author.Session = 7
+	s.claimEpochAs(author.User, 1)
+	invitation := class.Request{Sequence: 1, Kind: class.RequestInvite, User: "a"}
+	for _, holder := range []class.UserID{"", author.User} {
+		s.claimEpochAs(holder, 2)
+		s.applyRequest(author, invitation)
+		if _, isInvited := s.readClass(testRoute.ID).head.Stage.FindUser("a"); isInvited != (holder != "") {
+			t.Errorf("isInvited = %t in the epoch of %q", isInvited, holder)
+		}
+		invitation.Attempt++
+	}
+}

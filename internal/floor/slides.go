@@ -22,6 +22,8 @@ type SlideWrite struct {
 	Data   []byte `cbor:"7,keyasint,omitempty"`
 	// Fence is nil in the logs of disk formats 1 to 3, in which the last chunk changes the page.
 	Fence *WriteFence `cbor:"8,keyasint,omitzero"`
+	// IsScheduled is as in EpochClaim. Without class.EventSchedule, students would get the slide before the start.
+	IsScheduled bool `cbor:"9,keyasint,omitempty"`
 }
 
 // SlideImage identifies an image by its content.
@@ -82,6 +84,10 @@ func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideW
 	}
 	state := s.getOrCreateClass(write.Class, write.Cores)
 	if state.version.admitEntry(index) {
+		state.recordAvailability()
+		if write.IsScheduled && !state.head.Ended {
+			state.scheduleStart(output)
+		}
 		var progress SlideProgress
 		var refusal class.Refusal
 		if !write.isFenced() {

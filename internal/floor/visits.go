@@ -42,7 +42,7 @@ type VisitReport struct {
 	Through timeline.ClassTime `cbor:"2,keyasint"`
 	// CountsLiveOnly is unset only in the logs of disk formats 1 and 2.
 	CountsLiveOnly bool `cbor:"70,keyasint,omitempty"`
-	// Gap is a period in which the recorder could not report the students who arrived.
+	// Gap is a period in which the recorder served students or the teacher, and could commit nothing.
 	Gap Gap `cbor:"3,keyasint,omitzero"`
 }
 

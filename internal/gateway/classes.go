@@ -250,6 +250,9 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 		if err := g.config.Directory.SubmitRequest(ctx, created.GetRoute(), class.Request{Kind: class.RequestSchedule}); err != nil {
 			return api.Class{}, newUnavailableError(err)
 		}
+	} else {
+		// The time until the shard's first entry counts as a floor.Outage. checkAbsence repeats a read that fails.
+		go func() { _, _ = g.readLifecycle(context.WithoutCancel(ctx), created) }()
 	}
 	// The class exists even if this refresh fails, and the periodic one then finds it.
 	_, _ = g.classes.refreshClasses(ctx)

@@ -176,7 +176,7 @@ func (g *Gateway) deleteSlide(ctx context.Context, request *http.Request) (any, 
 
 // storeSlide commits image one chunk at a time, and skips the chunks that an earlier upload has stored.
 func (g *Gateway) storeSlide(ctx context.Context, running api.Class, page uint16, image slideimage.Image) (class.SlideID, error) {
-	write := floor.SlideWrite{Page: page}
+	write := floor.SlideWrite{Page: page, IsScheduled: !running.ScheduledStart.IsZero()}
 	if len(image.Data) > 0 {
 		write.Image = floor.SlideImage{Digest: sha256.Sum256(image.Data), Size: len(image.Data), Width: image.Width, Height: image.Height}
 	}

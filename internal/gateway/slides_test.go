@@ -7,6 +7,7 @@ import (
 	"image/png"
 	"strings"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
@@ -58,5 +59,31 @@ func TestSlideUploadIsAuthorizedAndValidated(t *testing.T) {
 		if upload.code != "" && (getErrorCode(err) != upload.code || !strings.Contains(err.Error(), upload.message)) {
 			t.Errorf("error = %v, expected code %s and %q", err, upload.code, upload.message)
 		}
+	}
+}
+
+// slideShard applies each write to a real shard, which has had no other entry.
+type slideShard struct {
+	*fakeDirectory
+	shard *floor.Shard
+}
+
+func (slideShard) SendResult(link.Address, floor.Result)                   {}
+func (slideShard) SendDirectoryResult(link.Address, floor.DirectoryResult) {}
+func (slideShard) NotifyEvent(class.ID)                                    {}
+
+func (s slideShard) WriteSlide(_ context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error) {
+	write.Class = route.ID
+	err := s.shard.Apply(1, link.Address{}, floor.EncodeBody(&floor.Batch{Slide: &write}), s)
+	return floor.SlideProgress{StoredSize: write.Image.Size}, err
+}
+
+func TestSlideFollowsTheScheduleAfterAnInterruptedCreation(t *testing.T) {
+	directory, running := slideShard{shard: floor.NewShard()}, api.Class{ID: 1}
+	running.ScheduledStart = time.Now().Add(time.Hour)
+	g := &Gateway{config: Config{Directory: directory}, uploads: newUploadLimits()}
+	requireValue(g.storeSlide(t.Context(), running, 0, slideimage.Image{Data: []byte{1}, Width: 1, Height: 1}))
+	if events := directory.shard.ReadUpdate(running.ID, 1).Events; len(events) != 2 || events[0].Kind != class.EventSchedule {
+		t.Errorf("the events are %+v, expected EventSchedule before the slide", events)
 	}
 }

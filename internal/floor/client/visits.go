@@ -42,8 +42,8 @@ type visitRecorder struct {
 	// unanswered is the last report, or nil.
 	unanswered          *call
 	reportAt, changedAt timeline.Instant
-	// sentAt is when unanswered was first sent, and startedAt when the newest visit started or was dropped.
-	sentAt, startedAt timeline.Instant
+	// unanswered covers the time from unreportedSince to sentAt, when it was first sent.
+	unreportedSince, sentAt timeline.Instant
 	// gap has local times, and goes with the next report.
 	gap floor.Gap
 }
@@ -60,12 +60,7 @@ type visitRecorders struct {
 // StartVisit records that the connection conn of student takes media from now on. clock is the class's. It
 // returns false, and records nothing, while too many changes wait for floor control.
 func (c *Client) StartVisit(now timeline.Instant, conn link.ConnID, student *link.Identity, clock *timeline.Clock) bool {
-	recorder := c.visits.findRecorder(student.Class.ID)
-	if recorder == nil {
-		recorder = &visitRecorder{route: student.Class, clock: clock, reportAt: timeline.Never}
-		c.visits.recorders = append(c.visits.recorders, recorder)
-	}
-	recorder.startedAt = now
+	recorder := c.visits.getOrCreateRecorder(student.Class, clock)
 	if len(recorder.changes) >= maxPendingChangeCount {
 		recorder.extendGap(now, now)
 		c.stats.OverflowRequests++
@@ -90,6 +85,23 @@ func (c *Client) EndVisit(now timeline.Instant, conn link.ConnID, student *link.
 	v.addChange(now, recorder, floor.VisitChange{Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(heardAt), IsEnd: true})
 }
 
+// RecordGap adds the time from start to now to the gaps of the attendance report of route's class. clock is the class's.
+func (c *Client) RecordGap(now timeline.Instant, route link.ClassRoute, clock *timeline.Clock, start timeline.Instant) {
+	recorder := c.visits.getOrCreateRecorder(route, clock)
+	recorder.nextClock = clock
+	recorder.extendGap(start, now)
+	c.visits.scheduleReport(now, recorder)
+}
+
+func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timeline.Clock) *visitRecorder {
+	recorder := v.findRecorder(route.ID)
+	if recorder == nil {
+		recorder = &visitRecorder{route: route, clock: clock, reportAt: timeline.Never}
+		v.recorders = append(v.recorders, recorder)
+	}
+	return recorder
+}
+
 func (v *visitRecorders) findRecorder(id class.ID) *visitRecorder {
 	if index := slices.IndexFunc(v.recorders, func(r *visitRecorder) bool { return r.route.ID == id }); index >= 0 {
 		return v.recorders[index]
@@ -98,7 +110,12 @@ func (v *visitRecorders) findRecorder(id class.ID) *visitRecorder {
 }
 
 func (v *visitRecorders) addChange(now timeline.Instant, recorder *visitRecorder, change floor.VisitChange) {
-	recorder.changes, recorder.changedAt = append(recorder.changes, change), now
+	recorder.changes = append(recorder.changes, change)
+	v.scheduleReport(now, recorder)
+}
+
+func (v *visitRecorders) scheduleReport(now timeline.Instant, recorder *visitRecorder) {
+	recorder.changedAt = now
 	recorder.reportAt = min(recorder.reportAt, now.Add(visitReportDelay))
 	v.reportAt = min(v.reportAt, recorder.reportAt)
 }
@@ -126,13 +143,14 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		}
 		// A node that has never had the class clock has sent its students nothing.
 		isReportable := r.clock.IsSet() && int(r.route.Shard) < len(c.shards)
-		if r.openCount == 0 && now.Sub(r.changedAt) >= recorderLifetime && (len(r.changes) == 0 || !isReportable) {
+		if r.openCount == 0 && now.Sub(r.changedAt) >= recorderLifetime && (len(r.changes) == 0 && r.gap == floor.Gap{} || !isReportable) {
 			return true
 		}
-		isWaiting := r.unanswered != nil && !r.unanswered.isFinished
-		// Visits wait in this recorder's memory, and so may others in that of a node that dies before it is ever heard of.
-		if isWaiting && now.Sub(r.sentAt) > floor.MaxReportDelay && r.startedAt.Add(visitReportDelay) >= r.sentAt {
-			r.extendGap(r.sentAt.Add(-visitReportDelay), now)
+		isWaiting := r.isWaiting()
+		// On this side of a partition, another node may die with its visits, and students may hear a teacher who counts as away.
+		if now >= r.getGapDeadline() {
+			r.extendGap(r.unreportedSince, now)
+			r.reportAt = now
 		}
 		switch {
 		case now < r.reportAt:
@@ -144,14 +162,27 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		default:
 			r.sendReport(now, c.shards[r.route.Shard])
 		}
+		if deadline := r.getGapDeadline(); deadline > now {
+			v.reportAt = min(v.reportAt, deadline)
+		}
 		v.reportAt = min(v.reportAt, r.reportAt)
 		return false
 	})
 	return v.reportAt
 }
 
+func (r *visitRecorder) isWaiting() bool { return r.unanswered != nil && !r.unanswered.isFinished }
+
+// getGapDeadline returns when the wait for the last report becomes a floor.Gap. It is Never if the node has served nobody meanwhile.
+func (r *visitRecorder) getGapDeadline() timeline.Instant {
+	if !r.isWaiting() || r.openCount == 0 && r.changedAt < r.unreportedSince {
+		return timeline.Never
+	}
+	return r.unreportedSince.Add(floor.MaxReportDelay)
+}
+
 func (r *visitRecorder) extendGap(start, end timeline.Instant) {
-	if r.gap == (floor.Gap{}) {
+	if r.gap == (floor.Gap{}) || timeline.ClassTime(start) < r.gap.Start {
 		r.gap.Start = timeline.ClassTime(start)
 	}
 	r.gap.End = timeline.ClassTime(end)
@@ -166,6 +197,11 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	if r.gap != (floor.Gap{}) {
 		report.Gap.Start = r.clock.GetClassTime(timeline.Instant(r.gap.Start))
 		report.Gap.End = r.clock.GetClassTime(timeline.Instant(r.gap.End))
+	}
+	r.unreportedSince = r.sentAt
+	if r.sequence == 0 || now.Sub(r.sentAt) > floor.MaxReportDelay {
+		// The recorder was idle or paused, or report.Gap covers the time.
+		r.unreportedSince = now.Add(-visitReportDelay)
 	}
 	r.gap, r.sentAt = floor.Gap{}, now
 	r.sequence++
