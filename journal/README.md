@@ -147,3 +147,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A class that was started without a quorum stayed `waiting`](start-lost-with-a-reload.md)
 - [Students got a slide a day before the scheduled start](slide-before-the-schedule.md)
 - [A delayed invitation left a speaker on stage without a teacher](invitation-of-an-absent-teacher.md)
+- [K51, in part: an address change during a handshake caused 10 s of silence](k51-handshake-address.md)

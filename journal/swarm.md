@@ -114,7 +114,7 @@ The round trip was too slow a sign, because a viewer pings once a second.
 
 ## Still open
 
-`journal/experiments/open-swarm-failures/` has two failures from sweeps with more faults.
+`journal/experiments/open-swarm-failures/` had two failures from sweeps with more faults.
 
 - `30042670.yaml`: a relay's links to its parents lose 35% in long bursts and pass no datagram over 300 bytes. Heartbeats return before a failover ends, so viewers stay.
 - `partition-at-replacement.yaml`: if a partition starts within milliseconds of a core's replacement, the new core may not learn of it until the partition ends.

@@ -184,9 +184,17 @@ func (l *Loop) receiveCheckResponse(c *connection) {
 		return
 	}
 	c.lastReceived = l.now
-	if c.state == stateChecking {
-		c.setup.isCheckAnswered = true
+	var mapped stun.XORMappedAddress
+	switch {
+	case c.state == stateOpen:
+	case mapped.GetFrom(&l.stunInbound) != nil:
+		l.countDrop(DropMalformed)
+	case c.state == stateChecking:
+		c.setup.isCheckAnswered, c.setup.mappedAddress = true, mapped.String()
 		c.nextCheck = l.now.Add(handshakeCheckInterval)
 		l.startHandshake(c)
+	case mapped.String() != c.setup.mappedAddress:
+		// The server sends every flight to the address of the ClientHello, so this handshake cannot finish.
+		l.closeConnection(c, notifyMachine)
 	}
 }

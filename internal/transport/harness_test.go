@@ -235,12 +235,13 @@ func startClient(t testing.TB) *testClient {
 }
 
 // dialTarget dials from a new endpoint.
-func (c *testClient) dialTarget(target DialTarget, config DialConfig) {
+func (c *testClient) dialTarget(target DialTarget, config DialConfig) *Endpoint {
 	config.Certificate = c.certificate
 	config.Resolve = func(link.Address, link.ClassRoute) (DialTarget, error) { return target, nil }
 	e := c.NewEndpoint(config)
 	e.Attach(&recorder{e, c.events})
 	e.Post(func(timeline.Instant) { e.Dial(serverAddress, testRoute) })
+	return e
 }
 
 // connectTo returns the open events of both sides of a new connection.

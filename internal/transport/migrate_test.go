@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func TestStreamResumesAtANewAddressBeforeItIsProved(t *testing.T) {
@@ -26,6 +27,29 @@ func TestStreamResumesAtANewAddressBeforeItIsProved(t *testing.T) {
 	if count := server.GetStats().Migrations; count != 0 {
 		t.Errorf("%d migrations without a response, expected 0", count)
 	}
+}
+
+func TestAddressChangeEndsAHandshakeAtOnce(t *testing.T) {
+	server := startServer(t, ServerConfig{})
+	var isHelloAnswered atomic.Bool
+	answered := make(chan struct{})
+	client := startFilteredClient(t, func(isOutbound bool, datagram []byte) bool {
+		isServerFlight := !isOutbound && classifyPacket(datagram) == packetDTLS
+		if isServerFlight && !isHelloAnswered.Swap(true) {
+			close(answered)
+		}
+		return !isServerFlight
+	})
+	target, _ := server.issueTicket(getFingerprint(client.certificate))
+	endpoint := client.dialTarget(target, DialConfig{})
+	<-answered
+	callOnLoop(t, endpoint, func() {
+		endpoint.firstConnection.setup.deadline = timeline.Never
+		if err := endpoint.Rebind(); err != nil {
+			t.Error(err)
+		}
+	})
+	client.events.expectEvent(t, eventClose)
 }
 
 func TestPacketFromAnotherAddressDoesNotStopAnActiveStream(t *testing.T) {

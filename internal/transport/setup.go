@@ -22,6 +22,8 @@ type setup struct {
 	pipe *handshakePipe
 	// isCheckAnswered is set when a dialer may start DTLS.
 	isCheckAnswered bool
+	// mappedAddress is where the server saw a dialer before its ClientHello.
+	mappedAddress string
 	// The last flight was first sent at flightStart, and is sent again at nextRepeat.
 	flightStart, nextRepeat timeline.Instant
 

@@ -126,6 +126,7 @@ func (n *hostNetwork) Rebind() error {
 			continue
 		}
 		e.address++
+		e.handshake.hasMoved = e.state == stateHandshaking && e.handshake.current != flightCheck
 		if e.sendFlight(flightCheck); e.state == stateOpen {
 			e.sendFlight(flightAddressNotice)
 		}
@@ -138,7 +139,8 @@ func (n *hostNetwork) Rebind() error {
 func (e *endpoint) acceptAddress(packet *event) bool {
 	switch {
 	case e.identity == nil:
-		return packet.address == e.address
+		// A check is answered at its own address.
+		return packet.address == e.address || e.handshake.hasMoved && packet.kind == eventFlight && packet.flight == flightCheckResponse
 	case packet.address <= e.address:
 		e.isOldAddressActive = e.isOldAddressActive || packet.address == e.address && packet.kind == eventDatagram
 	case e.state != stateOpen || packet.kind == eventFlight && packet.flight == flightChallengeResponse:

@@ -78,6 +78,8 @@ type handshake struct {
 	start, end time.Duration
 	// checkAt is when a dialer that has had an answer sends its next check.
 	checkAt time.Duration
+	// hasMoved is set on a dialer whose address has changed since its ClientHello. The next answer to a check ends the dial.
+	hasMoved bool
 	// sendBudget is the number of bytes that an acceptor may still send. It ends the flights to a dialer that has closed.
 	sendBudget int
 }
@@ -163,6 +165,9 @@ func (e *endpoint) receiveFlight(f flight) {
 	switch {
 	case f == flightCloseAlert && e.state == stateOpen, f == flightHandshakeFailure && e.state == stateHandshaking:
 		e.failConnection()
+	case h.hasMoved && f == flightCheckResponse:
+		e.failConnection()
+	case h.hasMoved:
 	case f == flightCheck:
 		e.sendFlight(flightCheckResponse)
 	case f == flightChallenge:

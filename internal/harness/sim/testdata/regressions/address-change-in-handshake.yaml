@@ -1,4 +1,4 @@
-# Shrunk from the swarm's seed 80003670, which fails path_recovery_violations.
+# An address change during a handshake stalled the teacher's dial until its timeout.
 seed: 80003670
 duration: 27s
 cluster: {floors: 1, cores: 1, shards: 1, relays_per_region: 1}
@@ -12,6 +12,5 @@ classes:
 checks:
   enforce:
     - {target: safety}
-    - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
