@@ -1,0 +1,63 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/sim"
+)
+
+// findMiss returns the first miss of metric within seedCount seeds from the scenario's own. Any safety violation fails the test.
+func findMiss(t *testing.T, loaded *scenario.Scenario, seedCount int, metric string) (miss error) {
+	for ; miss == nil && seedCount > 0; seedCount, loaded.Seed = seedCount-1, loaded.Seed+1 {
+		plan := scenario.Expand(loaded)
+		for _, c := range runPlan(t, plan, sim.Options{}).Evaluate(plan) {
+			if c.Passed || !c.Enforced || c.SampleCount == 0 {
+				continue
+			}
+			failure := fmt.Errorf("seed %d: %s (%s) = %v, expected %s %v", loaded.Seed, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit)
+			if c.Metric == metric {
+				miss = errors.Join(miss, failure)
+			} else if c.Safety {
+				t.Error(failure)
+			}
+		}
+	}
+	return miss
+}
+
+func TestKnownMisses(t *testing.T) {
+	t.Parallel()
+	const directory, seedCount = "testdata/known-bugs/", 8
+	for _, test := range []struct {
+		bugID, path, metric string
+		// These replace the file's values if they are set.
+		seed        uint64
+		viewerCount int
+	}{
+		{bugID: "K51", path: directory + "slow-search-after-restarts.yaml", metric: "path_recovery_violations"},
+		{bugID: "K54", path: "../../../scenarios/node-faults.yaml", metric: "speaker_heard_again_max", seed: 8049, viewerCount: 27},
+		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
+		{bugID: "K56", path: directory + "relay-death-in-storm.yaml", metric: "hand_answer_p99"},
+		{bugID: "K57", path: directory + "handoff-skip-lossy-downlink.yaml", metric: "narrow_handoffs_without_skip"},
+		{bugID: "K59", path: directory + "teacher-video-lossy-downlink.yaml", metric: "teacher_video_frozen"},
+		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
+		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
+		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
+		{bugID: "K61", path: directory + "floor-kill-restart.yaml", metric: "unconverged_requests"},
+	} {
+		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
+			t.Parallel()
+			loaded := loadPlan(t, test.path).Scenario
+			if test.viewerCount != 0 {
+				loaded = loaded.WithViewerCount(test.viewerCount)
+				loaded.Seed = test.seed
+			}
+			knownbug.ExpectFailure(t, test.bugID, findMiss(t, loaded, seedCount, test.metric))
+		})
+	}
+}
