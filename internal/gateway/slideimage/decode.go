@@ -17,15 +17,15 @@ var uprightTransforms = map[uint16]func(image.Image) *image.NRGBA{
 
 // Decode returns the pixels of a JPEG, PNG or WebP file, upright and in full range.
 func Decode(file []byte) (image.Image, error) {
-	// This applies the orientation of a JPEG only.
-	decoded, err := imaging.Decode(bytes.NewReader(file), imaging.AutoOrientation(true))
-	_, format, _ := image.DecodeConfig(bytes.NewReader(file))
-	if err != nil || format == "jpeg" {
-		return decoded, err
+	decoded, format, err := image.Decode(bytes.NewReader(file))
+	if err != nil {
+		return nil, err
 	}
 	switch lossy := decoded.(type) {
 	case *image.YCbCr:
-		expandRange(lossy)
+		if format == "webp" {
+			expandRange(lossy)
+		}
 	case *image.NYCbCrA:
 		expandRange(&lossy.YCbCr)
 	}
@@ -35,11 +35,11 @@ func Decode(file []byte) (image.Image, error) {
 	return decoded, nil
 }
 
-// readOrientation returns 0 if the EXIF data of a PNG or WebP file is absent or damaged.
+// readOrientation returns 0 if the EXIF data of file is absent or damaged.
 func readOrientation(file []byte, format string) (orientation uint16) {
 	_, _ = imagemeta.Decode(imagemeta.Options{
 		R:               bytes.NewReader(file),
-		ImageFormat:     map[string]imagemeta.ImageFormat{"png": imagemeta.PNG, "webp": imagemeta.WebP}[format],
+		ImageFormat:     map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG, "webp": imagemeta.WebP}[format],
 		Sources:         imagemeta.EXIF,
 		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Namespace == "IFD0" && tag.Tag == "Orientation" },
 		HandleTag: func(tag imagemeta.TagInfo) error {

@@ -27,6 +27,14 @@ func TestPNGIsTurnedUpright(t *testing.T) {
 	}
 }
 
+func TestJPEGWithXMPBeforeEXIFIsTurnedUpright(t *testing.T) {
+	const xmp = "http://ns.adobe.com/xap/1.0/\x00<x:xmpmeta/>"
+	photo := slices.Insert(encodeFile(t, encodePhoto, newPage(80, 60)), 2, append([]byte{0xFF, 0xE1, 0, byte(len(xmp) + 2)}, xmp...)...)
+	if converted, _ := convertFile(t, photo); converted.Width != 60 {
+		t.Errorf("width = %d, expected 60", converted.Width)
+	}
+}
+
 func TestConvertedLossyWebPStaysWhite(t *testing.T) {
 	for name, encoded := range map[string]string{
 		"opaque": "UklGRjAAAABXRUJQVlA4ICQAAACwAgCdASogABAAPpE6l0eloyIhMAgAsBIJaQAAeyAA/vhNAAA=",
