@@ -5,14 +5,18 @@ acknowledged and never delivered, or nothing was acknowledged.
 
 **Cause.** A class's ID and an event's index were taken to name one event for ever. A rollback reuses indexes that clients, relays and cores still hold.
 
-**Fix.** A restored majority, like a forced recovery, moves to a random *log epoch* in the high bits of the Raft term. Tickets, watches and proposals
+**Fix.** A restored majority, like a forced recovery, moves to a new *log epoch* in the high bits of the Raft term. Tickets, watches and proposals
 name the epoch. A batch of another epoch has no effect, and a node that learns of another from a leader with a quorum drops the class and dismisses its
 sessions. Students join again with empty state. The directory raises each running class's generation above any that it may have lost.
 
 A counter would repeat when one backup is restored twice. A value drawn by `replica restore` would differ between the replicas.
 
-**Cost.** A rollback ends every session of the shard, also if nothing was lost. Teachers must join again. Tickets hold four bytes less of a person.
-Gateways probe every shard all the time. Two restores of one backup share an epoch about once in a million times.
+The first version added a random step to the highest known epoch. An independent, model-run test of the fix showed that this lost data: the members of a
+second rollback need not know the first, so they could draw the lower epoch, and a survivor of the first then overruled them. Epochs now follow the
+wall clock, and the random step remains for a clock that is evidently wrong. With such a clock that loss is still possible.
 
-**Tests.** `TestEachRestoreStartsALogEpochThatIgnoresEarlierClients`, `TestOpenClientsFollowTwoRestoresOfOneBackup`,
+**Cost.** A rollback ends every session of the shard, also if nothing was lost. Teachers must join again. Tickets hold four bytes less of a person.
+Gateways probe every shard all the time.
+
+**Tests.** `TestSurvivorOfAnEarlierRollbackFollowsTheLaterOne`, `TestEachRestoreStartsALogEpochThatIgnoresEarlierClients`, `TestOpenClientsFollowTwoRestoresOfOneBackup`,
 `TestShardIgnoresABatchOfAnotherLogEpoch`, `TestDirectoryOutranksLostCoreChangesAfterARollback`.

@@ -68,7 +68,7 @@ type ClassRoute struct {
 }
 
 // LogEpoch identifies a group's log between two restores or forced recoveries, each of which can drop committed entries. It is 0
-// before the first, and then grows by a random step.
+// before the first, and then follows the wall clock.
 type LogEpoch uint32
 
 // CoreChange is the newest cores of a class. Generation counts its changes, so it is 0 for a class without one.

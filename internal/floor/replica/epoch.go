@@ -17,12 +17,25 @@ import (
 // into it first proves that its committed state is part of the leader's history.
 const epochTermCount = floor.LogEpochTermCount
 
-// maxEpochStep makes two restores of one backup share an epoch once in a million times, and leaves room for thousands of epochs.
-const maxEpochStep = 1 << 20
+const (
+	// The wall clock advances by epochsPerSecond from the start of 2026, and reaches maxClockEpoch in 2057.
+	epochOriginUnixSeconds, epochsPerSecond, maxClockEpoch = 1_767_225_600, 4, 15 << 28
+	// maxEpochLead is how far a known epoch can be ahead of a working clock.
+	maxEpochLead = 60 * epochsPerSecond
+	// maxEpochStep makes two random epochs equal once in a million times.
+	maxEpochStep = 1 << 20
+)
 
-// drawEpochStart returns the first term of a random epoch. It skips the one after that of term, for adoptPartialSnapshot.
-func (n *Node) drawEpochStart(term uint64) uint64 {
-	return getEpochStart(term) + (2+n.random.Uint64N(maxEpochStep))*epochTermCount
+// drawEpochStart returns the first term of a new epoch. It skips the one after that of term, for adoptPartialSnapshot.
+//
+// The replicas of one rollback may not know of an earlier one, whose survivors would win with a higher epoch. So epochs follow the
+// wall clock. If that is evidently wrong, a random step at least keeps them distinct.
+func (n *Node) drawEpochStart(term uint64, unixSeconds uint32) uint64 {
+	lowest, clockEpoch := int64(floor.GetLogEpoch(term))+2, (int64(unixSeconds)-epochOriginUnixSeconds)*epochsPerSecond
+	if clockEpoch+maxEpochLead < lowest || clockEpoch > maxClockEpoch {
+		clockEpoch = lowest + int64(n.random.Uint64N(maxEpochStep))
+	}
+	return uint64(max(lowest, clockEpoch)) * epochTermCount
 }
 
 // getEpochStart returns the first term of the epoch of term.

@@ -253,7 +253,7 @@ func (r *recovery) evaluateReports(now timeline.Instant) {
 	switch {
 	case r.isMajorityLost:
 	case missingCount > 0 || mayHaveLostEntries || !r.isAdmitted && summary.lostCount+summary.restoredCount > minority:
-		r.applyOverride(now, g.node.drawEpochStart(term), newest)
+		r.applyOverride(now, g.node.drawEpochStart(term, g.capacity.observeConditions().UnixSeconds), newest)
 	case !r.isAdmitted:
 		r.admitReplica(now, term, newest)
 	case comparePositions(newest, r.required) < 0:

@@ -5,7 +5,9 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -47,5 +49,31 @@ func TestRestoreRefusesAShardThatTheClusterLacks(t *testing.T) {
 	requireSuccess(t, writeBackup(&backup, readDiskSample(t, formatVersion)))
 	if _, err := restoreSingleReplica(1, backup.Bytes()); err == nil || !strings.Contains(err.Error(), "holds shard 1") {
 		t.Errorf("error = %v, expected one that names shard 1", err)
+	}
+}
+
+func TestSurvivorOfAnEarlierRollbackFollowsTheLaterOne(t *testing.T) {
+	for seed := range uint64(8) {
+		c := newTestCluster(t, seed, 3, 0)
+		c.config.ObserveConditions = func() floor.Conditions {
+			return floor.Conditions{UnixSeconds: 1_800_000_000 + uint32(c.kernel.GetTime()/time.Second)}
+		}
+		backup := c.takeBackup(1)
+		c.restoreNodes(backup, 1, 2, 3)
+		_, err := c.addGateway(50).createClass("overruled")
+		requireSuccess(t, err)
+		c.kernel.RunFor(5 * time.Second)
+		c.killNode(1)
+		c.restoreNodes(backup, 2, 3)
+		c.forceRecovery(2)
+		c.kernel.RunFor(2 * forceLifetime)
+		_, err = c.addGateway(51).createClass("acknowledged")
+		requireSuccess(t, err)
+		c.startNode(1)
+		c.kernel.RunFor(5 * time.Second)
+		gateway := c.addGateway(52)
+		if _, err = gateway.runByName(gateway.LookupClass, "acknowledged"); err != nil || !c.isServing(1) {
+			t.Errorf("seed %d: node 1 serves: %t, and the lookup has error %v", seed, c.isServing(1), err)
+		}
 	}
 }
