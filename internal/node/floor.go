@@ -38,6 +38,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 		return role{}, fmt.Errorf("open data directory %s: %w", dataDirectory, err)
 	}
 	p.startTask(ctx, server.Run)
+	p.startTask(ctx, server.WatchDisk)
 	p.startTask(ctx, scaleProcessors)
 	p.mesh.Start(func(from link.Address, _ uint8, message []byte) bool {
 		server.Deliver(from, message)

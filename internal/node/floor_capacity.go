@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -72,12 +74,14 @@ func (m *capacityMonitor) measureCapacity() {
 	if reserve := min(max(minFreeMemoryShare*limit, minFreeMemorySize), limit/2); float64(measured.LiveHeapBytes) > limit-reserve {
 		measured.MemoryFull = 1
 	}
-	// The directory does not exist before the first start.
+	// The directory does not exist before the first start. After any other error no space is known to be free.
 	if usage, err := vfs.Default.GetDiskUsage(m.dataDirectory); err == nil {
 		measured.FreeDiskBytes = int64(usage.AvailBytes)
 		if float64(usage.AvailBytes) < min(minFreeDiskShare*float64(usage.TotalBytes), minFreeDiskSize) {
 			measured.DiskFull = 1
 		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		measured.DiskFull = 1
 	}
 	m.latest.Store(&measured)
 }

@@ -16,7 +16,8 @@ const (
 )
 
 // capacity decides the floor.Conditions of a leader's proposals. Every replica stores what the leader accepts, so all count.
-// A replica whose memory overflows dies, so one suffices to refuse. One with a full disk only stalls, which the group survives.
+// A replica whose memory overflows dies, so one suffices to refuse. One with a full disk only stalls, which the group survives
+// while a majority answers and has space.
 type capacity struct {
 	group   *group
 	reports map[link.NodeID]capacityReport
@@ -68,6 +69,18 @@ func (c *capacity) getGroupConditions(now timeline.Instant) floor.Conditions {
 		}
 	}
 	conditions.RuleVersion = floor.CurrentRules
-	conditions.IsDiskFull = 2*fullDiskCount >= len(c.group.replicas)
+	conditions.IsDiskFull = fullDiskCount > 0 && 2*(fullDiskCount+c.countSilentFollowers(now)) >= len(c.group.replicas)
 	return conditions
+}
+
+// countSilentFollowers counts those that neither answer this leader nor report a full disk. A replica whose disk has no space
+// at all is one of them.
+func (c *capacity) countSilentFollowers(now timeline.Instant) (count int) {
+	for id, follower := range c.group.election.followers {
+		report := c.reports[link.NodeID(id)]
+		if now >= follower.activeUntil && (now >= report.expiry || !report.IsDiskFull) {
+			count++
+		}
+	}
+	return count
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -15,19 +16,31 @@ import (
 // fullDiskRetryInterval is the period at which a write to a full disk is tried again.
 const fullDiskRetryInterval = 100 * time.Millisecond
 
+// compactionRetryInterval delays the compaction after one that has found the disk full.
+const compactionRetryInterval = 3 * time.Second
+
+// compactionCategory is the category with which Pebble creates the output of compactions, but not of flushes.
+const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
 // retryingFS turns a full disk into a slow one: an operation that needs space blocks until there is some.
 // Pebble would end the process instead. A failed fsync is not repeated, because the kernel may have
-// discarded the pages.
+// discarded the pages. A compaction does not wait: it fails, so that Pebble deletes its output and tries again.
 type retryingFS struct {
 	vfs.FS
 	logger       *slog.Logger
 	waitingCount atomic.Int32
+	// hasFailedCompaction is set from a compaction's failure for lack of space until the next attempt.
+	hasFailedCompaction atomic.Bool
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func retryWhileFull[T any](files *retryingFS, operation func() (T, error)) (T, error) {
 	for attempt := 0; ; attempt++ {
 		result, err := operation()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isOutOfSpace(err) {
 			if attempt > 0 {
 				files.waitingCount.Add(-1)
 			}
@@ -55,7 +68,44 @@ func (f *retryingFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (f *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	if category != compactionCategory {
+		return f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	}
+	if f.hasFailedCompaction.Load() {
+		time.Sleep(compactionRetryInterval)
+		f.hasFailedCompaction.Store(false)
+	}
+	file, err := f.FS.Create(name, category)
+	if err != nil {
+		return nil, f.recordCompactionError(err)
+	}
+	return compactionFile{File: file, files: f}, nil
+}
+
+func (f *retryingFS) recordCompactionError(err error) error {
+	if isOutOfSpace(err) && !f.hasFailedCompaction.Swap(true) {
+		f.logger.Warn("disk has no space for a compaction", slog.Any("error", err))
+	}
+	return err
+}
+
+// getCompactionConcurrency lets Pebble drop the tables of a deleted range, which needs no space, while a failed compaction
+// waits for its next attempt in the only regular slot.
+func (f *retryingFS) getCompactionConcurrency() (lower, upper int) {
+	if f.hasFailedCompaction.Load() {
+		return 1, math.MaxInt
+	}
+	return 1, 1
+}
+
+type compactionFile struct {
+	vfs.File
+	files *retryingFS
+}
+
+func (f compactionFile) Write(data []byte) (int, error) {
+	size, err := f.File.Write(data)
+	return size, f.files.recordCompactionError(err)
 }
 
 func (f *retryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {

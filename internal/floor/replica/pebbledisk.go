@@ -1,18 +1,21 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -29,6 +32,12 @@ const (
 	pebbleCompactionDepth  = 32
 	pebbleMaxLevel0Depth   = 1000
 )
+
+// pebbleDiskSizePerDepth reduces the depth on a disk below 4 GiB, so that the output of a compaction fits into the reserve.
+const pebbleDiskSizePerDepth = 128 << 20
+
+// errNewerStore marks a store that is intact for a later release.
+var errNewerStore = errors.New("a newer release has written the store")
 
 // batchOverhead bounds the framing of one mutation in a Pebble batch, and that of the batch with its write count.
 const batchOverhead = 64
@@ -49,11 +58,14 @@ type pebbleDisk struct {
 	completions chan error
 	isDurable   bool
 	corruptions chan error
+	// failures carries the first error of a read or of Pebble's background work that is neither damage nor a full disk.
+	failures  chan error
+	reclaimer spaceReclaimer
 }
 
 func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbleDisk, error) {
 	d := &pebbleDisk{directory: filepath.Clean(directory), logger: logger, completions: make(chan error, 1)}
-	d.files = &retryingFS{FS: files, logger: logger}
+	d.files, d.failures = &retryingFS{FS: files, logger: logger}, make(chan error, 1)
 	err := createDurableDirectory(d.files, d.directory)
 	if err == nil {
 		// This lock outlasts Pebble's own, which a damaged store does not hold.
@@ -107,22 +119,70 @@ func (d *pebbleDisk) recordCorruption(info pebble.DataCorruptionInfo) {
 	}
 }
 
+// recordFailure ends WatchDisk, and leaves the store as it is. Pebble itself repeats a failed flush or compaction forever.
+func (d *pebbleDisk) recordFailure(err error) {
+	if err == nil || isOutOfSpace(err) {
+		return
+	}
+	select {
+	case d.failures <- err:
+	default:
+	}
+}
+
+// WatchDisk returns the first I/O error of a read, a flush or a compaction, or nil when ctx ends. After an error the caller must
+// end Run, so that the other replicas serve. A restart on the same store is safe.
+func (s *Server) WatchDisk(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-s.disk.failures:
+		return fmt.Errorf("access floor data: %w", err)
+	}
+}
+
+// checkPebbleFormat precedes pebble.Open, whose error for an unknown format cannot be told from damage.
+func (d *pebbleDisk) checkPebbleFormat() error {
+	marker, err := atomicfs.ReadMarker(d.files, d.getStorePath(), "format-version")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if version, err := strconv.ParseUint(marker, 10, 64); err == nil && version > uint64(pebble.FormatNewest) {
+		return fmt.Errorf("%w: Pebble format %d exceeds %d", errNewerStore, version, uint64(pebble.FormatNewest))
+	}
+	return nil
+}
+
+func (d *pebbleDisk) getCompactionDepth() int {
+	usage, err := d.files.GetDiskUsage(d.directory)
+	if err != nil {
+		return pebbleCompactionDepth
+	}
+	return int(min(max(usage.TotalBytes/pebbleDiskSizePerDepth, 2), pebbleCompactionDepth))
+}
+
 func (d *pebbleDisk) openDatabase() (err error) {
+	if err := d.checkPebbleFormat(); err != nil {
+		return err
+	}
 	if _, err := d.files.Stat(d.getDamageFlagPath()); err == nil {
 		return errors.New("an earlier run has found a damaged file")
 	}
 	d.corruptions = make(chan error, 1)
+	depth := d.getCompactionDepth()
 	d.database, err = pebble.Open(d.getStorePath(), &pebble.Options{
 		// A fixed format keeps an upgrade of Pebble from changing the files.
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
 		MemTableSize:                pebbleMemTableSize,
 		MemTableStopWritesThreshold: pebbleMaxMemTableCount,
-		L0CompactionThreshold:       pebbleCompactionDepth,
+		L0CompactionThreshold:       depth,
+		LBaseMaxBytes:               int64(depth) * pebbleMemTableSize / 2,
+		CompactionConcurrencyRange:  d.files.getCompactionConcurrency,
 		L0StopWritesThreshold:       pebbleMaxLevel0Depth,
 		FS:                          d.files,
 		Merger:                      sumMerger,
 		Logger:                      libraryLogger{d.logger},
-		EventListener:               &pebble.EventListener{DataCorruption: d.recordCorruption},
+		EventListener:               &pebble.EventListener{DataCorruption: d.recordCorruption, BackgroundError: d.recordFailure},
 	})
 	if err != nil {
 		return err
@@ -133,7 +193,7 @@ func (d *pebbleDisk) openDatabase() (err error) {
 // markDamage wraps link.ErrDamagedStore around every error that comes from the store's content. An error of the
 // operating system, such as a missing permission, says nothing about the content.
 func markDamage(err error) error {
-	if errno, isSystem := errors.AsType[syscall.Errno](err); err == nil || (isSystem && errno != syscall.ENOENT) {
+	if errno, isSystem := errors.AsType[syscall.Errno](err); err == nil || (isSystem && errno != syscall.ENOENT) || errors.Is(err, errNewerStore) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", link.ErrDamagedStore, err)
@@ -150,6 +210,7 @@ func (d *pebbleDisk) Scan(start, end []byte, visit func(key, value []byte) error
 	}
 	iterator, err := d.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
+		d.recordFailure(err)
 		return markDamage(err)
 	}
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
@@ -158,7 +219,9 @@ func (d *pebbleDisk) Scan(start, end []byte, visit func(key, value []byte) error
 			err = visit(iterator.Key(), value)
 		}
 	}
-	return errors.Join(err, markDamage(iterator.Close()))
+	readErr := iterator.Close()
+	d.recordFailure(readErr)
+	return errors.Join(err, markDamage(readErr))
 }
 
 // Replace keeps the damaged store beside the new one, for the operator to inspect or delete.
@@ -202,6 +265,9 @@ func (d *pebbleDisk) commitMutations(mutations []link.Mutation) error {
 	if err == nil {
 		err = batch.Commit(pebble.Sync)
 	}
+	if err == nil {
+		d.reclaimer.addDeletions(d.database, mutations)
+	}
 	return errors.Join(err, batch.Close())
 }
 
@@ -215,6 +281,7 @@ func (d *pebbleDisk) closeDatabase() error {
 		return fmt.Errorf("close %s: %w", d.directory, syscall.ENOSPC)
 	}
 	d.writer.Wait()
+	d.reclaimer.stopCompactions()
 	if d.database == nil {
 		return d.lock.Close()
 	}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+)
+
+const (
+	// reclaimInterval lets one flush cover several deletions, and the snapshot that follows each.
+	reclaimInterval = time.Second
+	// minReclaimSize exceeds the blocks at a range's two ends, which Pebble's estimate includes even if the range is empty.
+	minReclaimSize = 4 * floor.ChunkSize
+)
+
+// spaceReclaimer compacts the ranges of deleted files in the background. Pebble compacts only in response to writes, and a
+// cluster with full disks refuses the large ones.
+type spaceReclaimer struct {
+	// cancel is nil until the first deletion.
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mutex     sync.Mutex
+	deletions []link.Mutation
+}
+
+// addDeletions takes the committed mutations of one write. Calls must not overlap each other or stopCompactions.
+func (r *spaceReclaimer) addDeletions(database *pebble.DB, mutations []link.Mutation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, mutation := range mutations {
+		if mutation.End != nil && mutation.Key[0] == keyFile {
+			r.deletions = append(r.deletions, mutation)
+		}
+	}
+	if len(r.deletions) > 0 && r.cancel == nil {
+		var ctx context.Context
+		ctx, r.cancel = context.WithCancel(context.Background())
+		r.running.Go(func() { r.runCompactions(ctx, database) })
+	}
+}
+
+func (r *spaceReclaimer) runCompactions(ctx context.Context, database *pebble.DB) {
+	var due []link.Mutation
+	for {
+		r.mutex.Lock()
+		due, r.deletions = append(due, r.deletions...), nil
+		r.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reclaimInterval):
+		}
+		if len(due) > 0 {
+			due = compactRanges(ctx, database, due)
+		}
+	}
+}
+
+// compactRanges returns the deletions that need another attempt. Pebble reports their errors to its event listener.
+func compactRanges(ctx context.Context, database *pebble.DB, deletions []link.Mutation) (failed []link.Mutation) {
+	flushed, err := database.AsyncFlush()
+	if err != nil {
+		return deletions
+	}
+	select {
+	case <-ctx.Done():
+		return deletions
+	case <-flushed:
+	}
+	for _, deletion := range deletions {
+		size, err := database.EstimateDiskUsage(deletion.Key, deletion.End)
+		if err == nil && size >= minReclaimSize && ctx.Err() == nil {
+			err = database.Compact(ctx, deletion.Key, deletion.End, true)
+		}
+		if err != nil {
+			failed = append(failed, deletion)
+		}
+	}
+	return failed
+}
+
+// stopCompactions must precede the closing of the database.
+func (r *spaceReclaimer) stopCompactions() {
+	if r.cancel != nil {
+		r.cancel()
+		r.running.Wait()
+	}
+}
