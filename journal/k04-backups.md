@@ -18,4 +18,5 @@ backups, and a forced recovery during a transfer. A new backup first waits for R
 **Cost.** A backup without a quorum needs `--allow-stale`. Several backups are read twice.
 
 **Tests.** `TestRollbackToAPartialSnapshotServesEveryClass`, `TestBarrierWaitsForEveryAcknowledgedWrite`, `TestRestoreTakesTheMostRecentBackup`,
-`TestRestoreRefusesAShardThatTheClusterLacks`, `TestReplacedReplicaGetsAFreeDebugPort`.
+`TestRestoreRefusesAShardThatTheClusterLacks`, `TestReplacedReplicaGetsAFreeDebugPort`, `TestFaultRestoreFailsOnAFullDisk`,
+`TestBackupFailsWhenTheNodeStalls`.

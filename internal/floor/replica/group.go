@@ -385,7 +385,8 @@ func (g *group) prepareSend(now timeline.Instant, message *raftpb.Message) {
 		message.Context = append(binary.BigEndian.AppendUint64(nil, g.node.incarnation), message.Context...)
 	case raftpb.MsgAppResp:
 		acknowledged := logPosition{Term: message.GetTerm(), Index: message.GetIndex()}
-		if !message.GetReject() && comparePositions(acknowledged, g.matched) > 0 {
+		// The answer to a deposed leader has index 0, and acknowledges nothing.
+		if !message.GetReject() && acknowledged.Index > 0 && comparePositions(acknowledged, g.matched) > 0 {
 			g.matched = acknowledged
 		}
 	case raftpb.MsgSnap:

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
@@ -75,5 +77,21 @@ func TestSurvivorOfAnEarlierRollbackFollowsTheLaterOne(t *testing.T) {
 		if _, err = gateway.runByName(gateway.LookupClass, "acknowledged"); err != nil || !c.isServing(1) {
 			t.Errorf("seed %d: node 1 serves: %t, and the lookup has error %v", seed, c.isServing(1), err)
 		}
+	}
+}
+
+func TestAnswerToADeposedLeaderDoesNotEndTheCheckForDivergence(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 0)
+	c.addPerson(link.RoleTeacher, "teacher", c.cores[0]).requireAccepted(newDraw(1))
+	leader, now := c.findLeader(), kernel.Origin.Add(c.kernel.GetTime())
+	g := c.nodes[leader%3+1].groups[0]
+	oldTerm, newTerm := g.hardState.GetTerm(), uint64(2*epochTermCount)
+	g.advanceTerm(newTerm)
+	g.stepMessage(now, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(leader)), Term: &oldTerm})
+	c.killNode(leader)
+	c.killNode((leader+1)%3 + 1)
+	c.kernel.RunFor(time.Second)
+	if !g.mayHaveDiverged(&raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: &newTerm, Index: new(initialPosition.Index)}) {
+		t.Error("an append of a later epoch below the commit index is not taken for a divergence")
 	}
 }

@@ -182,7 +182,11 @@ func TestSlowTransferFinishesAfterAForcedRecovery(t *testing.T) {
 	c.addLargeClasses(8)
 	c.jobDuration = snapshotTimeout / 8
 	c.restartEmpty(2)
+	original := c.nodes[2].groups[0]
 	elapsed := c.waitUntil(time.Minute, "recovery", func() bool { return c.isServing(2) })
+	if c.nodes[2].groups[0] != original {
+		t.Error("the replica has discarded the parts of its own transfer")
+	}
 	if elapsed < snapshotTimeout {
 		t.Errorf("the transfer took %v, expected more than snapshotTimeout", elapsed)
 	}
