@@ -16,6 +16,9 @@ chunk and discarded it. And mutes only travelled down the tree.
 version. Cores take the mutes of suspended sessions. Every child sends its parents the mutes that they lack. Nodes sign the chunk, so
 a student can return a mute and cannot invent one.
 
+An independent, model-run test then showed that a replaced session's pending unmute took effect when its network returned. A core now
+leaves out the mutes of a session that precedes the log's teacher (`TestReplacedSessionCannotUnmute`).
+
 **Rejected.** Recovery from relays alone fails the third case when the relays restart too. Resending until the echo is unnecessary
 once no chunk is refused.
 

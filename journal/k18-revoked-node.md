@@ -10,6 +10,9 @@
 file, in both directions. Closing connections in the reload itself was rejected: it would miss a handshake that was verified before the reload
 and completes after it.
 
+An independent, model-run test then found that a revoked gateway kept its WHEP feeds, which use people's tickets. Such a ticket now names its
+gateway, and ends with that entry (`TestProxiedConnectionOfARevokedGatewayCloses`).
+
 **Cost.** Two map lookups a second for each connection between nodes. A relay holds the ticket key, so whoever controls it can make
 people's tickets until that key is retired, and a person's connection that is already open stays open.
 

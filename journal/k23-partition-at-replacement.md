@@ -12,6 +12,10 @@ its region's relays dialed the dead ones.
 not name decides on the connection's first datagram. A node's connection also closes when that node becomes a core of the class, or
 ceases to be one: a core that learned of the change late took its new peer for a relay for good.
 
+An independent, model-run test then cut off a region with its teacher. After 20 s the gateways replaced that core, a viewer carried the
+change across, and everyone fell silent. A node now postpones an attested change that replaces the core from which it gets the teacher,
+and a core's newer epoch no longer draws viewers from such a path (`teacher-core-replaced.yaml`).
+
 **Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
 
 **Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed.

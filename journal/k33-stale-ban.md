@@ -7,12 +7,11 @@
 **Cause.** A node dismissed by the exclusions that it had, however old, and a dismissal ends the session.
 
 **Fix.** A node withholds everything from a student whom it has as excluded, so the client tries other nodes. It dismisses at once only
-for an exclusion that is newer than the connection. Otherwise it waits for 1 s of heartbeats from a core that reaches the quorum or
-hears every other core.
+for an exclusion that is newer than the connection. Otherwise it waits for 1 s of heartbeats from a core that reaches the quorum.
 
-**Rejected.** `hasCurrentExclusions` is not enough: a region with its own core has fresh heartbeats behind the partition. Requiring a quorum
-would leave a banned student without an explanation through every outage of floor control.
+**Rejected.** `hasCurrentExclusions` is not enough: a region with its own core has fresh heartbeats behind the partition. A first version
+also trusted cores that all hear each other. An independent, model-run test refuted that: a gateway's unban is acknowledged without any core.
 
-**Cost.** A bit of the heartbeat. A banned student is told 1 s later, and not while both a core and the quorum are missing.
+**Cost.** A banned student is told 1 s later, and not during an outage of floor control.
 
 **Test.** `TestUnbannedStudentPassesOverARelayThatLacksTheUnban`.

@@ -9,7 +9,8 @@ its own encoding, and above 64 MiB the cache released encodings that had readers
 
 Joiners of a page over 1 MiB now share one encoding, and each gets the page's later events after it. All six joiners load it in 45 to 62 s,
 about as without later joiners. An encoding also stays while its reader waits behind a backlog of events, and a checkpoint no
-longer encodes a page that is far too large for it.
+longer encodes a page that is far too large for it. A page's size counts the strokes that a clear has removed: an independent,
+model-run test showed the restarts again on a cleared page. It also showed that each page turn restarted a transfer, which now only pauses.
 
 | Rejected | Reason |
 |---|---|

@@ -6,6 +6,7 @@
 |---|---|---|
 | A teacher who returned after 7 s had no video | A core held the epoch, and only teachers sealed | Any holder seals. Cores pass the claim on |
 | Cores restarted between two sessions, and video and speakers stopped | Only the cores' memory had the seal | The seal is a `wire.Attestation`, which relays and clients keep |
+| A teacher who returned to an empty class had no video | The core dropped the idle class without a seal | A core seals when it drops a class or drains, and keeps the seal |
 | By the code, a burst of loss turned a close into a crash | The seal was sent once | The Go client's `Close` waits for its acknowledgement |
 | A second session failed, and the first was silent for 5.5 s | An open connection counted as alive | A session that is silent for 2 s suspends no other |
 | After every node's restart, a scheduled class's teacher was not heard | An unknown lifecycle counted as not started | The start is an attestation too. If nobody has it, the teacher's Start applies at once |

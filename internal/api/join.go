@@ -16,6 +16,9 @@ import (
 
 // Request is the body of POST /v1/join.
 type Request struct {
+	// IsProxied is set if the gateway itself will connect, so that its revocation ends the session.
+	IsProxied bool `json:"-"`
+
 	Token string `json:"token"`
 	// Fingerprint identifies the certificate that the client presents to every node.
 	Fingerprint auth.Fingerprint `json:"fingerprint"`

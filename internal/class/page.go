@@ -145,13 +145,19 @@ func (b *Board) GetMissingPages() PageSet { return b.missing }
 // IsPageMissing reports whether GetMissingPages contains pageIndex.
 func (b *Board) IsPageMissing(pageIndex uint16) bool { return b.missing.Contains(pageIndex) }
 
-// EstimatePageSize estimates the size of a board page's encoding, without the strokes that a clear has removed.
+// EstimatePageSize estimates the size of a board page's encoding, which includes the strokes that undoing a clear would restore.
 func EstimatePageSize(b *Board, pageIndex uint16) int {
 	if int(pageIndex) >= len(b.pages) {
 		return 0
 	}
-	current := b.pages[pageIndex].current
-	return current.size - current.strokes.Len()*(strokeSize-maxStrokeHeaderSize)
+	estimateSize := func(l *layer) int { return l.size - l.strokes.Len()*(strokeSize-maxStrokeHeaderSize) }
+	size := estimateSize(b.pages[pageIndex].current)
+	for _, record := range b.pages[pageIndex].history {
+		if record.kind == BoardClear {
+			size += estimateSize(record.layer)
+		}
+	}
+	return size
 }
 
 // AppendPage appends the encoding of a page that is not missing. Equal pages have equal encodings.

@@ -69,6 +69,7 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 	h.channel.ReplicateState(h.upstream, fanout.Signer{Route: route, Sign: core.config.Floor.Sign})
 	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
+	h.restoreSeal()
 	h.dialPeers()
 	core.floor.Watch(now, route, 0)
 	return h
@@ -139,6 +140,7 @@ func (h *hostedClass) closeIfIdle(now timeline.Instant) bool {
 }
 
 func (h *hostedClass) closeClass(now timeline.Instant) {
+	h.retainSeal(now)
 	h.upstream.Close()
 	h.core.server.CloseChannel(now, h.channel)
 	h.core.floor.Unwatch(h.route.ID)

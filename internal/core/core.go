@@ -58,13 +58,14 @@ type Core struct {
 	aliveAt     timeline.Instant
 	// unassigned holds the connections for classes of which this node is not known to be a core, until their first datagram.
 	unassigned map[link.ConnID]link.Identity
+	seals      retainedSeals
 
 	stampedEvents, refusedFrames uint64
 }
 
 // New returns a core without classes. It hosts a class from the first connection or gateway's request for it.
 func New(config Config, network link.Network, mesh link.Mesh) *Core {
-	c := &Core{config: config, host: stream.NewHost(network), unassigned: map[link.ConnID]link.Identity{}}
+	c := &Core{config: config, host: stream.NewHost(network), unassigned: map[link.ConnID]link.Identity{}, seals: retainedSeals{}}
 	c.server = fanout.NewServer(c.host)
 	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
@@ -202,7 +203,12 @@ func (s floorSink) HandleHandCount(_ timeline.Instant, id class.ID, count uint32
 }
 
 // StartDrain asks every child to move to another core. The core serves each until it has.
-func (c *Core) StartDrain(timeline.Instant) { c.host.State.IsDraining = true }
+func (c *Core) StartDrain(timeline.Instant) {
+	c.host.State.IsDraining = true
+	for _, hosted := range c.classes {
+		hosted.sealOwnEpoch()
+	}
+}
 
 // IsDrained reports whether no child but the other cores has an active subscription.
 func (c *Core) IsDrained() bool {

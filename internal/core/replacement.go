@@ -30,7 +30,11 @@ func (c *Core) openIfAttested(now timeline.Instant, conn link.ConnID, peer link.
 	delete(c.unassigned, conn)
 	signer := fanout.Signer{Route: peer.Class, Sign: c.config.Floor.Sign}
 	if attestation := wire.FindAttestation(datagram, wire.AttestationCores); attestation != nil && signer.VerifyAttestation(attestation) {
-		c.coreChanges.AddAttestation(now, peer.Class, attestation, c.changeCores)
+		var teacherCore link.NodeID
+		if hosted := c.findClass(peer.Class.ID); hosted != nil {
+			teacherCore = hosted.getTeacherCore(now)
+		}
+		c.coreChanges.AddAttestation(now, peer.Class, attestation, teacherCore, c.changeCores)
 	}
 	if slices.Contains(c.coreChanges.UpdateIdentity(&peer).Class.Cores[:], c.config.Self) {
 		c.HandleOpen(now, conn, &peer)
@@ -43,7 +47,8 @@ func (c *Core) applyAttestedChanges(now timeline.Instant) {
 	// changeCores can delete the class.
 	for index := len(c.classes) - 1; index >= 0; index-- {
 		hosted := c.classes[index]
-		c.coreChanges.AddAttestation(now, hosted.route, &hosted.upstream.Attestations[wire.AttestationCores], c.changeCores)
+		attestation := &hosted.upstream.Attestations[wire.AttestationCores]
+		c.coreChanges.AddAttestation(now, hosted.route, attestation, hosted.getTeacherCore(now), c.changeCores)
 	}
 }
 

@@ -95,6 +95,7 @@ func (h *hostedClass) advanceStamping(now timeline.Instant) {
 		s.AddStamps(&s.stamper.Output.Stamps)
 	}
 	h.exchangeSeal()
+	h.mergeTeacherMutes()
 	h.forwardStampedEvents(now)
 	h.releaseHeldFrames(now)
 	h.core.floor.ReportStamps(h.route.ID, &s.Stamps, isHolder || h.findTeacher() != nil)

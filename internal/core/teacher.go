@@ -31,3 +31,12 @@ func (h *hostedClass) dismissReplacedTeachers(now timeline.Instant) {
 		}
 	}
 }
+
+// mergeTeacherMutes leaves out the sessions that the log has replaced with a later one. A session that is only suspended may mute.
+func (h *hostedClass) mergeTeacherMutes() {
+	for _, p := range h.teachers {
+		if p.Identity.Session >= h.stamping.Head.Epoch.Teacher {
+			h.upstream.Merger.AddMutes(p.TeacherMutes)
+		}
+	}
+}

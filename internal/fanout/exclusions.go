@@ -82,7 +82,7 @@ func (c *Channel) reloadExclusions() {
 
 // ConfirmExclusions records whether heartbeat shows that the channel has every acknowledged removal, ban and unban.
 func (c *Channel) ConfirmExclusions(now timeline.Instant, heartbeat *wire.Heartbeat) {
-	if !heartbeat.MayLackEvents() && heartbeat.EventIndex < c.GetNextEventIndex() && c.HasExclusions() {
+	if heartbeat.HasQuorum && heartbeat.EventIndex < c.GetNextEventIndex() && c.HasExclusions() {
 		c.admissionState.completeSince = cmp.Or(c.admissionState.getCompleteSince(now), now)
 		c.admissionState.completeAt = now
 	}

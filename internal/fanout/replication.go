@@ -79,12 +79,14 @@ func (c *Channel) publishMutes() {
 	}
 }
 
-// mergeMutes also takes the mutes of a suspended teacher, because a chunk that is acknowledged is not sent again.
 func (s *Subscriber) mergeMutes(signed *wire.SignedMutes) {
+	if s.TeacherMutes != nil {
+		s.TeacherMutes.Merge(&signed.Mutes)
+		return
+	}
 	r := &s.channel.replication
 	known, _ := r.upstream.Merger.GetMutes()
-	isTrusted := s.Identity.Role == link.RoleTeacher || s.Identity.Role == link.RoleNode
-	if signed.Mutes.HasNewerThan(known) && (isTrusted || slices.Contains(r.signMutes(*signed), signed.Signature)) {
+	if signed.Mutes.HasNewerThan(known) && (s.Identity.Role == link.RoleNode || slices.Contains(r.signMutes(*signed), signed.Signature)) {
 		r.upstream.Merger.AddMutes(&signed.Mutes)
 	}
 }

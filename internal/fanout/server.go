@@ -112,6 +112,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	}
 	subscriber.Feed = feed.NewFeed(mode, channel.Buffer, &subscriber.Session)
 	if identity.Role == link.RoleTeacher {
+		subscriber.TeacherMutes = &class.Mutes{}
 		subscriber.Feed.Sign = func(message []byte) uint64 { return channel.replication.signMessage(message)[0] }
 	}
 	if subscriber.isImmediate() {

@@ -39,6 +39,8 @@ type Subscriber struct {
 	Identity     link.Identity
 	// Restorer is set only for a teacher at a core.
 	Restorer *stream.Restorer
+	// TeacherMutes collects the mutes that a teacher has sent, and is nil for anyone else. A core decides whether they apply.
+	TeacherMutes *class.Mutes
 
 	channel *Channel
 	// answers holds the chunks that wait for room in the session's queue.

@@ -225,8 +225,12 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		Relays:   g.getEndpoints(relays),
 		Cores:    g.getEndpoints(joined.Cores[:]),
 	}
+	identity := reply.GetIdentity()
+	if request.IsProxied {
+		identity.Node = g.config.Self.ID
+	}
 	reply.Ticket, err = g.config.Tickets.Seal(auth.Ticket{
-		Identity:    reply.GetIdentity(),
+		Identity:    identity,
 		Expiry:      time.Now().Add(auth.TicketLifetime),
 		Certificate: request.Fingerprint.GetPrefix(),
 	})

@@ -82,7 +82,7 @@ type CoreChange struct {
 type Identity struct {
 	Class ClassRoute
 	Role  Role
-	// User and Name are set for people, Node for RoleNode.
+	// User and Name are set for people. Node is set for RoleNode, and for a gateway that connects on behalf of people.
 	User class.UserID
 	Name string
 	// IsDigest is set if User holds only the result of GetDigest. The peer then sends its user ID and name.

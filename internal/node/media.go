@@ -180,6 +180,9 @@ func (p *process) openTicket(sealed string) (transport.Admission, error) {
 	if err != nil {
 		return transport.Admission{}, err
 	}
+	if node := ticket.Identity.Node; node != 0 && p.settings.Load().nodes[node] == nil {
+		return transport.Admission{}, fmt.Errorf("the ticket is that of node %d, which the cluster file lacks", node)
+	}
 	ticket.Identity.Certificate = ticket.Certificate
 	return transport.Admission{
 		Identity:    ticket.Identity,

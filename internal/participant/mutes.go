@@ -45,7 +45,7 @@ func (p *Participant) getPendingMutes() (pending class.Mutes) {
 	confirmed, _ := p.upstream.Merger.GetMutes()
 	for slot, mute := range &p.requestedMutes {
 		isReleased := mute.Invitation < p.upstream.Merger.GetNextEvent() && mute.Invitation != p.handoff.stage[slot].Invitation
-		if mute.IsNewerThan(confirmed[slot]) && !isReleased {
+		if mute.IsNewerThan(confirmed[slot]) && !isReleased && p.dismissal == 0 {
 			pending[slot] = mute
 		}
 	}

@@ -73,6 +73,14 @@ func (c *relayedClass) expireHeartbeat(now timeline.Instant) {
 	}
 }
 
+// getTeacherCore returns the core from which the teacher's video arrives, or 0.
+func (c *relayedClass) getTeacherCore() link.NodeID {
+	if c.heartbeatExpiry == 0 {
+		return 0
+	}
+	return c.heartbeat.TeacherCore
+}
+
 func (c *relayedClass) closeIfIdle(now timeline.Instant) bool {
 	isIdle := c.subscriberCount == 0 && now.Sub(c.idleSince) > idleTimeout
 	if isIdle {

@@ -36,7 +36,8 @@ type evidence struct {
 	arrivedAt timeline.Instant
 	// isStale is set if the parent that has shown time lacks the teacher.
 	isStale bool
-	epoch   uint64
+	// epoch is the newest of any parent, and teacherEpoch that of any parent with a teacher.
+	epoch, teacherEpoch uint64
 }
 
 func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
@@ -49,8 +50,20 @@ func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
 			best.time, best.arrivedAt, best.isStale = heartbeat.Time, p.observed.HeartbeatAt, s.lacksTeacher(heartbeat)
 		}
 		best.epoch = max(best.epoch, uint64(heartbeat.Epoch))
+		if heartbeat.TeacherCore != 0 {
+			best.teacherEpoch = max(best.teacherEpoch, uint64(heartbeat.Epoch))
+		}
 	}
 	return best
+}
+
+// hasNewerEpoch compares a parent that is cut off with a teacher only with others that have one. A core's epoch is no reason
+// to leave the teacher.
+func (best *evidence) hasNewerEpoch(heartbeat *wire.Heartbeat) bool {
+	if heartbeat.TeacherCore != 0 && heartbeat.MayLackEvents() {
+		return uint64(heartbeat.Epoch) < best.teacherEpoch
+	}
+	return uint64(heartbeat.Epoch) < best.epoch
 }
 
 // getLag returns how far p's heartbeats are behind the newest. An idle parent only answers pings, so
@@ -99,7 +112,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	return found |
 		includeIf(isLagging || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
 		includeIf(s.lacksTeacher(heartbeat), isStale) |
-		includeIf(uint64(heartbeat.Epoch) < best.epoch, hasOldEpoch) |
+		includeIf(best.hasNewerEpoch(heartbeat), hasOldEpoch) |
 		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
 		includeIf(heartbeat.Reach == wire.ReachNone, lacksAudience) |
 		includeIf(!heartbeat.HasQuorum, lacksQuorum) |

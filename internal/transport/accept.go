@@ -117,6 +117,8 @@ func (l *Loop) admitSession(username []byte) *connection {
 		verifyPeer := l.server.newClientVerifier(&admission)
 		if admission.Identity.Role == link.RoleNode {
 			verifyPeer = c.recordCredential(admission.Identity.Node, verifyPeer)
+		} else if gateway := admission.Identity.Node; gateway != 0 {
+			c.credential = &nodeCredential{node: gateway}
 		}
 		l.beginSetup(c, &setup{identity: &admission.Identity, certificate: l.server.config.Certificate, verifyPeer: verifyPeer})
 	}

@@ -47,3 +47,17 @@ func TestConnectionToARevokedNodeCloses(t *testing.T) {
 		})
 	}
 }
+
+func TestProxiedConnectionOfARevokedGatewayCloses(t *testing.T) {
+	t.Parallel()
+	var isRevoked atomic.Bool
+	server := startServer(t, ServerConfig{IsMember: func(link.NodeID, [sha256.Size]byte) bool { return !isRevoked.Load() }})
+	gateway := startClient(t)
+	target, admission := server.issueTicket(getFingerprint(gateway.certificate))
+	admission.Identity.Node = serverNode + 1
+	server.tickets.Store(target.Ticket, admission)
+	gateway.dialTarget(target, DialConfig{})
+	server.events.expectEvent(t, eventOpen)
+	isRevoked.Store(true)
+	server.events.expectEvent(t, eventClose)
+}

@@ -44,7 +44,7 @@ type ServerConfig struct {
 	// VerifyNode checks the certificates of other nodes. If it is nil, they are refused.
 	VerifyNode NodeVerifier
 	// IsMember, if set, is asked twice a second about the node of each open connection, which closes on false. Every
-	// worker's goroutine calls it.
+	// worker's goroutine calls it. fingerprint is zero for a gateway that connects with a person's ticket.
 	IsMember func(node link.NodeID, fingerprint [sha256.Size]byte) bool
 	// Resolve is needed if the workers dial other nodes. Every worker's goroutine calls it.
 	Resolve Resolver

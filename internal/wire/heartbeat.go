@@ -40,7 +40,7 @@ type Heartbeat struct {
 	HasChildren bool
 }
 
-// MayLackEvents reports whether events may have been acknowledged behind a partition, without reaching the sender.
+// MayLackEvents reports whether events may have been stamped behind a partition, without reaching the sender.
 func (h *Heartbeat) MayLackEvents() bool { return h.MissesCore && !h.HasQuorum }
 
 // Reach says with which nodes a core exchanges media in both directions.

@@ -151,22 +151,52 @@ func (b *Buffer) getPage(now timeline.Instant, page uint16, since class.EventInd
 	return image
 }
 
-// pageSender is a subscriber's position in the pages that it has requested.
-type pageSender struct {
-	// A page leaves request.Pages when its last fragment is queued.
-	request wire.PageRequest
-	// image is the page in transfer or nil, and fragmentIndex its next fragment.
+// pageTransfer is a subscriber's position in one image.
+type pageTransfer struct {
+	// image is nil without a transfer, and fragmentIndex is its next fragment.
 	image         *encodedPage
 	fragmentIndex int
 	transfer      uint32
 	// omittedCount is the number of fragments after the first that the subscriber has already.
 	omittedCount int
-	pacer        timeline.Bucket
+}
+
+func (t *pageTransfer) markRead(now timeline.Instant) {
+	t.image.readAt, t.image.getBase().readAt = now, now
+}
+
+// pageSender is a subscriber's position in the pages that it has requested.
+type pageSender struct {
+	// A page leaves request.Pages when its last fragment is queued.
+	request wire.PageRequest
+	// pageTransfer is the one in progress, and interrupted holds those that a page turn has suspended.
+	pageTransfer
+	interrupted   []pageTransfer
+	transferCount uint32
+	pacer         timeline.Bucket
 	// isShownInFlight is set from the last fragment of a shown page until all are acknowledged.
 	isShownInFlight bool
 }
 
 func (s *pageSender) isBusy() bool { return !s.request.Pages.IsEmpty() || s.isShownInFlight }
+
+func (s *pageSender) switchTransfer(next pageTransfer) {
+	if s.image != nil {
+		s.interrupted = append(s.interrupted, s.pageTransfer)
+	}
+	s.pageTransfer = next
+}
+
+// resumeTransfer reports whether it has continued an interrupted transfer of page.
+func (s *pageSender) resumeTransfer(page uint16) bool {
+	s.interrupted = slices.DeleteFunc(s.interrupted, func(t pageTransfer) bool { return t.image.isReleased() })
+	index := slices.IndexFunc(s.interrupted, func(t pageTransfer) bool { return t.image.Page == page })
+	if index >= 0 {
+		s.switchTransfer(s.interrupted[index])
+		s.interrupted = slices.Delete(s.interrupted, index, index+1)
+	}
+	return index >= 0
+}
 
 func (s *pageSender) getResumedRequest() uint32 {
 	if s.omittedCount == 0 {
@@ -183,7 +213,7 @@ func (f *Feed) RequestPages(request *wire.PageRequest) (isNewest bool) {
 	if isNewest = request.Version > f.pages.request.Version; isNewest {
 		// The request says what is still missing, and is empty once another parent sends the pages.
 		f.session.CancelShownPage()
-		f.pages.request, f.pages.image = *request, nil
+		f.pages.request, f.pages.image, f.pages.interrupted = *request, nil, nil
 		f.hasPagesToQueue = f.pages.isBusy()
 	}
 	return isNewest
@@ -193,6 +223,9 @@ func (f *Feed) RequestPages(request *wire.PageRequest) (isNewest bool) {
 func (f *Feed) queuePages(now timeline.Instant) {
 	s := f.pages
 	f.buffer.updateState(now)
+	for index := range s.interrupted {
+		s.interrupted[index].markRead(now)
+	}
 	if s.isShownInFlight {
 		if f.session.GetQueueLength(stream.CatchUpQueue) > 0 {
 			return
@@ -209,7 +242,7 @@ func (f *Feed) queuePages(now timeline.Instant) {
 			return
 		}
 		// A backlog of events can fill the queue for longer than imageTimeout, and a newer image would repeat those events.
-		s.image.readAt, s.image.getBase().readAt = now, now
+		s.markRead(now)
 		if f.session.GetQueueLength(queueID) >= pageWindow {
 			return
 		}
@@ -276,6 +309,9 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 	if !s.request.Pages.Contains(page) {
 		return false
 	}
+	if s.resumeTransfer(page) {
+		return true
+	}
 	var image *encodedPage
 	l, held := &f.buffer.events, &s.request.Held
 	if held.Page == page && held.EventIndex >= max(s.request.Since, 1) && held.EventIndex < l.pages.changedAt[page] {
@@ -288,8 +324,8 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 		if f.Sign != nil {
 			image = f.signImage(image, max(image.Index, s.request.Since))
 		}
-		s.image, s.fragmentIndex, s.omittedCount = image, 0, 0
-		s.transfer++
+		s.transferCount++
+		s.switchTransfer(pageTransfer{image: image, transfer: s.transferCount})
 		if image.getBase().startsWith(s.request.Held) {
 			// The subscriber keeps those fragments for one transfer only.
 			s.omittedCount, s.request.Held = s.request.Held.Count, wire.HeldFragments{}

@@ -119,3 +119,13 @@ func BenchmarkChoosePagesOfADeck(b *testing.B) {
 		}
 	}
 }
+
+func TestJoinersShareTheEncodingOfAClearedPage(t *testing.T) {
+	buffer, now := newBoardBuffer(t, 1), timeline.Instant(1)
+	buffer.AddEvent(now, &class.Event{Index: 50_001, Stamp: 1, Kind: class.EventBoard, Board: class.BoardOperation{Kind: class.BoardClear}})
+	first := requestFirstPage(now, buffer)
+	buffer.AddEvent(now, makeStroke(50_002, 0))
+	if second := requestFirstPage(now.Add(minEncodeInterval), buffer); second.pages.image.base != first.pages.image {
+		t.Error("the strokes that only an undo needs were encoded again")
+	}
+}

@@ -263,7 +263,7 @@ func (s *Server) GetStats() Stats {
 // connectClient joins a class as the person that claims names.
 func (s *Server) connectClient(ctx context.Context, claims auth.Claims, options client.Options) (*client.Client, error) {
 	return client.Connect(options, func(fingerprint client.Fingerprint) (*client.JoinReply, error) {
-		return s.config.Gateway.AdmitPerson(ctx, claims, api.Request{Fingerprint: fingerprint})
+		return s.config.Gateway.AdmitPerson(ctx, claims, api.Request{Fingerprint: fingerprint, IsProxied: true})
 	})
 }
 

@@ -114,9 +114,9 @@ func TestClassGoesOnAfterAllCoresAndRelaysRestartWithoutFloorControl(t *testing.
 	for _, student := range []*person{viewer, joiner} {
 		student.failIf(!student.hasStateOf(teacher), "the board differs from the teacher's", student.state.Index)
 	}
+	c.processes[floorNode].Resume()
 	banned.waitUntilDismissed(wire.DismissalBanned)
 	banned.failIf(countFramesOf(speaker, banned.played)+len(banned.shown) > 0, "got more than the teacher's audio", len(banned.shown))
-	c.processes[floorNode].Resume()
 	joiner.checkFinalStamp(teacher, teacher.commitRequest(makeDraw(60, 0, 4)))
 }
 

@@ -72,7 +72,8 @@ func TestCoresRecoverTheBoardAndBansFromATeacherWhoJoinedLate(t *testing.T) {
 	c.crashNodes(200*time.Millisecond, firstCore, secondCore, thirdCore, firstRelay, secondRelay)
 	joiner := c.checkMediaResumes(teacher, speaker, viewer)
 	joiner.failIf(!joiner.hasStateOf(viewer), "the board differs from an earlier viewer's", joiner.state.Index)
-	c.join(link.RoleStudent, "banned", cleanLink).waitUntilDismissed(wire.DismissalBanned)
+	banned := c.join(link.RoleStudent, "banned", cleanLink)
+	banned.failIf(banned.countHeard(4*time.Second, teacher)[0] > 0, "heard the teacher", len(banned.played))
 }
 
 func TestCoresRecoverAPageThatTheTeacherGotWithADelta(t *testing.T) {

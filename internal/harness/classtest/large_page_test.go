@@ -62,3 +62,18 @@ func TestClientThatDiscardsAnAcknowledgedEventSubscribesAgain(t *testing.T) {
 		t.Errorf("the client has not subscribed again, or its next event is %d after %d", raw.upstream.Merger.GetNextEvent(), answer.Index)
 	}
 }
+
+func TestPageTurnsDoNotRestartAJoinersTransfers(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	for stroke := range uint64(1600) {
+		teacher.commitRequest(makeDraw(stroke, uint16(stroke%2), 180))
+	}
+	c.RunFor(3 * time.Second)
+	joiner := c.join(link.RoleStudent, "joiner", cleanLink)
+	for turn := range uint16(10) {
+		show := class.BoardOperation{Kind: class.BoardShowPage, Page: turn % 2}
+		teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: show})
+		c.RunFor(1500 * time.Millisecond)
+	}
+	joiner.failIf(!joiner.hasStateOf(teacher), "the board differs from the teacher's", joiner.readStatus().MissingPageCount)
+}

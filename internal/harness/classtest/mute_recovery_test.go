@@ -81,3 +81,17 @@ func TestMuteThatIsInNoLogSurvivesInAnyNodeOrClient(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacedSessionCannotUnmute(t *testing.T) {
+	c, first, speaker, viewer := startSettledClass(t, clusterOptions{})
+	first.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	first.setLink(netem.Params{Outage: true})
+	first.setMuted(speaker, false)
+	second := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(10 * time.Second)
+	first.setLink(cleanLink)
+	c.RunFor(3 * time.Second)
+	second.checkMuted(speaker)
+	viewer.checkMuted(speaker)
+}

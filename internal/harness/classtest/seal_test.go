@@ -92,3 +92,16 @@ func TestTeacherOfAScheduledClassIsHeardWhileNoNodeHasItsEvents(t *testing.T) {
 		})
 	}
 }
+
+func TestTeacherReturnsToAnEmptyClassWithoutFloorControl(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	teacher.commitRequest(makeDraw(1, 0, 4))
+	teacher.host.Call(teacher.Close)
+	c.RunFor(90 * time.Second)
+	viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+	c.RunFor(3 * time.Second)
+	c.processes[floorNode].Kill()
+	teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(4 * time.Second)
+	viewer.checkShowsVideo(teacher)
+}

@@ -8,6 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -79,4 +80,21 @@ func TestViewerLeavesAReplacedTeacherDuringAPartition(t *testing.T) {
 			joiner.failIf(countFramesOf(first, joiner.shown) > 0, "showed the first session", len(joiner.shown))
 		})
 	}
+}
+
+func TestCoresWithoutAQuorumDismissNoStudentWhomAGatewayHasUnbanned(t *testing.T) {
+	c, teacher, _, _ := startSettledClass(t, clusterOptions{})
+	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "unbanned"})
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	isAcknowledged := false
+	c.gateway.Call(func(now timeline.Instant) {
+		request := class.Request{Kind: class.RequestUnban, User: "unbanned"}
+		c.directory.SubmitRequest(now, c.route, request, func(err error) { isAcknowledged = err == nil })
+	})
+	c.waitUntil("the unban is acknowledged", 3*time.Second, func() bool { return isAcknowledged })
+	unbanned := c.join(link.RoleStudent, "unbanned", cleanLink)
+	c.RunFor(5 * time.Second)
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+	c.RunFor(4 * time.Second)
+	unbanned.checkHears(teacher)
 }

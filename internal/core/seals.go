@@ -1,0 +1,53 @@
+package core
+
+import (
+	"maps"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// sealRetention spans the time from a class's preparation to its lesson.
+const sealRetention = 14 * 24 * time.Hour
+
+// retainedSeal is the last seal of a class that the core hosts no longer.
+type retainedSeal struct {
+	attestation wire.Attestation
+	closedAt    timeline.Instant
+}
+
+// retainedSeals has routes without their cores as keys.
+type retainedSeals map[link.ClassRoute]retainedSeal
+
+func (h *hostedClass) getSealKey() link.ClassRoute {
+	key := h.route
+	key.Cores = link.Cores{}
+	return key
+}
+
+// sealOwnEpoch lets a teacher continue this core's epoch without a quorum, after the core has given up the class.
+func (h *hostedClass) sealOwnEpoch() {
+	if s := &h.stamping; s.stamper.ID != 0 && s.stamper.ID == s.Head.Epoch.Holder {
+		s.stamper.SealEpoch()
+		s.AddStamps(&s.stamper.Output.Stamps)
+		h.exchangeSeal()
+	}
+}
+
+// retainSeal precedes the close of the class, after which no other node or client may have its seal.
+func (h *hostedClass) retainSeal(now timeline.Instant) {
+	h.sealOwnEpoch()
+	maps.DeleteFunc(h.core.seals, func(_ link.ClassRoute, seal retainedSeal) bool { return now.Sub(seal.closedAt) > sealRetention })
+	if seal := h.upstream.Attestations[wire.AttestationSeal]; seal.Version != 0 && h.endedAt == 0 {
+		h.core.seals[h.getSealKey()] = retainedSeal{seal, now}
+	}
+}
+
+func (h *hostedClass) restoreSeal() {
+	if seal, isRetained := h.core.seals[h.getSealKey()]; isRetained {
+		h.channel.SignAttestation(seal.attestation)
+		delete(h.core.seals, h.getSealKey())
+	}
+}
