@@ -27,7 +27,9 @@ type hostedClass struct {
 	// rank is this core's index in route.Cores.
 	rank      int
 	createdAt timeline.Instant
-	path      pathState
+	// newestSession is the highest of the people who have connected in the log epoch of route.
+	newestSession uint64
+	path          pathState
 	// hasSeenTeacher is set once this core or a peer has had the teacher, and so the teacher's mutes.
 	hasSeenTeacher bool
 	quorumReportAt timeline.Instant

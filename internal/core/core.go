@@ -100,11 +100,12 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 		c.unassigned[conn] = *peer
 		return
 	}
-	if !c.selectLogEpoch(now, peer.Class) {
+	if !c.selectLogEpoch(now, peer.Class, getPersonSession(peer)) {
 		c.refuseLogEpoch(now, conn, peer)
 		return
 	}
 	hosted := c.hostClass(now, peer.Class)
+	hosted.newestSession = max(hosted.newestSession, getPersonSession(peer))
 	hosted.addSubscriber(now, c.server.AddSubscriber(now, conn, peer, hosted.channel))
 }
 
@@ -122,7 +123,7 @@ func (c *Core) hostClass(now timeline.Instant, route link.ClassRoute) *hostedCla
 // handleHostRequest hosts a class for idleTimeout, so that it gets its stamps and timeouts although nobody may be connected.
 func (c *Core) handleHostRequest(now timeline.Instant, route link.ClassRoute) {
 	route = c.coreChanges.UpdateIdentity(&link.Identity{Class: route}).Class
-	if slices.Contains(route.Cores[:], c.config.Self) && c.selectLogEpoch(now, route) {
+	if slices.Contains(route.Cores[:], c.config.Self) && c.selectLogEpoch(now, route, 0) {
 		c.hostClass(now, route).idleSince = now
 	}
 }

@@ -2,15 +2,15 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // selectLogEpoch reports whether this core can host the class of route in that log epoch, and if so drops the class in any other.
-// Only floor control knows which epoch is current. Without its answer the higher one wins, which is right unless an older backup
-// has been restored since.
-func (c *Core) selectLogEpoch(now timeline.Instant, route link.ClassRoute) bool {
+// session is that of the person who presents route, or 0 for a node.
+func (c *Core) selectLogEpoch(now timeline.Instant, route link.ClassRoute, session uint64) bool {
 	hosted := c.findClass(route.ID)
 	switch {
 	case c.floor.IsRolledBack(now, route):
@@ -18,13 +18,36 @@ func (c *Core) selectLogEpoch(now timeline.Instant, route link.ClassRoute) bool 
 	case hosted == nil || hosted.route.LogEpoch == route.LogEpoch:
 		return true
 	case hosted.closeIfRolledBack(now):
-	case hosted.route.LogEpoch > route.LogEpoch:
+	case hosted.outranksLogEpoch(route, session):
 		return false
 	default:
 		hosted.closeClass(now)
 	}
 	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h == hosted })
 	return true
+}
+
+// outranksLogEpoch decides between two epochs while floor control does not answer. An outdated one loses, and otherwise the lower.
+func (h *hostedClass) outranksLogEpoch(route link.ClassRoute, session uint64) bool {
+	if isOutdated := h.core.isLogEpochOutdated(route, session); isOutdated != h.core.isLogEpochOutdated(h.route, h.newestSession) {
+		return isOutdated
+	}
+	return h.route.LogEpoch > route.LogEpoch
+}
+
+// isLogEpochOutdated reports whether floor control has confirmed another epoch than route's since session started.
+func (c *Core) isLogEpochOutdated(route link.ClassRoute, session uint64) bool {
+	confirmedAt, hasConflict := c.floor.GetLogEpochConflict(route)
+	startedAt := time.Unix(0, 0).Add(link.GetSessionTime(session))
+	return hasConflict && !startedAt.After(c.config.GetUnixTime(confirmedAt))
+}
+
+// getPersonSession returns 0 for a node, whose connection does not show when its route was issued.
+func getPersonSession(peer *link.Identity) uint64 {
+	if peer.Role == link.RoleNode {
+		return 0
+	}
+	return peer.Session
 }
 
 // refuseLogEpoch dismisses peer or, while its epoch may be the current one, lets it dial again.

@@ -48,6 +48,9 @@ type leaderTracker struct {
 	isActive              bool
 	// isLogEpochCommitted is set if the leader has applied an entry of the epoch of term.
 	isLogEpochCommitted bool
+	// confirmedEpoch was last current at confirmedAt, which is 0 before the first confirmation.
+	confirmedEpoch link.LogEpoch
+	confirmedAt    timeline.Instant
 }
 
 // handleReply reports whether the reply reveals a new leader, which lacks all unanswered proposals.
@@ -79,6 +82,9 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 	t.isLogEpochCommitted = reply.LogEpoch == t.getLogEpoch()
 	if reply.HasQuorum {
 		t.quorumUntil, t.quorumAt = now.Add(quorumLifetime), now
+	}
+	if t.isLogEpochCurrent(now) {
+		t.confirmedEpoch, t.confirmedAt = t.getLogEpoch(), now
 	}
 	return isNewLeader
 }

@@ -28,12 +28,21 @@ func (c *Client) IsRolledBack(now timeline.Instant, route link.ClassRoute) bool 
 	return tracker.isLogEpochCurrent(now) && tracker.getLogEpoch() != route.LogEpoch
 }
 
+// GetLogEpochConflict returns when the shard of route last confirmed its log epoch, and whether that differs from route's.
+func (c *Client) GetLogEpochConflict(route link.ClassRoute) (confirmedAt timeline.Instant, hasConflict bool) {
+	if int(route.Shard) >= len(c.shards) {
+		return 0, false
+	}
+	tracker := &c.shards[route.Shard].tracker
+	return tracker.confirmedAt, tracker.confirmedAt != 0 && tracker.confirmedEpoch != route.LogEpoch
+}
+
 // FollowLogEpochs makes d probe every shard, also without a call in progress, and keep the directory's records in their epochs.
 func (d *Directory) FollowLogEpochs() { d.followsLogEpochs = true }
 
-// GetLogEpoch returns the epoch of shard, and whether its leader has recently confirmed it.
+// GetLogEpoch returns the last epoch that a leader of shard has confirmed, or 0, and whether that was recent.
 func (d *Directory) GetLogEpoch(now timeline.Instant, shard uint8) (epoch link.LogEpoch, isCurrent bool) {
-	return d.trackers[shard].getLogEpoch(), d.trackers[shard].isLogEpochCurrent(now)
+	return d.trackers[shard].confirmedEpoch, d.trackers[shard].isLogEpochCurrent(now)
 }
 
 // storeLogEpochs corrects the running classes in the directory. The next list repeats a correction that has failed.
