@@ -351,6 +351,8 @@ type Fingerprint = auth.Fingerprint
 //	    Relays []Endpoint
 //	    // Cores lists the primary core first.
 //	    Cores []Endpoint
+//	    // IsProvisional is set if the gateway does not reach the class's shard, so that Class.LogEpoch may be outdated.
+//	    IsProvisional bool
 //	}
 //	func (r *Reply) FindEndpoint(node link.NodeID) (Endpoint, bool)
 //	func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort

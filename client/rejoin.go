@@ -53,7 +53,7 @@ func (c *Client) requestRejoin() *JoinReply {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(c.session, rejoinTimeout)
-		reply, _, err := api.JoinAny(ctx, c.gateways, request)
+		reply, _, err := api.RejoinAny(ctx, c.gateways, request, new(c.GetClass().LogEpoch))
 		cancel()
 		if err == nil {
 			return reply

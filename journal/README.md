@@ -151,3 +151,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Full disks despite the reserve](k24-full-disks.md)
 - [A floor node with I/O errors kept leading](k46-io-errors.md)
 - [A store of a newer Pebble format was set aside](newer-pebble-format.md)
+- [K2: outdated log epochs kept people out of their class](k02-outdated-log-epochs.md)

@@ -5,12 +5,16 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 )
 
 // hedgeDelay, times the number of unanswered requests, is the wait before the next gateway is asked too. It grows so
 // that overloaded gateways get few extra requests. web/src/lib/join.ts has the same rule.
 const hedgeDelay = 300 * time.Millisecond
+
+// confirmationTimeout bounds the wait for the other gateways after a provisional reply.
+const confirmationTimeout = time.Second
 
 // selectionTimeout bounds SelectGateway, for which a dead machine gives no error.
 const selectionTimeout = 10 * time.Second
@@ -25,9 +29,41 @@ func isFinal(err error) bool {
 
 // JoinAny sends request to gateways in order, each at most once, and returns the first reply and its gateway. It
 // asks the next when one fails or is slow, because a dead machine gives no error. Surplus tickets are harmless:
-// a session starts only when it connects. If all gateways fail, the error is that of each.
+// a session starts only when it connects. If all gateways fail, the error is that of each. A provisional reply is
+// returned only if no other kind follows within confirmationTimeout.
 func JoinAny(ctx context.Context, gateways []*Client, request Request) (*Reply, *Client, error) {
-	return askAny(ctx, gateways, func(ctx context.Context, gateway *Client) (*Reply, error) { return gateway.Join(ctx, request) })
+	return RejoinAny(ctx, gateways, request, nil)
+}
+
+// RejoinAny is JoinAny, but returns no provisional reply of rolledBackEpoch, unless that is nil.
+func RejoinAny(ctx context.Context, gateways []*Client, request Request, rolledBackEpoch *uint32) (*Reply, *Client, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var provisional struct {
+		sync.Mutex
+		reply   *Reply
+		gateway *Client
+	}
+	reply, gateway, err := askAny(ctx, gateways, func(ctx context.Context, gateway *Client) (*Reply, error) {
+		reply, err := gateway.Join(ctx, request)
+		if err != nil || !reply.IsProvisional {
+			return reply, err
+		}
+		provisional.Lock()
+		defer provisional.Unlock()
+		isRolledBack := rolledBackEpoch != nil && reply.Class.LogEpoch == *rolledBackEpoch
+		if !isRolledBack && (provisional.reply == nil || reply.Class.LogEpoch > provisional.reply.Class.LogEpoch) {
+			provisional.reply, provisional.gateway = reply, gateway
+			time.AfterFunc(confirmationTimeout, cancel)
+		}
+		return nil, errDirectoryUnreachable
+	})
+	provisional.Lock()
+	defer provisional.Unlock()
+	if err != nil && provisional.reply != nil {
+		return provisional.reply, provisional.gateway, nil
+	}
+	return reply, gateway, err
 }
 
 // SelectGateway returns the gateway for one write: the first of gateways that answers and reaches floor control, or else the first.

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -29,6 +30,9 @@ func (scriptedTransport) RoundTrip(request *http.Request) (*http.Response, error
 		return respond(http.StatusServiceUnavailable, `{"code": "unavailable"}`)
 	case "forbidden":
 		return respond(http.StatusForbidden, `{"code": "forbidden"}`)
+	case "epoch1", "epoch2":
+		return respond(http.StatusOK, fmt.Sprintf(`{"ticket": %q, "provisional": true, "class": {"log_epoch": %s}}`,
+			request.URL.Host, strings.TrimPrefix(request.URL.Host, "epoch")))
 	case "slow":
 		time.Sleep(time.Second)
 	}
@@ -47,6 +51,11 @@ func TestJoinAsksTheNextGatewayWhenOneFailsOrIsSlow(t *testing.T) {
 		"slow silent":             {ticket: "slow", duration: time.Second},
 		"forbidden live":          {code: api.CodeForbidden},
 		"closed unavailable":      {code: api.CodeUnavailable},
+		"epoch1 live":             {ticket: "live"},
+		"epoch1 silent live":      {ticket: "live", duration: 300 * time.Millisecond},
+		"epoch1 epoch2 epoch1":    {ticket: "epoch2"},
+		"epoch1 closed":           {ticket: "epoch1"},
+		"epoch1 silent":           {ticket: "epoch1", duration: time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var gateways []*api.Client
@@ -67,5 +76,14 @@ func TestJoinAsksTheNextGatewayWhenOneFailsOrIsSlow(t *testing.T) {
 				t.Errorf("%s: reply = %+v and error = %v, expected that of %q", hosts, reply, err, expected.ticket)
 			}
 		})
+	}
+}
+
+func TestRejoinRefusesAProvisionalReplyOfTheRolledBackEpoch(t *testing.T) {
+	gateways := []*api.Client{{GatewayURL: "http://epoch1", HTTPClient: &http.Client{Transport: scriptedTransport{}}}}
+	for rolledBackEpoch, expectsReply := range map[uint32]bool{0: true, 1: false} {
+		if reply, _, err := api.RejoinAny(t.Context(), gateways, api.Request{}, &rolledBackEpoch); (err == nil) != expectsReply {
+			t.Errorf("rolledBackEpoch %d: reply = %+v and error = %v", rolledBackEpoch, reply, err)
+		}
 	}
 }

@@ -41,6 +41,8 @@ type Reply struct {
 	Relays []Endpoint `json:"relays"`
 	// Cores lists the primary core first.
 	Cores []Endpoint `json:"cores"`
+	// IsProvisional is set if the gateway does not reach the class's shard, so that Class.LogEpoch may be outdated.
+	IsProvisional bool `json:"provisional,omitempty"`
 }
 
 // Identity is the person that a token names.

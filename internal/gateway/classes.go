@@ -234,6 +234,7 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	}
 	route := link.ClassRoute{ID: floor.NewClassID(rand.Uint64()), StartUnixSeconds: uint32(time.Now().Unix())}
 	route.Shard, route.Cores = g.layout.Load().topology.PlaceClass(request.Region, running)
+	route.LogEpoch, _ = g.selectLogEpoch(route)
 	created, err := g.config.Directory.CreateClass(ctx,
 		floor.ClassRecord{Name: request.Name, Route: route, Schedule: schedule, Creator: GetActor(ctx)})
 	if errors.Is(err, floorclient.ErrFull) {

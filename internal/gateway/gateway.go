@@ -33,7 +33,7 @@ type Config struct {
 	Tickets   *auth.TicketSealer
 	Directory Directory
 	QueryNode QueryNode
-	// GetLogEpoch, if set, returns the epoch of a shard whose leader the gateway hears. The directory's copy can be a second older.
+	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed. The directory's copy can be a second older.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	// Web serves every path outside the API.
 	Web http.Handler
@@ -213,17 +213,16 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		return nil, err
 	}
 
-	if g.config.GetLogEpoch != nil {
-		if epoch, isCurrent := g.config.GetLogEpoch(joined.Shard); isCurrent {
-			joined.LogEpoch = uint32(epoch)
-		}
-	}
+	epoch, isCurrent := g.selectLogEpoch(joined.GetRoute())
+	joined.LogEpoch = uint32(epoch)
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
 	reply := &api.Reply{
 		Class:    joined,
 		Identity: api.Identity{Role: claims.Role, User: claims.User, Name: claims.Name, Session: session},
 		Relays:   g.getEndpoints(relays),
 		Cores:    g.getEndpoints(joined.Cores[:]),
+
+		IsProvisional: !isCurrent,
 	}
 	identity := reply.GetIdentity()
 	if request.IsProxied {
@@ -240,6 +239,17 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	reply.ICEPassword = g.config.Tickets.GetICEPassword(reply.Ticket)
 	g.joins.Add(1)
 	return reply, nil
+}
+
+// selectLogEpoch returns the current epoch of the shard of route, or else the later of route's and the last confirmed one.
+func (g *Gateway) selectLogEpoch(route link.ClassRoute) (epoch link.LogEpoch, isCurrent bool) {
+	if g.config.GetLogEpoch == nil {
+		return route.LogEpoch, true
+	}
+	if epoch, isCurrent = g.config.GetLogEpoch(route.Shard); !isCurrent {
+		epoch = max(epoch, route.LogEpoch)
+	}
+	return epoch, isCurrent
 }
 
 // assignSession returns a new session number and the relays.

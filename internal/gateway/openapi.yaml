@@ -270,6 +270,7 @@ components:
         identity: {$ref: "#/components/schemas/Identity"}
         ticket: {type: string, description: The ICE username fragment of every node}
         ice_password: {type: string}
+        provisional: {type: boolean, description: "The gateway does not reach floor control, so the ticket's log epoch may be outdated. Prefer another gateway's reply"}
         session_token: {type: string, description: "For a teacher or moderator, a bearer token of 24 hours for requests whose parameter id names this class. It cannot join"}
         relays: {type: array, items: {$ref: "#/components/schemas/Endpoint"}, description: "The active relay, the standby, then candidates"}
         cores: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}

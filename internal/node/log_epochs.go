@@ -8,16 +8,19 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// logEpochTable passes each shard's log epoch from the directory client's goroutine to those of join requests. An element is nil
-// unless the epoch is current.
-type logEpochTable []atomic.Pointer[link.LogEpoch]
+// logEpochTable passes each shard's log epoch from the directory client's goroutine to those of HTTP requests.
+type logEpochTable []atomic.Pointer[logEpochEntry]
+
+type logEpochEntry struct {
+	epoch     link.LogEpoch
+	isCurrent bool
+}
 
 func (t logEpochTable) updateEpochs(now timeline.Instant, directory *floorclient.Directory) {
 	for shard := range t {
-		if epoch, isCurrent := directory.GetLogEpoch(now, uint8(shard)); !isCurrent {
-			t[shard].Store(nil)
-		} else if known := t[shard].Load(); known == nil || *known != epoch {
-			t[shard].Store(new(epoch))
+		epoch, isCurrent := directory.GetLogEpoch(now, uint8(shard))
+		if known := t[shard].Load(); known == nil || *known != (logEpochEntry{epoch, isCurrent}) {
+			t[shard].Store(&logEpochEntry{epoch, isCurrent})
 		}
 	}
 }
@@ -25,7 +28,7 @@ func (t logEpochTable) updateEpochs(now timeline.Instant, directory *floorclient
 func (t logEpochTable) getEpoch(shard uint8) (epoch link.LogEpoch, isCurrent bool) {
 	if int(shard) < len(t) {
 		if known := t[shard].Load(); known != nil {
-			return *known, true
+			return known.epoch, known.isCurrent
 		}
 	}
 	return 0, false

@@ -19,6 +19,7 @@ interface Reply {
   ticket: string;
   ice_password: string;
   session_token?: string;
+  provisional?: boolean;
   relays: NodeEndpoint[] | null;
   cores: NodeEndpoint[];
 }
@@ -30,7 +31,6 @@ export interface Admission {
   /** The ticket is bound to this certificate, so every connection presents it. */
   certificate: RTCCertificate;
   className: string;
-  logEpoch: number;
   /** For HTTP requests about the class. */
   token: string;
   credentials: Credentials;
@@ -73,6 +73,9 @@ export async function generateCertificate(): Promise<{ certificate: RTCCertifica
 
 /** Times the number of unanswered requests, the wait before the next gateway is asked too, as in Go's `api.JoinAny`. */
 const HEDGE_DELAY_MS = 300;
+
+/** Bounds the wait for the other gateways after a provisional reply. */
+const CONFIRMATION_TIMEOUT_MS = 1000;
 
 /** Exceeds a gateway's own wait for floor control, and a TLS handshake at 40% loss. */
 export const JOIN_TIMEOUT_MS = 20_000;
@@ -127,38 +130,58 @@ export async function askAny<Result>(
   }
 }
 
-export function joinAny(
+/** Returns a provisional reply only if no other kind follows, and never one of `rolledBackEpoch`. */
+export async function joinAny(
   gatewayUrls: readonly (string | URL)[],
   body: string,
   controller = new AbortController(),
+  rolledBackEpoch?: number,
 ): Promise<{ gatewayUrl: string | URL; reply: Reply }> {
+  let provisional: { gatewayUrl: string | URL; reply: Reply; epoch: number } | undefined;
   const sendJoin = async (gatewayUrl: string | URL, signal: AbortSignal) => {
     const headers = { "Content-Type": "application/json" };
     const response = await fetch(getApiUrl(gatewayUrl, "/v1/join"), { method: "POST", headers, body, signal });
     await checkResponse(response);
-    return response.json();
+    const reply: Reply = await response.json();
+    if (!reply.provisional) return reply;
+    const epoch = reply.class.log_epoch ?? 0;
+    if (epoch !== rolledBackEpoch && epoch > (provisional?.epoch ?? -1)) {
+      provisional = { gatewayUrl, reply, epoch };
+      setTimeout(() => controller.abort(), CONFIRMATION_TIMEOUT_MS);
+    }
+    throw new JoinError("unavailable", "the gateway does not reach floor control");
   };
-  return askAny(gatewayUrls, sendJoin, controller);
+  try {
+    return await askAny(gatewayUrls, sendJoin, controller);
+  } catch (error) {
+    if (provisional === undefined) throw error;
+    return provisional;
+  }
 }
 
-export async function requestAdmission(gatewayUrls: readonly (string | URL)[], token: string): Promise<Admission> {
+export async function requestAdmission(
+  gatewayUrls: readonly (string | URL)[],
+  token: string,
+  rolledBackEpoch?: number,
+): Promise<Admission> {
   const { certificate, fingerprint } = await generateCertificate();
   const { gatewayUrl, reply } = await joinAny(
     gatewayUrls,
     JSON.stringify({ token, fingerprint }),
     startTimeout(JOIN_TIMEOUT_MS),
+    rolledBackEpoch,
   );
   const relays = reply.relays ?? [];
   return {
     gatewayUrl,
     certificate,
     className: reply.class.name,
-    logEpoch: reply.class.log_epoch ?? 0,
     token: reply.session_token ?? token,
     credentials: { ticket: reply.ticket, password: reply.ice_password },
     endpoints: new Map([...relays, ...reply.cores].map((endpoint) => [endpoint.node, endpoint])),
     config: {
       classId: reply.class.id,
+      logEpoch: reply.class.log_epoch ?? 0,
       shard: reply.class.shard,
       cores: reply.class.cores,
       startUnixSeconds: reply.class.start_unix_seconds,

@@ -23,6 +23,8 @@ export interface JoinOptions extends Gateways {
    * Without it, the join fails with the code "not_found".
    */
   waitForClass?(): Promise<void>;
+  /** The `logEpoch` of a session that has ended as "rolledBack". A gateway that knows no later one counts as unavailable. */
+  rolledBackEpoch?: number | undefined;
 }
 
 /** The time that the last datagrams get to leave before the connections close. */
@@ -36,10 +38,11 @@ async function waitForAdmission({
   fallbackGatewayUrls = [],
   token,
   waitForClass,
+  rolledBackEpoch,
 }: JoinOptions): Promise<Admission> {
   for (;;) {
     try {
-      return await requestAdmission([gatewayUrl, ...fallbackGatewayUrls], token);
+      return await requestAdmission([gatewayUrl, ...fallbackGatewayUrls], token, rolledBackEpoch);
     } catch (error) {
       if (!(error instanceof JoinError && error.code === "not_found") || waitForClass === undefined) throw error;
       await waitForClass();
@@ -122,7 +125,7 @@ export class Session {
     ({ session: this.id, user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
     this.classId = config.classId;
-    this.logEpoch = admission.logEpoch;
+    this.logEpoch = config.logEpoch;
     this.gatewayUrl = admission.gatewayUrl;
     this.token = admission.token;
     const gateways = { gatewayUrl: admission.gatewayUrl, fallbackGatewayUrls: listGatewayUrls(options) };

@@ -1,6 +1,7 @@
 /** The page's entry point: it leads from the link over the lobby into the class, and out of it. */
 
 import { type ClassInfo, getSupport, joinClass, loadModule, type Session, type SessionEvent } from "../lib";
+import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
 import { ClassStorage } from "./class-storage";
@@ -48,13 +49,28 @@ function startRole(
   return new Moderation(session, room, storage);
 }
 
-async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> {
+/** Repeats the join until it succeeds or is refused for good, because the nodes of a restored cluster start in any order. */
+async function rejoinClass(lobby: Lobby, rolledBackEpoch: number): Promise<void> {
+  const devices = createCaptureDevices(lobby.link.role);
+  for (let minDelayMs = 0; ; minDelayMs = MAX_REJOIN_DELAY_MS) {
+    await new Promise((resolve) => setTimeout(resolve, minDelayMs + Math.random() * MAX_REJOIN_DELAY_MS));
+    try {
+      return await enterClass(lobby, devices, rolledBackEpoch);
+    } catch (error) {
+      if (lobby.info?.state === "ended") return showEndedClass(lobby.link, lobby.info);
+      if (isFinalError(error)) return;
+    }
+  }
+}
+
+async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackEpoch?: number): Promise<void> {
   // The first event arrives in a later task, when the constants below exist.
   const session = await joinClass({
     ...lobby.link,
     handleEvent,
     video: getVideoPreference(INITIAL_PICTURE_WIDTH),
     waitForClass: () => lobby.waitForClass(),
+    rolledBackEpoch,
   });
   const link = { ...lobby.link, gatewayUrl: session.gatewayUrl, classId: session.classId, token: session.token };
   const room = new Room({ link, info: lobby.info, leave: confirmAndLeave });
@@ -87,12 +103,8 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices): Promise<void> 
     controls.handleEvent(event);
     if (event.type === "ended") {
       leaveClass(event.reason);
-      // Teachers and moderators must read that their changes may be missing. After a failure, a student has the same screen.
-      if (event.reason === "rolledBack" && session.role === "student")
-        setTimeout(
-          () => enterClass(lobby, createCaptureDevices(link.role)).catch(() => {}),
-          Math.random() * MAX_REJOIN_DELAY_MS,
-        );
+      // Teachers and moderators must read that their changes may be missing. After a refusal, a student has the same screen.
+      if (event.reason === "rolledBack" && session.role === "student") void rejoinClass(lobby, session.logEpoch);
     } else if (event.type === "error") {
       console.error(event.message);
       leaveClass("error");

@@ -11,6 +11,7 @@ export interface TransformOptions {
 /** The fields of participant.Config. */
 export interface ParticipantConfig {
   classId: number;
+  logEpoch: number;
   shard: number;
   cores: number[];
   startUnixSeconds: number;

@@ -55,7 +55,7 @@ interface Exports {
   setRole(...role: Span): void;
   setPerson(session: bigint, ...userAndName: [...Span, ...Span]): void;
   addRelay(node: number, domain: number): void;
-  useEpochStore(): void;
+  useEpochStore(logEpoch: number): void;
   start(layerCount: number, students: boolean): void;
   advance(now: number): number;
   handleOpen(now: number, connectionId: number): void;
@@ -165,7 +165,7 @@ export class Participant {
     for (const { node, domain } of config.relays) wasm.addRelay(node, domain);
     if (config.role === "teacher") {
       void epochStore.open();
-      wasm.useEpochStore();
+      wasm.useEpochStore(config.logEpoch);
     }
     wasm.start(config.video.layerCount, config.video.students);
   }

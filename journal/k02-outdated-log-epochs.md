@@ -1,0 +1,16 @@
+# K2: outdated log epochs kept people out of their class
+
+Found by an independent, model-run test of restores and forced recoveries. [Log epochs](k02-log-epochs.md) caused the first three.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Without a quorum, one suspended device silenced a class | A core let the higher epoch win, also over one that floor control had confirmed | An epoch loses if another was confirmed after its newest ticket was issued | `TestCoreWithoutFloorControlPrefersTheConfirmedLogEpochToOlderTickets` |
+| A quorum loss just after a class's creation locked joiners out | The record started with epoch 0 | Creation stores the epoch. A gateway remembers the last confirmed one | `TestTicketsOfANewClassHaveTheLatestKnownLogEpoch` |
+| Students of a cut-off gateway were dismissed until the partition ended | Clients took its ticket again and again | Such a reply is `provisional`. Clients prefer another gateway's, and never rejoin with a provisional ticket of the dismissed epoch | `TestJoinAsksTheNextGatewayWhenOneFailsOrIsSlow`, `TestRejoinRefusesAProvisionalReplyOfTheRolledBackEpoch`, `web/test/join.test.ts` |
+| Pages never rejoined if the gateways started last | One attempt | The page repeats it every 2 to 4 s | `web/test/rollback.test.ts` |
+
+Always preferring the confirmed epoch would keep a core that missed a rollback in the old one. Refusing only the dismissed epoch would not help a
+teacher, whose every join is new.
+
+**Cost.** While floor control is down, a join asks every gateway, and takes up to 1 s longer if one is silent. A client that knows only a cut-off
+gateway still waits for the partition's end.
