@@ -9,6 +9,9 @@ Found by an independent, model-run test of restores and forced recoveries. [Log 
 | Students of a cut-off gateway were dismissed until the partition ended | Clients took its ticket again and again | Such a reply is `provisional`. Clients prefer another gateway's, and never rejoin with a provisional ticket of the dismissed epoch | `TestJoinAsksTheNextGatewayWhenOneFailsOrIsSlow`, `TestRejoinRefusesAProvisionalReplyOfTheRolledBackEpoch`, `web/test/join.test.ts` |
 | Pages never rejoined if the gateways started last | One attempt | The page repeats it every 2 to 4 s | `web/test/rollback.test.ts` |
 
+`TestOpenClientsFollowTwoRestoresOfOneBackup` then showed a student rejoining a class that the restore had lost, from a gateway's cache. A gateway now
+reads the directory again if the cached class has another epoch (`TestCachedClassThatARollbackLostAdmitsNobodyInTheNewLogEpoch`).
+
 Always preferring the confirmed epoch would keep a core that missed a rollback in the old one. Refusing only the dismissed epoch would not help a
 teacher, whose every join is new.
 

@@ -208,13 +208,10 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	if err := g.validateRegion(request.Region); err != nil {
 		return nil, err
 	}
-	joined, err := g.classes.findClass(ctx, claims.Class)
+	joined, isCurrent, err := g.findJoinedClass(ctx, claims.Class)
 	if err != nil {
 		return nil, err
 	}
-
-	epoch, isCurrent := g.selectLogEpoch(joined.GetRoute())
-	joined.LogEpoch = uint32(epoch)
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
 	reply := &api.Reply{
 		Class:    joined,
@@ -239,17 +236,6 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	reply.ICEPassword = g.config.Tickets.GetICEPassword(reply.Ticket)
 	g.joins.Add(1)
 	return reply, nil
-}
-
-// selectLogEpoch returns the current epoch of the shard of route, or else the later of route's and the last confirmed one.
-func (g *Gateway) selectLogEpoch(route link.ClassRoute) (epoch link.LogEpoch, isCurrent bool) {
-	if g.config.GetLogEpoch == nil {
-		return route.LogEpoch, true
-	}
-	if epoch, isCurrent = g.config.GetLogEpoch(route.Shard); !isCurrent {
-		epoch = max(epoch, route.LogEpoch)
-	}
-	return epoch, isCurrent
 }
 
 // assignSession returns a new session number and the relays.

@@ -27,3 +27,13 @@ func TestTicketsOfANewClassHaveTheLatestKnownLogEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestCachedClassThatARollbackLostAdmitsNobodyInTheNewLogEpoch(t *testing.T) {
+	f := newFixture(t)
+	requireValue(f.directory.EndClass(t.Context(), "physics", 0))
+	f.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return 20, true }
+	request := api.Request{Token: f.signToken("physics", auth.RoleStudent), Fingerprint: clientFingerprint}
+	if _, err := f.joinClass(t.Context(), request); getErrorCode(err) != api.CodeNotFound {
+		t.Errorf("error = %v, expected code not_found", err)
+	}
+}
