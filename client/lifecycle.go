@@ -41,7 +41,7 @@ func (c *Client) EndClass(ctx context.Context) error {
 	if c.gateways == nil {
 		return errNoGateway
 	}
-	return api.SelectGateway(ctx, c.gateways).EndClassByID(ctx, c.class.Name, c.class.ID)
+	return c.callGateway(ctx, func(gateway *api.Client) error { return gateway.EndClassByID(ctx, c.class.Name, c.class.ID) })
 }
 
 // IsHandRaised reads whether the student is in the hand queue. An earlier session may have raised the hand, and

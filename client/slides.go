@@ -15,33 +15,29 @@ const BoardSetSlide = class.BoardSetSlide
 var ErrNoGateway = errors.New("the client has no gateway URL and token, because it was not created by Join")
 
 // SetSlide uploads file, a JPEG, PNG or WebP image, as the slide of page, and returns once that is durable.
-// The page keeps its strokes. Only the teacher may call it, while the token is valid. A refusal is a
+// The page keeps its strokes. Only the teacher may call it. A refusal is a
 // *GatewayError, and repeating the call is safe.
 func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide, error) {
-	gateway, err := c.selectSlideGateway(ctx)
-	if err != nil {
-		return Slide{}, err
-	}
-	stored, err := gateway.SetSlideByID(ctx, c.class.Name, c.class.ID, page, file)
+	var stored api.Slide
+	err := c.callSlideGateway(ctx, func(gateway *api.Client) (err error) {
+		stored, err = gateway.SetSlideByID(ctx, c.class.Name, c.class.ID, page, file)
+		return err
+	})
 	return Slide{ID: stored.ID, Width: stored.Width, Height: stored.Height}, err
 }
 
 // RemoveSlide is SetSlide with no image.
 func (c *Client) RemoveSlide(ctx context.Context, page uint16) error {
-	gateway, err := c.selectSlideGateway(ctx)
-	if err != nil {
-		return err
-	}
-	return gateway.RemoveSlide(ctx, c.class.Name, c.class.ID, page)
+	return c.callSlideGateway(ctx, func(gateway *api.Client) error { return gateway.RemoveSlide(ctx, c.class.Name, c.class.ID, page) })
 }
 
-func (c *Client) selectSlideGateway(ctx context.Context) (*api.Client, error) {
+func (c *Client) callSlideGateway(ctx context.Context, call func(gateway *api.Client) error) error {
 	switch phase, _ := c.watchPhase(); {
 	case c.gateways == nil:
-		return nil, ErrNoGateway
+		return ErrNoGateway
 	case phase == PhaseEnded:
-		return nil, ErrClassEnded
+		return ErrClassEnded
 	default:
-		return api.SelectGateway(ctx, c.gateways), nil
+		return c.callGateway(ctx, call)
 	}
 }

@@ -41,9 +41,15 @@ func findEncoderProblems(described *api.ClassStatus, nodes []api.NodeStatus) []s
 
 // getEncoder tells a teacher what WHIP has no way to tell the encoder.
 func (g *Gateway) getEncoder(ctx context.Context, request *http.Request) (any, error) {
+	id, err := parseParameter(request, "id", 32, "the ID of a class")
+	if err != nil {
+		return nil, err
+	}
 	running, err := g.classes.findClass(ctx, request.PathValue("name"))
 	if err != nil {
 		return nil, err
+	} else if id != 0 && class.ID(id) != running.ID {
+		return nil, newClassNotFoundError(running.Name)
 	}
 	if encoder := findEncoder(running.ID, g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, config.RoleGateway)); encoder != nil {
 		return encoder, nil

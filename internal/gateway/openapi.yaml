@@ -137,7 +137,7 @@ paths:
         "200": {description: UTF-8 with a byte order mark, content: {text/csv: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/encoder:
-    parameters: [$ref: "#/components/parameters/Name"]
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
     get:
       operationId: getEncoder
       summary: Read why the stream of the class's WHIP session does not play

@@ -1,0 +1,19 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"zuhra.academy/classroom/internal/api"
+)
+
+// callGateway runs call with the person's token and, if that has expired, with the session token. Either can outlast the other.
+func (c *Client) callGateway(ctx context.Context, call func(gateway *api.Client) error) error {
+	gateway := *api.SelectGateway(ctx, c.gateways)
+	err := call(&gateway)
+	if refusal, isRefusal := errors.AsType[*GatewayError](err); isRefusal && refusal.Code == api.CodeInvalidToken && c.sessionToken != "" {
+		gateway.AdminToken = c.sessionToken
+		return call(&gateway)
+	}
+	return err
+}

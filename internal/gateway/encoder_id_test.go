@@ -1,0 +1,16 @@
+package gateway
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
+
+func TestEncoderOfAnotherClassWithTheNameIsNotRead(t *testing.T) {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?id=2", nil)
+	request.SetPathValue("name", "physics")
+	_, err := newFixture(t).getEncoder(t.Context(), request)
+	if expected := newClassNotFoundError("physics"); err == nil || err.Error() != expected.Error() {
+		t.Errorf("error = %v, expected %v", err, expected)
+	}
+}
