@@ -60,6 +60,7 @@ type Gateway struct {
 	statusCalls singleflight.Group
 	uploads     *uploadLimits
 	infos       infoCache
+	stampReads  stampReads
 	// Tests shorten these.
 	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
