@@ -65,6 +65,8 @@ type outboxEntry struct {
 	isPending         bool
 	// replaced holds the sequences of the earlier changes of the hand that this one stands for.
 	replaced []uint32
+	// isSuperseded suspends the repetitions of a change of the hand while a later one is unanswered.
+	isSuperseded bool
 }
 
 // Add validates request, copies it, makes it due at now and returns its sequence.
@@ -79,6 +81,11 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	request.Board.Points, request.Quiz = slices.Clone(request.Board.Points), request.Quiz.Clone()
 	o.lastSequence = request.Sequence
 	replaced := o.removeUnsentHands(now, request.Kind)
+	for i := range o.entries {
+		if entry := &o.entries[i]; isHandChange(request.Kind) && isHandChange(entry.request.Kind) && entry.transmissionCount > 1 {
+			entry.isSuperseded = true
+		}
+	}
 	o.entries = append(o.entries, outboxEntry{
 		request: request, due: now, replaced: replaced, size: max(len(AppendRequest(nil, &request)), minTransmissionSize),
 	})
@@ -104,6 +111,31 @@ func (o *Outbox) removeUnsentHands(now timeline.Instant, kind RequestKind) (sequ
 	return sequences
 }
 
+// ListSupersededSequences returns the unanswered requests that answer makes void. Floor control would accept each without
+// an effect, and a backlog of them would use up the student's rate at a new node.
+func (o *Outbox) ListSupersededSequences(answer *Answer) (sequences []uint32) {
+	index := o.findEntry(answer.Sequence)
+	if index < 0 || answer.Outcome != OutcomeAccepted || !isHandChange(o.entries[index].request.Kind) {
+		return nil
+	}
+	for i := range o.entries[:index] {
+		if entry := &o.entries[i]; entry.isSuperseded {
+			sequences = append(sequences, entry.request.Sequence)
+		}
+	}
+	return sequences
+}
+
+// resumeNewestHandChange follows a refusal, which says nothing about the earlier changes of the hand.
+func (o *Outbox) resumeNewestHandChange() {
+	for i := len(o.entries) - 1; i >= 0; i-- {
+		if isHandChange(o.entries[i].request.Kind) {
+			o.entries[i].isSuperseded = false
+			return
+		}
+	}
+}
+
 // GetReplacedSequences returns the requests that share the answers of the unanswered request sequence.
 func (o *Outbox) GetReplacedSequences(sequence uint32) []uint32 {
 	if index := o.findEntry(sequence); index >= 0 {
@@ -122,6 +154,8 @@ func (o *Outbox) findEntry(sequence uint32) int {
 func (o *Outbox) getTransmissionTime(entry *outboxEntry) timeline.Instant {
 	readyAt := o.getBudget(entry).getReadyTime()
 	switch kind := entry.request.Kind; {
+	case entry.isSuperseded:
+		return timeline.Never
 	case entry.transmissionCount > 0 || kind == RequestBoard:
 		return max(entry.due, readyAt)
 	case kind.IsPromotion():
@@ -184,6 +218,9 @@ func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {
 	}
 	o.getBudget(entry).credit(2 * entry.size)
 	o.entries = slices.Delete(o.entries, index, index+1)
+	if answer.Outcome != OutcomeAccepted {
+		o.resumeNewestHandChange()
+	}
 	if answer.Refusal.IsLocal() || answer.Refusal == RefusalForbidden {
 		// The refused request never reaches the log, where its successor would wait for it.
 		for i := range o.entries {

@@ -123,3 +123,19 @@ func TestPendingStrokesCostABoundedRateAndDrainWithTheirAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestSupersededHandChangeResumesAfterARefusal(t *testing.T) {
+	outbox := newOutbox(t, RequestRaiseHand)
+	outbox.TakeDue(start)
+	outbox.TakeDue(start.Add(RepeatInterval))
+	now := start.Add(2 * RepeatInterval)
+	if _, err := outbox.Add(now, Request{Kind: RequestLowerHand}); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []uint32{2, 1} {
+		if due := outbox.TakeDue(now); len(due) != 1 || due[0].Sequence != expected {
+			t.Fatalf("the due requests are %+v, expected only sequence %d", due, expected)
+		}
+		outbox.HandleAnswer(&Answer{Sequence: expected, Outcome: OutcomeRefused, Refusal: RefusalForbidden})
+	}
+}

@@ -280,6 +280,11 @@ func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) 
 	} else if answer.Outcome == class.OutcomeAccepted {
 		o.noQuorumUntil = 0
 	}
+	for _, sequence := range o.outbox.ListSupersededSequences(answer) {
+		shared := *answer
+		shared.Sequence = sequence
+		o.HandleAnswer(now, &shared)
+	}
 	if replaced := o.outbox.GetReplacedSequences(answer.Sequence); o.outbox.HandleAnswer(answer) {
 		for _, sequence := range replaced {
 			shared := *answer
