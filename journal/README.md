@@ -152,3 +152,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A floor node with I/O errors kept leading](k46-io-errors.md)
 - [A store of a newer Pebble format was set aside](newer-pebble-format.md)
 - [K2: outdated log epochs kept people out of their class](k02-outdated-log-epochs.md)
+- [A session token read the encoder of a later class](encoder-of-another-class.md)
+- [The Go client could not end a class after its token expired](go-client-session-token.md)
+- [A quiz answer was proposed until the class ended](abandoned-quiz-answer.md)
+- [A replaced session's delayed Leave freed its successor's slot](leave-of-a-replaced-student.md)
+- [Parallel bans flooded the log](parallel-bans.md)
+- [A hand was refused after a long partition](hand-backlog.md)

@@ -12,12 +12,13 @@ relay at which no visit started. But a teacher can start and be heard without a 
 - A shard's outage counts from the class's creation, which now causes a first entry.
 - A node with students reports a gap after 15 s without a committed report.
 - So does a core that has the teacher and no path to a quorum for 10 s. Nobody had reported that case, in which the relays still reach floor control.
+- A relay also attests its gap every 10 s. Cores report it, and clients carry it, so it outlives a relay that floor control has never heard of.
 
 **Rejected.** Crediting the partition as live time would also credit the students on the other side, who heard nothing. The core's first timer restarted
 with each reload of the teacher; a test showed the missing seconds.
 
 **Cost.** More reports are marked although they lack nothing: after an outage days before a scheduled start, and if the creating gateway's wall clock is over
-10 s behind the shard leader's. One more log entry for each creation.
+10 s behind the shard leader's. One more log entry for each creation. One more kind of attestation.
 
 **Tests.** `TestOutageIsAGapUnlessTheClassHasEnded`, `TestTimeBeforeTheFirstEntryIsAnOutage`, `TestIsolationOfARelayWithStudentsIsAGap`,
-`TestLessonThatNoCoreCouldCommitIsAGap`.
+`TestLessonThatNoCoreCouldCommitIsAGap`, `TestCoresReportTheGapOfARelayThatDiesWhileCutOff`.

@@ -125,6 +125,7 @@ func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	h.recordMutes(now)
 	h.commitAttestedStart(now)
 	h.recordTeacherGap(now)
+	h.recordAttestedGap(now, classNow)
 	h.reportLostQuorum(now)
 	h.advanceQuiz(now, classNow)
 	h.reloadMissingPages(now)

@@ -13,11 +13,13 @@ import (
 // startRetryInterval repeats a start that floor control has not committed.
 const startRetryInterval = time.Second
 
-// uncommittedLifecycle tracks what a teacher has done without floor control.
+// uncommittedLifecycle tracks what has happened without floor control.
 type uncommittedLifecycle struct {
 	startRetryAt timeline.Instant
 	// cutOffAt is when this core first had the teacher during the current loss of the quorum, or 0.
 	cutOffAt timeline.Instant
+	// gapVersion is that of the last wire.AttestationGap that this core has recorded.
+	gapVersion uint32
 }
 
 // commitAttestedStart proposes the start of a scheduled class, because the teacher's own request ends with its session.
@@ -44,6 +46,14 @@ func (h *hostedClass) recordTeacherGap(now timeline.Instant) {
 	}
 	h.uncommitted.cutOffAt = cmp.Or(h.uncommitted.cutOffAt, now)
 	if now.Sub(h.uncommitted.cutOffAt) > floor.VisitCheckpointInterval {
-		h.core.floor.RecordGap(now, h.route, &h.upstream.Clock, h.uncommitted.cutOffAt)
+		h.core.floor.RecordGap(now, h.route, &h.upstream.Clock, h.uncommitted.cutOffAt, now)
+	}
+}
+
+func (h *hostedClass) recordAttestedGap(now timeline.Instant, classNow timeline.ClassTime) {
+	if attestation := &h.upstream.Attestations[wire.AttestationGap]; attestation.Version > h.uncommitted.gapVersion {
+		h.uncommitted.gapVersion = attestation.Version
+		start, end := attestation.DecodeGap()
+		h.core.floor.RecordGap(now, h.route, &h.upstream.Clock, now.Add(start.Sub(classNow)), now.Add(end.Sub(classNow)))
 	}
 }

@@ -86,6 +86,8 @@ type member struct {
 	// RefusedSession and RefusedSequence are the highest counter among the unordered requests that were refused for a ban.
 	RefusedSession  uint64 `cbor:"110,keyasint,omitempty"`
 	RefusedSequence uint32 `cbor:"111,keyasint,omitempty"`
+	// VisitSession is the newest session that has had a visit other than over WHEP.
+	VisitSession uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 // routedCommand is a command and the client that awaits its result.
@@ -141,7 +143,10 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 	case kind.IsOrdered():
 		c.applyOrderedCommand(author, call, output)
 	case kind == class.RequestAnswerQuiz && c.isAnswerUndecided(author, command):
-		// The node repeats the request.
+		// The node repeats the request until it gets a result.
+		if c.isAnswerAbandoned(author, *command) {
+			output.SendResult(call.Origin, Result{Key: command.GetKey()})
+		}
 	case kind.IsPeopleRead() && !c.canScan(kind):
 		// The node repeats the request.
 	case kind.IsQuiz():

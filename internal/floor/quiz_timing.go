@@ -31,6 +31,8 @@ type CommandTiming struct {
 	// Steps holds a core's recent steps, in ascending order. With IsReportOnly, the command does nothing but report them.
 	Steps        []ClockStep `cbor:"4,keyasint,omitempty"`
 	IsReportOnly bool        `cbor:"5,keyasint,omitempty"`
+	// IsAbandoned marks a retained answer whose author has stopped repeating it.
+	IsAbandoned bool `cbor:"6,keyasint,omitempty"`
 }
 
 // quizTiming is what floor control knows of a quiz's close beside class.QuizState.
@@ -99,6 +101,12 @@ func (c *classState) isAnswerUndecided(student *member, command *Command) bool {
 		return timeliness == answerTimely && command.Request.Receipt.Time != 0 &&
 			command.Timing.RepeatedAt.Sub(command.Timing.ArrivedAt) < ReceiptTimeout
 	}
+}
+
+// isAnswerAbandoned reports whether an undecided answer has no author to refuse, and waits only for the copy of the node that signed it.
+func (c *classState) isAnswerAbandoned(student *member, command Command) bool {
+	command.Timing.RepeatedAt = command.Timing.ArrivedAt.Add(ReceiptTimeout)
+	return command.Timing.IsAbandoned && !c.isAnswerUndecided(student, &command)
 }
 
 // applyQuizTimer applies the steps of a core's command, and then closes or reveals the quiz if that is still due.

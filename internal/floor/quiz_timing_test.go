@@ -1,10 +1,12 @@
 package floor
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -89,4 +91,30 @@ func TestStepAfterTheCloseMakesNoAnswerInTransitLate(t *testing.T) {
 	s.requireQuizOutcome("in transit", 82, CommandTiming{}, class.OutcomeAccepted)
 	s.applyQuizTimeout(class.RequestRevealQuiz, 84)
 	s.requireQuizOutcome("late", 84, CommandTiming{ArrivedAt: toClassTime(84), IsRetained: true}, class.OutcomeRefused)
+}
+
+func TestTimelyAnswerCountsAfterItsSignerHasDied(t *testing.T) {
+	s, request := newShardWithTimedQuiz(t), newQuizAnswer(timedQuiz, 2, toClassTime(15))
+	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
+	s.applyQuizTimeout(class.RequestRevealQuiz, 23)
+	request.Receipt.Time = toClassTime(15)
+	timing := CommandTiming{ArrivedAt: toClassTime(25), RepeatedAt: toClassTime(25).Add(ReceiptTimeout), IsRetained: true}
+	var err error
+	if s.applyTimedRequest(newStudent("a"), request, timing)[0].Answer.Outcome != class.OutcomeAccepted {
+		err = errors.New("an answer with a timely receipt is refused")
+	}
+	knownbug.ExpectFailure(t, "K20", err)
+}
+
+func TestAbandonedCopyEndsWithoutRefusingTheAnswer(t *testing.T) {
+	s, request := newShardWithTimedQuiz(t), newQuizAnswer(timedQuiz, 2, toClassTime(15))
+	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
+	s.applyQuizTimeout(class.RequestRevealQuiz, 23)
+	request.Receipt.Time = toClassTime(15)
+	timing := CommandTiming{ArrivedAt: toClassTime(25), IsRetained: true, IsAbandoned: true}
+	if results := s.applyTimedRequest(newStudent("left"), request, timing); len(results) != 1 || results[0].Answer != nil {
+		t.Errorf("the results are %+v, expected one without an answer", results)
+	}
+	timing.ArrivedAt = toClassTime(15)
+	s.requireQuizOutcome("left", 15, timing, class.OutcomeAccepted)
 }

@@ -113,6 +113,10 @@ func (c *classState) isReplaced(author *member, current *session) bool {
 	if current.Role == link.RoleTeacher {
 		return c.teacherSession != 0 && current.ID != c.teacherSession && !c.head.Ended
 	}
+	if current.Role == link.RoleStudent && author.VisitSession > current.ID &&
+		slices.ContainsFunc(author.Visits.Open, func(visit openVisit) bool { return visit.Session == author.VisitSession }) {
+		return true
+	}
 	return slices.ContainsFunc(author.Sessions, func(other *session) bool { return other.ID > current.ID && other.Role == current.Role })
 }
 

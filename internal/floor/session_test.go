@@ -96,3 +96,17 @@ func TestInvitationOfAnAbsentTeacherWaitsForTheReturn(t *testing.T) {
 		invitation.Attempt++
 	}
 }
+
+func TestDelayedLeaveSparesTheSlotOfALaterVisit(t *testing.T) {
+	for _, isWHEP := range []bool{false, true} {
+		s, later := newTestShard(t), newVisitBatch(1, 2, newVisitStart("a", 2, 2))
+		later.Commands[0].Visits.IsWHEP = isWHEP
+		s.applyBatch(21, newVisitBatch(1, 1, newVisitStart("a", 1, 1)))
+		s.applyBatch(22, later)
+		s.requireAnswer(teacher, newInvite("a"), 0)
+		s.applyRequest(newStudent("a"), class.Request{Sequence: 1, Kind: class.RequestLeave})
+		if _, isInvited := s.readClass(testRoute.ID).head.Stage.FindUser("a"); isInvited == isWHEP {
+			t.Errorf("isInvited = %t after the Leave of session 1, with isWHEP = %t for session 2", isInvited, isWHEP)
+		}
+	}
+}

@@ -44,6 +44,8 @@ type VisitReport struct {
 	CountsLiveOnly bool `cbor:"70,keyasint,omitempty"`
 	// Gap is a period in which the recorder served students or the teacher, and could commit nothing.
 	Gap Gap `cbor:"3,keyasint,omitzero"`
+	// IsWHEP marks a gateway's report, whose sessions replace no other.
+	IsWHEP bool `cbor:"4,keyasint,omitempty"`
 }
 
 // recorder is the position of one sender of VisitReports.
@@ -102,7 +104,7 @@ func (c *classState) recordVisits(call *routedCommand) {
 	for i := range command.Visits.Changes {
 		change := &command.Visits.Changes[i]
 		if !change.IsEnd {
-			c.startVisit(index, change)
+			c.startVisit(index, change, command.Visits.IsWHEP)
 		} else if student := c.members[change.User]; student != nil {
 			c.endVisit(&student.Visits, index, change)
 		}
@@ -129,12 +131,17 @@ func (c *classState) mayBePresent(student *member, now timeline.ClassTime) bool 
 	})
 }
 
-func (c *classState) startVisit(recorderIndex int, change *VisitChange) {
+func (c *classState) startVisit(recorderIndex int, change *VisitChange, isWHEP bool) {
 	student := c.admitMember(change.User, change.Name, link.RoleStudent)
 	if student == nil {
 		return
 	}
 	c.enrollStudent(student)
+	// A student's first session has no older one to replace, and so costs a large class's snapshot nothing.
+	hasEarlierVisit := len(student.Visits.Open)+len(student.Visits.Intervals) > 0
+	if hasEarlierVisit && !isWHEP && c.shard.conditions.HasRules(RulesOfFormat4) {
+		student.VisitSession = max(student.VisitSession, change.Session)
+	}
 	for i := range student.Visits.Open {
 		if earlier := &student.Visits.Open[i]; earlier.Session == change.Session &&
 			earlier.ResumedAt <= c.recorders[earlier.RecorderIndex].Through {

@@ -36,8 +36,10 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	p.tokens.SetKeys(p.secrets.TokenKeys...)
 	p.tokens.SetForeignKeys(p.secrets.ForeignTokenKeys...)
 	p.tokens.SetProvider(ctx, p.getCluster().Tokens, p.logger)
+	visitConfig := p.getFloorConfig()
+	visitConfig.IsWHEP = true
 	directory := &directoryDriver{
-		visits:    floorclient.New(p.getFloorConfig(), p.mesh.GetPort(visitPort), discardingSink{}),
+		visits:    floorclient.New(visitConfig, p.mesh.GetPort(visitPort), discardingSink{}),
 		calls:     make(chan func(timeline.Instant), directoryQueueLength),
 		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
 	}

@@ -2,9 +2,11 @@ package wire
 
 import (
 	"math"
+	"time"
 
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // ChunkAttestation carries an Attestation in either direction.
@@ -21,6 +23,9 @@ const (
 	AttestationStart
 	// AttestationSeal has an epoch as its version, and a ChunkStamping with that epoch's sealed stamps as its value.
 	AttestationSeal
+	// AttestationGap states that a relay could not report its students. Its value is the period's start, and its version the
+	// period's end, both in seconds of class time.
+	AttestationGap
 	AttestationKindCount
 )
 
@@ -92,4 +97,16 @@ func (a *Attestation) DecodeStamps() *Stamps {
 	reader := codec.NewReader(a.Value)
 	reader.ReadByteValue()
 	return &readStampingState(&reader).Stamps
+}
+
+// NewGapAttestation returns the period from start to end without a signature.
+func NewGapAttestation(start, end timeline.ClassTime) Attestation {
+	getSeconds := func(classTime timeline.ClassTime) uint32 { return uint32(max(classTime.Sub(0), 0) / time.Second) }
+	return Attestation{Kind: AttestationGap, Version: getSeconds(end), Value: codec.AppendUint(nil, getSeconds(start))}
+}
+
+// DecodeGap decodes an AttestationGap.
+func (a *Attestation) DecodeGap() (start, end timeline.ClassTime) {
+	reader := codec.NewReader(a.Value)
+	return start.Add(time.Duration(reader.ReadUint(math.MaxUint32)) * time.Second), end.Add(time.Duration(a.Version) * time.Second)
 }

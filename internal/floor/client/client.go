@@ -28,6 +28,8 @@ type Config struct {
 	Directory []link.NodeID
 	// Sign returns a signature of message under each key that the cluster accepts, the newest first. New needs it.
 	Sign func(message []byte) []uint64
+	// IsWHEP sets floor.VisitReport.IsWHEP.
+	IsWHEP bool
 }
 
 // Sink receives a Client's output. Its methods may call the Client, except for Advance and
@@ -79,6 +81,7 @@ type cachedAnswer struct {
 // New returns a Client that sends on mesh.
 func New(config Config, mesh link.Mesh, sink Sink) *Client {
 	client := &Client{sink: sink, sign: config.Sign, watches: make(map[class.ID]*watch), answers: make(map[floor.Key]*cachedAnswer)}
+	client.visits.isWHEP = config.IsWHEP
 	for index, replicas := range config.Shards {
 		client.shards = append(client.shards, &shardClient{
 			client:  client,

@@ -40,6 +40,8 @@ type call struct {
 	logEpoch link.LogEpoch
 	// retryAt is Never while the call is in the queue.
 	retryAt, expiry timeline.Instant
+	// repeatedAt is when the author's last attempt arrived.
+	repeatedAt timeline.Instant
 	// answerAt is the instant at which the request is answered without the log, or Never.
 	answerAt timeline.Instant
 	// isRefusable holds while every attempt of a promotion has arrived here and none has left, so that
@@ -71,7 +73,7 @@ type shardClient struct {
 func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, command floor.Command) *call {
 	started := &call{
 		command: command, origin: origin, expiry: now.Add(callLifetime), answerAt: s.getAnswerDeadline(now, &command),
-		isRefusable: command.Request.Kind.IsPromotion() && command.Request.Attempt == 0,
+		isRefusable: command.Request.Kind.IsPromotion() && command.Request.Attempt == 0, repeatedAt: now,
 	}
 	started.command.Timing.IsRetained = s.retained.retainAnswer(&command)
 	if command.Role == link.RoleNode || started.command.Timing.IsRetained {
@@ -110,6 +112,7 @@ func (s *shardClient) getAnswerDeadline(now timeline.Instant, command *floor.Com
 // repeatCall merges another attempt into a call.
 func (s *shardClient) repeatCall(now timeline.Instant, repeated *call, origin link.ConnID, request *class.Request) {
 	repeated.origin, repeated.expiry = origin, max(repeated.expiry, now.Add(callLifetime))
+	repeated.repeatedAt = now
 	stored := &repeated.command.Request
 	if request.Attempt <= stored.Attempt {
 		return
@@ -245,6 +248,8 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 			withheld = append(withheld, queued)
 		default:
 			queued.isRefusable, queued.retryAt = false, now.Add(retryInterval)
+			timing := &queued.command.Timing
+			timing.IsAbandoned = timing.IsRetained && now.Sub(queued.repeatedAt) > floor.ReceiptTimeout
 			target := &batch
 			if queued.command.Visits != nil {
 				target = &visits

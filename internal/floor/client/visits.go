@@ -51,6 +51,7 @@ type visitRecorder struct {
 // visitRecorders is a Client's share of attendance.
 type visitRecorders struct {
 	recorders []*visitRecorder
+	isWHEP    bool
 	// reportAt is the earliest reportAt of recorders.
 	reportAt timeline.Instant
 	// The process last ran at runningAt. It did not run from pausedAt to resumedAt.
@@ -85,12 +86,20 @@ func (c *Client) EndVisit(now timeline.Instant, conn link.ConnID, student *link.
 	v.addChange(now, recorder, floor.VisitChange{Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(heardAt), IsEnd: true})
 }
 
-// RecordGap adds the time from start to now to the gaps of the attendance report of route's class. clock is the class's.
-func (c *Client) RecordGap(now timeline.Instant, route link.ClassRoute, clock *timeline.Clock, start timeline.Instant) {
+// RecordGap adds the time from start to end to the gaps of the attendance report of route's class. clock is the class's.
+func (c *Client) RecordGap(now timeline.Instant, route link.ClassRoute, clock *timeline.Clock, start, end timeline.Instant) {
 	recorder := c.visits.getOrCreateRecorder(route, clock)
 	recorder.nextClock = clock
-	recorder.extendGap(start, now)
+	recorder.extendGap(start, end)
 	c.visits.scheduleReport(now, recorder)
+}
+
+// FindOpenGap returns since when the visits of the class id have been unreported, if that is long enough for a floor.Gap.
+func (c *Client) FindOpenGap(now timeline.Instant, id class.ID) (start timeline.Instant, isFound bool) {
+	if recorder := c.visits.findRecorder(id); recorder != nil && now >= recorder.getGapDeadline() {
+		return recorder.unreportedSince, true
+	}
+	return 0, false
 }
 
 func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timeline.Clock) *visitRecorder {
@@ -182,15 +191,17 @@ func (r *visitRecorder) getGapDeadline() timeline.Instant {
 }
 
 func (r *visitRecorder) extendGap(start, end timeline.Instant) {
-	if r.gap == (floor.Gap{}) || timeline.ClassTime(start) < r.gap.Start {
-		r.gap.Start = timeline.ClassTime(start)
+	added := floor.Gap{Start: timeline.ClassTime(start), End: timeline.ClassTime(end)}
+	if r.gap == (floor.Gap{}) {
+		r.gap = added
 	}
-	r.gap.End = timeline.ClassTime(end)
+	r.gap.Start, r.gap.End = min(r.gap.Start, added.Start), max(r.gap.End, added.End)
 }
 
 func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	count := min(len(r.changes), maxReportedChangeCount)
 	report := &floor.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now), CountsLiveOnly: true}
+	report.IsWHEP = shard.client.visits.isWHEP
 	for i := range report.Changes {
 		report.Changes[i].Time = r.clock.GetClassTime(timeline.Instant(report.Changes[i].Time))
 	}

@@ -80,3 +80,16 @@ func TestIsolationOfARelayWithStudentsIsAGap(t *testing.T) {
 		})
 	}
 }
+
+func TestCoresReportTheGapOfARelayThatDiesWhileCutOff(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	c.setPartition(true, c.processes[floorNode], firstRelay, secondRelay)
+	student := c.join(link.RoleStudent, "student", cleanLink)
+	c.RunFor(28 * time.Second)
+	student.process.Kill()
+	c.restartNodes(firstRelay, secondRelay)
+	c.RunFor(20 * time.Second)
+	if duration := c.readGapDuration(); duration < 18*time.Second || duration > 28*time.Second {
+		t.Errorf("the gaps last %v, expected the visit's 28 s less at most one checkpoint interval", duration)
+	}
+}

@@ -1,0 +1,13 @@
+# A replaced session's delayed Leave freed its successor's slot
+
+**Found by** an independent, model-run reading of the fixes to requests and the class lifecycle.
+
+**Cause.** Floor control learned of a student's newer session only from its first ordered request.
+
+**Fix.** The newer session's open visit replaces the older session too. A visit over WHEP does not; the first version missed that, and would have dismissed a working client.
+
+**Limit.** A visit is reported a second after it starts, so a request that is less delayed still executes.
+
+**Cost.** Two optional fields of format 4.
+
+**Test.** `TestDelayedLeaveSparesTheSlotOfALaterVisit`.
