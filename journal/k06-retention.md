@@ -9,11 +9,14 @@ Found by independent, model-run tests of the operator's tools and of the code ag
 | `1.825` meant one day, and `0365` meant 245 | The YAML decoder truncates fractions and reads octal | Integer fields take only decimal integers |
 | One gateway deleted by its wrong clock, or by a cluster file that it had not reloaded | It decided alone | Each node reports its own expiry, and a majority of the floor nodes must agree |
 
-The last two were suspected from the code, and are shown by the tests below.
+The last two were suspected from the code, and then shown on real processes. An independent, model-run test of the fix found that a leader whose clock was
+behind still dated an end too early. Replicas now always report their clocks, and a leader that is a minute behind a majority uses that majority's time.
+With one replica of three down, it cannot tell whose clock is wrong.
 
 Rejected: writing the check's time into the end time, which the list of ended classes would show; never deleting undated classes, against the manual;
 and the leader's clock as the second opinion, as absence timeouts have it, because a gateway and the leader share a machine in the manual's layout.
 
 **Cost.** An undated class is kept for one more retention period. With `retention_days`, each gateway queries the floor nodes once a minute.
+Each replica sends each peer four small reports a second.
 
-**Tests.** `TestRetentionOfAnUndatedClassStartsAtTheFirstCheck`, `TestIntegerFieldsAreDecimal`, and `internal/gateway/retention_test.go`.
+**Tests.** `TestLeaderWithASlowClockDatesAnEndByTheMajority`, `TestRetentionOfAnUndatedClassStartsAtTheFirstCheck`, `TestIntegerFieldsAreDecimal`, and `internal/gateway/retention_test.go`.

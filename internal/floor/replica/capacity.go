@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
@@ -10,9 +11,11 @@ import (
 )
 
 const (
-	// A full replica reports to its peers every capacityInterval, and a report counts for capacityLifetime.
+	// A replica reports its conditions to its peers every capacityInterval, and a report counts for capacityLifetime.
 	capacityInterval = 250 * time.Millisecond
 	capacityLifetime = 4 * capacityInterval
+	// maxClockLagSeconds is how far a leader's wall clock may be behind a majority's and still date its entries.
+	maxClockLagSeconds = 60
 )
 
 // capacity decides the floor.Conditions of a leader's proposals. Every replica stores what the leader accepts, so all count.
@@ -48,7 +51,7 @@ func (c *capacity) runTimers(now timeline.Instant) {
 		g.logger.Warn("capacity changed", slog.Bool("is_memory_full", own.IsMemoryFull), slog.Bool("is_disk_full", own.IsDiskFull))
 	}
 	c.wasFull = own.IsFull()
-	for i := 0; own.IsFull() && i < len(g.peers); i++ {
+	for i := 0; own != (floor.Conditions{}) && i < len(g.peers); i++ {
 		g.sendMessage(g.peers[i], floor.MessageCapacity, &own)
 	}
 }
@@ -68,9 +71,26 @@ func (c *capacity) getGroupConditions(now timeline.Instant) floor.Conditions {
 			fullDiskCount++
 		}
 	}
-	conditions.RuleVersion = floor.CurrentRules
+	conditions.RuleVersion, conditions.UnixSeconds = floor.CurrentRules, c.correctSlowClock(conditions.UnixSeconds)
 	conditions.IsDiskFull = fullDiskCount > 0 && 2*(fullDiskCount+c.countSilentFollowers(now)) >= len(c.group.replicas)
 	return conditions
+}
+
+// correctSlowClock returns the latest time that a majority has reached, if that is far ahead of unixSeconds. A class's retention
+// would otherwise start long before its end.
+func (c *capacity) correctSlowClock(unixSeconds uint32) uint32 {
+	var laterTimes []uint32
+	for _, report := range c.reports {
+		if report.UnixSeconds > unixSeconds+maxClockLagSeconds {
+			laterTimes = append(laterTimes, report.UnixSeconds)
+		}
+	}
+	majority := len(c.group.replicas)/2 + 1
+	if len(laterTimes) < majority {
+		return unixSeconds
+	}
+	slices.Sort(laterTimes)
+	return laterTimes[len(laterTimes)-majority]
 }
 
 // countSilentFollowers counts those that neither answer this leader nor report a full disk. A replica whose disk has no space
