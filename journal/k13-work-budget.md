@@ -30,3 +30,6 @@ needs no ticket, and no budget stops it.
 **Cost.** One token bucket operation for each datagram and chunk from a person, and 24 bytes for each person.
 
 **Tests.** `classtest/work_budget_test.go`, and `TestDeclaredPageSizesAreChargedBeforeTheAllocation`.
+
+Measured for all fixes of the media path together, at `0c70c17` against `a7ea9ab`: three alternating runs of `classroom-bench run scenarios/relay-load.yaml
+--seed 5101` took 60.2 s of CPU time (58.5 to 62.3) against 58.3 s (56.5 to 59.3). That is 3% more, for the servers and the generator together.

@@ -100,6 +100,9 @@ func TestAnswerWaitsUntilATimedQuizHasItsFinalStamp(t *testing.T) {
 		t.Fatalf("the results before the stamp are %+v, expected none", results)
 	}
 	s.reportStamp(11, id, testStamp, true)
+	if results := s.applyRequest(newStudent("late"), late); len(results) != 0 {
+		t.Fatalf("the results between the stamp and the close are %+v, expected none", results)
+	}
 	s.applyQuizTimeout(class.RequestCloseQuiz, 11)
 	s.requireAnswer(newStudent("late"), late, class.RefusalQuizClosed)
 }

@@ -135,7 +135,11 @@ func describeVersion2State(gateway *testGateway, teacher *person, state *class.S
 }
 
 func readDiskSample(t *testing.T, version int) *kernel.Disk {
-	data, err := os.ReadFile(getSamplePath(version))
+	return readDiskFile(t, getSamplePath(version))
+}
+
+func readDiskFile(t *testing.T, path string) *kernel.Disk {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -154,11 +158,15 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 	if *writeSample {
 		writeDiskSample(t)
 	}
+	versions := map[string]int{"testdata/disk-version-3-prerelease.txt": 3}
 	for version := 1; version <= formatVersion; version++ {
+		versions[getSamplePath(version)] = version
+	}
+	for path, version := range versions {
 		c := newTestCluster(t, 1, 1, 0, func(c *testCluster) { c.startsWithoutEpoch = true })
 		c.cores[0].isStamping = true
 		c.killNode(1)
-		c.disks[1] = readDiskSample(t, version)
+		c.disks[1] = readDiskFile(t, path)
 		c.startNode(1)
 		gateway := c.addGateway(50)
 		if record, err := gateway.runByName(gateway.LookupClass, "algebra"); err != nil || record.Route.ID != 1 ||

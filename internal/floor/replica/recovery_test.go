@@ -116,10 +116,12 @@ func TestOverrideEndsWaitForLastMember(t *testing.T) {
 	}
 	c.forceRecovery(2)
 	groups := slices.Clone(c.nodes[3].groups)
-	c.enterNewLogEpoch()
-	if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 || !slices.Equal(groups, c.nodes[3].groups) {
-		t.Errorf("the next stroke has index %d, or node 3 has discarded its state", index)
-	}
+	c.requireWithin(5*time.Second, func() {
+		c.enterNewLogEpoch()
+		if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 || !slices.Equal(groups, c.nodes[3].groups) {
+			t.Errorf("the next stroke has index %d, or node 3 has discarded its state", index)
+		}
+	})
 	c.startNode(1)
 	c.startNode(5)
 	c.requireEqualReplicas()
@@ -145,10 +147,12 @@ func TestLossOfMajorityWaitsForOperator(t *testing.T) {
 				}
 			}
 			c.forceRecovery(1)
-			c.enterNewLogEpoch()
-			if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 {
-				t.Errorf("the next stroke has index %d", index)
-			}
+			c.requireWithin(5*time.Second, func() {
+				c.enterNewLogEpoch()
+				if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 {
+					t.Errorf("the next stroke has index %d", index)
+				}
+			})
 		})
 	}
 }
@@ -197,8 +201,10 @@ func TestReplicaAheadOfOverrideRejoins(t *testing.T) {
 			c.startNode(2)
 			c.setIsolated(3, false, false)
 			c.forceRecovery(2)
-			c.enterNewLogEpoch()
-			c.addPerson(link.RoleStudent, "student", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+			c.requireWithin(5*time.Second, func() {
+				c.enterNewLogEpoch()
+				c.addPerson(link.RoleStudent, "student", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+			})
 			if isPaused {
 				c.kernel.GetNode(1).Resume()
 			} else {
@@ -231,8 +237,10 @@ func TestOverrideEndsWaitForLostEntry(t *testing.T) {
 		t.Fatalf("status without the holder of the newest log is %q", status.DescribeState())
 	}
 	c.forceRecovery(3)
-	c.enterNewLogEpoch()
-	c.waitUntil(3*time.Second, "answer", teacher.isIdle)
+	c.requireWithin(3*time.Second, func() {
+		c.enterNewLogEpoch()
+		c.waitUntil(3*time.Second, "answer", teacher.isIdle)
+	})
 	c.startNode(1)
 	c.requireEqualReplicas()
 }
@@ -269,4 +277,14 @@ func TestCaughtUpReplicaIsNotCountedAsLostAfterRestart(t *testing.T) {
 	c.startNode(2)
 	c.startNode(3)
 	c.requireEqualReplicas()
+}
+
+// requireWithin fails the test if run takes more virtual time than timeout.
+func (c *testCluster) requireWithin(timeout time.Duration, run func()) {
+	c.t.Helper()
+	start := c.kernel.GetTime()
+	run()
+	if elapsed := c.kernel.GetTime() - start; elapsed > timeout {
+		c.t.Fatalf("the answer took %v, expected at most %v", elapsed, timeout)
+	}
 }
