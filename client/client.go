@@ -54,7 +54,7 @@ type Options struct {
 	FallbackGatewayURLs []string
 
 	// OnAudio plays frame now, time-scaled to last AudioFrameDuration / rate. A frame without a payload stands for
-	// the rest of the previous one, which an encoder made 40 or 60 ms long.
+	// the rest of the previous one, an indivisible Opus frame of 40 or 60 ms. Other WHIP audio is regrouped to 20 ms.
 	OnAudio func(frame *Frame, rate float64)
 	// OnVideo decodes frame with the decoder of frame.Stream, and shows it if display is set.
 	OnVideo func(frame *Frame, display bool)
@@ -63,8 +63,9 @@ type Options struct {
 	OnSnapshot func(state *State)
 	OnEvent    func(event *Event)
 	OnPage     func(page *PageImage)
-	// OnSlide supplies each slide's image once, so keep it: just before its page is first shown, or earlier to the teacher. It
-	// is a JPEG, PNG or WebP file. Without this callback no image is fetched.
+	// OnSlide supplies each slide's image once, so keep it. A prefetched image comes just before its page is first shown, or
+	// earlier to the teacher. Others come later, because no page turn waits. Only the teacher gets one before a scheduled class
+	// starts. It is a JPEG, PNG or WebP file. Without this callback no image is fetched.
 	OnSlide func(id SlideID, image []byte)
 	// OnEncryptedSlide, with OnSlide, lets a proxy pass on the prefetch. It supplies an image that has arrived before its key,
 	// which is the image's SHA-256 digest. The cipher is AES-256-CTR from counter 0. Do not modify the bytes.

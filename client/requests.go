@@ -140,7 +140,8 @@ func (c *Client) RemoveStudent(ctx context.Context, user UserID) error {
 	return c.submitCommand(ctx, class.RequestRemove, user)
 }
 
-// BanStudent disconnects user, whom every node refuses until UnbanStudent.
+// BanStudent disconnects user until UnbanStudent. Gateways still issue tickets, but every core and relay that has the ban
+// refuses them. One that cannot get the class's bans sends only the teacher's audio.
 func (c *Client) BanStudent(ctx context.Context, user UserID) error {
 	return c.submitCommand(ctx, class.RequestBan, user)
 }
