@@ -22,8 +22,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no path to the cores of {{ $value }} classes"
       - alert: ClassroomNoQuorum
-        # Every group is on at least three nodes, so one isolated node does not fire this.
-        expr: count(classroom_floor_leaderless_group_count > 0) >= 2 or (count(classroom_floor_group_count) == 1 and count(classroom_floor_leaderless_group_count > 0))
+        # Every group is on at least three nodes, so one isolated node does not fire this. Nor do two of five.
+        expr: >
+          (count(classroom_floor_leaderless_group_count > 0) >= 2
+            unless sum(classroom_floor_led_group_count) >= max(classroom_floor_cluster_group_count))
+          or (count(classroom_floor_group_count) == 1 and count(classroom_floor_leaderless_group_count > 0))
+          or absent(classroom_floor_group_count)
         for: 15s
         labels: {severity: page}
         annotations:
@@ -43,7 +47,7 @@ groups:
       - alert: ClassroomNodeDown
         expr: >
           up{job="classroom"} == 0
-          unless on (instance) (last_over_time(classroom_node_info[7d]) and on (node) classroom_node_drained)
+          unless ignoring (node) (last_over_time(classroom_node_info[7d]) and on (node) classroom_node_drained)
         for: 1m
         labels: {severity: warning}
         annotations:

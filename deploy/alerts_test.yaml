@@ -39,3 +39,39 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: Only 85% of the viewers hear the teacher on time}
+  - name: no floor node at all is a lost quorum
+    interval: 1m
+    input_series:
+      - {series: 'classroom_floor_group_count{instance="a"}', values: 5 5 stale}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: ClassroomNoQuorum, exp_alerts: []}
+      - eval_time: 3m
+        alertname: ClassroomNoQuorum
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Floor control has no quorum, so promotions and strokes fail"}
+  - name: two isolated floor nodes of five leave a quorum
+    interval: 1m
+    input_series:
+      - {series: 'classroom_floor_group_count{instance="a"}', values: 5x5}
+      - {series: 'classroom_floor_group_count{instance="b"}', values: 5x5}
+      - {series: 'classroom_floor_leaderless_group_count{instance="a"}', values: 5x5}
+      - {series: 'classroom_floor_leaderless_group_count{instance="b"}', values: 5x5}
+      - {series: 'classroom_floor_led_group_count{instance="c"}', values: 5x5}
+      - {series: 'classroom_floor_cluster_group_count{instance="c"}', values: 5x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ClassroomNoQuorum, exp_alerts: []}
+  - name: a drain hides no outage at the same loopback address of another machine
+    interval: 1m
+    input_series:
+      - {series: 'up{job="classroom",instance="127.0.0.1:7011",machine="m1"}', values: 1 0x5}
+      - {series: 'up{job="classroom",instance="127.0.0.1:7011",machine="m2"}', values: 1 0x5}
+      - {series: 'classroom_node_info{job="classroom",instance="127.0.0.1:7011",machine="m1",node="relay-1"}', values: 1 stale}
+      - {series: 'classroom_node_info{job="classroom",instance="127.0.0.1:7011",machine="m2",node="relay-2"}', values: 1 stale}
+      - {series: 'classroom_node_drained{job="classroom",instance="127.0.0.1:7003",machine="m1",node="relay-1"}', values: 1x6}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: ClassroomNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: classroom, instance: "127.0.0.1:7011", machine: m2}
+            exp_annotations: {summary: "127.0.0.1:7011 does not answer"}

@@ -2,8 +2,8 @@
 # Installs or updates one machine from the unpacked archive. Run it as root, with the directory that
 # `classroom export` wrote for this machine. It starts, reloads and restarts nothing.
 set -eu
-if [ $# -ne 1 ] || [ ! -f "$1/cluster.yaml" ]; then
-	echo "usage: $0 EXPORTED_DIRECTORY, which must hold cluster.yaml and secrets/" >&2
+if [ $# -ne 1 ] || [ ! -f "$1/cluster.yaml" ] || [ ! -d "$1/secrets" ]; then
+	echo "usage: $0 EXPORTED_DIRECTORY, which must hold cluster.yaml and, as its secrets_directory, secrets/" >&2
 	exit 2
 fi
 deploy=$(dirname "$0")

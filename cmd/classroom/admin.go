@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// gatewayTimeout exceeds the time for which a gateway waits for floor control.
 	gatewayTimeout     = 10 * time.Second
 	adminTokenLifetime = time.Hour
+	// maxClassTimeout is the most that the API's fields hold.
+	maxClassTimeout = math.MaxUint32 * time.Second
 )
 
 type tokenCommand struct {
@@ -112,6 +115,9 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 	for flag, timeout := range map[string]time.Duration{"--away-timeout": c.AwayTimeout, "--start-timeout": c.StartTimeout} {
 		if timeout != 0 && timeout < time.Second {
 			return fmt.Errorf("%s is %v, expected at least 1s", flag, timeout)
+		}
+		if timeout > maxClassTimeout {
+			return fmt.Errorf("%s is %v, expected at most %v", flag, timeout, maxClassTimeout)
 		}
 	}
 	schedule := api.Schedule{

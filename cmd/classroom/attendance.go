@@ -3,9 +3,13 @@ package main
 import (
 	"context"
 	"os"
+	"time"
 
 	"zuhra.academy/classroom/internal/api"
 )
+
+// attendanceTimeout exceeds the time for which a gateway waits for the largest report.
+const attendanceTimeout = 45 * time.Second
 
 type attendanceCommand struct {
 	classSelector
@@ -18,6 +22,7 @@ func (c *attendanceCommand) Run(ctx context.Context, parent *classCommand) error
 		separator = ';'
 	}
 	return parent.callGateway(func(apiClient *api.Client) error {
+		apiClient.HTTPClient.Timeout = attendanceTimeout
 		report, err := apiClient.GetAttendance(ctx, c.Name, c.ID)
 		if err != nil {
 			return err

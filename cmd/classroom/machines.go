@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 
 	"zuhra.academy/classroom/internal/config"
 )
@@ -42,6 +46,18 @@ func printNodes(nodes []config.Node) error {
 	return printTable(rows)
 }
 
+// lockDirectory waits until no other command changes the cluster directory. Closing the result releases the lock.
+func (c *configFlag) lockDirectory() (*os.File, error) {
+	directory, err := os.Open(filepath.Dir(c.Config))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+	}
+	return directory, nil
+}
+
 type addCommand struct {
 	configFlag
 	Machine      string        `arg:"" help:"The machine as NAME,REGION,IP[,PUBLIC_IP]."`
@@ -55,6 +71,11 @@ func (c *addCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	lock, err := c.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	nodes, err := config.AddNodes(c.Config, machine, c.Roles, c.FirstPort, c.RelayWorkers)
 	if err != nil {
 		return err
@@ -84,6 +105,11 @@ type keyCommand struct {
 }
 
 func (c *keyCommand) Run() error {
+	lock, err := c.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err

@@ -51,6 +51,8 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context, logger *slog.Logger) error {
+	// Until this call, SIGHUP ends the process.
+	reloads := c.reloadOnHangup(ctx)
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err
@@ -63,7 +65,7 @@ func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context, logger *slo
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, cluster, self, logger, c.reloadOnHangup(ctx))
+	return node.Run(ctx, cluster, self, logger, reloads)
 }
 
 // reloadOnHangup returns a channel that yields the loader of the cluster file after each SIGHUP.

@@ -20,7 +20,7 @@ type selftestCommand struct {
 	configFlag
 }
 
-// Run holds a short class, and has a student take part through each gateway in turn.
+// Run holds a short class, probes every media port, and has a student take part through each gateway in turn.
 func (c *selftestCommand) Run(ctx context.Context) (err error) {
 	cluster, err := config.Load(c.Config)
 	if err != nil {
@@ -39,6 +39,8 @@ func (c *selftestCommand) Run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
+	portErr := probeMediaPorts(ctx, cluster, admin, name)
+	defer func() { err = errors.Join(err, portErr) }()
 	teacher, err := joinSelftest(ctx, admin, name, auth.RoleTeacher, "teacher")
 	if err != nil {
 		return err

@@ -95,7 +95,15 @@ func (r *Reply) applyRenewal(notice *wire.Notice) {
 	if notice.Ticket != "" {
 		r.Ticket, r.ICEPassword = notice.Ticket, notice.Password
 	}
-	r.Relays, r.Cores = mergeEndpoints(r.Relays, notice.Relays), mergeEndpoints(r.Cores, notice.Cores)
+	// A removed node's ID can return with the other role.
+	r.Relays = mergeEndpoints(removeEndpoints(r.Relays, notice.Cores), notice.Relays)
+	r.Cores = mergeEndpoints(removeEndpoints(r.Cores, notice.Relays), notice.Cores)
+}
+
+func removeEndpoints(endpoints []Endpoint, removed []wire.Endpoint) []Endpoint {
+	return slices.DeleteFunc(endpoints, func(known Endpoint) bool {
+		return slices.ContainsFunc(removed, func(endpoint wire.Endpoint) bool { return endpoint.Node == known.Node })
+	})
 }
 
 func mergeEndpoints(endpoints []Endpoint, renewed []wire.Endpoint) []Endpoint {

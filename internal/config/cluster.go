@@ -139,6 +139,9 @@ func (n *Node) FindFixedDifference(running *Node) string {
 		{"control_address", n.GetControlListenAddress() == running.GetControlListenAddress()},
 		{"media_address", n.GetMediaListenAddress() == running.GetMediaListenAddress()},
 		{"http_address", n.GetHTTPListenAddress() == running.GetHTTPListenAddress()},
+		{"webrtc_address", n.WebRTCAddress == running.WebRTCAddress},
+		{"webrtc_listen_address", n.WebRTCListenAddress == running.WebRTCListenAddress},
+		{"egress_mbps", n.EgressMbps == running.EgressMbps},
 		{"debug_address", n.DebugAddress == running.DebugAddress}, {"plain_http or tls_certificate", n.UsesTLS() == running.UsesTLS()},
 	} {
 		if !field.isEqual {

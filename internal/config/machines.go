@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"net/netip"
 	"os"
@@ -31,9 +33,10 @@ func AddNodes(path string, machine Machine, nodeRoles []Role, firstPort uint16, 
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority: %w", err)
 	}
+	lastID := cluster.findLastIssuedID()
 	firstIndex, files := len(cluster.Nodes), make(map[string][]byte)
 	for _, role := range nodeRoles {
-		node, err := cluster.newNode(machine, role, firstPort, relayWorkerCount)
+		node, err := cluster.newNode(lastID, machine, role, firstPort, relayWorkerCount)
 		if err == nil {
 			files[node.Name+nodeFileExtension], err = issueNodeFile(authority, &node)
 		}
@@ -58,9 +61,26 @@ func AddNodes(path string, machine Machine, nodeRoles []Role, firstPort uint16, 
 	return added, ReplaceFile(path, data, 0o644)
 }
 
-// newNode returns a node with an unused ID and name, on the machine's next free ports.
-func (c *Cluster) newNode(machine Machine, role Role, firstPort uint16, relayWorkerCount int) (Node, error) {
-	lastID, nextPort := link.NodeID(0), firstPort
+// findLastIssuedID returns the highest ID among the node certificates in the secrets directory. Those of removed nodes count,
+// because running classes and clients may still name them.
+func (c *Cluster) findLastIssuedID() (lastID link.NodeID) {
+	// The pattern is valid.
+	names, _ := fs.Glob(os.DirFS(c.SecretsDirectory), "*"+nodeFileExtension)
+	for _, name := range names {
+		certificate, err := tls.LoadX509KeyPair(c.getSecretPath(name), c.getSecretPath(name))
+		if err != nil {
+			continue
+		}
+		if id, err := auth.GetNodeID(certificate.Leaf); err == nil {
+			lastID = max(lastID, id)
+		}
+	}
+	return lastID
+}
+
+// newNode returns a node with an unused ID above lastID and an unused name, on the machine's next free ports.
+func (c *Cluster) newNode(lastID link.NodeID, machine Machine, role Role, firstPort uint16, relayWorkerCount int) (Node, error) {
+	nextPort := firstPort
 	for _, other := range c.Nodes {
 		lastID = max(lastID, other.ID)
 		address := other.GetControlListenAddress().Addr()
@@ -154,6 +174,9 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 	if err := os.MkdirAll(secretsDirectory, 0o700); err != nil {
 		return nil, err
 	}
+	if err := cluster.removeForeignSecrets(secretsDirectory, nodes); err != nil {
+		return nil, err
+	}
 	for index := range nodes {
 		for _, name := range nodes[index].getSecretFiles() {
 			content, err := os.ReadFile(cluster.getSecretPath(name))
@@ -175,6 +198,29 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 		}
 	}
 	return nodes, ReplaceFile(filepath.Join(directory, FileName), data, 0o644)
+}
+
+// removeForeignSecrets deletes the copies of the cluster's secrets that an earlier export left in directory, and that none of
+// nodes needs. It leaves the cluster's own directory, and any other with the authority's key, as it is.
+func (c *Cluster) removeForeignSecrets(directory string, nodes []Node) error {
+	source, sourceErr := os.Stat(c.SecretsDirectory)
+	target, targetErr := os.Stat(directory)
+	entries, err := os.ReadDir(c.SecretsDirectory)
+	if err := errors.Join(sourceErr, targetErr, err); err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(directory, authorityKeyFile)); err == nil || os.SameFile(source, target) {
+		return nil
+	}
+	for _, entry := range entries {
+		if entry.IsDir() || slices.ContainsFunc(nodes, func(n Node) bool { return slices.Contains(n.getSecretFiles(), entry.Name()) }) {
+			continue
+		}
+		if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *Node) getSecretFiles() []string {

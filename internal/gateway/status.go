@@ -19,6 +19,8 @@ import (
 const (
 	// queryTimeout covers a handshake with a node in another region.
 	queryTimeout = 2 * time.Second
+	// settleDelay covers a handover of leadership, and a relay's first connection to a parent.
+	settleDelay = 500 * time.Millisecond
 	// minOnTimeShare is the share of a class's viewers on time below which the status lists a problem.
 	minOnTimeShare = 0.9
 )
@@ -47,12 +49,25 @@ func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query
 	return nodes
 }
 
+// querySettledNodes asks every node, and once more after settleDelay if one lacks a leader or a parent.
+func (g *Gateway) querySettledNodes(ctx context.Context, cluster *config.Cluster) []api.NodeStatus {
+	roles := []config.Role{config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay}
+	nodes := g.queryNodes(ctx, cluster, status.Query{}, roles...)
+	if !slices.ContainsFunc(nodes, func(node api.NodeStatus) bool {
+		return node.Report != nil &&
+			(!node.Report.IsReady || slices.ContainsFunc(node.Report.Branches, func(b status.Branch) bool { return b.IsOrphaned() }))
+	}) {
+		return nodes
+	}
+	time.Sleep(settleDelay)
+	return g.queryNodes(ctx, cluster, status.Query{}, roles...)
+}
+
 // getStatus shares one round of queries among concurrent requests, so open pages do not multiply the load.
 func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 	reply, err, _ := g.statusCalls.Do("", func() (any, error) {
 		cluster := g.layout.Load().cluster
-		nodes := g.queryNodes(context.WithoutCancel(ctx), cluster, status.Query{}, config.RoleGateway, config.RoleFloor, config.RoleCore,
-			config.RoleRelay)
+		nodes := g.querySettledNodes(context.WithoutCancel(ctx), cluster)
 		markDrainedNodes(nodes)
 		reply := api.ClusterStatus{Nodes: nodes, Classes: []api.ClassStatus{}}
 		for shard, replicas := range cluster.Floor.Shards {
@@ -149,7 +164,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 			addProblem("%s could not reload its configuration; its log has the cause", node.Name)
 		}
 		if index := slices.IndexFunc(report.Replicas, func(r status.Replica) bool { return !r.IsServing }); index >= 0 {
-			addProblem("%s is %s", node.Name, report.Replicas[index].State)
+			addProblem("%s does not serve: %s", node.Name, report.Replicas[index].State)
+		} else if !report.IsReady {
+			addProblem("%s is not ready", node.Name)
 		}
 		for _, field := range [][2]string{
 			{"version", report.Version}, {"cluster file", report.Configuration},
@@ -169,6 +186,12 @@ func findClassProblems(cluster *api.ClusterStatus) (problems []string) {
 	for _, running := range cluster.Classes {
 		for _, problem := range findEncoderProblems(&running, cluster.Nodes) {
 			problems = append(problems, fmt.Sprintf("in class %q, the encoder's stream does not play: %s", running.Name, problem))
+		}
+		for _, node := range cluster.Nodes {
+			isOrphaned := func(b status.Branch) bool { return b.Class == running.ID && b.IsOrphaned() }
+			if node.Report != nil && slices.ContainsFunc(node.Report.Branches, isOrphaned) {
+				problems = append(problems, fmt.Sprintf("in class %q, %s has no path to a core", running.Name, node.Name))
+			}
 		}
 		if float64(running.OnTimeCount) < minOnTimeShare*float64(running.ViewerCount) {
 			problems = append(problems,

@@ -17,6 +17,8 @@ type floorStats struct {
 	GroupCount, LedGroupCount, LeaderlessGroupCount int
 	// UnavailableGroupCount counts the replicas that wait, catch up or have a stalled disk.
 	UnavailableGroupCount int
+	// ClusterGroupCount includes the groups without a replica on this node.
+	ClusterGroupCount int
 }
 
 func (p *process) startFloor(ctx context.Context) (role, error) {
@@ -53,7 +55,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 					Group:     uint8(group.Group),
 					Leader:    group.Leader,
 					Term:      group.Term,
-					IsServing: group.State == replica.StateServing,
+					IsServing: group.State == replica.StateServing && group.Leader != 0,
 					State:     group.DescribeState(),
 				})
 			}
@@ -68,6 +70,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 		},
 		getStats: func(context.Context) (map[string]any, error) {
 			stats := floorStats{ServerStats: server.GetStats(), Capacity: *capacity.latest.Load()}
+			stats.ClusterGroupCount = len(p.getCluster().Floor.Shards) + 1
 			for _, group := range server.GetStatus() {
 				stats.GroupCount++
 				if group.State != replica.StateServing {

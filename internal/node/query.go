@@ -226,7 +226,7 @@ func (m *mediaServer[Stats]) getAudienceStats(ctx context.Context) (stats audien
 		stats.ViewerCount += branch.ViewerCount
 		stats.OnTimeCount += branch.OnTimeCount
 		stats.StandbyCount += branch.StandbyCount
-		if branch.ViewerCount+branch.StandbyCount > 0 && (branch.HeartbeatAgeMs < 0 || branch.HeartbeatAgeMs > time.Second.Milliseconds()) {
+		if branch.ViewerCount+branch.StandbyCount > 0 && branch.IsOrphaned() {
 			stats.OrphanedClassCount++
 		}
 	}

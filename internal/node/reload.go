@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/netip"
@@ -51,7 +52,8 @@ func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		s.nodes[node.ID] = node
-		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint)
+		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint, node.GetWorkerCount(), node.EgressMbps,
+			node.PublicURL)
 	}
 	fmt.Fprintln(digest, cluster.RetentionDays, cluster.Floor, cluster.Tokens)
 	s.digest, s.tokenKeyDigest = fmt.Sprintf("%08x", digest.Sum32()), secrets.GetTokenKeyDigest()
@@ -133,9 +135,15 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	if field := self.FindFixedDifference(p.self); field != "" {
 		return fmt.Errorf("field %s of this node changed, which needs a restart", field)
 	}
+	if p.self.Role == config.RoleFloor && cluster.DataDirectory != p.getCluster().DataDirectory {
+		return errors.New("field data_directory changed, which needs a restart")
+	}
 	secrets, err := cluster.LoadSecrets(self)
 	if err != nil {
 		return err
+	}
+	if !secrets.Authority.Equal(p.secrets.Authority) {
+		return errors.New("the authority's certificate ca.crt changed, which needs a restart")
 	}
 	if p.self.Role == config.RoleGateway {
 		p.tokens.SetProvider(ctx, cluster.Tokens, p.logger)

@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"slices"
+
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -15,5 +18,15 @@ func (w *Worker) Inspect(now timeline.Instant, query status.Query) status.Report
 	return w.server.Inspect(now, w.config.Self.Node, query, classes)
 }
 
-// RenewAll sends every person a fresh ticket and relay list soon.
-func (w *Worker) RenewAll(now timeline.Instant) { w.server.RenewAll(now) }
+// RenewAll sends every person a fresh ticket and relay list soon, and lets each class use added relays as parents.
+func (w *Worker) RenewAll(now timeline.Instant) {
+	w.server.RenewAll(now)
+	for _, served := range w.classes {
+		if served.parents.ownHopCount > 0 {
+			// The route's cores may have been replaced since.
+			served.parents.addFallbacks(slices.DeleteFunc(w.config.GetParents(served.route), func(node link.NodeID) bool {
+				return slices.Contains(served.route.Cores[:], node)
+			}))
+		}
+	}
+}

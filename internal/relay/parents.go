@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/link"
@@ -50,6 +51,15 @@ func newParentSet(upstream *stream.Upstream, self link.Address, candidates []lin
 		s.selector.AddCandidate(selection.Candidate{Address: address, IsPinned: index < parentCount})
 	}
 	return s
+}
+
+// addFallbacks appends those of nodes that are no candidates yet. They rank last, so no working path moves.
+func (s *parentSet) addFallbacks(nodes []link.NodeID) {
+	for _, node := range nodes {
+		if !slices.ContainsFunc(s.selector.GetCandidates(), func(c *selection.Candidate) bool { return c.Address.Node == node }) {
+			s.selector.AddCandidate(selection.Candidate{Address: link.Address{Node: node}})
+		}
+	}
 }
 
 // getVideoSource returns nil before the first updateDemand, and without candidates.

@@ -39,6 +39,14 @@ type Branch struct {
 	TeacherAudioAgeMs int64         `json:"teacher_audio_age_ms"`
 }
 
+// maxHeartbeatAgeMs is the age beyond which a branch has no path to a core.
+const maxHeartbeatAgeMs = 1000
+
+// IsOrphaned reports whether the node has no path to a core of the class.
+func (b *Branch) IsOrphaned() bool {
+	return b.HeartbeatAgeMs < 0 || b.HeartbeatAgeMs > maxHeartbeatAgeMs
+}
+
 // MergeBranches adds one worker's branches to those of the node's other workers.
 func MergeBranches(branches, added []Branch) []Branch {
 	for _, branch := range added {
