@@ -158,3 +158,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A replaced session's delayed Leave freed its successor's slot](leave-of-a-replaced-student.md)
 - [Parallel bans flooded the log](parallel-bans.md)
 - [A hand was refused after a long partition](hand-backlog.md)
+- [Status, selftest, alerts and reloads reported success](k36-false-success.md)
+- [A reused node ID silenced a class](reused-node-id.md)
+- [An added relay was no parent for running classes](added-relay-as-parent.md)
+- [Export kept a deleted key, and other faults of the commands](operator-commands.md)
+- [A spreadsheet converted names to booleans and dates](k42-spreadsheet-names.md)

@@ -165,7 +165,7 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		}
 		if index := slices.IndexFunc(report.Replicas, func(r status.Replica) bool { return !r.IsServing }); index >= 0 {
 			addProblem("%s does not serve: %s", node.Name, report.Replicas[index].State)
-		} else if !report.IsReady {
+		} else if len(report.Replicas) == 0 && !report.IsReady {
 			addProblem("%s is not ready", node.Name)
 		}
 		for _, field := range [][2]string{

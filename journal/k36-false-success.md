@@ -1,0 +1,16 @@
+# Status, selftest, alerts and reloads reported success
+
+**Found by** two independent, model-run tests of the operator's tools.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `selftest` passed with the media ports of two of three machines blocked | Its clients failed over | It shakes hands with every core and relay that is not drained, and connects over TCP | `TestSelftestNamesEachUnreachableMediaPort` |
+| `status` passed with an isolated floor node, gateway and relay | It read neither readiness nor heartbeats, and a replica without a leader counted as serving | Each is a problem | `TestProblemsNameUnreadyAndOrphanedNodes` |
+| `ClassroomNoQuorum` was silent with all floor nodes down, and would fire for two isolated ones of five | It counted only running nodes without a leader | `absent()`, and no alert while every group has a leader | `deploy/alerts_test.yaml` |
+| One drain hid other machines' dead relays | The rule matched `instance`, which is the same loopback address everywhere | It matches all of the target's labels | The same |
+| A reload ignored `egress_mbps`, the WebRTC addresses, `data_directory` and `ca.crt` | They are read only at the start, and were not compared | The reload is refused | `TestReloadRefusesSettingsThatNeedARestart` (not `ca.crt`) |
+
+The digest that `status` compares now also covers `worker_count`, `egress_mbps` and `public_url`.
+
+**Cost.** A relay that has just got a class has no parent yet, so a gateway that sees such a state asks again after 500 ms.
+`selftest` must run where every public media address is reachable. A relay without a class cannot show that it has no path to a core.
