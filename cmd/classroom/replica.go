@@ -194,6 +194,11 @@ type replaceCommand struct {
 }
 
 func (c *replaceCommand) Run() error {
+	lock, err := c.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	cluster, target, err := c.loadNode()
 	if err != nil {
 		return err

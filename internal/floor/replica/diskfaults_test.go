@@ -66,7 +66,8 @@ func TestStoreOfANewerPebbleFormatIsRefused(t *testing.T) {
 	requireSuccess(t, openTestDisk(t, directory, vfs.Default).closeDatabase())
 	markers, _ := filepath.Glob(filepath.Join(directory, "store", "marker.format-version.*"))
 	requireSuccess(t, os.Rename(markers[0], strings.TrimSuffix(markers[0], filepath.Ext(markers[0]))+".040"))
-	if _, err := openPebbleDisk(directory, vfs.Default, slog.New(slog.DiscardHandler)); !strings.Contains(fmt.Sprint(err), "newer release") {
+	_, err := openPebbleDisk(directory, vfs.Default, slog.New(slog.DiscardHandler))
+	if !strings.Contains(fmt.Sprint(err), "newer release") {
 		t.Errorf("the start has error %v, expected a refusal", err)
 	}
 }
@@ -121,7 +122,8 @@ func TestIOErrorStopsTheServerAndKeepsItsStore(t *testing.T) {
 				}
 				return nil
 			}))
-			server, err := openServer(Config{Self: 1, Shards: [][]link.NodeID{{1}}}, files, directory, serverMesh{cluster: &serverCluster{}})
+			config := Config{Self: 1, Shards: [][]link.NodeID{{1}}}
+			server, err := openServer(config, files, directory, serverMesh{cluster: &serverCluster{}})
 			requireSuccess(t, err)
 			requireSuccess(t, errors.Join(server.disk.commitMutations(encodeNoiseFile(1, 1)), server.disk.database.Flush(),
 				server.disk.commitMutations(encodeNoiseFile(1, 2))))

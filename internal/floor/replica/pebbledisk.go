@@ -193,7 +193,8 @@ func (d *pebbleDisk) openDatabase() (err error) {
 // markDamage wraps link.ErrDamagedStore around every error that comes from the store's content. An error of the
 // operating system, such as a missing permission, says nothing about the content.
 func markDamage(err error) error {
-	if errno, isSystem := errors.AsType[syscall.Errno](err); err == nil || (isSystem && errno != syscall.ENOENT) || errors.Is(err, errNewerStore) {
+	errno, isSystem := errors.AsType[syscall.Errno](err)
+	if err == nil || (isSystem && errno != syscall.ENOENT) || errors.Is(err, errNewerStore) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", link.ErrDamagedStore, err)
