@@ -15,5 +15,12 @@ reads the directory again if the cached class has another epoch (`TestCachedClas
 Always preferring the confirmed epoch would keep a core that missed a rollback in the old one. Refusing only the dismissed epoch would not help a
 teacher, whose every join is new.
 
+Reading the code showed four relatives. A teacher's page saved its stamping state without the epoch (`web/test/rollback.test.ts`). A node kept calls of
+an old epoch for ever, which hid new ones with the same key (`TestCallsOfARolledBackEpochEndAndShadowNoNewCall`). A receipt was valid for another
+epoch's quiz with the same index (`TestReceiptIsValidOnlyInItsLogEpoch`). A shard that had lost a class's end refused its deletion, which now repeats the
+end first (`TestClassWhoseEndOnlyItsShardLostCanBeDeleted`).
+
+**Open.** Nothing ends a class that only the directory has lost, because a shard does not list its classes to gateways.
+
 **Cost.** While floor control is down, a join asks every gateway, and takes up to 1 s longer if one is silent. A client that knows only a cut-off
 gateway still waits for the partition's end.

@@ -70,7 +70,15 @@ func (d *Directory) DeleteClass(now timeline.Instant, record floor.ClassRecord, 
 		done(record, ErrRefused)
 		return
 	}
-	d.submitThenPropose(now, record, newGatewayCommand(record.Route, actor, class.RequestDeleteAttendance), done)
+	// A rollback of the shard alone may have lost the end. Otherwise this request has no effect.
+	end := class.Request{Kind: class.RequestEnd}
+	d.submitRequest(now, record.Route, actor, end, func(now timeline.Instant, _ *floor.Result, err error) {
+		if err != nil {
+			done(record, err)
+			return
+		}
+		d.submitThenPropose(now, record, newGatewayCommand(record.Route, actor, class.RequestDeleteAttendance), done)
+	})
 }
 
 // EndAbandonedClass ends the class of record, or fails with ErrRefused if it no longer has lifecycle.

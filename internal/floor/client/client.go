@@ -123,8 +123,12 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 		c.deliverAnswer(now, origin, key, class.Answer{Outcome: class.OutcomeRefused, Refusal: refusal})
 		return
 	}
-	c.recordArrival(&command)
+	c.recordArrival(&command, author.Class.LogEpoch)
 	shard := c.shards[author.Class.Shard]
+	if existing := shard.calls[key]; existing != nil && !existing.isValidInEpoch(author.Class.LogEpoch) {
+		// A node uses its keys again in each epoch.
+		shard.finishCall(existing)
+	}
 	switch existing := shard.calls[key]; {
 	case existing != nil:
 		shard.repeatCall(now, existing, origin, &command.Request.Request)

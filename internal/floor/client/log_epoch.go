@@ -18,6 +18,11 @@ func (t *leaderTracker) isLogEpochCurrent(now timeline.Instant) bool {
 
 func (w *watch) isInLeaderEpoch() bool { return w.logEpoch == w.shard.tracker.getLogEpoch() }
 
+// isValidInEpoch is false for a request that can refer to events of another history. A visit refers to none.
+func (c *call) isValidInEpoch(epoch link.LogEpoch) bool {
+	return c.logEpoch == epoch || c.command.Visits != nil
+}
+
 // IsRolledBack reports whether the shard of route is known to be in another log epoch. Whatever was received under route may then
 // contradict the log, and no request under it takes effect.
 func (c *Client) IsRolledBack(now timeline.Instant, route link.ClassRoute) bool {

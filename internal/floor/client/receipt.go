@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -14,10 +15,10 @@ import (
 const maxRetainedAnswerCount = 8
 
 // recordArrival adds to command the times by which floor control decides it.
-func (c *Client) recordArrival(command *floor.Command) {
+func (c *Client) recordArrival(command *floor.Command, logEpoch link.LogEpoch) {
 	request := &command.Request
 	if request.Kind.HasReceipt() {
-		request.Receipt = c.getReceipt(command)
+		request.Receipt = c.getReceipt(command, logEpoch)
 	}
 	if request.Kind == class.RequestAskQuestion {
 		request.Time = cmp.Or(request.Receipt.Time, request.Time)
@@ -28,10 +29,10 @@ func (c *Client) recordArrival(command *floor.Command) {
 }
 
 // getReceipt returns the receipt that a request carries if a node has signed it, and otherwise a new one.
-func (c *Client) getReceipt(command *floor.Command) class.Receipt {
+func (c *Client) getReceipt(command *floor.Command, logEpoch link.LogEpoch) class.Receipt {
 	request := &command.Request
 	sign := func(arrival timeline.ClassTime) []uint64 {
-		message := codec.AppendBytes(codec.AppendUint(nil, command.Class), command.User)
+		message := codec.AppendBytes(codec.AppendUint(codec.AppendUint(nil, command.Class), logEpoch), command.User)
 		if request.Kind == class.RequestAskQuestion {
 			// The QuizID of an answer is never 0.
 			message = codec.AppendUint(codec.AppendUint(append(message, 0), command.Session), request.Sequence)

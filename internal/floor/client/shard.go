@@ -189,6 +189,8 @@ func (s *shardClient) runTimers(now timeline.Instant) {
 	for _, swept := range s.order {
 		switch {
 		case swept.isFinished:
+		case s.tracker.isLogEpochCurrent(now) && !swept.isValidInEpoch(s.tracker.getLogEpoch()):
+			s.finishCall(swept)
 		case now >= swept.expiry:
 			s.client.stats.ExpiredRequests++
 			s.finishCall(swept)
@@ -240,8 +242,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	for _, queued := range s.queue {
 		switch {
 		case queued.isFinished:
-		case queued.logEpoch != s.tracker.getLogEpoch() && queued.command.Visits == nil:
-			// The request can refer to events of another history. A visit refers to none.
+		case !queued.isValidInEpoch(s.tracker.getLogEpoch()):
 			queued.retryAt = now.Add(retryInterval)
 		case queued.isRefusable && !s.tracker.hasQuorum(now):
 			// Once a promotion has left, it can no longer be refused.
