@@ -14,8 +14,10 @@ stage takes effect meanwhile. A modified client can only withhold events, and th
 **Rejected.** A signed digest of the state: cores can give an event different stamps, so two honest states can differ, and a digest would
 hash every changed page again. Removing the `Restorer` would silence the speakers when all cores and relays restart.
 
-**Cost.** 8 bytes for each event toward the teacher, and a SHA-256 of each page that a teacher loads. Recovery uploads every event since the
-teacher's join, not only the state, and speakers wait for that. It is unavailable after 32 MiB of events in one session, or once the signing key is
-retired. A core that has a newer snapshot from a relay cannot complete it with the teacher's pages.
+An independent, model-run test found that speakers then waited for the session's whole history: 21 s for 2 MiB at 1 Mbit/s. The teacher now gets a
+newer snapshot, with its bans and prompts, after every 64 KiB of events. A core starts from that one, and rebuilds the board from the older events afterwards.
+
+**Cost.** 8 bytes for each event toward the teacher, and a SHA-256 of each page that a teacher loads. Joiners wait for the upload of every stroke since the
+teacher's join, and after 32 MiB of events in one session they get no board until floor control returns. Nothing is recovered once the signing key is retired.
 
 **Tests.** `classtest/forged_state_test.go`.

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -27,11 +28,15 @@ type Restorer struct {
 	snapshot            []byte
 	events              map[class.EventIndex]*class.Event
 	nextEvent, endEvent class.EventIndex
+	// history takes what precedes the merger's snapshot.
+	history pageHistory
 }
 
 // NewRestorer returns an inactive Restorer that delivers to upstream.
 func NewRestorer(upstream *Upstream, verifyMessage func(message []byte, signature uint64) bool) *Restorer {
-	return &Restorer{upstream: upstream, verifyMessage: verifyMessage, events: map[class.EventIndex]*class.Event{}}
+	return &Restorer{
+		upstream: upstream, verifyMessage: verifyMessage, events: map[class.EventIndex]*class.Event{}, history: newPageHistory(),
+	}
 }
 
 // Update starts or ends the transfer from the peer of session, and requests the missing pages. It queues only changes.
@@ -68,23 +73,40 @@ func (r *Restorer) HandleChunk(now timeline.Instant, chunk *wire.Chunk) error {
 		r.receivedSize = maxRestoredSize // A connection costs at most one failed verification.
 		return errors.New("no node has signed the chunk")
 	}
+	if err := r.storeChunk(now, chunk); err != nil {
+		return err
+	}
+	r.history.rebuildPages(now, &r.upstream.Merger)
+	return r.mergeIfComplete(now)
+}
+
+func (r *Restorer) storeChunk(now timeline.Instant, chunk *wire.Chunk) error {
+	merger := &r.upstream.Merger
 	switch chunk.Kind {
 	case wire.ChunkSnapshot:
-		header, err := class.DecodeStateHeader(chunk.Body)
-		if err != nil || header.Index < r.nextEvent {
-			return err
+		state, err := class.DecodeState(chunk.Body)
+		if err == nil && state.Index < merger.snapshotIndex {
+			r.history.state = cmp.Or(r.history.state, &state)
+		} else if err == nil && state.Index >= r.nextEvent {
+			r.snapshot, r.nextEvent = slices.Clone(chunk.Body), state.Index+1
 		}
-		r.snapshot, r.nextEvent = slices.Clone(chunk.Body), header.Index+1
+		return err
 	case wire.ChunkEvent:
 		event, err := class.DecodeEvent(chunk.Body)
-		if err != nil {
-			return err
+		if err == nil && event.Index <= merger.snapshotIndex {
+			r.history.events[event.Index] = &event
+		} else if err == nil {
+			r.events[event.Index] = &event
 		}
-		r.events[event.Index] = &event
+		return err
 	default:
-		return r.upstream.mergeChunk(now, chunk)
+		if image := decodePageImage(&chunk.Fragment, chunk.Body); image != nil && image.Index < merger.snapshotIndex {
+			r.history.pages[image.Page] = image
+		} else if image != nil {
+			merger.AddPage(now, image)
+		}
+		return nil
 	}
-	return r.mergeIfComplete(now)
 }
 
 func (r *Restorer) mergeIfComplete(now timeline.Instant) error {

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"maps"
+	"math"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/wire"
@@ -20,22 +21,35 @@ type signedPage struct {
 	data     []byte
 }
 
-// SignedLog keeps a teacher's last snapshot, its pages and the later events as the nodes have signed them, for a core's Restorer.
+// signedSnapshot is the chunk of a snapshot, and those of its pages that have arrived.
+type signedSnapshot struct {
+	chunk   []byte
+	index   class.EventIndex
+	pages   map[uint16]signedPage
+	missing class.PageSet
+}
+
+func (s *signedSnapshot) addPage(page signedPage) {
+	if s != nil && s.missing.Contains(page.fragment.Page) && page.fragment.EventIndex >= s.index {
+		s.pages[page.fragment.Page] = page
+		s.missing.Remove(page.fragment.Page)
+	}
+}
+
+// SignedLog keeps a teacher's snapshots, pages and events as the nodes have signed them, for a core's Restorer.
 type SignedLog struct {
-	// snapshot and the elements of events are chunks. snapshot is nil before the first.
-	snapshot      []byte
-	snapshotIndex class.EventIndex
-	pages         map[uint16]signedPage
-	events        map[class.EventIndex][]byte
-	eventsSize    int
+	// first is the last snapshot that the merger took, and has the board. It is nil once its events exceed maxSignedEventsSize.
+	// newest is first or a later one with only the extra pages, and pending a still later one that waits for those, or nil.
+	first, newest, pending *signedSnapshot
+	// events holds chunks.
+	events     map[class.EventIndex][]byte
+	eventsSize int
 }
 
 // NewSignedLog returns an empty log.
-func NewSignedLog() *SignedLog {
-	return &SignedLog{pages: map[uint16]signedPage{}, events: map[class.EventIndex][]byte{}}
-}
+func NewSignedLog() *SignedLog { return &SignedLog{events: map[class.EventIndex][]byte{}} }
 
-// addChunk keeps chunk if merger has yet to get it, and removes its signature.
+// addChunk keeps chunk if it is new, and removes its signature.
 func (l *SignedLog) addChunk(merger *Merger, chunk *wire.Chunk) error {
 	signed := signedPage{chunk.Fragment, chunk.Body}
 	if _, err := chunk.CutSignature(); err != nil {
@@ -43,24 +57,53 @@ func (l *SignedLog) addChunk(merger *Merger, chunk *wire.Chunk) error {
 	}
 	switch chunk.Kind {
 	case wire.ChunkSnapshot:
-		if header, err := class.DecodeStateHeader(chunk.Body); err == nil && header.Index >= merger.nextEvent {
-			l.snapshot, l.snapshotIndex, l.eventsSize = wire.AppendBody(nil, chunk.Kind, signed.data), header.Index, 0
-			maps.DeleteFunc(l.events, func(index class.EventIndex, _ []byte) bool { return index <= header.Index })
-			clear(l.pages)
+		if header, err := class.DecodeStateHeader(chunk.Body); err == nil {
+			l.addSnapshot(&header, wire.AppendBody(nil, chunk.Kind, signed.data), header.Index >= merger.nextEvent)
 		}
 	case wire.ChunkEvent:
-		event, err := class.DecodeEvent(chunk.Body)
-		if err == nil && event.Index >= merger.nextEvent && l.events[event.Index] == nil && l.eventsSize < maxSignedEventsSize {
+		if event, err := class.DecodeEvent(chunk.Body); err == nil && event.Index >= merger.nextEvent && l.events[event.Index] == nil {
 			l.events[event.Index] = wire.AppendBody(nil, chunk.Kind, signed.data)
 			l.eventsSize += len(signed.data)
 		}
 	default:
-		if merger.missingPages.Contains(chunk.Fragment.Page) && chunk.Fragment.EventIndex >= merger.snapshotIndex {
-			signed.fragment.Data = nil
-			l.pages[chunk.Fragment.Page] = signed
-		}
+		signed.fragment.Data = nil
+		l.first.addPage(signed)
+		l.pending.addPage(signed)
+	}
+	if l.pending != nil && l.pending.missing.IsEmpty() {
+		l.newest, l.pending = l.pending, nil
+	}
+	if l.eventsSize > maxSignedEventsSize && l.newest != nil {
+		l.first = nil
+		l.discardOldEvents()
 	}
 	return nil
+}
+
+func (l *SignedLog) addSnapshot(header *class.State, chunk []byte, isMerged bool) {
+	added := &signedSnapshot{chunk, header.Index, map[uint16]signedPage{}, header.Board.GetMissingPages()}
+	switch {
+	case isMerged:
+		l.first, l.newest, l.pending = added, added, nil
+		l.discardOldEvents()
+	case l.pending == nil && l.newest != nil && header.Index > l.newest.index:
+		for page := range uint16(class.MaxPageCount) {
+			added.missing.Remove(page)
+		}
+		l.pending = added
+	}
+}
+
+func (l *SignedLog) discardOldEvents() {
+	maps.DeleteFunc(l.events, func(index class.EventIndex, _ []byte) bool { return index <= l.newest.index })
+	l.eventsSize = 0
+}
+
+// requestPages asks source for the extra pages of the pending snapshot. l may be nil.
+func (l *SignedLog) requestPages(source *Source) {
+	if l != nil && l.pending != nil && source.replicated.pageRequest.Since != l.pending.index {
+		source.sendPageRequest(l.pending.missing, l.pending.index)
+	}
 }
 
 // SignedLogSender serves Log to the Restorer at the other end of one session.
@@ -71,6 +114,9 @@ type SignedLogSender struct {
 	request      wire.PageRequest
 	// page is the rest of the transfer in progress.
 	page signedPage
+	// nextOldEvent is the next event to queue of those through lastOldEvent, which lead from the first snapshot's
+	// board to the requested one.
+	nextOldEvent, lastOldEvent class.EventIndex
 }
 
 // HandleChunk receives the Restorer's wire.ChunkSubscription or wire.ChunkPageRequest.
@@ -79,35 +125,47 @@ func (s *SignedLogSender) HandleChunk(chunk *wire.Chunk) {
 		s.subscription = chunk.Subscription
 	} else if chunk.Kind == wire.ChunkPageRequest && chunk.PageRequest.Version > s.request.Version {
 		s.request, s.page.data = chunk.PageRequest, nil
+		s.nextOldEvent, s.lastOldEvent = 0, s.request.Since
 	}
 }
 
 // QueueChunks queues what the Restorer has asked for, as far as the window allows.
 func (s *SignedLogSender) QueueChunks(session *Session) (isQueued bool) {
-	for s.subscription.Active && s.Log.snapshot != nil && session.GetQueueLength(CatchUpQueue) < restoreWindow {
-		chunks := s.takeEvents()
+	for s.subscription.Active && s.Log.newest != nil &&
+		session.GetQueueLength(CatchUpQueue)+session.GetQueueLength(BulkQueue) < restoreWindow {
+		queueID, chunks := CatchUpQueue, s.Log.takeEvents(s.Log.newest, &s.subscription.From.NextEvent, math.MaxUint32)
 		if chunks == nil {
-			chunks = s.takeFragment()
+			// Viewers who have the board need the teacher's video sooner.
+			queueID, chunks = BulkQueue, s.takeFragment()
+		}
+		if first := s.Log.first; chunks == nil && first != nil && first.index < s.lastOldEvent {
+			chunks = s.Log.takeEvents(first, &s.nextOldEvent, s.lastOldEvent)
 		}
 		if chunks == nil {
 			break
 		}
-		isQueued = session.QueueChunk(CatchUpQueue, chunks, OriginBulk)
+		isQueued = session.QueueChunk(queueID, chunks, OriginBulk)
 	}
 	return isQueued
 }
 
-// takeEvents returns the snapshot, the next events that fit in a datagram, or nil.
-func (s *SignedLogSender) takeEvents() (chunks []byte) {
-	next := &s.subscription.From.NextEvent
-	if *next <= s.Log.snapshotIndex {
-		*next = s.Log.snapshotIndex + 1
-		return s.Log.snapshot
+// takeEvents returns snapshot if next precedes it, and otherwise the events from next through last that fit in a datagram, or nil.
+func (l *SignedLog) takeEvents(snapshot *signedSnapshot, next *class.EventIndex, last class.EventIndex) (chunks []byte) {
+	if *next <= snapshot.index && (snapshot == l.first || l.events[*next] == nil) {
+		*next = snapshot.index + 1
+		return snapshot.chunk
 	}
-	for ; s.Log.events[*next] != nil && (chunks == nil || len(chunks)+len(s.Log.events[*next]) <= wire.MaxBodySize); *next++ {
-		chunks = append(chunks, s.Log.events[*next]...)
+	for ; *next <= last && l.events[*next] != nil && (chunks == nil || len(chunks)+len(l.events[*next]) <= wire.MaxBodySize); *next++ {
+		chunks = append(chunks, l.events[*next]...)
 	}
 	return chunks
+}
+
+func (l *SignedLog) findPage(number uint16) (page signedPage, isKept bool) {
+	if page, isKept = l.newest.pages[number]; !isKept && l.first != nil {
+		page, isKept = l.first.pages[number]
+	}
+	return page, isKept
 }
 
 // takeFragment returns nil if no requested page is left. The exclusions precede the board.
@@ -117,7 +175,7 @@ func (s *SignedLogSender) takeFragment() []byte {
 			break
 		}
 		s.request.Pages.Remove(number)
-		if page, isKept := s.Log.pages[number]; isKept && page.fragment.EventIndex >= s.request.Since {
+		if page, isKept := s.Log.findPage(number); isKept {
 			page.fragment.Transfer, page.fragment.Index, page.fragment.ResumedRequest = s.page.fragment.Transfer+1, 0, 0
 			s.page = page
 		}

@@ -69,6 +69,8 @@ func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReport
 			}
 			if u.Merger.needsPageRequest(&source.replicated.pageRequest) {
 				source.sendPageRequest(u.Merger.missingPages, u.Merger.snapshotIndex)
+			} else if u.Merger.missingPages.IsEmpty() {
+				u.SignedLog.requestPages(source)
 			}
 		} else if !source.replicated.pageRequest.Pages.IsEmpty() {
 			source.sendPageRequest(class.PageSet{}, 0)

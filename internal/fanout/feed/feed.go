@@ -66,6 +66,8 @@ type Feed struct {
 	// elsewhere since all of those were last acknowledged.
 	oldEventsEnd    uint32
 	overtakingCount class.EventIndex
+	// renewedOffset is the offset in the event log of the last renewSnapshot.
+	renewedOffset int
 	// held applies to the audio that the buffer has when a subscription turns on.
 	held []wire.HeldAudio
 	// pages and slides are nil until the subscriber requests some. A tick with nothing to send reads neither,
@@ -168,6 +170,7 @@ func (f *Feed) Update(now timeline.Instant) {
 		f.queueAudio(now, &f.stageAudio, stream.StageAudioQueue)
 	}
 	f.held = nil
+	f.renewSnapshot(now)
 	f.queueEvents(now)
 	if !f.isTeacherOnly {
 		f.queueBoard(now)

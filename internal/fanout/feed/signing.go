@@ -5,8 +5,30 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+// snapshotRenewalSize is the size of the events after which a teacher gets a newer snapshot. Restarted cores need the
+// events since that one before speakers and video resume.
+const snapshotRenewalSize = 64 << 10
+
+// renewSnapshot waits until the teacher has acknowledged every event, so that the snapshot replaces none.
+func (f *Feed) renewSnapshot(now timeline.Instant) {
+	l := &f.buffer.events
+	if f.Sign == nil || l.events.Len() == 0 || f.nextEvent < l.getEnd() ||
+		f.session.GetQueueLength(stream.EventQueue)+f.session.GetQueueLength(stream.CatchUpQueue) > 0 {
+		return
+	}
+	state := f.buffer.GetState(now)
+	// A snapshot from the node's own parent starts the offsets again.
+	if offset := l.getEvent(max(state.Index, l.first)).offset; offset < f.renewedOffset || offset > f.renewedOffset+snapshotRenewalSize {
+		f.renewedOffset = offset
+		snapshot := wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, state))
+		f.session.QueueChunk(stream.BulkQueue, f.signChunk(snapshot), stream.OriginBulk)
+	}
+}
 
 // signChunk returns the chunk of a snapshot or an event with a signature after its body.
 func (f *Feed) signChunk(chunk []byte) []byte {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -93,4 +94,30 @@ func TestCoresRecoverAPageThatTheTeacherGotWithADelta(t *testing.T) {
 	joiner := c.joinStudents(1, cleanLink)[0]
 	c.RunFor(40 * time.Second)
 	joiner.failIf(!joiner.hasStateOf(viewer), "the board differs from an earlier viewer's", joiner.readStatus().MissingPageCount)
+}
+
+func TestSpeakersResumeBeforeTheTeacherHasUploadedALongHistory(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	for stroke := range uint64(2200) {
+		switch teacher.commitRequest(makeDraw(stroke, uint16(stroke/800), 180)); stroke {
+		case 20:
+			c.RunFor(4 * time.Second)
+			teacher = teacher.reloadPage()
+		case 1000:
+			teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
+		}
+	}
+	uplink := cleanLink
+	uplink.BitsPerSecond, uplink.QueueDepth = 1_000_000, 100*time.Millisecond
+	teacher.link.SetProfile(c.GetTime(), netem.Profile{Up: uplink, Down: cleanLink})
+	c.RunFor(3 * time.Second)
+	c.processes[floorNode].Kill()
+	c.crashNodes(200*time.Millisecond, firstCore, secondCore, firstRelay, secondRelay)
+	c.RunFor(4 * time.Second)
+	viewer.checkHears(teacher, speaker)
+	joiner, banned := c.joinStudents(1, cleanLink)[0], c.join(link.RoleStudent, "banned", cleanLink)
+	viewer.checkShowsVideo(teacher)
+	c.RunFor(90 * time.Second)
+	joiner.failIf(!joiner.hasStateOf(viewer), "the board differs from an earlier viewer's", joiner.readStatus().MissingPageCount)
+	banned.failIf(len(banned.played) > 0, "heard the class", len(banned.played))
 }
