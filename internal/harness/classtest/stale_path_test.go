@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -93,7 +94,9 @@ func TestCoresWithoutAQuorumDismissNoStudentWhomAGatewayHasUnbanned(t *testing.T
 	})
 	c.waitUntil("the unban is acknowledged", 3*time.Second, func() bool { return isAcknowledged })
 	unbanned := c.join(link.RoleStudent, "unbanned", cleanLink)
-	c.RunFor(5 * time.Second)
+	c.RunFor(4 * time.Second)
+	missedCount := max(39-unbanned.countHeard(time.Second, teacher)[0], 0)
+	knownbug.ExpectFailure(t, "K33", checkZero(missedCount, "of the teacher's frames are missing during the partition"))
 	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
 	c.RunFor(4 * time.Second)
 	unbanned.checkHears(teacher)

@@ -1,0 +1,79 @@
+package classtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+)
+
+// checkZero returns an error that names count unless it is 0.
+func checkZero(count int, description string) error {
+	if count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d %s, expected 0", count, description)
+}
+
+func TestMuteWithoutAQuorumOutlivesEveryNodeAndClient(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	teacher.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	teacher.checkMuted(speaker)
+	for _, p := range []*person{teacher, speaker, viewer} {
+		p.process.Kill()
+	}
+	c.restartNodes(firstCore, secondCore, firstRelay, secondRelay)
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+	s := &muteScene{c, teacher, speaker, viewer}
+	s.reloadTeacher()
+	s.reloadSpeaker()
+	c.RunFor(4 * time.Second)
+	knownbug.ExpectFailure(t, "K8", checkZero(s.teacher.countHeard(time.Second, s.speaker)[0], "frames of the muted speaker were played"))
+}
+
+func TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	const strokeCount, batchSize = 37_000, 100
+	for stroke := range uint64(strokeCount) {
+		if teacher.submitRequest(makeDraw(stroke, 0, 180)); stroke%batchSize == batchSize-1 {
+			teacher.commitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardClear}})
+		}
+	}
+	c.RunFor(3 * time.Second)
+	c.processes[floorNode].Kill()
+	c.restartNodes(firstCore, secondCore, firstRelay, secondRelay)
+	joiner := c.joinStudents(1, cleanLink)[0]
+	c.RunFor(30 * time.Second)
+	joiner.failIf(joiner.state.Index != teacher.state.Index, "lacks events", joiner.state.Index)
+	knownbug.ExpectFailure(t, "K22", checkZero(joiner.readStatus().MissingPageCount, "pages are missing"))
+}
+
+func TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds(t *testing.T) {
+	const thirdRelay = thirdCore + 1
+	c, first := startClass(t, clusterOptions{})
+	c.addRelay(thirdRelay)
+	viewers, config := make([]*person, 8), participant.Config{Relays: []link.NodeID{firstRelay, thirdRelay, secondRelay}}
+	for index := range viewers {
+		viewers[index] = c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint("viewer-", index)), cleanLink, config)
+		viewers[index].allowsEarlyStamps = true
+	}
+	c.RunFor(6 * time.Second)
+	c.cutOffNodes(true, firstCore, firstRelay, thirdRelay)
+	c.setPartition(true, first.process, secondCore)
+	second := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.setPartition(true, second.process, firstCore)
+	answer, staleCount := second.commitRequest(makeDraw(1, 0, 4)), 0
+	c.RunFor(3 * time.Second)
+	for _, viewer := range viewers {
+		if viewer.state.Index < answer.Index {
+			staleCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "K29", checkZero(staleCount, "viewers lack the second session's stroke"))
+}
