@@ -94,13 +94,16 @@ func (o output) HandleAnswer(_ Instant, answer *class.Answer) {
 func (o output) HandlePhase(now Instant, phase Phase) {
 	c := o.client
 	if phase == PhaseEnded {
-		for _, waiter := range c.answers {
-			close(waiter)
-		}
-		c.answers = nil
 		if c.startRejoin(now) {
 			phase = PhaseConnecting
 		}
+		for _, waiter := range c.answers {
+			if c.rejoin.isInProgress {
+				waiter <- class.Answer{Outcome: class.OutcomePending}
+			}
+			close(waiter)
+		}
+		c.answers = nil
 	}
 	o.reportPhase(phase)
 }

@@ -18,6 +18,10 @@ const (
 	rejoinTimeout  = 20 * time.Second
 )
 
+// ErrRejoining is returned by a request that is waiting at DismissalRolledBack, or is made before the client has joined again.
+// The former may have taken effect. The client remains usable.
+var ErrRejoining = errors.New("floor control has been restored or recovered, and the client is joining again")
+
 // currentParticipant is the endpoint's link.Machine. A rejoin replaces Participant.
 type currentParticipant struct{ *participant.Participant }
 
@@ -48,6 +52,7 @@ func (c *Client) startRejoin(now Instant) bool {
 // requestRejoin returns nil if a gateway refuses the token, or the client closes.
 func (c *Client) requestRejoin() *JoinReply {
 	request := api.Request{Token: c.gateways[0].AdminToken, Fingerprint: c.rejoin.fingerprint, Region: c.options.Region}
+	request.PreviousSession = c.GetIdentity().Session
 	for {
 		if _, err := receiveValue(c.session, c, time.After(rand.N(maxRejoinDelay))); err != nil {
 			return nil

@@ -48,6 +48,10 @@ func (e *RefusedError) Error() string {
 func (c *Client) submitRequest(ctx context.Context, request class.Request) (class.Answer, error) {
 	answers, submitted := make(chan class.Answer, 1), make(chan error, 1)
 	err := c.callParticipant(ctx, func(now Instant) {
+		if c.rejoin.isInProgress {
+			submitted <- ErrRejoining
+			return
+		}
 		if c.answers == nil {
 			submitted <- ErrClassEnded
 			return
@@ -65,9 +69,12 @@ func (c *Client) submitRequest(ctx context.Context, request class.Request) (clas
 		return class.Answer{}, err
 	}
 	answer, err := receiveValue(ctx, c, answers)
-	if answer.Outcome == class.OutcomeRefused {
+	switch {
+	case answer.Outcome == class.OutcomeRefused:
 		err = &RefusedError{Refusal: answer.Refusal}
-	} else if err == nil && answer.Outcome != class.OutcomeAccepted {
+	case answer.Outcome == class.OutcomePending:
+		err = ErrRejoining
+	case err == nil && answer.Outcome != class.OutcomeAccepted:
 		// The channel was closed without an answer.
 		err = ErrClassEnded
 	}

@@ -1,6 +1,6 @@
 # K2: outdated log epochs kept people out of their class
 
-Found by an independent, model-run test of restores and forced recoveries. [Log epochs](k02-log-epochs.md) caused the first three.
+Found by an independent, model-run test of restores and forced recoveries. [Log epochs](k02-log-epochs.md) caused all but the fourth.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -8,6 +8,7 @@ Found by an independent, model-run test of restores and forced recoveries. [Log 
 | A quorum loss just after a class's creation locked joiners out | The record started with epoch 0 | Creation stores the epoch. A gateway remembers the last confirmed one | `TestTicketsOfANewClassHaveTheLatestKnownLogEpoch` |
 | Students of a cut-off gateway were dismissed until the partition ended | Clients took its ticket again and again | Such a reply is `provisional`. Clients prefer another gateway's, and never rejoin with a provisional ticket of the dismissed epoch | `TestJoinAsksTheNextGatewayWhenOneFailsOrIsSlow`, `TestRejoinRefusesAProvisionalReplyOfTheRolledBackEpoch`, `web/test/join.test.ts` |
 | Pages never rejoined if the gateways started last | One attempt | The page repeats it every 2 to 4 s | `web/test/rollback.test.ts` |
+| A suspended device's rejoin ended the student's newer session. Pending requests got `ErrClassEnded` | A rejoin counted as an end and a new join | It names `previous_session`, and gets the next number. Requests get `ErrRejoining` | `TestRejoinInterruptsRequestsAndOutranksNoLaterSession` |
 
 `TestOpenClientsFollowTwoRestoresOfOneBackup` then showed a student rejoining a class that the restore had lost, from a gateway's cache. A gateway now
 reads the directory again if the cached class has another epoch (`TestCachedClassThatARollbackLostAdmitsNobodyInTheNewLogEpoch`).

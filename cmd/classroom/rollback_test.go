@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,7 +35,7 @@ func (p *person) waitForStrokeIDs(t *testing.T, expected ...uint64) {
 }
 
 // restoreFloorNodes leaves the other nodes running, so that they hold the events that the backup lacks.
-func restoreFloorNodes(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, backupPath string) {
+func restoreFloorNodes(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, backupPath string, beforeStart func()) {
 	t.Helper()
 	floors := cluster.Config.GetNodes(config.RoleFloor)
 	for _, restored := range floors {
@@ -42,6 +43,7 @@ func restoreFloorNodes(ctx context.Context, t *testing.T, cluster *localcluster.
 		requireSuccess(t, os.RemoveAll(cluster.Config.GetDataDirectory(restored)))
 		requireOutput(t, cluster, "replica restore "+restored.Name+" "+backupPath, "")
 	}
+	beforeStart()
 	for _, restored := range floors {
 		requireSuccess(t, cluster.StartNode(restored.ID))
 	}
@@ -70,7 +72,7 @@ func TestOpenClientsFollowTwoRestoresOfOneBackup(t *testing.T) {
 		orphan := joinClassWithToken(t, admin.GatewayURL, token, nil)
 		requireSuccess(t, orphan.WaitForPhase(ctx, client.PhaseAudience))
 
-		restoreFloorNodes(ctx, t, cluster, backupPath)
+		restoreFloorNodes(ctx, t, cluster, backupPath, func() {})
 		for _, dismissed := range []*person{teacher, orphan} {
 			waitUntil(t, "the dismissal of "+string(dismissed.GetIdentity().User), func() bool {
 				return requireValue(dismissed.GetStatus()).Dismissal == client.DismissalRolledBack
@@ -84,4 +86,25 @@ func TestOpenClientsFollowTwoRestoresOfOneBackup(t *testing.T) {
 	}
 	requireSuccess(t, admin.BanStudent(ctx, className, "student"))
 	waitUntil(t, "the ban", func() bool { return requireValue(student.GetStatus()).Dismissal == client.DismissalBanned })
+}
+
+func TestRejoinInterruptsRequestsAndOutranksNoLaterSession(t *testing.T) {
+	ctx, cluster, _ := startClass(t)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	student := joinClass(t, cluster, "south", auth.RoleStudent, "student")
+	requireSuccess(t, student.RaiseHand(ctx))
+	firstSession := student.GetIdentity().Session
+	laterSession := joinClass(t, cluster, "south", auth.RoleStudent, "other").GetIdentity().Session
+	requireOutput(t, cluster, "replica backup floor-2 "+backupPath, "")
+	results := make(chan error, 1)
+	restoreFloorNodes(ctx, t, cluster, backupPath, func() {
+		go func() { results <- student.LowerHand(ctx) }()
+	})
+	if err := <-results; !errors.Is(err, client.ErrRejoining) {
+		t.Errorf("the pending request's error is %v, expected ErrRejoining", err)
+	}
+	waitUntil(t, "the rejoin", func() bool { return student.GetIdentity().Session != firstSession })
+	if session := student.GetIdentity().Session; session <= firstSession || session >= laterSession {
+		t.Errorf("the new session is %d, expected one between %d and %d", session, firstSession, laterSession)
+	}
 }

@@ -24,6 +24,9 @@ type Request struct {
 	Fingerprint auth.Fingerprint `json:"fingerprint"`
 	// Region defaults to the gateway's.
 	Region string `json:"region,omitempty"`
+	// PreviousSession marks an automatic rejoin. The new session follows that one directly, so it ends none that the person has
+	// started since. A teacher's is ignored.
+	PreviousSession uint64 `json:"previous_session,omitempty,string"`
 }
 
 // Reply is everything that a client needs to connect to any listed node.

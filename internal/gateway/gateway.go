@@ -214,6 +214,10 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		return nil, err
 	}
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
+	// Only the sessions of teachers are compared between people.
+	if previous := request.PreviousSession; previous != 0 && previous < session && claims.Role != auth.RoleTeacher {
+		session = previous + 1
+	}
 	reply := &api.Reply{
 		Class:    joined,
 		Identity: api.Identity{Role: claims.Role, User: claims.User, Name: claims.Name, Session: session},

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"testing"
 
 	"zuhra.academy/classroom/internal/api"
@@ -35,5 +36,19 @@ func TestCachedClassThatARollbackLostAdmitsNobodyInTheNewLogEpoch(t *testing.T) 
 	request := api.Request{Token: f.signToken("physics", auth.RoleStudent), Fingerprint: clientFingerprint}
 	if _, err := f.joinClass(t.Context(), request); getErrorCode(err) != api.CodeNotFound {
 		t.Errorf("error = %v, expected code not_found", err)
+	}
+}
+
+func TestPreviousSessionLowersOnlyASessionThatIsNotATeachers(t *testing.T) {
+	f := newFixture(t)
+	for _, test := range []struct {
+		role       auth.Role
+		previous   uint64
+		isFollowed bool
+	}{{auth.RoleStudent, 7, true}, {auth.RoleTeacher, 7, false}, {auth.RoleStudent, math.MaxUint64 - 1, false}} {
+		request := api.Request{Token: f.signToken("physics", test.role), Fingerprint: clientFingerprint, PreviousSession: test.previous}
+		if session := requireValue(f.api.Join(t.Context(), request)).Identity.Session; (session == test.previous+1) != test.isFollowed {
+			t.Errorf("%+v: session = %d", test, session)
+		}
 	}
 }

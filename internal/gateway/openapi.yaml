@@ -263,6 +263,7 @@ components:
         token: {type: string}
         fingerprint: {$ref: "#/components/schemas/Fingerprint"}
         region: {type: string, description: Defaults to the gateway's}
+        previous_session: {type: string, description: "In an automatic rejoin, the dismissed session. The new one then ends none that the person has started since. Ignored for a teacher"}
     JoinReply:
       type: object
       properties:

@@ -36,7 +36,9 @@ test("pages follow a rollback", browserTestOptions, async (t) => {
     let joinCount = 0;
     await student.page.route("**/v1/join", (route) => (++joinCount === 1 ? route.abort() : route.continue()));
     const worker = student.page.workers().find((candidate) => candidate.url().includes("worker"));
+    const request = student.page.waitForRequest("**/v1/join");
     await worker?.evaluate('postMessage([{ type: "ended", reason: "rolledBack" }])');
+    assert.match((await request).postDataJSON().previous_session, /^\d+$/);
     await waitUntil("the second join request", () => joinCount > 1);
     await student.waitUntilText("#phase", "Live");
   });

@@ -162,14 +162,14 @@ export async function joinAny(
 export async function requestAdmission(
   gatewayUrls: readonly (string | URL)[],
   token: string,
-  rolledBackEpoch?: number,
+  rolledBackSession?: { id: string; logEpoch: number },
 ): Promise<Admission> {
   const { certificate, fingerprint } = await generateCertificate();
   const { gatewayUrl, reply } = await joinAny(
     gatewayUrls,
-    JSON.stringify({ token, fingerprint }),
+    JSON.stringify({ token, fingerprint, previous_session: rolledBackSession?.id }),
     startTimeout(JOIN_TIMEOUT_MS),
-    rolledBackEpoch,
+    rolledBackSession?.logEpoch,
   );
   const relays = reply.relays ?? [];
   return {

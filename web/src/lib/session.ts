@@ -23,8 +23,8 @@ export interface JoinOptions extends Gateways {
    * Without it, the join fails with the code "not_found".
    */
   waitForClass?(): Promise<void>;
-  /** The `logEpoch` of a session that has ended as "rolledBack". A gateway that knows no later one counts as unavailable. */
-  rolledBackEpoch?: number | undefined;
+  /** For an automatic rejoin, the session that ended as "rolledBack". The join then ends no later one of the person. */
+  rolledBackSession?: Session | undefined;
 }
 
 /** The time that the last datagrams get to leave before the connections close. */
@@ -38,11 +38,11 @@ async function waitForAdmission({
   fallbackGatewayUrls = [],
   token,
   waitForClass,
-  rolledBackEpoch,
+  rolledBackSession,
 }: JoinOptions): Promise<Admission> {
   for (;;) {
     try {
-      return await requestAdmission([gatewayUrl, ...fallbackGatewayUrls], token, rolledBackEpoch);
+      return await requestAdmission([gatewayUrl, ...fallbackGatewayUrls], token, rolledBackSession);
     } catch (error) {
       if (!(error instanceof JoinError && error.code === "not_found") || waitForClass === undefined) throw error;
       await waitForClass();

@@ -50,12 +50,12 @@ function startRole(
 }
 
 /** Repeats the join until it succeeds or is refused for good, because the nodes of a restored cluster start in any order. */
-async function rejoinClass(lobby: Lobby, rolledBackEpoch: number): Promise<void> {
+async function rejoinClass(lobby: Lobby, rolledBackSession: Session): Promise<void> {
   const devices = createCaptureDevices(lobby.link.role);
   for (let minDelayMs = 0; ; minDelayMs = MAX_REJOIN_DELAY_MS) {
     await new Promise((resolve) => setTimeout(resolve, minDelayMs + Math.random() * MAX_REJOIN_DELAY_MS));
     try {
-      return await enterClass(lobby, devices, rolledBackEpoch);
+      return await enterClass(lobby, devices, rolledBackSession);
     } catch (error) {
       if (lobby.info?.state === "ended") return showEndedClass(lobby.link, lobby.info);
       if (isFinalError(error)) return;
@@ -63,14 +63,14 @@ async function rejoinClass(lobby: Lobby, rolledBackEpoch: number): Promise<void>
   }
 }
 
-async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackEpoch?: number): Promise<void> {
+async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSession?: Session): Promise<void> {
   // The first event arrives in a later task, when the constants below exist.
   const session = await joinClass({
     ...lobby.link,
     handleEvent,
     video: getVideoPreference(INITIAL_PICTURE_WIDTH),
     waitForClass: () => lobby.waitForClass(),
-    rolledBackEpoch,
+    rolledBackSession,
   });
   const link = { ...lobby.link, gatewayUrl: session.gatewayUrl, classId: session.classId, token: session.token };
   const room = new Room({ link, info: lobby.info, leave: confirmAndLeave });
@@ -104,7 +104,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackEpoch
     if (event.type === "ended") {
       leaveClass(event.reason);
       // Teachers and moderators must read that their changes may be missing. After a refusal, a student has the same screen.
-      if (event.reason === "rolledBack" && session.role === "student") void rejoinClass(lobby, session.logEpoch);
+      if (event.reason === "rolledBack" && session.role === "student") void rejoinClass(lobby, session);
     } else if (event.type === "error") {
       console.error(event.message);
       leaveClass("error");
