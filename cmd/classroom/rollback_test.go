@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func (p *person) drawStrokesWithIDs(ctx context.Context, t *testing.T, ids ...uint64) {
@@ -107,4 +109,21 @@ func TestRejoinInterruptsRequestsAndOutranksNoLaterSession(t *testing.T) {
 	if session := student.GetIdentity().Session; session <= firstSession || session >= laterSession {
 		t.Errorf("the new session is %d, expected one between %d and %d", session, firstSession, laterSession)
 	}
+}
+
+func TestStudentWhoseTokenHasExpiredRejoinsAfterARestore(t *testing.T) {
+	ctx, cluster, _ := startClass(t)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	// Gateways accept a token for 30 s after its expiry.
+	refusedAt := time.Now().Add(4 * time.Second)
+	claims := auth.Claims{Class: className, Role: auth.RoleStudent, User: "student", Expiry: refusedAt.Add(-30 * time.Second)}
+	token := requireValue(auth.SignToken(requireValue(cluster.Config.LoadTokenSigningKey()), claims))
+	student := joinClassWithToken(t, cluster.GetAdminClient().GatewayURL, token, nil)
+	firstSession := student.GetIdentity().Session
+	requireOutput(t, cluster, "replica backup floor-2 "+backupPath, "")
+	restoreFloorNodes(ctx, t, cluster, backupPath, func() { time.Sleep(time.Until(refusedAt)) })
+	waitUntil(t, "the result of the rejoin", func() bool {
+		return student.GetIdentity().Session != firstSession || requireValue(student.GetStatus()).Phase == client.PhaseEnded
+	})
+	knownbug.ExpectFailure(t, "K2", student.RaiseHand(ctx))
 }

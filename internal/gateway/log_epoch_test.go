@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -51,4 +52,12 @@ func TestPreviousSessionLowersOnlyASessionThatIsNotATeachers(t *testing.T) {
 			t.Errorf("%+v: session = %d", test, session)
 		}
 	}
+}
+
+func TestGatewayThatMissedARollbackReadmitsItsStudents(t *testing.T) {
+	f := newFixture(t)
+	f.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return 0, false }
+	request := api.Request{Token: f.signToken("physics", auth.RoleStudent), Fingerprint: clientFingerprint}
+	_, _, err := api.RejoinAny(t.Context(), []*api.Client{f.api}, request, new(uint32(0)))
+	knownbug.ExpectFailure(t, "K2", err)
 }
