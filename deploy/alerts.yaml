@@ -31,7 +31,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: Floor control has no quorum, so promotions and strokes fail
+          summary: Floor control has no quorum, so promotions are refused and strokes wait
       - alert: ClassroomReplicaUnavailable
         expr: classroom_floor_unavailable_group_count + classroom_floor_leaderless_group_count > 0
         for: 2m

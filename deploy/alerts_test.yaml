@@ -15,7 +15,7 @@ tests:
         alertname: ClassroomNoQuorum
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Floor control has no quorum, so promotions and strokes fail"}
+            exp_annotations: {summary: "Floor control has no quorum, so promotions are refused and strokes wait"}
   - name: the last floor node has no quorum
     interval: 1m
     input_series:
@@ -26,7 +26,7 @@ tests:
         alertname: ClassroomNoQuorum
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Floor control has no quorum, so promotions and strokes fail"}
+            exp_annotations: {summary: "Floor control has no quorum, so promotions are refused and strokes wait"}
   - name: late viewers page, and an empty cluster does not
     interval: 1m
     input_series:
@@ -49,7 +49,7 @@ tests:
         alertname: ClassroomNoQuorum
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Floor control has no quorum, so promotions and strokes fail"}
+            exp_annotations: {summary: "Floor control has no quorum, so promotions are refused and strokes wait"}
   - name: two isolated floor nodes of five leave a quorum
     interval: 1m
     input_series:

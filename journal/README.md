@@ -163,3 +163,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [An added relay was no parent for running classes](added-relay-as-parent.md)
 - [Export kept a deleted key, and other faults of the commands](operator-commands.md)
 - [A spreadsheet converted names to booleans and dates](k42-spreadsheet-names.md)
+- [`init` laid out three replicas where five were safe](replica-count.md)

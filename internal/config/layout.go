@@ -35,7 +35,7 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 	}
 	floorCount := 3
 	// Five replicas must not give a region the majority that three would avoid.
-	if len(machines) >= maxReplicaCount && (len(regions) < 3 || machines[3].Region != machines[4].Region) {
+	if len(machines) >= maxReplicaCount && (len(regions) != 3 || machines[3].Region != machines[4].Region) {
 		floorCount = maxReplicaCount
 	}
 	portCounts := make(map[netip.Addr]uint16)
