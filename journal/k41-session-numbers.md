@@ -17,3 +17,6 @@ that never learn of each other.
 **Cost.** Up to 2 bytes of each teacher's frame. `StreamID.Incarnation` of the Go client is a `uint32`.
 
 **Tests.** `TestTeacherSessionsOfOneGatewayHaveDistinctStreams`, `TestSessionsGrowAcrossARestartWithAnEarlierWallClock`.
+
+**Open.** Swarm seed 60200351 with `--intensity 5` fails `lost_events`, on a7ea9ab too. Two sessions of a teacher wait for the gateways, join at the
+same moment, and the newer one ends. The claims were not traced, and no fix was tried. `TestKnownMisses/K41` has the shrunk scenario.
