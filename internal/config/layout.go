@@ -78,7 +78,7 @@ func (n *Node) assignMachine(machine Machine, relayWorkerCount int, allocateAddr
 		n.WebRTCAddress = netip.AddrPortFrom(machine.PublicAddress, n.WebRTCAddress.Port())
 		if machine.PublicAddress.Is6() == machine.Address.Is6() {
 			n.WebRTCListenAddress = netip.AddrPortFrom(machine.Address, n.WebRTCAddress.Port())
-		} else {
+		} else if !machine.PublicAddress.IsLoopback() {
 			n.HTTPListenAddress = netip.AddrPortFrom(netip.IPv6Unspecified(), n.HTTPAddress.Port())
 		}
 	}

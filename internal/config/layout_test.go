@@ -17,3 +17,10 @@ func TestFiveReplicasUnlessARegionWouldGetAMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayWithTwoLoopbackAddressesStaysOnLoopback(t *testing.T) {
+	machine := Machine{Name: "m", Region: "a", Address: netip.MustParseAddr("127.0.0.1"), PublicAddress: netip.IPv6Loopback()}
+	if address := LayOutNodes([]Machine{machine}, 7000, 1)[0].GetHTTPListenAddress(); !address.Addr().IsLoopback() {
+		t.Errorf("the gateway listens on %s, expected a loopback address", address)
+	}
+}
