@@ -14,3 +14,6 @@ taken effect. An ordered request of a session that floor control has discarded, 
 **Cost.** The student has to join again. The protocol has one more outcome.
 
 **Test.** `TestOlderSessionIsDismissedWhenItsHandCannotCount`.
+
+A later fix took any open visit of a newer session as proof that the older one was replaced. An independent, model-run test of it showed that a dead relay's
+visit then dismissed the student's only session for good. Only a recorder that still reports counts now (`TestVisitAtADeadRelayReplacesNoSession`).

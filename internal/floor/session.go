@@ -113,11 +113,20 @@ func (c *classState) isReplaced(author *member, current *session) bool {
 	if current.Role == link.RoleTeacher {
 		return c.teacherSession != 0 && current.ID != c.teacherSession && !c.head.Ended
 	}
-	if current.Role == link.RoleStudent && author.VisitSession > current.ID &&
-		slices.ContainsFunc(author.Visits.Open, func(visit openVisit) bool { return visit.Session == author.VisitSession }) {
+	if current.Role == link.RoleStudent && author.VisitSession > current.ID && c.isVisitSessionPresent(author) {
 		return true
 	}
 	return slices.ContainsFunc(author.Sessions, func(other *session) bool { return other.ID > current.ID && other.Role == current.Role })
+}
+
+// isVisitSessionPresent reports whether student.VisitSession has an open visit at a recorder that has not fallen silent.
+func (c *classState) isVisitSessionPresent(student *member) bool {
+	return slices.ContainsFunc(student.Visits.Open, func(visit openVisit) bool {
+		isFarAhead := func(other recorder) bool {
+			return other.Through.Sub(c.recorders[visit.RecorderIndex].Through) > maxFailoverGap
+		}
+		return visit.Session == student.VisitSession && !slices.ContainsFunc(c.recorders, isFarAhead)
+	})
 }
 
 // isInvitationOfAbsentTeacher reports whether command must wait for its author's next epoch. Cores take an invitation after

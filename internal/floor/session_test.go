@@ -110,3 +110,15 @@ func TestDelayedLeaveSparesTheSlotOfALaterVisit(t *testing.T) {
 		}
 	}
 }
+
+func TestVisitAtADeadRelayReplacesNoSession(t *testing.T) {
+	s := newTestShard(t)
+	s.applyBatch(21, newVisitBatch(1, 1, newVisitStart("a", 1, 1)))
+	s.applyBatch(22, newVisitBatch(1, 2, newVisitStart("a", 2, 2)))
+	s.applyBatch(21, newVisitBatch(2, 150))
+	invitation := s.requireAnswer(teacher, newInvite("a"), 0).Index
+	s.applyRequest(newStudent("a"), class.Request{Sequence: 1, Kind: class.RequestAccept, Fence: invitation})
+	if holder := s.readClass(testRoute.ID).head.Stage[1]; holder.Grant == 0 {
+		t.Errorf("slot 1 is %+v after the acceptance by session 1, expected a grant", holder)
+	}
+}
