@@ -13,4 +13,7 @@
 The digest that `status` compares now also covers `worker_count`, `egress_mbps` and `public_url`.
 
 **Cost.** A relay that has just got a class has no parent yet, so a gateway that sees such a state asks again after 500 ms.
-`selftest` must run where every public media address is reachable. A relay without a class cannot show that it has no path to a core.
+`selftest` must run where every public media address is reachable.
+
+Heartbeats alone did not pass the original case: the isolated relay had lost its viewers, and so the class. A relay without a class now tries the cores over TCP
+(`TestStatusNamesAnIdleRelayThatReachesNoCore`), which misses a fault of UDP alone.

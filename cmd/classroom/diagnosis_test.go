@@ -63,3 +63,14 @@ func TestCommandsLoseNoAdditionAndWrapNoTimeout(t *testing.T) {
 		t.Errorf("output = %q, expected a refusal of the timeout", output)
 	}
 }
+
+func TestStatusNamesAnIdleRelayThatReachesNoCore(t *testing.T) {
+	_, cluster, _ := startClass(t)
+	for index, core := range cluster.Config.GetNodes(config.RoleCore) {
+		core.MediaListenAddress = core.MediaAddress
+		core.MediaAddress = netip.AddrPortFrom(core.MediaAddress.Addr(), uint16(index+1))
+	}
+	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
+	reloadNodes(t, cluster)
+	waitForOutput(t, cluster, "status", "relay-1 cannot connect to the media address of any core")
+}

@@ -17,3 +17,6 @@ func (c *Core) Inspect(now timeline.Instant, query status.Query) status.Report {
 
 // RenewAll sends every person a fresh ticket and relay list soon.
 func (c *Core) RenewAll(now timeline.Instant) { c.server.RenewAll(now) }
+
+// HasUnreportedVisits reports whether an exit would lose attendance.
+func (c *Core) HasUnreportedVisits() bool { return c.floor.HasUnreportedVisits() }

@@ -428,6 +428,7 @@ components:
         cpu_cores: {type: number}
         sent_mbps: {type: number}
         has_failed_reload: {type: boolean}
+        reaches_no_core: {type: boolean, description: A relay without a class can connect to no core}
         full_resource: {type: string, enum: [memory, disk]}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}

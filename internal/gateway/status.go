@@ -157,6 +157,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		if report.FullResource != "" {
 			addProblem("the %s of %s is full, so new classes and slides may be refused", report.FullResource, node.Name)
 		}
+		if report.ReachesNoCore {
+			addProblem("%s cannot connect to the media address of any core", node.Name)
+		}
 		if report.WHEPRefusal != "" {
 			addProblem("%s takes no more WHEP viewers: %s", node.Name, report.WHEPRefusal)
 		}

@@ -19,14 +19,14 @@ const (
 // ErrSkipDrain stops a node without a drain if it is the cause of the cancellation of Run's context.
 var ErrSkipDrain = errors.New("stop without a drain")
 
-// startDrain asks the children of every worker to move, and reports whether all of them have.
+// startDrain asks the children of every worker to move, and reports whether all of them have, and their visits are committed.
 func (m *mediaServer[Stats]) startDrain(ctx context.Context) (isDrained bool, err error) {
 	results := make([]bool, len(m.machines))
 	isDrained = true
 	for index, machine := range m.machines {
 		if err := m.server.GetEndpoint(index).Call(ctx, func(now timeline.Instant) {
 			machine.StartDrain(now)
-			results[index] = machine.IsDrained()
+			results[index] = machine.IsDrained() && !machine.HasUnreportedVisits()
 		}); err != nil {
 			return false, err
 		}
@@ -35,7 +35,7 @@ func (m *mediaServer[Stats]) startDrain(ctx context.Context) (isDrained bool, er
 	return isDrained, nil
 }
 
-// waitUntilDrained returns when a core or relay has no active child, or after DrainTimeout.
+// waitUntilDrained returns when a core or relay has no active child and no unreported visit, or after DrainTimeout.
 func (p *process) waitUntilDrained(ctx context.Context) {
 	if p.startDrain == nil {
 		return
@@ -46,7 +46,7 @@ func (p *process) waitUntilDrained(ctx context.Context) {
 	for startedAt, pollCount := time.Now(), 0; ; pollCount++ {
 		isDrained, err := p.startDrain(ctx)
 		if err != nil || ctx.Err() != nil {
-			p.logger.Warn("the node stops before all of its children have moved", "duration", time.Since(startedAt))
+			p.logger.Warn("the node stops with active children or unreported visits", "duration", time.Since(startedAt))
 			return
 		}
 		if isDrained {

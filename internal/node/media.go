@@ -34,6 +34,7 @@ type mediaMachine[Stats any] interface {
 	GetStats() Stats
 	StartDrain(now timeline.Instant)
 	IsDrained() bool
+	HasUnreportedVisits() bool
 	RenewAll(now timeline.Instant)
 	Inspect(now timeline.Instant, query status.Query) status.Report
 }
@@ -88,7 +89,15 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 		return role{}, err
 	}
 	p.startTask(ctx, func(ctx context.Context) error { return p.reportLoad(ctx, media) })
-	return media.getRole(p.self.Role), nil
+	started, probe := media.getRole(p.self.Role), &coreProbe{}
+	started.inspect = func(ctx context.Context, query status.Query, report *status.Report) error {
+		err := media.inspectMachines(ctx, query, report)
+		if query.Class == 0 && !query.Drain && len(report.Branches) == 0 {
+			report.ReachesNoCore = !probe.reachesCore(ctx, p.self, p.getCluster().GetNodes(config.RoleCore))
+		}
+		return err
+	}
+	return started, nil
 }
 
 func startMediaServer[Stats any](

@@ -30,3 +30,6 @@ func (w *Worker) RenewAll(now timeline.Instant) {
 		}
 	}
 }
+
+// HasUnreportedVisits reports whether an exit would lose attendance.
+func (w *Worker) HasUnreportedVisits() bool { return w.floor.HasUnreportedVisits() }

@@ -136,6 +136,8 @@ type Report struct {
 	SentMbps float64 `json:"sent_mbps"`
 	// HasFailedReload reports that the node runs with older files than the operator gave it.
 	HasFailedReload bool `json:"has_failed_reload"`
+	// ReachesNoCore is set by a relay without a class that can connect to no core's media address over TCP.
+	ReachesNoCore bool `json:"reaches_no_core,omitempty"`
 	// FullResource is "memory" or "disk" while a floor node has too little of it.
 	FullResource string `json:"full_resource,omitempty"`
 	// Configuration is a digest of the cluster file without addresses and directories, and TokenKeys one of a gateway's token keys.

@@ -102,6 +102,14 @@ func (c *Client) FindOpenGap(now timeline.Instant, id class.ID) (start timeline.
 	return 0, false
 }
 
+// HasUnreportedVisits reports whether floor control has yet to commit the start or the end of a visit.
+func (c *Client) HasUnreportedVisits() bool {
+	return slices.ContainsFunc(c.visits.recorders, func(r *visitRecorder) bool {
+		return len(r.changes) > 0 && (r.clock.IsSet() || r.nextClock.IsSet()) ||
+			r.isWaiting() && len(r.unanswered.command.Visits.Changes) > 0
+	})
+}
+
 func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timeline.Clock) *visitRecorder {
 	recorder := v.findRecorder(route.ID)
 	if recorder == nil {
