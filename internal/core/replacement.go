@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"zuhra.academy/classroom/internal/fanout"
@@ -32,7 +33,7 @@ func (c *Core) openIfAttested(now timeline.Instant, conn link.ConnID, peer link.
 	if attestation := wire.FindAttestation(datagram, wire.AttestationCores); attestation != nil && signer.VerifyAttestation(attestation) {
 		var teacherCore link.NodeID
 		if hosted := c.findClass(peer.Class.ID); hosted != nil {
-			teacherCore = hosted.getTeacherCore(now)
+			teacherCore = hosted.trackTeacherCore(now)
 		}
 		c.coreChanges.AddAttestation(now, peer.Class, attestation, teacherCore, c.changeCores)
 	}
@@ -48,8 +49,18 @@ func (c *Core) applyAttestedChanges(now timeline.Instant) {
 	for index := len(c.classes) - 1; index >= 0; index-- {
 		hosted := c.classes[index]
 		attestation := &hosted.upstream.Attestations[wire.AttestationCores]
-		c.coreChanges.AddAttestation(now, hosted.route, attestation, hosted.getTeacherCore(now), c.changeCores)
+		c.coreChanges.AddAttestation(now, hosted.route, attestation, hosted.trackTeacherCore(now), c.changeCores)
 	}
+}
+
+// trackTeacherCore updates lastTeacherCore and returns it, or 0 if it is a peer that has failed.
+func (h *hostedClass) trackTeacherCore(now timeline.Instant) link.NodeID {
+	h.lastTeacherCore = cmp.Or(h.getTeacherCore(now), h.lastTeacherCore)
+	isLivePeer := slices.ContainsFunc(h.peers, func(p peer) bool { return p.GetTarget().Node == h.lastTeacherCore && p.isAlive(now) })
+	if h.lastTeacherCore != h.core.config.Self && !isLivePeer {
+		return 0
+	}
+	return h.lastTeacherCore
 }
 
 // changeCores connects a hosted class to its new peers, or drops it if this core has lost its position.

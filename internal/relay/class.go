@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -28,6 +29,8 @@ type relayedClass struct {
 	// heartbeat is the last that was forwarded. It is marked as stale at heartbeatExpiry, which is then 0.
 	heartbeat       wire.Heartbeat
 	heartbeatExpiry timeline.Instant
+	// lastTeacherCore is the latest heartbeat.TeacherCore other than 0.
+	lastTeacherCore link.NodeID
 
 	// gapAttestationAt is the earliest time of the next wire.AttestationGap.
 	gapAttestationAt timeline.Instant
@@ -77,12 +80,13 @@ func (c *relayedClass) expireHeartbeat(now timeline.Instant) {
 	}
 }
 
-// getTeacherCore returns the core from which the teacher's video arrives, or 0.
-func (c *relayedClass) getTeacherCore() link.NodeID {
+// trackTeacherCore updates lastTeacherCore and returns it, or 0 if no parent sends heartbeats.
+func (c *relayedClass) trackTeacherCore() link.NodeID {
 	if c.heartbeatExpiry == 0 {
 		return 0
 	}
-	return c.heartbeat.TeacherCore
+	c.lastTeacherCore = cmp.Or(c.heartbeat.TeacherCore, c.lastTeacherCore)
+	return c.lastTeacherCore
 }
 
 func (c *relayedClass) closeIfIdle(now timeline.Instant) bool {

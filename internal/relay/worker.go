@@ -146,7 +146,7 @@ func (w *Worker) Advance(now timeline.Instant) timeline.Instant {
 	deadline := w.floor.Advance(now)
 	w.classes = slices.DeleteFunc(w.classes, func(c *relayedClass) bool { return c.closeIfIdle(now) || c.closeIfRolledBack(now) })
 	for _, c := range w.classes {
-		w.coreChanges.AddAttestation(now, c.route, &c.upstream.Attestations[wire.AttestationCores], c.getTeacherCore(), w.changeCores)
+		w.coreChanges.AddAttestation(now, c.route, &c.upstream.Attestations[wire.AttestationCores], c.trackTeacherCore(), w.changeCores)
 		deadline = min(deadline, c.advance(now))
 	}
 	return min(deadline, w.server.Advance(now))
