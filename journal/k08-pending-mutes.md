@@ -19,6 +19,10 @@ a student can return a mute and cannot invent one.
 An independent, model-run test then showed that a replaced session's pending unmute took effect when its network returned. A core now
 leaves out the mutes of a session that precedes the log's teacher (`TestReplacedSessionCannotUnmute`).
 
+**Open.** An independent, model-run test of the fixes cut the replaced session off together with its core. That core's log is stale, so it
+takes the unmute. A mute names no session or epoch, so its peers later take it by its time alone.
+`TestReplacedSessionCannotUnmuteThroughACutOffCore` is expected to fail.
+
 **Rejected.** Recovery from relays alone fails the third case when the relays restart too. Resending until the echo is unnecessary
 once no chunk is refused.
 

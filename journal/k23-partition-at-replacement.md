@@ -16,6 +16,12 @@ An independent, model-run test then cut off a region with its teacher. After 20 
 change across, and everyone fell silent. A node now postpones an attested change that replaces the core from which it gets the teacher,
 and a core's newer epoch no longer draws viewers from such a path (`teacher-core-replaced.yaml`).
 
+An independent, model-run test of the fixes showed that 500 ms without the teacher, or a reload, ended that postponement: the core dropped
+the class, and even the local viewers fell silent. A node now remembers the core that last had the teacher, and postpones while heartbeats arrive.
+
+**Open.** After a reload or a pause of 2 s, only the local viewers resume. Those who reach both sides stay silent, as they were throughout
+such a partition in a7ea9ab. The cause is not traced. `TestClassHearsATeacherWhoseCoreIsReplacedBehindAPartition/restart` is expected to fail.
+
 **Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
 
 **Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed.

@@ -6,5 +6,9 @@ Both follow from one rule: a client plays a speaker for 1.5 s after the holder's
 ordinary bursts of loss. Without any limit, a viewer behind a partition would play a released speaker, and so a seventh. Waiting for every
 viewer would keep a release from being acknowledged. A crashed holder looks like one behind a partition, so neither is changed.
 
-**Tests, expected to fail.** `TestSpeakersGoOnAfterTheEpochsHolderCrashesWithoutFloorControl` and
+An independent, model-run test of the fixes showed that SIGTERM of a core that holds the epoch stops the speakers too. The drain seals the
+epoch, but only a teacher continues a sealed epoch. That is not fixed.
+
+**Tests, expected to fail.** `TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl`,
+`TestSpeakersGoOnAfterTheEpochsHolderCrashesWithoutFloorControl` and
 `TestViewerWhoLacksAReleaseStopsTheSpeakerAtItsStamp`.

@@ -1,10 +1,12 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -94,4 +96,32 @@ func TestReplacedSessionCannotUnmute(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	second.checkMuted(speaker)
 	viewer.checkMuted(speaker)
+}
+
+func TestReplacedSessionCannotUnmuteThroughACutOffCore(t *testing.T) {
+	c, first, speaker, viewer := startSettledClass(t, clusterOptions{})
+	first.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	setCutOff := func(isBlocked bool) {
+		c.setPartition(isBlocked, c.processes[firstCore], floorNode, secondCore, firstRelay, secondRelay)
+		c.setPartition(isBlocked, first.process, secondCore, firstRelay, secondRelay)
+		c.setPartition(isBlocked, speaker.process, firstCore)
+	}
+	setCutOff(true)
+	second := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.setPartition(true, second.process, firstCore)
+	c.RunFor(5 * time.Second)
+	second.commitRequest(makeDraw(1, 0, 4))
+	second.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	first.setMuted(speaker, false)
+	viewer.checkMuted(speaker)
+	setCutOff(false)
+	c.RunFor(5 * time.Second)
+	viewer.checkHears(second)
+	var err error
+	if count := viewer.countHeard(time.Second, speaker)[0]; count > 0 {
+		err = fmt.Errorf("the viewer played %d frames of the muted speaker", count)
+	}
+	knownbug.ExpectFailure(t, "K8", err)
 }

@@ -68,3 +68,23 @@ func TestViewerWhoLacksAReleaseStopsTheSpeakerAtItsStamp(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K63", err)
 }
+
+func TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.process.Kill()
+	c.RunFor(4 * time.Second)
+	viewer.checkEpochs("")
+	c.processes[floorNode].Kill()
+	c.RunFor(3 * time.Second)
+	viewer.checkHears(speaker)
+	holder := link.NodeID(viewer.state.Epoch.Holder)
+	c.cores[holder-firstCore].StartDrain(0)
+	c.waitUntil("the holder is drained", 5*time.Second, c.cores[holder-firstCore].IsDrained)
+	c.restartNodes(holder)
+	c.RunFor(5 * time.Second)
+	var err error
+	if count := viewer.countHeard(time.Second, speaker)[0]; count < 39 {
+		err = fmt.Errorf("the viewer played %d of the speaker's 50 frames", count)
+	}
+	knownbug.ExpectFailure(t, "K62", err)
+}
