@@ -165,3 +165,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A spreadsheet converted names to booleans and dates](k42-spreadsheet-names.md)
 - [`init` laid out three replicas where five were safe](replica-count.md)
 - [A drained node lost its last visits](visits-at-a-drain.md)
+- [Slow writes of floor control remain open](k50-slow-floor-writes.md)
