@@ -68,6 +68,7 @@ class PageModel {
   readonly queue: BoardQueue;
   readonly history: BoardHistory;
   discardedCount = 0;
+  isLoaded = true;
   readonly #floor: FloorModel;
   readonly #session: number;
   readonly #requests: { sequence: number; request: FloorRequest; resolve(answer: Answer): void }[] = [];
@@ -96,7 +97,9 @@ class PageModel {
         this.history.discardGestures();
       },
     });
-    this.history = new BoardHistory(this.queue, storage, () => this.#shownStrokes.map(({ id }) => id));
+    this.history = new BoardHistory(this.queue, storage, () =>
+      this.isLoaded ? this.#shownStrokes.map(({ id }) => id) : undefined,
+    );
     this.deliverEvents();
   }
 
@@ -284,4 +287,55 @@ test("the operations from before a restore are discarded", async () => {
   await runPendingTasks();
   const storage = new ClassStorage({ id: "2", classId: 1, logEpoch: 7, role: "teacher", user: "teacher" });
   assert.deepEqual([storage.loadRecord("boardQueue"), storage.hasDiscardedOperations], [undefined, true]);
+});
+
+for (const reloadCount of [0, 1, 2]) {
+  test(`a device that returns in an outage keeps its new writing through an undo and ${reloadCount} reloads`, async () => {
+    let [floor, page] = startClass();
+    page.drawStrokes(1);
+    await page.saveChanges();
+    const other = new PageModel(floor, "substitute");
+    other.drawStrokes(2);
+    await other.saveChanges();
+    page = new PageModel(floor);
+    page.drawStrokes(3, 4);
+    page.eraseStrokes(() => true);
+    page.history.undoGesture(0);
+    page.history.undoGesture(0);
+    page.drawStrokes(5);
+    for (const label of listIntegers(reloadCount, 6)) {
+      await runPendingTasks();
+      page = new PageModel(floor);
+      page.drawStrokes(label);
+    }
+    await page.saveChanges();
+    assert.deepEqual([floor.listLabels(), page.discardedCount], [[1, 2, 3, ...listIntegers(reloadCount + 1, 5)], 0]);
+  });
+}
+
+test("only the operations from before another device's last change, and an undo of those, are discarded", async () => {
+  const [floor, page] = startClass();
+  page.drawStrokes(1);
+  await page.saveChanges();
+  new PageModel(floor).drawStrokes(2);
+  const other = new PageModel(floor, "substitute");
+  other.drawStrokes(3);
+  await other.saveChanges();
+  const returned = new PageModel(floor);
+  returned.history.undoGesture(0);
+  returned.drawStrokes(4);
+  await returned.saveChanges();
+  assert.deepEqual([floor.listLabels(), returned.discardedCount], [[1, 3, 4], 2]);
+});
+
+test("each gesture on a page whose strokes have not arrived can be undone", async () => {
+  const [floor, page] = startClass();
+  page.isLoaded = false;
+  page.drawStrokes(1, 2, 3);
+  page.eraseStrokes((label) => label === 2);
+  for (const expected of [[1, 2, 3], [1, 2], [1]]) {
+    page.history.undoGesture(0);
+    await page.saveChanges();
+    assert.deepEqual(floor.listLabels(), expected);
+  }
 });

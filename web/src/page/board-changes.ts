@@ -23,6 +23,8 @@ export class BoardChanges {
   readonly #log: ActionLog;
   /** The page whose strokes the board on this page has. */
   #loadedPage: number | undefined;
+  /** Infinity until the board has arrived. */
+  #pageCount = Infinity;
   #status: Status | undefined;
   #refusal: string | undefined;
 
@@ -44,9 +46,10 @@ export class BoardChanges {
         if (discardedCount > 0) reportLoss();
       },
     });
-    this.history = new BoardHistory(this.queue, storage, (page) =>
-      page === this.#loadedPage ? room.boardArea.board.listStrokeIds() : undefined,
-    );
+    this.history = new BoardHistory(this.queue, storage, (page) => {
+      if (page >= this.#pageCount) return [];
+      return page === this.#loadedPage ? room.boardArea.board.listStrokeIds() : undefined;
+    });
     const unnumberedKey = `pendingOperations/${session.classId}/${session.user}` as const;
     if (storage.hasDiscardedOperations || loadValue(unnumberedKey) !== undefined) reportLoss();
     storeValue(unnumberedKey, undefined);
@@ -57,6 +60,7 @@ export class BoardChanges {
       this.queue.setAppliedIndex(event.index);
     } else if (event.type === "board") {
       this.#loadedPage = event.isLoading ? undefined : event.page;
+      this.#pageCount = event.pageCount;
     } else if (event.type === "status") {
       this.#status = event;
       this.#renderState();

@@ -50,17 +50,23 @@ export class BoardHistory {
     this.#storePages();
   }
 
-  /** Returns the strokes that `page` has once the queue is empty. `isExact` is false if there may be more or fewer. */
-  predictStrokeIds(page: number): { ids: Set<string>; isExact: boolean } {
+  /**
+   * Returns the strokes that `page` has once the queue is empty. `isExact` is false if there may be more or fewer.
+   * `uncertainIds` are those that an undo with an unknown effect may remove.
+   */
+  predictStrokeIds(page: number): { ids: Set<string>; uncertainIds: Set<string>; isExact: boolean } {
     const current = this.#listStrokeIds(page);
-    const prediction = { ids: new Set(current), isExact: current !== undefined };
+    const prediction = { ids: new Set(current), uncertainIds: new Set<string>(), isExact: current !== undefined };
     const { ids } = prediction;
     for (const { operation, undoEffect } of this.#queue.entries) {
       if (operation.page !== page) continue;
       if (operation.kind === "draw") ids.add(operation.stroke.id);
       else if (operation.kind === "erase") ids.delete(operation.strokeId);
       else if (operation.kind === "clear") ids.clear();
-      else if (operation.kind === "undo" && undoEffect === undefined) prediction.isExact = false;
+      else if (operation.kind === "undo" && undoEffect === undefined) {
+        prediction.isExact = false;
+        prediction.uncertainIds = new Set(ids);
+      }
       for (const id of undoEffect?.removedIds ?? []) ids.delete(id);
       for (const id of undoEffect?.restoredIds ?? []) ids.add(id);
     }
@@ -84,7 +90,7 @@ export class BoardHistory {
 
   /** Erases those of `strokes` that no queued operation removes. They join the sweep that lasts until `endSweep`. */
   eraseStrokes(page: number, strokes: readonly Stroke[]): void {
-    const { ids, isExact } = this.predictStrokeIds(page);
+    const { ids, uncertainIds } = this.predictStrokeIds(page);
     const erased = strokes.filter(({ id }) => ids.delete(id));
     if (erased.length === 0) return;
     if (this.#sweep === undefined || this.#sweep !== this.#pages.get(page)?.gestures.at(-1))
@@ -92,7 +98,8 @@ export class BoardHistory {
     for (const stroke of erased) {
       this.#sweep.erasedStrokes.push(structuredClone(stroke));
       // The erasure of a stroke that is already gone leaves no record, so an undo for it would revert something else.
-      if (isExact) this.#addRecord(page, this.#sweep, { removedIds: [], restoredIds: [stroke.id] });
+      if (!uncertainIds.has(stroke.id))
+        this.#addRecord(page, this.#sweep, { removedIds: [], restoredIds: [stroke.id] });
       else this.#sweep.records = [];
       this.#queue.addOperation({ kind: "erase", page, strokeId: stroke.id });
     }

@@ -5,6 +5,7 @@
 
 import type { Answer, BoardOperation, ClosedSession, Session } from "../lib";
 import { MAX_REQUEST_WINDOW } from "../shared/generated";
+import { rebaseEntries } from "./board-rebase";
 import type { ClassStorage } from "./class-storage";
 
 /** Further operations wait in the queue. The rest of the session's window is for other requests. */
@@ -21,6 +22,8 @@ export interface QueueEntry {
   /** Undefined for an undo whose effect this browser does not know. */
   undoEffect?: UndoEffect | undefined;
   queuedAtMs: number;
+  /** The session in which the teacher made the operation. */
+  authorSession: string;
   /** That of the request, from just before it is sent. */
   sequence?: number | undefined;
   /** Set once floor control has decided the request. The board has the operation when it has this event. */
@@ -77,7 +80,10 @@ export class BoardQueue {
   }
 
   addOperation(operation: BoardOperation, undoEffect?: UndoEffect): void {
-    this.entries = [...this.entries, { operation, undoEffect, queuedAtMs: Date.now() }];
+    this.entries = [
+      ...this.entries,
+      { operation, undoEffect, queuedAtMs: Date.now(), authorSession: this.#session.id },
+    ];
     this.#scheduleFlush();
   }
 
@@ -93,16 +99,31 @@ export class BoardQueue {
     this.#isClosed = true;
   }
 
+  /** Pages that closed before they could send may have joined after the other device's change, so each is checked in turn. */
   async #closeEarlierSession(): Promise<void> {
-    const inheritedCount = this.entries.length;
-    const request = { kind: "closeSession", session: this.#sendingSession } as const;
-    const answer = await this.#session.submitRequest(request).catch(() => undefined);
-    if (this.#isClosed || answer?.refusal === "classEnded") return;
-    const closed = answer?.closedSession;
-    if (closed !== undefined) this.#settleSentEntries(closed);
-    if (closed === undefined || closed.isSuperseded) this.#discardObsoleteEntries(inheritedCount);
+    let session = this.#sendingSession;
+    let supersededSession: string | undefined;
+    while (session !== this.#session.id) {
+      const answer = await this.#session.submitRequest({ kind: "closeSession", session }).catch(() => undefined);
+      if (this.#isClosed || answer?.refusal === "classEnded") return;
+      const closed = answer?.closedSession;
+      if (closed !== undefined && session === this.#sendingSession) this.#settleSentEntries(closed);
+      if (closed?.isSuperseded === false) break;
+      supersededSession = session;
+      session = this.entries[this.#countEntriesThrough(session)]?.authorSession ?? this.#session.id;
+    }
+    if (supersededSession !== undefined) this.#discardObsoleteEntries(this.#countEntriesThrough(supersededSession));
     this.#sendingSession = this.#session.id;
     this.#scheduleFlush();
+  }
+
+  /** Returns the number of entries that `session` and earlier sessions have made. */
+  #countEntriesThrough(session: string): number {
+    return (
+      this.entries.findLastIndex(
+        ({ authorSession }) => authorSession !== this.#session.id && BigInt(authorSession) <= BigInt(session),
+      ) + 1
+    );
   }
 
   #settleSentEntries({ lastSequence, lastIndex }: ClosedSession): void {
@@ -112,16 +133,13 @@ export class BoardQueue {
     }
   }
 
-  /** This page's own operations stay, unless they depend on an inherited turn or on the inherited undo history. */
-  #discardObsoleteEntries(inheritedCount: number): void {
-    const unsavedCount = this.listUnsavedEntries().length;
-    const own = this.entries.slice(inheritedCount);
-    const hasInheritedTurn = this.entries
-      .slice(0, inheritedCount)
-      .some(({ operation }) => operation.kind === "showPage");
-    const firstDependent = hasInheritedTurn ? 0 : own.findIndex(({ operation }) => operation.kind === "undo");
-    this.entries = firstDependent < 0 ? own : own.slice(0, firstDependent);
-    this.#observer.handleObsoleteBoard(unsavedCount - this.entries.length);
+  #discardObsoleteEntries(obsoleteCount: number): void {
+    const { entries, discardedCount } = rebaseEntries(
+      this.entries.slice(0, obsoleteCount),
+      this.entries.slice(obsoleteCount),
+    );
+    this.entries = entries;
+    this.#observer.handleObsoleteBoard(discardedCount);
   }
 
   /** The operations and answers of one task cost one write. */

@@ -1,0 +1,39 @@
+/** Separates the unsent operations on the board from earlier ones that another device has made obsolete. */
+
+import type { QueueEntry } from "./board-queue";
+
+/** Returns `entries` without each undo that reverts one of them, and without what it reverts. */
+function cancelRevertedEntries(entries: readonly QueueEntry[]): QueueEntry[] {
+  let remaining: QueueEntry[] = [];
+  for (const entry of entries) {
+    const { kind, page } = entry.operation;
+    const isRevertible = ({ operation }: QueueEntry) =>
+      operation.page === page && ["draw", "erase", "clear"].includes(operation.kind);
+    const reverted = kind === "undo" ? remaining.findLast(isRevertible)?.operation : undefined;
+    if (reverted === undefined) remaining.push(entry);
+    else if (reverted.kind !== "draw") remaining = remaining.filter(({ operation }) => operation !== reverted);
+    else
+      remaining = remaining.filter(
+        ({ operation }) => operation.kind !== "draw" || operation.stroke.id !== reverted.stroke.id,
+      );
+  }
+  return remaining;
+}
+
+/**
+ * Returns the entries that give the effect of the unsent `later` without `obsolete`, and the number of unsaved operations
+ * that are lost. Of `later`, those are the ones that could remove another device's strokes: an undo of an earlier record,
+ * and a clear of a page that an obsolete turn selected.
+ */
+export function rebaseEntries(
+  obsolete: readonly QueueEntry[],
+  later: readonly QueueEntry[],
+): { entries: QueueEntry[]; discardedCount: number } {
+  const unseenPage = obsolete.findLast(({ operation }) => operation.kind === "showPage")?.operation.page;
+  const remaining = cancelRevertedEntries(later);
+  const entries = remaining.filter(
+    ({ operation: { kind, page } }) => kind !== "undo" && (kind !== "clear" || page !== unseenPage),
+  );
+  const unsavedCount = obsolete.filter(({ index }) => index === undefined).length;
+  return { entries, discardedCount: unsavedCount + remaining.length - entries.length };
+}
