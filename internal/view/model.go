@@ -75,17 +75,7 @@ func (m *Model) ApplyEvent(event *class.Event) {
 	operation, previousPage := &event.Board, m.State.Board.CurrentPage
 	previousPageCount := m.State.Board.GetPageCount()
 	fits := m.State.Board.HasCapacity(operation)
-	m.State.Apply(event)
-
-	w := m.writer.BeginEvent("event")
-	w.WriteInt("index", int64(event.Index))
-	w.WriteInt("stampUs", int64(event.Stamp))
-	w.WriteString("kind", GetName(eventNames, event.Kind))
-	if event.Kind == class.EventRelease {
-		w.WriteString("user", string(event.User))
-		w.WriteString("reason", GetName(releaseReasonNames, event.Reason))
-	}
-	m.Emit(w.EndEvent())
+	m.applyAndAnnounceEvent(event)
 
 	switch {
 	case event.Kind.IsPrompt():
@@ -100,6 +90,20 @@ func (m *Model) ApplyEvent(event *class.Event) {
 	default:
 		m.emitBoard()
 	}
+}
+
+func (m *Model) applyAndAnnounceEvent(event *class.Event) {
+	m.State.Apply(event)
+
+	w := m.writer.BeginEvent("event")
+	w.WriteInt("index", int64(event.Index))
+	w.WriteInt("stampUs", int64(event.Stamp))
+	w.WriteString("kind", GetName(eventNames, event.Kind))
+	if event.Kind == class.EventRelease {
+		w.WriteString("user", string(event.User))
+		w.WriteString("reason", GetName(releaseReasonNames, event.Reason))
+	}
+	m.Emit(w.EndEvent())
 }
 
 // ApplyPage fills a missing page, and emits it if it is shown.
