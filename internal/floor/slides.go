@@ -24,6 +24,8 @@ type SlideWrite struct {
 	Fence *WriteFence `cbor:"8,keyasint,omitzero"`
 	// IsScheduled is as in EpochClaim. Without class.EventSchedule, students would get the slide before the start.
 	IsScheduled bool `cbor:"9,keyasint,omitempty"`
+	// Session is the teacher's session that selected Page, or 0. A later session may have put other content there.
+	Session uint64 `cbor:"96,keyasint,omitempty"`
 }
 
 // SlideImage identifies an image by its content.
@@ -131,6 +133,9 @@ func (c *classState) findSlide(image SlideImage) class.SlideID {
 func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlideProgress, class.Refusal) {
 	if c.head.Ended {
 		return SlideProgress{}, class.RefusalClassEnded
+	}
+	if write.Session != 0 && write.Session < c.teacherSession {
+		return SlideProgress{}, class.RefusalForbidden
 	}
 	if len(c.unstamped) >= MaxUnstampedCount {
 		return SlideProgress{}, class.RefusalRateLimited

@@ -78,19 +78,23 @@ func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHa
 	}
 }
 
-// parsePage returns the class and the page that the request's path names.
-func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (api.Class, uint16, error) {
+// parsePage returns the class that the request names, and a write with its page and session.
+func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (api.Class, floor.SlideWrite, error) {
 	page, err := strconv.ParseUint(request.PathValue("page"), 10, 16)
 	if err != nil || page >= class.MaxPageCount {
-		return api.Class{}, 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "page is %q, expected an integer from 0 to %d",
-			request.PathValue("page"), class.MaxPageCount-1)
+		return api.Class{}, floor.SlideWrite{}, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			"page is %q, expected an integer from 0 to %d", request.PathValue("page"), class.MaxPageCount-1)
+	}
+	session, err := parseParameter(request, "session", 64, "the session of a join reply")
+	if err != nil {
+		return api.Class{}, floor.SlideWrite{}, err
 	}
 	running, err := g.findChangedClass(ctx, request)
-	return running, uint16(page), err
+	return running, floor.SlideWrite{Page: uint16(page), Session: session}, err
 }
 
 func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, error) {
-	running, page, err := g.parsePage(ctx, request)
+	running, write, err := g.parsePage(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +115,7 @@ func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, err
 	}
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), actorKey{}, GetActor(ctx)), uploadTimeout)
 	defer cancel()
-	id, err := g.storeSlide(ctx, running, page, image)
+	id, err := g.storeSlide(ctx, running, write, image)
 	return api.Slide{ID: id, Width: image.Width, Height: image.Height, Size: len(image.Data)}, err
 }
 
@@ -167,16 +171,18 @@ func convertImage(file []byte) (slideimage.Image, error) {
 }
 
 func (g *Gateway) deleteSlide(ctx context.Context, request *http.Request) (any, error) {
-	running, page, err := g.parsePage(ctx, request)
+	running, write, err := g.parsePage(ctx, request)
 	if err == nil {
-		_, err = g.storeSlide(ctx, running, page, slideimage.Image{})
+		_, err = g.storeSlide(ctx, running, write, slideimage.Image{})
 	}
 	return struct{}{}, err
 }
 
 // storeSlide commits image one chunk at a time, and skips the chunks that an earlier upload has stored.
-func (g *Gateway) storeSlide(ctx context.Context, running api.Class, page uint16, image slideimage.Image) (class.SlideID, error) {
-	write := floor.SlideWrite{Page: page, IsScheduled: !running.ScheduledStart.IsZero()}
+func (g *Gateway) storeSlide(
+	ctx context.Context, running api.Class, write floor.SlideWrite, image slideimage.Image,
+) (class.SlideID, error) {
+	write.IsScheduled = !running.ScheduledStart.IsZero()
 	if len(image.Data) > 0 {
 		write.Image = floor.SlideImage{Digest: sha256.Sum256(image.Data), Size: len(image.Data), Width: image.Width, Height: image.Height}
 	}
@@ -202,6 +208,8 @@ func describeWriteError(className string, err error) error {
 		return newUnavailableError(err)
 	case refused.Refusal == class.RefusalClassEnded:
 		return newClassNotFoundError(className)
+	case refused.Refusal == class.RefusalForbidden:
+		return newError(http.StatusForbidden, api.CodeForbidden, "a newer teacher's session has replaced this one in class %q", className)
 	case refused.Refusal == class.RefusalBoardFull:
 		return newError(http.StatusConflict, api.CodeRefused,
 			"class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount,

@@ -82,7 +82,7 @@ func TestSlideFollowsTheScheduleAfterAnInterruptedCreation(t *testing.T) {
 	directory, running := slideShard{shard: floor.NewShard()}, api.Class{ID: 1}
 	running.ScheduledStart = time.Now().Add(time.Hour)
 	g := &Gateway{config: Config{Directory: directory}, uploads: newUploadLimits()}
-	requireValue(g.storeSlide(t.Context(), running, 0, slideimage.Image{Data: []byte{1}, Width: 1, Height: 1}))
+	requireValue(g.storeSlide(t.Context(), running, floor.SlideWrite{}, slideimage.Image{Data: []byte{1}, Width: 1, Height: 1}))
 	if events := directory.shard.ReadUpdate(running.ID, 1).Events; len(events) != 2 || events[0].Kind != class.EventSchedule {
 		t.Errorf("the events are %+v, expected EventSchedule before the slide", events)
 	}

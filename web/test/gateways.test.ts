@@ -6,6 +6,7 @@ import { setImmediate } from "node:timers/promises";
 import { endClass, fetchClassInfo } from "../src/lib/classes";
 import { SlideStore } from "../src/lib/slides";
 import { SlideLoader } from "../src/lib/watch-slides";
+import { fetchFallbackGatewayUrls } from "../src/page/link";
 
 test("a write goes to one gateway that reaches floor control, below its path prefix", async (t) => {
   const writes: string[] = [];
@@ -17,10 +18,10 @@ test("a write goes to one gateway that reaches floor control, below its path pre
   const gateways = { gatewayUrl: "http://closed", fallbackGatewayUrls: ["http://isolated", "http://live/prefix/"] };
   const options = { ...gateways, token: "", className: "physics" };
   assert.equal((await fetchClassInfo(options)).id, 7);
-  await new SlideStore(gateways, "", "physics", 7).removeSlide(1);
+  await new SlideStore(gateways, options, "physics", 7, "3").removeSlide(1);
   await endClass(options);
   assert.deepEqual(writes, [
-    "DELETE http://live/prefix/v1/classes/physics/pages/1/slide?id=7",
+    "DELETE http://live/prefix/v1/classes/physics/pages/1/slide?id=7&session=3",
     "DELETE http://live/prefix/v1/classes/physics",
   ]);
 });
@@ -37,4 +38,16 @@ test("a WHEP session fetches the shown slide again after a failure", async (t) =
   }
   assert.deepEqual(deliveredIds, [3]);
   assert.equal(fetchSlide.mock.callCount(), 2);
+});
+
+test("the page's own gateway is a fallback after another has answered the join", async (t) => {
+  Object.defineProperty(globalThis, "location", { value: new URL("http://own"), configurable: true });
+  t.mock.method(globalThis, "fetch", async (url: string | URL) => {
+    if (new URL(url, "http://own").host !== "own") throw new TypeError("Failed to fetch");
+    return Response.json({ directory_reachable: true, gateway_urls: ["http://own", "http://closed"] });
+  });
+  const fallbackGatewayUrls = await fetchFallbackGatewayUrls();
+  await assert.doesNotReject(
+    endClass({ gatewayUrl: "http://closed", fallbackGatewayUrls, token: "", className: "physics" }),
+  );
 });

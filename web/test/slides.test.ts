@@ -60,6 +60,9 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
     await openFiles(await printPaper(fixture.browser, 6));
     await student.waitUntilText("#page", "Page 1 of 7");
     await waitUntilUploaded();
+    await teacher.clickButton("Show its first page");
+    await teacher.waitUntilText("#page", "Page 2 of 7");
+    await teacher.clickButton("Previous page");
     await teacher.clickAndConfirm("Delete page");
     await waitUntilSlide(student, RED, A4_ASPECT);
     await student.waitUntilText("#page", "Page 1 of 6");

@@ -1,13 +1,12 @@
 /** The requests about a whole class (docs/api.md), which need no session: its state, its end, and its files. */
 
 import type { Person } from "../shared/types";
+import { fetchAuthorized, type Tokens } from "./authorization";
 import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
-import { askAny, checkResponse, getApiUrl } from "./join";
+import { askAny, getApiUrl } from "./join";
 import { startTimeout } from "./timeout";
 
-export interface ClassOptions extends Gateways {
-  /** A token of the class, or of an admin. */
-  token: string;
+export interface ClassOptions extends Gateways, Tokens {
   className: string;
   /** Selects an earlier class with the same name. Defaults to the newest. */
   classId?: number | undefined;
@@ -33,18 +32,15 @@ const INFO_TIMEOUT_MS = 4000;
 const CHANGE_TIMEOUT_MS = 10_000;
 const FILE_TIMEOUT_MS = 300_000;
 
-async function sendRequest(
-  { gatewayUrl, token, className, classId }: ClassOptions,
+function sendRequest(
+  { gatewayUrl, className, classId, ...tokens }: ClassOptions,
   method: string,
   path: string,
   signal: AbortSignal,
 ): Promise<Response> {
   const url = getApiUrl(gatewayUrl, `/v1/classes/${encodeURIComponent(className)}${path}`);
   if (classId !== undefined) url.searchParams.set("id", String(classId));
-  const headers = { Authorization: `Bearer ${token}` };
-  const response = await fetch(url, { method, headers, signal });
-  await checkResponse(response);
-  return response;
+  return fetchAuthorized(url, tokens, { method, signal });
 }
 
 /** Sends a write or a download to one gateway. */

@@ -129,7 +129,8 @@ export class Session {
     this.gatewayUrl = admission.gatewayUrl;
     this.token = admission.token;
     const gateways = { gatewayUrl: admission.gatewayUrl, fallbackGatewayUrls: listGatewayUrls(options) };
-    this.slides = new SlideStore(gateways, this.token, this.className, this.classId);
+    const tokens = { token: this.token, fallbackToken: options.token };
+    this.slides = new SlideStore(gateways, tokens, this.className, this.classId, admission.config.session);
     this.#handleEvent = options.handleEvent;
     this.#admission = admission;
     this.#worker = worker;

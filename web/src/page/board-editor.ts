@@ -41,7 +41,7 @@ export class BoardEditor {
     this.#session = session;
     this.#log = log;
     this.changes = new BoardChanges(session, room, log, storage);
-    this.pages = new BoardPages(this.changes);
+    this.pages = new BoardPages(this.changes, storage);
     this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages);
     this.#pen.overlay.canvas.before(this.#turnCover);
     this.#removeSlideButton.id = "remove-slide";

@@ -4,6 +4,7 @@ import type { SessionEvent } from "../lib";
 import { MAX_PAGE_COUNT } from "../shared/generated";
 import { listPages } from "./board-area";
 import type { BoardChanges } from "./board-changes";
+import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel, setText } from "./dom";
 import { getString } from "./strings";
@@ -15,6 +16,7 @@ export class BoardPages {
   shownPage = 0;
   handleChange: () => void = () => {};
   readonly #changes: BoardChanges;
+  readonly #storage: ClassStorage;
   readonly #label = createElement("span", { class: "page-label" });
   readonly #previousButton = createIconButton("previous", getString("board.previous"), () => this.turnPage(-1));
   readonly #nextButton = createIconButton("next", getString("board.next"), () => this.turnPage(1));
@@ -22,15 +24,17 @@ export class BoardPages {
   readonly #deleteButton = createIconButton("minus", getString("board.delete"), () => this.#deletePage());
   #pageCount = 1;
   #deletedPages: number[] = [];
-  /** The pages that the class has been shown during this session, the current one last. */
-  readonly #shownPages = new Set<number>();
+  /** The pages that the class has been shown during this browser's sessions, the current one last. */
+  #shownPages: number[];
   /** The page after those that an upload is filling, or 0. */
   #reservedEnd = 0;
   /** The page after the last one that an upload has filled, which runs ahead of `#pageCount`. */
   #filledEnd = 0;
   #hasShownSlide = false;
 
-  constructor(changes: BoardChanges) {
+  constructor(changes: BoardChanges, storage: ClassStorage) {
+    this.#storage = storage;
+    this.#shownPages = storage.loadRecord("shownPages") ?? [];
     this.#changes = changes;
     setLabel(this.#numberInput, getString("board.goTo"));
     this.#numberInput.onkeydown = ({ key }) => {
@@ -60,13 +64,15 @@ export class BoardPages {
   }
 
   handleEvent(event: SessionEvent): void {
+    // Students have not seen the pages that the teacher looked at before the start.
+    if (event.type === "event" && event.kind === "start") this.#setShownPages([this.shownPage]);
     if (event.type !== "board") return;
     this.shownPage = event.page;
     this.#pageCount = event.pageCount;
     this.#deletedPages = event.deletedPages;
     this.hasBoard = true;
-    this.#shownPages.delete(event.page);
-    this.#shownPages.add(event.page);
+    if (this.#shownPages.at(-1) !== event.page)
+      this.#setShownPages([...this.#shownPages.filter((page) => page !== event.page), event.page]);
     this.#hasShownSlide = event.slide !== undefined;
     this.#render();
   }
@@ -105,18 +111,29 @@ export class BoardPages {
     this.#reservedEnd = 0;
   }
 
+  #setShownPages(pages: number[]): void {
+    this.#shownPages = pages;
+    this.#storage.storeRecord("shownPages", pages);
+  }
+
+  /** Returns the page to show in place of `page`. A neighbour can be a slide that the class has not seen, so it is the last choice. */
+  #selectSuccessor(page: number): number {
+    const others = this.#listPages().filter((other) => other !== page);
+    const successor = this.#shownPages.findLast((shown) => others.includes(shown)) ?? this.#getEnd();
+    return successor < MAX_PAGE_COUNT ? successor : (others.findLast((other) => other < page) ?? (others[0] as number));
+  }
+
   async #deletePage(): Promise<void> {
     const { page } = this;
-    // The current page cannot be deleted. Its neighbour can be a slide that the class has not seen.
-    const others = this.#listPages().filter((other) => other !== page);
-    const successor =
-      [...this.#shownPages].findLast((shown) => others.includes(shown)) ??
-      others.findLast((other) => other < page) ??
-      (others[0] as number);
     const title = getString("board.confirmDeletion", { page: this.getPageNumber() });
-    const turn = getString("board.deletionTurn", { page: this.getPageNumber(successor) });
+    const successorNumber = this.getPageNumber(this.#selectSuccessor(page));
+    const turn =
+      successorNumber > 0
+        ? getString("board.deletionTurn", { page: successorNumber })
+        : getString("board.deletionNewPage");
     if (!(await confirmAction(title, `${getString("board.deletionHint")} ${turn}`, getString("board.delete")))) return;
-    if (this.page === page) this.showPage(successor);
+    // The current page cannot be deleted. An upload may have reserved further pages during the dialog.
+    if (this.page === page) this.showPage(this.#selectSuccessor(page));
     this.#changes.queue.addOperation({ kind: "deletePage", page });
   }
 

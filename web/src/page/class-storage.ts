@@ -14,6 +14,8 @@ interface ClassRecords {
   logEpoch: number;
   boardQueue: StoredQueue;
   boardHistory: [page: number, history: PageHistory][];
+  /** The pages that the class has been shown, the most recent last. */
+  shownPages: number[];
   pendingMutes: PendingMute[];
   /** The descriptions of the unanswered actions that the next page does not repeat. */
   pendingActions: string[];

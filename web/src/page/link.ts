@@ -38,13 +38,13 @@ export function readClassInfo(link: Link): Promise<ClassInfo | undefined> {
   return fetchClassInfo(link).catch(() => undefined);
 }
 
-/** Resolves with the other gateways that the page's own lists, or with none after any failure. */
+/** Resolves with the page's own gateway, which is a fallback once another has answered the join, and those that it lists. */
 export async function fetchFallbackGatewayUrls(): Promise<string[]> {
   try {
     const health: { gateway_urls?: string[] } = await (await fetch("/v1/health")).json();
-    return (health.gateway_urls ?? []).filter((url) => new URL(url).origin !== location.origin);
+    return [location.origin, ...(health.gateway_urls ?? []).filter((url) => new URL(url).origin !== location.origin)];
   } catch {
-    return [];
+    return [location.origin];
   }
 }
 

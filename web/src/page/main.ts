@@ -72,7 +72,13 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     waitForClass: () => lobby.waitForClass(),
     rolledBackSession,
   });
-  const link = { ...lobby.link, gatewayUrl: session.gatewayUrl, classId: session.classId, token: session.token };
+  const link = {
+    ...lobby.link,
+    gatewayUrl: session.gatewayUrl,
+    classId: session.classId,
+    token: session.token,
+    fallbackToken: lobby.link.token,
+  };
   const room = new Room({ link, info: lobby.info, leave: confirmAndLeave });
   const storage = new ClassStorage(session);
   const controls = startRole(link, session, room, devices, storage);

@@ -22,6 +22,8 @@ function sleep(durationMs: number): Promise<void> {
 
 export class SlideUpload {
   readonly element = createElement("div", { class: "group slide-upload" });
+  /** Counts the reports of missing or damaged slides. */
+  problemCount = 0;
   readonly #session: Session;
   readonly #room: Room;
   readonly #pages: BoardPages;
@@ -141,7 +143,12 @@ export class SlideUpload {
     const reason = hasErrorCode(error, "refused") ? getString("slides.full") : describeError(error);
     const text = error instanceof SlideError ? error.message : getString("slides.failed", { name, reason });
     const skipped = skippedCount > 0 ? ` ${getString("slides.skipped", { count: skippedCount })}` : "";
-    this.#room.notices.showMessage("slides", text + skipped);
+    this.#reportProblem("slides", text + skipped);
+  }
+
+  #reportProblem(key: string, text: string): void {
+    this.problemCount++;
+    this.#room.notices.showMessage(key, text);
   }
 
   /** An upload replaces whatever its pages hold, so it needs the class's present number of pages. */
@@ -168,7 +175,7 @@ export class SlideUpload {
         });
         if (isBlank) {
           blankPages.push(index + 1);
-          this.#room.notices.showMessage(
+          this.#reportProblem(
             "blankSlides",
             getString("slides.blank", { name, count: blankPages.length, page: blankPages[0] as number }),
           );
@@ -181,7 +188,7 @@ export class SlideUpload {
         await sleep(Math.min(performance.now() - startMs, RETRY_DELAYS_MS[0] as number));
       }
       if (await source.isDamaged?.())
-        this.#room.notices.showMessage(`damagedSlides/${name}`, getString("slides.incomplete", { name }));
+        this.#reportProblem(`damagedSlides/${name}`, getString("slides.incomplete", { name }));
     } finally {
       source.close();
     }

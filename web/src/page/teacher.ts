@@ -115,10 +115,14 @@ export class TeacherControls implements RoleControls {
   }
 
   async #endClass(): Promise<void> {
+    const { problemCount } = this.#upload;
     if (!(await confirmAction(getString("end.title"), getString("end.hint"), getString("end.button")))) return;
     const { notices } = this.#room;
     await runBusy(this.#endButton, async () => {
       if (this.hasUnsavedChanges() && !(await this.#waitUntilSaved())) return notices.hide("end");
+      // A failure ends an upload too. The last screen would hide its report, and warns only of changes that are still unsaved.
+      if (this.#upload.problemCount > problemCount && !this.hasUnsavedChanges())
+        return notices.showMessage("end", getString("end.uploadFailed"));
       notices.show("end", getString("end.pending"));
       await endClass(this.#link);
       // A session without a connection would not learn of the end.

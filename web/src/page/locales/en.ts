@@ -47,6 +47,7 @@ export const en = {
   "end.pending": "Ending the class…",
   "end.unsaved": "Your last changes or slides are not saved yet. The class ends as soon as they are.",
   "end.discard": "End without them",
+  "end.uploadFailed": "The class has not ended, because some slides are missing or damaged.",
   "end.failed": "The class may not have ended. {reason}",
   "takeover.title": "Take over from {name}?",
   "takeover.hint": "{name} will be disconnected, and the students will see and hear you.",
@@ -142,6 +143,7 @@ export const en = {
   "board.notRepeated":
     "Your last changes on this device may not have been saved, and the board may have changed since. Check it, and repeat them if needed.",
   "board.notStored": "Pending: do not reload this page",
+  "board.deletionNewPage": "The class will see a new, blank page.",
   "board.deletionTurn": "The class will see what is now page {page}.",
   "encoder.problems": "Students miss the encoder's sound or picture. Check its settings. Details: {problems}",
   "board.saving": "Saving…",
