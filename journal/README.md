@@ -166,3 +166,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [`init` laid out three replicas where five were safe](replica-count.md)
 - [A drained node lost its last visits](visits-at-a-drain.md)
 - [Slow writes of floor control remain open](k50-slow-floor-writes.md)
+- [A device that returned in an outage lost its new writing](returned-device-loses-writing.md)
+- [A replaced device's upload overwrote the new device's slides](replaced-device-overwrites-slides.md)
+- [Delete page showed a solution after a reload](delete-page-shows-upload.md)
+- [End class dropped the slides for which it waited](end-class-after-failed-upload.md)
+- [A rotation of the ticket key blocked uploads and End class](session-token-after-rotation.md)
+- [End class never tried the page's own gateway after a hedged join](own-gateway-as-fallback.md)
+- [The undo of an eraser's sweep silenced the teacher](undo-of-sweep-blocks-audio.md)

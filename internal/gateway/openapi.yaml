@@ -98,6 +98,7 @@ paths:
       - $ref: "#/components/parameters/Name"
       - $ref: "#/components/parameters/ClassID"
       - {name: page, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 1023}}
+      - {name: session, in: query, schema: {type: string}, description: "The session of the join reply. The change is forbidden once a newer teacher's session has taken over"}
     put:
       operationId: setSlide
       summary: Store a JPEG, PNG or WebP image of at most 25 MiB under the strokes of a page. The class's teacher may call it too
