@@ -19,3 +19,6 @@ the concurrency limit is therefore lifted, which lets Pebble drop whole tables.
 **Cost.** With one replica down, one more with little space refuses uploads. A deletion causes a compaction. Small disks compact more often.
 
 **Tests.** `TestSilentReplicaDoesNotCountAsFreeSpace`, `TestFullDiskGetsSpaceBackFromACompactionAndADeletion`.
+
+**Open.** An independent, model-run test of the fix left 300 KiB on each disk. The deletion then freed nothing, probably because its flush needs space
+first. It also filled one of three disks of 200 MiB with uploads. No fix was tried (`TestDeletionFreesADiskWithoutSpaceForATable`).

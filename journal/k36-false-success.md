@@ -17,3 +17,6 @@ The digest that `status` compares now also covers `worker_count`, `egress_mbps` 
 
 Heartbeats alone did not pass the original case: the isolated relay had lost its viewers, and so the class. A relay without a class now tries the cores over TCP
 (`TestStatusNamesAnIdleRelayThatReachesNoCore`), which misses a fault of UDP alone.
+
+**Open.** An independent, model-run test of the fix changed a relay's address, and reloaded every node but the gateways. `status` passed, because the digest
+leaves out addresses, in which the nodes' copies may differ. No fix was tried (`TestDigestCoversTheAddressesThatClientsDial`).

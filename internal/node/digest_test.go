@@ -3,10 +3,13 @@ package node
 import (
 	"crypto"
 	"crypto/ed25519"
+	"fmt"
+	"net/netip"
 	"testing"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestDigestsCoverWhatAdmitsPeopleOrDeletesData(t *testing.T) {
@@ -23,4 +26,16 @@ func TestDigestsCoverWhatAdmitsPeopleOrDeletesData(t *testing.T) {
 			t.Errorf("%+v with another token key has the digests %q and %q, expected both to change", changed, s.digest, s.tokenKeyDigest)
 		}
 	}
+}
+
+func TestDigestCoversTheAddressesThatClientsDial(t *testing.T) {
+	computeDigest := func(address string) string {
+		relay := config.Node{ID: 1, Role: config.RoleRelay, PublicMediaAddress: netip.MustParseAddrPort(address)}
+		return newSettings(&config.Cluster{Nodes: []config.Node{relay}}, &config.Secrets{}).digest
+	}
+	var err error
+	if digest := computeDigest("127.0.0.1:7000"); digest == computeDigest("127.0.0.1:7001") {
+		err = fmt.Errorf("two addresses give the digest %s", digest)
+	}
+	knownbug.ExpectFailure(t, "K36", err)
 }
