@@ -27,3 +27,6 @@ such a partition in a7ea9ab. The cause is not traced. `TestClassHearsATeacherWho
 **Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed.
 
 **Tests.** `partition-at-replacement.yaml` in `TestRegressionScenarios`, and `TestPersonCannotAttestAChangeOfCores`.
+
+An independent, model-run test of that last change still showed the 500 ms case in two of three runs, with the viewer inside the region silent too. On a7ea9ab
+that viewer kept the audio, so this part is a regression. The fix stays, because without it the other viewers lose the teacher with no further trigger.

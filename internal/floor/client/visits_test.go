@@ -1,11 +1,13 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -70,4 +72,24 @@ func TestSteadyAudienceCostsTheLogOneSmallEntryPerCheckpoint(t *testing.T) {
 	if reports, _ := s.commitVisits(recorderLifetime); len(reports) > 0 || len(s.visits.recorders) > 0 {
 		t.Errorf("without visits, %d reports were sent and %d recorders remain", len(reports), len(s.visits.recorders))
 	}
+}
+
+func TestShortWaitAfterAnIdlePeriodIsNoGap(t *testing.T) {
+	s := newScriptedShard(t)
+	var clock timeline.Clock
+	clock.Adjust(s.now, time.Hour)
+	s.StartVisit(s.now, 1, &student, &clock)
+	s.commitVisits(5 * time.Second)
+	s.EndVisit(s.now, 1, &student, s.now)
+	s.commitVisits(54 * time.Second)
+	s.StartVisit(s.now, 2, &student, &clock)
+	s.runFor(visitReportDelay + 2*time.Second)
+	reports, _ := s.commitVisits(floor.VisitCheckpointInterval)
+	var err error
+	for _, report := range reports {
+		if report.Gap != (floor.Gap{}) {
+			err = fmt.Errorf("a wait of 2 s is reported as a gap of %v", report.Gap.End.Sub(report.Gap.Start))
+		}
+	}
+	knownbug.ExpectFailure(t, "K32", err)
 }
