@@ -11,8 +11,10 @@ const (
 	RulesOfFormat3 RuleVersion = 3
 	// RulesOfFormat4 is the version of the entries of disk format 4.
 	RulesOfFormat4 RuleVersion = 4
+	// RulesOfFormat5 is the version of the entries of disk format 5.
+	RulesOfFormat5 RuleVersion = 5
 	// CurrentRules is the version that a leader gives to new entries.
-	CurrentRules = RulesOfFormat4
+	CurrentRules = RulesOfFormat5
 )
 
 // Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,
