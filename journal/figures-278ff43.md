@@ -371,5 +371,5 @@ showed a wrong histogram or leaked a result.
   At 20,000 the load generator fell behind.
 - 25 VMs: `bin/classroom-bench share scenarios/quiz.yaml --local-relays --relays-per-region 22 …`, with 3 VMs of 4 cores for gateways, cores and the floor,
   and 22 of 8 cores for relays and viewers. Two runs of three were valid. Each had a stall of 140 to 370 ms in the second storm, probably from a
-  [snapshot](../docs/floor.md#disk-format-version-4). Snapshots now wait for the end of a storm. The one run since, on 27 VMs of 8 cores, was void (0.17% late timers). It met every
+  [snapshot](../docs/floor.md). Snapshots now wait for the end of a storm. The one run since, on 27 VMs of 8 cores, was void (0.17% late timers). It met every
   limit even so: 149, 368, 428 and 468 ms without a fault, and at most 705 ms from the kill on.
