@@ -152,6 +152,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A floor node with I/O errors kept leading](k46-io-errors.md)
 - [A store of a newer Pebble format was set aside](newer-pebble-format.md)
 - [K2: outdated log epochs kept people out of their class](k02-outdated-log-epochs.md)
+- [`force-recovery` discarded the log of a replica that paused for a second](override-omits-paused-replica.md)
 - [A session token read the encoder of a later class](encoder-of-another-class.md)
 - [The Go client could not end a class after its token expired](go-client-session-token.md)
 - [A quiz answer was proposed until the class ended](abandoned-quiz-answer.md)

@@ -13,7 +13,21 @@ A counter would repeat when one backup is restored twice. A value drawn by `repl
 
 The first version added a random step to the highest known epoch. An independent, model-run test of the fix showed that this lost data: the members of a
 second rollback need not know the first, so they could draw the lower epoch, and a survivor of the first then overruled them. Epochs now follow the
-wall clock, and the random step remains for a clock that is evidently wrong. With such a clock that loss is still possible.
+wall clock, and the random step remains for a clock that is evidently wrong.
+
+Reading that fix showed that one wrong clock brought the loss back, and the simulated cluster confirmed it. There are now two independent rules:
+
+| Rule | Test |
+|---|---|
+| An epoch takes a time on which a majority's clocks agree within a minute. Otherwise the rollback waits, and the status says why | `TestOneWrongClockDoesNotMisorderLogEpochs`, `TestRollbackWaitsUntilAMajorityOfClocksAgree` |
+| Replicas with a working leader ignore a log of a higher epoch. Its holder asks that leader for a marker, and then discards the log. This needs no clock | `TestServingMajorityOverrulesASurvivorWithAHigherLogEpoch` |
+
+With two clocks that disagree, neither the earlier nor the later is safe, so the price of the first rule is an operator's correction of a clock.
+
+**Open.** A majority's clocks are wrong alike at a rollback, another rollback knows nothing of it, and the survivor returns while the group has no leader
+(`TestRestartedMajorityOverrulesASurvivorAfterWrongClocks`). Two replicas then hold one history, and the third an unrelated one. The same three disks result
+if the third's history is the later one, and one of the two has an old disk, which the group must survive. Only a clock tells those cases apart, so
+preferring the majority would lose acknowledged writes with right clocks. `replica restore` orders backups by the same epochs.
 
 **Cost.** A rollback ends every session of the shard, also if nothing was lost. Teachers must join again. Tickets hold four bytes less of a person.
 Gateways probe every shard all the time.

@@ -11,7 +11,8 @@ Found by independent, model-run tests of the operator's tools and of the code ag
 
 The last two were suspected from the code, and then shown on real processes. An independent, model-run test of the fix found that a leader whose clock was
 behind still dated an end too early. Replicas now always report their clocks, and a leader that is a minute behind a majority uses that majority's time.
-With one replica of three down, it cannot tell whose clock is wrong.
+With one replica of three down, it cannot tell whose clock is wrong. The retention then counts from the later of the two, which can only delay the deletion
+(`TestRetentionStartsNoEarlierThanTheEndWhileAReplicaIsDown`). Dating every entry by that clock would let a follower's error expire writes and invent outages.
 
 Rejected: writing the check's time into the end time, which the list of ended classes would show; never deleting undated classes, against the manual;
 and the leader's clock as the second opinion, as absence timeouts have it, because a gateway and the leader share a machine in the manual's layout.

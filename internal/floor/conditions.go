@@ -22,6 +22,8 @@ const (
 type Conditions struct {
 	// UnixSeconds dates audit records, outages and the end of a class, and expires a WriteFence.
 	UnixSeconds uint32 `cbor:"1,keyasint,omitempty"`
+	// MaxUnixSeconds is set if the clocks that the leader knows leave open whether the true time is that much later.
+	MaxUnixSeconds uint32 `cbor:"160,keyasint,omitempty"`
 	// IsMemoryFull refuses new classes, slides and strokes, and IsDiskFull new classes and slides.
 	IsMemoryFull bool `cbor:"2,keyasint,omitempty"`
 	IsDiskFull   bool `cbor:"3,keyasint,omitempty"`
@@ -33,6 +35,14 @@ type Conditions struct {
 
 // HasRules reports whether the rules that version introduced apply to the entry.
 func (c Conditions) HasRules(version RuleVersion) bool { return c.RuleVersion >= version }
+
+// getRetentionStart returns the later time from which a retention must count, or 0 if UnixSeconds is certain.
+func (c Conditions) getRetentionStart() uint32 {
+	if !c.HasRules(RulesOfFormat5) {
+		return 0
+	}
+	return c.MaxUnixSeconds
+}
 
 // IsFull reports whether either resource is exhausted.
 func (c Conditions) IsFull() bool { return c.IsMemoryFull || c.IsDiskFull }

@@ -28,7 +28,8 @@ type ClassRecord struct {
 	Creator    Actor    `cbor:"5,keyasint,omitzero"`
 	// EndUnixSeconds is 0 for a class that ended before format version 3.
 	EndUnixSeconds uint32 `cbor:"6,keyasint,omitempty"`
-	// RetentionUnixSeconds replaces an unknown end in the retention. It is the time of the first check for expired classes.
+	// RetentionUnixSeconds replaces an unknown end in the retention. It is the time of the first check for expired classes, or
+	// Conditions.MaxUnixSeconds of the end.
 	RetentionUnixSeconds uint32 `cbor:"150,keyasint,omitempty"`
 	// IsDeleted applies to the slides, the board and the attendance.
 	IsDeleted bool `cbor:"7,keyasint,omitempty"`
@@ -196,7 +197,7 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 		result.Fence, result.SessionTime = newWriteFence(entryIndex, conditions), d.sessionTime
 	case DirectoryListEnded:
 		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(RulesOfFormat4) {
-			d.startUndatedRetentions(entryIndex, conditions.UnixSeconds)
+			d.startUndatedRetentions(entryIndex, max(conditions.UnixSeconds, conditions.getRetentionStart()))
 		}
 		result.Records = d.listEndedClasses(&command.Ended)
 	case DirectoryEnd, DirectoryChangeCores, DirectoryMarkDeleted, DirectoryPrepareEnd, DirectoryPrepareDeletion:
@@ -275,7 +276,7 @@ func (d *Directory) changeRecord(command *DirectoryCommand, conditions Condition
 			d.writes.addRecord(writeRecord{Index: d.version.changedIndex, Target: getNameTarget(record.Name)})
 		}
 		// A deletion proves the end too, whose own command a gateway may have failed to send.
-		record.Ended, record.EndUnixSeconds = true, conditions.UnixSeconds
+		record.Ended, record.EndUnixSeconds, record.RetentionUnixSeconds = true, conditions.UnixSeconds, conditions.getRetentionStart()
 		d.running = slices.DeleteFunc(d.running, func(other int) bool { return other == index })
 	}
 	record.IsDeleted = record.IsDeleted || command.Operation == DirectoryMarkDeleted

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
@@ -58,6 +57,7 @@ func (c *capacity) runTimers(now timeline.Instant) {
 
 func (c *capacity) handleReport(now timeline.Instant, peer link.NodeID, reported *floor.Conditions) {
 	c.reports[peer] = capacityReport{*reported, now.Add(capacityLifetime)}
+	c.group.clocks.recordReading(now, peer, reported.UnixSeconds)
 }
 
 func (c *capacity) getGroupConditions(now timeline.Instant) floor.Conditions {
@@ -71,26 +71,16 @@ func (c *capacity) getGroupConditions(now timeline.Instant) floor.Conditions {
 			fullDiskCount++
 		}
 	}
-	conditions.RuleVersion, conditions.UnixSeconds = floor.CurrentRules, c.correctSlowClock(conditions.UnixSeconds)
+	conditions.RuleVersion = floor.CurrentRules
+	lowerBound, upperBound := c.group.getWallTimeBounds(now)
+	if lowerBound > conditions.UnixSeconds+maxClockLagSeconds {
+		conditions.UnixSeconds = lowerBound
+	}
+	if upperBound > conditions.UnixSeconds+maxClockLagSeconds {
+		conditions.MaxUnixSeconds = upperBound
+	}
 	conditions.IsDiskFull = fullDiskCount > 0 && 2*(fullDiskCount+c.countSilentFollowers(now)) >= len(c.group.replicas)
 	return conditions
-}
-
-// correctSlowClock returns the latest time that a majority has reached, if that is far ahead of unixSeconds. A class's retention
-// would otherwise start long before its end.
-func (c *capacity) correctSlowClock(unixSeconds uint32) uint32 {
-	var laterTimes []uint32
-	for _, report := range c.reports {
-		if report.UnixSeconds > unixSeconds+maxClockLagSeconds {
-			laterTimes = append(laterTimes, report.UnixSeconds)
-		}
-	}
-	majority := len(c.group.replicas)/2 + 1
-	if len(laterTimes) < majority {
-		return unixSeconds
-	}
-	slices.Sort(laterTimes)
-	return laterTimes[len(laterTimes)-majority]
 }
 
 // countSilentFollowers counts those that neither answer this leader nor report a full disk. A replica whose disk has no space

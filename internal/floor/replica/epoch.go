@@ -29,7 +29,7 @@ const (
 // drawEpochStart returns the first term of a new epoch. It skips the one after that of term, for adoptPartialSnapshot.
 //
 // The replicas of one rollback may not know of an earlier one, whose survivors would win with a higher epoch. So epochs follow the
-// wall clock. If that is evidently wrong, a random step at least keeps them distinct.
+// time on which a majority's wall clocks agree. If that is evidently wrong, a random step at least keeps them distinct.
 func (n *Node) drawEpochStart(term uint64, unixSeconds uint32) uint64 {
 	lowest, clockEpoch := int64(floor.GetLogEpoch(term))+2, (int64(unixSeconds)-epochOriginUnixSeconds)*epochsPerSecond
 	if clockEpoch+maxEpochLead < lowest || clockEpoch > maxClockEpoch {

@@ -70,6 +70,7 @@ type group struct {
 	election  election
 	service   service
 	barrier   readBarrier
+	clocks    wallClocks
 }
 
 func getVoters(replicas []link.NodeID) (voters []uint64) {
@@ -100,7 +101,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	}
 	g := &group{
 		node: node, id: id, replicas: floor.RankReplicas(id, replicas), log: raft.NewMemoryStorage(),
-		logger: node.config.Logger.With(slog.Int("group", int(id))),
+		logger: node.config.Logger.With(slog.Int("group", int(id))), clocks: make(wallClocks),
 	}
 	if id == floor.DirectoryGroup {
 		g.machine = floor.NewDirectory()
@@ -243,7 +244,7 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 	if proto.Unmarshal(body, message) != nil || message.GetFrom() != uint64(peer) {
 		return false
 	}
-	if !g.recovery.isAdmitted {
+	if !g.recovery.isAdmitted || g.isFromOverruledLog(now, message) {
 		return true
 	}
 	if g.mayHaveDiverged(message) {
@@ -268,6 +269,7 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 			return true
 		}
 	case raftpb.MsgHeartbeat:
+		g.challengeLeader(message)
 		// The leader's commit index relies on acknowledgements that may come from an earlier incarnation.
 		message.Commit = new(min(message.GetCommit(), g.matched.Index))
 		if g.matched.Term != message.GetTerm() {
@@ -388,6 +390,10 @@ func (g *group) prepareSend(now timeline.Instant, message *raftpb.Message) {
 		// The answer to a deposed leader has index 0, and acknowledges nothing.
 		if !message.GetReject() && acknowledged.Index > 0 && comparePositions(acknowledged, g.matched) > 0 {
 			g.matched = acknowledged
+		}
+		if epochStart := getEpochStart(g.lastPosition.Term); epochStart > 0 && isAnswerToDeposedLeader(message) {
+			// Raft does not read this field here. isFromOverruledLog does.
+			message.LogTerm = &epochStart
 		}
 	case raftpb.MsgSnap:
 		g.election.observeOffer(now, message.GetTo())

@@ -140,6 +140,7 @@ func (n *Node) ForceRecovery(now timeline.Instant) {
 	for _, g := range n.groups {
 		g.recovery.commandedUntil = now.Add(forceLifetime)
 		g.recovery.startOverride(now)
+		g.recovery.renewOverride(now)
 	}
 }
 

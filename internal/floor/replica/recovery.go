@@ -57,7 +57,8 @@ type recoveryReport struct {
 	HasQuorum  bool `cbor:"8,keyasint,omitempty"`
 	IsRestored bool `cbor:"9,keyasint,omitempty"`
 	// Marker is the committed entry that admitted the replica, which it may not hold yet.
-	Marker logPosition `cbor:"10,keyasint,omitzero"`
+	Marker      logPosition `cbor:"10,keyasint,omitzero"`
+	UnixSeconds uint32      `cbor:"11,keyasint,omitempty"`
 }
 
 // recovery makes a restart safe whatever the disk holds. An old disk looks healthy, so after every start
@@ -80,6 +81,8 @@ type recovery struct {
 	hasLostData, isRestored, isClearingFlag bool
 	// isMajorityLost is set while the reports show that too many replicas have lost their data.
 	isMajorityLost bool
+	// awaitsClocks is set from a rollback that has found no majority of wall clocks that agree, until there is one.
+	awaitsClocks bool
 
 	// round changes when a peer has a new incarnation, which invalidates all earlier reports.
 	round        uint64
@@ -92,6 +95,8 @@ type recovery struct {
 
 	// commandedUntil is set on the node that got the operator's command, and the others on every replica.
 	commandedUntil, forcedFrom, forcedUntil timeline.Instant
+	// answeringPeers were not silent at the start of the override, which therefore does not omit them.
+	answeringPeers []link.NodeID
 
 	// markers holds the last marker that this replica proposed, as a leader, for each peer.
 	markers map[link.NodeID]proposedMarker
@@ -156,7 +161,7 @@ func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recover
 	return &recoveryReport{
 		Query: query, Incarnation: g.node.incarnation, Term: g.hardState.GetTerm(), Position: g.lastPosition,
 		HasLostData: r.hasLostData, IsForced: now < r.commandedUntil, HasQuorum: g.election.hasQuorum(now),
-		IsRestored: r.isRestored, Marker: r.marker,
+		IsRestored: r.isRestored, Marker: r.marker, UnixSeconds: g.capacity.observeConditions().UnixSeconds,
 	}
 }
 
@@ -195,10 +200,16 @@ func (r *recovery) applyMarker(entry *raftpb.Entry, marker []byte) {
 }
 
 func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *recoveryReport) {
+	if r.group.isOverruledBy(report) {
+		r.required, r.marker = report.Position, report.Position
+		r.group.node.resetGroup(now, r.group, report.Term)
+		return
+	}
 	if r.isCaughtUp || report.Query.Incarnation != r.group.node.incarnation {
 		return
 	}
 	r.unansweredCounts[peer] = 0
+	r.group.clocks.recordReading(now, peer, report.UnixSeconds)
 	if report.IsForced {
 		r.startOverride(now)
 	}
@@ -227,17 +238,39 @@ func (r *recovery) startRound(now timeline.Instant) {
 // startOverride discards the reports of replicas that may have died since.
 func (r *recovery) startOverride(now timeline.Instant) {
 	if now >= r.forcedUntil {
-		r.forcedFrom, r.forcedUntil = now.Add(forceDelay), now.Add(forceLifetime)
+		r.forcedFrom = now.Add(forceDelay)
 		r.startRound(now)
+		r.renewOverride(now)
 	}
+}
+
+// renewOverride lets the override omit the peers that are silent at now, and no others.
+func (r *recovery) renewOverride(now timeline.Instant) {
+	r.forcedUntil, r.answeringPeers = now.Add(forceLifetime), nil
+	for _, peer := range r.group.peers {
+		if r.incarnations[peer] != 0 && r.unansweredCounts[peer] <= maxUnansweredCount {
+			r.answeringPeers = append(r.answeringPeers, peer)
+		} else {
+			delete(r.reports, peer)
+		}
+	}
+}
+
+func (r *recovery) isForced(now timeline.Instant) bool {
+	for _, report := range r.reports {
+		if report.HasQuorum {
+			return false
+		}
+	}
+	return now >= r.forcedFrom && now < r.forcedUntil &&
+		!slices.ContainsFunc(r.answeringPeers, func(peer link.NodeID) bool { return r.reports[peer] == nil })
 }
 
 func (r *recovery) evaluateReports(now timeline.Instant) {
 	g := r.group
-	isForced, minority := now >= r.forcedFrom && now < r.forcedUntil, (len(g.replicas)-1)/2
-	for _, report := range r.reports {
-		isForced = isForced && !report.HasQuorum
-	}
+	isForced, minority := r.isForced(now), (len(g.replicas)-1)/2
+	unixSeconds, isTimeAgreed := g.findAgreedWallTime(now)
+	r.awaitsClocks = r.awaitsClocks && !isTimeAgreed
 	missingCount := len(g.peers) - len(r.reports)
 	if missingCount > 0 && (!isForced || missingCount > minority) {
 		return
@@ -250,10 +283,15 @@ func (r *recovery) evaluateReports(now timeline.Instant) {
 	term, newest := summary.term, summary.newest
 	mayHaveLostEntries := summary.lostCount > minority || summary.lacksMarker
 	r.isMajorityLost = mayHaveLostEntries && !isForced
+	isRollback := missingCount > 0 || mayHaveLostEntries || !r.isAdmitted && summary.lostCount+summary.restoredCount > minority
 	switch {
 	case r.isMajorityLost:
-	case missingCount > 0 || mayHaveLostEntries || !r.isAdmitted && summary.lostCount+summary.restoredCount > minority:
-		r.applyOverride(now, g.node.drawEpochStart(term, g.capacity.observeConditions().UnixSeconds), newest)
+	case missingCount > 0 && newest == initialPosition:
+		// An empty log would replace the only one that may exist.
+	case isRollback && !isTimeAgreed:
+		r.awaitsClocks = true
+	case isRollback:
+		r.applyOverride(now, g.node.drawEpochStart(term, unixSeconds), newest)
 	case !r.isAdmitted:
 		r.admitReplica(now, term, newest)
 	case comparePositions(newest, r.required) < 0:

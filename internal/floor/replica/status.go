@@ -16,6 +16,8 @@ const (
 	StateWaiting State = "waiting"
 	// StateMajorityLost waits for an operator, because acknowledged writes may be gone.
 	StateMajorityLost State = "majority_lost"
+	// StateClocksDiffer cannot start the log epoch of a restore or a forced recovery.
+	StateClocksDiffer State = "clocks_differ"
 	// StateCatchingUp lacks entries that it may have acknowledged before, and cannot lead.
 	StateCatchingUp State = "catching_up"
 	StateServing    State = "serving"
@@ -44,6 +46,8 @@ func (s *GroupStatus) DescribeState() string {
 		return fmt.Sprintf("waiting for a leader, or for nodes %v", s.WaitingFor)
 	case s.State == StateMajorityLost:
 		return "waiting for an operator: a majority of the replicas has lost its data"
+	case s.State == StateClocksDiffer:
+		return fmt.Sprintf("waiting for an operator: the replicas' wall clocks differ by over %d s", maxClockLagSeconds)
 	case s.State == StateCatchingUp || s.State == StateWaiting:
 		return "catching up"
 	case s.State == StateDiskStalled:
@@ -64,6 +68,8 @@ func (g *group) getStatus() GroupStatus {
 	case g.node.isStalled:
 		status.State, status.Leader, status.IsLeader = StateDiskStalled, 0, false
 	case r.isCaughtUp:
+	case r.awaitsClocks && status.Leader == 0:
+		status.State = StateClocksDiffer
 	case r.isMajorityLost && status.Leader == 0:
 		status.State = StateMajorityLost
 	case r.isAdmitted:

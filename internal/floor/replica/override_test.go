@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestOverrideKeepsTheLogOfAReplicaThatPauses(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		replicaCount int
+		// silence is the part of the pause that precedes the command.
+		silence time.Duration
+	}{"the only log": {3, 5 * time.Second}, "the newest log": {5, 0}} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 31, test.replicaCount, 0)
+			emptied, lagging := c.config.Directory[1:test.replicaCount/2+2], c.config.Directory[test.replicaCount/2+2:]
+			for _, id := range lagging {
+				c.killNode(id)
+			}
+			teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+			teacher.requireAccepted(newDraw(1))
+			for _, id := range emptied {
+				c.restartEmpty(id)
+			}
+			for _, id := range lagging {
+				c.startNode(id)
+			}
+			c.kernel.RunFor(2 * time.Second)
+			c.kernel.GetNode(1).Pause()
+			c.kernel.RunFor(test.silence)
+			c.forceRecovery(2)
+			c.kernel.RunFor(3 * forceLifetime)
+			c.kernel.GetNode(1).Resume()
+			c.forceRecovery(2)
+			c.enterNewLogEpoch()
+			teacher.requireAccepted(newDraw(2))
+			if strokes := c.cores[0].listStrokeIDs(); !slices.Equal(strokes, []uint64{1, 2}) {
+				t.Errorf("strokes = %v, expected 1 and 2", strokes)
+			}
+		})
+	}
+}
+
+func TestRepeatedOverrideOmitsAReplicaThatHasDiedSinceTheFirst(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 32, 3, 0)
+	c.restartEmpty(2)
+	c.restartEmpty(3)
+	c.kernel.RunFor(2 * time.Second)
+	c.killNode(3)
+	c.forceRecovery(2)
+	c.kernel.RunFor(forceLifetime - forceDelay/2)
+	c.forceRecovery(2)
+	c.enterNewLogEpoch()
+}
