@@ -12,21 +12,22 @@ its region's relays dialed the dead ones.
 not name decides on the connection's first datagram. A node's connection also closes when that node becomes a core of the class, or
 ceases to be one: a core that learned of the change late took its new peer for a relay for good.
 
-An independent, model-run test then cut off a region with its teacher. After 20 s the gateways replaced that core, a viewer carried the
-change across, and everyone fell silent. A node now postpones an attested change that replaces the core from which it gets the teacher,
-and a core's newer epoch no longer draws viewers from such a path (`teacher-core-replaced.yaml`).
+**A cut-off teacher.** An independent, model-run test then cut off a region with its teacher. After 20 s the gateways replaced that core, a viewer
+carried the change across, and everyone fell silent. Two attempts postponed the change at each node while it had, or had last had, the teacher from that core.
+Further tests broke both with a reload or 500 ms offline: applying the change was irreversible, so one lapse at one node sufficed. And the
+new cores heard each other, so their heartbeats said that no path had a teacher. Viewers who reached both sides then stopped searching.
 
-An independent, model-run test of the fixes showed that 500 ms without the teacher, or a reload, ended that postponement: the core dropped
-the class, and even the local viewers fell silent. A node now remembers the core that last had the teacher, and postpones while heartbeats arrive.
+Two rules now take the postponement's place:
 
-**Open.** After a reload or a pause of 2 s, only the local viewers resume. Those who reach both sides stay silent, as they were throughout
-such a partition in a7ea9ab. The cause is not traced. `TestClassHearsATeacherWhoseCoreIsReplacedBehindAPartition/restart` is expected to fail.
+1. **A core that may have the teacher is not replaced.** Each core of a class with subscribers tells the gateways which peer has the teacher or, if none
+   is known to, which are silent. The class then behaves as in a cluster without a spare. A core that leaves the cluster file is replaced anyway.
+2. **A replacement only adds paths, until the quorum's side is reached.** It can still happen behind a partition, if that side had no audience or no core.
+   Relays and clients keep a replaced core as their last candidate until another parent has a quorum. The core itself serves until it reaches the quorum or a gateway.
 
 **Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
 
-**Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed.
+**Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed. A core that dies while students wait for their teacher
+is replaced only once the teacher has joined, or the other cores have died too. Until then viewers stay connected to all their candidates.
 
-**Tests.** `partition-at-replacement.yaml` in `TestRegressionScenarios`, and `TestPersonCannotAttestAChangeOfCores`.
-
-An independent, model-run test of that last change still showed the 500 ms case in two of three runs, with the viewer inside the region silent too. On a7ea9ab
-that viewer kept the audio, so this part is a regression. The fix stays, because without it the other viewers lose the teacher with no further trigger.
+**Tests.** `partition-at-replacement.yaml` in `TestRegressionScenarios`, `TestPersonCannotAttestAChangeOfCores`,
+`TestClassHearsATeacherWhoseCoreIsReplacedBehindAPartition` (rule 1) and `TestReplacedCoreServesItsSideOfAPartitionUntilThatEnds` (rule 2).

@@ -33,8 +33,6 @@ type hostedClass struct {
 	// hasSeenTeacher is set once this core or a peer has had the teacher, and so the teacher's mutes.
 	hasSeenTeacher bool
 	quorumReportAt timeline.Instant
-	// lastTeacherCore is the latest result of getTeacherCore other than 0.
-	lastTeacherCore link.NodeID
 	// childClock is the most advanced class clock of a trusted child.
 	childClock    timeline.Clock
 	hasHeardChild bool

@@ -96,7 +96,7 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 	if c.server.DeferOpen(conn, peer) {
 		return
 	}
-	if peer = c.coreChanges.UpdateIdentity(peer); !slices.Contains(peer.Class.Cores[:], c.config.Self) {
+	if peer = c.updateIdentity(peer); !slices.Contains(peer.Class.Cores[:], c.config.Self) {
 		c.unassigned[conn] = *peer
 		return
 	}

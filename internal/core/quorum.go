@@ -10,8 +10,11 @@ import (
 
 // isCutOffFromQuorum reports whether neither this core nor a peer that it hears reaches a quorum.
 func (h *hostedClass) isCutOffFromQuorum(now timeline.Instant) bool {
-	return h.core.floor.HasLostQuorum(now, h.route) &&
-		!slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, stream.MaxAudioAge) && p.GetHeartbeat().HasQuorum })
+	return h.core.floor.HasLostQuorum(now, h.route) && !h.hasPeerWithQuorum(now)
+}
+
+func (h *hostedClass) hasPeerWithQuorum(now timeline.Instant) bool {
+	return slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, stream.MaxAudioAge) && p.GetHeartbeat().HasQuorum })
 }
 
 // reportLostQuorum repeats class.NoQuorumReport to the people whose requests come to this core.

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 
 	"zuhra.academy/classroom/internal/fanout"
@@ -18,11 +17,38 @@ func (c *Core) sendAliveMessages(now timeline.Instant) timeline.Instant {
 	}
 	if now >= c.aliveAt {
 		c.aliveAt = now.Add(reroute.Interval)
+		var requiredCores []reroute.RequiredCore
+		for _, hosted := range c.classes {
+			requiredCores = hosted.appendRequiredCores(now, requiredCores)
+		}
 		for _, gateway := range c.config.GetGateways() {
-			c.mesh.Send(link.Address{Node: gateway}, reroute.NewAliveMessage())
+			c.mesh.Send(link.Address{Node: gateway}, reroute.NewAliveMessage(requiredCores))
 		}
 	}
 	return c.aliveAt
+}
+
+// appendRequiredCores appends the peer that has the teacher or, if no core is known to, the silent peers. A class without
+// subscribers requires none.
+func (h *hostedClass) appendRequiredCores(now timeline.Instant, dst []reroute.RequiredCore) []reroute.RequiredCore {
+	teacherCore := h.getTeacherCore(now)
+	for _, p := range h.peers {
+		node := p.GetTarget().Node
+		if h.subscriberCount > 0 && (node == teacherCore || teacherCore == 0 && !p.IsDelivering(now, inputTimeout)) {
+			dst = append(dst, reroute.RequiredCore{Class: h.route.ID, Core: node})
+		}
+	}
+	return dst
+}
+
+// updateIdentity returns peer with the cores that this core uses for its class. A hosted class keeps its own while it is cut off.
+func (c *Core) updateIdentity(peer *link.Identity) *link.Identity {
+	hosted := c.findClass(peer.Class.ID)
+	if hosted != nil && hosted.route.LogEpoch == peer.Class.LogEpoch && !slices.Contains(peer.Class.Cores[:], c.config.Self) {
+		peer = new(*peer)
+		peer.Class.Cores = hosted.route.Cores
+	}
+	return c.coreChanges.UpdateIdentity(peer)
 }
 
 // openIfAttested opens the unassigned connection conn if its first datagram shows that this node is a core of the class, and
@@ -30,12 +56,9 @@ func (c *Core) sendAliveMessages(now timeline.Instant) timeline.Instant {
 func (c *Core) openIfAttested(now timeline.Instant, conn link.ConnID, peer link.Identity, datagram []byte) {
 	delete(c.unassigned, conn)
 	signer := fanout.Signer{Route: peer.Class, Sign: c.config.Floor.Sign}
-	if attestation := wire.FindAttestation(datagram, wire.AttestationCores); attestation != nil && signer.VerifyAttestation(attestation) {
-		var teacherCore link.NodeID
-		if hosted := c.findClass(peer.Class.ID); hosted != nil {
-			teacherCore = hosted.trackTeacherCore(now)
-		}
-		c.coreChanges.AddAttestation(now, peer.Class, attestation, teacherCore, c.changeCores)
+	attestation := wire.FindAttestation(datagram, wire.AttestationCores)
+	if attestation != nil && signer.VerifyAttestation(attestation) && c.isAttestedCore(attestation) {
+		c.coreChanges.AddAttestation(now, peer.Class, attestation, c.changeCores)
 	}
 	if slices.Contains(c.coreChanges.UpdateIdentity(&peer).Class.Cores[:], c.config.Self) {
 		c.HandleOpen(now, conn, &peer)
@@ -44,23 +67,22 @@ func (c *Core) openIfAttested(now timeline.Instant, conn link.ConnID, peer link.
 	}
 }
 
+func (c *Core) isAttestedCore(attestation *wire.Attestation) bool {
+	cores := attestation.DecodeCoreChange(link.ClassRoute{}).Cores
+	return slices.Contains(cores[:], c.config.Self)
+}
+
+// applyAttestedChanges gives up a class only on the quorum's side of a partition. On the other, its children may reach no successor.
 func (c *Core) applyAttestedChanges(now timeline.Instant) {
 	// changeCores can delete the class.
 	for index := len(c.classes) - 1; index >= 0; index-- {
 		hosted := c.classes[index]
 		attestation := &hosted.upstream.Attestations[wire.AttestationCores]
-		c.coreChanges.AddAttestation(now, hosted.route, attestation, hosted.trackTeacherCore(now), c.changeCores)
+		if attestation.Version > c.coreChanges.GetChange(hosted.route.ID).Generation &&
+			(c.isAttestedCore(attestation) || c.floor.ReachesQuorum(now, hosted.route) || hosted.hasPeerWithQuorum(now)) {
+			c.coreChanges.AddAttestation(now, hosted.route, attestation, c.changeCores)
+		}
 	}
-}
-
-// trackTeacherCore updates lastTeacherCore and returns it, or 0 if it is a peer that has failed.
-func (h *hostedClass) trackTeacherCore(now timeline.Instant) link.NodeID {
-	h.lastTeacherCore = cmp.Or(h.getTeacherCore(now), h.lastTeacherCore)
-	isLivePeer := slices.ContainsFunc(h.peers, func(p peer) bool { return p.GetTarget().Node == h.lastTeacherCore && p.isAlive(now) })
-	if h.lastTeacherCore != h.core.config.Self && !isLivePeer {
-		return 0
-	}
-	return h.lastTeacherCore
 }
 
 // changeCores connects a hosted class to its new peers, or drops it if this core has lost its position.

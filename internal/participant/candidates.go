@@ -129,12 +129,12 @@ func (r *routes) updateCoreCosts() {
 	}
 }
 
-// changeCores moves the connections of replaced cores to their successors.
-func (r *routes) changeCores(now timeline.Instant, notice *wire.Notice) {
+// changeCores makes the successors of replaced cores candidates.
+func (r *routes) changeCores(notice *wire.Notice) {
 	for index := range r.cores {
 		r.cores[index] = notice.Cores[index].Node
 	}
-	r.selector.MapNodes(r.upstream.ChangeCores(now, r.cores))
+	r.selector.ReplaceCores(r.upstream.SwapCores(r.cores), r.cores)
 	r.generation, r.teacherCore = notice.Generation, 0
 	r.updateCoreCosts()
 }

@@ -6,13 +6,13 @@ import (
 )
 
 // handleNotice ends the session at the next Advance, or passes a renewal to the driver.
-func (p *Participant) handleNotice(now timeline.Instant, notice *wire.Notice) {
+func (p *Participant) handleNotice(_ timeline.Instant, notice *wire.Notice) {
 	if notice.Dismissal != 0 {
 		p.dismissal = notice.Dismissal
 		return
 	}
 	if notice.Generation > p.routes.generation {
-		p.routes.changeCores(now, notice)
+		p.routes.changeCores(notice)
 	}
 	if p.config.HandleRenewal == nil {
 		return

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"math/bits"
 	"time"
 
@@ -29,9 +28,6 @@ type relayedClass struct {
 	// heartbeat is the last that was forwarded. It is marked as stale at heartbeatExpiry, which is then 0.
 	heartbeat       wire.Heartbeat
 	heartbeatExpiry timeline.Instant
-	// lastTeacherCore is the latest heartbeat.TeacherCore other than 0.
-	lastTeacherCore link.NodeID
-
 	// gapAttestationAt is the earliest time of the next wire.AttestationGap.
 	gapAttestationAt timeline.Instant
 
@@ -78,15 +74,6 @@ func (c *relayedClass) expireHeartbeat(now timeline.Instant) {
 		c.heartbeatExpiry, c.heartbeat.TeacherAge = 0, stream.MaxAudioAge
 		c.channel.SetHeartbeat(&c.heartbeat)
 	}
-}
-
-// trackTeacherCore updates lastTeacherCore and returns it, or 0 if no parent sends heartbeats.
-func (c *relayedClass) trackTeacherCore() link.NodeID {
-	if c.heartbeatExpiry == 0 {
-		return 0
-	}
-	c.lastTeacherCore = cmp.Or(c.heartbeat.TeacherCore, c.lastTeacherCore)
-	return c.lastTeacherCore
 }
 
 func (c *relayedClass) closeIfIdle(now timeline.Instant) bool {

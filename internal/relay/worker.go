@@ -92,7 +92,6 @@ func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.I
 	if w.server.DeferOpen(conn, peer) {
 		return
 	}
-	peer = w.coreChanges.UpdateIdentity(peer)
 	index := slices.IndexFunc(w.classes, func(c *relayedClass) bool {
 		return c.id == peer.Class.ID && c.route.LogEpoch == peer.Class.LogEpoch
 	})
@@ -102,7 +101,7 @@ func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.I
 		w.changeCores(now, w.coreChanges.GetChange(peer.Class.ID))
 	}
 	w.classes[index].subscriberCount++
-	w.server.AddSubscriber(now, conn, peer, w.classes[index].channel)
+	w.server.AddSubscriber(now, conn, w.coreChanges.UpdateIdentity(peer), w.classes[index].channel)
 }
 
 // HandleDatagram implements link.Machine.
@@ -135,7 +134,10 @@ func (w *Worker) HandleMessage(now timeline.Instant, from link.Address, message 
 func (w *Worker) changeCores(now timeline.Instant, change link.CoreChange) {
 	for _, c := range w.classes {
 		if c.id == change.Class && change.Generation > 0 {
-			c.parents.selector.MapNodes(c.upstream.ChangeCores(now, change.Cores))
+			// Any other worker keeps the cores of its first ticket, which its home worker may lack as candidates.
+			if c.parents.ownHopCount > 0 {
+				c.parents.selector.ReplaceCores(c.upstream.SwapCores(change.Cores), change.Cores)
+			}
 			w.server.ChangeCores(now, c.channel, change)
 		}
 	}
@@ -146,7 +148,7 @@ func (w *Worker) Advance(now timeline.Instant) timeline.Instant {
 	deadline := w.floor.Advance(now)
 	w.classes = slices.DeleteFunc(w.classes, func(c *relayedClass) bool { return c.closeIfIdle(now) || c.closeIfRolledBack(now) })
 	for _, c := range w.classes {
-		w.coreChanges.AddAttestation(now, c.route, &c.upstream.Attestations[wire.AttestationCores], c.trackTeacherCore(), w.changeCores)
+		w.coreChanges.AddAttestation(now, c.route, &c.upstream.Attestations[wire.AttestationCores], w.changeCores)
 		deadline = min(deadline, c.advance(now))
 	}
 	return min(deadline, w.server.Advance(now))

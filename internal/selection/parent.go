@@ -32,6 +32,8 @@ type Candidate struct {
 	// parent is nil while the node is not dialed. rejectedAt is when it last failed or ended a move, or 0.
 	parent     *Parent
 	rejectedAt timeline.Instant
+	// isReplaced marks a former core of the class.
+	isReplaced bool
 }
 
 func (c *Candidate) isInDomainOf(other *Candidate) bool {

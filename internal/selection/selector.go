@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -79,6 +78,8 @@ type Selector struct {
 	// candidates is in order of preference, and parents in order of dialing.
 	candidates []*Candidate
 	parents    []*Parent
+	// hasReplacedCores is set from ReplaceCores until removeReplacedCores has removed them.
+	hasReplacedCores bool
 
 	state State
 	// primary is nil only without candidates. challenger is the best other open parent, or nil.
@@ -126,13 +127,6 @@ func (s *Selector) RemoveCandidates(matches func(*Candidate) bool) {
 		}
 		return true
 	})
-}
-
-// MapNodes gives each candidate the node that mapNode returns for its own. The owner moves the connections.
-func (s *Selector) MapNodes(mapNode func(link.NodeID) link.NodeID) {
-	for _, c := range s.candidates {
-		c.Address.Node = mapNode(c.Address.Node)
-	}
 }
 
 // IsDialed reports whether the candidate has a connection, open or not.
@@ -228,6 +222,7 @@ func (s *Selector) Update(now timeline.Instant, conditions Conditions) (hasFaile
 		hasFailedOver = s.IsPrimaryFailing()
 		s.replacePrimary(now)
 	}
+	s.removeReplacedCores(now)
 	s.maintainConnections(now)
 	s.updatedAt = now
 	return hasFailedOver

@@ -82,24 +82,21 @@ func (u *Upstream) RemoveSource(source *Source) {
 	u.sources = slices.DeleteFunc(u.sources, func(s *Source) bool { return s == source })
 }
 
+// SwapCores sets the cores that later dials name, and returns the previous ones.
+func (u *Upstream) SwapCores(cores link.Cores) (previous link.Cores) {
+	previous, u.route.Cores = u.route.Cores, cores
+	return previous
+}
+
 // ChangeCores points each source of a replaced core at the core in its position, as if the former had restarted.
-// It returns a function that maps any node in the same way.
-func (u *Upstream) ChangeCores(now timeline.Instant, cores link.Cores) (mapNode func(link.NodeID) link.NodeID) {
-	previous := u.route.Cores
-	u.route.Cores = cores
-	mapNode = func(node link.NodeID) link.NodeID {
-		if index := slices.Index(previous[:], node); index >= 0 {
-			return cores[index]
-		}
-		return node
-	}
+func (u *Upstream) ChangeCores(now timeline.Instant, cores link.Cores) {
+	previous := u.SwapCores(cores)
 	for _, source := range u.sources {
-		if node := mapNode(source.target.Node); node != source.target.Node {
+		if index := slices.Index(previous[:], source.target.Node); index >= 0 && cores[index] != source.target.Node {
 			source.closeConnections()
-			*source = Source{upstream: u, policy: source.policy, target: link.Address{Node: node}, demand: source.demand, dialAt: now}
+			*source = Source{upstream: u, policy: source.policy, target: link.Address{Node: cores[index]}, demand: source.demand, dialAt: now}
 		}
 	}
-	return mapNode
 }
 
 // Close closes every source.

@@ -23,9 +23,6 @@ const (
 	liveTimeout = 3 * Interval
 )
 
-// NewAliveMessage returns what a core that is not draining sends to every gateway's Monitor.
-func NewAliveMessage() []byte { return []byte{aliveMarker} }
-
 // Monitor is a gateway's client of the directory that also replaces lost cores. It implements link.Timer and
 // link.MessageHandler.
 type Monitor struct {
@@ -35,6 +32,8 @@ type Monitor struct {
 	getLayout func() (*placement.Topology, []placement.Node)
 
 	heardAt map[link.NodeID]timeline.Instant
+	// requiredCores holds the content of each core's last message.
+	requiredCores map[link.NodeID][]RequiredCore
 	// records holds the running classes, as of the last list.
 	records []floor.ClassRecord
 	// listedAt is the last successful list, and listedSince the first after a time without any. Silence counts
@@ -48,7 +47,10 @@ type Monitor struct {
 
 // NewMonitor returns a Monitor that uses directory, and sends changes on mesh.
 func NewMonitor(directory *floorclient.Directory, mesh link.Mesh, getLayout func() (*placement.Topology, []placement.Node)) *Monitor {
-	return &Monitor{Directory: directory, mesh: mesh, getLayout: getLayout, heardAt: map[link.NodeID]timeline.Instant{}}
+	return &Monitor{
+		Directory: directory, mesh: mesh, getLayout: getLayout,
+		heardAt: map[link.NodeID]timeline.Instant{}, requiredCores: map[link.NodeID][]RequiredCore{},
+	}
 }
 
 // ListClasses is Directory.ListClasses that also updates the Monitor. The gateway calls it about every second.
@@ -82,8 +84,8 @@ func (m *Monitor) setRecords(now timeline.Instant, records []floor.ClassRecord) 
 
 // HandleMessage implements link.MessageHandler.
 func (m *Monitor) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	if len(message) == 1 && message[0] == aliveMarker {
-		m.heardAt[from.Node] = now
+	if requiredCores, isAliveMessage := decodeAliveMessage(message); isAliveMessage {
+		m.heardAt[from.Node], m.requiredCores[from.Node] = now, requiredCores
 	} else {
 		m.Directory.HandleMessage(now, from, message)
 	}
@@ -114,7 +116,9 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 		}
 		nodes := record.Route.Cores.GetNodes()
 		hasOutage := !slices.ContainsFunc(nodes, func(core link.NodeID) bool { return !isSilentFor(core, outageTimeout) })
-		lost := slices.DeleteFunc(nodes, func(core link.NodeID) bool { return !hasOutage && !isSilentFor(core, lossTimeout) })
+		lost := slices.DeleteFunc(nodes, func(core link.NodeID) bool {
+			return !hasOutage && (!isSilentFor(core, lossTimeout) || m.isCoreRequired(now, record.Route, core))
+		})
 		if len(lost) == 0 {
 			continue
 		}
@@ -129,6 +133,15 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 			})
 		}
 	}
+}
+
+// isCoreRequired reports whether core is still in the cluster, and a live core of route lists it as a RequiredCore.
+func (m *Monitor) isCoreRequired(now timeline.Instant, route link.ClassRoute, core link.NodeID) bool {
+	topology, _ := m.getLayout()
+	return slices.ContainsFunc(topology.Cores, func(node placement.Node) bool { return node.ID == core }) &&
+		slices.ContainsFunc(route.Cores[:], func(peer link.NodeID) bool {
+			return now.Sub(m.heardAt[peer]) <= outageTimeout && slices.Contains(m.requiredCores[peer], RequiredCore{route.ID, core})
+		})
 }
 
 func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) {

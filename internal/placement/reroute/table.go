@@ -5,7 +5,6 @@ package reroute
 import (
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -75,17 +74,12 @@ func (t *Table) addChange(now timeline.Instant, change link.CoreChange) (isNew b
 }
 
 // AddAttestation calls applyChange if attestation, a wire.AttestationCores, is newer than all changes of its class. A node that no
-// gateway reaches learns of them only in this way. A change that replaces teacherCore, unless that is 0, waits: behind the
-// partition, no other core may reach the teacher.
+// gateway reaches learns of them only in this way.
 func (t *Table) AddAttestation(
-	now timeline.Instant, route link.ClassRoute, attestation *wire.Attestation, teacherCore link.NodeID,
-	applyChange func(timeline.Instant, link.CoreChange),
+	now timeline.Instant, route link.ClassRoute, attestation *wire.Attestation, applyChange func(timeline.Instant, link.CoreChange),
 ) {
 	if attestation.Version > t.GetChange(route.ID).Generation {
 		change := attestation.DecodeCoreChange(route)
-		if teacherCore != 0 && !slices.Contains(change.Cores[:], teacherCore) {
-			return
-		}
 		t.addChange(now, change)
 		applyChange(now, change)
 	}
