@@ -19,7 +19,9 @@ func (s *Selector) ReplaceCores(previous, cores link.Cores) {
 			continue
 		}
 		replaced := s.candidates[ranks[index]]
-		successorRank := slices.IndexFunc(s.candidates, func(c *Candidate) bool { return c.Address.Node == node && c.Tier == replaced.Tier })
+		successorRank := slices.IndexFunc(s.candidates, func(c *Candidate) bool {
+			return c.Address.Node == node && c.Tier == replaced.Tier
+		})
 		if successorRank < 0 {
 			successorRank = len(s.candidates)
 			s.AddCandidate(Candidate{Address: link.Address{Node: node}, Tier: replaced.Tier, isReplaced: true})

@@ -94,7 +94,8 @@ func (u *Upstream) ChangeCores(now timeline.Instant, cores link.Cores) {
 	for _, source := range u.sources {
 		if index := slices.Index(previous[:], source.target.Node); index >= 0 && cores[index] != source.target.Node {
 			source.closeConnections()
-			*source = Source{upstream: u, policy: source.policy, target: link.Address{Node: cores[index]}, demand: source.demand, dialAt: now}
+			target := link.Address{Node: cores[index]}
+			*source = Source{upstream: u, policy: source.policy, target: target, demand: source.demand, dialAt: now}
 		}
 	}
 }
