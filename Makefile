@@ -25,7 +25,7 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-swarm test-browser test-faults check-promises bench bench-clean bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-swarm test-browser test-faults test-alerts check-promises bench bench-clean bench-peers update-pgo lint clean
 .NOTPARALLEL:
 
 build: web-build
@@ -66,6 +66,10 @@ test-browser: build web-test
 # Real processes under partitions and disk faults, each test in its own namespaces. Needs unshare, ip, nft and strace.
 test-faults:
 	$(GO_TEST) -tags faults -run '^TestFault' -parallel 8 -timeout 15m ./cmd/classroom $(ARGS)
+
+# Needs promtool, from Prometheus.
+test-alerts:
+	promtool test rules deploy/alerts_test.yaml
 
 # Needs nft, ip and /dev/net/tun. Pass flags as in `make check-promises ARGS="--seed 7"`.
 check-promises: build
