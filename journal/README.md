@@ -174,3 +174,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A rotation of the ticket key blocked uploads and End class](session-token-after-rotation.md)
 - [End class never tried the page's own gateway after a hedged join](own-gateway-as-fallback.md)
 - [The undo of an eraser's sweep silenced the teacher](undo-of-sweep-blocks-audio.md)
+- [K60, in part: the checker excused more than the targets do](k60-exemptions.md)

@@ -163,7 +163,7 @@ checks:                      # example
     - {target: safety}       # every safety row that has samples, also without this line
     - {target: T16, links: [clean, fair, poor, bad], metrics: [join_p99]}
   enforce_by_class: false    # true also lets each class fail by itself
-  limits: {join_p99: 1500, teacher_video_frozen/bad: 8}   # the deadlines of single frames are fixed
+  limits: {join_p99: 1500, join_p99/clean: 1000, teacher_video_frozen/bad: 8}   # the deadlines of single frames are fixed
   optional: [hand_queue_errors]                           # metrics that the scenario does not exercise
   min_promotions: 3
   min_demotions: 3

@@ -61,10 +61,6 @@ type resumption struct {
 	// lastCapture is that of the newest missing frame that the link carried. isCarried describes the newest missing frame.
 	lastCapture timeline.Instant
 	isCarried   bool
-	// wasFrozen is set for a picture that had been still for maxFreeze at the fault. T2 counts that freeze.
-	wasFrozen bool
-	// audienceDelay is the delay at which a listener in the audience played the voice at the fault, and 0 on stage.
-	audienceDelay time.Duration
 }
 
 func (s *Scope) hasTarget(target string) bool { return strings.Contains(s.Targets, target) }
@@ -177,11 +173,6 @@ func (r *Recorder) observeResumption(f *expectedFrame) {
 		state := w.resumptions[p]
 		if state == nil {
 			state = &resumption{ids: r.listResumptionMetrics(w, p), first: f.publishedFrame, isCarried: f.isCarried()}
-			video := &f.track.video
-			state.wasFrozen = video.hasShown && w.start.Sub(video.shownCapture.Add(video.shownDelay)) > maxFreeze
-			if !isInAnyInterval(r.handoff.stageIntervals, w.start) {
-				state.audienceDelay = f.track.audio.delay
-			}
 			if w.resumptions == nil {
 				w.resumptions = map[*publication]*resumption{}
 			}
@@ -207,14 +198,13 @@ func (r *Recorder) evaluateResumption(w *window, p *publication, age, delay time
 			sample.Duration = age
 		}
 		if id == metricHeardAgain {
-			// In the audience the voice stops only when playout reaches the fault. T1 bounds what is lost.
-			sample.User, sample.Duration = p.User, max(sample.Duration-state.audienceDelay, age)
+			sample.User = p.User
 		}
 		if (age >= neverDuration || !state.isCarried) && state.lastCapture.Sub(w.start) <= deadline {
 			continue
 		}
 		if sample.Duration > deadline {
-			v = excuseIf(r.config.Link.isFrameExcused(state.first, deadline) || id == metricVideoResumed && state.wasFrozen)
+			v = excuseIf(r.config.Link.isFrameExcused(state.first, deadline))
 		}
 		r.getSpeakerMeasure(w, id, p.SpeakerLink).addDuration(v, sample)
 	}

@@ -214,7 +214,7 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 		{
 			"speaker unheard in the audience for 1 s",
 			CohortBystanders,
-			func(l *lesson) { l.viewer.deleteSteps(matchCapture(1, nodeFaultTime, nodeFaultTime+1.05)) },
+			func(l *lesson) { l.viewer.deleteSteps(matchCapture(1, nodeFaultTime, nodeFaultTime+0.3)) },
 			[]string{"speaker_heard_again_max"},
 			nil,
 		},
@@ -281,15 +281,14 @@ func TestVideoMustResumeOnlyOnALinkThatCarriesItAfterTheDeadline(t *testing.T) {
 	}
 }
 
-func TestVideoMustResumeUnlessItWasFrozenBeforeTheFault(t *testing.T) {
-	for freezeStart, isFailureExpected := range map[float64]bool{nodeFaultTime - 0.5: true, nodeFaultTime - 1.5: false} {
+func TestVideoMustResumeEvenIfItWasFrozenBeforeTheFault(t *testing.T) {
+	for _, freezeStart := range []float64{nodeFaultTime - 0.5, nodeFaultTime - 1.5} {
 		l := newFaultLesson(CohortAffected)
 		l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && matchCapture(0, freezeStart, nodeFaultTime+4)(s) })
 		checks := Evaluate(l.computeSummary(), Policy{Enforce: faultRules})
 		c := checks[slices.IndexFunc(checks, func(c Check) bool { return c.Metric == "video_resumed_max" && c.SampleCount > 0 })]
-		if c.HasFailed() != isFailureExpected || (c.ExcusedShare > 0) == isFailureExpected {
-			t.Errorf("freeze from %v s: verdict %s, excused share %v, expected failure = %v",
-				freezeStart, c.Verdict, c.ExcusedShare, isFailureExpected)
+		if !c.HasFailed() || c.ExcusedShare > 0 {
+			t.Errorf("freeze from %v s: verdict %s, excused share %v, expected a failure", freezeStart, c.Verdict, c.ExcusedShare)
 		}
 	}
 }

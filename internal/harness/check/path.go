@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -25,8 +24,6 @@ type PathState struct {
 	IsDisturbed bool
 	// HasFault is set if a fault of any node was in force, and HasClockStep if one stepped a node's clock forward.
 	HasFault, HasClockStep bool
-	// HasControlFault is HasFault for the cores and floor nodes.
-	HasControlFault bool
 }
 
 // pathRecord is one client's state for T19.
@@ -86,9 +83,6 @@ func (r *Recorder) evaluatePathFrame(p *publication, capture timeline.Instant, v
 		return
 	}
 	record, teacherStart := &r.path, p.Frames[0].Capture
-	if v == verdictFailed && r.isCutOffWithOtherSession(p, capture) {
-		v = verdictExcused
-	}
 	if state, isSteady := r.findSteadyPath(teacherStart, capture, capture.Add(liveDeadline)); isSteady {
 		r.getTally(&r.windows[0], tallyKey{id: metricPathAudio}).addVerdict(v, r.makeSample(capture, 0))
 		record.frameCounts[v]++
@@ -104,16 +98,6 @@ func (r *Recorder) evaluatePathFrame(p *publication, capture timeline.Instant, v
 		return
 	}
 	r.extendSilence(teacherStart, capture)
-}
-
-// isCutOffWithOtherSession reports whether the client played, on time, what another session of the teacher than p's captured
-// at capture, while a fault of a core or a floor node may have
-// delayed the new epoch. After the fault, T11 and then T19 each allow cleanRecoveryTime.
-func (r *Recorder) isCutOffWithOtherSession(p *publication, capture timeline.Instant) bool {
-	return slices.ContainsFunc(r.tracks, func(t *track) bool {
-		m := t.getMark(t.last.counter + uint32(capture.Sub(t.last.capture)/wire.AudioFrameDuration))
-		return t.played.AsTeacher && !t.isVideo && t.origin != p.Origin && (m.getDelay() <= liveDeadline || m&markJumped != 0)
-	}) && r.config.DescribePath(capture.Add(-2*cleanRecoveryTime), capture).HasControlFault
 }
 
 // extendSilence adds a missed frame, and drops those at the start of the run that no single path connects with it.

@@ -66,8 +66,8 @@ type Graph struct {
 	outages []Outage
 	// changeTimes holds the starts and ends of the outages, and disturbances the times of all changes for the worse.
 	changeTimes, disturbances, clockSteps []time.Duration
-	// faults also covers floor nodes and gateways, and controlFaults only cores and floor nodes. All lists are sorted.
-	faults, controlFaults intervals
+	// faults also covers floor nodes and gateways. All lists are sorted.
+	faults intervals
 	// coreChanges and teachers are indexed like Plan.Classes. The latter has an element for each session.
 	coreChanges [][]coreChange
 	teachers    [][]*Viewer
@@ -110,9 +110,6 @@ func (g *Graph) AddOutage(outage Outage) {
 		end = outage.Start + killDuration
 	}
 	g.faults.addInterval(outage.Start, end)
-	if hitsRole(scenario.RoleCore, scenario.RoleFloor) {
-		g.controlFaults.addInterval(outage.Start, end)
-	}
 	if !hitsRole(scenario.RoleCore, scenario.RoleRelay) {
 		return
 	}

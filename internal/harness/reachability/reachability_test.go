@@ -89,19 +89,19 @@ func TestOnePathMustLastForTheWholeInterval(t *testing.T) {
 		{29, 32, check.PathState{}}, {31, 35, steady},
 	} {
 		state := viewer.DescribePath(time.Duration(testCase.start)*time.Second, time.Duration(testCase.end)*time.Second)
-		state.IsOwnLinkClean, state.HasFault, state.HasControlFault = false, false, false
+		state.IsOwnLinkClean, state.HasFault = false, false
 		if state.IsAlive != testCase.expected.IsAlive || state.IsAlive && state != testCase.expected {
 			t.Errorf("from %d s to %d s: state = %+v, expected %+v", testCase.start, testCase.end, state, testCase.expected)
 		}
 	}
 }
 
-func TestOnlyCoresAndFloorNodesCanDelayAnEpoch(t *testing.T) {
-	for node, expected := range map[link.NodeID]bool{floor1: true, core1: true, relay2: false} {
+func TestFaultOfAnyRoleIsReported(t *testing.T) {
+	for _, node := range (nodes{floor1, core1, relay2}) {
 		graph, viewer := newViewer(t, "")
 		graph.AddOutage(reachability.Outage{Start: 5 * time.Second, End: 20 * time.Second, Nodes: nodes{node}, IsDown: true})
-		if state := viewer.DescribePath(10*time.Second, 11*time.Second); state.HasControlFault != expected || !state.HasFault {
-			t.Errorf("the state during a fault of node %d is %+v, expected HasFault, and HasControlFault = %v", node, state, expected)
+		if state := viewer.DescribePath(10*time.Second, 11*time.Second); !state.HasFault {
+			t.Errorf("the state during a fault of node %d is %+v, expected HasFault", node, state)
 		}
 	}
 }

@@ -24,18 +24,15 @@ const (
 	audioMargin = 1.5
 	// audioOverhead, in bit/s, is the headers of one datagram for each audio frame.
 	audioOverhead = 32_000
-
-	// A link between nodes is alive within these limits. Four such links leave half of T1's second.
-	maxBackboneLossRate = 0.05
-	maxBackboneDelay    = 120 * time.Millisecond
+	// backboneBitrate, in bit/s, is the lowest cap of the reference workload.
+	backboneBitrate = 400_000
 )
 
 // IsBackboneAlive reports whether a link between two nodes is part of a path after edit.
 func IsBackboneAlive(edit *scenario.LinkParams) bool {
 	var params netem.Params
 	edit.ApplyTo(&params)
-	return params.GetMeanLossRate() <= maxBackboneLossRate && params.Delay+params.Jitter <= maxBackboneDelay &&
-		params.BitsPerSecond == 0 && carriesDatagrams(&params)
+	return isAccessAlive(&params, backboneBitrate)
 }
 
 func carriesDatagrams(params *netem.Params) bool { return params.MTU == 0 || params.MTU >= minMTU }
@@ -117,20 +114,19 @@ func (v *Viewer) RecordJoin(at time.Duration, cores link.Cores, relays []link.No
 // DescribePath describes the best path that lasted from start to end.
 func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 	g, classIndex := v.graph, v.client.ClassIndex
-	hasFault, hasControlFault := g.faults.overlapsInterval(start, end), g.controlFaults.overlapsInterval(start, end)
+	hasFault := g.faults.overlapsInterval(start, end)
 	if start < v.joinedAt {
-		return check.PathState{HasFault: hasFault, HasControlFault: hasControlFault}
+		return check.PathState{HasFault: hasFault}
 	}
 	teacher := g.findTeacher(classIndex, start)
 	ends := endpoints{g.getLastingCores(classIndex, v.cores, start, end), teacher.client.RegionIndex, v.client.RegionIndex}
 	reachable := g.getReachableNodes(ends, start, end)
 	state := check.PathState{
-		IsAlive:         slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
-		IsClean:         true,
-		IsDisturbed:     containsTimeBetween(g.disturbances, start, end),
-		HasClockStep:    containsTimeBetween(g.clockSteps, start, end),
-		HasFault:        hasFault,
-		HasControlFault: hasControlFault,
+		IsAlive:      slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
+		IsClean:      true,
+		IsDisturbed:  containsTimeBetween(g.disturbances, start, end),
+		HasClockStep: containsTimeBetween(g.clockSteps, start, end),
+		HasFault:     hasFault,
 	}
 	v.link.limitState(&state, start, end)
 	state.IsOwnLinkClean = state.IsClean

@@ -21,8 +21,7 @@ func TestRandomFloorFaultsLoseAndReorderNothing(t *testing.T) {
 				t.Errorf("seed %d: %v", plan.Scenario.Seed, err)
 				return
 			}
-			// A few taps on lossy links are no sample of a p99, so that row is held to its verdict.
-			expectChecksPass(t, plan, result, "resumed_hand_answer_p99")
+			expectChecksPass(t, plan, result)
 			if !check.HavePassed(result.Evaluate(plan)) {
 				t.Errorf("seed %d has a failed row", plan.Scenario.Seed)
 			}

@@ -14,8 +14,7 @@ import (
 
 var lessonDuration = flag.Duration("lesson-duration", 3*time.Minute, "virtual duration of TestLongLessonHasNoCreep")
 
-// measureProductHeap returns the KiB in use that the product has allocated. It leaves out the checker's record of the class
-// and the Raft log with its simulated disk, whose size the replica bounds by compaction.
+// measureProductHeap returns the KiB in use that the product has allocated. It leaves out the checker's record of the class.
 func measureProductHeap() (size uint64) {
 	// The profile is as of the collection before the last.
 	runtime.GC()
@@ -30,8 +29,7 @@ func measureProductHeap() (size uint64) {
 		for hasMore && !strings.HasPrefix(frame.Function, "zuhra.academy/") {
 			frame, hasMore = frames.Next()
 		}
-		if record.InUseObjects() > 0 && !strings.Contains(frame.Function, "/harness/") &&
-			!strings.Contains(frame.Function, "/floor/replica") {
+		if record.InUseObjects() > 0 && !strings.Contains(frame.Function, "/harness/") {
 			// An object is sampled with this probability.
 			probability := 1 - math.Exp(-float64(record.InUseBytes()/record.InUseObjects())/float64(runtime.MemProfileRate))
 			size += uint64(float64(record.InUseBytes()) / probability)

@@ -34,10 +34,9 @@ func runPlan(tb testing.TB, plan *scenario.Plan, options sim.Options) *sim.Resul
 }
 
 // expectChecksPass is stricter than a verdict: a seed determines its run, so an insufficient row must meet its limit too.
-// It leaves out unmetMetrics, which the product does not meet yet.
-func expectChecksPass(t *testing.T, plan *scenario.Plan, result *sim.Result, unmetMetrics ...string) {
+func expectChecksPass(t *testing.T, plan *scenario.Plan, result *sim.Result) {
 	t.Helper()
-	checks := slices.DeleteFunc(result.Evaluate(plan), func(c check.Check) bool { return slices.Contains(unmetMetrics, c.Metric) })
+	checks := result.Evaluate(plan)
 	for index := range checks {
 		if c := &checks[index]; c.HasFailed() || c.Enforced && !c.Passed && c.SampleCount > 0 {
 			t.Errorf("seed %d: %s %s (%s) = %v, expected %s %v. %s", plan.Scenario.Seed, c.Target, c.Metric, c.Scope, c.Value, c.Comparison,

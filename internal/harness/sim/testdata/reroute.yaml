@@ -18,5 +18,5 @@ checks:
     - {target: T2}
     - {target: T9}
     - {target: T10}
-  limits: {teacher_audio_on_time: 100, teacher_video_frozen: 5}
+  limits: {teacher_audio_on_time: 100}
   optional: [speaker_audio_on_time, student_video_frozen, student_video_on_time, non_speaker_streams, stage_violations]
