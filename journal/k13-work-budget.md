@@ -33,3 +33,18 @@ needs no ticket, and no budget stops it.
 
 Measured for all fixes of the media path together, at `0c70c17` against `a7ea9ab`: three alternating runs of `classroom-bench run scenarios/relay-load.yaml
 --seed 5101` took 60.2 s of CPU time (58.5 to 62.3) against 58.3 s (56.5 to 59.3). That is 3% more, for the servers and the generator together.
+
+## Encoding a large page
+
+**Found by** a model-run reading of the code. A page request was charged 0.2 ms, but could make a node encode 48 MiB again whenever that image had
+left the cache. And each request for a WHEP event stream encoded the shown page as JSON, while the video of the feed's other viewers waited.
+
+**Fix.** The first person to get an image pays its size from an allowance of 128 MiB, which refills at 16 MiB a minute. Beyond it that person's pages wait,
+and nothing is closed. Loss costs nothing, because repairs and restarted transfers use the cached image: an honest client pays at most one board for
+each arrival at a worker. A WHEP feed keeps its last `board` message and the `draw` messages since, and gives new streams those from 128 KiB on.
+
+**Rejected.** Keeping images longer: a person can still evict one. Charging WHEP sessions: a single encoding already holds the others' video.
+
+**Cost.** A WHEP feed holds the JSON of the shown page. Each new feed is a new person at its relay, so there only the cache's 10 s bound its encodings.
+
+**Tests.** `TestEncodingThatOnePersonCausesIsBounded`, `TestEventStreamsShareTheEncodingOfALargePage`.

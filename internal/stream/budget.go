@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"math"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -23,18 +24,20 @@ const (
 	workBurst = 2 * time.Second
 	// A person may declare pages of wire.MaxPageSize in total for each pageAllowancePeriod, and twice that at once.
 	pageAllowancePeriod = 10 * time.Minute
+	// A person may make a node encode pages of wire.MaxPageSize in total for each encodingAllowancePeriod, and twice that at once.
+	encodingAllowancePeriod = 4 * time.Minute
 )
 
 // WorkBudget bounds the CPU time and the memory that the sessions which share it can cause. A nil budget has no bound.
 type WorkBudget struct {
 	// CPUPercent is the share of one CPU, at least 1.
-	CPUPercent  int
-	work, pages timeline.Bucket
+	CPUPercent             int
+	work, pages, encodings timeline.Bucket
 }
 
 // IsFull reports whether b equals a new budget.
 func (b *WorkBudget) IsFull(now timeline.Instant) bool {
-	return b.work.IsFull(now) && b.pages.IsFull(now)
+	return b.work.IsFull(now) && b.pages.IsFull(now) && b.encodings.IsFull(now)
 }
 
 // AdmitWork charges cost, an estimate of CPU time, to the session's budget. Once it has returned false, the session
@@ -55,6 +58,18 @@ func (s *Session) admitFragment(now timeline.Instant, fragment *wire.PageFragmen
 		s.isOverBudget = !b.pages.Take(now, pageAllowancePeriod/wire.MaxPageSize*time.Duration(fragment.TotalSize), 2*pageAllowancePeriod)
 	}
 	return !s.isOverBudget
+}
+
+// CanEncode reports whether the sizes passed to ChargeEncoding are within the budget's allowance. s may be nil.
+func (s *Session) CanEncode(now timeline.Instant) bool {
+	return s == nil || s.Budget == nil || s.Budget.encodings.Take(now, 0, 2*encodingAllowancePeriod)
+}
+
+// ChargeEncoding records that size bytes of pages were encoded. It can overdraw the allowance. s may be nil.
+func (s *Session) ChargeEncoding(now timeline.Instant, size int) {
+	if s != nil && s.Budget != nil {
+		s.Budget.encodings.Take(now, encodingAllowancePeriod/wire.MaxPageSize*time.Duration(size), math.MaxInt64)
+	}
 }
 
 func (s *Session) admitShard(now timeline.Instant, shard *wire.Shard) bool {

@@ -61,12 +61,15 @@ type Model struct {
 }
 
 // EmitState emits everything that a new page needs: "snapshot", "stage", "board", and the prompts.
-func (m *Model) EmitState() {
+func (m *Model) EmitState() { m.EmitStateWithBoard(m.emitBoard) }
+
+// EmitStateWithBoard is EmitState that calls emitBoard in place of encoding the shown page.
+func (m *Model) EmitStateWithBoard(emitBoard func()) {
 	w := m.writer.BeginEvent("snapshot")
 	w.WriteInt("index", int64(m.State.Index))
 	m.Emit(w.EndEvent())
 	m.emitStage()
-	m.emitBoard()
+	emitBoard()
 	m.emitPrompts()
 }
 

@@ -43,6 +43,15 @@ type encodedPage struct {
 	digest *[sha256.Size]byte
 	// base is set in a delta, whose Data holds the chunks of the events since base. newestDelta is set in a base.
 	base, newestDelta *encodedPage
+	isCharged         bool
+}
+
+// chargeEncoding charges the first subscriber of image, whose request has caused its encoding.
+func (f *Feed) chargeEncoding(now timeline.Instant, image *encodedPage) {
+	if !image.isCharged {
+		image.isCharged = true
+		f.session.ChargeEncoding(now, len(image.Data))
+	}
 }
 
 // startsWith reports whether held describes fragments of this image, other than its last.
@@ -312,6 +321,9 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 	if s.resumeTransfer(page) {
 		return true
 	}
+	if !f.session.CanEncode(now) {
+		return false
+	}
 	var image *encodedPage
 	l, held := &f.buffer.events, &s.request.Held
 	if held.Page == page && held.EventIndex >= max(s.request.Since, 1) && held.EventIndex < l.pages.changedAt[page] {
@@ -321,8 +333,10 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 		image = f.getPage(now, page, s.request.Since)
 	}
 	if image != nil {
+		f.chargeEncoding(now, image)
 		if f.Sign != nil {
 			image = f.signImage(image, max(image.Index, s.request.Since))
+			f.chargeEncoding(now, image)
 		}
 		s.transferCount++
 		s.switchTransfer(pageTransfer{image: image, transfer: s.transferCount})

@@ -74,6 +74,7 @@ type feed struct {
 	// modelMutex is taken before mutex, and never for media.
 	modelMutex sync.Mutex
 	model      view.Model
+	board      boardCache
 	isReady    bool
 
 	mutex   sync.Mutex
@@ -94,6 +95,7 @@ func (s *Server) newFeed(key feedKey) *feed {
 	f.ctx, f.cancel = context.WithCancelCause(s.ctx)
 	f.model.Emit = func(event []byte) {
 		message := encodeEvent(event)
+		f.board.addMessage(message)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.broadcastMessage(message)
@@ -368,7 +370,11 @@ func (f *feed) subscribeEvents(v *viewer) *eventStream {
 	}
 	var messages [][]byte
 	reader := view.Model{State: f.model.State, Emit: func(event []byte) { messages = append(messages, encodeEvent(event)) }}
-	reader.EmitState()
+	if len(f.board.messages) < minCachedBoardSize {
+		reader.EmitState()
+	} else {
+		reader.EmitStateWithBoard(func() { messages = append(messages, f.board.messages) })
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	reader.Emit(f.screen.EncodeEvent())
