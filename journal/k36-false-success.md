@@ -18,5 +18,10 @@ The digest that `status` compares now also covers `worker_count`, `egress_mbps` 
 Heartbeats alone did not pass the original case: the isolated relay had lost its viewers, and so the class. A relay without a class now tries the cores over TCP
 (`TestStatusNamesAnIdleRelayThatReachesNoCore`), which misses a fault of UDP alone.
 
-**Open.** An independent, model-run test of the fix changed a relay's address, and reloaded every node but the gateways. `status` passed, because the digest
-leaves out addresses, in which the nodes' copies may differ. No fix was tried (`TestDigestCoversTheAddressesThatClientsDial`).
+An independent, model-run test of the fix changed a relay's address, and reloaded every node but the gateways. `status` passed, because the digest
+left out all addresses. Every gateway, core and relay gives clients the public media addresses, so those must agree, and the digest now covers them
+(`TestDigestCoversTheAddressesThatClientsDial`). Copies with another `media_address` therefore need `public_media_address`.
+
+The manual told operators to check `/v1/health` from a load balancer, but it answered 200 at a gateway that had restarted without floor control and admitted
+nobody. It now answers 503 there, and still lists the other gateways (`TestHealthFailsWhileTheGatewayAdmitsNobody`). A gateway that has lost floor control
+since its start still admits people, and so stays healthy.

@@ -13,3 +13,7 @@
 | A replaced file's directory was not synced | It is | None |
 
 **Cost.** Two machines can no longer share one export directory.
+
+Reading the code showed two more. A floor node restarted with a cluster file that lacked one of its groups, and the classes of that group were
+silently gone. It now refuses to start (`TestNodeRefusesAStoreWithAGroupThatItNoLongerServes`). And `replica backup` did not sync the directory of
+its file, so a power failure could lose a finished backup. That change has no test.

@@ -140,7 +140,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err = errors.Join(c.fetchBackup(ctx, file, node.BackupStallTimeout), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(c.File))
 	}
-	return nil
+	return config.SyncParentDirectory(c.File)
 }
 
 // fetchBackup copies and verifies the node's backup, and fails once the node has sent nothing for stallTimeout.

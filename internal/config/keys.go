@@ -155,6 +155,11 @@ func ReplaceFile(path string, data []byte, mode os.FileMode) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
+	return SyncParentDirectory(path)
+}
+
+// SyncParentDirectory makes the name of the file at path durable.
+func SyncParentDirectory(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -113,7 +113,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + classPath:      g.requireClassRole(g.getClassInfo, auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent),
 		"DELETE " + classPath:   g.requireClassRole(g.deleteClass, auth.RoleTeacher),
 		"GET " + boardPDFPath:   g.requireClassRole(limitReplies(g.getBoardPDF), auth.RoleTeacher, auth.RoleModerator),
-		"GET " + api.HealthPath: func(context.Context, *http.Request) (any, error) { return g.getHealth(), nil },
+		"GET " + api.HealthPath: g.checkHealth,
 		"GET " + api.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
 		"POST " + api.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
 			return struct{}{}, g.drainNode(ctx, request.PathValue("name"))

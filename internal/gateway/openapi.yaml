@@ -23,7 +23,10 @@ paths:
       summary: Read this gateway's own state
       security: []
       responses:
-        "200": {description: The gateway runs, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        "200": {description: The gateway admits people, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        "503":
+          description: It has not read the class directory since its start
+          content: {application/json: {schema: {allOf: [$ref: "#/components/schemas/Health", $ref: "#/components/schemas/Error"]}}}
   /v1/tokens:
     post:
       operationId: issueToken
@@ -433,7 +436,7 @@ components:
         full_resource: {type: string, enum: [memory, disk]}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}
-        configuration: {type: string, description: A digest of the cluster file without addresses and directories}
+        configuration: {type: string, description: A digest of what all copies of the cluster file share}
         token_keys: {type: string, description: "A digest of a gateway's token keys"}
         expiry_unix_seconds: {type: integer, description: "retention_days before the node's clock"}
         ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -55,8 +56,11 @@ func (g *Gateway) deleteExpiredClasses(ctx context.Context, now time.Time) error
 	}
 	ctx = context.WithValue(ctx, actorKey{}, retentionActor)
 	expired, err := g.config.Directory.ListEndedClasses(ctx, floor.EndedQuery{ExpiryUnixSeconds: expiry})
-	for index := 0; err == nil && index < len(expired); index++ {
-		err = g.config.Directory.DeleteClass(ctx, expired[index])
+	if err != nil {
+		return err
+	}
+	for _, record := range expired {
+		err = errors.Join(err, g.config.Directory.DeleteClass(ctx, record))
 	}
 	return err
 }

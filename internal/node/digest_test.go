@@ -3,13 +3,11 @@ package node
 import (
 	"crypto"
 	"crypto/ed25519"
-	"fmt"
 	"net/netip"
 	"testing"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestDigestsCoverWhatAdmitsPeopleOrDeletesData(t *testing.T) {
@@ -33,9 +31,7 @@ func TestDigestCoversTheAddressesThatClientsDial(t *testing.T) {
 		relay := config.Node{ID: 1, Role: config.RoleRelay, PublicMediaAddress: netip.MustParseAddrPort(address)}
 		return newSettings(&config.Cluster{Nodes: []config.Node{relay}}, &config.Secrets{}).digest
 	}
-	var err error
 	if digest := computeDigest("127.0.0.1:7000"); digest == computeDigest("127.0.0.1:7001") {
-		err = fmt.Errorf("two addresses give the digest %s", digest)
+		t.Errorf("two addresses give the digest %s", digest)
 	}
-	knownbug.ExpectFailure(t, "K36", err)
 }

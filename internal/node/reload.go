@@ -53,7 +53,7 @@ func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
 		node := &cluster.Nodes[index]
 		s.nodes[node.ID] = node
 		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint, node.GetWorkerCount(), node.EgressMbps,
-			node.PublicURL)
+			node.PublicURL, node.GetPublicMediaAddress())
 	}
 	fmt.Fprintln(digest, cluster.RetentionDays, cluster.Floor, cluster.Tokens)
 	s.digest, s.tokenKeyDigest = fmt.Sprintf("%08x", digest.Sum32()), secrets.GetTokenKeyDigest()

@@ -140,7 +140,7 @@ type Report struct {
 	ReachesNoCore bool `json:"reaches_no_core,omitempty"`
 	// FullResource is "memory" or "disk" while a floor node has too little of it.
 	FullResource string `json:"full_resource,omitempty"`
-	// Configuration is a digest of the cluster file without addresses and directories, and TokenKeys one of a gateway's token keys.
+	// Configuration is a digest of what all copies of the cluster file share, and TokenKeys one of a gateway's token keys.
 	// TicketKeys holds the IDs of the node's ticket keys, the sealing one first. They show whether a change has reached every node.
 	Configuration string `json:"configuration"`
 	TicketKeys    string `json:"ticket_keys,omitempty"`

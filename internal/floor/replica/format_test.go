@@ -216,7 +216,7 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 
 // A replay can start a snapshot while the disk still has the keys of version 2.
 func TestBoardIsReadableDuringAnUpgrade(t *testing.T) {
-	config := Config{Self: 1, Shards: [][]link.NodeID{{1}}}
+	config := Config{Self: 1, Shards: [][]link.NodeID{{1}, {1}}, Directory: []link.NodeID{1}}
 	node, err := NewNode(config, readDiskSample(t, 2), nil, rand.New(rand.NewPCG(1, 1)))
 	requireSuccess(t, err)
 	if len(node.groups[0].machine.EncodePart(floor.PartID(testRoute.ID)).Data) == 0 {

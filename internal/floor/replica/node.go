@@ -130,6 +130,11 @@ func (n *Node) addGroups(logs map[floor.Group]*storedLog, hasLostData bool) erro
 	if len(n.groups) == 0 {
 		return fmt.Errorf("node %d is not a replica of any shard or of the directory", n.config.Self)
 	}
+	for id := range logs {
+		if !slices.ContainsFunc(n.groups, func(g *group) bool { return g.id == id }) {
+			return fmt.Errorf("the store holds group %d, but the cluster file does not assign it to node %d", id, n.config.Self)
+		}
+	}
 	return nil
 }
 

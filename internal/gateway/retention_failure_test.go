@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// partlyFailingDirectory has two expired classes, and cannot delete the newer.
+type partlyFailingDirectory struct {
+	Directory
+	deletedNames []string
+}
+
+func (*partlyFailingDirectory) ListEndedClasses(context.Context, floor.EndedQuery) ([]floor.ClassRecord, error) {
+	return []floor.ClassRecord{{Name: "newer"}, {Name: "older"}}, nil
+}
+
+func (d *partlyFailingDirectory) DeleteClass(_ context.Context, record floor.ClassRecord) error {
+	if record.Name == "newer" {
+		return ErrRefused
+	}
+	d.deletedNames = append(d.deletedNames, record.Name)
+	return nil
+}
+
+func TestFailedDeletionKeepsNoOlderClass(t *testing.T) {
+	directory, gatewayConfig := &partlyFailingDirectory{}, newFixture(t).config
+	gatewayConfig.Cluster, gatewayConfig.Directory = gatewayConfig.Cluster.Clone(), directory
+	gatewayConfig.Cluster.RetentionDays = 1
+	gatewayConfig.QueryNode = func(context.Context, link.NodeID, status.Query) (*status.Report, error) {
+		return &status.Report{ExpiryUnixSeconds: 1}, nil
+	}
+	err := New(gatewayConfig).deleteExpiredClasses(t.Context(), time.Now())
+	if !errors.Is(err, ErrRefused) || !slices.Equal(directory.deletedNames, []string{"older"}) {
+		t.Errorf("deleted %v with error %v, expected the older class and ErrRefused", directory.deletedNames, err)
+	}
+}
