@@ -612,6 +612,8 @@ type Mutes = class.Mutes
 //	    // Version is the class time of the decision, so that a reloaded teacher's page continues the order.
 //	    Version timeline.ClassTime
 //	    IsMuted bool
+//	    // TeacherStamp is the Epoch.TeacherStamp that the deciding session knew, so a replaced one never overrides its successor.
+//	    TeacherStamp timeline.ClassTime
 //	}
 //	func (m Mute) IsNewerThan(other Mute) bool
 //	func (m Mute) Silences(invitation EventIndex) bool

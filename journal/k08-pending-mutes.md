@@ -19,15 +19,24 @@ a student can return a mute and cannot invent one.
 An independent, model-run test then showed that a replaced session's pending unmute took effect when its network returned. A core now
 leaves out the mutes of a session that precedes the log's teacher (`TestReplacedSessionCannotUnmute`).
 
-**Open.** An independent, model-run test of the fixes cut the replaced session off together with its core. That core's log is stale, so it
-takes the unmute. A mute names no session or epoch, so its peers later take it by its time alone.
-`TestReplacedSessionCannotUnmuteThroughACutOffCore` is expected to fail.
+Later independent, model-run tests and their leads showed four more ways to lose a mute:
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A replaced session, cut off with its core, unmuted after the partition | Mutes were ordered by time alone | A mute carries the stamp of the last teacher's epoch that its session knew, which is compared first | `TestReplacedSessionCannotUnmuteThroughACutOffCore` |
+| With gateways' clocks apart, a replaced session could unmute, and without a quorum a new one could not mute | The core compared session numbers | It compares that stamp | `TestSessionNumbersDoNotDecideWhoseMuteApplies` |
+| Every node and client restarted without a quorum | No disk had the mute | The teacher's browser saves the mutes with the epoch's state | `TestMuteWithoutAQuorumOutlivesEveryNodeAndClient` |
+| `force-recovery` unmuted a speaker who kept the slot | Cores dropped the mutes with the old log epoch | They keep those whose user and invitation the new log still has | `TestRollbackKeepsTheMuteOfATurnThatItKeeps` |
+
+**Open.** A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
+had the mute then remains. Confirming it only once it is durable would make mutes need a quorum.
+`TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo` is expected to fail.
 
 **Rejected.** Recovery from relays alone fails the third case when the relays restart too. Resending until the echo is unnecessary
 once no chunk is refused.
 
 **Cost.** Stream protocol 3: the chunk has a signature of up to 10 bytes. Each viewer sends one chunk per mute to its standby. The
-teacher hears the speaker for one more round trip. A mute is still lost if, without a quorum, every node and client that has it fails.
+teacher hears the speaker for one more round trip. The stamp adds up to 8 bytes to a mute, on the wire and in format 5. Earlier mutes have none, and replay as before.
 A confirmed mute reaches the far side of a partition only through a node or client that is connected to both sides.
 
 **Tests.** `TestMuteIsPendingUntilACoreEnforcesIt`, `TestMuteFromASuspendedSessionTakesEffect`,

@@ -9,8 +9,8 @@ import (
 	"unsafe"
 )
 
-// maxEpochStateSize exceeds what a stamping.Stamper saves.
-const maxEpochStateSize = 1024
+// maxEpochStateSize exceeds what a participant saves.
+const maxEpochStateSize = 2048
 
 var _ = useEpochStore
 

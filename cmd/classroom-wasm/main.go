@@ -191,8 +191,9 @@ func setMuted(now float64, isMuted bool, user string) bool {
 }
 
 //go:wasmexport resumeMute
-func resumeMute(slot, invitation uint32, version float64, isMuted bool) {
+func resumeMute(slot, invitation uint32, version, teacherStamp float64, isMuted bool) {
 	mute := class.Mute{Invitation: class.EventIndex(invitation), Version: timeline.ClassTime(version), IsMuted: isMuted}
+	mute.TeacherStamp = timeline.ClassTime(teacherStamp)
 	machine.ResumeMute(class.Slot(slot), mute)
 }
 

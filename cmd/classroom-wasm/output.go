@@ -141,6 +141,7 @@ func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 			w.WriteInt("slot", int64(slot))
 			w.WriteInt("invitation", int64(mute.Invitation))
 			w.WriteInt("version", int64(mute.Version))
+			w.WriteInt("teacherStamp", int64(mute.TeacherStamp))
 			w.WriteBool("isMuted", mute.IsMuted)
 			w.EndObject()
 		}

@@ -13,12 +13,17 @@ type Mute struct {
 	// Version is the class time of the decision, so that a reloaded teacher's page continues the order.
 	Version timeline.ClassTime
 	IsMuted bool
+	// TeacherStamp is the Epoch.TeacherStamp that the deciding session knew, so a replaced one never overrides its successor.
+	TeacherStamp timeline.ClassTime
 }
 
-// IsNewerThan orders mutes by invitation, then by version. A tie goes to the muted one.
+// IsNewerThan orders mutes by Invitation, TeacherStamp and Version. A tie goes to the muted one.
 func (m Mute) IsNewerThan(other Mute) bool {
 	if m.Invitation != other.Invitation {
 		return m.Invitation > other.Invitation
+	}
+	if m.TeacherStamp != other.TeacherStamp {
+		return m.TeacherStamp > other.TeacherStamp
 	}
 	return m.Version > other.Version || m.Version == other.Version && m.IsMuted && !other.IsMuted
 }
@@ -80,10 +85,24 @@ func readMutes(reader *codec.Reader) (mutes Mutes) {
 	return mutes
 }
 
+// Flags of an encoded Mute.
+const mutedFlag, teacherStampFlag = 1, 2
+
 func appendMute(dst []byte, mute Mute) []byte {
-	return appendBool(codec.AppendUint(codec.AppendUint(dst, mute.Invitation), mute.Version), mute.IsMuted)
+	dst = appendBool(codec.AppendUint(codec.AppendUint(dst, mute.Invitation), mute.Version), mute.IsMuted)
+	if mute.TeacherStamp == 0 {
+		return dst
+	}
+	dst[len(dst)-1] |= teacherStampFlag
+	return codec.AppendUint(dst, mute.TeacherStamp)
 }
 
 func readMute(reader *codec.Reader) Mute {
-	return Mute{Invitation: readIndex(reader), Version: readStamp(reader), IsMuted: readBool(reader)}
+	mute := Mute{Invitation: readIndex(reader), Version: readStamp(reader)}
+	flags := reader.ReadUint(mutedFlag | teacherStampFlag)
+	mute.IsMuted = flags&mutedFlag != 0
+	if flags&teacherStampFlag != 0 {
+		mute.TeacherStamp = readStamp(reader)
+	}
+	return mute
 }

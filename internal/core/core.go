@@ -57,8 +57,9 @@ type Core struct {
 	coreChanges reroute.Table
 	aliveAt     timeline.Instant
 	// unassigned holds the connections for classes of which this node is not known to be a core, until their first datagram.
-	unassigned map[link.ConnID]link.Identity
-	seals      retainedSeals
+	unassigned    map[link.ConnID]link.Identity
+	seals         retainedSeals
+	retainedMutes map[class.ID]*retainedMutes
 
 	stampedEvents, refusedFrames uint64
 }
@@ -66,7 +67,7 @@ type Core struct {
 // New returns a core without classes. It hosts a class from the first connection or gateway's request for it.
 func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c := &Core{config: config, host: stream.NewHost(network), unassigned: map[link.ConnID]link.Identity{}, seals: retainedSeals{}}
-	c.server = fanout.NewServer(c.host)
+	c.server, c.retainedMutes = fanout.NewServer(c.host), map[class.ID]*retainedMutes{}
 	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
 	c.server.Admission.Visits = c.floor

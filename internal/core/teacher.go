@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -32,11 +33,16 @@ func (h *hostedClass) dismissReplacedTeachers(now timeline.Instant) {
 	}
 }
 
-// mergeTeacherMutes leaves out the sessions that the log has replaced with a later one. A session that is only suspended may mute.
+// mergeTeacherMutes takes the decisions of the log's teacher, and those that another session has made since that teacher's epoch.
 func (h *hostedClass) mergeTeacherMutes() {
+	epoch := &h.stamping.Head.Epoch
 	for _, p := range h.teachers {
-		if p.Identity.Session >= h.stamping.Head.Epoch.Teacher {
-			h.upstream.Merger.AddMutes(p.TeacherMutes)
+		mutes := *p.TeacherMutes
+		for slot, mute := range &mutes {
+			if p.Identity.Session != epoch.Teacher && mute.TeacherStamp < epoch.TeacherStamp {
+				mutes[slot] = class.Mute{}
+			}
 		}
+		h.upstream.Merger.AddMutes(&mutes)
 	}
 }

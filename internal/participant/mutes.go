@@ -10,8 +10,9 @@ import (
 
 // Errors of SetMuted.
 var (
-	ErrNotTeacher = errors.New("only the teacher can mute a speaker")
-	ErrNotOnStage = errors.New("the user holds no slot")
+	ErrNotTeacher   = errors.New("only the teacher can mute a speaker")
+	ErrNotOnStage   = errors.New("the user holds no slot")
+	errLaterSession = errors.New("a later session of the teacher has muted or unmuted the user")
 )
 
 // SetMuted mutes or unmutes the audio of a student who is invited or on stage, until the slot is released. It does not
@@ -24,7 +25,14 @@ func (p *Participant) SetMuted(now timeline.Instant, user class.UserID, isMuted 
 	if !hasSlot {
 		return ErrNotOnStage
 	}
-	mute := class.Mute{Invitation: p.handoff.stage[slot].Invitation, Version: p.getNewestMutes()[slot].Version + 1, IsMuted: isMuted}
+	newest := p.getNewestMutes()[slot]
+	if newest.TeacherStamp > p.epoch.TeacherStamp && !isMuted {
+		return errLaterSession
+	}
+	mute := class.Mute{
+		Invitation: p.handoff.stage[slot].Invitation, Version: newest.Version + 1, IsMuted: isMuted,
+		TeacherStamp: max(p.epoch.TeacherStamp, newest.TeacherStamp),
+	}
 	if p.upstream.Clock.IsSet() {
 		mute.Version = max(mute.Version, p.upstream.Clock.GetClassTime(now))
 	}

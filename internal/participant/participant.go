@@ -47,6 +47,8 @@ type Participant struct {
 	mutesVersion uint32
 	// requestedMutes are the teacher's own decisions. The merger has only those that a core has echoed.
 	requestedMutes class.Mutes
+	// epoch is that of the events that have arrived.
+	epoch class.Epoch
 	// Until networkDueAt, a viewer's Advance may only play. Any input resets it to 0. networkPolledAt is the
 	// last Advance that did more.
 	networkDueAt, networkPolledAt timeline.Instant
@@ -77,7 +79,10 @@ func New(config Config, network link.Network, output Output) *Participant {
 	}
 	p.routes = newRoutes(p.upstream, &config)
 	if p.isTeacher() {
-		p.stamper, p.upstream.LeadsClock = &stamping.Stamper{ID: config.Identity.Session, Store: config.EpochStore}, true
+		p.stamper, p.upstream.LeadsClock = &stamping.Stamper{ID: config.Identity.Session}, true
+		if config.EpochStore != nil {
+			p.stamper.Store = &muteStore{store: config.EpochStore, merger: &p.upstream.Merger}
+		}
 		p.stamper.Output.IsScheduled = config.IsScheduled
 		p.mirror = &stateMirror{stamper: p.stamper, log: stream.NewSignedLog(), feeds: map[*stream.Session]*mirrorFeed{}}
 		p.upstream.SignedLog, p.upstream.HandleTeacherChunk = p.mirror.log, p.mirror.handleTeacherChunk
@@ -245,6 +250,7 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 	}
 	if event.Kind != class.EventBoard {
 		o.evidence.lifecycle.Apply(event)
+		o.epoch.Apply(event)
 		o.handoff.stage.Apply(event)
 		o.handoff.findSlot(now, &o.config.Identity, event.Stamp)
 	}
@@ -252,7 +258,7 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 
 func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
 	o.player.HandleSnapshot(now, header, snapshot)
-	o.handoff.stage, o.evidence.lifecycle = header.Stage, header.Lifecycle
+	o.handoff.stage, o.evidence.lifecycle, o.epoch = header.Stage, header.Lifecycle, header.Epoch
 	o.handoff.findSlot(now, &o.config.Identity, header.Stamp)
 }
 

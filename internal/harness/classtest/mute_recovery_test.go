@@ -1,12 +1,10 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -119,9 +117,37 @@ func TestReplacedSessionCannotUnmuteThroughACutOffCore(t *testing.T) {
 	setCutOff(false)
 	c.RunFor(5 * time.Second)
 	viewer.checkHears(second)
-	var err error
-	if count := viewer.countHeard(time.Second, speaker)[0]; count > 0 {
-		err = fmt.Errorf("the viewer played %d frames of the muted speaker", count)
-	}
-	knownbug.ExpectFailure(t, "K8", err)
+	viewer.checkMuted(speaker)
+}
+
+func TestSessionNumbersDoNotDecideWhoseMuteApplies(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.sessionCount = 200
+	first := c.join(link.RoleTeacher, "teacher", cleanLink)
+	first.waitUntilPlaying()
+	speaker, _ := startSpeaker(c, first)
+	viewer := c.joinStudents(1, cleanLink)[0]
+	first.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	first.setLink(netem.Params{Outage: true})
+	first.setMuted(speaker, false)
+	// Each later join uses a gateway whose clock is further behind.
+	c.sessionCount = 100
+	second := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(10 * time.Second)
+	first.setLink(cleanLink)
+	c.RunFor(3 * time.Second)
+	viewer.checkMuted(speaker)
+
+	second.setMuted(speaker, false)
+	c.RunFor(time.Second)
+	c.processes[floorNode].Kill()
+	second.host.Call(second.Close)
+	c.sessionCount = 0
+	third := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(4 * time.Second)
+	viewer.checkHears(speaker)
+	third.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	viewer.checkMuted(speaker)
 }

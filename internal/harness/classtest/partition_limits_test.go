@@ -20,6 +20,16 @@ func checkZero(count int, description string) error {
 }
 
 func TestMuteWithoutAQuorumOutlivesEveryNodeAndClient(t *testing.T) {
+	if err := checkMuteAfterRestarts(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo(t *testing.T) {
+	knownbug.ExpectFailure(t, "K8", checkMuteAfterRestarts(t, false))
+}
+
+func checkMuteAfterRestarts(t *testing.T, keepsStore bool) error {
 	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
 	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
 	teacher.setMuted(speaker, true)
@@ -31,10 +41,13 @@ func TestMuteWithoutAQuorumOutlivesEveryNodeAndClient(t *testing.T) {
 	c.restartNodes(firstCore, secondCore, firstRelay, secondRelay)
 	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
 	s := &muteScene{c, teacher, speaker, viewer}
+	if !keepsStore {
+		teacher.store = nil
+	}
 	s.reloadTeacher()
 	s.reloadSpeaker()
 	c.RunFor(4 * time.Second)
-	knownbug.ExpectFailure(t, "K8", checkZero(s.teacher.countHeard(time.Second, s.speaker)[0], "frames of the muted speaker were played"))
+	return checkZero(s.teacher.countHeard(time.Second, s.speaker)[0], "frames of the muted speaker were played")
 }
 
 func TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession(t *testing.T) {

@@ -116,6 +116,7 @@ export interface PendingMute {
   slot: number;
   invitation: number;
   version: number;
+  teacherStamp?: number;
   isMuted: boolean;
 }
 

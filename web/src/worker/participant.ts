@@ -75,7 +75,7 @@ interface Exports {
   ): number;
   accept(now: number): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
-  resumeMute(slot: number, invitation: number, version: number, isMuted: boolean): void;
+  resumeMute(slot: number, invitation: number, version: number, teacherStamp: number, isMuted: boolean): void;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
   publishVideo(
     now: number,
@@ -229,8 +229,8 @@ export class Participant {
     if (!isSet) throw new InvalidRequestError(this.#lastError);
   }
 
-  resumeMute({ slot, invitation, version, isMuted }: PendingMute): void {
-    this.#exports.resumeMute(slot, invitation, version, isMuted);
+  resumeMute({ slot, invitation, version, teacherStamp = 0, isMuted }: PendingMute): void {
+    this.#exports.resumeMute(slot, invitation, version, teacherStamp, isMuted);
   }
 
   publishAudio({ captureMs, isSilent, payload }: AudioInput): void {
