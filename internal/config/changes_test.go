@@ -51,3 +51,22 @@ func TestGatewayListensOnBothAddressFamilies(t *testing.T) {
 		t.Errorf("the gateway listens on %s, expected [::]:7000", address)
 	}
 }
+
+func TestAddedNodeGetsNoIDWhoseKeyWasDeleted(t *testing.T) {
+	directory := t.TempDir()
+	cluster, path := initializeCluster(t, directory, "a", "a"), filepath.Join(directory, FileName)
+	removed := cluster.Nodes[len(cluster.Nodes)-1]
+	cluster.Nodes = cluster.Nodes[:len(cluster.Nodes)-1]
+	for range 2 {
+		saveWithRelativeSecrets(t, cluster, path)
+		if err := os.Remove(filepath.Join(directory, "secrets", removed.Name+nodeFileExtension)); err != nil {
+			t.Fatal(err)
+		}
+		machine := Machine{Name: "new", Region: "a", Address: netip.MustParseAddr("192.0.2.9")}
+		added := requireValue(AddNodes(path, machine, []Role{RoleCore}, 7000, 1))[0]
+		if added.ID != removed.ID+1 {
+			t.Errorf("the added node has ID %d, expected %d", added.ID, removed.ID+1)
+		}
+		removed = added
+	}
+}

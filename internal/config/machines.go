@@ -33,7 +33,10 @@ func AddNodes(path string, machine Machine, nodeRoles []Role, firstPort uint16, 
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority: %w", err)
 	}
-	lastID := cluster.findLastIssuedID()
+	lastID, err := cluster.findLastIssuedID()
+	if err != nil {
+		return nil, err
+	}
 	firstIndex, files := len(cluster.Nodes), make(map[string][]byte)
 	for _, role := range nodeRoles {
 		node, err := cluster.newNode(lastID, machine, role, firstPort, relayWorkerCount)
@@ -45,6 +48,7 @@ func AddNodes(path string, machine Machine, nodeRoles []Role, firstPort uint16, 
 		}
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
+	files[lastNodeIDFile] = encodeLastNodeID(cluster.Nodes)
 	added := cluster.Nodes[firstIndex:]
 	data, err := appendNodes(path, added)
 	if err != nil {
@@ -59,23 +63,6 @@ func AddNodes(path string, machine Machine, nodeRoles []Role, firstPort uint16, 
 		}
 	}
 	return added, ReplaceFile(path, data, 0o644)
-}
-
-// findLastIssuedID returns the highest ID among the node certificates in the secrets directory. Those of removed nodes count,
-// because running classes and clients may still name them.
-func (c *Cluster) findLastIssuedID() (lastID link.NodeID) {
-	// The pattern is valid.
-	names, _ := fs.Glob(os.DirFS(c.SecretsDirectory), "*"+nodeFileExtension)
-	for _, name := range names {
-		certificate, err := tls.LoadX509KeyPair(c.getSecretPath(name), c.getSecretPath(name))
-		if err != nil {
-			continue
-		}
-		if id, err := auth.GetNodeID(certificate.Leaf); err == nil {
-			lastID = max(lastID, id)
-		}
-	}
-	return lastID
 }
 
 // newNode returns a node with an unused ID above lastID and an unused name, on the machine's next free ports.

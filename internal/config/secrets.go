@@ -280,6 +280,7 @@ func generateSecrets(nodes []Node) (map[string][]byte, error) {
 			return nil, err
 		}
 	}
+	files[lastNodeIDFile] = encodeLastNodeID(nodes)
 
 	ticketKey := make([]byte, auth.TicketKeySize)
 	_, err = rand.Read(ticketKey)

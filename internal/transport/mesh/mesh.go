@@ -20,7 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -113,10 +112,12 @@ type Mesh struct {
 	group        sync.WaitGroup
 	portHandlers [1 << 8]Handler
 
-	// mutex guards senders, and orders the start of a peerSender's goroutine before Close waits for group.
+	// mutex guards senders and certificates, and orders the start of a peerSender's goroutine before Close waits for group.
 	mutex   sync.Mutex
 	senders map[senderKey]*peerSender
 	peers   atomic.Pointer[map[link.NodeID]netip.AddrPort]
+	// certificates holds the peer's certificate of each open connection.
+	certificates map[*tls.Conn]*x509.Certificate
 
 	sentMessages, receivedMessages                           atomic.Uint64
 	sentBytes, receivedBytes                                 atomic.Uint64
@@ -133,6 +134,7 @@ func Listen(config Config) (*Mesh, error) {
 	}
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	m := &Mesh{config: config, listener: listener, senders: make(map[senderKey]*peerSender)}
+	m.certificates = make(map[*tls.Conn]*x509.Certificate)
 	m.peers.Store(&config.Peers)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
@@ -174,11 +176,14 @@ func (m *Mesh) KeepConnected(node link.NodeID) {
 }
 
 // SetPeers replaces Config.Peers and retains peers. A new address applies to later dials, and the
-// connections of a node that is no longer listed end.
+// connections of a node that is no longer listed, or whose certificate VerifyMember now refuses, end.
 func (m *Mesh) SetPeers(peers map[link.NodeID]netip.AddrPort) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.peers.Store(&peers)
+	for connection := range m.certificates {
+		m.closeIfRevoked(connection)
+	}
 	for key, l := range m.senders {
 		if !m.isPeer(key.node) {
 			l.stop()
@@ -289,11 +294,7 @@ func (m *Mesh) newTLSConfig(serverName string) *tls.Config {
 		ServerName:             serverName,
 		SessionTicketsDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, err := auth.GetNodeID(state.PeerCertificates[0])
-			if err == nil && m.config.VerifyMember != nil {
-				err = m.config.VerifyMember(peer, state.PeerCertificates[0].Raw)
-			}
-			return err
+			return m.verifyCertificate(state.PeerCertificates[0])
 		},
 	}
 }

@@ -52,10 +52,11 @@ type testNode struct {
 
 // testCluster has nodes 1 and 2, of which only node 1 sends. Node 2 dials back to a listener that never accepts.
 type testCluster struct {
-	t           *testing.T
-	authority   tls.Certificate
-	blackHole   netip.AddrPort
-	idleTimeout time.Duration
+	t            *testing.T
+	authority    tls.Certificate
+	blackHole    netip.AddrPort
+	idleTimeout  time.Duration
+	verifyMember func(link.NodeID, []byte) error
 }
 
 func newTestCluster(t *testing.T) *testCluster {
@@ -79,6 +80,7 @@ func (c *testCluster) startNode(id link.NodeID, issuer tls.Certificate, listen, 
 		Peers:         map[link.NodeID]netip.AddrPort{1: c.blackHole, 2: receiver},
 		Authority:     pool,
 		IdleTimeout:   c.idleTimeout,
+		VerifyMember:  c.verifyMember,
 		Certificate:   requireValue(auth.NewNodeCertificate(issuer, id, time.Now())),
 		Logger:        slog.New(slog.DiscardHandler),
 	}))

@@ -42,6 +42,7 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 		m.rejectedConnections.Add(1)
 		return err
 	}
+	defer m.trackConnection(connection)()
 	m.redialNow(peer)
 	if err := connection.SetDeadline(time.Now().Add(receiveTimeout)); err != nil {
 		return err

@@ -169,6 +169,7 @@ func (m *Mesh) dialTLS(ctx context.Context, address string, config *tls.Config) 
 
 // useConnection sends until the connection fails or ctx is canceled, closes it, and returns the cause.
 func (l *peerSender) useConnection(ctx context.Context, connection *tls.Conn) error {
+	defer l.mesh.trackConnection(connection)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	// Closing the TCP connection interrupts a blocked write; closing the TLS one would write an alert.
 	context.AfterFunc(ctx, func() { connection.NetConn().Close() })

@@ -1,0 +1,48 @@
+package config
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// lastNodeIDFile, in the secrets directory, outlasts the deletion of a revoked node's key.
+const lastNodeIDFile = "last-node-id"
+
+// findLastIssuedID returns the highest ID in lastNodeIDFile and in the node certificates. Those of removed nodes count,
+// because running classes and clients may still name them.
+func (c *Cluster) findLastIssuedID() (lastID link.NodeID, err error) {
+	path := c.getSecretPath(lastNodeIDFile)
+	recorded, err := os.ReadFile(path)
+	if err == nil {
+		_, err = fmt.Sscanf(string(recorded), "%d", &lastID)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("read the highest issued node ID from %s: %w", path, err)
+	}
+	// The pattern is valid.
+	names, _ := fs.Glob(os.DirFS(c.SecretsDirectory), "*"+nodeFileExtension)
+	for _, name := range names {
+		certificate, err := tls.LoadX509KeyPair(c.getSecretPath(name), c.getSecretPath(name))
+		if err != nil {
+			continue
+		}
+		if id, err := auth.GetNodeID(certificate.Leaf); err == nil {
+			lastID = max(lastID, id)
+		}
+	}
+	return lastID, nil
+}
+
+func encodeLastNodeID(nodes []Node) []byte {
+	var lastID link.NodeID
+	for _, node := range nodes {
+		lastID = max(lastID, node.ID)
+	}
+	return fmt.Appendf(nil, "%d\n", lastID)
+}
