@@ -37,9 +37,12 @@ func Decode(file []byte) (image.Image, error) {
 
 // readOrientation returns 0 if the EXIF data of file is absent or damaged.
 func readOrientation(file []byte, format string) (orientation uint16) {
+	// This excludes arrays of pointers, with which a small file makes the library visit one directory thousands of times.
+	const maxTagSize = 4
 	_, _ = imagemeta.Decode(imagemeta.Options{
 		R:               bytes.NewReader(file),
 		ImageFormat:     map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG, "webp": imagemeta.WebP}[format],
+		LimitTagSize:    maxTagSize,
 		Sources:         imagemeta.EXIF,
 		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Namespace == "IFD0" && tag.Tag == "Orientation" },
 		HandleTag: func(tag imagemeta.TagInfo) error {

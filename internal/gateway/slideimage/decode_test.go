@@ -12,6 +12,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestPNGIsTurnedUpright(t *testing.T) {
@@ -71,5 +72,33 @@ func TestSmallFileThatCausesMuchWorkIsRefused(t *testing.T) {
 		if _, err := Convert(test.file); !errors.Is(err, test.expected) {
 			t.Errorf("%s: error = %v, expected %v", name, err, test.expected)
 		}
+	}
+}
+
+func TestEXIFPointerArrayDoesNotMultiplyTheWork(t *testing.T) {
+	const headerSize, pointerCount, arrayOffset, tagCount = 33, 2500, 38, 65535
+	chunk := slices.Concat(
+		[]byte("eXIfMM\x00\x2A\x00\x00\x00\x08\x00\x02\x01\x4A\x00\x04"),
+		binary.BigEndian.AppendUint64(nil, pointerCount<<32|arrayOffset),
+		[]byte("\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00\x00\x00\x00\x00"),
+		bytes.Repeat(binary.BigEndian.AppendUint32(nil, arrayOffset+4*pointerCount), pointerCount),
+		bytes.Repeat([]byte{0xFF}, 2+12*tagCount))
+	plain := encodeFile(t, png.Encode, newPage(80, 60))
+	file := slices.Concat(plain[:headerSize], binary.BigEndian.AppendUint32(nil, uint32(len(chunk)-4)), chunk)
+	orientations := make(chan uint16, 1)
+	go func() {
+		// One visit of every pointer takes several seconds.
+		for range 20 {
+			readOrientation(file, "png")
+		}
+		orientations <- readOrientation(file, "png")
+	}()
+	select {
+	case orientation := <-orientations:
+		if orientation != 6 {
+			t.Errorf("orientation = %d, expected 6", orientation)
+		}
+	case <-time.After(10 * time.Second):
+		t.Error("readOrientation has not returned after 10 s")
 	}
 }
