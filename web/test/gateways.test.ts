@@ -51,3 +51,23 @@ test("the page's own gateway is a fallback after another has answered the join",
     endClass({ gatewayUrl: "http://closed", fallbackGatewayUrls, token: "", className: "physics" }),
   );
 });
+
+for (const isFrozen of [true, false]) {
+  test(`a long upload ${isFrozen ? "fails at a frozen" : "continues at a responsive"} gateway`, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    t.mock.method(globalThis, "fetch", async (_: URL, { method, signal }: RequestInit) => {
+      if (method !== "PUT" && !isFrozen) return Response.json({});
+      return new Promise((_, reject) => signal?.addEventListener("abort", () => reject(signal.reason)));
+    });
+    let errorName: string | undefined;
+    const slides = new SlideStore({ gatewayUrl: "http://gateway" }, { token: "" }, "physics", 7, "3");
+    slides.setSlide(1, new Blob()).catch((error) => {
+      errorName = error.name;
+    });
+    for (let second = 0; second < 120; second++) {
+      await setImmediate();
+      t.mock.timers.tick(1000);
+    }
+    assert.equal(errorName, isFrozen ? "TimeoutError" : undefined);
+  });
+}

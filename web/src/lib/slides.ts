@@ -2,7 +2,7 @@
 
 import type { Slide } from "../shared/types";
 import { fetchAuthorized, type Tokens } from "./authorization";
-import { type Gateways, selectGateway } from "./gateways";
+import { type Gateways, runWhileResponsive, selectGateway } from "./gateways";
 import { getApiUrl } from "./join";
 
 export class SlideStore {
@@ -25,15 +25,18 @@ export class SlideStore {
    * Only the teacher's newest session may call it. A refusal is a JoinError, and repeating the call is safe.
    */
   async setSlide(page: number, image: Blob, signal?: AbortSignal): Promise<Slide> {
-    return (await this.#sendRequest(page, { method: "PUT", body: image, signal: signal ?? null })).json();
+    return this.#sendRequest(page, { method: "PUT", body: image }, signal);
   }
 
   async removeSlide(page: number): Promise<void> {
     await this.#sendRequest(page, { method: "DELETE" });
   }
 
-  async #sendRequest(page: number, options: RequestInit): Promise<Response> {
+  async #sendRequest(page: number, options: RequestInit, signal?: AbortSignal) {
     const path = `${this.#classPath}/pages/${page}/slide?id=${this.#classId}&session=${this.#sessionId}`;
-    return fetchAuthorized(getApiUrl(await selectGateway(this.#gateways), path), this.#tokens, options);
+    const gatewayUrl = await selectGateway(this.#gateways);
+    const readJson = async (signal: AbortSignal) =>
+      (await fetchAuthorized(getApiUrl(gatewayUrl, path), this.#tokens, { ...options, signal })).json();
+    return runWhileResponsive(gatewayUrl, readJson, signal);
   }
 }
