@@ -65,7 +65,8 @@ type Options struct {
 	OnPage     func(page *PageImage)
 	// OnSlide supplies each slide's image once, so keep it. A prefetched image comes just before its page is first shown, or
 	// earlier to the teacher. Others come later, because no page turn waits. Only the teacher gets one before a scheduled class
-	// starts. It is a JPEG, PNG or WebP file. Without this callback no image is fetched.
+	// starts. It is a JPEG, PNG or WebP file. Without this callback no image is fetched. A restore can give an ID to another
+	// image, so after a rejoin each image comes again, and replaces the earlier one.
 	OnSlide func(id SlideID, image []byte)
 	// OnEncryptedSlide, with OnSlide, lets a proxy pass on the prefetch. It supplies an image that has arrived before its key,
 	// which is the image's SHA-256 digest. The cipher is AES-256-CTR from counter 0. Do not modify the bytes.
@@ -238,7 +239,12 @@ func (c *Client) SetVideoPreference(preference VideoPreference) error {
 // teacher may call it. It works without floor control. The change is in Status.PendingMutes until a core enforces it,
 // which Options.OnMutes then reports. Close discards a pending change.
 func (c *Client) SetMuted(user UserID, isMuted bool) error {
-	refusal, err := callForValue(c, func(now Instant) error { return c.participant.SetMuted(now, user, isMuted) })
+	refusal, err := callForValue(c, func(now Instant) error {
+		if phase, _ := c.watchPhase(); phase == PhaseEnded {
+			return ErrClassEnded
+		}
+		return c.participant.SetMuted(now, user, isMuted)
+	})
 	return cmp.Or(err, refusal)
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -29,8 +28,6 @@ const (
 	ReleaseTeacherAway = class.ReleaseTeacherAway
 )
 
-var errNoGateway = errors.New("a client that Connect returned has no gateway")
-
 // StartClass starts a class that has a scheduled start. Until then the teacher's frames are not sent.
 func (c *Client) StartClass(ctx context.Context) error {
 	return c.submitCommand(ctx, class.RequestStart, "")
@@ -38,9 +35,6 @@ func (c *Client) StartClass(ctx context.Context) error {
 
 // EndClass ends the class for everyone. Only the teacher may call it.
 func (c *Client) EndClass(ctx context.Context) error {
-	if c.gateways == nil {
-		return errNoGateway
-	}
 	return c.callGateway(ctx, func(gateway *api.Client) error { return gateway.EndClassByID(ctx, c.class.Name, c.class.ID) })
 }
 

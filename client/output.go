@@ -77,6 +77,7 @@ func (o output) handleSlide(_ Instant, id SlideID, image []byte) {
 }
 
 func (o output) HandleMutes(_ Instant, muted [SlotCount]bool) {
+	o.client.rejoin.reportedMutes = muted
 	if callback := o.client.options.OnMutes; callback != nil {
 		o.queueCallback(func() { callback(muted) })
 	}

@@ -54,3 +54,17 @@ func TestRequestWaitsThroughPendingAnswer(t *testing.T) {
 		t.Errorf("answer = %+v with %d requests waiting, expected only the final answer", answer, len(c.answers))
 	}
 }
+
+func TestRejoinReportsTheEndOfEarlierMutes(t *testing.T) {
+	var reported [SlotCount]bool
+	c := newDetachedClient(t, Options{OnMutes: func(muted [SlotCount]bool) { reported = muted }})
+	c.rejoin.reply = &JoinReply{}
+	output{c}.HandleMutes(1, [SlotCount]bool{1: true})
+	c.finishRejoin(&JoinReply{})
+	for len(c.callbacks) > 0 {
+		(<-c.callbacks)()
+	}
+	if reported[1] {
+		t.Error("slot 1 is muted after the rejoin, although the new session has reported no mute")
+	}
+}

@@ -32,6 +32,8 @@ type rejoinState struct {
 	fingerprint  Fingerprint
 	video        VideoPreference
 	isInProgress bool
+	// reportedMutes is the last argument of Options.OnMutes.
+	reportedMutes [SlotCount]bool
 }
 
 // startRejoin reports whether a session that has ended will be replaced. A teacher's is not, because it could take the class
@@ -80,5 +82,9 @@ func (c *Client) finishRejoin(reply *JoinReply) {
 	c.identity.Session, c.class.LogEpoch = reply.Identity.Session, reply.Class.LogEpoch
 	c.mutex.Unlock()
 	*c.rejoin.reply = *reply
+	// The new participant reports only differences from a stage without mutes.
+	if unmuted := [SlotCount]bool{}; c.rejoin.reportedMutes != unmuted {
+		output{c}.HandleMutes(0, unmuted)
+	}
 	c.startParticipant()
 }

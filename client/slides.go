@@ -11,7 +11,7 @@ import (
 // BoardSetSlide is the BoardOperationKind of the event that SetSlide and RemoveSlide cause.
 const BoardSetSlide = class.BoardSetSlide
 
-// ErrNoGateway is the error of SetSlide and RemoveSlide on a client that Connect has created.
+// ErrNoGateway is the error of SetSlide, RemoveSlide and EndClass on a client that Connect has created.
 var ErrNoGateway = errors.New("the client has no gateway URL and token, because it was not created by Join")
 
 // SetSlide uploads file, a JPEG, PNG or WebP image, as the slide of page, and returns once that is durable.
@@ -19,7 +19,7 @@ var ErrNoGateway = errors.New("the client has no gateway URL and token, because 
 // *GatewayError, and repeating the call is safe.
 func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide, error) {
 	var stored api.Slide
-	err := c.callSlideGateway(ctx, func(gateway *api.Client) (err error) {
+	err := c.callGateway(ctx, func(gateway *api.Client) (err error) {
 		stored, err = gateway.SetSlideByID(ctx, c.class.Name, c.class.ID, page, file)
 		return err
 	})
@@ -28,16 +28,5 @@ func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide,
 
 // RemoveSlide is SetSlide with no image.
 func (c *Client) RemoveSlide(ctx context.Context, page uint16) error {
-	return c.callSlideGateway(ctx, func(gateway *api.Client) error { return gateway.RemoveSlide(ctx, c.class.Name, c.class.ID, page) })
-}
-
-func (c *Client) callSlideGateway(ctx context.Context, call func(gateway *api.Client) error) error {
-	switch phase, _ := c.watchPhase(); {
-	case c.gateways == nil:
-		return ErrNoGateway
-	case phase == PhaseEnded:
-		return ErrClassEnded
-	default:
-		return c.callGateway(ctx, call)
-	}
+	return c.callGateway(ctx, func(gateway *api.Client) error { return gateway.RemoveSlide(ctx, c.class.Name, c.class.ID, page) })
 }

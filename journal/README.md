@@ -175,3 +175,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [End class never tried the page's own gateway after a hedged join](own-gateway-as-fallback.md)
 - [The undo of an eraser's sweep silenced the teacher](undo-of-sweep-blocks-audio.md)
 - [K60, in part: the checker excused more than the targets do](k60-exemptions.md)
+- [A replaced teacher's client changed slides and ended the class](replaced-client-writes.md)
+- [A Go client reported an old mute after its rejoin](mutes-after-rejoin.md)
+- [A revoked gateway kept its control connections](revoked-node-id.md)
+- [Two small PNG files blocked every class's uploads](exif-pointer-arrays.md)
+- [An upload waited for a frozen gateway for good](upload-at-frozen-gateway.md)

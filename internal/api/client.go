@@ -23,6 +23,8 @@ type Client struct {
 	HTTPClient *http.Client
 	// AdminToken authorizes every method but Join and GetHealth.
 	AdminToken string
+	// TeacherSession, if not 0, makes a change of a slide and EndClassByID fail once a newer session has taken over.
+	TeacherSession uint64
 }
 
 // Join exchanges a token for a ticket and a list of nodes.

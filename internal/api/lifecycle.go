@@ -90,5 +90,6 @@ func (c *Client) GetClassInfo(ctx context.Context, name string) (info ClassInfo,
 
 // EndClassByID is EndClass that spares a newer class with name. AdminToken may also be the token of the class's teacher.
 func (c *Client) EndClassByID(ctx context.Context, name string, id class.ID) error {
-	return c.sendRequest(ctx, http.MethodDelete, fmt.Sprintf("%s/%s?id=%d", ClassesPath, escapeSegment(name), id), nil, &struct{}{})
+	path := fmt.Sprintf("%s/%s?id=%d&session=%d", ClassesPath, escapeSegment(name), id, c.TeacherSession)
+	return c.sendRequest(ctx, http.MethodDelete, path, nil, &struct{}{})
 }

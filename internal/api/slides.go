@@ -16,8 +16,8 @@ type Slide struct {
 	Size   int           `json:"size"`
 }
 
-func getSlidePath(className string, id class.ID, page uint16) string {
-	return fmt.Sprintf("%s/%s/pages/%d/slide?id=%d", ClassesPath, escapeSegment(className), page, id)
+func (c *Client) getSlidePath(className string, id class.ID, page uint16) string {
+	return fmt.Sprintf("%s/%s/pages/%d/slide?id=%d&session=%d", ClassesPath, escapeSegment(className), page, id, c.TeacherSession)
 }
 
 // SetSlide stores file, a JPEG, PNG or WebP image, as the slide of page. AdminToken may be the teacher's token.
@@ -27,11 +27,11 @@ func (c *Client) SetSlide(ctx context.Context, className string, page uint16, fi
 
 // SetSlideByID is SetSlide that spares another class with className, unless id is 0.
 func (c *Client) SetSlideByID(ctx context.Context, className string, id class.ID, page uint16, file []byte) (slide Slide, err error) {
-	err = c.sendBytes(ctx, http.MethodPut, getSlidePath(className, id, page), "application/octet-stream", file, &slide)
+	err = c.sendBytes(ctx, http.MethodPut, c.getSlidePath(className, id, page), "application/octet-stream", file, &slide)
 	return slide, err
 }
 
 // RemoveSlide is SetSlideByID with no image.
 func (c *Client) RemoveSlide(ctx context.Context, className string, id class.ID, page uint16) error {
-	return c.sendRequest(ctx, http.MethodDelete, getSlidePath(className, id, page), nil, &struct{}{})
+	return c.sendRequest(ctx, http.MethodDelete, c.getSlidePath(className, id, page), nil, &struct{}{})
 }

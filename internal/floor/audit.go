@@ -31,6 +31,8 @@ var exclusionActions = map[class.RequestKind]AuditAction{
 type Actor struct {
 	User class.UserID `cbor:"1,keyasint,omitempty"`
 	Role string       `cbor:"2,keyasint,omitempty"`
+	// Session is the teacher's session that a request to end the class names, or 0.
+	Session uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // AuditRecord is written by the log entry that carries out its action.

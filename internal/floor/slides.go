@@ -134,7 +134,7 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 	if c.head.Ended {
 		return SlideProgress{}, class.RefusalClassEnded
 	}
-	if write.Session != 0 && write.Session < c.teacherSession {
+	if c.hasNewerTeacher(write.Session) {
 		return SlideProgress{}, class.RefusalForbidden
 	}
 	if len(c.unstamped) >= MaxUnstampedCount {

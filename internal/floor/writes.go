@@ -156,10 +156,17 @@ func (c *classState) applyFencedCommand(call *routedCommand, output Output) {
 			return c.applyNodeExclusion(command, output).Refusal
 		case kind == class.RequestDeleteAttendance:
 			return c.deleteContent(command, output).Refusal
+		case c.hasNewerTeacher(command.Actor.Session) && !c.head.Ended:
+			return class.RefusalForbidden
 		case command.ExpectedLifecycle != nil && *command.ExpectedLifecycle != c.head.Lifecycle && !c.head.Ended:
 			return class.RefusalInvalid
 		}
 		c.applyNodeRequest(command, output)
 		return 0
 	}))
+}
+
+// hasNewerTeacher reports whether a teacher has taken over from the session that a gateway's write names, unless that is 0.
+func (c *classState) hasNewerTeacher(session uint64) bool {
+	return session != 0 && session < c.teacherSession
 }

@@ -269,6 +269,9 @@ func (g *Gateway) listClasses(ctx context.Context) (api.ClassList, error) {
 
 func (g *Gateway) endClass(ctx context.Context, name string, id class.ID) error {
 	found, err := g.config.Directory.EndClass(ctx, name, id)
+	if errors.Is(err, floorclient.RefusedError{Refusal: class.RefusalForbidden}) {
+		return describeWriteError(name, err)
+	}
 	if err != nil {
 		return newUnavailableError(err)
 	}

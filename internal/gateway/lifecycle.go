@@ -124,5 +124,14 @@ func (g *Gateway) deleteClass(ctx context.Context, request *http.Request) (any, 
 	if err != nil {
 		return nil, err
 	}
-	return struct{}{}, g.endClass(ctx, request.PathValue("name"), class.ID(id))
+	actor := GetActor(ctx)
+	actor.Session, err = parseSession(request)
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, g.endClass(context.WithValue(ctx, actorKey{}, actor), request.PathValue("name"), class.ID(id))
+}
+
+func parseSession(request *http.Request) (uint64, error) {
+	return parseParameter(request, "session", 64, "the session of a join reply")
 }

@@ -61,6 +61,7 @@ paths:
     delete:
       operationId: endClass
       summary: End a class. Its teacher may call it too
+      parameters: [$ref: "#/components/parameters/Session"]
       security: [admin: [], person: []]
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
@@ -101,7 +102,7 @@ paths:
       - $ref: "#/components/parameters/Name"
       - $ref: "#/components/parameters/ClassID"
       - {name: page, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 1023}}
-      - {name: session, in: query, schema: {type: string}, description: "The session of the join reply. The change is forbidden once a newer teacher's session has taken over"}
+      - $ref: "#/components/parameters/Session"
     put:
       operationId: setSlide
       summary: Store a JPEG, PNG or WebP image of at most 25 MiB under the strokes of a page. The class's teacher may call it too
@@ -200,6 +201,7 @@ components:
     admin: {type: http, scheme: bearer, bearerFormat: JWT, description: A token with role admin}
     person: {type: http, scheme: bearer, bearerFormat: JWT, description: A token for a class}
   parameters:
+    Session: {name: session, in: query, schema: {type: string}, description: "The session of the join reply. The change is forbidden once a newer teacher's session has taken over"}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     ClassID: {name: id, in: query, description: Selects one of the classes with the same name, schema: {type: integer}}
     User: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/User"}}

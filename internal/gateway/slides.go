@@ -85,7 +85,7 @@ func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (api.Cla
 		return api.Class{}, floor.SlideWrite{}, newError(http.StatusBadRequest, api.CodeInvalidRequest,
 			"page is %q, expected an integer from 0 to %d", request.PathValue("page"), class.MaxPageCount-1)
 	}
-	session, err := parseParameter(request, "session", 64, "the session of a join reply")
+	session, err := parseSession(request)
 	if err != nil {
 		return api.Class{}, floor.SlideWrite{}, err
 	}

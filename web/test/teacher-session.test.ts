@@ -36,7 +36,7 @@ test("a teacher's sessions", browserTestOptions, async (t) => {
     assert.equal(await teacher.readText(".page-label"), "Page 1 of 2");
   });
 
-  await t.test("the upload of a replaced device is refused", async () => {
+  await t.test("the upload and End class of a replaced device are refused", async () => {
     const upload = interceptUpload(teacher);
     await teacher.addSlides(photo);
     const route = await upload;
@@ -46,6 +46,10 @@ test("a teacher's sessions", browserTestOptions, async (t) => {
     teacher = await fixture.enterClass("teacher", "teacher", { isUnobserved: true });
     await route.continue();
     assert.equal((await route.request().response())?.status(), 403);
+    await replaced.waitUntilText(".notice", /solution.jpg/);
+    const end = replaced.page.waitForResponse((response) => response.request().method() === "DELETE");
+    await replaced.clickAndConfirm("End class");
+    assert.equal((await end).status(), 403);
     await replaced.close();
   });
 

@@ -70,9 +70,12 @@ export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> 
   };
 }
 
-/** Ends the class for everyone. Only its teacher may call it, and repeating the call is safe. */
-export async function endClass(options: ClassOptions): Promise<void> {
-  await requestClass(options, "DELETE", "", CHANGE_TIMEOUT_MS);
+/**
+ * Ends the class for everyone. Only its teacher may call it, and repeating the call is safe.
+ * With the `id` of a Session, it is refused once a newer teacher's session has taken over.
+ */
+export async function endClass(options: ClassOptions, sessionId?: string): Promise<void> {
+  await requestClass(options, "DELETE", sessionId ? `?session=${sessionId}` : "", CHANGE_TIMEOUT_MS);
 }
 
 /** Returns a CSV file. Spreadsheets expect semicolons where the browser's language writes a decimal comma. */

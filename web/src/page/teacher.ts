@@ -124,7 +124,7 @@ export class TeacherControls implements RoleControls {
       if (this.#upload.problemCount > problemCount && !this.hasUnsavedChanges())
         return notices.showMessage("end", getString("end.uploadFailed"));
       notices.show("end", getString("end.pending"));
-      await endClass(this.#link);
+      await endClass(this.#link, this.#session.id);
       // A session without a connection would not learn of the end.
       this.#room.handleClassEnd();
     }).catch((error) => notices.showMessage("end", getString("end.failed", { reason: describeError(error) })));
