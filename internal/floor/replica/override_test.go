@@ -57,3 +57,32 @@ func TestRepeatedOverrideOmitsAReplicaThatHasDiedSinceTheFirst(t *testing.T) {
 	c.forceRecovery(2)
 	c.enterNewLogEpoch()
 }
+
+func TestOverrideKeepsTheNewestLogThroughRestarts(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range [][]link.NodeID{{1}, {1, 3, 4, 5}} {
+		c := newTestCluster(t, 34, 5, 0)
+		c.killNode(5)
+		teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+		teacher.requireAccepted(newDraw(1))
+		for _, id := range []link.NodeID{2, 3, 4} {
+			c.restartEmpty(id)
+		}
+		c.startNode(5)
+		c.kernel.RunFor(time.Second)
+		c.forceRecovery(2)
+		c.waitUntil(2*forceDelay, "admission", func() bool { return c.getShardStatus(2).State == StateCatchingUp })
+		for _, id := range restarted {
+			if c.killNode(id); id != 1 {
+				c.startNode(id)
+			}
+		}
+		c.kernel.RunFor(3 * forceDelay)
+		c.startNode(1)
+		c.enterNewLogEpoch()
+		teacher.requireAccepted(newDraw(2))
+		if strokes := c.cores[0].listStrokeIDs(); !slices.Equal(strokes, []uint64{1, 2}) {
+			t.Errorf("after restarts of %v, strokes = %v, expected 1 and 2", restarted, strokes)
+		}
+	}
+}

@@ -59,6 +59,8 @@ type recoveryReport struct {
 	// Marker is the committed entry that admitted the replica, which it may not hold yet.
 	Marker      logPosition `cbor:"10,keyasint,omitzero"`
 	UnixSeconds uint32      `cbor:"11,keyasint,omitempty"`
+	// AnsweringPeers is recovery.answeringPeers during an override. A replica that has restarted since its start has no other source.
+	AnsweringPeers []link.NodeID `cbor:"12,keyasint,omitempty"`
 }
 
 // recovery makes a restart safe whatever the disk holds. An old disk looks healthy, so after every start
@@ -95,7 +97,7 @@ type recovery struct {
 
 	// commandedUntil is set on the node that got the operator's command, and the others on every replica.
 	commandedUntil, forcedFrom, forcedUntil timeline.Instant
-	// answeringPeers were not silent at the start of the override, which therefore does not omit them.
+	// answeringPeers have answered since shortly before the override, which therefore does not omit them.
 	answeringPeers []link.NodeID
 
 	// markers holds the last marker that this replica proposed, as a leader, for each peer.
@@ -158,11 +160,16 @@ func (r *recovery) sendQuery(peer link.NodeID) {
 // newReport includes what is not durable yet, because a leader has already sent that to its followers.
 func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recoveryReport {
 	g := r.group
-	return &recoveryReport{
+	report := &recoveryReport{
 		Query: query, Incarnation: g.node.incarnation, Term: g.hardState.GetTerm(), Position: g.lastPosition,
 		HasLostData: r.hasLostData, IsForced: now < r.commandedUntil, HasQuorum: g.election.hasQuorum(now),
 		IsRestored: r.isRestored, Marker: r.marker, UnixSeconds: g.capacity.observeConditions().UnixSeconds,
 	}
+	// A replica that has caught up sends no queries, and so does not know who answers.
+	if report.IsForced && !r.isCaughtUp {
+		report.AnsweringPeers = r.answeringPeers
+	}
+	return report
 }
 
 func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *recoveryQuery) {
@@ -213,6 +220,9 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 	if report.IsForced {
 		r.startOverride(now)
 	}
+	if !slices.Contains(r.answeringPeers, peer) {
+		r.answeringPeers = append(r.answeringPeers, peer)
+	}
 	switch {
 	case report.IsMarker:
 		if !r.isAdmitted {
@@ -257,13 +267,13 @@ func (r *recovery) renewOverride(now timeline.Instant) {
 }
 
 func (r *recovery) isForced(now timeline.Instant) bool {
+	lacksReport := func(id link.NodeID) bool { return id != r.group.node.config.Self && r.reports[id] == nil }
 	for _, report := range r.reports {
-		if report.HasQuorum {
+		if report.HasQuorum || slices.ContainsFunc(report.AnsweringPeers, lacksReport) {
 			return false
 		}
 	}
-	return now >= r.forcedFrom && now < r.forcedUntil &&
-		!slices.ContainsFunc(r.answeringPeers, func(peer link.NodeID) bool { return r.reports[peer] == nil })
+	return now >= r.forcedFrom && now < r.forcedUntil && !slices.ContainsFunc(r.answeringPeers, lacksReport)
 }
 
 func (r *recovery) evaluateReports(now timeline.Instant) {
