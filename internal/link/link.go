@@ -92,6 +92,8 @@ type Identity struct {
 	Session uint64
 	// Certificate is the start of the fingerprint to which the ticket is bound. A renewed ticket keeps it.
 	Certificate [16]byte
+	// KeyGeneration is no part of the ticket. It is that of the node which opened it, and changes when that node's key is replaced.
+	KeyGeneration uint32
 }
 
 // Address names a state machine in the cluster: a node, and a worker or service in its process.

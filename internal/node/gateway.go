@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
@@ -61,7 +62,14 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	if err != nil {
 		return role{}, err
 	}
-	p.handleReload = server.SetCluster
+	var keyGeneration uint32
+	p.handleReload = func(cluster *config.Cluster) {
+		server.SetCluster(cluster)
+		if current := p.keyGeneration.Load(); current != keyGeneration {
+			keyGeneration = current
+			endpoints.RevokeSessions()
+		}
+	}
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
 		switch port {
 		case directoryPort:

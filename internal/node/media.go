@@ -109,14 +109,15 @@ func startMediaServer[Stats any](
 		return nil, fmt.Errorf("bind media address: %w", err)
 	}
 	server, err := transport.Listen(transport.ServerConfig{
-		Node:        p.self.ID,
-		Address:     p.self.GetMediaListenAddress(),
-		WorkerCount: p.self.GetWorkerCount(),
-		Certificate: p.secrets.Certificate,
-		OpenTicket:  p.openTicket,
-		VerifyNode:  p.verifyNode,
-		IsMember:    p.isMember,
-		Resolve:     p.resolveNode,
+		Node:             p.self.ID,
+		Address:          p.self.GetMediaListenAddress(),
+		WorkerCount:      p.self.GetWorkerCount(),
+		Certificate:      p.secrets.Certificate,
+		OpenTicket:       p.openTicket,
+		VerifyNode:       p.verifyNode,
+		IsMember:         p.isMember,
+		GetKeyGeneration: p.keyGeneration.Load,
+		Resolve:          p.resolveNode,
 		NewPoller: func() (udp.Poller, error) {
 			poller, err := udp.NewPoller(udp.Options{WakeInterval: wakeInterval})
 			return tcp.WrapPoller(poller), err
@@ -185,6 +186,7 @@ func (m *mediaServer[Stats]) getRole(name config.Role) role {
 }
 
 func (p *process) openTicket(sealed string) (transport.Admission, error) {
+	keyGeneration := p.keyGeneration.Load()
 	ticket, err := p.secrets.Tickets.Open(sealed, time.Now())
 	if err != nil {
 		return transport.Admission{}, err
@@ -192,7 +194,7 @@ func (p *process) openTicket(sealed string) (transport.Admission, error) {
 	if node := ticket.Identity.Node; node != 0 && p.settings.Load().nodes[node] == nil {
 		return transport.Admission{}, fmt.Errorf("the ticket is that of node %d, which the cluster file lacks", node)
 	}
-	ticket.Identity.Certificate = ticket.Certificate
+	ticket.Identity.Certificate, ticket.Identity.KeyGeneration = ticket.Certificate, keyGeneration
 	return transport.Admission{
 		Identity:    ticket.Identity,
 		Fingerprint: ticket.Certificate,

@@ -50,6 +50,7 @@ type process struct {
 	handleReload    func(*config.Cluster)
 	reloadCount     atomic.Uint64
 	hasFailedReload atomic.Bool
+	keyGeneration   atomic.Uint32
 	queries         queryService
 }
 

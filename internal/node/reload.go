@@ -151,7 +151,7 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 		p.tokens.SetForeignKeys(secrets.ForeignTokenKeys...)
 	}
 	if secrets.Tickets != nil {
-		p.secrets.Tickets.AdoptKeys(secrets.Tickets)
+		p.adoptTicketKeys(secrets.Tickets)
 	}
 	next := newSettings(cluster, secrets)
 	p.settings.Store(next)

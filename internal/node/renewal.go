@@ -18,6 +18,10 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 		p.logger.Error("cannot renew a ticket", "class", identity.Class.ID, "error", err)
 		return nil
 	}
+	// This follows Seal, so that a replaced key's admission never gets a ticket of the new one.
+	if identity.KeyGeneration != p.keyGeneration.Load() {
+		return nil
+	}
 	notices := []wire.Notice{{Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket)}}
 	if identity.Role == link.RoleTeacher {
 		return notices

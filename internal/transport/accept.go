@@ -107,6 +107,7 @@ func (l *Loop) admitSession(username []byte) *connection {
 	c := &connection{
 		loop: l, kind: kindAccepted, socket: l.listener,
 		username: string(username), password: password, holder: getHolder(&admission.Identity),
+		keyGeneration: admission.Identity.KeyGeneration, isPerson: admission.Identity.Role != link.RoleNode,
 	}
 	owner := l.server.sessions.addSession(l.now, c)
 	switch owner {

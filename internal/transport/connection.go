@@ -58,6 +58,9 @@ type connection struct {
 	alertKeys   alertKeys
 	// credential is nil unless the peer is a node in another process.
 	credential *nodeCredential
+	// keyGeneration is that of the ticket if isPerson is set.
+	keyGeneration uint32
+	isPerson      bool
 
 	// username is the STUN USERNAME, "ticket:client fragment".
 	username string

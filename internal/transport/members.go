@@ -26,8 +26,13 @@ func (c *connection) recordCredential(node link.NodeID, verifyPeer func(chain []
 	}
 }
 
-// isRevoked reports whether the peer of the open connection c is a node that has left the cluster since its handshake.
+// isRevoked reports whether the peer of the open connection c is a node that has left the cluster since its handshake, or a person
+// whose ticket's key has been replaced.
 func (l *Loop) isRevoked(c *connection) bool {
-	return c.credential != nil && l.server != nil && l.server.config.IsMember != nil &&
-		!l.server.config.IsMember(c.credential.node, c.credential.fingerprint)
+	if l.server == nil {
+		return false
+	}
+	config := &l.server.config
+	return c.isPerson && config.GetKeyGeneration != nil && config.GetKeyGeneration() != c.keyGeneration ||
+		c.credential != nil && config.IsMember != nil && !config.IsMember(c.credential.node, c.credential.fingerprint)
 }
