@@ -13,7 +13,12 @@ and completes after it.
 An independent, model-run test then found that a revoked gateway kept its WHEP feeds, which use people's tickets. Such a ticket now names its
 gateway, and ends with that entry (`TestProxiedConnectionOfARevokedGatewayCloses`).
 
-**Cost.** Two map lookups a second for each connection between nodes. A relay holds the ticket key, so whoever controls it can make
-people's tickets until that key is retired, and a person's connection that is already open stays open.
+A model-run reading found that a relay, which holds the ticket key, can forge people's tickets and tokens. Such a connection outlived even the key's retirement,
+because every open connection was renewed with the new key. No node can tell it from a real one. So a reload that removes the key *in use* now ends every person's
+connection and every WHIP and WHEP session, and renews none. A rotation in three reloads never removes that key, and still closes nothing.
+Signing tickets by their issuer was rejected: the signature does not fit in an ICE username, and relays must be able to renew any ticket.
 
-**Test.** `TestConnectionToARevokedNodeCloses`.
+**Cost.** Two map lookups a second for each connection between nodes. After a revocation the operator must replace the key, and everybody must join again.
+A node that misses the reload of `key use` closes its people's connections at that of `key retire`.
+
+**Tests.** `TestConnectionToARevokedNodeCloses`, `TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne`.

@@ -27,6 +27,8 @@ type hostedClass struct {
 	// rank is this core's index in route.Cores.
 	rank      int
 	createdAt timeline.Instant
+	// replacedAt is when this core ceased to be one of the class, or 0.
+	replacedAt timeline.Instant
 	// newestSession is the highest of the people who have connected in the log epoch of route.
 	newestSession uint64
 	path          pathState

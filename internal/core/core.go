@@ -164,7 +164,9 @@ func (c *Core) Advance(now timeline.Instant) timeline.Instant {
 	c.sessions.Advance(now)
 	deadline := c.sendAliveMessages(now)
 	c.applyAttestedChanges(now)
-	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h.closeIfIdle(now) || h.closeIfRolledBack(now) })
+	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool {
+		return h.closeIfIdle(now) || h.closeIfRolledBack(now) || h.closeIfReplaced(now)
+	})
 	for _, hosted := range c.classes {
 		deadline = min(deadline, hosted.advance(now))
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
@@ -9,6 +10,9 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+// handoverTimeout bounds the time in which the people of a replaced core get the new cores and move there.
+const handoverTimeout = 3 * time.Second
 
 // sendAliveMessages returns the next deadline.
 func (c *Core) sendAliveMessages(now timeline.Instant) timeline.Instant {
@@ -85,12 +89,16 @@ func (c *Core) applyAttestedChanges(now timeline.Instant) {
 	}
 }
 
-// changeCores connects a hosted class to its new peers, or drops it if this core has lost its position.
+// changeCores connects a hosted class to its new peers, or gives it up if this core has lost its position.
 func (c *Core) changeCores(now timeline.Instant, change link.CoreChange) {
 	hosted := c.findClass(change.Class)
 	switch {
 	case hosted == nil || change.Generation == 0:
-	case change.Cores[hosted.rank] != c.config.Self:
+	case !slices.Contains(change.Cores[:], c.config.Self):
+		// The teacher may have no other node from which to learn of the change.
+		hosted.replacedAt, hosted.channel.IsIsolated = now, true
+		c.server.ChangeCores(now, hosted.channel, change)
+	case change.Cores[hosted.rank] != c.config.Self || hosted.replacedAt != 0:
 		hosted.closeClass(now)
 		c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h == hosted })
 	default:
@@ -98,4 +106,12 @@ func (c *Core) changeCores(now timeline.Instant, change link.CoreChange) {
 		hosted.upstream.ChangeCores(now, change.Cores)
 		c.server.ChangeCores(now, hosted.channel, change)
 	}
+}
+
+func (h *hostedClass) closeIfReplaced(now timeline.Instant) bool {
+	isDue := h.replacedAt != 0 && (len(h.people) == 0 || now.Sub(h.replacedAt) > handoverTimeout)
+	if isDue {
+		h.closeClass(now)
+	}
+	return isDue
 }

@@ -50,9 +50,9 @@ type admissionState struct {
 	announceAt   timeline.Instant
 	cores        link.Cores
 	id           class.ID
-	// coresNotice is the chunk that names cores, or nil if they are the class's first.
-	coresNotice []byte
-	visits      VisitRecorder
+	// generation is that of cores.
+	generation uint32
+	visits     VisitRecorder
 }
 
 // admitPerson lists a new connection, and dismisses it or the person's older sessions.
@@ -78,7 +78,7 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 	}
 	s.dismissOlderSessions(now, person, newest)
 	s.announceSession(now, subscriber)
-	subscriber.queueCoresNotice()
+	s.queueCoresNotice(subscriber)
 }
 
 func (s *Server) removePerson(subscriber *Subscriber) {
@@ -145,6 +145,8 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 	s.announceSession(now, subscriber)
 	if subscriber.Feed.IsActive() {
 		s.Renew(subscriber)
+	} else if subscriber.isTeacherAtRelay() {
+		s.queueCoresNotice(subscriber)
 	}
 	return true
 }

@@ -13,19 +13,11 @@ import (
 func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change link.CoreChange) {
 	channel.SignAttestation(wire.NewCoresAttestation(change))
 	s.disconnectChangedPeers(now, channel, change.Cores)
-	notice := wire.Notice{Generation: change.Generation}
-	for _, core := range change.Cores {
-		endpoint := wire.Endpoint{Node: core}
-		if core != 0 && s.Admission.GetEndpoint != nil {
-			endpoint = s.Admission.GetEndpoint(core)
-		}
-		notice.Cores = append(notice.Cores, endpoint)
-	}
-	channel.admissionState.cores, channel.admissionState.coresNotice = change.Cores, wire.AppendNotice(nil, &notice)
+	channel.admissionState.cores, channel.admissionState.generation = change.Cores, change.Generation
 	for _, subscriber := range s.subscribers {
 		if subscriber.channel == channel && subscriber.Identity.Role != link.RoleNode {
 			subscriber.Identity.Class.Cores = change.Cores
-			subscriber.queueCoresNotice()
+			s.queueCoresNotice(subscriber)
 			if subscriber.scheduleRenewal(now); subscriber.Identity.Role == link.RoleTeacher {
 				s.Wake(now, subscriber)
 			}
@@ -44,9 +36,23 @@ func (s *Server) disconnectChangedPeers(now timeline.Instant, channel *Channel, 
 	}
 }
 
-// queueCoresNotice does nothing in a class that has its first cores.
-func (s *Subscriber) queueCoresNotice() {
-	if notice := s.channel.admissionState.coresNotice; notice != nil && !s.isDismissed {
-		s.Session.QueueChunk(stream.MessageQueue, notice, stream.OriginBulk)
+// queueCoresNotice does nothing in a class that has its first cores, except for a teacher at a relay, who is searching for them.
+func (s *Server) queueCoresNotice(subscriber *Subscriber) {
+	state := &subscriber.channel.admissionState
+	if subscriber.isDismissed || state.generation == 0 && (!subscriber.isTeacherAtRelay() || s.Admission.GetEndpoint == nil) {
+		return
 	}
+	notice := wire.Notice{Generation: state.generation}
+	for _, core := range state.cores {
+		endpoint := wire.Endpoint{Node: core}
+		if core != 0 && s.Admission.GetEndpoint != nil {
+			endpoint = s.Admission.GetEndpoint(core)
+		}
+		notice.Cores = append(notice.Cores, endpoint)
+	}
+	subscriber.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, &notice), stream.OriginBulk)
+}
+
+func (s *Subscriber) isTeacherAtRelay() bool {
+	return s.Identity.Role == link.RoleTeacher && s.channel.ingest == nil
 }

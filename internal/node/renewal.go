@@ -8,8 +8,8 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// renewAdmission returns a ticket sealed with the current key, and relays from the current cluster
-// file. It needs no gateway, so renewals go on while the control plane is down.
+// renewAdmission returns a ticket sealed with the current key, and relays and the cores' addresses from the current
+// cluster file. It needs no gateway, so renewals go on while the control plane is down.
 func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
 		Identity: *identity, Expiry: time.Now().Add(auth.TicketLifetime), Certificate: identity.Certificate,
@@ -23,8 +23,8 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 		return nil
 	}
 	notices := []wire.Notice{{Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket)}}
-	if identity.Role == link.RoleTeacher {
-		return notices
+	for _, core := range identity.Class.Cores {
+		notices[0].Cores = append(notices[0].Cores, p.getEndpoint(core))
 	}
 	current := p.settings.Load()
 	var relays []wire.Endpoint

@@ -34,7 +34,7 @@ type Notice struct {
 	Ticket, Password string
 	// Relays lists current relays that the person can connect to.
 	Relays []Endpoint
-	// Cores replaces the class's link.Cores, position by position, if Generation is higher than any before.
+	// Cores replaces the class's link.Cores, position by position, if Generation is higher than any before. Its addresses always apply.
 	Generation uint32
 	Cores      []Endpoint
 }
@@ -50,7 +50,7 @@ type Endpoint struct {
 // AppendNotice appends a ChunkNotice.
 func AppendNotice(dst []byte, notice *Notice) []byte {
 	body := codec.AppendBytes(codec.AppendBytes([]byte{byte(notice.Dismissal)}, notice.Ticket), notice.Password)
-	if body = appendEndpoints(body, notice.Relays); notice.Generation > 0 {
+	if body = appendEndpoints(body, notice.Relays); len(notice.Cores) > 0 {
 		body = appendEndpoints(codec.AppendUint(body, notice.Generation), notice.Cores)
 	}
 	return AppendBody(dst, ChunkNotice, body)
@@ -89,7 +89,7 @@ func DecodeNotice(body []byte) (Notice, error) {
 	notice.Relays = readEndpoints(&r, MaxNoticeRelayCount)
 	if r.Len() > 0 {
 		notice.Generation, notice.Cores = uint32(r.ReadUint(math.MaxUint32)), readEndpoints(&r, link.MaxCoreCount)
-		if notice.Generation == 0 || len(notice.Cores) != link.MaxCoreCount {
+		if len(notice.Cores) != link.MaxCoreCount {
 			r.Fail()
 		}
 	}

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// attestReplacement tells secondCore alone that a core which does not run has replaced firstCore.
-func (c *cluster) attestReplacement() {
-	attestation := wire.NewCoresAttestation(link.CoreChange{Generation: 1, Cores: link.Cores{thirdCore, secondCore}})
-	raw := connectRaw(c.addClient(link.RoleNode, "", cleanLink), secondCore)
+// attestReplacement tells only node that the class has these cores.
+func (c *cluster) attestReplacement(node link.NodeID, cores link.Cores) {
+	attestation := wire.NewCoresAttestation(link.CoreChange{Generation: 1, Cores: cores})
+	raw := connectRaw(c.addClient(link.RoleNode, "", cleanLink), node)
 	raw.sendChunks(wire.AppendAttestation(nil, &attestation))
 	c.RunFor(time.Second)
 	raw.process.Kill()
@@ -38,7 +39,7 @@ func TestReplacedCoreServesItsSideOfAPartitionUntilThatEnds(t *testing.T) {
 			c.cutOffNodes(true, firstCore, firstRelay)
 			c.setPartition(true, teacher.process, secondCore, secondRelay)
 			c.RunFor(3 * time.Second)
-			c.attestReplacement()
+			c.attestReplacement(secondCore, link.Cores{thirdCore, secondCore})
 			interruptClass(s)
 			c.setPartition(true, s.teacher.process, secondCore, secondRelay)
 			c.RunFor(5 * time.Second)
@@ -52,4 +53,17 @@ func TestReplacedCoreServesItsSideOfAPartitionUntilThatEnds(t *testing.T) {
 			s.teacher.failIf(s.teacher.getNode() != secondCore, "stays at the replaced core", s.teacher.getNode())
 		})
 	}
+}
+
+func TestReplacedCoreGivesItsTeacherTheNewCores(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasThirdCore: true})
+	c.route.Cores = link.Cores{firstCore}
+	teacher := c.joinWithConfig(link.RoleTeacher, "teacher", cleanLink, participant.Config{})
+	viewer := c.joinStudents(1, cleanLink)[0]
+	c.RunFor(2 * time.Second)
+	c.attestReplacement(firstCore, link.Cores{thirdCore})
+	c.RunFor(3 * time.Second)
+	teacher.failIf(teacher.getNode() != thirdCore, "is not at the new core", teacher.getNode())
+	viewer.checkHears(teacher)
+	viewer.checkNoTeacherAudioLost()
 }

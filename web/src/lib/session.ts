@@ -291,9 +291,12 @@ export class Session {
       case "renewal":
         if (report.ticket !== "") this.#admission.credentials = { ticket: report.ticket, password: report.password };
         for (const endpoint of [...report.relays, ...report.cores]) {
+          if (endpoint.address === "") continue;
           this.#admission.endpoints.set(endpoint.node, endpoint);
+          // A replaced core stays listed, because it is dialed again behind a partition.
+          const others = this.#admission.config.cores.filter((node) => node !== endpoint.node);
+          this.#admission.config.cores = report.cores.includes(endpoint) ? [...others, endpoint.node] : others;
         }
-        if (report.cores.length > 0) this.#admission.config.cores = report.cores.map((endpoint) => endpoint.node);
         return;
       case "setFrameSupply":
         this.#carrier.setFrameSupply(report.connectionId, report.isSupplying);

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
+)
+
+func TestConnectedTeacherLearnsTheNewAddressOfACore(t *testing.T) {
+	ctx, cluster, teacher := startClass(t)
+	cores := cluster.Config.GetNodes(config.RoleCore)
+	moved := cores[0]
+	requireSuccess(t, cluster.KillNode(moved.ID))
+	moved.MediaAddress = netip.AddrPortFrom(moved.MediaAddress.Addr().Next(), moved.MediaAddress.Port())
+	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
+	requireSuccess(t, cluster.StartNode(moved.ID))
+	requireSuccess(t, cluster.WaitUntilReady(ctx, moved.ID))
+	reloadNodes(t, cluster)
+	// A reload renews every person within three seconds.
+	time.Sleep(3 * time.Second)
+	requireSuccess(t, cluster.KillNode(cores[1].ID))
+	waitUntil(t, "the teacher uses the moved core", func() bool { return requireValue(teacher.GetStatus()).Node == moved.ID })
+	joinClass(t, cluster, "north", auth.RoleStudent, "student").waitForAudio(t, teacherAuthor)
+}
