@@ -17,7 +17,11 @@ hash every changed page again. Removing the `Restorer` would silence the speaker
 An independent, model-run test found that speakers then waited for the session's whole history: 21 s for 2 MiB at 1 Mbit/s. The teacher now gets a
 newer snapshot, with its bans and prompts, after every 64 KiB of events. A core starts from that one, and rebuilds the board from the older events afterwards.
 
-**Cost.** 8 bytes for each event toward the teacher, and a SHA-256 of each page that a teacher loads. Joiners wait for the upload of every stroke since the
-teacher's join, and after 32 MiB of events in one session they get no board until floor control returns. Nothing is recovered once the signing key is retired.
+The board itself still dated from the join. So after 32 MiB of events joiners got none, and an independent, model-run test of the operator's tools showed
+that nothing was recovered after a rotation of the ticket key. The teacher now loads the whole board again for a newer snapshot: after 16 MiB of events, and when
+the signatures' key changes. A signature's first byte names its key, and each renewal of the ticket brings a snapshot.
 
-**Tests.** `classtest/forged_state_test.go`.
+**Cost.** 8 bytes for each event toward the teacher, a snapshot a minute, and a SHA-256 of each page that a teacher loads. Signatures have 56 secret bits.
+Joiners wait for the upload of up to 16 MiB of strokes. After `key use`, the teacher needs as long as a joiner to get the board under the new key.
+
+**Tests.** `classtest/forged_state_test.go`, `TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession`, `TestTeacherRestoresTheClassAfterAKeyRotation`.

@@ -13,6 +13,7 @@ const renewalSpread = 2 * time.Second
 
 // Renew queues a fresh ticket and relay list for a person who has not been dismissed.
 func (s *Server) Renew(subscriber *Subscriber) {
+	subscriber.Feed.RequestSnapshotRenewal()
 	if s.Admission.Renew == nil || subscriber.isDismissed {
 		return
 	}

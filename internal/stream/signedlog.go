@@ -13,6 +13,10 @@ const (
 	restoreWindow = 128
 	// maxSignedEventsSize leaves a Restorer room for pages and repeated chunks.
 	maxSignedEventsSize = maxRestoredSize / 2
+	// From boardRenewalSize of events on, the board is loaded again, so that they can be discarded.
+	boardRenewalSize = maxSignedEventsSize / 2
+	// A signature's top byte identifies its key.
+	keyIDShift = 56
 )
 
 // signedPage is a completed transfer. fragment has no Data.
@@ -27,6 +31,11 @@ type signedSnapshot struct {
 	index   class.EventIndex
 	pages   map[uint16]signedPage
 	missing class.PageSet
+	// hasBoard is false if only the extra pages are loaded.
+	hasBoard bool
+	// The page request with requestVersion on requestSession has asked for the missing pages.
+	requestSession *Session
+	requestVersion uint32
 }
 
 func (s *signedSnapshot) addPage(page signedPage) {
@@ -38,12 +47,15 @@ func (s *signedSnapshot) addPage(page signedPage) {
 
 // SignedLog keeps a teacher's snapshots, pages and events as the nodes have signed them, for a core's Restorer.
 type SignedLog struct {
-	// first is the last snapshot that the merger took, and has the board. It is nil once its events exceed maxSignedEventsSize.
-	// newest is first or a later one with only the extra pages, and pending a still later one that waits for those, or nil.
+	// first is the last snapshot with the board. It is nil once its events exceed maxSignedEventsSize. newest is first or a later
+	// one with only the extra pages, and pending a still later one that waits for its pages, or nil.
 	first, newest, pending *signedSnapshot
 	// events holds chunks.
 	events     map[class.EventIndex][]byte
 	eventsSize int
+	// keyID is that of the last chunk. hasMixedKeys is set if the newest board, or anything after it, may have another.
+	keyID        uint64
+	hasMixedKeys bool
 }
 
 // NewSignedLog returns an empty log.
@@ -52,9 +64,11 @@ func NewSignedLog() *SignedLog { return &SignedLog{events: map[class.EventIndex]
 // addChunk keeps chunk if it is new, and removes its signature.
 func (l *SignedLog) addChunk(merger *Merger, chunk *wire.Chunk) error {
 	signed := signedPage{chunk.Fragment, chunk.Body}
-	if _, err := chunk.CutSignature(); err != nil {
+	signature, err := chunk.CutSignature()
+	if err != nil {
 		return err
 	}
+	l.keyID, l.hasMixedKeys = signature>>keyIDShift, l.hasMixedKeys || signature>>keyIDShift != l.keyID
 	switch chunk.Kind {
 	case wire.ChunkSnapshot:
 		if header, err := class.DecodeStateHeader(chunk.Body); err == nil {
@@ -72,6 +86,10 @@ func (l *SignedLog) addChunk(merger *Merger, chunk *wire.Chunk) error {
 	}
 	if l.pending != nil && l.pending.missing.IsEmpty() {
 		l.newest, l.pending = l.pending, nil
+		if l.newest.hasBoard {
+			l.first = l.newest
+			l.discardOldEvents()
+		}
 	}
 	if l.eventsSize > maxSignedEventsSize && l.newest != nil {
 		l.first = nil
@@ -81,12 +99,15 @@ func (l *SignedLog) addChunk(merger *Merger, chunk *wire.Chunk) error {
 }
 
 func (l *SignedLog) addSnapshot(header *class.State, chunk []byte, isMerged bool) {
-	added := &signedSnapshot{chunk, header.Index, map[uint16]signedPage{}, header.Board.GetMissingPages()}
+	added := &signedSnapshot{chunk: chunk, index: header.Index, pages: map[uint16]signedPage{}, missing: header.Board.GetMissingPages()}
 	switch {
 	case isMerged:
-		l.first, l.newest, l.pending = added, added, nil
+		l.first, l.newest, l.pending, l.hasMixedKeys = added, added, nil, l.hasOtherKeyAfter(header.Index)
 		l.discardOldEvents()
-	case l.pending == nil && l.newest != nil && header.Index > l.newest.index:
+	case l.newest == nil || header.Index < l.newest.index:
+	case l.hasMixedKeys || l.pending == nil && (l.first == nil || l.eventsSize > boardRenewalSize):
+		added.hasBoard, l.pending, l.hasMixedKeys = true, added, l.hasOtherKeyAfter(header.Index)
+	case l.pending == nil && header.Index > l.newest.index:
 		for page := range uint16(class.MaxPageCount) {
 			added.missing.Remove(page)
 		}
@@ -94,15 +115,30 @@ func (l *SignedLog) addSnapshot(header *class.State, chunk []byte, isMerged bool
 	}
 }
 
+// hasOtherKeyAfter reports whether the signature of an event that follows last has another key than keyID.
+func (l *SignedLog) hasOtherKeyAfter(last class.EventIndex) bool {
+	for index, chunk := range l.events {
+		if index > last && uint64(chunk[len(chunk)-wire.SignatureSize]) != l.keyID {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *SignedLog) discardOldEvents() {
 	maps.DeleteFunc(l.events, func(index class.EventIndex, _ []byte) bool { return index <= l.newest.index })
 	l.eventsSize = 0
 }
 
-// requestPages asks source for the extra pages of the pending snapshot. l may be nil.
+// requestPages asks source for the pages of the pending snapshot. l may be nil.
 func (l *SignedLog) requestPages(source *Source) {
-	if l != nil && l.pending != nil && source.replicated.pageRequest.Since != l.pending.index {
-		source.sendPageRequest(l.pending.missing, l.pending.index)
+	if l == nil || l.pending == nil {
+		return
+	}
+	pending, sent := l.pending, &source.replicated.pageRequest
+	if pending.requestSession != source.Session || pending.requestVersion != sent.Version {
+		pending.requestSession, pending.requestVersion = source.Session, sent.Version+1
+		source.sendPageRequest(pending.missing, pending.index)
 	}
 }
 

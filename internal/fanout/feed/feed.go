@@ -68,6 +68,8 @@ type Feed struct {
 	overtakingCount class.EventIndex
 	// renewedOffset is the offset in the event log of the last renewSnapshot.
 	renewedOffset int
+	// renewalEnd follows the last event that the snapshot of RequestSnapshotRenewal must have, and is 0 without a request.
+	renewalEnd class.EventIndex
 	// held applies to the audio that the buffer has when a subscription turns on.
 	held []wire.HeldAudio
 	// pages and slides are nil until the subscriber requests some. A tick with nothing to send reads neither,

@@ -14,16 +14,27 @@ import (
 // events since that one before speakers and video resume.
 const snapshotRenewalSize = 64 << 10
 
+// RequestSnapshotRenewal gives a teacher a snapshot after all events so far, because the key that signed them may soon be retired.
+func (f *Feed) RequestSnapshotRenewal() { f.renewalEnd = f.buffer.events.getEnd() }
+
 // renewSnapshot waits until the teacher has acknowledged every event, so that the snapshot replaces none.
 func (f *Feed) renewSnapshot(now timeline.Instant) {
 	l := &f.buffer.events
-	if f.Sign == nil || l.events.Len() == 0 || f.nextEvent < l.getEnd() ||
+	if f.Sign == nil || l.first == 0 || f.nextEvent < l.getEnd() ||
 		f.session.GetQueueLength(stream.EventQueue)+f.session.GetQueueLength(stream.CatchUpQueue) > 0 {
 		return
 	}
 	state := f.buffer.GetState(now)
+	offset := f.renewedOffset
+	if l.events.Len() > 0 {
+		offset = l.getEvent(max(state.Index, l.first)).offset
+	}
+	isRequested := f.renewalEnd != 0 && state.Index+1 >= f.renewalEnd
+	if isRequested {
+		f.renewalEnd = 0
+	}
 	// A snapshot from the node's own parent starts the offsets again.
-	if offset := l.getEvent(max(state.Index, l.first)).offset; offset < f.renewedOffset || offset > f.renewedOffset+snapshotRenewalSize {
+	if isRequested || offset < f.renewedOffset || offset > f.renewedOffset+snapshotRenewalSize {
 		f.renewedOffset = offset
 		snapshot := wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, state))
 		f.session.QueueChunk(stream.BulkQueue, f.signChunk(snapshot), stream.OriginBulk)

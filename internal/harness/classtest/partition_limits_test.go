@@ -64,7 +64,7 @@ func TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession(t *testing.T) {
 	joiner := c.joinStudents(1, cleanLink)[0]
 	c.RunFor(30 * time.Second)
 	joiner.failIf(joiner.state.Index != teacher.state.Index, "lacks events", joiner.state.Index)
-	knownbug.ExpectFailure(t, "K22", checkZero(joiner.readStatus().MissingPageCount, "pages are missing"))
+	joiner.failIf(joiner.readStatus().MissingPageCount > 0 || !joiner.hasStateOf(teacher), "lacks pages", joiner.readStatus())
 }
 
 func TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds(t *testing.T) {
