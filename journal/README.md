@@ -77,6 +77,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K5: the upgrade from disk format 2](k05-upgrade.md)
 - [K60, in part: a socket test counted other processes' datagrams](k60-stray-datagrams.md)
 - [Lost attendance was reported as complete](k11-unflagged-attendance.md)
+- [Attendance was marked by its faults, not by its losses](attendance-coverage.md)
 - [Bans and removals applied late in a class without people or media](k21-exclusions-in-empty-classes.md)
 - [An abandoned class stayed live](k30-abandoned-classes.md)
 - [The time attended was too short or too long](k32-time-attended.md)
@@ -123,6 +124,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K49, in part: one failed accept stopped a gateway's ICE-TCP](k49-ice-tcp-accept.md)
 - [A quiz could be answered after its close](k20-late-quiz-answers.md)
 - [A clock step shortened a quiz, and its histogram lacked answers](k27-quiz-clock-steps.md)
+- [A quiz was revealed while its answers waited in a partition](reveal-waits-for-answers.md)
 - [A question that had waited was refused as too frequent](k42-waiting-questions.md)
 - [Requests were never answered](k45-unanswered-requests.md)
 - [A replaced teacher's request erased the next session's strokes](replaced-teacher-requests.md)

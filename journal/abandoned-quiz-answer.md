@@ -8,9 +8,7 @@
 
 **Fix.** After 30 s without a repetition the node marks the copy. Floor control ends it without a refusal, so the signing node's copy can still count.
 
-**Still open.** That seed still fails: the signing relay died, so the timely answer waits and is refused. Accepting it would reopen
-[answers after the reveal](k20-late-quiz-answers.md), because floor control cannot tell one dead signer from several, each with another option.
-`TestTimelyAnswerCountsAfterItsSignerHasDied` is expected to fail.
+**Later.** That seed passes since [the reveal waits for answers](reveal-waits-for-answers.md).
 
 **Cost.** One optional field of format 4.
 

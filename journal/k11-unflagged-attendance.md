@@ -15,8 +15,7 @@ restart of the cluster, every student had 11 of 60 s. A teacher who joined witho
 **Wrong guesses.** Gaps reported by the cores would be in class time, but a restart of the cluster loses them too. The first version merged outages only in
 the floor client. Its tests passed and the original scripts did not, because the gateway decoded pages on its own. Both now share `DecodeAttendancePage`.
 
-**Still open.** Visits that die with their node remain lost. A relay that is cut off now [tells the cores](attendance-gaps-behind-a-partition.md), but a WHEP
-gateway does not, and every node and client that knows may die too. Floor control cannot tell that from an idle node's death, and flagging each of those would mark most reports of a large cluster.
+**Later.** [One rule](attendance-coverage.md) replaced the marking of every outage and partition.
 
 **Cost.** One log entry per shard every second, and optional fields of format 4. Every outage over 10 s marks the report, also if nothing was lost, and so
 does a step of 10 s between leaders' wall clocks.

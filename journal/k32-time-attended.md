@@ -18,5 +18,5 @@ A relay that is cut off for 100 s has its students' hands lowered. Reports drive
 **Tests.** `TestManyReconnectsDeductOnlyMissedLiveTime`, `TestOfflineTimeAfterARelaysDeathIsNotAttended`, `TestOnlyALongSilenceIsDeductedFromAttendance`,
 `TestHandOfADeadRelaysStudentIsLowered`, `TestVisitsEndWithTheClassAlthoughItsStampIsLate`.
 
-**Open.** An independent, model-run test of the fixes found a false gap of 16 s. `sendReport` counts a wait from the previous report even if the recorder has been
-idle since. No fix was tried (`TestShortWaitAfterAnIdlePeriodIsNoGap`).
+**A false gap** of 16 s was found by an independent, model-run test of the fixes: `sendReport` counted a wait from the previous report although the recorder
+had been idle since. It no longer does (`TestShortWaitAfterAnIdlePeriodIsNoGap`), and [a wait alone is no gap](attendance-coverage.md).

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -10,14 +10,16 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// startRetryInterval repeats a start that floor control has not committed.
-const startRetryInterval = time.Second
+const (
+	// startRetryInterval repeats a start that floor control has not committed.
+	startRetryInterval = time.Second
+	// teacherPeriodDuration is how long the teacher counts as present before each observation. It spans a core's stalls.
+	teacherPeriodDuration = time.Second
+)
 
 // uncommittedLifecycle tracks what has happened without floor control.
 type uncommittedLifecycle struct {
 	startRetryAt timeline.Instant
-	// cutOffAt is when this core first had the teacher during the current loss of the quorum, or 0.
-	cutOffAt timeline.Instant
 	// gapVersion is that of the last wire.AttestationGap that this core has recorded.
 	gapVersion uint32
 }
@@ -35,25 +37,33 @@ func (h *hostedClass) commitAttestedStart(now timeline.Instant) {
 	}
 }
 
-// recordTeacherGap marks the time in which students may hear the teacher while the log says that the class is not live.
+// recordTeacherGap reports when the class has its teacher, whatever the log says. No node is a core's parent, so a core that cannot
+// report tells the teacher's client, which passes that on to every core that it reaches.
 func (h *hostedClass) recordTeacherGap(now timeline.Instant) {
-	if !h.isCutOffFromQuorum(now) {
-		h.uncommitted.cutOffAt = 0
+	if !slices.ContainsFunc(h.teachers, func(p *person) bool { return !p.isSilent && !p.IsDismissed() }) {
 		return
 	}
-	if h.findTeacher() == nil {
-		return
+	clock, attestations := &h.upstream.Clock, &h.upstream.Attestations
+	classNow := clock.GetClassTime(now)
+	// A teacher sends no media before the start.
+	hasStarted := h.path.frameTime != 0 || attestations[wire.AttestationStart].Version != 0 || h.channel.GetState(now).Lifecycle.HasStarted
+	if hasStarted && h.findTeacher() != nil {
+		h.core.floor.RecordPeriod(h.route, clock, floor.TeacherNode, now.Add(-teacherPeriodDuration), now)
 	}
-	h.uncommitted.cutOffAt = cmp.Or(h.uncommitted.cutOffAt, now)
-	if now.Sub(h.uncommitted.cutOffAt) > floor.VisitCheckpointInterval {
-		h.core.floor.RecordGap(now, h.route, &h.upstream.Clock, h.uncommitted.cutOffAt, now)
+	if start, isFound := h.core.floor.FindOpenGap(now, h.route.ID); isFound {
+		// Every person gets each attestation, so one core's stands for all.
+		if _, end, _ := attestations[wire.AttestationGap].DecodeGap(); classNow.Sub(end) >= floor.VisitCheckpointInterval {
+			h.channel.SignAttestation(wire.NewGapAttestation(clock.GetClassTime(start), classNow, h.route.Cores))
+		}
 	}
 }
 
 func (h *hostedClass) recordAttestedGap(now timeline.Instant, classNow timeline.ClassTime) {
 	if attestation := &h.upstream.Attestations[wire.AttestationGap]; attestation.Version > h.uncommitted.gapVersion {
 		h.uncommitted.gapVersion = attestation.Version
-		start, end := attestation.DecodeGap()
-		h.core.floor.RecordGap(now, h.route, &h.upstream.Clock, now.Add(start.Sub(classNow)), now.Add(end.Sub(classNow)))
+		start, end, cores := attestation.DecodeGap()
+		for _, core := range cores.GetNodes() {
+			h.core.floor.RecordPeriod(h.route, &h.upstream.Clock, core, now.Add(start.Sub(classNow)), now.Add(end.Sub(classNow)))
+		}
 	}
 }

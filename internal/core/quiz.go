@@ -11,7 +11,7 @@ import (
 const (
 	// revealQuorumDuration lets the answers that waited for a quorum reach the log before the reveal, so that its counts have them.
 	revealQuorumDuration = 2 * class.RepeatInterval
-	quizRetryInterval    = 500 * time.Millisecond
+	quizRetryInterval    = 200 * time.Millisecond
 	// maxStepCount bounds the steps of the class clock that a core remembers.
 	maxStepCount = 8
 )
@@ -57,6 +57,7 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	}
 	command := h.newCommand(&class.Request{Kind: kind, Sequence: uint32(kind), QuizID: quiz.ID})
 	command.Timing = floor.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, IsReportOnly: !isDue}
+	command.Timing.ResumedAt = classNow.Add(timer.earliestRevealAt.Sub(now))
 	if h.core.floor.SendTimeout(now, &command) {
 		timer.retryAt = now.Add(quizRetryInterval)
 	}

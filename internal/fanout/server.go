@@ -59,6 +59,9 @@ type Channel struct {
 	servedVersion, servedHeartbeatCount uint32
 	audience                            audienceSums
 	replication                         replication
+	// nodes holds the subscribers that are nodes, or a gateway's feeds. They are next recorded at recordAt.
+	nodes    []*Subscriber
+	recordAt timeline.Instant
 }
 
 // NewChannel returns the channel of owner's class. ingest is nil on a relay. A channel with an ingest
@@ -117,6 +120,9 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	}
 	if subscriber.isImmediate() {
 		channel.immediate = append(channel.immediate, subscriber)
+	}
+	if identity.Node != 0 {
+		channel.nodes, subscriber.openedAt = append(channel.nodes, subscriber), now
 	}
 	s.addedCount++
 	subscriber.group = uint8(uint32(s.addedCount) * goldenRatio >> 16 % groupCount)
@@ -197,6 +203,9 @@ func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 	if subscriber.isImmediate() {
 		channel.immediate = slices.DeleteFunc(channel.immediate, func(other *Subscriber) bool { return other == subscriber })
 	}
+	if subscriber.Identity.Node != 0 {
+		channel.nodes = slices.DeleteFunc(channel.nodes, func(other *Subscriber) bool { return other == subscriber })
+	}
 	subscriber.setAudience(wire.Audience{})
 	channel.owner.HandleLeave(now, subscriber)
 	return true
@@ -235,6 +244,7 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 // ServeChannel sends what channel has gained to the subscribers that are not held for a tick.
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	s.updateAdmission(now, channel)
+	s.recordChildren(now, channel)
 	version := channel.GetVersion()
 	_, heartbeatCount := channel.GetHeartbeat()
 	hasChanged, hasHeartbeat := channel.servedVersion != version, channel.servedHeartbeatCount != heartbeatCount

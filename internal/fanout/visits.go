@@ -1,14 +1,50 @@
 package fanout
 
 import (
+	"cmp"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
+
+// periodInterval is the resolution of a floor.NodePeriod, and the period of a node's reports while a reveal waits for them.
+const periodInterval = 500 * time.Millisecond
 
 // VisitRecorder records attendance. floorclient.Client documents its methods.
 type VisitRecorder interface {
 	StartVisit(now timeline.Instant, conn link.ConnID, student *link.Identity, clock *timeline.Clock) bool
 	EndVisit(now timeline.Instant, conn link.ConnID, student *link.Identity, heardAt timeline.Instant)
+	RequestReport(now timeline.Instant, route link.ClassRoute, clock *timeline.Clock, maxDelay time.Duration)
+	RecordPeriod(route link.ClassRoute, clock *timeline.Clock, node link.NodeID, start, end timeline.Instant)
+}
+
+// recordChildren tells floor control which relays, cores and gateways take the channel, because they may be unable to.
+func (s *Server) recordChildren(now timeline.Instant, channel *Channel) {
+	recorder, clock := s.Admission.Visits, channel.clock
+	if now < channel.recordAt || recorder == nil || !clock.IsSet() {
+		return
+	}
+	channel.recordAt = now.Add(periodInterval)
+	route, maxDelay := channel.replication.Route, floor.VisitCheckpointInterval
+	route.Cores = cmp.Or(channel.admissionState.cores, route.Cores)
+	state := channel.GetState(now)
+	if quiz := &state.Prompts.Quiz; quiz.Phase == class.QuizClosed && !state.Ended {
+		if remaining := quiz.ClosesAt.Add(class.RevealDelay).Sub(clock.GetClassTime(now)); remaining > 0 {
+			channel.recordAt = min(channel.recordAt, now.Add(remaining))
+		} else {
+			maxDelay = 0
+		}
+	}
+	recorder.RequestReport(now, route, clock, maxDelay)
+	for _, child := range channel.nodes {
+		hasAudience := child.Identity.Role == link.RoleNode || child.Identity.Role == link.RoleModerator && child.audience.ViewerCount > 0
+		if hasAudience && child.Feed.IsActive() && !child.Session.HasLostUplink(now) {
+			recorder.RecordPeriod(route, clock, child.Identity.Node, max(child.openedAt, now.Add(-2*periodInterval)), now)
+		}
+	}
 }
 
 // setAttending starts or ends a student's visit. It runs when a subscription changes, never for a datagram.

@@ -23,8 +23,8 @@ func (c *classState) recordGap(gap Gap) {
 	}
 }
 
-// listGaps returns the gaps that recorders have reported, and those of recorders that stopped reporting long before
-// their students were seen elsewhere.
+// listGaps returns the gaps that recorders have reported, the uncovered periods, and those of recorders that stopped reporting
+// long before their students were seen elsewhere.
 func (c *classState) listGaps() []Gap {
 	newest := c.getNewestThrough()
 	// A stamp shows that time has passed even if every recorder is silent.
@@ -50,6 +50,9 @@ func (c *classState) listGaps() []Gap {
 		if stoppedAt[index].Sub(r.Through) > MaxReportDelay {
 			union = addInterval(union, interval{Start: r.Through, End: stoppedAt[index]})
 		}
+	}
+	for _, period := range c.lifecycle.listUncoveredPeriods(newest) {
+		union = addInterval(union, period)
 	}
 	return convertToGaps(union)
 }

@@ -45,6 +45,13 @@ type lifecycleHistory struct {
 	ReportsResumedAt timeline.ClassTime `cbor:"5,keyasint,omitempty"`
 	// EstimatedEnd is the class time at which the end was committed, or 0.
 	EstimatedEnd timeline.ClassTime `cbor:"6,keyasint,omitempty"`
+	// Nodes is in ascending order of ID.
+	Nodes []nodeCoverage `cbor:"7,keyasint,omitempty"`
+	// TeacherPeriods is the union of the periods of TeacherNode. Those before FirstThrough are not known.
+	TeacherPeriods []interval         `cbor:"8,keyasint,omitempty"`
+	FirstThrough   timeline.ClassTime `cbor:"9,keyasint,omitempty"`
+	// AnswersThrough is in the order of classState.recorders. The log has decided the answers that reached each before that time.
+	AnswersThrough []timeline.ClassTime `cbor:"10,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {

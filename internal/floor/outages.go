@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -14,10 +16,12 @@ const (
 	maxEntryInterval = 2 * TickInterval
 	// maxOutageCount bounds the memory of a class. Further outages extend the last.
 	maxOutageCount = 64
+	// ConfirmingReportCount reports of a core must follow an outage, because the first may have waited through it.
+	ConfirmingReportCount = 2
 )
 
-// Outage is a period, on the leaders' wall clocks, in which a shard committed nothing. Any node may have taken students in it and died
-// before it could report them, and the teacher may have come and gone. The StartUnixSeconds 0 stands for the class's creation.
+// Outage is a period, on the leaders' wall clocks, in which a shard committed nothing. It is a Gap until every core has reported what it
+// saw meanwhile, which one that has restarted cannot do. The StartUnixSeconds 0 stands for the class's creation.
 type Outage struct {
 	_                                struct{} `cbor:",toarray"`
 	StartUnixSeconds, EndUnixSeconds uint32
@@ -30,6 +34,61 @@ type outageHistory struct {
 	RecoveryUnixSeconds  uint32 `cbor:"2,keyasint,omitempty"`
 	// Outages includes those before the start of a scheduled class, which a teacher can start without a quorum.
 	Outages []Outage `cbor:"3,keyasint,omitempty"`
+	// Cores and LogEpoch are those of the newest command that has named the class's cores.
+	Cores    link.Cores    `cbor:"4,keyasint,omitzero"`
+	LogEpoch link.LogEpoch `cbor:"5,keyasint,omitempty"`
+	// Unconfirmed lists those of Outages that the cores' reports can still remove.
+	Unconfirmed []unconfirmedOutage `cbor:"6,keyasint,omitempty"`
+}
+
+// unconfirmedOutage has the cores and the log epoch from before Outage, and counts each core's reports after it.
+type unconfirmedOutage struct {
+	_            struct{} `cbor:",toarray"`
+	Outage       Outage
+	Cores        link.Cores
+	LogEpoch     link.LogEpoch
+	ReportCounts [len(link.Cores{})]uint8
+}
+
+// recordCores follows recordAvailability. Gateways read each running class's lifecycle, with the cores that the directory has.
+func (c *classState) recordCores(command *Command) {
+	history, kind := &c.lifecycle.Outages, command.Request.Kind
+	if !c.shard.conditions.HasRules(RulesOfFormat5) || c.head.Ended ||
+		kind != class.RequestReadLifecycle && history.Cores != (link.Cores{}) {
+		return
+	}
+	if history.Cores == (link.Cores{}) && len(history.Outages) == 1 && history.Outages[0].StartUnixSeconds == 0 {
+		// The outage precedes the class's first entry. In a later log epoch, a restore may have dropped the earlier entries.
+		history.Unconfirmed = []unconfirmedOutage{{Outage: history.Outages[0], Cores: command.Cores}}
+	}
+	history.Cores, history.LogEpoch = command.Cores, c.shard.conditions.LogEpoch
+}
+
+// confirmOutages applies a new report from origin, and removes the outages through which every core has run and reported.
+func (c *classState) confirmOutages(origin link.NodeID, report *VisitReport) {
+	history, conditions := &c.lifecycle.Outages, c.shard.conditions
+	var remaining []unconfirmedOutage
+	for _, pending := range history.Unconfirmed {
+		rank := slices.Index(pending.Cores[:], origin)
+		if rank >= 0 {
+			pending.ReportCounts[rank]++
+		}
+		if rank < 0 || pending.ReportCounts[rank] < ConfirmingReportCount {
+			remaining = append(remaining, pending)
+			continue
+		}
+		pending.Cores[rank] = 0
+		age := time.Duration(int64(conditions.UnixSeconds)-int64(pending.Outage.StartUnixSeconds)) * time.Second
+		hasRestarted := report.StartSeconds != 0 && age-report.Through.Sub(report.getProcessStart()) > VisitCheckpointInterval
+		switch {
+		case hasRestarted || conditions.LogEpoch != pending.LogEpoch:
+		case pending.Cores == link.Cores{}:
+			history.Outages = slices.DeleteFunc(history.Outages, func(outage Outage) bool { return outage == pending.Outage })
+		default:
+			remaining = append(remaining, pending)
+		}
+	}
+	history.Unconfirmed = remaining
 }
 
 // HasRunningClass reports whether any class has not ended.
@@ -80,6 +139,10 @@ func (c *classState) getOutageHistory() outageHistory {
 	if count := len(history.Outages); count == maxOutageCount {
 		last := history.Outages[count-1]
 		history.Outages, start, end = history.Outages[:count-1], min(start, last.StartUnixSeconds), max(end, last.EndUnixSeconds)
+	} else if history.Cores != (link.Cores{}) && end == history.AvailableUnixSeconds && len(history.Unconfirmed) < maxOutageCount {
+		history.Unconfirmed = append(slices.Clip(history.Unconfirmed), unconfirmedOutage{
+			Outage: Outage{StartUnixSeconds: start, EndUnixSeconds: end}, Cores: history.Cores, LogEpoch: history.LogEpoch,
+		})
 	}
 	history.Outages = append(slices.Clip(history.Outages), Outage{StartUnixSeconds: start, EndUnixSeconds: end})
 	return history

@@ -33,6 +33,8 @@ type CommandTiming struct {
 	IsReportOnly bool        `cbor:"5,keyasint,omitempty"`
 	// IsAbandoned marks a retained answer whose author has stopped repeating it.
 	IsAbandoned bool `cbor:"6,keyasint,omitempty"`
+	// ResumedAt follows the last time at which a core lacked a quorum, did not run, or saw a step.
+	ResumedAt timeline.ClassTime `cbor:"7,keyasint,omitempty"`
 }
 
 // quizTiming is what floor control knows of a quiz's close beside class.QuizState.
@@ -125,7 +127,8 @@ func (c *classState) applyQuizTimer(command *Command, output Output) {
 		if command.Request.Kind == class.RequestRevealQuiz {
 			dueAt = c.quizzes[len(c.quizzes)-1].Timing.getArrivalDeadline(closesAt)
 		}
-		if now < dueAt || command.Timing.IsReportOnly {
+		if now < dueAt || command.Timing.IsReportOnly ||
+			command.Request.Kind == class.RequestRevealQuiz && c.mayLackAnswers(command, dueAt) {
 			return
 		}
 	}

@@ -97,6 +97,7 @@ func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Out
 		return
 	}
 	state.recordAvailability()
+	state.recordCores(&call.Command)
 	switch command := &call.Command; {
 	case command.Fence != nil && command.Role == link.RoleNode && NeedsFence(command.Request.Kind):
 		state.applyFencedCommand(call, output)

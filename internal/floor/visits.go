@@ -42,10 +42,24 @@ type VisitReport struct {
 	Through timeline.ClassTime `cbor:"2,keyasint"`
 	// CountsLiveOnly is unset only in the logs of disk formats 1 and 2.
 	CountsLiveOnly bool `cbor:"70,keyasint,omitempty"`
-	// Gap is a period in which the recorder served students or the teacher, and could commit nothing.
+	// Gap is a period in which the recorder discarded visits or, in the logs of disk formats 3 and 4, could commit nothing.
 	Gap Gap `cbor:"3,keyasint,omitzero"`
 	// IsWHEP marks a gateway's report, whose sessions replace no other.
 	IsWHEP bool `cbor:"4,keyasint,omitempty"`
+	// StartSeconds is the class's age at the start of the recorder's process, or 0 if that precedes the class.
+	StartSeconds uint32       `cbor:"5,keyasint,omitempty"`
+	Periods      []NodePeriod `cbor:"6,keyasint,omitempty"`
+	// QuizID is the newest quiz to which the recorder's node has an answer without a result, or 0. The first arrived at OldestAnswer.
+	QuizID       class.EventIndex   `cbor:"7,keyasint,omitempty"`
+	OldestAnswer timeline.ClassTime `cbor:"8,keyasint,omitempty"`
+}
+
+// getProcessStart returns the class time of StartSeconds, or 0.
+func (r *VisitReport) getProcessStart() timeline.ClassTime {
+	if r.StartSeconds == 0 {
+		return 0
+	}
+	return timeline.ClassOrigin.Add(time.Duration(r.StartSeconds) * time.Second)
 }
 
 // recorder is the position of one sender of VisitReports.
@@ -98,6 +112,11 @@ func (c *classState) recordVisits(call *routedCommand) {
 	c.estimateEnd(command.Visits.Through)
 	c.recorders[index].Sequence, c.recorders[index].Through = command.Request.Sequence, command.Visits.Through
 	c.recordGap(command.Visits.Gap)
+	if c.shard.conditions.HasRules(RulesOfFormat5) {
+		c.lifecycle.recordCoverage(call.Origin.Node, command.Visits)
+		c.recordAnswerProgress(index, command.Visits)
+		c.confirmOutages(call.Origin.Node, command.Visits)
+	}
 	if command.Visits.Through.Sub(previous) > MaxReportDelay && c.shard.conditions.HasRules(RulesOfFormat4) {
 		c.lifecycle.ReportsResumedAt = command.Visits.Through
 	}

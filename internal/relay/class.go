@@ -6,7 +6,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -28,8 +27,6 @@ type relayedClass struct {
 	// heartbeat is the last that was forwarded. It is marked as stale at heartbeatExpiry, which is then 0.
 	heartbeat       wire.Heartbeat
 	heartbeatExpiry timeline.Instant
-	// gapAttestationAt is the earliest time of the next wire.AttestationGap.
-	gapAttestationAt timeline.Instant
 
 	subscriberCount int
 	idleSince       timeline.Instant
@@ -163,23 +160,6 @@ func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, h
 	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)
 	c.heartbeat.HasQuorum = c.heartbeat.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
 	c.channel.SetHeartbeat(&c.heartbeat)
-	c.attestGap(now)
-}
-
-// attestGap lets the cores mark the attendance report, because this relay may die before floor control ever hears of it.
-func (c *relayedClass) attestGap(now timeline.Instant) {
-	clock := &c.upstream.Clock
-	if c.heartbeat.HasQuorum || now < c.gapAttestationAt || !clock.IsSet() {
-		return
-	}
-	if start, isFound := c.worker.floor.FindOpenGap(now, c.id); isFound {
-		c.gapAttestationAt = now.Add(floor.VisitCheckpointInterval)
-		// Every person gets each attestation, so one relay's stands for all.
-		_, end := c.upstream.Attestations[wire.AttestationGap].DecodeGap()
-		if clock.GetClassTime(now).Sub(end) >= floor.VisitCheckpointInterval {
-			c.channel.SignAttestation(wire.NewGapAttestation(clock.GetClassTime(start), clock.GetClassTime(now)))
-		}
-	}
 }
 
 // HandleAnswer implements stream.UpstreamOwner. Requests do not travel up the tree, so no answer comes down.

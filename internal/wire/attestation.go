@@ -23,8 +23,8 @@ const (
 	AttestationStart
 	// AttestationSeal has an epoch as its version, and a ChunkStamping with that epoch's sealed stamps as its value.
 	AttestationSeal
-	// AttestationGap states that a relay could not report its students. Its value is the period's start, and its version the
-	// period's end, both in seconds of class time.
+	// AttestationGap states that a core with the teacher could not report. Its version is the period's end, and its value the
+	// period's start, both in seconds of class time, and then the cores that it knows.
 	AttestationGap
 	AttestationKindCount
 )
@@ -70,20 +70,27 @@ func FindAttestation(datagram []byte, kind AttestationKind) *Attestation {
 
 // NewCoresAttestation returns change without a signature.
 func NewCoresAttestation(change link.CoreChange) Attestation {
-	attestation := Attestation{Kind: AttestationCores, Version: change.Generation}
-	for _, core := range change.Cores {
-		attestation.Value = codec.AppendUint(attestation.Value, core)
+	return Attestation{Kind: AttestationCores, Version: change.Generation, Value: appendCores(nil, change.Cores)}
+}
+
+func appendCores(dst []byte, cores link.Cores) []byte {
+	for _, core := range cores {
+		dst = codec.AppendUint(dst, core)
 	}
-	return attestation
+	return dst
+}
+
+func readCores(reader *codec.Reader) (cores link.Cores) {
+	for index := range cores {
+		cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
+	}
+	return cores
 }
 
 // DecodeCoreChange decodes an AttestationCores of the class of route.
 func (a *Attestation) DecodeCoreChange(route link.ClassRoute) link.CoreChange {
-	reader, change := codec.NewReader(a.Value), link.CoreChange{Class: route.ID, Generation: a.Version}
-	for index := range change.Cores {
-		change.Cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
-	}
-	return change
+	reader := codec.NewReader(a.Value)
+	return link.CoreChange{Class: route.ID, Generation: a.Version, Cores: readCores(&reader)}
 }
 
 // NewSealAttestation returns sealed stamps without a signature.
@@ -99,14 +106,16 @@ func (a *Attestation) DecodeStamps() *Stamps {
 	return &readStampingState(&reader).Stamps
 }
 
-// NewGapAttestation returns the period from start to end without a signature.
-func NewGapAttestation(start, end timeline.ClassTime) Attestation {
+// NewGapAttestation returns a period that includes start and end, without a signature.
+func NewGapAttestation(start, end timeline.ClassTime, cores link.Cores) Attestation {
 	getSeconds := func(classTime timeline.ClassTime) uint32 { return uint32(max(classTime.Sub(0), 0) / time.Second) }
-	return Attestation{Kind: AttestationGap, Version: getSeconds(end), Value: codec.AppendUint(nil, getSeconds(start))}
+	value := appendCores(codec.AppendUint(nil, getSeconds(start)), cores)
+	return Attestation{Kind: AttestationGap, Version: getSeconds(end) + 1, Value: value}
 }
 
 // DecodeGap decodes an AttestationGap.
-func (a *Attestation) DecodeGap() (start, end timeline.ClassTime) {
+func (a *Attestation) DecodeGap() (start, end timeline.ClassTime, cores link.Cores) {
 	reader := codec.NewReader(a.Value)
-	return start.Add(time.Duration(reader.ReadUint(math.MaxUint32)) * time.Second), end.Add(time.Duration(a.Version) * time.Second)
+	start = start.Add(time.Duration(reader.ReadUint(math.MaxUint32)) * time.Second)
+	return start, end.Add(time.Duration(a.Version) * time.Second), readCores(&reader)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,13 +40,16 @@ type visitRecorder struct {
 	// changes have local times, because a new relay can learn the class clock after its first viewers.
 	changes   []floor.VisitChange
 	openCount int
-	// unanswered is the last report, or nil.
+	// unanswered is the last report, or nil if the recorder has been idle since.
 	unanswered          *call
 	reportAt, changedAt timeline.Instant
 	// unanswered covers the time from unreportedSince to sentAt, when it was first sent.
 	unreportedSince, sentAt timeline.Instant
-	// gap has local times, and goes with the next report.
-	gap floor.Gap
+	// gap and periods have local times, and go with the next report.
+	gap     floor.Gap
+	periods []floor.NodePeriod
+	// hostedAt is the time of the last RequestReport.
+	hostedAt timeline.Instant
 }
 
 // visitRecorders is a Client's share of attendance.
@@ -54,8 +58,8 @@ type visitRecorders struct {
 	isWHEP    bool
 	// reportAt is the earliest reportAt of recorders.
 	reportAt timeline.Instant
-	// The process last ran at runningAt. It did not run from pausedAt to resumedAt.
-	runningAt, pausedAt, resumedAt timeline.Instant
+	// The process first ran at startedAt, and last at runningAt. It did not run from pausedAt to resumedAt.
+	startedAt, runningAt, pausedAt, resumedAt timeline.Instant
 }
 
 // StartVisit records that the connection conn of student takes media from now on. clock is the class's. It
@@ -67,7 +71,6 @@ func (c *Client) StartVisit(now timeline.Instant, conn link.ConnID, student *lin
 		c.stats.OverflowRequests++
 		return false
 	}
-	recorder.nextClock = clock
 	recorder.openCount++
 	c.visits.addChange(now, recorder, floor.VisitChange{
 		Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(now), Name: student.Name, Session: student.Session,
@@ -86,15 +89,7 @@ func (c *Client) EndVisit(now timeline.Instant, conn link.ConnID, student *link.
 	v.addChange(now, recorder, floor.VisitChange{Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(heardAt), IsEnd: true})
 }
 
-// RecordGap adds the time from start to end to the gaps of the attendance report of route's class. clock is the class's.
-func (c *Client) RecordGap(now timeline.Instant, route link.ClassRoute, clock *timeline.Clock, start, end timeline.Instant) {
-	recorder := c.visits.getOrCreateRecorder(route, clock)
-	recorder.nextClock = clock
-	recorder.extendGap(start, end)
-	c.visits.scheduleReport(now, recorder)
-}
-
-// FindOpenGap returns since when the visits of the class id have been unreported, if that is long enough for a floor.Gap.
+// FindOpenGap returns since when the visits of the class id have been unreported, if that is at least floor.MaxReportDelay.
 func (c *Client) FindOpenGap(now timeline.Instant, id class.ID) (start timeline.Instant, isFound bool) {
 	if recorder := c.visits.findRecorder(id); recorder != nil && now >= recorder.getGapDeadline() {
 		return recorder.unreportedSince, true
@@ -116,6 +111,7 @@ func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timel
 		recorder = &visitRecorder{route: route, clock: clock, reportAt: timeline.Never}
 		v.recorders = append(v.recorders, recorder)
 	}
+	recorder.nextClock = clock
 	return recorder
 }
 
@@ -144,7 +140,7 @@ func (v *visitRecorders) detectPause(now timeline.Instant) {
 	}) {
 		v.pausedAt, v.resumedAt = v.runningAt, now
 	}
-	v.runningAt = now
+	v.startedAt, v.runningAt = cmp.Or(v.startedAt, now), now
 }
 
 // reportVisits starts the reports that are due, and returns the next deadline.
@@ -160,20 +156,18 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		}
 		// A node that has never had the class clock has sent its students nothing.
 		isReportable := r.clock.IsSet() && int(r.route.Shard) < len(c.shards)
-		if r.openCount == 0 && now.Sub(r.changedAt) >= recorderLifetime && (len(r.changes) == 0 && r.gap == floor.Gap{} || !isReportable) {
+		isWaiting, isIdle := r.isWaiting(), r.isIdle()
+		if r.openCount == 0 && now.Sub(r.getActiveAt()) >= recorderLifetime && (isIdle || !isReportable) {
 			return true
 		}
-		isWaiting := r.isWaiting()
-		// On this side of a partition, another node may die with its visits, and students may hear a teacher who counts as away.
 		if now >= r.getGapDeadline() {
-			r.extendGap(r.unreportedSince, now)
+			r.recordWait(now)
 			r.reportAt = now
 		}
 		switch {
 		case now < r.reportAt:
-		case r.openCount == 0 && len(r.changes) == 0 && !isWaiting && r.gap == floor.Gap{} &&
-			now.Sub(r.changedAt) > floor.HandExpiryDuration:
-			r.reportAt = r.changedAt.Add(recorderLifetime)
+		case isIdle && now.Sub(r.changedAt) > floor.HandExpiryDuration:
+			r.reportAt, r.unanswered = r.getActiveAt().Add(recorderLifetime), nil
 		case !isReportable || isWaiting:
 			r.reportAt = now.Add(visitPollInterval)
 		default:
@@ -190,9 +184,25 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 
 func (r *visitRecorder) isWaiting() bool { return r.unanswered != nil && !r.unanswered.isFinished }
 
-// getGapDeadline returns when the wait for the last report becomes a floor.Gap. It is Never if the node has served nobody meanwhile.
+func (r *visitRecorder) isIdle() bool {
+	return r.openCount == 0 && !r.isWaiting() && len(r.changes)+len(r.periods) == 0 && r.gap == floor.Gap{} && r.hostedAt <= r.sentAt
+}
+
+// recordWait makes the cores report on the time in which this node could not. One on its side of a partition may have had the teacher.
+func (r *visitRecorder) recordWait(end timeline.Instant) {
+	if r.openCount == 0 {
+		end = r.getActiveAt()
+	}
+	for _, core := range r.unanswered.command.Cores.GetNodes() {
+		r.addPeriod(core, r.unreportedSince, end)
+	}
+}
+
+func (r *visitRecorder) getActiveAt() timeline.Instant { return max(r.changedAt, r.hostedAt) }
+
+// getGapDeadline returns when the wait for the last report reaches floor.MaxReportDelay, or Never if the node has been idle meanwhile.
 func (r *visitRecorder) getGapDeadline() timeline.Instant {
-	if !r.isWaiting() || r.openCount == 0 && r.changedAt < r.unreportedSince {
+	if !r.isWaiting() || r.openCount == 0 && r.getActiveAt() < r.unreportedSince {
 		return timeline.Never
 	}
 	return r.unreportedSince.Add(floor.MaxReportDelay)
@@ -206,6 +216,14 @@ func (r *visitRecorder) extendGap(start, end timeline.Instant) {
 	r.gap.Start, r.gap.End = min(r.gap.Start, added.Start), max(r.gap.End, added.End)
 }
 
+// convertGap converts the local times of gap, unless it is zero, to class times.
+func (r *visitRecorder) convertGap(gap floor.Gap) floor.Gap {
+	if gap == (floor.Gap{}) {
+		return gap
+	}
+	return floor.Gap{Start: r.clock.GetClassTime(timeline.Instant(gap.Start)), End: r.clock.GetClassTime(timeline.Instant(gap.End))}
+}
+
 func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	count := min(len(r.changes), maxReportedChangeCount)
 	report := &floor.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now), CountsLiveOnly: true}
@@ -213,16 +231,19 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	for i := range report.Changes {
 		report.Changes[i].Time = r.clock.GetClassTime(timeline.Instant(report.Changes[i].Time))
 	}
-	if r.gap != (floor.Gap{}) {
-		report.Gap.Start = r.clock.GetClassTime(timeline.Instant(r.gap.Start))
-		report.Gap.End = r.clock.GetClassTime(timeline.Instant(r.gap.End))
+	for _, period := range r.periods {
+		converted := r.convertGap(floor.Gap{Start: period.Start, End: period.End})
+		report.Periods = append(report.Periods, floor.NodePeriod{Node: period.Node, Start: converted.Start, End: converted.End})
 	}
+	report.Gap = r.convertGap(r.gap)
+	report.QuizID, report.OldestAnswer = shard.findOldestAnswer(r.route.ID)
+	report.StartSeconds = uint32(max(r.clock.GetClassTime(shard.client.visits.startedAt).Sub(timeline.ClassOrigin), 0) / time.Second)
 	r.unreportedSince = r.sentAt
-	if r.sequence == 0 || now.Sub(r.sentAt) > floor.MaxReportDelay {
-		// The recorder was idle or paused, or report.Gap covers the time.
+	if r.unanswered == nil || now.Sub(r.sentAt) > floor.MaxReportDelay {
+		// The recorder was idle or paused, or report.Periods covers the time.
 		r.unreportedSince = now.Add(-visitReportDelay)
 	}
-	r.gap, r.sentAt = floor.Gap{}, now
+	r.gap, r.periods, r.sentAt = floor.Gap{}, nil, now
 	r.sequence++
 	if r.sequence == 1 {
 		r.id = uint64(report.Through)

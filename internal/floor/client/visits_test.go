@@ -1,13 +1,11 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -85,11 +83,9 @@ func TestShortWaitAfterAnIdlePeriodIsNoGap(t *testing.T) {
 	s.StartVisit(s.now, 2, &student, &clock)
 	s.runFor(visitReportDelay + 2*time.Second)
 	reports, _ := s.commitVisits(floor.VisitCheckpointInterval)
-	var err error
 	for _, report := range reports {
-		if report.Gap != (floor.Gap{}) {
-			err = fmt.Errorf("a wait of 2 s is reported as a gap of %v", report.Gap.End.Sub(report.Gap.Start))
+		if report.Gap != (floor.Gap{}) || len(report.Periods) > 0 {
+			t.Errorf("a wait of 2 s is reported: %+v", report)
 		}
 	}
-	knownbug.ExpectFailure(t, "K32", err)
 }

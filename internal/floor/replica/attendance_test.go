@@ -7,7 +7,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -83,11 +82,19 @@ func TestVisitThatIsLostInAnOutageLeavesAGap(t *testing.T) {
 
 func TestVisitThatIsLostWithAnIsolatedRelayLeavesAGap(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K11", checkUnreportedVisit(t, func(c *testCluster, isActive bool) {
+	if err := checkUnreportedVisit(t, func(c *testCluster, isActive bool) {
 		if isActive {
 			c.kernel.SetBlocked(c.kernel.GetNode(200), c.kernel.GetNode(1), true)
+			return
 		}
-	}))
+		parent, clock := c.addFrontend(201), newClassClock()
+		parent.host.Call(func(now timeline.Instant) {
+			parent.RequestReport(now, testRoute, clock, 0)
+			parent.RecordPeriod(testRoute, clock, 200, now.Add(-30*time.Second), now)
+		})
+	}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestWaitingVisitsAreReportedAfterARelayLosesTheClassClock(t *testing.T) {

@@ -22,8 +22,8 @@ type PathState struct {
 	// IsDisturbed is set if a fault of a core or a relay started, or an access link changed. The path in use may
 	// have broken then, so the time to find another starts again.
 	IsDisturbed bool
-	// HasFault is set if a fault of any node was in force, and HasClockStep if one stepped a node's clock forward.
-	HasFault, HasClockStep bool
+	// HasFault is set if a fault of any node was in force.
+	HasFault bool
 }
 
 // pathRecord is one client's state for T19.

@@ -31,16 +31,20 @@ type quizCall struct {
 	HadResults bool `json:",omitempty"`
 	// IsExcused is set if a blackout or the lack of any path kept the request from every node for deliveryTimeout.
 	IsExcused bool `json:",omitempty"`
-	// MeetsClockStep is set if the class clock may have jumped over the close since the quiz opened.
-	MeetsClockStep bool `json:",omitempty"`
+	// isLateOnTheOldClock is set by the audit.
+	isLateOnTheOldClock bool
 }
 
 func (c *quizCall) isAccepted() bool { return c.Answered != timeline.Never && c.Refusal == 0 }
 
 // mayFollowReveal reports whether the call was still unanswered when the reveal of quiz was due.
 func (c *quizCall) mayFollowReveal(quiz *class.QuizState) bool {
-	sent := cmp.Or(c.SentClassTime, c.Position.Add(liveDeadline))
-	return c.MeetsClockStep || quiz.IsLate(sent.Add(c.Answered.Sub(c.Sent)-class.RevealDelay))
+	return quiz.IsLate(c.getAnswerTime().Add(-class.RevealDelay))
+}
+
+// getAnswerTime returns the class time of Answered.
+func (c *quizCall) getAnswerTime() timeline.ClassTime {
+	return cmp.Or(c.SentClassTime, c.Position.Add(liveDeadline)).Add(c.Answered.Sub(c.Sent))
 }
 
 func (r *Recorder) newQuizCall(now timeline.Instant, request *class.Request) *quizCall {
@@ -68,14 +72,6 @@ func (r *Recorder) finishQuizCall(now timeline.Instant, call *quizCall, answer *
 		call.Answered, call.Refusal, call.Status, call.Quiz = now, answer.Refusal, answer.Quiz, max(call.Quiz, answer.Index)
 	}
 	if call.Kind == class.RequestAnswerQuiz {
-		openedAt := call.Sent
-		r.config.Class.updateData(func(data *classData) {
-			for _, acknowledged := range data.getEvent(call.Quiz).Acknowledgements {
-				openedAt = min(openedAt, acknowledged.Time)
-			}
-		})
-		call.MeetsClockStep = r.config.DescribePath != nil &&
-			r.config.DescribePath(max(openedAt.Add(-deliveryTimeout), r.ticketTime), now).HasClockStep
 		call.IsExcused = d > deliveryTimeout && (r.config.Link.isRequestExcused(call.Sent, deliveryTimeout) || r.lacksPath(call.Sent))
 		wait := timedAnswer{interval{call.Sent, now}, answer != nil, metricQuizAnswer, metricQuizAnswerFailover}
 		r.timedAnswers = append(r.timedAnswers, wait)
@@ -119,6 +115,9 @@ func (a *audit) auditQuizzes() {
 		if event.Kind == class.EventQuizReveal {
 			a.evaluateEvent(metricQuizLeaks, event.Index, current.Phase != class.QuizClosed || !current.IsLate(event.Stamp))
 		}
+		if event.Kind == class.EventQuizExtend {
+			a.markTapsOnTheOldClock(&current, event.ClosesAt)
+		}
 		current.Apply(&event)
 		quizzes[current.ID] = current
 	}
@@ -136,12 +135,23 @@ func (a *audit) auditQuizzes() {
 	}
 }
 
+// markTapsOnTheOldClock precedes the extension of quiz to closesAt. A position between the old close and the quiz's opening on the
+// new clock was read before the client's clock stepped.
+func (a *audit) markTapsOnTheOldClock(quiz *class.QuizState, closesAt timeline.ClassTime) {
+	for index := range a.QuizCalls {
+		call := &a.QuizCalls[index]
+		if call.Quiz == quiz.ID && quiz.IsLate(call.Position) && call.Position < closesAt.Add(-quiz.Quiz.Duration) {
+			call.isLateOnTheOldClock = true
+		}
+	}
+}
+
 // choiceEvidence bounds when floor control recorded one student's choice of one option.
 type choiceEvidence struct {
 	// sent is the first tap that was not refused, and acknowledged the first answer that named the choice, or Never.
 	sent, acknowledged timeline.Instant
-	// precedesReveal is set if floor control had recorded the choice before the reveal was due.
-	precedesReveal bool
+	// isInResults is set if floor control had recorded the choice before the reveal was due, or in time for a recount.
+	isInResults bool
 }
 
 type studentChoice struct {
@@ -150,7 +160,10 @@ type studentChoice struct {
 }
 
 // collectEvidence also returns the choice that each student's answers first named.
-func collectEvidence(quiz *class.QuizState, calls []*quizCall) (map[studentChoice]choiceEvidence, map[class.UserID]class.Choice) {
+func (a *audit) collectEvidence(
+	quiz *class.QuizState,
+	calls []*quizCall,
+) (map[studentChoice]choiceEvidence, map[class.UserID]class.Choice) {
 	evidence, recorded := map[studentChoice]choiceEvidence{}, map[class.UserID]class.Choice{}
 	for _, call := range calls {
 		if call.Kind != class.RequestAnswerQuiz {
@@ -169,7 +182,7 @@ func collectEvidence(quiz *class.QuizState, calls []*quizCall) (map[studentChoic
 		}
 		if call.isAccepted() || key.choice != call.Choice {
 			known.acknowledged = min(known.acknowledged, call.Answered)
-			known.precedesReveal = known.precedesReveal || !call.mayFollowReveal(quiz)
+			known.isInResults = known.isInResults || !call.mayFollowReveal(quiz) || call.getAnswerTime() < a.End.Add(-2*writeDeadline)
 			if recorded[call.User] == 0 {
 				recorded[call.User] = key.choice
 			}
@@ -180,7 +193,7 @@ func collectEvidence(quiz *class.QuizState, calls []*quizCall) (map[studentChoic
 }
 
 func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*quizCall) {
-	evidence, recorded := collectEvidence(quiz, calls)
+	evidence, recorded := a.collectEvidence(quiz, calls)
 	var correct class.Choice
 	for _, call := range calls {
 		switch call.Kind {
@@ -225,10 +238,10 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 	case class.RefusalAlreadyAnswered:
 		v = failIf(call.Status == nil || call.Status.Choice != recorded || recorded == call.Choice)
 	case class.RefusalQuizClosed:
-		if v = verdictPassed; !isLate {
+		if v = verdictPassed; !isLate && !call.isLateOnTheOldClock {
 			// No playout is further behind than liveDeadline, so a later tap is that of a suspended or disconnected client.
 			isStale := quiz.IsLate(call.SentClassTime.Add(-liveDeadline))
-			v = excuseIf(call.mayFollowReveal(quiz) && (call.IsExcused || call.MeetsClockStep || isStale))
+			v = excuseIf(call.mayFollowReveal(quiz) && (call.IsExcused || isStale))
 		}
 	}
 	a.measures[metricQuizAnswerErrors].addVerdict(v, sample)
@@ -239,7 +252,7 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 func matchesEvidence(results *class.QuizResults, evidence map[studentChoice]choiceEvidence, from, until timeline.Instant) bool {
 	var least, most [class.MaxOptionCount + 1]uint32
 	for key, known := range evidence {
-		if known.acknowledged < from && (from != timeline.Never || known.precedesReveal) {
+		if known.acknowledged < from && (from != timeline.Never || known.isInResults) {
 			least[key.choice]++
 		}
 		if known.sent != timeline.Never && known.sent <= until {

@@ -1,25 +1,31 @@
 package classtest
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// readGapDuration returns the sum of the attendance report's gaps.
-func (c *cluster) readGapDuration() (duration time.Duration) {
+func (c *cluster) readAttendancePage() (page floor.AttendancePage) {
 	c.t.Helper()
-	var page floor.AttendancePage
 	c.gateway.Call(func(now timeline.Instant) {
 		c.directory.ReadAttendance(now, c.route, 0, func(read floor.AttendancePage, _ error) { page = read })
 	})
 	c.waitUntil("the attendance is read", time.Second, func() bool { return page.PageCount > 0 })
-	for _, gap := range page.Gaps {
+	return page
+}
+
+// readGapDuration returns the sum of the attendance report's gaps.
+func (c *cluster) readGapDuration() (duration time.Duration) {
+	c.t.Helper()
+	for _, gap := range c.readAttendancePage().Gaps {
 		duration += gap.End.Sub(gap.Start)
 	}
 	return duration
@@ -61,23 +67,115 @@ func TestLessonThatNoCoreCouldCommitIsAGap(t *testing.T) {
 	}
 }
 
-func TestIsolationOfARelayWithStudentsIsAGap(t *testing.T) {
-	// The offsets cover the phases of the relay's checkpoints.
-	for _, offset := range []time.Duration{2 * time.Second, 6 * time.Second, 10 * time.Second} {
-		t.Run(offset.String(), func(t *testing.T) {
-			c := startCluster(t, clusterOptions{})
+func TestPartitionThatLosesNoVisitIsAGapOnlyWhileItLasts(t *testing.T) {
+	for name, nodes := range map[string][]link.NodeID{
+		"relays": {firstRelay, secondRelay}, "all nodes": {firstCore, secondCore, firstRelay, secondRelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startClass(t, clusterOptions{})
+			c.RunFor(3 * time.Second)
+			c.setPartition(true, c.processes[floorNode], nodes...)
 			c.join(link.RoleStudent, "student", cleanLink)
-			c.RunFor(offset)
-			for _, duration := range []time.Duration{3 * time.Second, 17 * time.Second} {
-				c.setPartition(true, c.processes[floorNode], firstRelay, secondRelay)
-				c.RunFor(duration)
-				c.setPartition(false, c.processes[floorNode], firstRelay, secondRelay)
-				c.RunFor(2*floor.VisitCheckpointInterval - duration)
-				if gap := c.readGapDuration(); (gap >= duration) != (duration > floor.MaxReportDelay) {
-					t.Errorf("the gaps last %v after a partition of %v", gap, duration)
-				}
+			c.RunFor(25 * time.Second)
+			if name == "relays" && c.readGapDuration() == 0 {
+				t.Error("the report has neither the student nor a gap")
+			}
+			c.setPartition(false, c.processes[floorNode], nodes...)
+			c.RunFor(time.Second)
+			if page := c.readAttendancePage(); len(page.Gaps) > 0 || page.Students[0].Attended < 24*time.Second {
+				t.Errorf("the report is %+v, expected 25 s attended and no gap", page)
 			}
 		})
+	}
+}
+
+func TestTeacherWhoLeavesWithoutAQuorumLeavesAGap(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	c.joinStudents(1, cleanLink)
+	c.setFloorCutOff(true)
+	teacher.process.Kill()
+	c.RunFor(25 * time.Second)
+	c.setFloorCutOff(false)
+	c.RunFor(3 * time.Second)
+	if duration := c.readGapDuration(); duration < 20*time.Second {
+		t.Errorf("the gaps last %v, expected the 25 s in which the log had a teacher", duration)
+	}
+}
+
+// setFirstRegionCutOff separates firstCore and firstRelay, and people, from the other nodes.
+func (c *cluster) setFirstRegionCutOff(isCutOff bool, people ...*person) {
+	for _, node := range []link.NodeID{firstCore, firstRelay} {
+		c.setPartition(isCutOff, c.processes[node], floorNode, secondCore, secondRelay)
+	}
+	for _, p := range people {
+		c.setPartition(isCutOff, p.process, secondCore, secondRelay)
+	}
+}
+
+func TestLessonInACutOffRegionIsAGap(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	c.setFirstRegionCutOff(true, teacher, student)
+	c.RunFor(25 * time.Second)
+	student.checkHears(teacher)
+	c.setFirstRegionCutOff(false, teacher, student)
+	c.RunFor(3 * time.Second)
+	if page, gap := c.readAttendancePage(), c.readGapDuration(); page.Students[0].Attended+gap < 25*time.Second || gap == 0 {
+		t.Errorf("the report is %+v, expected a gap for the time without a teacher in the log", page)
+	}
+}
+
+// checkLostRegion lets a region serve a student while it is cut off, and die. The teacher then leaves.
+func checkLostRegion(t *testing.T, isTeacherCutOff bool) error {
+	c := startCluster(t, clusterOptions{})
+	teacher, student := c.join(link.RoleTeacher, "teacher", cleanLink), c.join(link.RoleStudent, "student", cleanLink)
+	if c.setFirstRegionCutOff(true, student); isTeacherCutOff {
+		c.setFirstRegionCutOff(true, teacher)
+	}
+	c.RunFor(20 * time.Second)
+	student.checkHears(teacher)
+	student.process.Kill()
+	c.restartNodes(firstCore, firstRelay)
+	teacher.process.Kill()
+	c.setFirstRegionCutOff(false)
+	c.RunFor(floor.MaxReportDelay)
+	if page := c.readAttendancePage(); len(page.Students) == 0 && len(page.Gaps) == 0 {
+		return errors.New("the report has neither the student nor a gap")
+	}
+	return nil
+}
+
+func TestTeacherReportsACoreThatDiesWhileCutOff(t *testing.T) {
+	if err := checkLostRegion(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLessonThatNoNodeOrClientOutlivesLeavesAGap(t *testing.T) {
+	knownbug.ExpectFailure(t, "K11", checkLostRegion(t, true))
+}
+
+func TestRelayReportsAGatewayThatServesStudentsWithoutReporting(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	feed := c.join(link.RoleModerator, feedUser, cleanLink)
+	for studentCount := range uint32(2) {
+		feed.host.Call(func(timeline.Instant) { feed.SetProxiedAudience(studentCount, studentCount) })
+		c.RunFor(floor.MaxReportDelay + floor.VisitCheckpointInterval)
+		if duration := c.readGapDuration(); (duration > 0) != (studentCount > 0) {
+			t.Errorf("with %d students at the gateway, the gaps last %v", studentCount, duration)
+		}
+	}
+}
+
+func TestDeathOfNodesWithAPathToFloorControlIsNoGap(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	c.RunFor(floor.VisitCheckpointInterval)
+	c.processes[student.getNode()].Kill()
+	c.processes[firstCore].Kill()
+	c.RunFor(floor.MaxReportDelay + floor.VisitCheckpointInterval)
+	if duration := c.readGapDuration(); duration > 0 {
+		t.Errorf("the gaps last %v, expected none", duration)
 	}
 }
 

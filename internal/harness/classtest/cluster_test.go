@@ -36,6 +36,9 @@ const thirdCore link.NodeID = 20
 
 const className = "test"
 
+// feedUser connects as a gateway does for its WHEP viewers.
+const feedUser class.UserID = "whep-feed"
+
 var (
 	floorConfig = floorclient.Config{Shards: [][]link.NodeID{{floorNode}}, Directory: []link.NodeID{floorNode}, Sign: signMessage}
 	cleanLink   = netem.Params{Delay: 15 * time.Millisecond}
@@ -192,6 +195,9 @@ func (c *cluster) addClient(role link.Role, user class.UserID, params netem.Para
 	added := client{
 		cluster: c, identity: link.Identity{Class: c.route, Role: role, User: user, Name: string(user), Session: c.sessionCount},
 		link: netem.NewLink(netem.Profile{Up: params, Down: params}, c.sessionCount),
+	}
+	if user == feedUser {
+		added.identity.Node = gatewayNode
 	}
 	added.process = c.AddClient(0, c.clock, added.link, added.identity)
 	added.host = added.process.AddHost(0)

@@ -90,6 +90,7 @@ func TestHistogramGetsAnAnswerThatOutlastsTheRevealAtItsRelay(t *testing.T) {
 	student.waitUntilQuizPhase(class.QuizOpen)
 	c.setPartition(true, c.processes[floorNode], firstRelay)
 	student.tapOption(correctChoice)
+	c.RunFor(floor.MaxRevealWait)
 	teacher.waitUntilQuizPhase(class.QuizRevealed)
 	student.process.Kill()
 	c.RunFor(15 * time.Second)

@@ -65,7 +65,7 @@ type Graph struct {
 	plan    *scenario.Plan
 	outages []Outage
 	// changeTimes holds the starts and ends of the outages, and disturbances the times of all changes for the worse.
-	changeTimes, disturbances, clockSteps []time.Duration
+	changeTimes, disturbances []time.Duration
 	// faults also covers floor nodes and gateways. All lists are sorted.
 	faults intervals
 	// coreChanges and teachers are indexed like Plan.Classes. The latter has an element for each session.
@@ -112,9 +112,6 @@ func (g *Graph) AddOutage(outage Outage) {
 	g.faults.addInterval(outage.Start, end)
 	if !hitsRole(scenario.RoleCore, scenario.RoleRelay) {
 		return
-	}
-	if outage.StepsClock {
-		g.clockSteps = insertTime(g.clockSteps, outage.Start)
 	}
 	g.outages = append(g.outages, outage)
 	g.changeTimes = insertTime(insertTime(g.changeTimes, outage.Start), outage.End)

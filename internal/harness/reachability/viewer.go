@@ -122,11 +122,10 @@ func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 	ends := endpoints{g.getLastingCores(classIndex, v.cores, start, end), teacher.client.RegionIndex, v.client.RegionIndex}
 	reachable := g.getReachableNodes(ends, start, end)
 	state := check.PathState{
-		IsAlive:      slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
-		IsClean:      true,
-		IsDisturbed:  containsTimeBetween(g.disturbances, start, end),
-		HasClockStep: containsTimeBetween(g.clockSteps, start, end),
-		HasFault:     hasFault,
+		IsAlive:     slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
+		IsClean:     true,
+		IsDisturbed: containsTimeBetween(g.disturbances, start, end),
+		HasFault:    hasFault,
 	}
 	v.link.limitState(&state, start, end)
 	state.IsOwnLinkClean = state.IsClean

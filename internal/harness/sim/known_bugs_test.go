@@ -39,7 +39,6 @@ func TestKnownMisses(t *testing.T) {
 		seed        uint64
 		viewerCount int
 	}{
-		{bugID: "K27", path: directory + "answer-after-clock-step.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K41", path: directory + "simultaneous-teacher-joins.yaml", metric: "lost_events"},
 		{bugID: "K51", path: directory + "slow-search-after-restarts.yaml", metric: "path_recovery_violations"},
 		{bugID: "K54", path: "../../../scenarios/node-faults.yaml", metric: "speaker_heard_again_max", seed: 8049, viewerCount: 27},

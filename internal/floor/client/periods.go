@@ -1,0 +1,55 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// RequestReport makes the node report on the class of route within maxDelay, also without visits. clock is the class's.
+func (c *Client) RequestReport(now timeline.Instant, route link.ClassRoute, clock *timeline.Clock, maxDelay time.Duration) {
+	recorder := c.visits.getOrCreateRecorder(route, clock)
+	if recorder.sequence < floor.ConfirmingReportCount {
+		maxDelay = min(maxDelay, visitReportDelay)
+	}
+	recorder.route, recorder.hostedAt = route, now
+	recorder.reportAt = min(recorder.reportAt, now.Add(maxDelay))
+	c.visits.reportAt = min(c.visits.reportAt, recorder.reportAt)
+}
+
+// RecordPeriod adds a floor.NodePeriod to the next report on the class of route. The caller also calls RequestReport.
+func (c *Client) RecordPeriod(route link.ClassRoute, clock *timeline.Clock, node link.NodeID, start, end timeline.Instant) {
+	c.visits.getOrCreateRecorder(route, clock).addPeriod(node, start, end)
+}
+
+// addPeriod extends the newest period of node if the two overlap, or too many wait for floor control.
+func (r *visitRecorder) addPeriod(node link.NodeID, start, end timeline.Instant) {
+	added := floor.NodePeriod{Node: node, Start: timeline.ClassTime(start), End: timeline.ClassTime(end)}
+	for index, newest := range slices.Backward(r.periods) {
+		if newest.Node != node {
+			continue
+		}
+		if added.Start <= newest.End && added.End >= newest.Start || len(r.periods) >= maxReportedChangeCount {
+			r.periods[index].Start, r.periods[index].End = min(newest.Start, added.Start), max(newest.End, added.End)
+			return
+		}
+		break
+	}
+	r.periods = append(r.periods, added)
+}
+
+// findOldestAnswer returns QuizID and OldestAnswer of a floor.VisitReport.
+func (s *shardClient) findOldestAnswer(id class.ID) (quizID class.EventIndex, arrivedAt timeline.ClassTime) {
+	for _, waiting := range s.order {
+		command := &waiting.command
+		if !waiting.isFinished && command.Class == id && command.Request.Kind == class.RequestAnswerQuiz &&
+			command.Request.QuizID > quizID {
+			quizID, arrivedAt = command.Request.QuizID, command.Timing.ArrivedAt
+		}
+	}
+	return quizID, arrivedAt
+}

@@ -1,0 +1,143 @@
+package floor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// This file compares what other nodes have seen of a node with what the node has reported. The first node on a path from the
+// teacher that cannot reach floor control has a parent that can, so no node serves students unnoticed.
+
+// maxInterruption is a reconnection or a reload, across which periods count as one.
+const maxInterruption = 3 * time.Second
+
+// NodePeriod is a time in which Node may have passed the class on to students or other nodes, and so must report.
+type NodePeriod struct {
+	_ struct{} `cbor:",toarray"`
+	// Node is TeacherNode for a time in which the teacher of a started class was connected to the reporting core.
+	Node       link.NodeID
+	Start, End timeline.ClassTime
+}
+
+// TeacherNode is no node's ID.
+const TeacherNode link.NodeID = 0
+
+// nodeCoverage holds two disjoint unions of intervals.
+type nodeCoverage struct {
+	Node link.NodeID `cbor:"1,keyasint"`
+	// Reported has the time from the start of each of the node's processes to its last report.
+	Reported []interval `cbor:"2,keyasint,omitempty"`
+	// Unreported is the rest of its NodePeriods.
+	Unreported []interval `cbor:"3,keyasint,omitempty"`
+}
+
+func (h *lifecycleHistory) findNode(node link.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(h.Nodes, node, func(n nodeCoverage, node link.NodeID) int { return cmp.Compare(n.Node, node) })
+}
+
+func (h *lifecycleHistory) getOrCreateCoverage(node link.NodeID) *nodeCoverage {
+	index, isFound := h.findNode(node)
+	if !isFound {
+		h.Nodes = slices.Insert(h.Nodes, index, nodeCoverage{Node: node})
+	}
+	return &h.Nodes[index]
+}
+
+// recordCoverage applies a new report of a recorder on origin.
+func (h *lifecycleHistory) recordCoverage(origin link.NodeID, report *VisitReport) {
+	h.FirstThrough = cmp.Or(h.FirstThrough, report.Through)
+	own := h.getOrCreateCoverage(origin)
+	own.Reported = addInterval(own.Reported, interval{Start: report.getProcessStart(), End: report.Through})
+	own.Unreported = subtractIntervals(own.Unreported, own.Reported)
+	for _, period := range report.Periods {
+		added := interval{Start: period.Start, End: period.End}
+		if period.Node == TeacherNode {
+			h.TeacherPeriods = addBoundedInterval(h.TeacherPeriods, added)
+		} else {
+			seen := h.getOrCreateCoverage(period.Node)
+			seen.Unreported = subtractIntervals(addBoundedInterval(seen.Unreported, added), seen.Reported)
+		}
+	}
+}
+
+// getUnreportedEnd returns the last time in Unreported, or 0.
+func (n *nodeCoverage) getUnreportedEnd() timeline.ClassTime {
+	if len(n.Unreported) == 0 {
+		return 0
+	}
+	return n.Unreported[len(n.Unreported)-1].End
+}
+
+// hasCutOffNode reports whether a node was seen after seenAfter, and has not reported through reportDueAt.
+func (h *lifecycleHistory) hasCutOffNode(seenAfter, reportDueAt timeline.ClassTime) bool {
+	return slices.ContainsFunc(h.Nodes, func(n nodeCoverage) bool {
+		hasReported := len(n.Reported) > 0 && n.Reported[len(n.Reported)-1].End >= reportDueAt
+		return !hasReported && len(n.Unreported) > 0 && n.Unreported[0].Start < reportDueAt && n.getUnreportedEnd() > seenAfter
+	})
+}
+
+// listUncoveredPeriods returns the times before end that a node has not reported, or for which the log is wrong about the teacher.
+func (h *lifecycleHistory) listUncoveredPeriods(end timeline.ClassTime) (periods []interval) {
+	appendPeriods := func(union []interval, maxIgnored time.Duration) {
+		periods = appendLongPeriods(periods, subtractIntervals(union, []interval{{Start: end, End: class.MaxStamp}}), maxIgnored)
+	}
+	for _, n := range h.Nodes {
+		appendPeriods(n.Unreported, MaxReportDelay)
+	}
+	if h.CountsLiveOnly && h.FirstThrough != 0 {
+		appendPeriods(subtractIntervals(h.TeacherPeriods, h.LivePeriods), VisitCheckpointInterval)
+		live := subtractIntervals(h.LivePeriods, []interval{{End: h.FirstThrough}})
+		appendPeriods(subtractIntervals(live, h.TeacherPeriods), MaxReportDelay)
+	}
+	return periods
+}
+
+// appendLongPeriods joins the intervals of union across maxInterruption, and appends those that had more than maxIgnored of it.
+func appendLongPeriods(dst, union []interval, maxIgnored time.Duration) []interval {
+	first, total := 0, time.Duration(0)
+	for index, part := range union {
+		total += part.End.Sub(part.Start)
+		if index+1 == len(union) || union[index+1].Start.Sub(part.End) > maxInterruption {
+			if total > maxIgnored {
+				dst = append(dst, interval{Start: union[first].Start, End: part.End})
+			}
+			first, total = index+1, 0
+		}
+	}
+	return dst
+}
+
+// addBoundedInterval is addInterval, but joins the two oldest intervals beyond maxLivePeriodCount.
+func addBoundedInterval(union []interval, added interval) []interval {
+	if union = addInterval(union, added); len(union) > maxLivePeriodCount {
+		return addInterval(union, interval{Start: union[0].Start, End: union[1].End})
+	}
+	return union
+}
+
+// subtractIntervals returns a new union of the times that are in union and not in removed. Both are in ascending order.
+func subtractIntervals(union, removed []interval) (rest []interval) {
+	for _, part := range union {
+		for len(removed) > 0 && removed[0].End <= part.Start {
+			removed = removed[1:]
+		}
+		for _, hole := range removed {
+			if hole.Start >= part.End {
+				break
+			}
+			if hole.Start > part.Start {
+				rest = append(rest, interval{Start: part.Start, End: hole.Start})
+			}
+			part.Start = hole.End
+		}
+		if part.Start < part.End {
+			rest = append(rest, part)
+		}
+	}
+	return rest
+}

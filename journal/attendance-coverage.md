@@ -1,0 +1,27 @@
+# Attendance was marked by its faults, not by its losses
+
+**Found by** independent, model-run tests of [the earlier fixes](attendance-gaps-behind-a-partition.md), and of a record of clients.
+
+**How it showed.** A cut-off WHEP gateway served students and died: no rows, and no `is_incomplete`. With all cores down, 45 s of a teacher's absence counted
+as attended, unmarked. In the other direction, every outage over 10 s and every relay's partition marked a report that lacked nothing.
+
+**Cause.** A gap was a node's own statement that it had waited. A node that dies cannot make it, and one that survives has lost nothing.
+
+**Fix.** A gap is now computed when the report is read, as time that a node must report on and has not.
+- Every core and relay reports which nodes and gateways take the class from it. A report covers its own node from the start of its process.
+- Cores have no parent. They must report on each outage of the shard, on each node's long wait, and on the time that a cut-off core attests to the teacher's client.
+- Cores report when they have the teacher. Where that differs from the log's live periods for 10 to 15 s, there is a gap.
+
+So a partition marks the report while it lasts, and afterwards only if a node died in it or the log missed the teacher.
+
+**Rejected.** A set of waiting recorders in the attestation would reach every viewer, and has no merge order. Hosting every idle class after an outage would
+clear it sooner, but load the cores just as they recover. Dropping the older rule for a silent relay's open visits would miss a region that is lost with its teacher.
+
+**Two cases cannot be decided,** because every surviving process has the same history with and without a lesson. If a region is cut off before anyone reports the
+teacher, and its nodes and clients all end, floor control sees only a dead core; marking that would mark every class with a core down before its start. If
+a core restarts during an outage of floor control, the report is marked, although the class may have been idle.
+
+**Cost.** Cores, hubs and relays with only standbys now report every 10 s too, with about 25 bytes for each child. Optional fields of format 5. The gap attestation names cores.
+
+**Tests.** `TestRelayReportsAGatewayThatServesStudentsWithoutReporting`, `TestTeacherReportsACoreThatDiesWhileCutOff`, `TestTeacherWhoLeavesWithoutAQuorumLeavesAGap`,
+`TestPartitionThatLosesNoVisitIsAGapOnlyWhileItLasts`, `TestOutageIsNoGapOnceEveryCoreHasReportedOnIt`.
