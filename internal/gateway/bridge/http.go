@@ -148,6 +148,9 @@ func (s *Server) readOffer(request *http.Request) (*offer, error) {
 	if err == nil {
 		err = description.Unmarshal(body)
 	}
+	if err == nil {
+		err = validateOfferSize(&description)
+	}
 	if err != nil {
 		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid SDP offer: %s", err)
 	}
