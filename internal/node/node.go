@@ -174,7 +174,7 @@ func (p *process) startHTTPServer(
 		MaxHeaderBytes: maxHeaderSize,
 		HTTP2:          gateway.NewHTTP2Config(),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ErrorLog:       slog.NewLogLogger(p.logger.Handler(), slog.LevelInfo),
+		ErrorLog:       newHTTPErrorLog(p.logger),
 	}
 	p.tasks.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
