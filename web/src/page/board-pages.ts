@@ -31,6 +31,7 @@ export class BoardPages {
   /** The page after the last one that an upload has filled, which runs ahead of `#pageCount`. */
   #filledEnd = 0;
   #hasShownSlide = false;
+  #hasStarted = false;
 
   constructor(changes: BoardChanges, storage: ClassStorage) {
     this.#storage = storage;
@@ -64,15 +65,16 @@ export class BoardPages {
   }
 
   handleEvent(event: SessionEvent): void {
-    // Students have not seen the pages that the teacher looked at before the start.
-    if (event.type === "event" && event.kind === "start") this.#setShownPages([this.shownPage]);
+    if (event.type === "lifecycle") {
+      this.#hasStarted = event.state === "live" || event.state === "away";
+      this.#recordShownPage();
+    }
     if (event.type !== "board") return;
     this.shownPage = event.page;
     this.#pageCount = event.pageCount;
     this.#deletedPages = event.deletedPages;
     this.hasBoard = true;
-    if (this.#shownPages.at(-1) !== event.page)
-      this.#setShownPages([...this.#shownPages.filter((page) => page !== event.page), event.page]);
+    this.#recordShownPage();
     this.#hasShownSlide = event.slide !== undefined;
     this.#render();
   }
@@ -111,9 +113,11 @@ export class BoardPages {
     this.#reservedEnd = 0;
   }
 
-  #setShownPages(pages: number[]): void {
-    this.#shownPages = pages;
-    this.#storage.storeRecord("shownPages", pages);
+  /** Students do not see the pages that the teacher looks at before the start. */
+  #recordShownPage(): void {
+    if (!this.hasBoard || !this.#hasStarted || this.#shownPages.at(-1) === this.shownPage) return;
+    this.#shownPages = [...this.#shownPages.filter((page) => page !== this.shownPage), this.shownPage];
+    this.#storage.storeRecord("shownPages", this.#shownPages);
   }
 
   /** Returns the page to show in place of `page`. A neighbour can be a slide that the class has not seen, so it is the last choice. */
