@@ -183,3 +183,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A revoked gateway kept its control connections](revoked-node-id.md)
 - [Two small PNG files blocked every class's uploads](exif-pointer-arrays.md)
 - [An upload waited for a frozen gateway for good](upload-at-frozen-gateway.md)
+- [A hand that was lowered and raised offline kept its position](offline-hand-order.md)
+- [A question was refused as too frequent after the student's outage](offline-questions.md)
+- [Open: a removal without cores outlasts its minute](removal-without-cores.md)
+- [Delete page showed a page that the teacher had only prepared](prepared-page-shown.md)
+- [One student's SDP offers silenced another class's WHIP teacher](costly-offers.md)
+- [An HTTPS gateway logged clients' addresses](logged-addresses.md)

@@ -80,6 +80,9 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	}
 	request.Board.Points, request.Quiz = slices.Clone(request.Board.Points), request.Quiz.Clone()
 	o.lastSequence = request.Sequence
+	if request.Kind == RequestRaiseHand {
+		request.After = o.findUnansweredLowering()
+	}
 	replaced := o.removeUnsentHands(now, request.Kind)
 	for i := range o.entries {
 		if entry := &o.entries[i]; isHandChange(request.Kind) && isHandChange(entry.request.Kind) && entry.transmissionCount > 1 {
@@ -93,6 +96,18 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 }
 
 func isHandChange(kind RequestKind) bool { return kind == RequestRaiseHand || kind == RequestLowerHand }
+
+// findUnansweredLowering returns the sequence of the last RequestLowerHand that may not have taken effect, or 0.
+func (o *Outbox) findUnansweredLowering() (sequence uint32) {
+	for i := range o.entries {
+		if request := &o.entries[i].request; request.Kind == RequestLowerHand {
+			sequence = request.Sequence
+		} else if request.Kind == RequestRaiseHand {
+			sequence = max(sequence, request.After)
+		}
+	}
+	return sequence
+}
 
 // removeUnsentHands lets a change of the hand replace those that have found no connection. Sent together after an
 // outage, they would exceed the student's rate, and the node would refuse the last, which alone matters.

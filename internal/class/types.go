@@ -3,7 +3,11 @@
 // replicas, cores, relays and clients apply the same events with the same code.
 package class
 
-import "zuhra.academy/classroom/internal/timeline"
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
 
 // ID identifies a class. It is random, unique in the directory, and not 0.
 type ID uint32
@@ -189,13 +193,17 @@ const (
 	RequestDeleteAttendance
 )
 
+// QuestionInterval is the least class time between two questions of a student, over all sessions and relays.
+const QuestionInterval = 10 * time.Second
+
 // Request asks floor control for a change. The author's session and Sequence form its idempotency key.
 type Request struct {
 	// Sequence numbers a session's requests from 1.
 	Sequence uint32
 	// Attempt counts the earlier transmissions of this request. Outbox sets it, After and Oldest.
 	Attempt uint32
-	// After is the sequence of the unanswered ordered request that must take effect first, or 0.
+	// After is the sequence of the unanswered ordered request that must take effect first, or 0. On RequestRaiseHand it is
+	// that of an unanswered RequestLowerHand, which floor control applies first unless it has done so.
 	After uint32
 	// Oldest is the lowest sequence of an unanswered ordered request, or 0 if it is not known. Floor
 	// control discards the answers below it and ignores late copies of their requests.

@@ -34,6 +34,11 @@ func (c *classState) applyHandRequest(author *member, command *Command) class.An
 		if c.refuseForBan(author, command) {
 			return newRefusal(class.RefusalForbidden)
 		}
+		lowering := command.Request.After
+		hasOvertakenLowering := lowering > author.HandSequence || lowering != 0 && command.Session > author.HandSession
+		if hasOvertakenLowering && c.shard.conditions.HasRules(RulesOfFormat5) {
+			c.lowerHand(author)
+		}
 		author.HandSession, author.HandSequence = command.Session, command.Request.Sequence
 		if command.Request.Kind == class.RequestLowerHand {
 			c.lowerHand(author)

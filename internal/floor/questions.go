@@ -3,15 +3,14 @@ package floor
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"zuhra.academy/classroom/internal/class"
 )
 
 // Limits of written questions.
 const (
-	// QuestionInterval is the least class time between two questions of a student, over all sessions and relays.
-	QuestionInterval = 10 * time.Second
+	// QuestionInterval is measured between arrivals at a node.
+	QuestionInterval = class.QuestionInterval
 	// MaxStudentQuestionCount and MaxQuestionCount bound the waiting questions of a student and of a class.
 	MaxStudentQuestionCount = 10
 	MaxQuestionCount        = 10_000

@@ -31,6 +31,7 @@ type Participant struct {
 	handoff  handoff
 	hand     handPosition
 	outbox   class.Outbox
+	retries  questionRetries
 	hearing  hearingMeter
 	pictures pictureJoiner
 	evidence evidence
@@ -152,6 +153,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 		p.advanceStamping(now)
 		p.mirror.feedCores()
 	}
+	p.retries.submitDue(now, &p.outbox)
 	p.sendRequests(now)
 	p.reportState(now)
 	if p.publisher != nil {
@@ -170,6 +172,7 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 	p.networkDueAt = 0
 	if sequence, err = p.outbox.Add(now, request); err == nil {
 		p.hand.handleRequest(request.Kind, sequence)
+		p.retries.handleRequest(now, &request, sequence)
 		p.evidence.hasRequestedStart = p.evidence.hasRequestedStart || request.Kind == class.RequestStart
 	}
 	return sequence, err
@@ -299,7 +302,9 @@ func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) 
 		}
 		o.handoff.handleAnswer(now, answer)
 		o.hand.handleAnswer(now, answer)
-		o.output.HandleAnswer(now, answer)
+		if reported := o.retries.handleAnswer(now, answer); reported != nil {
+			o.output.HandleAnswer(now, reported)
+		}
 	}
 }
 

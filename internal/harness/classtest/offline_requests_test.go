@@ -1,0 +1,90 @@
+package classtest
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+func (p *person) setOffline(isOffline bool) {
+	p.cluster.setPartition(isOffline, p.process, firstRelay, secondRelay, firstCore, secondCore)
+}
+
+func TestHandThatIsLoweredAndRaisedOfflineQueuesAgain(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	students := c.joinStudents(2, cleanLink)
+	for _, student := range students {
+		student.commitRequest(class.Request{Kind: class.RequestRaiseHand})
+	}
+	// The first lowering is transmitted, and the second finds no connection.
+	for _, delay := range []time.Duration{0, 12 * time.Second} {
+		first := students[0]
+		first.setOffline(true)
+		c.RunFor(delay)
+		first.submitRequest(class.Request{Kind: class.RequestLowerHand})
+		c.RunFor(4 * time.Second)
+		sequence := first.submitRequest(class.Request{Kind: class.RequestRaiseHand})
+		first.setOffline(false)
+		first.requireOutcome(sequence, 0)
+		hands := teacher.commitRequest(class.Request{Kind: class.RequestListHands}).Hands
+		if len(hands) != 2 || hands[1].User != first.identity.User {
+			t.Fatalf("delay %v: hands are %v, expected %s last", delay, hands, first.identity.User)
+		}
+		slices.Reverse(students)
+	}
+}
+
+func TestQuestionsThatAreSpacedOfflineAreAccepted(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	askQuestion := func(text string) uint32 {
+		return student.submitRequest(class.Request{Kind: class.RequestAskQuestion, Text: text})
+	}
+	student.setOffline(true)
+	expected, sequences := []string{"first", "second", "third"}, []uint32{}
+	for _, text := range expected {
+		c.RunFor(class.QuestionInterval)
+		sequences = append(sequences, askQuestion(text))
+	}
+	early := askQuestion("too early")
+	student.setOffline(false)
+	c.RunFor(3 * class.QuestionInterval)
+	student.requireOutcome(early, class.RefusalTooManyQuestions)
+	for _, sequence := range sequences {
+		student.requireOutcome(sequence, 0)
+	}
+	listed := teacher.commitRequest(class.Request{Kind: class.RequestListQuestions}).Questions.Questions
+	if !slices.EqualFunc(listed, expected, func(question class.Question, text string) bool { return question.Text == text }) {
+		t.Errorf("questions are %v, expected %v", listed, expected)
+	}
+}
+
+func TestRemovalWithoutCoresEndsAfterItsMinute(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.SubmitRequest(now, c.route, class.Request{Kind: class.RequestRemove, User: "student"}, func(err error) {
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	})
+	c.RunFor(class.RemovalDuration)
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
+	c.RunFor(5 * time.Second)
+	student := c.join(link.RoleStudent, "student", cleanLink)
+	c.RunFor(3 * time.Second)
+	var err error
+	if student.phase != participant.PhaseAudience {
+		err = errors.New("the student is refused over a minute after the removal")
+	}
+	knownbug.ExpectFailure(t, "K21", err)
+}
