@@ -20,5 +20,20 @@ the concurrency limit is therefore lifted, which lets Pebble drop whole tables.
 
 **Tests.** `TestSilentReplicaDoesNotCountAsFreeSpace`, `TestFullDiskGetsSpaceBackFromACompactionAndADeletion`.
 
-**Open.** An independent, model-run test of the fix left 300 KiB on each disk. The deletion then freed nothing, probably because its flush needs space
-first. It also filled one of three disks of 200 MiB with uploads. No fix was tried (`TestDeletionFreesADiskWithoutSpaceForATable`).
+## A disk that is completely full
+
+An independent, model-run test of the fix left 300 KiB on each disk. A deletion then freed nothing: Pebble must first flush the tombstone, and rewrite the
+other classes' data in the same tables. It also filled one of three disks of 200 MiB with uploads.
+
+A node now allocates a ballast of twice its store's size, up to a tenth of the disk and 384 MiB. A write that lacks space releases 1 MiB at a time. Half is
+kept for a deletion, because running classes would otherwise use it all before an operator acts. `Excise` needs no flush, but frees only whole tables,
+and every table of level 0 also holds the log.
+
+The first test refused every table whatever else was freed, which no disk does. It now limits the size of the whole directory
+(`TestDeletionFreesADiskWithoutSpaceForATable`). Both original cases pass.
+
+The price is that much disk. No reserve is unlimited: a node that has used the first half stalls, and cannot store a deletion until the operator removes the rest.
+
+Another such test damaged the store on a disk that was 60% used. The copy in `damaged-TIME` left no space for the recovery. A write that waits for space
+now deletes it, once every group of the node has a leader. Before that it could be the last copy
+(`TestFullDiskDeletesADamagedStoreOnlyOnceEveryGroupHasALeader`).

@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"fmt"
-	"strings"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -12,30 +13,72 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
 )
+
+// measureUsedSize counts a file of the ballast with the space that it has allocated.
+func measureUsedSize(directory string) (size int64) {
+	// A file can vanish during the walk, and then takes no space.
+	_ = filepath.Walk(directory, func(path string, info fs.FileInfo, _ error) error {
+		if filepath.Base(filepath.Dir(path)) == "ballast" {
+			size += ballastFileSize
+		} else if info != nil && !info.IsDir() {
+			size += info.Size()
+		}
+		return nil
+	})
+	return size
+}
 
 func TestDeletionFreesADiskWithoutSpaceForATable(t *testing.T) {
 	t.Parallel()
-	var isFull atomic.Bool
+	const fileCount = 2
+	var capacity atomic.Int64
 	directory := t.TempDir()
 	disk := openTestDisk(t, directory, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if isFull.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") && measureTableSize(directory) > 1<<20 {
+		if limit := capacity.Load(); limit != 0 && op.Kind == errorfs.OpFileWrite && measureUsedSize(directory) >= limit {
 			return syscall.ENOSPC
 		}
 		return nil
 	})))
-	requireSuccess(t, disk.commitMutations(append(encodeNoiseFile(1, 0), encodeNoiseFile(1, 1)...)))
-	requireSuccess(t, disk.database.Flush())
-	isFull.Store(true)
-	requireSuccess(t, disk.commitMutations(encodeFileChange(0, &floor.FileChange{Class: 1, DeleteBelow: 2})))
-	time.Sleep(5 * time.Second)
-	var err error
-	if size := measureTableSize(directory); size > 1<<20 {
-		err = fmt.Errorf("the tables take %d bytes after the deletion of all files", size)
+	for file := range floor.FileID(fileCount) {
+		requireSuccess(t, disk.commitMutations(append(encodeNoiseFile(1, file), encodeNoiseFile(2, file)[0])))
 	}
-	knownbug.ExpectFailure(t, "K24", err)
-	isFull.Store(false)
+	requireSuccess(t, disk.database.Flush())
+	disk.files.ballast.adjustSize(disk.getStorePath())
+	// Earlier writes have taken all that they can.
+	for disk.files.ballast.releaseFile() {
+		capacity.Store(measureUsedSize(directory))
+	}
+	capacity.Store(measureUsedSize(directory) + 1)
+	requireSuccess(t, disk.commitMutations(encodeFileChange(0, &floor.FileChange{Class: 1, DeleteBelow: fileCount})))
 	waitForTableSize(t, directory, 1<<20)
+	requireSuccess(t, disk.closeDatabase())
+}
+
+func TestFullDiskDeletesADamagedStoreOnlyOnceEveryGroupHasALeader(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	damagedPath := filepath.Join(directory, damagedStorePrefix+"1")
+	disk := openTestDisk(t, directory, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if _, err := os.Stat(damagedPath); err == nil && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	requireSuccess(t, os.Mkdir(damagedPath, 0o700))
+	disk.StartWrite(0, encodeNoiseFile(1, 0))
+	for leader, timeout := range []time.Duration{3 * fullDiskRetryInterval, time.Minute} {
+		disk.files.damagedStores.observeStatus([]GroupStatus{{Leader: 1}, {Leader: link.NodeID(leader)}})
+		isWritten := false
+		select {
+		case err := <-disk.completions:
+			isWritten = err == nil
+		case <-time.After(timeout):
+		}
+		if isWritten != (leader != 0) {
+			t.Fatalf("with leader %d, the write's completion is %t", leader, isWritten)
+		}
+	}
 	requireSuccess(t, disk.closeDatabase())
 }

@@ -27,8 +27,10 @@ const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 // discarded the pages. A compaction does not wait: it fails, so that Pebble deletes its output and tries again.
 type retryingFS struct {
 	vfs.FS
-	logger       *slog.Logger
-	waitingCount atomic.Int32
+	logger        *slog.Logger
+	ballast       *ballast
+	damagedStores damagedStores
+	waitingCount  atomic.Int32
 	// hasFailedCompaction is set from a compaction's failure for lack of space until the next attempt.
 	hasFailedCompaction atomic.Bool
 }
@@ -37,9 +39,28 @@ func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// retryWithBallast repeats an operation that lacks space for as long as the ballast yields some.
+func retryWithBallast[T any](files *retryingFS, operation func() (T, error)) (T, error) {
+	for {
+		if result, err := operation(); !isOutOfSpace(err) || !files.ballast.releaseFile() {
+			return result, err
+		}
+	}
+}
+
+// newResumableWrite returns an operation that continues a partial write where it stopped.
+func newResumableWrite(file vfs.File, data []byte) func() (int, error) {
+	writtenSize := 0
+	return func() (int, error) {
+		size, err := file.Write(data[writtenSize:])
+		writtenSize += size
+		return writtenSize, err
+	}
+}
+
 func retryWhileFull[T any](files *retryingFS, operation func() (T, error)) (T, error) {
 	for attempt := 0; ; attempt++ {
-		result, err := operation()
+		result, err := retryWithBallast(files, operation)
 		if !isOutOfSpace(err) {
 			if attempt > 0 {
 				files.waitingCount.Add(-1)
@@ -50,6 +71,7 @@ func retryWhileFull[T any](files *retryingFS, operation func() (T, error)) (T, e
 			files.waitingCount.Add(1)
 			files.logger.Error("disk is full; waiting for space", slog.Any("error", err))
 		}
+		files.damagedStores.removeIfRedundant(files.FS, files.logger)
 		time.Sleep(fullDiskRetryInterval)
 	}
 }
@@ -68,14 +90,15 @@ func (f *retryingFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (f *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	create := func() (vfs.File, error) { return f.FS.Create(name, category) }
 	if category != compactionCategory {
-		return f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+		return f.openFile(create)
 	}
 	if f.hasFailedCompaction.Load() {
 		time.Sleep(compactionRetryInterval)
 		f.hasFailedCompaction.Store(false)
 	}
-	file, err := f.FS.Create(name, category)
+	file, err := retryWithBallast(f, create)
 	if err != nil {
 		return nil, f.recordCompactionError(err)
 	}
@@ -104,7 +127,7 @@ type compactionFile struct {
 }
 
 func (f compactionFile) Write(data []byte) (int, error) {
-	size, err := f.File.Write(data)
+	size, err := retryWithBallast(f.files, newResumableWrite(f.File, data))
 	return size, f.files.recordCompactionError(err)
 }
 
@@ -131,12 +154,6 @@ type retryingFile struct {
 	files *retryingFS
 }
 
-// Write continues a partial write where it stopped.
 func (f retryingFile) Write(data []byte) (int, error) {
-	writtenSize := 0
-	return retryWhileFull(f.files, func() (int, error) {
-		size, err := f.File.Write(data[writtenSize:])
-		writtenSize += size
-		return writtenSize, err
-	})
+	return retryWhileFull(f.files, newResumableWrite(f.File, data))
 }

@@ -65,7 +65,7 @@ type pebbleDisk struct {
 
 func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbleDisk, error) {
 	d := &pebbleDisk{directory: filepath.Clean(directory), logger: logger, completions: make(chan error, 1)}
-	d.files, d.failures = &retryingFS{FS: files, logger: logger}, make(chan error, 1)
+	d.files, d.failures = &retryingFS{FS: files, logger: logger, damagedStores: damagedStores{directory: d.directory}}, make(chan error, 1)
 	err := createDurableDirectory(d.files, d.directory)
 	if err == nil {
 		// This lock outlasts Pebble's own, which a damaged store does not hold.
@@ -74,6 +74,8 @@ func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbl
 	if err != nil {
 		return nil, fmt.Errorf("lock floor data directory %s: %w", directory, err)
 	}
+	d.files.ballast = openBallast(files, d.directory)
+	d.reclaimer.ballast = d.files.ballast
 	d.damage = markDamage(d.openDatabase())
 	if d.damage != nil && !errors.Is(d.damage, link.ErrDamagedStore) {
 		return nil, errors.Join(fmt.Errorf("open floor data directory %s: %w", directory, d.damage), d.closeDatabase())
@@ -233,7 +235,8 @@ func (d *pebbleDisk) Replace(mutations []link.Mutation) error {
 		}
 		d.database = nil
 	}
-	if err := d.files.Rename(d.getStorePath(), filepath.Join(d.directory, fmt.Sprint("damaged-", time.Now().UnixMicro()))); err != nil {
+	damagedPath := filepath.Join(d.directory, fmt.Sprint(damagedStorePrefix, time.Now().UnixMicro()))
+	if err := d.files.Rename(d.getStorePath(), damagedPath); err != nil {
 		return err
 	}
 	d.damage = d.openDatabase()

@@ -21,6 +21,7 @@ const (
 // spaceReclaimer compacts the ranges of deleted files in the background. Pebble compacts only in response to writes, and a
 // cluster with full disks refuses the large ones.
 type spaceReclaimer struct {
+	ballast *ballast
 	// cancel is nil until the first deletion.
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -51,6 +52,7 @@ func (r *spaceReclaimer) runCompactions(ctx context.Context, database *pebble.DB
 		r.mutex.Lock()
 		due, r.deletions = append(due, r.deletions...), nil
 		r.mutex.Unlock()
+		r.ballast.isReclaiming.Store(len(due) > 0)
 		select {
 		case <-ctx.Done():
 			return

@@ -96,7 +96,10 @@ func (s *Server) Deliver(from link.Address, message []byte) {
 // Run serves until ctx ends, which is no error, or until the store is damaged or a write fails for another cause than a
 // full disk.
 func (s *Server) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	s.runningJobs.Go(func() { s.disk.files.ballast.run(ctx, s.disk.getStorePath()) })
 	err := s.runLoop(ctx)
+	cancel()
 	s.runningJobs.Wait()
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
@@ -148,6 +151,7 @@ func (s *Server) runLoop(ctx context.Context) error {
 		s.mutex.Lock()
 		s.status, s.stats = s.node.GetStatus(), s.node.GetStats()
 		s.mutex.Unlock()
+		s.disk.files.damagedStores.observeStatus(s.status)
 	}
 }
 
