@@ -14,6 +14,9 @@ behind still dated an end too early. Replicas now always report their clocks, an
 With one replica of three down, it cannot tell whose clock is wrong. The retention then counts from the later of the two, which can only delay the deletion
 (`TestRetentionStartsNoEarlierThanTheEndWhileAReplicaIsDown`). Dating every entry by that clock would let a follower's error expire writes and invent outages.
 
+Another such test found that a dead follower's last report then dated every entry, so searches hung and audit times stood still. A report now ages
+by the monotonic clock (`TestTimeOfASlowLeaderAdvancesAfterAFollowerHasDied`).
+
 One failed deletion also kept all older classes. A check now goes on (`TestFailedDeletionKeepsNoOlderClass`).
 
 Rejected: writing the check's time into the end time, which the list of ended classes would show; never deleting undated classes, against the manual;

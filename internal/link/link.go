@@ -157,6 +157,13 @@ type Mesh interface {
 	Send(to Address, message []byte)
 }
 
+// BulkMesh is a Mesh on which a large message delays later ones.
+type BulkMesh interface {
+	Mesh
+	// SendBulk is Send for a message that later ones may overtake, whatever its size.
+	SendBulk(to Address, message []byte)
+}
+
 // MessageHandler is the receiving side of a Mesh.
 type MessageHandler interface {
 	// HandleMessage delivers a control message and transfers ownership of it.

@@ -66,9 +66,16 @@ type transfer struct {
 
 func (t *transfer) getSnapshotIndex() uint64 { return t.offer.GetSnapshot().GetMetadata().GetIndex() }
 
-// handleOffer starts a transfer. The leader repeats its offer while a long one is in progress.
+func (t *transfer) isOfferCurrent() bool { return t.offer.GetTerm() >= t.group.hardState.GetTerm() }
+
+// handleOffer starts a transfer. The leader repeats its offer while a long one is in progress, and continues it after a
+// re-election, because the state that it has sent is committed.
 func (t *transfer) handleOffer(now timeline.Instant, offer *raftpb.Message) {
-	if t.offer == nil || offer.GetTerm() > t.offer.GetTerm() {
+	switch {
+	case offer.GetTerm() <= t.offer.GetTerm():
+	case offer.GetFrom() == t.offer.GetFrom() && getEpochStart(offer.GetTerm()) <= t.offer.GetTerm():
+		t.offer.Term, t.timeout = offer.Term, partTimeout
+	default:
 		*t = transfer{group: t.group, offer: offer, nextRequest: now, timeout: partTimeout}
 		t.request = partRequest{MinIndex: t.getSnapshotIndex(), StoredIndex: t.group.snapshots.metadata.GetIndex()}
 	}
@@ -77,10 +84,10 @@ func (t *transfer) handleOffer(now timeline.Instant, offer *raftpb.Message) {
 // runTimers returns the next deadline.
 func (t *transfer) runTimers(now timeline.Instant) timeline.Instant {
 	g := t.group
-	if t.offer != nil && (t.offer.GetTerm() < g.hardState.GetTerm() || t.getSnapshotIndex() <= g.appliedIndex) {
+	if t.offer != nil && (t.offer.GetTerm() < getEpochStart(g.hardState.GetTerm()) || t.getSnapshotIndex() <= g.appliedIndex) {
 		*t = transfer{group: g}
 	}
-	if t.offer == nil {
+	if !t.isOfferCurrent() {
 		return timeline.Never
 	}
 	if now >= t.nextRequest {
@@ -97,7 +104,12 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 	}
 	var message []byte
 	response := &partResponse{Request: *request}
-	sendMessage := func(timeline.Instant) { g.node.mesh.Send(link.Address{Node: peer}, message) }
+	send := g.node.mesh.Send
+	if mesh, hasBulk := g.node.mesh.(link.BulkMesh); hasBulk {
+		// A response would otherwise delay the heartbeats of all groups.
+		send = mesh.SendBulk
+	}
+	sendMessage := func(timeline.Instant) { send(link.Address{Node: peer}, message) }
 	if len(request.Classes) > 0 {
 		disk := g.node.storage.disk
 		g.queueFileRead(func() error {
@@ -158,7 +170,7 @@ func (t *transfer) queueResponse(body []byte) {
 		return func() { parts, err = g.decodeResponse(body, &response) }, func(now timeline.Instant) {
 			if err != nil {
 				g.node.stats.MalformedMessages++
-			} else if t.offer != nil && reflect.DeepEqual(response.Request, t.request) {
+			} else if t.isOfferCurrent() && reflect.DeepEqual(response.Request, t.request) {
 				t.handleResponse(&response, parts)
 			}
 		}
@@ -213,7 +225,7 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 	g.runAfterFileChanges(func(now timeline.Instant) {
 		switch {
 		case t.offer != offer:
-		case isComplete:
+		case isComplete && t.isOfferCurrent():
 			*t = transfer{group: g}
 			g.stepMessage(now, offer)
 		default:

@@ -145,3 +145,17 @@ func TestRetentionStartsNoEarlierThanTheEndWhileAReplicaIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeOfASlowLeaderAdvancesAfterAFollowerHasDied(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClocks(t, 3, map[link.NodeID]time.Duration{1: -time.Hour})
+	gateway := c.addGateway(50)
+	c.killNode(3)
+	c.kernel.RunFor(20 * time.Second)
+	report, err := runOperation(gateway, func(now timeline.Instant, done func(floor.LifecycleReport, error)) {
+		gateway.ReadLifecycle(now, testRoute, done)
+	})
+	if expected := uint32(testUnixSeconds + 20); err != nil || report.UnixSeconds < expected {
+		t.Errorf("the entry has time %d and error %v, expected at least %d", report.UnixSeconds, err, expected)
+	}
+}

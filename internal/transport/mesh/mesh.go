@@ -208,8 +208,20 @@ type sourcePort struct {
 }
 
 func (s sourcePort) Send(to link.Address, payload []byte) {
+	s.queueMessage(to, payload, len(payload) > MaxOrderedSize)
+}
+
+// SendBulk implements link.BulkMesh. Earlier messages that still wait expire, because repetitions would otherwise take all of a slow link.
+func (s sourcePort) SendBulk(to link.Address, payload []byte) {
+	if l := s.mesh.getSender(senderKey{node: to.Node, bulk: true}); l != nil {
+		l.dropExpiredMessages()
+	}
+	s.queueMessage(to, payload, true)
+}
+
+func (s sourcePort) queueMessage(to link.Address, payload []byte, isBulk bool) {
 	if len(payload) > 0 && len(payload) <= MaxMessageSize {
-		if l := s.mesh.getSender(senderKey{node: to.Node, bulk: len(payload) > MaxOrderedSize}); l != nil {
+		if l := s.mesh.getSender(senderKey{node: to.Node, bulk: isBulk}); l != nil {
 			l.enqueue(message{sourcePort: s.port, destinationPort: to.Port, payload: payload, queuedAt: time.Now()})
 			return
 		}

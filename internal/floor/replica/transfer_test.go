@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestTransferOutlastsElections(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 35, 3, 1)
+	c.setIsolated(3, true, true)
+	c.addLargeClasses(10)
+	c.killNode(2)
+	c.jobDuration = 200 * time.Millisecond
+	stroke := c.addPerson(link.RoleTeacher, "teacher", c.cores[0]).submitRequest(newDraw(1))
+	for roundCount := 0; !stroke.isCompleted; roundCount++ {
+		if roundCount == 20 {
+			t.Fatalf("after %d elections, node 3 has status %+v", roundCount, c.getShardStatus(3))
+		}
+		c.setIsolated(3, false, false)
+		c.kernel.RunFor(2 * time.Second)
+		c.setIsolated(3, true, true)
+		c.kernel.RunFor(1500 * time.Millisecond)
+	}
+	c.setIsolated(3, false, false)
+	c.requireEqualReplicas()
+}
+
+// countingBulkMesh counts the bytes of transfers on the ordered connection and on the other.
+type countingBulkMesh struct {
+	link.Mesh
+	orderedSize, bulkSize int
+}
+
+func (m *countingBulkMesh) Send(to link.Address, data []byte) {
+	if message, _ := floor.ParseMessage(data); message.Kind == floor.MessageParts {
+		m.orderedSize += len(data)
+	}
+	m.Mesh.Send(to, data)
+}
+
+func (m *countingBulkMesh) SendBulk(to link.Address, data []byte) {
+	m.bulkSize += len(data)
+	m.Mesh.Send(to, data)
+}
+
+func TestTransferDoesNotShareTheConnectionOfHeartbeats(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 36, 3, 1)
+	mesh := &countingBulkMesh{Mesh: c.nodes[1].mesh}
+	c.nodes[1].mesh = mesh
+	c.setIsolated(3, true, true)
+	c.addLargeClasses(1)
+	c.setIsolated(3, false, false)
+	if c.requireEqualReplicas(); mesh.orderedSize > 0 || mesh.bulkSize < chunkBatchSize {
+		t.Errorf("the transfer has sent %d ordered bytes and %d others", mesh.orderedSize, mesh.bulkSize)
+	}
+}

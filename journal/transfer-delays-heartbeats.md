@@ -1,0 +1,15 @@
+# A transfer over a slow link never finished, and no group kept a leader
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** One floor node was dead, and another had to fetch 19 MB at 10 Mbit/s. No stroke was acknowledged in 120 s, and every group had
+about 55 elections.
+
+**Cause.** A response of 1 MiB shared the connection of all heartbeats, and blocked it for 0.8 s. Each new term then started the transfer again.
+
+**Fix.** Responses take the mesh's connection for large messages, where repetitions that wait expire. A transfer continues if the same leader is
+re-elected in the same log epoch. The original case now takes 50 s.
+
+**Cost.** None. Repeated requests still triple the bytes on such a link. Log entries must stay in order, so they can still delay heartbeats.
+
+**Tests.** `TestTransferDoesNotShareTheConnectionOfHeartbeats`, `TestTransferOutlastsElections`.
