@@ -26,7 +26,7 @@ type uncommittedLifecycle struct {
 
 // commitAttestedStart proposes the start of a scheduled class, because the teacher's own request ends with its session.
 func (h *hostedClass) commitAttestedStart(now timeline.Instant) {
-	if h.upstream.Attestations[wire.AttestationStart].Version == 0 || now < h.uncommitted.startRetryAt {
+	if h.upstream.Attestations[wire.AttestationStart].Version < wire.StartUnconditional || now < h.uncommitted.startRetryAt {
 		return
 	}
 	if state := h.channel.GetState(now); state.Lifecycle.NeedsStart && !state.Ended {

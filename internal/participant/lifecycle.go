@@ -104,17 +104,27 @@ func isRecent(now, observedAt timeline.Instant) bool {
 
 // needsStart does not wait for class.EventSchedule, because the teacher's audio would not either.
 func (p *Participant) needsStart() bool {
+	required := wire.StartAfterBoardChange
+	if p.isTeacher() && !p.evidence.hasRequestedStart {
+		required = wire.StartUnconditional
+	}
 	return (p.config.IsScheduled || p.evidence.lifecycle.NeedsStart) && !p.evidence.lifecycle.HasStarted &&
-		p.upstream.Attestations[wire.AttestationStart].Version == 0
+		p.upstream.Attestations[wire.AttestationStart].Version < required
 }
 
-// attestStart lets the teacher's next session be heard even if no running node has the class's events. If none has them
-// now, the teacher's own request stands for the event, because audio never waits for floor control.
-func (p *Participant) attestStart() {
-	isRequested := p.evidence.hasRequestedStart && p.upstream.Merger.GetNextEvent() == 0
-	if p.config.IsScheduled && (p.evidence.lifecycle.HasStarted || isRequested) {
-		p.upstream.AddAttestation(wire.Attestation{Kind: wire.AttestationStart, Version: 1})
+// attestStart lets the teacher's next session be heard even if no running node has the class's events. Without those or a
+// quorum, the teacher's own request stands for the event, because audio never waits for floor control.
+func (p *Participant) attestStart(now timeline.Instant) {
+	e := &p.evidence
+	isRequested := e.hasRequestedStart && (p.upstream.Merger.GetNextEvent() == 0 || !isRecent(now, e.quorumAt))
+	if !p.config.IsScheduled || !e.lifecycle.HasStarted && !isRequested {
+		return
 	}
+	version := wire.StartUnconditional
+	if !e.lifecycle.HasStarted && p.outbox.HasBoardChangeBeforeStart() {
+		version = wire.StartAfterBoardChange
+	}
+	p.upstream.AddAttestation(wire.Attestation{Kind: wire.AttestationStart, Version: version})
 }
 
 func (p *Participant) getClassState(now timeline.Instant) ClassState {

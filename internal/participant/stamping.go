@@ -17,7 +17,7 @@ const maxOrdinaryConnectionDelay = time.Second
 // advanceStamping stamps the new events and tells every core.
 func (p *Participant) advanceStamping(now timeline.Instant) {
 	p.startedAt = cmp.Or(p.startedAt, now)
-	p.attestStart()
+	p.attestStart(now)
 	p.observeTeacher(now)
 	switch clock := &p.upstream.Clock; {
 	case !clock.IsSet():

@@ -1,0 +1,52 @@
+package classtest
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+)
+
+func (c *cluster) joinScheduledClass(role link.Role, user class.UserID) *person {
+	config := participant.Config{IsScheduled: true}
+	if role == link.RoleStudent {
+		config.Relays = []link.NodeID{firstRelay, secondRelay}
+	}
+	return c.joinWithConfig(role, user, cleanLink, config)
+}
+
+func TestTeacherWhoStartsAfterTheLossOfTheQuorumIsHeard(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	teacher, student := c.joinScheduledClass(link.RoleTeacher, "teacher"), c.joinScheduledClass(link.RoleStudent, "student")
+	c.RunFor(3 * time.Second)
+	c.setFloorCutOff(true)
+	teacher.submitRequest(class.Request{Kind: class.RequestStart})
+	c.RunFor(4 * time.Second)
+	student.checkHears(teacher)
+}
+
+func TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn(t *testing.T) {
+	for name, reloads := range map[string]bool{"same session": false, "reload": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, clusterOptions{})
+			c.setFloorCutOff(true)
+			teacher, student := c.joinScheduledClass(link.RoleTeacher, "teacher"), c.joinScheduledClass(link.RoleStudent, "student")
+			teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: 1}})
+			teacher.submitRequest(class.Request{Kind: class.RequestStart})
+			c.RunFor(4 * time.Second)
+			if student.checkHears(teacher); reloads {
+				teacher.process.Kill()
+				teacher = c.joinScheduledClass(link.RoleTeacher, "teacher")
+			}
+			c.setFloorCutOff(false)
+			for range 500 {
+				c.RunFor(10 * time.Millisecond)
+				student.failIf(student.state.Lifecycle.HasStarted && student.state.Board.CurrentPage != 1, "the start precedes the turn", nil)
+			}
+			status := teacher.GetStatus(teacher.host.GetInstant()).Lifecycle
+			teacher.failIf(status.NeedsStart != reloads || student.state.Lifecycle.HasStarted == reloads, "unexpected lifecycle", status)
+		})
+	}
+}
