@@ -78,6 +78,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K60, in part: a socket test counted other processes' datagrams](k60-stray-datagrams.md)
 - [Lost attendance was reported as complete](k11-unflagged-attendance.md)
 - [Attendance was marked by its faults, not by its losses](attendance-coverage.md)
+- [A visit without a reported end lasted, or was a gap, until the class ended](visits-that-never-end.md)
 - [Bans and removals applied late in a class without people or media](k21-exclusions-in-empty-classes.md)
 - [An abandoned class stayed live](k30-abandoned-classes.md)
 - [The time attended was too short or too long](k32-time-attended.md)
@@ -148,6 +149,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Restarted cores adopted any state from the teacher's client](k22-forged-state.md)
 - [A lesson that floor control did not see was reported as complete](attendance-gaps-behind-a-partition.md)
 - [A class that was started without a quorum stayed `waiting`](start-lost-with-a-reload.md)
+- [A start without a quorum was silent, or overtook a page turn](start-without-a-quorum.md)
 - [Students got a slide a day before the scheduled start](slide-before-the-schedule.md)
 - [A delayed invitation left a speaker on stage without a teacher](invitation-of-an-absent-teacher.md)
 - [K51, in part: an address change during a handshake caused 10 s of silence](k51-handshake-address.md)

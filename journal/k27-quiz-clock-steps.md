@@ -13,8 +13,9 @@ until the close is committed. A core closes no quiz for 3 s after its clock jump
 
 **Failed attempt.** The first swarm runs crashed the checker, which compared events by a list of their fields.
 
-**Still open.** A step of the only running core's own monotonic clock looks like a pause, and nobody reports it. That takes a faulty clock source. An answer that is
-accepted after the next quiz has opened is in the report, but the histogram is gone by then (seeds 247 and 511).
+**The only core.** A step of its own monotonic clock looks like a pause to it. It now reports such a jump, relays report the steps that they see, and floor
+control applies one that both have. A relay's word alone would let one suspended machine extend a quiz. `TestQuizKeepsItsDurationThroughAStepOfItsOnlyCore`
+and `TestPauseOfItsOnlyCoreExtendsNoQuiz` show both sides. The first version changed how old logs replay, because CBOR's `omitzero` kept an empty array.
 
 **Cost.** Two kinds of event, and optional fields of format 4. The refusal of a late answer can take 500 ms longer, or 3 s after a step or a restart of all cores.
 

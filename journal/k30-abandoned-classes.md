@@ -16,3 +16,6 @@ off, put wall-clock stamps on the class clock, and leave quizzes and slots open.
 **Cost.** One kind of message, and up to six times as many lifecycle reads: one for each class and gateway every 10 s. While all of a class's cores are down, it stays `live`.
 
 **Tests.** `TestAbandonedClassTimesOutAfterItsCoresRestart`, `TestOutageBetweenTwoChecksRestartsTheAwayTimeout`, `TestChangesOfLeaderDoNotPostponeTheArchival`.
+
+**Shorter outages** cannot be told from an election by the log's seconds, and restarting at each election could keep a class for ever. They matter only by delaying
+a teacher who returns in time, so each timeout now has 3 s of grace (`TestAwayTimeoutAllowsForAnOutageThatNoReportShows`).

@@ -13,7 +13,7 @@
 **Failed attempt.** A limit in class time alone lowered the hands of a cut-off relay right after a long outage.
 
 **Cost.** A relay that is cut off for 15 to 60 s and then dies now costs its students that time, with a gap. A WHEP outage of up to 9 s may count as attended.
-A relay that is cut off for 100 s has its students' hands lowered. Reports drive that check, so the last student's hand stays until somebody joins.
+The rule for hands was [refined later](visits-that-never-end.md).
 
 **Tests.** `TestManyReconnectsDeductOnlyMissedLiveTime`, `TestOfflineTimeAfterARelaysDeathIsNotAttended`, `TestOnlyALongSilenceIsDeductedFromAttendance`,
 `TestHandOfADeadRelaysStudentIsLowered`, `TestVisitsEndWithTheClassAlthoughItsStampIsLate`.

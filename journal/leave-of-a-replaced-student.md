@@ -6,7 +6,9 @@
 
 **Fix.** The newer session's open visit replaces the older session too. A visit over WHEP does not; the first version missed that, and would have dismissed a working client.
 
-**Limit.** A visit is reported a second after it starts, so a request that is less delayed still executes.
+**Limit.** A visit is reported a second after it starts, so a request that is less delayed still executes. No answer is then wrong: the student
+asked to leave, the request was still unanswered, and floor control has acknowledged no ordered request of the newer session. Closing that second would make a
+reloaded speaker wait for a quorum.
 
 **Cost.** Two optional fields of format 4.
 

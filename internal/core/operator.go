@@ -20,3 +20,9 @@ func (c *Core) RenewAll(now timeline.Instant) { c.server.RenewAll(now) }
 
 // HasUnreportedVisits reports whether an exit would lose attendance.
 func (c *Core) HasUnreportedVisits() bool { return c.floor.HasUnreportedVisits() }
+
+// EndVisits precedes an exit. It ends every visit, and returns HasUnreportedVisits.
+func (c *Core) EndVisits(now timeline.Instant) (hasUnreported bool) {
+	c.server.EndVisits(now)
+	return c.floor.FlushVisits(now)
+}

@@ -23,16 +23,21 @@ type quizTimer struct {
 	classTime timeline.ClassTime
 	checkedAt timeline.Instant
 	steps     []floor.ClockStep
+	jump      *floor.ClockStep
 	// No quiz is closed before earliestCloseAt, and none revealed before earliestRevealAt.
 	earliestCloseAt, earliestRevealAt timeline.Instant
 }
 
 func (t *quizTimer) observeClock(now timeline.Instant, classNow timeline.ClassTime) {
 	if classNow.Sub(t.classTime) > timeline.StepThreshold {
-		// A step of this core's own clock looks like a pause. Its peers get time to report it, and answers in transit to arrive.
+		// A step of this core's own clock looks like a pause. Other nodes get time to report it, and answers in transit to arrive.
 		t.earliestCloseAt, t.earliestRevealAt = now.Add(class.RevealDelay), now.Add(class.RevealDelay)
 	}
-	if expected := t.classTime.Add(now.Sub(t.checkedAt)); t.classTime != 0 && classNow.Sub(expected) > timeline.StepThreshold {
+	expected := t.classTime.Add(now.Sub(t.checkedAt))
+	if t.classTime != 0 && now.Sub(t.checkedAt) > timeline.StepThreshold {
+		t.jump = &floor.ClockStep{From: t.classTime, To: expected}
+	}
+	if t.classTime != 0 && classNow.Sub(expected) > timeline.StepThreshold {
 		t.steps = append(t.steps[max(len(t.steps)+1-maxStepCount, 0):], floor.ClockStep{From: expected, To: classNow})
 	}
 	t.classTime, t.checkedAt = classNow, now
@@ -51,12 +56,12 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	if quiz.Phase == class.QuizClosed {
 		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) && now >= timer.earliestRevealAt
 	}
-	hasNewSteps := len(timer.steps) > 0 && now < timer.earliestRevealAt
+	hasNewSteps := (len(timer.steps) > 0 || timer.jump != nil) && now < timer.earliestRevealAt
 	if now < timer.retryAt || !isDue && !hasNewSteps {
 		return
 	}
 	command := h.newCommand(&class.Request{Kind: kind, Sequence: uint32(kind), QuizID: quiz.ID})
-	command.Timing = floor.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, IsReportOnly: !isDue}
+	command.Timing = floor.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, Jump: timer.jump, IsReportOnly: !isDue}
 	command.Timing.ResumedAt = classNow.Add(timer.earliestRevealAt.Sub(now))
 	if h.core.floor.SendTimeout(now, &command) {
 		timer.retryAt = now.Add(quizRetryInterval)

@@ -47,6 +47,13 @@ func (s *Server) recordChildren(now timeline.Instant, channel *Channel) {
 	}
 }
 
+// EndVisits ends every visit, because the node is about to exit.
+func (s *Server) EndVisits(now timeline.Instant) {
+	for _, subscriber := range s.subscribers {
+		subscriber.setAttending(now, false)
+	}
+}
+
 // setAttending starts or ends a student's visit. It runs when a subscription changes, never for a datagram.
 func (s *Subscriber) setAttending(now timeline.Instant, isAttending bool) {
 	recorder := s.channel.admissionState.visits

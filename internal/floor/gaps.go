@@ -47,7 +47,7 @@ func (c *classState) listGaps() []Gap {
 	}
 	union := slices.Clone(c.gaps)
 	for index, r := range c.recorders {
-		if stoppedAt[index].Sub(r.Through) > MaxReportDelay {
+		if stoppedAt[index].Sub(r.Through) > MaxReportDelay && index >= c.lifecycle.RetiredCount && !c.lifecycle.hasLostMedia(&r) {
 			union = addInterval(union, interval{Start: r.Through, End: stoppedAt[index]})
 		}
 	}

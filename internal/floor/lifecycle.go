@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -52,6 +53,11 @@ type lifecycleHistory struct {
 	FirstThrough   timeline.ClassTime `cbor:"9,keyasint,omitempty"`
 	// AnswersThrough is in the order of classState.recorders. The log has decided the answers that reached each before that time.
 	AnswersThrough []timeline.ClassTime `cbor:"10,keyasint,omitempty"`
+	// ReportEpoch is that of the newest VisitReport. The first RetiredCount recorders are from earlier log epochs.
+	ReportEpoch  link.LogEpoch `cbor:"11,keyasint,omitempty"`
+	RetiredCount int           `cbor:"12,keyasint,omitempty"`
+	// RolledBackAt starts a Gap that has no end yet, or is 0.
+	RolledBackAt timeline.ClassTime `cbor:"13,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {

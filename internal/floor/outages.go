@@ -14,6 +14,8 @@ const (
 	TickInterval = time.Second
 	// maxEntryInterval allows for an election, and for the rounding of the wall clock.
 	maxEntryInterval = 2 * TickInterval
+	// MaxUnnoticedOutage bounds a loss of the quorum that leaves LifecycleReport.RecoveryUnixSeconds unchanged.
+	MaxUnnoticedOutage = maxEntryInterval + time.Second
 	// maxOutageCount bounds the memory of a class. Further outages extend the last.
 	maxOutageCount = 64
 	// ConfirmingReportCount reports of a core must follow an outage, because the first may have waited through it.

@@ -35,6 +35,8 @@ type CommandTiming struct {
 	IsAbandoned bool `cbor:"6,keyasint,omitempty"`
 	// ResumedAt follows the last time at which a core lacked a quorum, did not run, or saw a step.
 	ResumedAt timeline.ClassTime `cbor:"7,keyasint,omitempty"`
+	// Jump is the last time in which a core did not run. It was paused, or its own clock has stepped.
+	Jump *ClockStep `cbor:"8,keyasint,omitempty"`
 }
 
 // quizTiming is what floor control knows of a quiz's close beside class.QuizState.
@@ -47,6 +49,8 @@ type quizTiming struct {
 	SteppedTo timeline.ClassTime `cbor:"4,keyasint,omitempty"`
 	// SkippedAfterClose is the class time that steps have taken from class.RevealDelay.
 	SkippedAfterClose time.Duration `cbor:"5,keyasint,omitempty"`
+	// ObservedStep is the newest VisitReport.Step.
+	ObservedStep *ClockStep `cbor:"6,keyasint,omitempty"`
 }
 
 // getArrivalDeadline returns the class time from which an answer that reaches a node may have been chosen with the result known.
@@ -118,7 +122,7 @@ func (c *classState) applyQuizTimer(command *Command, output Output) {
 		if c.head.Prompts.Quiz.ID != command.Request.QuizID || !c.hasFinalQuizClose() {
 			return
 		}
-		closesAt := c.applySteps(command.Timing.Steps)
+		closesAt := c.applySteps(c.listSteps(&command.Timing))
 		if closesAt != c.final.Prompts.Quiz.ClosesAt {
 			extension := class.Event{Kind: class.EventQuizExtend, ClosesAt: closesAt}
 			c.quizzes[len(c.quizzes)-1].Timing.ExtensionIndex = c.appendEvent(extension, nil, output)
@@ -135,6 +139,22 @@ func (c *classState) applyQuizTimer(command *Command, output Output) {
 	if event := c.decideQuizPhase(command); event.Kind != 0 {
 		c.appendEvent(event, nil, output)
 	}
+}
+
+func (c *classState) recordObservedStep(step *ClockStep) {
+	if step != nil && c.head.Prompts.Quiz.IsInProgress() {
+		c.quizzes[len(c.quizzes)-1].Timing.ObservedStep = step
+	}
+}
+
+// listSteps returns a core's steps, and its jump if another node has observed that as a step.
+func (c *classState) listSteps(timing *CommandTiming) []ClockStep {
+	observed, jump := c.quizzes[len(c.quizzes)-1].Timing.ObservedStep, timing.Jump
+	if observed == nil || jump == nil || observed.To <= jump.From ||
+		(observed.To.Sub(observed.From)-jump.To.Sub(jump.From)).Abs() > timeline.StepThreshold {
+		return timing.Steps
+	}
+	return append(slices.Clip(timing.Steps), *jump)
 }
 
 // hasFinalQuizClose reports whether a quiz is in progress, and has a close that no unstamped event changes.

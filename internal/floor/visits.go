@@ -52,6 +52,8 @@ type VisitReport struct {
 	// QuizID is the newest quiz to which the recorder's node has an answer without a result, or 0. The first arrived at OldestAnswer.
 	QuizID       class.EventIndex   `cbor:"7,keyasint,omitempty"`
 	OldestAnswer timeline.ClassTime `cbor:"8,keyasint,omitempty"`
+	// Step is the last forward step of the class clock since the previous report.
+	Step *ClockStep `cbor:"9,keyasint,omitempty"`
 }
 
 // getProcessStart returns the class time of StartSeconds, or 0.
@@ -101,10 +103,8 @@ func (c *classState) recordVisits(call *routedCommand) {
 	if len(c.recorders) == 0 {
 		c.lifecycle.CountsLiveOnly = command.Visits.CountsLiveOnly
 	}
-	index := slices.IndexFunc(c.recorders, func(r recorder) bool { return r.Origin == call.Origin && r.ID == command.Session })
-	if index < 0 {
-		index, c.recorders = len(c.recorders), append(c.recorders, recorder{Origin: call.Origin, ID: command.Session})
-	}
+	c.retireRecorders()
+	index := c.getOrCreateRecorder(call)
 	if command.Request.Sequence <= c.recorders[index].Sequence {
 		return
 	}
@@ -116,6 +116,8 @@ func (c *classState) recordVisits(call *routedCommand) {
 		c.lifecycle.recordCoverage(call.Origin.Node, command.Visits)
 		c.recordAnswerProgress(index, command.Visits)
 		c.confirmOutages(call.Origin.Node, command.Visits)
+		c.recordRollbackGap(command.Visits.Through)
+		c.recordObservedStep(command.Visits.Step)
 	}
 	if command.Visits.Through.Sub(previous) > MaxReportDelay && c.shard.conditions.HasRules(RulesOfFormat4) {
 		c.lifecycle.ReportsResumedAt = command.Visits.Through
@@ -139,11 +141,18 @@ func (c *classState) getNewestThrough() (newest timeline.ClassTime) {
 }
 
 // mayBePresent reports whether student has an open visit. A silent recorder may be only cut off, so its visit counts
-// for some time.
+// while its node gets media, and for some time if that is not known.
 func (c *classState) mayBePresent(student *member, now timeline.ClassTime) bool {
 	return slices.ContainsFunc(student.Visits.Open, func(visit openVisit) bool {
-		reportedAt := c.recorders[visit.RecorderIndex].Through
+		r := &c.recorders[visit.RecorderIndex]
+		if c.lifecycle.isUnreported(r.Origin.Node, now.Add(-MaxReportDelay)) {
+			return true
+		}
+		reportedAt := r.Through
 		if now.Sub(max(reportedAt, c.lifecycle.ReportsResumedAt)) > maxFailoverGap && c.shard.conditions.HasRules(RulesOfFormat4) {
+			return false
+		}
+		if now.Sub(reportedAt) > MaxReportDelay && c.lifecycle.hasLostMedia(r) {
 			return false
 		}
 		return visit.ResumedAt <= reportedAt || now.Sub(reportedAt) <= maxFailoverGap
@@ -172,7 +181,9 @@ func (c *classState) startVisit(recorderIndex int, change *VisitChange, isWHEP b
 }
 
 func (c *classState) endVisit(h *visitHistory, recorderIndex int, change *VisitChange) {
-	index := slices.IndexFunc(h.Open, func(v openVisit) bool { return v.RecorderIndex == recorderIndex && v.Visit == change.Visit })
+	index := slices.IndexFunc(h.Open, func(v openVisit) bool {
+		return v.Visit == change.Visit && c.recorders[v.RecorderIndex].hasSameSender(&c.recorders[recorderIndex])
+	})
 	if index < 0 {
 		return
 	}

@@ -70,7 +70,8 @@ func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch abs
 	if report.Lifecycle.HasStarted {
 		timeout, actor.Role = running.GetAwayTimeout(), "away_timeout"
 	}
-	if report.HasEnded || time.Since(watch.seenAt) >= timeout {
+	// An outage that restarts no timeout can still delay a teacher who has returned in time.
+	if report.HasEnded || time.Since(watch.seenAt)-floor.MaxUnnoticedOutage >= timeout {
 		g.endAbandonedClass(context.WithValue(ctx, actorKey{}, actor), running, report.Lifecycle)
 	}
 	return watch

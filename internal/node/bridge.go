@@ -8,6 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/gateway/bridge"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // startBridge adds WHIP and WHEP to a gateway that has a WebRTC address. Without one it returns a server that has no sessions.
@@ -15,9 +16,11 @@ func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, dire
 	if !p.self.WebRTCAddress.IsValid() {
 		return &bridge.Server{}, nil
 	}
+	visits := &gatewayVisits{ctx: ctx, driver: directory, open: map[link.ConnID]*link.Identity{}}
+	p.endVisits = visits.endVisits
 	endpoints, err := bridge.Listen(bridge.Config{
 		Address: p.self.WebRTCAddress, ListenAddress: cmp.Or(p.self.WebRTCListenAddress, p.self.WebRTCAddress),
-		Gateway: server, Logger: p.logger, Visits: &gatewayVisits{ctx: ctx, driver: directory},
+		Gateway: server, Logger: p.logger, Visits: visits,
 		Mesh:       p.mesh.GetPort(presencePort),
 		GetCPUTime: func() time.Duration { return takeUsageSample(ctx, role{}).cpuTime },
 	})

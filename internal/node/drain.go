@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -14,6 +15,8 @@ const (
 	drainPollInterval = 100 * time.Millisecond
 	// drainLinger lets the last repairs and answers reach children that have moved.
 	drainLinger = 300 * time.Millisecond
+	// lastReportTimeout bounds the wait for the commit of the visits that end with the process.
+	lastReportTimeout = time.Second
 )
 
 // ErrSkipDrain stops a node without a drain if it is the cause of the cancellation of Run's context.
@@ -35,8 +38,33 @@ func (m *mediaServer[Stats]) startDrain(ctx context.Context) (isDrained bool, er
 	return isDrained, nil
 }
 
+func (m *mediaServer[Stats]) endVisits(ctx context.Context) (hasUnreported bool, err error) {
+	results := make([]bool, len(m.machines))
+	for index, machine := range m.machines {
+		if err := m.server.GetEndpoint(index).Call(ctx, func(now timeline.Instant) {
+			results[index] = machine.EndVisits(now)
+		}); err != nil {
+			return false, err
+		}
+	}
+	return slices.Contains(results, true), nil
+}
+
+// reportLastVisits ends the visits that a drain has left open, such as those of offline students, and waits for their commit.
+func (p *process) reportLastVisits(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastReportTimeout)
+	defer cancel()
+	for p.endVisits != nil && ctx.Err() == nil {
+		if hasUnreported, err := p.endVisits(ctx); err != nil || !hasUnreported {
+			return
+		}
+		time.Sleep(drainPollInterval)
+	}
+}
+
 // waitUntilDrained returns when a core or relay has no active child and no unreported visit, or after DrainTimeout.
 func (p *process) waitUntilDrained(ctx context.Context) {
+	defer p.reportLastVisits(ctx)
 	if p.startDrain == nil {
 		return
 	}

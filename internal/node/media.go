@@ -35,6 +35,7 @@ type mediaMachine[Stats any] interface {
 	StartDrain(now timeline.Instant)
 	IsDrained() bool
 	HasUnreportedVisits() bool
+	EndVisits(now timeline.Instant) (hasUnreported bool)
 	RenewAll(now timeline.Instant)
 	Inspect(now timeline.Instant, query status.Query) status.Report
 }
@@ -133,7 +134,7 @@ func startMediaServer[Stats any](
 		media.machines = append(media.machines, machine)
 		endpoint.Attach(machine)
 	}
-	p.startDrain = media.startDrain
+	p.startDrain, p.endVisits = media.startDrain, media.endVisits
 	p.handleReload = func(*config.Cluster) {
 		for index, machine := range media.machines {
 			// If the worker's queue is full, the periodic renewal follows within a minute.

@@ -43,6 +43,8 @@ type process struct {
 	tasks *errgroup.Group
 	// startDrain is nil except on a core or a relay. It may be called repeatedly.
 	startDrain func(context.Context) (isDrained bool, err error)
+	// endVisits is nil on a node that records no attendance. It may be called repeatedly.
+	endVisits func(context.Context) (hasUnreported bool, err error)
 
 	// settings, tokens and the keys of secrets.Tickets follow reloads. handleReload, if set, is called after one.
 	settings        atomic.Pointer[settings]

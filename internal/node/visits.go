@@ -15,6 +15,7 @@ type gatewayVisits struct {
 	ctx      context.Context
 	driver   *directoryDriver
 	lastConn link.ConnID
+	open     map[link.ConnID]*link.Identity
 }
 
 // discardingSink is the sink of a floor client that only records visits, and so watches no class.
@@ -31,19 +32,32 @@ func (g *gatewayVisits) queueCall(call func(now timeline.Instant)) {
 
 func (g *gatewayVisits) StartVisit(student link.Identity, classTime timeline.ClassTime) func(time.Duration) {
 	var conn link.ConnID
-	var isRecorded bool
 	g.queueCall(func(now timeline.Instant) {
 		var clock timeline.Clock
 		clock.Adjust(now, classTime.Sub(timeline.ClassTime(now)))
 		g.lastConn++
 		conn = g.lastConn
-		isRecorded = g.driver.visits.StartVisit(now, conn, &student, &clock)
+		if g.driver.visits.StartVisit(now, conn, &student, &clock) {
+			g.open[conn] = &student
+		}
 	})
 	return func(silence time.Duration) {
-		g.queueCall(func(now timeline.Instant) {
-			if isRecorded {
-				g.driver.visits.EndVisit(now, conn, &student, now.Add(-silence))
-			}
-		})
+		g.queueCall(func(now timeline.Instant) { g.endVisit(now, conn, silence) })
 	}
+}
+
+func (g *gatewayVisits) endVisit(now timeline.Instant, conn link.ConnID, silence time.Duration) {
+	if student := g.open[conn]; student != nil {
+		delete(g.open, conn)
+		g.driver.visits.EndVisit(now, conn, student, now.Add(-silence))
+	}
+}
+
+func (g *gatewayVisits) endVisits(ctx context.Context) (hasUnreported bool, err error) {
+	return callDirectory(ctx, g.driver, func(now timeline.Instant, done func(bool, error)) {
+		for conn := range g.open {
+			g.endVisit(now, conn, 0)
+		}
+		done(g.driver.visits.FlushVisits(now), nil)
+	})
 }

@@ -33,3 +33,9 @@ func (w *Worker) RenewAll(now timeline.Instant) {
 
 // HasUnreportedVisits reports whether an exit would lose attendance.
 func (w *Worker) HasUnreportedVisits() bool { return w.floor.HasUnreportedVisits() }
+
+// EndVisits precedes an exit. It ends every visit, and returns HasUnreportedVisits.
+func (w *Worker) EndVisits(now timeline.Instant) (hasUnreported bool) {
+	w.server.EndVisits(now)
+	return w.floor.FlushVisits(now)
+}

@@ -19,7 +19,7 @@ type AttestationKind uint8
 const (
 	// AttestationCores has a generation as its version, and that generation's cores as its value.
 	AttestationCores AttestationKind = iota
-	// AttestationStart has the version 1, and states that the teacher has started a scheduled class.
+	// AttestationStart states that the teacher has started a scheduled class.
 	AttestationStart
 	// AttestationSeal has an epoch as its version, and a ChunkStamping with that epoch's sealed stamps as its value.
 	AttestationSeal

@@ -16,9 +16,23 @@ func (c *Client) RequestReport(now timeline.Instant, route link.ClassRoute, cloc
 	if recorder.sequence < floor.ConfirmingReportCount {
 		maxDelay = min(maxDelay, visitReportDelay)
 	}
-	recorder.route, recorder.hostedAt = route, now
+	classNow, expected := clock.GetClassTime(now), recorder.classTime.Add(now.Sub(recorder.hostedAt))
+	if recorder.classTime != 0 && classNow.Sub(expected) > timeline.StepThreshold {
+		recorder.step, maxDelay = &floor.ClockStep{From: expected, To: classNow}, 0
+	}
+	recorder.route, recorder.hostedAt, recorder.classTime = route, now, classNow
 	recorder.reportAt = min(recorder.reportAt, now.Add(maxDelay))
 	c.visits.reportAt = min(c.visits.reportAt, recorder.reportAt)
+}
+
+// FlushVisits makes the waiting starts and ends of visits due, and returns HasUnreportedVisits.
+func (c *Client) FlushVisits(now timeline.Instant) (hasUnreported bool) {
+	for _, recorder := range c.visits.recorders {
+		if len(recorder.changes) > 0 {
+			recorder.reportAt, c.visits.reportAt = now, now
+		}
+	}
+	return c.HasUnreportedVisits()
 }
 
 // RecordPeriod adds a floor.NodePeriod to the next report on the class of route. The caller also calls RequestReport.

@@ -48,8 +48,10 @@ type visitRecorder struct {
 	// gap and periods have local times, and go with the next report.
 	gap     floor.Gap
 	periods []floor.NodePeriod
-	// hostedAt is the time of the last RequestReport.
-	hostedAt timeline.Instant
+	// hostedAt and classTime are those of the last RequestReport.
+	hostedAt  timeline.Instant
+	classTime timeline.ClassTime
+	step      *floor.ClockStep
 }
 
 // visitRecorders is a Client's share of attendance.
@@ -235,7 +237,7 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 		converted := r.convertGap(floor.Gap{Start: period.Start, End: period.End})
 		report.Periods = append(report.Periods, floor.NodePeriod{Node: period.Node, Start: converted.Start, End: converted.End})
 	}
-	report.Gap = r.convertGap(r.gap)
+	report.Gap, report.Step, r.step = r.convertGap(r.gap), r.step, nil
 	report.QuizID, report.OldestAnswer = shard.findOldestAnswer(r.route.ID)
 	report.StartSeconds = uint32(max(r.clock.GetClassTime(shard.client.visits.startedAt).Sub(timeline.ClassOrigin), 0) / time.Second)
 	r.unreportedSince = r.sentAt

@@ -1,13 +1,11 @@
 package classtest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -59,16 +57,27 @@ func TestQuizKeepsItsDurationThroughAClockStep(t *testing.T) {
 
 func TestQuizKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
+	c.joinStudents(1, cleanLink)[0].allowsEarlyStamps = true
 	c.processes[secondCore].Kill()
 	teacher.openQuiz(20 * time.Second)
 	c.RunFor(5 * time.Second)
 	c.processes[firstCore].StepClock(time.Minute)
 	c.RunFor(10 * time.Second)
-	var err error
-	if teacher.state.Prompts.Quiz.Phase != class.QuizOpen {
-		err = errors.New("a quiz of 20 s has closed within 15 s")
-	}
-	knownbug.ExpectFailure(t, "K27", err)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "a quiz of 20 s has closed within 15 s", teacher.state.Prompts)
+	c.RunFor(7 * time.Second)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 22 s", teacher.state.Prompts)
+}
+
+func TestPauseOfItsOnlyCoreExtendsNoQuiz(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	c.joinStudents(1, cleanLink)
+	c.processes[secondCore].Kill()
+	teacher.openQuiz(10 * time.Second)
+	c.processes[firstCore].Pause()
+	c.RunFor(5 * time.Second)
+	c.processes[firstCore].Resume()
+	c.RunFor(6 * time.Second)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 10 s is open after 11 s", teacher.state.Prompts)
 }
 
 func TestAnswerBeforePlayoutCountsFromTheJoin(t *testing.T) {

@@ -38,12 +38,13 @@ func TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn(t *testing.T) {
 			c.RunFor(4 * time.Second)
 			if student.checkHears(teacher); reloads {
 				teacher.process.Kill()
+				c.restartNodes(firstCore, secondCore)
 				teacher = c.joinScheduledClass(link.RoleTeacher, "teacher")
 			}
 			c.setFloorCutOff(false)
 			for range 500 {
 				c.RunFor(10 * time.Millisecond)
-				student.failIf(student.state.Lifecycle.HasStarted && student.state.Board.CurrentPage != 1, "the start precedes the turn", nil)
+				student.failIf(student.state.Lifecycle.HasStarted && student.state.Board.CurrentPage != 1, "the start came first", nil)
 			}
 			status := teacher.GetStatus(teacher.host.GetInstant()).Lifecycle
 			teacher.failIf(status.NeedsStart != reloads || student.state.Lifecycle.HasStarted == reloads, "unexpected lifecycle", status)

@@ -1,0 +1,14 @@
+# A start without a quorum was silent, or overtook a page turn
+
+**Found by** an independent, model-run test of a record of clients.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The quorum was lost between the teacher's join and the start. Nobody heard the teacher | The request stood for the event only if no node had the class's events | It also does after 2 s without a quorum |
+| The teacher turned away from a solution and started, during an outage. Students got the solution's slide | [A core commits an attested start](start-lost-with-a-reload.md), outside the session's order | The attestation says whether a change of the board is unanswered. If so, only its session commits it |
+
+**Rejected.** Waiting until the teacher has left would still show the slide, because the page turn ends with the session.
+
+**Cost.** After a reload in that state, the teacher has to start again. The attestation has a second version.
+
+**Tests.** `TestTeacherWhoStartsAfterTheLossOfTheQuorumIsHeard`, `TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn`.
