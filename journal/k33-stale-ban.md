@@ -14,4 +14,8 @@ also trusted cores that all hear each other. An independent, model-run test refu
 
 **Cost.** A banned student is told 1 s later, and not during an outage of floor control.
 
+**Open.** Without a quorum, a node gets the same messages whether the ban stands or a majority behind a partition has lifted it. Dismissing is wrong in
+the second case, and admitting in the first, so the student must wait. Where only the cores are cut off, a relay could read the ban from floor control itself.
+That was not tried: it needs a second source of exclusions that also learns of the next ban.
+
 **Test.** `TestUnbannedStudentPassesOverARelayThatLacksTheUnban`.

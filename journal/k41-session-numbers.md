@@ -19,4 +19,9 @@ that never learn of each other.
 **Tests.** `TestTeacherSessionsOfOneGatewayHaveDistinctStreams`, `TestSessionsGrowAcrossARestartWithAnEarlierWallClock`.
 
 **Open.** Swarm seed 60200351 with `--intensity 5` fails `lost_events`, on a7ea9ab too. Two sessions of a teacher wait for the gateways, join at the
-same moment, and the newer one ends. The claims were not traced, and no fix was tried. `TestKnownMisses/K41` has the shrunk scenario.
+same moment, and the newer one ends. In the trace, the device that began first repeats its request 129 ms after the other, and so takes the epoch from it.
+For every node that is an ordinary second join, which must win. No event is lost: the checker goes on expecting events at the session that ended.
+
+Ordering sessions by their first attempt was rejected by reasoning. A gateway that backdated session numbers would break their use as times in a rollback.
+Cores that compared the devices' waits would decide outside the log, so one could dismiss a session while another forwards its claim, and both would end.
+A safe fix must store that time with each epoch, and was not tried. `TestKnownMisses/K41` has the shrunk scenario.

@@ -16,6 +16,8 @@ Publishing whenever the lifecycle is unknown would let students hear a teacher w
 
 **Still open.** A core that holds the epoch and dies has not sealed it, like a teacher's device that crashes. A class that never had an
 epoch has none to continue. The README's known issues have both.
+Showing frames without an epoch was rejected. A session that has none cannot know that none exists: behind a partition a core may hold one, and acknowledge a
+slide or a promotion. Viewers would then see the current teacher without that event, which rule 5 forbids for the same reason as after a crash.
 
 **Cost.** Up to two small chunks on each connection. A teacher's `Close` takes a round trip, or 1 s without any core.
 
