@@ -150,6 +150,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.Conditions {
 	conditions := selection.Conditions{
 		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxBackoffCount: maxRelayBackoffCount, LossRate: r.upstream.GetLossRate(),
+		AttestedEpoch: r.upstream.Attestations[wire.AttestationTeacherEpoch].Version,
 	}
 	if needsCores {
 		conditions.Tier = selection.TierStage

@@ -19,6 +19,8 @@ type quorumSearch struct {
 	// probe is the last candidate that was dialed to find one, and probeAt when the next is. Both are zero without a search.
 	probe   *Candidate
 	probeAt timeline.Instant
+	// earlyProbeCount counts the probes of this search that have not waited for probeAt.
+	earlyProbeCount int
 }
 
 // IsMonitoring reports whether parent may at any moment show events that the primary lacks, and so needs frequent pings.
@@ -41,9 +43,13 @@ func (s *Selector) planProbe(now timeline.Instant) *Candidate {
 			return p != s.primary && p.defects&(isDown|isInOtherTier) == 0 && p.observed.Heartbeat.HasQuorum
 		})
 	}
+	if uint32(heartbeat.Epoch) < s.conditions.AttestedEpoch && s.earlyProbeCount < len(s.candidates) && !s.isProbePending(now) {
+		s.probeAt = now
+		s.earlyProbeCount++
+	}
 	switch {
 	case s.quorumParent != nil || !heartbeat.MayLackEvents():
-		s.probe, s.probeAt = nil, 0
+		s.probe, s.probeAt, s.earlyProbeCount = nil, 0, 0
 	case s.probeAt == 0:
 		s.probeAt = now.Add(s.drawDelay(observationPeriod) - observationPeriod)
 	case now >= s.probeAt || s.probe == nil && s.primary.defects&hasOldEpoch != 0:
@@ -54,6 +60,10 @@ func (s *Selector) planProbe(now timeline.Instant) *Candidate {
 		return s.probe
 	}
 	return nil
+}
+
+func (s *Selector) isProbePending(now timeline.Instant) bool {
+	return s.probe != nil && s.probe.parent != nil && s.isNeededForQuorum(now, s.probe.parent)
 }
 
 // isNeededForQuorum reports whether p is the quorumParent, or a probe that has yet to show whether it can be.

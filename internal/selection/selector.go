@@ -65,6 +65,8 @@ type Conditions struct {
 	MaxBackoffCount uint8
 	// LossRate is that of the owner's own link.
 	LossRate float64
+	// AttestedEpoch is a teacher's epoch that is known to exist on some path, or 0.
+	AttestedEpoch uint32
 	// IsFinished ends the dialing of candidates that are not pinned.
 	IsFinished bool
 }

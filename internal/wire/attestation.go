@@ -26,6 +26,8 @@ const (
 	// AttestationGap states that a core with the teacher could not report. Its version is the period's end, and its value the
 	// period's start, both in seconds of class time, and then the cores that it knows.
 	AttestationGap
+	// AttestationTeacherEpoch has as its version a teacher's epoch that opened while a core was missing.
+	AttestationTeacherEpoch
 	AttestationKindCount
 )
 

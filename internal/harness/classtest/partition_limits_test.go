@@ -68,10 +68,22 @@ func TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession(t *testing.T) {
 }
 
 func TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds(t *testing.T) {
+	if err := checkViewersLeaveReplacedTeacher(t, 8, 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOnlyViewerLeavesAReplacedTeacherWithinThreeSeconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "K29", checkViewersLeaveReplacedTeacher(t, 1, 8))
+}
+
+func checkViewersLeaveReplacedTeacher(t *testing.T, viewerCount int, firstSession uint64) error {
 	const thirdRelay = thirdCore + 1
 	c, first := startClass(t, clusterOptions{})
 	c.addRelay(thirdRelay)
-	viewers, config := make([]*person, 8), participant.Config{Relays: []link.NodeID{firstRelay, thirdRelay, secondRelay}}
+	// A session's number seeds the delays of its probes.
+	c.sessionCount = firstSession - 1
+	viewers, config := make([]*person, viewerCount), participant.Config{Relays: []link.NodeID{firstRelay, thirdRelay, secondRelay}}
 	for index := range viewers {
 		viewers[index] = c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint("viewer-", index)), cleanLink, config)
 		viewers[index].allowsEarlyStamps = true
@@ -88,5 +100,5 @@ func TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds(t *t
 			staleCount++
 		}
 	}
-	knownbug.ExpectFailure(t, "K29", checkZero(staleCount, "viewers lack the second session's stroke"))
+	return checkZero(staleCount, "viewers lack the second session's stroke")
 }
