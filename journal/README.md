@@ -93,6 +93,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [With the teacher away and a core down, the stage froze](k44-stage-without-teacher.md)
 - [A teacher who was offline at the end never learned of it](k43-missed-end.md)
 - [A partition during a core's replacement silenced every region](k23-partition-at-replacement.md)
+- [The teacher's count of students doubled while cores recovered](audience-during-recovery.md)
 - [Planned changes of the cores left the teacher without any](stranded-teacher.md)
 - [Without a quorum, video and speakers stopped although no device crashed](k52-seals.md)
 - [The upgrade from disk format 2 erased quizzes and scores](upgrade-replay-rules.md)

@@ -12,6 +12,9 @@ no header, because a sign-in's library may read it. A file with two keys of an e
 **A dropped HTTP/2 connection** stopped the JWK Set's refresh, because a timeout resets only the stream. Each fetch now has its own connection.
 Pings would detect the loss only later, and need a transport and two timeouts of their own.
 
+**A student who joined during `key use`** kept the old ticket for a minute, and was locked out by `retire`. A node now renews a ticket of another key
+than its own 2 s after the connection becomes active (`TestTicketOfAnotherKeyIsRenewedWithinThreeSeconds`).
+
 `key retire token` does not end the tokens of `POST /v1/tokens`, which derive from the ticket key. The manual was ambiguous, and now says so.
 
 **Cost.** One TLS handshake for each fetch: one a minute, and at most one a second. An added key can no longer be discarded with `retire`.

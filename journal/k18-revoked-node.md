@@ -18,7 +18,11 @@ because every open connection was renewed with the new key. No node can tell it 
 connection and every WHIP and WHEP session, and renews none. A rotation in three reloads never removes that key, and still closes nothing.
 Signing tickets by their issuer was rejected: the signature does not fit in an ICE username, and relays must be able to renew any ticket.
 
+Another test of the operator's tools showed that a teacher went on sending audio to a revoked core, if the cluster had no spare. Only nodes closed connections.
+A notice lists such a core without an address, and a client now drops it until another node gives one. It does not drop its primary, so a modified core
+that forges heartbeats keeps a teacher until that teacher joins again.
+
 **Cost.** Two map lookups a second for each connection between nodes. After a revocation the operator must replace the key, and everybody must join again.
 A node that misses the reload of `key use` closes its people's connections at that of `key retire`.
 
-**Tests.** `TestConnectionToARevokedNodeCloses`, `TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne`.
+**Tests.** `TestConnectionToARevokedNodeCloses`, `TestTeacherDisconnectsFromARevokedCore`, `TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne`.

@@ -15,6 +15,12 @@ A first version also counted a core as that parent, which left students who had 
 A student who joins on such a path shows the teacher's video only after 1.5 s, in which it can move.
 
 **Cost.** While a core and the quorum are both missing, every child makes one handshake in about 7 s. That rate bounds the load on the
-remaining relays, so a viewer whose standby is cut off too needs 7 s on average for each further candidate.
+remaining relays.
 
-**Test.** `TestViewerLeavesAReplacedTeacherDuringAPartition`.
+A viewer whose standby was cut off too therefore needed 7 s for each further candidate. A core that misses another now attests each new epoch of a teacher.
+The first viewer to reach both sides carries that across, and the others then try each candidate at once.
+
+**Open.** That first viewer still needs its 7 s, which shows in a class with very few. Before it, the cut-off side gets the same messages as when a core and floor
+control are down, and then every viewer of the cluster would dial at once. `TestOnlyViewerLeavesAReplacedTeacherWithinThreeSeconds` is expected to fail.
+
+**Tests.** `TestViewerLeavesAReplacedTeacherDuringAPartition`, `TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds`.

@@ -62,7 +62,8 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.stamping.Stamps.Watermark,
 		MissesCore: summary.livePeerCount < len(h.peers),
 	}
-	if heartbeat.MissesCore && h.path.summary.epoch != 0 && summary.epoch > h.path.summary.epoch && h.stamping.Head.Epoch.IsHeldByTeacher() {
+	hasNewEpoch := h.path.summary.epoch != 0 && summary.epoch > h.path.summary.epoch
+	if heartbeat.MissesCore && hasNewEpoch && h.stamping.Head.Epoch.IsHeldByTeacher() {
 		// One viewer who reaches both sides of a partition thereby tells all who are still with the previous teacher.
 		h.channel.SignAttestation(wire.Attestation{Kind: wire.AttestationTeacherEpoch, Version: uint32(summary.epoch)})
 	}

@@ -145,7 +145,7 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 	s.announceSession(now, subscriber)
 	if subscriber.Feed.IsActive() {
 		s.Renew(subscriber)
-	} else if subscriber.isTeacherAtRelay() {
+	} else if subscriber.dependsOnCores() {
 		s.queueCoresNotice(subscriber)
 	}
 	return true

@@ -36,10 +36,10 @@ func (s *Server) disconnectChangedPeers(now timeline.Instant, channel *Channel, 
 	}
 }
 
-// queueCoresNotice does nothing in a class that has its first cores, except for a teacher at a relay, who is searching for them.
+// queueCoresNotice does nothing in a class that has its first cores, except for a person who needs their current addresses.
 func (s *Server) queueCoresNotice(subscriber *Subscriber) {
 	state := &subscriber.channel.admissionState
-	if subscriber.isDismissed || state.generation == 0 && (!subscriber.isTeacherAtRelay() || s.Admission.GetEndpoint == nil) {
+	if subscriber.isDismissed || state.generation == 0 && (!subscriber.dependsOnCores() || s.Admission.GetEndpoint == nil) {
 		return
 	}
 	notice := wire.Notice{Generation: state.generation}
@@ -53,6 +53,6 @@ func (s *Server) queueCoresNotice(subscriber *Subscriber) {
 	subscriber.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, &notice), stream.OriginBulk)
 }
 
-func (s *Subscriber) isTeacherAtRelay() bool {
-	return s.Identity.Role == link.RoleTeacher && s.channel.ingest == nil
+func (s *Subscriber) dependsOnCores() bool {
+	return s.Identity.Role == link.RoleTeacher || s.channel.ingest != nil
 }

@@ -176,6 +176,9 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 		s.host.Stats.RateLimitedConnections++
 		s.Disconnect(now, subscriber)
 	case subscriber.Subscription.Version != version:
+		if subscriber.Identity.NeedsRenewal && subscriber.Subscription.Active {
+			subscriber.Identity.NeedsRenewal, subscriber.reviewAt = false, min(subscriber.reviewAt, now.Add(renewalSpread))
+		}
 		s.Wake(now, subscriber)
 	case subscriber.isImmediate() && !subscriber.isPacedByHeartbeat || !subscriber.Feed.IsActive():
 		s.wheel.schedule(now, min(subscriber.Session.GetDeadline(), now.Add(idleTick)), subscriber)

@@ -94,6 +94,8 @@ type Identity struct {
 	Certificate [16]byte
 	// KeyGeneration is no part of the ticket. It is that of the node which opened it, and changes when that node's key is replaced.
 	KeyGeneration uint32
+	// NeedsRenewal is set by that node if it seals with another key than the ticket's.
+	NeedsRenewal bool
 }
 
 // Address names a state machine in the cluster: a node, and a worker or service in its process.

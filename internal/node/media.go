@@ -196,6 +196,7 @@ func (p *process) openTicket(sealed string) (transport.Admission, error) {
 		return transport.Admission{}, fmt.Errorf("the ticket is that of node %d, which the cluster file lacks", node)
 	}
 	ticket.Identity.Certificate, ticket.Identity.KeyGeneration = ticket.Certificate, keyGeneration
+	ticket.Identity.NeedsRenewal = ticket.Identity.Role != link.RoleNode && !p.secrets.Tickets.HasSealingKey(sealed)
 	return transport.Admission{
 		Identity:    ticket.Identity,
 		Fingerprint: ticket.Certificate,

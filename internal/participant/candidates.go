@@ -35,6 +35,8 @@ type candidateState struct {
 	cores       link.Cores
 	generation  uint32
 	teacherCore link.NodeID
+	// revokedCores holds those that the cluster file lacks, according to the last notice.
+	revokedCores []link.NodeID
 	// expectsCores is set by the owner, and opens idle connections to the cores.
 	expectsCores bool
 	// The cores are candidates while hasCores is set, and were last needed at coresNeededAt.
@@ -98,16 +100,43 @@ func (r *routes) updateCoreCandidates(now timeline.Instant, needsCores bool) {
 	if needsCores || r.isOnCore() {
 		r.coresNeededAt = now
 	}
+	if len(r.revokedCores) > 0 {
+		// A primary is removed once it has been left, which follows from its loss of every other node.
+		r.selector.RemoveCandidates(func(c *selection.Candidate) bool { return slices.Contains(r.revokedCores, c.Address.Node) })
+	}
 	switch isExpected := needsCores || r.expectsCores; {
 	case isExpected && !r.hasCores:
 		r.hasCores = true
-		for _, node := range r.cores.GetNodes() {
-			r.selector.AddCandidate(selection.Candidate{Address: link.Address{Node: node}, Tier: selection.TierStage, IsPinned: true})
-		}
-		r.updateCoreCosts()
+		r.addCoreCandidates()
 	case !isExpected && r.hasCores && now.Sub(r.coresNeededAt) > coreLinger:
 		r.hasCores = false
 		r.selector.RemoveCandidates(func(c *selection.Candidate) bool { return c.Tier == selection.TierStage })
+	}
+}
+
+func (r *routes) addCoreCandidates() {
+	for _, node := range r.cores.GetNodes() {
+		isCandidate := func(c *selection.Candidate) bool { return c.Address.Node == node && c.Tier == selection.TierStage }
+		if !slices.Contains(r.revokedCores, node) && !slices.ContainsFunc(r.selector.GetCandidates(), isCandidate) {
+			r.selector.AddCandidate(selection.Candidate{Address: link.Address{Node: node}, Tier: selection.TierStage, IsPinned: true})
+		}
+	}
+	r.updateCoreCosts()
+}
+
+// updateRevokedCores takes those of cores that have no address as revoked, unless none has one.
+func (r *routes) updateRevokedCores(cores []wire.Endpoint) {
+	if !slices.ContainsFunc(cores, func(core wire.Endpoint) bool { return core.Address != "" }) {
+		return
+	}
+	r.revokedCores = nil
+	for _, core := range cores {
+		if core.Node != 0 && core.Address == "" {
+			r.revokedCores = append(r.revokedCores, core.Node)
+		}
+	}
+	if r.hasCores {
+		r.addCoreCandidates()
 	}
 }
 

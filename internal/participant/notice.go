@@ -14,6 +14,7 @@ func (p *Participant) handleNotice(_ timeline.Instant, notice *wire.Notice) {
 	if notice.Generation > p.routes.generation {
 		p.routes.changeCores(notice)
 	}
+	p.routes.updateRevokedCores(notice.Cores)
 	if p.config.HandleRenewal == nil {
 		return
 	}

@@ -74,7 +74,7 @@ func TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds(t *t
 }
 
 func TestOnlyViewerLeavesAReplacedTeacherWithinThreeSeconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "K29", checkViewersLeaveReplacedTeacher(t, 1, 8))
+	knownbug.ExpectFailure(t, "K29", checkViewersLeaveReplacedTeacher(t, 1, 4))
 }
 
 func checkViewersLeaveReplacedTeacher(t *testing.T, viewerCount int, firstSession uint64) error {
