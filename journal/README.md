@@ -193,3 +193,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Delete page showed a page that the teacher had only prepared](prepared-page-shown.md)
 - [One student's SDP offers silenced another class's WHIP teacher](costly-offers.md)
 - [An HTTPS gateway logged clients' addresses](logged-addresses.md)
+- [A malformed `?id=` ended the newest class](malformed-class-id.md)
+- [Two slow downloads of the board blocked the class's attendance](pdf-blocks-attendance.md)

@@ -134,7 +134,7 @@ func signToken(key ed25519.PrivateKey, keyID string, claims Claims) (string, err
 		User:             subject(claims.User),
 		Class:            claims.Class,
 		Role:             claims.Role,
-		Name:             claims.Name,
+		Name:             TruncateName(claims.Name),
 		SessionClass:     claims.SessionClass,
 	})
 	if keyID != "" {

@@ -1,12 +1,13 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -16,8 +17,21 @@ import (
 
 // parseParameter returns an unsigned parameter of the query, or 0 if it is absent.
 func parseParameter(request *http.Request, name string, bitCount int, expected string) (uint64, error) {
-	text := request.URL.Query().Get(name)
-	value, err := strconv.ParseUint(cmp.Or(text, "0"), 10, bitCount)
+	// URL.Query would drop a malformed pair, and a write without its id reaches the newest class.
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid query %q: %s", request.URL.RawQuery, err)
+	}
+	for key := range query {
+		if (request.Method == http.MethodPut || request.Method == http.MethodDelete) && key != "id" && key != "session" {
+			return 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter %q is unknown, expected "id" or "session"`, key)
+		}
+	}
+	if !query.Has(name) {
+		return 0, nil
+	}
+	text := strings.Join(query[name], ",")
+	value, err := strconv.ParseUint(text, 10, bitCount)
 	if err != nil {
 		return 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "parameter %q is %q, expected %s", name, text, expected)
 	}

@@ -24,7 +24,7 @@ import (
 // maxBodySize is many times the size of a join request with a long token.
 const maxBodySize = 16 << 10
 
-// maxClassReportCount bounds the boards and attendance reports of one class that are in memory.
+// maxClassReportCount bounds the boards, and separately the attendance reports, of one class that are in memory.
 const maxClassReportCount = 2
 
 // crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
@@ -104,6 +104,7 @@ func (g *Gateway) newMux() *http.ServeMux {
 func (g *Gateway) getOperations() map[string]apiHandler {
 	const personPath = api.ClassesPath + "/{name}/people/{user}"
 	limitReplies := newClassLimiter(maxClassReportCount).limitReplies
+	limitBoards := newClassLimiter(maxClassReportCount).limitReplies
 	return map[string]apiHandler{
 		"POST " + api.JoinPath:    decodeBody(g.joinClass),
 		"POST " + api.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
@@ -112,7 +113,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		}),
 		"GET " + classPath:      g.requireClassRole(g.getClassInfo, auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent),
 		"DELETE " + classPath:   g.requireClassRole(g.deleteClass, auth.RoleTeacher),
-		"GET " + boardPDFPath:   g.requireClassRole(limitReplies(g.getBoardPDF), auth.RoleTeacher, auth.RoleModerator),
+		"GET " + boardPDFPath:   g.requireClassRole(limitBoards(g.getBoardPDF), auth.RoleTeacher, auth.RoleModerator),
 		"GET " + api.HealthPath: g.checkHealth,
 		"GET " + api.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
 		"POST " + api.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
