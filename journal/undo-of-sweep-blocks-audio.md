@@ -4,10 +4,11 @@
 
 **Cause.** The worker that carries the audio encoded the whole page after each erase and undo.
 
-**Fix.** `view.Batcher` collects consecutive ones for 40 ms, and emits the page once.
+**First fix.** The worker collected consecutive ones for 40 ms, and emitted the page once. Another such test then saw erasures arrive after later pictures.
 
-**Rejected.** An event for one stroke would break programs that draw from `board` and `draw`.
+**Fix.** The worker [emits only the change](whep-erasure-backlog.md), at once. That had been rejected for the sake of programs that draw from `board`
+and `draw`, but the library can derive their events on the main thread.
 
-**Cost.** A browser shows an erasure or undo up to 40 ms later. A WHEP feed still sends the page for each.
+**Cost.** None.
 
-**Test.** `TestSweepAndItsUndoEachEncodeThePageOnce`.
+**Tests.** `TestChangesDoNotRepeatTheShownStrokes`, `web/test/board-tracker.test.ts`.

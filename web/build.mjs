@@ -4,17 +4,23 @@ import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { cpSync, existsSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename } from "node:path";
-import { brotliCompressSync, gzipSync } from "node:zlib";
+import { brotliCompressSync, constants, gzipSync } from "node:zlib";
 import { build } from "esbuild";
 
 process.chdir(import.meta.dirname);
 
 const wasmPath = "../bin/classroom.wasm";
-// These packages are off the path of a packet. Without inlining, the download is 26 KB smaller.
+// These packages do little or nothing for each packet. Without inlining, the download is 28 KB smaller.
 const coldPackages = [
   ...["flag", "fmt", "os", "reflect", "strconv", "strings", "syscall"],
   ...["bisect", "fmtsort", "godebug", "poll", "strconv"].map((name) => `internal/${name}`),
-  ...["../cmd/classroom-wasm", "../internal/class", "../internal/view"],
+  ...[
+    "../cmd/classroom-wasm",
+    "../internal/class",
+    "../internal/selection",
+    "../internal/stamping",
+    "../internal/view",
+  ],
 ];
 execFileSync(
   "go",
@@ -85,7 +91,8 @@ for (const [name, content] of assets) {
   // Brotli takes seconds on the module, so an unchanged asset is kept. It is written last, which makes
   // an interrupted build repeat it.
   if (!existsSync(path) || !readFileSync(path).equals(content)) {
-    writeFileSync(`${path}.br`, brotliCompressSync(content));
+    // The default window of 4 MiB is smaller than the module.
+    writeFileSync(`${path}.br`, brotliCompressSync(content, { params: { [constants.BROTLI_PARAM_LGWIN]: 23 } }));
     writeFileSync(`${path}.gz`, gzipSync(content, { level: 9 }));
     writeFileSync(path, content);
   }

@@ -106,15 +106,12 @@ func start(layerCount int32, students bool) {
 //go:wasmexport advance
 func advance(now float64) float64 {
 	deadline := machine.Advance(timeline.Instant(now))
-	if deadline == timeline.Never || sink.batcher.GetDeadline() <= timeline.Instant(now) {
-		sink.batcher.FlushEvents(&sink.model)
-	}
 	if deadline == timeline.Never {
 		if status := machine.GetStatus(timeline.Instant(now)); status.Phase == participant.PhaseEnded {
 			emitEnd(status.Dismissal)
 		}
 	}
-	return float64(min(deadline, sink.batcher.GetDeadline()))
+	return float64(deadline)
 }
 
 //go:wasmexport handleOpen

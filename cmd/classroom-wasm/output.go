@@ -14,7 +14,6 @@ import (
 // the host draws what it is told and needs no stage or whiteboard logic.
 type output struct {
 	model    view.Model
-	batcher  view.Batcher
 	screen   view.Screen
 	presence view.Presence
 }
@@ -56,17 +55,15 @@ func (o *output) ApplySnapshot(_ timeline.Instant, snapshot []byte) {
 		emitEvent(w.EndEvent())
 		return
 	}
-	o.batcher.FlushEvents(&o.model)
 	o.model.State = state
 	o.model.EmitState()
 }
 
-func (o *output) ApplyEvent(now timeline.Instant, event *class.Event) {
-	o.batcher.ApplyEvent(now, &o.model, event)
+func (o *output) ApplyEvent(_ timeline.Instant, event *class.Event) {
+	o.model.ApplyEvent(event)
 }
 
 func (o *output) ApplyPage(_ timeline.Instant, page *class.PageImage) {
-	o.batcher.FlushEvents(&o.model)
 	if err := o.model.ApplyPage(page); err != nil {
 		w := beginEvent("error")
 		w.WriteString("message", "cannot apply a page of the board: "+err.Error())

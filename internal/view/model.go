@@ -75,23 +75,15 @@ func (m *Model) EmitStateWithBoard(emitBoard func()) {
 
 // ApplyEvent applies the event that follows State, and emits what it changes.
 func (m *Model) ApplyEvent(event *class.Event) {
-	operation, previousPage := &event.Board, m.State.Board.CurrentPage
-	previousPageCount := m.State.Board.GetPageCount()
-	fits := m.State.Board.HasCapacity(operation)
+	if event.Kind == class.EventBoard {
+		m.applyBoardEvent(event)
+		return
+	}
 	m.applyAndAnnounceEvent(event)
-
-	switch {
-	case event.Kind.IsPrompt():
+	if event.Kind.IsPrompt() {
 		m.emitPromptChange(event.Kind)
-	case event.Kind != class.EventBoard:
+	} else {
 		m.emitStage()
-	case !fits || (operation.Page != previousPage && operation.Kind.ChangesPageImage() &&
-		m.State.Board.GetPageCount() == previousPageCount):
-		// The shown page and the page count are unchanged.
-	case operation.Kind == class.BoardDraw && operation.Page == previousPage:
-		m.emitDraw(operation)
-	default:
-		m.emitBoard()
 	}
 }
 
@@ -132,9 +124,10 @@ func (m *Model) emitDraw(operation *class.BoardOperation) {
 	m.Emit(w.EndEvent())
 }
 
-func (m *Model) emitBoard() {
+// beginBoardEvent writes everything about the shown page but its strokes.
+func (m *Model) beginBoardEvent(eventType string) *Writer {
 	board := &m.State.Board
-	w := m.writer.BeginEvent("board")
+	w := m.writer.BeginEvent(eventType)
 	w.WriteInt("page", int64(board.CurrentPage))
 	w.WriteInt("pageCount", int64(board.GetPageCount()))
 	w.BeginArray("deletedPages")
@@ -152,6 +145,11 @@ func (m *Model) emitBoard() {
 		w.WriteInt("height", int64(slide.Height))
 		w.EndObject()
 	}
+	return w
+}
+
+func (m *Model) emitBoard() {
+	board, w := &m.State.Board, m.beginBoardEvent("board")
 	w.BeginArray("strokes")
 	for stroke := range board.GetStrokes(board.CurrentPage) {
 		writeStroke(w, "", stroke, stroke.Points)

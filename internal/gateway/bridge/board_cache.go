@@ -9,13 +9,17 @@ import (
 const minCachedBoardSize = 128 << 10
 
 // boardCache holds a feed's last "board" message and the "draw" messages since, which together give the shown page. New event
-// streams share it, so no request makes the feed encode a large page while the other viewers' video waits.
+// streams share it, so no request makes the feed encode a large page while the other viewers' video waits. A "boardChange"
+// empties it until the next stream has encoded the page.
 type boardCache struct{ messages []byte }
 
 func (c *boardCache) addMessage(message []byte) {
-	if bytes.HasPrefix(message, []byte(`data: {"type":"board"`)) {
+	switch {
+	case bytes.HasPrefix(message, []byte(`data: {"type":"board"`)):
 		c.messages = slices.Clip(message)
-	} else if bytes.HasPrefix(message, []byte(`data: {"type":"draw"`)) {
+	case bytes.HasPrefix(message, []byte(`data: {"type":"boardChange"`)):
+		c.messages = nil
+	case c.messages != nil && bytes.HasPrefix(message, []byte(`data: {"type":"draw"`)):
 		c.messages = append(c.messages, message...)
 	}
 }

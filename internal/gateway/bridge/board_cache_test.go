@@ -21,6 +21,7 @@ func TestEventStreamsShareTheEncodingOfALargePage(t *testing.T) {
 			applyOperation(class.BoardOperation{Kind: class.BoardErase, StrokeID: 7})
 		}
 	}
+	f.subscribeEvents(&viewer{}) // The first stream after the erasure encodes the page, which the erasure did not.
 	v := &viewer{}
 	f.viewers[v] = struct{}{}
 	var before, after runtime.MemStats

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Each erasure queues a whole page, so the queue's size is limited too. A message counts as at most maxChargedSize, so that
+	// Each page turn queues a whole page, so the queue's size is limited too. A message counts as at most maxChargedSize, so that
 	// a page of any size passes.
 	maxEventQueueSize, maxChargedSize = 16 << 20, 4 << 20
 	// endTimeout is the time for a stream's last events after the end of its session.

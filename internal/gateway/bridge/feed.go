@@ -372,6 +372,9 @@ func (f *feed) subscribeEvents(v *viewer) *eventStream {
 	reader := view.Model{State: f.model.State, Emit: func(event []byte) { messages = append(messages, encodeEvent(event)) }}
 	if len(f.board.messages) < minCachedBoardSize {
 		reader.EmitState()
+		for _, message := range messages {
+			f.board.addMessage(message)
+		}
 	} else {
 		reader.EmitStateWithBoard(func() { messages = append(messages, f.board.messages) })
 	}

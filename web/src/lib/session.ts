@@ -1,9 +1,10 @@
 /** A person's presence in one class. */
 
-import type { Command, Report } from "../shared/messages";
+import type { BoardChange, Command, Report } from "../shared/messages";
 import type { Answer, FloorRequest, PendingMute, Role, SessionEvent, VideoPreference } from "../shared/types";
 import { getAssetUrl, loadModule } from "./assets";
 import { AudioGraph } from "./audio";
+import { BoardTracker } from "./board-tracker";
 import { type CameraSource, startCamera } from "./camera";
 import { Carrier } from "./carrier";
 import { getSupport } from "./devices";
@@ -140,8 +141,9 @@ export class Session {
       handleOpen: (connectionId) => this.#postCommand({ type: "handleOpen", connectionId }),
       handleClose: (connectionId, reason) => this.#failConnection(connectionId, reason),
     });
+    const board = new BoardTracker<Exclude<Report, BoardChange>>((report) => this.#handleReport(report));
     worker.onmessage = ({ data }: MessageEvent<Report[]>) => {
-      for (const report of data) this.#handleReport(report);
+      for (const report of data) board.handleEvent(report);
     };
     this.#tabChannel = new BroadcastChannel(
       JSON.stringify([config.classId, config.startUnixSeconds, config.role, config.user]),
@@ -270,7 +272,7 @@ export class Session {
     this.#handleReport({ type: "audioState", isRunning });
   }
 
-  #handleReport(report: Report): void {
+  #handleReport(report: Exclude<Report, BoardChange>): void {
     if (this.#isClosed) {
       if (report.type === "picture") report.frame.close();
       return;

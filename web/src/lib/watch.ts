@@ -1,14 +1,19 @@
 /** Watching over WHEP with stock WebRTC, for browsers in which `joinClass` cannot run. */
 
 import { SLOT_COUNT } from "../shared/generated";
+import type { BoardChange } from "../shared/messages";
 import type { ClassEvent, EndReason } from "../shared/types";
+import { BoardTracker } from "./board-tracker";
 import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
 import { checkResponse, getApiUrl, isFinalError, JOIN_TIMEOUT_MS, JoinError } from "./join";
 import { startTimeout } from "./timeout";
 import { type SlideAnnouncement, SlideLoader } from "./watch-slides";
 
 type GatewayEvent =
-  Exclude<ClassEvent, { type: "slide" }> | SlideAnnouncement | { type: "end"; reason: EndReason | "disconnected" };
+  | Exclude<ClassEvent, { type: "slide" }>
+  | BoardChange
+  | SlideAnnouncement
+  | { type: "end"; reason: EndReason | "disconnected" };
 
 export interface WatchOptions extends Gateways {
   token: string;
@@ -80,11 +85,16 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       handleEvent({ type: "disconnected" });
     };
     const slides = new SlideLoader(resourceUrl, (id, image) => handleEvent({ type: "slide", id, image }));
+    const board = new BoardTracker<ClassEvent>((event) => {
+      if (connection.signalingState === "closed") return;
+      if (event.type === "board") slides.setShownSlide(event.slide?.id);
+      handleEvent(event);
+    });
     events.onmessage = ({ data }) => {
       const event: GatewayEvent = JSON.parse(data);
       if (event.type === "slide" || event.type === "encryptedSlide") return slides.handleAnnouncement(event);
-      if (event.type === "board") slides.setShownSlide(event.slide?.id);
-      if (event.type !== "end") return handleEvent(event);
+      if (event.type !== "end") return board.handleEvent(event);
+      board.flushEvents();
       if (event.reason === "disconnected") return disconnect();
       close();
       handleEvent({ type: "ended", reason: event.reason });

@@ -1,6 +1,6 @@
 /** The private protocol between the main thread, the worker and the WebAssembly module. */
 
-import type { FloorRequest, PendingMute, Role, SessionEvent, VideoPreference } from "./types";
+import type { FloorRequest, PendingMute, Role, SessionEvent, Stroke, VideoPreference } from "./types";
 
 /** Identifies an encoded transform to the worker. */
 export interface TransformOptions {
@@ -71,8 +71,19 @@ export interface DueVideo extends DueFrame {
   isScreen: boolean;
 }
 
+export type BoardEvent = Extract<SessionEvent, { type: "board" }>;
+
+/** A "board" event whose strokes are the previous ones, with at most one removed or inserted. A gateway sends it too. */
+export interface BoardChange extends Omit<BoardEvent, "type" | "strokes"> {
+  type: "boardChange";
+  removedId?: string;
+  /** `index` is the position in the drawing order. */
+  inserted?: { index: number; stroke: Stroke };
+}
+
 /** What the module emits. */
 export type ModuleEvent =
+  | BoardChange
   | Exclude<SessionEvent, { type: "slide" }>
   | { type: "slide"; id: number; payload: Uint8Array<ArrayBuffer> }
   | Renewal
@@ -99,6 +110,7 @@ export type Command =
 /** A message from the worker, which posts arrays of them. */
 export type Report =
   | SessionEvent
+  | BoardChange
   | Renewal
   | { type: "dial"; connectionId: number; node: number }
   | { type: "setFrameSupply"; connectionId: number; isSupplying: boolean }
