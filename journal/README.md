@@ -187,6 +187,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A revoked gateway kept its control connections](revoked-node-id.md)
 - [Two small PNG files blocked every class's uploads](exif-pointer-arrays.md)
 - [An upload waited for a frozen gateway for good](upload-at-frozen-gateway.md)
+- [Each erasure sent every WHEP viewer the whole page](whep-erasure-backlog.md)
+- [The page gave up on a download after five minutes](slow-download.md)
 - [A hand that was lowered and raised offline kept its position](offline-hand-order.md)
 - [A question was refused as too frequent after the student's outage](offline-questions.md)
 - [Open: a removal without cores outlasts its minute](removal-without-cores.md)

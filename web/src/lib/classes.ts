@@ -43,10 +43,25 @@ function sendRequest(
   return fetchAuthorized(url, tokens, { method, signal });
 }
 
-/** Sends a write or a download to one gateway. */
-async function requestClass(options: ClassOptions, method: string, path: string, timeoutMs: number): Promise<Response> {
+/** Downloads from one gateway. That takes as long as the link needs, so the timeout restarts with each chunk. */
+async function downloadFile(options: ClassOptions, path: string): Promise<Blob> {
   const gatewayUrl = await selectGateway(options);
-  return sendRequest({ ...options, gatewayUrl }, method, path, startTimeout(timeoutMs).signal);
+  const controller = new AbortController();
+  const abortDownload = () => controller.abort(new DOMException(`no data for ${FILE_TIMEOUT_MS} ms`, "TimeoutError"));
+  let timer = setTimeout(abortDownload, FILE_TIMEOUT_MS);
+  try {
+    const { body, headers } = await sendRequest({ ...options, gatewayUrl }, "GET", path, controller.signal);
+    const reader = body?.getReader();
+    const chunks: BlobPart[] = [];
+    for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+      chunks.push(chunk.value);
+      clearTimeout(timer);
+      timer = setTimeout(abortDownload, FILE_TIMEOUT_MS);
+    }
+    return new Blob(chunks, { type: headers.get("Content-Type") ?? "" });
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 /** Resolves with the JSON of the first gateway that answers. */
@@ -75,19 +90,21 @@ export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> 
  * With the `id` of a Session, it is refused once a newer teacher's session has taken over.
  */
 export async function endClass(options: ClassOptions, sessionId?: string): Promise<void> {
-  await requestClass(options, "DELETE", sessionId ? `?session=${sessionId}` : "", CHANGE_TIMEOUT_MS);
+  const gatewayUrl = await selectGateway(options);
+  const query = sessionId ? `?session=${sessionId}` : "";
+  await sendRequest({ ...options, gatewayUrl }, "DELETE", query, startTimeout(CHANGE_TIMEOUT_MS).signal);
 }
 
 /** Returns a CSV file. Spreadsheets expect semicolons where the browser's language writes a decimal comma. */
 export async function fetchAttendance(options: ClassOptions): Promise<Blob> {
   const hasDecimalComma = new Intl.NumberFormat(navigator.language).format(0.5).includes(",");
   const path = `/attendance.csv?separator=${hasDecimalComma ? "semicolon" : "comma"}`;
-  return (await requestClass(options, "GET", path, FILE_TIMEOUT_MS)).blob();
+  return downloadFile(options, path);
 }
 
 /** Returns the slides and strokes of an ended class as a PDF file. */
 export async function fetchBoardPdf(options: ClassOptions): Promise<Blob> {
-  return (await requestClass(options, "GET", "/board.pdf", FILE_TIMEOUT_MS)).blob();
+  return downloadFile(options, "/board.pdf");
 }
 
 /** Returns why the class's WHIP encoder does not play. Rejects with the code "not_found" if the class has none. Not for students. */
