@@ -30,8 +30,10 @@ const (
 	clockStepThreshold = 200 * time.Millisecond
 	clockStepDelay     = 5 * time.Second
 	// Packets that are urgentStepThreshold late would miss their playout, so the clock steps after urgentStepDelay. That tells
-	// an RTP clock that has paused from a stall of the network, whose backlog arrives at once.
+	// an RTP clock that has paused from a stall of the network, whose backlog arrives ever less late.
 	urgentStepThreshold, urgentStepDelay = 400 * time.Millisecond, 100 * time.Millisecond
+	// urgentStepDelay restarts when the lateness has fallen by over minCatchUp. Jitter can cause one restart.
+	minCatchUp = 20 * time.Millisecond
 )
 
 // reorderBuffer releases RTP packets in order. pion's samplebuilder would hold each frame until the next
@@ -105,11 +107,12 @@ func (c *captureClock) addArrival(now client.Instant, timestamp uint32) {
 	if advance != 0 {
 		c.late.addArrival(now, implied, implied.Sub(c.origin) > clockStepThreshold)
 		c.urgent.addArrival(now, implied, implied.Sub(c.origin) > urgentStepThreshold)
+		c.urgent.restartAfterCatchUp()
 	}
 	c.decideStep(now)
 }
 
-// decideStep steps the clock if that is due. It returns false while an urgent step is possible.
+// decideStep steps the clock if that is due. It returns false while an urgent step is likely.
 func (c *captureClock) decideStep(now client.Instant) (isDecided bool) {
 	switch {
 	case c.urgent.hasLasted(now, urgentStepDelay):
@@ -117,7 +120,7 @@ func (c *captureClock) decideStep(now client.Instant) (isDecided bool) {
 	case c.late.hasLasted(c.late.lastAt, clockStepDelay):
 		c.origin = c.late.origin
 	default:
-		return c.urgent.since == 0
+		return c.urgent.since == 0 || c.urgent.restartCount > 1
 	}
 	c.windowOrigin, c.windowStart, c.late, c.urgent = c.origin, now, latePeriod{}, latePeriod{}
 	return true
@@ -126,15 +129,23 @@ func (c *captureClock) decideStep(now client.Instant) (isDecided bool) {
 // latePeriod is a run of late packets, from since to lastAt. The zero value is none.
 type latePeriod struct {
 	since, lastAt client.Instant
-	// origin is the earliest that the packets imply.
-	origin client.Instant
+	// origin is the earliest that the packets imply, and firstOrigin its value at since.
+	origin, firstOrigin client.Instant
+	restartCount        int
 }
 
 func (p *latePeriod) addArrival(now, impliedOrigin client.Instant, isLate bool) {
 	if isLate {
-		*p = latePeriod{since: cmp.Or(p.since, now), lastAt: now, origin: min(cmp.Or(p.origin, impliedOrigin), impliedOrigin)}
+		p.since, p.lastAt = cmp.Or(p.since, now), now
+		p.origin, p.firstOrigin = min(cmp.Or(p.origin, impliedOrigin), impliedOrigin), cmp.Or(p.firstOrigin, impliedOrigin)
 	} else {
 		*p = latePeriod{}
+	}
+}
+
+func (p *latePeriod) restartAfterCatchUp() {
+	if p.firstOrigin.Sub(p.origin) > minCatchUp {
+		p.since, p.firstOrigin, p.restartCount = p.lastAt, p.origin, p.restartCount+1
 	}
 }
 

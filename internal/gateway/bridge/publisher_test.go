@@ -115,8 +115,10 @@ func TestAudioSurvivesPausesStallsAndDelays(t *testing.T) {
 	}{
 		"paused RTP clock": {func(time.Duration) time.Duration { return 4 * time.Second }, 0, 1},
 		"stall of 500 ms":  {func(elapsed time.Duration) time.Duration { return max(500*time.Millisecond-elapsed, 0) }, 6, 0},
-		"delay for 3 s":    {delayFor(3 * time.Second), 0, 0},
-		"delay for 10 s":   {delayFor(10 * time.Second), 15, 1},
+		// Only the 15 frames that arrive later than audienceDelay may be lost.
+		"backlog at twice the rate": {func(elapsed time.Duration) time.Duration { return max(600*time.Millisecond-elapsed/2, 0) }, 15, 0},
+		"delay for 3 s":             {delayFor(3 * time.Second), 0, 0},
+		"delay for 10 s":            {delayFor(10 * time.Second), 15, 1},
 	} {
 		var pacer audioPacer
 		var now client.Instant
