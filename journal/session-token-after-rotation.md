@@ -4,10 +4,15 @@
 
 **Cause.** The ticket key signs `session_token`, and the page used no other token.
 
-**Fix.** After status 401 the page repeats the request with the link's token.
+**First fix.** After status 401 the page repeats the request with the link's token. That fails once the link has expired too.
 
-**Open.** If the link has expired too, the teacher needs a new one. Renewing the token with the ticket was not attempted.
+**Fix.** Clients append their newest ticket and its ICE password to the session token. If the token no longer verifies, the gateway takes the role, person and
+class ID from the ticket, and checks the class's name in the directory. The password is needed because tickets travel in clear text. A retired key still
+admits nobody, and nodes renew no ticket of a key that was replaced in one step.
 
-**Cost.** After a rotation, each request of an open page is sent twice.
+**Rejected.** Media nodes could sign a new token with each renewal, but they do not know the class's name, and it would change the media protocol.
+A client that refreshes its token at a gateway could miss the time between `use` and `retire`.
 
-**Test.** `web/test/teacher-session.test.ts`, with an expected failure for the open case.
+**Cost.** 280 bytes in each request. A teacher's or moderator's requests are accepted for up to 12 hours after the last connection, also beyond the token's 24 hours.
+
+**Tests.** `web/test/teacher-session.test.ts`, `TestTeacherEndsTheClassAfterTheJoinTokenHasExpired`, `TestOnlyItsHoldersRenewedTicketExtendsASessionToken`.

@@ -17,10 +17,18 @@ func TestTeacherEndsTheClassAfterTheJoinTokenHasExpired(t *testing.T) {
 	gateway := api.Client{GatewayURL: cluster.GetAdminClient().GatewayURL, AdminToken: token}
 	teacher := requireValue(client.Join(ctx, gateway.GatewayURL, token, client.Options{}))
 	defer teacher.Close()
+	requireSuccess(t, teacher.WaitForPhase(ctx, client.PhaseOnStage))
 	waitUntil(t, "the token expires", func() bool {
 		_, err := gateway.GetClassInfo(ctx, className)
 		return err != nil
 	})
 	requireSuccess(t, teacher.RemoveSlide(ctx, 0))
+	for _, step := range []string{"add", "use", "retire"} {
+		requireOutput(t, cluster, "key "+step+" ticket", "reload")
+		if reloadNodes(t, cluster); step == "use" {
+			// This outlasts the renewals that follow a reload.
+			time.Sleep(4 * time.Second)
+		}
+	}
 	requireSuccess(t, teacher.EndClass(ctx))
 }

@@ -18,7 +18,7 @@ test("a write goes to one gateway that reaches floor control, below its path pre
   const gateways = { gatewayUrl: "http://closed", fallbackGatewayUrls: ["http://isolated", "http://live/prefix/"] };
   const options = { ...gateways, token: "", className: "physics" };
   assert.equal((await fetchClassInfo(options)).id, 7);
-  await new SlideStore(gateways, options, "physics", 7, "3").removeSlide(1);
+  await new SlideStore(gateways, () => options, "physics", 7, "3").removeSlide(1);
   await endClass(options);
   assert.deepEqual(writes, [
     "DELETE http://live/prefix/v1/classes/physics/pages/1/slide?id=7&session=3",
@@ -60,7 +60,7 @@ for (const isFrozen of [true, false]) {
       return new Promise((_, reject) => signal?.addEventListener("abort", () => reject(signal.reason)));
     });
     let errorName: string | undefined;
-    const slides = new SlideStore({ gatewayUrl: "http://gateway" }, { token: "" }, "physics", 7, "3");
+    const slides = new SlideStore({ gatewayUrl: "http://gateway" }, () => ({ token: "" }), "physics", 7, "3");
     slides.setSlide(1, new Blob()).catch((error) => {
       errorName = error.name;
     });

@@ -9,7 +9,6 @@ import { browserTestOptions } from "./support/browser";
 import { binary } from "./support/cluster";
 import { CORNER_COLORS, takePhoto } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
-import { expectFailure } from "./support/known-bug";
 import { Fixture, type Person } from "./support/person";
 
 /** Gateways accept a token for 30 s after its expiry. */
@@ -90,7 +89,7 @@ test("a teacher's sessions", browserTestOptions, async (t) => {
     await expiring.clickAndConfirm("End class");
     await expiring.waitUntilText("body", /The class (has|may not have) ended/);
     const text = await expiring.readText("body");
-    await expectFailure("K38", () => assert.match(text, /The class has ended/));
+    assert.match(text, /The class has ended/);
   });
 
   assert.deepEqual(fixture.errors, []);

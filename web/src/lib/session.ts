@@ -99,8 +99,6 @@ export class Session {
   readonly logEpoch: number;
   /** The gateway that admitted the session. */
   readonly gatewayUrl: string | URL;
-  /** For HTTP requests that name `classId`. A teacher's or moderator's outlasts the token of the join. */
-  readonly token: string;
   readonly slides: SlideStore;
   readonly #handleEvent: (event: SessionEvent) => void;
   readonly #admission: Admission;
@@ -128,10 +126,9 @@ export class Session {
     this.classId = config.classId;
     this.logEpoch = config.logEpoch;
     this.gatewayUrl = admission.gatewayUrl;
-    this.token = admission.token;
     const gateways = { gatewayUrl: admission.gatewayUrl, fallbackGatewayUrls: listGatewayUrls(options) };
-    const tokens = { token: this.token, fallbackToken: options.token };
-    this.slides = new SlideStore(gateways, tokens, this.className, this.classId, admission.config.session);
+    const getTokens = () => ({ token: this.token, fallbackToken: options.token });
+    this.slides = new SlideStore(gateways, getTokens, this.className, this.classId, admission.config.session);
     this.#handleEvent = options.handleEvent;
     this.#admission = admission;
     this.#worker = worker;
@@ -154,6 +151,15 @@ export class Session {
     this.#tabChannel.postMessage(config.session);
     // Listeners wait for a missing frame of the teacher, so a teacher without a microphone sends silence.
     if (this.role === "teacher") this.setMicrophone(undefined);
+  }
+
+  /**
+   * For HTTP requests that name `classId`. A teacher's or moderator's outlasts the token of the join.
+   * Read it for each request, because it includes the newest ticket.
+   */
+  get token(): string {
+    const { token, credentials } = this.#admission;
+    return this.role === "student" ? token : `${token}~${credentials.ticket}~${credentials.password}`;
   }
 
   /**

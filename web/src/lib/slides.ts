@@ -8,14 +8,14 @@ import { getApiUrl } from "./join";
 export class SlideStore {
   readonly #gateways: Gateways;
   readonly #classPath: string;
-  readonly #tokens: Tokens;
+  readonly #getTokens: () => Tokens;
   readonly #classId: number;
   readonly #sessionId: string;
 
-  constructor(gateways: Gateways, tokens: Tokens, className: string, classId: number, sessionId: string) {
+  constructor(gateways: Gateways, getTokens: () => Tokens, className: string, classId: number, sessionId: string) {
     this.#gateways = gateways;
     this.#classPath = `/v1/classes/${encodeURIComponent(className)}`;
-    this.#tokens = tokens;
+    this.#getTokens = getTokens;
     this.#classId = classId;
     this.#sessionId = sessionId;
   }
@@ -36,7 +36,7 @@ export class SlideStore {
     const path = `${this.#classPath}/pages/${page}/slide?id=${this.#classId}&session=${this.#sessionId}`;
     const gatewayUrl = await selectGateway(this.#gateways);
     const readJson = async (signal: AbortSignal) =>
-      (await fetchAuthorized(getApiUrl(gatewayUrl, path), this.#tokens, { ...options, signal })).json();
+      (await fetchAuthorized(getApiUrl(gatewayUrl, path), this.#getTokens(), { ...options, signal })).json();
     return runWhileResponsive(gatewayUrl, readJson, signal);
   }
 }

@@ -76,7 +76,9 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     ...lobby.link,
     gatewayUrl: session.gatewayUrl,
     classId: session.classId,
-    token: session.token,
+    get token() {
+      return session.token;
+    },
     fallbackToken: lobby.link.token,
   };
   const room = new Room({ link, info: lobby.info, leave: confirmAndLeave });
