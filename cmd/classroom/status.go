@@ -25,11 +25,8 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	var cluster api.ClusterStatus
-	err := c.callGateway(func(apiClient *api.Client) (err error) {
-		cluster, err = apiClient.GetStatus(ctx)
-		return err
-	})
+	getStatus := func(apiClient *api.Client) (api.ClusterStatus, error) { return apiClient.GetStatus(ctx) }
+	cluster, err := queryBestGateway(&c.configFlag, getStatus, countLeaderlessGroups)
 	if err == nil && c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(cluster)
 	} else if err == nil {
@@ -136,24 +133,25 @@ type (
 )
 
 func (c *showStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
-	return parent.callGateway(func(apiClient *api.Client) error {
-		person, err := apiClient.FindPerson(ctx, c.Class, c.User)
-		if err != nil {
-			return err
+	findPerson := func(apiClient *api.Client) (api.PersonStatus, error) {
+		return apiClient.FindPerson(ctx, c.Class, c.User)
+	}
+	person, err := queryBestGateway(&parent.configFlag, findPerson, countPossibleNodes)
+	if err != nil {
+		return err
+	}
+	rows := []string{person.Diagnosis}
+	if len(person.Connections) > 0 {
+		rows = append(rows, "", "NODE\tSTATE\tDELAY\tROUND TRIP\tLOSS\tKBIT/S\tLAYER\tLAST PACKET")
+	}
+	for _, c := range person.Connections {
+		stream := "-\t-\t-\t-\t-"
+		if c.State == status.StateActive {
+			stream = fmt.Sprintf("%d ms\t%d ms\t%d%%\t%d\t%d", c.DelayMs, c.RoundTripMs, c.LossPercent, c.CapacityKbps, c.Layer)
 		}
-		rows := []string{person.Diagnosis}
-		if len(person.Connections) > 0 {
-			rows = append(rows, "", "NODE\tSTATE\tDELAY\tROUND TRIP\tLOSS\tKBIT/S\tLAYER\tLAST PACKET")
-		}
-		for _, c := range person.Connections {
-			stream := "-\t-\t-\t-\t-"
-			if c.State == status.StateActive {
-				stream = fmt.Sprintf("%d ms\t%d ms\t%d%%\t%d\t%d", c.DelayMs, c.RoundTripMs, c.LossPercent, c.CapacityKbps, c.Layer)
-			}
-			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d ms ago", c.Node, c.State, stream, c.SilenceMs))
-		}
-		return printTable(rows)
-	})
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d ms ago", c.Node, c.State, stream, c.SilenceMs))
+	}
+	return printTable(rows)
 }
 
 func (c *removeStudentCommand) Run(ctx context.Context, parent *studentCommand) error {

@@ -49,7 +49,7 @@ func (s *Server) WriteBackup(output io.Writer) error {
 
 func (s *Server) checkServing() error {
 	for _, status := range s.GetStatus() {
-		if status.State != StateServing {
+		if status.State != StateServing && status.State != StateLagging {
 			return fmt.Errorf("the replica of group %d may lack data: %s", status.Group, status.DescribeState())
 		}
 	}

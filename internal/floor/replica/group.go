@@ -53,6 +53,8 @@ type group struct {
 	proposals    []*raftpb.Entry
 	// matched is the last index that this incarnation has acknowledged, with the term in which it did.
 	matched logPosition
+	// leaderCommit is the index that the leader's last message assumes a current follower to have.
+	leaderCommit uint64
 	// transferEpochStart is the epoch of the last transfer that began from the empty state, whose parts cannot have diverged.
 	transferEpochStart uint64
 	// candidate is the incarnation of the sender of the MsgVote that is being answered.
@@ -251,6 +253,7 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 		g.node.resetGroup(now, g, message.GetTerm())
 		return true
 	}
+	g.recordLeaderCommit(message)
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !g.recovery.canSupport(logPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
@@ -394,6 +397,11 @@ func (g *group) prepareSend(now timeline.Instant, message *raftpb.Message) {
 		if epochStart := getEpochStart(g.lastPosition.Term); epochStart > 0 && isAnswerToDeposedLeader(message) {
 			// Raft does not read this field here. isFromOverruledLog does.
 			message.LogTerm = &epochStart
+		}
+	case raftpb.MsgHeartbeat:
+		if commit := g.hardState.GetCommit(); commit > message.GetCommit() {
+			// Raft caps Commit at the follower's progress, and does not read this field. recordLeaderCommit does.
+			message.Index = &commit
 		}
 	case raftpb.MsgSnap:
 		g.election.observeOffer(now, message.GetTo())

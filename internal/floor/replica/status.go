@@ -3,6 +3,8 @@ package replica
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -20,7 +22,9 @@ const (
 	StateClocksDiffer State = "clocks_differ"
 	// StateCatchingUp lacks entries that it may have acknowledged before, and cannot lead.
 	StateCatchingUp State = "catching_up"
-	StateServing    State = "serving"
+	// StateLagging has fallen behind since it caught up, so that its leader cannot commit with it.
+	StateLagging State = "lagging"
+	StateServing State = "serving"
 	// StateDiskStalled has a write that has not completed within stallTimeout, as on a full disk.
 	StateDiskStalled State = "disk_stalled"
 )
@@ -48,7 +52,7 @@ func (s *GroupStatus) DescribeState() string {
 		return "waiting for an operator: a majority of the replicas has lost its data"
 	case s.State == StateClocksDiffer:
 		return fmt.Sprintf("waiting for an operator: the replicas' wall clocks differ by over %d s", maxClockLagSeconds)
-	case s.State == StateCatchingUp || s.State == StateWaiting:
+	case s.State == StateCatchingUp || s.State == StateWaiting || s.State == StateLagging:
 		return "catching up"
 	case s.State == StateDiskStalled:
 		return "disk is full or stalled"
@@ -56,6 +60,14 @@ func (s *GroupStatus) DescribeState() string {
 		return "no leader"
 	default:
 		return "serving"
+	}
+}
+
+// recordLeaderCommit takes each Raft message of a peer. A follower that keeps up receives an entry before any news of its commit.
+func (g *group) recordLeaderCommit(message *raftpb.Message) {
+	if kind := message.GetType(); message.GetTerm() >= g.hardState.GetTerm() &&
+		(kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap) {
+		g.leaderCommit = max(message.GetCommit(), message.GetIndex(), message.GetSnapshot().GetMetadata().GetIndex())
 	}
 }
 
@@ -67,6 +79,8 @@ func (g *group) getStatus() GroupStatus {
 	switch r := &g.recovery; {
 	case g.node.isStalled:
 		status.State, status.Leader, status.IsLeader = StateDiskStalled, 0, false
+	case r.isCaughtUp && status.Leader != 0 && !status.IsLeader && g.lastPosition.Index < g.leaderCommit:
+		status.State = StateLagging
 	case r.isCaughtUp:
 	case r.awaitsClocks && status.Leader == 0:
 		status.State = StateClocksDiffer

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestReplicaThatLacksCommittedEntriesIsNotServing(t *testing.T) {
+	t.Parallel()
+	for _, snapshotLogSize := range []int{0, 1} {
+		c := newTestCluster(t, 37, 3, snapshotLogSize)
+		c.setIsolated(3, true, true)
+		c.addLargeClasses(3)
+		committedIndex := c.getShardStatus(1).AppliedIndex
+		c.setIsolated(3, false, false)
+		c.waitUntil(10*time.Second, "service", func() bool { return c.getShardStatus(3).DescribeState() == "serving" })
+		if index := c.nodes[3].groups[0].lastPosition.Index; index < committedIndex {
+			t.Errorf("snapshotLogSize %d: node 3 serves at index %d, expected %d", snapshotLogSize, index, committedIndex)
+		}
+		c.requireEqualReplicas()
+		teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+		for id := range uint64(200) {
+			teacher.submitRequest(newDraw(id))
+			if c.kernel.RunFor(3 * time.Millisecond); c.getShardStatus(3).State != StateServing {
+				t.Fatalf("a healthy follower has status %+v", c.getShardStatus(3))
+			}
+		}
+	}
+}
