@@ -159,6 +159,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A store of a newer Pebble format was set aside](newer-pebble-format.md)
 - [K2: outdated log epochs kept people out of their class](k02-outdated-log-epochs.md)
 - [`force-recovery` discarded the log of a replica that paused for a second](override-omits-paused-replica.md)
+- [A deleted class's students stayed in later backups](remnants-after-a-deletion.md)
 - [A transfer over a slow link never finished, and no group kept a leader](transfer-delays-heartbeats.md)
 - [A session token read the encoder of a later class](encoder-of-another-class.md)
 - [The Go client could not end a class after its token expired](go-client-session-token.md)

@@ -21,7 +21,10 @@ an old epoch for ever, which hid new ones with the same key (`TestCallsOfARolled
 epoch's quiz with the same index (`TestReceiptIsValidOnlyInItsLogEpoch`). A shard that had lost a class's end refused its deletion, which now repeats the
 end first (`TestClassWhoseEndOnlyItsShardLostCanBeDeleted`).
 
-**Open.** Nothing ends a class that only the directory has lost, because a shard does not list its classes to gateways. A rejoin needs an unexpired token.
+A class that only the directory had lost went on, unlisted, and no deletion reached it. Late visits of a lost class left such state too. After any
+rollback, gateways now compare each shard's classes with the directory every 10 s. An unknown one gets an ended record, and one whose record has ended is
+ended in its shard (`TestClassThatOnlyTheDirectoryLostEndsOrIsListed`, `TestRollbackOfOneSideEndsOnlyTheClassesThatTheDirectoryDoesNotRun`). Deleting it was
+rejected, because its board and attendance may be whole. Its name and start were only in the directory. A rejoin needs an unexpired token.
 
 **Cost.** While floor control is down, a join asks every gateway, and takes up to 1 s longer if one is silent. A client that knows only a cut-off
 gateway still waits for the partition's end.

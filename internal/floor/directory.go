@@ -75,6 +75,8 @@ const (
 	DirectoryPrepareDeletion
 	// DirectorySetLogEpoch gives Route.LogEpoch to the running classes of Route.Shard.
 	DirectorySetLogEpoch
+	// DirectoryAdopt adds the missing records of Inventory, which is that of Route.Shard.
+	DirectoryAdopt
 )
 
 // EndedQuery selects ended classes. A zero field selects all.
@@ -110,6 +112,7 @@ type DirectoryCommand struct {
 	IsNameFolded bool `cbor:"9,keyasint,omitempty"`
 	// SessionTime, in DirectoryList, is that of the gateway's newest session.
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
+	Inventory   Inventory     `cbor:"160,keyasint,omitzero"`
 	// Fence belongs to DirectoryCreate.
 	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
@@ -179,6 +182,8 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 	switch command.Operation {
 	case DirectorySetLogEpoch:
 		d.setShardLogEpoch(entryIndex, command.Route)
+	case DirectoryAdopt:
+		result.Records = d.adoptClasses(entryIndex, command.Route.Shard, &command.Inventory, conditions)
 	case DirectoryCreate:
 		d.version.admitEntry(entryIndex)
 		if command.Fence != nil {

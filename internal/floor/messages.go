@@ -150,9 +150,10 @@ type Batch struct {
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
 	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
 	Version2ReportDeletions []class.ID `cbor:"4,keyasint,omitempty"`
-	// Slide and Read come from a gateway, each in a batch of its own.
-	Slide *SlideWrite `cbor:"8,keyasint,omitempty"`
-	Read  *FileRead   `cbor:"61,keyasint,omitempty"`
+	// Slide, Read and Inventory come from a gateway, each in a batch of its own.
+	Slide     *SlideWrite    `cbor:"8,keyasint,omitempty"`
+	Read      *FileRead      `cbor:"61,keyasint,omitempty"`
+	Inventory *InventoryRead `cbor:"160,keyasint,omitzero"`
 }
 
 // Result ends the retries of a command.
@@ -165,6 +166,8 @@ type Result struct {
 	Source *DataSource `cbor:"-"`
 	// Slide replaces Answer for a SlideWrite that was not refused.
 	Slide *SlideProgress `cbor:"8,keyasint,omitempty"`
+	// Inventory answers an InventoryRead.
+	Inventory *Inventory `cbor:"160,keyasint,omitzero"`
 	// Lifecycle and IsDeleted replace Answer for class.RequestReadLifecycle.
 	Lifecycle LifecycleReport `cbor:"70,keyasint,omitzero"`
 	IsDeleted bool            `cbor:"112,keyasint,omitempty"`

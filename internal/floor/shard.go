@@ -46,6 +46,8 @@ type Shard struct {
 	// conditions is that of the entry being applied.
 	conditions  Conditions
 	fileChanges []FileChange
+	// remnantIndex is in no snapshot.
+	remnantIndex uint64
 }
 
 // NewShard returns a shard without classes.
@@ -82,6 +84,9 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 	if batch.Read != nil {
 		s.applyFileRead(index, origin, batch.Read, output)
 	}
+	if read := batch.Inventory; read != nil {
+		output.SendResult(origin, Result{Key: Key{Session: read.Token}, Inventory: s.readInventory(read.After)})
+	}
 	s.applyArchivals(index, &batch, output)
 	s.compactArchives()
 	return nil
@@ -93,6 +98,7 @@ func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Out
 		return
 	}
 	state := s.getOrCreateClass(call.Command.Class, call.Command.Cores)
+	s.recordRemnant(index, state, &call.Command)
 	if !state.version.admitEntry(index) {
 		return
 	}

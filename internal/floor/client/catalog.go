@@ -45,6 +45,7 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRec
 		d.MergeSessionTime(result.SessionTime)
 		d.startCompletions(now, known.Records)
 		d.storeLogEpochs(now, known.Records)
+		d.reconcileShards(now)
 		done(slices.Clone(known.Records), nil)
 	})
 }

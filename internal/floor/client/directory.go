@@ -55,6 +55,7 @@ type directoryState struct {
 	// completions holds the classes for which startCompletions has a call in progress.
 	completions      map[class.ID]bool
 	followsLogEpochs bool
+	inventoryChecks  []inventoryCheck
 }
 
 // directoryCall is an unanswered proposal to the directory, or the end of a class in its shard.
@@ -77,6 +78,7 @@ func NewDirectory(config Config, mesh link.Mesh, incarnation uint64) *Directory 
 		directory.trackers = append(directory.trackers, &leaderTracker{group: floor.Group(index), replicas: replicas, mesh: mesh})
 	}
 	directory.trackers = append(directory.trackers, &leaderTracker{group: floor.DirectoryGroup, replicas: config.Directory, mesh: mesh})
+	directory.inventoryChecks = make([]inventoryCheck, len(config.Shards))
 	return directory
 }
 

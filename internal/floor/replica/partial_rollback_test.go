@@ -7,7 +7,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -62,7 +61,6 @@ func TestClassThatOnlyTheDirectoryLostEndsOrIsListed(t *testing.T) {
 		t.Fatal(err)
 	}
 	if len(g.listClasses()) == 0 && !report.HasEnded {
-		err = errors.New("the class runs in its shard, and the directory does not list it")
+		t.Error("the class runs in its shard, and the directory does not list it")
 	}
-	knownbug.ExpectFailure(t, "K2", err)
 }

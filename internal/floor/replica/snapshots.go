@@ -20,6 +20,8 @@ const (
 	burstWindow, burstSize = 250 * time.Millisecond, 32 << 10
 	// maxDeferredLogSize bounds the log that waits for a snapshot of a large state, because the log is in memory too.
 	maxDeferredLogSize = 32 << 20
+	// remnantSnapshotInterval bounds the work that the people of a deleted class can cause.
+	remnantSnapshotInterval = 30 * time.Second
 )
 
 // snapshots compacts the log, a few parts at a time. Raft's own snapshot holds only
@@ -40,13 +42,15 @@ type snapshots struct {
 	dirtyParts  []floor.PartID
 	nextWrite   timeline.Instant
 	// isRequired starts the next snapshot at once.
-	isRequired bool
+	isRequired          bool
+	nextRemnantSnapshot timeline.Instant
 }
 
 // runTimers returns the next deadline.
 func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 	g := s.group
 	if s.detectBurst(now); s.targetIndex == 0 {
+		s.checkRemnants(now)
 		// A snapshot waits for as many log bytes as the last one wrote, so its amortized cost is constant.
 		excessSize := s.appliedSize - max(g.node.config.SnapshotLogSize, min(s.writtenSize, maxDeferredLogSize))
 		if !s.isRequired && excessSize < 0 || g.appliedIndex <= s.metadata.GetIndex() {
@@ -66,6 +70,14 @@ func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 	s.nextWrite = timeline.Never
 	g.queueJob(s.startWrite)
 	return timeline.Never
+}
+
+// checkRemnants requires a snapshot if the log holds requests or visits that have followed their class's deletion.
+func (s *snapshots) checkRemnants(now timeline.Instant) {
+	shard, isShard := s.group.machine.(*floor.Shard)
+	if isShard && shard.GetRemnantIndex() > s.metadata.GetIndex() && now >= s.nextRemnantSnapshot {
+		s.isRequired, s.nextRemnantSnapshot = true, now.Add(remnantSnapshotInterval)
+	}
 }
 
 // detectBurst keeps burstEnd ahead of now during a burst.

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"math"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// inventoryInterval applies for good after a rollback, because a late report of visits brings a lost class back into its shard.
+const inventoryInterval = 10 * time.Second
+
+var rollbackActor = floor.Actor{Role: "rollback"}
+
+// inventoryCheck is the progress of the comparison of one shard with the directory.
+type inventoryCheck struct {
+	nextCheck timeline.Instant
+	// In directoryEpoch, the directory has a record of each ended class up to lastEnded.
+	directoryEpoch link.LogEpoch
+	lastEnded      class.ID
+}
+
+// reconcileShards restores what a rollback of only one side breaks: every class of a shard has a record, and runs only if that says so.
+// The next check repeats what fails.
+func (d *Directory) reconcileShards(now timeline.Instant) {
+	directoryEpoch := d.trackers[d.getShardCount()].getLogEpoch()
+	for shard := range d.inventoryChecks {
+		check := &d.inventoryChecks[shard]
+		if check.directoryEpoch != directoryEpoch {
+			*check = inventoryCheck{directoryEpoch: directoryEpoch}
+		}
+		if now >= check.nextCheck && (directoryEpoch != 0 || d.trackers[shard].getLogEpoch() != 0) {
+			check.nextCheck = now.Add(inventoryInterval)
+			d.reconcileShard(now, link.ClassRoute{Shard: uint8(shard)}, check)
+		}
+	}
+}
+
+func (d *Directory) reconcileShard(now timeline.Instant, route link.ClassRoute, check *inventoryCheck) {
+	started := *check
+	newBatch := func(token uint64, _ *floor.WriteFence) *floor.Batch {
+		return &floor.Batch{Inventory: &floor.InventoryRead{Token: token, After: started.lastEnded}}
+	}
+	d.proposeToShard(now, route, nil, newBatch, func(now timeline.Instant, read *floor.Result, _ error) {
+		if read.Inventory == nil {
+			return
+		}
+		command := floor.DirectoryCommand{Operation: floor.DirectoryAdopt, Route: route, Inventory: *read.Inventory}
+		d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
+			if err == nil && *check == started {
+				check.lastEnded = math.MaxUint32
+				if ended := read.Inventory.Ended; len(ended) == floor.InventoryPageLength {
+					check.lastEnded = ended[len(ended)-1]
+				}
+			}
+			for _, record := range result.Records {
+				d.SubmitRequestAs(now, record.Route, rollbackActor, class.Request{Kind: class.RequestEnd}, func(error) {})
+			}
+		})
+	})
+}

@@ -1,0 +1,68 @@
+package floor
+
+import (
+	"fmt"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// InventoryPageLength bounds Inventory.Ended.
+const InventoryPageLength = 4096
+
+// InventoryRead is a linearizable read of a shard's Inventory.
+type InventoryRead struct {
+	// Token returns as Key.Session of the Result.
+	Token uint64 `cbor:"1,keyasint"`
+	// After omits the ended classes up to this ID.
+	After class.ID `cbor:"2,keyasint,omitempty"`
+}
+
+// Inventory lists a shard's classes in ascending order.
+type Inventory struct {
+	Running []class.ID `cbor:"1,keyasint,omitempty"`
+	Ended   []class.ID `cbor:"2,keyasint,omitempty"`
+}
+
+func (s *Shard) readInventory(after class.ID) *Inventory {
+	var inventory Inventory
+	for id, state := range s.classes {
+		if !state.head.Ended {
+			inventory.Running = append(inventory.Running, id)
+		} else if id > after {
+			inventory.Ended = append(inventory.Ended, id)
+		}
+	}
+	for id, archived := range s.archives {
+		if id > after && archived.firstFile < FirstAuditFile {
+			inventory.Ended = append(inventory.Ended, id)
+		}
+	}
+	slices.Sort(inventory.Running)
+	slices.Sort(inventory.Ended)
+	inventory.Ended = inventory.Ended[:min(len(inventory.Ended), InventoryPageLength)]
+	return &inventory
+}
+
+// adoptClasses gives an ended record to each class of inventory that has none. A class gets its record before its first command, so
+// a rollback has lost that one. It returns the ended records of the classes that still run in shard.
+func (d *Directory) adoptClasses(entryIndex uint64, shard uint8, inventory *Inventory, conditions Conditions) (ended []ClassRecord) {
+	for position, id := range slices.Concat(inventory.Running, inventory.Ended) {
+		if _, exists := d.indexByID[id]; !exists {
+			record := ClassRecord{
+				Name: fmt.Sprint("lost-", id), Route: link.ClassRoute{ID: id, Shard: shard}, Ended: true,
+				EndUnixSeconds: conditions.UnixSeconds, RetentionUnixSeconds: conditions.getRetentionStart(),
+			}
+			for d.lookupClass(record.Name, 0) != nil {
+				record.Name += "-"
+			}
+			d.version.admitEntry(entryIndex)
+			d.addEntry(directoryEntry{Record: record})
+		}
+		if record := d.entries[d.indexByID[id]].Record; position < len(inventory.Running) && record.Ended && record.Route.Shard == shard {
+			ended = append(ended, record)
+		}
+	}
+	return ended
+}
