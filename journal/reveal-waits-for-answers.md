@@ -14,6 +14,7 @@ by the end of the outage. An undecided answer to the previous quiz held back the
 
 **No safe fix remains** for a student who is away for longer. A receipt proves an arrival, but a modified client can hold one for each option from several
 workers that have died. Floor control then sees exactly what it sees of an honest student, and the right option is public.
+Nor can a histogram be complete after a longer partition (seed 511), unless a dead relay holds the class for ever. Such answers count in the scores.
 
 **Seed 60200934 was the checker's error.** The student tapped 2.5 s after the close, on a clock that had not stepped yet, and the checker compared that position
 with the extended close. It now recognizes such positions, and has lost its general exemptions for clock steps and for answers after the reveal.

@@ -31,8 +31,8 @@ type quizCall struct {
 	HadResults bool `json:",omitempty"`
 	// IsExcused is set if a blackout or the lack of any path kept the request from every node for deliveryTimeout.
 	IsExcused bool `json:",omitempty"`
-	// isLateOnTheOldClock is set by the audit.
-	isLateOnTheOldClock bool
+	// oldClosesAt is the quiz's close on the clock of Position, if a step has moved it since. The audit sets it.
+	oldClosesAt timeline.ClassTime
 }
 
 func (c *quizCall) isAccepted() bool { return c.Answered != timeline.Never && c.Refusal == 0 }
@@ -135,13 +135,13 @@ func (a *audit) auditQuizzes() {
 	}
 }
 
-// markTapsOnTheOldClock precedes the extension of quiz to closesAt. A position between the old close and the quiz's opening on the
+// markTapsOnTheOldClock precedes the extension of quiz to closesAt. A position before the quiz's opening on the
 // new clock was read before the client's clock stepped.
 func (a *audit) markTapsOnTheOldClock(quiz *class.QuizState, closesAt timeline.ClassTime) {
 	for index := range a.QuizCalls {
 		call := &a.QuizCalls[index]
-		if call.Quiz == quiz.ID && quiz.IsLate(call.Position) && call.Position < closesAt.Add(-quiz.Quiz.Duration) {
-			call.isLateOnTheOldClock = true
+		if call.Quiz == quiz.ID && call.oldClosesAt == 0 && call.Position < closesAt.Add(-quiz.Quiz.Duration) {
+			call.oldClosesAt = quiz.ClosesAt
 		}
 	}
 }
@@ -238,7 +238,8 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 	case class.RefusalAlreadyAnswered:
 		v = failIf(call.Status == nil || call.Status.Choice != recorded || recorded == call.Choice)
 	case class.RefusalQuizClosed:
-		if v = verdictPassed; !isLate && !call.isLateOnTheOldClock {
+		quiz = &class.QuizState{ClosesAt: cmp.Or(call.oldClosesAt, quiz.ClosesAt)}
+		if v = verdictPassed; !quiz.IsLate(call.Position) {
 			// No playout is further behind than liveDeadline, so a later tap is that of a suspended or disconnected client.
 			isStale := quiz.IsLate(call.SentClassTime.Add(-liveDeadline))
 			v = excuseIf(call.mayFollowReveal(quiz) && (call.IsExcused || isStale))

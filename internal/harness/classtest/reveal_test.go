@@ -1,11 +1,13 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -75,4 +77,13 @@ func TestRevealWaitsOnlyForAStudentWhoIsMissing(t *testing.T) {
 			teacher.requireReveal(test.timeout, 0)
 		})
 	}
+}
+
+func TestRevealHasAnAnswerThatWaitsInALongPartition(t *testing.T) {
+	_, teacher, _, _ := startQuizWithoutQuorum(t)
+	var err error
+	if counts := teacher.state.Prompts.Quiz.Results.Counts; counts[correctChoice-1] != 1 {
+		err = fmt.Errorf("the revealed counts are %v, expected one answer", counts)
+	}
+	knownbug.ExpectFailure(t, "K27", err)
 }
