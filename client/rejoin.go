@@ -42,8 +42,9 @@ func (c *Client) startRejoin(now Instant) bool {
 	c.rejoin.isInProgress = len(c.gateways) > 0 && c.identity.Role != auth.RoleTeacher &&
 		c.participant.GetStatus(now).Dismissal == DismissalRolledBack
 	if c.rejoin.isInProgress {
+		ticket := c.rejoin.reply.Ticket
 		go func() {
-			reply := c.requestRejoin()
+			reply := c.requestRejoin(ticket)
 			// The call fails only if the client has closed.
 			_ = c.callParticipant(context.Background(), func(Instant) { c.finishRejoin(reply) })
 		}()
@@ -52,9 +53,9 @@ func (c *Client) startRejoin(now Instant) bool {
 }
 
 // requestRejoin returns nil if a gateway refuses the token, or the client closes.
-func (c *Client) requestRejoin() *JoinReply {
+func (c *Client) requestRejoin(ticket string) *JoinReply {
 	request := api.Request{Token: c.gateways[0].AdminToken, Fingerprint: c.rejoin.fingerprint, Region: c.options.Region}
-	request.PreviousSession = c.GetIdentity().Session
+	request.RejoinTicket = ticket
 	for {
 		if _, err := receiveValue(c.session, c, time.After(rand.N(maxRejoinDelay))); err != nil {
 			return nil

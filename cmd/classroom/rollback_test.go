@@ -14,7 +14,6 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func (p *person) drawStrokesWithIDs(ctx context.Context, t *testing.T, ids ...uint64) {
@@ -125,5 +124,5 @@ func TestStudentWhoseTokenHasExpiredRejoinsAfterARestore(t *testing.T) {
 	waitUntil(t, "the result of the rejoin", func() bool {
 		return student.GetIdentity().Session != firstSession || requireValue(student.GetStatus()).Phase == client.PhaseEnded
 	})
-	knownbug.ExpectFailure(t, "K2", student.RaiseHand(ctx))
+	requireSuccess(t, student.RaiseHand(ctx))
 }

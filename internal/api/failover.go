@@ -60,7 +60,9 @@ func RejoinAny(ctx context.Context, gateways []*Client, request Request, rolledB
 	})
 	provisional.Lock()
 	defer provisional.Unlock()
-	if err != nil && provisional.reply != nil {
+	// Only floor control says that no class runs, whereas one gateway may lack a token's key.
+	refusal, isRefusal := errors.AsType[*Error](err)
+	if err != nil && provisional.reply != nil && (!isRefusal || refusal.Code != CodeNotFound) {
 		return provisional.reply, provisional.gateway, nil
 	}
 	return reply, gateway, err

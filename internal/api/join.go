@@ -24,9 +24,9 @@ type Request struct {
 	Fingerprint auth.Fingerprint `json:"fingerprint"`
 	// Region defaults to the gateway's.
 	Region string `json:"region,omitempty"`
-	// PreviousSession marks an automatic rejoin. The new session follows that one directly, so it ends none that the person has
-	// started since. A teacher's is ignored.
-	PreviousSession uint64 `json:"previous_session,omitempty,string"`
+	// RejoinTicket is that of a wire.DismissalRolledBack. The new session then ends none that the person has started since the
+	// dismissed one, and Token may have expired. Any other ticket is ignored.
+	RejoinTicket string `json:"rejoin_ticket,omitempty"`
 }
 
 // Reply is everything that a client needs to connect to any listed node.

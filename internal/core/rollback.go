@@ -54,7 +54,7 @@ func getPersonSession(peer *link.Identity) uint64 {
 // refuseLogEpoch dismisses peer or, while its epoch may be the current one, lets it dial again.
 func (c *Core) refuseLogEpoch(now timeline.Instant, conn link.ConnID, peer *link.Identity) {
 	if c.floor.IsRolledBack(now, peer.Class) {
-		c.server.DismissConnection(now, conn, peer)
+		c.server.DismissConnection(now, conn, peer, c.floor.SelectLogEpoch(now, peer.Class, 0))
 	} else {
 		c.host.Network.Close(conn)
 	}
@@ -65,7 +65,7 @@ func (h *hostedClass) closeIfRolledBack(now timeline.Instant) bool {
 	if isRolledBack {
 		h.retainMutes()
 		h.upstream.Close()
-		h.core.server.DismissChannel(now, h.channel)
+		h.core.server.DismissChannel(now, h.channel, h.core.floor.SelectLogEpoch(now, h.route, h.upstream.NewLogEpoch))
 		h.core.floor.Unwatch(h.route.ID)
 	}
 	return isRolledBack

@@ -112,13 +112,17 @@ func (s *Subscriber) IsDismissed() bool { return s.isDismissed }
 
 // Dismiss ends a connection's media and requests at once, and closes it after the notice.
 func (s *Server) Dismiss(now timeline.Instant, subscriber *Subscriber, reason wire.Dismissal) {
+	s.sendDismissal(now, subscriber, &wire.Notice{Dismissal: reason})
+}
+
+func (s *Server) sendDismissal(now timeline.Instant, subscriber *Subscriber, notice *wire.Notice) {
 	if subscriber.isDismissed {
 		return
 	}
 	s.host.Stats.DismissedConnections++
 	subscriber.isDismissed, subscriber.reviewAt = true, now.Add(dismissalLinger)
 	subscriber.applySubscription(now)
-	subscriber.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, &wire.Notice{Dismissal: reason}), stream.OriginControl)
+	subscriber.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, notice), stream.OriginControl)
 	s.Wake(now, subscriber)
 }
 

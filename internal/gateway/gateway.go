@@ -175,7 +175,7 @@ func (g *Gateway) readClock() timeline.Instant {
 }
 
 func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Reply, error) {
-	claims, err := g.AuthorizeToken(ctx, request.Token)
+	claims, err := g.authorizeJoin(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +203,7 @@ func (g *Gateway) AuthorizeToken(ctx context.Context, token string) (auth.Claims
 
 // AdmitPerson answers a join request of the person that claims names. It ignores request.Token.
 func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request api.Request) (*api.Reply, error) {
-	if request.Fingerprint == (auth.Fingerprint{}) {
+	if request.Fingerprint.GetPrefix() == (auth.FingerprintPrefix{}) {
 		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "fingerprint" is required`)
 	}
 	if err := g.validateRegion(request.Region); err != nil {
@@ -214,10 +214,6 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		return nil, err
 	}
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
-	// Only the sessions of teachers are compared between people.
-	if previous := request.PreviousSession; previous != 0 && previous < session && claims.Role != auth.RoleTeacher {
-		session = previous + 1
-	}
 	reply := &api.Reply{
 		Class:    joined,
 		Identity: api.Identity{Role: claims.Role, User: claims.User, Name: claims.Name, Session: session},
@@ -225,6 +221,9 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		Cores:    g.getEndpoints(joined.Cores[:]),
 
 		IsProvisional: !isCurrent,
+	}
+	if dismissed := g.openRejoinTicket(request.RejoinTicket, &claims); dismissed != nil {
+		continueSession(reply, dismissed)
 	}
 	identity := reply.GetIdentity()
 	if request.IsProxied {

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"math"
 	"testing"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -38,26 +36,4 @@ func TestCachedClassThatARollbackLostAdmitsNobodyInTheNewLogEpoch(t *testing.T) 
 	if _, err := f.joinClass(t.Context(), request); getErrorCode(err) != api.CodeNotFound {
 		t.Errorf("error = %v, expected code not_found", err)
 	}
-}
-
-func TestPreviousSessionLowersOnlyASessionThatIsNotATeachers(t *testing.T) {
-	f := newFixture(t)
-	for _, test := range []struct {
-		role       auth.Role
-		previous   uint64
-		isFollowed bool
-	}{{auth.RoleStudent, 7, true}, {auth.RoleTeacher, 7, false}, {auth.RoleStudent, math.MaxUint64 - 1, false}} {
-		request := api.Request{Token: f.signToken("physics", test.role), Fingerprint: clientFingerprint, PreviousSession: test.previous}
-		if session := requireValue(f.api.Join(t.Context(), request)).Identity.Session; (session == test.previous+1) != test.isFollowed {
-			t.Errorf("%+v: session = %d", test, session)
-		}
-	}
-}
-
-func TestGatewayThatMissedARollbackReadmitsItsStudents(t *testing.T) {
-	f := newFixture(t)
-	f.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return 0, false }
-	request := api.Request{Token: f.signToken("physics", auth.RoleStudent), Fingerprint: clientFingerprint}
-	_, _, err := api.RejoinAny(t.Context(), []*api.Client{f.api}, request, new(uint32(0)))
-	knownbug.ExpectFailure(t, "K2", err)
 }

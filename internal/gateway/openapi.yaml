@@ -269,7 +269,7 @@ components:
         token: {type: string}
         fingerprint: {$ref: "#/components/schemas/Fingerprint"}
         region: {type: string, description: Defaults to the gateway's}
-        previous_session: {type: string, description: "In an automatic rejoin, the dismissed session. The new one then ends none that the person has started since. Ignored for a teacher"}
+        rejoin_ticket: {type: string, description: "The ticket of a dismissal after a rollback. The new session then ends none that the person has started since, and the token may have expired"}
     JoinReply:
       type: object
       properties:

@@ -9,6 +9,8 @@ import (
 func (p *Participant) handleNotice(_ timeline.Instant, notice *wire.Notice) {
 	if notice.Dismissal != 0 {
 		p.dismissal = notice.Dismissal
+	} else if p.dismissal != 0 {
+		// A renewal would replace the dismissal's ticket.
 		return
 	}
 	if notice.Generation > p.routes.generation {

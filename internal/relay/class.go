@@ -85,7 +85,7 @@ func (c *relayedClass) closeIfRolledBack(now timeline.Instant) bool {
 	isRolledBack := c.upstream.IsRolledBack || c.worker.floor.IsRolledBack(now, c.route)
 	if isRolledBack {
 		c.upstream.Close()
-		c.worker.server.DismissChannel(now, c.channel)
+		c.worker.server.DismissChannel(now, c.channel, c.worker.floor.SelectLogEpoch(now, c.route, c.upstream.NewLogEpoch))
 	}
 	return isRolledBack
 }

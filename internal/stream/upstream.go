@@ -40,8 +40,9 @@ type Upstream struct {
 	HandleTeacherChunk func(now timeline.Instant, source *Source, chunk *wire.Chunk)
 	// HandleNotice, if set, receives each notice, possibly more than once.
 	HandleNotice func(now timeline.Instant, notice *wire.Notice)
-	// IsRolledBack is set once a parent has sent wire.DismissalRolledBack.
+	// IsRolledBack is set once a parent has sent wire.DismissalRolledBack, which names NewLogEpoch.
 	IsRolledBack bool
+	NewLogEpoch  link.LogEpoch
 
 	host          *Host
 	route         link.ClassRoute
@@ -211,7 +212,9 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		if notice, err = wire.DecodeNotice(chunk.Body); err == nil && u.HandleNotice != nil {
 			u.HandleNotice(now, &notice)
 		}
-		u.IsRolledBack = u.IsRolledBack || notice.Dismissal == wire.DismissalRolledBack
+		if notice.Dismissal == wire.DismissalRolledBack {
+			u.IsRolledBack, u.NewLogEpoch = true, notice.LogEpoch
+		}
 	case wire.ChunkStamping, wire.ChunkSubscription, wire.ChunkPageRequest:
 		if u.HandleTeacherChunk != nil {
 			u.HandleTeacherChunk(now, source, chunk)

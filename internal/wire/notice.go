@@ -30,6 +30,8 @@ const (
 // Notice tells a person about its admission. A field that is zero has not changed.
 type Notice struct {
 	Dismissal Dismissal
+	// LogEpoch is the new one after DismissalRolledBack. Ticket then serves only the rejoin at a gateway.
+	LogEpoch link.LogEpoch
 	// Ticket and Password replace the ICE credentials for later connections.
 	Ticket, Password string
 	// Relays lists current relays that the person can connect to.
@@ -50,6 +52,9 @@ type Endpoint struct {
 // AppendNotice appends a ChunkNotice.
 func AppendNotice(dst []byte, notice *Notice) []byte {
 	body := codec.AppendBytes(codec.AppendBytes([]byte{byte(notice.Dismissal)}, notice.Ticket), notice.Password)
+	if notice.Dismissal == DismissalRolledBack {
+		body = codec.AppendUint(body, notice.LogEpoch)
+	}
 	if body = appendEndpoints(body, notice.Relays); len(notice.Cores) > 0 {
 		body = appendEndpoints(codec.AppendUint(body, notice.Generation), notice.Cores)
 	}
@@ -85,6 +90,9 @@ func DecodeNotice(body []byte) (Notice, error) {
 	notice := Notice{
 		Dismissal: Dismissal(r.ReadUint(uint64(DismissalRolledBack))),
 		Ticket:    string(r.ReadBytes(maxCredentialSize)), Password: string(r.ReadBytes(maxCredentialSize)),
+	}
+	if notice.Dismissal == DismissalRolledBack {
+		notice.LogEpoch = link.LogEpoch(r.ReadUint(math.MaxUint32))
 	}
 	notice.Relays = readEndpoints(&r, MaxNoticeRelayCount)
 	if r.Len() > 0 {

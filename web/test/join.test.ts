@@ -21,6 +21,8 @@ for (const [hosts, expectedMs, expected] of [
   ["unavailable closed", 0, "unavailable"],
   ["epoch1 live", 0, "http://live"],
   ["epoch1 epoch3 epoch2", 0, "http://epoch3"],
+  ["epoch1 not_found", 0, "not_found"],
+  ["epoch1 invalid_token", 0, "http://epoch1"],
   ["epoch1 silent", 1000, "http://epoch1"],
 ] as const) {
   test(`a join through the gateways "${hosts}" gives ${expected} after ${expectedMs} ms`, async (t) => {

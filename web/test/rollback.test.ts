@@ -38,7 +38,7 @@ test("pages follow a rollback", browserTestOptions, async (t) => {
     const worker = student.page.workers().find((candidate) => candidate.url().includes("worker"));
     const request = student.page.waitForRequest("**/v1/join");
     await worker?.evaluate('postMessage([{ type: "ended", reason: "rolledBack" }])');
-    assert.match((await request).postDataJSON().previous_session, /^\d+$/);
+    assert.match((await request).postDataJSON().rejoin_ticket, /^[\w+/]{64,}$/);
     await waitUntil("the second join request", () => joinCount > 1);
     await student.waitUntilText("#phase", "Live");
   });

@@ -33,6 +33,14 @@ func (c *Client) IsRolledBack(now timeline.Instant, route link.ClassRoute) bool 
 	return tracker.isLogEpochCurrent(now) && tracker.getLogEpoch() != route.LogEpoch
 }
 
+// SelectLogEpoch returns the epoch that has replaced route's if IsRolledBack is true, and otherwise reported.
+func (c *Client) SelectLogEpoch(now timeline.Instant, route link.ClassRoute, reported link.LogEpoch) link.LogEpoch {
+	if !c.IsRolledBack(now, route) {
+		return reported
+	}
+	return c.shards[route.Shard].tracker.getLogEpoch()
+}
+
 // GetLogEpochConflict returns when the shard of route last confirmed its log epoch, and whether that differs from route's.
 func (c *Client) GetLogEpochConflict(route link.ClassRoute) (confirmedAt timeline.Instant, hasConflict bool) {
 	if int(route.Shard) >= len(c.shards) {

@@ -154,7 +154,8 @@ export async function joinAny(
   try {
     return await askAny(gatewayUrls, sendJoin, controller);
   } catch (error) {
-    if (provisional === undefined) throw error;
+    // Only floor control says that no class runs, whereas one gateway may lack a token's key.
+    if (provisional === undefined || (error instanceof JoinError && error.code === "not_found")) throw error;
     return provisional;
   }
 }
@@ -162,12 +163,12 @@ export async function joinAny(
 export async function requestAdmission(
   gatewayUrls: readonly (string | URL)[],
   token: string,
-  rolledBackSession?: { id: string; logEpoch: number },
+  rolledBackSession?: { getTicket(): string; logEpoch: number },
 ): Promise<Admission> {
   const { certificate, fingerprint } = await generateCertificate();
   const { gatewayUrl, reply } = await joinAny(
     gatewayUrls,
-    JSON.stringify({ token, fingerprint, previous_session: rolledBackSession?.id }),
+    JSON.stringify({ token, fingerprint, rejoin_ticket: rolledBackSession?.getTicket() }),
     startTimeout(JOIN_TIMEOUT_MS),
     rolledBackSession?.logEpoch,
   );

@@ -162,6 +162,11 @@ export class Session {
     return this.role === "student" ? token : `${token}~${credentials.ticket}~${credentials.password}`;
   }
 
+  /** Returns the newest ticket. After the end "rolledBack", it proves this session to a gateway. */
+  getTicket(): string {
+    return this.#admission.credentials.ticket;
+  }
+
   /**
    * Sends `request` until floor control answers, and resolves with the final answer, which may be a
    * refusal. It rejects if the request is invalid or the session closes first.

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
+)
+
+func TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch(t *testing.T) {
+	ctx, cluster, _ := startClass(t)
+	var lastRequest atomic.Pointer[api.Request]
+	proxy := httputil.NewSingleHostReverseProxy(requireValue(url.Parse(cluster.GetAdminClient().GatewayURL)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		body, join := requireValue(io.ReadAll(request.Body)), &api.Request{}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if json.Unmarshal(body, join) == nil {
+			lastRequest.Store(join)
+		}
+		proxy.ServeHTTP(w, request)
+	}))
+	defer server.Close()
+	student := joinClassWithToken(t, server.URL, requireValue(cluster.IssueToken(className, auth.RoleStudent, "student", "")), nil)
+	requireSuccess(t, student.RaiseHand(ctx))
+	firstSession, backupPath := student.GetIdentity().Session, filepath.Join(t.TempDir(), "backup")
+	requireOutput(t, cluster, "replica backup floor-2 "+backupPath, "")
+	restoreFloorNodes(ctx, t, cluster, backupPath, func() {})
+	waitUntil(t, "the rejoin", func() bool { return student.GetClass().LogEpoch != 0 })
+	secrets := requireValue(cluster.Config.LoadSecrets(cluster.Config.GetNodes(config.RoleGateway)[0]))
+	ticket := requireValue(secrets.Tickets.Open(lastRequest.Load().RejoinTicket, time.Now()))
+	if uint32(ticket.Identity.Class.LogEpoch) != student.GetClass().LogEpoch || ticket.Identity.Session < firstSession ||
+		ticket.Certificate != (auth.FingerprintPrefix{}) {
+		t.Errorf("ticket = %+v, expected log epoch %d and no certificate", ticket, student.GetClass().LogEpoch)
+	}
+}

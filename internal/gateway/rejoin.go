@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// maxRejoinStep keeps a rejoined session within one link.SessionResolution of the dismissed one.
+const maxRejoinStep = 1 << 15
+
+// openRejoinTicket returns the session that a rollback has ended, in the new log epoch, or nil unless sealed proves one of the person
+// that claims names. Only the ticket of such a dismissal has no certificate.
+func (g *Gateway) openRejoinTicket(sealed string, claims *auth.Claims) *link.Identity {
+	ticket, err := g.config.Tickets.Open(sealed, time.Now())
+	user := claims.User
+	if ticket.Identity.IsDigest {
+		user = (&link.Identity{User: claims.User, Name: claims.Name}).GetDigest()
+	}
+	if err != nil || ticket.Certificate != (auth.FingerprintPrefix{}) || claims.Role == auth.RoleTeacher ||
+		ticket.Identity.User != user || ticket.Identity.Role != claims.Role.GetLinkRole() {
+		return nil
+	}
+	return &ticket.Identity
+}
+
+// authorizeJoin is AuthorizeToken, but also accepts an expired token from a person whom a rollback has dismissed from that very class.
+func (g *Gateway) authorizeJoin(ctx context.Context, request *api.Request) (auth.Claims, error) {
+	if request.RejoinTicket == "" {
+		return g.AuthorizeToken(ctx, request.Token)
+	}
+	claims, err := g.config.Tokens.VerifyExpired(ctx, request.Token, time.Now())
+	dismissed := g.openRejoinTicket(request.RejoinTicket, &claims)
+	if err == nil && dismissed != nil && claims.SessionClass == 0 {
+		running, _, err := g.findJoinedClass(ctx, claims.Class)
+		if err != nil {
+			return claims, err
+		}
+		if running.ID == dismissed.Class.ID {
+			return claims, g.limitJoins(&claims)
+		}
+	}
+	return g.AuthorizeToken(ctx, request.Token)
+}
+
+// continueSession makes reply the direct successor of the dismissed session, so that it ends none that the person has started since.
+// The random step gives two uses of one ticket different numbers.
+func continueSession(reply *api.Reply, dismissed *link.Identity) {
+	reply.Identity.Session = dismissed.Session + 1 + rand.Uint64N(maxRejoinStep)
+	if reply.IsProvisional && reply.Class.ID == dismissed.Class.ID {
+		reply.Class.LogEpoch = max(reply.Class.LogEpoch, uint32(dismissed.Class.LogEpoch))
+	}
+}
