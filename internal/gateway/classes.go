@@ -84,7 +84,11 @@ func (c *classCache) run(ctx context.Context) {
 		select {
 		case <-time.After(refreshInterval):
 		case <-c.wake:
-			<-earliestRefresh
+			select {
+			case <-earliestRefresh:
+			case <-ctx.Done():
+				return
+			}
 		case <-ctx.Done():
 			return
 		}
