@@ -29,6 +29,8 @@ type Admission struct {
 	GetEndpoint func(link.NodeID) wire.Endpoint
 	// Visits records the students' attendance.
 	Visits VisitRecorder
+	// hasReloaded is set by RenewAll, after which the addresses of a join reply can be outdated.
+	hasReloaded bool
 }
 
 // admissionState is a channel's share of admission.
@@ -78,7 +80,9 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 	}
 	s.dismissOlderSessions(now, person, newest)
 	s.announceSession(now, subscriber)
-	s.queueCoresNotice(subscriber)
+	if s.Admission.hasReloaded || subscriber.channel.admissionState.generation > 0 {
+		s.queueCoresNotice(subscriber)
+	}
 }
 
 func (s *Server) removePerson(subscriber *Subscriber) {

@@ -24,6 +24,7 @@ func (s *Server) Renew(subscriber *Subscriber) {
 
 // RenewAll renews every person within renewalSpread and a tick, after a change of keys or relays.
 func (s *Server) RenewAll(now timeline.Instant) {
+	s.Admission.hasReloaded = true
 	for _, subscriber := range s.subscribers {
 		subscriber.scheduleRenewal(now)
 	}
