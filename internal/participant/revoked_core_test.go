@@ -1,0 +1,38 @@
+package participant
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// dialRecorder holds the connections that are not closed. A connection's ID is its node's.
+type dialRecorder map[link.ConnID]bool
+
+func (r dialRecorder) Dial(target link.Address, _ link.ClassRoute) link.ConnID {
+	r[link.ConnID(target.Node)] = true
+	return link.ConnID(target.Node)
+}
+
+func (r dialRecorder) Close(conn link.ConnID)    { delete(r, conn) }
+func (dialRecorder) IsAnswered(link.ConnID) bool { return false }
+func (dialRecorder) Send(link.ConnID, [][]byte)  {}
+
+func TestTeacherClosesARevokedCoreThatRanksBest(t *testing.T) {
+	network, now := dialRecorder{}, timeline.Instant(1)
+	teacher := New(Config{Identity: link.Identity{Role: link.RoleTeacher, Class: link.ClassRoute{Cores: link.Cores{1, 2}}}}, network, nil)
+	if teacher.Advance(now); !network[1] {
+		t.Fatal("core 1 was not dialed")
+	}
+	teacher.handleNotice(now, &wire.Notice{Cores: []wire.Endpoint{{Node: 1}, {Node: 2, Address: "192.0.2.2:7000"}, {}}})
+	var err error
+	if teacher.Advance(now.Add(time.Second)); network[1] {
+		err = errors.New("the connection to the revoked core 1 is not closed")
+	}
+	knownbug.ExpectFailure(t, "K18", err)
+}
