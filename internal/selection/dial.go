@@ -38,7 +38,8 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 		standby = s.findUndialed(func(c *Candidate) bool { return c.Tier == TierTree })
 	}
 	if !s.IsLinkCongested() && !slices.ContainsFunc(s.parents, func(p *Parent) bool { return s.isDialPending(now, p) }) {
-		s.dialCandidate(now, cmp.Or(s.findUndialed(func(c *Candidate) bool { return c.IsPinned }), s.findNeededCandidate(now, standby)))
+		pinned := s.findUndialed(func(c *Candidate) bool { return c.IsPinned && !s.isOutsideSearch(c) })
+		s.dialCandidate(now, cmp.Or(pinned, s.findNeededCandidate(now, standby)))
 	}
 	s.closeExcessHandshakes()
 	// While the primary is in doubt the fault may be this node's own link, after which the existing
@@ -196,6 +197,12 @@ func (s *Selector) isSearchUrgent(now timeline.Instant) bool {
 	return s.failingSince != 0 && s.leadingSince == 0 && now.Sub(s.failingSince) > urgentSearchDelay
 }
 
+// isOutsideSearch reports whether the primary of a student in the audience is failing, and c is a core. A student connects to
+// the cores before an invitation, but they serve none of the audience, so the search for a relay must not wait for them.
+func (s *Selector) isOutsideSearch(c *Candidate) bool {
+	return s.failingSince != 0 && s.conditions.Tier == TierTree && c.Tier == TierStage
+}
+
 func (s *Selector) countHandshakes() (count int) {
 	for _, p := range s.parents {
 		if s.isHandshaking(p) {
@@ -225,6 +232,8 @@ func (s *Selector) isDialPending(now timeline.Instant, p *Parent) bool {
 	// A handshake takes two more round trips than the first answer.
 	wasQueued := p.answeredAt != 0 && cmp.Or(p.openedAt, now).Sub(p.answeredAt) > interval+2*p.answeredAt.Sub(p.dialedAt)
 	switch {
+	case s.isOutsideSearch(p.Candidate):
+		return false
 	case wasQueued && o.IsOpen:
 		return s.failingSince != 0 && now.Sub(p.openedAt) < interval+o.RoundTripTime
 	case wasQueued && o.IsAnswered:

@@ -143,11 +143,18 @@ func (s *Selector) findBest(matches func(*Parent) bool) (best *Parent) {
 // compareParents ends with the order of the candidates, so that all clients of a failed core choose the same one.
 func (s *Selector) compareParents(a, b *Parent) int {
 	return cmp.Or(
+		preferTrue(s.isProvenReplacement(a), s.isProvenReplacement(b)),
 		cmp.Compare(a.defects, b.defects),
 		preferTrue(a.Candidate == s.moveTarget, b.Candidate == s.moveTarget),
 		cmp.Compare(a.getCost(), b.getCost()),
 		cmp.Compare(slices.Index(s.candidates, a.Candidate), slices.Index(s.candidates, b.Candidate)),
 	)
+}
+
+// isProvenReplacement reports whether the primary is failing, and a heartbeat has shown that p has the teacher's audio. A parent
+// without a heartbeat has fewer defects only by assumption, and each trial of one prolongs the silence.
+func (s *Selector) isProvenReplacement(p *Parent) bool {
+	return s.failingSince != 0 && p.defects < isDraining && p.hasHeartbeatWithin(s.updatedAt, observationPeriod)
 }
 
 // getCost puts an overloaded node after all others. Only a connection shows an overload.

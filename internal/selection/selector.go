@@ -261,11 +261,15 @@ func (s *Selector) findState(now timeline.Instant) State {
 		return StateMoving
 	case s.failingSince == 0:
 		return StateSteady
-	case challenger == nil || !challenger.isUsable() && now.Sub(s.failingSince) > 2*s.config.MoveHoldTime:
+	case challenger == nil || !s.canReplacePrimary(challenger) && now.Sub(s.failingSince) > 2*s.config.MoveHoldTime:
 		return StateSearching
 	default:
 		return StateSuspecting
 	}
+}
+
+func (s *Selector) canReplacePrimary(p *Parent) bool {
+	return p.isUsable() && !s.isOutsideSearch(p.Candidate)
 }
 
 // areBothStale reports whether the primary delivers, and the challenger is unusable only for a staleness that they share. Every path

@@ -40,7 +40,7 @@ func (s *Source) Observe(now timeline.Instant) selection.Observation {
 	}
 	observation.RoundTripTime = s.Session.Path.GetRoundTripTime()
 	if !s.policy.IsProvisioned {
-		observation.QueueDelay = s.downlink.queueDelay + s.Session.Path.GetMeasuredQueueDelay()
+		observation.QueueDelay = s.downlink.queueDelay + s.Session.Path.GetMeasuredQueueDelay() + s.Session.Path.GetInitialQueueDelay(now)
 	}
 	if s.subscription.Active {
 		observation.ActiveSince = s.activeSince

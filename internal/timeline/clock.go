@@ -7,6 +7,8 @@ const (
 	slewDivisor = 50
 	// uncertaintyGrowthDivisor ages a measurement by 1 ms each second, several times the drift of two clocks.
 	uncertaintyGrowthDivisor = 1000
+	// After a longer interval than maxMeasurementInterval, the measured clock may have slewed unobserved for all of it.
+	maxMeasurementInterval = 4 * time.Second
 	// pathAllowance admits a parent in another region, whose longer path is no less symmetric.
 	pathAllowance = 40 * time.Millisecond
 	// StepThreshold is an error that only a restarted class clock explains. Slewing it away would
@@ -42,6 +44,9 @@ func (c *Clock) Adjust(now Instant, offset time.Duration) {
 func (c *Clock) AddMeasurement(now Instant, offset, uncertainty time.Duration) {
 	nearest := min(max(c.target, offset-uncertainty), offset+uncertainty)
 	c.uncertainty += (nearest - c.target).Abs()
+	if interval := now.Sub(c.adjustedAt); interval > maxMeasurementInterval {
+		c.uncertainty += min(interval/slewDivisor, StepThreshold/2)
+	}
 	if best := c.uncertainty + now.Sub(c.measuredAt)/uncertaintyGrowthDivisor; !c.isSet || uncertainty <= best {
 		c.uncertainty, c.measuredAt = uncertainty, now
 	} else if uncertainty > best+pathAllowance {

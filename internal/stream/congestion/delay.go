@@ -43,17 +43,21 @@ type DelayMeter struct {
 	smoothed, variation time.Duration
 	forward, backward   minimumFilter
 	sampleCount         int
+	steps               stepDetector
 }
 
 // AddRoundTrip records one exchange: a packet's delay to the peer, of which the sender's own queue was
 // predicted to cause queueDelay, and its acknowledgement's delay back. It reports whether a clock has stepped.
 func (m *DelayMeter) AddRoundTrip(now timeline.Instant, forward, backward, queueDelay time.Duration) (hasStepped bool) {
+	if m.spansStep(now, forward+backward) {
+		return false
+	}
 	m.forward.addSample(now, forward)
 	m.backward.addSample(now, backward)
-	hasStepped = m.forward.getMinimum()+m.backward.getMinimum() < -maxClockSlip
+	hasStepped = m.detectStep(now, forward, backward)
 	if hasStepped {
-		// No round trip is negative, so one of the clocks has stepped or stood still, and the older samples are void.
-		*m = DelayMeter{}
+		// The older samples include another offset of the clocks.
+		*m = DelayMeter{steps: m.steps}
 		m.forward.addSample(now, forward)
 		m.backward.addSample(now, backward)
 	}

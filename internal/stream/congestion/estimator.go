@@ -70,6 +70,8 @@ type Estimator struct {
 	jitter time.Duration
 	// measuredQueueDelay is that of the newest packet with a known arrival.
 	measuredQueueDelay time.Duration
+	// drainedRoundTrip is the least round trip that drainInitialQueue has seen, or 0.
+	drainedRoundTrip time.Duration
 	// baseSize is the size of the packet that set the base, whose transmission time the base includes.
 	baseSize, deliveredSize uint32
 
@@ -149,6 +151,7 @@ func (e *Estimator) AddRoundTrip(now timeline.Instant, forward, backward, queueD
 	if hasStepped {
 		e.base, e.overload.window = minimumFilter{}, window{}
 	}
+	e.drainInitialQueue(now)
 }
 
 // CompareCapacity reports whether arrivals have proved a capacity of at least rate, and whether their

@@ -18,6 +18,8 @@ const (
 	drainHold        = 50 * time.Millisecond
 	maxSaturation    = 1500 * time.Millisecond
 	minDrainInterval = 4 * time.Second
+	// maxQueuelessRoundTrip exceeds the round trip of a slow access link to another region.
+	maxQueuelessRoundTrip = 280 * time.Millisecond
 	// maxBusyPeriod restarts the capacity sample, so that it reflects the recent path.
 	maxBusyPeriod = 600 * time.Millisecond
 	// cautiousShare is the pacing rate under Estimator.AvoidsQueue.
@@ -79,6 +81,27 @@ func (q *queueModel) checkBacklog(now timeline.Instant, packet *SendRecord, isLo
 	if isLost && now < q.backlogUntil {
 		q.backlogUntil = q.backlogUntil.Add(-capacity.GetTransmissionTime(int(packet.size)))
 	}
+}
+
+// drainInitialQueue lets a queue drain that is older than the connection, such as that of its own handshake. Every sample
+// includes that queue, so pacing at the capacity would keep it for ever. The drain lasts until the least round trip stops falling.
+func (e *Estimator) drainInitialQueue(now timeline.Instant) {
+	roundTrip := e.GetMinRoundTripTime()
+	if e.drainedRoundTrip != 0 && e.drainedRoundTrip-roundTrip < minBaseDrop {
+		return
+	}
+	e.drainedRoundTrip = max(roundTrip, time.Microsecond)
+	if roundTrip > maxQueuelessRoundTrip {
+		e.queue.drainUntil = max(e.queue.drainUntil, now.Add(min(roundTrip*3/2, maxBacklogDelay)))
+	}
+}
+
+// GetInitialQueueDelay returns the part of the least round trip that counts as a queue until a drain has refuted that.
+func (e *Estimator) GetInitialQueueDelay(now timeline.Instant) time.Duration {
+	if now >= e.queue.drainUntil {
+		return 0
+	}
+	return max(e.drainedRoundTrip-maxQueuelessRoundTrip, 0)
 }
 
 // HasBacklog reports whether the real queue may be deeper than the modelled one. Packets that are not reported lost

@@ -1,0 +1,32 @@
+# K51: viewers with a live path heard no teacher
+
+**Found by** the swarm. Most of these silences were speech that played just over a second late, because the viewer's class clock was behind.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 481 | A relay without any heartbeat counted as perfect. So seven of them each had a trial before the one that had the teacher but no quorum | While the primary fails, a parent that has shown the teacher ranks first |
+| 91301278 | A joiner's handshakes filled a queue of 900 ms. Every sample included it, so the relay paced at the link's rate and kept it full | A connection whose least round trip starts above 280 ms sends only speech and events until that stops falling. The client dials nothing optional behind such a queue |
+| 60100980 | The nodes' clocks stepped by about one round trip. The least delay of one direction was then older than the step, so the offset was wrong by half, with no uncertainty | Delay that moves from one direction to the other shows a step. An exchange that spans a step is ignored |
+| 92400653 | The class clock moved by 195 ms during a viewer's pause, and the old, precise measurement outweighed the new ones behind a queue | A measurement loses its precision when no other follows for 4 s |
+
+Two scenarios make the middle two causes frequent. Simulated, viewers with a silence beyond T19's limit:
+
+| Scenario | Before | After |
+|---|---|---|
+| `joins-at-paused-relays.yaml` | 93 of 128, for up to 16 s | 1 of 128, for 5.2 s |
+| `clock-step-of-one-round-trip.yaml` | 13 of 240 | 0 of 960 |
+
+**Failed attempts.** Requiring the fall and the rise of a step to be equal missed steps under jitter. Letting a standby correct the clock
+did not help seed 92400653, whose connections had all started behind the queue.
+
+**Remains.**
+
+- In seed 102239, two downloads fill a queue of 1.6 s within 125 ms of a cut of the cap, while the class sends 34 kbit/s. No sender can be on
+  time there. The seed passes without the downloads. The oracle still counts that path as alive, so the seed is an expected failure.
+- In seed 30042670, a relay's parents deliver heartbeats but lose audio, and its viewers stay. Reporting a hole in the audio as staleness was not
+  tried: a hole from the teacher's uplink would make every viewer search.
+
+**Cost.** On a path that is really longer than 280 ms, video and pages start one and a half round trips later.
+
+**Tests.** In `TestRegressionScenarios`: those two files, `slow-search-after-restarts` (481), `clock-step-during-pause` (60100980) and
+`clock-step-before-reconnect` (92400653, shrunk). `congestion/step_test.go`.
