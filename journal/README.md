@@ -154,6 +154,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Students got a slide a day before the scheduled start](slide-before-the-schedule.md)
 - [A delayed invitation left a speaker on stage without a teacher](invitation-of-an-absent-teacher.md)
 - [K51, in part: an address change during a handshake caused 10 s of silence](k51-handshake-address.md)
+- [K51: viewers with a live path heard no teacher](k51-silence.md)
+- [K54: a viewer who lost both relays missed a speaker's whole turn](k54-search-behind-cores.md)
+- [K55, K57 and K59: speech and video on a full, lossy link](k55-full-links.md)
 - [Full disks despite the reserve](k24-full-disks.md)
 - [A floor node with I/O errors kept leading](k46-io-errors.md)
 - [A store of a newer Pebble format was set aside](newer-pebble-format.md)

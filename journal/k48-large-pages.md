@@ -26,10 +26,16 @@ those that followed, although it had acknowledged them.
 At most 512 new events now pass an old one, and a child that must discard an event reconnects. Giving old events priority in the
 scheduler did not help, because the page was still ahead of them. Simulated, 1 of 160 seeds now ends 35 events behind, and none if the run lasts 60 s.
 
+## Speech lost behind a page
+
+After 6 s, the shown page took 60% of the link ahead of the speakers. It now keeps its 15%, and takes the rest only after their copies.
+In `late-join-large-page.yaml`, speech on time rose from 88.3 to 99.7%. The page takes about a quarter longer. Giving it 60% ahead of only
+the less urgent copies kept its speed, but lost 0.8% of the speech. `TestNarrowJoinerLoadsALargePageBesideSpeakers` now asserts T1.
+
 ## Still open
 
-`late-join-large-page.yaml` fills its link. A trace shows no restart and no stall: the page of 900 KB gets about 150 kbit/s beside four voices, and so
-takes about 40 s. Only a smaller encoding of points would help.
+`late-join-large-page.yaml` fills its link. A trace shows no restart and no stall: the page of 900 KB gets about 120 kbit/s beside four voices, and so
+takes about 50 s. Only a smaller encoding of points would help.
 
 **Cost.** A person decodes and encodes such a page once more. Ordinary fragments keep their size.
 

@@ -8,8 +8,7 @@ from the new address, so the dialer took the node for busy, and waited for the d
 **Fix.** A dialer ends its handshake once a check's answer shows another mapped address, and dials again. That covers a NAT's rebinding, of which the
 client knows nothing. Moving the flights would give up the proof of the address. The simulator mirrors the rule.
 
-**Remains.** Seeds 481, 102239, 91301278 and 60100980 have other causes. The first is a slow search after repeated restarts. The others were not
-traced to a rule. Browsers have their own dial timeout.
+**Remains.** Seeds 481, 102239, 91301278 and 60100980 have [other causes](k51-silence.md). Browsers have their own dial timeout.
 
 **Cost.** One more handshake in that case.
 

@@ -114,9 +114,9 @@ The round trip was too slow a sign, because a viewer pings once a second.
 
 ## Still open
 
-`journal/experiments/open-swarm-failures/` had two failures from sweeps with more faults.
+The first two failures came from sweeps with more faults.
 
-- `30042670.yaml`: a relay's links to its parents lose 35% in long bursts and pass no datagram over 300 bytes. Heartbeats return before a failover ends, so viewers stay.
+- `relay-with-lossy-parents.yaml`: a relay's links to its parents lose 35% in long bursts and pass no datagram over 300 bytes. Heartbeats return before a failover ends, so viewers stay.
 - `partition-at-replacement.yaml`: if a partition starts within milliseconds of a core's replacement, the new core may not learn of it until the partition ends.
 - A step of the class clock loses the frames in flight, about 70 ms.
 - A cap that falls below 200 kbit/s in front of a queue of 1.5 s fills that queue before any feedback. The teacher is then late for just over 5 s.

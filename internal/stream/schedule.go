@@ -35,12 +35,8 @@ const (
 	reservationWindow = 100 * time.Millisecond
 )
 
-// A late page only delays the picture, and late speech is lost. So the shown page has shownPageShare, and gets
-// eventShare only if that has not delivered it within shownPageTimeout.
-const (
-	shownPageShare   = 0.15
-	shownPageTimeout = 6 * time.Second
-)
+// A late page only delays the picture, and late speech is lost. So only shownPageShare of the shown page precedes the speakers.
+const shownPageShare = 0.15
 
 // spareCopyShare bounds the copies that follow the needed video, so that they leave room for its surplus parity.
 const spareCopyShare = 0.4
@@ -113,9 +109,6 @@ func (c *scheduler) takeReserved(r *reservation, share congestion.Rate, size int
 func (c *scheduler) selectBatch() {
 	s := c.session
 	c.findAllCopies()
-	if s.queues[CatchUpQueue].items.Len() == 0 {
-		s.caughtUpAt = c.now
-	}
 	c.selectMissing(TeacherAudioQueue, noLimit)
 	c.selectMissing(MessageQueue, noLimit)
 	if s.Policy.IsPublisher {
@@ -133,6 +126,7 @@ func (c *scheduler) selectBatch() {
 	c.selectReserved(EventQueue, &s.eventReservation, eventShare)
 	c.selectReserved(CatchUpQueue, &s.eventReservation, eventShare)
 	c.selectMissing(StageAudioQueue, stageAudioAllowance)
+	c.selectCopies(c.admitExpiringCopy)
 	c.selectMissing(EventQueue, stageAudioAllowance)
 	if !s.isPeerAbsent(c.now) {
 		c.selectReservedVideo()
@@ -186,6 +180,12 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	}
 }
 
+// admitExpiringCopy admits the last copies of speech ahead of the events beyond eventShare, which are never lost.
+func (c *scheduler) admitExpiringCopy(candidate copyCandidate, _ int) bool {
+	return candidate.queueID.isAudio() && !candidate.isSpare && c.isInLastRound(candidate) && c.mayExpire(candidate) &&
+		!c.session.isPeerAbsent(c.now) && c.hasBudget(stageAudioAllowance)
+}
+
 // isInLastRound reports whether a report of the loss of candidate's item would come too late for its deadline.
 func (c *scheduler) isInLastRound(candidate copyCandidate) bool {
 	return c.session.queues[candidate.queueID].items.At(candidate.index).origin <= c.rule.lastOrigin.Add(c.round)
@@ -214,7 +214,7 @@ func (c *scheduler) selectMissing(queueID QueueID, allowance time.Duration) {
 // while the teacher's audio alone exceeds the estimate.
 func (c *scheduler) selectReserved(queueID QueueID, r *reservation, share congestion.Rate) {
 	for queue := &c.session.queues[queueID]; c.findMissing(queueID); queue.scanFrom++ {
-		if queueID == CatchUpQueue && c.isNewPage(queue.items.At(queue.scanFrom)) {
+		if queueID == CatchUpQueue && wire.ChunkKind(queue.items.At(queue.scanFrom).chunk[0]) == wire.ChunkPageFragment {
 			r, share = &c.session.bulkReservation, shownPageShare
 		}
 		isExempt := queueID == EventQueue && queue.scanFrom == queue.items.Start()
@@ -222,11 +222,6 @@ func (c *scheduler) selectReserved(queueID QueueID, r *reservation, share conges
 			return
 		}
 	}
-}
-
-// isNewPage reports whether item is a fragment of the shown page, whose transfer has not yet lasted shownPageTimeout.
-func (c *scheduler) isNewPage(item *item) bool {
-	return wire.ChunkKind(item.chunk[0]) == wire.ChunkPageFragment && c.now.Sub(c.session.caughtUpAt) < shownPageTimeout
 }
 
 // selectCopies selects the candidates that admit accepts, and leaves the others for a later call.

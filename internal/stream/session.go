@@ -62,8 +62,6 @@ type Session struct {
 	receivedAt timeline.Instant
 	ackedAt    timeline.Instant
 	flushedAt  timeline.Instant
-	// caughtUpAt is when CatchUpQueue was last empty.
-	caughtUpAt timeline.Instant
 	// hasNewLoss is set if data has been found lost since the last flush.
 	hasNewLoss bool
 	// resumeAt is when unacknowledged data next needs a flush.
@@ -108,7 +106,7 @@ type Session struct {
 
 // NewSession returns the session of the open connection conn.
 func NewSession(now timeline.Instant, host *Host, conn link.ConnID, policy Policy) Session {
-	session := Session{Policy: policy, Path: congestion.NewEstimator(), host: host, conn: conn, receivedAt: now, caughtUpAt: now}
+	session := Session{Policy: policy, Path: congestion.NewEstimator(), host: host, conn: conn, receivedAt: now}
 	if policy.IsProvisioned {
 		session.Path.SetProvisioned()
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestNarrowJoinerLoadsALargePageBesideSpeakers(t *testing.T) {
 	t.Parallel()
-	const pageMetric, speakerMetric = "lost_events", "narrow_speaker_audio_on_time"
+	const pageMetric = "lost_events"
 	plan := loadPlan(t, "testdata/late-join-large-page.yaml")
 	result := runPlan(t, plan, sim.Options{})
 	var err error
@@ -19,7 +19,7 @@ func TestNarrowJoinerLoadsALargePageBesideSpeakers(t *testing.T) {
 		failure := fmt.Errorf("%s = %v, expected %s %v", c.Metric, c.Value, c.Comparison, c.Limit)
 		switch {
 		case !c.HasFailed():
-		case c.Metric == pageMetric || c.Metric == speakerMetric:
+		case c.Metric == pageMetric:
 			err = errors.Join(err, failure)
 		default:
 			t.Error(failure)

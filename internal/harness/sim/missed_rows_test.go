@@ -16,10 +16,7 @@ type missedRow struct {
 }
 
 // missedRows maps each row that is expected to fail to its bug.
-var missedRows = map[missedRow]string{
-	{"TestFailoverScenarios/rolling-restart", 1, "teacher_audio_on_time", "all classes, bad, faults of T13 T15: bystanders"}:    "K60",
-	{"TestRandomFloorFaultsLoseAndReorderNothing", 1, "resumed_hand_answer_p99", "all classes, bad, faults of T11: bystanders"}: "K60",
-}
+var missedRows = map[missedRow]string{}
 
 // expectMissIfKnown reports whether c is in missedRows, and then requires it to fail.
 func expectMissIfKnown(t *testing.T, seed uint64, c *check.Check) bool {

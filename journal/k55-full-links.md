@@ -1,0 +1,25 @@
+# K55, K57 and K59: speech and video on a full, lossy link
+
+**Found by** an independent, model-run test of narrow links. The scenarios are those of `TestKnownMisses`, at about 550 kbit/s with 35% loss.
+
+**Cause.** The guess was that events reserve 60% of the link ahead of the speakers. That is a small part. About half of the lost speech
+follows a burst that starts a trial of the standby, whose copy of the teacher then competes with the primary's repairs. Without any trial,
+and with the best order found, 0.67% is still lost, where T1 allows 0.5%.
+
+Simulated, 6 to 8 seeds, in percent. Differences below a tenth are noise.
+
+| Option | Speech lost beside strokes | Handoffs with a skip | Verdict |
+|---|---|---|---|
+| Before | 2.2 | 39 | |
+| The last copies of speech precede the events beyond their share | 2.0 | 33 | Kept |
+| Old missing speech precedes all events | 2.2 | | Events were still missing at the end |
+| Copies of events last | 2.0 | 38 | No clear gain |
+| No share reserved for video | 2.2 | 31 | Freezes more |
+| Copies start 150 ms sooner | 2.0 | | No clear gain |
+| A trial ends sooner, a failover waits longer, or a burst never halves the estimate | 2.3 to 2.4 | | No gain |
+| A trial starts after 600 ms | 1.1 | 27 | Too late for a relay's real death |
+| A trial sends no copies until the primary is overtaken, and speech ranks higher | 1.5 | 32 | The teacher's loss through real deaths rose from 0.021 to 0.051 |
+
+For video, reserving the teacher's share from 130 kbit/s of goodput instead of 200 lowered the freezes from 30 to 22%, against a limit of 10, and
+doubled the lost speech. Letting a speaker's uplink carry video from 195 kbit/s instead of 235 left the picture frozen for half of the time.
+Neither was kept. All of these rows remain expected failures.
