@@ -23,3 +23,19 @@ Simulated, 6 to 8 seeds, in percent. Differences below a tenth are noise.
 For video, reserving the teacher's share from 130 kbit/s of goodput instead of 200 lowered the freezes from 30 to 22%, against a limit of 10, and
 doubled the lost speech. Letting a speaker's uplink carry video from 195 kbit/s instead of 235 left the picture frozen for half of the time.
 Neither was kept. All of these rows remain expected failures.
+
+## Students who share a link
+
+A second attempt started from the [earlier detector](bandwidth-estimator.md). Simulated, 30 viewers, one seed: the teacher's audio on time, in percent,
+when the link becomes shared after 15 s / is shared from the start.
+
+| Rule | 6 Mbit/s, queue of 250 ms | 12 Mbit/s, 500 ms | 25 Mbit/s, 250 ms |
+|---|---|---|---|
+| None (kept) | 75 / 71 | 78 / 67 | 97.6 / 97.3 |
+| A least round trip above 200 ms counts as a queue, and for a minute any queue lowers the bound | 95 / 89 | 99.0 / 98.6 | 99.98 / 99.98 |
+| Only loss behind a queue counts, and only on a link that was clean | 93 / 79 | 90 / 78 | 99.98 / 99.99 |
+| The same, but not below 600 kbit/s until the loss exceeds 12% | 87 / 77 | 87 / 73 | 99.96 / 99.95 |
+
+Late joiners never see the empty path, so they do not yield, and starve those who do. The first rule reaches them, but by its logic would
+keep a satellite link without video. Beside a household's downloads, the others raised the teacher's frozen time from 1.7 to 10.7 and 3.5%.
+`TestStudentsBehindOneLinkKeepTheTeachersAudio` is the expected failure.

@@ -3,6 +3,7 @@
 package classtest
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -66,6 +67,8 @@ type cluster struct {
 	cores     []*core.Core
 	relays    []*relay.Worker
 	processes map[link.NodeID]*kernel.Process
+	// sharedLink, if set, replaces the link of each new client.
+	sharedLink *netem.Link
 	// starters start a core or relay again after its process was killed.
 	starters     map[link.NodeID]func()
 	addRelay     func(link.NodeID)
@@ -194,7 +197,7 @@ func (c *cluster) addClient(role link.Role, user class.UserID, params netem.Para
 	c.sessionCount++
 	added := client{
 		cluster: c, identity: link.Identity{Class: c.route, Role: role, User: user, Name: string(user), Session: c.sessionCount},
-		link: netem.NewLink(netem.Profile{Up: params, Down: params}, c.sessionCount),
+		link: cmp.Or(c.sharedLink, netem.NewLink(netem.Profile{Up: params, Down: params}, c.sessionCount)),
 	}
 	if user == feedUser {
 		added.identity.Node = gatewayNode
