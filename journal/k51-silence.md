@@ -23,7 +23,7 @@ did not help seed 92400653, whose connections had all started behind the queue.
 
 - In seed 102239, two downloads fill a queue of 1.6 s within 125 ms of a cut of the cap, while the class sends 34 kbit/s. No sender can be on
   time there. The seed passes without the downloads. The oracle still counts that path as alive, so the seed is an expected failure.
-- In seed 30042670, a relay's parents deliver heartbeats but lose audio, and its viewers stay. Reporting a hole in the audio as staleness was not
+- In seeds 30042670 and 61100057 (intensity 5), a relay's parents deliver heartbeats but lose audio, and its viewers stay. Reporting a hole in the audio as staleness was not
   tried: a hole from the teacher's uplink would make every viewer search.
 
 **Cost.** On a path that is really longer than 280 ms, video and pages start one and a half round trips later.

@@ -39,3 +39,17 @@ when the link becomes shared after 15 s / is shared from the start.
 Late joiners never see the empty path, so they do not yield, and starve those who do. The first rule reaches them, but by its logic would
 keep a satellite link without video. Beside a household's downloads, the others raised the teacher's frozen time from 1.7 to 10.7 and 3.5%.
 `TestStudentsBehindOneLinkKeepTheTeachersAudio` is the expected failure.
+
+## On stage at 100 kbit/s
+
+**Cause.** A core served a student once for each audio frame, and headers took half of the link. Its tick of 80 ms began only behind a queue of
+333 ms, and even then each datagram from the student caused another flush. Events starved too, so a released speaker stayed on stage.
+
+**Fix.** The tick also applies below 180 kbit/s, and acknowledgements wait for it. Simulated, the teacher's audio on stage rose from 91.9 to 99.4%
+at 100 kbit/s. At 160 kbit/s, the speakers' rose from 96.1 to 100%, and their median delay fell from 245 to 128 ms.
+
+**Remains.** Three handshakes still overflow 100 kbit/s. Spacing them by 1.5 s changed nothing.
+
+**Cost.** Such a student's lost uplink frames are reported up to 80 ms later.
+
+**Tests.** The regression `stage-on-audio-only-link.yaml`, and the expected failure `stage-at-100-kbits.yaml`.

@@ -180,6 +180,8 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 			subscriber.Identity.NeedsRenewal, subscriber.reviewAt = false, min(subscriber.reviewAt, now.Add(renewalSpread))
 		}
 		s.Wake(now, subscriber)
+	case subscriber.Session.LacksRoomForStageTick() && subscriber.Feed.IsActive():
+		// The acknowledgement waits for the tick.
 	case subscriber.isImmediate() && !subscriber.isPacedByHeartbeat || !subscriber.Feed.IsActive():
 		s.wheel.schedule(now, min(subscriber.Session.GetDeadline(), now.Add(idleTick)), subscriber)
 	case subscriber.Session.HasNewLoss() && subscriber.needsEarlyVisit():

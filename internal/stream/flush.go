@@ -16,6 +16,8 @@ const (
 	lossyStageTick = RepairInterval / 2
 	// overfilledTick lets a long queue drain. Without it, headers and acknowledgements alone take over 100 kbit/s on stage.
 	overfilledTick = 4 * RepairInterval
+	// minStageTickCapacity carries those headers, the teacher's audio and the events. It is below startCapacity.
+	minStageTickCapacity = 180 * congestion.Kbps
 	// untickedBudget is the budget of a session without a tick, which is flushed again as its queue drains.
 	untickedBudget = 8 * time.Millisecond
 	// maxBudget keeps a batch within a bottleneck queue of 100 ms, whatever the tick.
@@ -49,7 +51,7 @@ type flushPlan struct {
 // link to or from a core, a datagram for each frame of each voice would cost up to 300 kbit/s in headers.
 func (s *Session) GetTick() time.Duration {
 	switch {
-	case s.Policy.IsUrgent && s.IsOverfilled():
+	case s.LacksRoomForStageTick():
 		return overfilledTick
 	case !s.Policy.IsUrgent || !s.IsLossy():
 		return s.Policy.Tick
@@ -58,6 +60,11 @@ func (s *Session) GetTick() time.Duration {
 	default:
 		return max(s.Policy.Tick, lossyStageTick)
 	}
+}
+
+// LacksRoomForStageTick reports whether a datagram for each audio frame would keep the link between a person and a core full.
+func (s *Session) LacksRoomForStageTick() bool {
+	return s.Policy.IsUrgent && (s.IsOverfilled() || s.host.IsNode && s.Path.GetLinkCapacity(s.flushedAt) < minStageTickCapacity)
 }
 
 // GetDeadline returns when Flush is due if nothing more is queued.
