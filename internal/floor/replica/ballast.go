@@ -42,6 +42,10 @@ func openBallast(files vfs.FS, dataDirectory string) *ballast {
 	// Without a list, growth overwrites whatever exists.
 	names, _ := files.List(b.directory)
 	b.fileCount, b.reservedCount = len(names), len(names)/2
+	for number := range b.fileCount {
+		// A copy of the data directory has the files without their space. adjustSize replaces a ballast that lacks a file.
+		_ = b.allocateFile(b.getPath(number))
+	}
 	return b
 }
 
@@ -76,7 +80,18 @@ func (b *ballast) run(ctx context.Context, storePath string) {
 	}
 }
 
+// resetIfAltered starts from no files if an operator has removed some.
+func (b *ballast) resetIfAltered() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// A directory that is absent has no names.
+	if names, _ := b.files.List(b.directory); len(names) != b.fileCount && b.files.RemoveAll(b.directory) == nil {
+		b.fileCount, b.reservedCount = 0, 0
+	}
+}
+
 func (b *ballast) adjustSize(storePath string) {
+	b.resetIfAltered()
 	for targetCount, hasMoved := b.getTargetCount(storePath), true; hasMoved; {
 		hasMoved = b.moveTowardCount(targetCount)
 	}

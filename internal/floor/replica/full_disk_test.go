@@ -82,3 +82,17 @@ func TestFullDiskDeletesADamagedStoreOnlyOnceEveryGroupHasALeader(t *testing.T) 
 	}
 	requireSuccess(t, disk.closeDatabase())
 }
+
+func TestBallastReturnsAfterItsRemoval(t *testing.T) {
+	t.Parallel()
+	disk := openTestDisk(t, t.TempDir(), vfs.Default)
+	requireSuccess(t, disk.commitMutations(encodeNoiseFile(1, 0)))
+	for round := range 2 {
+		disk.files.ballast.adjustSize(disk.getStorePath())
+		if files, err := os.ReadDir(disk.files.ballast.directory); len(files) != 2 {
+			t.Errorf("round %d: the ballast has %d files and error %v, expected 2", round, len(files), err)
+		}
+		requireSuccess(t, os.RemoveAll(disk.files.ballast.directory))
+	}
+	requireSuccess(t, disk.closeDatabase())
+}
