@@ -1,6 +1,7 @@
 package reroute
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	outageTimeout = 3 * time.Second
 	// liveTimeout is the silence up to which a core can be a replacement.
 	liveTimeout = 3 * Interval
+	// endedLifetime is how long an ended class still gets cores, because people learn of the end only through one.
+	endedLifetime = 15 * time.Minute
 )
 
 // Monitor is a gateway's client of the directory that also replaces lost cores. It implements link.Timer and
@@ -34,8 +37,9 @@ type Monitor struct {
 	heardAt map[link.NodeID]timeline.Instant
 	// requiredCores holds the content of each core's last message.
 	requiredCores map[link.NodeID][]RequiredCore
-	// records holds the running classes, as of the last list.
+	// records holds the running classes, as of the last list, and then those that it has ceased to name at endedAt.
 	records []floor.ClassRecord
+	endedAt map[class.ID]timeline.Instant
 	// listedAt is the last successful list, and listedSince the first after a time without any. Silence counts
 	// only from the latter, because a gateway that cannot reach floor control may be cut off from the cores too.
 	listedAt, listedSince timeline.Instant
@@ -71,7 +75,8 @@ func (m *Monitor) setRecords(now timeline.Instant, records []floor.ClassRecord) 
 	for _, record := range m.records {
 		generations[record.Route.ID] = record.Generation
 	}
-	m.listedAt, m.records = now, slices.DeleteFunc(slices.Clone(records), func(record floor.ClassRecord) bool { return record.Ended })
+	m.listedAt = now
+	m.replaceRunningRecords(now, records)
 	for _, record := range m.records {
 		if id := record.Route.ID; record.Generation != generations[id] {
 			changedAt[id], m.sendAt = now, now
@@ -80,6 +85,22 @@ func (m *Monitor) setRecords(now timeline.Instant, records []floor.ClassRecord) 
 		}
 	}
 	m.changedAt = changedAt
+}
+
+func (m *Monitor) replaceRunningRecords(now timeline.Instant, running []floor.ClassRecord) {
+	records, endedAt := slices.Clone(running), map[class.ID]timeline.Instant{}
+	for _, record := range m.records {
+		endedAt[record.Route.ID] = cmp.Or(m.endedAt[record.Route.ID], now)
+	}
+	for _, record := range running {
+		delete(endedAt, record.Route.ID)
+	}
+	for _, record := range m.records {
+		if at, hasEnded := endedAt[record.Route.ID]; hasEnded && now.Sub(at) < endedLifetime {
+			records = append(records, record)
+		}
+	}
+	m.records, m.endedAt = records, endedAt
 }
 
 // HandleMessage implements link.MessageHandler.
@@ -108,7 +129,9 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 	isLive := func(core link.NodeID) bool { return m.heardAt[core] != 0 && now.Sub(m.heardAt[core]) <= liveTimeout }
 	var running []link.ClassRoute
 	for _, record := range m.records {
-		running = append(running, record.Route)
+		if m.endedAt[record.Route.ID] == 0 {
+			running = append(running, record.Route)
+		}
 	}
 	for index, record := range m.records {
 		isSilentFor := func(core link.NodeID, timeout time.Duration) bool {
@@ -123,10 +146,13 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 			continue
 		}
 		topology, _ := m.getLayout()
-		running[index].Cores = topology.ReplaceCores(record.Route.Cores, lost, isLive, running)
-		if running[index].Cores != record.Route.Cores {
+		cores := topology.ReplaceCores(record.Route.Cores, lost, isLive, running)
+		if index < len(running) {
+			running[index].Cores = cores
+		}
+		if cores != record.Route.Cores {
 			// After a failure or a conflict, the next list shows what to do.
-			m.ChangeCores(now, record, running[index].Cores, func(changed floor.ClassRecord, err error) {
+			m.ChangeCores(now, record, cores, func(changed floor.ClassRecord, err error) {
 				if err == nil {
 					m.updateRecord(now, changed)
 				}
