@@ -177,7 +177,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A spreadsheet converted names to booleans and dates](k42-spreadsheet-names.md)
 - [`init` laid out three replicas where five were safe](replica-count.md)
 - [A drained node lost its last visits](visits-at-a-drain.md)
-- [Slow writes of floor control remain open](k50-slow-floor-writes.md)
+- [K50: slow writes of floor control](k50-slow-floor-writes.md)
+- [A class that ended while all its cores were down never ended for its people](end-without-cores.md)
 - [A device that returned in an outage lost its new writing](returned-device-loses-writing.md)
 - [A replaced device's upload overwrote the new device's slides](replaced-device-overwrites-slides.md)
 - [Delete page showed a solution after a reload](delete-page-shows-upload.md)

@@ -18,6 +18,8 @@ const (
 	healthyCheckCount = int(5 * time.Second / balanceInterval)
 	// A leader's own late check adds 2 to its lateScore and any other subtracts 1, so one slow write does not reach maxLateScore.
 	maxLateScore = 5
+	// After slowCheckCount late checks, a check without a new entry says nothing about a follower's disk.
+	slowCheckCount = 3
 )
 
 // balanceLeadership hands the group to the best-ranked healthy replica, if that is not this leader. A leader applies only
@@ -34,12 +36,18 @@ func (e *election) balanceLeadership(now timeline.Instant) {
 			e.lateScore += 2
 		case follower == nil:
 			e.lateScore = max(e.lateScore-1, 0)
-		case isLate || now >= follower.activeUntil:
+		case now >= follower.activeUntil:
 			follower.healthyCount = 0
-		default:
-			follower.healthyCount++
+		case isLate:
+			follower.healthyCount = 0
+			if !g.recovery.isPeerRecovering(now, id) {
+				follower.lateCount++
+			}
+		case e.hasNewEntries || follower.lateCount < slowCheckCount:
+			follower.healthyCount, follower.lateCount = follower.healthyCount+1, 0
 		}
 	})
+	e.hasNewEntries = g.raft.BasicStatus().GetCommit() > e.balanceIndex
 	e.nextBalance, e.balanceIndex = now.Add(balanceInterval), g.raft.BasicStatus().GetCommit()
 	candidates, minHealthyCount := g.replicas[:slices.Index(g.replicas, g.node.config.Self)], healthyCheckCount
 	if e.lateScore >= maxLateScore {

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -16,13 +14,11 @@ func TestSlowReplicaLeadsAgainOnlyAfterATimelyWrite(t *testing.T) {
 	c.disks[slow].SetSyncLatency(stallTimeout * 9 / 10)
 	teacher.requireAccepted(newDraw(1))
 	c.kernel.RunFor(3 * time.Second)
-	var err error
 	for range 200 {
 		if c.kernel.RunFor(100 * time.Millisecond); c.getShardStatus(slow).IsLeader {
-			err = fmt.Errorf("node %d leads again with its slow disk", slow)
+			t.Fatalf("node %d leads again with its slow disk", slow)
 		}
 	}
-	knownbug.ExpectFailure(t, "K50", err)
 	c.disks[slow].SetSyncLatency(syncLatency)
 	teacher.requireAccepted(newDraw(2))
 	c.waitUntil(20*time.Second, "return of the leadership", func() bool { return c.findLeader() == slow })

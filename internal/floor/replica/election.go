@@ -56,6 +56,8 @@ type election struct {
 	// balanceIndex is the commit index at the last balance check. lateScore rises while this leader stores entries late.
 	balanceIndex uint64
 	lateScore    int
+	// hasNewEntries is set if the last balance check has raised balanceIndex.
+	hasNewEntries bool
 	// failoverTerm is the last term in which a follower's lost entries started a transfer.
 	failoverTerm uint64
 	// followers is indexed by Raft ID.
@@ -66,6 +68,8 @@ type followerState struct {
 	// activeUntil is quorumTimeout after the last response, and snapshotCheck 0 without a snapshot in flight.
 	activeUntil, snapshotCheck timeline.Instant
 	healthyCount               int
+	// lateCount counts the checks in which the follower answered but was late, since it last stored an entry in time.
+	lateCount int
 	// unansweredTicks counts the heartbeats since the last response. It starts below 0, to allow for a long round trip.
 	unansweredTicks int
 	// sentCommit is the commit index of the last append.
