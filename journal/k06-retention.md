@@ -17,6 +17,9 @@ With one replica of three down, it cannot tell whose clock is wrong. The retenti
 Another such test found that a dead follower's last report then dated every entry, so searches hung and audit times stood still. A report now ages
 by the monotonic clock (`TestTimeOfASlowLeaderAdvancesAfterAFollowerHasDied`).
 
+A third found that a leader whose clock was ahead deferred a deletion by its whole error. The majority's time now applies in both directions
+(`TestLeaderWithAFastClockDatesAnEndByTheMajority`).
+
 One failed deletion also kept all older classes. A check now goes on (`TestFailedDeletionKeepsNoOlderClass`).
 
 Rejected: writing the check's time into the end time, which the list of ended classes would show; never deleting undated classes, against the manual;

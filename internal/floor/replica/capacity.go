@@ -13,7 +13,7 @@ const (
 	// A replica reports its conditions to its peers every capacityInterval, and a report counts for capacityLifetime.
 	capacityInterval = 250 * time.Millisecond
 	capacityLifetime = 4 * capacityInterval
-	// maxClockLagSeconds is how far a leader's wall clock may be behind a majority's and still date its entries.
+	// maxClockLagSeconds is how far a leader's wall clock may be from a majority's and still date its entries.
 	maxClockLagSeconds = 60
 )
 
@@ -75,6 +75,8 @@ func (c *capacity) getGroupConditions(now timeline.Instant) floor.Conditions {
 	lowerBound, upperBound := c.group.getWallTimeBounds(now)
 	if lowerBound > conditions.UnixSeconds+maxClockLagSeconds {
 		conditions.UnixSeconds = lowerBound
+	} else if upperBound+maxClockLagSeconds < conditions.UnixSeconds {
+		conditions.UnixSeconds = upperBound
 	}
 	if upperBound > conditions.UnixSeconds+maxClockLagSeconds {
 		conditions.MaxUnixSeconds = upperBound

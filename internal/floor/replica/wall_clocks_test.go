@@ -159,3 +159,15 @@ func TestTimeOfASlowLeaderAdvancesAfterAFollowerHasDied(t *testing.T) {
 		t.Errorf("the entry has time %d and error %v, expected at least %d", report.UnixSeconds, err, expected)
 	}
 }
+
+func TestLeaderWithAFastClockDatesAnEndByTheMajority(t *testing.T) {
+	t.Parallel()
+	leader := floor.RankReplicas(floor.DirectoryGroup, []link.NodeID{1, 2, 3})[0]
+	gateway := newClusterWithClocks(t, 3, map[link.NodeID]time.Duration{leader: wrongClockError}).addGateway(50)
+	_, err := gateway.createClass("physics")
+	requireSuccess(t, err)
+	record, err := gateway.runByName(gateway.EndClass, "physics")
+	if start := max(record.EndUnixSeconds, record.RetentionUnixSeconds); err != nil || start > testUnixSeconds+maxClockLagSeconds {
+		t.Errorf("the retention starts at %d with error %v, expected about %d", start, err, testUnixSeconds)
+	}
+}
