@@ -21,6 +21,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/gateway/bridge"
 	"zuhra.academy/classroom/internal/transport/mesh"
 )
 
@@ -176,6 +177,7 @@ func (p *process) startHTTPServer(
 		MaxHeaderBytes: maxHeaderSize,
 		HTTP2:          gateway.NewHTTP2Config(),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ConnContext:    bridge.AttachSocket,
 		ErrorLog:       newHTTPErrorLog(p.logger),
 	}
 	p.tasks.Go(func() error {

@@ -5,7 +5,10 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"zuhra.academy/classroom/client"
 )
 
 const (
@@ -15,6 +18,8 @@ const (
 	// endTimeout is the time for a stream's last events after the end of its session.
 	endTimeout     = 3 * time.Second
 	eventChunkSize = 16 << 10
+	// Video whose events take longer than maxEventDelay is dropped, because the player would add that time to its jitter buffer.
+	maxEventDelay = time.Second
 )
 
 // eventStream is one request for a viewer's events.
@@ -25,7 +30,9 @@ type eventStream struct {
 	ctx   context.Context
 	abort context.CancelFunc
 	// queuedSize counts the messages that are not completely written.
-	queuedSize, queuedCount, writtenCount atomic.Int64
+	queuedSize, queuedCount atomic.Int64
+	// deliveredCount counts the messages that TCP has delivered to the peer.
+	deliveredCount atomic.Int64
 }
 
 func newEventStream() *eventStream {
@@ -48,7 +55,7 @@ func (s *eventStream) queueMessage(message []byte) bool {
 }
 
 // writeMessages returns at the end of the stream, or after an error of w.
-func (s *eventStream) writeMessages(w http.ResponseWriter) {
+func (s *eventStream) writeMessages(w http.ResponseWriter, socket syscall.RawConn) {
 	controller, interrupted := http.NewResponseController(w), make(chan struct{})
 	stop := context.AfterFunc(s.ctx, func() {
 		_ = controller.SetWriteDeadline(time.Now()) // It fails only for a connection that has closed.
@@ -59,14 +66,26 @@ func (s *eventStream) writeMessages(w http.ResponseWriter) {
 			<-interrupted
 		}
 	}()
+	tracker := acknowledgmentTracker{socket: socket}
+	// HTTP/2 passes a message to the socket after Flush has returned, so a poll covers only the sentCount messages before its timer.
+	var writtenCount, sentCount int64
+	var pollDue <-chan time.Time
 	for keepalives := time.Tick(eventKeepaliveInterval); s.ctx.Err() == nil; {
+		if pollDue == nil && tracker.acknowledgedCount < writtenCount {
+			pollDue, sentCount = time.After(acknowledgmentInterval), writtenCount
+		}
 		select {
+		case <-pollDue:
+			if pollDue = nil; tracker.pollSocket(sentCount) != nil {
+				return
+			}
+			s.deliveredCount.Store(tracker.acknowledgedCount)
 		case message, isOpen := <-s.messages:
 			if !isOpen || !s.writeMessage(w, message) {
 				return
 			}
 			s.queuedSize.Add(-getChargedSize(message))
-			s.writtenCount.Add(1)
+			writtenCount++
 		case <-keepalives:
 			if !s.writeMessage(w, []byte(":\n\n")) {
 				return
@@ -86,11 +105,21 @@ func (s *eventStream) writeMessage(w http.ResponseWriter, message []byte) (isWri
 	return http.NewResponseController(w).Flush() == nil
 }
 
-// heldFrame is video that waits until stream has written eventCount messages.
+// heldFrame is video that waits until stream has delivered eventCount messages.
 type heldFrame struct {
 	frame      *packetizedFrame
 	stream     *eventStream
 	eventCount int64
+}
+
+// getReleasedFrame keeps the wait for the network from counting toward maxQueueDelay, which measures the gateway's load.
+func (h heldFrame) getReleasedFrame(now client.Instant) *packetizedFrame {
+	if delay := now.Sub(h.frame.queuedAt); delay <= 0 || delay > maxEventDelay {
+		return h.frame
+	}
+	released := *h.frame
+	released.queuedAt = now
+	return &released
 }
 
 func (v *viewer) holdVideo(frame *packetizedFrame) {
@@ -101,16 +130,16 @@ func (v *viewer) holdVideo(frame *packetizedFrame) {
 	v.heldVideo = append(v.heldVideo, held)
 }
 
-// releaseVideo queues the frames whose events are written. It drops them if the queue is full or their stream has ended.
-func (v *viewer) releaseVideo() {
+// releaseVideo queues the frames whose events are delivered. It drops them if the queue is full or their stream has ended.
+func (v *viewer) releaseVideo(now client.Instant) {
 	for len(v.heldVideo) > 0 {
 		switch held := v.heldVideo[0]; {
 		case len(v.frames) == frameQueueLength || held.stream != nil && held.stream != v.stream:
 			v.heldVideo, v.hasReferences = nil, false
-		case held.stream != nil && held.stream.writtenCount.Load() < held.eventCount:
+		case held.stream != nil && held.stream.deliveredCount.Load() < held.eventCount:
 			return
 		default:
-			v.frames <- held.frame
+			v.frames <- held.getReleasedFrame(now)
 			v.heldVideo = slices.Delete(v.heldVideo, 0, 1)
 		}
 	}

@@ -106,7 +106,7 @@ func TestVideoWaitsForTheViewersEvents(t *testing.T) {
 	sendKeyframe(1, 1)
 	stream := f.subscribeEvents(v)
 	sendKeyframe(2, 1)
-	stream.writtenCount.Store(stream.queuedCount.Load())
+	stream.deliveredCount.Store(stream.queuedCount.Load())
 	f.broadcastEvent([]byte("{}"))
 	sendKeyframe(3, 2)
 	f.unsubscribeEvents(v, stream)
@@ -127,9 +127,11 @@ func openEventStream(t *testing.T, v *viewer) (hasEnded <-chan struct{}) {
 	return ended
 }
 
+// The socket stands for a reverse proxy, which acknowledges the events before the viewer has them.
 func TestVideoWaitsForEventsThatTheNetworkDelays(t *testing.T) {
 	f, v := createWatchedFeed(t)
 	openEventStream(t, v)
+	waitUntil(t, "TCP has delivered the events", func() bool { return v.stream.deliveredCount.Load() == v.stream.queuedCount.Load() })
 	f.queueVideo(createPicture('K', 0, 1), true)
 	var err error
 	if f.forwardVideo(); len(v.frames) > 0 {

@@ -13,6 +13,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pion/sdp/v3"
@@ -289,7 +290,8 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 	defer v.feed.unsubscribeEvents(v, stream)
 	defer context.AfterFunc(request.Context(), stream.abort)()
 	defer context.AfterFunc(v.ctx, func() { time.AfterFunc(endTimeout, stream.abort) })()
-	stream.writeMessages(w)
+	socket, _ := request.Context().Value(socketKey{}).(syscall.RawConn)
+	stream.writeMessages(w, socket)
 	return nil
 }
 

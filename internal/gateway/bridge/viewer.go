@@ -159,7 +159,7 @@ func (v *viewer) queueFrame(frame *packetizedFrame) bool {
 	if v.isStudent && frame.speaker == v.owner.user {
 		return true
 	}
-	v.releaseVideo()
+	v.releaseVideo(frame.queuedAt)
 	if frame.codec != webrtc.MimeTypeOpus {
 		v.hasReferences = v.hasReferences || frame.isKeyframe && v.hasConnected.Load()
 		if !v.hasReferences || v.video == nil {
@@ -170,7 +170,7 @@ func (v *viewer) queueFrame(frame *packetizedFrame) bool {
 			return false
 		}
 		v.holdVideo(frame)
-		v.releaseVideo()
+		v.releaseVideo(frame.queuedAt)
 		return true
 	}
 	select {
