@@ -9,8 +9,17 @@ waits 5 ms for such a keyframe. Each viewer's frames also wait until its earlier
 The first fix tolerated an event backlog of 200 ms, and held up to 56 frames of the camera, so a burst of 46 overtook a large page. It now holds 10.
 Of two keyframes of one picture it took the other layer's, which ends there after a short dip; random faults showed a freeze of 2 s. It now takes the layer that was absent for longest.
 
-**Open.** Events travel by TCP and video by RTP, and neither a stock player nor `EventSource` acknowledges anything. An event that the network delays can still follow its video.
+An event that the network delayed after it was written still followed its video. A frame now waits until the viewer's kernel has acknowledged the events,
+by `SIOCOUTQ` and `TCP_INFO`, which works for stock players too. With Chromium's HTTP downlink cut for 3 s, 15 pictures preceded a page turn, and now none.
+The library reports the page as loading while its event stream reconnects, and the page then hides the video.
+
+**Rejected,** by estimate. Acknowledgments from the page would add up to 30 HTTP requests a second for each viewer. A marker in the event stream for
+each picture would let the page order them, but every stall of TCP would then freeze the video, also beside an idle board.
+
+**Open.** A reverse proxy acknowledges the events in the viewer's place, and other systems than Linux are not asked. Only those two designs would cover that.
 
 **Cost.** 5 ms of video delay. A change to a lower layer freezes the picture until that layer's next keyframe, up to 2 s.
+While the teacher writes, video is later by a round trip and about 20 ms, and after a wait of over 1 s it resumes at a keyframe. Of about 100 pictures
+during 10 s of writing, 89, 94 and 71 were shown at 5, 20 and 40% TCP loss, in one run without delay. Each stream with unacknowledged events polls 100 times a second.
 
-**Tests.** `TestViewerGetsEachPictureOnceAndNoneThatIsHidden`, `TestVideoWaitsForTheViewersEvents`, `TestVideoTimestampsContinueAfterAClockStep`.
+**Tests.** `TestViewerGetsEachPictureOnceAndNoneThatIsHidden`, `TestVideoWaitsForTheViewersEvents`, `TestVideoWaitsForTheRetransmissionOfALostEvent`, `TestVideoTimestampsContinueAfterAClockStep`.

@@ -15,6 +15,10 @@ test("the WHEP page", browserTestOptions, async (t) => {
     missingApis: ["VideoDecoder"],
     ...(isFirefox ? {} : { profile: await launchTabbedProfile(t) }),
   });
+  let eventsUrl = "";
+  student.page.on("request", (request) => {
+    if (request.url().endsWith("/events")) eventsUrl = request.url();
+  });
   await student.click("#join");
   if (!isFirefox) {
     await (await student.page.context().newPage()).bringToFront();
@@ -26,6 +30,14 @@ test("the WHEP page", browserTestOptions, async (t) => {
   await t.test("joins from a hidden tab, and adds the video when that is shown", async () => {
     await student.waitUntilText("#phase", "Live");
     await student.page.bringToFront();
+    await student.page.waitForSelector("#teacher.has-video");
+  });
+
+  await t.test("shows no video while its event stream reconnects", async () => {
+    const hidden = student.page.waitForSelector("#teacher:not(.has-video)");
+    // A session has one stream, so this ends the page's.
+    await student.page.evaluate(async (url) => (await fetch(url)).body?.cancel(), eventsUrl);
+    await hidden;
     await student.page.waitForSelector("#teacher.has-video");
   });
 

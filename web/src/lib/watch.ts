@@ -101,6 +101,7 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
     };
     events.onerror = () => {
       if (events.readyState === EventSource.CLOSED) disconnect();
+      else board.markLoading();
     };
     connection.oniceconnectionstatechange = () => {
       if (connection.iceConnectionState === "connected") handleEvent({ type: "connected" });
