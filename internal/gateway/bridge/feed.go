@@ -40,7 +40,9 @@ const (
 
 type feedKey struct {
 	className string
-	layer     int
+	// classID keeps a feed that has missed its class's end from the next class with that name.
+	classID class.ID
+	layer   int
 }
 
 // feed is one client in a class's audience. It packetizes each frame once for all of its viewers.
@@ -136,7 +138,7 @@ func (f *feed) runClient() {
 	claims := auth.Claims{Class: f.key.className, Role: auth.RoleModerator, User: class.UserID("whep-" + rand.Text())}
 	ctx, cancel := context.WithTimeout(f.ctx, requestTimeout)
 	defer cancel()
-	joined, err := f.server.connectClient(ctx, claims, client.Options{
+	joined, err := f.server.connectClient(ctx, claims, 0, client.Options{
 		Video:   &client.VideoPreference{LayerCount: f.key.layer + 1},
 		OnAudio: func(frame *client.Frame, _ float64) { f.forwardAudio(frame) },
 		OnVideo: f.queueVideo,

@@ -97,7 +97,7 @@ func (p *publisher) joinClass(claims auth.Claims) (err error) {
 		return context.Cause(p.ctx)
 	}
 	p.server.addSession(p.session)
-	p.teacher, err = p.server.connectClient(p.ctx, claims, client.Options{
+	p.teacher, err = p.server.connectClient(p.ctx, claims, p.classID, client.Options{
 		Video: &client.VideoPreference{},
 		OnPhase: func(phase client.Phase) {
 			if phase == client.PhaseEnded {
@@ -109,9 +109,6 @@ func (p *publisher) joinClass(claims auth.Claims) (err error) {
 		return err
 	}
 	context.AfterFunc(p.ctx, p.teacher.Close)
-	if p.teacher.GetClass().ID != p.classID {
-		return errClassEnded
-	}
 	if !p.teacher.GetClass().ScheduledStart.IsZero() {
 		// An encoder has no Start button. The request is repeated until it is answered or the session ends.
 		p.server.tasks.Go(func() { _ = p.teacher.StartClass(p.ctx) })

@@ -260,10 +260,14 @@ func (s *Server) GetStats() Stats {
 	return stats
 }
 
-// connectClient joins a class as the person that claims names.
-func (s *Server) connectClient(ctx context.Context, claims auth.Claims, options client.Options) (*client.Client, error) {
+// connectClient joins a class as the person that claims names. Unless id is 0, it joins no class with another ID.
+func (s *Server) connectClient(ctx context.Context, claims auth.Claims, id class.ID, options client.Options) (*client.Client, error) {
 	return client.Connect(options, func(fingerprint client.Fingerprint) (*client.JoinReply, error) {
-		return s.config.Gateway.AdmitPerson(ctx, claims, api.Request{Fingerprint: fingerprint, IsProxied: true})
+		reply, err := s.config.Gateway.AdmitPerson(ctx, claims, api.Request{Fingerprint: fingerprint, IsProxied: true})
+		if err == nil && id != 0 && reply.Class.ID != id {
+			return nil, errClassEnded
+		}
+		return reply, err
 	})
 }
 

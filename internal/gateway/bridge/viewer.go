@@ -94,11 +94,15 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "layer" is %q, expected 0 to %d`,
 			received.query.Get("layer"), client.LayerCount-1)
 	}
+	running, err := s.config.Gateway.FindClass(ctx, received.claims.Class)
+	if err != nil {
+		return "", err
+	}
 	v := &viewer{
 		session: opened, isStudent: received.claims.Role == auth.RoleStudent, frames: make(chan *packetizedFrame, frameQueueLength),
 	}
 	opened.viewer = v
-	v.feed, err = s.acquireFeed(opened.ctx, feedKey{received.claims.Class, layer})
+	v.feed, err = s.acquireFeed(opened.ctx, feedKey{received.claims.Class, running.ID, layer})
 	if err != nil {
 		return "", err
 	}

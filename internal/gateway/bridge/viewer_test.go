@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -16,6 +18,8 @@ import (
 const fixedSessionNumber = 42
 
 func (fixedLog) NumberSession() uint64 { return fixedSessionNumber }
+
+func (fixedLog) FindClass(context.Context, string) (api.Class, error) { return api.Class{}, nil }
 
 type sessionRecorder struct{ sessionNumber atomic.Uint64 }
 
