@@ -17,8 +17,11 @@ Overwriting 32 bytes at 120 evenly spaced offsets of two printed pages changed o
 | Errors, blank pages and warnings of PDF.js, the first attempt | 28 |
 | With the checksums too | 102 |
 
-One miss was a warning that is now matched. The other three were inside a JPEG image, which has no checksum. That remains a known issue.
-The streams of an encrypted file are not verified either.
+One miss was a warning that is now matched. The other three were inside a JPEG image, which has no checksum. That remains a known issue, and has no
+complete fix: the test's damaged quantization table is a valid one, so the same bytes are also an intact file of another picture.
+
+Only PDF.js has an encrypted file's streams, and no API for them. The build therefore adds one call to its parser, and fails if an update changes that statement.
+A second PDF library for the decryption would be far more code. Of nine AES files from qpdf, exactly the three damaged ones were reported.
 
 **Cost.** The worker reads and decompresses the file once more.
 

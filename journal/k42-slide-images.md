@@ -7,7 +7,8 @@ have a limited range, which only the PDF export expanded, and only without alpha
 
 **Fix.** Uploads and exports share one `Decode`, which does both. It reads the tag with `bep/imagemeta`. The first version left JPEGs to `imaging`,
 which an independent, model-run test of the fix showed to miss EXIF data after an XMP segment.
+That library misses a WebP's tag after the prefix `Exif\0\0`, which some encoders write, so it is given only the chunk's TIFF structure.
 
 **Cost.** One more dependency. Slides that were converted earlier stay as they are.
 
-**Tests.** `TestPNGIsTurnedUpright`, `TestConvertedLossyWebPStaysWhite`.
+**Tests.** `TestPNGIsTurnedUpright`, `TestWebPIsTurnedUprightWithOrWithoutAnEXIFPrefix`, `TestConvertedLossyWebPStaysWhite`.

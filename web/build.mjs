@@ -10,17 +10,11 @@ import { build } from "esbuild";
 process.chdir(import.meta.dirname);
 
 const wasmPath = "../bin/classroom.wasm";
-// These packages do little or nothing for each packet. Without inlining, the download is 28 KB smaller.
+// These packages do little or nothing for each packet. Without inlining, the download is over 30 KB smaller.
 const coldPackages = [
-  ...["flag", "fmt", "os", "reflect", "strconv", "strings", "syscall"],
-  ...["bisect", "fmtsort", "godebug", "poll", "strconv"].map((name) => `internal/${name}`),
-  ...[
-    "../cmd/classroom-wasm",
-    "../internal/class",
-    "../internal/selection",
-    "../internal/stamping",
-    "../internal/view",
-  ],
+  ...["encoding/binary", "flag", "fmt", "os", "reflect", "strconv", "strings", "syscall", "time"],
+  ...["bisect", "byteorder", "fmtsort", "godebug", "poll", "strconv"].map((name) => `internal/${name}`),
+  ...["../cmd/classroom-wasm", "../internal/class", "../internal/codec", "../internal/view", "../internal/wire"],
 ];
 execFileSync(
   "go",
@@ -48,6 +42,20 @@ function getVersion(name) {
   return createHash("sha256").update(assets.get(name)).digest("hex").slice(0, 12);
 }
 
+/** PDF.js has no API for a file's decrypted streams, so this makes its parser pass them to src/worker/pdf.ts. */
+const decryptedStreamPlugin = {
+  name: "decrypted-streams",
+  setup({ onLoad }) {
+    onLoad({ filter: /pdf\.worker\.mjs$/ }, ({ path }) => {
+      const statement = "stream = cipherTransform.createStream(stream, length);";
+      const copy = "cipherTransform.createStream(lexer.stream.makeSubStream(startPos, length, dict), length)";
+      const parts = readFileSync(path, "utf8").split(statement);
+      if (parts.length !== 2) throw new Error(`${path} has ${parts.length - 1} statements "${statement}", expected 1`);
+      return { contents: parts.join(`${statement} recordEncryptedStream(startPos, dict, () => ${copy}.getBytes());`) };
+    });
+  },
+};
+
 /** Bundles `entryPoints`, which can refer to the versions of the assets that were built before. */
 async function bundle(entryPoints) {
   const versions = Object.fromEntries([...assets.keys()].map((name) => [name, getVersion(name)]));
@@ -63,6 +71,7 @@ async function bundle(entryPoints) {
     // The oldest browsers that the WHEP fallback is written for.
     target: ["chrome87", "firefox90", "safari15"],
     write: false,
+    plugins: [decryptedStreamPlugin],
   });
   for (const file of outputFiles) assets.set(basename(file.path), Buffer.from(file.contents));
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"image"
+	"io"
 
 	"github.com/bep/imagemeta"
 	"github.com/disintegration/imaging"
+	"golang.org/x/image/riff"
 )
 
 // uprightTransforms maps each EXIF orientation to the transformation that makes its image upright.
@@ -39,9 +41,12 @@ func Decode(file []byte) (image.Image, error) {
 func readOrientation(file []byte, format string) (orientation uint16) {
 	// This excludes arrays of pointers, with which a small file makes the library visit one directory thousands of times.
 	const maxTagSize = 4
+	if format == "webp" {
+		file = readWebPMetadata(file)
+	}
 	_, _ = imagemeta.Decode(imagemeta.Options{
 		R:               bytes.NewReader(file),
-		ImageFormat:     map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG, "webp": imagemeta.WebP}[format],
+		ImageFormat:     map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG, "webp": imagemeta.TIFF}[format],
 		LimitTagSize:    maxTagSize,
 		Sources:         imagemeta.EXIF,
 		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Namespace == "IFD0" && tag.Tag == "Orientation" },
@@ -51,6 +56,20 @@ func readOrientation(file []byte, format string) (orientation uint16) {
 		},
 	})
 	return orientation
+}
+
+// readWebPMetadata returns the TIFF structure in the EXIF chunk of file, or nil. Some encoders keep JPEG's prefix before it.
+func readWebPMetadata(file []byte) []byte {
+	_, chunks, err := riff.NewReader(bytes.NewReader(file))
+	for err == nil {
+		var id riff.FourCC
+		var chunk io.Reader
+		if id, _, chunk, err = chunks.Next(); err == nil && string(id[:]) == "EXIF" {
+			data, _ := io.ReadAll(chunk) // A truncated chunk may still hold the orientation.
+			return bytes.TrimPrefix(data, []byte("Exif\x00\x00"))
+		}
+	}
+	return nil
 }
 
 // expandRange converts the samples of a lossy WebP image, whose luma spans 16 to 235, to the full range that image.YCbCr

@@ -33,8 +33,11 @@ function* findZlibStreams(bytes: Uint8Array<ArrayBuffer>): Generator<Uint8Array<
   }
 }
 
-/** Reports whether a stream of the PDF `file` fails to decompress. The streams of an encrypted file are not verified. */
-export async function hasDamagedStream(file: Blob): Promise<boolean> {
+/** Reports whether a stream of the PDF `file` fails to decompress. `decryptors` return the zlib streams of an encrypted file. */
+export async function hasDamagedStream(
+  file: Blob,
+  decryptors: Iterable<() => Uint8Array<ArrayBuffer>>,
+): Promise<boolean> {
   const bytes = new Uint8Array(await file.arrayBuffer());
   let outputSize = 0;
 
@@ -64,6 +67,10 @@ export async function hasDamagedStream(file: Blob): Promise<boolean> {
     return false;
   }
 
+  for (const decryptStream of decryptors) {
+    const data = decryptStream();
+    if (data.length > 0 && !(await isIntact(data))) return true;
+  }
   if (findText(bytes, "/Encrypt", 0) >= 0) return false;
   for (const data of findZlibStreams(bytes)) if (!(await isIntact(data))) return true;
   return false;

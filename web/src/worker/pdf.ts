@@ -18,7 +18,23 @@ console.warn = (...values: unknown[]) => {
   hasSkippedContent ||= DAMAGE_PATTERN.test(String(values[0]));
 };
 
+/** Decrypts the streams that PDF.js has used and whose first filter is FlateDecode, by their offset in the file. */
+const decryptors = new Map<number, () => Uint8Array<ArrayBuffer>>();
+type Filter = { name?: string } | undefined;
+Object.assign(globalThis, {
+  /** build.mjs adds the call. */
+  recordEncryptedStream(
+    offset: number,
+    dictionary: { getArray(key: string): Filter | Filter[] },
+    decryptStream: () => Uint8Array<ArrayBuffer>,
+  ) {
+    if ([dictionary.getArray("Filter")].flat()[0]?.name === "FlateDecode") decryptors.set(offset, decryptStream);
+  },
+});
+
 self.addEventListener("message", async ({ data }: MessageEvent<DamageQuery | object>) => {
   if ("replyPort" in data)
-    data.replyPort.postMessage(hasSkippedContent || (await hasDamagedStream(data.file).catch(() => false)));
+    data.replyPort.postMessage(
+      hasSkippedContent || (await hasDamagedStream(data.file, decryptors.values()).catch(() => false)),
+    );
 });
