@@ -14,6 +14,9 @@ and a clear of a page that an obsolete turn selected. A stroke is uncertain only
 
 **Rejected.** Repeating the obsolete turn could show a slide that the other device has uploaded. Strokes stay on their page without it.
 
+A later test of that kind wrote under the cover of an obsolete page turn, and the strokes landed on the other device's hidden slide. They are now discarded
+with the turn, and the teacher is told, unless that page is the shown one. Refusing the pen meanwhile would also stop a teacher who has only one device.
+
 **Cost.** After a change of device, one more round trip before a reloaded page's first stroke.
 
 **Tests.** `web/test/board-recovery.test.ts`.

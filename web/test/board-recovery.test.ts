@@ -8,6 +8,7 @@ import { BoardHistory, createStrokeId } from "../src/page/board-history";
 import { BoardQueue } from "../src/page/board-queue";
 import { ClassStorage } from "../src/page/class-storage";
 import { MAX_REQUEST_WINDOW, MAX_UNDO_DEPTH } from "../src/shared/generated";
+import { expectFailure } from "./support/known-bug";
 
 function resetStorage(maxValueLength = Infinity): void {
   const localStorage: Record<string, string> = Object.create({
@@ -338,4 +339,33 @@ test("each gesture on a page whose strokes have not arrived can be undone", asyn
     await page.saveChanges();
     assert.deepEqual(floor.listLabels(), expected);
   }
+});
+
+test("writing after an obsolete turn is saved only on a page that the teacher sees", async () => {
+  for (const shownPage of [0, 1]) {
+    const [floor, page] = startClass();
+    page.queue.addOperation({ kind: "showPage", page: 0 });
+    await runPendingTasks();
+    const other = new PageModel(floor, "substitute");
+    other.drawStrokes(1);
+    await other.saveChanges();
+    const returned = new PageModel(floor);
+    returned.queue.shownPage = shownPage;
+    returned.drawStrokes(2);
+    await returned.saveChanges();
+    assert.deepEqual([floor.listLabels(), returned.discardedCount], shownPage === 0 ? [[1, 2], 1] : [[1], 2]);
+  }
+});
+
+test("another browser's undo restores a whole sweep", async () => {
+  const [floor, page] = startClass();
+  const labels = listIntegers(MAX_UNDO_DEPTH + 20);
+  page.drawStrokes(...labels);
+  page.eraseStrokes(() => true);
+  await page.saveChanges();
+  resetStorage();
+  const other = new PageModel(floor);
+  other.history.undoGesture(0);
+  await other.saveChanges();
+  await expectFailure("K7", () => assert.deepEqual(floor.listLabels(), labels));
 });

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { deflateSync } from "node:zlib";
 import { browserTestOptions, isFirefox } from "./support/browser";
+import { writeEncryptedDrawing } from "./support/encrypted-pdf";
 import { CORNER_COLORS, printPaper, takePhoto, writeDrawing, writePdf } from "./support/files";
 import { expectFailure } from "./support/known-bug";
 import { Fixture } from "./support/person";
@@ -102,16 +104,23 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
     const tableOffset = jpeg.indexOf("ffdb", 0, "hex") + 5;
     const image = `/W 64 /H 64 /BPC 8 /CS /RGB /F [/AHx /DCT] ID ${jpeg.fill(0x55, tableOffset, tableOffset + 32).toString("hex")}>`;
     const square = "10 10 100 100 re f";
+    const compressed = deflateSync(square, { level: 0 });
     await teacher.addSlides(
       paper,
       writeDrawing("intact.pdf", square),
       writeDrawing("commands.pdf", `${square} 200 200 100 Ux#q f`),
       { ...paper, name: "font.pdf", buffer: Buffer.from(paper.buffer).fill(0x55, fontOffset, fontOffset + 32) },
+      writeEncryptedDrawing("restricted.pdf", compressed),
+      writeEncryptedDrawing("encrypted.pdf", Buffer.from(compressed).fill("9", 7, 8)),
       writeDrawing("photo.pdf", `${square} 99 0 0 99 200 200 cm BI ${image} EI`),
     );
     await waitUntilUploaded();
     const names: string[] = (await teacher.readText(".notice")).match(/\S+(?= is damaged in part)/g) ?? [];
-    assert.deepEqual(names.filter((name) => name !== "photo.pdf").sort(), ["commands.pdf", "font.pdf"]);
+    assert.deepEqual(names.filter((name) => name !== "photo.pdf").sort(), [
+      "commands.pdf",
+      "encrypted.pdf",
+      "font.pdf",
+    ]);
     await expectFailure("K42", () => assert.ok(names.includes("photo.pdf"), "a damaged JPEG image is not reported"));
   });
 
@@ -119,6 +128,17 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
     await teacher.page.route(SLIDE_URL, () => {});
     await teacher.addSlides(writePdf("first.pdf", 2), writePdf("second.pdf", 2));
     await teacher.waitUntilText("#slide-progress", "Adding 1 of 2…");
+    await teacher.clickButton("New page");
+    await teacher.page.waitForSelector('button[aria-label="Delete page"]:enabled');
+    await teacher.clickButton("Previous page");
+    await teacher.waitUntilText("#page", await teacher.readText(".page-label"));
+    assert.ok(
+      await teacher.page.isDisabled('button[aria-label="Delete page"]'),
+      "a page that the upload will fill can be deleted",
+    );
+    await teacher.page.fill("#page-number", "4");
+    await teacher.page.keyboard.press("Enter");
+    await teacher.waitUntilText("#page", /^Page 4 /);
     await teacher.reloadAndJoin();
     assert.match(await teacher.readText(".notice"), /missing or incomplete: first.pdf, second.pdf\./);
     await teacher.page.unroute(SLIDE_URL);

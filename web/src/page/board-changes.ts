@@ -61,6 +61,7 @@ export class BoardChanges {
     } else if (event.type === "board") {
       this.#loadedPage = event.isLoading ? undefined : event.page;
       this.#pageCount = event.pageCount;
+      this.queue.shownPage = event.page;
     } else if (event.type === "status") {
       this.#status = event;
       this.#renderState();

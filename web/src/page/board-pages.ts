@@ -28,6 +28,7 @@ export class BoardPages {
   #shownPages: number[];
   /** The page after those that an upload is filling, or 0. */
   #reservedEnd = 0;
+  #reservedStart = 0;
   /** The page after the last one that an upload has filled, which runs ahead of `#pageCount`. */
   #filledEnd = 0;
   #hasShownSlide = false;
@@ -101,6 +102,7 @@ export class BoardPages {
   /** Returns the first of `count` pages after all others, so the class sees none of them. "New page" skips them. */
   reservePages(count: number): number {
     const first = this.#getEnd();
+    this.#reservedStart = first;
     this.#reservedEnd = first + count;
     return first;
   }
@@ -111,6 +113,7 @@ export class BoardPages {
 
   releasePages(): void {
     this.#reservedEnd = 0;
+    this.#render();
   }
 
   /** Students do not see the pages that the teacher looks at before the start. */
@@ -174,7 +177,9 @@ export class BoardPages {
     setText(this.#label, getString("board.page", { page, count }));
     this.#previousButton.disabled = page === 1;
     this.#nextButton.disabled = page === count;
-    this.#deleteButton.disabled = count === 1 || this.page !== this.shownPage;
+    // A slide that is uploaded to a deleted page would never be shown.
+    const awaitsSlide = this.page >= Math.max(this.#reservedStart, this.#filledEnd) && this.page < this.#reservedEnd;
+    this.#deleteButton.disabled = count === 1 || awaitsSlide || this.page !== this.shownPage;
     this.handleChange();
   }
 }

@@ -52,6 +52,8 @@ export class BoardQueue {
   entries: readonly QueueEntry[];
   /** Whether a reload would keep the unsaved operations. */
   isStored = true;
+  /** Undefined until the board has arrived. */
+  shownPage: number | undefined;
   readonly #session: QueueSession;
   readonly #storage: ClassStorage;
   readonly #observer: QueueObserver;
@@ -137,6 +139,7 @@ export class BoardQueue {
     const { entries, discardedCount } = rebaseEntries(
       this.entries.slice(0, obsoleteCount),
       this.entries.slice(obsoleteCount),
+      this.shownPage,
     );
     this.entries = entries;
     this.#observer.handleObsoleteBoard(discardedCount);
