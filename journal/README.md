@@ -194,6 +194,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [An upload waited for a frozen gateway for good](upload-at-frozen-gateway.md)
 - [Each erasure sent every WHEP viewer the whole page](whep-erasure-backlog.md)
 - [The page gave up on a download after five minutes](slow-download.md)
+- [WHIP and WHEP could mistake a class for another with its name](webrtc-recreated-class.md)
+- [A slide could be uploaded to a deleted page](deleted-reserved-page.md)
 - [A hand that was lowered and raised offline kept its position](offline-hand-order.md)
 - [A question was refused as too frequent after the student's outage](offline-questions.md)
 - [Open: a removal without cores outlasts its minute](removal-without-cores.md)

@@ -11,7 +11,9 @@ one. Before that, a new link said only "The class has ended", and a teacher's pa
 files, and a button leads on. An ended class is named with its title and the time of its end, and every role's page follows to a successor.
 Binding tokens to class IDs was rejected: academies issue links before the class exists, and may use one link every day.
 
-**Cost.** One tap for a teacher who reuses a link, and the field `ended_at`. Another browser has no such memory and shows the newest class;
-the API's `?id=` reaches the others.
+**Cost.** One tap for a teacher who reuses a link, and the field `ended_at`.
+
+**Open.** Another browser has no such memory and shows the newest class; the API's `?id=` reaches the others. The page cannot fix that, because an old and a
+new link can have the same claims. Floor control would have to store the links that have joined each class, which was not attempted.
 
 **Test.** `web/test/class-end.test.ts`.

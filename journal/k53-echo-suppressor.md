@@ -13,5 +13,7 @@ elapsed time [had already failed](browser-playout.md#echo): the canceller learns
 
 **Still open (J26).** A new speaker who talks over another voice loses up to those 1.5 s, and a device that underruns leaks echo. The
 level detector of the earlier entry could not tell early echo from speech. A fix needs a canceller of our own, which was not attempted.
+No gate can do it: during double talk, each frame has both the speaker's words and the echo. Restarting the suppressor after each underrun would trade the echo
+for more lost words. The expected failure for the echo feeds the suppressor a modelled leak, because a real overload leaks only now and then.
 
 **Tests.** `web/test/voice.test.ts` and `web/test/echo.test.ts`.

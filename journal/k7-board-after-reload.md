@@ -22,6 +22,9 @@ a gesture's undo records in memory, without the board's limit of 100, and withou
 **Rejected.** Treating any other teacher session as intervening would discard the strokes after two reloads in one outage. Taking the sequence
 from the worker leaves a moment in which a request is sent and not stored, so the main thread predicts it.
 
+**Open.** Only the browser that made a sweep knows its strokes. In another, Undo restores them one at a time, and at most 100, because the board frees older
+ones. A fix needs gestures in the replicated board and in its page images, which was not attempted.
+
 **Cost.** One request kind, one field in a class's part, and one round trip before a reloaded page's first stroke leaves. The gestures of only
 the last four edited pages survive a reload, in the same browser. Elsewhere Undo reverts one record at a time, up to 100.
 

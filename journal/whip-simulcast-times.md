@@ -7,5 +7,7 @@ An upper layer now subtracts its lag behind the lowest, and takes the exact time
 the wrong one beyond half a frame interval, so the lag is the shortest above -4 ms. Sender reports would not help with pion, which derives them from sending times.
 
 **Open.** Layers with different RTP offsets, of which an upper one leads by more than 4 ms or trails by a whole frame, are matched one picture off.
+Arrival times cannot decide that: at 30 pictures a second, a lead of 10 ms and a lag of 23 ms give the same packet headers at the same times. Only the pictures'
+content, or sender reports from an encoder that derives them from capture times, tell them apart. Neither was tried.
 
 **Cost.** None. **Test.** `TestSimulcastLayersOfAPictureHaveOneCaptureTime`.

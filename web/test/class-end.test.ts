@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
 import { CORNER_COLORS, takePhoto } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
+import { expectFailure } from "./support/known-bug";
 import { describePdf } from "./support/pdf";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
@@ -71,6 +72,14 @@ test("the end of a class", browserTestOptions, async (t) => {
     assert.match(description, /^Monday ended: /);
     await early.page.getByRole("heading", { name: "Tuesday" }).waitFor();
     await early.close();
+  });
+
+  await t.test("in another browser too, the old link leads to its own class", async () => {
+    const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
+    await other.goto(teacher.page.url());
+    const title = await other.getByRole("heading", { name: /Tuesday|has ended/ }).innerText();
+    await other.close();
+    await expectFailure("K37", () => assert.equal(title, "The earlier class has ended"));
   });
 
   await t.test("the old link leads to its own class's attendance, and on to the newer class", async () => {

@@ -172,6 +172,23 @@ test("a new speaker who talks over another voice is heard from the first word", 
   await expectFailure("K53", () => assert.ok(Math.max(...peaks) > 0, "the first 500 ms are silenced"));
 });
 
+test("echo that the canceller passes again after a lost device buffer is not sent", async () => {
+  const [lossIndex, echoDelayFrameCount] = [250, 5];
+  const generateFrame = (index: number) =>
+    Float32Array.from({ length: FRAME_SIZE }, (_, offset) =>
+      generateSample("teacher", 20 * (index + offset / FRAME_SIZE)),
+    );
+  const suppressor = new EchoSuppressor();
+  suppressor.restart();
+  const peaks = Array.from({ length: lossIndex + 50 }, (_, index) => {
+    suppressor.observeOutput(generateFrame(index));
+    const input = generateFrame(index - echoDelayFrameCount).map((sample) => (index < lossIndex ? 0 : sample / 4));
+    suppressor.processInput(input);
+    return getPeak(input);
+  });
+  await expectFailure("K53", () => assert.ok(Math.max(...peaks) < 0.02, "the echo is audible"));
+});
+
 test("capture times ignore jitter, and follow drift and a pause of the device", () => {
   const clock = new CaptureClock();
   for (let index = 0; index < 6000; index++) {
