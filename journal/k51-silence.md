@@ -26,7 +26,9 @@ did not help seed 92400653, whose connections had all started behind the queue.
 - In seeds 30042670 and 61100057 (intensity 5), a relay's parents deliver heartbeats but lose audio, and its viewers stay. Reporting a hole in the audio as staleness was not
   tried: a hole from the teacher's uplink would make every viewer search.
 
-**Cost.** On a path that is really longer than 280 ms, video and pages start one and a half round trips later.
+**Cost.** On a path that is really longer than 280 ms, a joiner's video and pages start one and a half round trips later, and its audio has
+no copies until then. At 620 ms, that raised the teacher's loss in a run of 35 s from 0.03 to 0.11%. Sending those copies anyway left 5 of the 128
+joiners above silent. A failover does not drain the link again.
 
 **Tests.** In `TestRegressionScenarios`: those two files, `slow-search-after-restarts` (481), `clock-step-during-pause` (60100980) and
 `clock-step-before-reconnect` (92400653, shrunk). `congestion/step_test.go`.

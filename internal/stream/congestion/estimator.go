@@ -130,6 +130,8 @@ func (e *Estimator) AssumeCapacity(capacity Rate) {
 
 // AssumeDelays takes the least round trip, and the least delay to the peer, that the peer has measured.
 func (e *Estimator) AssumeDelays(now timeline.Instant, roundTrip, forward time.Duration) {
+	// The previous parent has drained the link.
+	e.drainedRoundTrip = roundTrip
 	e.AddRoundTrip(now, forward, roundTrip-forward, 0)
 	e.base.addSample(now, forward)
 }

@@ -55,3 +55,11 @@ func TestLongPathIsDrainedOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestFailoverDoesNotDrainALongPathAgain(t *testing.T) {
+	e, now := NewEstimator(), timeline.Instant(1)
+	e.AssumeDelays(now, 4*testOneWayDelay, 2*testOneWayDelay)
+	if addExchanges(&e, &now, 1, testOneWayDelay, testOneWayDelay); e.IsDraining(now) {
+		t.Error("a path with the peer's own least round trip of 320 ms is drained")
+	}
+}
