@@ -28,6 +28,10 @@ Later independent, model-run tests and their leads showed four more ways to lose
 | Every node and client restarted without a quorum | No disk had the mute | The teacher's browser saves the mutes with the epoch's state | `TestMuteWithoutAQuorumOutlivesEveryNodeAndClient` |
 | `force-recovery` unmuted a speaker who kept the slot | Cores dropped the mutes with the old log epoch | They keep those whose user and invitation the new log still has | `TestRollbackKeepsTheMuteOfATurnThatItKeeps` |
 
+An independent, model-run test of the stamp found a regression and a hole. A session that joined behind a partition had an old stamp, so an earlier unmute
+overrode its mute. It now repeats its later decision with the newer stamp. And a new session now gives the mutes that it inherits its own stamp, because the replaced one
+could still lift them. That costs one more event for each muted speaker at a teacher's join. `classtest/mute_sessions_test.go` has both cases.
+
 **Open.** A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
 had the mute then remains. Confirming it only once it is durable would make mutes need a quorum.
 `TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo` is expected to fail.

@@ -53,6 +53,10 @@ func (p *Participant) getPendingMutes() (pending class.Mutes) {
 	confirmed, _ := p.upstream.Merger.GetMutes()
 	for slot, mute := range &p.requestedMutes {
 		isReleased := mute.Invitation < p.upstream.Merger.GetNextEvent() && mute.Invitation != p.handoff.stage[slot].Invitation
+		if mute.Version > confirmed[slot].Version && (mute.IsMuted || p.isTeacherOfLog()) {
+			// The decision was made behind a partition, without knowing the epoch of an earlier one.
+			mute.TeacherStamp = max(mute.TeacherStamp, confirmed[slot].TeacherStamp)
+		}
 		if mute.IsNewerThan(confirmed[slot]) && !isReleased && p.dismissal == 0 {
 			pending[slot] = mute
 		}
@@ -67,9 +71,22 @@ func (p *Participant) getNewestMutes() class.Mutes {
 	return mutes
 }
 
+func (p *Participant) isTeacherOfLog() bool { return p.epoch.Teacher == p.config.Identity.Session }
+
+// getOfferedMutes gives the muted slots this session's epoch, so that no session which it has replaced can unmute them.
+func (p *Participant) getOfferedMutes() class.Mutes {
+	mutes := p.getNewestMutes()
+	for slot, mute := range &mutes {
+		if p.isTeacherOfLog() && mute.Silences(p.handoff.stage[slot].Invitation) {
+			mutes[slot].TeacherStamp = max(mute.TeacherStamp, p.epoch.TeacherStamp)
+		}
+	}
+	return mutes
+}
+
 func (p *Participant) sendMutes() {
 	if p.isTeacher() {
-		p.upstream.OfferMutes(&wire.SignedMutes{Mutes: p.getNewestMutes()})
+		p.upstream.OfferMutes(&wire.SignedMutes{Mutes: p.getOfferedMutes()})
 	} else {
 		p.upstream.ReturnMutes()
 	}
