@@ -21,7 +21,7 @@ Signing tickets by their issuer was rejected: the signature does not fit in an I
 Another test of the operator's tools showed that a teacher went on sending audio to a revoked core, if the cluster had no spare. Only nodes closed connections.
 A notice lists such a core without an address, and a client now drops it until another node gives one. It does not drop its primary, so a modified core
 that forges heartbeats keeps a teacher until that teacher joins again. Dropping it would not help: a client trusts every node alike, so that core could
-revoke the others first. `TestTeacherClosesARevokedCoreThatRanksBest` is expected to fail.
+revoke the others first. No notice lists a core that has already been replaced. `TestTeacherClosesARevokedCoreThatRanksBest` is expected to fail.
 
 **Cost.** Two map lookups a second for each connection between nodes. After a revocation the operator must replace the key, and everybody must join again.
 A node that misses the reload of `key use` closes its people's connections at that of `key retire`.

@@ -22,11 +22,19 @@ Two rules now take the postponement's place:
 1. **A core that may have the teacher is not replaced.** Each core of a class with subscribers tells the gateways which peer has the teacher or, if none
    is known to, which are silent. The class then behaves as in a cluster without a spare. A core that leaves the cluster file is replaced anyway.
 2. **A replacement only adds paths, until the quorum's side is reached.** It can still happen behind a partition, if that side had no audience or no core.
-   Relays and clients keep a replaced core as their last candidate until another parent has a quorum. The core itself serves until it reaches the quorum or a gateway.
+   Relays and clients keep a replaced core until it stops answering while another parent has a quorum. The core itself serves until it reaches the quorum or a gateway.
+
+An independent, model-run test of these rules found two holes. When all three cores were replaced alive, the relays followed the successors' newer epoch, and nobody
+told the teacher. A path with a teacher and no quorum now yields only to another teacher, and a replaced core always names its successors. And the core of an empty class
+was replaced before its teacher joined there. While no core has the teacher, a core is now also kept if no relay of its region reports.
+
+**Open.** A partition within a region looks like a dead machine, so it still has the second hole
+(`TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier`). Never replacing a core without a teacher would close it. But one dead core would then make every
+waiting student of its classes connect to all candidates, which is ten times the connections for an ordinary fault.
 
 **Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
 
-**Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed. A core that dies while students wait for their teacher
+**Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed. A core that dies with its region, or while students wait for their teacher,
 is replaced only once the teacher has joined, or the other cores have died too. Until then viewers stay connected to all their candidates.
 
 **Tests.** `partition-at-replacement.yaml` in `TestRegressionScenarios`, `TestPersonCannotAttestAChangeOfCores`,

@@ -32,10 +32,13 @@ func (c *Core) sendAliveMessages(now timeline.Instant) timeline.Instant {
 	return c.aliveAt
 }
 
-// appendRequiredCores appends the peer that has the teacher or, if no core is known to, the silent peers. A class without
+// appendRequiredCores appends the core that has the teacher or, if no core is known to, the silent peers. A class without
 // subscribers requires none.
 func (h *hostedClass) appendRequiredCores(now timeline.Instant, dst []reroute.RequiredCore) []reroute.RequiredCore {
 	teacherCore := h.getTeacherCore(now)
+	if teacherCore == h.core.config.Self {
+		return append(dst, reroute.RequiredCore{Class: h.route.ID, Core: teacherCore})
+	}
 	for _, p := range h.peers {
 		node := p.GetTarget().Node
 		if h.subscriberCount > 0 && (node == teacherCore || teacherCore == 0 && !p.IsDelivering(now, inputTimeout)) {
@@ -82,9 +85,12 @@ func (c *Core) applyAttestedChanges(now timeline.Instant) {
 	for index := len(c.classes) - 1; index >= 0; index-- {
 		hosted := c.classes[index]
 		attestation := &hosted.upstream.Attestations[wire.AttestationCores]
-		if attestation.Version > c.coreChanges.GetChange(hosted.route.ID).Generation &&
-			(c.isAttestedCore(attestation) || c.floor.ReachesQuorum(now, hosted.route) || hosted.hasPeerWithQuorum(now)) {
+		switch {
+		case attestation.Version <= c.coreChanges.GetChange(hosted.route.ID).Generation:
+		case c.isAttestedCore(attestation) || c.floor.ReachesQuorum(now, hosted.route) || hosted.hasPeerWithQuorum(now):
 			c.coreChanges.AddAttestation(now, hosted.route, attestation, c.changeCores)
+		default:
+			c.server.AnnounceCores(now, hosted.channel, attestation.DecodeCoreChange(hosted.route))
 		}
 	}
 }

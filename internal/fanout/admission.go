@@ -64,8 +64,11 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 		return
 	}
 	person, route := presence.GetPerson(&subscriber.Identity), &subscriber.Identity.Class
-	subscriber.channel.admissionState.id, subscriber.channel.admissionState.cores, subscriber.channel.admissionState.visits = route.ID,
-		route.Cores, s.Admission.Visits
+	state := &subscriber.channel.admissionState
+	state.id, state.visits = route.ID, s.Admission.Visits
+	if state.generation == 0 {
+		state.cores = route.Cores
+	}
 	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
 	subscriber.Session.Budget = s.findBudget(person)
 	s.people[person] = append(s.people[person], subscriber)

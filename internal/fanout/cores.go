@@ -25,6 +25,20 @@ func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change link
 	}
 }
 
+// AnnounceCores tells the people on the stage path a change that this core has not applied, once.
+func (s *Server) AnnounceCores(now timeline.Instant, channel *Channel, change link.CoreChange) {
+	if change.Generation <= channel.admissionState.generation {
+		return
+	}
+	channel.admissionState.cores, channel.admissionState.generation = change.Cores, change.Generation
+	for _, subscriber := range channel.immediate {
+		if subscriber.Identity.Role != link.RoleNode {
+			s.queueCoresNotice(subscriber)
+			s.Wake(now, subscriber)
+		}
+	}
+}
+
 // disconnectChangedPeers makes a node dial again that has become a core of the class or ceased to be one, because a
 // connection's kind is fixed when it opens.
 func (s *Server) disconnectChangedPeers(now timeline.Instant, channel *Channel, cores link.Cores) {

@@ -60,7 +60,7 @@ func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
 // hasNewerEpoch compares a parent that is cut off with a teacher only with others that have one. A core's epoch is no reason
 // to leave the teacher.
 func (best *evidence) hasNewerEpoch(heartbeat *wire.Heartbeat) bool {
-	if heartbeat.TeacherCore != 0 && heartbeat.MayLackEvents() {
+	if heartbeat.TeacherCore != 0 && !heartbeat.HasQuorum {
 		return uint64(heartbeat.Epoch) < best.teacherEpoch
 	}
 	return uint64(heartbeat.Epoch) < best.epoch

@@ -11,8 +11,10 @@ import (
 // replaced core stays as the last candidate, because behind a partition its successor may be unreachable.
 func (s *Selector) ReplaceCores(previous, cores link.Cores) {
 	var ranks [link.MaxCoreCount]int
+	var isPinned [link.MaxCoreCount]bool
 	for index, node := range previous {
 		ranks[index] = slices.IndexFunc(s.candidates, func(c *Candidate) bool { return c.Address.Node == node })
+		isPinned[index] = ranks[index] >= 0 && s.candidates[ranks[index]].IsPinned
 	}
 	for index, node := range cores {
 		if ranks[index] < 0 {
@@ -28,18 +30,18 @@ func (s *Selector) ReplaceCores(previous, cores link.Cores) {
 		}
 		successor := s.candidates[successorRank]
 		s.candidates[ranks[index]], s.candidates[successorRank] = successor, replaced
-		successor.IsPinned, replaced.IsPinned = replaced.IsPinned, successor.IsPinned
+		successor.IsPinned = isPinned[index]
 		successor.isReplaced, replaced.isReplaced = replaced.isReplaced, successor.isReplaced
 		s.hasReplacedCores = true
 	}
 }
 
-// removeReplacedCores waits for a primary that is no replaced core and reaches the quorum, as the successors do.
+// removeReplacedCores removes those that do not answer, while the primary is none of them and reaches the quorum, as the successors do.
 func (s *Selector) removeReplacedCores(now timeline.Instant) {
 	p := s.primary
 	if s.hasReplacedCores && !p.isReplaced && p.hasHeartbeatWithin(now, s.conditions.MaxAge) && p.observed.Heartbeat.HasQuorum &&
 		p.defects < isStale {
-		s.hasReplacedCores = false
-		s.RemoveCandidates(func(c *Candidate) bool { return c.isReplaced })
+		s.RemoveCandidates(func(c *Candidate) bool { return c.isReplaced && (c.parent == nil || !c.parent.observed.IsResponsive) })
+		s.hasReplacedCores = slices.ContainsFunc(s.candidates, func(c *Candidate) bool { return c.isReplaced })
 	}
 }

@@ -161,13 +161,23 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 	}
 }
 
-// isCoreRequired reports whether core is still in the cluster, and a live core of route lists it as a RequiredCore.
+// isCoreRequired reports whether the silent core may have the teacher of route, now or after a join. That is so if a live core lists it,
+// or if none has the teacher and core's whole region is silent, as behind a partition.
 func (m *Monitor) isCoreRequired(now timeline.Instant, route link.ClassRoute, core link.NodeID) bool {
-	topology, _ := m.getLayout()
-	return slices.ContainsFunc(topology.Cores, func(node placement.Node) bool { return node.ID == core }) &&
-		slices.ContainsFunc(route.Cores[:], func(peer link.NodeID) bool {
-			return now.Sub(m.heardAt[peer]) <= outageTimeout && slices.Contains(m.requiredCores[peer], RequiredCore{route.ID, core})
-		})
+	topology, reportingRelays := m.getLayout()
+	index := slices.IndexFunc(topology.Cores, func(node placement.Node) bool { return node.ID == core })
+	if index < 0 {
+		return false
+	}
+	var isListed, hasTeacher bool
+	for _, peer := range route.Cores {
+		if now.Sub(m.heardAt[peer]) <= outageTimeout {
+			isListed = isListed || slices.Contains(m.requiredCores[peer], RequiredCore{route.ID, core})
+			hasTeacher = hasTeacher || slices.Contains(m.requiredCores[peer], RequiredCore{route.ID, peer})
+		}
+	}
+	isInRegion := func(relay placement.Node) bool { return relay.Region == topology.Cores[index].Region }
+	return isListed || !hasTeacher && !slices.ContainsFunc(reportingRelays, isInRegion)
 }
 
 func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) {
