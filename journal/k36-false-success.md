@@ -26,9 +26,10 @@ The manual told operators to check `/v1/health` from a load balancer, but it ans
 nobody. It now answers 503 there, and still lists the other gateways (`TestHealthFailsWhileTheGatewayAdmitsNobody`). A gateway that has lost floor control
 since its start still admits people, and so stays healthy.
 
-A later independent, model-run test of the operator's tools found two more:
+Later independent, model-run tests found more:
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | `status` and `/ready` passed while a replica was 115 MB behind after a partition, so the operator stopped another | Only a start made a replica catch up | A heartbeat names the commit index. A replica that lacks it is catching up | `TestReplicaThatLacksCommittedEntriesIsNotServing` |
 | With the first gateway cut off, `status` said that no group had a quorum | The command took any answer | It then asks the others, and shows the most complete view. So does `student show`. During a real outage that takes longer | `TestCommandsPreferAGatewayThatIsNotCutOff` |
+| The first fix missed a replica behind a slow link | The heartbeats waited behind the entries | The leader names followers that are a second behind, and `status` takes its word. That node's own `/ready` cannot know | `TestLeaderNamesAFollowerWhoseEntriesArriveLate`, `TestProblemsNameAReplicaThatOnlyItsLeaderKnowsToLag` |

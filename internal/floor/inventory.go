@@ -19,7 +19,7 @@ type InventoryRead struct {
 	After class.ID `cbor:"2,keyasint,omitempty"`
 }
 
-// Inventory lists a shard's classes in ascending order.
+// Inventory lists a shard's classes that are not deleted, in ascending order.
 type Inventory struct {
 	Running []class.ID `cbor:"1,keyasint,omitempty"`
 	Ended   []class.ID `cbor:"2,keyasint,omitempty"`
@@ -46,7 +46,7 @@ func (s *Shard) readInventory(after class.ID) *Inventory {
 }
 
 // adoptClasses gives an ended record to each class of inventory that has none. A class gets its record before its first command, so
-// a rollback has lost that one. It returns the ended records of the classes that still run in shard.
+// a rollback has lost that one. It returns the records whose end or deletion shard has lost.
 func (d *Directory) adoptClasses(entryIndex uint64, shard uint8, inventory *Inventory, conditions Conditions) (ended []ClassRecord) {
 	for position, id := range slices.Concat(inventory.Running, inventory.Ended) {
 		if _, exists := d.indexByID[id]; !exists {
@@ -60,9 +60,10 @@ func (d *Directory) adoptClasses(entryIndex uint64, shard uint8, inventory *Inve
 			d.version.admitEntry(entryIndex)
 			d.addEntry(directoryEntry{Record: record})
 		}
-		if record := d.entries[d.indexByID[id]].Record; position < len(inventory.Running) && record.Ended && record.Route.Shard == shard {
+		record := d.entries[d.indexByID[id]].Record
+		if record.Route.Shard == shard && (record.IsDeleted || record.Ended && position < len(inventory.Running)) {
 			ended = append(ended, record)
 		}
 	}
-	return ended
+	return ended[:min(len(ended), EndedPageLength)]
 }

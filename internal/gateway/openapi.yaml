@@ -467,6 +467,7 @@ components:
         leader: {type: integer}
         term: {type: integer}
         is_serving: {type: boolean}
+        lagging_followers: {$ref: "#/components/schemas/NodeIDs"}
         state: {type: string}
     PersonStatus:
       type: object

@@ -53,6 +53,7 @@ func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query
 func (g *Gateway) querySettledNodes(ctx context.Context, cluster *config.Cluster) []api.NodeStatus {
 	roles := []config.Role{config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay}
 	nodes := g.queryNodes(ctx, cluster, status.Query{}, roles...)
+	markLaggingReplicas(nodes)
 	if !slices.ContainsFunc(nodes, func(node api.NodeStatus) bool {
 		return node.Report != nil &&
 			(!node.Report.IsReady || slices.ContainsFunc(node.Report.Branches, func(b status.Branch) bool { return b.IsOrphaned() }))
@@ -60,7 +61,9 @@ func (g *Gateway) querySettledNodes(ctx context.Context, cluster *config.Cluster
 		return nodes
 	}
 	time.Sleep(settleDelay)
-	return g.queryNodes(ctx, cluster, status.Query{}, roles...)
+	nodes = g.queryNodes(ctx, cluster, status.Query{}, roles...)
+	markLaggingReplicas(nodes)
+	return nodes
 }
 
 // getStatus shares one round of queries among concurrent requests, so open pages do not multiply the load.

@@ -57,6 +57,8 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 					Term:      group.Term,
 					IsServing: group.State == replica.StateServing && group.Leader != 0,
 					State:     group.DescribeState(),
+
+					LaggingFollowers: group.LaggingFollowers,
 				})
 			}
 			return nil

@@ -104,6 +104,8 @@ type Replica struct {
 	// IsServing is unset while State explains what the replica waits for.
 	IsServing bool   `json:"is_serving"`
 	State     string `json:"state"`
+	// LaggingFollowers lists those that lack an entry a second after this leader has committed it.
+	LaggingFollowers []link.NodeID `json:"lagging_followers,omitempty"`
 }
 
 // Encoder is a teacher's WHIP session at a gateway.

@@ -18,21 +18,21 @@ var rollbackActor = floor.Actor{Role: "rollback"}
 // inventoryCheck is the progress of the comparison of one shard with the directory.
 type inventoryCheck struct {
 	nextCheck timeline.Instant
-	// In directoryEpoch, the directory has a record of each ended class up to lastEnded.
-	directoryEpoch link.LogEpoch
-	lastEnded      class.ID
+	// In these epochs, both agree on each ended class up to lastEnded.
+	directoryEpoch, shardEpoch link.LogEpoch
+	lastEnded                  class.ID
 }
 
-// reconcileShards restores what a rollback of only one side breaks: every class of a shard has a record, and runs only if that says so.
+// reconcileShards restores what a rollback of only one side breaks: every class of a shard has a record, and is as ended or deleted as that.
 // The next check repeats what fails.
 func (d *Directory) reconcileShards(now timeline.Instant) {
 	directoryEpoch := d.trackers[d.getShardCount()].getLogEpoch()
 	for shard := range d.inventoryChecks {
-		check := &d.inventoryChecks[shard]
-		if check.directoryEpoch != directoryEpoch {
-			*check = inventoryCheck{directoryEpoch: directoryEpoch}
+		check, shardEpoch := &d.inventoryChecks[shard], d.trackers[shard].getLogEpoch()
+		if check.directoryEpoch != directoryEpoch || check.shardEpoch != shardEpoch {
+			*check = inventoryCheck{directoryEpoch: directoryEpoch, shardEpoch: shardEpoch}
 		}
-		if now >= check.nextCheck && (directoryEpoch != 0 || d.trackers[shard].getLogEpoch() != 0) {
+		if now >= check.nextCheck && (directoryEpoch != 0 || shardEpoch != 0) {
 			check.nextCheck = now.Add(inventoryInterval)
 			d.reconcileShard(now, link.ClassRoute{Shard: uint8(shard)}, check)
 		}
@@ -50,14 +50,18 @@ func (d *Directory) reconcileShard(now timeline.Instant, route link.ClassRoute, 
 		}
 		command := floor.DirectoryCommand{Operation: floor.DirectoryAdopt, Route: route, Inventory: *read.Inventory}
 		d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
-			if err == nil && *check == started {
+			if err == nil && *check == started && len(result.Records) == 0 {
 				check.lastEnded = math.MaxUint32
 				if ended := read.Inventory.Ended; len(ended) == floor.InventoryPageLength {
 					check.lastEnded = ended[len(ended)-1]
 				}
 			}
 			for _, record := range result.Records {
-				d.SubmitRequestAs(now, record.Route, rollbackActor, class.Request{Kind: class.RequestEnd}, func(error) {})
+				if record.IsDeleted {
+					d.DeleteClass(now, record, rollbackActor, func(floor.ClassRecord, error) {})
+				} else {
+					d.SubmitRequestAs(now, record.Route, rollbackActor, class.Request{Kind: class.RequestEnd}, func(error) {})
+				}
 			}
 		})
 	})

@@ -20,6 +20,8 @@ const (
 	maxLateScore = 5
 	// After slowCheckCount late checks, a check without a new entry says nothing about a follower's disk.
 	slowCheckCount = 3
+	// maxFollowerLag is the time from a commit after which the status names a follower that lacks the entry.
+	maxFollowerLag = time.Second
 )
 
 // balanceLeadership hands the group to the best-ranked healthy replica, if that is not this leader. A leader applies only
@@ -31,7 +33,11 @@ func (e *election) balanceLeadership(now timeline.Instant) {
 	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isLate := progress.Match < e.balanceIndex
-		switch follower := e.followers[id]; {
+		follower := e.followers[id]
+		if follower != nil {
+			follower.measureLag(now, progress.Match, g.hardState.GetCommit())
+		}
+		switch {
 		case follower == nil && isLate:
 			e.lateScore += 2
 		case follower == nil:
@@ -59,6 +65,14 @@ func (e *election) balanceLeadership(now timeline.Instant) {
 			g.raft.TransferLeader(uint64(replica))
 			return
 		}
+	}
+}
+
+func (f *followerState) measureLag(now timeline.Instant, match, commit uint64) {
+	isOverdue := f.awaitedIndex > 0 && match < commit && now.Sub(f.awaitedAt) > maxFollowerLag
+	f.isLagging = isOverdue || f.isLagging && match < f.awaitedIndex
+	if match >= f.awaitedIndex {
+		f.awaitedIndex, f.awaitedAt = commit, now
 	}
 }
 

@@ -70,6 +70,10 @@ type followerState struct {
 	healthyCount               int
 	// lateCount counts the checks in which the follower answered but was late, since it last stored an entry in time.
 	lateCount int
+	// awaitedIndex was the commit index at awaitedAt. isLagging is set until the follower reaches such an index within maxFollowerLag.
+	awaitedIndex uint64
+	awaitedAt    timeline.Instant
+	isLagging    bool
 	// unansweredTicks counts the heartbeats since the last response. It starts below 0, to allow for a long round trip.
 	unansweredTicks int
 	// sentCommit is the commit index of the last append.

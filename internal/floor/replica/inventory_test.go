@@ -2,12 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -81,4 +83,29 @@ func TestRequestAfterADeletionDoesNotStayInTheStore(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestDeletionThatOnlyItsShardLostIsRepeated(t *testing.T) {
+	t.Parallel()
+	c, g := newSplitCluster(t)
+	g.FollowLogEpochs()
+	_, err := g.createClass("physics")
+	requireSuccess(t, err)
+	record, err := g.runByName(g.EndClass, "physics")
+	requireSuccess(t, err)
+	backup := c.takeBackup(shardNode)
+	g.requireDeletion(t, "physics")
+	for round := range 2 {
+		c.restoreNodes(backup, shardNode)
+		for range 5 {
+			c.kernel.RunFor(time.Second)
+			g.listClasses()
+		}
+		_, err = runOperation(g, func(now timeline.Instant, done func([]byte, error)) {
+			g.ReadFile(now, record.Route, floor.BoardFile, done)
+		})
+		if !errors.Is(err, floorclient.ErrNoFile) {
+			t.Errorf("after restore %d, reading the board has error %v, expected ErrNoFile", round+1, err)
+		}
+	}
 }

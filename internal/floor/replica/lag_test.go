@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -25,6 +27,22 @@ func TestReplicaThatLacksCommittedEntriesIsNotServing(t *testing.T) {
 			teacher.submitRequest(newDraw(id))
 			if c.kernel.RunFor(3 * time.Millisecond); c.getShardStatus(3).State != StateServing {
 				t.Fatalf("a healthy follower has status %+v", c.getShardStatus(3))
+			}
+		}
+	}
+}
+
+func TestLeaderNamesAFollowerWhoseEntriesArriveLate(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 40, 3, 0)
+	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	for _, delay := range []time.Duration{maxFollowerLag / 4, 2 * maxFollowerLag, oneWayDelay} {
+		c.kernel.GetNodePath(1, 3).SetParams(c.kernel.GetTime(), netem.Params{Delay: delay})
+		for step := range 100 {
+			teacher.requireAccepted(class.Request{Kind: class.RequestListHands})
+			c.kernel.RunFor(100 * time.Millisecond)
+			if lagging := c.getShardStatus(1).LaggingFollowers; step >= 60 && (len(lagging) > 0) != (delay > maxFollowerLag) {
+				t.Fatalf("with a delay of %v, the lagging followers are %v", delay, lagging)
 			}
 		}
 	}

@@ -35,6 +35,8 @@ type GroupStatus struct {
 	State State
 	// WaitingFor lists the replicas that a recovery has not heard from.
 	WaitingFor []link.NodeID
+	// LaggingFollowers is set by a leader.
+	LaggingFollowers []link.NodeID
 	// Leader is 0 while the replica knows of none.
 	Leader                            link.NodeID
 	IsLeader                          bool
@@ -75,6 +77,11 @@ func (g *group) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: g.id, State: StateServing, Leader: link.NodeID(g.raft.BasicStatus().Lead), IsLeader: g.election.isLeader,
 		Term: g.hardState.GetTerm(), AppliedIndex: g.appliedIndex, SnapshotIndex: g.snapshots.metadata.GetIndex(),
+	}
+	for _, peer := range g.peers {
+		if status.IsLeader && g.election.followers[uint64(peer)].isLagging {
+			status.LaggingFollowers = append(status.LaggingFollowers, peer)
+		}
 	}
 	switch r := &g.recovery; {
 	case g.node.isStalled:
