@@ -188,15 +188,20 @@ func (g *gate) admitSpeakerFrame(frame *wire.Frame) admission {
 	if g.marks.IsAhead(frame.Stream.Grant) || frame.Capture >= g.marks.GetSpeakerLimit(slot) || g.hasQueuedChange(slot, frame.Capture) {
 		return admissionWait
 	}
-	holder := &g.stage[slot]
-	if released := &g.released[slot]; frame.IsAudio() && frame.Capture < released.end {
-		holder = &released.holder
-	}
+	holder := g.getHolder(frame)
 	isGranted := holder.Grant != 0 && holder.Grant == frame.Stream.Grant && frame.Capture >= holder.Since
 	if !isGranted || holder.User == g.self || frame.IsAudio() && g.mutes[slot].Silences(holder.Invitation) {
 		return admissionDiscard
 	}
 	return admissionPlay
+}
+
+// getHolder returns the state of frame's slot by which frame is admitted.
+func (g *gate) getHolder(frame *wire.Frame) *class.SlotState {
+	if released := &g.released[frame.Stream.Slot]; frame.IsAudio() && frame.Capture < released.end {
+		return &released.holder
+	}
+	return &g.stage[frame.Stream.Slot]
 }
 
 // hasQueuedChange reports whether an event that is not applied yet may change slot at or before capture.

@@ -1,0 +1,53 @@
+package playout
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// A student is released from slot 1 and granted slot 2 soon after, while the last frames of the first grant are late or lost.
+func TestSpeakersGrantsPlayInOrderAcrossSlots(t *testing.T) {
+	const lateIndex, releaseIndex, regrantIndex, frameCount = 96, 100, 110, 200
+	for _, test := range []struct {
+		transit       time.Duration
+		expectedCount int
+	}{{620 * time.Millisecond, releaseIndex}, {time.Minute, lateIndex}} {
+		var arrivals []arrival
+		for _, event := range []*class.Event{
+			{Index: 1, Stamp: getCapture(0), Kind: class.EventGrant, Slot: 1, User: "speaker"},
+			{Index: 2, Stamp: getCapture(releaseIndex), Kind: class.EventRelease, Slot: 1, User: "speaker"},
+			{Index: 3, Stamp: getCapture(regrantIndex), Kind: class.EventGrant, Slot: 2, User: "speaker"},
+		} {
+			arrivals = append(arrivals, arrival{at: event.Stamp, event: event})
+		}
+		for index := range frameCount {
+			frame := &wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 1}, Sequence: uint32(index), Capture: getCapture(index)}
+			transit := 60 * time.Millisecond
+			switch {
+			case index >= regrantIndex:
+				frame.Stream = wire.StreamID{Slot: 2, Grant: 3}
+			case index >= releaseIndex:
+				continue
+			case index >= lateIndex:
+				transit = test.transit
+			}
+			if index == 0 || index == regrantIndex {
+				frame.PauseLength = wire.MaxPauseLength
+			}
+			arrivals = append(arrivals, arrival{at: frame.Capture.Add(transit), frame: frame})
+		}
+		output, _ := playArrivals(t, arrivals, getCapture(frameCount+60), func(timeline.ClassTime) Goal { return makeGoal(maxStageTarget) })
+		first, second := output.heard[1], output.heard[2]
+		if len(first) != test.expectedCount || len(second) != frameCount-regrantIndex {
+			t.Fatalf("transit %v: %d and %d frames played", test.transit, len(first), len(second))
+		}
+		last := len(first) - 1
+		if overlap := first[last].Capture.Add(output.delays[1][last]).Sub(second[0].Capture.Add(output.delays[2][0])); overlap > 0 {
+			t.Errorf("transit %v: the first grant played until %v after the start of the second", test.transit, overlap)
+		}
+	}
+}
