@@ -23,7 +23,7 @@ type inventoryCheck struct {
 	lastEnded                  class.ID
 }
 
-// reconcileShards restores what a rollback of only one side breaks: every class of a shard has a record, and is as ended or deleted as that.
+// reconcileShards restores what a rollback of one side breaks: each class of a shard has a record, and is as ended or deleted as that.
 // The next check repeats what fails.
 func (d *Directory) reconcileShards(now timeline.Instant) {
 	directoryEpoch := d.trackers[d.getShardCount()].getLogEpoch()
