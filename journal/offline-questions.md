@@ -4,9 +4,10 @@
 
 **Cause.** Floor control measures the interval between arrivals.
 
-**Fix.** The client submits a question again, 10 s after its predecessor's acceptance, if it was asked in time and then refused. Trusting the client's
+**Fix.** A question that was asked in time waits in the client until 10 s after its predecessor's first answer. Trusting the client's
 time would let a modified one ask in bursts. Holding the question in the outbox would block an acceptance or a Leave behind it.
+The first fix submitted a refused question again. An independent, model-run test of it then saw the order 1, 3, 2.
 
 **Cost.** Its answer takes up to 10 s for each question before it.
 
-**Test.** `TestQuestionsThatAreSpacedOfflineAreAccepted`.
+**Tests.** `TestQuestionsThatAreSpacedOfflineAreAccepted`, `TestQuestionsKeepTheirOrderAfterALateOne`.

@@ -95,6 +95,12 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	return request.Sequence, nil
 }
 
+// ReserveSequence returns a sequence that no request will have.
+func (o *Outbox) ReserveSequence() uint32 {
+	o.lastSequence++
+	return o.lastSequence
+}
+
 func isHandChange(kind RequestKind) bool { return kind == RequestRaiseHand || kind == RequestLowerHand }
 
 // findUnansweredLowering returns the sequence of the last RequestLowerHand that may not have taken effect, or 0.

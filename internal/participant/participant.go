@@ -23,18 +23,18 @@ const (
 // Participant is one person's client in one class. It implements link.Machine, and its driver calls
 // Advance after any other method.
 type Participant struct {
-	config   Config
-	output   Output
-	upstream *stream.Upstream
-	player   *playout.Player
-	routes   routes
-	handoff  handoff
-	hand     handPosition
-	outbox   class.Outbox
-	retries  questionRetries
-	hearing  hearingMeter
-	pictures pictureJoiner
-	evidence evidence
+	config    Config
+	output    Output
+	upstream  *stream.Upstream
+	player    *playout.Player
+	routes    routes
+	handoff   handoff
+	hand      handPosition
+	outbox    class.Outbox
+	questions questionQueue
+	hearing   hearingMeter
+	pictures  pictureJoiner
+	evidence  evidence
 	// proxied counts the students who watch through a moderator's participant.
 	proxied wire.Audience
 	// hasEarlyAnswer is set by an answer to a quiz from before the start of playout, which counts as chosen at firstPosition.
@@ -153,7 +153,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 		p.advanceStamping(now)
 		p.mirror.feedCores()
 	}
-	p.retries.submitDue(now, &p.outbox)
+	p.questions.sendDue(now, &p.outbox)
 	p.sendRequests(now)
 	p.reportState(now)
 	if p.publisher != nil {
@@ -170,9 +170,8 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 		p.hasEarlyAnswer = p.hasEarlyAnswer || request.Time == 0
 	}
 	p.networkDueAt = 0
-	if sequence, err = p.outbox.Add(now, request); err == nil {
+	if sequence, err = p.questions.addRequest(now, &p.outbox, request); err == nil {
 		p.hand.handleRequest(request.Kind, sequence)
-		p.retries.handleRequest(now, &request, sequence)
 		p.evidence.hasRequestedStart = p.evidence.hasRequestedStart || request.Kind == class.RequestStart
 	}
 	return sequence, err
@@ -302,9 +301,7 @@ func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) 
 		}
 		o.handoff.handleAnswer(now, answer)
 		o.hand.handleAnswer(now, answer)
-		if reported := o.retries.handleAnswer(now, answer); reported != nil {
-			o.output.HandleAnswer(now, reported)
-		}
+		o.output.HandleAnswer(now, o.questions.handleAnswer(now, answer))
 	}
 }
 

@@ -66,6 +66,26 @@ func TestQuestionsThatAreSpacedOfflineAreAccepted(t *testing.T) {
 	}
 }
 
+func TestQuestionsKeepTheirOrderAfterALateOne(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	c.setFloorCutOff(true)
+	student.setOffline(true)
+	expected := []string{"first", "second", "third"}
+	for _, text := range expected {
+		student.submitRequest(class.Request{Kind: class.RequestAskQuestion, Text: text})
+		c.RunFor(4 * time.Second)
+		student.setOffline(false)
+		c.RunFor(7 * time.Second)
+	}
+	c.setFloorCutOff(false)
+	c.RunFor(2 * class.QuestionInterval)
+	listed := teacher.commitRequest(class.Request{Kind: class.RequestListQuestions}).Questions.Questions
+	if !slices.EqualFunc(listed, expected, func(question class.Question, text string) bool { return question.Text == text }) {
+		t.Errorf("questions are %v, expected %v", listed, expected)
+	}
+}
+
 func TestRemovalWithoutCoresEndsAfterItsMinute(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
