@@ -13,8 +13,12 @@ import (
 // This file compares what other nodes have seen of a node with what the node has reported. The first node on a path from the
 // teacher that cannot reach floor control has a parent that can, so no node serves students unnoticed.
 
-// maxInterruption is a reconnection or a reload, across which periods count as one.
-const maxInterruption = 3 * time.Second
+const (
+	// maxInterruption is a reconnection or a reload, across which periods count as one.
+	maxInterruption = 3 * time.Second
+	// maxCommitDelay is the time in which the log learns of a node's first students, or of the teacher's arrival or departure.
+	maxCommitDelay = 5 * time.Second
+)
 
 // NodePeriod is a time in which Node may have passed the class on to students or other nodes, and so must report.
 type NodePeriod struct {
@@ -34,6 +38,7 @@ type nodeCoverage struct {
 	Reported []interval `cbor:"2,keyasint,omitempty"`
 	// Unreported is the rest of its NodePeriods.
 	Unreported []interval `cbor:"3,keyasint,omitempty"`
+	IsGateway  bool       `cbor:"4,keyasint,omitempty"`
 }
 
 func (h *lifecycleHistory) findNode(node link.NodeID) (int, bool) {
@@ -53,7 +58,7 @@ func (h *lifecycleHistory) recordCoverage(origin link.NodeID, report *VisitRepor
 	h.FirstThrough = cmp.Or(h.FirstThrough, report.Through)
 	own := h.getOrCreateCoverage(origin)
 	own.Reported = addInterval(own.Reported, interval{Start: report.getProcessStart(), End: report.Through})
-	own.Unreported = subtractIntervals(own.Unreported, own.Reported)
+	own.Unreported, own.IsGateway = subtractIntervals(own.Unreported, own.Reported), report.IsWHEP
 	for _, period := range report.Periods {
 		added := interval{Start: period.Start, End: period.End}
 		if period.Node == TeacherNode {
@@ -73,28 +78,57 @@ func (n *nodeCoverage) getUnreportedEnd() timeline.ClassTime {
 	return n.Unreported[len(n.Unreported)-1].End
 }
 
-// hasCutOffNode reports whether a node was seen after seenAfter, and has not reported through reportDueAt.
+// hasCutOffNode reports whether a core or relay was seen after seenAfter, and has not reported through reportDueAt.
 func (h *lifecycleHistory) hasCutOffNode(seenAfter, reportDueAt timeline.ClassTime) bool {
 	return slices.ContainsFunc(h.Nodes, func(n nodeCoverage) bool {
-		hasReported := len(n.Reported) > 0 && n.Reported[len(n.Reported)-1].End >= reportDueAt
+		hasReported := n.IsGateway || len(n.Reported) > 0 && n.Reported[len(n.Reported)-1].End >= reportDueAt
 		return !hasReported && len(n.Unreported) > 0 && n.Unreported[0].Start < reportDueAt && n.getUnreportedEnd() > seenAfter
 	})
 }
 
 // listUncoveredPeriods returns the times before end that a node has not reported, or for which the log is wrong about the teacher.
 func (h *lifecycleHistory) listUncoveredPeriods(end timeline.ClassTime) (periods []interval) {
-	appendPeriods := func(union []interval, maxIgnored time.Duration) {
-		periods = appendLongPeriods(periods, subtractIntervals(union, []interval{{Start: end, End: class.MaxStamp}}), maxIgnored)
-	}
+	future := []interval{{Start: end, End: class.MaxStamp}}
 	for _, n := range h.Nodes {
-		appendPeriods(n.Unreported, MaxReportDelay)
+		unreported := subtractIntervals(n.Unreported, future)
+		periods = appendLongPeriods(periods, unreported, MaxReportDelay)
+		periods = appendLatePeriods(periods, n.selectOverdue(unreported), 0)
 	}
-	if h.CountsLiveOnly && h.FirstThrough != 0 {
-		appendPeriods(subtractIntervals(h.TeacherPeriods, h.LivePeriods), VisitCheckpointInterval)
-		live := subtractIntervals(h.LivePeriods, []interval{{End: h.FirstThrough}})
-		appendPeriods(subtractIntervals(live, h.TeacherPeriods), MaxReportDelay)
+	if !h.CountsLiveOnly || h.FirstThrough == 0 {
+		return periods
 	}
-	return periods
+	present := subtractIntervals(subtractIntervals(h.TeacherPeriods, h.LivePeriods), future)
+	periods = appendLatePeriods(appendLongPeriods(periods, present, VisitCheckpointInterval), present, maxCommitDelay)
+	absent := subtractIntervals(subtractIntervals(h.LivePeriods, h.TeacherPeriods), addInterval(future, interval{End: h.FirstThrough}))
+	periods = appendLongPeriods(periods, absent, MaxReportDelay)
+	for _, n := range h.Nodes {
+		if slices.Contains(h.Outages.Cores[:], n.Node) {
+			absent = n.selectOverdue(absent)
+		}
+	}
+	return appendLatePeriods(periods, absent, maxCommitDelay)
+}
+
+// selectOverdue removes from union the time after each process's last report in which the next was not yet overdue.
+func (n *nodeCoverage) selectOverdue(union []interval) []interval {
+	for _, reported := range n.Reported {
+		union = subtractIntervals(union, []interval{{Start: reported.End, End: reported.End.Add(MaxReportDelay)}})
+	}
+	return union
+}
+
+// appendLatePeriods appends the intervals of union that exceed maxCommitDelay, if together they do so by more than maxIgnored.
+func appendLatePeriods(dst, union []interval, maxIgnored time.Duration) []interval {
+	extended, total := dst, time.Duration(0)
+	for _, part := range union {
+		if excess := part.End.Sub(part.Start) - maxCommitDelay; excess > 0 {
+			extended, total = append(extended, part), total+excess
+		}
+	}
+	if total > maxIgnored {
+		return extended
+	}
+	return dst
 }
 
 // appendLongPeriods joins the intervals of union across maxInterruption, and appends those that had more than maxIgnored of it.

@@ -48,7 +48,8 @@ func (c *classState) listGaps() []Gap {
 	union := slices.Clone(c.gaps)
 	for index, r := range c.recorders {
 		if stoppedAt[index].Sub(r.Through) > MaxReportDelay && index >= c.lifecycle.RetiredCount && !c.lifecycle.hasLostMedia(&r) {
-			union = addInterval(union, interval{Start: r.Through, End: stoppedAt[index]})
+			end := min(stoppedAt[index], c.lifecycle.findTeacherAfter(r.Through.Add(MaxReportDelay)))
+			union = addInterval(union, interval{Start: r.Through, End: end})
 		}
 	}
 	for _, period := range c.lifecycle.listUncoveredPeriods(newest) {

@@ -3,6 +3,7 @@ package floor
 import (
 	"slices"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -50,11 +51,29 @@ func (r *recorder) hasSameSender(other *recorder) bool {
 }
 
 // hasLostMedia reports whether the node of r, which has not reported since, is known to have had no media MaxReportDelay later.
-// While a core that reports has the teacher, any node that gets media and cannot report causes unreported time.
+// While every core reports, or one that has the teacher, any node that gets media and cannot report causes unreported time.
 func (h *lifecycleHistory) hasLostMedia(r *recorder) bool {
 	dueAt := r.Through.Add(MaxReportDelay)
-	return containsTime(h.TeacherPeriods, dueAt) &&
+	return (containsTime(h.TeacherPeriods, dueAt) || h.haveCoresReported(dueAt)) &&
 		!slices.ContainsFunc(h.Nodes, func(n nodeCoverage) bool { return containsTime(n.Unreported, dueAt) })
+}
+
+func (h *lifecycleHistory) haveCoresReported(classTime timeline.ClassTime) bool {
+	cores := h.Outages.Cores.GetNodes()
+	return len(cores) > 0 && !slices.ContainsFunc(cores, func(core link.NodeID) bool {
+		index, isFound := h.findNode(core)
+		return !isFound || !containsTime(h.Nodes[index].Reported, classTime)
+	})
+}
+
+// findTeacherAfter returns the first time after classTime at which a core has reported the teacher, or class.MaxStamp.
+func (h *lifecycleHistory) findTeacherAfter(classTime timeline.ClassTime) timeline.ClassTime {
+	for _, period := range h.TeacherPeriods {
+		if period.End > classTime {
+			return max(period.Start, classTime+1)
+		}
+	}
+	return class.MaxStamp
 }
 
 func (h *lifecycleHistory) isUnreported(node link.NodeID, classTime timeline.ClassTime) bool {

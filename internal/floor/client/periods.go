@@ -13,7 +13,7 @@ import (
 // RequestReport makes the node report on the class of route within maxDelay, also without visits. clock is the class's.
 func (c *Client) RequestReport(now timeline.Instant, route link.ClassRoute, clock *timeline.Clock, maxDelay time.Duration) {
 	recorder := c.visits.getOrCreateRecorder(route, clock)
-	if recorder.sequence < floor.ConfirmingReportCount {
+	if recorder.sequence < floor.ConfirmingReportCount || recorder.unanswered == nil {
 		maxDelay = min(maxDelay, visitReportDelay)
 	}
 	classNow, expected := clock.GetClassTime(now), recorder.classTime.Add(now.Sub(recorder.hostedAt))
