@@ -21,6 +21,10 @@ clear it sooner, but load the cores just as they recover. Dropping the older rul
 teacher, and its nodes and clients all end, floor control sees only a dead core; marking that would mark every class with a core down before its start. If
 a core restarts during an outage of floor control, the report is marked, although the class may have been idle.
 
+**An independent, model-run test of this rule** found that it ignored any number of losses under 15 s. That allowance now applies only right after a node's
+last report; other periods count beyond 5 s (`TestShortVisitAtAGatewayThatNeverReportsIsAGap`, `TestShortAbsencesOfTheTeacherAddUpToAGap`). A crash before the
+teacher's join also marked the whole lesson (`TestRelaysDeathBeforeTheTeacherJoinsIsNoGap`).
+
 **Cost.** Cores, hubs and relays with only standbys now report every 10 s too, with about 25 bytes for each child. Optional fields of format 5. The gap attestation names cores.
 
 **Tests.** `TestRelayReportsAGatewayThatServesStudentsWithoutReporting`, `TestTeacherReportsACoreThatDiesWhileCutOff`, `TestTeacherWhoLeavesWithoutAQuorumLeavesAGap`,

@@ -10,7 +10,8 @@
 without an answer was last seen there, or it fell silent before an outage. It waits at most 10 s, counted from the return of the quorum.
 
 **Failed attempts.** Waiting only for known students missed two seeds, whose relays had died before their first report. A limit in class time had expired
-by the end of the outage. An undecided answer to the previous quiz held back the next. With 15 s, one of 150 swarm runs ended before its reveal.
+by the end of the outage. An undecided answer to the previous quiz held back the next. With 15 s, one of 150 swarm runs ended before its reveal. An independent, model-run test
+found that the reveal also waited for WHEP gateways, which hold no answers (`TestRevealWaitsForNoGateway`).
 
 **No safe fix remains** for a student who is away for longer. A receipt proves an arrival, but a modified client can hold one for each option from several
 workers that have died. Floor control then sees exactly what it sees of an honest student, and the right option is public.

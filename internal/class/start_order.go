@@ -2,8 +2,8 @@ package class
 
 import "slices"
 
-// HasBoardChangeBeforeStart reports whether RequestStart is unanswered, and so is an earlier RequestBoard.
-func (o *Outbox) HasBoardChangeBeforeStart() bool {
+// HasPageTurnBeforeStart reports whether RequestStart is unanswered, and so is an earlier BoardShowPage.
+func (o *Outbox) HasPageTurnBeforeStart() bool {
 	index := slices.IndexFunc(o.entries, func(entry outboxEntry) bool { return entry.request.Kind == RequestStart })
-	return slices.ContainsFunc(o.entries[:max(index, 0)], func(entry outboxEntry) bool { return entry.request.Kind == RequestBoard })
+	return slices.ContainsFunc(o.entries[:max(index, 0)], func(entry outboxEntry) bool { return entry.request.Board.Kind == BoardShowPage })
 }

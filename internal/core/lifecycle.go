@@ -26,10 +26,14 @@ type uncommittedLifecycle struct {
 
 // commitAttestedStart proposes the start of a scheduled class, because the teacher's own request ends with its session.
 func (h *hostedClass) commitAttestedStart(now timeline.Instant) {
-	if h.upstream.Attestations[wire.AttestationStart].Version < wire.StartUnconditional || now < h.uncommitted.startRetryAt {
+	if state := h.channel.GetState(now); !state.Lifecycle.NeedsStart || state.Ended {
 		return
 	}
-	if state := h.channel.GetState(now); state.Lifecycle.NeedsStart && !state.Ended {
+	start, epoch := h.upstream.Attestations.GetStart(), &h.stamping.Head.Epoch
+	if start.Kind == wire.StartAbsent && start.Session != epoch.Teacher && start.Epoch < epoch.Index {
+		h.channel.SignAttestation(wire.NewStartAttestation(wire.Start{Epoch: epoch.Index, Session: epoch.Teacher}))
+	}
+	if start.Kind == wire.StartUnconditional && start.Session >= epoch.Teacher && now >= h.uncommitted.startRetryAt {
 		command := h.newCommand(&class.Request{Kind: class.RequestStart})
 		if h.core.floor.SendTimeout(now, &command) {
 			h.uncommitted.startRetryAt = now.Add(startRetryInterval)
@@ -46,7 +50,7 @@ func (h *hostedClass) recordTeacherGap(now timeline.Instant) {
 	clock, attestations := &h.upstream.Clock, &h.upstream.Attestations
 	classNow := clock.GetClassTime(now)
 	// A teacher sends no media before the start.
-	hasStarted := h.path.frameTime != 0 || attestations[wire.AttestationStart].Version != 0 || h.channel.GetState(now).Lifecycle.HasStarted
+	hasStarted := h.path.frameTime != 0 || attestations.GetStart().Kind != wire.StartAbsent || h.channel.GetState(now).Lifecycle.HasStarted
 	if hasStarted && h.findTeacher() != nil {
 		h.core.floor.RecordPeriod(h.route, clock, floor.TeacherNode, now.Add(-teacherPeriodDuration), now)
 	}

@@ -93,7 +93,7 @@ func (s *Subscriber) mergeMutes(signed *wire.SignedMutes) {
 
 func (s *Subscriber) mergeAttestation(attestation *wire.Attestation) {
 	c := s.channel
-	isStart := attestation.Kind == wire.AttestationStart && attestation.Version <= wire.StartUnconditional
+	isStart := attestation.Kind == wire.AttestationStart
 	isTrusted := s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher && isStart
 	if attestation.Version > c.Attestations[attestation.Kind].Version && (isTrusted || c.replication.VerifyAttestation(attestation)) {
 		c.SignAttestation(*attestation)

@@ -104,27 +104,35 @@ func isRecent(now, observedAt timeline.Instant) bool {
 
 // needsStart does not wait for class.EventSchedule, because the teacher's audio would not either.
 func (p *Participant) needsStart() bool {
-	required := wire.StartAfterBoardChange
+	required := wire.StartAfterPageTurn
 	if p.isTeacher() && !p.evidence.hasRequestedStart {
 		required = wire.StartUnconditional
 	}
 	return (p.config.IsScheduled || p.evidence.lifecycle.NeedsStart) && !p.evidence.lifecycle.HasStarted &&
-		p.upstream.Attestations[wire.AttestationStart].Version < required
+		p.upstream.Attestations.GetStart().Kind < required
 }
 
 // attestStart lets the teacher's next session be heard even if no running node has the class's events. Without those or a
 // quorum, the teacher's own request stands for the event, because audio never waits for floor control.
 func (p *Participant) attestStart(now timeline.Instant) {
-	e := &p.evidence
-	isRequested := e.hasRequestedStart && (p.upstream.Merger.GetNextEvent() == 0 || !isRecent(now, e.quorumAt))
-	if !p.config.IsScheduled || !e.lifecycle.HasStarted && !isRequested {
+	if !p.config.IsScheduled {
 		return
 	}
-	version := wire.StartUnconditional
-	if !e.lifecycle.HasStarted && p.outbox.HasBoardChangeBeforeStart() {
-		version = wire.StartAfterBoardChange
+	e, own, start := &p.evidence, p.config.Identity.Session, p.upstream.Attestations.GetStart()
+	if epoch := p.stamper.Output.Stamps.Epoch; p.stamper.GetTeacher() == own && epoch > start.Epoch {
+		// This session takes over a start that preceded its epoch.
+		start.Epoch, start.Session = epoch, own
 	}
-	p.upstream.AddAttestation(wire.Attestation{Kind: wire.AttestationStart, Version: version})
+	lacksQuorum := p.upstream.Merger.GetNextEvent() == 0 || isRecent(now, e.heartbeatAt) && !isRecent(now, e.quorumAt)
+	if e.lifecycle.HasStarted || e.hasRequestedStart && lacksQuorum && own >= start.Session {
+		start.Kind, start.Session = wire.StartUnconditional, own
+		if !e.lifecycle.HasStarted && p.outbox.HasPageTurnBeforeStart() {
+			start.Kind = wire.StartAfterPageTurn
+		}
+	}
+	if start.Kind != wire.StartAbsent {
+		p.upstream.AddAttestation(wire.NewStartAttestation(start))
+	}
 }
 
 func (p *Participant) getClassState(now timeline.Instant) ClassState {

@@ -51,3 +51,41 @@ func TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacedSessionStartsNoClass(t *testing.T) {
+	for name, hasCore := range map[string]bool{"offline": false, "at a cut-off core": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, clusterOptions{})
+			replaced := c.joinScheduledClass(link.RoleTeacher, "teacher")
+			c.RunFor(3 * time.Second)
+			c.setFirstRegionCutOff(true, replaced)
+			c.setPartition(!hasCore, replaced.process, firstCore, firstRelay)
+			teacher := c.joinScheduledClass(link.RoleTeacher, "teacher")
+			c.setPartition(true, teacher.process, firstCore, firstRelay)
+			c.RunFor(4 * time.Second)
+			replaced.submitRequest(class.Request{Kind: class.RequestStart})
+			c.RunFor(time.Second)
+			c.setFirstRegionCutOff(false, replaced)
+			c.setPartition(false, replaced.process, firstCore, firstRelay)
+			c.RunFor(5 * time.Second)
+			status := teacher.GetStatus(teacher.host.GetInstant()).Lifecycle
+			teacher.failIf(!status.NeedsStart, "the class has started", status)
+		})
+	}
+}
+
+func TestStartAfterABoardChangeWithoutAQuorumSurvivesAReload(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	teacher, student := c.joinScheduledClass(link.RoleTeacher, "teacher"), c.joinScheduledClass(link.RoleStudent, "student")
+	c.RunFor(3 * time.Second)
+	c.setFloorCutOff(true)
+	teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardClear}})
+	teacher.submitRequest(class.Request{Kind: class.RequestStart})
+	c.RunFor(3 * time.Second)
+	teacher.process.Kill()
+	teacher = c.joinScheduledClass(link.RoleTeacher, "teacher")
+	c.RunFor(11 * time.Second)
+	student.checkHears(teacher)
+	c.setFloorCutOff(false)
+	c.waitUntil("the log has the start", 5*time.Second, func() bool { return student.state.IsLive() })
+}
