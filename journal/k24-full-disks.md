@@ -34,6 +34,7 @@ The first test refused every table whatever else was freed, which no disk does. 
 
 The price is that much disk. No reserve is unlimited: a node that has used the first half stalls, and cannot store a deletion until the operator removes the rest.
 An independent, model-run test found that a running node did not notice that removal, and had no ballast afterwards (`TestBallastReturnsAfterItsRemoval`).
+It also found that a restart recreated the files, and lost their space to another program (`TestRestartDoesNotReleaseTheBallast`).
 
 Another such test damaged the store on a disk that was 60% used. The copy in `damaged-TIME` left no space for the recovery. A write that waits for space
 now deletes it, once every group of the node has a leader. Before that it could be the last copy

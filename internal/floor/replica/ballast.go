@@ -138,7 +138,7 @@ func (b *ballast) allocateFile(path string) error {
 	if err := b.files.MkdirAll(b.directory, 0o700); err != nil {
 		return err
 	}
-	file, err := b.files.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := b.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -96,3 +96,17 @@ func TestBallastReturnsAfterItsRemoval(t *testing.T) {
 	}
 	requireSuccess(t, disk.closeDatabase())
 }
+
+func TestRestartDoesNotReleaseTheBallast(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	first, linkPath := openBallast(vfs.Default, directory), filepath.Join(directory, "link")
+	first.moveTowardCount(1)
+	requireSuccess(t, os.Link(first.getPath(0), linkPath))
+	openBallast(vfs.Default, directory)
+	before, err := os.Stat(linkPath)
+	requireSuccess(t, err)
+	if after, err := os.Stat(first.getPath(0)); err != nil || !os.SameFile(before, after) {
+		t.Errorf("the restart has replaced a file, whose space another program can take meanwhile; error = %v", err)
+	}
+}

@@ -75,6 +75,9 @@ func (t *transfer) handleOffer(now timeline.Instant, offer *raftpb.Message) {
 	case offer.GetTerm() <= t.offer.GetTerm():
 	case offer.GetFrom() == t.offer.GetFrom() && getEpochStart(offer.GetTerm()) <= t.offer.GetTerm():
 		t.offer.Term, t.timeout = offer.Term, partTimeout
+		if t.nextRequest != timeline.Never {
+			t.nextRequest = now
+		}
 	default:
 		*t = transfer{group: t.group, offer: offer, nextRequest: now, timeout: partTimeout}
 		t.request = partRequest{MinIndex: t.getSnapshotIndex(), StoredIndex: t.group.snapshots.metadata.GetIndex()}
