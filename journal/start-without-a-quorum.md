@@ -9,9 +9,10 @@
 
 **Rejected.** Waiting until the teacher has left would still show the slide, because the page turn ends with the session.
 
-**Two regressions** were found by an independent, model-run test of that fix. A replaced session took its own outage for a lost quorum, and started its
+**Three regressions** were found by an independent, model-run test of that fix. A replaced session took its own outage for a lost quorum, and started its
 successor's class. A core now attests that a teacher's epoch began without a start, which voids older ones (`TestReplacedSessionStartsNoClass`). And any stroke
 had counted as a page turn, so a reload silenced the class (`TestStartAfterABoardChangeWithoutAQuorumSurvivesAReload`).
+A second start after a reload let a core overtake the turn after all (`TestSecondStartLetsNoCoreOvertakeThePageTurn`).
 
 **Cost.** After a reload in that state, the teacher has to start again. The attestation names an epoch and a session.
 

@@ -124,7 +124,9 @@ func (p *Participant) attestStart(now timeline.Instant) {
 		start.Epoch, start.Session = epoch, own
 	}
 	lacksQuorum := p.upstream.Merger.GetNextEvent() == 0 || isRecent(now, e.heartbeatAt) && !isRecent(now, e.quorumAt)
-	if e.lifecycle.HasStarted || e.hasRequestedStart && lacksQuorum && own >= start.Session {
+	// Only its own session knows whether a page turn has been answered.
+	mayReplace := own == start.Session || own > start.Session && start.Kind != wire.StartAfterPageTurn
+	if e.lifecycle.HasStarted || e.hasRequestedStart && lacksQuorum && mayReplace {
 		start.Kind, start.Session = wire.StartUnconditional, own
 		if !e.lifecycle.HasStarted && p.outbox.HasPageTurnBeforeStart() {
 			start.Kind = wire.StartAfterPageTurn

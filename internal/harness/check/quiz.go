@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -217,7 +218,7 @@ func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*q
 	}
 	if quiz.Phase == class.QuizRevealed {
 		evaluateResults(&quiz.Results, timeline.Never, timeline.Never)
-	} else if quiz.ID == 0 || quiz.IsLate(a.End.Add(-2*writeDeadline)) {
+	} else if quiz.ID == 0 || quiz.IsLate(a.End.Add(-class.RevealDelay-floor.MaxRevealWait-liveDeadline)) {
 		a.evaluateEvent(metricQuizHistogram, id, true)
 	}
 }

@@ -89,3 +89,25 @@ func TestStartAfterABoardChangeWithoutAQuorumSurvivesAReload(t *testing.T) {
 	c.setFloorCutOff(false)
 	c.waitUntil("the log has the start", 5*time.Second, func() bool { return student.state.IsLive() })
 }
+
+func TestSecondStartLetsNoCoreOvertakeThePageTurn(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	teacher, student := c.joinScheduledClass(link.RoleTeacher, "teacher"), c.joinScheduledClass(link.RoleStudent, "student")
+	c.RunFor(3 * time.Second)
+	c.setFloorCutOff(true)
+	teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: 1}})
+	for index := range 2 {
+		if index > 0 {
+			teacher = c.joinScheduledClass(link.RoleTeacher, "teacher")
+		}
+		teacher.submitRequest(class.Request{Kind: class.RequestStart})
+		c.RunFor(4 * time.Second)
+		student.checkHears(teacher)
+		teacher.process.Kill()
+	}
+	// The cores discard the sessions' requests.
+	c.RunFor(11 * time.Second)
+	c.setFloorCutOff(false)
+	c.RunFor(5 * time.Second)
+	student.failIf(student.state.Lifecycle.HasStarted && student.state.Board.CurrentPage != 1, "the start came first", nil)
+}
