@@ -32,6 +32,8 @@ const (
 	DismissalBanned   = wire.DismissalBanned
 	// DismissalRolledBack follows a restore or a forced recovery of floor control, which may have removed events. Join again.
 	DismissalRolledBack = wire.DismissalRolledBack
+	// DismissalRevoked follows the replacement of the cluster's ticket key. Join again.
+	DismissalRevoked = wire.DismissalRevoked
 )
 
 // Values of EventKind.

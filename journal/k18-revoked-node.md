@@ -16,6 +16,7 @@ gateway, and ends with that entry (`TestProxiedConnectionOfARevokedGatewayCloses
 A model-run reading found that a relay, which holds the ticket key, can forge people's tickets and tokens. Such a connection outlived even the key's retirement,
 because every open connection was renewed with the new key. No node can tell it from a real one. So a reload that removes the key *in use* now ends every person's
 connection and every WHIP and WHEP session, and renews none. A rotation in three reloads never removes that key, and still closes nothing.
+A first version only closed the connections, and an independent, model-run test showed clients waiting for ever. Nodes now send `DismissalRevoked` 2 s earlier.
 Signing tickets by their issuer was rejected: the signature does not fit in an ICE username, and relays must be able to renew any ticket.
 
 Another test of the operator's tools showed that a teacher went on sending audio to a revoked core, if the cluster had no spare. Only nodes closed connections.

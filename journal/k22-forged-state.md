@@ -21,6 +21,11 @@ The board itself still dated from the join. So after 32 MiB of events joiners go
 that nothing was recovered after a rotation of the ticket key. The teacher now loads the whole board again for a newer snapshot: after 16 MiB of events, and when
 the signatures' key changes. A signature's first byte names its key, and each renewal of the ticket brings a snapshot.
 
+An independent, model-run test showed that speakers then waited for that whole board. The newer snapshot now serves as soon as it has its bans and prompts.
+
+**Open.** Pages that the teacher has yet to load again are useless once the old key is retired. The shown page also loads ahead of video, which cost 10 s of a speaker's
+video on 1 Mbit/s. Signing the old pages anew without a transfer was not tried.
+
 **Cost.** 8 bytes for each event toward the teacher, a snapshot a minute, and a SHA-256 of each page that a teacher loads. Signatures have 56 secret bits.
 Joiners wait for the upload of up to 16 MiB of strokes. After `key use`, the teacher needs as long as a joiner to get the board under the new key.
 

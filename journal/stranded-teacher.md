@@ -7,7 +7,7 @@
 | New machines were added, and the old relays and cores drained | A replaced core closed the class without naming its successors, and teachers got no new relays | The core sends the new cores, and drains that class for up to 3 s. Teachers' renewals list relays |
 | The cores' ports were changed, one after the other | Clients got a core's address only with a replacement | Every renewal has the cores' addresses, and a relay gives them to a teacher who searches |
 
-**Rejected.** A new join: the token may have expired, and it could take the class from a later session.
+**Rejected.** Sending a searching teacher the addresses only after a reload: a further test showed that a restarted relay has new ones too. A new join: the token may have expired, and it could take the class from a later session.
 
 **Cost.** About 200 bytes in each person's renewal, once a minute. A notice can list cores with generation 0.
 

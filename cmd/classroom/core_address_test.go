@@ -25,3 +25,19 @@ func TestConnectedTeacherLearnsTheNewAddressOfACore(t *testing.T) {
 	waitUntil(t, "the teacher uses the moved core", func() bool { return requireValue(teacher.GetStatus()).Node == moved.ID })
 	joinClass(t, cluster, "north", auth.RoleStudent, "student").waitForAudio(t, teacherAuthor)
 }
+
+func TestRestartedRelaysGiveATeacherTheNewAddressesOfAllCores(t *testing.T) {
+	_, cluster, _ := startClass(t)
+	nodes := append(cluster.Config.GetNodes(config.RoleCore), cluster.Config.GetNodes(config.RoleRelay)...)
+	for _, node := range nodes {
+		requireSuccess(t, cluster.KillNode(node.ID))
+		if node.Role == config.RoleCore {
+			node.MediaAddress = netip.AddrPortFrom(node.MediaAddress.Addr().Next(), node.MediaAddress.Port())
+		}
+	}
+	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
+	for _, node := range nodes {
+		requireSuccess(t, cluster.StartNode(node.ID))
+	}
+	joinClass(t, cluster, "north", auth.RoleStudent, "student").waitForAudio(t, teacherAuthor)
+}

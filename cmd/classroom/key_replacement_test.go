@@ -28,6 +28,7 @@ func TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne(t *testing.T) {
 	requireSuccess(t, teacher.WaitForPhase(ctx, client.PhaseOnStage))
 	teacher.startPublishing(t, teacherAuthor, synth.GetReferenceMedia().StudentVideo)
 	joinClass(t, cluster, "north", auth.RoleStudent, "admitted").waitForAudio(t, teacherAuthor)
+	revoked.requireDismissal(t, client.DismissalRevoked)
 	revoked.updateRecord(func() {
 		if count := revoked.audioCounts[teacherAuthor]; count > 0 {
 			t.Errorf("a connection of the replaced key got %d audio frames", count)

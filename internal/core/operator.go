@@ -26,3 +26,8 @@ func (c *Core) EndVisits(now timeline.Instant) (hasUnreported bool) {
 	c.server.EndVisits(now)
 	return c.floor.FlushVisits(now)
 }
+
+// DismissRevokedPeople is fanout.Server.DismissRevokedPeople.
+func (c *Core) DismissRevokedPeople(now timeline.Instant, keyGeneration uint32) {
+	c.server.DismissRevokedPeople(now, keyGeneration)
+}

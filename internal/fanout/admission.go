@@ -83,7 +83,8 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 	}
 	s.dismissOlderSessions(now, person, newest)
 	s.announceSession(now, subscriber)
-	if s.Admission.hasReloaded || subscriber.channel.admissionState.generation > 0 {
+	isSearchingTeacher := person.Role == link.RoleTeacher && subscriber.channel.ingest == nil
+	if s.Admission.hasReloaded || state.generation > 0 || isSearchingTeacher {
 		s.queueCoresNotice(subscriber)
 	}
 }

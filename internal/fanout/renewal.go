@@ -36,3 +36,12 @@ func (s *Subscriber) scheduleRenewal(now timeline.Instant) {
 		s.reviewAt = min(s.reviewAt, now.Add(time.Duration(uint32(s.Session.GetConn()))*time.Millisecond%renewalSpread))
 	}
 }
+
+// DismissRevokedPeople dismisses everybody whose Identity.KeyGeneration is below keyGeneration.
+func (s *Server) DismissRevokedPeople(now timeline.Instant, keyGeneration uint32) {
+	for _, subscriber := range s.subscribers {
+		if subscriber.Identity.Role != link.RoleNode && subscriber.Identity.KeyGeneration < keyGeneration {
+			s.Dismiss(now, subscriber, wire.DismissalRevoked)
+		}
+	}
+}

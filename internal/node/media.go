@@ -37,6 +37,7 @@ type mediaMachine[Stats any] interface {
 	HasUnreportedVisits() bool
 	EndVisits(now timeline.Instant) (hasUnreported bool)
 	RenewAll(now timeline.Instant)
+	DismissRevokedPeople(now timeline.Instant, keyGeneration uint32)
 	Inspect(now timeline.Instant, query status.Query) status.Report
 }
 
@@ -117,7 +118,7 @@ func startMediaServer[Stats any](
 		OpenTicket:       p.openTicket,
 		VerifyNode:       p.verifyNode,
 		IsMember:         p.isMember,
-		GetKeyGeneration: p.keyGeneration.Load,
+		GetKeyGeneration: p.minKeyGeneration.Load,
 		Resolve:          p.resolveNode,
 		NewPoller: func() (udp.Poller, error) {
 			poller, err := udp.NewPoller(udp.Options{WakeInterval: wakeInterval})
@@ -138,7 +139,10 @@ func startMediaServer[Stats any](
 	p.handleReload = func(*config.Cluster) {
 		for index, machine := range media.machines {
 			// If the worker's queue is full, the periodic renewal follows within a minute.
-			server.GetEndpoint(index).Post(machine.RenewAll)
+			server.GetEndpoint(index).Post(func(now timeline.Instant) {
+				machine.DismissRevokedPeople(now, p.keyGeneration.Load())
+				machine.RenewAll(now)
+			})
 		}
 	}
 	p.startTask(ctx, server.Run)

@@ -53,8 +53,9 @@ type process struct {
 	handleReload    func(*config.Cluster)
 	reloadCount     atomic.Uint64
 	hasFailedReload atomic.Bool
-	keyGeneration   atomic.Uint32
-	queries         queryService
+	// minKeyGeneration follows keyGeneration after revocationDelay.
+	keyGeneration, minKeyGeneration atomic.Uint32
+	queries                         queryService
 }
 
 // role is a started role as the debug server sees it. Its functions are safe for concurrent use.

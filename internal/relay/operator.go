@@ -39,3 +39,8 @@ func (w *Worker) EndVisits(now timeline.Instant) (hasUnreported bool) {
 	w.server.EndVisits(now)
 	return w.floor.FlushVisits(now)
 }
+
+// DismissRevokedPeople is fanout.Server.DismissRevokedPeople.
+func (w *Worker) DismissRevokedPeople(now timeline.Instant, keyGeneration uint32) {
+	w.server.DismissRevokedPeople(now, keyGeneration)
+}

@@ -48,7 +48,7 @@ func (s *signedSnapshot) addPage(page signedPage) {
 // SignedLog keeps a teacher's snapshots, pages and events as the nodes have signed them, for a core's Restorer.
 type SignedLog struct {
 	// first is the last snapshot with the board. It is nil once its events exceed maxSignedEventsSize. newest is first or a later
-	// one with only the extra pages, and pending a still later one that waits for its pages, or nil.
+	// one with the extra pages, and pending the one that still waits for pages, or nil.
 	first, newest, pending *signedSnapshot
 	// events holds chunks.
 	events     map[class.EventIndex][]byte
@@ -83,6 +83,10 @@ func (l *SignedLog) addChunk(merger *Merger, chunk *wire.Chunk) error {
 		signed.fragment.Data = nil
 		l.first.addPage(signed)
 		l.pending.addPage(signed)
+	}
+	if l.pending != nil && !l.pending.missing.Contains(class.ExclusionsPage) && !l.pending.missing.Contains(class.PromptsPage) {
+		// Speakers and video do not wait for the board.
+		l.newest = l.pending
 	}
 	if l.pending != nil && l.pending.missing.IsEmpty() {
 		l.newest, l.pending = l.pending, nil

@@ -33,6 +33,6 @@ func (l *Loop) isRevoked(c *connection) bool {
 		return false
 	}
 	config := &l.server.config
-	return c.isPerson && config.GetKeyGeneration != nil && config.GetKeyGeneration() != c.keyGeneration ||
+	return c.isPerson && config.GetKeyGeneration != nil && config.GetKeyGeneration() > c.keyGeneration ||
 		c.credential != nil && config.IsMember != nil && !config.IsMember(c.credential.node, c.credential.fingerprint)
 }

@@ -46,7 +46,7 @@ type ServerConfig struct {
 	// IsMember, if set, is asked twice a second about the node of each open connection, which closes on false. Every
 	// worker's goroutine calls it. fingerprint is zero for a gateway that connects with a person's ticket.
 	IsMember func(node link.NodeID, fingerprint [sha256.Size]byte) bool
-	// GetKeyGeneration, if set, is called likewise. A person's connection closes once the result differs from its Identity.KeyGeneration.
+	// GetKeyGeneration, if set, is called likewise. A person's connection closes once the result exceeds its Identity.KeyGeneration.
 	GetKeyGeneration func() uint32
 	// Resolve is needed if the workers dial other nodes. Every worker's goroutine calls it.
 	Resolve Resolver

@@ -18,6 +18,7 @@ var (
 		wire.DismissalRemoved:    "removed",
 		wire.DismissalBanned:     "banned",
 		wire.DismissalRolledBack: "rolledBack",
+		wire.DismissalRevoked:    "revoked",
 	}
 	PhaseNames = []string{
 		participant.PhaseConnecting: "connecting",

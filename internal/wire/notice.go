@@ -18,6 +18,8 @@ const (
 	DismissalBanned
 	// DismissalRolledBack means that the class's log may lack events that the peer holds. Nodes get it too. A person joins again.
 	DismissalRolledBack
+	// DismissalRevoked follows the replacement of the ticket key. A person joins again.
+	DismissalRevoked
 )
 
 // Limits of a notice. Either a ticket or MaxNoticeRelayCount relays fit in MaxBodySize.
@@ -88,7 +90,7 @@ func readEndpoints(r *codec.Reader, maxCount uint64) (endpoints []Endpoint) {
 func DecodeNotice(body []byte) (Notice, error) {
 	r := codec.NewReader(body)
 	notice := Notice{
-		Dismissal: Dismissal(r.ReadUint(uint64(DismissalRolledBack))),
+		Dismissal: Dismissal(r.ReadUint(uint64(DismissalRevoked))),
 		Ticket:    string(r.ReadBytes(maxCredentialSize)), Password: string(r.ReadBytes(maxCredentialSize)),
 	}
 	if notice.Dismissal == DismissalRolledBack {

@@ -190,10 +190,14 @@ func (f *feed) runClient() {
 
 // getEndCause returns why the source has reached client.PhaseEnded.
 func (f *feed) getEndCause() error {
-	if status, _ := f.source.Load().GetStatus(); status.Dismissal == client.DismissalRolledBack {
+	switch status, _ := f.source.Load().GetStatus(); status.Dismissal {
+	case client.DismissalRolledBack:
 		return errRolledBack
+	case client.DismissalRevoked:
+		return errKeyReplaced
+	default:
+		return errClassEnded
 	}
-	return errClassEnded
 }
 
 // statusSource is the part of client.Client that exchangeStatus uses.

@@ -34,7 +34,8 @@ export type EndReason =
   | "replaced"
   | "removed"
   | "banned"
-  | "rolledBack";
+  | "rolledBack"
+  | "revoked";
 
 export type EventKind =
   | "invite"

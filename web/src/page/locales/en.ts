@@ -85,6 +85,8 @@ export const en = {
 
   "ended.classEnded": "The class has ended",
   "ended.classEndedHint": "Thank you for joining.",
+  "ended.revoked": "The class was interrupted",
+  "ended.revokedHint": "The servers' keys were changed, so everybody must join again.",
   "ended.rolledBack": "The class was interrupted",
   "ended.rolledBackHint": "The servers were recovered after a failure. The latest changes to the class may be missing.",
   "ended.replaced": "You joined somewhere else",
