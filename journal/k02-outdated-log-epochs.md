@@ -25,7 +25,8 @@ A class that only the directory had lost went on, unlisted, and no deletion reac
 rollback, gateways now compare each shard's classes with the directory every 10 s. An unknown one gets an ended record, and one whose record has ended is
 ended in its shard (`TestClassThatOnlyTheDirectoryLostEndsOrIsListed`, `TestRollbackOfOneSideEndsOnlyTheClassesThatTheDirectoryDoesNotRun`). Deleting it was
 rejected, because its board and attendance may be whole. Its name and start were only in the directory. An independent, model-run test of this
-found that a deletion which only the shard had lost stayed undone. It is repeated too (`TestDeletionThatOnlyItsShardLostIsRepeated`).
+found that a deletion which only the shard had lost stayed undone. It is repeated too (`TestDeletionThatOnlyItsShardLostIsRepeated`), and one that only
+the directory has lost is recorded again (`TestDeletionThatOnlyTheDirectoryLostIsListed`).
 
 **Cost.** While floor control is down, a join asks every gateway, and takes up to 1 s longer if one is silent.
 

@@ -32,4 +32,4 @@ Later independent, model-run tests found more:
 |---|---|---|---|
 | `status` and `/ready` passed while a replica was 115 MB behind after a partition, so the operator stopped another | Only a start made a replica catch up | A heartbeat names the commit index. A replica that lacks it is catching up | `TestReplicaThatLacksCommittedEntriesIsNotServing` |
 | With the first gateway cut off, `status` said that no group had a quorum | The command took any answer | It then asks the others, and shows the most complete view. So does `student show`. During a real outage that takes longer | `TestCommandsPreferAGatewayThatIsNotCutOff` |
-| The first fix missed a replica behind a slow link | The heartbeats waited behind the entries | The leader names followers that are a second behind, and `status` takes its word. That node's own `/ready` cannot know | `TestLeaderNamesAFollowerWhoseEntriesArriveLate`, `TestProblemsNameAReplicaThatOnlyItsLeaderKnowsToLag` |
+| The first fix missed a replica behind a slow link | The heartbeats waited behind the entries | The leader names followers that are a second behind, and `status` takes its word. It also tells the follower, on the connection for large messages | `TestFollowerLearnsThatItsEntriesArriveLate`, `TestLeaderNamesAFollowerWhoseEntriesArriveLate`, `TestProblemsNameAReplicaThatOnlyItsLeaderKnowsToLag` |

@@ -8,9 +8,10 @@ about 55 elections.
 **Cause.** A response of 1 MiB shared the connection of all heartbeats, and blocked it for 0.8 s. Each new term then started the transfer again.
 
 **Fix.** Responses take the mesh's connection for large messages, where repetitions that wait expire. A transfer continues if the same leader is
-re-elected in the same log epoch. The original case now takes 50 s.
+re-elected in the same log epoch. The original case then took 50 s and 61 MB. A request also keeps the timeout that sufficed for the last,
+which made that 43 s and 53 MB (one run each). The rest of the excess was not traced.
 
-**Cost.** None. Repeated requests still triple the bytes on such a link. Log entries must stay in order, so they can still delay heartbeats:
+**Cost.** None. Log entries must stay in order, so they can still delay heartbeats:
 in an independent, model-run test of the fix, 6 MB of log at 5 Mbit/s took 43 s and 24 MB. It always finished.
 
-**Tests.** `TestTransferDoesNotShareTheConnectionOfHeartbeats`, `TestTransferOutlastsElections`.
+**Tests.** `TestTransferDoesNotShareTheConnectionOfHeartbeats`, `TestTransferOutlastsElections`, `TestSlowTransferRepeatsFewRequests`.

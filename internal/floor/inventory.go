@@ -19,10 +19,12 @@ type InventoryRead struct {
 	After class.ID `cbor:"2,keyasint,omitempty"`
 }
 
-// Inventory lists a shard's classes that are not deleted, in ascending order.
+// Inventory lists a shard's classes in ascending order.
 type Inventory struct {
 	Running []class.ID `cbor:"1,keyasint,omitempty"`
 	Ended   []class.ID `cbor:"2,keyasint,omitempty"`
+	// Deleted is a subset of Ended.
+	Deleted []class.ID `cbor:"3,keyasint,omitempty"`
 }
 
 func (s *Shard) readInventory(after class.ID) *Inventory {
@@ -34,14 +36,17 @@ func (s *Shard) readInventory(after class.ID) *Inventory {
 			inventory.Ended = append(inventory.Ended, id)
 		}
 	}
-	for id, archived := range s.archives {
-		if id > after && archived.firstFile < FirstAuditFile {
+	for id := range s.archives {
+		if id > after {
 			inventory.Ended = append(inventory.Ended, id)
 		}
 	}
 	slices.Sort(inventory.Running)
 	slices.Sort(inventory.Ended)
 	inventory.Ended = inventory.Ended[:min(len(inventory.Ended), InventoryPageLength)]
+	inventory.Deleted = slices.DeleteFunc(slices.Clone(inventory.Ended), func(id class.ID) bool {
+		return s.archives[id].firstFile < FirstAuditFile
+	})
 	return &inventory
 }
 
@@ -60,9 +65,14 @@ func (d *Directory) adoptClasses(entryIndex uint64, shard uint8, inventory *Inve
 			d.version.admitEntry(entryIndex)
 			d.addEntry(directoryEntry{Record: record})
 		}
-		record := d.entries[d.indexByID[id]].Record
-		if record.Route.Shard == shard && (record.IsDeleted || record.Ended && position < len(inventory.Running)) {
-			ended = append(ended, record)
+		_, isDeleted := slices.BinarySearch(inventory.Deleted, id)
+		switch record := &d.entries[d.indexByID[id]].Record; {
+		case record.Route.Shard != shard || isDeleted && record.IsDeleted:
+		case isDeleted:
+			d.version.admitEntry(entryIndex)
+			d.changeRecord(&DirectoryCommand{Operation: DirectoryMarkDeleted, Route: record.Route}, conditions)
+		case record.IsDeleted || record.Ended && position < len(inventory.Running):
+			ended = append(ended, *record)
 		}
 	}
 	return ended[:min(len(ended), EndedPageLength)]

@@ -43,6 +43,8 @@ const (
 	MessageSlideRead MessageKind = 20
 	// MessageCapacity carries the Conditions of a full replica to its peers.
 	MessageCapacity MessageKind = 21
+	// MessageCommit carries a leader's term and commit index to a follower that lags.
+	MessageCommit MessageKind = 22
 	// MessageHostRequest carries, from a gateway to a core, the link.ClassRoute of a class with LifecycleReport.NeedsCore.
 	MessageHostRequest MessageKind = 30
 )

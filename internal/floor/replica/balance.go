@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -36,6 +37,9 @@ func (e *election) balanceLeadership(now timeline.Instant) {
 		follower := e.followers[id]
 		if follower != nil {
 			follower.measureLag(now, progress.Match, g.hardState.GetCommit())
+			if follower.isLagging && now < follower.activeUntil && progress.State != tracker.StateSnapshot {
+				g.sendCommit(link.NodeID(id))
+			}
 		}
 		switch {
 		case follower == nil && isLate:

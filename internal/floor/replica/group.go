@@ -53,8 +53,8 @@ type group struct {
 	proposals    []*raftpb.Entry
 	// matched is the last index that this incarnation has acknowledged, with the term in which it did.
 	matched logPosition
-	// leaderCommit is the index that the leader's last message assumes a current follower to have.
-	leaderCommit uint64
+	// leaderCommit is the leader's term, and the index that its messages assume a current follower to have.
+	leaderCommit logPosition
 	// transferEpochStart is the epoch of the last transfer that began from the empty state, whose parts cannot have diverged.
 	transferEpochStart uint64
 	// candidate is the incarnation of the sender of the MsgVote that is being answered.
@@ -203,6 +203,8 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 		return isPeer && dispatchBody(now, from.Node, message.Body, g.transfer.handleRequest)
 	case floor.MessageCapacity:
 		return isPeer && dispatchBody(now, from.Node, message.Body, g.capacity.handleReport)
+	case floor.MessageCommit:
+		return isPeer && dispatchBody(now, from.Node, message.Body, g.handleCommit)
 	case floor.MessageParts:
 		if isPeer {
 			g.transfer.queueResponse(message.Body)
@@ -253,7 +255,7 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 		g.node.resetGroup(now, g, message.GetTerm())
 		return true
 	}
-	g.recordLeaderCommit(message)
+	g.recordLeaderCommit(now, peer, message)
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !g.recovery.canSupport(logPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}) {

@@ -109,3 +109,22 @@ func TestDeletionThatOnlyItsShardLostIsRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionThatOnlyTheDirectoryLostIsListed(t *testing.T) {
+	t.Parallel()
+	c, g := newSplitCluster(t)
+	_, err := g.createClass("physics")
+	requireSuccess(t, err)
+	_, err = g.runByName(g.EndClass, "physics")
+	requireSuccess(t, err)
+	backup := c.takeBackup(directoryNode)
+	g.requireDeletion(t, "physics")
+	c.restoreNodes(backup, directoryNode)
+	for range 5 {
+		c.kernel.RunFor(time.Second)
+		g.listClasses()
+	}
+	if record, err := g.runByName(g.LookupClass, "physics"); err != nil || !record.IsDeleted {
+		t.Errorf("record = %+v and error = %v, expected a deleted class", record, err)
+	}
+}

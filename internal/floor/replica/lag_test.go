@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func TestReplicaThatLacksCommittedEntriesIsNotServing(t *testing.T) {
@@ -43,6 +44,35 @@ func TestLeaderNamesAFollowerWhoseEntriesArriveLate(t *testing.T) {
 			c.kernel.RunFor(100 * time.Millisecond)
 			if lagging := c.getShardStatus(1).LaggingFollowers; step >= 60 && (len(lagging) > 0) != (delay > maxFollowerLag) {
 				t.Fatalf("with a delay of %v, the lagging followers are %v", delay, lagging)
+			}
+		}
+	}
+}
+
+// overtakingMesh delivers bulk messages at once, whatever the delay of the others.
+type overtakingMesh struct{ faultyMesh }
+
+func (m overtakingMesh) SendBulk(to link.Address, message []byte) {
+	receiver := m.cluster.receivers[to.Node]
+	m.cluster.kernel.Schedule(m.cluster.kernel.GetTime(), func() {
+		receiver.host.Call(func(now timeline.Instant) { receiver.handler.HandleMessage(now, link.Address{Node: m.id}, message) })
+	})
+}
+
+func TestFollowerLearnsThatItsEntriesArriveLate(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 41, 3, 0)
+	c.nodes[1].mesh = overtakingMesh{faultyMesh{c, c.receivers[1].host, 1}}
+	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	for _, test := range []struct {
+		delay    time.Duration
+		expected State
+	}{{2 * maxFollowerLag, StateLagging}, {oneWayDelay, StateServing}} {
+		c.kernel.GetNodePath(1, 3).SetParams(c.kernel.GetTime(), netem.Params{Delay: test.delay})
+		for step := range 100 {
+			teacher.requireAccepted(class.Request{Kind: class.RequestListHands})
+			if c.kernel.RunFor(100 * time.Millisecond); step >= 60 && c.getShardStatus(3).State != test.expected {
+				t.Fatalf("with a delay of %v, the status is %+v", test.delay, c.getShardStatus(3))
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // State is a replica's ability to take part in its group.
@@ -66,10 +67,25 @@ func (s *GroupStatus) DescribeState() string {
 }
 
 // recordLeaderCommit takes each Raft message of a peer. A follower that keeps up receives an entry before any news of its commit.
-func (g *group) recordLeaderCommit(message *raftpb.Message) {
+func (g *group) recordLeaderCommit(now timeline.Instant, peer link.NodeID, message *raftpb.Message) {
 	if kind := message.GetType(); message.GetTerm() >= g.hardState.GetTerm() &&
 		(kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap) {
-		g.leaderCommit = max(message.GetCommit(), message.GetIndex(), message.GetSnapshot().GetMetadata().GetIndex())
+		index := max(message.GetCommit(), message.GetIndex(), message.GetSnapshot().GetMetadata().GetIndex())
+		g.handleCommit(now, peer, &logPosition{Term: message.GetTerm(), Index: index})
+	}
+}
+
+func (g *group) handleCommit(_ timeline.Instant, _ link.NodeID, commit *logPosition) {
+	if comparePositions(*commit, g.leaderCommit) > 0 {
+		g.leaderCommit = *commit
+	}
+}
+
+// sendCommit overtakes the entries that are queued for a follower, behind which its heartbeats wait.
+func (g *group) sendCommit(follower link.NodeID) {
+	if mesh, hasBulk := g.node.mesh.(link.BulkMesh); hasBulk {
+		commit := logPosition{Term: g.hardState.GetTerm(), Index: g.hardState.GetCommit()}
+		mesh.SendBulk(link.Address{Node: follower}, floor.EncodeMessage(floor.MessageCommit, g.id, &commit))
 	}
 }
 
@@ -86,7 +102,7 @@ func (g *group) getStatus() GroupStatus {
 	switch r := &g.recovery; {
 	case g.node.isStalled:
 		status.State, status.Leader, status.IsLeader = StateDiskStalled, 0, false
-	case r.isCaughtUp && status.Leader != 0 && !status.IsLeader && g.lastPosition.Index < g.leaderCommit:
+	case r.isCaughtUp && status.Leader != 0 && g.leaderCommit.Term == status.Term && g.lastPosition.Index < g.leaderCommit.Index:
 		status.State = StateLagging
 	case r.isCaughtUp:
 	case r.awaitsClocks && status.Leader == 0:

@@ -223,7 +223,8 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 		}
 	}
 	t.request = t.newNextRequest(response.NextKey)
-	t.nextRequest, t.timeout = timeline.Never, partTimeout
+	// The next request starts with the timeout that has sufficed for this one.
+	t.nextRequest, t.timeout = timeline.Never, max(t.timeout/2, partTimeout)
 	offer, isComplete := t.offer, len(t.staged) == 0 && !t.hasMoreParts
 	g.runAfterFileChanges(func(now timeline.Instant) {
 		switch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -57,5 +58,20 @@ func TestTransferDoesNotShareTheConnectionOfHeartbeats(t *testing.T) {
 	c.setIsolated(3, false, false)
 	if c.requireEqualReplicas(); mesh.orderedSize > 0 || mesh.bulkSize < chunkBatchSize {
 		t.Errorf("the transfer has sent %d ordered bytes and %d others", mesh.orderedSize, mesh.bulkSize)
+	}
+}
+
+func TestSlowTransferRepeatsFewRequests(t *testing.T) {
+	t.Parallel()
+	const classCount = 10
+	c := newTestCluster(t, 42, 3, 1)
+	mesh := &countingBulkMesh{Mesh: c.nodes[1].mesh}
+	c.nodes[1].mesh = mesh
+	c.setIsolated(3, true, true)
+	c.addLargeClasses(classCount)
+	c.kernel.GetNodePath(1, 3).SetParams(c.kernel.GetTime(), netem.Params{Delay: partTimeout * 3 / 2})
+	c.setIsolated(3, false, false)
+	if c.requireEqualReplicas(); mesh.bulkSize > classCount*chunkBatchSize*3/2 {
+		t.Errorf("the transfer of %d MiB has sent %d bytes", classCount, mesh.bulkSize)
 	}
 }
