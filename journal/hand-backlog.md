@@ -9,3 +9,6 @@
 **Fix.** A tap that has been repeated waits while a later one is unanswered, and shares its acceptance. After a refusal it resumes, because it may have taken effect.
 
 **Tests.** `TestBacklogOfHandChangesIsAcceptedAfterAFailover`, `TestSupersededHandChangeResumesAfterARefusal`.
+
+**Still open.** In the swarm's seed 71200166 at intensity 5, over 30 first transmissions reach the relay at once after a partition of the cores, and the last
+are refused. No fix was tried (`TestKnownMisses/K45`).
