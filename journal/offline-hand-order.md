@@ -7,6 +7,7 @@
 **Fix.** A raise names the last unanswered lowering in `After`, and floor control applies that first unless it already has. Ordering all changes of a hand
 would have made each wait for a backlog that exceeds the student's rate.
 
-**Cost.** A rule of format 5. The raise moves the hand to the end even if a node then refuses the lowering.
+**Cost.** A rule of format 5. A lowering that a raise names is repeated if a node refuses it for the student's rate. The first fix reported that refusal, and an
+independent, model-run test of it saw the refused lowering take effect.
 
-**Test.** `TestHandThatIsLoweredAndRaisedOfflineQueuesAgain`.
+**Tests.** `TestHandThatIsLoweredAndRaisedOfflineQueuesAgain`, `TestLoweringThatARaiseCarriesOutIsNotReportedAsRefused`.

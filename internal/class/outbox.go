@@ -67,6 +67,8 @@ type outboxEntry struct {
 	replaced []uint32
 	// isSuperseded suspends the repetitions of a change of the hand while a later one is unanswered.
 	isSuperseded bool
+	// isNamedByRaise is set once a later raise can carry out the lowering that this entry is or stands for.
+	isNamedByRaise bool
 }
 
 // Add validates request, copies it, makes it due at now and returns its sequence.
@@ -81,7 +83,7 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	request.Board.Points, request.Quiz = slices.Clone(request.Board.Points), request.Quiz.Clone()
 	o.lastSequence = request.Sequence
 	if request.Kind == RequestRaiseHand {
-		request.After = o.findUnansweredLowering()
+		request.After = o.nameUnansweredLowering()
 	}
 	replaced := o.removeUnsentHands(now, request.Kind)
 	for i := range o.entries {
@@ -103,13 +105,18 @@ func (o *Outbox) ReserveSequence() uint32 {
 
 func isHandChange(kind RequestKind) bool { return kind == RequestRaiseHand || kind == RequestLowerHand }
 
-// findUnansweredLowering returns the sequence of the last RequestLowerHand that may not have taken effect, or 0.
-func (o *Outbox) findUnansweredLowering() (sequence uint32) {
+// nameUnansweredLowering returns the sequence of the last RequestLowerHand that may not have taken effect, or 0.
+func (o *Outbox) nameUnansweredLowering() (sequence uint32) {
 	for i := range o.entries {
 		if request := &o.entries[i].request; request.Kind == RequestLowerHand {
 			sequence = request.Sequence
 		} else if request.Kind == RequestRaiseHand {
 			sequence = max(sequence, request.After)
+		}
+	}
+	for i := range o.entries {
+		if entry := &o.entries[i]; entry.request.Sequence == sequence || slices.Contains(entry.replaced, sequence) {
+			entry.isNamedByRaise = true
 		}
 	}
 	return sequence
@@ -233,8 +240,8 @@ func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {
 		isNew, entry.isPending = !entry.isPending, true
 		return isNew
 	}
-	if answer.Refusal.IsLocal() && answer.Attempt+1 != entry.transmissionCount {
-		// A later attempt may reach the log through another node, so the outcome is still unknown.
+	if answer.Refusal.IsLocal() && (answer.Attempt+1 != entry.transmissionCount || entry.isNamedByRaise) {
+		// The raise, or a later attempt through another node, may reach the log, so the outcome is still unknown.
 		return false
 	}
 	o.getBudget(entry).credit(2 * entry.size)
