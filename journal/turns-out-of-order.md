@@ -10,8 +10,10 @@ likely cause of that run, not a proved one. A unit test shows the same symptom.
 **Another guess,** not tested: a publisher whose clock steps back. A core refuses frames from over 100 ms in its future, so those frames would also
 have to be 400 ms late.
 
-**Fix.** A voice waits until the same person's earlier grant has played or expired.
+**Fix.** A voice waits for the queued frames of the same person's earlier grant. Those that arrive after it has begun are discarded.
+The first fix also waited for frames that might still come. An independent, model-run test of it saw a new turn lag by 970 ms on perfect links, because
+they had never been sent. The test now limits that delay, and so no longer expects frames that are 620 ms late to play.
 
-**Cost.** If the earlier frames never come, the new turn starts up to 975 ms after that release, and catches up.
+**Cost.** A turn's last frames are lost if their repair comes after the same student's next turn has begun.
 
 **Test.** `TestSpeakersGrantsPlayInOrderAcrossSlots`.

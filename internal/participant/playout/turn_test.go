@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ func TestSpeakersGrantsPlayInOrderAcrossSlots(t *testing.T) {
 	for _, test := range []struct {
 		transit       time.Duration
 		expectedCount int
-	}{{620 * time.Millisecond, releaseIndex}, {time.Minute, lateIndex}} {
+	}{{200 * time.Millisecond, releaseIndex}, {620 * time.Millisecond, lateIndex}, {time.Minute, lateIndex}} {
 		var arrivals []arrival
 		for _, event := range []*class.Event{
 			{Index: 1, Stamp: getCapture(0), Kind: class.EventGrant, Slot: 1, User: "speaker"},
@@ -44,6 +45,9 @@ func TestSpeakersGrantsPlayInOrderAcrossSlots(t *testing.T) {
 		first, second := output.heard[1], output.heard[2]
 		if len(first) != test.expectedCount || len(second) != frameCount-regrantIndex {
 			t.Fatalf("transit %v: %d and %d frames played", test.transit, len(first), len(second))
+		}
+		if delay := slices.Max(output.delays[2]); delay > 300*time.Millisecond {
+			t.Errorf("transit %v: the second grant has a delay of %v, expected at most 300 ms", test.transit, delay)
 		}
 		last := len(first) - 1
 		if overlap := first[last].Capture.Add(output.delays[1][last]).Sub(second[0].Capture.Add(output.delays[2][0])); overlap > 0 {

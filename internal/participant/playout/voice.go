@@ -232,11 +232,11 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 			return
 		}
 		decision := p.gate.admitDueAudio(now, frame)
-		if decision == admissionWait || decision == admissionPlay && p.expectsEarlierGrant(frame, oldest) {
+		if decision == admissionWait || decision == admissionPlay && p.hasQueuedEarlierGrant(frame) {
 			p.moveVoice(v, voiceWaiting, frame.Capture)
 			return
 		}
-		isPlayed := decision == admissionPlay && frame.Capture > v.lastCapture
+		isPlayed := decision == admissionPlay && frame.Capture > v.lastCapture && !p.hasPlayedLaterGrant(frame)
 		if isPlayed {
 			p.moveVoice(v, voicePlaying, reach)
 			p.output.PlayAudio(now, frame, v.rate)
@@ -250,21 +250,6 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 	} else {
 		v.state, v.position, v.rate = voiceIdle, min(p.lead.position, p.classNow.Add(-p.goal.Ceiling)), p.lead.rate
 	}
-}
-
-// expectsEarlierGrant reports whether the speaker of frame had another slot before, whose last frames can still play. Voices
-// stall independently, so those words would otherwise follow the newer ones.
-func (p *Player) expectsEarlierGrant(frame *wire.Frame, oldest timeline.ClassTime) bool {
-	speaker := p.gate.getHolder(frame).User
-	for slot := range p.voices {
-		v, released := &p.voices[slot], &p.gate.released[slot]
-		isUnfinished := released.end > max(v.getEnd(), oldest.Add(-expiryTolerance)) && v.lastStream.Grant == released.holder.Grant
-		isEarlier := released.holder.User == speaker && released.holder.Grant < frame.Stream.Grant
-		if isUnfinished && isEarlier && class.Slot(slot) != frame.Stream.Slot {
-			return true
-		}
-	}
-	return false
 }
 
 // expectsAudio reports whether the voice of slot, which has no frame, may go on with one that is not before oldest.
