@@ -104,7 +104,7 @@ func isRecent(now, observedAt timeline.Instant) bool {
 
 // needsStart does not wait for class.EventSchedule, because the teacher's audio would not either.
 func (p *Participant) needsStart() bool {
-	required := wire.StartAfterPageTurn
+	required := wire.StartAfterBoardChange
 	if p.isTeacher() && !p.evidence.hasRequestedStart {
 		required = wire.StartUnconditional
 	}
@@ -124,12 +124,12 @@ func (p *Participant) attestStart(now timeline.Instant) {
 		start.Epoch, start.Session = epoch, own
 	}
 	lacksQuorum := p.upstream.Merger.GetNextEvent() == 0 || isRecent(now, e.heartbeatAt) && !isRecent(now, e.quorumAt)
-	// Only its own session knows whether a page turn has been answered.
-	mayReplace := own == start.Session || own > start.Session && start.Kind != wire.StartAfterPageTurn
+	// Only its own session knows whether that change has been answered.
+	mayReplace := own == start.Session || own > start.Session && start.Kind != wire.StartAfterBoardChange
 	if e.lifecycle.HasStarted || e.hasRequestedStart && lacksQuorum && mayReplace {
 		start.Kind, start.Session = wire.StartUnconditional, own
-		if !e.lifecycle.HasStarted && p.outbox.HasPageTurnBeforeStart() {
-			start.Kind = wire.StartAfterPageTurn
+		if !e.lifecycle.HasStarted && p.outbox.HasBoardChangeBeforeStart() {
+			start.Kind = wire.StartAfterBoardChange
 		}
 	}
 	if start.Kind != wire.StartAbsent {

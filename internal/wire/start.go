@@ -14,8 +14,8 @@ type StartKind uint32
 const (
 	// StartAbsent states that the class had not started when Session took Epoch, and so voids the start of a replaced session.
 	StartAbsent StartKind = iota
-	// StartAfterPageTurn follows an unanswered page turn, perhaps away from a secret slide. Only its own session can commit it.
-	StartAfterPageTurn
+	// StartAfterBoardChange follows an unanswered page turn or erasure. Only its own session can commit it.
+	StartAfterBoardChange
 	// StartUnconditional may be committed by a core.
 	StartUnconditional
 	startKindCount

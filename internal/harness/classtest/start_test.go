@@ -79,7 +79,8 @@ func TestStartAfterABoardChangeWithoutAQuorumSurvivesAReload(t *testing.T) {
 	teacher, student := c.joinScheduledClass(link.RoleTeacher, "teacher"), c.joinScheduledClass(link.RoleStudent, "student")
 	c.RunFor(3 * time.Second)
 	c.setFloorCutOff(true)
-	teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardClear}})
+	stroke := class.BoardOperation{Kind: class.BoardDraw, StrokeID: 1, Points: make([]class.Point, 1)}
+	teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: stroke})
 	teacher.submitRequest(class.Request{Kind: class.RequestStart})
 	c.RunFor(3 * time.Second)
 	teacher.process.Kill()
