@@ -14,3 +14,13 @@ Found by an independent, model-run review of the checks. Most of these exemption
 the simulator's tests and swarm seeds 61000000 to 61000799 pass.
 
 **Cost.** A user's scenario that relied on one of them now fails.
+
+**The others.** A second independent, model-run review judged them against the targets, by reading.
+
+| Verdict | Exemption |
+|---|---|
+| Granted by the targets | Any fault explains an epoch. Restamped events. The converged delay of 650 ms. Insufficient rows. A cold cohort is owed only audio. Pooled final video |
+| The strict form would fail a correct system | Holes in the play rate. A hand during an unanswered invitation. A leaving client. A phone's one rise in delay. T19's shares just after a fault. A tap that reached no node before the reveal |
+| Still an excuse, in the checker | A refused answer while only the teacher's link is down. A released speaker's 1.5 s without any fault. Links with over 120 ms. T2, T3 and T8 in the last 7 s of T15's window |
+| Still an excuse, in the swarm | No floor kill is combined with a restart. Cases with one fault ignore T11 to T15. Requests that a client rejects |
+| Still an excuse, in `promises/` | Bans, answers, stage delay, hands and joins are spared for everybody throughout a fault, and lossy students are not timed |
