@@ -1,0 +1,44 @@
+package classtest
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestTeachersAbsenceWithoutAQuorumIsNotAttended(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	c.joinStudents(1, cleanLink)
+	c.setFloorCutOff(true)
+	teacher.process.Kill()
+	c.RunFor(25 * time.Second)
+	c.setFloorCutOff(false)
+	c.RunFor(3 * time.Second)
+	var err error
+	if attended := c.readAttendancePage().Students[0].Attended; attended > 10*time.Second {
+		err = fmt.Errorf("the student has attended %v, expected at most 10 s", attended)
+	}
+	knownbug.ExpectFailure(t, "K32", err)
+}
+
+func TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.setFloorCutOff(true)
+	teacher := c.joinScheduledClass(link.RoleTeacher, "teacher")
+	teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: 1}})
+	teacher.submitRequest(class.Request{Kind: class.RequestStart})
+	c.RunFor(4 * time.Second)
+	teacher.process.Kill()
+	teacher = c.joinScheduledClass(link.RoleTeacher, "teacher")
+	c.RunFor(4 * time.Second)
+	var err error
+	if teacher.GetStatus(teacher.host.GetInstant()).Lifecycle.NeedsStart {
+		err = errors.New("the teacher has to start the class again")
+	}
+	knownbug.ExpectFailure(t, "K62", err)
+}
