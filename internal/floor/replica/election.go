@@ -82,6 +82,8 @@ type followerState struct {
 	appendedAt timeline.Instant
 	// hasAccepted is set if the follower has accepted the last append that it answered.
 	hasAccepted bool
+	// largeAppendIndex precedes the entries of the last append above maxRepeatedAppendSize, and is 0 if they were lost.
+	largeAppendIndex uint64
 }
 
 func (e *election) getDeadline() timeline.Instant {
@@ -201,7 +203,7 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 			follower := e.followers[message.GetFrom()]
 			follower.activeUntil, follower.unansweredTicks = now.Add(quorumTimeout), 0
 			if message.GetType() == raftpb.MsgAppResp {
-				follower.hasAccepted = !message.GetReject()
+				follower.observeAppendResponse(message)
 			}
 			if message.GetReject() {
 				e.observeRejection(now, message)

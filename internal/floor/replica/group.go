@@ -405,6 +405,10 @@ func (g *group) prepareSend(now timeline.Instant, message *raftpb.Message) {
 			// Raft caps Commit at the follower's progress, and does not read this field. recordLeaderCommit does.
 			message.Index = &commit
 		}
+	case raftpb.MsgApp:
+		if g.election.isLeader {
+			g.election.followers[message.GetTo()].omitRepeatedEntries(message)
+		}
 	case raftpb.MsgSnap:
 		g.election.observeOffer(now, message.GetTo())
 	default:
