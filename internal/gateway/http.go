@@ -46,6 +46,10 @@ func refuseUncleanPath(_ context.Context, request *http.Request) (any, error) {
 		`path %q has an empty segment, "." or "..", expected a name or an ID, with such dots as %%2E`, request.URL.EscapedPath())
 }
 
+func refuseUnknownOperation(_ context.Context, request *http.Request) (any, error) {
+	return nil, newError(http.StatusNotFound, api.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
+}
+
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	writer := pacedWriter{w, g.replyTimeout}
@@ -91,11 +95,10 @@ func (g *Gateway) newMux() *http.ServeMux {
 			w.WriteHeader(http.StatusNoContent)
 		})
 	}
-	mux.Handle("/v1/", g.encodeReply(func(_ context.Context, request *http.Request) (any, error) {
-		return nil, newError(http.StatusNotFound, api.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
-	}))
+	mux.Handle("/v1/", g.encodeReply(refuseUnknownOperation))
 	for pattern, handler := range g.getOperations() {
 		mux.Handle(pattern, g.encodeReply(handler))
+		g.handleSlashUser(mux, pattern, handler)
 	}
 	return mux
 }

@@ -32,7 +32,7 @@ func TestUserIDStaysOneSegmentOfThePath(t *testing.T) {
 	server := httptest.NewServer(g)
 	defer server.Close()
 	client := api.Client{GatewayURL: server.URL, AdminToken: f.api.AdminToken}
-	for _, user := range []class.UserID{".", "..", "../..", "a.b"} {
+	for _, user := range []class.UserID{".", "..", "../..", "a.b", "/", "//", "%2F"} {
 		errs := []error{client.RemoveStudent(t.Context(), "physics", user), client.UnbanStudent(t.Context(), "physics", user)}
 		if !slices.Equal(errs, []error{nil, nil}) || len(users) != 2 || [2]class.UserID{<-users, <-users} != [2]class.UserID{user, user} {
 			t.Fatalf("the removal and the unban of %q did not reach that student: %v", user, errs)
@@ -44,5 +44,14 @@ func TestUserIDStaysOneSegmentOfThePath(t *testing.T) {
 		if response.Code != http.StatusBadRequest {
 			t.Errorf("suffix %q has status %d, expected 400", suffix, response.Code)
 		}
+	}
+}
+
+func TestPathWithoutAUserIDNamesNoStudent(t *testing.T) {
+	f, response := newFixture(t), httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodDelete, "/v1/classes/physics/people/", nil)
+	request.Header.Set("Authorization", "Bearer "+f.api.AdminToken)
+	if f.ServeHTTP(response, request); response.Code != http.StatusNotFound {
+		t.Errorf("status = %d, expected 404", response.Code)
 	}
 }
