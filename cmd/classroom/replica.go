@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/parser"
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
@@ -216,11 +215,20 @@ func (c *replaceCommand) Run() error {
 		fields["debug_address"] = address.String()
 		fmt.Printf("On %s the port of debug_address %s is in use, so %s gets %s.\n", c.Machine, target.DebugAddress, target.Name, address)
 	}
+	// A new fingerprint revokes the key that the old machine holds.
+	writeKeyFile, err := cluster.ReissueCertificate(target)
+	if err != nil {
+		return err
+	}
+	fields["fingerprint"] = target.Fingerprint.String()
 	if err := replaceNodeFields(c.Config, index, fields); err != nil {
 		return err
 	}
-	fmt.Printf("Updated %s. Copy it to every machine and send SIGHUP to every node. Then run `classroom floor %s` on %s.\n", c.Config,
-		target.Name, c.Machine)
+	if err := writeKeyFile(); err != nil {
+		return fmt.Errorf("repeat the command, because the new key of %s was not stored: %w", target.Name, err)
+	}
+	fmt.Printf("Updated %s and the node's key. Export them to the machines, and send SIGHUP to every node. "+
+		"Then run `classroom floor %s` on %s.\n", c.Config, target.Name, c.Machine)
 	return nil
 }
 
@@ -243,7 +251,7 @@ func findFreeDebugAddress(cluster *config.Cluster, moved *config.Node, machine s
 // replaceNodeFields sets the non-empty fields of a node. It keeps the rest of the file, with its comments
 // and relative paths, and changes nothing if the result is invalid.
 func replaceNodeFields(path string, nodeIndex int, fields map[string]string) error {
-	document, err := parser.ParseFile(path, parser.ParseComments)
+	document, err := config.ParseDocument(path)
 	if err != nil {
 		return err
 	}

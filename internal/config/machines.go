@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
 
 	"zuhra.academy/classroom/internal/auth"
@@ -92,12 +93,17 @@ func (c *Cluster) newNode(lastID link.NodeID, machine Machine, role Role, firstP
 	return node, nil
 }
 
-func appendNodes(path string, nodes []Node) ([]byte, error) {
+// ParseDocument returns the cluster file at path with its comments, for a command to edit.
+func ParseDocument(path string) (*ast.File, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	document, err := parser.ParseBytes([]byte(invisibleCharacters.Replace(string(data))), parser.ParseComments)
+	return parser.ParseBytes([]byte(invisibleCharacters.Replace(string(data))), parser.ParseComments)
+}
+
+func appendNodes(path string, nodes []Node) ([]byte, error) {
+	document, err := ParseDocument(path)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +124,16 @@ func (c *Cluster) loadAuthority() (tls.Certificate, error) {
 		return tls.Certificate{}, err
 	}
 	return tls.X509KeyPair(certificate, key)
+}
+
+// ReissueCertificate sets the fingerprint of node to that of a new certificate. writeKeyFile stores it in place of the old one.
+func (c *Cluster) ReissueCertificate(node *Node) (writeKeyFile func() error, err error) {
+	authority, err := c.loadAuthority()
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate authority: %w", err)
+	}
+	content, err := issueNodeFile(authority, node)
+	return func() error { return ReplaceFile(c.getSecretPath(node.Name+nodeFileExtension), content, 0o600) }, err
 }
 
 // issueNodeFile returns a new certificate and key for node, and sets its fingerprint.

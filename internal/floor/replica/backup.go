@@ -34,15 +34,18 @@ type storedPair struct {
 	Value []byte `cbor:"2,keyasint"`
 }
 
-// WriteBackup writes a consistent copy of the store while the node runs. It is safe for concurrent use.
+// WriteBackup writes a consistent copy of the store while the node runs, which is stale unless WaitUntilCurrent precedes it.
+// It is safe for concurrent use.
 func (s *Server) WriteBackup(output io.Writer) error {
 	s.diskMutex.RLock()
 	defer s.diskMutex.RUnlock()
 	if s.isClosed {
 		return errStopped
 	}
-	if err := s.checkServing(); err != nil {
-		return err
+	for _, status := range s.GetStatus() {
+		if status.HasLostData {
+			return fmt.Errorf("the replica of group %d has lost its data: %s", status.Group, status.DescribeState())
+		}
 	}
 	return writeBackup(output, s.disk)
 }

@@ -38,6 +38,8 @@ type GroupStatus struct {
 	WaitingFor []link.NodeID
 	// LaggingFollowers is set by a leader.
 	LaggingFollowers []link.NodeID
+	// HasLostData is set until a replica with an empty or replaced store has caught up.
+	HasLostData bool
 	// Leader is 0 while the replica knows of none.
 	Leader                            link.NodeID
 	IsLeader                          bool
@@ -93,6 +95,7 @@ func (g *group) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: g.id, State: StateServing, Leader: link.NodeID(g.raft.BasicStatus().Lead), IsLeader: g.election.isLeader,
 		Term: g.hardState.GetTerm(), AppliedIndex: g.appliedIndex, SnapshotIndex: g.snapshots.metadata.GetIndex(),
+		HasLostData: g.recovery.hasLostData || !g.recovery.isCaughtUp && g.lastPosition == initialPosition,
 	}
 	for _, peer := range g.peers {
 		if status.IsLeader && g.election.followers[uint64(peer)].isLagging {
