@@ -126,6 +126,8 @@ type DirectoryResult struct {
 	IsConflict bool `cbor:"3,keyasint,omitempty"`
 	// IsFull reports that Conditions refused a creation.
 	IsFull bool `cbor:"4,keyasint,omitempty"`
+	// IsBeforeUnknown reports that no class has the ID in EndedQuery.Before.
+	IsBeforeUnknown bool `cbor:"161,keyasint,omitempty"`
 	// Digest identifies the content of a DirectoryList. Unlike a counter, it stays right after the restore of a backup.
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
 	// SessionTime is the highest of all commands, so that session numbers grow across a restart with an earlier wall clock.
@@ -204,7 +206,7 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(RulesOfFormat4) {
 			d.startUndatedRetentions(entryIndex, max(conditions.UnixSeconds, conditions.getRetentionStart()))
 		}
-		result.Records = d.listEndedClasses(&command.Ended)
+		result.Records, result.IsBeforeUnknown = d.listEndedClasses(&command.Ended)
 	case DirectoryEnd, DirectoryChangeCores, DirectoryMarkDeleted, DirectoryPrepareEnd, DirectoryPrepareDeletion:
 		d.version.admitEntry(entryIndex)
 		result.Records = d.changeRecord(&command, conditions)
@@ -248,17 +250,19 @@ func (d *Directory) startUndatedRetentions(entryIndex uint64, unixSeconds uint32
 	}
 }
 
-func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord) {
+func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord, isBeforeUnknown bool) {
 	end, isFound := d.indexByID[query.Before]
-	if !isFound {
+	if query.Before == 0 {
 		end = len(d.entries)
+	} else if !isFound {
+		return nil, true
 	}
 	for index := end - 1; index >= 0 && len(records) < EndedPageLength; index-- {
 		if record := &d.entries[index].Record; query.matches(record) {
 			records = append(records, *record)
 		}
 	}
-	return records
+	return records, false
 }
 
 func (d *Directory) changeRecord(command *DirectoryCommand, conditions Conditions) []ClassRecord {

@@ -47,7 +47,9 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 		ctx,
 		floor.EndedQuery{Name: request.URL.Query().Get("name"), Before: class.ID(before)},
 	)
-	if err != nil {
+	if errors.Is(err, floorclient.ErrClassNotFound) {
+		return nil, newError(http.StatusNotFound, api.CodeNotFound, `parameter "before" is %d, but no class has that ID`, before)
+	} else if err != nil {
 		return nil, newUnavailableError(err)
 	}
 	page := api.EndedClassPage{Classes: make([]api.EndedClass, len(records))}

@@ -60,6 +60,9 @@ func (d *Directory) MergeSessionTime(sessionTime time.Duration) time.Duration {
 func (d *Directory) ListEndedClasses(now timeline.Instant, query floor.EndedQuery, done func([]floor.ClassRecord, error)) {
 	command := floor.DirectoryCommand{Operation: floor.DirectoryListEnded, Ended: query}
 	d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, listErr error) {
+		if result.IsBeforeUnknown {
+			listErr = ErrClassNotFound
+		}
 		d.completeChanges(now, result.Records, func(err error) { done(result.Records, cmp.Or(listErr, err)) })
 	})
 }
