@@ -77,6 +77,16 @@ func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logg
 	}
 }
 
+// LacksKeySet reports whether the provider has a KeySetURL of which no fetch has succeeded.
+func (v *TokenVerifier) LacksKeySet() bool {
+	provider := v.provider.Load()
+	if provider == nil || provider.keys == nil {
+		return false
+	}
+	keys, err := provider.keys.storage.KeyReadAll(context.Background())
+	return err != nil || len(keys) == 0
+}
+
 // Verify checks the algorithm, signature, expiry and claims of token and, unless the cluster has signed it, its
 // audience and issuer.
 func (v *TokenVerifier) Verify(ctx context.Context, token string, now time.Time) (Claims, error) {

@@ -161,7 +161,7 @@ paths:
   /v1/ended-classes:
     parameters:
       - {name: name, in: query, description: Selects the classes with this name, schema: {type: string}}
-      - {name: before, in: query, description: Selects the classes that were created before the one with this ID, schema: {type: integer}}
+      - {name: before, in: query, description: Selects the classes that were created before the existing one with this ID, schema: {type: integer}}
     get:
       operationId: listEndedClasses
       summary: List up to 100 ended classes, the newest first
@@ -434,6 +434,7 @@ components:
         cpu_cores: {type: number}
         sent_mbps: {type: number}
         has_failed_reload: {type: boolean}
+        credential_problems: {type: array, items: {type: string}}
         reaches_no_core: {type: boolean, description: A relay without a class can connect to no core}
         full_resource: {type: string, enum: [memory, disk]}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}

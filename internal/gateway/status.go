@@ -166,6 +166,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		if report.WHEPRefusal != "" {
 			addProblem("%s takes no more WHEP viewers: %s", node.Name, report.WHEPRefusal)
 		}
+		for _, problem := range report.CredentialProblems {
+			addProblem("on %s, %s", node.Name, problem)
+		}
 		if report.HasFailedReload {
 			addProblem("%s could not reload its configuration; its log has the cause", node.Name)
 		}

@@ -184,6 +184,7 @@ func (p *process) fillReport(ctx context.Context, started role, query status.Que
 	report.Version, report.IsReady, report.IsDraining = GetVersion(), started.isReady(), p.queries.isDraining.Load()
 	report.HasFailedReload, report.Configuration = p.hasFailedReload.Load(), p.settings.Load().digest
 	report.TokenKeys, report.ExpiryUnixSeconds = p.settings.Load().tokenKeyDigest, p.getCluster().GetExpiryUnixSeconds(time.Now())
+	report.CredentialProblems = p.findCredentialProblems(time.Now())
 	if p.secrets.Tickets != nil {
 		report.TicketKeys = fmt.Sprintf("%x", p.secrets.Tickets.GetKeyIDs())
 	}

@@ -138,6 +138,8 @@ type Report struct {
 	SentMbps float64 `json:"sent_mbps"`
 	// HasFailedReload reports that the node runs with older files than the operator gave it.
 	HasFailedReload bool `json:"has_failed_reload"`
+	// CredentialProblems describes a gateway's invalid tls_certificate, and its lack of the sign-in's keys.
+	CredentialProblems []string `json:"credential_problems,omitempty"`
 	// ReachesNoCore is set by a relay without a class that can connect to no core's media address over TCP.
 	ReachesNoCore bool `json:"reaches_no_core,omitempty"`
 	// FullResource is "memory" or "disk" while a floor node has too little of it.
