@@ -205,3 +205,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [An HTTPS gateway logged clients' addresses](logged-addresses.md)
 - [A malformed `?id=` ended the newest class](malformed-class-id.md)
 - [Two slow downloads of the board blocked the class's attendance](pdf-blocks-attendance.md)
+- [A catch-up over a slow link sent the log several times](repeated-probes.md)
+- [A replaced floor node's machine kept its access](replaced-floor-key.md)
+- [`--allow-stale` refused the last copy of the data](last-copy-backup.md)
+- [The student with the ID `/` could not be banned](slash-user-id.md)
+- [The list of ended classes started again at an unknown ID](unknown-page-start.md)
+- [`status` passed while no browser could join](status-credentials.md)
