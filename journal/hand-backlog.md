@@ -10,5 +10,5 @@
 
 **Tests.** `TestBacklogOfHandChangesIsAcceptedAfterAFailover`, `TestSupersededHandChangeResumesAfterARefusal`.
 
-**Still open.** In the swarm's seed 71200166 at intensity 5, over 30 first transmissions reach the relay at once after a partition of the cores, and the last
-are refused. No fix was tried (`TestKnownMisses/K45`).
+**A wrong guess.** The swarm's seed 71200166 at intensity 5 seemed to show a remaining case, and repeating refused taps behind a backlog changed nothing.
+The simulated student had made 34 taps in one instant, after connecting. That exceeds the documented rate, so the refusals were right.

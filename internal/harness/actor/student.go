@@ -12,6 +12,9 @@ import (
 // acceptRepeatInterval covers a second invitation that replaces the first without a change of phase.
 const acceptRepeatInterval = 500 * time.Millisecond
 
+// maxTapLag exceeds the lag of any valid load generator.
+const maxTapLag = time.Second
+
 // student raises a hand as planned, accepts every invitation, takes turns speaking, and sometimes
 // leaves the stage before the teacher demotes it.
 type student struct {
@@ -52,6 +55,9 @@ func (s *student) changeHand(now timeline.Instant) timeline.Instant {
 	for ; len(s.hands) > 0; s.hands = s.hands[1:] {
 		if at := toTrueTime(s.hands[0].At); at > now {
 			return at
+		}
+		if len(s.hands) > 1 && now.Sub(toTrueTime(s.hands[1].At)) > maxTapLag {
+			continue // Nobody taps a device that is suspended or still connecting, so only the last change counts.
 		}
 		kind := class.RequestLowerHand
 		if s.hands[0].Raised {

@@ -40,7 +40,6 @@ func TestKnownMisses(t *testing.T) {
 		viewerCount int
 	}{
 		{bugID: "K41", path: directory + "simultaneous-teacher-joins.yaml", metric: "lost_events"},
-		{bugID: "K45", path: directory + "queued-hand-taps.yaml", metric: "hand_answer_errors"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "relay-with-lossy-parents.yaml", metric: "unconverged_audio"},
 		{bugID: "K54", path: "../../../scenarios/node-faults.yaml", metric: "speaker_heard_again_max", seed: 8049, viewerCount: 27},
