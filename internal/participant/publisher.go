@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout/feed"
+	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -17,6 +18,8 @@ const (
 	// forwardingAllowance is the time from a capture until a core has the frame and has passed it on.
 	forwardingAllowance = 60 * time.Millisecond
 	maxOffsetError      = 2 * time.Millisecond
+	// maxSlewLead bounds the lead of a student's capture times while its class clock slews back.
+	maxSlewLead = stamping.MaxCaptureLead / 2
 	// One frame in redundancyMarkInterval can have LacksRedundancy, which costs a byte.
 	redundancyMarkInterval = 4
 	// incarnationCount keeps a student's incarnation to one byte on the wire. The teacher's takes four, because an earlier
@@ -66,6 +69,8 @@ type publisher struct {
 	buffer *feed.Buffer
 	tracks [1 + wire.LayerCount]publishedTrack
 	feeds  map[*stream.Source]*coreFeed
+	// isStudent is unset for the teacher, whose capture times must use the clock of its stamps.
+	isStudent bool
 	// hasFrame and hasAudio are set by a frame that no feed has seen.
 	hasFrame, hasAudio bool
 	// offset converts capture instants to class time.
@@ -152,6 +157,7 @@ func (p *Participant) publishFrame(
 	if p.publisher == nil {
 		p.publisher = &publisher{
 			clock: &p.upstream.Clock, buffer: feed.NewBuffer(&p.upstream.Clock), feeds: map[*stream.Source]*coreFeed{},
+			isStudent: !p.isTeacher(),
 		}
 	}
 	frame.Stream = wire.StreamID{
@@ -205,7 +211,11 @@ func (b *publisher) addFrame(now timeline.Instant, frame *wire.Frame, track *pub
 // frames keep their spacing. An upper layer never corrects it: a viewer that changed layers would show a
 // picture twice if its layers had different times.
 func (b *publisher) convertCapture(now, capture timeline.Instant, track wire.Track) timeline.ClassTime {
-	if offset := b.clock.GetOffset(now); (offset-b.offset).Abs() > maxOffsetError && (track <= wire.GetVideoTrack(0) || b.offset == 0) {
+	offset := b.clock.GetOffset(now)
+	if b.isStudent {
+		offset = min(offset, b.clock.GetTargetOffset()+maxSlewLead)
+	}
+	if (offset-b.offset).Abs() > maxOffsetError && (track <= wire.GetVideoTrack(0) || b.offset == 0) {
 		b.offset = offset
 	}
 	return timeline.ClassTime(capture.Add(b.offset))

@@ -61,6 +61,9 @@ func (c *Clock) GetMaxLag(now Instant) time.Duration {
 	return c.target + c.targetUncertainty - c.GetOffset(now)
 }
 
+// GetTargetOffset returns the offset that the clock is converging to.
+func (c *Clock) GetTargetOffset() time.Duration { return c.target }
+
 // FinishSlewing steps to the offset that the clock is converging to.
 func (c *Clock) FinishSlewing(now Instant) { c.offset, c.adjustedAt = c.target, now }
 
