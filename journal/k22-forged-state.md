@@ -23,10 +23,15 @@ the signatures' key changes. A signature's first byte names its key, and each re
 
 An independent, model-run test showed that speakers then waited for that whole board. The newer snapshot now serves as soon as it has its bans and prompts.
 
-**Open.** Pages that the teacher has yet to load again are useless once the old key is retired. The shown page also loads ahead of video, which cost 10 s of a speaker's
-video on 1 Mbit/s. Signing the old pages anew without a transfer was not tried.
+The same test found that the shown page loaded ahead of video, although the teacher had it: 10 s of a speaker's video were lost on 1 Mbit/s. A flag in the
+request now gives every page the background rate. A first version also dropped that page's position in the order, and a joiner then had no video after a restart.
+
+Mutes and attestations kept their first signature, so restarted nodes refused the students' copies after a rotation, and a mute without a quorum was lost (simulated).
+A node now signs and sends them again with each renewal of a person's ticket. That costs up to five small chunks a minute.
+
+**Open.** Pages that the teacher has yet to load again are useless once the old key is retired. Signing the old pages anew without a transfer was not tried.
 
 **Cost.** 8 bytes for each event toward the teacher, a snapshot a minute, and a SHA-256 of each page that a teacher loads. Signatures have 56 secret bits.
 Joiners wait for the upload of up to 16 MiB of strokes. After `key use`, the teacher needs as long as a joiner to get the board under the new key.
 
-**Tests.** `classtest/forged_state_test.go`, `TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession`, `TestTeacherRestoresTheClassAfterAKeyRotation`.
+**Tests.** `classtest/forged_state_test.go`, `TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession`, `classtest/key_rotation_test.go`.

@@ -11,9 +11,11 @@ import (
 
 const renewalSpread = 2 * time.Second
 
-// Renew queues a fresh ticket and relay list for a person who has not been dismissed.
+// Renew queues fresh signatures, and a fresh ticket and relay list for a person who has not been dismissed.
 func (s *Server) Renew(subscriber *Subscriber) {
 	subscriber.Feed.RequestSnapshotRenewal()
+	subscriber.channel.renewSignatures()
+	subscriber.Session.RepeatAttestations()
 	if s.Admission.Renew == nil || subscriber.isDismissed {
 		return
 	}

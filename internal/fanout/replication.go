@@ -50,8 +50,9 @@ func (s Signer) VerifyAttestation(attestation *wire.Attestation) bool {
 type replication struct {
 	Signer
 	upstream *stream.Upstream
-	// mutesVersion is the merger's version of the mutes that the subscribers get.
-	mutesVersion uint32
+	// mutesVersion is the merger's version of the mutes that the subscribers get, with mutesSignature.
+	mutesVersion   uint32
+	mutesSignature uint64
 }
 
 // ReplicateState makes the channel exchange the mutes and attestations of upstream with its subscribers. The owner calls
@@ -73,9 +74,29 @@ func (c *Channel) SignAttestation(attestation wire.Attestation) {
 
 func (c *Channel) publishMutes() {
 	r := &c.replication
-	if mutes, version := r.upstream.Merger.GetMutes(); version != r.mutesVersion {
-		r.mutesVersion = version
-		c.SetMutes(&wire.SignedMutes{Mutes: *mutes, Signature: r.signMutes(wire.SignedMutes{Mutes: *mutes})[0]})
+	if _, version := r.upstream.Merger.GetMutes(); version != r.mutesVersion {
+		c.updateSignedMutes()
+	}
+}
+
+func (c *Channel) updateSignedMutes() {
+	r := &c.replication
+	mutes, version := r.upstream.Merger.GetMutes()
+	if signature := r.signMutes(wire.SignedMutes{Mutes: *mutes})[0]; version != r.mutesVersion || signature != r.mutesSignature {
+		r.mutesVersion, r.mutesSignature = version, signature
+		c.SetMutes(&wire.SignedMutes{Mutes: *mutes, Signature: signature})
+	}
+}
+
+// renewSignatures signs the mutes and attestations with the current key, so that people's copies outlive the retirement of another.
+func (c *Channel) renewSignatures() {
+	if c.replication.mutesVersion != 0 {
+		c.updateSignedMutes()
+	}
+	for _, attestation := range c.Attestations {
+		if attestation.Version != 0 {
+			c.SignAttestation(attestation)
+		}
 	}
 }
 

@@ -17,10 +17,17 @@ func (s *Session) QueueAttestations(attestations *wire.Attestations) (isQueued b
 	return isQueued
 }
 
-// AddAttestation stores a copy of attestation if it is the newest of its kind. The caller has checked or made its signature.
+// RepeatAttestations makes the next QueueAttestations queue all of them.
+func (s *Session) RepeatAttestations() { clear(s.attestationVersions[:]) }
+
+// AddAttestation stores a copy of attestation if it is the newest of its kind, or differs from that only in its signature,
+// which the caller has checked or made.
 func (u *Upstream) AddAttestation(attestation wire.Attestation) {
-	if attestation.Version > u.Attestations[attestation.Kind].Version {
+	stored := &u.Attestations[attestation.Kind]
+	if attestation.Version > stored.Version {
 		attestation.Value = slices.Clone(attestation.Value)
-		u.Attestations[attestation.Kind] = attestation
+		*stored = attestation
+	} else if attestation.Version == stored.Version && slices.Equal(attestation.Value, stored.Value) {
+		stored.Signature = attestation.Signature
 	}
 }

@@ -110,6 +110,7 @@ func (m *Merger) needsPageRequest(sent *wire.PageRequest) bool {
 
 func (s *Source) sendPageRequest(pages class.PageSet, since class.EventIndex) {
 	request := wire.PageRequest{Version: s.replicated.pageRequest.Version + 1, Since: since, Pages: pages}
+	request.IsBackground = s.upstream.Merger.missingPages.IsEmpty()
 	// The offer of an earlier request stands until this one is queued.
 	assembler := s.Session.pages
 	assembler.offerFragments(s.upstream.partialPage, &request)

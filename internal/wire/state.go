@@ -39,6 +39,8 @@ type PageRequest struct {
 	Since   class.EventIndex
 	Pages   class.PageSet
 	Held    HeldFragments
+	// IsBackground is set if the child shows its own copies of Pages meanwhile. It is encoded in a bit below Version.
+	IsBackground bool
 }
 
 // HeldFragments describes the fragments from 1 to Count that a child has of the image of Page at EventIndex, from any parent.
@@ -53,14 +55,19 @@ type HeldFragments struct {
 
 // AppendPageRequest appends a ChunkPageRequest.
 func AppendPageRequest(dst []byte, request *PageRequest) []byte {
-	dst = codec.AppendUint(append(dst, byte(ChunkPageRequest)), request.Version)
+	versionAndFlag := uint64(request.Version) << 1
+	if request.IsBackground {
+		versionAndFlag |= 1
+	}
+	dst = codec.AppendUint(append(dst, byte(ChunkPageRequest)), versionAndFlag)
 	dst = codec.AppendBytes(codec.AppendUint(dst, request.Since), bytes.TrimRight(request.Pages[:], "\x00"))
 	dst = codec.AppendUint(codec.AppendUint(dst, request.Held.Page), request.Held.EventIndex)
 	return codec.AppendUint(codec.AppendUint(dst, request.Held.Count), request.Held.Checksum)
 }
 
 func readPageRequest(r *codec.Reader) PageRequest {
-	request := PageRequest{Version: uint32(r.ReadUint(math.MaxUint32)), Since: readEventIndex(r)}
+	versionAndFlag := r.ReadUint(math.MaxUint32<<1 | 1)
+	request := PageRequest{Version: uint32(versionAndFlag >> 1), IsBackground: versionAndFlag&1 != 0, Since: readEventIndex(r)}
 	copy(request.Pages[:], r.ReadBytes(len(request.Pages)))
 	request.Held = HeldFragments{
 		Page: uint16(r.ReadUint(class.LastPage)), EventIndex: readEventIndex(r), Count: int(r.ReadUint(MaxPageSize / MaxBodySize)),

@@ -243,7 +243,7 @@ func (f *Feed) queuePages(now timeline.Instant) {
 		f.restartLostVideo()
 	}
 	for range maxFragmentBurst {
-		isShown, queueID := f.choosePage(now), stream.BulkQueue
+		isShown, queueID := f.choosePage(now) && !s.request.IsBackground, stream.BulkQueue
 		if isShown {
 			queueID = stream.CatchUpQueue
 		}
