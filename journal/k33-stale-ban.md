@@ -16,6 +16,9 @@ also trusted cores that all hear each other. An independent, model-run test refu
 
 **Open.** Without a quorum, a node gets the same messages whether the ban stands or a majority behind a partition has lifted it. Dismissing is wrong in
 the second case, and admitting in the first, so the student must wait. Where only the cores are cut off, a relay could read the ban from floor control itself.
-That was not tried: it needs a second source of exclusions that also learns of the next ban.
+`experiments/relay-reads-unbans.patch` does so: a relay watches the log while a student has waited for 1.5 s. The unbanned student then hears the teacher, and a second ban
+holds while that relay reaches floor control. It was not adopted. If the relay is cut off before the second ban, the student goes on hearing, which the patch's test shows.
+By the code, a banned student's connection would also change how the relay judges the quorum for all its viewers, and could make floor control send it a whole snapshot.
+The usual case, in which no quorum exists, gains nothing.
 
 **Test.** `TestUnbannedStudentPassesOverARelayThatLacksTheUnban`.

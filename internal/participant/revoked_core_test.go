@@ -36,3 +36,20 @@ func TestTeacherClosesARevokedCoreThatRanksBest(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K18", err)
 }
+
+func TestTeacherKeepsAnAddedCoreThatAnotherNodeHasNotLoaded(t *testing.T) {
+	network, now := dialRecorder{}, timeline.Instant(1)
+	teacher := New(Config{Identity: link.Identity{Role: link.RoleTeacher, Class: link.ClassRoute{Cores: link.Cores{1, 2}}}}, network, nil)
+	first, added := wire.Endpoint{Node: 1, Address: "192.0.2.1:7000"}, wire.Endpoint{Node: 3, Address: "192.0.2.3:7000"}
+	teacher.Advance(now)
+	teacher.handleNotice(now, &wire.Notice{Generation: 1, Cores: []wire.Endpoint{first, added, {}}})
+	if teacher.Advance(now.Add(time.Second)); !network[3] {
+		t.Fatal("core 3 was not dialed")
+	}
+	teacher.handleNotice(now.Add(time.Second), &wire.Notice{Generation: 1, Cores: []wire.Endpoint{first, {Node: added.Node}, {}}})
+	var err error
+	if teacher.Advance(now.Add(1100 * time.Millisecond)); !network[3] {
+		err = errors.New("the connection to the added core 3 is closed")
+	}
+	knownbug.ExpectFailure(t, "K18", err)
+}

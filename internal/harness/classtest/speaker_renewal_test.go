@@ -1,0 +1,33 @@
+package classtest
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+func TestRelayRenewsASpeakerWhoHasLostEveryCoreAfterAReload(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	isRenewed := false
+	speaker := c.joinWithConfig(link.RoleStudent, "speaker", cleanLink, participant.Config{
+		Relays:        []link.NodeID{firstRelay, secondRelay},
+		HandleRenewal: func(notice *wire.Notice) { isRenewed = isRenewed || notice.Ticket != "" },
+	})
+	speaker.waitUntilPlaying()
+	teacher.promoteStudent(speaker)
+	c.RunFor(3 * time.Second)
+	c.reloadNodes()
+	c.RunFor(3 * time.Second)
+	isRenewed = false
+	c.setPartition(true, speaker.process, firstCore, secondCore)
+	var err error
+	if c.RunFor(4 * time.Second); !isRenewed {
+		err = errors.New("the speaker got no renewal with the cores' addresses within 4 s")
+	}
+	knownbug.ExpectFailure(t, "K23", err)
+}
