@@ -11,8 +11,6 @@ about 55 elections.
 re-elected in the same log epoch. The original case then took 50 s and 61 MB. A request also keeps the timeout that sufficed for the last,
 which made that 43 s and 53 MB (one run each). The rest of the excess was not traced.
 
-**Cost.** None. Log entries must stay in order, so they can still delay heartbeats:
-in an independent, model-run test of the fix, 6 MB of log at 5 Mbit/s took 43 s and 24 MB. It always finished. The simulated cluster, with a queue of that rate,
-needed 9 s and 6.4 MB, so the cause is unknown and no test shows it.
+**Cost.** None. Log entries must stay in order, so they can still delay heartbeats. [Their repetitions](repeated-probes.md) had another cause.
 
 **Tests.** `TestTransferDoesNotShareTheConnectionOfHeartbeats`, `TestTransferOutlastsElections`, `TestSlowTransferRepeatsFewRequests`.
