@@ -311,6 +311,7 @@ func (d *Directory) createClass(command *DirectoryCommand, conditions Conditions
 		index = len(d.entries)
 		record := ClassRecord{Name: command.Name, Route: command.Route, Schedule: command.Schedule, Creator: command.Creator}
 		record.Route.ID = d.assignID(command.Route.ID, conditions)
+		record.Route.StartUnixSeconds = conditions.selectCreationTime(command.Route.StartUnixSeconds)
 		d.addEntry(directoryEntry{Record: record, CreateToken: command.Token})
 	}
 	result.Records, result.IsConflict = []ClassRecord{d.entries[index].Record}, d.entries[index].CreateToken != command.Token
