@@ -212,3 +212,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [The student with the ID `/` could not be banned](slash-user-id.md)
 - [The list of ended classes started again at an unknown ID](unknown-page-start.md)
 - [`status` passed while no browser could join](status-credentials.md)
+- [One gateway's wrong clock misdated a class](misdated-creation.md)

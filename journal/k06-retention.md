@@ -29,3 +29,9 @@ and the leader's clock as the second opinion, as absence timeouts have it, becau
 Each replica sends each peer four small reports a second.
 
 **Tests.** `TestLeaderWithASlowClockDatesAnEndByTheMajority`, `TestRetentionOfAnUndatedClassStartsAtTheFirstCheck`, `TestIntegerFieldsAreDecimal`, and `internal/gateway/retention_test.go`.
+
+## A deletion of disk format 2 is not listed, open
+
+An independent, model-run reading of the upgrade found that the directory of format 2 has no record of deletions. The data is gone, but the class is
+listed as not deleted until `class delete` or the retention repeats the deletion. Gateways compare the directory with the shards only after a
+rollback. No fix was tried. `TestDeletionOfFormat2IsListed` is expected to fail.

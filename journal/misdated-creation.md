@@ -1,0 +1,13 @@
+# One gateway's wrong clock misdated a class
+
+**Found by** an independent, model-run test of floor control's storage.
+
+**How it showed.** A class that a gateway with a slow clock had created had that time in its audit record. Attendance and retention count from the same time.
+
+**Cause.** The directory stored the gateway's time unchecked, although every later entry is dated by a majority of the replicas' clocks.
+
+**Fix.** In format 5, the replicas' time replaces one that differs from it by over a minute.
+
+**Cost.** A creation is misdated where an end would be: if the clocks that the leader knows include no majority of right ones.
+
+**Test.** `TestGatewayWithAWrongClockDoesNotDateACreation`.
