@@ -6,6 +6,9 @@
 
 **Fix.** An offer's attributes, their size and the kinds of feedback are limited too. Of seven shapes of offer that were timed, long `fmtp` lines were the slowest, at 51 ms.
 
-**Cost.** A larger offer gets 400.
+A test of that fix found another shape, of 0.6 s: pion splits each wildcard feedback into words for every codec. A feedback now has at most 64 bytes, and a wildcard
+counts once for each codec. Further shapes may exist, so offers are also answered on at most half of the cores at a time.
+
+**Cost.** A larger offer gets 400, and one that waits 10 s for its turn gets 503.
 
 **Test.** `TestCostlyOfferIsRefusedBeforeItIsAnswered`.

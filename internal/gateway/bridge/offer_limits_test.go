@@ -23,9 +23,15 @@ func TestCostlyOfferIsRefusedBeforeItIsAnswered(t *testing.T) {
 	for index := range maxFeedbackCount + 1 {
 		feedback = append(feedback, fmt.Sprintf("a=rtcp-fb:* %d\r\n", index))
 	}
+	var codecs strings.Builder
+	for index := range 255 {
+		fmt.Fprintf(&codecs, "a=rtpmap:%d VP8/90000\r\n", index)
+	}
 	server := &Server{config: Config{Gateway: permissiveGateway{}}}
 	for attributes, isValid := range map[string]bool{
 		strings.Repeat(strings.Join(feedback[1:], ""), 60):            true,
+		codecs.String() + strings.Join(feedback[1:], ""):              false,
+		"a=rtcp-fb:*" + strings.Repeat(" ", 970) + "x\r\n":            false,
 		strings.Join(feedback, ""):                                    false,
 		strings.Repeat(feedback[0], maxAttributeCount+1):              false,
 		"a=fmtp:96 " + strings.Repeat(";", maxAttributeSize) + "\r\n": false,

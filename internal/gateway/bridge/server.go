@@ -23,6 +23,7 @@ import (
 	"github.com/pion/logging"
 	"github.com/pion/webrtc/v4"
 	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
@@ -89,6 +90,8 @@ type Server struct {
 	tcpMux *ice.TCPMuxDefault
 	// settings holds what all sessions have in common.
 	settings webrtc.SettingEngine
+	// answerSlots leaves half of the cores to the media, whatever offers cost.
+	answerSlots *semaphore.Weighted
 	// ctx is the parent of every session and feed, and tasks counts their goroutines.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -130,7 +133,7 @@ func Listen(config Config) (*Server, error) {
 		}),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.mux = s.newMux()
+	s.mux, s.answerSlots = s.newMux(), semaphore.NewWeighted(max(int64(s.load.coreCount)/2, 1))
 
 	settings := webrtc.SettingEngine{LoggerFactory: loggers}
 	settings.SetLite(true)

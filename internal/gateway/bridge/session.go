@@ -153,6 +153,10 @@ func (s *Server) IsWatching(id class.ID, user class.UserID) bool {
 
 // answerOffer returns the complete answer, with the server's candidates.
 func (s *Server) answerOffer(ctx context.Context, peer *webrtc.PeerConnection, offer string) (string, error) {
+	if s.answerSlots.Acquire(ctx, 1) != nil {
+		return "", newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway has too many offers; repeat the request")
+	}
+	defer s.answerSlots.Release(1)
 	if err := peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: removeCandidates(offer)}); err != nil {
 		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid SDP offer: %s", err)
 	}
