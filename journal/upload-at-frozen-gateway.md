@@ -7,6 +7,8 @@
 **Fix.** While one is in progress, the library probes its gateway every 5 s, and fails the request when a probe has had no answer for 30 s. The page then repeats it
 at another gateway. A timeout for the whole request would either have ended slow uploads, or have taken minutes.
 
+A test of that fix started 70 uploads at once. The browser queued the probes behind them, and 54 were aborted. A session now sends one slide request at a time.
+
 **Cost.** One health request for every 5 s of an upload.
 
 **Test.** `web/test/gateways.test.ts`.

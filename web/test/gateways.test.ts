@@ -71,3 +71,23 @@ for (const isFrozen of [true, false]) {
     assert.equal(errorName, isFrozen ? "TimeoutError" : undefined);
   });
 }
+
+test("concurrent uploads over a narrow link all complete", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const replies: (() => void)[] = [];
+  t.mock.method(globalThis, "fetch", (_: URL, { signal }: RequestInit) => {
+    return new Promise((resolve, reject) => {
+      replies.push(() => resolve(Response.json({})));
+      signal?.addEventListener("abort", () => reject(signal.reason));
+    });
+  });
+  const slides = new SlideStore({ gatewayUrl: "http://gateway" }, () => ({ token: "" }), "physics", 7, "3");
+  const results = Promise.allSettled(Array.from({ length: 70 }, (_, page) => slides.setSlide(page, new Blob())));
+  for (let second = 0; second < 120; second++) {
+    await setImmediate();
+    await setImmediate();
+    replies.shift()?.();
+    t.mock.timers.tick(1000);
+  }
+  assert.equal((await results).filter(({ status }) => status === "rejected").length, 0);
+});

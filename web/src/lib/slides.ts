@@ -11,6 +11,7 @@ export class SlideStore {
   readonly #getTokens: () => Tokens;
   readonly #classId: number;
   readonly #sessionId: string;
+  #lastRequest: Promise<unknown> = Promise.resolve();
 
   constructor(gateways: Gateways, getTokens: () => Tokens, className: string, classId: number, sessionId: string) {
     this.#gateways = gateways;
@@ -25,11 +26,18 @@ export class SlideStore {
    * Only the teacher's newest session may call it. A refusal is a JoinError, and repeating the call is safe.
    */
   async setSlide(page: number, image: Blob, signal?: AbortSignal): Promise<Slide> {
-    return this.#sendRequest(page, { method: "PUT", body: image }, signal);
+    return this.#queueRequest(page, { method: "PUT", body: image }, signal);
   }
 
   async removeSlide(page: number): Promise<void> {
-    await this.#sendRequest(page, { method: "DELETE" });
+    await this.#queueRequest(page, { method: "DELETE" });
+  }
+
+  /** Sends one request at a time. Many would make the browser queue the probes of `runWhileResponsive` behind them. */
+  #queueRequest(page: number, options: RequestInit, signal?: AbortSignal) {
+    const request = this.#lastRequest.then(() => this.#sendRequest(page, options, signal));
+    this.#lastRequest = request.catch(() => {});
+    return request;
   }
 
   async #sendRequest(page: number, options: RequestInit, signal?: AbortSignal) {
