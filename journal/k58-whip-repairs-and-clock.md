@@ -9,7 +9,7 @@ Found by independent, model-run tests of the connectors, and of the code against
 | One packet of an unknown payload type ended the session | Every read error was final | It counts as padding |
 | A new source port ended the session | The lite agent stayed on the nominated pair | It moves to an authenticated check's address once that pair is silent |
 | After a pause of the RTP clock, a second of speech was lost | The capture clock stepped a window late | Packets that are 400 ms late wait 100 ms for the step |
-| A stall of 600 ms whose backlog drained at twice the rate lost 400 ms of speech | The previous row's fix took it for a pause | The 100 ms restart while the lateness falls. A backlog that drains at under 1.2 times the rate still counts as a pause |
+| A stall of 600 ms whose backlog drained at twice the rate lost 400 ms of speech | The previous row's fix took it for a pause | The 100 ms restart while the lateness falls. At first that included the fall within one burst, which lost 120 ms after a pause. A backlog that drains at under 1.2 times the rate still counts as a pause |
 | 300 ms of extra delay made 17 frames due at once | The clock stepped after 1 s, and back at once | A step below 400 ms needs 5 s. After a step back, frames stay 19 ms apart |
 
 A step at the first late packet would be simpler, but the backlog of a stalled network looks the same for one packet, and most of it

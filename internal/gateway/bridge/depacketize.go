@@ -33,7 +33,8 @@ const (
 	// an RTP clock that has paused from a stall of the network, whose backlog arrives ever less late.
 	urgentStepThreshold, urgentStepDelay = 400 * time.Millisecond, 100 * time.Millisecond
 	// urgentStepDelay restarts when the lateness has fallen by over minCatchUp. Jitter can cause one restart.
-	minCatchUp = 20 * time.Millisecond
+	// It always falls within a burst of packets, so the first maxBurstDuration does not count.
+	minCatchUp, maxBurstDuration = 20 * time.Millisecond, 10 * time.Millisecond
 )
 
 // reorderBuffer releases RTP packets in order. pion's samplebuilder would hold each frame until the next
@@ -129,7 +130,7 @@ func (c *captureClock) decideStep(now client.Instant) (isDecided bool) {
 // latePeriod is a run of late packets, from since to lastAt. The zero value is none.
 type latePeriod struct {
 	since, lastAt client.Instant
-	// origin is the earliest that the packets imply, and firstOrigin its value at since.
+	// origin is the earliest that the packets imply, and firstOrigin its value after the burst at since.
 	origin, firstOrigin client.Instant
 	restartCount        int
 }
@@ -144,7 +145,9 @@ func (p *latePeriod) addArrival(now, impliedOrigin client.Instant, isLate bool) 
 }
 
 func (p *latePeriod) restartAfterCatchUp() {
-	if p.firstOrigin.Sub(p.origin) > minCatchUp {
+	if p.lastAt.Sub(p.since) < maxBurstDuration {
+		p.firstOrigin = p.origin
+	} else if p.firstOrigin.Sub(p.origin) > minCatchUp {
 		p.since, p.firstOrigin, p.restartCount = p.lastAt, p.origin, p.restartCount+1
 	}
 }

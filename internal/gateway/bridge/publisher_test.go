@@ -115,6 +115,9 @@ func TestAudioSurvivesPausesStallsAndDelays(t *testing.T) {
 	}{
 		"paused RTP clock": {func(time.Duration) time.Duration { return 4 * time.Second }, 0, 1},
 		"stall of 500 ms":  {func(elapsed time.Duration) time.Duration { return max(500*time.Millisecond-elapsed, 0) }, 6, 0},
+		"paused RTP clock with bursts": {func(elapsed time.Duration) time.Duration {
+			return 4*time.Second - elapsed%(120*time.Millisecond)
+		}, 0, 1},
 		// Only the 15 frames that arrive later than audienceDelay may be lost.
 		"backlog at twice the rate": {func(elapsed time.Duration) time.Duration { return max(600*time.Millisecond-elapsed/2, 0) }, 15, 0},
 		"delay for 3 s":             {delayFor(3 * time.Second), 0, 0},
