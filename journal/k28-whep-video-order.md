@@ -13,6 +13,9 @@ An event that the network delayed after it was written still followed its video.
 by `SIOCOUTQ` and `TCP_INFO`, which works for stock players too. With Chromium's HTTP downlink cut for 3 s, 15 pictures preceded a page turn, and now none.
 The library reports the page as loading while its event stream reconnects, and the page then hides the video.
 
+An independent, model-run test of that fix let a NAT forget the stream's connection, and the video froze for 37 s. The gateway now sends a keepalive each second,
+and the library replaces a stream that is silent for 3 s (`web/test/event-stream.test.ts`). It reads with `fetch`, because with `EventSource` a large page on a narrow link looks silent too.
+
 **Rejected,** by estimate. Acknowledgments from the page would add up to 30 HTTP requests a second for each viewer. A marker in the event stream for
 each picture would let the page order them, but every stall of TCP would then freeze the video, also beside an idle board.
 

@@ -4,6 +4,7 @@ import { SLOT_COUNT } from "../shared/generated";
 import type { BoardChange } from "../shared/messages";
 import type { ClassEvent, EndReason } from "../shared/types";
 import { BoardTracker } from "./board-tracker";
+import { EventStream } from "./event-stream";
 import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
 import { checkResponse, getApiUrl, isFinalError, JOIN_TIMEOUT_MS, JoinError } from "./join";
 import { startTimeout } from "./timeout";
@@ -71,7 +72,6 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
     const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url).href;
     const sdp = await response.text();
 
-    const events = new EventSource(`${resourceUrl}/events`);
     const close = () => {
       if (connection.signalingState === "closed") return;
       events.close();
@@ -90,7 +90,7 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       if (event.type === "board") slides.setShownSlide(event.slide?.id);
       handleEvent(event);
     });
-    events.onmessage = ({ data }) => {
+    const handleMessage = (data: string) => {
       const event: GatewayEvent = JSON.parse(data);
       if (event.type === "slide" || event.type === "encryptedSlide") return slides.handleAnnouncement(event);
       if (event.type !== "end") return board.handleEvent(event);
@@ -99,10 +99,11 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       close();
       handleEvent({ type: "ended", reason: event.reason });
     };
-    events.onerror = () => {
-      if (events.readyState === EventSource.CLOSED) disconnect();
-      else board.markLoading();
-    };
+    const events = new EventStream(`${resourceUrl}/events`, {
+      handleMessage,
+      handleInterruption: () => board.markLoading(),
+      handleRefusal: disconnect,
+    });
     connection.oniceconnectionstatechange = () => {
       if (connection.iceConnectionState === "connected") handleEvent({ type: "connected" });
       else if (connection.iceConnectionState === "failed") disconnect();
