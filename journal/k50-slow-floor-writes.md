@@ -12,13 +12,23 @@ An independent, model-run test gave the preferred leader syncs of 900 ms. It led
 
 **Test.** `TestSlowReplicaLeadsAgainOnlyAfterATimelyWrite`.
 
-## Full boards, open
+## Full boards
 
 The project's own run of 40 full classes had writes of over a second. A run with 8 classes had none. A later run drew 40 full boards, without slides,
 in 1,231 s, while a student of another class raised a hand 4,631 times. That took a median of 39 ms, 530 ms at the 99th percentile and at most 2.2 s, and each
 floor node had 13 to 16 writes of over a second. All processes shared three CPU cores and the disk with other tests, so these figures overstate it.
 
-One cause is certain. A snapshot stores a class in one atomic write, which is 44 MB for a full board. The log of every group waits behind it, on all
-replicas at about the same time. `TestSnapshotOfAFullBoardDelaysNoOtherClass` shows that on simulated disks of 40 MiB/s, and is expected to fail.
+One cause is certain. A snapshot stored a class in one atomic write, which is 44 MB for a full board, and so did an archival. The log of every group waited behind it, on all
+replicas at about the same time. `TestSnapshotOfAFullBoardDelaysNoOtherClass` shows that on simulated disks of 40 MiB/s.
 
-No fix was tried. One needs either a second set of keys for a part, which changes the format, or an ingested table, which the count of writes would not cover.
+**Fix.** A snapshot stores a large part's segments 1 MiB at a time under a random generation, which readers ignore until a last, small write names it
+and deletes the others. The part's index cannot be the generation, because an unchanged part can be written twice. Any other write of a part
+makes this start again. An archival stores its chunks 1 MiB at a time, before the part that refers to them.
+
+In one run on six CPU cores, 40 full boards took 820 s. 7,539 entries of the directory meanwhile took a median of 5 ms, 43 ms at the 99th percentile and at most
+234 ms. The earlier run had half the cores and measured hands, so the two do not isolate the fix. All floor nodes were then killed, and opened their stores.
+
+**Cost.** Two more kinds of key in format 5, and about 44 syncs for a full board. A replica that catches up still stores a received part in one write.
+
+**Tests.** `TestSnapshotOfAFullBoardDelaysNoOtherClass`, `TestStagedPartReplacesItsPredecessorOnlyInTheLastWrite`, `TestLargeBoardSurvivesRestartsBetweenItsWrites`,
+`TestStagedWriteStartsAgainAfterAnotherWriteOfItsPart`.

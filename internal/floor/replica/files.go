@@ -88,8 +88,21 @@ func (g *group) queueFileChanges() {
 		}
 		g.node.fileJobs.addJob(g, func(timeline.Instant) (func(), func(timeline.Instant)) {
 			var mutations []link.Mutation
-			return func() { mutations = encodeFileChange(g.id, &change) }, func(timeline.Instant) { store.putMutations(mutations) }
+			return func() { mutations = encodeFileChange(g.id, &change) }, func(timeline.Instant) { g.storeChunks(mutations) }
 		})
+	}
+}
+
+// storeChunks ends a job of fileJobs, and keeps the next one waiting while it spreads mutations over writes of maxBulkWriteSize.
+func (g *group) storeChunks(mutations []link.Mutation) {
+	if g.isDiscarded.Load() {
+		mutations = nil
+	}
+	count := min(len(mutations), maxBulkWriteSize/floor.ChunkSize)
+	g.node.storage.putMutations(mutations[:count])
+	g.node.fileJobs.isRunning = count < len(mutations)
+	if g.node.fileJobs.isRunning {
+		g.node.storage.runWhenDurable(func(timeline.Instant) { g.storeChunks(mutations[count:]) })
 	}
 }
 

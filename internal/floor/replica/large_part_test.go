@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -46,9 +44,7 @@ func TestSnapshotOfAFullBoardDelaysNoOtherClass(t *testing.T) {
 	c.kernel.RunFor(2 * tickInterval)
 	hand := c.addPerson(link.RoleStudent, "student", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
 	c.waitUntil(10*time.Second, "snapshot", func() bool { return c.getShardStatus(1).SnapshotIndex > initialPosition.Index })
-	var err error
 	if hand.latency > maxLatency {
-		err = fmt.Errorf("the hand took %v, expected at most %v", hand.latency, maxLatency)
+		t.Errorf("the hand took %v, expected at most %v", hand.latency, maxLatency)
 	}
-	knownbug.ExpectFailure(t, "K50", err)
 }

@@ -29,11 +29,16 @@ func newPartEndKey(id floor.Group, part floor.PartID) []byte {
 	return append(newPartKey(id, part), 0xFF)
 }
 
+func newFirstSegment(id floor.Group, part *floor.Part) link.Mutation {
+	value := slices.Concat(part.Data[:min(len(part.Data), partSegmentSize)], binary.BigEndian.AppendUint64(nil, part.Index))
+	return link.Mutation{Key: newPartKey(id, part.ID), Value: value}
+}
+
 func (s *storage) putPart(id floor.Group, part *floor.Part) {
 	key, firstSize := newPartKey(id, part.ID), min(len(part.Data), partSegmentSize)
 	s.mutations = append(s.mutations,
 		link.Mutation{Key: key, End: newPartEndKey(id, part.ID)},
-		link.Mutation{Key: key, Value: slices.Concat(part.Data[:firstSize], binary.BigEndian.AppendUint64(nil, part.Index))})
+		newFirstSegment(id, part))
 	size, number := binary.BigEndian.AppendUint32(nil, uint32(len(part.Data))), uint16(0)
 	for segment := range slices.Chunk(part.Data[firstSize:], partSegmentSize) {
 		number++
@@ -46,7 +51,8 @@ func (s *storage) putPart(id floor.Group, part *floor.Part) {
 
 func checkPartPair(key, value []byte) error {
 	isFirst := (len(key) == partKeySize || len(key) == version2SlideKeySize) && len(value) >= partIndexSize
-	if !isFirst && (len(key) != segmentKeySize || len(value) < partLengthSize) {
+	hasLaterKey := len(key) == segmentKeySize || len(key) == generationKeySize || len(key) == stagedKeySize
+	if !isFirst && (!hasLaterKey || len(value) < partLengthSize) {
 		return errPartPair
 	}
 	return nil

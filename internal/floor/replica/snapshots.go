@@ -41,6 +41,8 @@ type snapshots struct {
 	targetIndex uint64
 	dirtyParts  []floor.PartID
 	nextWrite   timeline.Instant
+	// staged, if set, holds the first of dirtyParts.
+	staged *stagedWrite
 	// isRequired starts the next snapshot at once.
 	isRequired          bool
 	nextRemnantSnapshot timeline.Instant
@@ -68,8 +70,20 @@ func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 		return s.nextWrite
 	}
 	s.nextWrite = timeline.Never
-	g.queueJob(s.startWrite)
+	switch {
+	case s.staged == nil:
+		g.queueJob(s.startWrite)
+	case g.node.storage.putStagedSegments(s.staged):
+		s.scheduleWrite(maxBulkWriteSize)
+	default:
+		s.storeParts(s.staged.parts, s.staged)
+	}
 	return timeline.Never
+}
+
+// scheduleWrite paces the write that follows one of size bytes.
+func (s *snapshots) scheduleWrite(size int) {
+	s.group.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextWrite = now.Add(getPacingDelay(size)) })
 }
 
 // checkRemnants requires a snapshot if the log holds requests or visits that have followed their class's deletion.
@@ -95,32 +109,48 @@ func (s *snapshots) startWrite(timeline.Instant) (work func(), finish func(timel
 	g, batch, targetIndex := s.group, s.group.prepareParts(s.dirtyParts), s.targetIndex
 	return batch.encodeParts, func(timeline.Instant) {
 		g.runAfterFileChanges(func(now timeline.Instant) {
-			// A transfer may have ended this snapshot meanwhile.
-			if targetIndex == 0 || targetIndex != s.targetIndex {
+			switch count := len(batch.parts); {
+			case targetIndex == 0 || targetIndex != s.targetIndex:
+				// A transfer has ended this snapshot meanwhile.
 				s.nextWrite = now
-			} else {
-				s.storeParts(batch.parts)
+			case count > 0 && len(batch.parts[count-1].Data) > maxBulkWriteSize:
+				s.staged, s.nextWrite = newStagedWrite(g.id, batch.parts, g.node.random.Uint64()), now
+			default:
+				s.storeParts(batch.parts, nil)
 			}
 		})
 	}
 }
 
-func (s *snapshots) storeParts(parts []floor.Part) {
+// storeParts takes the last part's segments from staged, if that is set.
+func (s *snapshots) storeParts(parts []floor.Part, staged *stagedWrite) {
 	g, size := s.group, 0
 	for i := range parts {
-		size += len(parts[i].Data)
-		g.storePart(parts[i])
+		s.writtenSize += len(parts[i].Data)
+		if staged != nil && i == len(parts)-1 {
+			g.node.storage.putStagedPart(g.id, staged)
+			g.releaseBoardWhenDurable(parts[i])
+		} else {
+			size += len(parts[i].Data)
+			g.storePart(parts[i])
+		}
 	}
-	s.dirtyParts, s.writtenSize = s.dirtyParts[len(parts):], s.writtenSize+size
+	s.dirtyParts, s.staged = s.dirtyParts[len(parts):], nil
 	if len(s.dirtyParts) == 0 {
 		s.finishSnapshot()
 	}
-	g.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextWrite = now.Add(getPacingDelay(size)) })
+	s.scheduleWrite(size)
 }
 
-// storePart frees the memory of the part's board once the part is durable.
+// storePart makes a staged write start again, because that may hold an older version of part.
 func (g *group) storePart(part floor.Part) {
+	g.snapshots.staged = nil
 	g.node.storage.putPart(g.id, &part)
+	g.releaseBoardWhenDurable(part)
+}
+
+// releaseBoardWhenDurable frees the memory of the part's board once the part is durable.
+func (g *group) releaseBoardWhenDurable(part floor.Part) {
 	part.Data = nil
 	if shard, isShard := g.machine.(shardMachine); isShard {
 		g.node.storage.runWhenDurable(func(timeline.Instant) { shard.ReleaseBoard(&part) })
@@ -131,11 +161,14 @@ func (g *group) storePart(part floor.Part) {
 func (g *group) newPartLoader() func(floor.PartID) []byte {
 	disk := g.node.storage.disk
 	return func(id floor.PartID) []byte {
-		var parts []floor.Part
+		var (
+			parts  []floor.Part
+			reader partReader
+		)
 		err := disk.Scan(
 			newPartKey(g.id, id),
 			newPartEndKey(g.id, id),
-			func(key, value []byte) error { return loadPartPair(&parts, key, value) },
+			func(key, value []byte) error { return reader.loadPair(&parts, key, value) },
 		)
 		// Until an upgrade is durable, the parts of slides follow.
 		if err == nil && len(parts) > 0 && parts[0].ID == id {
@@ -201,5 +234,5 @@ func (s *snapshots) finishSnapshot() {
 
 // adoptMetadata records a snapshot whose parts are already stored, and abandons an older one in progress.
 func (s *snapshots) adoptMetadata(metadata *raftpb.SnapshotMetadata) {
-	s.metadata, s.targetIndex, s.dirtyParts, s.appliedSize = metadata, 0, nil, 0
+	s.metadata, s.targetIndex, s.dirtyParts, s.staged, s.appliedSize = metadata, 0, nil, nil, 0
 }

@@ -79,6 +79,7 @@ type logLoader struct {
 	// version is the format of the parts, and 0 until the header is read.
 	version uint16
 	logs    map[floor.Group]*storedLog
+	parts   partReader
 }
 
 func newLogLoader(self link.NodeID) *logLoader {
@@ -133,7 +134,7 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 		if l.omitsParts {
 			return checkPartPair(key, value)
 		}
-		return loadPartPair(&log.parts, key, value)
+		return l.parts.loadPair(&log.parts, key, value)
 	case key[0] == keyFile:
 		_, err := parseChunk(key, value)
 		return err
