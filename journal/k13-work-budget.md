@@ -43,6 +43,9 @@ left the cache. And each request for a WHEP event stream encoded the shown page 
 and nothing is closed. Loss costs nothing, because repairs and restarted transfers use the cached image: an honest client pays at most one board for
 each arrival at a worker. A WHEP feed keeps its last `board` message and the `draw` messages since, and gives new streams those from 128 KiB on.
 
+An independent, model-run test showed that five rejoins beside a hidden page of 40 MB used up the allowance, and the shown page then waited for 65 s.
+Hidden pages now wait from 64 MiB on (`TestHiddenPagesLeaveEncodingAllowanceForTheShownOne`).
+
 **Rejected.** Keeping images longer: a person can still evict one. Charging WHEP sessions: a single encoding already holds the others' video.
 
 **Cost.** A WHEP feed holds the JSON of the shown page. Each new feed is a new person at its relay, so there only the cache's 10 s bound its encodings.

@@ -61,8 +61,13 @@ func (s *Session) admitFragment(now timeline.Instant, fragment *wire.PageFragmen
 }
 
 // CanEncode reports whether the sizes passed to ChargeEncoding are within the budget's allowance. s may be nil.
-func (s *Session) CanEncode(now timeline.Instant) bool {
-	return s == nil || s.Budget == nil || s.Budget.encodings.Take(now, 0, 2*encodingAllowancePeriod)
+// A hidden page gets half of it, so that even its overdraft delays no other.
+func (s *Session) CanEncode(now timeline.Instant, isHidden bool) bool {
+	burst := 2 * encodingAllowancePeriod
+	if isHidden {
+		burst = encodingAllowancePeriod
+	}
+	return s == nil || s.Budget == nil || s.Budget.encodings.Take(now, 0, burst)
 }
 
 // ChargeEncoding records that size bytes of pages were encoded. It can overdraw the allowance. s may be nil.

@@ -39,3 +39,25 @@ func TestEncodingThatOnePersonCausesIsBounded(t *testing.T) {
 		t.Error("the page was still withheld after a minute")
 	}
 }
+
+func TestHiddenPagesLeaveEncodingAllowanceForTheShownOne(t *testing.T) {
+	buffer, now, budget := newBoardBuffer(t, 1), timeline.Instant(1), &stream.WorkBudget{CPUPercent: 3}
+	startTransfer := func() bool {
+		buffer.ReleasePageImages(now.Add(2 * imageTimeout))
+		session := stream.NewSession(now, stream.NewHost(nil), 1, stream.Policy{})
+		session.Budget = budget
+		feed := NewFeed(ModeViewer, buffer, &session)
+		feed.RequestPages(&wire.PageRequest{Version: 1, Since: buffer.events.state.Index, Pages: class.PageSet{1}})
+		return feed.startTransfer(now, 0)
+	}
+	buffer.events.state.Board.CurrentPage, buffer.events.pages.newestShown = 1, 1
+	for count := 0; startTransfer(); count++ {
+		if count == 30 {
+			t.Fatal("the hidden page was never withheld")
+		}
+	}
+	buffer.events.pages.newestShown = 0
+	if !startTransfer() {
+		t.Error("the shown page was withheld")
+	}
+}

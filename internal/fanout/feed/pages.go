@@ -321,11 +321,12 @@ func (f *Feed) startTransfer(now timeline.Instant, page uint16) bool {
 	if s.resumeTransfer(page) {
 		return true
 	}
-	if !f.session.CanEncode(now) {
+	l, held := &f.buffer.events, &s.request.Held
+	isHidden := page < class.MaxPageCount && page != l.state.Board.CurrentPage && page != l.pages.newestShown
+	if !f.session.CanEncode(now, isHidden) {
 		return false
 	}
 	var image *encodedPage
-	l, held := &f.buffer.events, &s.request.Held
 	if held.Page == page && held.EventIndex >= max(s.request.Since, 1) && held.EventIndex < l.pages.changedAt[page] {
 		image = l.rebuildPage(now, page, held.EventIndex)
 	}
