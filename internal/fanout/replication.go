@@ -3,6 +3,7 @@ package fanout
 import (
 	"slices"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
@@ -53,6 +54,7 @@ type replication struct {
 	// mutesVersion is the merger's version of the mutes that the subscribers get, with mutesSignature.
 	mutesVersion   uint32
 	mutesSignature uint64
+	publishedMutes class.Mutes
 }
 
 // ReplicateState makes the channel exchange the mutes and attestations of upstream with its subscribers. The owner calls
@@ -81,11 +83,25 @@ func (c *Channel) publishMutes() {
 
 func (c *Channel) updateSignedMutes() {
 	r := &c.replication
+	r.restoreLaterMutes()
 	mutes, version := r.upstream.Merger.GetMutes()
 	if signature := r.signMutes(wire.SignedMutes{Mutes: *mutes})[0]; version != r.mutesVersion || signature != r.mutesSignature {
-		r.mutesVersion, r.mutesSignature = version, signature
+		r.mutesVersion, r.mutesSignature, r.publishedMutes = version, signature, *mutes
 		c.SetMutes(&wire.SignedMutes{Mutes: *mutes, Signature: signature})
 	}
+}
+
+// restoreLaterMutes keeps each published mute that an earlier decision with a higher TeacherStamp has displaced, as after a partition.
+func (r *replication) restoreLaterMutes() {
+	merged, _ := r.upstream.Merger.GetMutes()
+	var restored class.Mutes
+	for slot, mute := range &r.publishedMutes {
+		if mute.Silences(merged[slot].Invitation) && mute.Version > merged[slot].Version {
+			mute.TeacherStamp = merged[slot].TeacherStamp
+			restored[slot] = mute
+		}
+	}
+	r.upstream.Merger.AddMutes(&restored)
 }
 
 // renewSignatures signs the mutes and attestations with the current key, so that people's copies outlive the retirement of another.

@@ -26,7 +26,7 @@ func (p *Participant) SetMuted(now timeline.Instant, user class.UserID, isMuted 
 		return ErrNotOnStage
 	}
 	newest := p.getNewestMutes()[slot]
-	if newest.TeacherStamp > p.epoch.TeacherStamp && !isMuted {
+	if newest.TeacherStamp > p.epoch.TeacherStamp && !isMuted && !p.hasJoinedAfter(newest.TeacherStamp) {
 		return errLaterSession
 	}
 	mute := class.Mute{
@@ -38,6 +38,11 @@ func (p *Participant) SetMuted(now timeline.Instant, user class.UserID, isMuted 
 	}
 	p.requestedMutes[slot] = mute
 	return nil
+}
+
+// hasJoinedAfter reports whether this session, which has no epoch yet, started after stamp.
+func (p *Participant) hasJoinedAfter(stamp timeline.ClassTime) bool {
+	return !p.isTeacherOfLog() && p.upstream.Clock.IsSet() && p.upstream.Clock.GetClassTime(p.startedAt) > stamp
 }
 
 // ResumeMute continues an element of Status.PendingMutes of the teacher's previous session in this class. It keeps its
@@ -53,7 +58,8 @@ func (p *Participant) getPendingMutes() (pending class.Mutes) {
 	confirmed, _ := p.upstream.Merger.GetMutes()
 	for slot, mute := range &p.requestedMutes {
 		isReleased := mute.Invitation < p.upstream.Merger.GetNextEvent() && mute.Invitation != p.handoff.stage[slot].Invitation
-		if mute.Version > confirmed[slot].Version && (mute.IsMuted || p.isTeacherOfLog()) {
+		mayUnmute := p.isTeacherOfLog() && confirmed[slot].TeacherStamp <= p.epoch.TeacherStamp
+		if mute.Version > confirmed[slot].Version && (mute.IsMuted || mayUnmute) {
 			// The decision was made behind a partition, without knowing the epoch of an earlier one.
 			mute.TeacherStamp = max(mute.TeacherStamp, confirmed[slot].TeacherStamp)
 		}
@@ -101,5 +107,18 @@ func (p *Participant) applyMutes(now timeline.Instant) {
 	if mutes, version := p.upstream.Merger.GetMutes(); version != p.mutesVersion {
 		p.mutesVersion = version
 		p.player.SetMutes(now, mutes)
+		if p.isTeacher() {
+			p.inheritMutes(mutes)
+		}
+	}
+}
+
+// inheritMutes makes each slot's latest confirmed decision this session's own, which getPendingMutes defends against earlier ones.
+func (p *Participant) inheritMutes(confirmed *class.Mutes) {
+	for slot, mute := range confirmed {
+		requested := &p.requestedMutes[slot]
+		if mute.IsNewerThan(*requested) && (mute.Invitation > requested.Invitation || mute.Version > requested.Version) {
+			*requested = mute
+		}
 	}
 }

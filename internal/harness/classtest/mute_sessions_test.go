@@ -1,9 +1,11 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -52,4 +54,96 @@ func TestMuteBehindAPartitionOverridesAnEarlierSessionsUnmute(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	viewer.checkMuted(speaker)
 	last.checkMuted(speaker)
+}
+
+// checkDecisionBehindAPartition closes the session that decides isMuted while the partition lasts. If isReloaded, another follows.
+func checkDecisionBehindAPartition(t *testing.T, isMuted, isReloaded bool) error {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	c.setFirstCoreCutOff(true, speaker)
+	replaceSession := func(unreachable ...link.NodeID) {
+		teacher.host.Call(teacher.Close)
+		teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+		c.setPartition(true, teacher.process, unreachable...)
+		c.RunFor(5 * time.Second)
+	}
+	replaceSession(firstCore)
+	if isMuted {
+		teacher.setMuted(speaker, false)
+		c.RunFor(time.Second)
+	}
+	replaceSession(secondCore, firstRelay, secondRelay)
+	teacher.setMuted(speaker, isMuted)
+	c.RunFor(time.Second)
+	slot, _ := viewer.state.Stage.FindUser(speaker.identity.User)
+	teacher.failIf(teacher.muted[slot] != isMuted, "the decision is not confirmed", teacher.muted)
+	if isReloaded {
+		replaceSession(secondCore, firstRelay, secondRelay)
+	} else {
+		teacher.host.Call(teacher.Close)
+	}
+	c.setFirstCoreCutOff(false, speaker)
+	if c.RunFor(8 * time.Second); viewer.muted[slot] != isMuted {
+		return fmt.Errorf("the viewer has isMuted = %t, expected %t", viewer.muted[slot], isMuted)
+	}
+	return nil
+}
+
+func TestDecisionBehindAPartitionOutlivesItsSession(t *testing.T) {
+	for name, test := range map[string]struct{ isMuted, isReloaded bool }{
+		"mute and reload": {true, true}, "unmute and reload": {false, true}, "mute and close": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := checkDecisionBehindAPartition(t, test.isMuted, test.isReloaded); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestUnmuteBehindAPartitionOutlivesTheTeachersAbsence(t *testing.T) {
+	knownbug.ExpectFailure(t, "K8", checkDecisionBehindAPartition(t, false, false))
+}
+
+func TestReplacedSessionCannotLiftAMuteThatASpeakerCarriesToItsCore(t *testing.T) {
+	c, first, speaker, viewer := startSettledClass(t, clusterOptions{})
+	first.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	c.setFirstCoreCutOff(true, speaker)
+	c.setPartition(true, first.process, secondCore, firstRelay, secondRelay)
+	second := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.setPartition(true, second.process, firstCore)
+	c.RunFor(5 * time.Second)
+	second.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	first.setMuted(speaker, false)
+	c.RunFor(time.Second)
+	c.setPartition(false, speaker.process, firstCore)
+	c.RunFor(12 * time.Second)
+	c.setFirstCoreCutOff(false, speaker)
+	c.RunFor(5 * time.Second)
+	viewer.checkMuted(speaker)
+	second.checkMuted(speaker)
+}
+
+func TestSessionWithoutAnEpochLiftsAMuteFromBeforeItsJoin(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	c.setPartition(true, c.processes[firstCore], floorNode, secondCore, firstRelay, secondRelay)
+	teacher = teacher.reloadPage()
+	c.setPartition(true, teacher.process, firstCore)
+	c.RunFor(5 * time.Second)
+	teacher.host.Call(teacher.Close)
+	last := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.setPartition(true, last.process, secondCore, firstRelay, secondRelay)
+	c.RunFor(3 * time.Second)
+	last.setMuted(speaker, false)
+	c.RunFor(time.Second)
+	slot, _ := viewer.state.Stage.FindUser(speaker.identity.User)
+	last.failIf(last.muted[slot], "the unmute is not confirmed", last.muted)
+	c.setFirstCoreCutOff(false, speaker)
+	c.RunFor(5 * time.Second)
+	viewer.checkHears(speaker)
 }
