@@ -65,6 +65,8 @@ type Participant struct {
 
 	phase     Phase
 	dismissal wire.Dismissal
+	// revokedAt is when the last wire.DismissalRevoked arrived, or 0 if a node has renewed the ticket since.
+	revokedAt timeline.Instant
 	isClosed  bool
 	downlink  downlinkMeter
 	handCount uint32
@@ -120,6 +122,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.evidence.forgetTimes()
 		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
+	p.confirmRevocation(now)
 	p.applyMutes(now)
 	p.player.SetEpochInDoubt(p.routes.selector.IsFirstPrimaryInDoubt(now))
 	goal := p.getGoal(now)
