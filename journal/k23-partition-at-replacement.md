@@ -32,6 +32,9 @@ was replaced before its teacher joined there. While no core has the teacher, a c
 (`TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier`). Never replacing a core without a teacher would close it. But one dead core would then make every
 waiting student of its classes connect to all candidates, which is ten times the connections for an ordinary fault.
 
+If all cores are replaced alive, and only the teacher or only the relays reach the successors, video or speakers stop. An independent, model-run test showed
+that, and that a reload of the teacher then stops the audio too. The teacher sends video to one core, and prefers the one with a quorum. No fix was tried.
+
 **Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
 
 **Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed. A core that dies with its region, or while students wait for their teacher,

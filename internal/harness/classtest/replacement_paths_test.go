@@ -64,3 +64,19 @@ func TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier(t *testing.T) 
 	c.RunFor(5 * time.Second)
 	knownbug.ExpectFailure(t, "K23", checkZero(max(39-viewer.countHeard(time.Second, teacher)[0], 0), "audio frames are missing"))
 }
+
+func TestSpeakerGoesOnWhileTheTeacherReachesNoSuccessorOfALiveCore(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasThirdCore: true})
+	c.route.Cores = link.Cores{firstCore}
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	viewer := c.joinStudents(1, cleanLink)[0]
+	speaker, _ := startSpeaker(c, teacher)
+	c.setPartition(true, c.processes[firstCore], floorNode, thirdCore)
+	c.setPartition(true, teacher.process, thirdCore)
+	c.RunFor(3 * time.Second)
+	viewer.checkHears(teacher, speaker)
+	c.attestReplacement(firstRelay, link.Cores{thirdCore})
+	c.RunFor(8 * time.Second)
+	viewer.checkHears(teacher)
+	knownbug.ExpectFailure(t, "K23", checkZero(max(39-viewer.countHeard(time.Second, speaker)[0], 0), "audio frames are missing"))
+}
