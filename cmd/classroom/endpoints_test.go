@@ -217,6 +217,7 @@ func startPlayer(t *testing.T, url, token string) (checker *recordingChecker, lo
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 			for _, part := range []string{
 				`"type":"stage"`, `"type":"draw"`, `"id":"7"`, `"reason":"banned"`, `"reason":"replaced"`, `"reason":"classEnded"`,
+				`"type":"end"`,
 			} {
 				if strings.HasPrefix(lines.Text(), "data: {") && strings.Contains(lines.Text(), part) {
 					checker.addCount(part)

@@ -34,6 +34,7 @@ func TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne(t *testing.T) {
 			t.Errorf("a connection of the replaced key got %d audio frames", count)
 		}
 	})
+	player.waitForCount(t, `"type":"end"`, 1)
 	if count := readMetric(t, cluster.Config.GetNode(1), "classroom_bridge_viewer_count"); count > 0 {
 		t.Errorf("the gateway still has %v WHEP viewers", count)
 	}

@@ -52,7 +52,11 @@ func TestDeletionFreesADiskWithoutSpaceForATable(t *testing.T) {
 	}
 	capacity.Store(measureUsedSize(directory) + 1)
 	requireSuccess(t, disk.commitMutations(encodeFileChange(0, &floor.FileChange{Class: 1, DeleteBelow: fileCount})))
+	start := time.Now()
 	waitForTableSize(t, directory, 1<<20)
+	if duration := time.Since(start); duration > 5*time.Second {
+		t.Errorf("the space was freed after %v, expected at most 5 s", duration)
+	}
 	requireSuccess(t, disk.closeDatabase())
 }
 

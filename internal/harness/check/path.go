@@ -124,6 +124,9 @@ func (r *Recorder) extendSilence(teacherStart, capture timeline.Instant) {
 
 // evaluatePaths evaluates a student's whole session.
 func (r *Recorder) evaluatePaths() {
+	if r.config.DescribePath != nil && r.config.DescribePath(r.config.Start, r.end).HasFault {
+		r.config.Class.updateData(func(data *classData) { data.HasFault = true })
+	}
 	if r.config.DescribePath == nil || r.config.Teacher {
 		return
 	}

@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -218,9 +218,17 @@ func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*q
 	}
 	if quiz.Phase == class.QuizRevealed {
 		evaluateResults(&quiz.Results, timeline.Never, timeline.Never)
-	} else if quiz.ID == 0 || quiz.IsLate(a.End.Add(-class.RevealDelay-floor.MaxRevealWait-liveDeadline)) {
+	} else if quiz.ID == 0 || quiz.IsLate(a.End.Add(-a.getRevealDeadline())) {
 		a.evaluateEvent(metricQuizHistogram, id, true)
 	}
+}
+
+// getRevealDeadline returns the longest time from a quiz's close to its reveal, which waits up to 10 s for a failed node.
+func (d *classData) getRevealDeadline() time.Duration {
+	if d.HasFault {
+		return 14 * time.Second
+	}
+	return 2 * writeDeadline
 }
 
 // auditQuizAnswer evaluates one tap. recorded is the choice that the student's answers first named, and firstSent the

@@ -47,6 +47,8 @@ type classData struct {
 	Hands map[class.UserID]handRecord
 	// InvitationAnswers holds the time of the final answer to each student's last invitation, or timeline.Never.
 	InvitationAnswers map[class.UserID]timeline.Instant
+	// HasFault is set if a node's fault was in force during any session.
+	HasFault bool
 	// HandsLowered is the last time at which a request to lower all hands could have taken effect.
 	HandsLowered timeline.Instant
 
@@ -231,6 +233,7 @@ func (d *classData) mergeData(other *classData) {
 			d.Hands[user] = hand
 		}
 	}
+	d.HasFault = d.HasFault || other.HasFault
 	for user, answered := range other.InvitationAnswers {
 		d.InvitationAnswers[user] = max(d.InvitationAnswers[user], answered)
 	}

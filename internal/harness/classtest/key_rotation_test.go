@@ -106,9 +106,12 @@ func TestTeacherRestoresTheClassAfterAKeyRotation(t *testing.T) {
 			viewer := c.joinStudents(1, cleanLink)[0]
 			drawStrokes := func(firstID, count uint64) {
 				for index := range count {
-					if request := makeDraw(firstID+index, 2, 180); index%15 == 14 {
+					switch request := makeDraw(firstID+index, 2, 180); {
+					case strokeCount <= 30:
+						teacher.commitRequest(makeDraw(firstID+index, 0, 4))
+					case index%15 == 14:
 						teacher.commitRequest(request)
-					} else {
+					default:
 						teacher.submitRequest(request)
 					}
 				}

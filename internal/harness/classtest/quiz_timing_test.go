@@ -1,11 +1,13 @@
 package classtest
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -55,14 +57,28 @@ func TestQuizKeepsItsDurationThroughAClockStep(t *testing.T) {
 	}
 }
 
-func TestQuizKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
+// stepOnlyCoreDuringQuiz returns 15 s into a quiz of 20 s.
+func stepOnlyCoreDuringQuiz(t *testing.T, studentCount int) (*cluster, *person) {
 	c, teacher := startClass(t, clusterOptions{})
-	c.joinStudents(1, cleanLink)[0].allowsEarlyStamps = true
+	c.joinStudents(studentCount, cleanLink)
 	c.processes[secondCore].Kill()
 	teacher.openQuiz(20 * time.Second)
 	c.RunFor(5 * time.Second)
 	c.processes[firstCore].StepClock(time.Minute)
 	c.RunFor(10 * time.Second)
+	return c, teacher
+}
+
+func TestQuizWithoutStudentsKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
+	var err error
+	if _, teacher := stepOnlyCoreDuringQuiz(t, 0); teacher.state.Prompts.Quiz.Phase != class.QuizOpen {
+		err = errors.New("a quiz of 20 s has closed within 15 s")
+	}
+	knownbug.ExpectFailure(t, "K27", err)
+}
+
+func TestQuizKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
+	c, teacher := stepOnlyCoreDuringQuiz(t, 1)
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "a quiz of 20 s has closed within 15 s", teacher.state.Prompts)
 	c.RunFor(7 * time.Second)
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 22 s", teacher.state.Prompts)

@@ -28,7 +28,9 @@ func TestTeacherWhoStartsAfterTheLossOfTheQuorumIsHeard(t *testing.T) {
 }
 
 func TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn(t *testing.T) {
-	for name, reloads := range map[string]bool{"same session": false, "reload": true} {
+	for name, test := range map[string]struct{ reloads, restartsCores bool }{
+		"same session": {}, "reload": {reloads: true}, "reload and restart": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{})
 			c.setFloorCutOff(true)
@@ -36,9 +38,11 @@ func TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn(t *testing.T) {
 			teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: 1}})
 			teacher.submitRequest(class.Request{Kind: class.RequestStart})
 			c.RunFor(4 * time.Second)
-			if student.checkHears(teacher); reloads {
+			if student.checkHears(teacher); test.reloads {
 				teacher.process.Kill()
-				c.restartNodes(firstCore, secondCore)
+				if test.restartsCores {
+					c.restartNodes(firstCore, secondCore)
+				}
 				teacher = c.joinScheduledClass(link.RoleTeacher, "teacher")
 			}
 			c.setFloorCutOff(false)
@@ -47,7 +51,8 @@ func TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn(t *testing.T) {
 				student.failIf(student.state.Lifecycle.HasStarted && student.state.Board.CurrentPage != 1, "the start came first", nil)
 			}
 			status := teacher.GetStatus(teacher.host.GetInstant()).Lifecycle
-			teacher.failIf(status.NeedsStart != reloads || student.state.Lifecycle.HasStarted == reloads, "unexpected lifecycle", status)
+			isLost := test.restartsCores
+			teacher.failIf(status.NeedsStart != isLost || student.state.Lifecycle.HasStarted == isLost, "unexpected lifecycle", status)
 		})
 	}
 }

@@ -39,6 +39,7 @@ func TestKnownMisses(t *testing.T) {
 		seed        uint64
 		viewerCount int
 	}{
+		{bugID: "K27", path: directory + "answer-after-clock-step.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K41", path: directory + "simultaneous-teacher-joins.yaml", metric: "lost_events"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "relay-with-lossy-parents.yaml", metric: "unconverged_audio"},

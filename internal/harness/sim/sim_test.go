@@ -38,8 +38,7 @@ func expectChecksPass(t *testing.T, plan *scenario.Plan, result *sim.Result) {
 	t.Helper()
 	checks := result.Evaluate(plan)
 	for index := range checks {
-		c := &checks[index]
-		if !expectMissIfKnown(t, plan.Scenario.Seed, c) && (c.HasFailed() || c.Enforced && !c.Passed && c.SampleCount > 0) {
+		if c := &checks[index]; c.HasFailed() || c.Enforced && !c.Passed && c.SampleCount > 0 {
 			t.Errorf("seed %d: %s %s (%s) = %v, expected %s %v. %s", plan.Scenario.Seed, c.Target, c.Metric, c.Scope, c.Value, c.Comparison,
 				c.Limit, c.Note)
 		}
@@ -51,7 +50,7 @@ func expectChecksPass(t *testing.T, plan *scenario.Plan, result *sim.Result) {
 func expectVerdictsPass(t *testing.T, plan *scenario.Plan, result *sim.Result) {
 	t.Helper()
 	for _, c := range result.Evaluate(plan) {
-		if !expectMissIfKnown(t, plan.Scenario.Seed, &c) && c.HasFailed() {
+		if c.HasFailed() {
 			t.Errorf("seed %d: %s %s (%s) = %v, expected %s %v. %s",
 				plan.Scenario.Seed, c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
 		}
