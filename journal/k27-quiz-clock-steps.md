@@ -20,3 +20,7 @@ and `TestPauseOfItsOnlyCoreExtendsNoQuiz` show both sides. The first version cha
 **Cost.** Two kinds of event, and optional fields of format 4. The refusal of a late answer can take 500 ms longer, or 3 s after a step or a restart of all cores.
 
 **Tests.** `TestQuizKeepsItsDurationThroughAClockStep`, `TestStepAfterTheCloseMakesNoAnswerInTransitLate`, `TestHistogramGetsAnAnswerThatOutlastsTheRevealAtItsRelay`.
+
+**Two expected failures were removed too early,** as an independent, model-run review of the changed tests found. Seeds 60200936, 60200938 and 60200941 of
+`answer-after-clock-step.yaml` accept a tap after the close that clients first saw, because a new epoch stamps the opening again. And without a student, no relay
+sees the only core's step. Both are marked again, and no fix was tried.
