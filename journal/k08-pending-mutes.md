@@ -32,13 +32,14 @@ An independent, model-run test of the stamp found a regression and a hole. A ses
 overrode its mute. It now repeats its later decision with the newer stamp. And a new session now gives the mutes that it inherits its own stamp, because the replaced one
 could still lift them. That costs one more event for each muted speaker at a teacher's join. `classtest/mute_sessions_test.go` has both cases.
 
-The next such test found regressions of that. Only the deciding session repeated its decision, so a reload behind the partition lost it. A session now takes over
-the decisions that it finds, and a node itself keeps a mute against an earlier unmute. And a replaced session that saw its successor's mute before its epoch gave its own
+The next such test found regressions of that. Only the deciding session repeated its decision, so a reload behind the partition lost it. A node
+now itself keeps a mute against an earlier unmute. And a replaced session that saw its successor's mute before its epoch gave its own
 unmute that stamp. An unmute is now never raised beyond its session's epoch. A third regression: the only session could not unmute
 if a student had carried a newer stamp across the partition. It now can, if it joined after that stamp.
 
-**Open.** An unmute behind a partition yields to a mute with a newer stamp if no session of the teacher is there when the partition ends. A node cannot tell it from a replaced
-session's (`TestUnmuteBehindAPartitionOutlivesTheTeachersAbsence`).
+**Open.** An unmute behind a partition yields to a mute with a newer stamp if its session ends before the partition does. Nobody else can tell it from a replaced
+session's (`TestUnmuteBehindAPartitionOutlivesItsSession`). Letting the next session repeat the decisions that it finds was tried and undone: an independent,
+model-run test made it repeat a replaced session's unmute. Using a session's join time as its stamp was not tried: the log's teacher would then seem replaced, and could not unmute.
 
 A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
 had the mute then remains. Confirming it only once it is durable would make mutes need a quorum.

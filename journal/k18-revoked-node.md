@@ -18,7 +18,7 @@ because every open connection was renewed with the new key. No node can tell it 
 connection and every WHIP and WHEP session, and renews none. A rotation in three reloads never removes that key, and still closes nothing.
 A first version only closed the connections, and an independent, model-run test showed clients waiting for ever. Nodes now send `DismissalRevoked` 2 s earlier.
 Another such test showed that one standby, which had missed the reload after `key use`, thereby ended the teacher's session. A client now ends only if no node
-serves it for 5 s after that notice and before its next renewal (`TestRevocationEndsASessionOnlyIfNoNodeServesIt`). The people on such a node fail over.
+serves it for 5 s after that notice (`TestRevocationEndsASessionOnlyIfNoNodeServesIt`). The people on such a node fail over.
 Signing tickets by their issuer was rejected: the signature does not fit in an ICE username, and relays must be able to renew any ticket.
 
 Another test of the operator's tools showed that a teacher went on sending audio to a revoked core, if the cluster had no spare. Only nodes closed connections.

@@ -107,18 +107,5 @@ func (p *Participant) applyMutes(now timeline.Instant) {
 	if mutes, version := p.upstream.Merger.GetMutes(); version != p.mutesVersion {
 		p.mutesVersion = version
 		p.player.SetMutes(now, mutes)
-		if p.isTeacher() {
-			p.inheritMutes(mutes)
-		}
-	}
-}
-
-// inheritMutes makes each slot's latest confirmed decision this session's own, which getPendingMutes defends against earlier ones.
-func (p *Participant) inheritMutes(confirmed *class.Mutes) {
-	for slot, mute := range confirmed {
-		requested := &p.requestedMutes[slot]
-		if mute.IsNewerThan(*requested) && (mute.Invitation > requested.Invitation || mute.Version > requested.Version) {
-			*requested = mute
-		}
 	}
 }

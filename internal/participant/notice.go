@@ -7,12 +7,15 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// revocationTimeout covers a failover on a lossy link, and a renewal that the revocation has overtaken.
+// revocationTimeout covers a failover on a lossy link, and outlasts the dismissed connection.
 const revocationTimeout = 5 * time.Second
 
 // confirmRevocation ends a session that no node serves after wire.DismissalRevoked. That notice alone does not,
 // because a node that has missed a step of a key rotation sends it too.
 func (p *Participant) confirmRevocation(now timeline.Instant) {
+	if p.evidence.heartbeatAt.Sub(p.revokedAt) > revocationTimeout {
+		p.revokedAt = 0
+	}
 	if p.dismissal == 0 && p.revokedAt != 0 && now.Sub(max(p.revokedAt, p.evidence.heartbeatAt)) > revocationTimeout {
 		p.dismissal = wire.DismissalRevoked
 	}
@@ -23,9 +26,6 @@ func (p *Participant) handleNotice(now timeline.Instant, notice *wire.Notice) {
 	if notice.Dismissal == wire.DismissalRevoked {
 		p.revokedAt = now
 		return
-	}
-	if notice.Ticket != "" && now.Sub(p.revokedAt) > revocationTimeout {
-		p.revokedAt = 0
 	}
 	if notice.Dismissal != 0 {
 		p.dismissal = notice.Dismissal

@@ -65,7 +65,7 @@ type Participant struct {
 
 	phase     Phase
 	dismissal wire.Dismissal
-	// revokedAt is when the last wire.DismissalRevoked arrived, or 0 if a node has renewed the ticket since.
+	// revokedAt is when the last wire.DismissalRevoked arrived, or 0 once another node has served the session.
 	revokedAt timeline.Instant
 	isClosed  bool
 	downlink  downlinkMeter

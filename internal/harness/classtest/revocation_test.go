@@ -20,8 +20,6 @@ func TestRevocationEndsASessionOnlyIfNoNodeServesIt(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	viewer.checkHears(teacher, speaker)
 
-	// A renewed ticket makes a later outage an ordinary one.
-	c.RunFor(time.Minute)
 	viewer.cutLink(8 * time.Second)
 	c.RunFor(5 * time.Second)
 	viewer.checkHears(teacher, speaker)
