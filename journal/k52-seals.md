@@ -10,15 +10,16 @@
 | By the code, a burst of loss turned a close into a crash | The seal was sent once | The Go client's `Close` waits for its acknowledgement |
 | A second session failed, and the first was silent for 5.5 s | An open connection counted as alive | A session that is silent for 2 s suspends no other |
 | After every node's restart, a scheduled class's teacher was not heard | An unknown lifecycle counted as not started | The start is an attestation too. If nobody has it, the teacher's Start applies at once |
+| A first teacher had no video, although students had waited with a quorum | The class had no epoch to continue | A core claims one after 2 s without a teacher |
 
 **Rejected.** Inferring a seal from recovered events, and sealing for a silent holder: either holder may have stamped a release elsewhere.
 Publishing whenever the lifecycle is unknown would let students hear a teacher who is preparing.
 
-**Still open.** A core that holds the epoch and dies has not sealed it, like a teacher's device that crashes. A class that never had an
-epoch has none to continue. The README's known issues have both.
+**Still open.** A core that holds the epoch and dies has not sealed it, like a teacher's device that crashes. A class that nobody attended
+with a quorum has no epoch to continue. The README's known issues have both.
 Showing frames without an epoch was rejected. A session that has none cannot know that none exists: behind a partition a core may hold one, and acknowledge a
 slide or a promotion. Viewers would then see the current teacher without that event, which rule 5 forbids for the same reason as after a crash.
 
-**Cost.** Up to two small chunks on each connection. A teacher's `Close` takes a round trip, or 1 s without any core.
+**Cost.** One more event if students precede the first teacher, whose claim can then need a second round trip. Up to two small chunks on each connection. A teacher's `Close` takes a round trip, or 1 s without any core.
 
-**Tests.** `classtest/seal_test.go`.
+**Tests.** `classtest/seal_test.go`, `classtest/first_epoch_test.go`, `TestFirstTeacherOfAClassIsSeenWithoutFloorControl`.

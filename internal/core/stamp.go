@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
@@ -14,11 +15,16 @@ import (
 
 // This file carries the messages of package stamping between floor control, the teacher and the peers.
 
+// firstEpochDelay leaves the first epoch to a teacher whose own join has opened the class.
+const firstEpochDelay = 2 * time.Second
+
 // stampingState is a class's part in stamping on one core.
 type stampingState struct {
 	stamping.Sequencer
 	// stamper has no ID until this core first claims an epoch.
 	stamper stamping.Stamper
+	// startedAt is when the class's clock was first set on this core.
+	startedAt timeline.Instant
 	// claimAt is when this core claims the epoch unless it stops needing a holder.
 	claimAt       timeline.Instant
 	teacherClaims claimPeriod
@@ -122,9 +128,17 @@ func (h *hostedClass) forwardStampedEvents(now timeline.Instant) {
 	}
 }
 
+// needsFirstEpoch reports whether students wait in a class that has no epoch which a teacher could continue without a quorum.
+func (h *hostedClass) needsFirstEpoch(now timeline.Instant) bool {
+	h.stamping.startedAt = cmp.Or(h.stamping.startedAt, now)
+	return h.getEpoch() == 0 && len(h.teachers) == 0 && now.Sub(h.stamping.startedAt) > firstEpochDelay
+}
+
 func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline.ClassTime) {
-	switch s := &h.stamping; {
-	case !s.NeedsHolder(now, classNow, s.heardAt, h.channel.GetState(now).Ended) || !h.core.floor.HasQuorum(now, h.route.ID):
+	s, hasEnded := &h.stamping, h.channel.GetState(now).Ended
+	needsHolder := s.NeedsHolder(now, classNow, s.heardAt, hasEnded) || !hasEnded && h.needsFirstEpoch(now)
+	switch {
+	case !needsHolder || !h.core.floor.HasQuorum(now, h.route.ID):
 		s.claimAt = 0
 	case s.claimAt == 0:
 		s.claimAt = now.Add(stamping.ClaimInterval)

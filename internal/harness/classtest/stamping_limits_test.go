@@ -34,18 +34,27 @@ func TestSpeakersGoOnAfterTheEpochsHolderCrashesWithoutFloorControl(t *testing.T
 }
 
 func TestFirstTeacherOfAClassIsSeenWithoutFloorControl(t *testing.T) {
+	if err := checkFirstTeacherIsSeen(t, 3*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFirstTeacherIsSeenIfFloorControlFailsBeforeAnyJoin(t *testing.T) {
+	knownbug.ExpectFailure(t, "K52", checkFirstTeacherIsSeen(t, 0))
+}
+
+func checkFirstTeacherIsSeen(t *testing.T, quorumDuration time.Duration) error {
 	c := startCluster(t, clusterOptions{})
 	viewer := c.join(link.RoleStudent, "viewer", cleanLink)
-	c.RunFor(3 * time.Second)
+	c.RunFor(quorumDuration)
 	c.processes[floorNode].Kill()
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(5 * time.Second)
 	viewer.checkHears(teacher)
-	var err error
 	if len(viewer.shown) == 0 {
-		err = fmt.Errorf("the viewer showed no video beside %d audio frames", len(viewer.played))
+		return fmt.Errorf("the viewer showed no video beside %d audio frames", len(viewer.played))
 	}
-	knownbug.ExpectFailure(t, "K52", err)
+	return nil
 }
 
 func TestViewerWhoLacksAReleaseStopsTheSpeakerAtItsStamp(t *testing.T) {

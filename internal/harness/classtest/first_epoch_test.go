@@ -1,0 +1,41 @@
+package classtest
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestFirstTeacherIsHeardBehindAPartitionWhileStudentsWaitOutside(t *testing.T) {
+	for name, cutOff := range map[string][]link.NodeID{"a core": {firstCore}, "a core and a relay": {firstCore, secondRelay}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, clusterOptions{})
+			c.setPartition(true, c.processes[firstCore], floorNode, secondCore)
+			if len(cutOff) > 1 {
+				c.cutOffNodes(true, cutOff...)
+			}
+			viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+			c.RunFor(4 * time.Second)
+			teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.setPartition(true, teacher.process, secondCore)
+			c.RunFor(10 * time.Second)
+			viewer.checkHears(teacher)
+		})
+	}
+}
+
+func TestFirstTeacherIsSeenAfterARaceWithACoresClaim(t *testing.T) {
+	for delay := 1900 * time.Millisecond; delay < 2600*time.Millisecond; delay += 50 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := startCluster(t, clusterOptions{})
+			viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+			c.RunFor(delay)
+			viewer.failIf(viewer.state.Lifecycle.HasStarted, "the class has started without a teacher", viewer.state.Lifecycle)
+			teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.RunFor(1500 * time.Millisecond)
+			viewer.checkShowsVideo(teacher)
+			teacher.commitRequest(makeDraw(1, 0, 4))
+		})
+	}
+}
