@@ -61,3 +61,12 @@ generators' timers were late, so both are inconclusive.
 | `relay-loss` | Passes, with no insufficient row | Seed 48100: displaced viewers got 99.999 / 99.987 / 99.961 / 99.917% of the teacher, but 99.18% of speech with a narrow link (99.5). Seed 1102 had passed at bc7ae4e |
 | `cold-reconnect` | Every row of T14 passes. Two seeds had 9 promotions of the required 10, which fails the suite | Seed 48200: bystanders got 98.0 to 99.86% of the teacher. They share the generators' loops with the handshakes. Hearing again: 4.2 s clean and 6.2 s bad at p99 |
 | `node-faults` | With 100 seeds of 27 viewers, 20 rows fail and 26 are insufficient: 91.7% of narrow, bad handoffs have no skip (95), and video takes up to 6.9 s. In seed 8049, a viewer who lost both relays counts as never hearing one speaker again | |
+
+## A mass reconnect (K56)
+
+Simulated with only bad links, `experiments/mass-reconnect.yaml` gives a p99 of 2.5 s until a viewer hears again, over 12 seeds. The goal, which is only reported, is 2 s.
+The simulator charges no CPU time for handshakes, so it cannot show their cost to bystanders.
+
+Measured once: `cold-reconnect.yaml` with 660 viewers on 4 shared CPUs, with 9% of the generator's timers late, by up to 1.8 s. Bystanders got 76 to 89% of the teacher,
+and hearing again took 3.7 to 10.4 s (p99). Five lossy viewers still lacked events at the end, 12 s after the fault, which failed `lost_events`. That run cannot separate
+the servers from the generator. No fix was tried.
