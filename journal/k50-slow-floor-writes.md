@@ -32,3 +32,16 @@ In one run on six CPU cores, 40 full boards took 820 s. 7,539 entries of the dir
 
 **Tests.** `TestSnapshotOfAFullBoardDelaysNoOtherClass`, `TestStagedPartReplacesItsPredecessorOnlyInTheLastWrite`, `TestLargeBoardSurvivesRestartsBetweenItsWrites`,
 `TestStagedWriteStartsAgainAfterAnotherWriteOfItsPart`.
+
+## Archival and transfer, open
+
+An independent, model-run test of that fix found two delays with a board of 50,000 long strokes. Neither loses data. No fix was tried, because a further change of the storage
+could not have been tested independently.
+
+**The fix made an archival delay other classes' files.** With syncs of 50 ms, another class's audit took 3.5 s, against 0.8 s before the fix and 0.25 s without an archival.
+`storeChunks` holds the node's one queue of file jobs through all 41 writes. Slides, reports, snapshots and transfers of every group wait in it, on all replicas at once.
+The fix's tests measured only requests that read no file. `TestArchivalOfALargeBoardDelaysNoFileOfAnotherClass` is expected to fail. Its assertion holds with the earlier single write.
+
+**A transfer still stores a board in one write.** `installFirstPart` and `adoptPartialSnapshot` use the unstaged `putPart`. At 15 MB/s, the returning node's disk counted as stalled
+for 3 s in all groups. A stroke in another shard waited 0.5 s for a new leader, or 4.6 s while another node was down. `TestTransferStoresALargeBoardInSeveralWrites` bounds the size of
+a write, and is expected to fail.

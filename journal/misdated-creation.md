@@ -11,3 +11,11 @@
 **Cost.** A creation is misdated where an end would be: if the clocks that the leader knows include no majority of right ones.
 
 **Test.** `TestGatewayWithAWrongClockDoesNotDateACreation`.
+
+## A core's clock still misdates the attendance (K32, open)
+
+An independent, model-run test of the fix started one machine's nodes with a clock 3 h ahead. The audit was right, but a student's `first_joined` and `last_seen` were 3 h late,
+in a report that was not marked incomplete.
+
+The report adds the class time to the creation time, and the fix corrects only the latter. `estimateClassTime` starts the class clock from the first core's own wall clock.
+No fix was tried. `TestCoreWithAWrongClockDoesNotDateTheAttendance` is expected to fail, and has a control with a correct clock.

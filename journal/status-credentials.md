@@ -11,3 +11,6 @@
 **Cost.** None. Neither `status` nor `selftest` checks the certificate's names and chain, or connects to `webrtc_address`.
 
 **Tests.** `TestStatusNamesAnExpiredHTTPSCertificate`, `TestStatusNamesAGatewayWithoutTheKeysOfTheSignIn`.
+
+**Open (K36).** `status` succeeds if a gateway announces a `webrtc_address` on which nothing listens. No fix was tried.
+`TestStatusNamesAnUnreachableWebRTCAddress` is expected to fail. That `selftest` succeeds too is known only from reading.
