@@ -167,3 +167,7 @@ func TestSessionWithoutAnEpochLiftsAMuteFromBeforeItsJoin(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	viewer.checkHears(speaker)
 }
+
+func TestUnmuteBehindAPartitionOutlastsItsTeacher(t *testing.T) {
+	knownbug.ExpectFailure(t, "K8", checkDecisionBehindAPartition(t, false, false))
+}
