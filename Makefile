@@ -65,7 +65,7 @@ test-browser: build web-test
 
 # Real processes under partitions and disk faults, each test in its own namespaces. Needs unshare, ip, nft and strace.
 test-faults:
-	$(GO_TEST) -tags faults -run '^TestFault' -parallel 8 -timeout 15m ./cmd/classroom $(ARGS)
+	$(GO_TEST) -tags faults -run '^TestFault' -parallel 8 -timeout 15m ./cmd/classroom ./internal/gateway/bridge $(ARGS)
 
 # Needs promtool, from Prometheus.
 test-alerts:
