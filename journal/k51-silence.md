@@ -32,3 +32,5 @@ joiners above silent. A failover does not drain the link again.
 
 **Tests.** In `TestRegressionScenarios`: those two files, `slow-search-after-restarts` (481), `clock-step-during-pause` (60100980) and
 `clock-step-before-reconnect` (92400653, shrunk). `congestion/step_test.go`.
+
+Seed 62001040 (open, simulated) needs only an MTU of 300 bytes toward the hubs: a viewer then misses 1.2 s of audio. It also fails with a single relay. No fix was tried.

@@ -41,9 +41,11 @@ func TestKnownMisses(t *testing.T) {
 	}{
 		{bugID: "K27", path: directory + "answer-after-clock-step.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K41", path: directory + "simultaneous-teacher-joins.yaml", metric: "lost_events"},
+		{bugID: "K41", path: directory + "earlier-device-joins-last.yaml", metric: "unconverged_stage"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "relay-with-lossy-parents.yaml", metric: "unconverged_audio"},
 		{bugID: "K51", path: directory + "relays-with-lossy-input.yaml", metric: "unconverged_audio"},
+		{bugID: "K51", path: directory + "hubs-with-small-mtu.yaml", metric: "unconverged_audio"},
 		{bugID: "K54", path: "../../../scenarios/node-faults.yaml", metric: "speaker_heard_again_max", seed: 8049, viewerCount: 27},
 		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
 		{bugID: "K55", path: directory + "stage-at-100-kbits.yaml", metric: "stage_teacher_audio_on_time"},
