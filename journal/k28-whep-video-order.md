@@ -13,13 +13,17 @@ An event that the network delayed after it was written still followed its video.
 by `SIOCOUTQ` and `TCP_INFO`, which works for stock players too. With Chromium's HTTP downlink cut for 3 s, 15 pictures preceded a page turn, and now none.
 The library reports the page as loading while its event stream reconnects, and the page then hides the video.
 
-An independent, model-run test of that fix let a NAT forget the stream's connection, and the video froze for 37 s. The gateway now sends a keepalive each second,
-and the library replaces a stream that is silent for 3 s (`web/test/event-stream.test.ts`). It reads with `fetch`, because with `EventSource` a large page on a narrow link looks silent too.
+**Failed attempt.** An independent, model-run test of that fix let a NAT forget the stream's connection, and the video froze for 37 s. With c96585d the gateway sent a keepalive
+each second, and the library replaced a stream that was silent for 3 s. That gave 4.8 s if the NAT sent a reset, but 31 s if not, probably because Chromium reuses the dead HTTP/2 connection.
+A second such test showed that TCP's backoff exceeds 3 s on ordinary links, and each new stream carries the whole page again. With 500 strokes at 700 kbit/s, a 3 s outage
+froze the video for up to 15 s, and 35% loss for all 70 s of a run. It is reverted: the outage costs 4.3 s. The library cannot keep the old stream until the new one answers, because the gateway aborts it at the new request.
 
 **Rejected,** by estimate. Acknowledgments from the page would add up to 30 HTTP requests a second for each viewer. A marker in the event stream for
 each picture would let the page order them, but every stall of TCP would then freeze the video, also beside an idle board.
 
 **Open.** A reverse proxy acknowledges the events in the viewer's place, and other systems than Linux are not asked. Only those two designs would cover that.
+The wait for acknowledgments has no limit of its own (`TestFaultVideoResumesOrSessionEndsAfterEventConnectionLoss`). Behind a firewall that drops the connection without a reset, video was frozen for all 42 s of a run.
+At 35% loss, one run of 70 s had a freeze of 29 s on a single stream. A stream that resumes by `Last-Event-ID`, on a new connection, would make a replacement cheap.
 
 **Cost.** 5 ms of video delay. A change to a lower layer freezes the picture until that layer's next keyframe, up to 2 s.
 While the teacher writes, video is later by a round trip and about 20 ms, and after a wait of over 1 s it resumes at a keyframe. Of about 100 pictures

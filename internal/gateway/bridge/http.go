@@ -30,8 +30,8 @@ const (
 	maxOfferSize = 64 << 10
 	// requestTimeout bounds admission, and the wait for a new feed's snapshot.
 	requestTimeout = 10 * time.Second
-	// eventKeepaliveInterval lets a viewer tell an idle event stream from a dead connection.
-	eventKeepaliveInterval = time.Second
+	// eventKeepaliveInterval keeps proxies from closing an idle event stream.
+	eventKeepaliveInterval = 15 * time.Second
 )
 
 // offer is an authorized request for a session.

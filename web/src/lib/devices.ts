@@ -19,7 +19,7 @@ export function getSupport(): Support {
   const canJoin = hasEncodedTransforms() && hasAll("WebAssembly", "AudioWorkletNode", "VideoDecoder");
   return {
     canJoin,
-    canWatch: hasAll("RTCPeerConnection", "ReadableStream"),
+    canWatch: hasAll("RTCPeerConnection", "EventSource"),
     canSpeak: canJoin && hasAll("AudioEncoder"),
     canSendVideo: canJoin && hasAll("VideoEncoder"),
     canShareScreen: canJoin && hasAll("VideoEncoder") && "getDisplayMedia" in (navigator.mediaDevices ?? {}),

@@ -4,7 +4,6 @@ import { SLOT_COUNT } from "../shared/generated";
 import type { BoardChange } from "../shared/messages";
 import type { ClassEvent, EndReason } from "../shared/types";
 import { BoardTracker } from "./board-tracker";
-import { EventStream } from "./event-stream";
 import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
 import { checkResponse, getApiUrl, isFinalError, JOIN_TIMEOUT_MS, JoinError } from "./join";
 import { startTimeout } from "./timeout";
@@ -72,6 +71,7 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
     const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url).href;
     const sdp = await response.text();
 
+    const events = new EventSource(`${resourceUrl}/events`);
     const close = () => {
       if (connection.signalingState === "closed") return;
       events.close();
@@ -90,7 +90,7 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       if (event.type === "board") slides.setShownSlide(event.slide?.id);
       handleEvent(event);
     });
-    const handleMessage = (data: string) => {
+    events.onmessage = ({ data }) => {
       const event: GatewayEvent = JSON.parse(data);
       if (event.type === "slide" || event.type === "encryptedSlide") return slides.handleAnnouncement(event);
       if (event.type !== "end") return board.handleEvent(event);
@@ -99,11 +99,10 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       close();
       handleEvent({ type: "ended", reason: event.reason });
     };
-    const events = new EventStream(`${resourceUrl}/events`, {
-      handleMessage,
-      handleInterruption: () => board.markLoading(),
-      handleRefusal: disconnect,
-    });
+    events.onerror = () => {
+      if (events.readyState === EventSource.CLOSED) disconnect();
+      else board.markLoading();
+    };
     connection.oniceconnectionstatechange = () => {
       if (connection.iceConnectionState === "connected") handleEvent({ type: "connected" });
       else if (connection.iceConnectionState === "failed") disconnect();
