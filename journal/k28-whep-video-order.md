@@ -29,4 +29,4 @@ At 35% loss, one run of 70 s had a freeze of 29 s on a single stream. A stream t
 While the teacher writes, video is later by a round trip and about 20 ms, and after a wait of over 1 s it resumes at a keyframe. Of about 100 pictures
 during 10 s of writing, 89, 94 and 71 were shown at 5, 20 and 40% TCP loss, in one run without delay. Each stream with unacknowledged events polls 100 times a second.
 
-**Tests.** `TestViewerGetsEachPictureOnceAndNoneThatIsHidden`, `TestVideoWaitsForTheViewersEvents`, `TestVideoWaitsForTheRetransmissionOfALostEvent`, `TestVideoTimestampsContinueAfterAClockStep`.
+**Tests.** `TestViewerGetsEachPictureOnceAndNoneThatIsHidden`, `TestVideoWaitsForTheViewersEvents`, `TestFaultVideoWaitsForTheRetransmissionOfALostEvent`, `TestVideoTimestampsContinueAfterAClockStep`.
