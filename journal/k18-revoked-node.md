@@ -33,3 +33,7 @@ so the client would have to ask a gateway. That was not tried. And a node that h
 A node that misses the reload of `key use` closes its people's connections at that of `key retire`.
 
 **Tests.** `TestConnectionToARevokedNodeCloses`, `TestTeacherDisconnectsFromARevokedCore`, `TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne`.
+
+**Forgetting a mistaken revocation also forgets a true one,** as an independent, model-run test of that fix found. A client moves to nodes that still have the old key,
+and waits without a dismissal once they restart with the new one. The fix stays, because without it a missed reload in a routine rotation can end a teacher's
+session. `TestRevocationEndsASessionWhoseLastNodesRestartWithTheNewKey` is expected to fail.

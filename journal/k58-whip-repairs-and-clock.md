@@ -23,3 +23,5 @@ An offer also replaced the teacher, and started a scheduled class, before its me
 **Cost.** After a rebinding, media is lost until the peer's next check: about 1 s with pion, measured once.
 
 **Tests.** `internal/gateway/bridge/publisher_test.go`, `TestSessionFollowsANATRebinding`, `TestWHIPOutlivesAnOfferWithoutMediaAndItsGateway`.
+
+An independent, model-run test also lost 16 to 19 frames of a backlog that drained at 1.5 times the rate in bursts of 60 ms, as before these fixes.

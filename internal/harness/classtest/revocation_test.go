@@ -1,9 +1,11 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -35,4 +37,21 @@ func TestRevocationEndsASessionOnlyIfNoNodeServesIt(t *testing.T) {
 	for _, p := range []*person{teacher, speaker, viewer} {
 		p.failIf(p.readStatus().Dismissal != wire.DismissalRevoked, "the session has not ended as revoked", p.readStatus().Dismissal)
 	}
+}
+
+func TestRevocationEndsASessionWhoseLastNodesRestartWithTheNewKey(t *testing.T) {
+	c, _, _, viewer := startSettledClass(t, clusterOptions{})
+	c.gateway.Call(func(now timeline.Instant) {
+		c.cores[0].DismissRevokedPeople(now, 1)
+		c.relays[0].DismissRevokedPeople(now, 1)
+	})
+	c.RunFor(10 * time.Second)
+	// A restarted node refuses tickets of the replaced key without a notice.
+	c.setPartition(true, viewer.process, firstCore, secondCore, firstRelay, secondRelay)
+	c.RunFor(20 * time.Second)
+	var err error
+	if dismissal := viewer.readStatus().Dismissal; dismissal != wire.DismissalRevoked {
+		err = fmt.Errorf("the dismissal is %v, expected DismissalRevoked", dismissal)
+	}
+	knownbug.ExpectFailure(t, "K18", err)
 }
