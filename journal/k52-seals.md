@@ -23,3 +23,6 @@ slide or a promotion. Viewers would then see the current teacher without that ev
 **Cost.** One more event if students precede the first teacher, whose claim can then need a second round trip. Up to two small chunks on each connection. A teacher's `Close` takes a round trip, or 1 s without any core.
 
 **Tests.** `classtest/seal_test.go`, `classtest/first_epoch_test.go`, `TestFirstTeacherOfAClassIsSeenWithoutFloorControl`.
+
+An independent, model-run test of that fix found that no core replaces a first epoch whose holder has crashed. No fix was tried
+(`TestFirstTeacherIsSeenAfterTheFirstEpochsCoreHasCrashed`).

@@ -43,10 +43,18 @@ func TestFirstTeacherIsSeenIfFloorControlFailsBeforeAnyJoin(t *testing.T) {
 	knownbug.ExpectFailure(t, "K52", checkFirstTeacherIsSeen(t, 0))
 }
 
-func checkFirstTeacherIsSeen(t *testing.T, quorumDuration time.Duration) error {
+func TestFirstTeacherIsSeenAfterTheFirstEpochsCoreHasCrashed(t *testing.T) {
+	knownbug.ExpectFailure(t, "K52", checkFirstTeacherIsSeen(t, 5*time.Second, firstCore))
+}
+
+func checkFirstTeacherIsSeen(t *testing.T, quorumDuration time.Duration, crashedNodes ...link.NodeID) error {
 	c := startCluster(t, clusterOptions{})
 	viewer := c.join(link.RoleStudent, "viewer", cleanLink)
 	c.RunFor(quorumDuration)
+	if len(crashedNodes) > 0 {
+		c.crashNodes(200*time.Millisecond, crashedNodes...)
+		c.RunFor(10 * time.Second)
+	}
 	c.processes[floorNode].Kill()
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(5 * time.Second)
