@@ -13,8 +13,10 @@ const (
 	RulesOfFormat4 RuleVersion = 4
 	// RulesOfFormat5 is the version of the entries of disk format 5.
 	RulesOfFormat5 RuleVersion = 5
+	// RulesOfFormat6 is the version of the entries of disk format 6.
+	RulesOfFormat6 RuleVersion = 6
 	// CurrentRules is the version that a leader gives to new entries.
-	CurrentRules = RulesOfFormat5
+	CurrentRules = RulesOfFormat6
 )
 
 // Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,
