@@ -20,3 +20,19 @@ The rule for hands was [refined later](visits-that-never-end.md).
 
 **A false gap** of 16 s was found by an independent, model-run test of the fixes: `sendReport` counted a wait from the previous report although the recorder
 had been idle since. It no longer does (`TestShortWaitAfterAnIdlePeriodIsNoGap`), and [a wait alone is no gap](attendance-coverage.md).
+
+## A teacher's absence counted while no core reached floor control
+
+**Found by** an independent, model-run test of a record of clients: a lesson of 5 s counted 52 s, and 35 s for a student who joined after it.
+
+**Cause.** Only a core's claim of the epoch ends a live period, and that needs a quorum.
+
+**Fix.** Live time counts only up to 5 s after any node last had the teacher, as it does with a quorum. Relays report that from their heartbeats, together
+with their visits, because the cores' word alone would erase a lesson whose cores died before they could report. Time is deducted once every node has
+reported on it or is overdue, and never where a rollback has dropped reports. The report still marks a long difference from the log as a gap.
+
+**Cost.** Optional fields of format 6. If all cores are down, the time after the first 5 s no longer counts, even if the teacher waits. A WHEP student
+loses time, within a gap, if every core and relay of the class dies in an outage of floor control.
+
+**Tests.** `TestTeachersAbsenceWithoutAQuorumIsNotAttended`, `TestTeachersAbsenceWithoutCoresIsNotAttended`, `TestLessonCountsAlthoughItsCoresDieBeforeTheyReport`,
+`TestTimeIsAttendedUntilTheTeachersCoreIsOverdue`, `TestTimeWhoseReportsARollbackDropsIsAttended`.

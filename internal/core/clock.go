@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/fanout"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -39,10 +40,18 @@ func (h *hostedClass) recordChildClock(now timeline.Instant, subscriber *fanout.
 	}
 }
 
-// estimateClassTime derives the class time from the class's age, and so depends on wall clocks.
+// estimateClassTime derives the class time from the class's age, by this core's wall clock unless the floor replicas' contradict it.
 func (h *hostedClass) estimateClassTime(now timeline.Instant) timeline.ClassTime {
-	age := h.core.config.GetUnixTime(now).Sub(time.Unix(int64(h.route.StartUnixSeconds), 0))
+	wallTime := h.core.config.GetUnixTime(now)
+	if agreed := h.core.floor.GetUnixSeconds(now); agreed != 0 && !h.core.isWallClockConfirmed(now) {
+		wallTime = time.Unix(int64(agreed), 0)
+	}
+	age := wallTime.Sub(time.Unix(int64(h.route.StartUnixSeconds), 0))
 	return timeline.ClassOrigin.Add(max(age, 0))
+}
+
+func (c *Core) isWallClockConfirmed(now timeline.Instant) bool {
+	return c.config.GetUnixTime(now).Sub(time.Unix(int64(c.floor.GetUnixSeconds(now)), 0)).Abs() <= floor.MaxWallClockSkew
 }
 
 // startClockIfDue starts the class clock if no peer has one: from a child's, or else at the class's age.
@@ -59,7 +68,8 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	if h.childClock.IsSet() {
 		timeout = childClockTimeout
 	}
-	if (mayHavePeerClock || !h.hasHeardChild) && now.Sub(h.createdAt) < timeout {
+	needsWallTime := !h.childClock.IsSet() && !h.core.isWallClockConfirmed(now) && !h.core.floor.HasQuorum(now, h.route.ID)
+	if (mayHavePeerClock || !h.hasHeardChild || needsWallTime) && now.Sub(h.createdAt) < timeout {
 		return
 	}
 	start := h.estimateClassTime(now)

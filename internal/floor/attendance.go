@@ -39,6 +39,8 @@ type AttendancePage struct {
 	// Gaps and Outages are in the first page.
 	Gaps    []Gap    `cbor:"5,keyasint,omitempty"`
 	Outages []Outage `cbor:"6,keyasint,omitempty"`
+	// DatedPeriods is in every page.
+	DatedPeriods []DatedPeriod `cbor:"7,keyasint,omitempty"`
 }
 
 // enrollStudent gives student a row in the attendance report.
@@ -83,13 +85,14 @@ func (c *classState) readAttendancePage(pageIndex int) []byte {
 	if pageIndex == 0 {
 		page.Quizzes, page.Gaps, page.Outages = quizzes, c.listGaps(), c.getOutageHistory().Outages
 	}
-	first := pageIndex * attendancePageLength
+	page.DatedPeriods = c.lifecycle.DatedPeriods
+	first, taught := pageIndex*attendancePageLength, c.listTaughtPeriods()
 	for _, student := range c.students[first:min(first+attendancePageLength, len(c.students))] {
 		record := StudentRecord{
 			User: student.User, Name: student.Name, QuestionCount: student.QuestionCount,
 			Choices: student.Choices[:min(len(student.Choices), len(quizzes))],
 		}
-		c.summarizeVisits(&student.Visits, &record)
+		c.summarizeVisits(&student.Visits, taught, &record)
 		page.Students = append(page.Students, record)
 	}
 	return EncodeBody(&page)

@@ -61,11 +61,11 @@ func (h *lifecycleHistory) recordCoverage(origin link.NodeID, report *VisitRepor
 	own.Unreported, own.IsGateway = subtractIntervals(own.Unreported, own.Reported), report.IsWHEP
 	for _, period := range report.Periods {
 		added := interval{Start: period.Start, End: period.End}
-		if period.Node == TeacherNode {
-			h.TeacherPeriods = addBoundedInterval(h.TeacherPeriods, added)
-		} else {
+		if period.Node != TeacherNode {
 			seen := h.getOrCreateCoverage(period.Node)
 			seen.Unreported = subtractIntervals(addBoundedInterval(seen.Unreported, added), seen.Reported)
+		} else if !report.IsRelay {
+			h.TeacherPeriods = addBoundedInterval(h.TeacherPeriods, added)
 		}
 	}
 }

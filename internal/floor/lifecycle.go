@@ -48,7 +48,7 @@ type lifecycleHistory struct {
 	EstimatedEnd timeline.ClassTime `cbor:"6,keyasint,omitempty"`
 	// Nodes is in ascending order of ID.
 	Nodes []nodeCoverage `cbor:"7,keyasint,omitempty"`
-	// TeacherPeriods is the union of the periods of TeacherNode. Those before FirstThrough are not known.
+	// TeacherPeriods is the union of the cores' periods of TeacherNode. Those before FirstThrough are not known.
 	TeacherPeriods []interval         `cbor:"8,keyasint,omitempty"`
 	FirstThrough   timeline.ClassTime `cbor:"9,keyasint,omitempty"`
 	// AnswersThrough is in the order of classState.recorders. The log has decided the answers that reached each before that time.
@@ -58,6 +58,10 @@ type lifecycleHistory struct {
 	RetiredCount int           `cbor:"12,keyasint,omitempty"`
 	// RolledBackAt starts a Gap that has no end yet, or is 0.
 	RolledBackAt timeline.ClassTime `cbor:"13,keyasint,omitempty"`
+	// RelayedTeacherPeriods is for relays what TeacherPeriods is for cores.
+	RelayedTeacherPeriods []interval `cbor:"14,keyasint,omitempty"`
+	// DatedPeriods is in the order of the log.
+	DatedPeriods []DatedPeriod `cbor:"15,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {
@@ -123,15 +127,4 @@ func (c *classState) getEndTime() timeline.ClassTime {
 // backdateLiveness makes the current live period begin no later than start.
 func (h *lifecycleHistory) backdateLiveness(start timeline.ClassTime) {
 	h.LivePeriods = addInterval(h.LivePeriods, interval{Start: start, End: class.MaxStamp})
-}
-
-// measureAttended returns the part of visit that counts as attended.
-func (h *lifecycleHistory) measureAttended(visit interval) (attended time.Duration) {
-	if !h.CountsLiveOnly {
-		return visit.End.Sub(visit.Start)
-	}
-	for _, period := range h.LivePeriods {
-		attended += max(min(visit.End, period.End).Sub(max(visit.Start, period.Start)), 0)
-	}
-	return attended
 }

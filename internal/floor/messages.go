@@ -229,6 +229,8 @@ type Reply struct {
 	Term uint64 `cbor:"1,keyasint"`
 	// LogEpoch is that of the last entry that the replica has applied.
 	LogEpoch link.LogEpoch `cbor:"100,keyasint,omitempty"`
+	// UnixSeconds is the wall time on which a majority of the replicas agrees, or 0.
+	UnixSeconds uint32 `cbor:"9,keyasint,omitempty"`
 	// IsLeader is unset in the reply to a proposal that a follower discarded.
 	IsLeader bool `cbor:"2,keyasint,omitempty"`
 	// Sender is set if the reply takes a ForwardedMessage.

@@ -150,11 +150,13 @@ func (c *classState) getOutageHistory() outageHistory {
 	return history
 }
 
-// DecodeAttendancePage moves the page's Outages into its Gaps. The class was created at startUnixSeconds, which its shard does not know.
+// DecodeAttendancePage applies the page's DatedPeriods, and moves its Outages into its Gaps. The class was created at startUnixSeconds,
+// which its shard does not know.
 func DecodeAttendancePage(data []byte, startUnixSeconds uint32) (page AttendancePage, err error) {
 	if err := DecodeBody(data, &page); err != nil {
 		return page, err
 	}
+	page.correctTimes(startUnixSeconds)
 	convertSeconds := func(unixSeconds uint32) timeline.ClassTime {
 		return timeline.ClassOrigin.Add(time.Duration(max(unixSeconds, startUnixSeconds)-startUnixSeconds) * time.Second)
 	}

@@ -54,6 +54,10 @@ type VisitReport struct {
 	OldestAnswer timeline.ClassTime `cbor:"8,keyasint,omitempty"`
 	// Step is the last forward step of the class clock since the previous report.
 	Step *ClockStep `cbor:"9,keyasint,omitempty"`
+	// UnixSeconds is Reply.UnixSeconds at Through, or 0 if that is not known.
+	UnixSeconds uint32 `cbor:"10,keyasint,omitempty"`
+	// IsRelay marks a relay's report, whose periods of TeacherNode come from heartbeats.
+	IsRelay bool `cbor:"11,keyasint,omitempty"`
 }
 
 // getProcessStart returns the class time of StartSeconds, or 0.
@@ -118,6 +122,10 @@ func (c *classState) recordVisits(call *routedCommand) {
 		c.confirmOutages(call.Origin.Node, command.Visits)
 		c.recordRollbackGap(command.Visits.Through)
 		c.recordObservedStep(command.Visits.Step)
+	}
+	if c.shard.conditions.HasRules(RulesOfFormat6) {
+		c.recordDate(command.Visits)
+		c.lifecycle.recordRelayedTeacher(command.Visits)
 	}
 	if command.Visits.Through.Sub(previous) > MaxReportDelay && c.shard.conditions.HasRules(RulesOfFormat4) {
 		c.lifecycle.ReportsResumedAt = command.Visits.Through
@@ -205,9 +213,10 @@ func (c *classState) measureAbsence(h *visitHistory, gap interval) time.Duration
 		through := c.recorders[visit.RecorderIndex].Through
 		covered = addInterval(covered, interval{Start: max(visit.Start, gap.Start), End: min(through, gap.End)})
 	}
-	absence := c.lifecycle.measureAttended(gap)
+	taught := c.listTaughtPeriods()
+	absence := measureOverlap(taught, gap)
 	for _, part := range covered {
-		absence -= c.lifecycle.measureAttended(part)
+		absence -= measureOverlap(taught, part)
 	}
 	return absence
 }
@@ -245,7 +254,7 @@ func addInterval(union []interval, added interval) []interval {
 
 // summarizeVisits fills in the times of record from history. An open visit lasts to its recorder's last report or, if
 // the session failed over or the class ended soon after that, until then.
-func (c *classState) summarizeVisits(history *visitHistory, record *StudentRecord) {
+func (c *classState) summarizeVisits(history *visitHistory, taught []interval, record *StudentRecord) {
 	union, classEnd := slices.Clone(history.Intervals), c.getEndTime()
 	// A recorder that outlives its last report by more has a Gap. Otherwise the student was offline.
 	maxExtension := MaxReportDelay
@@ -264,7 +273,7 @@ func (c *classState) summarizeVisits(history *visitHistory, record *StudentRecor
 	for _, attended := range union {
 		if attended.Start < classEnd {
 			record.JoinedAt, record.LeftAt = union[0].Start, min(attended.End, classEnd)
-			record.Attended += c.lifecycle.measureAttended(interval{Start: attended.Start, End: record.LeftAt})
+			record.Attended += measureOverlap(taught, interval{Start: attended.Start, End: record.LeftAt})
 		}
 	}
 	record.Attended = max(record.Attended-history.Absence, 0)

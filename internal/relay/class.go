@@ -27,6 +27,7 @@ type relayedClass struct {
 	// heartbeat is the last that was forwarded. It is marked as stale at heartbeatExpiry, which is then 0.
 	heartbeat       wire.Heartbeat
 	heartbeatExpiry timeline.Instant
+	recordTeacherAt timeline.Instant
 
 	subscriberCount int
 	idleSince       timeline.Instant
@@ -155,6 +156,7 @@ func (c *relayedClass) HandlePage(now timeline.Instant, page *class.PageImage) {
 
 // HandleHeartbeat implements stream.UpstreamOwner.
 func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
+	c.recordTeacher(now, heartbeat)
 	c.channel.ConfirmEvents(now, heartbeat.EventIndex)
 	c.channel.ConfirmExclusions(now, heartbeat)
 	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)

@@ -66,6 +66,7 @@ func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 	w.server = fanout.NewServer(w.host)
 	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew, GetEndpoint: config.GetEndpoint}
 	w.server.EgressLimit = config.EgressLimit
+	config.Floor.IsRelay = true
 	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
 	w.server.Admission.Visits = w.floor
 	return w

@@ -28,8 +28,8 @@ type Config struct {
 	Directory []link.NodeID
 	// Sign returns a signature of message under each key that the cluster accepts, the newest first. New needs it.
 	Sign func(message []byte) []uint64
-	// IsWHEP sets floor.VisitReport.IsWHEP.
-	IsWHEP bool
+	// IsWHEP and IsRelay set the same fields of floor.VisitReport.
+	IsWHEP, IsRelay bool
 }
 
 // Sink receives a Client's output. Its methods may call the Client, except for Advance and
@@ -67,6 +67,8 @@ type Client struct {
 	visits  visitRecorders
 	stats   Stats
 
+	wallTime wallTimeReading
+
 	answers map[floor.Key]*cachedAnswer
 	// answerQueue holds the values of answers, and replaced ones, in order of expiry.
 	answerQueue []*cachedAnswer
@@ -81,7 +83,7 @@ type cachedAnswer struct {
 // New returns a Client that sends on mesh.
 func New(config Config, mesh link.Mesh, sink Sink) *Client {
 	client := &Client{sink: sink, sign: config.Sign, watches: make(map[class.ID]*watch), answers: make(map[floor.Key]*cachedAnswer)}
-	client.visits.isWHEP = config.IsWHEP
+	client.visits.isWHEP, client.visits.isRelay = config.IsWHEP, config.IsRelay
 	for index, replicas := range config.Shards {
 		client.shards = append(client.shards, &shardClient{
 			client:  client,
@@ -184,6 +186,9 @@ func (c *Client) HandleMessage(now timeline.Instant, from link.Address, message 
 	if !isValid || int(group) >= len(c.shards) || !c.shards[group].tracker.isReplica(from.Node) {
 		c.stats.MalformedMessages++
 		return
+	}
+	if reply.UnixSeconds != 0 {
+		c.wallTime = wallTimeReading{unixSeconds: reply.UnixSeconds, receivedAt: now}
 	}
 	c.shards[group].handleReply(now, from.Node, reply)
 }

@@ -58,6 +58,7 @@ type visitRecorder struct {
 type visitRecorders struct {
 	recorders []*visitRecorder
 	isWHEP    bool
+	isRelay   bool
 	// reportAt is the earliest reportAt of recorders.
 	reportAt timeline.Instant
 	// The process first ran at startedAt, and last at runningAt. It did not run from pausedAt to resumedAt.
@@ -229,7 +230,7 @@ func (r *visitRecorder) convertGap(gap floor.Gap) floor.Gap {
 func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	count := min(len(r.changes), maxReportedChangeCount)
 	report := &floor.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now), CountsLiveOnly: true}
-	report.IsWHEP = shard.client.visits.isWHEP
+	report.IsWHEP, report.IsRelay = shard.client.visits.isWHEP, shard.client.visits.isRelay
 	for i := range report.Changes {
 		report.Changes[i].Time = r.clock.GetClassTime(timeline.Instant(report.Changes[i].Time))
 	}
@@ -254,7 +255,7 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	if len(r.changes) > 0 {
 		r.reportAt, report.Through = now.Add(visitPollInterval), r.clock.GetClassTime(timeline.Instant(r.changes[0].Time))
 	} else {
-		r.reportAt, r.changes = now.Add(floor.VisitCheckpointInterval), nil
+		r.reportAt, r.changes, report.UnixSeconds = now.Add(floor.VisitCheckpointInterval), nil, shard.client.GetUnixSeconds(now)
 	}
 	command := floor.NewCommand(&link.Identity{Class: r.route, Role: link.RoleNode},
 		&class.Request{Kind: class.RequestRecordAttendance, Sequence: r.sequence})

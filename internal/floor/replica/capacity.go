@@ -26,6 +26,8 @@ type capacity struct {
 	sendAt  timeline.Instant
 	// wasFull makes each change of this node's own state one line of the log.
 	wasFull bool
+	// agreedUnixSeconds is the result of findAgreedWallTime at the last report.
+	agreedUnixSeconds uint32
 }
 
 type capacityReport struct {
@@ -50,6 +52,7 @@ func (c *capacity) runTimers(now timeline.Instant) {
 		g.logger.Warn("capacity changed", slog.Bool("is_memory_full", own.IsMemoryFull), slog.Bool("is_disk_full", own.IsDiskFull))
 	}
 	c.wasFull = own.IsFull()
+	c.agreedUnixSeconds, _ = g.findAgreedWallTime(now)
 	for i := 0; own != (floor.Conditions{}) && i < len(g.peers); i++ {
 		g.sendMessage(g.peers[i], floor.MessageCapacity, &own)
 	}

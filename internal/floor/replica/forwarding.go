@@ -58,7 +58,7 @@ func (s *service) observeDirectMessage(now timeline.Instant, from link.Address) 
 func (s *service) describeRole(now timeline.Instant, reply *floor.Reply) {
 	g := s.group
 	reply.Term, reply.IsLeader, reply.HasQuorum = g.hardState.GetTerm(), g.election.isLeader, g.election.hasQuorum(now)
-	reply.LogEpoch = floor.GetLogEpoch(g.appliedTerm)
+	reply.LogEpoch, reply.UnixSeconds = floor.GetLogEpoch(g.appliedTerm), g.capacity.agreedUnixSeconds
 }
 
 // addressReply completes reply, and returns the function that encodes it for its first hop. That function uses

@@ -55,6 +55,8 @@ type clusterOptions struct {
 	hasFallbackParents bool
 	hasThirdCore       bool
 	egressLimit        congestion.Rate
+	// startUnixSeconds, if set, is the wall time at the start, and gives the floor node a wall clock.
+	startUnixSeconds uint32
 }
 
 type cluster struct {
@@ -96,8 +98,13 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		return c.processes[id].AddHost(0)
 	}
 	host := addHost(floorNode)
-	node, err := replica.NewNode(replica.Config{Self: floorNode, Shards: floorConfig.Shards, Directory: floorConfig.Directory},
-		kernel.NewDisk(time.Millisecond), host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
+	config := replica.Config{Self: floorNode, Shards: floorConfig.Shards, Directory: floorConfig.Directory}
+	if options.startUnixSeconds != 0 {
+		config.ObserveConditions = func() floor.Conditions {
+			return floor.Conditions{UnixSeconds: options.startUnixSeconds + uint32(c.GetTime()/time.Second)}
+		}
+	}
+	node, err := replica.NewNode(config, kernel.NewDisk(time.Millisecond), host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -106,7 +113,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	c.floorNode = node
 	origin := host.GetInstant()
 	getUnixTime := func(now timeline.Instant) time.Time {
-		return time.Unix(0, 0).Add(options.age + c.wallClockStep + now.Sub(origin))
+		return time.Unix(int64(options.startUnixSeconds), 0).Add(options.age + c.wallClockStep + now.Sub(origin))
 	}
 	cores := link.Cores{firstCore, secondCore}
 	if options.hasThirdCore {
@@ -149,7 +156,8 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	c.directory = floorclient.NewDirectory(floorConfig, c.gateway.GetMesh(), 1)
 	c.gateway.Start(c.directory)
 	c.gateway.Call(func(now timeline.Instant) {
-		c.directory.CreateClass(now, className, link.ClassRoute{Cores: cores}, func(record floor.ClassRecord, _ error) {
+		route := link.ClassRoute{Cores: cores, StartUnixSeconds: options.startUnixSeconds}
+		c.directory.CreateClass(now, className, route, func(record floor.ClassRecord, _ error) {
 			c.route = record.Route
 		})
 	})

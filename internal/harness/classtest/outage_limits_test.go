@@ -2,7 +2,6 @@ package classtest
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -19,11 +18,9 @@ func TestTeachersAbsenceWithoutAQuorumIsNotAttended(t *testing.T) {
 	c.RunFor(25 * time.Second)
 	c.setFloorCutOff(false)
 	c.RunFor(3 * time.Second)
-	var err error
 	if attended := c.readAttendancePage().Students[0].Attended; attended > 10*time.Second {
-		err = fmt.Errorf("the student has attended %v, expected at most 10 s", attended)
+		t.Errorf("the student has attended %v, expected at most 10 s", attended)
 	}
-	knownbug.ExpectFailure(t, "K32", err)
 }
 
 func TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload(t *testing.T) {
