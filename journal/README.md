@@ -213,3 +213,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [The list of ended classes started again at an unknown ID](unknown-page-start.md)
 - [`status` passed while no browser could join](status-credentials.md)
 - [One gateway's wrong clock misdated a class](misdated-creation.md)
+- [A browser played a muted speaker for another second](muted-speech-in-the-output-queue.md)

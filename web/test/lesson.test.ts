@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { HOP_MS } from "./probe/speech";
 import { browserTestOptions, isFirefox, launchTabbedProfile } from "./support/browser";
 import { runLesson } from "./support/lesson";
 import { Fixture, Person } from "./support/person";
@@ -56,6 +57,22 @@ test("a lesson", browserTestOptions, async (t) => {
     await student.waitUntilHeard("teacher", 18);
     const sounds = (await teacher.readProbe("heard")).filter(({ timeMs, peak }) => timeMs > mutedMs + 300 && peak > 0);
     assert.deepEqual(sounds, []);
+    await teacher.clickButton("Unmute {name}", student);
+    await teacher.waitUntilHeard("student", 3);
+  });
+
+  await t.test("a mute discards the speech that waits for a stalled output", async () => {
+    await teacher.page.evaluate(() => probe.outputContext?.suspend());
+    await student.waitUntilHeard("teacher", 3);
+    await teacher.clickButton("Mute {name}", student);
+    await teacher.page.waitForSelector("#stage .muted:visible");
+    await student.waitUntilText("#own-state", /has muted you/);
+    const resumedMs = Date.now();
+    await teacher.page.evaluate(() => probe.outputContext?.resume());
+    const readHops = async () => (await teacher.readProbe("heard")).filter(({ timeMs }) => timeMs > resumedMs);
+    await waitUntil("the output has run for a second", async () => (await readHops()).length * HOP_MS >= 1000);
+    const audibleMs = (await readHops()).filter(({ peak }) => peak > 0).length * HOP_MS;
+    assert.ok(audibleMs <= 80, `${audibleMs} ms are audible, expected only the fade and one analysis window`);
     await teacher.clickButton("Unmute {name}", student);
     await teacher.waitUntilHeard("student", 3);
   });

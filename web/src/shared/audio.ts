@@ -16,6 +16,9 @@ export interface DecodedAudio {
   gapMs: number;
 }
 
+/** A message from the worker to the player: a frame, or the slots whose queued samples must not be played. */
+export type PlayerInput = DecodedAudio | { mutedSlots: number[] };
+
 /** What the player measured since its previous report. */
 export interface PlayerReport {
   /** The mean time that a frame waited for the output. */

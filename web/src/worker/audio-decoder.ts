@@ -1,6 +1,6 @@
 /** Decodes each slot's Opus frames and passes the samples to the AudioWorklet. */
 
-import { type DecodedAudio, SAMPLE_RATE } from "../shared/audio";
+import { type DecodedAudio, type PlayerInput, SAMPLE_RATE } from "../shared/audio";
 import { FRAME_DURATION_MS } from "../shared/generated";
 import type { DueAudio } from "../shared/messages";
 
@@ -106,6 +106,17 @@ export class AudioDecoders {
     const gapMs = nowMs - timerLatenessMs - stream.endMs;
     stream.pending.push({ slot: frame.slot, rate: frame.rate, gapMs: gapMs > MIN_GAP_MS ? gapMs : 0 });
     stream.endMs = nowMs + FRAME_DURATION_MS / frame.rate;
+  }
+
+  /** Drops the frames of `mutedSlots` that wait in a decoder or in the player. */
+  discardFrames(mutedSlots: number[]): void {
+    for (const slot of mutedSlots) {
+      const stream = this.#streams.get(slot);
+      stream?.pending.splice(0);
+      stream?.decoder.close();
+      this.#streams.delete(slot);
+    }
+    this.#playerPort.postMessage({ mutedSlots } satisfies PlayerInput);
   }
 
   #openStream({ slot, grant, incarnation }: DueAudio): Stream {

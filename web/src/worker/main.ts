@@ -59,6 +59,9 @@ const host: Host = {
         // An image element reads the format from the content.
         reports.push({ type: "slide", id: event.id, image: new Blob([event.payload]) });
         return;
+      case "mutes":
+        media.discardAudio(event.slots);
+        break;
       case "phase":
         media.setOnStage(event.phase === "onStage");
         break;

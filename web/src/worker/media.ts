@@ -62,6 +62,10 @@ export class Media {
     this.#audioDecoders?.playFrame(frame, timerLatenessMs);
   }
 
+  discardAudio(mutedSlots: number[]): void {
+    this.#audioDecoders?.discardFrames(mutedSlots);
+  }
+
   playVideo(frame: DueVideo): void {
     this.videoDecoders.playFrame(frame);
   }

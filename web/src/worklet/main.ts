@@ -8,6 +8,7 @@ import {
   type DecodedAudio,
   FRAME_SIZE,
   getPeak,
+  type PlayerInput,
   type PlayerReport,
   SAMPLES_PER_MS,
 } from "../shared/audio";
@@ -33,7 +34,10 @@ class Player extends AudioWorkletProcessor {
     this.#voices = Array.from({ length: SLOT_COUNT }, () => new Voice(processorOptions.burstLength));
     this.port.onmessage = ({ data: port }: MessageEvent<MessagePort>) => {
       this.#workerPort = port;
-      port.onmessage = ({ data }: MessageEvent<DecodedAudio>) => this.#addFrame(data);
+      port.onmessage = ({ data }: MessageEvent<PlayerInput>) => {
+        if ("samples" in data) this.#addFrame(data);
+        else for (const slot of data.mutedSlots) (this.#voices[slot] as Voice).discardQueue();
+      };
     };
   }
 

@@ -88,6 +88,12 @@ export class Voice {
     }
   }
 
+  /** Drops the queued samples. Concealment fades out the last ones that were played. */
+  discardQueue(): void {
+    this.#margin.addDelay(-this.queueLength);
+    this.#writeIndex = this.#readIndex;
+  }
+
   #restart(): void {
     this.#buffer.fill(0);
     this.#writeIndex = this.#readIndex + INITIAL_MARGIN;

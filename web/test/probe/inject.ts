@@ -45,6 +45,8 @@ const probe = {
   slideIds: [] as number[],
   dialedNodes: [] as number[],
   tracks: [] as MediaStreamTrack[],
+  /** The context whose output `heard` observes. */
+  outputContext: undefined as AudioContext | undefined,
   /** The name of the error with which getUserMedia rejects. */
   deviceError: "",
   countStrokes,
@@ -120,7 +122,10 @@ function recordFrames(): void {
 
 if (!probeOptions.isUnobserved) {
   AudioNode.prototype.connect = function (this: AudioNode, destination: AudioNode) {
-    if (destination instanceof AudioDestinationNode) void observeNode(this, probe.heard);
+    if (destination instanceof AudioDestinationNode) {
+      probe.outputContext = this.context as AudioContext;
+      void observeNode(this, probe.heard);
+    }
     return connect.call(this, destination);
   } as AudioNode["connect"];
   // The WHEP page plays through media elements.
