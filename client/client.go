@@ -82,11 +82,10 @@ type Client struct {
 	identity Identity
 	class    Class
 	// gateways have the person's token. There are none after Connect.
-	gateways     []*api.Client
-	sessionToken string
-	options      Options
-	endpoint     *transport.Endpoint
-	callbacks    chan func()
+	gateways  []*api.Client
+	options   Options
+	endpoint  *transport.Endpoint
+	callbacks chan func()
 	// session is canceled, with the reason as its cause, when the client closes.
 	session      context.Context
 	endSession   context.CancelCauseFunc
@@ -144,7 +143,6 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 		identity:     reply.Identity,
 		class:        reply.Class,
 		gateways:     gateways,
-		sessionToken: reply.SessionToken,
 		options:      options,
 		endpoint:     loop.NewEndpoint(reply.GetDialConfig(certificate)),
 		callbacks:    make(chan func(), callbackQueueLength),

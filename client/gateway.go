@@ -1,12 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"strings"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/auth"
 )
 
 // callGateway runs call with the person's token and, if that has expired, with the session token. Either can outlast the other.
@@ -20,13 +19,12 @@ func (c *Client) callGateway(ctx context.Context, call func(gateway *api.Client)
 	gateway := *api.SelectGateway(ctx, c.gateways)
 	gateway.TeacherSession = c.GetIdentity().Session
 	err := call(&gateway)
-	if refusal, isRefusal := errors.AsType[*GatewayError](err); isRefusal && refusal.Code == api.CodeInvalidToken && c.sessionToken != "" {
-		gateway.AdminToken, err = callForValue(c, func(Instant) string {
-			return strings.Join([]string{c.sessionToken, c.rejoin.reply.Ticket, c.rejoin.reply.ICEPassword}, auth.TicketSeparator)
-		})
-		if err != nil {
-			return err
+	if refusal, isRefusal := errors.AsType[*GatewayError](err); isRefusal && refusal.Code == api.CodeInvalidToken {
+		token, closeErr := callForValue(c, func(Instant) string { return c.rejoin.reply.SessionToken })
+		if token == "" {
+			return cmp.Or(closeErr, err)
 		}
+		gateway.AdminToken = token
 		return call(&gateway)
 	}
 	return err

@@ -6,13 +6,17 @@
 
 **First fix.** After status 401 the page repeats the request with the link's token. That fails once the link has expired too.
 
-**Fix.** Clients append their newest ticket and its ICE password to the session token. If the token no longer verifies, the gateway takes the role, person and
-class ID from the ticket, and checks the class's name in the directory. The password is needed because tickets travel in clear text. A retired key still
-admits nobody, and nodes renew no ticket of a key that was replaced in one step.
+**Second fix.** Clients appended their newest ticket and its ICE password, and the gateway then took an unverified token's word. A model-run review of the manual
+found that this broke three promises: an expired, forged or retired key's token was accepted, and a ticket served without its certificate.
 
-**Rejected.** Media nodes could sign a new token with each renewal, but they do not know the class's name, and it would change the media protocol.
-A client that refreshes its token at a gateway could miss the time between `use` and `retire`.
+**Fix.** Gateways verify every bearer token alike. A media node signs a new session token of 24 hours whenever it renews a teacher's or moderator's ticket.
+Nodes do not know the class's name, so that token has only the ID, and each handler checks that the name in the path belongs to it. Nodes renew nothing for a
+dismissed session, or after the key was replaced in one step.
 
-**Cost.** 280 bytes in each request. A teacher's or moderator's requests are accepted for up to 12 hours after the last connection, also beyond the token's 24 hours.
+**Rejected.** A client that refreshes its token at a gateway could miss the time between `use` and `retire`. A limit of 24 hours from the join would again
+leave a connected teacher unable to end the class.
 
-**Tests.** `web/test/teacher-session.test.ts`, `TestTeacherEndsTheClassAfterTheJoinTokenHasExpired`, `TestOnlyItsHoldersRenewedTicketExtendsASessionToken`.
+**Cost.** One more notice of about 300 bytes a minute for each teacher and moderator, and a field in the media protocol. Their requests about that class are accepted for
+24 hours after the last renewal. A token that exceeds a notice is not renewed, which takes a user ID with over 50 characters that JSON escapes.
+
+**Tests.** `web/test/teacher-session.test.ts`, `TestTeacherEndsTheClassAfterTheJoinTokenHasExpired`, `TestTicketExtendsNoSessionToken`, `TestRenewedSessionTokenServesOnlyItsRoleAndClass`.

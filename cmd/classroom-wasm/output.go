@@ -157,6 +157,7 @@ func emitRenewal(notice *wire.Notice) {
 	w := beginEvent("renewal")
 	w.WriteString("ticket", notice.Ticket)
 	w.WriteString("password", notice.Password)
+	w.WriteString("sessionToken", notice.SessionToken)
 	writeEndpoints(w, "relays", notice.Relays)
 	writeEndpoints(w, "cores", notice.Cores)
 	emitEvent(w.EndEvent())

@@ -93,10 +93,13 @@ func (r *Reply) GetParticipantConfig(video participant.VideoPreference) particip
 	return config
 }
 
-// applyRenewal replaces the ticket, and adds or updates relays and cores.
+// applyRenewal replaces the ticket and the session token, and adds or updates relays and cores.
 func (r *Reply) applyRenewal(notice *wire.Notice) {
 	if notice.Ticket != "" {
 		r.Ticket, r.ICEPassword = notice.Ticket, notice.Password
+	}
+	if notice.SessionToken != "" {
+		r.SessionToken = notice.SessionToken
 	}
 	// A removed node's ID can return with the other role.
 	r.Relays = mergeEndpoints(removeEndpoints(r.Relays, notice.Cores), notice.Relays)

@@ -49,14 +49,14 @@ const clockSkewTolerance = 30 * time.Second
 
 // Claims is the content of a token.
 type Claims struct {
-	// Class is the class's name. It is empty for RoleAdmin.
+	// Class is the class's name. It is empty for RoleAdmin, and in a renewed session token.
 	Class string
 	Role  Role
 	User  class.UserID
 	// Name is the display name. TokenVerifier defaults it to User and truncates it to class.MaxNameSize.
 	Name   string
 	Expiry time.Time
-	// SessionClass is set in the token of a join reply, which is valid only for requests about the class with this ID.
+	// SessionClass is set in a session token, which is valid only for requests about the class with this ID.
 	SessionClass class.ID
 }
 
@@ -107,7 +107,7 @@ func (c *Claims) validate() error {
 	if c.Role != RoleAdmin && c.Role.GetLinkRole() == 0 {
 		return fmt.Errorf(`claim "role" is %q, expected student, teacher, moderator or admin`, c.Role)
 	}
-	if c.Role != RoleAdmin && c.Class == "" {
+	if c.Role != RoleAdmin && c.Class == "" && c.SessionClass == 0 {
 		return fmt.Errorf(`claim "class" is required for role %s`, c.Role)
 	}
 	// Truncating a user ID could merge two people, so an over-long one is refused.

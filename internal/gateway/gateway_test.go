@@ -69,10 +69,13 @@ func (d *fakeDirectory) ListClasses(context.Context) ([]api.Class, error) {
 	return slices.Collect(maps.Values(d.classes)), nil
 }
 
-func (d *fakeDirectory) EndClass(_ context.Context, name string, _ class.ID) (bool, error) {
+func (d *fakeDirectory) EndClass(_ context.Context, name string, id class.ID) (bool, error) {
 	d.Lock()
 	defer d.Unlock()
-	_, found := d.classes[name]
+	running, found := d.classes[name]
+	if id != 0 && id != running.ID {
+		return false, d.err
+	}
 	delete(d.classes, name)
 	return found, d.err
 }

@@ -242,7 +242,7 @@ func (g *Gateway) verifyBearer(ctx context.Context, request *http.Request) (auth
 	if !strings.EqualFold(scheme, "Bearer") {
 		return auth.Claims{}, newError(http.StatusUnauthorized, api.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
 	}
-	claims, err := g.verifyTokenOrTicket(ctx, token)
+	claims, err := g.verifyToken(ctx, token)
 	if err != nil {
 		return claims, err
 	}

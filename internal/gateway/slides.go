@@ -69,7 +69,7 @@ func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHa
 			return nil, err
 		}
 		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin &&
-			(!slices.Contains(roles, claims.Role) || claims.Class != name) {
+			(!slices.Contains(roles, claims.Role) || !claims.AllowsClassName(name)) {
 			return nil, newError(http.StatusForbidden, api.CodeForbidden,
 				"token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class,
 				auth.RoleAdmin, roles, name)

@@ -8,7 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// renewAdmission returns a ticket sealed with the current key, and relays and the cores' addresses from the current
+// renewAdmission returns a ticket and a session token of the current key, and relays and the cores' addresses from the current
 // cluster file. It needs no gateway, so renewals go on while the control plane is down.
 func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
@@ -18,7 +18,12 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 		p.logger.Error("cannot renew a ticket", "class", identity.Class.ID, "error", err)
 		return nil
 	}
-	// This follows Seal, so that a replaced key's admission never gets a ticket of the new one.
+	token, err := p.secrets.Tickets.RenewSessionToken(identity, time.Now())
+	if err != nil || len(token) > wire.MaxSessionTokenSize {
+		p.logger.Error("cannot renew a session token", "class", identity.Class.ID, "size", len(token), "error", err)
+		token = ""
+	}
+	// This follows the uses of the key, so that a replaced key's admission never gets a ticket or token of the new one.
 	if identity.KeyGeneration != p.keyGeneration.Load() {
 		return nil
 	}
@@ -31,7 +36,11 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 	for _, id := range current.topology.SampleRelays(p.self.Region, identity.Session, wire.MaxNoticeRelayCount) {
 		relays = append(relays, p.getEndpoint(id))
 	}
-	return append(notices, wire.Notice{Relays: relays})
+	notices = append(notices, wire.Notice{Relays: relays})
+	if token != "" {
+		notices = append(notices, wire.Notice{SessionToken: token})
+	}
+	return notices
 }
 
 // getEndpoint has no address for a node that the cluster file lacks.

@@ -25,6 +25,7 @@ const (
 // Limits of a notice. Either a ticket or MaxNoticeRelayCount relays fit in MaxBodySize.
 const (
 	MaxNoticeRelayCount = 6
+	MaxSessionTokenSize = MaxBodySize - 8
 	maxCredentialSize   = 255
 	maxAddressSize      = 56
 )
@@ -36,6 +37,8 @@ type Notice struct {
 	LogEpoch link.LogEpoch
 	// Ticket and Password replace the ICE credentials for later connections.
 	Ticket, Password string
+	// SessionToken replaces a teacher's or moderator's token for HTTP requests. A notice with it has no other field.
+	SessionToken string
 	// Relays lists current relays that the person can connect to.
 	Relays []Endpoint
 	// Cores replaces the class's link.Cores, position by position, if Generation is higher than any before. Its addresses always apply.
@@ -57,8 +60,11 @@ func AppendNotice(dst []byte, notice *Notice) []byte {
 	if notice.Dismissal == DismissalRolledBack {
 		body = codec.AppendUint(body, notice.LogEpoch)
 	}
-	if body = appendEndpoints(body, notice.Relays); len(notice.Cores) > 0 {
+	if body = appendEndpoints(body, notice.Relays); len(notice.Cores) > 0 || notice.SessionToken != "" {
 		body = appendEndpoints(codec.AppendUint(body, notice.Generation), notice.Cores)
+	}
+	if notice.SessionToken != "" {
+		body = codec.AppendBytes(body, notice.SessionToken)
 	}
 	return AppendBody(dst, ChunkNotice, body)
 }
@@ -99,7 +105,10 @@ func DecodeNotice(body []byte) (Notice, error) {
 	notice.Relays = readEndpoints(&r, MaxNoticeRelayCount)
 	if r.Len() > 0 {
 		notice.Generation, notice.Cores = uint32(r.ReadUint(math.MaxUint32)), readEndpoints(&r, link.MaxCoreCount)
-		if len(notice.Cores) != link.MaxCoreCount {
+		if len(notice.Cores) == 0 && notice.Generation == 0 {
+			notice.SessionToken = string(r.ReadBytes(MaxSessionTokenSize))
+		}
+		if len(notice.Cores) != link.MaxCoreCount && notice.SessionToken == "" {
 			r.Fail()
 		}
 	}

@@ -155,11 +155,10 @@ export class Session {
 
   /**
    * For HTTP requests that name `classId`. A teacher's or moderator's outlasts the token of the join.
-   * Read it for each request, because it includes the newest ticket.
+   * Read it for each request, because nodes renew it.
    */
   get token(): string {
-    const { token, credentials } = this.#admission;
-    return this.role === "student" ? token : `${token}~${credentials.ticket}~${credentials.password}`;
+    return this.#admission.token;
   }
 
   /** Returns the newest ticket. After the end "rolledBack", it proves this session to a gateway. */
@@ -303,6 +302,7 @@ export class Session {
       }
       case "renewal":
         if (report.ticket !== "") this.#admission.credentials = { ticket: report.ticket, password: report.password };
+        if (report.sessionToken !== "") this.#admission.token = report.sessionToken;
         for (const endpoint of [...report.relays, ...report.cores]) {
           if (endpoint.address === "") continue;
           this.#admission.endpoints.set(endpoint.node, endpoint);

@@ -36,11 +36,12 @@ export interface NodeEndpoint {
   fingerprint: string;
 }
 
-/** Credentials and relays for later connections. An empty ticket has not changed. */
+/** Credentials and relays for later connections. An empty ticket or token has not changed. */
 interface Renewal {
   type: "renewal";
   ticket: string;
   password: string;
+  sessionToken: string;
   relays: NodeEndpoint[];
   /** The class's cores, if some have been replaced. */
   cores: NodeEndpoint[];
