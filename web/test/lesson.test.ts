@@ -2,11 +2,14 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Probe } from "./probe/inject";
 import { HOP_MS } from "./probe/speech";
 import { browserTestOptions, isFirefox, launchTabbedProfile } from "./support/browser";
 import { runLesson } from "./support/lesson";
 import { Fixture, Person } from "./support/person";
 import { waitUntil } from "./support/process";
+
+declare const probe: Probe;
 
 test("a lesson", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
