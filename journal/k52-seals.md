@@ -24,5 +24,7 @@ slide or a promotion. Viewers would then see the current teacher without that ev
 
 **Tests.** `classtest/seal_test.go`, `classtest/first_epoch_test.go`, `TestFirstTeacherOfAClassIsSeenWithoutFloorControl`.
 
-An independent, model-run test of that fix found that no core replaces a first epoch whose holder has crashed. No fix was tried
-(`TestFirstTeacherIsSeenAfterTheFirstEpochsCoreHasCrashed`).
+An independent, model-run test of that fix found that no core replaces a first epoch whose holder has crashed. A core that finds an unsealed
+epoch of its own earlier process now claims a new one, for one more event (`TestFirstTeacherIsSeenAfterTheFirstEpochsCoreHasCrashed`).
+Letting any core replace a silent one was rejected. If the holder is only cut off, a teacher who joins there continues its epoch, and a newer one would hide that video.
+That would trade a bug of two faults for a bug of one.

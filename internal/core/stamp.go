@@ -134,9 +134,17 @@ func (h *hostedClass) needsFirstEpoch(now timeline.Instant) bool {
 	return h.getEpoch() == 0 && len(h.teachers) == 0 && now.Sub(h.stamping.startedAt) > firstEpochDelay
 }
 
+// hasAbandonedEpoch reports whether an earlier process of this core has left its epoch unsealed, so that no teacher could continue
+// it without a quorum. Another core cannot know that, because behind a partition the holder may have sealed it for a teacher.
+func (h *hostedClass) hasAbandonedEpoch(now timeline.Instant) bool {
+	s, epoch := &h.stamping, &h.stamping.Head.Epoch
+	isOfEarlierProcess := !epoch.IsHeldByTeacher() && link.NodeID(epoch.Holder) == h.core.config.Self && epoch.Holder != s.stamper.ID
+	return isOfEarlierProcess && !s.Stamps.IsSealed && len(h.teachers) == 0 && now.Sub(s.startedAt) > firstEpochDelay
+}
+
 func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline.ClassTime) {
 	s, hasEnded := &h.stamping, h.channel.GetState(now).Ended
-	needsHolder := s.NeedsHolder(now, classNow, s.heardAt, hasEnded) || !hasEnded && h.needsFirstEpoch(now)
+	needsHolder := s.NeedsHolder(now, classNow, s.heardAt, hasEnded) || !hasEnded && (h.needsFirstEpoch(now) || h.hasAbandonedEpoch(now))
 	switch {
 	case !needsHolder || !h.core.floor.HasQuorum(now, h.route.ID):
 		s.claimAt = 0

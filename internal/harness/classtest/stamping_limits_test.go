@@ -44,7 +44,9 @@ func TestFirstTeacherIsSeenIfFloorControlFailsBeforeAnyJoin(t *testing.T) {
 }
 
 func TestFirstTeacherIsSeenAfterTheFirstEpochsCoreHasCrashed(t *testing.T) {
-	knownbug.ExpectFailure(t, "K52", checkFirstTeacherIsSeen(t, 5*time.Second, firstCore))
+	if err := checkFirstTeacherIsSeen(t, 5*time.Second, firstCore); err != nil {
+		t.Error(err)
+	}
 }
 
 func checkFirstTeacherIsSeen(t *testing.T, quorumDuration time.Duration, crashedNodes ...link.NodeID) error {
