@@ -614,6 +614,8 @@ type Mutes = class.Mutes
 //	    IsMuted bool
 //	    // TeacherStamp is the Epoch.TeacherStamp that the deciding session knew, so a replaced one never overrides its successor.
 //	    TeacherStamp timeline.ClassTime
+//	    // JoinedAt is, in an unmute, the start of a deciding session that had no epoch. Otherwise, and in events, it is 0.
+//	    JoinedAt timeline.ClassTime
 //	}
 //	func (m Mute) IsNewerThan(other Mute) bool
 //	func (m Mute) Silences(invitation EventIndex) bool

@@ -37,11 +37,14 @@ now itself keeps a mute against an earlier unmute. And a replaced session that s
 unmute that stamp. An unmute is now never raised beyond its session's epoch. A third regression: the only session could not unmute
 if a student had carried a newer stamp across the partition. It now can, if it joined after that stamp.
 
-**Open.** An unmute behind a partition yields to a mute with a newer stamp if its session ends before the partition does. Nobody else can tell it from a replaced
-session's (`TestUnmuteBehindAPartitionOutlivesItsSession`). Letting the next session repeat the decisions that it finds was tried and undone: an independent,
-model-run test made it repeat a replaced session's unmute. Using a session's join time as its stamp was not tried: the log's teacher would then seem replaced, and could not unmute.
+An unmute behind a partition still yielded to a mute with a newer stamp if its session ended first, because nobody else could tell it from a replaced session's.
+An unmute of a session without an epoch now has the class time of that session's start. A node keeps it against an earlier mute whose stamp precedes that start
+(`TestUnmuteBehindAPartitionOutlivesItsSession`, `TestSessionWithoutAnEpochCannotLiftAMuteOfItsSuccessor`). That costs up to 8 bytes in stream protocol 5, and nothing in the log.
+Letting the next session repeat the decisions that it finds was tried and undone: an independent, model-run test made it repeat a replaced session's unmute.
+Using the start as the stamp itself was rejected: the log's teacher would then seem replaced, and could not unmute.
+A session that takes the epoch after the unmute and before the partition ends sees the mute, and keeps it.
 
-A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
+**Open.** A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
 had the mute then remains. Confirming it only once it is durable would make mutes need a quorum.
 `TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo` is expected to fail.
 

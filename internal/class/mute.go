@@ -15,6 +15,8 @@ type Mute struct {
 	IsMuted bool
 	// TeacherStamp is the Epoch.TeacherStamp that the deciding session knew, so a replaced one never overrides its successor.
 	TeacherStamp timeline.ClassTime
+	// JoinedAt is, in an unmute, the start of a deciding session that had no epoch. Otherwise, and in events, it is 0.
+	JoinedAt timeline.ClassTime
 }
 
 // IsNewerThan orders mutes by Invitation, TeacherStamp and Version. A tie goes to the muted one.
@@ -86,23 +88,31 @@ func readMutes(reader *codec.Reader) (mutes Mutes) {
 }
 
 // Flags of an encoded Mute.
-const mutedFlag, teacherStampFlag = 1, 2
+const mutedFlag, teacherStampFlag, joinedAtFlag = 1, 2, 4
 
 func appendMute(dst []byte, mute Mute) []byte {
 	dst = appendBool(codec.AppendUint(codec.AppendUint(dst, mute.Invitation), mute.Version), mute.IsMuted)
-	if mute.TeacherStamp == 0 {
-		return dst
+	flagsIndex := len(dst) - 1
+	if mute.TeacherStamp != 0 {
+		dst[flagsIndex] |= teacherStampFlag
+		dst = codec.AppendUint(dst, mute.TeacherStamp)
 	}
-	dst[len(dst)-1] |= teacherStampFlag
-	return codec.AppendUint(dst, mute.TeacherStamp)
+	if mute.JoinedAt != 0 {
+		dst[flagsIndex] |= joinedAtFlag
+		dst = codec.AppendUint(dst, mute.JoinedAt)
+	}
+	return dst
 }
 
 func readMute(reader *codec.Reader) Mute {
 	mute := Mute{Invitation: readIndex(reader), Version: readStamp(reader)}
-	flags := reader.ReadUint(mutedFlag | teacherStampFlag)
+	flags := reader.ReadUint(mutedFlag | teacherStampFlag | joinedAtFlag)
 	mute.IsMuted = flags&mutedFlag != 0
 	if flags&teacherStampFlag != 0 {
 		mute.TeacherStamp = readStamp(reader)
+	}
+	if flags&joinedAtFlag != 0 {
+		mute.JoinedAt = readStamp(reader)
 	}
 	return mute
 }

@@ -86,7 +86,7 @@ func TestLargestHeaderFitsOneChunk(t *testing.T) {
 		state.Stage[slot] = SlotState{
 			UserID(strings.Repeat("u", MaxUserIDSize)), strings.Repeat("n", MaxNameSize), math.MaxUint32, math.MaxUint32, MaxStamp,
 		}
-		state.Mutes[slot] = Mute{math.MaxUint32, MaxStamp, true, MaxStamp}
+		state.Mutes[slot] = Mute{math.MaxUint32, MaxStamp, true, MaxStamp, 0}
 	}
 	state.Board.Apply(&BoardOperation{Kind: BoardShowPage, Page: MaxPageCount - 1})
 	state.Board.Apply(&BoardOperation{Kind: BoardDeletePage})
@@ -98,7 +98,7 @@ func TestLargestHeaderFitsOneChunk(t *testing.T) {
 }
 
 func TestMutesConvergeInAnyOrder(t *testing.T) {
-	ascending := []Mute{{3, 9, true, 0}, {3, 10, false, 0}, {3, 10, true, 0}, {3, 1, false, 5}, {7, 2, false, 0}}
+	ascending := []Mute{{3, 9, true, 0, 0}, {3, 10, false, 0, 0}, {3, 10, true, 0, 0}, {3, 1, false, 5, 0}, {7, 2, false, 0, 0}}
 	for first := range ascending {
 		for second := range ascending {
 			merged := Mutes{2: ascending[first]}

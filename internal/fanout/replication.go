@@ -92,11 +92,13 @@ func (c *Channel) updateSignedMutes() {
 }
 
 // restoreLaterMutes keeps each published mute that an earlier decision with a higher TeacherStamp has displaced, as after a partition.
+// It keeps an unmute only if its session joined after that stamp, and so was not replaced by it.
 func (r *replication) restoreLaterMutes() {
 	merged, _ := r.upstream.Merger.GetMutes()
 	var restored class.Mutes
 	for slot, mute := range &r.publishedMutes {
-		if mute.Silences(merged[slot].Invitation) && mute.Version > merged[slot].Version {
+		mayOverride := mute.IsMuted || mute.JoinedAt > merged[slot].TeacherStamp
+		if mayOverride && mute.Invitation == merged[slot].Invitation && mute.Version > merged[slot].Version {
 			mute.TeacherStamp = merged[slot].TeacherStamp
 			restored[slot] = mute
 		}

@@ -35,6 +35,9 @@ func (p *Participant) SetMuted(now timeline.Instant, user class.UserID, isMuted 
 	}
 	if p.upstream.Clock.IsSet() {
 		mute.Version = max(mute.Version, p.upstream.Clock.GetClassTime(now))
+		if !isMuted && !p.isTeacherOfLog() {
+			mute.JoinedAt = max(p.upstream.Clock.GetClassTime(p.startedAt), 0)
+		}
 	}
 	p.requestedMutes[slot] = mute
 	return nil

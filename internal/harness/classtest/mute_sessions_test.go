@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -101,7 +100,9 @@ func TestMuteBehindAPartitionOutlivesItsSession(t *testing.T) {
 }
 
 func TestUnmuteBehindAPartitionOutlivesItsSession(t *testing.T) {
-	knownbug.ExpectFailure(t, "K8", checkDecisionBehindAPartition(t, false, true))
+	if err := checkDecisionBehindAPartition(t, false, true); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestReloadedSessionRepeatsNoUnmuteOfAReplacedOne(t *testing.T) {
@@ -169,5 +170,26 @@ func TestSessionWithoutAnEpochLiftsAMuteFromBeforeItsJoin(t *testing.T) {
 }
 
 func TestUnmuteBehindAPartitionOutlastsItsTeacher(t *testing.T) {
-	knownbug.ExpectFailure(t, "K8", checkDecisionBehindAPartition(t, false, false))
+	if err := checkDecisionBehindAPartition(t, false, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSessionWithoutAnEpochCannotLiftAMuteOfItsSuccessor(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	c.setFirstCoreCutOff(true, speaker)
+	teacher.host.Call(teacher.Close)
+	replaced := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.setPartition(true, replaced.process, secondCore, firstRelay, secondRelay)
+	c.RunFor(3 * time.Second)
+	successor := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.setPartition(true, successor.process, firstCore)
+	c.RunFor(5 * time.Second)
+	replaced.setMuted(speaker, false)
+	c.RunFor(time.Second)
+	c.setFirstCoreCutOff(false, speaker)
+	c.RunFor(8 * time.Second)
+	viewer.checkMuted(speaker)
 }
